@@ -123,7 +123,7 @@ class Benchmark:
                 arguments += ["--connections", BOLT_CONNECTION_COUNT]
         return arguments
 
-    def measure_run(self, arguments, seconds, fault=None):
+    def measure_run(self, arguments, seconds, fault=None, on_measuring=None):
         cpus = [] if self.options.driver_cpus else list_client_cpus(self.cluster.get_nodes())
         arguments = arguments + (["--busy-poll"] if len(cpus) > 1 else [])
 
@@ -132,7 +132,9 @@ class Benchmark:
                 pin_driver(driver_pid, cpus)
 
         cpu_list = self.options.driver_cpus
-        return measure_run(self.cluster, arguments, seconds, STREAM, cpu_list, fault, pin_run)
+        return measure_run(
+            self.cluster, arguments, seconds, STREAM, cpu_list, fault, pin_run, on_measuring
+        )
 
     def measure_event_cost(self):
         """Returns the server's CPU seconds per event, from a run without queries."""
@@ -146,10 +148,13 @@ class Benchmark:
             return None
         return run["server_cpu_cores"] / run["events_per_second"]
 
-    def perform_run(self, query_rate, event_rate, fault_name=None):
-        options = self.options
+    def require_healthy_cluster(self):
         if not wait_until_healthy(self.cluster):
             raise BenchmarkError(f"the cluster is not healthy: {self.cluster.get_status()}")
+
+    def perform_run(self, query_rate, event_rate, fault_name=None):
+        options = self.options
+        self.require_healthy_cluster()
         if fault_name:
             prepare_fault(self.cluster, fault_name)
         log_progress(
@@ -212,6 +217,16 @@ class Benchmark:
         return report | self.graph | main_run | {"runs": runs if len(runs) > 1 else []}
 
 
+def open_state_directory(options):
+    """Returns a context manager that yields the --keep directory, or a temporary one."""
+    if options.keep and not (options.keep / "kept-benchmark").exists():
+        if options.keep.exists() and any(options.keep.iterdir()):
+            raise BenchmarkError(f"--keep {options.keep} is neither empty nor a kept benchmark")
+        options.keep.mkdir(parents=True, exist_ok=True)
+        (options.keep / "kept-benchmark").touch()
+    return contextlib.nullcontext(options.keep.resolve()) if options.keep else create_directory()
+
+
 def open_cluster(options, directory):
     if options.url:
         return Cluster([url.rstrip("/") for url in options.url], options.ca_file)
@@ -254,13 +269,7 @@ def main():
         if not (options.discard / "kept-benchmark").exists():
             raise BenchmarkError(f"{options.discard} was not created by --keep")
         return discard_cluster(options.discard)
-    if options.keep and not (options.keep / "kept-benchmark").exists():
-        if options.keep.exists() and any(options.keep.iterdir()):
-            raise BenchmarkError(f"--keep {options.keep} is neither empty nor a kept benchmark")
-        options.keep.mkdir(parents=True, exist_ok=True)
-        (options.keep / "kept-benchmark").touch()
-    context = contextlib.nullcontext(options.keep.resolve()) if options.keep else create_directory()
-    with context as directory:
+    with open_state_directory(options) as directory:
         cluster = open_cluster(options, directory)
         benchmark = Benchmark(options, cluster, directory)
         report = benchmark.collect_report()

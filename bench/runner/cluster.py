@@ -132,11 +132,11 @@ def discard_cluster(directory):
 
 
 @contextlib.contextmanager
-def create_directory():
-    """Yields a new directory on the build's disk, because /tmp may be in memory.
+def create_directory(parent=None):
+    """Yields a new directory, by default on the build's disk, because /tmp may be in memory.
 
     Afterwards it stops the cluster in its subdirectory `cluster`, if any, and deletes it."""
-    directory = Path(tempfile.mkdtemp(prefix="bench-", dir=BUILD_DIRECTORY.parent))
+    directory = Path(tempfile.mkdtemp(prefix="bench-", dir=parent or BUILD_DIRECTORY.parent))
     try:
         yield directory
     finally:

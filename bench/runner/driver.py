@@ -59,7 +59,9 @@ def compute_work_figures(metrics):
     return figures
 
 
-def measure_run(cluster, arguments, seconds, stream, cpu_list=None, fault=None, on_start=None):
+def measure_run(
+    cluster, arguments, seconds, stream, cpu_list=None, fault=None, on_start=None, on_measuring=None
+):
     """Runs `epochgraph-bench run` or `replay`. fault is (name, start_seconds, duration_seconds)."""
     start_seq = cluster.get_stream(stream)["accepted_seq"]
     arguments = [*arguments, *get_connection_arguments(cluster)]
@@ -77,6 +79,8 @@ def measure_run(cluster, arguments, seconds, stream, cpu_list=None, fault=None, 
                 thread.start()
                 cleanup.callback(thread.join)
             cleanup.callback(stop_event.set)
+            if on_measuring:
+                on_measuring()
 
         report = run_driver(arguments, cpu_list, {"started": on_start, "measuring": start_threads})
 

@@ -40,6 +40,19 @@ def test_checks_answers_and_fails_over_when_a_gateway_is_killed(tmp_path):
     assert len(ElementTree.parse(tmp_path / "plot.svg").findall(".//{*}polyline")) == 2
 
 
+def test_runs_background_work_beside_checkout_and_restores_the_backup(tmp_path):
+    result = run_module(
+        *("interference", *SMALL_CLUSTER, *SMALL_LOAD, "--scale", 0.001),
+        *("--phases", "scan=1", "backup=1", "--restore-partitions", 3, "--restore-replicas", 1),
+        *("--json", tmp_path / "report.json"),
+    )
+    assert result.returncode == 0, result.stdout + result.stderr
+    report = json.loads((tmp_path / "report.json").read_text())
+    assert [phase["name"] for phase in report["phases"]] == ["scan", "backup"]
+    assert report["wrong_answers"] == 0
+    assert report["restore_seconds"] > 0
+
+
 def test_replays_another_schema(tmp_path):
     schema = {
         "nodes": {"User": {"id": "int"}},
