@@ -47,5 +47,18 @@ log, and had iterations of 50 to 300 ms, a quarter of its time in copies and a f
 - **The successor runs an ordinary pre-vote and election.** The resignation only removes its delay, so
   the safety argument is unchanged. If the successor is stopping too, the others' timers apply.
 - **`cluster stop` of all nodes sends SIGINT**, since no node would take over.
-- Not done: a stopping gateway does not hand over its Kafka sources, which move after
-  `source_failover_timeout_ms`.
+
+## Kafka sources
+
+A stopping gateway consumed its sources until it exited, and the others then waited for
+`source_failover_timeout_ms`. A source's lag counts toward `age_ms` on every gateway, so each restart
+brought all queries close to a `max_staleness_ms` of 2,000.
+
+| Option | Verdict |
+| --- | --- |
+| Write a lease that names a successor | The stopping gateway does not know which others are alive, or stopping too. A wrong guess costs the whole timeout. |
+| Release the lease | That fences the consumer at once, although no successor may exist. |
+| **Ask for a takeover in the heartbeat** | Chosen. The takeover is the ordinary one, without its timeout, and the consumer works until it is fenced. |
+
+The request holds the lease's token. A flag would outlive the takeover until the successor's first
+heartbeat, and a third gateway would take the source again. A stopping gateway takes over nothing.

@@ -106,12 +106,14 @@ void NodeProcess::drain_gateway() {
   spdlog::info("draining the gateway; SIGINT stops it at once");
   gateway_->mark_stopping();
   http_server_->begin_drain();
+  sources_->supervisor.begin_drain();
   loop_.run_until([] { return false; }, settings_.process.shutdown_delay_ms * 1ms);
   http_server_->stop_listening();
   if (bolt_server_) bolt_server_->begin_drain();
   const auto is_drained = [this] {
     return !http_server_->has_unfinished_requests() &&
-           !(bolt_server_ && bolt_server_->has_unfinished_requests());
+           !(bolt_server_ && bolt_server_->has_unfinished_requests()) &&
+           !sources_->supervisor.has_unfinished_handovers();
   };
   if (!loop_.run_until(is_drained, settings_.process.shutdown_timeout_ms * 1ms)) {
     spdlog::warn("stopping with unfinished requests (shutdown_timeout_ms is {})",

@@ -9,7 +9,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from harness.client import CONNECTION_ERRORS, Client, wait_until
-from harness.cluster import run_command
+from harness.cluster import is_process_running, run_command
 from harness.events import upsert_node
 from harness.kafka_mock import MockKafka
 from harness.kafka_source import Source, fetch_person_ids
@@ -214,6 +214,23 @@ def test_schema_change_races_message(kafka, start_source_cluster):
         kafka.produce_messages("orders", 0, [upsert_node((f"Label{index}", 1))])
         cluster.signal_nodes([consumer_id], signal.SIGCONT)
         assert source.wait_for_offsets([index + 1])["quarantined_count"] == 0
+
+
+def test_stopping_gateway_hands_over_its_source(kafka, start_source_cluster):
+    """No failover timeout elapses, and no shutdown delay covers the handover."""
+    settings = {"source_failover_timeout_ms": 3_600_000, "shutdown_timeout_ms": 3_600_000}
+    cluster, source = start_source_cluster(settings={**settings, "shutdown_delay_ms": 0})
+    source.put_definition()
+    gateways = cluster.get_nodes("gateway")
+    for index, gateway in enumerate(gateways):
+        assert source.wait_for_state("running")["node"] == gateway["id"]
+        cluster.signal_nodes([gateway["id"]], signal.SIGTERM)
+        wait_until(lambda: not is_process_running(gateway["pid"]), "exit")
+        source.client = cluster.create_client(1 - index)
+        kafka.produce_messages("orders", 0, make_people([index]))
+        assert source.wait_for_offsets([index + 1])["node"] == gateways[1 - index]["id"]
+        cluster.start_nodes()
+    assert fetch_person_ids(source.client) == [0, 1]
 
 
 def test_outage_counts_toward_age_on_every_gateway(kafka, start_source_cluster):

@@ -28,7 +28,9 @@ SourceConsumer::SourceConsumer(const SourceContext& context, SourceState source,
     : context_(context),
       source_(std::move(source)),
       lease_condition_(make_lease_condition(context.get_timeline(), source_.name)),
-      counters_(std::move(counters)) {}
+      counters_(std::move(counters)) {
+  source_.progress.handover_token.reset();
+}
 
 SourceConsumer::~SourceConsumer() {
   if (channel_) channel_->request_stop();
@@ -66,6 +68,12 @@ void SourceConsumer::run_tick() {
     advance_watermark();
     send_heartbeat();
   }
+}
+
+void SourceConsumer::request_handover() {
+  if (source_.is_handover_requested()) return;
+  source_.progress.handover_token = source_.lease.token;
+  heartbeat_time_ -= kHeartbeatInterval;
 }
 
 void SourceConsumer::handle_event(PartitionBatch batch) {

@@ -40,6 +40,8 @@ class SourceConsumer : public std::enable_shared_from_this<SourceConsumer> {
   void start_threads(ThreadGroup& threads);
   // Call every few milliseconds.
   void run_tick();
+  // The next heartbeat asks the other gateways to take over. Consumption goes on until one does.
+  void request_handover();
 
   // True if a position has left this consumer's chain of batches. It then needs a new lease.
   bool has_diverged() const { return has_diverged_; }

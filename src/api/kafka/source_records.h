@@ -30,6 +30,8 @@ struct SourceProgress {
   PartitionOffsets end_offsets;   // As last reported by the brokers.
   std::string error;              // Why the consumer is retrying; empty if it is not.
   bool has_client_error = false;  // Another gateway may succeed where this one fails.
+  // The token of a lease whose gateway is stopping, and asks the others to take it over.
+  std::optional<std::uint64_t> handover_token;
 };
 
 struct QuarantinedMessage {
@@ -45,6 +47,8 @@ struct SourceState {
   SourceDefinition definition;
   SourceLease lease;
   SourceProgress progress;
+
+  bool is_handover_requested() const { return progress.handover_token == lease.token; }
 };
 
 inline constexpr std::string_view kQuarantinePrefix = "source/quarantine/";

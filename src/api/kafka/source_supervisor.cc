@@ -31,6 +31,19 @@ Status SourceSupervisor::start() {
   return {};
 }
 
+bool SourceSupervisor::has_unfinished_handovers() const {
+  if (!drain_start_time_ || context_.loop.get_time() - *drain_start_time_ >
+                                context_.settings.source_failover_timeout_ms * 1ms) {
+    return false;
+  }
+  const EpochTimeline& timeline = context_.get_timeline();
+  return std::ranges::any_of(list_source_names(timeline), [&](const std::string& name) {
+    const Result<SourceState> source = read_source(timeline, name);
+    return source && source->lease.gateway == context_.server_id &&
+           source->lease.halt_cause.empty() && !source->is_handover_requested();
+  });
+}
+
 void SourceSupervisor::run_tick() {
   context_.loop.start_timer(kTickInterval, [this] { run_tick(); });
   threads_.join_finished_threads();
@@ -57,13 +70,17 @@ void SourceSupervisor::supervise_source(const SourceState& source, Watch& watch)
                                 source.progress.heartbeat_id;
   if (is_new_lease || is_new_heartbeat) watch.heartbeat_time = now;
   if (is_new_lease || !source.progress.has_client_error) watch.healthy_time = now;
+  if (is_new_lease || !source.is_handover_requested()) watch.settled_time = now;
   if (is_new_lease) watch.consumer.reset();
   if (!source.lease.halt_cause.empty()) return;
 
   if (source.lease.gateway != context_.server_id) {
+    if (drain_start_time_) return;
     const Duration delay = compute_takeover_delay(source.lease);
-    if (now - std::max(watch.heartbeat_time, feed_start_time_) >
-        delay + std::chrono::milliseconds(context_.settings.source_failover_timeout_ms)) {
+    if (now - watch.settled_time > delay) {
+      request_takeover(source, watch, "its gateway is stopping");
+    } else if (now - std::max(watch.heartbeat_time, feed_start_time_) >
+               delay + std::chrono::milliseconds(context_.settings.source_failover_timeout_ms)) {
       request_takeover(source, watch, "its consumer sends no heartbeat");
     } else if (now - watch.healthy_time > delay + kClientErrorTimeout) {
       request_takeover(source, watch, "its consumer cannot read the topic");
@@ -75,6 +92,7 @@ void SourceSupervisor::supervise_source(const SourceState& source, Watch& watch)
   } else if (watch.consumer->has_diverged()) {
     request_takeover(source, watch, "another writer has moved its positions");
   } else {
+    if (drain_start_time_) watch.consumer->request_handover();
     watch.consumer->run_tick();
   }
 }
