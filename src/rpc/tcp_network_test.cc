@@ -4,6 +4,7 @@
 
 #include <thread>
 
+#include "io/shared_ring.h"
 #include "io/thread_scheduling.h"
 
 namespace epochgraph {
@@ -123,6 +124,10 @@ TEST_P(TcpNetworkTest, BatchedMessagesArriveInOrderWithoutOtherTraffic) {
 }
 
 TEST_P(TcpNetworkTest, PinnedLoopsExchangeEveryUnorderedMessageOnceThroughSharedMemory) {
+  // The transport would only log why it stays on TCP, for example without /proc/PID/fd.
+  const RingReader ring = get_or_throw(RingReader::create_ring(1));
+  const Result<RingWriter> writer = RingWriter::attach_to(ring.get_locator());
+  ASSERT_TRUE(writer) << writer.get_error().message;
   // A thread of its own keeps the affinity from other tests.
   std::jthread([&] {
     loop_.pin_to_cpu(list_thread_cpus().at(0));
@@ -131,7 +136,9 @@ TEST_P(TcpNetworkTest, PinnedLoopsExchangeEveryUnorderedMessageOnceThroughShared
     receiver->network.add_unordered_type(kType);
     first_->network.add_unordered_type(kType);
     first_->learn_address(*receiver);
+    const auto deadline = std::chrono::steady_clock::now() + 30s;
     while (first_->get_metric("peer_shared_memory_messages_total") < 10) {
+      ASSERT_TRUE(std::chrono::steady_clock::now() < deadline) << "the messages stay on TCP";
       std::vector<std::string> expected_messages;
       // One message is too large for the ring, and together they overfill it.
       for (const std::size_t size : {0, 10, 70'000, 30'000, 30'000, 30'000}) {

@@ -6,11 +6,14 @@ from concurrent.futures import ThreadPoolExecutor
 from typing import Optional
 
 from harness.client import CONNECTION_ERRORS, Client, Reply, wait_until
+from harness.cluster import is_process_stopped
 from harness.model import SCHEMA, EventGenerator, Graph
 from harness.random_queries import draw_pattern_query, list_dump_queries
 
 STREAM = "load"
 SOCKET_TIMEOUT_S = 2
+# A paused gateway cannot reply. It still receives the request, and executes it when it resumes.
+PAUSED_GATEWAY_TIMEOUT_S = 0.05
 
 
 def get_body_unless_retryable(reply: Reply) -> Optional[dict]:
@@ -69,6 +72,14 @@ class CheckedLoad:
         gateway_count = len(self.cluster.get_nodes("gateway"))
         return [self.cluster.create_client(index, timeout_s) for index in range(gateway_count)]
 
+    def choose_client(self, clients: list[Client], rng: random.Random) -> Client:
+        index = rng.randrange(len(clients))
+        pid = self.cluster.get_nodes("gateway")[index].get("pid")
+        is_paused = pid is not None and is_process_stopped(pid)
+        timeout_s = PAUSED_GATEWAY_TIMEOUT_S if is_paused else SOCKET_TIMEOUT_S
+        clients[index].set_socket_timeout(timeout_s)
+        return clients[index]
+
     def run_producer(self) -> None:
         generator = EventGenerator(self.seed, has_expiry=False)
         rng = random.Random(self.seed)
@@ -83,8 +94,9 @@ class CheckedLoad:
             # Each attempt has new boundaries and repeats acknowledged events.
             start = max(0, acknowledged_seq - rng.randrange(20))
             batch = self.events[start : acknowledged_seq + rng.randint(1, 30)]
+            client = self.choose_client(clients, rng)
             try:
-                reply = rng.choice(clients).post_events(STREAM, batch, start + 1, timeout_ms=1000)
+                reply = client.post_events(STREAM, batch, start + 1, timeout_ms=1000)
             except CONNECTION_ERRORS:
                 continue
             assert reply.error_code != "SEQUENCE_GAP", f"acknowledged events are lost: {reply.body}"
@@ -102,7 +114,7 @@ class CheckedLoad:
             options = rng.choice([{}, {"max_staleness_ms": 2000}])
             acknowledgement = self.acknowledgement
             try:
-                reply = rng.choice(clients).post_query(
+                reply = self.choose_client(clients, rng).post_query(
                     query.text,
                     query.params,
                     timeout_ms=500,

@@ -65,6 +65,11 @@ class Client:
         else:
             self.connection = http.client.HTTPConnection(address, timeout=socket_timeout_s)
 
+    def set_socket_timeout(self, timeout_s: float) -> None:
+        self.connection.timeout = timeout_s
+        if self.connection.sock:
+            self.connection.sock.settimeout(timeout_s)
+
     def send_request(
         self, method: str, path: str, body: Any = None, headers: Optional[dict] = None
     ) -> Reply:
