@@ -38,6 +38,19 @@ refused with the line and the cause (`NaN`, a totals row, an undeclared column),
 on purpose and loaded as written, and one differs by specification: quoting every cell turns a null
 string into `""`.
 
+## Rows of totals
+
+`Total,,1250` at the end of a node file became a node, because any text is a valid string id. With the
+name in the first column, the sum of the `int` ids would have become one too. I had only documented this.
+
+| Option | Verdict |
+| --- | --- |
+| Test whether the last row's numbers are the sums of their columns | Independent of language, but the rows 1, 2, 3 are then a total, and a count or an average is not. Subtotals are not last. |
+| Skip rows with a known label | Loses a merchant named Total without a word. |
+| **Refuse a row that starts with a known label and has only numbers after it** | Chosen. `--summary-rows skip` or `load` resolves it. `Total,fuel,2` is data. |
+
+The test reads one row, so blocks stay independent. A total under an unknown label still loads.
+
 ## Speed
 
 12 million edges (400,000 integer nodes; id, timestamp and amount) into 8 partitions × 3 replicas on

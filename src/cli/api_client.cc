@@ -6,8 +6,8 @@
 #include <thread>
 
 #include "base/text.h"
+#include "cli/input_file.h"
 #include "cli/json_document.h"
-#include "io/posix_file_system.h"
 
 namespace epochgraph {
 namespace {
@@ -18,7 +18,7 @@ constexpr Duration kMaxRetryDelay = 1s;
 std::string load_token(const ClientOptions& options) {
   std::string token;
   if (!options.token_file.empty()) {
-    token = get_or_throw(read_whole_file(options.token_file));
+    token = read_text_file(options.token_file);
   } else if (const char* variable = std::getenv("EPOCHGRAPH_TOKEN")) {
     token = variable;
   }

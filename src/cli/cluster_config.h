@@ -58,7 +58,8 @@ Status validate_config(const ClusterConfig& config);
 
 // Both validate the result. `source_name` appears in error messages.
 Result<ClusterConfig> parse_config(std::string_view text, const std::string& source_name);
-Result<ClusterConfig> load_config(const std::string& path);
+// Throws an ErrorException.
+ClusterConfig load_config(const std::string& path);
 std::string format_config(const ClusterConfig& config);
 
 }  // namespace epochgraph

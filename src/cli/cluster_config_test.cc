@@ -109,8 +109,9 @@ TEST(ClusterLayoutTest, SpreadsReplicasAndSequencersOverFailureDomains) {
       EXPECT_LE(sequencer_counts[node.server.failure_domain] += node.server.is_sequencer, 2);
     }
   }
-  for (const char* text : {"", "h:22", "h\nh", "h zone database"})
+  for (const char* text : {"", "h:22", "h\nh", "h zone database", "h storage", "Host,Zone\nh,z"})
     EXPECT_FALSE(parse_host_list(text)) << text;
+  EXPECT_EQ(parse_host_list("h1\rh2\r\nh3\n")->size(), 3);
 }
 
 TEST(DataDirectoryTest, RefusesAnotherNodeClusterPlacementOrVersion) {

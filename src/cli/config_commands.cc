@@ -7,6 +7,7 @@
 #include "base/text.h"
 #include "cli/commands.h"
 #include "cli/host_list.h"
+#include "cli/input_file.h"
 #include "cli/text_table.h"
 #include "io/certificate.h"
 #include "io/posix_file_system.h"
@@ -97,7 +98,7 @@ std::map<std::string, std::string> generate_credentials(const GenerateOptions& o
 }
 
 void generate_config(const GenerateOptions& options) {
-  const auto hosts = parse_host_list(get_or_throw(read_whole_file(options.hosts_path)));
+  const auto hosts = parse_host_list(read_text_file(options.hosts_path));
   if (!hosts)
     throw_error(ErrorCode::kInvalidRequest, "{}: {}", options.hosts_path,
                 hosts.get_error().message);
@@ -130,7 +131,7 @@ void generate_config(const GenerateOptions& options) {
 }
 
 void list_nodes(const NodeListOptions& options) {
-  const ClusterConfig config = get_or_throw(load_config(options.config_path));
+  const ClusterConfig config = load_config(options.config_path);
   for (const NodeConfig& node : config.nodes) {
     if (node.is_removed) continue;
     const ServerDescriptor& server = node.server;

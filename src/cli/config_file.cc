@@ -7,7 +7,7 @@
 
 #include "base/text.h"
 #include "cli/cluster_config.h"
-#include "io/posix_file_system.h"
+#include "cli/input_file.h"
 
 namespace epochgraph {
 namespace {
@@ -179,10 +179,8 @@ Result<ClusterConfig> parse_config(std::string_view text, const std::string& sou
   }
 }
 
-Result<ClusterConfig> load_config(const std::string& path) {
-  const Result<std::string> text = read_whole_file(path);
-  RETURN_IF_ERROR(text);
-  return parse_config(*text, path);
+ClusterConfig load_config(const std::string& path) {
+  return get_or_throw(parse_config(read_text_file(path), path));
 }
 
 std::string format_config(const ClusterConfig& config) {

@@ -258,6 +258,13 @@ std::uint64_t CsvEventMapping::convert_block(const CsvBlock& block, std::uint64_
     if (const Status status = parser.parse_record(cells); !status)
       fail_record(cells.size(), status.get_error().message);
     if (is_empty_record(cells)) continue;
+    if (const auto label_index = find_summary_label(cells);
+        label_index && options_.summary_rows != SummaryRowPolicy::kLoad) {
+      if (options_.summary_rows == SummaryRowPolicy::kSkip) continue;
+      fail_record(*label_index, fmt::format("{} may label a row of totals; pass --summary-rows "
+                                            "skip, or --summary-rows load if the row is data",
+                                            quote_text(cells[*label_index].text)));
+    }
     for (std::size_t index = 0; !is_valid_utf8 && index < cells.size(); ++index) {
       if (simdjson::validate_utf8(cells[index].text)) continue;
       fail_record(index, "the text is not UTF-8; pass the file's --encoding, such as windows-1252");

@@ -9,6 +9,7 @@
 #include <string>
 #include <vector>
 
+#include "cli/csv_summary_rows.h"
 #include "cli/csv_values.h"
 #include "model/schema.h"
 
@@ -30,6 +31,7 @@ struct CsvOptions {
   // From a header's name to a property, "id", "from" or "to". An empty value skips the column.
   std::map<std::string, std::string> column_names;
   bool numbers_rows = false;  // For an edge file without the id column that its type needs.
+  SummaryRowPolicy summary_rows = SummaryRowPolicy::kRefuse;
   CsvValueFormat value_format;
 };
 

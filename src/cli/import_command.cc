@@ -26,6 +26,7 @@ struct ImportOptions {
   CsvOptions csv;
   std::string delimiter;
   std::string time_zone;
+  std::string summary_rows;
   std::int64_t first_row_number = 1;
   std::size_t thread_count = get_default_sender_count();
   std::uint32_t retry_seconds = 60;
@@ -77,6 +78,8 @@ CsvOptions resolve_csv_options(const ImportOptions& options) {
   } else if (!options.delimiter.empty()) {
     throw_error(kInvalid, "--delimiter takes `tab` or one character other than a quote or a space");
   }
+  if (options.summary_rows == "skip") csv.summary_rows = SummaryRowPolicy::kSkip;
+  if (options.summary_rows == "load") csv.summary_rows = SummaryRowPolicy::kLoad;
   if (!options.time_zone.empty())
     csv.value_format.time_zone = get_or_throw(parse_time_zone(options.time_zone));
   return csv;
@@ -212,6 +215,9 @@ void add_format_options(CLI::App& command, ImportOptions& options) {
   command.add_flag("--decimal-comma", format.has_decimal_comma, "Floats are written as 12,5")
       ->group("File format");
   add_option("--null", format.null_texts, "TEXT", "An unquoted cell that means null, such as NA");
+  add_option("--summary-rows", options.summary_rows, "skip|load",
+             "Rows such as `Total,,1250` (default: an error)")
+      ->check(CLI::IsMember({"skip", "load"}).description(""));
   add_option("--delimiter", options.delimiter, "CHARACTER",
              "Default: comma, semicolon, tab or |, as in the header");
   add_option("--encoding", options.csv.encoding, "NAME",

@@ -93,6 +93,23 @@ TEST_F(ImportFilesTest, ErrorsNameTheFileLineAndColumn) {
     EXPECT_THAT(convert_nodes(text), HasSubstr(expected_message));
 }
 
+TEST_F(ImportFilesTest, SummaryRowsAreRefusedUnlessSkippedOrLoaded) {
+  const std::string rows = "id,full_name,limit\na,x,1\nTotal,fuel,2\ntotal-7,,3\n";
+  const std::string expected = convert_nodes(rows);
+  EXPECT_EQ(std::ranges::count(expected, '\n'), 3);
+  for (const char* summary : {"Total,,6", "\"GRAND TOTAL:\",\"\",\"6\"\n\n", " Summe ,,",
+                              "Subtotal,3,6.0\nTotal,3,\"1,006\"", ",Total,6", "(3 rows)"}) {
+    options_.summary_rows = SummaryRowPolicy::kRefuse;
+    EXPECT_THAT(convert_nodes(rows + summary),
+                testing::ContainsRegex("line 5, column .* may label a row of totals"));
+    options_.summary_rows = SummaryRowPolicy::kSkip;
+    EXPECT_EQ(convert_nodes(rows + summary), expected);
+  }
+  options_.summary_rows = SummaryRowPolicy::kLoad;
+  EXPECT_THAT(convert_nodes(rows + "Total,,6"),
+              HasSubstr(R"("id":"Total","props":{"full_name":null,"limit":6})"));
+}
+
 TEST_F(ImportFilesTest, RenamesSkipsAndConvertsEncodings) {
   options_ = {.encoding = "windows-1252",
               .column_names = {{"Card No", "id"}, {"note", ""}, {"", ""}}};

@@ -9,6 +9,7 @@ namespace epochgraph {
 namespace {
 
 constexpr unsigned kReadBufferBytes = 256 << 10;
+constexpr std::size_t kMaxTextFileBytes = 64 << 20;
 // No character takes more than four times its source bytes in UTF-8.
 constexpr std::size_t kMaxExpansion = 4;
 
@@ -82,6 +83,16 @@ void InputFile::convert_bytes(bool is_at_end, std::string& text) {
   }
   text.resize(text.size() - output_size);
   unconverted_bytes_.erase(0, unconverted_bytes_.size() - input_size);
+}
+
+std::string read_text_file(const std::string& path) {
+  InputFile file(path == "-" ? "/dev/stdin" : path, "");
+  std::string text;
+  while (file.read_text(kReadBufferBytes, text)) {
+    if (text.size() <= kMaxTextFileBytes) continue;
+    throw_error(ErrorCode::kRequestTooLarge, "{} exceeds {} bytes", path, kMaxTextFileBytes);
+  }
+  return text;
 }
 
 }  // namespace epochgraph

@@ -37,4 +37,7 @@ class InputFile {
   bool is_at_start_ = true;
 };
 
+// The whole text of a small file that a user wrote, such as a schema. "-" is standard input.
+std::string read_text_file(const std::string& path);
+
 }  // namespace epochgraph

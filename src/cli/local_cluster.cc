@@ -57,7 +57,7 @@ LocalCluster::LocalCluster(const std::string& directory)
     throw ErrorException(make_system_error("lock", directory_));
   }
   if (!std::filesystem::exists(get_config_path())) return;
-  config_ = get_or_throw(load_config(get_config_path()));
+  config_ = load_config(get_config_path());
   load_process_records();
 }
 

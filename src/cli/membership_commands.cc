@@ -41,7 +41,7 @@ void list_nodes(const NodesOptions& options) {
 }
 
 void add_node(const NodesOptions& options) {
-  const ClusterConfig config = get_or_throw(load_config(options.config_path));
+  const ClusterConfig config = load_config(options.config_path);
   MembershipClient(options.client).add_node(get_or_throw(config.find_node(options.name))->server);
 }
 

@@ -28,7 +28,7 @@ void stop_running_loop(int signal_number) {
 }
 
 void run_node(const NodeOptions& options) {
-  const ClusterConfig config = get_or_throw(load_config(options.config_path));
+  const ClusterConfig config = load_config(options.config_path);
   const NodeConfig& node = *get_or_throw(config.find_node(options.node_name));
   raise_descriptor_limit();
   std::signal(SIGPIPE, SIG_IGN);
@@ -68,13 +68,13 @@ void run_node(const NodeOptions& options) {
 }
 
 void initialize_node(const NodeOptions& options) {
-  const ClusterConfig config = get_or_throw(load_config(options.config_path));
+  const ClusterConfig config = load_config(options.config_path);
   const NodeConfig& node = *get_or_throw(config.find_node(options.node_name));
   get_or_throw(format_data_directory(options.data_directory, config, node));
 }
 
 void trust_sequencer(const NodeOptions& options) {
-  const ClusterConfig config = get_or_throw(load_config(options.config_path));
+  const ClusterConfig config = load_config(options.config_path);
   const NodeConfig& node = *get_or_throw(config.find_node(options.node_name));
   if (!node.server.is_sequencer) {
     throw_error(ErrorCode::kInvalidRequest, "node {} is not a sequencer", node.server.name);

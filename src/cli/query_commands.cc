@@ -1,8 +1,7 @@
 // `query` and `shell`.
-#include "base/text.h"
 #include "cli/commands.h"
+#include "cli/input_file.h"
 #include "cli/shell.h"
-#include "io/posix_file_system.h"
 
 namespace epochgraph {
 namespace {
@@ -10,13 +9,13 @@ namespace {
 struct QueryOptions {
   QuerySessionOptions session;
   std::string query;
-  std::string path = "/dev/stdin";
+  std::string path = "-";
 };
 
 void run_query(const QueryOptions& options) {
   const bool has_text = !options.query.empty() && options.query != "-";
-  const std::string query = has_text ? options.query : get_or_throw(read_whole_file(options.path));
-  fmt::print("{}", QuerySession(options.session).execute_query(strip_byte_order_mark(query)));
+  const std::string query = has_text ? options.query : read_text_file(options.path);
+  fmt::print("{}", QuerySession(options.session).execute_query(query));
 }
 
 void add_session_options(CLI::App& command, QuerySessionOptions& options) {

@@ -1,7 +1,7 @@
 // `schema`: prints the cluster's schema, or applies one from a file.
 #include "cli/api_client.h"
 #include "cli/commands.h"
-#include "io/posix_file_system.h"
+#include "cli/input_file.h"
 
 namespace epochgraph {
 namespace {
@@ -15,9 +15,7 @@ struct SchemaOptions {
 
 void run_schema_command(const SchemaOptions& options) {
   ApiClient client(options.client);
-  std::string schema;
-  if (!options.path.empty())
-    schema = get_or_throw(read_whole_file(options.path == "-" ? "/dev/stdin" : options.path));
+  const std::string schema = options.path.empty() ? "" : read_text_file(options.path);
   const ApiRequest request{options.path.empty() ? "GET" : "PUT", "/v1/schema", schema};
   fmt::print("{}\n", get_or_throw(client.send_with_retries(request, kRetryDuration)));
 }

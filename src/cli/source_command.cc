@@ -1,8 +1,8 @@
 // `source`: creates, shows and deletes Kafka sources, and reads their quarantine.
 #include "cli/api_client.h"
 #include "cli/commands.h"
+#include "cli/input_file.h"
 #include "cli/json_document.h"
-#include "io/posix_file_system.h"
 
 namespace epochgraph {
 namespace {
@@ -26,8 +26,7 @@ void print_response(const SourceOptions& options, const ApiRequest& request) {
 }
 
 void run_put_command(const SourceOptions& options) {
-  const std::string definition =
-      get_or_throw(read_whole_file(options.path == "-" ? "/dev/stdin" : options.path));
+  const std::string definition = read_text_file(options.path);
   print_response(options, {"PUT", options.get_target(), definition});
 }
 

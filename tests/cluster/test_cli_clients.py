@@ -44,6 +44,15 @@ def test_schema_is_printed_and_an_invalid_one_is_refused(run_client):
     assert result.returncode == 1 and "INVALID_SCHEMA" in result.stderr
 
 
+@pytest.mark.parametrize("encoding", ["utf-8-sig", "utf-16"])
+def test_schema_and_query_files_may_have_windows_encodings(run_client, tmp_path, encoding):
+    (tmp_path / "schema.json").write_text(json.dumps(SCHEMA), encoding)
+    (tmp_path / "query.txt").write_text("RETURN 'é' AS letter\r\n", encoding)
+    assert json.loads(run_client("schema", tmp_path / "schema.json").stdout)["epoch"] > 0
+    result = run_client("query", "--file", tmp_path / "query.txt", "--format", "csv")
+    assert result.stdout.split() == ["letter", "é"]
+
+
 def test_ingest_is_repeatable_and_reports_the_line_in_the_file(run_client, tmp_path):
     lines = format_events([upsert_node(("Card", "bulk"), note="n" * 99)] * 40_000, 1)
     path = tmp_path / "events.jsonl.gz"
