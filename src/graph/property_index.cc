@@ -9,8 +9,6 @@
 namespace epochgraph::graph_internal {
 namespace {
 
-constexpr std::uint8_t kMaxNodeCount = std::numeric_limits<std::uint8_t>::max();
-
 std::int64_t encode_text_prefix(std::string_view text) {
   std::uint64_t prefix = 0;
   text.copy(reinterpret_cast<char*>(&prefix), sizeof(prefix));
@@ -45,10 +43,7 @@ std::pair<IndexKey, IndexKey> IndexKey::make_bounds(const ValueRange& range) {
 }
 
 void PropertyIndex::write_entry(const IndexKey& key, UndoPosition position) {
-  if (!entries_.insert_or_assign(key, position).second) return;
-  node_counts_.resize(std::size_t{1} << kCountIndexBits);
-  std::uint8_t& count = node_counts_[get_count_index(key.node_low)];
-  if (count != kMaxNodeCount) ++count;
+  if (entries_.insert_or_assign(key, position).second) nodes_.add_key(key.node_low);
 }
 
 void PropertyIndex::add_value(const Scalar& value, const NodeKey& node) {
@@ -86,15 +81,14 @@ std::size_t PropertyIndex::read_keys(const ValueRange& range,
 std::size_t PropertyIndex::estimate_bytes() const {
   // The nodes of a B-tree are about three quarters full.
   return (entries_.size() * 4 / 3 + retired_.size()) * sizeof(Entries::value_type) +
-         node_counts_.size();
+         nodes_.get_byte_size();
 }
 
 void PropertyIndex::erase_expired_entries(UndoPosition horizon, WorkBudget& budget) {
   for (; budget > 0 && has_expired_entries(horizon); budget -= 50) {
     const auto found = entries_.find(retired_.front().first);
     if (found != entries_.end() && found->second == retired_.front().second) {
-      std::uint8_t& count = node_counts_[get_count_index(found->first.node_low)];
-      if (count != kMaxNodeCount) --count;
+      nodes_.remove_key(found->first.node_low);
       entries_.erase(found);
     }
     retired_.pop_front();

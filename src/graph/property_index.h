@@ -7,9 +7,8 @@
 #include <cstdint>
 #include <deque>
 #include <utility>
-#include <vector>
 
-#include "base/hash.h"
+#include "graph/node_filter.h"
 #include "graph/scan.h"
 #include "graph/undo_log.h"
 
@@ -42,9 +41,7 @@ class PropertyIndex {
                         bool is_descending, std::span<IndexKey> keys) const;
   // False only if `node` has no entry. Most nodes of a sparse index are rejected in one cached
   // read.
-  bool may_contain_node(const NodeKey& node) const {
-    return !node_counts_.empty() && node_counts_[get_count_index(node.low)] != 0;
-  }
+  bool may_contain_node(const NodeKey& node) const { return nodes_.may_contain_key(node.low); }
   std::size_t estimate_bytes() const;
 
   bool has_expired_entries(UndoPosition horizon) const {
@@ -56,16 +53,10 @@ class PropertyIndex {
   UndoPosition ready_position = kNever;
 
  private:
-  static constexpr int kCountIndexBits = 15;
-
-  static std::size_t get_count_index(std::uint64_t node_low) {
-    return node_low * kGoldenRatioBits >> (64 - kCountIndexBits);
-  }
   void write_entry(const IndexKey& key, UndoPosition position);
 
   Entries entries_;
-  // A counting filter of the entries' nodes. A count that has reached its maximum stays there.
-  std::vector<std::uint8_t> node_counts_;
+  NodeFilter nodes_;  // Of `entries_`.
   std::deque<std::pair<IndexKey, UndoPosition>> retired_;
 };
 

@@ -71,12 +71,11 @@ NodeView Snapshot::find_node(const NodeKey& key) const {
 }
 
 Scalar Snapshot::get_replicated_property(const NodeKey& key, PropertyId property) const {
+  // Such a property is sparse. Testing both filters avoids an unpredictable branch on the owner.
+  const PropertyIndex* index = find_ready_index(*store_, *state_, key.label, property);
+  const bool may_be_remote = store_->remote_nodes.may_contain_key(key.low);
+  if (index != nullptr && !index->may_contain_node(key) && !may_be_remote) return {};
   const NodeRole role = store_->is_owner(key) ? NodeRole::kOwned : NodeRole::kRemote;
-  if (role == NodeRole::kOwned) {
-    // The table of owned nodes is large, so a lookup costs two cache misses.
-    const PropertyIndex* index = find_ready_index(*store_, *state_, key.label, property);
-    if (index != nullptr && !index->may_contain_node(key)) return {};
-  }
   const NodeRecord* record = store_->find_node(role, key, *state_);
   return record != nullptr ? record->get_property(property, store_->log, state_->end) : Scalar{};
 }

@@ -56,6 +56,7 @@ NodeRecord* Store::create_node(NodeRole role, const NodeKey& key, std::string_vi
   record->older = table.find_record(key);
   if (record->older == nullptr) {
     table.insert_record(record);
+    if (role == NodeRole::kRemote) remote_nodes.add_key(key.low);
   } else {
     table.replace_record(record->older, record);
   }

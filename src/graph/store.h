@@ -97,6 +97,7 @@ struct Store {
   std::map<std::pair<LabelId, PropertyId>, PropertyIndex> indexes;
   // For each of Catalog::split_nodes that is owned elsewhere; kNever while it is being built.
   std::map<NodeKey, UndoPosition> fragment_ready_positions;
+  NodeFilter remote_nodes;  // The keys in the tables of NodeRole::kRemote.
   TombstoneSet tombstones;
   std::uint64_t row_count = 0;
   std::map<ReplicatedProperty, std::uint64_t> remote_value_bytes;

@@ -100,6 +100,7 @@ bool Sweeper::sweep_node(NodeRole role, const NodeKey& key, WorkBudget& budget) 
         table.replace_record(record, older);
       } else {
         table.erase_record(key);
+        if (role == NodeRole::kRemote) store_.remote_nodes.remove_key(key.low);
       }
       NodeRecord::free_record(record, store_.arena);
     } else {
