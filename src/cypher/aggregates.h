@@ -56,6 +56,8 @@ class AggregateState {
     return true;
   }
   Value get_result() const;
+  // The result of a kMin or a kMax.
+  const Value& get_extreme() const { return operand_; }
 
   void encode(ByteWriter& writer) const;
   // Merges a state that `encode` wrote, of the same function and distinctness. Malformed input

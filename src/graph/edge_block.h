@@ -129,6 +129,10 @@ class EdgeBlock {
   // Removes the rows that `filter` rejects from `selection`. The filter's range is not empty.
   void filter_rows(const CellFilter& filter, RowSelection& selection) const;
   CellRange compute_range(std::size_t column) const;
+  bool may_have_nulls(std::size_t column) const {
+    return column >= column_count_ || get_columns()[column].null_mode != kNoNulls;
+  }
+  void prefetch_row(std::size_t index) const { prefetch_bytes(get_row_address(index), row_size_); }
 
   // True if every cell of `row` fits into the existing bit fields.
   bool can_encode(RowSpan row) const;

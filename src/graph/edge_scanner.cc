@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "graph/edge_branch.h"
 #include "graph/edge_undo.h"
 
 namespace epochgraph::graph_internal {
@@ -9,6 +10,39 @@ namespace {
 
 // Following a chain is one dependent cache miss per record.
 constexpr WorkBudget kUndoRecordCost = 15;
+// Sketches pay off if they serve this many blocks of a branch, and reject three rows in four.
+constexpr std::size_t kMinSketchedBlockCount = 6;
+constexpr double kMaxSketchedSelectivity = 0.25;
+constexpr std::size_t kBlockHeaderBytes = 96;
+
+// The share of `values` that `range` covers.
+double estimate_selectivity(const CellRange& range, const CellRange& values) {
+  const auto measure = [](std::int64_t min, std::int64_t max) {
+    return static_cast<double>(static_cast<std::uint64_t>(max) - static_cast<std::uint64_t>(min)) +
+           1;
+  };
+  if (!range.intersects(values)) return 0;
+  return measure(std::max(range.min, values.min), std::min(range.max, values.max)) /
+         measure(values.min, values.max);
+}
+
+// The filter that probably rejects most rows of a child, or null if none rejects enough.
+const CellFilter* choose_sketched_filter(const EdgeBranch& branch, std::size_t index,
+                                         std::span<const CellFilter> filters) {
+  const CellFilter* best = nullptr;
+  double best_selectivity = kMaxSketchedSelectivity;
+  for (const CellFilter& filter : filters) {
+    if (filter.column == kNeighborLowColumn) return &filter;
+    if (filter.column < kKeyColumnCount) continue;
+    const CellRange values = branch.get_range(index, filter.column);
+    const double selectivity = estimate_selectivity(filter.range, values);
+    if (!values.is_empty() && selectivity <= best_selectivity) {
+      best = &filter;
+      best_selectivity = selectivity;
+    }
+  }
+  return best;
+}
 
 std::size_t find_begin_index(const EdgeBlock& block, const EdgeKey& position) {
   const bool is_before_block =
@@ -84,9 +118,17 @@ void EdgeScanner::scan_tree(EdgeTree tree, EdgeKey& position, WorkBudget& budget
                             EdgeVisitor visitor) {
   position = std::max(position, begin_);
   const bool reads_rows = !filters_.empty() || has_tombstones_ || scan_.unvisited_count == nullptr;
+  const EdgeBranch* unsketched_branch = nullptr;
   while (position < end_) {
     const BlockSearchResult found = find_block(tree, position, end_, filters_);
     if (found.block == nullptr) break;
+    if (found.parent != unsketched_branch && !filters_.empty()) {
+      if (SketchedBlocks blocks; match_sketches(found, blocks, budget)) {
+        if (!scan_sketched_blocks(found, blocks, position, budget, visitor)) return;
+        continue;
+      }
+      unsketched_branch = found.parent;
+    }
     // Adjacent blocks have about the same size.
     if (!found.successor.is_null()) {
       prefetch_bytes(found.successor.get_address(), reads_rows ? found.block->get_size() : 1);
@@ -98,12 +140,79 @@ void EdgeScanner::scan_tree(EdgeTree tree, EdgeKey& position, WorkBudget& budget
   position = kMaxEdgeKey;
 }
 
+bool EdgeScanner::match_sketches(const BlockSearchResult& first, SketchedBlocks& blocks,
+                                 WorkBudget& budget) const {
+  const EdgeBranch& branch = *first.parent;
+  const auto& children = branch.children;
+  std::array<std::uint8_t, kMaxChildCount> candidates;
+  std::size_t candidate_count = 0;
+  std::size_t index = first.child_index;
+  do {
+    candidates[candidate_count] = static_cast<std::uint8_t>(index);
+    candidate_count += branch.can_match(index, filters_) ? 1 : 0;
+  } while (++index < children.size() && !children[index].tree.is_branch() &&
+           children[index].first_key < end_);
+  if (candidate_count < kMinSketchedBlockCount) return false;
+  const CellFilter* filter =
+      choose_sketched_filter(branch, candidates[candidate_count / 2], filters_);
+  if (filter == nullptr) return false;
+  BranchSketch* sketches = store_.sketches.find_or_add_sketch(
+      branch, filter->column, store_.epochs.back().timestamp, store_.row_count);
+  if (sketches == nullptr) return false;
+
+  for (const std::uint8_t child : std::span(candidates).first(candidate_count)) {
+    const EdgeBlock& block = *children[child].tree.get_block();
+    const BlockSketch& sketch = sketches->get_block_sketch(child, block, budget);
+    const RowMask rows = sketch.match_rows(*filter);
+    if (rows == 0 && sketch.get_undo_head() < state_.end) continue;
+    prefetch_bytes(&block, kBlockHeaderBytes);
+    blocks.matches[blocks.count++] = {rows, child};
+  }
+  blocks.end_index = index;
+  return true;
+}
+
+bool EdgeScanner::scan_sketched_blocks(const BlockSearchResult& first, const SketchedBlocks& blocks,
+                                       EdgeKey& position, WorkBudget& budget, EdgeVisitor visitor) {
+  const auto& children = first.parent->children;
+  const auto get_begin_key = [&](std::size_t index) -> const EdgeKey& {
+    return index < children.size() ? children[index].first_key : first.parent_end_key;
+  };
+  const auto matches = std::span(blocks.matches).first(blocks.count);
+  for (const SketchedBlocks::Match& match : matches) {
+    const EdgeBlock& block = *children[match.child_index].tree.get_block();
+    visit_set_bits(match.rows, [&](std::size_t index) { block.prefetch_row(index); });
+  }
+  for (const SketchedBlocks::Match& match : matches) {
+    const EdgeBlock& block = *children[match.child_index].tree.get_block();
+    const EdgeKey& end_key = get_begin_key(match.child_index + 1);
+    const std::size_t begin =
+        match.child_index == first.child_index ? find_begin_index(block, position) : 0;
+    const std::size_t end = end_key <= end_ ? kMaxBlockRowCount : find_end_index(block);
+    RowSelection selection(0, 0);
+    visit_set_bits(match.rows, [&](std::size_t index) {
+      selection.indexes[selection.count] = static_cast<std::uint8_t>(index);
+      selection.count += begin <= index && index < end ? 1 : 0;
+    });
+    if (!scan_rows(block, selection, position, budget, visitor)) return false;
+    position = end_key;
+    if (budget <= 0 && position < end_) return false;
+  }
+  position = get_begin_key(blocks.end_index);
+  return budget > 0 || position >= end_;
+}
+
 bool EdgeScanner::scan_block(const EdgeBlock& block, EdgeKey& position, WorkBudget& budget,
                              EdgeVisitor visitor) {
   if (position >= end_) return true;
   if (scan_.unvisited_count == nullptr || !filters_.empty())
     prefetch_bytes(&block, block.get_size());
   RowSelection selection(find_begin_index(block, position), find_end_index(block));
+  return scan_rows(block, selection, position, budget, visitor);
+}
+
+bool EdgeScanner::scan_rows(const EdgeBlock& block, RowSelection& selection, EdgeKey& position,
+                            WorkBudget& budget, EdgeVisitor visitor) {
   budget -= 5 + static_cast<WorkBudget>(selection.count) / 4;
   for (const CellFilter& filter : filters_) {
     if (selection.count > 0) block.filter_rows(filter, selection);

@@ -5,6 +5,7 @@
 
 #include <absl/container/inlined_vector.h>
 
+#include "graph/edge_branch.h"
 #include "graph/snapshot.h"
 #include "graph/store.h"
 
@@ -58,7 +59,26 @@ class EdgeScanner {
     std::size_t column;
     const ValueRange* range;
   };
+  // Of some consecutive children of a branch, those that might have matching rows.
+  struct SketchedBlocks {
+    struct Match {
+      RowMask rows;
+      std::size_t child_index;
+    };
+    std::array<Match, kMaxChildCount> matches;
+    std::size_t count = 0;
+    std::size_t end_index = 0;  // Of the consecutive children.
+  };
 
+  // Tests `first` and its next siblings. Returns false if a plain scan of them is better.
+  bool match_sketches(const BlockSearchResult& first, SketchedBlocks& blocks,
+                      WorkBudget& budget) const;
+  // Returns false if the visitor or the budget stops the scan.
+  bool scan_sketched_blocks(const BlockSearchResult& first, const SketchedBlocks& blocks,
+                            EdgeKey& position, WorkBudget& budget, EdgeVisitor visitor);
+  // As scan_block. `selection` has every current row from `position` that might match.
+  bool scan_rows(const EdgeBlock& block, RowSelection& selection, EdgeKey& position,
+                 WorkBudget& budget, EdgeVisitor visitor);
   void add_filter(std::size_t column, const ValueRange& range, bool accepts_null = false);
   void add_key_filters();
   // The oldest undo record after the epoch of each key from `begin`, in key order.

@@ -3,92 +3,13 @@
 #include <algorithm>
 #include <array>
 
+#include "graph/edge_branch.h"
 #include "graph/edge_undo.h"
 
 namespace epochgraph::graph_internal {
 
-struct EdgeBranch {
-  struct Child {
-    EdgeKey first_key;  // Meaningless for the first child.
-    EdgeTree tree;
-  };
-
-  explicit EdgeBranch(Arena& arena) : children(&arena), ranges(&arena) {}
-
-  std::size_t find_child(const EdgeKey& key) const {
-    const std::size_t last_index = children.size() - 1;
-    if (last_index == 0 || children[last_index].first_key <= key) return last_index;
-    std::size_t index = count_preceding_keys(last_index, key, [&](std::size_t probe) {
-      const EdgeKey& first_key = children[probe + 1].first_key;
-      return std::pair(first_key.id, first_key.neighbor_low);
-    });
-    while (children[index + 1].first_key <= key) ++index;
-    return index;
-  }
-
-  // The ranges of the non-null cells of the columns from kKeyColumnCount.
-  std::span<CellRange> get_ranges(std::size_t index) {
-    return {ranges.data() + index * range_count, range_count};
-  }
-
-  bool can_match(std::size_t index, std::span<const CellFilter> filters) const {
-    return std::ranges::all_of(filters, [&](const CellFilter& filter) {
-      if (filter.column < kKeyColumnCount || filter.accepts_null) return true;
-      const std::size_t offset = filter.column - kKeyColumnCount;
-      return offset < range_count && ranges[index * range_count + offset].intersects(filter.range);
-    });
-  }
-
-  void reserve_ranges(std::size_t count) {
-    if (count <= range_count) return;
-    std::pmr::vector<CellRange> widened(children.size() * count, ranges.get_allocator());
-    for (std::size_t index = 0; index < children.size(); ++index) {
-      std::ranges::copy(get_ranges(index), widened.data() + index * count);
-    }
-    ranges = std::move(widened);
-    range_count = count;
-  }
-
-  void include_row(std::size_t index, RowSpan row) {
-    reserve_ranges(row.size() - kKeyColumnCount);
-    for (std::size_t column = kKeyColumnCount; column < row.size(); ++column) {
-      get_ranges(index)[column - kKeyColumnCount].include_cell(row[column]);
-    }
-  }
-
-  void include_ranges(std::size_t index, std::span<const CellRange> other) {
-    reserve_ranges(other.size());
-    for (std::size_t offset = 0; offset < other.size(); ++offset) {
-      get_ranges(index)[offset].include_range(other[offset]);
-    }
-  }
-
-  void insert_child(std::size_t index, const Child& child) {
-    // Children are added rarely, so the vectors grow without spare capacity.
-    children.reserve(children.size() + 1);
-    ranges.reserve(ranges.size() + range_count);
-    children.insert(children.begin() + static_cast<std::ptrdiff_t>(index), child);
-    ranges.insert(ranges.begin() + static_cast<std::ptrdiff_t>(index * range_count), range_count,
-                  CellRange{});
-  }
-
-  void erase_children(std::size_t begin, std::size_t end) {
-    children.erase(children.begin() + static_cast<std::ptrdiff_t>(begin),
-                   children.begin() + static_cast<std::ptrdiff_t>(end));
-    ranges.erase(ranges.begin() + static_cast<std::ptrdiff_t>(begin * range_count),
-                 ranges.begin() + static_cast<std::ptrdiff_t>(end * range_count));
-  }
-
-  std::pmr::vector<Child> children;  // At least two.
-  std::pmr::vector<CellRange> ranges;
-  std::size_t range_count = 0;  // Per child.
-};
-
 namespace {
 
-static_assert(sizeof(EdgeBranch) <= EdgeTree::kBranchBytes);
-
-constexpr std::size_t kMaxChildCount = 32;
 // Bounds the cost of an update if rows are wide.
 constexpr std::size_t kMaxBlockCellCount = 16 * kMaxBlockRowCount;
 
@@ -112,6 +33,12 @@ BlockSearchResult find_block(EdgeTree tree, const EdgeKey& begin, const EdgeKey&
     if (branch.can_match(index, filters)) {
       BlockSearchResult result = find_block(branch.children[index].tree, begin, end, filters);
       result.end_key = std::min(result.end_key, end_key);
+      if (result.parent == nullptr) {
+        result.parent = &branch;
+        result.child_index = index;
+      } else {
+        result.parent_end_key = std::min(result.parent_end_key, end_key);
+      }
       if (result.successor.is_null() && end_key < end && branch.can_match(index + 1, filters)) {
         result.successor = branch.children[index + 1].tree;
       }
@@ -145,6 +72,7 @@ void evacuate_branches(EdgeTree& root, const EdgeKey& key, Arena& arena) {
     if (arena.must_move(branch, sizeof(EdgeBranch))) {
       allocator.delete_object(
           std::exchange(branch, allocator.new_object<EdgeBranch>(std::move(*branch))));
+      branch->unchanged_children = 0;
       *slot = EdgeTree(branch);
     }
     evacuate_vector(branch->children);
@@ -169,6 +97,7 @@ EdgeTreeEditor::EdgeTreeEditor(EdgeTree& root, const EdgeKey& key, Arena& arena,
     EdgeBranch* branch = slot_->get_branch();
     const std::size_t index = branch->find_child(key);
     path_.push_back({branch, index});
+    branch->mark_changed(index);
     slot_ = &branch->children[index].tree;
   }
 }
@@ -272,10 +201,12 @@ void EdgeTreeEditor::insert_sibling(std::size_t depth, const EdgeKey& first_key,
   compute_ranges(branch, parent.index + 1);
   for (std::size_t level = 0; level + 1 < depth; ++level) {
     path_[level].branch->include_ranges(path_[level].index, branch.get_ranges(parent.index + 1));
+    path_[level].branch->non_null_columns &= branch.non_null_columns;
   }
   if (branch.children.size() < kMaxChildCount) return;
 
   EdgeBranch& upper_half = *create_branch(arena_);
+  upper_half.non_null_columns = branch.non_null_columns;
   constexpr std::size_t kSplitIndex = kMaxChildCount / 2;
   for (std::size_t index = kSplitIndex; index < kMaxChildCount; ++index) {
     upper_half.insert_child(index - kSplitIndex, branch.children[index]);
@@ -292,6 +223,7 @@ void EdgeTreeEditor::compute_ranges(EdgeBranch& branch, std::size_t index) {
   const EdgeTree tree = branch.children[index].tree;
   if (tree.is_branch()) {
     EdgeBranch& child = *tree.get_branch();
+    branch.non_null_columns &= child.non_null_columns;
     for (std::size_t child_index = 0; child_index < child.children.size(); ++child_index) {
       branch.include_ranges(index, child.get_ranges(child_index));
     }
@@ -299,6 +231,8 @@ void EdgeTreeEditor::compute_ranges(EdgeBranch& branch, std::size_t index) {
   }
   const EdgeBlock& block = *tree.get_block();
   branch.reserve_ranges(block.get_column_count() - kKeyColumnCount);
+  branch.include_nulls(block.get_column_count(),
+                       [&](std::size_t column) { return block.may_have_nulls(column); });
   for (std::size_t column = kKeyColumnCount; column < block.get_column_count(); ++column) {
     branch.get_ranges(index)[column - kKeyColumnCount] = block.compute_range(column);
   }
@@ -344,6 +278,7 @@ void EdgeTreeEditor::merge_block(RowBuffer& scratch) {
   EdgeBlock::free_block(first, arena_);
   predecessor = EdgeTree(EdgeBlock::create_block(scratch, 0, row_count, arena_));
   predecessor.get_block()->undo = undo;
+  branch->mark_changed(index - 1);
   branch->include_ranges(index - 1, branch->get_ranges(index));
   remove_block();
 }

@@ -1,7 +1,8 @@
 // An adjacency list is one EdgeBlock, or a B+ tree whose leaves are blocks. Each branch knows the
 // range of every column of each child, so a scan skips the subtrees that cannot match.
 // Invariants: a block's undo chain has the records of exactly the keys that lead to the block. A
-// range covers the child's rows and the old rows in its undo chains.
+// range covers the child's rows and the old rows in its undo chains. A block changes only through
+// an EdgeTreeEditor, with no read since the editor's construction; see SketchCache.
 #pragma once
 
 #include <absl/container/inlined_vector.h>
@@ -52,6 +53,9 @@ struct BlockSearchResult {
   const EdgeBlock* block = nullptr;
   EdgeKey end_key = kMaxEdgeKey;  // Where the next block's keys begin.
   EdgeTree successor;             // The next sibling, if the search would go on to it.
+  const EdgeBranch* parent = nullptr;
+  std::size_t child_index = 0;
+  EdgeKey parent_end_key = kMaxEdgeKey;
 };
 
 // Finds the first block for keys in [begin, end) that might have rows that pass `filters`.

@@ -125,7 +125,8 @@ void NodeTable::erase_record(const NodeKey& key) {
   }
 }
 
-bool NodeTable::read_segment(Position& position, std::vector<Entry>& entries) const {
+bool NodeTable::read_segment(Position& position, std::vector<Entry>& entries,
+                             RecordSelector selector) const {
   entries.clear();
   if (directory_.empty()) return false;
   const Segment& segment = get_segment(position.hash);
@@ -135,10 +136,12 @@ bool NodeTable::read_segment(Position& position, std::vector<Entry>& entries) co
     records[count] = get_record(slot);
     count += slot != 0 ? 1 : 0;
   }
-  for (NodeRecord* record : std::span(records).first(count)) __builtin_prefetch(record);
-  entries.reserve(count);
   for (NodeRecord* record : std::span(records).first(count)) {
     prefetch_bytes(record, kRecordPrefetchBytes);
+  }
+  count = selector(std::span(records).first(count));
+  entries.reserve(count);
+  for (NodeRecord* record : std::span(records).first(count)) {
     const Position record_position{compute_hash(record->key), record->key.high};
     if (record_position >= position) entries.push_back({record_position, record});
   }

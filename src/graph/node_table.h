@@ -3,6 +3,8 @@
 // same on every replica.
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <cstdint>
 #include <vector>
 
@@ -57,7 +59,12 @@ class NodeTable {
 
   // Replaces `entries` with the sorted entries of one segment from `position`, and moves
   // `position` to the next segment. Returns false if there is none.
-  bool read_segment(Position& position, std::vector<Entry>& entries) const;
+  bool read_segment(Position& position, std::vector<Entry>& entries) const {
+    return read_segment(position, entries, [](std::span<NodeRecord*> all) { return all.size(); });
+  }
+  // The same for the records that `selector` moves to the front; it returns their number.
+  using RecordSelector = absl::FunctionRef<std::size_t(std::span<NodeRecord*>)>;
+  bool read_segment(Position& position, std::vector<Entry>& entries, RecordSelector selector) const;
 
  private:
   static constexpr std::size_t kSlotCount = 256;

@@ -68,6 +68,7 @@ void Partition::advance_horizon(Epoch epoch) {
   Store& store = components_->store;
   while (store.epochs.size() > 1 && store.epochs.front().epoch < epoch) store.epochs.pop_front();
   store.log.advance_start(store.epochs.front().end);
+  store.sketches.drop_unused_sketches(store.epochs.back().timestamp);
 }
 
 bool Partition::has_maintenance_work() const {
@@ -131,6 +132,7 @@ PartitionStatistics Partition::get_statistics() const {
       .graph_bytes = store.arena.get_reserved_bytes(),
       .graph_used_bytes = store.arena.get_used_bytes(),
       .version_bytes = store.log.get_reserved_bytes(),
+      .index_bytes = store.sketches.get_byte_count(),
   };
   for (const auto& [target, index] : store.indexes)
     statistics.index_bytes += index.estimate_bytes();

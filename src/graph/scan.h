@@ -5,6 +5,7 @@
 #include <cstdint>
 #include <optional>
 #include <span>
+#include <vector>
 
 #include "model/node_key.h"
 #include "model/scalar.h"
@@ -53,6 +54,16 @@ struct EdgeScan {
   std::uint64_t* unvisited_count = nullptr;
 };
 
+// Nodes that a label scan may skip: it can still visit some of them.
+struct NodePrefilter {
+  struct List {
+    AdjacencyKey key;
+    std::vector<PropertyFilter> filters;
+  };
+  std::vector<PropertyFilter> properties;  // A node that fails one of these.
+  std::vector<List> lists;  // If there are any, a node that has a matching edge in none of them.
+};
+
 // The position of a scan, as a key. It stays exact while later epochs are applied and maintenance
 // runs. A default cursor is at the start; resume with the same epoch and parameters. It is valid on
 // every replica of the partition, subject to Snapshot::can_scan_index.
@@ -66,7 +77,7 @@ struct ScanCursor {
 };
 
 // Remaining work of a step. One unit is about 10 ns, the cost of visiting one edge. A step may
-// overdraw its budget by one block, and always makes progress.
+// overdraw its budget by one block or by the sketches of one branch, and always makes progress.
 using WorkBudget = std::int64_t;
 
 }  // namespace epochgraph

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "graph/edge_scanner.h"
+#include "graph/node_prefilter.h"
 #include "graph/prefetcher.h"
 #include "graph/store.h"
 
@@ -18,6 +19,7 @@ namespace {
 using CursorWords = decltype(ScanCursor::position);
 
 constexpr WorkBudget kNodeCost = 10;
+constexpr WorkBudget kScannedNodeCost = 5;
 constexpr std::size_t kNodeLookahead = 8;
 constexpr std::size_t kListPrefetchBytes = 192;
 constexpr std::size_t kIndexBatchSize = 16;
@@ -81,15 +83,21 @@ Scalar Snapshot::get_replicated_property(const NodeKey& key, PropertyId property
 }
 
 void Snapshot::scan_nodes(LabelId label, ScanCursor& cursor, WorkBudget& budget,
-                          NodeVisitor visitor,
-                          const std::optional<AdjacencyKey>* prefetched_list) const {
+                          NodeVisitor visitor, const std::optional<AdjacencyKey>* prefetched_list,
+                          const NodePrefilter* prefilter) const {
   const NodeTable& table = store_->get_table(NodeRole::kOwned, label);
   std::vector<NodeTable::Entry> entries;
+  std::optional<SegmentFilter> filter;
+  if (prefilter != nullptr) filter.emplace(*store_, *state_, *prefilter);
+  if (prefilter != nullptr && !prefilter->lists.empty()) prefetched_list = nullptr;
+  const auto select_records = [&](std::span<NodeRecord*> records) {
+    budget -= kScannedNodeCost * std::ssize(records) + 1;
+    return filter ? filter->select_records(records) : records.size();
+  };
   while (!cursor.is_done()) {
     cursor.state = ScanCursor::State::kInTable;
     NodeTable::Position position{cursor.position[0], cursor.position[1]};
-    const bool has_more = table.read_segment(position, entries);
-    budget -= kNodeCost * std::ssize(entries) + 1;
+    const bool has_more = table.read_segment(position, entries, select_records);
     for (const NodeTable::Entry& entry : entries) {
       if (prefetched_list != nullptr && *prefetched_list) {
         const NodeTable::Entry& later = entries[std::min<std::size_t>(

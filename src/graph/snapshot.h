@@ -93,7 +93,8 @@ class Snapshot {
   // While `*prefetched_list` is set, which the visitor may change, that list of the next nodes is
   // loaded into the CPU cache.
   void scan_nodes(LabelId label, ScanCursor& cursor, WorkBudget& budget, NodeVisitor visitor,
-                  const std::optional<AdjacencyKey>* prefetched_list = nullptr) const;
+                  const std::optional<AdjacencyKey>* prefetched_list = nullptr,
+                  const NodePrefilter* prefilter = nullptr) const;
   // Visits those of them that match `filter`, in no specified order. Exact for any property: it
   // filters a scan of the label if the property has no index, or if the index is being built.
   // Requires can_scan_index(label, filter.property, cursor). An index is read from its lowest

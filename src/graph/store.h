@@ -15,6 +15,7 @@
 #include "graph/edge_row.h"
 #include "graph/node_table.h"
 #include "graph/property_index.h"
+#include "graph/sketch_cache.h"
 #include "graph/tombstone_set.h"
 #include "graph/undo_log.h"
 #include "model/catalog.h"
@@ -99,6 +100,7 @@ struct Store {
   std::map<NodeKey, UndoPosition> fragment_ready_positions;
   NodeFilter remote_nodes;  // The keys in the tables of NodeRole::kRemote.
   TombstoneSet tombstones;
+  mutable SketchCache sketches;  // Filled by reads.
   std::uint64_t row_count = 0;
   std::map<ReplicatedProperty, std::uint64_t> remote_value_bytes;
 

@@ -52,7 +52,7 @@ class BranchPlanner {
     if (match.is_optional) {
       plan_optional_match(match);
     } else {
-      plan_match(builder_, match);
+      plan_match(builder_, match, find_grouped_node(match, remaining_.subspan(1)));
     }
   }
 

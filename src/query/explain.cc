@@ -71,6 +71,7 @@ class PlanPrinter {
     lines_.push_back(
         fmt::format("  {:2} => {}", stage.operators.size(), std::visit(format_any, stage.sink)));
     if (stage.local_next_stage) lines_.back() += ", keeping the best groups";
+    if (stage.grouped_scan) lines_.back() += " of each partition";
   }
 
   std::string format_slot(Slot slot) const {
@@ -164,10 +165,12 @@ class PlanPrinter {
            format_expression(unwind.list) + format_clause("as", format_slots(unwind.slots));
   }
   std::string format_part(const ScanNodesOperator& scan) const {
-    return fmt::format("{} {}:{}{}{}{}", scan.index_property ? "IndexScan" : "LabelScan",
+    return fmt::format("{} {}:{}{}{}{}{}{}", scan.index_property ? "IndexScan" : "LabelScan",
                        format_slot(scan.node), format_labels(scan.labels),
                        format_clause("on", scan.index_property.value_or("")),
                        format_clause("where", format_ranges(scan.ranges)),
+                       format_clause("prefiltered by", format_ranges(scan.prefilter.ranges)),
+                       scan.prefilter.lists.empty() ? "" : ", with matching edges",
                        scan.sort_key ? ", bounded by the limit" : "");
   }
   std::string format_part(const LoadNodeOperator& load) const {

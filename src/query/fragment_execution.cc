@@ -3,6 +3,7 @@
 #include <xxhash.h>
 
 #include "base/codec.h"
+#include "query/group_selector.h"
 #include "query/group_table.h"
 #include "query/local_partitions.h"
 #include "query/local_subqueries.h"
@@ -67,6 +68,7 @@ class FragmentExecution::Implementation final : public PipelineHost {
     subqueries_.clear();
     if (sink_ != nullptr) sink_->clear();
     if (next_stage_ != nullptr) group_table_.clear();
+    if (std::exchange(selects_groups_, false)) group_selector_->clear();
     next_stage_ = nullptr;
     sink_ = nullptr;
     frame_.clear();
@@ -110,7 +112,7 @@ class FragmentExecution::Implementation final : public PipelineHost {
         header.page_bytes, static_cast<std::size_t>(context_.settings.max_reply_bytes) / 4);
     frame_.resize(plan_->slots.size());
     decode_slots(reader, context_.get_schema(), stage.global_slots[header.first_operator], frame_);
-    if (header.has_all_rows) {
+    if (has_next_stage_values(stage, header)) {
       require_well_formed(stage.local_next_stage.has_value());
       next_stage_ = &plan_->stages[*stage.local_next_stage];
       decode_slots(reader, context_.get_schema(), next_stage_->global_slots[0], frame_);
@@ -118,8 +120,17 @@ class FragmentExecution::Implementation final : public PipelineHost {
     phase_ = Phase::kRunning;
     sink_ = start_sink(stage);
     pipeline_.start(stage, sink_);
+    if (next_stage_ != nullptr && stage.grouped_scan) start_group_selector(stage);
     reply_.push_back(static_cast<char>(ReplyKind::kRows));
     while (!reader.is_at_end()) load_row(stage, reader);
+  }
+
+  void start_group_selector(const Stage& stage) {
+    if (!group_selector_) {
+      group_selector_ = std::make_unique<GroupSelector>(context_, frame_, *this, group_table_);
+    }
+    selects_groups_ = true;
+    group_selector_->start(stage);
   }
 
   void load_row(const Stage& stage, ByteReader& reader) {
@@ -128,7 +139,11 @@ class FragmentExecution::Implementation final : public PipelineHost {
     const PartitionId partition(static_cast<std::uint32_t>(number));
     const std::string_view row = reader.read_string();
     if (partitions_.find_snapshot(partition) != nullptr) {
-      pipeline_.accept_row(decode_row(context_.get_schema(), stage, row, frame_), partition);
+      const DecodedRow decoded = decode_row(context_.get_schema(), stage, row, frame_);
+      if (selects_groups_ && decoded.operator_index != stage.grouped_scan) {
+        group_selector_->mark_batch_incomplete();
+      }
+      pipeline_.accept_row(decoded, partition);
     } else {
       // This replica lags or recovers. The row comes first in a later request, which waits for it.
       forward_row(Destination::make_partition(partition, true), row);
@@ -156,10 +171,10 @@ class FragmentExecution::Implementation final : public PipelineHost {
   // Spends the context's budget, or completes the reply.
   void run_step() {
     if (phase_ == Phase::kRunning) {
-      if (pipeline_.run()) {
+      if (selects_groups_ ? group_selector_->run_rows(pipeline_, reply_) : pipeline_.run()) {
         phase_ = Phase::kEncoding;
         // If no row has left this server, the groups are complete.
-        if (next_stage_ != nullptr && reply_.size() == 1) start_next_stage();
+        if (next_stage_ != nullptr && !selects_groups_ && reply_.size() == 1) start_next_stage();
       } else if (is_page_full()) {
         pipeline_.defer_rows();
         phase_ = Phase::kEncoding;
@@ -172,10 +187,13 @@ class FragmentExecution::Implementation final : public PipelineHost {
         phase_ = Phase::kEncoding;
       }
     }
+    if (phase_ == Phase::kEncoding && encode_results()) finish_reply();
+  }
+
+  bool encode_results() {
+    if (selects_groups_) return group_selector_->encode_results(reply_);
     ByteWriter writer(reply_);
-    if (phase_ == Phase::kEncoding && (sink_ == nullptr || sink_->encode_partial(writer))) {
-      finish_reply();
-    }
+    return sink_ == nullptr || sink_->encode_partial(writer);
   }
 
   void start_next_stage() {
@@ -186,8 +204,9 @@ class FragmentExecution::Implementation final : public PipelineHost {
   }
 
   bool is_page_full() const {
-    return reply_.size() + (sink_ != nullptr ? sink_->get_byte_count() / kSinkExpansion : 0) >
-           page_bytes_;
+    const std::size_t sink_bytes = (sink_ != nullptr ? sink_->get_byte_count() : 0) +
+                                   (selects_groups_ ? group_selector_->get_byte_count() : 0);
+    return reply_.size() + sink_bytes / kSinkExpansion > page_bytes_;
   }
 
   void check_reply_size() const {
@@ -216,6 +235,7 @@ class FragmentExecution::Implementation final : public PipelineHost {
   }
 
   void forward_row(Destination destination, std::string_view row) override {
+    if (selects_groups_) group_selector_->mark_batch_incomplete();
     ByteWriter writer(reply_);
     writer.write_varint(destination.get_tag());
     writer.write_string(row);
@@ -237,7 +257,9 @@ class FragmentExecution::Implementation final : public PipelineHost {
   GroupTable group_table_{context_};
   OutputCollector output_{context_};
   Sink* sink_ = nullptr;
-  const Stage* next_stage_ = nullptr;  // Set if the request has all rows of its stage.
+  const Stage* next_stage_ = nullptr;  // Set if the request may run it.
+  std::unique_ptr<GroupSelector> group_selector_;
+  bool selects_groups_ = false;
   Phase phase_ = Phase::kRunning;
   std::size_t page_bytes_ = 0;
   std::string reply_;

@@ -3,9 +3,10 @@
 #include <absl/cleanup/cleanup.h>
 
 #include <algorithm>
-#include <cmath>
 
 #include "query/graph_values.h"
+#include "query/scan_prefilter.h"
+#include "query/value_ranges.h"
 
 namespace epochgraph {
 namespace {
@@ -15,46 +16,6 @@ using Kind = FieldAccess::Kind;
 constexpr WorkBudget kSeekCost = 20;
 // A scan with a PushedSortKey pauses after this many rows, to resume with a tighter bound.
 constexpr int kRowsPerSortBound = 32;
-
-enum class Narrowing : std::uint8_t { kExact, kInexact, kEmpty };
-
-// Restricts `range` to the values of `type` that satisfy `comparison` with `bound`.
-Narrowing narrow_range(ValueRange& range, ScalarType type, BinaryOperator comparison,
-                       const Value& bound) {
-  if (bound.is_float() && std::isnan(bound.get_float())) return Narrowing::kEmpty;
-  const std::optional<Scalar> scalar = convert_to_scalar(bound, type);
-  const bool is_equality = comparison == BinaryOperator::kEqual;
-  if (!scalar) {
-    const bool is_numeric = type == ScalarType::kInt || type == ScalarType::kFloat;
-    return is_numeric && bound.is_number() && !is_equality ? Narrowing::kInexact
-                                                           : Narrowing::kEmpty;
-  }
-  const bool is_greater = comparison == BinaryOperator::kGreater;
-  const bool is_less = comparison == BinaryOperator::kLess;
-  const bool sets_lower = !is_less && comparison != BinaryOperator::kLessOrEqual;
-  const bool sets_upper = !is_greater && comparison != BinaryOperator::kGreaterOrEqual;
-  if ((sets_lower && !range.lower.is_null()) || (sets_upper && !range.upper.is_null())) {
-    return Narrowing::kInexact;
-  }
-  if (sets_lower) std::tie(range.lower, range.includes_lower) = std::pair(*scalar, !is_greater);
-  if (sets_upper) std::tie(range.upper, range.includes_upper) = std::pair(*scalar, !is_less);
-  return Narrowing::kExact;
-}
-
-// Excludes the values that sort after `bound`. Returns false, and changes nothing, unless the order
-// of `type` in a sort is that of a ValueRange.
-bool narrow_to_sort_bound(ValueRange& range, ScalarType type, bool is_descending,
-                          const Value& bound) {
-  if (type != ScalarType::kInt && type != ScalarType::kTimestamp) return false;
-  const std::optional<Scalar> scalar = convert_to_scalar(bound, type);
-  if (!scalar) return false;
-  Scalar& end = is_descending ? range.lower : range.upper;
-  if (end.is_null() || (is_descending ? end.bits < scalar->bits : end.bits > scalar->bits)) {
-    end = *scalar;
-    (is_descending ? range.includes_lower : range.includes_upper) = true;
-  }
-  return true;
-}
 
 Value read_scalar_field(const EdgeView& edge, const FieldAccess& field) {
   return Value::from_scalar(field.kind == Kind::kId ? edge.get_id()
@@ -111,14 +72,10 @@ bool GraphReader::prepare_filters(const ExpandOperator& expand, const AdjacencyA
   for (std::size_t index = 0; index < expand.ranges.size(); ++index) {
     const FieldAccess& field = list.range_fields[index];
     if (field.kind == Kind::kAbsent) return false;
-    ValueRange* range = &edge_id_range_;
-    if (field.kind == Kind::kProperty) {
-      const auto filter = std::ranges::find(filters_, field.property, &PropertyFilter::property);
-      range =
-          filter != filters_.end() ? &filter->range : &filters_.emplace_back(field.property).range;
-    }
+    ValueRange& range = field.kind == Kind::kProperty ? find_or_add_range(filters_, field.property)
+                                                      : edge_id_range_;
     const BinaryOperator comparison = expand.ranges[index].comparison;
-    const Narrowing narrowing = narrow_range(*range, field.type, comparison, bounds_[index]);
+    const Narrowing narrowing = narrow_range(range, field.type, comparison, bounds_[index]);
     if (narrowing == Narrowing::kEmpty) return false;
     if (narrowing == Narrowing::kInexact) {
       residual_ranges_.push_back({&field, comparison, &bounds_[index]});
@@ -320,7 +277,9 @@ bool GraphReader::scan_nodes(const ScanNodesOperator& scan, const Snapshot& snap
     const WorkBudget initial_budget = std::max<WorkBudget>(context_.budget, 1);
     WorkBudget budget = initial_budget;
     if (!scan.index_property) {
-      snapshot.scan_nodes(label, cursor.scan, budget, visit_node, &prefetched_list_);
+      const PreparedPrefilter prefilter(scan.prefilter, context_.get_schema(), label, frame_);
+      snapshot.scan_nodes(label, cursor.scan, budget, visit_node, &prefetched_list_,
+                          prefilter.get_filter());
     } else if (std::optional<PropertyFilter> filter = prepare_index_filter(scan, label)) {
       if (!snapshot.can_scan_index(label, filter->property, cursor.scan)) {
         throw_error(ErrorCode::kUnavailable,

@@ -46,7 +46,13 @@ class GroupTable final : public Sink {
   // Returns the index of the frame's group, which exists afterwards even if it gets no row.
   std::size_t find_or_add_group(const Frame& frame);
 
+  std::size_t get_group_count() const { return states_.get_row_count(); }
+
   void add_row(const Frame& frame) override;
+  // The minimum or maximum so far, in a stage with a PushedSortKey.
+  const Value* find_sort_bound() const override {
+    return get_group_count() > 0 ? &states_.get_row(0)[0].get_extreme() : nullptr;
+  }
   void count_rows(const Frame& frame, std::uint64_t row_count) override;
   std::size_t get_byte_count() const override {
     return groups_.get_rows().get_byte_count() + memory_.get_byte_count();

@@ -61,7 +61,10 @@ class MatchPlanner {
     }
   }
 
-  void plan_clause() {
+  void plan_clause(std::optional<Slot> preferred_start) {
+    const auto preferred = std::ranges::find_if(
+        nodes_, [&](const NodePattern* node) { return node->variable.value == preferred_start; });
+    if (preferred != nodes_.end()) std::rotate(nodes_.begin(), preferred, preferred + 1);
     MatchProgress progress;
     progress.unbound_variables = list_match_variables(match_).assigned;
     for (const Expression& predicate : match_.predicates) {
@@ -427,8 +430,9 @@ MatchVariables list_match_variables(const MatchClause& match) {
   return variables;
 }
 
-void plan_match(PlanBuilder& builder, const MatchClause& match) {
-  MatchPlanner(builder, match).plan_clause();
+void plan_match(PlanBuilder& builder, const MatchClause& match,
+                std::optional<Slot> preferred_start) {
+  MatchPlanner(builder, match).plan_clause(preferred_start);
 }
 
 }  // namespace epochgraph

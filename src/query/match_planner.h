@@ -19,7 +19,8 @@ struct MatchVariables {
 
 MatchVariables list_match_variables(const MatchClause& match);
 
-// Ignores match.is_optional.
-void plan_match(PlanBuilder& builder, const MatchClause& match);
+// Ignores match.is_optional. Among equally selective starts, `preferred_start` is chosen.
+void plan_match(PlanBuilder& builder, const MatchClause& match,
+                std::optional<Slot> preferred_start = std::nullopt);
 
 }  // namespace epochgraph

@@ -37,8 +37,9 @@ class Pipeline {
   void push_row(std::uint32_t operator_index, std::uint64_t row_count = 1);
   // Queues the frame's row, which a sub-request addressed to the local `partition`.
   void accept_row(const DecodedRow& row, PartitionId partition);
-  // Works until the context's budget is spent. Returns true if no row is left to run.
-  bool run();
+  // Works until the context's budget is spent. Returns true if no row is left to run at the
+  // operators from `first_index`; the rows of earlier ones wait.
+  bool run(std::uint32_t first_index = 0);
   bool has_queued_rows() const { return pending_end_ > 0; }
 
   // Forwards every queued or partly processed row as a deferred row.

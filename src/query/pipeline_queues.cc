@@ -47,8 +47,8 @@ void Pipeline::accept_row(const DecodedRow& row, PartitionId partition) {
   enqueue_row(index, partition, row.cursor ? &*row.cursor : nullptr);
 }
 
-bool Pipeline::run() {
-  while (pending_end_ > 0 && (sink_ == nullptr || !sink_->is_complete())) {
+bool Pipeline::run(std::uint32_t first_index) {
+  while (pending_end_ > first_index && (sink_ == nullptr || !sink_->is_complete())) {
     const std::uint32_t index = pending_end_ - 1;
     OperatorState& state = states_[index];
     const bool is_resuming = state.active_row.get_row_count() > 0;

@@ -84,11 +84,27 @@ struct UnwindOperator {
   std::optional<std::uint32_t> optional_subplan;
 };
 
-// The stage keeps only its best rows, and one of an operator's loads is their first sort key. Once
-// the sink is full, its worst row bounds the values that are worth reading.
+// The stage keeps only its best rows, and one of an operator's loads is their first sort key, or
+// the argument of the only aggregate, min() or max(). Once the sink is full, its worst row bounds
+// the values that are worth reading.
 struct PushedSortKey {
   std::uint32_t load = 0;
   bool is_descending = false;
+};
+
+struct AdjacencyAccess {
+  LabelId source_label;
+  AdjacencyKey key;
+  std::vector<FieldAccess> load_fields;   // One per load.
+  std::vector<FieldAccess> range_fields;  // One per range.
+};
+
+// What the operators behind a label scan require of a node. All bounds are literals or global
+// slots.
+struct PrefilterPlan {
+  std::vector<RangePredicate> ranges;  // The comparison may also be STARTS WITH.
+  std::vector<AdjacencyAccess> lists;  // Of the next expansion, with its `edge_ranges`.
+  std::vector<RangePredicate> edge_ranges;
 };
 
 // Runs on every partition.
@@ -99,6 +115,7 @@ struct ScanNodesOperator {
   std::optional<std::string> index_property;
   std::vector<RangePredicate> ranges;
   std::optional<PushedSortKey> sort_key;  // It is `index_property`.
+  PrefilterPlan prefilter;
 };
 
 enum class DataLocation : std::uint8_t { kNowhere, kAnyPartition, kOwner };
@@ -128,13 +145,6 @@ struct EdgeIdentity {
   Slot id = kNoSlot;           // kNoSlot if no candidate type has ids.
   Slot orientation = kNoSlot;  // kNoSlot if it is always `fixed_orientation`.
   std::int64_t fixed_orientation = 0;
-};
-
-struct AdjacencyAccess {
-  LabelId source_label;
-  AdjacencyKey key;
-  std::vector<FieldAccess> load_fields;   // One per load.
-  std::vector<FieldAccess> range_fields;  // One per range.
 };
 
 // Runs on the owner of `source`, or on every partition if that node is split.
@@ -230,6 +240,9 @@ struct Stage {
   // The next stage, if it only selects the best groups of this one. A sub-request that has all rows
   // of this stage runs it too.
   std::optional<std::uint32_t> local_next_stage;
+  // With a local_next_stage: the index of a scan that runs once, and whose node determines a
+  // grouping key. See GroupSelector.
+  std::optional<std::uint32_t> grouped_scan;
 
   std::uint32_t get_sink_index() const { return static_cast<std::uint32_t>(operators.size()); }
 };

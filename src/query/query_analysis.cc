@@ -113,23 +113,6 @@ bool is_volatile_clause(const Clause& clause) {
   return is_found;
 }
 
-std::optional<BinaryOperator> mirror_comparison(BinaryOperator comparison) {
-  switch (comparison) {
-    case BinaryOperator::kEqual:
-      return BinaryOperator::kEqual;
-    case BinaryOperator::kLess:
-      return BinaryOperator::kGreater;
-    case BinaryOperator::kLessOrEqual:
-      return BinaryOperator::kGreaterOrEqual;
-    case BinaryOperator::kGreater:
-      return BinaryOperator::kLess;
-    case BinaryOperator::kGreaterOrEqual:
-      return BinaryOperator::kLessOrEqual;
-    default:
-      return std::nullopt;
-  }
-}
-
 const Expression* get_boolean_literal(bool value) {
   static const Expression kFalse{.literal = Value::make_bool(false)};
   static const Expression kTrue{.literal = Value::make_bool(true)};
@@ -198,6 +181,23 @@ std::optional<Slot> match_property_access(const Expression& expression) {
   return expression.operands[0].variable.value;
 }
 
+std::optional<BinaryOperator> mirror_comparison(BinaryOperator comparison) {
+  switch (comparison) {
+    case BinaryOperator::kEqual:
+      return BinaryOperator::kEqual;
+    case BinaryOperator::kLess:
+      return BinaryOperator::kGreater;
+    case BinaryOperator::kLessOrEqual:
+      return BinaryOperator::kGreaterOrEqual;
+    case BinaryOperator::kGreater:
+      return BinaryOperator::kLess;
+    case BinaryOperator::kGreaterOrEqual:
+      return BinaryOperator::kLessOrEqual;
+    default:
+      return std::nullopt;
+  }
+}
+
 std::optional<PropertyComparison> match_comparison(const Expression& predicate, Slot variable) {
   const bool is_negated =
       predicate.kind == ExpressionKind::kUnary && predicate.unary_operator == UnaryOperator::kNot;
@@ -221,6 +221,39 @@ std::optional<PropertyComparison> match_comparison(const Expression& predicate, 
   }
   return PropertyComparison{variable, property.name,
                             is_on_left ? predicate.binary_operator : *mirrored, &bound};
+}
+
+std::optional<Slot> find_grouped_node(const MatchClause& match, std::span<const Clause> following) {
+  if (match.paths.size() != 1 || match.paths[0].edges.size() != 1) return std::nullopt;
+  std::span<const Assignment> assignments;
+  if (!following.empty() && std::holds_alternative<ProjectClause>(following[0])) {
+    assignments = std::get<ProjectClause>(following[0]).assignments;
+    following = following.subspan(1);
+  }
+  const auto* grouping = following.empty() ? nullptr : std::get_if<AggregateClause>(&following[0]);
+  if (grouping == nullptr) return std::nullopt;
+  const auto is_key = [&](VariableId id) { return std::ranges::count(grouping->keys, id) > 0; };
+  const std::vector<NodePattern>& nodes = match.paths[0].nodes;
+  for (const std::size_t side : {0, 1}) {
+    const Slot node = nodes[side].variable.value;
+    const auto reads_other_node = [&](const Expression& expression) {
+      return contains_expression(expression, [&](const Expression& part) {
+        return match_property_access(part) == nodes[1 - side].variable.value && part.name != "id";
+      });
+    };
+    bool is_grouped = is_key(nodes[side].variable);
+    bool needs_other_owner = false;
+    for (const auto& [variable, expression] : assignments) {
+      is_grouped |=
+          is_key(variable) && match_property_access(expression) == node && expression.name == "id";
+      needs_other_owner |= reads_other_node(expression);
+    }
+    for (const AggregateCall& call : grouping->aggregates) {
+      needs_other_owner |= std::ranges::any_of(call.arguments, reads_other_node);
+    }
+    if (is_grouped && !needs_other_owner) return node;
+  }
+  return std::nullopt;
 }
 
 bool has_key_or_bound_node(const MatchClause& match) {

@@ -46,9 +46,16 @@ struct PropertyComparison {
   const Expression* bound = nullptr;
 };
 
+// The operator for swapped operands, if `comparison` is one of = < <= > >=.
+std::optional<BinaryOperator> mirror_comparison(BinaryOperator comparison);
+
 // Matches a comparison of a property of `variable`, a boolean property, or its negation. The bound
 // is not volatile, has no subquery and does not read `variable`.
 std::optional<PropertyComparison> match_comparison(const Expression& predicate, Slot variable);
+
+// For a pattern of one edge, the end by which the `following` clauses group, unless they read
+// properties of the other end. A scan of that end finds each group in one partition.
+std::optional<Slot> find_grouped_node(const MatchClause& match, std::span<const Clause> following);
 
 // True if the clause can start without a scan or an index.
 bool has_key_or_bound_node(const MatchClause& match);

@@ -129,8 +129,9 @@ void RowExchange::send_round(bool has_no_other_rows) {
   const auto first = backlog_.end() - static_cast<std::ptrdiff_t>(open_count_);
   round_.assign(std::make_move_iterator(first), std::make_move_iterator(backlog_.end()));
   backlog_.erase(first, backlog_.end());
+  const Stage& stage = context_.plan->stages[stage_index_];
   has_all_rows_ = has_no_other_rows && open_count_ == 1 && backlog_.empty() &&
-                  context_.plan->stages[stage_index_].local_next_stage;
+                  stage.local_next_stage && !stage.grouped_scan;
   for (const std::unique_ptr<RowBatch>& batch : round_) send_batch(*batch, table_.sends_text);
 }
 
@@ -151,10 +152,12 @@ void RowExchange::send_batch(RowBatch& batch, bool includes_text) {
   request.bytes.reserve(batch.rows.size() + 64);
 
   ByteWriter writer(request.bytes);
-  encode_request_header(writer, {plan.fingerprint, includes_text ? plan.text : std::string_view(),
-                                 stage_index_, batch.first_operator, page_bytes_, has_all_rows_});
+  const RequestHeader header{plan.fingerprint, includes_text ? plan.text : std::string_view(),
+                             stage_index_,     batch.first_operator,
+                             page_bytes_,      has_all_rows_};
+  encode_request_header(writer, header);
   encode_slots(writer, plan.stages[stage_index_].global_slots[batch.first_operator], frame_);
-  if (has_all_rows_) {
+  if (has_next_stage_values(plan.stages[stage_index_], header)) {
     const Stage& next_stage = plan.stages[*plan.stages[stage_index_].local_next_stage];
     encode_slots(writer, next_stage.global_slots[0], frame_);
   }

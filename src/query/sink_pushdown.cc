@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <set>
 
+#include "query/scan_prefilter.h"
+
 namespace epochgraph {
 namespace {
 
@@ -63,8 +65,9 @@ void mark_counting_expansions(const QueryPlan& plan, Stage& stage) {
   }
 }
 
-// Follows the assignments that copy a slot at the end of the stage, where every row passes.
-Slot find_origin(const Stage& stage, Slot slot) {
+// Follows the assignments that copy a slot at the end of the stage, where every row passes; with
+// `follows_ids`, also those that take a node's int id.
+Slot find_origin(const Stage& stage, Slot slot, bool follows_ids = false) {
   std::size_t first_common = 0;
   for (std::size_t index = 0; index < stage.operators.size(); ++index) {
     if (const auto* jump = std::get_if<JumpOperator>(&stage.operators[index].action)) {
@@ -75,11 +78,25 @@ Slot find_origin(const Stage& stage, Slot slot) {
     const auto* assign = std::get_if<AssignOperator>(&stage.operators[index].action);
     if (assign == nullptr) continue;
     const auto copy = std::ranges::find(assign->assignments, slot, &SlotAssignment::slot);
-    if (copy != assign->assignments.end() && copy->expression.opcode == Opcode::kSlot) {
-      slot = copy->expression.slot;
-    }
+    if (copy == assign->assignments.end()) continue;
+    const bool is_id = follows_ids && copy->expression.opcode == Opcode::kIntId;
+    const PlanExpression& source = is_id ? copy->expression.operands[0] : copy->expression;
+    if (source.opcode == Opcode::kSlot) slot = source.slot;
   }
   return slot;
+}
+
+// The value of which the sink needs only the least or the greatest ones.
+std::optional<SortColumn> find_bounded_column(const Stage& stage) {
+  if (const auto* sort = std::get_if<SortSink>(&stage.sink)) {
+    if (sort->limit != kNoSlot && !sort->keys.empty()) return sort->keys[0];
+  } else if (const auto* group = std::get_if<GroupSink>(&stage.sink)) {
+    if (!group->keys.empty() || group->aggregates.size() != 1) return std::nullopt;
+    const AggregateColumn& column = group->aggregates[0];
+    const bool is_max = column.function == AggregateFunction::kMax;
+    if (is_max || column.function == AggregateFunction::kMin) return {{column.argument, is_max}};
+  }
+  return std::nullopt;
 }
 
 std::optional<PushedSortKey> match_sort_key(const std::vector<FieldLoad>& loads,
@@ -90,12 +107,9 @@ std::optional<PushedSortKey> match_sort_key(const std::vector<FieldLoad>& loads,
 }
 
 void mark_sort_keys(const QueryPlan& plan, Stage& stage) {
-  const auto* sort = std::get_if<SortSink>(&stage.sink);
-  if (sort == nullptr || sort->limit == kNoSlot || sort->keys.empty() ||
-      plan.subplans[stage.subplan].argument_index != kNoSlot) {
-    return;
-  }
-  const SortColumn key{find_origin(stage, sort->keys[0].slot), sort->keys[0].is_descending};
+  const std::optional<SortColumn> column = find_bounded_column(stage);
+  if (!column || plan.subplans[stage.subplan].argument_index != kNoSlot) return;
+  const SortColumn key{find_origin(stage, column->slot), column->is_descending};
   ScanNodesOperator* scan = nullptr;
   for (Operator& entry : stage.operators) {
     if (auto* expand = std::get_if<ExpandOperator>(&entry.action); expand && !expand->is_in_loop) {
@@ -128,6 +142,32 @@ bool can_run_after_grouping(const QueryPlan& plan, const Stage& stage, const Sta
          std::ranges::all_of(next.global_slots[0], is_constant);
 }
 
+// See Stage::grouped_scan.
+std::optional<std::uint32_t> find_grouped_scan(const Stage& stage) {
+  const auto first = std::ranges::find_if_not(stage.operators, [](const Operator& entry) {
+    return std::holds_alternative<FilterOperator>(entry.action) ||
+           std::holds_alternative<AssignOperator>(entry.action);
+  });
+  if (!stage.starts_branch || first == stage.operators.end()) return std::nullopt;
+  const auto* scan = std::get_if<ScanNodesOperator>(&first->action);
+  if (scan == nullptr) return std::nullopt;
+  // Nodes of different labels may have the same id.
+  const bool is_id_unique = scan->labels.size() == 1;
+  std::set<Slot> identities{scan->node};
+  for (const Operator& entry : stage.operators) {
+    const auto* load = std::get_if<LoadNodeOperator>(&entry.action);
+    if (load == nullptr || load->node != scan->node || !is_id_unique) continue;
+    for (const FieldLoad& field : load->loads) {
+      if (field.kind == Kind::kProperty && field.name == "id") identities.insert(field.slot);
+    }
+  }
+  const bool is_grouped = std::ranges::any_of(std::get<GroupSink>(stage.sink).keys, [&](Slot key) {
+    return identities.contains(find_origin(stage, key, is_id_unique));
+  });
+  if (!is_grouped) return std::nullopt;
+  return static_cast<std::uint32_t>(first - stage.operators.begin());
+}
+
 }  // namespace
 
 void push_down_sinks(QueryPlan& plan) {
@@ -138,8 +178,10 @@ void push_down_sinks(QueryPlan& plan) {
       if (stage.row_slots.empty()) break;  // Nothing uses the subplan.
       mark_counting_expansions(plan, stage);
       mark_sort_keys(plan, stage);
+      plan_scan_prefilters(plan, stage);
       if (previous != nullptr && can_run_after_grouping(plan, *previous, stage)) {
         previous->local_next_stage = index;
+        previous->grouped_scan = find_grouped_scan(*previous);
       }
       previous = &stage;
     }

@@ -35,6 +35,7 @@ void SubplanRun::clear() {
   arguments_.reset();
   release_sink(input_);
   release_sink(owned_sink_);
+  release_sink(next_sink_);
   output_.clear();
   frame_.clear();
   reset_buffer(encoded_arguments_);
@@ -73,11 +74,15 @@ void SubplanRun::start_stage() {
   exchange_.start(stage_index, may_stop_early, may_stop_early && sink_ == &output_);
 }
 
+std::unique_ptr<Sink> SubplanRun::create_sort_buffer(const Stage& stage) {
+  auto buffer = std::make_unique<SortBuffer>(context_);
+  buffer->start(std::get<SortSink>(stage.sink), subplan_->argument_index, frame_);
+  return buffer;
+}
+
 Sink* SubplanRun::start_sink(const Stage& stage) {
-  if (const auto* sort = std::get_if<SortSink>(&stage.sink)) {
-    auto buffer = std::make_unique<SortBuffer>(context_);
-    buffer->start(*sort, subplan_->argument_index, frame_);
-    return (owned_sink_ = std::move(buffer)).get();
+  if (std::holds_alternative<SortSink>(stage.sink)) {
+    return (owned_sink_ = next_sink_ ? std::move(next_sink_) : create_sort_buffer(stage)).get();
   }
   if (const auto* group = std::get_if<GroupSink>(&stage.sink)) {
     auto table = std::make_unique<GroupTable>(context_);
@@ -181,6 +186,7 @@ void SubplanRun::begin_reply(RowBatch& batch) {
   }
   require_well_formed(kind == ReplyKind::kRows || kind == ReplyKind::kNextStageRows);
   current_reply_ = &batch;
+  reply_sink_ = sink_;
 }
 
 void SubplanRun::process_reply() {
@@ -195,10 +201,17 @@ void SubplanRun::process_reply() {
     }
     context_.budget -= kRowCost;
     if (tag == kRecordTag) {
-      sink_->merge_record(reply_reader_, frame_);
+      reply_sink_->merge_record(reply_reader_, frame_);
       continue;
     }
     require_well_formed(!expects_only_records_);
+    if (tag == kNextStageTag) {
+      require_well_formed(stage_->grouped_scan.has_value());
+      if (!next_sink_)
+        next_sink_ = create_sort_buffer(context_.plan->stages[*stage_->local_next_stage]);
+      reply_sink_ = next_sink_.get();
+      continue;
+    }
     const Destination destination = Destination::from_tag(tag);
     const std::string_view row = reply_reader_.read_string();
     if (destination.code == Destination::kCoordinator) {

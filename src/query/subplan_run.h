@@ -41,6 +41,7 @@ class SubplanRun final : private PipelineHost {
   };
 
   void start_stage();
+  std::unique_ptr<Sink> create_sort_buffer(const Stage& stage);
   Sink* start_sink(const Stage& stage);
   void load_arguments(std::size_t index);
   void create_argument_groups();
@@ -66,6 +67,7 @@ class SubplanRun final : private PipelineHost {
   // A stage drains the previous sink while it fills its own. Sinks are not pooled: see RowBatch.
   std::unique_ptr<Sink> input_;  // Null if the input is the arguments.
   std::unique_ptr<Sink> owned_sink_;
+  std::unique_ptr<Sink> next_sink_;  // Of the next stage, if replies have had records for it.
   OutputCollector output_;
   std::size_t stage_position_ = 0;
   const Stage* stage_ = nullptr;
@@ -77,6 +79,7 @@ class SubplanRun final : private PipelineHost {
   bool is_finished_ = false;
 
   RowBatch* current_reply_ = nullptr;
+  Sink* reply_sink_ = nullptr;  // For its next records.
   ByteReader reply_reader_{{}};
 
   std::vector<SubqueryMemo> memos_;        // By subplan.

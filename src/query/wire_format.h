@@ -5,7 +5,8 @@
 //   row     = length (operator * 2 + has_cursor) [cursor] live-values
 //   reply   = kPlanMissing
 //           | kError error
-//           | (kRows | kNextStageRows) {tag (row | partial-record)} kEndTag edge_count node_count
+//           | (kRows | kNextStageRows) {tag (row | partial-record)}
+//             [kNextStageTag {tag partial-record}] kEndTag edge_count node_count
 //
 // The tag of a row says where it goes next, so the coordinator forwards it without decoding it.
 #pragma once
@@ -41,6 +42,12 @@ struct RequestHeader {
 void encode_request_header(ByteWriter& writer, const RequestHeader& header);
 RequestHeader decode_request_header(ByteReader& reader);
 
+// True if the request has the global values of the stage's local_next_stage.
+inline bool has_next_stage_values(const Stage& stage, const RequestHeader& header) {
+  return header.has_all_rows ||
+         (stage.grouped_scan && header.first_operator <= *stage.grouped_scan);
+}
+
 // Where a row continues.
 struct Destination {
   static constexpr std::uint32_t kCoordinator = 1;
@@ -62,6 +69,9 @@ struct Destination {
 
 inline constexpr std::uint8_t kEndTag = 0;
 inline constexpr std::uint8_t kRecordTag = 1;
+// The records after it are for the sink of Stage::local_next_stage. No Destination has this tag,
+// since a row for the coordinator is never deferred.
+inline constexpr std::uint8_t kNextStageTag = 3;
 inline void begin_record(ByteWriter& writer) { writer.write_byte(kRecordTag); }
 
 // How far an operator got with one input row.

@@ -1,5 +1,5 @@
-// Counting, sort bounds and selecting groups on storage: each against a spelling that defeats it,
-// and each with a bound on its work.
+// Counting, sort bounds, prefilters and selecting groups on storage: each against a spelling that
+// defeats it, and each with a bound on its work.
 #include <gmock/gmock.h>
 
 #include "tests/queries/transfer_graph.h"
@@ -128,6 +128,79 @@ TEST_P(SinkPushdownTest, OnlyTheBestGroupsLeaveAServerThatHasAllRows) {
       "MATCH (:Account {{id: 9}})-->()-[s]->(b) WITH b.id % 50 AS key, sum(s.amount) AS total "
       "WHERE total > 0 {0} RETURN key, total ORDER BY total LIMIT 5",
       "AND rand() < 2", "best groups");
+}
+
+TEST_P(SinkPushdownTest, MinimumAndMaximumBoundTheScan) {
+  for (const char* function : {"min", "max"}) {
+    for (const char* pattern : {"<-[s]-()", "-[s]->()", "-[s]-() WHERE s.amount % 7 = 3"}) {
+      const std::string text = fmt::format(
+          "MATCH (:Account {{{{id: 0}}}}){} RETURN {}(s.amount{{0}})", pattern, function);
+      EXPECT_LT(expect_equivalence(text, " + 0", "bounded").edge_count, kAccountCount / 4U) << text;
+    }
+  }
+}
+
+TEST_P(SinkPushdownTest, GroupsOfAScannedNodeAreSelectedInItsPartition) {
+  for (const char* text : {
+           "MATCH (a:Account)-[s]->() RETURN a.id{0} AS id, sum(s.amount) AS total "
+           "ORDER BY total DESC, id SKIP 1 LIMIT 5",
+           "MATCH ()-[s]->(b:Account) WITH b.id{0} AS id, count(*) AS n, max(s.amount) AS top "
+           "WHERE n > 1 RETURN id, n, top ORDER BY top, id LIMIT 5",
+           "MATCH (a:Account {{tier: 5}})-[s]-(b) RETURN a.id{0} AS id, s.amount % 2 AS parity, "
+           "count(DISTINCT b) AS n ORDER BY n DESC, id, parity LIMIT 5",
+       }) {
+    const QueryCounters counters = expect_equivalence(text, " + 0", "of each partition");
+    EXPECT_LT(counters.reply_bytes, 5000U) << text;
+  }
+  // Rows that leave their partition make their groups partial.
+  expect_equivalence(
+      "MATCH (a:Account)-[s]->(b) WHERE s.amount > 9 AND (a.region = 1 OR b.region = 2) "
+      "RETURN a.id{0} AS id, count(*) AS n, sum(s.amount) AS total ORDER BY total DESC, id LIMIT 9",
+      " + 0", "of each partition");
+  expect_equivalence(
+      "MATCH (a:Account)-[s]->(b) WHERE a.id % 100 > 0 OR EXISTS {{ (b)-[{{amount: 3}}]->() }} "
+      "RETURN a.id{0} AS id, count(*) AS n ORDER BY n, id LIMIT 7000",
+      " + 0", "of each partition");
+}
+
+TEST_P(SinkPushdownTest, LabelScansSkipNodesThatFailAComparison) {
+  for (const char* filter :
+       {"a.region{0} = 1", "a.region{0} >= 1 AND a.region{0} > 1", "a.region{0} < 0.5"}) {
+    const std::string text = fmt::format("MATCH (a:Account) WHERE {} RETURN sum(a.id)", filter);
+    expect_equivalence(text, " + 0", "prefiltered");
+  }
+  EXPECT_EQ(expect_equivalence("MATCH (a:Account) WHERE 1 < a.region{0} RETURN sum(a.id)", " + 0",
+                               "prefiltered")
+                .node_count,
+            kAccountCount / 3U);
+}
+
+TEST_P(SinkPushdownTest, LabelScansSkipNodesWithoutAMatchingEdge) {
+  for (const char* pattern : {"-[s]->", "<-[s]-", "-[s]-"}) {
+    const std::string text = "MATCH (a:Account)" + std::string(pattern) +
+                             "() WHERE s.amount{0} > 1990 AND s.amount{0} < 2010 "
+                             "RETURN count(*), sum(a.id), sum(s.id)";
+    EXPECT_LT(expect_equivalence(text, " + 0", "where amount").node_count, 100U) << text;
+  }
+}
+
+TEST_P(SinkPushdownTest, PrefiltersAreOfTheirEpochWhileLaterOnesAreApplied) {
+  const std::string text =
+      "MATCH (a:Account)-[s]->() WHERE a.region < 2 AND s.amount >= 7 RETURN count(*), sum(s.id)";
+  const std::vector<std::string> expected = graph_.query_rows(text);
+  int slice_count = 0;
+  graph_.get_cluster().slice_callback = [&] {
+    if (++slice_count > 1) return;
+    for (int id = 0; id < kAccountCount; ++id) {
+      if (id % 5 == 0) graph_.add_account(id, 0, 2);
+      if (id % 5 == 1) graph_.delete_account(id);
+      if (id % 5 == 2) graph_.set_amount(id, (id * 7 + 1) % kAccountCount, 3 * id + 2, 1);
+    }
+    graph_.apply_changes();
+  };
+  EXPECT_EQ(graph_.query_rows(text), expected);
+  EXPECT_GT(slice_count, 0);
+  EXPECT_NE(graph_.query_rows(text), expected);
 }
 
 }  // namespace

@@ -27,10 +27,13 @@ class TransferGraph {
         id, tier, region, weight));
   }
   void add_transfer(int from, int to, std::optional<int> amount = 1) {
+    set_amount(from, to, edge_count_++, amount);
+  }
+  void set_amount(int from, int to, int edge_id, std::optional<int> amount) {
     add_event(
         fmt::format(R"("op":"upsert_edge","type":"SENT","from":{{"label":"Account","id":{}}},)"
                     R"("to":{{"label":"Account","id":{}}},"id":{},"props":{{"amount":{}}})",
-                    from, to, edge_count_++, amount ? std::to_string(*amount) : "null"));
+                    from, to, edge_id, amount ? std::to_string(*amount) : "null"));
   }
   void delete_account(int id) {
     add_event(fmt::format(R"("op":"delete_node","label":"Account","id":{})", id));

@@ -138,6 +138,24 @@ void append_best_recipients(const ReferenceGraph& graph, TimestampMs epoch_time,
   append_best_pairs(std::move(pairs), rows);
 }
 
+void append_busiest_recipients(const ReferenceGraph& graph, TimestampMs epoch_time,
+                               TextRows& rows) {
+  TextRows degrees;
+  append_degrees(graph, epoch_time, degrees);
+  std::vector<std::pair<std::int64_t, std::int64_t>> pairs;
+  for (const TextRow& row : degrees) pairs.emplace_back(std::stoll(row[1]), std::stoll(row[0]));
+  append_best_pairs(std::move(pairs), rows);
+}
+
+void append_heavy_uses(const ReferenceGraph& graph, TimestampMs, TextRows& rows) {
+  for (const auto& [key, values] : graph) {
+    if (key.kind == kUsed && values[0].value_or(0) > 50 &&
+        graph.at({kAccount, key.from})[1].value_or(0) > 20) {
+      rows.push_back({format_cell(key.from), format_device(key.to)});
+    }
+  }
+}
+
 }  // namespace
 
 std::span<const ProbeQuery> get_probe_queries() {
@@ -185,6 +203,11 @@ std::span<const ProbeQuery> get_probe_queries() {
       {"MATCH (:Account {id: 1})-[:SENT]->(b) RETURN count(*) AS n, b.id AS id "
        "ORDER BY n DESC, id DESC LIMIT 2",
        append_best_recipients},
+      {"MATCH ()-[:SENT]->(b:Account) RETURN count(*) AS n, b.id AS id "
+       "ORDER BY n DESC, id DESC LIMIT 2",
+       append_busiest_recipients},
+      {"MATCH (a:Account)-[r:USED]->(d) WHERE a.tier > 20 AND r.weight > 50 RETURN a.id, d.id",
+       append_heavy_uses},
   };
   return kQueries;
 }

@@ -1,0 +1,34 @@
+// Turns comparisons with values of the query language into the ranges that a scan tests.
+// Ownership: a range's text points into the Value that it was narrowed by.
+#pragma once
+
+#include <cstdint>
+#include <vector>
+
+#include "cypher/operators.h"
+#include "cypher/value.h"
+#include "graph/scan.h"
+
+namespace epochgraph {
+
+// With kInexact, the range still admits values that fail the comparison.
+enum class Narrowing : std::uint8_t { kExact, kInexact, kEmpty };
+
+// Restricts `range` to the values of `type` that satisfy `comparison`, one of = < <= > >=, with
+// `bound`.
+Narrowing narrow_range(ValueRange& range, ScalarType type, BinaryOperator comparison,
+                       const Value& bound);
+
+// Excludes the values that sort after `bound`. Returns false, and changes nothing, unless the order
+// of `type` in a sort is that of a ValueRange.
+bool narrow_to_sort_bound(ValueRange& range, ScalarType type, bool is_descending,
+                          const Value& bound);
+
+// The range of the filter of `property`, which is added if there is none.
+ValueRange& find_or_add_range(std::vector<PropertyFilter>& filters, PropertyId property);
+
+// The least byte string above all that start with `prefix`, or null if there is none. It may be
+// invalid UTF-8, so it serves only as a bound.
+Value make_prefix_end(std::string_view prefix);
+
+}  // namespace epochgraph
