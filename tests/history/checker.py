@@ -17,11 +17,14 @@ from history.index import (
 )
 from history.reference import ReferenceGraph, are_rows_equal, parse_node
 from history.timing import check_timing
-from history.workload import REGISTER, RETENTION_MS
+from history.workload import KAFKA_STREAMS, REGISTER, RETENTION_MS
 
 RETRYABLE_CODES = {"UNAVAILABLE", "STALE_SNAPSHOT", "DEADLINE_EXCEEDED", "THROTTLED"}
 RETRYABLE_CODES |= {"SEQUENCE_GAP"}
 DEFECT_CODES = {"conflict": "SEQUENCE_CONFLICT", "invalid": "INVALID_EVENT"}
+DEFECT_CODES |= {"unauthenticated": "UNAUTHENTICATED", "forbidden": "FORBIDDEN"}
+# Epoch times are at least 1 ms apart, so they may run slightly ahead of the clocks.
+MAX_EPOCH_TIME_LEAD_MS = 100
 
 
 def check_labels(history: History, report: Report) -> None:
@@ -33,6 +36,8 @@ def check_labels(history: History, report: Report) -> None:
             is_same_epoch = reply["epoch"] == previous["epoch"]
             difference = parse_time_ms(reply) - parse_time_ms(previous)
             report.check("epoch_time", difference == 0 if is_same_epoch else difference > 0, read)
+        lead_ms = parse_time_ms(reply) - history.convert_to_wall_ms(read["end"])
+        report.check("epoch_time_not_ahead", lead_ms <= MAX_EPOCH_TIME_LEAD_MS, lead_ms, read)
         if "positions" in reply:
             report.check("positions", reply["positions"] == history.positions[reply["epoch"]], read)
         if "statement_epochs" in read:
@@ -110,6 +115,19 @@ def check_ingestion(history: History, report: Report) -> None:
             report.check("nothing_dropped", is_kept, stream, read["reply"]["positions"])
 
 
+def check_quarantine(history: History, report: Report) -> None:
+    """At the end, the quarantine holds each invalid Kafka message once, and no other message."""
+    (record,) = history.select("quarantine")
+    expected = [
+        [partition, offset]
+        for partition, stream in enumerate(KAFKA_STREAMS)
+        for offset, events in enumerate(history.logs[stream])
+        if not events
+    ]
+    report.check("quarantine", sorted(record["messages"]) == expected, expected, record)
+    report.counts["quarantined messages"] = len(expected)
+
+
 def check_sessions(history: History, report: Report) -> None:
     last_epochs = {}
     for read in history.reads:
@@ -147,15 +165,15 @@ def check_restarted_gateways(history: History, report: Report) -> None:
         for record in history.select("ingest")
         if record["status"] == 200
     )
-    for gateway in history.config["gateways"]:
+    for gateway_id in {read["gateway"] for read in history.reads if "gateway" in read}:
         start_times = PrefixMaximum(
             (outage["end"], outage["end"])
             for outage in history.outages
-            if outage["fault"] in RESTART_FAULTS and gateway["id"] in outage["nodes"]
+            if outage["fault"] in RESTART_FAULTS and gateway_id in outage["nodes"]
         )
         for read in history.reads:
             start_time = start_times.get(read["start"])
-            if read.get("gateway") == gateway["id"] and start_time:
+            if read.get("gateway") == gateway_id and start_time:
                 min_epoch = read["options"].get("at_epoch", acknowledged_epochs.get(start_time))
                 is_visible = read["reply"]["epoch"] >= min_epoch
                 report.check("acknowledged_stays_visible", is_visible, min_epoch, read)
@@ -175,7 +193,7 @@ def check_errors(history: History, report: Report) -> None:
             )
             report.counts[f"error {record['kind']} {code}"] += 1
             if code == "SNAPSHOT_EXPIRED" and at_epoch is not None:
-                now_ms = (record["end"] + history.config["wall_clock_offset_s"]) * 1000
+                now_ms = history.convert_to_wall_ms(record["end"])
                 report.check(
                     "retention", now_ms - epoch_times.get(at_epoch) >= RETENTION_MS, record
                 )
@@ -184,6 +202,14 @@ def check_errors(history: History, report: Report) -> None:
                 report.check("error_code", is_retryable, error, record)
         if record["status"] == 429:
             report.check("retry_after", bool(record["retry_after"]), record)
+
+
+def check_tokens(history: History, report: Report) -> None:
+    """A request with a missing, unknown, revoked or insufficient token gets that error."""
+    for record in history.select("read", "ingest"):
+        if "token" in record and record["status"] != 0:
+            codes = [error["code"] for error in list_errors(record)]
+            report.check("token", codes == [DEFECT_CODES[record["defect"]]], record)
 
 
 def check_minorities(history: History, report: Report) -> None:
@@ -212,6 +238,8 @@ def check_history(records: list[dict], slack_ms: Optional[float] = None) -> Repo
     history, report = History(records), Report()
     for check in (check_labels, check_rows, check_ingestion, check_sessions, check_errors):
         check(history, report)
+    check_tokens(history, report)
+    check_quarantine(history, report)
     check_minorities(history, report)
     check_restarted_gateways(history, report)
     if slack_ms is not None:

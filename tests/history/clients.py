@@ -19,17 +19,24 @@ OVERLOAD_CONNECTION_COUNT = 24
 
 class RecordedClient:
     def __init__(self, directory: Path, name: str):
-        self.config = json.loads((directory / "config.json").read_text())
         self.name, self.recorder = name, Recorder(directory)
+        self.config = self.recorder.load_config()
         self.generator = random.Random(f"{self.config['seed']} {name}")
-        self.connection_sets = [
-            [Connection(self.recorder, gateway) for gateway in self.config["gateways"]]
-            for _ in range(PIPELINE_DEPTH)
-        ]
+        self.connection_sets = [{} for _ in range(PIPELINE_DEPTH)]
         self.events = []
 
     def choose_connection(self, set_index: int = 0) -> Connection:
-        return self.generator.choice(self.connection_sets[set_index])
+        gateway = self.generator.choice(self.recorder.load_config()["gateways"])
+        connections = self.connection_sets[set_index]
+        return connections.setdefault(gateway["id"], Connection(self.recorder, gateway))
+
+    def choose_refused_token(self, wrong_role: str) -> dict:
+        """Returns the fields of a record whose request must fail for its token."""
+        config = self.recorder.load_config()
+        tokens = {"unauthenticated": [None, "x" * 40, *config["revoked_tokens"]]}
+        tokens["forbidden"] = [config["tokens"][wrong_role]]
+        defect = self.generator.choice(list(tokens))
+        return {"defect": defect, "token": self.generator.choice(tokens[defect])}
 
     def append_events(self, events: list[dict]) -> None:
         entries = [[event] for event in events]
@@ -38,17 +45,19 @@ class RecordedClient:
         self.events += events
 
     def post_events(self, set_index: int, first: int, last: int, wait: str, defect=None) -> dict:
-        """`defect` is "conflict" or "invalid" for a request that must be refused."""
+        """`defect` is "conflict", "invalid" or "token" for a request that must be refused."""
         if self.name == "bulk":
             body = workload.format_bulk_events(first, last)
         else:
             events = self.events[first - 1 : last]
             if defect:
-                label = "Item" if defect == "conflict" else "Undeclared"
+                label = "Undeclared" if defect == "invalid" else "Item"
                 events[-1] = {"op": "upsert_node", "label": label, "id": "x", "props": {"mark": 1}}
             body = "".join(json.dumps({"seq": n, **e}) + "\n" for n, e in enumerate(events, first))
         record = {"kind": "ingest", "stream": self.name, "first": first, "last": last}
         record.update(wait=wait, defect=defect, timeout_ms=INGEST_TIMEOUT_MS)
+        if defect == "token":
+            record.update(self.choose_refused_token("read"))
         path = f"/v1/streams/{self.name}/events?wait={wait}&timeout_ms={INGEST_TIMEOUT_MS}"
         return self.choose_connection(set_index).send_request(record, "POST", path, body)
 
@@ -74,6 +83,8 @@ class RecordedClient:
                     )
                     if self.generator.random() < 0.05:
                         self.post_events(0, requests[0][1], first - 1, wait, "invalid")
+                    if self.config["tokens"] and self.generator.random() < 0.05:
+                        self.post_events(0, requests[0][1], first - 1, wait, "token")
                     if accepted_seq and self.generator.random() < 0.05:
                         seq = self.generator.choice([1, max(1, accepted_seq - 300), accepted_seq])
                         self.post_events(0, seq, seq, wait, "conflict")
@@ -127,6 +138,8 @@ class RecordedClient:
                 )
                 for _ in range(self.generator.choice([1, 1, 1, 5]))
             ]
+            if self.config["tokens"] and self.generator.random() < 0.02:
+                self.generator.choice(requests)[0].update(self.choose_refused_token("ingest"))
             connection = self.choose_connection()
             for record in connection.send_pipeline(requests):
                 reply = record["reply"]

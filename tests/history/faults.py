@@ -1,28 +1,29 @@
-"""Overlapping faults on a local cluster, each recorded with the interval in which it surely held.
+"""Faults of a local cluster's nodes, each recorded with the interval in which it surely held.
 
 In private network and mount namespaces, each node runs with its own group id, by which nftables
-recognizes its connections, and has its data on its own tmpfs, which can be filled.
+recognizes its connections, and has its data on its own file system.
 """
 
 import contextlib
+import json
+import os
 import random
 import shutil
 import signal
 import subprocess
-import sys
 import time
-from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
+from typing import Optional
 
 from harness.client import wait_until
-from harness.cluster import REPOSITORY, Cluster, is_process_running, run_command
-from history.clients import OVERLOAD_DURATION_S
+from harness.cluster import BINARY, is_process_running, run_command
+from history.clocks import NodeClocks
+from history.credentials import SecurableCluster, replace_file
+from history.disks import clear_directory, corrupt_file
 from history.recorder import Recorder
 
 FIRST_GROUP_ID = 40000
-SCENARIOS = ["overlap", "paused_partition", "minority", "overlap", "restart_all"] + 3 * ["overlap"]
-SCENARIOS += ["rolling_restart", "restart_without_partition", "query_overload", "healthy"]
-OVERLOAD_CLIENT_COUNT = 4
+BOOT_TIME_SPACING_S = 100_000
 
 
 def run_nft(rules: str) -> None:
@@ -33,18 +34,38 @@ def add_table(name: str, hook: str, rules: str) -> None:
     run_nft(f"table ip {name} {{ chain main {{ type filter hook {hook} priority 0;\n{rules}}}\n}}")
 
 
-def clear_directory(directory: Path) -> None:
-    for path in directory.iterdir():
-        shutil.rmtree(path) if path.is_dir() else path.unlink()
+def parse_number(node_id: str) -> int:
+    return int(node_id.removeprefix("n"))
+
+
+def get_group_id(node_id: str) -> int:
+    return FIRST_GROUP_ID + parse_number(node_id)
 
 
 class FaultInjector:
-    def __init__(self, cluster: Cluster, recorder: Recorder, seed: int, is_isolated: bool):
-        self.cluster, self.recorder, self.is_isolated = cluster, recorder, is_isolated
-        self.generator = random.Random(seed)
-        self.nodes = {node["id"]: node for node in cluster.get_nodes()}
-        self.group_ids = {name: FIRST_GROUP_ID + n for n, name in enumerate(self.nodes)}
-        listing = run_command("config", "nodes", "--config", cluster.directory / "cluster.toml")
+    """Threads may inject faults at the same time into different nodes.
+
+    `disk_type` is a class of disks.py, or None outside private namespaces.
+    """
+
+    def __init__(
+        self,
+        cluster: SecurableCluster,
+        recorder: Recorder,
+        disk_type: Optional[type],
+        clocks: Optional[NodeClocks],
+        stack: contextlib.ExitStack,
+    ):
+        self.cluster, self.recorder, self.stack = cluster, recorder, stack
+        self.disk_type, self.is_isolated, self.clocks = disk_type, bool(disk_type), clocks
+        self.disks, self.config_path = {}, cluster.directory / "cluster.toml"
+        self.load_nodes()
+        self.last_number = max(map(parse_number, self.nodes))
+        self.last_port = max(map(int, self.ports.values()))
+
+    def load_nodes(self) -> None:
+        self.nodes = {node["id"]: node for node in self.cluster.get_nodes()}
+        listing = run_command("config", "nodes", "--config", self.config_path)
         rows = [line.split("\t") for line in listing.stdout.splitlines()]
         self.ports = {row[0]: row[2].split(":")[1] for row in rows}
 
@@ -53,28 +74,72 @@ class FaultInjector:
 
     def get_paths(self, node_id: str) -> tuple[Path, Path]:
         """Returns the node's data directory and its older copy."""
-        return Path(self.nodes[node_id]["data_dir"]), self.cluster.directory / f"{node_id}.old"
+        return self.cluster.directory / node_id, self.cluster.directory / f"{node_id}.old"
 
-    def isolate_nodes(self, stack: contextlib.ExitStack) -> None:
-        self.cluster.stop_nodes()
-        rules = "".join(
-            f"tcp flags == syn meta skgid {group_id} ct mark set {group_id}\n"
-            for group_id in self.group_ids.values()
-        )
-        add_table("mark_connections", "output", rules)
-        for node_id in self.nodes:
-            data_directory, old_copy = self.get_paths(node_id)
-            shutil.copytree(data_directory, old_copy)
-            mount = ["mount", "-t", "tmpfs", "-o", "size=4g", "tmpfs", data_directory]
-            subprocess.run(mount, check=True)
-            stack.callback(subprocess.run, ["umount", "--lazy", data_directory])
+    def isolate_node(self, node_id: str) -> None:
+        """The node must not be running."""
+        if not self.is_isolated:
+            return
+        group_id = get_group_id(node_id)
+        rule = f"tcp flags == syn meta skgid {group_id} ct mark set {group_id}\n"
+        add_table("mark_connections", "output", rule)
+        data_directory, old_copy = self.get_paths(node_id)
+        data_directory.mkdir(exist_ok=True)
+        shutil.copytree(data_directory, old_copy)
+        self.disks[node_id] = self.disk_type(data_directory)
+        self.stack.callback(self.disks[node_id].unmount)
+        self.restore_old_copy(node_id)
+
+    def restore_old_copy(self, node_id: str) -> None:
+        data_directory, old_copy = self.get_paths(node_id)
+        if old_copy.exists():
             shutil.copytree(old_copy, data_directory, dirs_exist_ok=True)
-            self.start_node(node_id)
+        self.sync_disk(node_id)
+
+    def sync_disk(self, node_id: str) -> None:
+        """Keeps a later power loss from undoing a change that this class made to the files."""
+        subprocess.run(["sync", "--file-system", self.get_paths(node_id)[0]], check=True)
 
     def start_node(self, node_id: str) -> None:
-        group_id = self.group_ids[node_id] if self.is_isolated else None
-        arguments = ("cluster", "start", "--dir", self.cluster.directory, "--node", node_id)
-        run_command(*arguments, group=group_id)
+        command = [BINARY, "cluster", "start", "--dir", self.cluster.directory, "--node", node_id]
+        options = {"group": get_group_id(node_id)} if self.is_isolated else {}
+        if self.clocks:
+            options["env"] = self.clocks.build_environment(node_id)
+        if self.clocks and self.is_isolated:  # Monotonic clocks differ too, as on separate hosts.
+            offset_s = parse_number(node_id) * BOOT_TIME_SPACING_S
+            offsets = [f"--monotonic={offset_s}", f"--boottime={offset_s}"]
+            command = ["unshare", "--time", "--fork", *offsets, *command]
+        result = subprocess.run(command, capture_output=True, text=True, timeout=300, **options)
+        assert result.returncode == 0, f"{command}: {result.stdout}{result.stderr}"
+
+    def run_nodes_command(self, *arguments) -> None:
+        scheme = "https" if self.cluster.ca_path else "http"
+        urls = [f"{scheme}://{node['http']}" for node in self.cluster.get_nodes("gateway")]
+        run_command("nodes", *arguments, "--url", ",".join(urls))
+
+    def add_node(self, role: str) -> str:
+        """Follows "On real hosts" in docs/membership.md, as does remove_node."""
+        self.last_number += 1
+        node_id = f"n{self.last_number}"
+        fields = {"id": node_id, "number": self.last_number, "roles": [role], "initial": False}
+        for key in ["http", "bolt"] * (role == "gateway") + ["address"]:
+            self.last_port += 1
+            fields[key] = f"127.0.0.1:{self.last_port}"
+        table = "".join(f"{key} = {json.dumps(value)}\n" for key, value in fields.items())
+        replace_file(self.config_path, f"{self.config_path.read_text()}\n[[nodes]]\n{table}")
+        self.isolate_node(node_id)
+        self.start_node(node_id)
+        self.run_nodes_command("add", node_id, "--config", self.config_path)
+        self.load_nodes()
+        return node_id
+
+    def remove_node(self, node_id: str) -> None:
+        self.run_nodes_command("remove", node_id)
+        run_command("cluster", "stop", "--dir", self.cluster.directory, "--node", node_id)
+        text, line = self.config_path.read_text(), f'id = "{node_id}"\n'
+        replace_file(self.config_path, text.replace(line, line + "removed = true\n"))
+        del self.nodes[node_id]
+        self.start_node(next(iter(self.nodes)))  # It is running, so this only updates cluster.json.
 
     def is_running(self, node_id: str) -> bool:
         return is_process_running(self.cluster.get_node(node_id)["pid"])
@@ -83,44 +148,75 @@ class FaultInjector:
         with contextlib.suppress(ProcessLookupError):
             self.cluster.signal_nodes([node_id], signal.SIGKILL)
 
-    def hold_state(self, fault: str, node_ids: list[str], duration_s: float) -> None:
+    def hold_state(self, fault: str, node_ids: list[str], duration_s: float, **fields) -> None:
+        with self.record_fault(fault, node_ids, **fields):
+            time.sleep(duration_s)
+
+    @contextlib.contextmanager
+    def record_fault(self, fault: str, node_ids: list[str], **fields):
         record = {"kind": "fault", "fault": fault, "nodes": node_ids, "start": time.monotonic()}
-        time.sleep(duration_s)
-        self.recorder.write_record({**record, "end": time.monotonic()})
+        yield
+        self.recorder.write_record({**record, **fields, "end": time.monotonic()})
 
     def pause_nodes(self, node_ids: list[str], duration_s: float, fault: str = "pause") -> None:
         self.cluster.signal_nodes(node_ids, signal.SIGSTOP)
         try:
-            for node_id in node_ids:
-                tasks = Path(f"/proc/{self.cluster.get_node(node_id)['pid']}/task")
-                wait_until(
-                    lambda: all(") T " in path.read_text() for path in tasks.glob("*/stat")),
-                    f"stop of {node_id}",
-                )
-            self.hold_state(fault, node_ids, duration_s)
-            for node_id in node_ids:  # A stopped process's directory is a consistent old disk.
-                data_directory, old_copy = self.get_paths(node_id)
-                shutil.rmtree(old_copy, ignore_errors=True)
-                shutil.copytree(data_directory, old_copy)
+            with self.record_fault(fault, node_ids):
+                time.sleep(duration_s)
+                for node_id in node_ids:  # A stopped process's directory is a consistent old disk.
+                    data_directory, old_copy = self.get_paths(node_id)
+                    shutil.rmtree(old_copy, ignore_errors=True)
+                    shutil.copytree(data_directory, old_copy)
         finally:
             self.cluster.signal_nodes(node_ids, signal.SIGCONT)
 
     def restart_nodes(self, node_ids: list[str], duration_s: float, fault: str = "kill") -> None:
         for node_id in node_ids:
             self.kill_node(node_id)
-        for data_directory, old_copy in map(self.get_paths, node_ids if fault != "kill" else []):
-            clear_directory(data_directory)
-            if fault == "old_disk" and old_copy.exists():
-                shutil.copytree(old_copy, data_directory, dirs_exist_ok=True)
-        self.hold_state(fault, node_ids, duration_s)
+        for node_id in node_ids if fault != "kill" else []:
+            clear_directory(self.get_paths(node_id)[0])
+            self.restore_old_copy(node_id) if fault == "old_disk" else self.sync_disk(node_id)
+        self.start_nodes_after(fault, node_ids, duration_s)
+
+    def start_nodes_after(self, fault: str, node_ids: list[str], delay_s: float, **fields) -> None:
+        self.hold_state(fault, node_ids, delay_s, **fields)
         for node_id in node_ids:
             self.start_node(node_id)
+
+    def corrupt_disks(self, node_ids: list[str], duration_s: float, seed: int) -> None:
+        generator, damages = random.Random(seed), []
+        for node_id in node_ids:
+            self.kill_node(node_id)
+            for _ in range(generator.choice([1, 1, 3])):
+                damages.append(corrupt_file(self.get_paths(node_id)[0], generator))
+            self.sync_disk(node_id)
+        self.start_nodes_after("corrupt_disk", node_ids, duration_s, damages=damages)
+
+    def cut_power(self, node_ids: list[str], duration_s: float) -> None:
+        """Does not wait for the processes to stop, so that writes in progress are interrupted."""
+        for pid in [node["pid"] for node in self.cluster.get_nodes() if node["id"] in node_ids]:
+            os.kill(pid, signal.SIGKILL)
+        for node_id in node_ids:
+            self.disks[node_id].shut_down()
+        self.recover_disks("power_loss", node_ids, duration_s)
+
+    def fail_disks(self, node_ids: list[str], duration_s: float) -> None:
+        """Writes and syncs fail while the process runs, and what it has not synced is lost."""
+        for node_id in node_ids:
+            self.disks[node_id].shut_down()
+        self.hold_state("failing_disk", node_ids, duration_s)
+        self.recover_disks("power_loss", node_ids, 0)
+
+    def recover_disks(self, fault: str, node_ids: list[str], duration_s: float) -> None:
+        for node_id in node_ids:
+            self.kill_node(node_id)
+            self.disks[node_id].remount()
+        self.start_nodes_after(fault, node_ids, duration_s)
 
     def restart_gracefully(self, node_id: str) -> None:
         self.cluster.signal_nodes([node_id], signal.SIGTERM)
         wait_until(lambda: not self.is_running(node_id), f"exit of {node_id}")
-        self.hold_state("terminate", [node_id], 0.1)
-        self.start_node(node_id)
+        self.start_nodes_after("terminate", [node_id], 0.1)
         self.cluster.wait_until_healthy()
 
     def restart_without(self, absent_ids: list[str], duration_s: float) -> None:
@@ -132,21 +228,12 @@ class FaultInjector:
                 self.start_node(node_id)
         self.restart_nodes(absent_ids, duration_s)
 
-    def overload_with_queries(self) -> None:
-        command = [sys.executable, "-m", "history.clients", self.recorder.directory, "run_overload"]
-        processes = [
-            subprocess.Popen([*command, f"overload{index}"], cwd=REPOSITORY / "tests")
-            for index in range(OVERLOAD_CLIENT_COUNT)
-        ]
-        self.hold_state("query_overload", [], OVERLOAD_DURATION_S)
-        assert not any([process.wait(60) for process in processes]), "an overload client failed"
-
     def cut_off_nodes(self, node_ids: list[str], duration_s: float) -> None:
         """Drops the packets between these nodes and the others. Clients reach all of them."""
         other_ids = [node_id for node_id in self.nodes if node_id not in node_ids]
         rules = ""
         for initiators, acceptors in ((node_ids, other_ids), (other_ids, node_ids)):
-            marks = ", ".join(str(self.group_ids[node_id]) for node_id in initiators)
+            marks = ", ".join(str(get_group_id(node_id)) for node_id in initiators)
             ports = ", ".join(self.ports[node_id] for node_id in acceptors)
             for field in ("dport", "sport"):
                 rules += f"ct mark {{ {marks} }} tcp {field} {{ {ports} }} drop\n"
@@ -155,65 +242,25 @@ class FaultInjector:
         run_nft(f"delete table ip cut_{node_ids[0]}")
 
     def fill_disks(self, node_ids: list[str], duration_s: float) -> None:
-        def resize_disk(node_id: str, size: int) -> None:
-            command = ["mount", "-o", f"remount,size={size}", self.get_paths(node_id)[0]]
-            subprocess.run(command, capture_output=True)  # Fails if the usage has just grown.
-
         for node_id in node_ids:
-            resize_disk(node_id, shutil.disk_usage(self.get_paths(node_id)[0]).used + 65536)
+            self.disks[node_id].set_full(True)
         self.hold_state("full_disk", node_ids, duration_s)
         for node_id in node_ids:
-            resize_disk(node_id, 4 << 30)
+            self.disks[node_id].set_full(False)
             self.kill_node(node_id)
             self.start_node(node_id)
 
-    def inject_fault(self, fault: str, node_id: str, delay_s: float, duration_s: float) -> None:
-        time.sleep(delay_s)
-        functions = {"pause": self.pause_nodes, "cut_off": self.cut_off_nodes}
-        functions["full_disk"] = self.fill_disks
+    def inject_fault(self, fault: str, node_id: str, duration_s: float, seed: int) -> None:
+        functions = {
+            "pause": self.pause_nodes,
+            "cut_off": self.cut_off_nodes,
+            "full_disk": self.fill_disks,
+            "failing_disk": self.fail_disks,
+            "power_loss": self.cut_power,
+        }
         if fault in functions:
             functions[fault]([node_id], duration_s)
+        elif fault == "corrupt_disk":
+            self.corrupt_disks([node_id], duration_s, seed)
         else:
             self.restart_nodes([node_id], duration_s, fault)
-
-    def inject_overlapping_faults(self, leader_id: str) -> None:
-        """Stays within docs/guarantees.md: one lost sequencer disk, two lost storage disks."""
-        node_ids = self.generator.sample(list(self.nodes), self.generator.randint(1, 5))
-        if leader_id not in node_ids and self.generator.random() < 0.6:
-            node_ids.insert(0, leader_id)
-        disk_budget = {"sequencer": 1, "storage": 2, "gateway": 2}
-        faults = []
-        for node_id in node_ids:
-            role = self.nodes[node_id]["roles"][0]
-            names = ["kill", "pause"] + self.is_isolated * ["cut_off", "full_disk"]
-            fault = self.generator.choice(names + (disk_budget[role] > 0) * ["old_disk", "no_disk"])
-            disk_budget[role] -= fault in ("old_disk", "no_disk")
-            duration_s = self.generator.choice([0.1, 0.5, 1.5, 3, 7])
-            faults.append((fault, node_id, self.generator.uniform(0, 2), duration_s))
-        with ThreadPoolExecutor(len(faults)) as pool:
-            list(pool.map(lambda arguments: self.inject_fault(*arguments), faults))
-
-    def choose_replica_set(self) -> list[str]:
-        partition = self.generator.choice(self.cluster.create_client().get_status()["partitions"])
-        return [replica["node"] for replica in partition["replicas"]]
-
-    def run_scenario(self, scenario: str) -> None:
-        leader_id = self.cluster.get_leader_id()
-        if scenario == "paused_partition":
-            self.pause_nodes(self.choose_replica_set(), 7, scenario)
-        elif scenario == "restart_without_partition":
-            self.restart_without(self.choose_replica_set(), 4)
-        elif scenario == "rolling_restart":
-            for node_id in [leader_id, *self.generator.sample(list(self.nodes), len(self.nodes))]:
-                self.restart_gracefully(node_id)
-        elif scenario == "query_overload":
-            self.overload_with_queries()
-        elif scenario == "minority" and self.is_isolated:
-            others = [self.generator.choice(self.list_ids(role)) for role in ("gateway", "storage")]
-            self.cut_off_nodes([leader_id, *others], 4)
-        elif scenario == "healthy":
-            self.hold_state("none", [], 20)
-        elif scenario == "restart_all":
-            self.restart_nodes(self.generator.sample(list(self.nodes), len(self.nodes)), 0.2)
-        else:
-            self.inject_overlapping_faults(leader_id)

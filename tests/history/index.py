@@ -7,7 +7,7 @@ import json
 from collections import Counter, defaultdict
 from typing import Optional
 
-RESTART_FAULTS = {"kill", "terminate", "old_disk", "no_disk"}
+RESTART_FAULTS = {"kill", "terminate", "old_disk", "no_disk", "corrupt_disk", "power_loss"}
 OUTAGE_FAULTS = RESTART_FAULTS | {"pause", "paused_partition", "cut_off"}
 
 
@@ -71,6 +71,7 @@ class History:
             if "positions" in read["reply"]
         }
         self.outages = [item for item in self.select("fault") if item["fault"] in OUTAGE_FAULTS]
+        self.memberships = self.select("membership")
         self.logs, self.request_ends = defaultdict(list), defaultdict(set)
         sent, accepted, acknowledged = defaultdict(list), defaultdict(list), defaultdict(list)
         for record in self.select("log"):
@@ -98,6 +99,9 @@ class History:
     def select(self, *kinds: str) -> list[dict]:
         return [record for record in self.records if record["kind"] in kinds]
 
+    def convert_to_wall_ms(self, monotonic_time_s: float) -> float:
+        return (monotonic_time_s + self.config["wall_clock_offset_s"]) * 1000
+
     def find_quorum_losses(self, record: dict) -> tuple[Optional[float], Optional[float]]:
         """Returns since when, at the record's end, its gateway could not accept, and not close."""
         down_since = {
@@ -110,10 +114,11 @@ class History:
         def find_loss(group: list[str]) -> Optional[float]:
             starts = sorted(down_since[node_id] for node_id in group if node_id in down_since)
             tolerated_count = (len(group) - 1) // 2
-            return starts[tolerated_count] if len(starts) > tolerated_count else None
+            return starts[tolerated_count] if len(starts) > tolerated_count >= 0 else None
 
         def find_earliest(groups: list) -> Optional[float]:
             return min((start for start in map(find_loss, groups) if start), default=None)
 
-        groups = [self.config["sequencers"], [record.get("gateway")]]
-        return find_earliest(groups), find_earliest(groups + self.config["placement"])
+        membership = [item for item in self.memberships if item["start"] <= record["end"]][-1]
+        groups = [membership["sequencers"], [record.get("gateway")]]
+        return find_earliest(groups), find_earliest(groups + membership["placement"])

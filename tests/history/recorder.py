@@ -8,6 +8,7 @@ that byte, so it excludes any time for which the client then stalled.
 import io
 import json
 import socket
+import ssl
 import struct
 import threading
 import time
@@ -16,6 +17,8 @@ from pathlib import Path
 
 SO_TIMESTAMPNS = 35
 TIMESPEC = struct.Struct("ll")
+CONFIG_CACHE_S = 0.1
+REQUIRED_ROLES = {"read": "read", "ingest": "ingest", "position": "read", "schema": "admin"}
 
 
 class Recorder:
@@ -25,6 +28,7 @@ class Recorder:
         self.directory = directory
         self.file = open(directory / f"{uuid.uuid4().hex}.jsonl", "w", buffering=1)
         self.lock = threading.Lock()
+        self.config, self.config_expiry = None, 0
 
     def write_record(self, record: dict) -> None:
         line = json.dumps(record) + "\n"
@@ -34,14 +38,21 @@ class Recorder:
     def is_stopped(self) -> bool:
         return (self.directory / "stop").exists()
 
+    def load_config(self) -> dict:
+        """Returns config.json, whose gateways and tokens change during a run."""
+        if time.monotonic() > self.config_expiry:
+            self.config = json.loads((self.directory / "config.json").read_text())
+            self.config_expiry = time.monotonic() + CONFIG_CACHE_S
+        return self.config
+
 
 def load_history(directory: Path) -> list[dict]:
     lines = (line for path in directory.glob("*.jsonl") for line in path.read_text().splitlines())
     return sorted(map(json.loads, lines), key=lambda record: record["start"])
 
 
-class TimestampedInput(io.RawIOBase):
-    """Reads a socket. `arrival_time` is when the newest byte read so far reached the socket."""
+class TimestampedChannel(io.RawIOBase):
+    """Wraps a socket. `arrival_time` is when the newest byte read so far reached the socket."""
 
     def __init__(self, connection: socket.socket):
         self.socket, self.arrival_time = connection, None
@@ -49,6 +60,9 @@ class TimestampedInput(io.RawIOBase):
 
     def readable(self) -> bool:
         return True
+
+    def send_data(self, data: bytes) -> None:
+        self.socket.sendall(data)
 
     def readinto(self, buffer) -> int:
         size, messages, _, _ = self.socket.recvmsg_into([buffer], socket.CMSG_SPACE(TIMESPEC.size))
@@ -58,6 +72,34 @@ class TimestampedInput(io.RawIOBase):
             seconds, nanoseconds = TIMESPEC.unpack(data)
             self.arrival_time -= max(0, wall_time - seconds - nanoseconds / 1e9)
         return size
+
+
+class TlsChannel(TimestampedChannel):
+    """Decrypts in memory, because an SSLSocket would hide the kernel's timestamps."""
+
+    def __init__(self, connection: socket.socket, ca_path: str, host: str):
+        super().__init__(connection)
+        self.incoming, self.outgoing = ssl.MemoryBIO(), ssl.MemoryBIO()
+        context = ssl.create_default_context(cafile=ca_path)
+        self.session = context.wrap_bio(self.incoming, self.outgoing, server_hostname=host)
+        self.complete_operation(self.session.do_handshake)
+
+    def complete_operation(self, operation, *arguments):
+        while True:
+            try:
+                return operation(*arguments)
+            except ssl.SSLWantReadError:
+                self.socket.sendall(self.outgoing.read())
+                buffer = bytearray(65536)
+                size = super().readinto(buffer)
+                self.incoming.write(buffer[:size]) if size else self.incoming.write_eof()
+
+    def send_data(self, data: bytes) -> None:
+        self.session.write(data)
+        self.socket.sendall(self.outgoing.read())
+
+    def readinto(self, buffer) -> int:
+        return self.complete_operation(self.session.read, len(buffer), buffer)
 
 
 class Connection:
@@ -72,11 +114,7 @@ class Connection:
 
     def send_pipeline(self, requests: list[tuple]) -> list[dict]:
         """Completes and returns the records. `status` stays 0 if no reply arrives."""
-        data = "".join(
-            f"{method} {path} HTTP/1.1\r\nHost: {self.gateway['http']}\r\n"
-            f"Content-Length: {len(body)}\r\n\r\n{body}"
-            for _, method, path, body in requests
-        ).encode("ascii")
+        data = "".join(self.format_request(*request) for request in requests).encode("ascii")
         start = time.monotonic()
         records = [
             {**request[0], "gateway": self.gateway["id"], "start": start, "status": 0, "reply": {}}
@@ -85,7 +123,9 @@ class Connection:
         try:
             if not self.socket:
                 self.open_socket()
-            self.socket.sendall(data)
+                for record in records:  # A request's timeout does not cover the TLS handshake.
+                    record["start"] = time.monotonic()
+            self.input.raw.send_data(data)
             for index, record in enumerate(records):
                 record.update(self.read_reply(), session=self.identifier, pipeline_index=index)
         except OSError:
@@ -96,18 +136,29 @@ class Connection:
             self.recorder.write_record(record)
         return records
 
+    def format_request(self, record: dict, method: str, path: str, body: str) -> str:
+        """Without `token` in the record, uses the token of the least privileged role."""
+        tokens = self.recorder.load_config()["tokens"]
+        token = record["token"] if "token" in record else tokens.get(REQUIRED_ROLES[record["kind"]])
+        headers = f"Host: {self.gateway['http']}\r\nContent-Length: {len(body)}\r\n"
+        if token:
+            headers += f"Authorization: Bearer {token}\r\n"
+        return f"{method} {path} HTTP/1.1\r\n{headers}\r\n{body}"
+
     def open_socket(self) -> None:
         host, port = self.gateway["http"].split(":")
         self.socket = socket.create_connection((host, int(port)), self.socket_timeout_s)
         self.socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
-        self.input = io.BufferedReader(TimestampedInput(self.socket))
+        if ca_path := self.recorder.load_config()["ca_path"]:
+            self.input = io.BufferedReader(TlsChannel(self.socket, ca_path, host))
+        else:
+            self.input = io.BufferedReader(TimestampedChannel(self.socket))
         self.identifier = uuid.uuid4().hex[:12]
 
     def close_socket(self) -> None:
         if self.socket:
-            self.input.close()
             self.socket.close()
-        self.socket = None
+        self.socket = self.input = None
 
     def read_reply(self) -> dict:
         lines = []

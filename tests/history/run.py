@@ -3,7 +3,6 @@
 import argparse
 import contextlib
 import itertools
-import json
 import os
 import random
 import subprocess
@@ -12,14 +11,18 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from harness.client import wait_until
-from harness.cluster import REPOSITORY, Cluster
+from harness.client import Client, wait_until
+from harness.cluster import REPOSITORY
 from harness.kafka_mock import MockKafka
 from history import workload
 from history.checker import check_history
 from history.clients import build_read
-from history.faults import SCENARIOS, FaultInjector
+from history.clocks import NodeClocks
+from history.credentials import SecurableCluster
+from history.disks import DISK_TYPES, Ext4Disk
+from history.faults import FaultInjector
 from history.recorder import Connection, Recorder, load_history
+from history.scenarios import SCENARIOS, ScenarioRunner
 
 DRIVER_PYTHON = REPOSITORY / "build/python-driver/bin/python"
 UNSHARE = ["unshare", "--net", "--mount"]
@@ -43,6 +46,9 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--sequencers", type=int, default=3)
     parser.add_argument("--storage-nodes", type=int, default=6)
+    parser.add_argument("--file-system", choices=DISK_TYPES, default="tmpfs", help="of each node")
+    parser.add_argument("--separate-clocks", action="store_true", help="for wrong_clocks")
+    parser.add_argument("--tls", action="store_true", help="on every link, with tokens")
     parser.add_argument("--readers", type=int, default=4)
     parser.add_argument("--bulk-request-size", type=int, default=500)
     parser.add_argument("--client-delay-ms", type=float, default=10)
@@ -111,59 +117,96 @@ def record_final_reads(recorder: Recorder, gateways: list[dict], seed: int) -> N
         )
 
 
+def record_quarantine(recorder: Recorder, client: Client) -> None:
+    messages, cursor = [], ""
+    while cursor is not None:
+        path = "/v1/sources/topic/quarantine" + (cursor and f"?after={cursor}")
+        page = client.send_request("GET", path).get_success_body()
+        messages += [[message["partition"], message["offset"]] for message in page["messages"]]
+        cursor = page["next"]
+    recorder.write_record({"kind": "quarantine", "messages": messages, "start": time.monotonic()})
+
+
+def select_scenarios(arguments: argparse.Namespace, injector: FaultInjector) -> list[str]:
+    missing_options = {
+        "power_loss": injector.disk_type is not Ext4Disk and "--file-system ext4 and root",
+        "wrong_clocks": not injector.clocks and "--separate-clocks",
+        "token_rotation": not arguments.tls and "--tls",
+        "secret_rotation": not arguments.tls and "--tls",
+    }
+    scenarios = arguments.scenarios.split(",")
+    for name in sorted(set(filter(missing_options.get, scenarios))):
+        print(f"SKIPPED: the scenario {name} needs {missing_options[name]}.")
+    return [name for name in scenarios if not missing_options.get(name)]
+
+
+def start_cluster(
+    arguments: argparse.Namespace,
+    recorder: Recorder,
+    is_isolated: bool,
+    stack: contextlib.ExitStack,
+) -> FaultInjector:
+    settings = {**SETTINGS, **dict(item.split("=", 1) for item in arguments.set)}
+    shape = {"sequencers": arguments.sequencers, "storage_nodes": arguments.storage_nodes}
+    directory = recorder.directory.parent
+    cluster = SecurableCluster(directory / "cluster", settings, partitions=6, gateways=3, **shape)
+    stack.enter_context(cluster)
+    cluster.stop_nodes()
+    if arguments.tls:
+        cluster.enable_security()
+        stack.callback(cluster.assert_no_secret_in_logs)
+    disk_type = DISK_TYPES[arguments.file_system] if is_isolated else None
+    clocks = NodeClocks(directory / "clocks") if arguments.separate_clocks else None
+    injector = FaultInjector(cluster, recorder, disk_type, clocks, stack)
+    for node_id in injector.nodes:
+        injector.isolate_node(node_id)
+    for node_id in injector.nodes:
+        injector.start_node(node_id)
+    cluster.wait_until_healthy()
+    return injector
+
+
+def record_healthy_interval(injector: FaultInjector) -> None:
+    injector.cluster.wait_until_healthy()
+    for node_id in injector.nodes:
+        assert injector.is_running(node_id), f"{node_id} has exited"
+    injector.hold_state("none", [], 3.5)
+    # Counters restart with their nodes, so each interval gets its own sample.
+    with open(injector.recorder.directory.parent / "metrics.txt", "a") as metrics_file:
+        metrics_file.write(injector.cluster.create_client().send_request("GET", "/metrics").body)
+
+
 def record_history(arguments: argparse.Namespace, directory: Path, is_isolated: bool) -> None:
     directory.mkdir(parents=True)
     recorder = Recorder(directory)
-    settings = {**SETTINGS, **dict(item.split("=", 1) for item in arguments.set)}
-    shape = {"sequencers": arguments.sequencers, "storage_nodes": arguments.storage_nodes}
     with contextlib.ExitStack() as stack:
         kafka = stack.enter_context(MockKafka())
         kafka.create_topic("topic", len(workload.KAFKA_STREAMS))
-        cluster = Cluster(directory.parent / "cluster", settings, partitions=6, gateways=3, **shape)
-        injector = FaultInjector(
-            stack.enter_context(cluster), recorder, arguments.seed, is_isolated
-        )
-        if is_isolated:
-            injector.isolate_nodes(stack)
-        cluster.wait_until_healthy()
-        client = cluster.create_client()
+        injector = start_cluster(arguments, recorder, is_isolated, stack)
+        cluster, client = injector.cluster, injector.cluster.create_client()
         client.put_schema(workload.BASE_SCHEMA)
         source = {"brokers": kafka.brokers, "topic": "topic", "start": "earliest"}
         client.send_request("PUT", "/v1/sources/topic", source).get_success_body()
         config = {
             "seed": arguments.seed,
-            "gateways": cluster.get_nodes("gateway"),
-            "sequencers": injector.list_ids("sequencer"),
-            "placement": [
-                [replica["node"] for replica in partition["replicas"]]
-                for partition in client.get_status()["partitions"]
-            ],
+            "ca_path": cluster.ca_path and str(cluster.ca_path),
             "bulk_request_size": arguments.bulk_request_size,
             "client_delay_s": arguments.client_delay_ms / 1000,
             "wall_clock_offset_s": time.time() - time.monotonic(),
         }
-        (directory / "config.json").write_text(json.dumps(config))
         recorder.write_record({"kind": "config", "start": 0, **config})
-
-        def record_healthy_interval() -> None:
-            cluster.wait_until_healthy()
-            for node_id in injector.nodes:
-                assert injector.is_running(node_id), f"{node_id} has exited"
-            injector.hold_state("none", [], 3.5)
-            # Counters restart with their nodes, so each interval gets its own sample.
-            with open(directory.parent / "metrics.txt", "a") as metrics_file:
-                metrics_file.write(cluster.create_client().send_request("GET", "/metrics").body)
-
+        scenarios = select_scenarios(arguments, injector)
+        runner = ScenarioRunner(injector, arguments.seed, config, scenarios)
         with run_clients(arguments, recorder, kafka):
             deadline = time.monotonic() + arguments.seconds
-            record_healthy_interval()
-            scenarios = arguments.scenarios.split(",")
+            record_healthy_interval(injector)
             for count, scenario in enumerate(itertools.cycle(scenarios), 1):
-                injector.run_scenario(scenario)
-                record_healthy_interval()
+                runner.run_scenario(scenario)
+                record_healthy_interval(injector)
                 if count >= len(scenarios) and time.monotonic() > deadline:
                     break
-        record_final_reads(recorder, config["gateways"], arguments.seed)
+        record_final_reads(recorder, cluster.get_nodes("gateway"), arguments.seed)
+        record_quarantine(recorder, cluster.create_client())
 
 
 def enter_private_namespaces() -> bool:

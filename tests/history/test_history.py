@@ -73,7 +73,11 @@ def understate_the_age(history: History) -> None:
 
 
 def acknowledge_without_a_majority(history: History) -> None:
-    outage = {"kind": "fault", "fault": "pause", "nodes": history.config["placement"][0][:2]}
+    outage = {
+        "kind": "fault",
+        "fault": "pause",
+        "nodes": history.memberships[-1]["placement"][0][:2],
+    }
     history.records.append({**outage, "start": 1, "end": find_acknowledgement(history)["end"]})
 
 
@@ -91,6 +95,23 @@ def reply_late(history: History) -> None:
     history.reads[-1]["arrival"] += 60
 
 
+def reply_late_over_bolt(history: History) -> None:
+    history.reads[-1].update(pipeline_index=None, statement_waits_ms=[60_000], gateway_ids=[])
+
+
+def use_a_fast_clock(history: History) -> None:
+    history.reads_by_epoch[-1]["reply"]["epoch_time"] = "2999-01-01T00:00:00.000Z"
+
+
+def answer_without_a_token(history: History) -> None:
+    history.reads[-1].update(defect="unauthenticated", token=None)
+
+
+def quarantine_a_valid_message(history: History) -> None:
+    history.select("quarantine")[0]["messages"].append([0, 0])
+
+
+check_generous_deadlines = functools.partial(check_deadlines, slack_ms=20_000)
 FALSIFICATIONS = [
     (hide_one_half_of_an_edge, checker.check_rows, "rows"),
     (apply_an_event_twice, checker.check_rows, "rows"),
@@ -107,7 +128,11 @@ FALSIFICATIONS = [
         checker.check_restarted_gateways,
         "acknowledged_stays_visible",
     ),
-    (reply_late, functools.partial(check_deadlines, slack_ms=20_000), "deadline"),
+    (reply_late, check_generous_deadlines, "deadline"),
+    (reply_late_over_bolt, check_generous_deadlines, "bolt_deadline"),
+    (use_a_fast_clock, checker.check_labels, "epoch_time_not_ahead"),
+    (answer_without_a_token, checker.check_tokens, "token"),
+    (quarantine_a_valid_message, checker.check_quarantine, "quarantine"),
 ]
 
 

@@ -1,6 +1,6 @@
 """The checks that an overloaded machine can fail: deadlines, freshness and availability."""
 
-from history.index import History, Report, list_errors
+from history.index import History, Report, list_errors, parse_time_ms
 
 FRESHNESS_MS = 2000
 SETTLING_S = 2
@@ -18,6 +18,7 @@ def is_unconditional(read: dict) -> bool:
         options["timeout_ms"] >= 500
         and read.get("pipeline_index") == 0
         and options.get("max_staleness_ms", FRESHNESS_MS) >= FRESHNESS_MS
+        and "token" not in read
         and not options.keys() & {"at_epoch", "min_epoch", "min_positions"}
     )
 
@@ -26,15 +27,22 @@ def check_deadlines(history: History, report: Report, slack_ms: float) -> None:
     """Exempts a paused gateway, and a pipelined request, whose reply follows its predecessor's."""
     pauses = [fault for fault in history.outages if fault["fault"] == "pause"]
     for record in history.select("read", "ingest", "position"):
-        if record.get("pipeline_index") != 0 or any(
-            record["gateway"] in pause["nodes"]
-            and record["start"] < pause["end"] + 0.5
-            and pause["start"] - 0.5 < record["end"]
+        paused_ids = {
+            node_id
             for pause in pauses
-        ):
-            continue
-        late_ms = (record["arrival"] - record["start"]) * 1000 - record["timeout_ms"]
-        report.check("deadline", late_ms <= slack_ms, late_ms, record)
+            if record["start"] < pause["end"] + 0.5 and pause["start"] - 0.5 < record["end"]
+            for node_id in pause["nodes"]
+        }
+        if record.get("pipeline_index") == 0 and record["gateway"] not in paused_ids:
+            late_ms = (record["arrival"] - record["start"]) * 1000 - record["timeout_ms"]
+            report.check("deadline", late_ms <= slack_ms, late_ms, record)
+            report.counts["replies late http"] += late_ms > 0
+        # The driver does not tell which gateway a failed statement ran on.
+        elif "statement_waits_ms" in record and paused_ids.isdisjoint(record["gateway_ids"]):
+            for wait_ms in record["statement_waits_ms"]:
+                late_ms = wait_ms - record["options"]["timeout_ms"]
+                report.check("bolt_deadline", late_ms <= slack_ms, late_ms, record)
+                report.counts["replies late bolt"] += late_ms > 0
 
 
 def check_timing(history: History, report: Report, slack_ms: float) -> None:
@@ -46,6 +54,9 @@ def check_timing(history: History, report: Report, slack_ms: float) -> None:
                 reply = read["reply"]
                 is_fresh = not list_errors(read) and reply["closed"]
                 report.check("healthy_is_fresh", is_fresh and reply["age_ms"] <= FRESHNESS_MS, read)
+                if is_fresh:
+                    lag_ms = history.convert_to_wall_ms(read["start"]) - parse_time_ms(reply)
+                    report.check("epoch_time_not_behind", lag_ms <= FRESHNESS_MS, lag_ms, read)
         elif fault["fault"] == "paused_partition":
             check_paused_partition(history, report, fault, select_within(reads, fault, 2.5))
 
