@@ -5,6 +5,7 @@
 #include <CLI/CLI.hpp>
 #include <ctime>
 #include <fstream>
+#include <map>
 #include <sstream>
 
 #include "bench/payments/graph_shape.h"
@@ -29,6 +30,7 @@ struct Options {
   std::uint64_t query_count = 20'000;
   std::uint32_t repeat_count = 3;
   std::uint32_t concurrency = 64;
+  std::vector<std::size_t> batch_sizes{FragmentExecution::kMaxBatchSize};
   std::string event_file;
   std::string query_file;
   std::vector<std::string> template_names;
@@ -78,15 +80,28 @@ class QueryBenchmark {
       const std::vector<std::string>& names = options_.template_names;
       if (!names.empty() && std::ranges::count(names, group.name) == 0) continue;
       if (options_.prints_plans) print_plan(group.calls[0].text);
-      std::vector<Totals> runs;
-      while (runs.size() < options_.repeat_count) runs.push_back(run_queries(group.calls));
-      print_totals(group.name, std::ranges::min(runs, {}, [](const Totals& run) {
+      measure_group(group);
+    }
+  }
+
+ private:
+  // The batch sizes alternate, so that a change in the machine's load affects all of them.
+  void measure_group(const QueryGroup& group) {
+    std::map<std::size_t, std::vector<Totals>> runs;
+    for (std::uint32_t repeat = 0; repeat < options_.repeat_count; ++repeat) {
+      for (const std::size_t batch_size : options_.batch_sizes) {
+        batch_size_ = batch_size;
+        runs[batch_size].push_back(run_queries(group.calls));
+      }
+    }
+    for (const auto& [batch_size, totals] : runs) {
+      print_totals(runs.size() > 1 ? fmt::format("{}/{}", group.name, batch_size) : group.name,
+                   std::ranges::min(totals, {}, [](const Totals& run) {
                      return run.total_time / run.query_count;
                    }));
     }
   }
 
- private:
   void print_plan(const std::string& text) {
     for (const auto& row : get_or_throw(cluster_->run_query("EXPLAIN " + text)).rows) {
       fmt::print("{}\n", row[0].get_string());
@@ -117,11 +132,7 @@ class QueryBenchmark {
         if (!advance_query(client)) ++finished_count;
       }
       const Duration storage_start = get_cpu_time();
-      for (SubRequest& message : std::span(messages_).first(message_count_)) {
-        message.bytes =
-            cluster_->run_fragment(message.partition, message.bytes, cluster_->get_epoch());
-        finish_slice(totals_.longest_storage_slice);
-      }
+      run_messages();
       const Duration now = get_cpu_time();
       totals_.storage_time += now - storage_start;
       totals_.total_time = now - start;
@@ -130,6 +141,18 @@ class QueryBenchmark {
       message_count_ = 0;
     }
     return totals_;
+  }
+
+  void run_messages() {
+    const std::span<SubRequest> messages = std::span(messages_).first(message_count_);
+    if (!options_.times_slices) {
+      return cluster_->run_fragments(messages, cluster_->get_epoch(), batch_size_);
+    }
+    for (SubRequest& message : messages) {
+      message.bytes =
+          cluster_->run_fragment(message.partition, message.bytes, cluster_->get_epoch());
+      finish_slice(totals_.longest_storage_slice);
+    }
   }
 
   // Delivers the client's replies and queues its next round. Returns false if the query finished.
@@ -188,6 +211,7 @@ class QueryBenchmark {
   PlanCache plan_cache_{options_.cluster.settings};
   std::vector<Client> clients_;
   std::vector<QueryGroup> groups_;
+  std::size_t batch_size_ = 1;
   Totals totals_;
   Duration slice_start_{};
   // The sub-requests of the current turn, and the replies of the previous one.
@@ -217,6 +241,9 @@ int main(int argument_count, char** arguments) {
       ->check(CLI::PositiveNumber);
   app.add_option("--concurrency", options.concurrency, "Queries in flight")
       ->check(CLI::PositiveNumber);
+  app.add_option("--batch-size", options.batch_sizes,
+                 "Sub-requests that a server runs together; one line of results for each value")
+      ->check(CLI::Range(std::size_t{1}, FragmentExecution::kMaxBatchSize));
   app.add_option("--template", options.template_names, "Run only these templates");
   CLI::Option* events =
       app.add_option("--event-file", options.event_file, "Another graph, as JSON Lines")

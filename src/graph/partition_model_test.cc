@@ -207,7 +207,7 @@ class ModelCheck {
     const NodeReference node =
         workload_.choose_node(LabelId(workload_.choose_index(catalog.schema.labels.size())));
     const NodeKey key = catalog.make_key(node.label, node.id);
-    Snapshot::prefetch_keys(std::array{PrefetchKey{&snapshot, key}}, std::nullopt);
+    Snapshot::prefetch_keys(std::array{PrefetchKey{&snapshot, key}});
     const auto& nodes = log_[index].graph->nodes;
     const bool is_owned = catalog.get_owner(key) == replica.partition->get_id();
     check_equal(static_cast<bool>(snapshot.find_node(key)), is_owned && nodes.contains(key),
@@ -321,7 +321,7 @@ class ModelCheck {
       ++coverage_.declined_scan_count;
       return;
     }
-    Snapshot::prefetch_keys(std::array{PrefetchKey{&snapshot, scan.node}}, scan.list);
+    Snapshot::prefetch_keys(std::array{PrefetchKey{&snapshot, scan.node, scan.list}});
     Rows expected = compute_edges(scan, replica.partition->get_id(), index);
     const bool is_owned = catalog.get_owner(scan.node) == replica.partition->get_id();
     (is_owned ? coverage_.edge_row_count : coverage_.fragment_row_count) += expected.size();

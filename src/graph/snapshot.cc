@@ -203,13 +203,12 @@ std::uint64_t Snapshot::estimate_degree(const NodeKey& key, const AdjacencyKey& 
   return found != nullptr ? found->row_count : 0;
 }
 
-void Snapshot::prefetch_keys(std::span<const PrefetchKey> keys,
-                             const std::optional<AdjacencyKey>& list) {
+void Snapshot::prefetch_keys(std::span<const PrefetchKey> keys) {
   absl::InlinedVector<PrefetchTarget, 32> targets;
   for (const PrefetchKey& key : keys) {
     const Store& store = *key.snapshot->store_;
     targets.push_back(
-        {&store.get_table(get_edge_role(store, key.node), key.node.label), key.node, list});
+        {&store.get_table(get_edge_role(store, key.node), key.node.label), key.node, key.list});
     if (targets.size() == targets.capacity() || &key == &keys.back()) {
       prefetch_targets(targets);
       targets.clear();

@@ -28,6 +28,7 @@ class Snapshot;
 struct PrefetchKey {
   const Snapshot* snapshot = nullptr;
   NodeKey node;
+  std::optional<AdjacencyKey> list;  // If set, its first edges are loaded too.
 };
 
 class NodeView {
@@ -123,9 +124,7 @@ class Snapshot {
 
   // Loads what later reads of `keys` need into the CPU cache, overlapping the cache misses. Best
   // with 4 to 64 keys. Keys that are not stored in their snapshot are ignored.
-  // With a `list`, that includes the first edges of that list.
-  static void prefetch_keys(std::span<const PrefetchKey> keys,
-                            const std::optional<AdjacencyKey>& list);
+  static void prefetch_keys(std::span<const PrefetchKey> keys);
 
  private:
   const graph_internal::Store* store_;

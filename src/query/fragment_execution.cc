@@ -44,21 +44,33 @@ class FragmentExecution::Implementation final : public PipelineHost {
     }
   }
 
-  bool run(std::int64_t work_budget) {
+  void begin_run(std::int64_t work_budget, bool shares_prefetching) {
+    remaining_budget_ = std::max<std::int64_t>(work_budget, 1);
+    pipeline_.share_prefetching(shares_prefetching);
+  }
+
+  // Returns true if the run is not over, and continues after take_prefetch_keys.
+  bool continue_run() {
     const ValueLimitScope limit_scope(context_.settings.get_value_limits());
     try {
-      for (std::int64_t remaining = work_budget; !is_done_ && remaining > 0;) {
+      while (!is_done_ && remaining_budget_ > 0) {
         const WorkBudget step_budget =
-            std::min(remaining, kPageCheckInterval / kRowCost) * kRowCost;
+            std::min(remaining_budget_, kPageCheckInterval / kRowCost) * kRowCost;
         context_.begin_slice(step_budget);
         run_step();
-        remaining -= (step_budget - context_.budget) / kRowCost;
+        remaining_budget_ -= (step_budget - context_.budget) / kRowCost;
+        if (pipeline_.is_stalled()) return true;
       }
     } catch (const ErrorException& exception) {
       fail_request(exception.get_error());
     }
-    return is_done_;
+    return false;
   }
+
+  void take_prefetch_keys(std::vector<PrefetchKey>& keys) {
+    if (!is_done_ && phase_ == Phase::kRunning) pipeline_.take_prefetch_keys(keys);
+  }
+  std::vector<PrefetchKey>& get_batch_keys() { return batch_keys_; }
 
   void clear() {
     is_done_ = is_declined_ = false;
@@ -75,6 +87,7 @@ class FragmentExecution::Implementation final : public PipelineHost {
     plan_.reset();
   }
 
+  bool is_done() const { return is_done_; }
   bool is_declined() const { return is_declined_; }
   std::string_view get_reply() const { return reply_; }
 
@@ -262,6 +275,8 @@ class FragmentExecution::Implementation final : public PipelineHost {
   bool selects_groups_ = false;
   Phase phase_ = Phase::kRunning;
   std::size_t page_bytes_ = 0;
+  std::int64_t remaining_budget_ = 0;
+  std::vector<PrefetchKey> batch_keys_;  // Of the batch whose first execution this is.
   std::string reply_;
   bool is_done_ = false;
   bool is_declined_ = false;
@@ -277,8 +292,33 @@ void FragmentExecution::start(std::string_view request, const FragmentTarget& ta
   implementation_->start(request, target, catalog);
 }
 bool FragmentExecution::run(std::int64_t work_budget) {
-  return implementation_->run(std::max<std::int64_t>(work_budget, 1));
+  implementation_->begin_run(work_budget, false);
+  implementation_->continue_run();
+  return is_done();
 }
+
+void FragmentExecution::run_batch(std::span<FragmentExecution* const> executions,
+                                  std::int64_t work_budget) {
+  if (executions.empty()) return;
+  absl::InlinedVector<Implementation*, kMaxBatchSize> running;
+  for (FragmentExecution* execution : executions) {
+    running.push_back(execution->implementation_.get());
+    running.back()->begin_run(work_budget, executions.size() > 1);
+  }
+  std::vector<PrefetchKey>& keys = running.front()->get_batch_keys();
+  while (!running.empty()) {
+    keys.clear();
+    for (Implementation* execution : running) execution->take_prefetch_keys(keys);
+    if (keys.size() > 1) Snapshot::prefetch_keys(keys);
+    std::size_t running_count = 0;
+    for (Implementation* execution : running) {
+      if (execution->continue_run()) running[running_count++] = execution;
+    }
+    running.resize(running_count);
+  }
+}
+
+bool FragmentExecution::is_done() const { return implementation_->is_done(); }
 bool FragmentExecution::is_declined() const { return implementation_->is_declined(); }
 std::string_view FragmentExecution::get_reply() const { return implementation_->get_reply(); }
 void FragmentExecution::clear() { implementation_->clear(); }

@@ -11,6 +11,7 @@
 
 #include <cstdint>
 #include <memory>
+#include <span>
 #include <string_view>
 
 #include "base/ids.h"
@@ -54,6 +55,13 @@ class FragmentExecution {
   // pins target.epoch in all hosted partitions, and abandons the sub-request (clear) if it drops
   // or replaces any of them.
   bool run(std::int64_t work_budget);
+  // Does what run() does for each of `executions`, which are at most kMaxBatchSize. They take
+  // turns, so that their cache misses overlap: most sub-requests have too few rows to overlap their
+  // own.
+  static constexpr std::size_t kMaxBatchSize = 8;
+  static void run_batch(std::span<FragmentExecution* const> executions, std::int64_t work_budget);
+  // True if the reply is complete.
+  bool is_done() const;
   // After run() returned true: this replica cannot serve the sub-request (it lacks the fragment of
   // a split node), so the caller fails it with kUnavailable, for a retry on another replica.
   bool is_declined() const;

@@ -209,7 +209,7 @@ bool GraphReader::expand_edges(const ExpandOperator& expand, const Snapshot& sna
     const Value neighbor = evaluator_.evaluate_root(*expand.required_neighbor);
     if (neighbor.is_node()) scan.neighbor = neighbor.get_node_key();
   }
-  for (; cursor.index < expand.lists.size(); cursor = {cursor.index + 1}) {
+  for (; cursor.index < expand.lists.size(); cursor.restart_at(cursor.index + 1)) {
     const AdjacencyAccess& list = expand.lists[cursor.index];
     if (list.source_label != scan.node.label) continue;
     if (scan.neighbor && scan.neighbor->label != list.key.neighbor_label) continue;

@@ -32,11 +32,16 @@ void Pipeline::start(const Stage& stage, Sink* sink) {
   clear();
   stage_ = &stage;
   sink_ = sink;
-  while (states_.size() <= stage.get_sink_index()) states_.emplace_back(context_);
+  while (states_.size() <= stage.get_sink_index()) {
+    states_.emplace_back(context_);
+    state_numbers_.push_back(kNoState);
+  }
 }
 
 void Pipeline::clear() {
-  for (OperatorState& state : std::span(states_).first(used_end_)) {
+  for (OperatorState& state : std::span(states_).first(used_state_count_)) {
+    state_numbers_[state.operator_index] = kNoState;
+    state.is_pending = false;
     for (RowBuffer* rows : {&state.queue, &state.suspended_rows, &state.active_row}) {
       if (rows->is_used()) rows->reset();
     }
@@ -44,7 +49,9 @@ void Pipeline::clear() {
     state.forwarded_count = state.tested_count = state.duplicate_count = 0;
     state.unwound_list = {};
   }
-  pending_end_ = used_end_ = 0;
+  used_state_count_ = 0;
+  pending_indexes_.clear();
+  stalled_state_ = nullptr;
   suspended_row_count_ = 0;
   evaluator_.reset();
   reader_.reset();
@@ -162,9 +169,8 @@ std::uint32_t Pipeline::apply_operator(const DegreeOperator& degree, std::uint32
 std::uint32_t Pipeline::suspend_row(std::uint32_t index) {
   if (context_.partitions != nullptr) return forward_row(index, {Destination::kCoordinator});
   if (evaluator_.take_yield()) return enqueue_row(index, PartitionId());
-  RowBuffer& rows = states_[index].suspended_rows;
+  RowBuffer& rows = get_state(index).suspended_rows;
   if (!rows.is_used()) rows.reset(stage_->row_slots[index].size() + 2);
-  used_end_ = std::max(used_end_, index + 1);
   rows.append_row(frame_, stage_->row_slots[index], Value::make_int(0), Value());
   ++suspended_row_count_;
   return kRowEnded;
@@ -205,8 +211,7 @@ std::uint32_t Pipeline::forward_row(std::uint32_t index, Destination destination
 
 bool Pipeline::is_duplicate(std::uint32_t index, Deduplication deduplication, bool is_encoded) {
   if (deduplication == Deduplication::kNone) return false;
-  OperatorState& state = states_[index];
-  used_end_ = std::max(used_end_, index + 1);
+  OperatorState& state = get_state(index);
   if (is_encoded && ++state.forwarded_count <= kMinDeduplicatedRows) return false;
   if (state.tested_count >= kDeduplicationSample &&
       state.duplicate_count < state.tested_count / kMinDuplicateRatio) {
@@ -221,11 +226,11 @@ bool Pipeline::is_duplicate(std::uint32_t index, Deduplication deduplication, bo
 
 std::uint32_t Pipeline::enqueue_row(std::uint32_t index, PartitionId partition,
                                     const OperatorCursor* cursor) {
-  RowBuffer& queue = states_[index].queue;
+  OperatorState& state = get_state(index);
+  RowBuffer& queue = state.queue;
   const std::vector<Slot>& slots = stage_->row_slots[index];
   if (!queue.is_used()) queue.reset(slots.size() + 2);
-  pending_end_ = std::max(pending_end_, index + 1);
-  used_end_ = std::max(used_end_, index + 1);
+  if (!state.is_pending) mark_pending(state);
   queue.append_row(frame_, slots, Value::make_int(partition.value),
                    cursor != nullptr ? Value::make_string(encode_to_string(*cursor)) : Value());
   ++enqueued_count_;

@@ -3,8 +3,11 @@
 // A row passes through the operators in the frame, until it reaches one that yields several rows or
 // reads a partition. It then waits in that operator's queue, or is forwarded if the partition is
 // elsewhere. The last non-empty queue runs first, which bounds the queues, and rows that wait
-// together have their cache misses overlapped.
+// together have their cache misses overlapped. To make them more, an earlier queue first finishes
+// the rows whose data is already in the cache.
 #pragma once
+
+#include <absl/container/inlined_vector.h>
 
 #include <cstdint>
 #include <vector>
@@ -40,7 +43,14 @@ class Pipeline {
   // Works until the context's budget is spent. Returns true if no row is left to run at the
   // operators from `first_index`; the rows of earlier ones wait.
   bool run(std::uint32_t first_index = 0);
-  bool has_queued_rows() const { return pending_end_ > 0; }
+  bool has_queued_rows() const { return !pending_indexes_.empty(); }
+
+  // While `is_shared`, run() returns false instead of prefetching for a few rows, and is_stalled()
+  // is then true. The caller prefetches the keys of several pipelines together.
+  void share_prefetching(bool is_shared) { shares_prefetching_ = is_shared; }
+  bool is_stalled() const { return stalled_state_ != nullptr; }
+  // Appends the nodes that the next rows read, unless they have been prefetched.
+  void take_prefetch_keys(std::vector<PrefetchKey>& keys);
 
   // Forwards every queued or partly processed row as a deferred row.
   void defer_rows();
@@ -53,11 +63,15 @@ class Pipeline {
   Evaluator& get_evaluator() { return evaluator_; }
 
  private:
+  static constexpr std::uint32_t kNoState = ~std::uint32_t{0};
+
   // A queued row is its live values, then its partition, then its encoded cursor or null.
   struct OperatorState {
     explicit OperatorState(ExecutionContext& context)
         : queue(context), suspended_rows(context), active_row(context) {}
 
+    std::uint32_t operator_index = 0;
+    bool is_pending = false;  // It is in `pending_indexes_`.
     RowBuffer queue;
     RowBuffer suspended_rows;  // In the format of `queue`.
     RowBuffer active_row;
@@ -90,8 +104,20 @@ class Pipeline {
                             const OperatorCursor* cursor = nullptr);
   bool is_duplicate(std::uint32_t index, Deduplication deduplication, bool is_encoded);
 
-  void activate_next_row(std::uint32_t index);
-  void prefetch_rows(std::uint32_t index);
+  OperatorState& get_state(std::uint32_t index) {
+    std::uint32_t& number = state_numbers_[index];
+    if (number == kNoState) {
+      number = used_state_count_++;
+      states_[number].operator_index = index;
+    }
+    return states_[number];
+  }
+  void mark_pending(OperatorState& state);
+
+  OperatorState* select_next_state(std::uint32_t first_index);
+  bool needs_prefetch(const OperatorState& state) const;
+  void append_prefetch_keys(OperatorState& state, std::vector<PrefetchKey>& keys);
+  void activate_next_row(OperatorState& state);
   bool run_active_row(std::uint32_t index);
   bool run_unwind(const UnwindOperator& unwind, std::uint32_t index);
   bool run_expand(std::uint32_t index, PartitionId partition, OperatorCursor& cursor);
@@ -106,10 +132,16 @@ class Pipeline {
   GraphReader reader_;
   const Stage* stage_ = nullptr;
   Sink* sink_ = nullptr;
-  std::vector<OperatorState> states_;  // By operator index, and one for the sink; may have spares.
-  std::uint32_t pending_end_ = 0;      // No operator from this index on has a row to run.
-  std::uint32_t used_end_ = 0;         // No state from this index on needs a reset.
-  std::size_t enqueued_count_ = 0;     // Since the active row last resumed.
+  // Rows visit few of a plan's operators, so states are assigned in the order of their first use.
+  std::vector<OperatorState> states_;
+  std::vector<std::uint32_t> state_numbers_;  // By operator index, and one for the sink.
+  std::uint32_t used_state_count_ = 0;
+  // Increasing. No other operator has a row to run.
+  absl::InlinedVector<std::uint32_t, 6> pending_indexes_;
+  bool shares_prefetching_ = false;
+  OperatorState* stalled_state_ = nullptr;
+  std::vector<PrefetchKey> prefetch_keys_;
+  std::size_t enqueued_count_ = 0;  // Since the active row last resumed.
   std::size_t suspended_row_count_ = 0;
   std::int64_t next_ordinal_ = 0;
   std::string encoded_row_;

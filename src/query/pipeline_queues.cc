@@ -1,6 +1,5 @@
 // The scheduling of a Pipeline's queued rows.
 #include <algorithm>
-#include <array>
 
 #include "base/codec.h"
 #include "query/local_partitions.h"
@@ -47,21 +46,65 @@ void Pipeline::accept_row(const DecodedRow& row, PartitionId partition) {
   enqueue_row(index, partition, row.cursor ? &*row.cursor : nullptr);
 }
 
-bool Pipeline::run(std::uint32_t first_index) {
-  while (pending_end_ > first_index && (sink_ == nullptr || !sink_->is_complete())) {
-    const std::uint32_t index = pending_end_ - 1;
-    OperatorState& state = states_[index];
-    const bool is_resuming = state.active_row.get_row_count() > 0;
-    if (!is_resuming && state.queue.get_row_count() == 0) {
-      --pending_end_;
+void Pipeline::mark_pending(OperatorState& state) {
+  state.is_pending = true;
+  pending_indexes_.push_back(state.operator_index);
+  for (std::size_t position = pending_indexes_.size() - 1;
+       position > 0 && pending_indexes_[position - 1] > state.operator_index; --position) {
+    std::swap(pending_indexes_[position - 1], pending_indexes_[position]);
+  }
+}
+
+bool Pipeline::needs_prefetch(const OperatorState& state) const {
+  return state.prefetched_count == 0 && context_.partitions != nullptr &&
+         state.active_row.get_row_count() == 0 &&
+         get_source_slot(stage_->operators[state.operator_index].action) != kNoSlot;
+}
+
+// Returns the state whose row runs next, or nullptr if no operator from `first_index` has one.
+Pipeline::OperatorState* Pipeline::select_next_state(std::uint32_t first_index) {
+  for (; !pending_indexes_.empty() && pending_indexes_.back() >= first_index;
+       pending_indexes_.pop_back()) {
+    OperatorState& last = get_state(pending_indexes_.back());
+    if (last.queue.get_row_count() == 0 && last.active_row.get_row_count() == 0) {
+      last.is_pending = false;
       continue;
     }
+    if (pending_indexes_.size() == 1 || last.queue.get_row_count() >= kPrefetchCount ||
+        !needs_prefetch(last)) {
+      return &last;
+    }
+    OperatorState& earlier = get_state(pending_indexes_[pending_indexes_.size() - 2]);
+    const bool is_earlier_ready = earlier.operator_index >= first_index &&
+                                  earlier.prefetched_count > 0 &&
+                                  earlier.active_row.get_row_count() == 0;
+    return is_earlier_ready ? &earlier : &last;
+  }
+  return nullptr;
+}
+
+bool Pipeline::run(std::uint32_t first_index) {
+  stalled_state_ = nullptr;
+  while (sink_ == nullptr || !sink_->is_complete()) {
+    OperatorState* const selected = select_next_state(first_index);
+    if (selected == nullptr) break;
     if (context_.budget <= 0) return false;
+    OperatorState& state = *selected;
+    const std::uint32_t index = state.operator_index;
+    if (needs_prefetch(state)) {
+      if (shares_prefetching_ && state.queue.get_row_count() < kPrefetchCount) {
+        stalled_state_ = &state;
+        return false;
+      }
+      prefetch_keys_.clear();
+      append_prefetch_keys(state, prefetch_keys_);
+      if (prefetch_keys_.size() > 1) Snapshot::prefetch_keys(prefetch_keys_);
+    }
     context_.budget -= kRowCost;
-    if (is_resuming) {
+    if (state.active_row.get_row_count() > 0) {
       state.active_row.load_row(0, stage_->row_slots[index], frame_);
     } else {
-      activate_next_row(index);
+      activate_next_row(state);
     }
     enqueued_count_ = 0;
     const auto* expand = std::get_if<ExpandOperator>(&stage_->operators[index].action);
@@ -81,19 +124,19 @@ bool Pipeline::run(std::uint32_t first_index) {
 }
 
 // Moves a queued row into the frame. Taking the newest row keeps loops depth-first.
-void Pipeline::activate_next_row(std::uint32_t index) {
-  OperatorState& state = states_[index];
+void Pipeline::activate_next_row(OperatorState& state) {
+  const std::uint32_t index = state.operator_index;
   const OperatorAction& action = stage_->operators[index].action;
   const bool keeps_order = get_source_slot(action) == kNoSlot;
-  if (!keeps_order) prefetch_rows(index);
+  if (state.prefetched_count > 0) --state.prefetched_count;
   const std::size_t position =
       keeps_order ? state.dequeued_count++ : state.queue.get_row_count() - 1;
   const std::span<const Value> row = state.queue.get_row(position);
   state.queue.load_row(position, stage_->row_slots[index], frame_);
   state.active_partition = get_partition(row);
-  state.cursor = row.back().is_null()
-                     ? OperatorCursor()
-                     : *decode_from_string<OperatorCursor>(row.back().get_string());
+  state.cursor.restart_at(0);
+  if (!row.back().is_null())
+    state.cursor = *decode_from_string<OperatorCursor>(row.back().get_string());
   state.unwound_list = {};
   if (!keeps_order) {
     state.queue.remove_last_row();
@@ -103,28 +146,27 @@ void Pipeline::activate_next_row(std::uint32_t index) {
   }
 }
 
-void Pipeline::prefetch_rows(std::uint32_t index) {
-  OperatorState& state = states_[index];
-  if (state.prefetched_count > 0) {
-    --state.prefetched_count;
-    return;
-  }
-  const std::size_t row_count = state.queue.get_row_count();
-  if (row_count < 2) return;
-  const OperatorAction& action = stage_->operators[index].action;
-  const std::vector<Slot>& slots = stage_->row_slots[index];
-  const auto column = std::ranges::find(slots, get_source_slot(action));
-  if (column == slots.end()) return;  // A global slot: all rows read the same node.
+void Pipeline::take_prefetch_keys(std::vector<PrefetchKey>& keys) {
+  OperatorState* const state =
+      is_stalled() ? std::exchange(stalled_state_, nullptr) : select_next_state(0);
+  if (state != nullptr && needs_prefetch(*state)) append_prefetch_keys(*state, keys);
+}
 
-  std::array<PrefetchKey, kPrefetchCount> keys;
-  const std::size_t key_count = std::min(row_count, kPrefetchCount);
-  for (std::size_t position = 0; position < key_count; ++position) {
+void Pipeline::append_prefetch_keys(OperatorState& state, std::vector<PrefetchKey>& keys) {
+  const OperatorAction& action = stage_->operators[state.operator_index].action;
+  const Slot source = get_source_slot(action);
+  const std::vector<Slot>& slots = stage_->row_slots[state.operator_index];
+  const auto column = static_cast<std::size_t>(std::ranges::find(slots, source) - slots.begin());
+  const std::optional<AdjacencyKey> list = find_first_list(action);
+  const std::size_t row_count = state.queue.get_row_count();
+  state.prefetched_count = std::min(row_count, kPrefetchCount);
+  for (std::size_t position = 0; position < state.prefetched_count; ++position) {
     const std::span<const Value> row = state.queue.get_row(row_count - 1 - position);
-    keys[position] = {context_.partitions->find_snapshot(get_partition(row)),
-                      row[static_cast<std::size_t>(column - slots.begin())].get_node_key()};
+    const bool is_global = column == slots.size();  // All rows read the same node.
+    keys.push_back({context_.partitions->find_snapshot(get_partition(row)),
+                    (is_global ? frame_[source] : row[column]).get_node_key(), list});
+    if (is_global) break;
   }
-  state.prefetched_count = key_count - 1;
-  Snapshot::prefetch_keys(std::span(keys).first(key_count), find_first_list(action));
 }
 
 bool Pipeline::is_row_obsolete() const {
@@ -139,7 +181,7 @@ bool Pipeline::emit_row(std::uint32_t index, std::uint64_t row_count) {
 
 // Returns true once the frame's row is exhausted.
 bool Pipeline::run_active_row(std::uint32_t index) {
-  OperatorState& state = states_[index];
+  OperatorState& state = get_state(index);
   const OperatorAction& action = stage_->operators[index].action;
   if (const auto* unwind = std::get_if<UnwindOperator>(&action)) return run_unwind(*unwind, index);
   if (context_.partitions == nullptr) {
@@ -183,13 +225,13 @@ bool Pipeline::run_expand(std::uint32_t index, PartitionId partition, OperatorCu
       expand, snapshot, cursor, get_sort_bound(expand.sort_key), [&](std::uint64_t row_count) {
         const bool continues = emit_row(index, row_count);
         if (expand.is_in_loop)
-          states_[index].active_row.load_row(0, stage_->row_slots[index], frame_);
+          get_state(index).active_row.load_row(0, stage_->row_slots[index], frame_);
         return continues;
       });
 }
 
 bool Pipeline::run_unwind(const UnwindOperator& unwind, std::uint32_t index) {
-  OperatorState& state = states_[index];
+  OperatorState& state = get_state(index);
   if (state.unwound_list.is_null()) state.unwound_list = evaluator_.evaluate_root(unwind.list);
   const Value& list = state.unwound_list;
   if (list.is_null()) return true;
@@ -216,8 +258,9 @@ bool Pipeline::run_unwind(const UnwindOperator& unwind, std::uint32_t index) {
 }
 
 void Pipeline::defer_rows() {
-  for (std::uint32_t index = 0; index < pending_end_; ++index) {
-    OperatorState& state = states_[index];
+  for (const std::uint32_t index : pending_indexes_) {
+    OperatorState& state = get_state(index);
+    state.is_pending = false;
     const auto defer_row = [&] {
       encode_row(*stage_, index, state.cursor.is_started() ? &state.cursor : nullptr, frame_,
                  encoded_row_);
@@ -229,20 +272,19 @@ void Pipeline::defer_rows() {
       defer_row();
     }
     while (state.queue.get_row_count() > 0) {
-      state.prefetched_count = 1;  // These rows read nothing here.
-      activate_next_row(index);
+      activate_next_row(state);
       defer_row();
     }
   }
-  pending_end_ = 0;
+  pending_indexes_.clear();
+  stalled_state_ = nullptr;
 }
 
 void Pipeline::retry_suspended_rows() {
-  for (std::uint32_t index = 0; index < used_end_; ++index) {
-    OperatorState& state = states_[index];
+  for (OperatorState& state : std::span(states_).first(used_state_count_)) {
     if (state.suspended_rows.get_row_count() == 0) continue;
     std::swap(state.queue, state.suspended_rows);
-    pending_end_ = index + 1;
+    if (!state.is_pending) mark_pending(state);
   }
   suspended_row_count_ = 0;
 }

@@ -82,6 +82,14 @@ struct OperatorCursor {
   std::optional<std::int64_t> tail_id;
   bool is_tail_done = false;
 
+  // Unlike the assignment of a new cursor, it needs no temporary, whose copy would stall the CPU.
+  void restart_at(std::uint64_t next_index) {
+    index = next_index;
+    scan.state = ScanCursor::State::kStart;
+    scan.position = {};
+    tail_id.reset();
+    is_tail_done = false;
+  }
   bool is_started() const {
     return index > 0 || scan.state != ScanCursor::State::kStart || tail_id;
   }

@@ -26,23 +26,27 @@ TimestampMs get_epoch_time(Epoch epoch) {
 class InProcessCluster::Server final : public PartitionProvider {
  public:
   Server(const InProcessCluster& cluster, std::uint32_t index)
-      : cluster_(cluster),
-        index_(index),
-        plan_cache_(cluster.options_.settings),
-        execution_(cluster.options_.settings, plan_cache_, *this) {}
+      : cluster_(cluster), index_(index), plan_cache_(cluster.options_.settings) {}
 
   const Partition* find_partition(PartitionId id, Epoch /*epoch*/) override {
     if (cluster_.options_.serves_only_target && id != cluster_.target_partition_) return nullptr;
     return id.value % cluster_.servers_.size() == index_ ? cluster_.partitions_[id.value].get()
                                                          : nullptr;
   }
-  FragmentExecution& get_execution() { return execution_; }
+  FragmentExecution& get_execution(std::size_t index) {
+    while (executions_.size() <= index) {
+      executions_.emplace_back(cluster_.options_.settings, plan_cache_, *this);
+    }
+    return executions_[index];
+  }
+
+  std::vector<SubRequest*> batch;
 
  private:
   const InProcessCluster& cluster_;
   std::uint32_t index_;
   PlanCache plan_cache_;
-  FragmentExecution execution_;
+  std::deque<FragmentExecution> executions_;
 };
 
 Result<std::unique_ptr<InProcessCluster>> InProcessCluster::create(
@@ -111,13 +115,43 @@ void InProcessCluster::split_node(const NodeKey& key) {
 
 std::string_view InProcessCluster::run_fragment(PartitionId partition, std::string_view request,
                                                 Epoch epoch) {
-  FragmentExecution& fragment = servers_[partition.value % servers_.size()]->get_execution();
+  FragmentExecution& fragment = servers_[partition.value % servers_.size()]->get_execution(0);
   target_partition_ = partition;
   fragment.start(request, {partition, epoch, get_epoch_time(epoch)}, catalog_);
-  while (!fragment.run(options_.work_budget)) {
+  fragment.run(options_.work_budget);
+  return finish_fragment(fragment);
+}
+
+std::string_view InProcessCluster::finish_fragment(FragmentExecution& fragment) const {
+  for (; !fragment.is_done(); fragment.run(options_.work_budget)) {
     if (slice_callback) slice_callback();
   }
   return fragment.get_reply();
+}
+
+void InProcessCluster::run_fragments(std::span<SubRequest> requests, Epoch epoch,
+                                     std::size_t batch_size) {
+  for (SubRequest& request : requests) {
+    Server& server = *servers_[request.partition.value % servers_.size()];
+    server.batch.push_back(&request);
+    if (server.batch.size() == batch_size) run_batch(server, epoch);
+  }
+  for (const std::unique_ptr<Server>& server : servers_) run_batch(*server, epoch);
+}
+
+void InProcessCluster::run_batch(Server& server, Epoch epoch) {
+  absl::InlinedVector<FragmentExecution*, FragmentExecution::kMaxBatchSize> fragments;
+  for (const SubRequest* request : server.batch) {
+    fragments.push_back(&server.get_execution(fragments.size()));
+    target_partition_ = request->partition;
+    fragments.back()->start(request->bytes, {request->partition, epoch, get_epoch_time(epoch)},
+                            catalog_);
+  }
+  FragmentExecution::run_batch(fragments, options_.work_budget);
+  for (std::size_t index = 0; index < fragments.size(); ++index) {
+    server.batch[index]->bytes = finish_fragment(*fragments[index]);
+  }
+  server.batch.clear();
 }
 
 Result<QueryOutcome> InProcessCluster::run_query(std::string_view text,

@@ -53,6 +53,9 @@ class InProcessCluster {
   Result<QueryOutcome> run_query(std::string_view text, const Value& parameters);
   // Runs one sub-request at `epoch`, and returns its reply.
   std::string_view run_fragment(PartitionId partition, std::string_view request, Epoch epoch);
+  // Replaces the bytes of each request with its reply. Each server runs its requests in batches of
+  // `batch_size`, which is at most FragmentExecution::kMaxBatchSize.
+  void run_fragments(std::span<SubRequest> requests, Epoch epoch, std::size_t batch_size);
 
   const CatalogPtr& get_catalog() const { return catalog_; }
   Epoch get_epoch() const { return epoch_; }
@@ -66,6 +69,8 @@ class InProcessCluster {
   class Server;
 
   InProcessCluster(const InProcessOptions& options, CatalogPtr catalog);
+  std::string_view finish_fragment(FragmentExecution& fragment) const;
+  void run_batch(Server& server, Epoch epoch);
   void apply_epoch(std::string_view records, CatalogPtr new_catalog);
 
   InProcessOptions options_;
