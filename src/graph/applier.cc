@@ -166,7 +166,7 @@ void Applier::upsert_half(const Record& record, const HalfEdge& half) {
   const RowSpan row = edge_writer_.get_merged_row();
   const RowLayout& layout = store_.layouts[record.edge_type.value];
   for (std::size_t column = 0; column < row.size(); ++column) {
-    if (row[column].is_null) continue;
+    if (row[column].is_null || column == kInsertEpochColumn) continue;
     if (layout.column_types[column] == ScalarType::kString) {
       add_to_digest(get_cell_text(row[column].value));
     } else {

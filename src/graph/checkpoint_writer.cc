@@ -147,7 +147,7 @@ class CheckpointWriter::Implementation {
     const std::size_t index = rows_.get_row_count();
     rows_.insert_rows(index, 1);
     for (std::size_t column = 0; column < rows_.get_column_count(); ++column) {
-      Cell cell = view.get_cell(column);
+      Cell cell = column == kInsertEpochColumn ? Cell{} : view.get_cell(column);
       if (!cell.is_null && view.layout->column_types[column] == ScalarType::kString) {
         ByteWriter(texts_).write_string(get_cell_text(std::exchange(cell.value, 0)));
       }

@@ -1,6 +1,9 @@
 // Up to 128 rows of one adjacency list in key order, in one allocation: this header, a descriptor
 // per column, and fixed-size rows. Each value is a bit field that holds its distance from the
 // column's base (frame of reference), so most updates touch one row and an insert is a memmove.
+// Most lists are short, so the leading columns have no descriptor if it would say nothing: edge ids
+// that are all 0, insert epochs that are all null, and a neighbor that needs all of its 8 or 12
+// bytes, which then begin the row.
 // A block holds only the latest state; `undo` leads to the earlier ones.
 // Ownership: the rows own their text cells, but the block's user frees them.
 #pragma once
@@ -99,28 +102,36 @@ class EdgeBlock {
                                Arena& arena);
 
   // The checkpoint format of a block's first `row_count` rows. read_block returns null unless the
-  // block is well formed, not empty, and in key order.
+  // block is well formed, not empty, in key order, and without insert epochs.
   void write_block(std::size_t row_count, ByteWriter& writer) const;
   static EdgeBlock* read_block(ByteReader& reader, Arena& arena);
 
   std::size_t get_row_count() const { return row_count_; }
   std::size_t get_column_count() const { return column_count_; }
   std::size_t get_size() const { return get_rows_offset() + std::size_t{row_count_} * row_size_; }
+  // False if kInsertEpochColumn is null in every row.
+  bool has_insert_epochs() const { return has_insert_epochs_ != 0; }
 
   Cell get_cell(std::size_t index, std::size_t column) const {
-    if (column >= column_count_) return {};
-    const Column& descriptor = get_columns()[column];
+    const Column descriptor = get_column(column);
     const char* row = get_row_address(index);
     return descriptor.is_null(row) ? Cell{} : Cell::make_value(descriptor.read_value(row));
   }
   EdgeKey get_key(std::size_t index) const {
-    const Column* columns = get_columns();
     const char* row = get_row_address(index);
-    return {columns[0].read_value(row), columns[1].read_value(row), columns[2].read_value(row)};
+    std::uint32_t neighbor_high = 0;
+    if (neighbor_size_ == kHashedNeighborSize)
+      std::memcpy(&neighbor_high, row + kWideNeighborSize, sizeof(neighbor_high));
+    return {has_ids_ != 0 ? get_descriptors()[0].read_value(row) : 0,
+            static_cast<std::int64_t>(get_neighbor_low(index)), neighbor_high};
   }
   std::uint64_t get_neighbor_low(std::size_t index) const {
-    return static_cast<std::uint64_t>(
-        get_columns()[kNeighborLowColumn].read_value(get_row_address(index)));
+    const char* row = get_row_address(index);
+    if (neighbor_size_ == 0)
+      return static_cast<std::uint64_t>(get_descriptors()[has_ids_].read_value(row));
+    std::uint64_t neighbor_low = 0;
+    std::memcpy(&neighbor_low, row, sizeof(neighbor_low));
+    return neighbor_low;
   }
   void decode_row(std::size_t index, std::span<Cell> row) const;
   void append_rows_to(RowBuffer& rows) const;
@@ -129,11 +140,11 @@ class EdgeBlock {
   // Removes the rows that `filter` rejects from `selection`. The filter's range is not empty.
   void filter_rows(const CellFilter& filter, RowSelection& selection) const;
   CellRange compute_range(std::size_t column) const;
-  bool may_have_nulls(std::size_t column) const {
-    return column >= column_count_ || get_columns()[column].null_mode != kNoNulls;
-  }
+  bool may_have_nulls(std::size_t column) const { return get_column(column).null_mode != kNoNulls; }
   void prefetch_row(std::size_t index) const { prefetch_bytes(get_row_address(index), row_size_); }
 
+  // True if another row needs a larger size class, which `max_row_count` rows would not fill.
+  bool fills_last_size_class(std::size_t max_row_count) const;
   // True if every cell of `row` fits into the existing bit fields.
   bool can_encode(RowSpan row) const;
   // Requires can_encode(row).
@@ -143,6 +154,8 @@ class EdgeBlock {
 
  private:
   enum NullMode : std::uint32_t { kNoNulls, kSomeNulls, kAllNulls };
+  static constexpr std::size_t kWideNeighborSize = 8;
+  static constexpr std::size_t kHashedNeighborSize = 12;
 
   struct Column {
     std::uint64_t get_base() const {
@@ -158,6 +171,7 @@ class EdgeBlock {
       if (null_mode != kSomeNulls) return null_mode == kAllNulls;
       return ((row[(bit_offset - 1) / 8] >> ((bit_offset - 1) % 8)) & 1) != 0;
     }
+    bool can_encode(const Cell& cell) const;
     // The narrowest field for `range`, without an offset.
     static Column make_column(const CellRange& range, bool has_nulls);
     // Moves an eighth of the unused codes below the values; ids and timestamps tend to increase.
@@ -174,21 +188,54 @@ class EdgeBlock {
     std::uint64_t base_exponent : 4;
     std::int64_t base_mantissa : 34;
   };
-  static_assert(sizeof(Column) == 8 && (kMaxPropertyCount + 4) * 72 < 1 << 17);
+  static_assert(sizeof(Column) == 8 && (kEdgeIdTextColumn + 1 + kMaxPropertyCount) * 72 < 1 << 17);
 
   static EdgeBlock* release_spare_rows(EdgeBlock* block, Arena& arena);
-  // Sets the columns' bit offsets, and returns the size of a row.
-  static std::size_t assign_offsets(std::span<Column> columns);
-  // Like assign_offsets, but first widens columns by the bits that would be padding.
-  static std::size_t distribute_padding(std::span<Column> columns);
+  // Sets the bit offsets of the descriptors, and returns the size of a row.
+  std::size_t assign_offsets(std::span<Column> descriptors) const;
+  // Like assign_offsets, but first widens fields by the bits that would be padding.
+  std::size_t distribute_padding(std::span<Column> descriptors) const;
   std::size_t get_allocated_size() const {
     return get_size() + std::size_t{spare_row_count_} * row_size_;
   }
-  bool is_well_formed() const;
-  bool has_valid_keys() const;
+  // Writes rows from `begin` into a block that has its header and its descriptors.
+  void encode_rows(const RowBuffer& rows, std::size_t begin);
+  static void write_neighbor(char* row, std::size_t size, std::int64_t low, std::int64_t high);
+  // For read_block; each requires the preceding ones.
+  bool has_valid_header() const;
+  bool has_valid_descriptors() const;
+  bool has_increasing_keys() const;
 
-  std::size_t get_rows_offset() const { return sizeof(EdgeBlock) + column_count_ * sizeof(Column); }
-  const Column* get_columns() const { return reinterpret_cast<const Column*>(this + 1); }
+  std::size_t count_omitted_descriptors() const {
+    return (has_ids_ != 0 ? 0 : 1) + (neighbor_size_ != 0 ? 2 : 1) + (has_insert_epochs() ? 0 : 1);
+  }
+  std::size_t get_descriptor_count() const { return column_count_ - omitted_descriptor_count_; }
+  const Column* get_descriptors() const { return reinterpret_cast<const Column*>(this + 1); }
+  // The stored or implied descriptor of any column.
+  Column get_column(std::size_t column) const {
+    if (column >= kLeadingColumnCount || (column == kInsertEpochColumn && has_insert_epochs())) {
+      return column < column_count_ ? get_descriptors()[column - omitted_descriptor_count_]
+                                    : Column{.null_mode = kAllNulls};
+    }
+    switch (column) {
+      case kEdgeIdColumn:
+        return has_ids_ != 0 ? get_descriptors()[0] : Column{};
+      case kNeighborLowColumn:
+        return neighbor_size_ == 0 ? get_descriptors()[has_ids_] : Column{.width = 64};
+      case kNeighborHighColumn:
+        return neighbor_size_ == kHashedNeighborSize ? Column{.bit_offset = 64, .width = 32}
+                                                     : Column{};
+      default:
+        return {.null_mode = kAllNulls};
+    }
+  }
+  // Calls `visitor(column, descriptor)` for the stored descriptors, in the order of their fields.
+  template <typename Visitor>
+  void visit_descriptors(Visitor visitor) const;
+
+  std::size_t get_rows_offset() const {
+    return sizeof(EdgeBlock) + get_descriptor_count() * sizeof(Column);
+  }
   const char* get_row_address(std::size_t index) const {
     return reinterpret_cast<const char*>(this) + get_rows_offset() + index * row_size_;
   }
@@ -196,10 +243,14 @@ class EdgeBlock {
     return reinterpret_cast<char*>(this) + get_rows_offset() + index * row_size_;
   }
 
-  std::uint16_t row_count_ = 0;
-  std::uint16_t column_count_ = 0;
   std::uint16_t row_size_ = 0;
-  std::uint16_t spare_row_count_ = 0;
+  std::uint16_t column_count_ = 0;  // At least kLeadingColumnCount.
+  std::uint8_t row_count_ = 0;
+  std::uint8_t spare_row_count_ = 0;
+  std::uint8_t omitted_descriptor_count_ = 0;  // Caches count_omitted_descriptors().
+  std::uint8_t neighbor_size_ : 6 = 0;         // 0 if the neighbor has a descriptor.
+  std::uint8_t has_ids_ : 1 = 0;
+  std::uint8_t has_insert_epochs_ : 1 = 0;
 };
 static_assert(sizeof(EdgeBlock) == 16);
 

@@ -34,35 +34,35 @@ struct EdgeBranch {
     return index;
   }
 
-  // The ranges of the non-null cells of the columns from kKeyColumnCount.
+  // The ranges of the non-null cells of the columns from kLeadingColumnCount.
   std::span<CellRange> get_ranges(std::size_t index) {
     return {ranges.data() + index * range_count, range_count};
   }
 
   bool can_match(std::size_t index, std::span<const CellFilter> filters) const {
     return std::ranges::all_of(filters, [&](const CellFilter& filter) {
-      return filter.column < kKeyColumnCount ||
+      return filter.column < kLeadingColumnCount ||
              (filter.accepts_null && may_have_nulls(filter.column)) ||
              get_range(index, filter.column).intersects(filter.range);
     });
   }
 
   CellRange get_range(std::size_t index, std::size_t column) const {
-    const std::size_t offset = column - kKeyColumnCount;
+    const std::size_t offset = column - kLeadingColumnCount;
     return offset < range_count ? ranges[index * range_count + offset] : CellRange{};
   }
 
   bool may_have_nulls(std::size_t column) const {
-    const std::size_t offset = column - kKeyColumnCount;
+    const std::size_t offset = column - kLeadingColumnCount;
     return offset >= kNullTrackedColumnCount || (non_null_columns >> offset & 1) == 0;
   }
   // `has_nulls(column)` describes new rows of `column_count` columns.
   template <typename Predicate>
   void include_nulls(std::size_t column_count, Predicate has_nulls) {
-    const std::size_t count = std::min(column_count - kKeyColumnCount, kNullTrackedColumnCount);
+    const std::size_t count = std::min(column_count - kLeadingColumnCount, kNullTrackedColumnCount);
     unsigned non_null_bits = 0;
     for (std::size_t offset = 0; offset < count; ++offset) {
-      non_null_bits |= (has_nulls(kKeyColumnCount + offset) ? 0U : 1U) << offset;
+      non_null_bits |= (has_nulls(kLeadingColumnCount + offset) ? 0U : 1U) << offset;
     }
     non_null_columns &= non_null_bits;
   }
@@ -78,10 +78,10 @@ struct EdgeBranch {
   }
 
   void include_row(std::size_t index, RowSpan row) {
-    reserve_ranges(row.size() - kKeyColumnCount);
+    reserve_ranges(row.size() - kLeadingColumnCount);
     include_nulls(row.size(), [&](std::size_t column) { return row[column].is_null; });
-    for (std::size_t column = kKeyColumnCount; column < row.size(); ++column) {
-      get_ranges(index)[column - kKeyColumnCount].include_cell(row[column]);
+    for (std::size_t column = kLeadingColumnCount; column < row.size(); ++column) {
+      get_ranges(index)[column - kLeadingColumnCount].include_cell(row[column]);
     }
   }
 
@@ -115,7 +115,7 @@ struct EdgeBranch {
   std::pmr::vector<Child> children;  // At least two.
   std::pmr::vector<CellRange> ranges;
   std::uint16_t range_count = 0;  // Per child.
-  // One bit per column from kKeyColumnCount: set only if no row below, old or current, is null.
+  // One bit per column from kLeadingColumnCount: set only if no row below, old or current, is null.
   std::uint16_t non_null_columns = 0xffff;
   // One bit per child: set only if it has not changed since SketchCache last saw this branch at
   // this address.

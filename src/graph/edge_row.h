@@ -1,5 +1,6 @@
-// One half of an edge as a row of cells: edge id, neighbor, the id's text if it is a string, and
-// the properties. A row may have fewer columns than its type has now; the others are null.
+// One half of an edge as a row of cells: edge id, neighbor, insert epoch, the id's text if it is a
+// string, and the properties. A row may have fewer columns than its type has now; the others are
+// null.
 #pragma once
 
 #include <absl/container/inlined_vector.h>
@@ -17,8 +18,10 @@ namespace epochgraph::graph_internal {
 inline constexpr std::size_t kEdgeIdColumn = 0;  // 0 without an id; the hash of a string id.
 inline constexpr std::size_t kNeighborLowColumn = 1;
 inline constexpr std::size_t kNeighborHighColumn = 2;
-inline constexpr std::size_t kKeyColumnCount = 3;
-inline constexpr std::size_t kEdgeIdTextColumn = 3;
+// The first epoch that sees the row, if that replaces the undo record of its insert; or null.
+inline constexpr std::size_t kInsertEpochColumn = 3;
+inline constexpr std::size_t kLeadingColumnCount = 4;  // Every edge type has these.
+inline constexpr std::size_t kEdgeIdTextColumn = 4;
 
 // Identifies and orders the rows of one list.
 struct EdgeKey {
@@ -88,6 +91,11 @@ struct CellFilter {
   }
 };
 
+// Accepts the rows whose insert epoch does not hide them from a read at `epoch`.
+inline CellFilter make_insert_filter(Epoch epoch) {
+  return {kInsertEpochColumn, {kMinCell, static_cast<std::int64_t>(epoch.value)}, true};
+}
+
 // The columns of one edge type.
 struct RowLayout {
   explicit RowLayout(const EdgeTypeDefinition& definition);
@@ -111,7 +119,7 @@ struct RowLayout {
 inline RowLayout::RowLayout(const EdgeTypeDefinition& definition)
     : id_type(definition.id_type),
       ttl(definition.ttl),
-      column_types(kKeyColumnCount, ScalarType::kInt) {
+      column_types(kLeadingColumnCount, ScalarType::kInt) {
   if (id_type == ScalarType::kString) column_types.push_back(ScalarType::kString);
   first_property_column = column_types.size();
   for (const auto& property : definition.properties) column_types.push_back(property.type);

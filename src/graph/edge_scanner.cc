@@ -33,7 +33,7 @@ const CellFilter* choose_sketched_filter(const EdgeBranch& branch, std::size_t i
   double best_selectivity = kMaxSketchedSelectivity;
   for (const CellFilter& filter : filters) {
     if (filter.column == kNeighborLowColumn) return &filter;
-    if (filter.column < kKeyColumnCount) continue;
+    if (filter.column < kLeadingColumnCount) continue;
     const CellRange values = branch.get_range(index, filter.column);
     const double selectivity = estimate_selectivity(filter.range, values);
     if (!values.is_empty() && selectivity <= best_selectivity) {
@@ -217,6 +217,7 @@ bool EdgeScanner::scan_rows(const EdgeBlock& block, RowSelection& selection, Edg
   for (const CellFilter& filter : filters_) {
     if (selection.count > 0) block.filter_rows(filter, selection);
   }
+  if (block.has_insert_epochs()) block.filter_rows(make_insert_filter(state_.epoch), selection);
   if (block.undo.head < state_.end) {
     if (selection.count == 0) return true;
     if (scan_.unvisited_count != nullptr && text_filters_.empty() && !is_split_) {
@@ -266,7 +267,7 @@ std::size_t EdgeScanner::find_end_index(const EdgeBlock& block) const {
 }
 
 bool EdgeScanner::is_block_current(const EdgeBlock& block) const {
-  if (is_split_ || block.undo.head >= state_.end) return false;
+  if (is_split_ || block.undo.head >= state_.end || block.has_insert_epochs()) return false;
   for (std::size_t index = 0; has_tombstones_ && index < block.get_row_count(); ++index) {
     if (is_row_dead(block, index)) return false;
   }
@@ -298,6 +299,7 @@ bool EdgeScanner::visit_old_row(const Change& change, EdgeKey& position,
   UndoPosition death = kNever;
   if (!EdgeUndoReader(store_.log, change.position).read_old_row(cells, death)) return true;
   if (death < state_.end) return true;
+  if (!make_insert_filter(state_.epoch).accepts_cell(cells[kInsertEpochColumn])) return true;
   for (const CellFilter& filter : filters_) {
     if (!filter.accepts_cell(get_row_cell(cells, filter.column))) return true;
   }

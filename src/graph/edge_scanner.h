@@ -1,6 +1,7 @@
 // Reconstructs the rows of one adjacency list at one epoch. A row is visible if it is the latest
-// state and has not changed since, or is the oldest undo record after the epoch; and if it has not
-// expired, its neighbor had not been deleted, and a split had not moved it to another partition.
+// state and has not changed since, or is the oldest undo record after the epoch; and if it has no
+// later insert epoch, it has not expired, its neighbor had not been deleted, and a split had not
+// moved it to another partition.
 #pragma once
 
 #include <absl/container/inlined_vector.h>

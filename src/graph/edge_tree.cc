@@ -120,9 +120,13 @@ void EdgeTreeEditor::write_row(const RowWrite& write, RowSpan row, UndoChain und
   EdgeBlock* block = get_block();
   const std::size_t row_count =
       (block != nullptr ? block->get_row_count() : 0) + (is_insert ? 1 : 0);
-  const bool is_overfull = is_insert && row_count > get_max_row_count(row.size());
+  const std::size_t max_row_count = get_max_row_count(row.size());
   // Keys that arrive in increasing order leave full blocks behind.
-  const bool is_append = is_overfull && index + 1 == row_count && get_end_key() == kMaxEdgeKey;
+  const bool is_append =
+      is_insert && block != nullptr && index + 1 == row_count &&
+      (row_count > max_row_count || block->fills_last_size_class(max_row_count)) &&
+      get_end_key() == kMaxEdgeKey;
+  const bool is_overfull = is_append || (is_insert && row_count > max_row_count);
   if (is_append && is_above_undo_keys) {
     scratch.reset_rows(row.size());
     scratch.insert_row(0, row);
@@ -142,8 +146,11 @@ void EdgeTreeEditor::write_row(const RowWrite& write, RowSpan row, UndoChain und
       EdgeBlock::free_block(block, arena_);
     }
     is_insert ? scratch.insert_row(index, row) : scratch.set_row(index, row);
-    if (is_overfull)
-      return split_block(scratch, is_append ? index : row_count / 2, undo, is_append);
+    if (is_overfull) {
+      const bool has_undo_record = row[kInsertEpochColumn].is_null;
+      return split_block(scratch, is_append ? index : row_count / 2, undo,
+                         is_append && has_undo_record);
+    }
     block = EdgeBlock::create_block(scratch, 0, row_count, arena_);
   }
   block->undo = undo;
@@ -230,11 +237,11 @@ void EdgeTreeEditor::compute_ranges(EdgeBranch& branch, std::size_t index) {
     return;
   }
   const EdgeBlock& block = *tree.get_block();
-  branch.reserve_ranges(block.get_column_count() - kKeyColumnCount);
+  branch.reserve_ranges(block.get_column_count() - kLeadingColumnCount);
   branch.include_nulls(block.get_column_count(),
                        [&](std::size_t column) { return block.may_have_nulls(column); });
-  for (std::size_t column = kKeyColumnCount; column < block.get_column_count(); ++column) {
-    branch.get_ranges(index)[column - kKeyColumnCount] = block.compute_range(column);
+  for (std::size_t column = kLeadingColumnCount; column < block.get_column_count(); ++column) {
+    branch.get_ranges(index)[column - kLeadingColumnCount] = block.compute_range(column);
   }
   if (block.undo.has_old_rows == 0) return;
   EdgeRow row;

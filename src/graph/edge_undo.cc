@@ -29,7 +29,7 @@ void encode_edge_undo(const EdgeKey& key, RowSpan old_row, UndoPosition death,
   if (key.neighbor_high != 0) writer.write_fixed(static_cast<std::uint32_t>(key.neighbor_high));
   if (old_row.empty()) return;
   if (death != kNever) writer.write_fixed(death);
-  for (std::size_t column = kKeyColumnCount; column < old_row.size(); ++column) {
+  for (std::size_t column = kInsertEpochColumn; column < old_row.size(); ++column) {
     const Cell& cell = old_row[column];
     if (cell.is_null) {
       writer.write_byte(kNullTag);
@@ -59,7 +59,7 @@ bool EdgeUndoReader::has_old_row() const { return (flags_ & kHasRow) != 0; }
 bool EdgeUndoReader::read_old_row(EdgeRow& row, UndoPosition& death) {
   if (!has_old_row()) return false;
   death = (flags_ & kHasDeath) != 0 ? reader_.read_fixed<UndoPosition>() : kNever;
-  reset_row(key_, kKeyColumnCount, row);
+  reset_row(key_, kInsertEpochColumn, row);
   for (std::uint8_t tag = reader_.read_byte(); tag != kEndTag; tag = reader_.read_byte()) {
     if (tag == kNullTag) {
       row.emplace_back();

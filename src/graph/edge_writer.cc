@@ -49,18 +49,26 @@ bool EdgeWriter::merge_row(const NodeRecord& node, AdjacencyList& list, const Ed
   return is_live;
 }
 
-void EdgeWriter::write_row(AdjacencyList& list, RowLookup& lookup, RowSpan row) {
+void EdgeWriter::write_row(AdjacencyList& list, RowLookup& lookup, std::span<Cell> row) {
   const RowLayout& layout = lookup.layout;
   const EdgeBlock* block = lookup.editor.get_block();
   const EdgeTypeId edge_type = lookup.list_id.key.edge_type;
   const EdgeKey key = get_row_key(row);
   store_.record_edge_id(edge_type, key.id);
-  const UndoChain undo = append_undo(block != nullptr ? block->undo : UndoChain{}, edge_type, key,
-                                     lookup.row, lookup.death);
-  store_.tombstones.record_write(lookup.list_id, key, store_.log.get_end());
   const bool is_insert = lookup.row.empty();
-  lookup.editor.write_row({lookup.index, is_insert, store_.is_new_edge_id(edge_type, key.id)}, row,
-                          undo, scratch_rows_);
+  const bool is_new_id = store_.is_new_edge_id(edge_type, key.id);
+  UndoChain undo = block != nullptr ? block->undo : UndoChain{};
+  // An insert epoch takes a tenth of the space of an undo record, but every row of the block pays
+  // for the column. So only a new list gets it, until the sweep finds no recent insert in a block.
+  if (is_insert && !is_new_id && (block == nullptr || block->has_insert_epochs())) {
+    row[kInsertEpochColumn] =
+        Cell::make_value(static_cast<std::int64_t>(store_.epochs.back().epoch.value + 1));
+  } else {
+    row[kInsertEpochColumn] = get_row_cell(lookup.row, kInsertEpochColumn);
+    if (!is_new_id) undo = append_undo(undo, edge_type, key, lookup.row, lookup.death);
+  }
+  store_.tombstones.record_write(lookup.list_id, key, store_.log.get_end());
+  lookup.editor.write_row({lookup.index, is_insert, is_new_id}, row, undo, scratch_rows_);
   if (is_insert) {
     ++list.row_count;
     ++store_.row_count;
@@ -98,7 +106,7 @@ void EdgeWriter::mirror_row(const NodeKey& node, const AdjacencyKey& list, RowSp
   RowLookup lookup(store_, *fragment, target, key);
   EdgeRow copy;
   reset_row(key, row.size(), copy);
-  std::copy(row.begin() + kKeyColumnCount, row.end(), copy.begin() + kKeyColumnCount);
+  std::copy(row.begin() + kLeadingColumnCount, row.end(), copy.begin() + kLeadingColumnCount);
   for (const std::size_t column : lookup.layout.text_columns) {
     copy[column] = encode_cell(decode_cell(row[column], ScalarType::kString), store_.arena);
   }

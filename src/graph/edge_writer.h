@@ -55,7 +55,8 @@ class EdgeWriter {
     UndoPosition death = kNever;
   };
 
-  void write_row(AdjacencyList& list, RowLookup& lookup, RowSpan row);
+  // Sets the insert epoch of `row`, and stores it.
+  void write_row(AdjacencyList& list, RowLookup& lookup, std::span<Cell> row);
 
   Store& store_;
   EdgeRow merged_row_;

@@ -1,5 +1,6 @@
 #include "graph/node_record.h"
 
+#include <algorithm>
 #include <cstring>
 #include <new>
 
@@ -30,32 +31,53 @@ PropertyUpdate read_property(ByteReader& reader) {
   return {PropertyId(static_cast<std::uint16_t>(tag >> 3)), read_tagged_value(reader, tag)};
 }
 
-NodeRecord* NodeRecord::create_record(const NodeKey& key, std::string_view id_text, Arena& arena) {
-  auto* record = new (arena.allocate_bytes(sizeof(NodeRecord) + id_text.size())) NodeRecord;
-  record->key = key;
-  record->id_size_ = static_cast<std::uint32_t>(id_text.size());
-  id_text.copy(reinterpret_cast<char*>(record + 1), id_text.size());
+NodeRecord* NodeRecord::create_record(const NodeKey& key, std::string_view id_text,
+                                      NodeRecord* older, Arena& arena) {
+  std::string id_prefix;
+  ByteWriter(id_prefix).write_varint(id_text.size());
+  NodeRecord header;
+  header.key = key;
+  header.has_history_ = older != nullptr ? 1 : 0;
+  header.values_size_ = id_prefix.size() + id_text.size();
+  auto* record = new (arena.allocate_bytes(header.get_size())) NodeRecord(header);
+  if (older != nullptr) new (&record->get_history()) History{.older = older};
+  char* values = reinterpret_cast<char*>(record) + header.get_values_offset();
+  std::ranges::copy(id_text, std::ranges::copy(id_prefix, values).out);
   return record;
 }
 
+NodeRecord* NodeRecord::insert_bytes(NodeRecord* record, std::size_t size, Arena& arena) {
+  const std::size_t old_size = record->get_size();
+  const std::size_t offset = record->get_lists_end();
+  auto* bytes = static_cast<char*>(arena.resize_bytes(record, old_size, old_size + size));
+  std::memmove(bytes + offset + size, bytes + offset, old_size - offset);
+  return reinterpret_cast<NodeRecord*>(bytes);
+}
+
 NodeRecord* NodeRecord::add_list(NodeRecord* record, const AdjacencyKey& key, Arena& arena) {
-  const std::size_t size = record->get_size();
-  record = static_cast<NodeRecord*>(arena.resize_bytes(record, size, size + sizeof(AdjacencyList)));
-  char* lists_end = reinterpret_cast<char*>(record->get_lists().data() + record->list_count_);
-  std::memmove(lists_end + sizeof(AdjacencyList), lists_end,
-               record->id_size_ + record->properties_size_);
-  new (lists_end) AdjacencyList{EdgeTree(), AdjacencyList::pack_key(key), 0};
+  record = insert_bytes(record, sizeof(AdjacencyList), arena);
   ++record->list_count_;
+  new (&record->get_lists().back()) AdjacencyList{EdgeTree(), AdjacencyList::pack_key(key), 0};
   return record;
 }
 
 NodeRecord* NodeRecord::set_properties(NodeRecord* record, std::string_view properties,
                                        Arena& arena) {
   const std::size_t size = record->get_size();
-  const std::size_t offset = size - record->properties_size_;
+  const std::size_t offset = size - record->get_properties().size();
   record = static_cast<NodeRecord*>(arena.resize_bytes(record, size, offset + properties.size()));
-  record->properties_size_ = properties.size();
+  record->values_size_ = offset + properties.size() - record->get_values_offset();
   properties.copy(reinterpret_cast<char*>(record) + offset, properties.size());
+  return record;
+}
+
+NodeRecord* NodeRecord::mark_deleted(NodeRecord* record, UndoPosition position, Arena& arena) {
+  if (record->has_history_ == 0) {
+    record = insert_bytes(record, sizeof(History), arena);
+    record->has_history_ = 1;
+    new (&record->get_history()) History;
+  }
+  record->get_history().deleted_position = position;
   return record;
 }
 

@@ -12,7 +12,7 @@ namespace {
 
 constexpr std::size_t kMaxSegmentSize = 192;
 // The header, and the lists and properties of a typical node.
-constexpr std::size_t kRecordPrefetchBytes = 144;
+constexpr std::size_t kRecordPrefetchBytes = 120;
 
 // The hashes are uniform below their `depth` common bits, so a counting sort by the next 8 bits
 // leaves little for an insertion sort. This is several times faster than std::sort.

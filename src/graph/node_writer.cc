@@ -50,7 +50,7 @@ void NodeWriter::delete_node(const NodeKey& key) {
   for (const NodeRole role : kNodeRoles) {
     NodeRecord* record = store_.find_live_node(role, key);
     if (record == nullptr) continue;
-    record->deleted_position = position;
+    store_.end_incarnation(role, record, position);
     for (ByteReader reader(record->get_properties());
          role == NodeRole::kRemote && !reader.is_at_end();) {
       store_.count_remote_value(key.label, read_property(reader), {});

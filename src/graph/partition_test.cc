@@ -4,6 +4,8 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include <deque>
+
 #include "graph/test_support.h"
 
 namespace epochgraph::graph_test {
@@ -21,6 +23,8 @@ constexpr PropertyId kAmount(1);
 constexpr TimestampMs kTtlMs = 1'000'000;
 constexpr std::int64_t kHub = 0;
 constexpr std::int64_t kHubDegree = 200'000;
+// Once an epoch has this id, no insert of a smaller one is above EdgeIdHistory's maximum.
+constexpr std::int64_t kLargeEdgeId = 1'000'000'000;
 constexpr WorkBudget kLargeBudget = 1'000'000'000;
 
 class PartitionTest : public testing::Test {
@@ -238,6 +242,69 @@ TEST_F(PartitionTest, IncreasingEdgeIdsNeedNoVersionsAndEveryEpochStaysReadable)
       expected_amounts.push_back(std::ssize(expected_amounts));
     }
   }
+}
+
+TEST_F(PartitionTest, InsertEpochsReplaceVersionsOfNewListsUntilSweep) {
+  constexpr std::int64_t kEpochCount = 20;
+  constexpr std::int64_t kEdgesPerEpoch = 2500;
+  upsert_edge(-1, -2, kLargeEdgeId, 0);
+  const Epoch empty_epoch = commit_epoch();
+  for (std::int64_t id = 0; id < kEpochCount * kEdgesPerEpoch; ++id) {
+    upsert_edge(1 + id % 100, kHub, -id, 0, id);
+    if ((id + 1) % kEdgesPerEpoch == 0) commit_epoch();
+  }
+  const PartitionStatistics loaded = partition_.get_statistics();
+  EXPECT_LE(loaded.version_bytes, 256U << 10);
+  delete_edge(1, kHub, -30'000);
+  upsert_edge(1, kHub, -40'000, 0, -5);
+  commit_epoch();
+  std::deque<std::int64_t> expected_amounts;
+  for (Epoch epoch = empty_epoch; epoch <= empty_epoch + kEpochCount; ++epoch) {
+    partition_.advance_horizon(epoch);
+    finish_maintenance(partition_);
+    ASSERT_TRUE(std::ranges::equal(read_amounts(epoch, make_incoming_scan(kHub)), expected_amounts))
+        << epoch.value;
+    const auto restored = get_or_throw(load_checkpoint(write_checkpoint(partition_, epoch)));
+    ASSERT_EQ(restored->get_statistics().half_edge_count, 2 * expected_amounts.size() + 2);
+    for (std::int64_t count = 0; count < kEdgesPerEpoch; ++count) {
+      expected_amounts.push_front(std::ssize(expected_amounts));
+    }
+  }
+  collect_garbage();
+  // Each of about 800 blocks loses a descriptor.
+  EXPECT_LT(partition_.get_statistics().graph_used_bytes + 4096, loaded.graph_used_bytes);
+}
+
+TEST_F(PartitionTest, AppendWithInsertEpochKeepsUndoRecordsOfMergedBlock) {
+  const auto insert_edges = [&](std::int64_t begin, std::int64_t end) {
+    for (std::int64_t id = begin; id < end; ++id) upsert_edge(1, kHub, id, 0, id);
+  };
+  const auto delete_edges = [&](std::int64_t begin, std::int64_t end) {
+    for (std::int64_t id = begin; id < end; ++id) delete_edge(1, kHub, id);
+  };
+  const auto sweep_at = [&](Epoch horizon) {
+    commit_epoch();
+    partition_.advance_horizon(horizon);
+    finish_maintenance(partition_);
+  };
+  upsert_edge(-1, -2, kLargeEdgeId, 0);
+  commit_epoch();
+  // Two blocks, of 28 and 81 rows. Only the second keeps its insert epochs.
+  insert_edges(0, 208);
+  delete_edges(0, 100);
+  const Epoch loaded_epoch = commit_epoch();
+  insert_edges(208, 209);
+  sweep_at(loaded_epoch);
+  // They are merged while the first has the undo records of two inserts.
+  delete_edges(150, 200);
+  const Epoch epoch = commit_epoch();
+  const std::vector<std::int64_t> expected_amounts = read_amounts(epoch, make_incoming_scan(kHub));
+  insert_edges(0, 2);
+  insert_edges(209, 210);
+  sweep_at(epoch);
+  insert_edges(210, 300);
+  commit_epoch();
+  EXPECT_EQ(read_amounts(epoch, make_incoming_scan(kHub)), expected_amounts);
 }
 
 TEST_F(PartitionTest, CheckpointResumesInsideMergedBlock) {

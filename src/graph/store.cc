@@ -35,7 +35,7 @@ void Store::adopt_catalog(CatalogPtr next) {
   std::erase_if(fragment_ready_positions, [&](const auto& entry) {
     if (catalog->find_split_node(entry.first) != nullptr) return false;
     if (NodeRecord* record = find_live_node(NodeRole::kFragment, entry.first)) {
-      record->deleted_position = log.advance_clock();
+      end_incarnation(NodeRole::kFragment, record, log.advance_clock());
     }
     return true;
   });
@@ -51,16 +51,22 @@ std::uint64_t Store::count_nodes(std::span<const NodeRole> roles) const {
 
 NodeRecord* Store::create_node(NodeRole role, const NodeKey& key, std::string_view id_text) {
   NodeTable& table = get_table(role, key.label);
-  NodeRecord* record = NodeRecord::create_record(key, id_text, arena);
+  NodeRecord* older = table.find_record(key);
+  NodeRecord* record = NodeRecord::create_record(key, id_text, older, arena);
   record->created_position = log.advance_clock();
-  record->older = table.find_record(key);
-  if (record->older == nullptr) {
+  if (older == nullptr) {
     table.insert_record(record);
     if (role == NodeRole::kRemote) remote_nodes.add_key(key.low);
   } else {
-    table.replace_record(record->older, record);
+    table.replace_record(older, record);
   }
   return record;
+}
+
+void Store::end_incarnation(NodeRole role, NodeRecord*& record, UndoPosition position) {
+  const NodeRecord* old_record =
+      std::exchange(record, NodeRecord::mark_deleted(record, position, arena));
+  get_table(role, record->key.label).replace_record(old_record, record);
 }
 
 AdjacencyList& Store::ensure_list(NodeRole role, NodeRecord*& record, const AdjacencyKey& list) {

@@ -64,6 +64,8 @@ struct Store {
   std::uint64_t count_nodes(std::span<const NodeRole> roles) const;
   // Starts an incarnation of a node that is not live.
   NodeRecord* create_node(NodeRole role, const NodeKey& key, std::string_view id_text);
+  // Ends the live incarnation `record` at `position`, which moves it.
+  void end_incarnation(NodeRole role, NodeRecord*& record, UndoPosition position);
   // Adds the list if necessary, which moves `record`.
   AdjacencyList& ensure_list(NodeRole role, NodeRecord*& record, const AdjacencyKey& list);
 

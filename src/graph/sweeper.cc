@@ -92,10 +92,10 @@ bool Sweeper::sweep_node(NodeRole role, const NodeKey& key, WorkBudget& budget) 
     }
     const bool is_current = record->created_position == incarnation_;
     if (is_current && !sweep_lists(*record, budget)) return false;
-    NodeRecord* older = record->older;
+    NodeRecord* older = record->get_older();
     if (is_current && is_incarnation_expired_) {
       if (newer != nullptr) {
-        newer->older = older;
+        newer->replace_older(older);
       } else if (older != nullptr) {
         table.replace_record(record, older);
       } else {
@@ -141,6 +141,7 @@ void Sweeper::sweep_block(const NodeRecord& record, AdjacencyList& list, WorkBud
   if (block->get_row_count() == 0 && block->undo.head < store_.log.get_start()) {
     return editor.remove_block();
   }
+  if (block->has_insert_epochs()) block = purge_insert_epochs(block, budget);
   editor.replace_block(EdgeBlock::compact_block(block, store_.arena));
   editor.merge_block(scratch_rows_);
 }
@@ -189,6 +190,22 @@ void Sweeper::purge_rows(const NodeRecord& record, AdjacencyList& list, EdgeTree
   if (garbage.count > 0) edge_writer_.erase_rows(list, editor, garbage.get_indexes());
 }
 
+// Returns a block without the column if every retained epoch sees all rows; otherwise `block`.
+EdgeBlock* Sweeper::purge_insert_epochs(EdgeBlock* block, WorkBudget& budget) {
+  const std::size_t row_count = block->get_row_count();
+  const CellRange visible = make_insert_filter(store_.epochs.front().epoch).range;
+  if (row_count == 0 || block->compute_range(kInsertEpochColumn).max > visible.max) return block;
+  budget -= 15 + static_cast<WorkBudget>(row_count * block->get_column_count()) / 4;
+  scratch_rows_.reset_rows(block->get_column_count());
+  block->append_rows_to(scratch_rows_);
+  scratch_rows_.get_column(kInsertEpochColumn).null_flags.fill(true);
+  const UndoChain undo = block->undo;
+  EdgeBlock::free_block(block, store_.arena);
+  block = EdgeBlock::create_block(scratch_rows_, 0, row_count, store_.arena);
+  block->undo = undo;
+  return block;
+}
+
 // Clears the properties that no retained epoch replicates, and deletes a node without properties.
 void Sweeper::purge_demoted_properties(NodeRecord*& record) {
   const Catalog& horizon_catalog = *store_.epochs.front().catalog;
@@ -205,7 +222,7 @@ void Sweeper::purge_demoted_properties(NodeRecord*& record) {
   }
   if (!demoted.empty()) node_writer_.merge_properties(NodeRole::kRemote, record, demoted);
   if (record->get_properties().empty()) {
-    record->deleted_position = store_.log.advance_clock();
+    store_.end_incarnation(NodeRole::kRemote, record, store_.log.advance_clock());
     store_.request_sweep();
   }
 }

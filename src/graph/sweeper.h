@@ -1,8 +1,9 @@
 // Garbage collection and compaction: one pass over the partition, about once per retention period
 // while it is being written. A pass purges the rows of deleted neighbors, expired rows, rows that
-// a split moved elsewhere, incarnations and demoted properties that the horizon has passed, and
-// empty blocks. It merges small blocks and moves allocations out of sparse slabs. If that leaves
-// many slabs empty, a second pass evacuates adjacent slabs, so that whole huge pages are released.
+// a split moved elsewhere, incarnations, insert epochs and demoted properties that the horizon has
+// passed, and empty blocks. It merges small blocks and moves allocations out of sparse slabs. If
+// that leaves many slabs empty, a second pass evacuates adjacent slabs, so that whole huge pages
+// are released.
 //
 // All replicas start a pass at about the same epoch, so a pass is paced by the epochs' timestamps:
 // it takes a quarter of the retention period instead of loading every core at once.
@@ -34,9 +35,10 @@ class Sweeper {
   bool sweep_lists(NodeRecord& record, WorkBudget& budget);
   void sweep_block(const NodeRecord& record, AdjacencyList& list, WorkBudget& budget);
   void purge_rows(const NodeRecord& record, AdjacencyList& list, EdgeTreeEditor& editor);
+  EdgeBlock* purge_insert_epochs(EdgeBlock* block, WorkBudget& budget);
   void purge_demoted_properties(NodeRecord*& record);
   bool is_expired(const NodeRecord& record) const {
-    return record.deleted_position < store_.epochs.front().end;
+    return record.get_deleted_position() < store_.epochs.front().end;
   }
 
   Store& store_;
