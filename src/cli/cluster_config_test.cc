@@ -84,6 +84,22 @@ TEST(ClusterLayoutTest, ScalesTheDefaultsAndUsesConsecutivePorts) {
   EXPECT_FALSE(plan_cluster({.storage_node_count = 2}, {{"127.0.0.1"}}, 8));
 }
 
+TEST(ClusterLayoutTest, ColocatesGatewaysOnHostsThatAllowThem) {
+  const std::vector<HostDescriptor> hosts = *parse_host_list("a z1\nb z2 storage\nc z3");
+  LayoutOptions options{
+      .storage_node_count = 6, .gateway_count = 2, .are_gateways_colocated = true};
+  const ClusterConfig config = get_or_throw(plan_cluster(options, hosts, 8));
+  EXPECT_EQ(config.nodes.size(), 3 + 6);
+  std::vector<std::string> addresses;
+  for (const NodeConfig& node : config.nodes) {
+    if (node.server.is_gateway && node.server.is_storage)
+      addresses.push_back(node.server.http_address);
+  }
+  EXPECT_THAT(addresses, testing::UnorderedElementsAre("a:7474", "c:7474"));
+  options.gateway_count = 5;
+  EXPECT_THAT(plan_cluster(options, hosts, 8).get_error().message, HasSubstr("each of 5 gateways"));
+}
+
 TEST(ClusterLayoutTest, PackedPlacementIsBalanced) {
   for (std::uint32_t node_count = 3; node_count <= 40; ++node_count) {
     const ClusterConfig config =

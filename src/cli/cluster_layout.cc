@@ -61,6 +61,25 @@ class NodeAllocator {
     }
   }
 
+  // Storage nodes were added host by host in turn, so the first ones are spread evenly.
+  void add_gateway_role_to_storage_nodes(std::uint32_t count) {
+    std::vector<std::size_t> node_indexes;
+    for (std::size_t host_index = 0; host_index < hosts_.size(); ++host_index) {
+      if (!hosts_[host_index].runs_gateways) continue;
+      std::ranges::copy_if(node_indexes_[host_index], std::back_inserter(node_indexes),
+                           [&](std::size_t index) { return servers_[index].is_storage; });
+    }
+    if (node_indexes.size() < count) {
+      throw_error(ErrorCode::kInvalidRequest,
+                  "--colocate-gateways needs a storage node for each of {} gateways, but hosts "
+                  "with the role gateway have {}",
+                  count, node_indexes.size());
+    }
+    std::ranges::sort(node_indexes);
+    node_indexes.resize(count);
+    for (const std::size_t index : node_indexes) servers_[index].is_gateway = true;
+  }
+
   std::vector<ServerDescriptor> assign_ports(std::uint16_t base_port) {
     for (std::size_t host_index = 0; host_index < hosts_.size(); ++host_index) {
       std::uint32_t port = base_port;
@@ -108,6 +127,8 @@ void add_layout_options(CLI::App& command, LayoutOptions& options) {
             "Sequencers (default 3; 5 from 20 partitions up)");
   add_count("--gateways", options.gateway_count, kMaxGatewayCount,
             "Gateways (default: by partitions and cores, at least 2)");
+  command.add_flag("--colocate-gateways", options.are_gateways_colocated,
+                   "Runs each gateway in the process of a storage node");
   add_count("--base-port", options.base_port, UINT16_MAX,
             "First of the consecutive ports, and the first gateway's HTTP port (default 7474)");
   command
@@ -127,16 +148,21 @@ Result<ClusterConfig> plan_cluster(const LayoutOptions& options,
 
     const std::uint32_t sequencer_count =
         options.partition_count >= kMinPartitionsForFiveSequencers ? 5 : 3;
-    const std::uint32_t gateway_count = std::max(
-        2U, std::min(options.partition_count / kPartitionsPerGateway, max_default_gateway_count));
+    const std::uint32_t gateway_count =
+        get_count_or(options.gateway_count,
+                     std::max(2U, std::min(options.partition_count / kPartitionsPerGateway,
+                                           max_default_gateway_count)));
     NodeAllocator allocator(hosts);
     allocator.add_nodes(get_count_or(options.sequencer_count, sequencer_count),
                         &ServerDescriptor::is_sequencer, &HostDescriptor::runs_sequencers);
-    allocator.add_nodes(get_count_or(options.gateway_count, gateway_count),
-                        &ServerDescriptor::is_gateway, &HostDescriptor::runs_gateways);
+    if (!options.are_gateways_colocated) {
+      allocator.add_nodes(gateway_count, &ServerDescriptor::is_gateway,
+                          &HostDescriptor::runs_gateways);
+    }
     allocator.add_nodes(
         get_count_or(options.storage_node_count, options.partition_count * options.replica_count),
         &ServerDescriptor::is_storage, &HostDescriptor::runs_storage);
+    if (options.are_gateways_colocated) allocator.add_gateway_role_to_storage_nodes(gateway_count);
     const std::vector<ServerDescriptor> servers = allocator.assign_ports(options.base_port);
     config.partitions =
         get_or_throw(place_replicas(servers, options.partition_count, options.replica_count));

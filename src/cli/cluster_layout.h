@@ -32,6 +32,9 @@ struct LayoutOptions {
   std::uint32_t storage_node_count = 0;  // One per replica.
   std::uint32_t sequencer_count = 0;     // 3, or 5 from 20 partitions up.
   std::uint32_t gateway_count = 0;       // One per 2 partitions up to a limit, at least 2.
+  // Balances a few cores between the two roles; see journal/query-cpu-cost.md. Off because the
+  // failure of a storage node then reaches clients, and their queries delay its apply work.
+  bool are_gateways_colocated = false;
   std::uint16_t base_port = kDefaultBasePort;
   std::vector<std::string> setting_assignments;
 };

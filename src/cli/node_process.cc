@@ -63,7 +63,7 @@ NodeProcess::NodeProcess(const ClusterConfig& config, const NodeConfig& node,
   spdlog::set_level(spdlog::level::from_str(settings_.process.log_level));
   request_time_slice(settings_.process.time_slice_us * 1us);
   if (settings_.process.pin_threads) pin_threads(config, node, loop_);
-  if (node.server.is_gateway && !node.server.is_storage) allocate_from_huge_pages();
+  if (node.server.is_gateway) allocate_from_huge_pages();
   network_.set_batched_type(ReadRequest::kType);
   for (const MessageType type :
        {ReadRequest::kType, ReadReply::kType, ReadDeferred::kType, ReadHeld::kType})

@@ -36,3 +36,16 @@ def test_reads_survive_a_paused_and_killed_peer(start_cluster, role, node_index)
             load.wait_for_progress()
         cluster.start_nodes()
         wait_for_shared_memory_use(cluster)
+
+
+def test_colocated_roles_survive_a_killed_node(start_cluster):
+    cluster = start_cluster(
+        partitions=3, storage_nodes=3, gateways=3, colocate_gateways=True, settings=SETTINGS
+    )
+    assert cluster.get_nodes("gateway") == cluster.get_nodes("storage")
+    with CheckedLoad(cluster) as load:
+        load.wait_for_progress()
+        cluster.signal_nodes([cluster.get_nodes("storage")[-1]["id"]], signal.SIGKILL)
+        load.wait_for_progress()
+        cluster.start_nodes()
+        load.wait_for_progress()

@@ -97,7 +97,7 @@ class Cluster:
         self.base_port, self.port_lock = reserve_port_range()
         self.flags = ["--base-port", self.base_port]
         for name, value in options.items():
-            self.flags += ["--" + name.replace("_", "-"), value]
+            self.flags += ["--" + name.replace("_", "-")] + ([] if value is True else [value])
         for name, value in (settings or {}).items():
             self.flags += ["--set", f"{name}={value}"]
 
