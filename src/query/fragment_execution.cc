@@ -75,6 +75,7 @@ class FragmentExecution::Implementation final : public PipelineHost {
   void clear() {
     is_done_ = is_declined_ = false;
     reset_buffer(reply_);
+    reset_buffer(sink_rows_);
     if (!plan_) return;
     pipeline_.clear();
     subqueries_.clear();
@@ -185,12 +186,14 @@ class FragmentExecution::Implementation final : public PipelineHost {
   void run_step() {
     if (phase_ == Phase::kRunning) {
       if (selects_groups_ ? group_selector_->run_rows(pipeline_, reply_) : pipeline_.run()) {
-        phase_ = Phase::kEncoding;
         // If no row has left this server, the groups are complete.
-        if (next_stage_ != nullptr && !selects_groups_ && reply_.size() == 1) start_next_stage();
+        const bool has_complete_groups =
+            next_stage_ != nullptr && !selects_groups_ && reply_.size() == 1;
+        finish_rows();
+        if (has_complete_groups) start_next_stage();
       } else if (is_page_full()) {
         pipeline_.defer_rows();
-        phase_ = Phase::kEncoding;
+        finish_rows();
       }
     }
     while (phase_ == Phase::kSelectingGroups && context_.budget > 0) {
@@ -219,23 +222,29 @@ class FragmentExecution::Implementation final : public PipelineHost {
   bool is_page_full() const {
     const std::size_t sink_bytes = (sink_ != nullptr ? sink_->get_byte_count() : 0) +
                                    (selects_groups_ ? group_selector_->get_byte_count() : 0);
-    return reply_.size() + sink_bytes / kSinkExpansion > page_bytes_;
+    return reply_.size() + sink_rows_.size() + sink_bytes / kSinkExpansion > page_bytes_;
   }
 
   void check_reply_size() const {
-    if (reply_.size() > static_cast<std::size_t>(context_.settings.max_reply_bytes)) [[unlikely]] {
+    if (reply_.size() + sink_rows_.size() >
+        static_cast<std::size_t>(context_.settings.max_reply_bytes)) [[unlikely]] {
       throw_error(ErrorCode::kLimitExceeded,
                   "an intermediate result of one partition exceeds max_reply_bytes ({})",
                   context_.settings.max_reply_bytes);
     }
   }
 
-  void finish_reply() {
+  void finish_rows() {
     ByteWriter writer(reply_);
     writer.write_byte(kEndTag);
     writer.write_varint(context_.edge_count);
     writer.write_varint(context_.node_count);
+    phase_ = Phase::kEncoding;
+  }
+
+  void finish_reply() {
     check_reply_size();
+    reply_.append(sink_rows_);
     is_done_ = true;
   }
 
@@ -249,9 +258,13 @@ class FragmentExecution::Implementation final : public PipelineHost {
 
   void forward_row(Destination destination, std::string_view row) override {
     if (selects_groups_) group_selector_->mark_batch_incomplete();
-    ByteWriter writer(reply_);
-    writer.write_varint(destination.get_tag());
-    writer.write_string(row);
+    if (destination.code == Destination::kSink) {
+      sink_rows_.append(row);
+    } else {
+      ByteWriter writer(reply_);
+      writer.write_varint(destination.get_tag());
+      writer.write_string(row);
+    }
     check_reply_size();
   }
 
@@ -278,6 +291,7 @@ class FragmentExecution::Implementation final : public PipelineHost {
   std::int64_t remaining_budget_ = 0;
   std::vector<PrefetchKey> batch_keys_;  // Of the batch whose first execution this is.
   std::string reply_;
+  std::string sink_rows_;  // The end of the reply, if there is no `sink_`.
   bool is_done_ = false;
   bool is_declined_ = false;
 };

@@ -85,12 +85,29 @@ std::size_t GroupTable::find_or_add_group(const Frame& frame) {
   return group;
 }
 
-void GroupTable::count_distinct_value(std::size_t group, std::size_t column, const Value& value) {
+void GroupTable::reserve_rows(std::size_t row_count) {
+  if (key_count_ > 0) {
+    groups_.reserve_rows(row_count);
+    states_.reserve_rows(row_count);
+  }
+  if (std::ranges::any_of(sink_->aggregates,
+                          [&](const AggregateColumn& column) { return is_counted_here(column); })) {
+    CountedValues& values = ensure_counted_values();
+    values.rows.reserve_rows(row_count);
+    values.index.reserve_entries(row_count);
+  }
+}
+
+GroupTable::CountedValues& GroupTable::ensure_counted_values() {
   if (!counted_values_) {
     counted_values_ = std::make_unique<CountedValues>(context_);
     counted_values_->rows.reset(2);
   }
-  RowBuffer& rows = counted_values_->rows;
+  return *counted_values_;
+}
+
+void GroupTable::count_distinct_value(std::size_t group, std::size_t column, const Value& value) {
+  RowBuffer& rows = ensure_counted_values().rows;
   const auto state = static_cast<std::int64_t>(group * states_.get_width() + column);
   const auto is_equal = [&](std::uint32_t entry) {
     const std::span<const Value> row = rows.get_row(entry);

@@ -20,6 +20,10 @@ class KeyedRows {
       : rows_(context), index_(context), memory_(context) {}
 
   void reset(std::size_t width = 0);
+  void reserve_rows(std::size_t row_count) {
+    rows_.reserve_rows(row_count);
+    index_.reserve_entries(row_count);
+  }
   // Returns the index of the row whose first `key_count` values are equivalent to those of `slots`,
   // adding it if there is none, and whether it is new.
   std::pair<std::uint32_t, bool> find_or_add(const Frame& frame, std::span<const Slot> slots,
@@ -48,6 +52,7 @@ class GroupTable final : public Sink {
 
   std::size_t get_group_count() const { return states_.get_row_count(); }
 
+  void reserve_rows(std::size_t row_count) override;
   void add_row(const Frame& frame) override;
   // The minimum or maximum so far, in a stage with a PushedSortKey.
   const Value* find_sort_bound() const override {
@@ -75,6 +80,7 @@ class GroupTable final : public Sink {
     return column.is_distinct && column.function == AggregateFunction::kCount &&
            context_.partitions == nullptr;
   }
+  CountedValues& ensure_counted_values();
   void count_distinct_value(std::size_t group, std::size_t column, const Value& value);
   template <typename Update>
   void update_state(AggregateState& state, Update update);

@@ -3,6 +3,7 @@
 #include <xxhash.h>
 
 #include <algorithm>
+#include <bit>
 
 namespace epochgraph {
 namespace {
@@ -24,6 +25,13 @@ void HashIndex::reset() {
   reset_buffer(directory_);
 }
 
+void HashIndex::reserve_entries(std::size_t entry_count) {
+  if (entry_count_ > 0) return;
+  // At a low load, the first probe is predictable.
+  only_table_.buckets.assign(
+      std::clamp(std::bit_ceil(entry_count * 4), kMinBucketCount, kSplitBucketCount), {});
+}
+
 void HashIndex::Table::insert_bucket(const Bucket& bucket) {
   const std::size_t mask = buckets.size() - 1;
   std::size_t position = bucket.hash & mask;
@@ -38,7 +46,9 @@ void HashIndex::grow_table(std::uint32_t hash) {
   if (size == 0) return table.buckets.assign(kMinBucketCount, {});
   context_->budget -= static_cast<WorkBudget>(size / 2);
   if (size == kSplitBucketCount && table.depth < kMaxDepth) return split_table(hash);
-  Table grown{std::vector<Bucket>(size * (size < kSplitBucketCount ? 8 : 2)), 0, table.depth};
+  Table grown{std::vector<Bucket>(size < kSplitBucketCount ? std::min(size * 8, kSplitBucketCount)
+                                                           : size * 2),
+              0, table.depth};
   for (const Bucket& bucket : table.buckets) {
     if (bucket.entry != kEmpty) grown.insert_bucket(bucket);
   }

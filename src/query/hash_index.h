@@ -21,6 +21,8 @@ class HashIndex {
 
   explicit HashIndex(ExecutionContext& context) : context_(&context) {}
   void reset();
+  // Does nothing unless the index is empty.
+  void reserve_entries(std::size_t entry_count);
 
   // Returns the entry for which `is_equal(entry)` holds, or else a new one, and whether it is new.
   template <typename Predicate>

@@ -56,7 +56,7 @@ void Pipeline::clear() {
   evaluator_.reset();
   reader_.reset();
   seen_rows_.reset();
-  reset_buffer(encoded_row_);
+  encoder_.reset();
 }
 
 void Pipeline::push_row(std::uint32_t index, std::uint64_t row_count) {
@@ -69,8 +69,9 @@ void Pipeline::push_row(std::uint32_t index, std::uint64_t row_count) {
   if (index == kRowEnded) return;
   if (sink_ != nullptr) {
     row_count == 1 ? sink_->add_row(frame_) : sink_->count_rows(frame_, row_count);
-  } else {
-    forward_row(index, {Destination::kCoordinator});
+  } else if (const std::string_view row = encoder_.encode_sink_row(*stage_, frame_);
+             !is_duplicate(index, stage_->sink_deduplication, row)) {
+    host_.forward_row({Destination::kSink}, row);
   }
 }
 
@@ -182,7 +183,7 @@ std::uint32_t Pipeline::route_row(std::uint32_t index, PartitionId partition) {
       context_.partitions->find_snapshot(partition) == nullptr) {
     return forward_row(index, Destination::make_partition(partition));
   }
-  if (is_duplicate(index, deduplication, false)) return kRowEnded;
+  if (is_duplicate(index, deduplication)) return kRowEnded;
   const auto* expand = std::get_if<ExpandOperator>(&stage_->operators[index].action);
   if (expand == nullptr || expand->is_in_loop ||
       !reader_.can_expand_now(frame_[expand->source].get_node_key())) {
@@ -198,27 +199,27 @@ std::uint32_t Pipeline::broadcast_row(std::uint32_t index) {
 }
 
 std::uint32_t Pipeline::forward_row(std::uint32_t index, Destination destination) {
-  encode_row(*stage_, index, nullptr, frame_, encoded_row_);
-  const Deduplication deduplication = index == stage_->get_sink_index()
-                                          ? stage_->sink_deduplication
-                                          : stage_->operators[index].deduplication;
+  const std::string_view row = encoder_.encode_row(*stage_, index, nullptr, frame_);
   // The coordinator's exchange deduplicates the rows of all servers.
-  if (context_.partitions == nullptr || !is_duplicate(index, deduplication, true)) {
-    host_.forward_row(destination, encoded_row_);
+  if (context_.partitions == nullptr ||
+      !is_duplicate(index, stage_->operators[index].deduplication, row)) {
+    host_.forward_row(destination, row);
   }
   return kRowEnded;
 }
 
-bool Pipeline::is_duplicate(std::uint32_t index, Deduplication deduplication, bool is_encoded) {
+bool Pipeline::is_duplicate(std::uint32_t index, Deduplication deduplication,
+                            std::string_view forwarded_row) {
   if (deduplication == Deduplication::kNone) return false;
   OperatorState& state = get_state(index);
-  if (is_encoded && ++state.forwarded_count <= kMinDeduplicatedRows) return false;
+  if (!forwarded_row.empty() && ++state.forwarded_count <= kMinDeduplicatedRows) return false;
   if (state.tested_count >= kDeduplicationSample &&
       state.duplicate_count < state.tested_count / kMinDuplicateRatio) {
     return false;
   }
-  if (!is_encoded) encode_row(*stage_, index, nullptr, frame_, encoded_row_);
-  const bool is_new = seen_rows_.find_or_add(encoded_row_).second;
+  const std::string_view row =
+      !forwarded_row.empty() ? forwarded_row : encoder_.encode_row(*stage_, index, nullptr, frame_);
+  const bool is_new = seen_rows_.find_or_add(row).second;
   ++state.tested_count;
   state.duplicate_count += is_new ? 0 : 1;
   return !is_new;

@@ -23,7 +23,7 @@ namespace epochgraph {
 
 class PipelineHost : public SubqueryResolver {
  public:
-  // Sends the encoded `row` (see encode_row) to another server.
+  // Sends the encoded `row` (see RowEncoder) to another server.
   virtual void forward_row(Destination destination, std::string_view row) = 0;
 };
 
@@ -102,7 +102,9 @@ class Pipeline {
   std::uint32_t forward_row(std::uint32_t index, Destination destination);
   std::uint32_t enqueue_row(std::uint32_t index, PartitionId partition,
                             const OperatorCursor* cursor = nullptr);
-  bool is_duplicate(std::uint32_t index, Deduplication deduplication, bool is_encoded);
+  // `forwarded_row` is the encoding of the frame's row if that leaves this server, or else empty.
+  bool is_duplicate(std::uint32_t index, Deduplication deduplication,
+                    std::string_view forwarded_row = {});
 
   OperatorState& get_state(std::uint32_t index) {
     std::uint32_t& number = state_numbers_[index];
@@ -144,7 +146,7 @@ class Pipeline {
   std::size_t enqueued_count_ = 0;  // Since the active row last resumed.
   std::size_t suspended_row_count_ = 0;
   std::int64_t next_ordinal_ = 0;
-  std::string encoded_row_;
+  RowEncoder encoder_;
   ByteStringSet seen_rows_;
 };
 

@@ -262,9 +262,9 @@ void Pipeline::defer_rows() {
     OperatorState& state = get_state(index);
     state.is_pending = false;
     const auto defer_row = [&] {
-      encode_row(*stage_, index, state.cursor.is_started() ? &state.cursor : nullptr, frame_,
-                 encoded_row_);
-      host_.forward_row(Destination::make_partition(state.active_partition, true), encoded_row_);
+      const OperatorCursor* cursor = state.cursor.is_started() ? &state.cursor : nullptr;
+      host_.forward_row(Destination::make_partition(state.active_partition, true),
+                        encoder_.encode_row(*stage_, index, cursor, frame_));
     };
     if (state.active_row.get_row_count() > 0) {
       state.active_row.load_row(0, stage_->row_slots[index], frame_);

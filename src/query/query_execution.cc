@@ -236,10 +236,9 @@ std::span<SubRequest> QueryExecution::get_new_requests() {
 bool QueryExecution::add_reply(std::uint32_t request_id, std::string_view bytes) {
   inbox_.push_back({request_id, std::string(bytes)});
   inbox_bytes_ += bytes.size();
-  const bool has_rows = bytes.size() < 2 || bytes[0] != static_cast<char>(ReplyKind::kRows) ||
-                        bytes[1] != static_cast<char>(kEndTag);
   return inbox_.size() >= awaited_count_ || inbox_bytes_ >= kMaxInboxBytes ||
-         (has_rows && (may_stop_early_ || !bytes.starts_with(static_cast<char>(ReplyKind::kRows))));
+         (may_stop_early_ ? has_reply_content(bytes)
+                          : !bytes.starts_with(static_cast<char>(ReplyKind::kRows)));
 }
 void QueryExecution::clear() {
   inbox_.clear();

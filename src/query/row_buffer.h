@@ -23,6 +23,7 @@ class RowBuffer {
   std::size_t get_byte_count() const { return memory_.get_byte_count(); }
   std::span<const Value> get_row(std::size_t index) const { return rows_.get_row(index); }
 
+  void reserve_rows(std::size_t row_count) { rows_.reserve_rows(row_count); }
   // Appends the values of `slots`, followed by `extra_values`.
   template <typename... Values>
   void append_row(const Frame& frame, std::span<const Slot> slots, Values... extra_values) {

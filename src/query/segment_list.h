@@ -62,6 +62,9 @@ class SegmentedRows {
     return {segments_.get_segment(index).data() + index % kSegmentEntryCount * width_, width_};
   }
 
+  void reserve_rows(std::size_t row_count) {
+    segments_.get_segment(0).reserve(width_ * std::min(row_count, kSegmentEntryCount));
+  }
   // The caller appends `width` elements to the result.
   std::vector<Element>& begin_row() {
     std::vector<Element>& elements = segments_.ensure_segment(row_count_);

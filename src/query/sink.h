@@ -78,6 +78,8 @@ class Sink {
 
   // Releases the rows and their memory account.
   virtual void clear() = 0;
+  // A hint that about `row_count` rows or records follow; at most a few thousand.
+  virtual void reserve_rows(std::size_t /*row_count*/) {}
   virtual void add_row(const Frame& frame) = 0;
   // Adds the row `row_count` times. Only for a stage with ExpandOperator::counts_edges.
   virtual void count_rows(const Frame& /*frame*/, std::uint64_t /*row_count*/) {}

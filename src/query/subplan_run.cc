@@ -5,6 +5,9 @@
 namespace epochgraph {
 namespace {
 
+// Most records have a node or a few numbers.
+constexpr std::size_t kTypicalRecordBytes = 14;
+
 void release_sink(std::unique_ptr<Sink>& sink) {
   if (sink) std::exchange(sink, nullptr)->clear();
 }
@@ -30,6 +33,8 @@ void SubplanRun::clear() {
   used_memos_.clear();
   running_child_count_ = 0;
   current_reply_ = nullptr;
+  reply_sink_ = nullptr;
+  postponed_records_.clear();
   pipeline_.clear();
   exchange_.clear();
   arguments_.reset();
@@ -69,6 +74,8 @@ void SubplanRun::start_stage() {
   fed_argument_count_ = 0;
   is_input_done_ = expects_only_records_ = false;
   current_reply_ = nullptr;
+  reply_sink_ = nullptr;
+  postponed_records_.clear();
   pipeline_.start(*stage_, sink_);
   const bool may_stop_early = sink_->can_stop_early() && subplan_->argument_index == kNoSlot;
   exchange_.start(stage_index, may_stop_early, may_stop_early && sink_ == &output_);
@@ -124,6 +131,9 @@ ExecutionState SubplanRun::run() {
     } else if (!is_input_done_) {
       feed_input();
       continue;
+    } else if (reply_sink_ != nullptr) {
+      merge_records();
+      continue;
     } else if (current_reply_ != nullptr) {
       process_reply();
       continue;
@@ -137,8 +147,12 @@ ExecutionState SubplanRun::run() {
       continue;
     } else if (exchange_.has_unsent_rows()) {
       ++round_count_;
-      exchange_.send_round(sink_->get_byte_count() == 0 && !pipeline_.has_suspended_rows());
+      exchange_.send_round(sink_->get_byte_count() == 0 && postponed_records_.is_empty() &&
+                           !pipeline_.has_suspended_rows());
       return ExecutionState::kWaiting;
+    } else if (!postponed_records_.is_empty()) {
+      begin_postponed_records();
+      continue;
     } else if (grouped_argument_count_ < arguments_.get_row_count()) {
       create_argument_groups();
       continue;
@@ -186,30 +200,16 @@ void SubplanRun::begin_reply(RowBatch& batch) {
   }
   require_well_formed(kind == ReplyKind::kRows || kind == ReplyKind::kNextStageRows);
   current_reply_ = &batch;
-  reply_sink_ = sink_;
 }
 
 void SubplanRun::process_reply() {
   while (context_.budget > 0 && !sink_->is_complete()) {
     const std::uint64_t tag = reply_reader_.read_varint();
-    if (tag == kEndTag) {
-      context_.edge_count += reply_reader_.read_varint();
-      context_.node_count += reply_reader_.read_varint();
-      require_well_formed(reply_reader_.is_ok() && reply_reader_.is_at_end());
-      exchange_.finish_reply(*std::exchange(current_reply_, nullptr));
-      return;
-    }
+    if (tag == kEndTag) return finish_rows();
+    require_well_formed(!expects_only_records_);
     context_.budget -= kRowCost;
     if (tag == kRecordTag) {
-      reply_sink_->merge_record(reply_reader_, frame_);
-      continue;
-    }
-    require_well_formed(!expects_only_records_);
-    if (tag == kNextStageTag) {
-      require_well_formed(stage_->grouped_scan.has_value());
-      if (!next_sink_)
-        next_sink_ = create_sort_buffer(context_.plan->stages[*stage_->local_next_stage]);
-      reply_sink_ = next_sink_.get();
+      sink_->merge_record(reply_reader_, frame_);
       continue;
     }
     const Destination destination = Destination::from_tag(tag);
@@ -220,6 +220,50 @@ void SubplanRun::process_reply() {
       exchange_.add_row(destination, row);
     }
   }
+}
+
+void SubplanRun::finish_rows() {
+  context_.edge_count += reply_reader_.read_varint();
+  context_.node_count += reply_reader_.read_varint();
+  require_well_formed(reply_reader_.is_ok());
+  if (reply_reader_.is_at_end() ||
+      (!sink_->can_stop_early() &&
+       postponed_records_.try_add_reply(current_reply_->reply,
+                                        reply_reader_.get_remaining().size()))) {
+    exchange_.finish_reply(*std::exchange(current_reply_, nullptr));
+  } else {
+    reply_sink_ = sink_;
+  }
+}
+
+void SubplanRun::begin_postponed_records() {
+  if (!postponed_records_.has_taken_records()) {
+    sink_->reserve_rows(postponed_records_.get_record_bytes() / kTypicalRecordBytes);
+  }
+  reply_reader_ = ByteReader(postponed_records_.take_records());
+  reply_sink_ = sink_;
+}
+
+void SubplanRun::merge_records() {
+  for (; !reply_reader_.is_at_end(); context_.budget -= kRowCost) {
+    if (context_.budget <= 0 || sink_->is_complete()) return;
+    const std::uint8_t tag = reply_reader_.read_byte();
+    if (tag == kRecordTag) {
+      reply_sink_->merge_record(reply_reader_, frame_);
+    } else if (tag == kSinkRowTag) {
+      decode_slots(reply_reader_, context_.get_schema(), stage_->row_slots.back(), frame_);
+      sink_->add_row(frame_);
+    } else {
+      require_well_formed(tag == kNextStageTag && stage_->grouped_scan.has_value());
+      if (!next_sink_) {
+        next_sink_ = create_sort_buffer(context_.plan->stages[*stage_->local_next_stage]);
+      }
+      reply_sink_ = next_sink_.get();
+    }
+  }
+  require_well_formed(reply_reader_.is_ok());
+  reply_sink_ = nullptr;
+  if (current_reply_ != nullptr) exchange_.finish_reply(*std::exchange(current_reply_, nullptr));
 }
 
 // True if the row's arguments already have all the rows that EXISTS or LIMIT needs.

@@ -8,6 +8,7 @@
 #include "query/group_table.h"
 #include "query/output_collector.h"
 #include "query/pipeline.h"
+#include "query/postponed_records.h"
 #include "query/row_exchange.h"
 #include "query/sort_buffer.h"
 
@@ -48,6 +49,9 @@ class SubplanRun final : private PipelineHost {
   void feed_input();
   void begin_reply(RowBatch& batch);
   void process_reply();
+  void finish_rows();
+  void begin_postponed_records();
+  void merge_records();
   bool is_row_obsolete(std::string_view row);
   void start_children();
   ExecutionState run_children();
@@ -79,8 +83,9 @@ class SubplanRun final : private PipelineHost {
   bool is_finished_ = false;
 
   RowBatch* current_reply_ = nullptr;
-  Sink* reply_sink_ = nullptr;  // For its next records.
+  Sink* reply_sink_ = nullptr;  // Set while `reply_reader_` is after the reply's kEndTag.
   ByteReader reply_reader_{{}};
+  PostponedRecords postponed_records_;
 
   std::vector<SubqueryMemo> memos_;        // By subplan.
   std::vector<std::uint32_t> used_memos_;  // The subplans that rows have asked for.

@@ -1,6 +1,7 @@
 #include "query/wire_format.h"
 
 #include "base/codec.h"
+#include "query/execution_context.h"
 
 namespace epochgraph {
 
@@ -48,6 +49,17 @@ RequestHeader decode_request_header(ByteReader& reader) {
   return header;
 }
 
+bool has_reply_content(std::string_view reply) {
+  ByteReader reader(reply);
+  if (reader.read_byte() != static_cast<std::uint8_t>(ReplyKind::kRows) ||
+      reader.read_byte() != kEndTag) {
+    return true;
+  }
+  reader.read_varint();
+  reader.read_varint();
+  return !reader.is_ok() || !reader.is_at_end();
+}
+
 void require_declared_elements(const Value& value, const Schema& schema) {
   const auto require_properties = [&](const std::vector<Value>& properties,
                                       const auto& definition) {
@@ -75,11 +87,10 @@ void require_declared_elements(const Value& value, const Schema& schema) {
   }
 }
 
-void encode_slots(ByteWriter& writer, std::span<const Slot> slots, const Frame& frame,
-                  std::optional<std::uint64_t> prefix) {
+void encode_slots(ByteWriter& writer, std::span<const Slot> slots, const Frame& frame) {
   // One append per row is several times faster than one per byte or field.
   std::array<char, 8 * Value::kMaxSimpleWireBytes> buffer;
-  char* end = prefix ? encode_varint(*prefix, buffer.data()) : buffer.data();
+  char* end = buffer.data();
   const auto flush_buffer = [&] {
     writer.write_raw({buffer.data(), std::exchange(end, buffer.data())});
   };
@@ -109,17 +120,35 @@ void decode_slots(ByteReader& reader, const Schema& schema, std::span<const Slot
   require_well_formed(reader.is_ok());
 }
 
-void encode_row(const Stage& stage, std::uint32_t operator_index, const OperatorCursor* cursor,
-                const Frame& frame, std::string& row) {
-  row.clear();
-  ByteWriter writer(row);
+std::string_view RowEncoder::encode_values(std::uint64_t prefix, std::span<const Slot> slots,
+                                           const Frame& frame) {
+  if ((slots.size() + 1) * Value::kMaxSimpleWireBytes <= short_row_.size()) {
+    char* end = encode_varint(prefix, short_row_.data());
+    for (std::size_t index = 0; index < slots.size() && end != nullptr; ++index) {
+      end = frame[slots[index]].encode_simple_value(end);
+    }
+    if (end != nullptr) return {short_row_.data(), end};
+  }
+  long_row_.clear();
+  ByteWriter writer(long_row_);
+  writer.write_varint(prefix);
+  encode_slots(writer, slots, frame);
+  return long_row_;
+}
+
+std::string_view RowEncoder::encode_row(const Stage& stage, std::uint32_t operator_index,
+                                        const OperatorCursor* cursor, const Frame& frame) {
   const std::uint64_t prefix = std::uint64_t{operator_index} * 2;
-  if (cursor == nullptr)
-    return encode_slots(writer, stage.row_slots[operator_index], frame, prefix);
+  if (cursor == nullptr) return encode_values(prefix, stage.row_slots[operator_index], frame);
+  long_row_.clear();
+  ByteWriter writer(long_row_);
   writer.write_varint(prefix + 1);
   encode_value(writer, *cursor);
   encode_slots(writer, stage.row_slots[operator_index], frame);
+  return long_row_;
 }
+
+void RowEncoder::reset() { reset_buffer(long_row_); }
 
 DecodedRow decode_row(const Schema& schema, const Stage& stage, std::string_view row,
                       Frame& frame) {

@@ -5,12 +5,15 @@
 //   row     = length (operator * 2 + has_cursor) [cursor] live-values
 //   reply   = kPlanMissing
 //           | kError error
-//           | (kRows | kNextStageRows) {tag (row | partial-record)}
-//             [kNextStageTag {tag partial-record}] kEndTag edge_count node_count
+//           | (kRows | kNextStageRows) {tag row | record} kEndTag edge_count node_count
+//             {record} [kNextStageTag {record}]
+//   record  = kRecordTag partial-result | kSinkRowTag live-values
 //
 // The tag of a row says where it goes next, so the coordinator forwards it without decoding it.
+// What is for the sink mostly follows kEndTag, so the coordinator can postpone it as a whole.
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <span>
 #include <string>
@@ -50,6 +53,7 @@ inline bool has_next_stage_values(const Stage& stage, const RequestHeader& heade
 
 // Where a row continues.
 struct Destination {
+  static constexpr std::uint32_t kSink = 0;  // The row is a record, which has its own tag.
   static constexpr std::uint32_t kCoordinator = 1;
   static constexpr std::uint32_t kAllPartitions = 2;
   static constexpr std::uint32_t kFirstPartition = 3;
@@ -69,10 +73,14 @@ struct Destination {
 
 inline constexpr std::uint8_t kEndTag = 0;
 inline constexpr std::uint8_t kRecordTag = 1;
-// The records after it are for the sink of Stage::local_next_stage. No Destination has this tag,
-// since a row for the coordinator is never deferred.
+// These occur only after kEndTag. The records after kNextStageTag are for the sink of
+// Stage::local_next_stage. kSinkRowTag is odd, as no other deduplicated row's first number is.
 inline constexpr std::uint8_t kNextStageTag = 3;
+inline constexpr std::uint8_t kSinkRowTag = 5;
 inline void begin_record(ByteWriter& writer) { writer.write_byte(kRecordTag); }
+
+// False if the reply is well formed and has nothing but its counts.
+bool has_reply_content(std::string_view reply);
 
 // How far an operator got with one input row.
 struct OperatorCursor {
@@ -103,18 +111,32 @@ inline void require_well_formed(bool condition) {
   }
 }
 
-// Appends `prefix`, if there is one, and the values of `slots`.
-void encode_slots(ByteWriter& writer, std::span<const Slot> slots, const Frame& frame,
-                  std::optional<std::uint64_t> prefix = std::nullopt);
+void encode_slots(ByteWriter& writer, std::span<const Slot> slots, const Frame& frame);
 void decode_slots(ByteReader& reader, const Schema& schema, std::span<const Slot> slots,
                   Frame& frame);
 
 // Throws unless `schema` declares every label, edge type and property that occurs in `value`.
 void require_declared_elements(const Value& value, const Schema& schema);
 
-// Replaces `row` with the encoding, without the length. `cursor` may be null.
-void encode_row(const Stage& stage, std::uint32_t operator_index, const OperatorCursor* cursor,
-                const Frame& frame, std::string& row);
+// Encodes the frame's row, without the length. The result is valid until the next call.
+class RowEncoder {
+ public:
+  // `cursor` may be null.
+  std::string_view encode_row(const Stage& stage, std::uint32_t operator_index,
+                              const OperatorCursor* cursor, const Frame& frame);
+  std::string_view encode_sink_row(const Stage& stage, const Frame& frame) {
+    return encode_values(kSinkRowTag, stage.row_slots.back(), frame);
+  }
+  // Frees a large buffer.
+  void reset();
+
+ private:
+  std::string_view encode_values(std::uint64_t prefix, std::span<const Slot> slots,
+                                 const Frame& frame);
+
+  std::array<char, 8 * Value::kMaxSimpleWireBytes> short_row_;
+  std::string long_row_;
+};
 
 struct DecodedRow {
   std::uint32_t operator_index = 0;

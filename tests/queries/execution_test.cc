@@ -252,7 +252,7 @@ TEST(Execution, ExceededLimitsFailAndNameTheirSetting) {
 
 TEST(Execution, IndexScansArePaged) {
   InProcessOptions options{.partition_count = 2};
-  options.settings.max_reply_bytes = 100 << 10;
+  options.settings.max_reply_bytes = 80 << 10;
   TransferGraph graph(options);
   add_hub(graph);
   // Accounts 10,000, 20,000, 30,000 and 40,000 have tier 0, like the hub.
