@@ -74,3 +74,26 @@ alone would be wrong for a partition with no message since a `"latest"` start: i
 
 Single runs. The count and sum of all payments were equal before and after. The effect on queries is in
 [read-scheduling.md](read-scheduling.md).
+
+## Backup time under load
+
+Beside checkout, a backup took four times as long as on the idle cluster (5.4 s against 1.4 s at scale 0.1),
+because a node that serves short reads exports in a fifth of its time. With four partitions at once, that
+is 0.8 cores of the whole cluster. Its first second also had a p99 of 24 ms, and I suspected the client:
+it is not pinned, and every core but three has a polling event loop.
+
+One run of `scripts/bench-interference --scale 0.1 --partitions 60`, 180 processes at peak load, with
+the variants as alternating phases. p99 is the median of the one-second values.
+
+| Client | Threads | Backup, s | p99, ms | Worst second, ms |
+| --- | --- | --- | --- | --- |
+| None | | | 1.6, 1.3, 1.5 | 1.7 |
+| On any core | 4 | 4.1, 4.4 | 1.9, 2.5 | 2.6 |
+| On the sequencers' cores | 4 | 5.1, 4.5 | 3.1, 2.2 | 4.7 |
+| `SCHED_IDLE` | 4 | 4.3, 4.9 | 2.0, 2.5 | 3.1 |
+| On the sequencers' cores | 12 | 1.7, 1.6 | 2.9, 2.6 | 2.9 |
+| `SCHED_IDLE` | 12 | 1.8 | 3.4 | 3.6 |
+
+The guess was wrong: the client's placement changes nothing, and the 24 ms did not recur in nine
+backups, so its cause is unknown. Twelve threads are 2.6 times as fast for about 0.6 ms more p99, and
+each node's share stays limited. They are now the default, which also shortens the lease.

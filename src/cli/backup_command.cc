@@ -14,12 +14,15 @@
 namespace epochgraph {
 namespace {
 
+// A node that serves short reads exports in a fifth of its time, so a backup's speed comes from
+// using many nodes at once (journal/backup.md).
+constexpr std::size_t kDefaultExportThreadCount = 12;
 constexpr std::size_t kVerifyThreadCount = 8;
 
 struct BackupOptions {
   ClientOptions client;
   std::string directory;
-  std::size_t thread_count = 4;
+  std::size_t thread_count = kDefaultExportThreadCount;
   std::uint32_t retry_seconds = 60;
   const CLI::App* verify_command = nullptr;
 };
