@@ -47,6 +47,18 @@ of all nodes, and a purge. `systemd-analyze verify` reports nothing. Nothing nee
 ## Files as people save them
 
 About 290 respellings of CSV, event, schema, source, query, host and configuration files were run through
-their commands. One was misread: a row of totals at the end of a node file with string ids becomes a
-node. It cannot be told from data, so the manual says so. Malformed JSON in a schema was refused without
-a position, because simdjson's DOM parser has none; on that path, the on-demand parser now finds the line.
+their commands, and about as many again before the release. Reading the readers found what no respelling did.
+
+| Input | Was | Now |
+| --- | --- | --- |
+| A row of totals, with string ids | A node | An error; see [import.md](import.md#rows-of-totals) |
+| A host list with the header `host,zone` | A host named `host` | An error |
+| `10.0.1.6 storage` in a host list | All roles, in the failure domain `storage` | An error |
+| A host list with CR line ends | The second host was the first one's failure domain | Read correctly |
+| `failure_domain = ""` | A domain without a name | An error |
+| A schema, query, configuration or token in UTF-16, as PowerShell writes it | Refused as malformed | Read by the CSV files' reader |
+| `NaN`, a comment, a trailing comma or an indented event in JSON | One message about "improper structure" | The position and the mistake |
+| `--column` with a misspelled name | Ignored | A note |
+
+simdjson's DOM parser reports no position, so after a failure the on-demand parser finds it. The message
+quotes no text, because a source's definition holds passwords.

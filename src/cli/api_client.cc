@@ -92,7 +92,10 @@ Result<std::string> ApiClient::send_request(const ApiRequest& request) {
       return decode_error(*response);
     }
     client_index_ = (client_index_ + 1) % clients_.size();
-    if (attempt_count == clients_.size()) return response.get_error();
+    if (attempt_count < clients_.size()) continue;
+    Error error = response.get_error();
+    if (!has_received_response_) error.message += "; --url must name a running gateway's HTTP port";
+    return error;
   }
 }
 

@@ -74,6 +74,7 @@ NodeConfig parse_node(const toml::table& table) {
   server.http_address = reader.get_optional<std::string>("http");
   server.bolt_address = reader.get_optional<std::string>("bolt");
   server.failure_domain = reader.get_optional("failure_domain", server.name);
+  if (server.failure_domain.empty()) throw_at(table, "`failure_domain` must not be empty");
   for (const toml::node& role : reader.get_required<toml::array>("roles")) {
     const Status status = assign_role(server, convert_node<std::string>(role, "roles").get());
     if (!status) throw_at(role, status.get_error().message);

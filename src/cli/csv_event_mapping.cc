@@ -155,6 +155,7 @@ std::vector<CsvEventMapping::Column> CsvEventMapping::match_columns(
     const auto rename = find_by_name(options_.column_names, column.header,
                                      [](const auto& entry) { return entry.first; });
     const bool is_renamed = rename != options_.column_names.end();
+    if (is_renamed) column.rename_key = rename->first;
     column.is_skipped = is_renamed && rename->second.empty();
     const auto target = find_by_name(targets_, is_renamed ? rename->second : column.header,
                                      &PropertyDefinition::name);
@@ -163,6 +164,11 @@ std::vector<CsvEventMapping::Column> CsvEventMapping::match_columns(
     column.type = target->type;
   }
   return columns;
+}
+
+bool CsvEventMapping::is_column_renamed(const std::string& file_column) const {
+  return std::ranges::any_of(
+      columns_, [&](const Column& column) { return column.rename_key == file_column; });
 }
 
 std::size_t CsvEventMapping::count_key_columns(const std::vector<Column>& columns) const {
@@ -181,6 +187,12 @@ void CsvEventMapping::check_columns(std::uint64_t line) const {
     if (!column.name.empty() || column.is_skipped || column.header.empty()) continue;
     std::vector<std::string> names;
     for (const PropertyDefinition& target : targets_) names.push_back(target.name);
+    if (column.rename_key) {
+      throw_at(line, index,
+               fmt::format("--column renames it to {}, but {} has only {}",
+                           quote_text(options_.column_names.at(*column.rename_key)), source_.name,
+                           fmt::join(names, ", ")));
+    }
     throw_at(
         line, index,
         fmt::format(

@@ -52,6 +52,8 @@ class CsvEventMapping {
   std::size_t get_header_size() const { return header_size_; }
   // Non-empty records above the header, such as a title.
   std::size_t get_skipped_record_count() const { return skipped_record_count_; }
+  // Whether the entry `file_column` of CsvOptions::column_names applies to this file.
+  bool is_column_renamed(const std::string& file_column) const;
 
   // Appends one JSON line per non-empty row to `events`, and returns their number. The first one
   // has `first_seq`, and the id `first_row_number` if rows are numbered.
@@ -64,6 +66,7 @@ class CsvEventMapping {
     std::string name;  // Empty if the column is not loaded.
     ScalarType type = ScalarType::kNull;
     bool is_skipped = false;
+    std::optional<std::string> rename_key;  // Its entry of CsvOptions::column_names.
   };
   // One value of an event, and the JSON text before it.
   struct EventField {

@@ -6,6 +6,7 @@
 #include <mutex>
 #include <thread>
 
+#include "base/text.h"
 #include "cli/input_file.h"
 #include "cli/progress_bar.h"
 
@@ -96,6 +97,13 @@ ImportFiles::ImportFiles(std::vector<ImportSource> sources, const Schema& schema
     if (mapping.get_skipped_record_count() > 0) {
       fmt::print(stderr, "note: {}: skipping {} rows above the header\n", source.path,
                  mapping.get_skipped_record_count());
+    }
+  }
+  for (const auto& entry : options.column_names) {
+    if (std::ranges::none_of(mappings_, [&](const CsvEventMapping& mapping) {
+          return mapping.is_column_renamed(entry.first);
+        })) {
+      fmt::print(stderr, "note: --column: no file has the column {}\n", quote_text(entry.first));
     }
   }
 }

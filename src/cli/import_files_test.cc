@@ -114,6 +114,8 @@ TEST_F(ImportFilesTest, RenamesSkipsAndConvertsEncodings) {
   options_ = {.encoding = "windows-1252",
               .column_names = {{"Card No", "id"}, {"note", ""}, {"", ""}}};
   EXPECT_THAT(convert_nodes(",card no,note\n0,Jos\xe9,x\n"), HasSubstr("\"id\":\"Jos\xc3\xa9\"}"));
+  options_.column_names = {{"note", "remark"}};
+  EXPECT_THAT(convert_nodes("id,note\n"), HasSubstr("renames it to \"remark\", but Card has only"));
 }
 
 TEST_F(ImportFilesTest, NumbersRowsAcrossFilesOfOneType) {

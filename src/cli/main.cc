@@ -2,6 +2,7 @@
 #include <spdlog/sinks/stdout_sinks.h>
 #include <spdlog/spdlog.h>
 
+#include "base/text.h"
 #include "cli/commands.h"
 
 // Defaults for jemalloc; the environment variable MALLOC_CONF overrides them. Without a background
@@ -23,8 +24,10 @@ int main(int argument_count, char** arguments) {
   app.require_subcommand(1);
   // Without a valid subcommand, the help lists them.
   app.failure_message([](const CLI::App* root, const CLI::Error& error) {
-    return root->get_subcommands().empty() ? root->help()
-                                           : CLI::FailureMessage::simple(root, error);
+    if (!root->get_subcommands().empty()) return CLI::FailureMessage::simple(root, error);
+    const std::vector<std::string> words = root->remaining();
+    if (words.empty()) return root->help();
+    return fmt::format("{}\nerror: {} is not a subcommand\n", root->help(), quote_text(words[0]));
   });
   app.get_formatter()->column_width(32);
   add_cluster_commands(app);

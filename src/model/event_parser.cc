@@ -59,9 +59,7 @@ class DocumentParser {
       const std::string rewritten = mark_wide_integers_as_floats(json);
       error = parser.parse(rewritten.data(), rewritten.size(), true).get(document);
     }
-    if (error != simdjson::SUCCESS) {
-      throw_error(kInvalid, "malformed JSON: {}", simdjson::error_message(error));
-    }
+    if (error != simdjson::SUCCESS) throw_error(kInvalid, "{}", describe_json_error(json, error));
     return document;
   }
 
@@ -220,10 +218,11 @@ Result<EventBatch> parse_event_lines(std::string_view body, const Schema& schema
   batch.records.reserve(body.size() / 3);
   DocumentParser parser;
   std::int64_t line_number = 0;
+  std::string_view line;
   try {
     for (body = strip_byte_order_mark(body); !body.empty();) {
       ++line_number;
-      const std::string_view line = body.substr(0, body.find('\n'));
+      line = body.substr(0, body.find('\n'));
       body.remove_prefix(std::min(line.size() + 1, body.size()));
       if (std::ranges::all_of(line, absl::ascii_isspace)) continue;
       const EventFields fields(
@@ -233,8 +232,12 @@ Result<EventBatch> parse_event_lines(std::string_view body, const Schema& schema
       append_event(fields, schema, batch);
     }
   } catch (const ErrorException& exception) {
+    constexpr std::string_view kSpaces = " \t\r";
+    const bool is_one_object =
+        line[line.find_first_not_of(kSpaces)] == '{' && line[line.find_last_not_of(kSpaces)] == '}';
     return Error{kInvalid,
-                 fmt::format("line {}: {}", line_number, exception.what()),
+                 fmt::format("line {}: {}{}", line_number, exception.what(),
+                             is_one_object ? "" : " (each line must hold one whole event)"),
                  {{"line", line_number}}};
   }
   return batch;

@@ -1,6 +1,7 @@
 #include "model/json_fields.h"
 
 #include <algorithm>
+#include <optional>
 
 namespace epochgraph {
 namespace {
@@ -32,31 +33,58 @@ void consume_value(ondemand::value value, int depth) {
   }
 }
 
-// Returns " near line N", or "" if the error has no single position. The DOM parser reports none.
-std::string describe_error_position(std::string_view json) {
+// Returns the offset of the malformed token, if there is a single one. The DOM parser reports none.
+std::optional<std::size_t> find_error_offset(std::string_view json) {
   const simdjson::padded_string padded_json(json);
   ondemand::parser parser;
   ondemand::document document;
-  if (parser.iterate(padded_json).get(document) != simdjson::SUCCESS) return {};
+  if (parser.iterate(padded_json).get(document) != simdjson::SUCCESS) return std::nullopt;
   try {
     consume_value(document.get_value(), 0);
   } catch (const simdjson::simdjson_error&) {
     // The document now points at the malformed token.
   }
   const char* position = nullptr;
-  if (document.current_location().get(position) != simdjson::SUCCESS) return {};
-  return fmt::format(" near line {}", 1 + std::count(padded_json.data(), position, '\n'));
+  if (document.current_location().get(position) != simdjson::SUCCESS) return std::nullopt;
+  return position - padded_json.data();
+}
+
+// simdjson has one message for all of these mistakes. Returns "" for any other.
+std::string_view find_common_mistake(std::string_view json, std::size_t offset) {
+  const std::size_t last_offset = json.substr(0, offset).find_last_not_of(" \t\r\n");
+  const char previous = last_offset == json.npos ? '\0' : json[last_offset];
+  const auto starts_with = [&](const auto&... prefixes) {
+    return (json.substr(offset).starts_with(prefixes) || ...);
+  };
+  if (starts_with("NaN", "Infinity", "-Infinity")) return "JSON has no NaN or Infinity; use null";
+  if (starts_with("//", "/*", "#")) return "JSON has no comments";
+  if (starts_with("'")) return "a JSON string needs double quotes";
+  if (previous == ',' && starts_with("}", "]")) return "a comma precedes the closing bracket";
+  if (previous == '}' && starts_with("{")) return "two objects are not separated";
+  return {};
 }
 
 }  // namespace
+
+std::string describe_json_error(std::string_view json, simdjson::error_code error) {
+  if (json.starts_with("\x1f\x8b")) return "malformed JSON: the input is compressed with gzip";
+  const std::optional<std::size_t> offset = find_error_offset(json);
+  if (!offset) return fmt::format("malformed JSON: {}", simdjson::error_message(error));
+  const std::string_view prefix = json.substr(0, *offset);
+  const std::string_view mistake = find_common_mistake(json, *offset);
+  return fmt::format("malformed JSON near {}: {}",
+                     json.find('\n') == json.npos
+                         ? fmt::format("byte {}", *offset + 1)
+                         : fmt::format("line {}", 1 + std::ranges::count(prefix, '\n')),
+                     mistake.empty() ? simdjson::error_message(error) : mistake);
+}
 
 simdjson::dom::element parse_json(simdjson::dom::parser& parser, std::string_view json,
                                   ErrorCode code) {
   json = strip_byte_order_mark(json);
   simdjson::dom::element root;
   if (const simdjson::error_code error = parser.parse(json.data(), json.size()).get(root)) {
-    throw_error(code, "malformed JSON{}: {}", describe_error_position(json),
-                simdjson::error_message(error));
+    throw_error(code, "{}", describe_json_error(json, error));
   }
   return root;
 }

@@ -12,6 +12,10 @@
 
 namespace epochgraph {
 
+// The message for a failed parse of `json`, with the position and the cause where they are known.
+// It quotes nothing, because `json` may hold a secret.
+std::string describe_json_error(std::string_view json, simdjson::error_code error);
+
 // Skips a byte order mark. The result is valid until `parser` is reused or destroyed.
 simdjson::dom::element parse_json(simdjson::dom::parser& parser, std::string_view json,
                                   ErrorCode code);

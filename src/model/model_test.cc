@@ -95,6 +95,22 @@ TEST(EventParserTest, EncodesEqualEventsIdentically) {
   EXPECT_EQ(decode_records(batch.records), std::vector{expected});
 }
 
+TEST(EventParserTest, NamesTheCauseOfMalformedJson) {
+  const std::vector<std::pair<const char*, const char*>> cases{
+      {R"({"x":NaN})", "near byte 6: JSON has no NaN"},
+      {R"({"x":-Infinity})", "JSON has no NaN or Infinity"},
+      {R"({"x":1,})", "a comma precedes"},
+      {R"({'x':1})", "needs double quotes"},
+      {"// comment", "JSON has no comments"},
+      {"{}\r{}", "two objects are not separated"},
+      {"[\n{}]", "each line must hold one whole event"},
+      {"\x1f\x8b\x08", "compressed with gzip"}};
+  for (const auto& [body, expected_message] : cases) {
+    EXPECT_THAT(parse_event_lines(body, make_catalog().schema).get_error().message,
+                HasSubstr(expected_message));
+  }
+}
+
 TEST(EventParserTest, AcceptsAnIntegerOfAnySizeAsAFloat) {
   const auto parse_props = [](const std::string& props) {
     return parse_event_message(R"({"op":"upsert_node","label":"A","id":-1,"props":)" + props + "}",

@@ -64,7 +64,8 @@ PropertyId resolve_property(const std::vector<PropertyDefinition>& properties, e
   const std::string_view text = name.get_string().value_unsafe();
   const std::optional<PropertyId> property = find_property(properties, text);
   if (!property) {
-    throw_error(kInvalid, "{} names the undeclared property {}", user, quote_text(text));
+    throw_error(kInvalid, "{} names the undeclared property {}{}", user, quote_text(text),
+                text == "id" ? "; the id is the key, not a property" : "");
   }
   return *property;
 }

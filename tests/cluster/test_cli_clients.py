@@ -53,6 +53,14 @@ def test_schema_and_query_files_may_have_windows_encodings(run_client, tmp_path,
     assert result.stdout.split() == ["letter", "é"]
 
 
+def test_mistyped_subcommand_and_column_are_named(run_client, tmp_path):
+    result = run_command("qurey", check=False)
+    assert result.returncode == 2 and '"qurey" is not a subcommand' in result.stderr
+    (tmp_path / "cards.csv").write_text("id\na\n")
+    arguments = ["--dry-run", "--nodes", f"Card={tmp_path}/cards.csv", "--column", "nubmer=id"]
+    assert 'no file has the column "nubmer"' in run_client("import", *arguments).stderr
+
+
 def test_ingest_is_repeatable_and_reports_the_line_in_the_file(run_client, tmp_path):
     lines = format_events([upsert_node(("Card", "bulk"), note="n" * 99)] * 40_000, 1)
     path = tmp_path / "events.jsonl.gz"

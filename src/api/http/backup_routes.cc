@@ -21,14 +21,6 @@ void check_body_size(const HttpRequest& request, std::size_t max_bytes) {
               request.body.size(), max_bytes);
 }
 
-simdjson::dom::element parse_body(simdjson::dom::parser& parser, const HttpRequest& request) {
-  simdjson::dom::element root;
-  if (const simdjson::error_code error = parser.parse(request.body).get(root)) {
-    throw_error(kInvalid, "the body is not valid JSON: {}", simdjson::error_message(error));
-  }
-  return root;
-}
-
 template <typename Id>
 Id parse_id_parameter(const UrlParameters& parameters, std::string_view name) {
   Id id;
@@ -42,7 +34,8 @@ EpochLease parse_lease(const HttpRequest& request, std::uint32_t partition_count
   static constexpr std::array<std::string_view, 3> kNames{"lease_id", "epoch", "partitions"};
   check_body_size(request, kMaxLeaseRequestBytes);
   simdjson::dom::parser parser;
-  const JsonFields<3> fields(parse_body(parser, request), kNames, "the request", kInvalid);
+  const JsonFields<3> fields(parse_json(parser, request.body, kInvalid), kNames, "the request",
+                             kInvalid);
   EpochLease lease{fields.get_typed_field<std::uint64_t>(0, kUnsigned),
                    Epoch(fields.get_typed_field<std::uint64_t>(1, kUnsigned))};
   for (const simdjson::dom::element element : fields.get_array(2)) {

@@ -69,7 +69,7 @@ Status QueryRequestParser::parse_request(std::string& body, bool is_batch, Query
                       kMaxValueDepth);
   }
   if (error != simdjson::SUCCESS) {
-    return make_error(kInvalid, "malformed JSON: {}", simdjson::error_message(error));
+    return make_error(kInvalid, "{}", describe_json_error(json, error));
   }
   return catch_error([&] { parse_document(document, is_batch, request); });
 }
