@@ -23,7 +23,7 @@ struct FunctionContext {
   mutable std::uint64_t random_state = 0;
   // range() refuses a longer list before it builds it.
   std::size_t max_range_bytes = ValueLimits().max_bytes;
-  // Set on a gateway's event loop.
+  // Set on a gateway's event loop, and inside Evaluator::try_evaluate on a storage server.
   bool can_move_to_worker = false;
 
   // Call before building, or reading in one pass, a string or list of `byte_count`.

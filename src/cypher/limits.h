@@ -20,8 +20,9 @@ struct ValueLimits {
   std::size_t max_depth = kMaxValueDepth;
 };
 
-// Thrown instead of starting work that is too long for an event loop. The statement then starts
-// again on a worker thread, where this is never thrown.
+// Thrown instead of starting work that is too long for an event loop. A storage server then sends
+// the row to the gateway. A gateway starts the statement again on a worker thread, where this is
+// never thrown.
 struct LongEvaluation {};
 
 // Applies `limits` to every Value that this thread constructs, until the scope ends. Outside any

@@ -18,6 +18,9 @@ constexpr Duration kMinSilence = 50ms;
 constexpr Duration kMinExpiryInterval = 1ms;
 // Also the longest that the query of a disconnected client keeps running.
 constexpr Duration kMaxExpiryInterval = 1s;
+// In a full iteration a batch queues this many statements. The whole batch would delay the queries
+// of other clients.
+constexpr std::size_t kMaxQueuedStatementsPerTask = 16;
 constexpr std::size_t kMaxRetainedTextBytes = 2048;
 constexpr std::size_t kMaxRetainedStatementCount = 4;
 
@@ -178,7 +181,8 @@ void QueryCoordinator::compile_statements(std::uint64_t id, Request& request,
     if (statement.plan) continue;
     compiled_bytes += statement.text.size();
     // A text above the limit is refused without being read.
-    if (compiled_bytes <= kMaxInlineCompileBytes ||
+    if ((compiled_bytes <= kMaxInlineCompileBytes &&
+         !runner_.is_iteration_full(loop_.get_time())) ||
         std::cmp_greater(statement.text.size(), settings_.query.max_query_bytes)) {
       store_compilation(request, index, compiler_.compile_inline(statement.text, catalog));
       continue;
@@ -236,11 +240,11 @@ void QueryCoordinator::start_statements(std::uint64_t id, Request& request,
   }
   // The extra count keeps the request alive until its last statement has started.
   request.unfinished_count = 1;
-  continue_statements(id, request, 0, now);
+  continue_statements(id, request, 0, !runner_.is_iteration_full(now), now);
 }
 
 void QueryCoordinator::continue_statements(std::uint64_t id, Request& request, std::size_t index,
-                                           MonotonicTime now) {
+                                           bool may_run_now, MonotonicTime now) {
   const SnapshotLabel& label = request.response.label;
   const QuerySnapshot snapshot{label.epoch, label.epoch_time, label.age_ms};
   // A client that sets a staleness bound is on a hot path. Waiting out its timeout on a silent
@@ -250,10 +254,11 @@ void QueryCoordinator::continue_statements(std::uint64_t id, Request& request, s
           ? std::max<Duration>(request.options.timeout / kSilenceDivisor, kMinSilence)
           : Duration::max();
   for (const std::size_t first_index = index; index < request.statement_count; ++index) {
-    if (index > first_index && loop_.get_time() - now >= kMaxStartDuration) {
+    if (may_run_now ? index > first_index && loop_.get_time() - now >= kMaxStartDuration
+                    : index - first_index == kMaxQueuedStatementsPerTask) {
       return loop_.post_background_task([this, id, index] {
         Request* current = requests_.find_object(id);
-        if (current != nullptr) continue_statements(id, *current, index, loop_.get_time());
+        if (current != nullptr) continue_statements(id, *current, index, true, loop_.get_time());
       });
     }
     PendingStatement& statement = request.statements[index];
@@ -262,7 +267,7 @@ void QueryCoordinator::continue_statements(std::uint64_t id, Request& request, s
     const std::uint64_t run_id = runner_.start_statement(
         {id, index, std::move(statement.plan), std::move(statement.parameters), snapshot,
          request.response.deadline, max_silence},
-        now);
+        may_run_now, now);
     if (request.unfinished_count == count) statement.run_id = run_id;
   }
   if (--request.unfinished_count == 0) finish_request(id, request, nullptr);
@@ -287,7 +292,7 @@ void QueryCoordinator::retry_waiting_requests() {
     if (request == nullptr) continue;
     const bool is_held_back =
         request->is_ordered() && request->session->is_blocked_in(pass_number_);
-    if (!is_held_back && try_start_request(id, *request, now)) continue;
+    if (!is_held_back && try_start_request(id, *request, loop_.get_time())) continue;
     if (request->is_ordered()) request->session->mark_blocked_in(pass_number_);
     waiting_ids_[kept_count++] = id;
   }

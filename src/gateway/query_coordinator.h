@@ -67,7 +67,8 @@ class QueryCoordinator {
   void start_statements(std::uint64_t id, Request& request, const EpochChoice& choice,
                         MonotonicTime now);
   // Starts statements from `index` on, and leaves the rest to a background task if that takes long.
-  void continue_statements(std::uint64_t id, Request& request, std::size_t index,
+  // Unless `may_run_now`, it only queues them.
+  void continue_statements(std::uint64_t id, Request& request, std::size_t index, bool may_run_now,
                            MonotonicTime now);
   void end_waiting(Request& request);
   void retry_waiting_requests();

@@ -32,6 +32,9 @@ class QueryCoordinatorTest : public testing::Test {
   Result<QueryResponse>& run_query(std::string_view text, QueryOptions options = {}) {
     return send_query(text, std::move(options)).wait_for_result(cluster);
   }
+  void fill_iterations() {
+    cluster.simulator.get_server(FakeCluster::kGateway).conditions.iteration_duration = 1s;
+  }
   static const Error& get_error(const Result<QueryResponse>& response) {
     return response ? response->results.at(0).get_error() : response.get_error();
   }
@@ -100,6 +103,30 @@ TEST_F(QueryCoordinatorTest, LongEvaluationMovesToAWorker) {
   EXPECT_EQ(get_metric("query_worker_total"), cases.size());
   EXPECT_THAT(get_error(run_query("RETURN size(range(1, 5000000))")).message,
               HasSubstr("max_expression_steps"));
+}
+
+TEST_F(QueryCoordinatorTest, FullIterationOnlyQueuesCompilationsAndStatements) {
+  EXPECT_TRUE(send_query(kLocalQuery).result);
+  fill_iterations();
+  auto& compiled = send_query(kLocalQuery);
+  EXPECT_FALSE(compiled.result);
+  EXPECT_EQ(get_metric("queries_queued"), 1);
+  auto& uncompiled = send_query("RETURN 2");
+  EXPECT_EQ(get_metric("query_compilations_total"), 1);
+  EXPECT_EQ(compiled.wait_for_result(cluster)->results.at(0)->values.at(0).get_int(), 1);
+  EXPECT_EQ(uncompiled.wait_for_result(cluster)->results.at(0)->values.at(0).get_int(), 2);
+}
+
+TEST_F(QueryCoordinatorTest, FullIterationQueuesOnlyTheStartOfABatch) {
+  run_query(kLocalQuery);
+  fill_iterations();
+  QueryRequest batch;
+  batch.statements.resize(40, {kLocalQuery});
+  auto& outcome = send_request(std::move(batch));
+  EXPECT_EQ(get_metric("queries_queued"), 16);
+  EXPECT_THAT(outcome.wait_for_result(cluster)->results,
+              testing::AllOf(testing::SizeIs(40), testing::Each(testing::Property(
+                                                      &Result<StatementResult>::is_ok, true))));
 }
 
 TEST(WorkerExecutionTest, AcceptsAnUnusedParameterAboveTheValueLimits) {

@@ -8,6 +8,9 @@ namespace {
 // Work units of one slice: about 400 and 75 microseconds.
 constexpr std::int64_t kInteractiveBudget = 8000;
 constexpr std::int64_t kLowPriorityBudget = 1500;
+// The time of one iteration for slices in I/O handlers, and for those that had to wait.
+constexpr Duration kFullIterationDuration = 3ms;
+constexpr Duration kMaxReadySliceDuration = 2ms;
 constexpr std::size_t kMaxIdleExecutionCount = 2048;
 constexpr std::size_t kMaxRetainedReadIdCount = 256;
 
@@ -31,17 +34,23 @@ Duration StatementRunner::get_queue_delay(MonotonicTime now) const {
                   concurrency_limit_.estimate_wait(get_queued_count()));
 }
 
-std::uint64_t StatementRunner::start_statement(StatementTask task, MonotonicTime now) {
+bool StatementRunner::is_iteration_full(MonotonicTime now) const {
+  return now - loop_.get_iteration_time() >= kFullIterationDuration;
+}
+
+std::uint64_t StatementRunner::start_statement(StatementTask task, bool may_run_now,
+                                               MonotonicTime now) {
   const auto [id, run] = runs_.acquire_slot();
   run.task = std::move(task);
   run.queue_time = now;
   run.phase = Phase::kQueued;
   ++phase_counts_[static_cast<int>(Phase::kQueued)];
-  if (queue_.empty() && get_interactive_count() < concurrency_limit_.get_limit()) {
+  const bool has_free_slot = get_interactive_count() < concurrency_limit_.get_limit();
+  if (may_run_now && has_free_slot && queue_.empty()) {
     begin_execution(id, run, now);
   } else {
     queue_.push_back(id);
-    concurrency_limit_.record_saturation();
+    has_free_slot ? schedule_admission() : concurrency_limit_.record_saturation();
   }
   return id;
 }
@@ -134,6 +143,21 @@ void StatementRunner::post_slice(std::uint64_t id, Run& run) {
   });
 }
 
+void StatementRunner::run_ready_slices() {
+  const MonotonicTime start_time = loop_.get_time();
+  MonotonicTime now = start_time;
+  for (; !ready_runs_.empty() && now - start_time < kMaxReadySliceDuration;
+       now = loop_.get_time()) {
+    const std::uint64_t id = ready_runs_.front().id;
+    ready_runs_.pop_front();
+    if (Run* run = runs_.find_object(id)) {
+      run->is_slice_posted = false;
+      continue_execution(id, *run, now);
+    }
+  }
+  if (!ready_runs_.empty()) loop_.start_timer({}, [this] { run_ready_slices(); });
+}
+
 void StatementRunner::demote_run(std::uint64_t id, Run& run) {
   ++metrics_.low_priority_query_count;
   // Ids of statements that timed out accumulate while every low-priority slot is taken.
@@ -150,9 +174,13 @@ void StatementRunner::handle_read_reply(const ReadParameters& read, std::string_
                                         MonotonicTime now) {
   Run& run = *runs_.find_object(read.owner_id);
   if (run.worker) return run.worker->add_reply(read.sub_request_id, payload);
-  if (run.execution->add_reply(read.sub_request_id, payload)) {
-    continue_execution(read.owner_id, run, now);
+  if (!run.execution->add_reply(read.sub_request_id, payload) || run.is_slice_posted) return;
+  if (!is_iteration_full(now) || run.phase >= Phase::kLowQueued) {
+    return continue_execution(read.owner_id, run, now);
   }
+  run.is_slice_posted = true;
+  if (ready_runs_.empty()) loop_.defer_task([this] { run_ready_slices(); });
+  ready_runs_.push_back({read.owner_id, now});
 }
 
 void StatementRunner::handle_read_failure(const ReadParameters& read, Error error) {
@@ -231,8 +259,11 @@ void StatementRunner::schedule_admission() {
 }
 
 void StatementRunner::admit_queued_runs() {
-  concurrency_limit_.record_loop_delay(dispatcher_.get_loop_delay());
   const MonotonicTime now = loop_.get_time();
+  // Iterations are bounded, so the rest of the loop's backlog is in ready_runs_.
+  concurrency_limit_.record_loop_delay(
+      dispatcher_.get_loop_delay() +
+      (ready_runs_.empty() ? Duration() : now - ready_runs_.front().ready_time));
   while (!queue_.empty() && loop_.get_time() - now < kMaxStartDuration) {
     const std::uint64_t id = queue_.front();
     Run* run = runs_.find_object(id);

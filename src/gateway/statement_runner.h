@@ -7,6 +7,10 @@
 //
 // A statement with a long evaluation is expensive too, and starts again on a worker thread.
 //
+// A slice runs in the handler of the request or reply that enables it, unless the loop's iteration
+// is full. It then waits in a queue that is served for a bounded time in each iteration, so that
+// deadline timers and replies stay on time at any load.
+//
 // Threads: the event loop's.
 #pragma once
 
@@ -51,9 +55,12 @@ class StatementRunner final : private ReadListener {
   // How long a new statement would wait for a slot.
   Duration get_queue_delay(MonotonicTime now) const;
 
+  // Whether this iteration of the loop has lasted so long that I/O handlers only queue their work.
+  bool is_iteration_full(MonotonicTime now) const;
+
   // Returns an id that is valid until the completion or the cancellation. The caller enforces
-  // the deadline.
-  std::uint64_t start_statement(StatementTask task, MonotonicTime now);
+  // the deadline. Unless `may_run_now`, the statement is queued even if a slot is free.
+  std::uint64_t start_statement(StatementTask task, bool may_run_now, MonotonicTime now);
   // The completion handler is not called. Does nothing if the statement has ended.
   void cancel_statement(std::uint64_t id);
   // The error of a running statement whose deadline has passed.
@@ -77,6 +84,11 @@ class StatementRunner final : private ReadListener {
     std::unique_ptr<WorkerExecution> worker;  // Replaces `execution` if that needs a worker.
   };
 
+  struct ReadyRun {
+    std::uint64_t id = 0;
+    MonotonicTime ready_time;
+  };
+
   void handle_read_reply(const ReadParameters& read, std::string_view payload,
                          MonotonicTime now) override;
   void handle_read_failure(const ReadParameters& read, Error error) override;
@@ -92,6 +104,7 @@ class StatementRunner final : private ReadListener {
   void move_to_worker(std::uint64_t id, Run& run);
   void cancel_reads(Run& run);
   void post_slice(std::uint64_t id, Run& run);
+  void run_ready_slices();
   void demote_run(std::uint64_t id, Run& run);
   void finish_run(std::uint64_t id, Run& run, Result<StatementResult> result);
   void record_execution(const Run& run, MonotonicTime now);
@@ -111,7 +124,8 @@ class StatementRunner final : private ReadListener {
   SlotPool<Run> runs_;
   std::vector<std::unique_ptr<QueryExecution>> idle_executions_;
   std::array<std::int64_t, 5> phase_counts_{};  // Indexed by Phase.
-  // Both may hold the ids of statements that have ended.
+  // All three may hold the ids of statements that have ended.
+  std::deque<ReadyRun> ready_runs_;  // Their replies arrived in a full iteration.
   std::deque<std::uint64_t> queue_;
   std::deque<std::uint64_t> low_priority_queue_;
   bool is_admission_scheduled_ = false;

@@ -51,6 +51,7 @@ class EpollEventLoop final : public EventLoop {
   ~EpollEventLoop() override;
 
   MonotonicTime get_time() const override;
+  MonotonicTime get_iteration_time() const override { return iteration_time_; }
   TimestampMs get_wall_time() const override;
   std::uint64_t generate_random() override { return random_generator_(); }
   TimerId start_timer(Duration delay, Task task) override;
@@ -87,8 +88,6 @@ class EpollEventLoop final : public EventLoop {
 
   // True after stop_with_failure: a watcher then stops dispatching its buffered input.
   bool has_failed() const { return failure_reason_.has_value(); }
-  // The time at which this iteration's poll returned. Cheaper than get_time.
-  MonotonicTime get_iteration_time() const { return iteration_time_; }
   // The total time spent waiting for events.
   Duration get_idle_time() const { return idle_time_; }
   std::uint64_t get_iteration_count() const { return iteration_count_; }

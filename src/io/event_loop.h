@@ -40,6 +40,8 @@ class EventLoop {
 
   // Reads the clock on each call. Includes time during which the machine was suspended.
   virtual MonotonicTime get_time() const = 0;
+  // The time at which this iteration's poll returned. Cheaper than get_time.
+  virtual MonotonicTime get_iteration_time() const = 0;
   // May be arbitrarily wrong and may jump.
   virtual TimestampMs get_wall_time() const = 0;
   virtual std::uint64_t generate_random() = 0;

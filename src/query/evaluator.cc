@@ -1,5 +1,6 @@
 #include "query/evaluator.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <absl/container/inlined_vector.h>
 
 #include <algorithm>
@@ -12,6 +13,8 @@ namespace {
 
 constexpr std::size_t kBytesPerStep = 64;
 constexpr std::size_t kMinHashedListSize = 16;
+// A storage server hashes this many elements of a list for each row, until it has hashed all.
+constexpr std::size_t kHashedElementsPerRow = 16 << 10;
 
 // Accumulates the elements of a list, and fails before they outgrow the size of a value.
 class ListBuilder {
@@ -97,6 +100,29 @@ Value Evaluator::evaluate_root(const PlanExpression& expression) {
       throw;
     }
     return {};
+  }
+}
+
+bool Evaluator::try_evaluate(const PlanExpression& expression, Value& result) {
+  // In a local subquery, the call for the outer expression handles LongEvaluation.
+  if (context_.partitions == nullptr || context_.functions.can_move_to_worker) {
+    result = evaluate_root(expression);
+    return true;
+  }
+  const WorkBudget allowance =
+      context_.settings.max_event_loop_steps + std::min<WorkBudget>(context_.budget, 0);
+  const WorkBudget withheld_steps = std::max<WorkBudget>(context_.step_allowance - allowance, 0);
+  context_.step_allowance -= withheld_steps;
+  context_.functions.can_move_to_worker = true;
+  const absl::Cleanup restore_context = [&] {
+    context_.step_allowance += withheld_steps;
+    context_.functions.can_move_to_worker = false;
+  };
+  try {
+    result = evaluate_root(expression);
+    return true;
+  } catch (const LongEvaluation&) {
+    return false;
   }
 }
 
@@ -329,13 +355,30 @@ Value Evaluator::evaluate_membership(const PlanExpression& expression) {
   const std::span<const Value> elements = list.get_elements();
   const auto [position, is_new] = member_sets_.try_emplace(elements.data());
   MemberSet& set = position->second;
-  if (is_new) {
-    count_steps(elements.size());
-    set.list = list;
-    set.elements.insert(elements.begin(), elements.end());
-  }
+  if (is_new) set.list = list;
+  if (set.hashed_count < elements.size()) hash_members(set);
   if (set.elements.contains(element)) return Value::make_bool(true);
-  return set.elements.contains(Value()) ? Value() : Value::make_bool(false);
+  bool has_null = set.elements.contains(Value());
+  for (const Value& other : elements.subspan(set.hashed_count)) {
+    if (are_equivalent(element, other)) return Value::make_bool(true);
+    has_null |= other.is_null();
+  }
+  return has_null ? Value() : Value::make_bool(false);
+}
+
+void Evaluator::hash_members(MemberSet& set) {
+  const std::span<const Value> elements = set.list.get_elements();
+  std::size_t count = elements.size() - set.hashed_count;
+  // count_steps refuses a list above max_expression_steps.
+  if (context_.partitions != nullptr &&
+      std::ssize(elements) <= context_.settings.max_expression_steps) {
+    count = std::min(count, kHashedElementsPerRow);
+  }
+  count_steps(count);
+  set.elements.reserve(elements.size());
+  const std::span<const Value> added = elements.subspan(set.hashed_count, count);
+  set.elements.insert(added.begin(), added.end());
+  set.hashed_count += count;
 }
 
 Value Evaluator::resolve_subquery(std::uint32_t subplan) {

@@ -38,6 +38,9 @@ class Evaluator {
 
   // Evaluates a whole expression. The result is meaningless if get_miss_count() increases.
   Value evaluate_root(const PlanExpression& expression);
+  // As evaluate_root, but on a storage server it returns false, with `result` unchanged, instead of
+  // exceeding settings.max_event_loop_steps.
+  bool try_evaluate(const PlanExpression& expression, Value& result);
   // Evaluates the most common predicates without building a value: a boolean slot, or a comparison
   // of two slots or literals that hold integers, datetimes, short strings or nodes. Returns nullopt
   // for others.
@@ -62,6 +65,7 @@ class Evaluator {
   struct MemberSet {
     Value list;  // Keeps the address that identifies the set in use.
     absl::flat_hash_set<Value, ValueHash, ValueEquivalence> elements;
+    std::size_t hashed_count = 0;  // `elements` holds this prefix of `list`.
   };
 
   // Returns a slot or a literal without a copy; computes anything else into `storage`.
@@ -75,6 +79,7 @@ class Evaluator {
   Value evaluate_collection(const PlanExpression& expression);
   Value evaluate_iteration(const PlanExpression& expression);
   Value evaluate_membership(const PlanExpression& expression);
+  void hash_members(MemberSet& set);
   Value resolve_subquery(std::uint32_t subplan);
   Value load_node(const Value& value, bool needs_only_id);
   Value materialize_value(const Value& value);

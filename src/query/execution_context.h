@@ -65,9 +65,9 @@ struct ExecutionContext {
 
   const Schema& get_schema() const { return *functions.schema; }
   void begin_slice(WorkBudget slice_budget) {
-    constexpr WorkBudget kMaxLoopSteps = 50'000;  // About 1 ms.
     budget = slice_budget;
-    step_allowance = budget + (functions.can_move_to_worker ? kMaxLoopSteps : get_max_row_steps());
+    step_allowance = budget + (functions.can_move_to_worker ? settings.max_event_loop_steps
+                                                            : get_max_row_steps());
   }
   // Of all expressions that one row, or a statement's constants, evaluate without a pause.
   WorkBudget get_max_row_steps() const {

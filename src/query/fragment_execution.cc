@@ -27,6 +27,12 @@ std::string_view find_query_text(std::string_view request) {
   return header ? header->text : std::string_view();
 }
 
+PlanFingerprint find_plan_fingerprint(std::string_view request) {
+  ByteReader reader(request);
+  reader.read_byte();
+  return reader.read_fixed<PlanFingerprint>();
+}
+
 class FragmentExecution::Implementation final : public PipelineHost {
  public:
   Implementation(const QuerySettings& settings, PlanCache& plan_cache, PartitionProvider& provider)
@@ -45,24 +51,24 @@ class FragmentExecution::Implementation final : public PipelineHost {
   }
 
   void begin_run(std::int64_t work_budget, bool shares_prefetching) {
-    remaining_budget_ = std::max<std::int64_t>(work_budget, 1);
+    slice_budget_ = remaining_budget_ = std::max<std::int64_t>(work_budget, 1);
     pipeline_.share_prefetching(shares_prefetching);
   }
 
   // Returns true if the run is not over, and continues after take_prefetch_keys.
   bool continue_run() {
     const ValueLimitScope limit_scope(context_.settings.get_value_limits());
-    try {
-      while (!is_done_ && remaining_budget_ > 0) {
-        const WorkBudget step_budget =
-            std::min(remaining_budget_, kPageCheckInterval / kRowCost) * kRowCost;
-        context_.begin_slice(step_budget);
+    while (!is_done_ && remaining_budget_ > 0) {
+      const WorkBudget step_budget =
+          std::min(remaining_budget_, kPageCheckInterval / kRowCost) * kRowCost;
+      context_.begin_slice(step_budget);
+      try {
         run_step();
-        remaining_budget_ -= (step_budget - context_.budget) / kRowCost;
-        if (pipeline_.is_stalled()) return true;
+      } catch (const ErrorException& exception) {
+        fail_request(exception.get_error());
       }
-    } catch (const ErrorException& exception) {
-      fail_request(exception.get_error());
+      remaining_budget_ -= (step_budget - context_.budget) / kRowCost;
+      if (!is_done_ && pipeline_.is_stalled()) return true;
     }
     return false;
   }
@@ -89,6 +95,7 @@ class FragmentExecution::Implementation final : public PipelineHost {
   }
 
   bool is_done() const { return is_done_; }
+  std::int64_t get_slice_work() const { return slice_budget_ - remaining_budget_; }
   bool is_declined() const { return is_declined_; }
   std::string_view get_reply() const { return reply_; }
 
@@ -216,6 +223,7 @@ class FragmentExecution::Implementation final : public PipelineHost {
     reply_[0] = static_cast<char>(ReplyKind::kNextStageRows);
     sink_ = start_sink(*next_stage_);
     pipeline_.start(*next_stage_, sink_);
+    pipeline_.keep_rows_local();
     phase_ = Phase::kSelectingGroups;
   }
 
@@ -288,6 +296,7 @@ class FragmentExecution::Implementation final : public PipelineHost {
   bool selects_groups_ = false;
   Phase phase_ = Phase::kRunning;
   std::size_t page_bytes_ = 0;
+  std::int64_t slice_budget_ = 0;
   std::int64_t remaining_budget_ = 0;
   std::vector<PrefetchKey> batch_keys_;  // Of the batch whose first execution this is.
   std::string reply_;
@@ -333,6 +342,7 @@ void FragmentExecution::run_batch(std::span<FragmentExecution* const> executions
 }
 
 bool FragmentExecution::is_done() const { return implementation_->is_done(); }
+std::int64_t FragmentExecution::get_slice_work() const { return implementation_->get_slice_work(); }
 bool FragmentExecution::is_declined() const { return implementation_->is_declined(); }
 std::string_view FragmentExecution::get_reply() const { return implementation_->get_reply(); }
 void FragmentExecution::clear() { implementation_->clear(); }

@@ -39,6 +39,8 @@ struct FragmentTarget {
 
 // The query text in a sub-request; empty if it carries none, or is malformed.
 std::string_view find_query_text(std::string_view request);
+// The hash of its query text; arbitrary if the sub-request is malformed.
+PlanFingerprint find_plan_fingerprint(std::string_view request);
 
 class FragmentExecution {
  public:
@@ -62,6 +64,8 @@ class FragmentExecution {
   static void run_batch(std::span<FragmentExecution* const> executions, std::int64_t work_budget);
   // True if the reply is complete.
   bool is_done() const;
+  // The work of the last run(), in the units of its budget, which it may exceed.
+  std::int64_t get_slice_work() const;
   // After run() returned true: this replica cannot serve the sub-request (it lacks the fragment of
   // a split node), so the caller fails it with kUnavailable, for a retry on another replica.
   bool is_declined() const;

@@ -1,6 +1,7 @@
 // The path of one row through the operators. pipeline_queues.cc runs the queued rows.
 #include "query/pipeline.h"
 
+#include <algorithm>
 #include <limits>
 
 #include "base/codec.h"
@@ -32,6 +33,7 @@ void Pipeline::start(const Stage& stage, Sink* sink) {
   clear();
   stage_ = &stage;
   sink_ = sink;
+  keeps_rows_local_ = false;
   while (states_.size() <= stage.get_sink_index()) {
     states_.emplace_back(context_);
     state_numbers_.push_back(kNoState);
@@ -80,8 +82,11 @@ std::uint32_t Pipeline::apply_operator(const FilterOperator& filter, std::uint32
     return *is_true ? index + 1 : kRowEnded;
   }
   const std::uint64_t miss_count = evaluator_.get_miss_count();
-  const Value truth = evaluator_.evaluate_root(filter.predicate);
-  if (evaluator_.get_miss_count() != miss_count) return suspend_row(index);
+  Value truth;
+  if (!evaluate_in_operator(filter.predicate, index, truth) ||
+      evaluator_.get_miss_count() != miss_count) {
+    return suspend_row(index);
+  }
   if (truth.is_bool()) return truth.get_bool() ? index + 1 : kRowEnded;
   return convert_to_truth(truth) == true ? index + 1 : kRowEnded;
 }
@@ -90,7 +95,10 @@ std::uint32_t Pipeline::apply_operator(const AssignOperator& assign, std::uint32
   const std::uint64_t miss_count = evaluator_.get_miss_count();
   for (const SlotAssignment& assignment : assign.assignments) {
     Value& value = frame_[assignment.slot];
-    value = evaluator_.evaluate_root(assignment.expression);
+    if (!evaluate_in_operator(assignment.expression, index, value,
+                              {assign.assignments.data(), &assignment})) {
+      return suspend_row(index);
+    }
     if (value.get_byte_size() > kLargeValueBytes) {
       std::size_t frame_bytes = 0;
       for (const Value& slot_value : frame_) frame_bytes += slot_value.get_byte_size();
@@ -165,6 +173,20 @@ std::uint32_t Pipeline::apply_operator(const DegreeOperator& degree, std::uint32
   if (!catalog.is_split(key)) return route_row(index, catalog.get_owner(key));
   frame_[degree.degree] = Value::make_int(std::numeric_limits<std::int64_t>::max());
   return index + 1;
+}
+
+bool Pipeline::can_restart_operator(std::uint32_t index,
+                                    std::span<const SlotAssignment> assigned) const {
+  // A forwarded row has no count, and needs the values with which it reached the operator.
+  const auto counts_edges = [](const Operator& entry) {
+    const auto* expand = std::get_if<ExpandOperator>(&entry.action);
+    return expand != nullptr && expand->counts_edges;
+  };
+  const auto overwrites_input = [&](const SlotAssignment& assignment) {
+    return std::ranges::count(stage_->row_slots[index], assignment.slot) > 0;
+  };
+  return !keeps_rows_local_ && std::ranges::none_of(assigned, overwrites_input) &&
+         std::ranges::none_of(std::span(stage_->operators).first(index), counts_edges);
 }
 
 std::uint32_t Pipeline::suspend_row(std::uint32_t index) {

@@ -34,6 +34,8 @@ class Pipeline {
 
   // Without a `sink`, finished rows go to the coordinator.
   void start(const Stage& stage, Sink* sink);
+  // Until the next start(), rows with long evaluations stay on this storage server.
+  void keep_rows_local() { keeps_rows_local_ = true; }
   void clear();
 
   // Passes the frame's row to an operator, or to the sink. See Sink::count_rows for `row_count`.
@@ -96,6 +98,16 @@ class Pipeline {
   std::uint32_t apply_operator(const ExpandOperator& expand, std::uint32_t index);
   std::uint32_t apply_operator(const DegreeOperator& degree, std::uint32_t index);
 
+  // Returns false if the evaluation is too long for a storage server, and the row must continue at
+  // operator `index` on the coordinator. `assigned` has been executed for the row already.
+  bool evaluate_in_operator(const PlanExpression& expression, std::uint32_t index, Value& result,
+                            std::span<const SlotAssignment> assigned = {}) {
+    if (evaluator_.try_evaluate(expression, result)) return true;
+    if (can_restart_operator(index, assigned)) return false;
+    result = evaluator_.evaluate_root(expression);
+    return true;
+  }
+  bool can_restart_operator(std::uint32_t index, std::span<const SlotAssignment> assigned) const;
   std::uint32_t suspend_row(std::uint32_t index);
   std::uint32_t route_row(std::uint32_t index, PartitionId partition);
   std::uint32_t broadcast_row(std::uint32_t index);
@@ -134,6 +146,7 @@ class Pipeline {
   GraphReader reader_;
   const Stage* stage_ = nullptr;
   Sink* sink_ = nullptr;
+  bool keeps_rows_local_ = false;
   // Rows visit few of a plan's operators, so states are assigned in the order of their first use.
   std::vector<OperatorState> states_;
   std::vector<std::uint32_t> state_numbers_;  // By operator index, and one for the sink.

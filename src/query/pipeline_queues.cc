@@ -232,7 +232,14 @@ bool Pipeline::run_expand(std::uint32_t index, PartitionId partition, OperatorCu
 
 bool Pipeline::run_unwind(const UnwindOperator& unwind, std::uint32_t index) {
   OperatorState& state = get_state(index);
-  if (state.unwound_list.is_null()) state.unwound_list = evaluator_.evaluate_root(unwind.list);
+  if (state.unwound_list.is_null()) {
+    if (state.cursor.is_started()) {
+      state.unwound_list = evaluator_.evaluate_root(unwind.list);
+    } else if (!evaluate_in_operator(unwind.list, index, state.unwound_list)) {
+      forward_row(index, {Destination::kCoordinator});
+      return true;
+    }
+  }
   const Value& list = state.unwound_list;
   if (list.is_null()) return true;
   const std::span<const Value> elements =

@@ -119,6 +119,18 @@ PlanExpression make_function_call(std::string_view name, Arguments... arguments)
   return expression;
 }
 
+// Only a filter, an assignment or UNWIND can pass a long iteration from a storage server to the
+// coordinator, so planners put such an expression nowhere else.
+inline bool has_iteration(const PlanExpression& expression) {
+  if (expression.opcode >= Opcode::kListComprehension && expression.opcode <= Opcode::kReduce) {
+    return true;
+  }
+  for (const PlanExpression& operand : expression.operands) {
+    if (has_iteration(operand)) return true;
+  }
+  return false;
+}
+
 inline bool may_suspend(const PlanExpression& expression) {
   if (expression.opcode >= Opcode::kLoadNode) return true;
   for (const PlanExpression& operand : expression.operands) {

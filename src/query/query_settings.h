@@ -17,9 +17,8 @@ struct QuerySettings {
   std::int64_t max_memory_bytes = std::int64_t{1} << 30;
   std::int64_t max_result_bytes = std::int64_t{256} << 20;
   std::int64_t max_reply_bytes = std::int64_t{48} << 20;
-  // One evaluation is not sliced, so this bounds how long a query can delay a storage server's
-  // loop. A gateway moves long evaluations to a worker thread.
   std::int64_t max_expression_steps = 1'000'000;
+  std::int64_t max_event_loop_steps = 50'000;  // About 1 ms. One evaluation is not sliced.
   std::int64_t expensive_work_units = 200'000;
   std::int64_t plan_cache_bytes = std::int64_t{32} << 20;
 
@@ -46,6 +45,9 @@ struct QuerySettings {
     visitor.visit("max_expression_steps", max_expression_steps,
                   "List elements that one expression may visit for one row; all of that row's "
                   "expressions, twice as many");
+    visitor.visit("max_event_loop_steps", max_event_loop_steps,
+                  "Steps of one row's expressions above which a gateway's worker thread evaluates "
+                  "them instead of an event loop");
     visitor.visit("expensive_work_units", expensive_work_units,
                   "Rows and edges after which a query runs at lower priority");
     visitor.visit("plan_cache_bytes", plan_cache_bytes, "Approximate size of the plan cache");

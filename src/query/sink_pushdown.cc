@@ -13,7 +13,8 @@ using Kind = FieldAccess::Kind;
 // True if the expression needs no other server, and gives the same value whenever it is evaluated
 // with the same slots other than `excluded`.
 bool is_independent(const PlanExpression& expression, const std::set<Slot>& excluded) {
-  return expression.opcode < Opcode::kLoadNode && !excluded.contains(expression.slot) &&
+  return expression.opcode < Opcode::kLoadNode && !has_iteration(expression) &&
+         !excluded.contains(expression.slot) &&
          (expression.function == nullptr || !expression.function->is_volatile) &&
          std::ranges::all_of(
              expression.operands,

@@ -18,9 +18,11 @@ StepPlanner::StepPlanner(PlanBuilder& builder, const Traversal& traversal)
     const std::optional<PropertyComparison> comparison =
         entry.is_negated ? std::nullopt : match_comparison(*entry.predicate, entry.variable);
     if (comparison && comparison->comparison != BinaryOperator::kIn) {
-      expand_.ranges.push_back(
-          {comparison->name, comparison->comparison,
-           builder.make_immediate(compile_expression(builder, *comparison->bound))});
+      PlanExpression bound = compile_expression(builder, *comparison->bound);
+      expand_.ranges.push_back({comparison->name, comparison->comparison,
+                                has_iteration(bound)
+                                    ? make_slot_reference(builder.store_in_slot(std::move(bound)))
+                                    : builder.make_immediate(std::move(bound))});
     } else {
       edge_filters_.push_back(entry);
     }

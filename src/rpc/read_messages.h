@@ -47,7 +47,7 @@ enum class ReadStatus : std::uint8_t {
   // to StorageSettings::read_hold_ms.
   kNotYetApplied,
   kExpired,     // The replica no longer retains the epoch. Another replica may.
-  kOverloaded,  // The queue of long reads is full.
+  kOverloaded,  // The backlog or the queue of long reads is full.
   kNotHosted,   // The server is no replica of the partition.
   kRecovering,  // The replica is being loaded or copied, or was copied after the epoch.
   kTimedOut,    // ReadRequest::timeout elapsed.

@@ -19,6 +19,8 @@ struct MachineConditions {
   // Duration of one task of WorkerQueue::kLog or kBulk.
   Duration min_disk_latency = 100us;
   Duration max_disk_latency = 1ms;
+  // How long the current iteration appears to have lasted, in every task.
+  Duration iteration_duration{};
   Duration wall_clock_offset{};
   // The monotonic clock's reading at the start of the simulation.
   Duration monotonic_clock_offset = 1000s;
@@ -34,6 +36,9 @@ class SimulatedLoop final : public EventLoop {
       : scheduler_(scheduler), random_(random), conditions_(conditions) {}
 
   MonotonicTime get_time() const override;
+  MonotonicTime get_iteration_time() const override {
+    return get_time() - conditions_.iteration_duration;
+  }
   TimestampMs get_wall_time() const override;
   std::uint64_t generate_random() override { return random_.draw_bits(); }
   TimerId start_timer(Duration delay, Task task) override;

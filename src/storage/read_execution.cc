@@ -37,6 +37,7 @@ void ReadExecution::detach_read() {
 
 bool ReadExecution::run_slice(std::int64_t work_budget) {
   ++slice_count_;
+  slice_work_ = work_budget;
   if (exporter_) {
     constexpr WorkBudget kGraphUnitsPerQueryUnit = 4;
     if (!exporter_->run_slice(work_budget * kGraphUnitsPerQueryUnit)) return false;
@@ -44,7 +45,9 @@ bool ReadExecution::run_slice(std::int64_t work_budget) {
     return true;
   }
   if (slice_count_ == 1) fragment_.start(read_.request.payload, target_, catalog_);
-  return fragment_.run(work_budget);
+  const bool is_complete = fragment_.run(work_budget);
+  slice_work_ = fragment_.get_slice_work();
+  return is_complete;
 }
 
 void ReadExecution::clear_read() {

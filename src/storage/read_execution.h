@@ -41,6 +41,8 @@ class ReadExecution final : private PartitionProvider {
   std::string_view get_reply() const { return exporter_ ? export_page_ : fragment_.get_reply(); }
   std::size_t get_payload_bytes() const { return read_.request.payload.size(); }
   std::int64_t get_slice_count() const { return slice_count_; }
+  // The work of the last slice, in the units of its budget.
+  std::int64_t get_slice_work() const { return slice_work_; }
 
  private:
   const Partition* find_partition(PartitionId id, Epoch epoch) override;
@@ -51,6 +53,7 @@ class ReadExecution final : private PartitionProvider {
   CatalogPtr catalog_;
   std::string owned_payload_;
   std::int64_t slice_count_ = 0;
+  std::int64_t slice_work_ = 0;
   std::vector<EpochPin> pins_;  // Outlive the scans in fragment_.
   FragmentExecution fragment_;
   // Used instead of fragment_ for ReadKind::kExport.

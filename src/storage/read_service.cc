@@ -11,6 +11,11 @@ namespace {
 constexpr std::int64_t kSliceBudget = 4'000;
 // Every short read can wait for one background slice in each of its rounds.
 constexpr std::int64_t kBackgroundSliceBudget = 1'000;
+// Work that FragmentExecution does not count: for each read, for its payload, for a compilation.
+constexpr std::int64_t kReadCost = 50;
+constexpr std::int64_t kRefusalCost = 10;
+constexpr std::size_t kPayloadBytesPerUnit = 8;
+constexpr std::int64_t kCompileCost = kSliceBudget;
 // An interactive read moves to the background after this many slices.
 constexpr std::int64_t kMaxShortSliceCount = 32;
 // Only the first reads of a queue take turns, which bounds the memory of partial results.
@@ -20,8 +25,14 @@ constexpr Duration kMaxBackgroundPause = 20ms;
 constexpr std::size_t kMaxIdleExecutions = 16;
 constexpr std::size_t kMaxHeldReads = 8192;
 constexpr std::size_t kMaxHeldBytes = std::size_t{64} << 20;
-constexpr std::size_t kMaxQueuedBytes = std::size_t{256} << 20;
+constexpr std::size_t kMaxQueuedBytes = std::size_t{128} << 20;
 constexpr std::chrono::microseconds kMaxTimeout = 24h;
+
+std::size_t sum_payload_bytes(const std::deque<std::unique_ptr<ReadExecution>>& queue) {
+  std::size_t byte_count = 0;
+  for (const auto& execution : queue) byte_count += execution->get_payload_bytes();
+  return byte_count;
+}
 
 }  // namespace
 
@@ -33,6 +44,8 @@ ReadService::ReadService(StorageContext& context, const HostingCatalog& hosting,
       replica_set_(replica_set),
       on_lagging_(std::move(on_lagging)),
       plan_cache_(context.settings.query),
+      backlog_(kSliceBudget),
+      backlog_timer_(context.loop, [this] { run_backlog(); }),
       hold_timer_(context.loop, [this] { retry_held_reads(); }),
       short_slice_timer_(context.loop, [this] { run_next_slice(short_reads_); }),
       long_pause_timer_(context.loop, [this] { schedule_slices(); }) {}
@@ -42,25 +55,74 @@ void ReadService::handle_request(ServerId sender, const ReadRequest& request) {
   const MonotonicTime now = context_.loop.get_time();
   if (request.priority == ReadPriority::kInteractive) last_interactive_read_time_ = now;
   const AcceptedRead read{sender, request, now + std::clamp(request.timeout, 0us, kMaxTimeout)};
-  if (!try_start_read(read)) hold_read(read);
+  if (!try_admit_read(read)) hold_read(read);
 }
 
-bool ReadService::try_start_read(AcceptedRead read) {
+bool ReadService::try_admit_read(const AcceptedRead& read) {
+  if (is_epoch_pending(read.request)) return false;
+  if (iteration_work_ < context_.settings.read_work_per_iteration && backlog_.is_empty()) {
+    if (iteration_work_ == 0) context_.loop.defer_task([this] { iteration_work_ = 0; });
+    iteration_work_ += start_read(read);
+  } else if (backlog_.try_push_read(read)) {
+    ++context_.metrics.backlogged_read_count;
+    backlog_timer_.start_if_idle({});
+  } else {
+    send_reply(read, ReadStatus::kOverloaded);
+  }
+  return true;
+}
+
+void ReadService::run_backlog() {
+  const MonotonicTime now = context_.loop.get_time();
+  std::int64_t start_work = 0;
+  std::int64_t continuation_work = 0;
+  while (!backlog_.is_empty() &&
+         start_work + continuation_work < context_.settings.read_work_per_iteration) {
+    // Reads that have started get half of the work. They would otherwise all time out.
+    if (continuation_work < start_work && !short_reads_.empty()) {
+      continuation_work += kReadCost + run_next_slice(short_reads_);
+      continue;
+    }
+    StoredRead stored = backlog_.pop_read();
+    const AcceptedRead& read = stored.bind_payload();
+    std::int64_t work = kRefusalCost;
+    if (now >= read.deadline) {
+      send_reply(read, ReadStatus::kTimedOut);
+    } else if (is_epoch_pending(read.request)) {
+      hold_read(read);
+    } else {
+      work = start_read(read);
+    }
+    backlog_.charge_work(work);
+    start_work += work;
+  }
+  if (!backlog_.is_empty()) backlog_timer_.start_if_idle({});
+}
+
+bool ReadService::is_epoch_pending(const ReadRequest& request) const {
+  const Replica* replica = replica_set_.find_replica(request.partition);
+  const bool is_closed =
+      request.is_epoch_closed || request.epoch <= replica_set_.get_closed_epoch();
+  return replica != nullptr &&
+         check_readable(*replica, request.epoch, is_closed) == ReadStatus::kNotYetApplied &&
+         replica->is_serving();
+}
+
+std::int64_t ReadService::start_read(AcceptedRead read) {
   ReadRequest& request = read.request;
   const Replica* replica = replica_set_.find_replica(request.partition);
   if (replica == nullptr) {
     const bool is_hosted = hosting_.is_hosted(request.partition);
     send_reply(read, is_hosted ? ReadStatus::kRecovering : ReadStatus::kNotHosted);
-    return true;
+    return kRefusalCost;
   }
   if (request.epoch <= replica_set_.get_closed_epoch()) request.is_epoch_closed = true;
   const ReadStatus status = check_readable(*replica, request.epoch, request.is_epoch_closed);
-  if (status == ReadStatus::kNotYetApplied && replica->is_serving()) return false;
   if (status != ReadStatus::kOk) {
     // A replica that was copied recently lacks epochs that the cluster still retains.
     const bool is_expired = request.epoch < replica_set_.get_horizon();
     send_reply(read, is_expired ? ReadStatus::kExpired : ReadStatus::kRecovering);
-    return true;
+    return kRefusalCost;
   }
   if (is_defect_injected(Defect::kReadHopAtLatestEpoch)) {
     request.epoch = replica->get_applied_epoch();
@@ -69,11 +131,13 @@ bool ReadService::try_start_read(AcceptedRead read) {
   const Result<Snapshot> snapshot = replica->get_partition().get_snapshot(request.epoch);
   if (!snapshot) {  // The number is in a gap between two epochs.
     send_reply(read, ReadStatus::kExpired);
-    return true;
+    return kRefusalCost;
   }
+  std::int64_t work =
+      kReadCost + static_cast<std::int64_t>(request.payload.size() / kPayloadBytesPerUnit);
   if (request.payload.size() > kMaxInlineCompileBytes && request.kind == ReadKind::kQuery &&
       wait_for_plan(read, snapshot->get_catalog())) {
-    return true;
+    return work;
   }
 
   if (idle_executions_.empty()) {
@@ -84,12 +148,18 @@ bool ReadService::try_start_read(AcceptedRead read) {
   idle_executions_.pop_back();
   if (const Status started = execution->begin_read(read, *snapshot); !started) {
     send_error(read, started.get_error());
-  } else if (request.priority == ReadPriority::kInteractive && execution->run_slice(kSliceBudget)) {
-    finish_execution(std::move(execution), ReadStatus::kOk);
-  } else {
-    queue_execution(std::move(execution));
+    return work;
   }
-  return true;
+  bool is_complete = false;
+  if (request.priority == ReadPriority::kInteractive) {
+    const std::uint64_t compile_count = plan_cache_.get_compile_count();
+    is_complete = execution->run_slice(kSliceBudget);
+    work += execution->get_slice_work();
+    if (plan_cache_.get_compile_count() != compile_count) work += kCompileCost;
+  }
+  is_complete ? finish_execution(std::move(execution), ReadStatus::kOk)
+              : queue_execution(std::move(execution));
+  return work;
 }
 
 bool ReadService::wait_for_plan(const AcceptedRead& read, const CatalogPtr& catalog) {
@@ -112,7 +182,7 @@ bool ReadService::wait_for_plan(const AcceptedRead& read, const CatalogPtr& cata
                                   send_reply(read, ReadStatus::kTimedOut);
                                 } else if (!compilation.plan) {
                                   send_error(read, compilation.plan.get_error());
-                                } else if (!try_start_read(read)) {
+                                } else if (!try_admit_read(read)) {
                                   hold_read(read);
                                 }
                               });
@@ -131,7 +201,7 @@ void ReadService::hold_read(const AcceptedRead& read) {
   const Duration hold_time = std::chrono::milliseconds(context_.settings.read_hold_ms);
   held_bytes_ += read.request.payload.size();
   held_reads_.push_back(
-      {read, std::string(read.request.payload), context_.loop.get_time() + hold_time});
+      {{read, std::string(read.request.payload)}, context_.loop.get_time() + hold_time});
   hold_timer_.start_if_idle(hold_time);
 }
 
@@ -139,8 +209,9 @@ void ReadService::retry_held_reads() {
   if (held_reads_.empty()) return;
   const MonotonicTime now = context_.loop.get_time();
   std::erase_if(held_reads_, [&](HeldRead& held) {
-    held.read.request.payload = held.payload;
-    if (!try_start_read(held.read)) {
+    if (now >= held.read.deadline) {
+      send_reply(held.read, ReadStatus::kTimedOut);
+    } else if (!try_admit_read(held.bind_payload())) {
       if (now < held.release_time) return false;
       send_reply(held.read, ReadStatus::kNotYetApplied);
       on_lagging_(held.read.request.partition);
@@ -160,10 +231,11 @@ void ReadService::queue_execution(ExecutionPtr execution) {
   const AcceptedRead& read = execution->get_read();
   std::deque<ExecutionPtr>& queue =
       read.request.priority == ReadPriority::kInteractive ? short_reads_ : long_reads_;
-  std::size_t queued_bytes = 0;
-  for (const ExecutionPtr& queued : queue) queued_bytes += queued->get_payload_bytes();
-  if (std::cmp_greater_equal(queue.size(), context_.settings.max_background_reads) ||
-      queued_bytes >= kMaxQueuedBytes) {
+  const auto queue_limit = static_cast<std::size_t>(context_.settings.max_background_reads);
+  // Small payloads need no sum: queue_limit bounds their total to kMaxQueuedBytes too.
+  if (queue.size() >= queue_limit ||
+      (execution->get_payload_bytes() > kMaxQueuedBytes / queue_limit &&
+       sum_payload_bytes(queue) >= kMaxQueuedBytes)) {
     finish_execution(std::move(execution), ReadStatus::kOverloaded);
     return;
   }
@@ -195,13 +267,19 @@ void ReadService::run_long_slice() {
   schedule_slices();
 }
 
-void ReadService::run_next_slice(std::deque<ExecutionPtr>& queue) {
-  if (queue.empty()) return;
+std::int64_t ReadService::run_next_slice(std::deque<ExecutionPtr>& queue) {
+  // Expired reads do not use up the turns of the others.
+  const MonotonicTime now = context_.loop.get_time();
+  for (; !queue.empty() && now >= queue.front()->get_read().deadline; queue.pop_front()) {
+    finish_execution(std::move(queue.front()), ReadStatus::kTimedOut);
+  }
+  if (queue.empty()) return 0;
   ExecutionPtr execution = std::move(queue.front());
   queue.pop_front();
-  if (context_.loop.get_time() >= execution->get_read().deadline) {
-    finish_execution(std::move(execution), ReadStatus::kTimedOut);
-  } else if (execution->run_slice(&queue == &long_reads_ ? kBackgroundSliceBudget : kSliceBudget)) {
+  const bool is_complete =
+      execution->run_slice(&queue == &long_reads_ ? kBackgroundSliceBudget : kSliceBudget);
+  const std::int64_t work = execution->get_slice_work();
+  if (is_complete) {
     finish_execution(std::move(execution), ReadStatus::kOk);
   } else if (&queue == &short_reads_ && execution->get_slice_count() >= kMaxShortSliceCount) {
     if (std::cmp_less(long_reads_.size(), context_.settings.max_background_reads)) {
@@ -215,20 +293,26 @@ void ReadService::run_next_slice(std::deque<ExecutionPtr>& queue) {
     queue.insert(queue.begin() + position, std::move(execution));
   }
   schedule_slices();
+  return work;
 }
 
 void ReadService::handle_cancel(ServerId sender, const ReadCancel& cancel) {
+  if (cancelled_reads_.empty()) context_.loop.defer_task([this] { remove_cancelled_reads(); });
+  cancelled_reads_.emplace(sender, cancel.request_id);
+}
+
+void ReadService::remove_cancelled_reads() {
+  const auto is_cancelled = [ids = std::exchange(cancelled_reads_, {})](const AcceptedRead& read) {
+    return ids.contains(std::pair(read.sender, read.request.request_id));
+  };
   for (std::deque<ExecutionPtr>* queue : {&short_reads_, &long_reads_}) {
-    std::erase_if(*queue, [&](const ExecutionPtr& execution) {
-      const AcceptedRead& read = execution->get_read();
-      return read.sender == sender && read.request.request_id == cancel.request_id;
-    });
+    std::erase_if(
+        *queue, [&](const ExecutionPtr& execution) { return is_cancelled(execution->get_read()); });
   }
   std::erase_if(held_reads_, [&](const HeldRead& held) {
-    const bool is_cancelled =
-        held.read.sender == sender && held.read.request.request_id == cancel.request_id;
-    if (is_cancelled) held_bytes_ -= held.payload.size();
-    return is_cancelled;
+    if (!is_cancelled(held.read)) return false;
+    held_bytes_ -= held.payload.size();
+    return true;
   });
 }
 

@@ -2,9 +2,12 @@
 // with one slice per loop iteration, and a still longer one as a background task, so a scan delays
 // a short read by at most one slice. While short reads arrive, the background pauses between
 // slices: a process that never sleeps would make its machine's other processes wait for a core.
+// The first slices of one iteration share a work budget. Further reads wait in a ReadBacklog, so
+// that apply and progress reports run every few milliseconds at any rate of reads.
 // Threads: the event loop's.
 #pragma once
 
+#include <absl/container/flat_hash_set.h>
 #include <absl/functional/any_invocable.h>
 
 #include <deque>
@@ -14,6 +17,7 @@
 
 #include "query/plan_compiler.h"
 #include "storage/hosting_catalog.h"
+#include "storage/read_backlog.h"
 #include "storage/read_execution.h"
 #include "storage/scheduling.h"
 
@@ -31,18 +35,23 @@ class ReadService {
   void retry_held_reads();
   // Abandons queued reads whose deadline has passed.
   void expire_queued_reads();
-  std::size_t get_queued_read_count() const { return short_reads_.size() + long_reads_.size(); }
+  std::size_t get_queued_read_count() const {
+    return backlog_.get_read_count() + short_reads_.size() + long_reads_.size();
+  }
 
  private:
   using ExecutionPtr = std::unique_ptr<ReadExecution>;
-  struct HeldRead {
-    AcceptedRead read;
-    std::string payload;
+  struct HeldRead : StoredRead {
     MonotonicTime release_time;
   };
 
-  // Returns false, without a reply, if the read should wait for its epoch.
-  bool try_start_read(AcceptedRead read);
+  // Starts the read, or adds it to the backlog. Returns false, without a reply, if it should wait
+  // for its epoch.
+  bool try_admit_read(const AcceptedRead& read);
+  void run_backlog();
+  bool is_epoch_pending(const ReadRequest& request) const;
+  // Runs the first slice, or refuses the read. Returns the work. Requires !is_epoch_pending().
+  std::int64_t start_read(AcceptedRead read);
   // Returns true if the read carries a long text without a plan. It then starts after the
   // compilation.
   bool wait_for_plan(const AcceptedRead& read, const CatalogPtr& catalog);
@@ -50,7 +59,9 @@ class ReadService {
   void queue_execution(ExecutionPtr execution);
   void schedule_slices();
   void run_long_slice();
-  void run_next_slice(std::deque<ExecutionPtr>& queue);
+  // Returns the work of the slice.
+  std::int64_t run_next_slice(std::deque<ExecutionPtr>& queue);
+  void remove_cancelled_reads();
   void finish_execution(ExecutionPtr execution, ReadStatus status);
   void send_error(const AcceptedRead& read, const Error& error);
   void send_reply(const AcceptedRead& read, ReadStatus status, std::string_view payload = {});
@@ -62,6 +73,13 @@ class ReadService {
   PlanCache plan_cache_;
   PlanCompiler compiler_{context_.loop, plan_cache_};
   std::vector<ExecutionPtr> idle_executions_;
+
+  // The work of the reads that have started on arrival in this iteration.
+  std::int64_t iteration_work_ = 0;
+  ReadBacklog backlog_;
+  OwnedTimer backlog_timer_;
+  // Removed together, in one pass over the queues.
+  absl::flat_hash_set<std::pair<ServerId, std::uint64_t>> cancelled_reads_;
 
   std::deque<HeldRead> held_reads_;
   std::size_t held_bytes_ = 0;  // Also of the reads that wait for a plan.

@@ -4,6 +4,7 @@
 
 #include "model/export_format.h"
 #include "model/record.h"
+#include "storage/read_backlog.h"
 #include "storage/storage_test_fixture.h"
 
 namespace epochgraph::storage {
@@ -82,6 +83,79 @@ TEST_F(ReadServiceTest, BoundsCancelsAndTimesOutLongReads) {
   EXPECT_EQ(wait_for_reply(refused_id).status, ReadStatus::kOverloaded);
   EXPECT_FALSE(replies_.contains(cancelled_id));
   EXPECT_EQ(get_metric(kServer, "storage_queued_reads"), 0);
+}
+
+// Reads that are sent together arrive in one iteration. A payload that is no sub-request still
+// costs its decoding, and its first bytes stand for the query text.
+class ReadOverloadTest : public ReadServiceTest {
+ protected:
+  ReadOverloadTest() {
+    start_cluster();
+    run_workload(3);
+    simulator_.network.conditions = {.min_latency = 1us, .max_latency = 1us};
+  }
+
+  // Each takes more than one turn's work.
+  std::vector<std::uint64_t> send_expensive_reads(std::size_t count, Epoch epoch,
+                                                  std::chrono::microseconds timeout = 10s) {
+    const std::string payload(32'000, 'x');
+    std::vector<std::uint64_t> ids;
+    while (ids.size() < count) {
+      ids.push_back(send_read(
+          kServer,
+          {.epoch = epoch, .is_epoch_closed = true, .timeout = timeout, .payload = payload}));
+    }
+    return ids;
+  }
+  std::uint64_t send_cheap_read() {
+    return send_read(kServer, {.epoch = log_.closed_epoch, .is_epoch_closed = true});
+  }
+  std::size_t count_replies(const std::vector<std::uint64_t>& ids, ReadStatus status) {
+    return std::ranges::count_if(
+        ids, [&](std::uint64_t id) { return wait_for_reply(id).status == status; });
+  }
+
+  static constexpr std::size_t kReadsPerIteration = 8;
+};
+
+TEST_F(ReadOverloadTest, StartsABoundedNumberOfReadsPerIteration) {
+  const auto ids = send_expensive_reads(100, log_.closed_epoch);
+  EXPECT_EQ(count_replies(ids, ReadStatus::kOk), ids.size());
+  EXPECT_EQ(get_metric(kServer, "storage_backlogged_reads_total"), ids.size() - kReadsPerIteration);
+  EXPECT_EQ(wait_for_reply(send_cheap_read()).status, ReadStatus::kOk);
+  EXPECT_EQ(get_metric(kServer, "storage_backlogged_reads_total"), ids.size() - kReadsPerIteration);
+}
+
+TEST_F(ReadOverloadTest, HeldReadsShareTheBudgetOnceTheirEpochIsApplied) {
+  const auto ids = send_expensive_reads(100, log_.get_last_epoch() + 1);
+  simulator_.scheduler.run_for(1ms);
+  append_edges(1);
+  EXPECT_EQ(count_replies(ids, ReadStatus::kOk), ids.size());
+  EXPECT_EQ(get_metric(kServer, "storage_backlogged_reads_total"), ids.size() - kReadsPerIteration);
+}
+
+TEST_F(ReadOverloadTest, AnotherQueryTextOvertakesTheBacklog) {
+  send_expensive_reads(100, log_.closed_epoch);
+  EXPECT_EQ(wait_for_reply(send_cheap_read()).status, ReadStatus::kOk);
+  EXPECT_LE(replies_.size(), 2 * kReadsPerIteration + 1);
+}
+
+TEST_F(ReadOverloadTest, ExpiredReadsDoNotStart) {
+  const auto ids = send_expensive_reads(100, log_.closed_epoch, -1us);
+  EXPECT_EQ(count_replies(ids, ReadStatus::kTimedOut), ids.size() - kReadsPerIteration);
+}
+
+TEST_F(ReadOverloadTest, OneQueryTextCannotFillTheBacklog) {
+  const std::string payload(100, 'x');
+  std::vector<std::uint64_t> ids;
+  while (ids.size() < ReadBacklog::kMaxReadCount) {
+    ids.push_back(send_read(
+        kServer, {.epoch = log_.closed_epoch, .is_epoch_closed = true, .payload = payload}));
+  }
+  EXPECT_EQ(wait_for_reply(send_cheap_read()).status, ReadStatus::kOk);
+  EXPECT_GT(count_replies(ids, ReadStatus::kOverloaded), 0U);
+  EXPECT_EQ(get_metric(kServer, "storage_backlogged_reads_total"),
+            ReadBacklog::kMaxReadCount / 2 + 1);
 }
 
 TEST_F(ReadServiceTest, PinsEpochOfRunningRead) {

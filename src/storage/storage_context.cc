@@ -32,6 +32,8 @@ void StorageMetrics::append_samples(MetricSamples& samples) const {
                  sequencer_switch_count);
   append_counter("reads", "Sub-requests received.", read_count);
   append_counter("held_reads", "Sub-requests that waited for their epoch.", held_read_count);
+  append_counter("backlogged_reads", "Sub-requests that waited because the node was saturated.",
+                 backlogged_read_count);
   append_counter("background_reads", "Sub-requests that needed more than one slice of work.",
                  background_read_count);
   append_counter("refused_reads", "Sub-requests refused or timed out.", refused_read_count);

@@ -19,6 +19,7 @@ struct StorageMetrics {
   std::uint64_t sequencer_switch_count = 0;
   std::uint64_t read_count = 0;
   std::uint64_t held_read_count = 0;
+  std::uint64_t backlogged_read_count = 0;
   std::uint64_t background_read_count = 0;
   std::uint64_t refused_read_count = 0;
   std::uint64_t checkpoint_count = 0;

@@ -10,6 +10,7 @@ namespace epochgraph {
 
 struct StorageSettings {
   std::int64_t read_hold_ms = 20;
+  std::int64_t read_work_per_iteration = 32'000;
   std::int64_t max_background_reads = 1024;
   std::int64_t background_read_cpu_percent = 20;
   std::int64_t wal_segment_bytes = std::int64_t{4} << 20;
@@ -26,6 +27,9 @@ struct StorageSettings {
   void visit_settings(SettingVisitor& visitor) {
     visitor.visit("read_hold_ms", read_hold_ms,
                   "Longest wait of a read for an epoch that is not yet applied");
+    visitor.visit("read_work_per_iteration", read_work_per_iteration,
+                  "Rows and edges after which further reads wait for the event loop's next "
+                  "iteration, so that epochs are applied in between");
     visitor.visit("max_background_reads", max_background_reads,
                   "Long reads that may be queued or running; further ones are refused");
     visitor.visit("background_read_cpu_percent", background_read_cpu_percent,

@@ -127,7 +127,8 @@ TEST_P(EquivalenceTest, OptimizedAndPlainSpellingsAgree) {
   TransferGraph graph({.partition_count = seed,
                        .server_count = (seed + 1) / 2,
                        .work_budget = 1 + draw_below(300),
-                       .reply_order_seed = seed});
+                       .reply_order_seed = seed,
+                       .settings = {.max_event_loop_steps = seed % 3 == 0 ? 0 : 50'000}});
   for (int id = 0; id < kAccountCount; ++id) graph.add_account(id, id % 40, draw_below(3), id);
   for (int index = 0; index < 600; ++index) {
     const int from = draw_below(kAccountCount);

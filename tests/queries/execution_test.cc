@@ -250,6 +250,41 @@ TEST(Execution, ExceededLimitsFailAndNameTheirSetting) {
               ElementsAre("[10000]"));
 }
 
+TEST(Execution, StorageForwardsOnlyRowsWithLongEvaluations) {
+  // Account 15,000 has a list of 15,000 elements, and the others one of at most 4.
+  const std::string match =
+      "MATCH (a:Account) WITH a, CASE a.id WHEN 15000 THEN a.id ELSE a.id % 5 END AS n ";
+  const std::string total = "reduce(s = 0, x IN range(1, n) | s + size([x, x]) - 1)";
+  TransferGraph graph({.partition_count = 4});
+  TransferGraph unlimited({.partition_count = 4, .settings = {.max_event_loop_steps = 1 << 30}});
+  add_hub(graph);
+  add_hub(unlimited);
+  for (const std::string& text : {
+           match + "WHERE " + total + " > 4 RETURN count(*)",
+           match + "RETURN sum(" + total + ")",
+           match + "MATCH (b:Account) WHERE b.id IN [" + total + "] RETURN sum(b.tier)",
+           match + "MATCH (a)-[e]->() WHERE e.amount >= " + total + " RETURN sum(e.amount)",
+       }) {
+    SCOPED_TRACE(text);
+    EXPECT_EQ(graph.query_rows(text), unlimited.query_rows(text));
+    EXPECT_NE(graph.get_counters().reply_bytes, unlimited.get_counters().reply_bytes);
+    EXPECT_LT(graph.get_counters().reply_bytes, unlimited.get_counters().reply_bytes + 100);
+  }
+}
+
+TEST(Execution, LongMembershipListIsHashedOverSeveralRows) {
+  TransferGraph graph({.partition_count = 2});
+  add_hub(graph);
+  // The first rows of each partition need the end of the list, which is not hashed yet.
+  EXPECT_THAT(graph.query_rows("MATCH (a:Account) WITH -a.id IN range(-200000, -2, 2) AS is_member "
+                               "RETURN is_member, count(*) ORDER BY is_member"),
+              ElementsAre("[false,20001]", "[true,20000]"));
+  EXPECT_LT(graph.get_counters().reply_bytes, 1000U);
+  EXPECT_THAT(graph.query_rows("MATCH (a:Account) WITH -a.id IN range(-200000, -2, 2) + [null] AS "
+                               "is_member RETURN is_member, count(*) ORDER BY is_member"),
+              ElementsAre("[true,20000]", "[null,20001]"));
+}
+
 TEST(Execution, IndexScansArePaged) {
   InProcessOptions options{.partition_count = 2};
   options.settings.max_reply_bytes = 80 << 10;

@@ -128,6 +128,7 @@ TEST(QueryCases, EveryLayoutReturnsTheExpectedRowsInTheSameOrder) {
        {.partition_count = 4, .server_count = 2, .work_budget = 1, .reply_order_seed = 1}},
       {"lagging partitions", {.partition_count = 6, .server_count = 2, .serves_only_target = true}},
       {"local indexes", {.partition_count = 4, .reply_order_seed = 2, .replicates_indexes = false}},
+      {"all evaluations are long", {.partition_count = 4, .settings = {.max_event_loop_steps = 0}}},
       {"split nodes", {.partition_count = 4, .reply_order_seed = 3}, true},
   };
   std::vector<std::unique_ptr<InProcessCluster>> clusters;

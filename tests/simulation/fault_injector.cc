@@ -27,6 +27,7 @@ void FaultInjector::start_faults() {
       {"isolate_minority", &FaultInjector::isolate_minority},
       {"block_random_links", &FaultInjector::block_random_links},
       {"degrade_network", &FaultInjector::degrade_network},
+      {"saturate_loop", &FaultInjector::saturate_loop},
       {"slow_disk", &FaultInjector::degrade_disk},
       {"fail_disk", &FaultInjector::fail_disk},
       {"erase_disk", &FaultInjector::erase_disk},
@@ -281,6 +282,14 @@ bool FaultInjector::degrade_network() {
                                    .loss_probability = 0.02 * random_.draw_integer(0, 5),
                                    .reorder_probability = 0.02 * random_.draw_integer(0, 5)};
   schedule_repair([this] { simulator_.network.conditions = {}; });
+  return true;
+}
+
+bool FaultInjector::saturate_loop() {
+  MachineConditions& conditions =
+      simulator_.get_server(random_.draw_element(cluster_.get_gateway_ids())).conditions;
+  conditions.iteration_duration = 1s;
+  schedule_repair([&conditions] { conditions.iteration_duration = {}; });
   return true;
 }
 

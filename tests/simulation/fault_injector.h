@@ -60,6 +60,7 @@ class FaultInjector {
   bool isolate_minority();
   bool block_random_links();
   bool degrade_network();
+  bool saturate_loop();
   bool degrade_disk();
   bool fail_disk();
   bool erase_disk();
