@@ -38,6 +38,19 @@ std::vector<std::size_t> count_sliced_records(const std::vector<Record>& records
   for (const std::string& slice : slice_records(std::array{std::string_view(sequence)}, catalog)) {
     counts.push_back(decode_records(slice).size());
   }
+  // Parts of any size add up to the slice.
+  const SlicedRecords sliced(std::array{std::string_view(sequence)}, catalog);
+  for (PartitionId id; id.value < catalog.get_partition_count(); ++id) {
+    for (const std::size_t max_bytes : {1, 20}) {
+      std::string joined;
+      SlicedRecords::Cursor cursor;
+      for (std::string part; !(part = sliced.copy_slice_part(id, cursor, max_bytes)).empty();) {
+        EXPECT_TRUE(part.size() <= max_bytes || decode_records(part).size() == 1);
+        joined += part;
+      }
+      EXPECT_EQ(joined, sliced.copy_slice(id));
+    }
+  }
   return counts;
 }
 

@@ -1,6 +1,7 @@
 #include "model/slicer.h"
 
 #include <algorithm>
+#include <limits>
 
 #include "model/record.h"
 
@@ -27,7 +28,7 @@ class SlicedRecords::Router {
     } else if (record.operation == Operation::kUpsertNode) {
       route_node_upsert(record, key, framed_bytes);
     } else {
-      output_.broadcast_routes_.push_back(make_route(framed_bytes));
+      output_.broadcast_routes_.add_route(make_route(framed_bytes));
       if (const SplitNode* split = catalog_.find_split_node(key)) {
         is_ensured_[split - catalog_.split_nodes.data()] = false;
       }
@@ -40,7 +41,7 @@ class SlicedRecords::Router {
   }
 
   void add_route(PartitionId partition, std::string_view framed_bytes) {
-    output_.partition_routes_[partition.value].push_back(make_route(framed_bytes));
+    output_.partition_routes_[partition.value].add_route(make_route(framed_bytes));
   }
 
   std::string_view store_derived_record(const Record& record) {
@@ -86,7 +87,7 @@ class SlicedRecords::Router {
         });
     record.properties.erase(local_updates.begin(), local_updates.end());
     if (record.properties.empty()) return;
-    output_.broadcast_routes_.push_back(make_route(store_derived_record(record)));
+    output_.broadcast_routes_.add_route(make_route(store_derived_record(record)));
   }
 
   SlicedRecords& output_;
@@ -113,35 +114,49 @@ SlicedRecords::SlicedRecords(std::span<const std::string_view> record_sequences,
 }
 
 std::string SlicedRecords::copy_slice(PartitionId partition) const {
+  Cursor cursor;
+  return copy_slice_part(partition, cursor, std::numeric_limits<std::size_t>::max());
+}
+
+std::string SlicedRecords::copy_slice_part(PartitionId partition, Cursor& cursor,
+                                           std::size_t max_bytes) const {
   if (partition.value >= partition_routes_.size()) return {};
-  const std::vector<Route>& routes = partition_routes_[partition.value];
-  std::size_t max_size = 0;
-  for (const Route& route : routes) max_size += route.size;
-  for (const Route& route : broadcast_routes_) max_size += route.size;
-  std::string slice(max_size, '\0');
-  char* end = slice.data();
-  const auto copy_record = [&](const Route& route) {
-    end = std::copy_n(route.data, route.size, end);
-  };
-  auto broadcast = broadcast_routes_.begin();
-  for (std::size_t index = 0; index < routes.size(); ++index) {
-    __builtin_prefetch(routes[std::min(index + kPrefetchDistance, routes.size() - 1)].data);
-    const Route& route = routes[index];
-    for (; broadcast != broadcast_routes_.end() && broadcast->ordinal <= route.ordinal;
-         ++broadcast) {
-      if (broadcast->ordinal < route.ordinal) copy_record(*broadcast);
+  const std::span<const Route> routes = partition_routes_[partition.value].routes;
+  const std::span<const Route> broadcasts = broadcast_routes_.routes;
+  std::string part(std::min(max_bytes, get_max_slice_size(partition)), '\0');
+  std::size_t size = 0;
+  auto [index, broadcast_index] = cursor;
+  while (index < routes.size() || broadcast_index < broadcasts.size()) {
+    const bool has_broadcast = broadcast_index < broadcasts.size();
+    const bool is_broadcast =
+        has_broadcast &&
+        (index == routes.size() || broadcasts[broadcast_index].ordinal < routes[index].ordinal);
+    const Route& route = is_broadcast ? broadcasts[broadcast_index] : routes[index];
+    if (size + route.size > part.size()) {
+      if (size > 0) break;
+      part.resize(route.size);
     }
-    copy_record(route);
+    std::copy_n(route.data, route.size, part.data() + size);
+    size += route.size;
+    if (has_broadcast && broadcasts[broadcast_index].ordinal == route.ordinal) ++broadcast_index;
+    if (is_broadcast) continue;
+    __builtin_prefetch(routes[std::min(index + kPrefetchDistance, routes.size() - 1)].data);
+    ++index;
   }
-  std::for_each(broadcast, broadcast_routes_.end(), copy_record);
-  slice.resize(static_cast<std::size_t>(end - slice.data()));
-  return slice;
+  cursor = {index, broadcast_index};
+  part.resize(size);
+  return part;
+}
+
+std::size_t SlicedRecords::get_max_slice_size(PartitionId partition) const {
+  if (partition.value >= partition_routes_.size()) return 0;
+  return partition_routes_[partition.value].byte_count + broadcast_routes_.byte_count;
 }
 
 std::size_t SlicedRecords::get_memory_size() const {
-  std::size_t byte_count = broadcast_routes_.capacity() * sizeof(Route);
-  for (const std::vector<Route>& routes : partition_routes_) {
-    byte_count += sizeof(std::vector<Route>) + routes.capacity() * sizeof(Route);
+  std::size_t byte_count = broadcast_routes_.routes.capacity() * sizeof(Route);
+  for (const RouteList& list : partition_routes_) {
+    byte_count += sizeof(RouteList) + list.routes.capacity() * sizeof(Route);
   }
   for (const std::string& chunk : derived_records_) byte_count += chunk.capacity();
   return byte_count;

@@ -24,12 +24,23 @@ namespace epochgraph {
 // Ownership: the bytes of `record_sequences` outlive it.
 class SlicedRecords {
  public:
+  // A position in one partition's slice; initially its start.
+  struct Cursor {
+    std::size_t route_index = 0;
+    std::size_t broadcast_index = 0;
+  };
+
   SlicedRecords(std::span<const std::string_view> record_sequences, const Catalog& catalog);
   SlicedRecords(SlicedRecords&&) = default;
   SlicedRecords& operator=(SlicedRecords&&) = default;
 
   // Empty for a partition that the catalog does not have.
   std::string copy_slice(PartitionId partition) const;
+  // The records from `cursor` on that fit in `max_bytes`, or one if it is longer. Advances
+  // `cursor`. Empty at the end of the slice.
+  std::string copy_slice_part(PartitionId partition, Cursor& cursor, std::size_t max_bytes) const;
+  // An upper bound of the size of copy_slice, in constant time.
+  std::size_t get_max_slice_size(PartitionId partition) const;
   // Without `record_sequences`.
   std::size_t get_memory_size() const;
 
@@ -42,9 +53,19 @@ class SlicedRecords {
     std::uint32_t ordinal;  // Of the input record.
   };
 
-  std::vector<std::vector<Route>> partition_routes_;
+  struct RouteList {
+    void add_route(const Route& route) {
+      routes.push_back(route);
+      byte_count += route.size;
+    }
+
+    std::vector<Route> routes;
+    std::size_t byte_count = 0;
+  };
+
+  std::vector<RouteList> partition_routes_;
   // A partition that has its own route with the same ordinal skips the broadcast one.
-  std::vector<Route> broadcast_routes_;
+  RouteList broadcast_routes_;
   std::list<std::string> derived_records_;  // In chunks that never move.
 };
 

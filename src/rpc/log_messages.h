@@ -8,7 +8,9 @@
 //   while its window is open. A healthy group commits an epoch at least every 200 ms.
 // The replicas of a partition should start at different members, for example at member
 // (partition + the server's index in `replicas`) modulo the member count.
-// A server may hold several subscriptions, such as one for each partition that is catching up.
+// An epoch whose slices exceed one message is sent as SliceParts, followed by its EpochDelivery.
+// Each part restarts the timeout. A server may hold several subscriptions, such as one for each
+// partition that is catching up.
 //
 // Progress. A server sends ProgressReport to each member at which it has a subscription (to any
 // member if it has none) when an epoch becomes durable, and at least every kMaxReportInterval. A
@@ -70,6 +72,18 @@ struct EpochDelivery {
   Epoch committed_epoch;
   Epoch closed_epoch;
   Epoch horizon;  // The oldest epoch that must stay readable.
+  // If not 0, this many SliceParts have carried the slices of the only epoch.
+  std::uint32_t part_count = 0;
+};
+
+// The next records of the slice of `partition` in the subscription's next epoch.
+struct SlicePart {
+  static constexpr MessageType kType = 57;
+  std::uint64_t subscription_id = 0;
+  Epoch epoch;
+  std::uint32_t part_index = 0;  // Counts through all slices of the epoch.
+  PartitionId partition;
+  std::string_view records;
 };
 
 enum class SubscriptionFailure : std::uint8_t {

@@ -1,13 +1,17 @@
 #include "sequencer/batch_queue.h"
 
 #include <algorithm>
+#include <map>
 
 #include "base/defect.h"
+#include "model/record.h"
 
 namespace epochgraph {
 namespace {
 
 constexpr std::uint64_t kBatchOverheadBytes = 1024;
+// A WAL record has at most 4 GiB, and a server may gain replicas before it receives the epoch.
+constexpr std::int64_t kMaxBroadcastBytes = std::int64_t{1} << 30;
 constexpr Duration kMaxHoldTime = 10min;
 // For this long after a refusal for overload, a missing predecessor may be the refused batch.
 constexpr Duration kThrottleMemory = 15s;
@@ -16,6 +20,24 @@ std::uint64_t get_held_size(std::string_view records, const std::vector<Metadata
   std::uint64_t byte_count = kBatchOverheadBytes + records.size();
   for (const MetadataUpdate& update : metadata) {
     byte_count += update.key.size() + (update.value ? update.value->size() : 0);
+  }
+  return byte_count;
+}
+
+std::uint64_t count_broadcast_bytes(std::string_view records, const Catalog& catalog) {
+  std::uint64_t byte_count = 0;
+  Record record;
+  const auto is_replicated = [&](const PropertyUpdate& update) {
+    return catalog.is_replicated(record.node.label, update.property);
+  };
+  for (ByteReader reader(records); !reader.is_at_end();) {
+    const std::string_view bytes = reader.read_string();
+    const auto operation = static_cast<Operation>(ByteReader(bytes).read_byte());
+    if (operation == Operation::kDeleteNode ||
+        (operation == Operation::kUpsertNode && !catalog.replicated_properties.empty() &&
+         decode_record(bytes, record) && std::ranges::any_of(record.properties, is_replicated))) {
+      byte_count += bytes.size() + 1;
+    }
   }
   return byte_count;
 }
@@ -68,6 +90,27 @@ Status check_metadata_size(const std::vector<MetadataUpdate>& updates, const Rep
                       settings.max_metadata_bytes);
   }
   return {};
+}
+
+Status check_broadcast_size(std::string_view records, const Catalog& catalog,
+                            const SequencerSettings& settings) {
+  const std::int64_t limit = std::min(settings.max_broadcast_bytes, kMaxBroadcastBytes);
+  if (std::cmp_less_equal(records.size() * catalog.get_partition_count(), limit)) return {};
+  std::map<ServerId, std::uint64_t> replica_counts;
+  std::uint64_t max_replica_count = 0;
+  for (const PartitionPlacement& placement : catalog.topology.partitions) {
+    for (const ServerId server : placement.replicas) {
+      max_replica_count = std::max(max_replica_count, ++replica_counts[server]);
+    }
+  }
+  if (std::cmp_less_equal(records.size() * max_replica_count, limit)) return {};
+  const std::uint64_t byte_count = count_broadcast_bytes(records, catalog);
+  if (std::cmp_less_equal(byte_count * max_replica_count, limit)) return {};
+  return make_error(ErrorCode::kRequestTooLarge,
+                    "{} bytes of node deletes and updates of replicated indexes, for each of {} "
+                    "replicas on one storage server, exceed max_broadcast_bytes ({}); send fewer "
+                    "events per request",
+                    byte_count, max_replica_count, limit);
 }
 
 void BatchQueue::add_batch(ServerId gateway, SubmitBatch batch, MonotonicTime now) {

@@ -33,6 +33,11 @@ struct AddressedReply {
 
 AddressedReply make_refusal(const RequestOrigin& origin, Error error, std::uint64_t position = 0);
 
+// A storage server holds an epoch's slices for all of its replicas in memory and in one WAL record.
+// Fails with kRequestTooLarge if the records that go to every partition would make those too large.
+Status check_broadcast_size(std::string_view records, const Catalog& catalog,
+                            const SequencerSettings& settings);
+
 struct AdmittedBatch {
   RequestOrigin origin;
   std::string stream;

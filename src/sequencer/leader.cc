@@ -13,7 +13,6 @@ namespace {
 // An epoch is sealed early at this size, so that replicas report progress in small steps.
 constexpr std::uint64_t kFullEpochBytes = std::uint64_t{4} << 20;
 // A node's record may go to every partition, so a server receives it once for each of its replicas.
-// A delivery that takes longer than kSubscriptionTimeout would be requested again and again.
 constexpr std::uint64_t kBroadcastWeight = 16;
 constexpr std::uint64_t kBatchHeaderBytes = 16;
 constexpr Duration kLimitInterval = 20ms;
@@ -42,6 +41,10 @@ Leader::Leader(const LeaderDependencies& dependencies)
 }
 
 void Leader::handle_batch(ServerId gateway, SubmitBatch batch) {
+  if (Status status = check_broadcast_size(batch.records, history.get_catalog(), settings);
+      !status) {
+    return send_reply(make_refusal({gateway, batch.request_id}, status.get_error()));
+  }
   batches_.add_batch(gateway, std::move(batch), context.loop.get_time());
 }
 

@@ -33,7 +33,7 @@ SequencerMember::SequencerMember(const ServerContext& context, const SequencerSe
       progress_(history_, context.loop.get_time()),
       peers_(context, history_, progress_),
       slice_cache_(context.loop, raft_.get_log(), history_, [this] { schedule_iteration(); }),
-      slice_feed_(context, history_, slice_cache_, settings.delivery_spacing_us * 1us),
+      slice_feed_(context, history_, slice_cache_, settings),
       gateway_feed_(context, history_),
       trimmer_(settings, driver_, history_, progress_),
       next_health_time_(context.loop.get_time()),

@@ -14,6 +14,8 @@ struct SequencerSettings {
   std::int64_t epoch_interval_per_server_us = 200;
   std::int64_t epoch_interval_per_replica_us = 50;
   std::int64_t delivery_spacing_us = 100;
+  std::int64_t max_delivery_bytes = std::int64_t{16} << 20;
+  std::int64_t max_broadcast_bytes = std::int64_t{1} << 30;
   std::int64_t target_lag_ms = 500;
   std::int64_t catch_up_rate_percent = 150;
   std::int64_t min_backlog_bytes = std::int64_t{8} << 20;
@@ -47,6 +49,13 @@ struct SequencerSettings {
         "delivery_spacing_us", delivery_spacing_us,
         "An epoch's deliveries are spread over this times the number of storage servers "
         "on one host, at most 30 ms. It trades staleness for query latency; 0 disables it.");
+    visitor.visit(
+        "max_delivery_bytes", max_delivery_bytes,
+        "An epoch with more bytes for one storage server is sent in parts; at most 64 MiB.");
+    visitor.visit(
+        "max_broadcast_bytes", max_broadcast_bytes,
+        "Limit of one request's node deletes and updates of replicated indexes, times the "
+        "replicas on one storage server; at most 1 GiB.");
     visitor.visit("target_lag_ms", target_lag_ms,
                   "Ingestion is throttled when a partition's backlog takes this long to apply.");
     visitor.visit("catch_up_rate_percent", catch_up_rate_percent,

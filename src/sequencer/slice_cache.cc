@@ -18,12 +18,12 @@ SliceCache::Slices slice_entry(const raft::SharedBytes& payload, const Catalog& 
 
 }  // namespace
 
-const SliceCache::Slices* SliceCache::find_slices(raft::LogIndex index) {
+std::shared_ptr<const SliceCache::Slices> SliceCache::find_slices(raft::LogIndex index) {
   auto found = epochs_.find(index);
-  if (found != epochs_.end()) return &found->second;
+  if (found != epochs_.end()) return found->second;
   start_slicing(index);
   found = epochs_.find(index);
-  if (found != epochs_.end()) return &found->second;
+  if (found != epochs_.end()) return found->second;
   if (running_indexes_.contains(index) && index < history_.get_last_index()) {
     start_slicing(index + 1);
   }
@@ -58,7 +58,7 @@ void SliceCache::start_slicing(raft::LogIndex index) {
 
 void SliceCache::insert_slices(raft::LogIndex index, Slices slices) {
   byte_count_ += slices.get_memory_size();
-  epochs_.emplace(index, std::move(slices));
+  epochs_.emplace(index, std::make_shared<const Slices>(std::move(slices)));
   eviction_order_.push_back(index);
 }
 
@@ -66,7 +66,7 @@ void SliceCache::evict_slices(std::uint64_t max_bytes) {
   while (!eviction_order_.empty() &&
          (byte_count_ > max_bytes || eviction_order_.front() <= history_.get_first_index())) {
     const auto evicted = epochs_.find(eviction_order_.front());
-    byte_count_ -= evicted->second.get_memory_size();
+    byte_count_ -= evicted->second->get_memory_size();
     epochs_.erase(evicted);
     eviction_order_.pop_front();
   }

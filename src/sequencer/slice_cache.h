@@ -4,6 +4,7 @@
 
 #include <deque>
 #include <map>
+#include <memory>
 #include <set>
 #include <string>
 #include <vector>
@@ -28,9 +29,8 @@ class SliceCache {
   SliceCache(EventLoop& loop, raft::Log& log, const EpochHistory& history, Task on_ready)
       : loop_(loop), log_(log), history_(history), on_ready_(std::move(on_ready)) {}
 
-  // Returns null while the epoch at `index` is being read or sliced. The result is valid until
-  // evict_slices.
-  const Slices* find_slices(raft::LogIndex index);
+  // Returns null while the epoch at `index` is being read or sliced.
+  std::shared_ptr<const Slices> find_slices(raft::LogIndex index);
   void evict_slices(std::uint64_t max_bytes);
 
  private:
@@ -41,7 +41,7 @@ class SliceCache {
   raft::Log& log_;
   const EpochHistory& history_;
   Task on_ready_;
-  std::map<raft::LogIndex, Slices> epochs_;
+  std::map<raft::LogIndex, std::shared_ptr<const Slices>> epochs_;
   std::deque<raft::LogIndex> eviction_order_;
   std::uint64_t byte_count_ = 0;
   std::set<raft::LogIndex> running_indexes_;

@@ -8,6 +8,7 @@ namespace epochgraph {
 namespace {
 
 constexpr std::uint64_t kMaxDeliveryBytes = std::uint64_t{1} << 20;
+constexpr std::int64_t kMaxWholeEpochBytes = kMaxMessageBytes / 4;
 constexpr std::uint64_t kMaxWindowBytes = std::uint64_t{32} << 20;
 // A server that subscribes again has a new window, while its old deliveries may still be queued.
 constexpr std::size_t kMaxQueuedBytes = std::size_t{8} << 20;
@@ -20,6 +21,15 @@ constexpr Duration kExpiryTimeout = 60s;
 constexpr TimestampMs kDigestIntervalMs = 1000;
 
 }  // namespace
+
+SliceFeed::SliceFeed(const ServerContext& context, const EpochHistory& history, SliceCache& cache,
+                     const SequencerSettings& settings)
+    : context_(context),
+      history_(history),
+      cache_(cache),
+      max_epoch_bytes_(
+          std::clamp<std::int64_t>(settings.max_delivery_bytes, 1, kMaxWholeEpochBytes)),
+      schedule_(settings.delivery_spacing_us * 1us) {}
 
 void SliceFeed::add_subscription(ServerId server, Subscribe request) {
   subscriptions_[{server, request.subscription_id}] = {
@@ -122,6 +132,7 @@ bool SliceFeed::verify_position(const Key& key, const Subscription& subscription
 }
 
 bool SliceFeed::send_delivery(const Key& key, Subscription& subscription, Epoch closed_epoch) {
+  if (subscription.transfer && send_part(key, subscription)) return true;
   EpochDelivery delivery{.subscription_id = key.second,
                          .committed_epoch = history_.get_last_epoch(),
                          .closed_epoch = closed_epoch,
@@ -132,16 +143,30 @@ bool SliceFeed::send_delivery(const Key& key, Subscription& subscription, Epoch 
   std::deque<std::string> slice_buffers;  // `delivery` points into them.
   raft::LogIndex index = history_.find_index(subscription.position.epoch);
   const std::uint64_t end_offset = history_.get_record(index).end_offset + kMaxDeliveryLogBytes;
-  for (; index < history_.get_last_index() && byte_count < max_bytes; ++index) {
+  for (; index < history_.get_last_index() && byte_count < max_bytes && delivery.part_count == 0;
+       ++index) {
     const EpochRecord& previous = history_.get_record(index);
     if (previous.end_offset >= end_offset) break;
     const EpochRecord& record = history_.get_record(index + 1);
     DeliveredEpoch epoch{
         previous.position, record.position, record.timestamp,
         previous.timestamp / kDigestIntervalMs != record.timestamp / kDigestIntervalMs};
-    if (record.has_records) {
-      const SliceCache::Slices* slices = cache_.find_slices(index + 1);
+    if (subscription.transfer) {
+      delivery.part_count = subscription.transfer->part_count;
+      byte_count += subscription.transfer->byte_count;
+      subscription.transfer.reset();
+    } else if (record.has_records) {
+      const std::shared_ptr<const SliceCache::Slices> slices = cache_.find_slices(index + 1);
       if (slices == nullptr) break;
+      std::uint64_t epoch_bytes = 0;
+      for (const PartitionId partition : subscription.partitions) {
+        epoch_bytes += slices->records.get_max_slice_size(partition);
+      }
+      if (epoch_bytes > max_epoch_bytes_) {
+        if (!delivery.epochs.empty()) break;
+        subscription.transfer = {slices};
+        return send_part(key, subscription);
+      }
       for (const PartitionId partition : subscription.partitions) {
         std::string slice = slices->records.copy_slice(partition);
         if (slice.empty()) continue;
@@ -162,6 +187,26 @@ bool SliceFeed::send_delivery(const Key& key, Subscription& subscription, Epoch 
   subscription.unconsumed_messages.emplace_back(subscription.position.epoch, byte_count);
   subscription.unconsumed_bytes += byte_count;
   return true;
+}
+
+bool SliceFeed::send_part(const Key& key, Subscription& subscription) {
+  PartTransfer& transfer = *subscription.transfer;
+  const raft::LogIndex index = history_.find_index(subscription.position.epoch) + 1;
+  for (; transfer.partition_index < subscription.partitions.size(); ++transfer.partition_index) {
+    const PartitionId partition = subscription.partitions[transfer.partition_index];
+    const std::string records = transfer.slices->records.copy_slice_part(
+        partition, transfer.cursor, std::min(kMaxDeliveryBytes, max_epoch_bytes_));
+    if (records.empty()) {
+      transfer.cursor = {};
+      continue;
+    }
+    context_.messenger.send_message(key.first,
+                                    SlicePart{key.second, history_.get_record(index).position.epoch,
+                                              transfer.part_count++, partition, records});
+    transfer.byte_count += records.size();
+    return true;
+  }
+  return false;
 }
 
 }  // namespace epochgraph

@@ -4,10 +4,13 @@
 
 #include <deque>
 #include <map>
+#include <memory>
+#include <optional>
 #include <utility>
 
 #include "rpc/server_context.h"
 #include "sequencer/delivery_schedule.h"
+#include "sequencer/settings.h"
 #include "sequencer/slice_cache.h"
 
 namespace epochgraph {
@@ -15,8 +18,7 @@ namespace epochgraph {
 class SliceFeed {
  public:
   SliceFeed(const ServerContext& context, const EpochHistory& history, SliceCache& cache,
-            Duration spacing_per_server)
-      : context_(context), history_(history), cache_(cache), schedule_(spacing_per_server) {}
+            const SequencerSettings& settings);
 
   void set_topology(const Topology& topology) { schedule_.set_topology(topology); }
   void add_subscription(ServerId server, Subscribe request);
@@ -35,6 +37,15 @@ class SliceFeed {
  private:
   using Key = std::pair<ServerId, std::uint64_t>;  // The server and the subscription_id.
 
+  // The progress of an epoch that is sent as SliceParts.
+  struct PartTransfer {
+    std::shared_ptr<const SliceCache::Slices> slices;
+    std::size_t partition_index = 0;  // In Subscription::partitions.
+    SlicedRecords::Cursor cursor;
+    std::uint32_t part_count = 0;
+    std::uint64_t byte_count = 0;
+  };
+
   struct Subscription {
     std::vector<PartitionId> partitions;
     std::uint64_t window_bytes = 0;
@@ -42,6 +53,7 @@ class SliceFeed {
     std::deque<std::pair<Epoch, std::uint64_t>> unconsumed_messages;  // Last epoch and size.
     std::uint64_t unconsumed_bytes = 0;
     MonotonicTime report_time;
+    std::optional<PartTransfer> transfer;  // Of the epoch after `position`.
   };
 
   // Returns false after refusing the subscription.
@@ -50,10 +62,13 @@ class SliceFeed {
   MonotonicTime compute_due_time(const Subscription& subscription, Epoch closed_epoch) const;
   // Returns false if the next epoch's slices are not ready.
   bool send_delivery(const Key& key, Subscription& subscription, Epoch closed_epoch);
+  // Returns false if subscription.transfer has no part left.
+  bool send_part(const Key& key, Subscription& subscription);
 
   const ServerContext& context_;
   const EpochHistory& history_;
   SliceCache& cache_;
+  const std::uint64_t max_epoch_bytes_;  // Of one epoch's slices in an EpochDelivery.
   DeliverySchedule schedule_;
   std::map<Key, Subscription> subscriptions_;
 };

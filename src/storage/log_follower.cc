@@ -81,6 +81,10 @@ void LogFollower::handle_delivery(EpochDelivery& delivery) {
   for (const auto& subscription : subscriptions_) subscription->handle_delivery(delivery);
 }
 
+void LogFollower::handle_part(const SlicePart& part) {
+  for (const auto& subscription : subscriptions_) subscription->handle_part(part);
+}
+
 void LogFollower::handle_refusal(const SubscriptionRefusal& refusal) {
   for (const auto& subscription : subscriptions_) subscription->handle_refusal(refusal);
 }

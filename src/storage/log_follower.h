@@ -27,6 +27,7 @@ class LogFollower {
   void regroup_subscriptions();
 
   void handle_delivery(EpochDelivery& delivery);
+  void handle_part(const SlicePart& part);
   void handle_refusal(const SubscriptionRefusal& refusal);
   void handle_connection_loss(ServerId peer);
   void handle_wal_sync();

@@ -42,10 +42,12 @@ class StorageServer::Components final : private StorageEvents {
   Status start_role() {
     const StorageSettings& settings = context_.settings;
     if (settings.background_read_cpu_percent < 1 || settings.wal_segment_bytes < 1 ||
-        settings.max_background_reads < 1 || settings.checkpoint_disk_percent < 1) {
-      return make_error(ErrorCode::kInvalidRequest,
-                        "the settings background_read_cpu_percent, checkpoint_disk_percent, "
-                        "max_background_reads and wal_segment_bytes must be at least 1");
+        settings.max_background_reads < 1 || settings.checkpoint_disk_percent < 1 ||
+        settings.read_work_per_iteration < 1) {
+      return make_error(
+          ErrorCode::kInvalidRequest,
+          "the settings background_read_cpu_percent, checkpoint_disk_percent, "
+          "max_background_reads, read_work_per_iteration and wal_segment_bytes must be at least 1");
     }
     RETURN_IF_ERROR(recovery_.start_recovery());
     register_read_handlers();
@@ -63,7 +65,7 @@ class StorageServer::Components final : private StorageEvents {
                        MetricType::kGauge, static_cast<double>(wal_ ? wal_->get_byte_count() : 0)});
     samples.push_back({"storage_epoch_leases", "Backups that hold back garbage collection.",
                        MetricType::kGauge, static_cast<double>(leases_.get_lease_count())});
-    samples.push_back({"storage_queued_reads", "Long sub-requests queued or running.",
+    samples.push_back({"storage_queued_reads", "Sub-requests in the backlog, and long ones.",
                        MetricType::kGauge, static_cast<double>(reads_.get_queued_read_count())});
   }
 
@@ -83,6 +85,9 @@ class StorageServer::Components final : private StorageEvents {
     Messenger& messenger = context_.messenger;
     messenger.register_handler<EpochDelivery>([this](ServerId, EpochDelivery&& delivery) {
       if (manager_) manager_->get_follower().handle_delivery(delivery);
+    });
+    messenger.register_handler<SlicePart>([this](ServerId, SlicePart&& part) {
+      if (manager_) manager_->get_follower().handle_part(part);
     });
     messenger.register_handler<SubscriptionRefusal>(
         [this](ServerId, SubscriptionRefusal&& refusal) {

@@ -31,13 +31,18 @@ Subscription::Subscription(const SubscriptionDependencies& dependencies,
 }
 
 Subscription::MemberLink Subscription::open_link(ServerId member) {
-  const MemberLink link{member, context_.loop.generate_random(), context_.loop.get_time()};
+  MemberLink link{member, context_.loop.generate_random(), context_.loop.get_time()};
   context_.messenger.send_message(member, Subscribe{link.id, position_, partitions_, kWindowBytes});
   return link;
 }
 
 void Subscription::close_link(const MemberLink& link) {
   context_.messenger.send_message(link.member, Unsubscribe{link.id});
+}
+
+void Subscription::reopen_link() {
+  close_link(link_);
+  link_ = open_link(link_.member);
 }
 
 void Subscription::close_subscription() {
@@ -130,6 +135,24 @@ void Subscription::handle_timer() {
   timer_.start_if_idle(last_activity_time_ + kSubscriptionTimeout - now);
 }
 
+void Subscription::handle_part(const SlicePart& part) {
+  if (is_closed_ || part.subscription_id != link_.id || part.epoch <= position_.epoch) return;
+  PartialEpoch& partial = link_.partial_epoch;
+  if (part.part_index != partial.part_count ||
+      (part.part_index > 0 && part.epoch != partial.epoch)) {
+    return reopen_link();
+  }
+  // A switch of members would discard the parts.
+  if (trial_link_) close_link(*std::exchange(trial_link_, std::nullopt));
+  last_activity_time_ = last_trial_time_ = context_.loop.get_time();
+  partial.epoch = part.epoch;
+  ++partial.part_count;
+  if (partial.slices.empty() || partial.slices.back().first != part.partition) {
+    partial.slices.emplace_back(part.partition, std::string());
+  }
+  partial.slices.back().second += part.records;
+}
+
 void Subscription::handle_delivery(EpochDelivery& delivery) {
   if (is_closed_) return;
   if (trial_link_ && delivery.subscription_id == trial_link_->id) {
@@ -146,11 +169,15 @@ void Subscription::handle_delivery(EpochDelivery& delivery) {
   bool needs_sync = false;
   for (DeliveredEpoch& epoch : delivery.epochs) {
     if (epoch.position.epoch <= position_.epoch) continue;
-    if (epoch.previous.epoch > position_.epoch) {
-      close_link(link_);
-      link_ = open_link(link_.member);
+    const PartialEpoch partial = std::exchange(link_.partial_epoch, {});
+    const bool lacks_parts = delivery.part_count != partial.part_count ||
+                             (partial.part_count > 0 && partial.epoch != epoch.position.epoch);
+    if (epoch.previous.epoch > position_.epoch || lacks_parts) {
+      reopen_link();
       break;
     }
+    for (const auto& [partition, records] : partial.slices)
+      epoch.slices.push_back({partition, records});
     if (!accept_epoch(std::move(epoch))) return;
     needs_sync = needs_sync || unconsumed_epochs_.back().required_position != WalPosition();
     last_activity_time_ = context_.loop.get_time();

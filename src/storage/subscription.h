@@ -8,6 +8,8 @@
 
 #include <deque>
 #include <optional>
+#include <string>
+#include <utility>
 #include <vector>
 
 #include "storage/epoch_applier.h"
@@ -33,6 +35,7 @@ class Subscription {
 
   // These ignore the messages of other subscriptions.
   void handle_delivery(EpochDelivery& delivery);
+  void handle_part(const SlicePart& part);
   void handle_refusal(const SubscriptionRefusal& refusal);
   void handle_connection_loss(ServerId peer);
   // Tries another member if this subscription has nothing to do although a newer epoch exists.
@@ -58,10 +61,17 @@ class Subscription {
   void append_progress(ProgressReport& report, std::vector<ServerId>& members) const;
 
  private:
+  // The SliceParts of one epoch that have arrived so far.
+  struct PartialEpoch {
+    Epoch epoch;
+    std::uint32_t part_count = 0;
+    std::vector<std::pair<PartitionId, std::string>> slices;
+  };
   struct MemberLink {
     ServerId member;
     std::uint64_t id = 0;
     MonotonicTime start_time;
+    PartialEpoch partial_epoch;
   };
   struct UnconsumedEpoch {
     Epoch epoch;
@@ -70,6 +80,8 @@ class Subscription {
 
   MemberLink open_link(ServerId member);
   void close_link(const MemberLink& link);
+  // Subscribes again at the same member, after a lost message.
+  void reopen_link();
   ServerId get_next_member(ServerId member) const;
   void switch_to_next_member();
   void start_trial(ServerId member);

@@ -126,3 +126,21 @@ def test_accepted_events_are_acknowledged_later(client, stream):
     reply = client.post_events(stream, make_updates(3), 1, wait="accepted")
     assert (reply.status, reply.body["accepted_seq"]) == (202, 3)
     wait_until(lambda: client.get_stream(stream)["acknowledged_seq"] == 3, "acknowledgement")
+
+
+def test_request_for_all_partitions_is_delivered_in_parts_or_refused(start_cluster):
+    settings = {"max_delivery_bytes": 2000, "max_broadcast_bytes": 800_000}
+    client = start_cluster(partitions=8, storage_nodes=3, settings=settings).create_client()
+    note = {"id": "int", "props": {"text": "string", "body": "string"}, "index": ["text"]}
+    client.put_schema({"nodes": {"Note": note}})
+
+    def make_notes(count: int, name: str) -> list[dict]:
+        return [upsert_node(("Note", n), **{name: f"{n:0200}"}) for n in range(count)]
+
+    reply = client.post_events("events", make_notes(600, "text"), 1)
+    assert (reply.status, reply.error_code) == (413, "LIMIT_EXCEEDED")
+    assert "max_broadcast_bytes" in reply.body["error"]["message"]
+    client.append_events(make_notes(600, "body"))
+    epoch = client.append_events(make_notes(400, "text"))["epoch"]
+    query = "MATCH (n:Note) RETURN count(n.body), count(n.text), sum(toInteger(n.text))"
+    assert client.fetch_rows(query, min_epoch=epoch) == [[600, 400, sum(range(400))]]

@@ -23,6 +23,9 @@ ClusterSettings draw_settings(Random& random) {
   if (random.draw_bool()) settings.storage.hub_split_degree = random.draw_integer(3, 12);
   if (random.draw_bool(0.2)) settings.sequencer.max_replicated_index_bytes = draw_bytes(6, 10);
   settings.sequencer.delivery_spacing_us = random.draw_integer(0, 3000);
+  if (random.draw_bool(0.3)) settings.storage.read_work_per_iteration = 1;
+  if (random.draw_bool(0.2)) settings.storage.query.max_event_loop_steps = 0;
+  if (random.draw_bool(0.3)) settings.sequencer.max_delivery_bytes = draw_bytes(6, 10);
   return settings;
 }
 
