@@ -56,8 +56,38 @@ gateways gave 110,000, 6 with 4 gave 114,000, 4 with 3 gave 107,000 and 8 with 4
 110,000 instead of 70,000 with 128 in flight. 4 with 4 leaves two polling processes on one core, and
 fell to 94,000 while ingestion starved.
 
-The peer comparison now uses 3 with 3, pinned. Its three full runs gave 141,630, 158,424 and 107,638
-queries/s, which is 6.9, 4.5 and 3.5 times PostgreSQL. The target of 5 is not met with a margin.
+With 3 and 3, pinned, three full comparisons gave 141,630, 158,424 and 107,638 queries/s, which was
+6.9, 4.5 and 3.5 times PostgreSQL.
+
+## Both roles in one process
+
+Any fixed division leaves cores idle: the mix saturates the gateways while storage idles 14%, and
+`ring_merchants` does the opposite. With `--colocate-gateways`, every loop does both kinds of work, so
+seven cores are busy whatever the queries. The price is more sub-requests, because there are seven
+partitions instead of three. Single runs of 2 s at `a59c04e`, beside 40,000 events/s:
+
+| Layout | 512 in flight | 2,048 in flight |
+| --- | --- | --- |
+| 3 storage nodes and 3 gateways, pinned | 166,608 | 186,072 |
+| 7 nodes with both roles, pinned | 178,948; 215,530 three minutes later | 190,818; 188,784 |
+| 8 nodes with both roles, not pinned | 110,848 | 147,790 |
+
+So the gain on the mix is between 3% and 29%, and the host's drift is as large. The peer comparison
+uses the second row. It is not the default layout, because a storage node's failure then ends client
+connections.
+
+Fewer client connections let a gateway send more replies per system call, and I expected a gain from
+delaying replies in the same way. But with 512 in flight, 448, 112 and 28 connections gave 238,000 and
+232,000; 265,000 and 227,000; 240,000 and 213,000 queries/s. So that was not built.
+
+The huge-page arena alone, in three alternating pairs of runs at `5a02445`, in thousands of queries/s:
+
+| Layout | Without | With |
+| --- | --- | --- |
+| 3 and 3, 2,048 in flight | 194, 195, 236 | 213, 243, 241 |
+| 7 with both roles, 512 in flight | 258, 258, 251 | 258, 255, 266 |
+
+It helps when each gateway holds hundreds of queries, and not at 73 each.
 
 ## Not done
 

@@ -52,7 +52,7 @@ and most of the host's drift, from a comparison. The host was busy, so p50 says 
 | Every ring closes each 50 ms, and a TCP message reopens it | A heartbeat | A packet filter on loopback still cuts a node off. The Unix-domain option silently defeated such a fault test. It is removed; commit 64dfc52 has it. |
 | A sealed `memfd`, opened through `/proc` | A file in `/dev/shm` | It has no name to leak after a crash, and cannot be truncated under a mapping. |
 | `sched_yield` before each iteration | Spinning | Ten processes share a core. They take turns without interrupts. |
-| A replica that lacks a closed epoch tells the gateway, which hedges at once | Wait for the hedge delay | With the wake-ups gone, held reads were the largest part of the packed tail: about 220 a second waited over 2 ms. Its own gain was not measured. |
+| A replica that lacks a closed epoch tells the gateway, which hedges at once | Wait for the hedge delay | With the wake-ups gone, held reads were the largest part of the packed tail: about 220 a second waited over 2 ms. Alone, in three alternating pairs of 4 s (packed, scale 0.1, `5a02445`), p99 was 0.56, 2.8 and 1.9 ms without it, and 0.46, 7.0 and 0.50 with it. The driver was itself delayed in the second pair, so this suggests a gain but does not prove one. |
 
 ## What failed
 
