@@ -4,6 +4,8 @@ A check reports only what the clients' clocks prove: a request arrived after its
 reply was sent before its `end`.
 """
 
+import multiprocessing
+import os
 from typing import Optional
 
 from history.index import (
@@ -25,6 +27,7 @@ DEFECT_CODES = {"conflict": "SEQUENCE_CONFLICT", "invalid": "INVALID_EVENT"}
 DEFECT_CODES |= {"unauthenticated": "UNAUTHENTICATED", "forbidden": "FORBIDDEN"}
 # Epoch times are at least 1 ms apart, so they may run slightly ahead of the clocks.
 MAX_EPOCH_TIME_LEAD_MS = 100
+READS_PER_PROCESS = 5000
 
 
 def check_labels(history: History, report: Report) -> None:
@@ -50,12 +53,12 @@ def check_labels(history: History, report: Report) -> None:
         earlier = positions
 
 
-def check_rows(history: History, report: Report) -> None:
-    """Replays the streams up to each reply's positions and compares the rows."""
+def check_rows(history: History, report: Report, shard: int = 0, shard_count: int = 1) -> None:
+    """Replays the streams up to each reply's positions, and compares the rows of one shard."""
     graph, applied, previous_time_ms = ReferenceGraph(), {}, 0
     # Among writes that first appear in the same observed epoch, any stream's last one may win.
     register_candidates = [[]]
-    for read in history.reads_by_epoch:
+    for index, read in enumerate(history.reads_by_epoch):
         positions = history.positions.get(read["reply"]["epoch"])
         if positions is None:
             continue
@@ -74,11 +77,31 @@ def check_rows(history: History, report: Report) -> None:
                 continue
             rows = result["rows"]
             if statement["template"] == "register":
-                if report.check("stream_order", rows in register_candidates, read):
+                if shard == 0 and report.check("stream_order", rows in register_candidates, read):
                     register_candidates = [rows]
-                continue
-            expected = graph.compute_rows(statement, time_ms, positions.get("bulk", 0))
-            report.check("rows", are_rows_equal(rows, expected), statement, rows, expected, read)
+            elif index % shard_count == shard:
+                expected = graph.compute_rows(statement, time_ms, positions.get("bulk", 0))
+                is_equal = are_rows_equal(rows, expected)
+                report.check("rows", is_equal, statement, rows, expected, read)
+
+
+def check_rows_in_parallel(history: History, report: Report) -> None:
+    context = multiprocessing.get_context("fork")  # The children inherit the history.
+    shard_count = min(len(os.sched_getaffinity(0)), len(history.reads) // READS_PER_PROCESS + 1)
+    shard_reports = context.Queue()
+
+    def check_shard(shard: int) -> None:
+        shard_report = Report()
+        try:
+            check_rows(history, shard_report, shard, shard_count)
+        except Exception as error:
+            shard_report.check("checker_error", False, repr(error))
+        shard_reports.put(shard_report)
+
+    for shard in range(shard_count):
+        context.Process(target=check_shard, args=[shard]).start()
+    for _ in range(shard_count):
+        report.merge_report(shard_reports.get(timeout=3600))
 
 
 def check_ingestion(history: History, report: Report) -> None:
@@ -236,8 +259,9 @@ def check_minorities(history: History, report: Report) -> None:
 def check_history(records: list[dict], slack_ms: Optional[float] = None) -> Report:
     """`records` is sorted by `start`. Without `slack_ms`, timing is not checked."""
     history, report = History(records), Report()
-    for check in (check_labels, check_rows, check_ingestion, check_sessions, check_errors):
+    for check in (check_labels, check_ingestion, check_sessions, check_errors):
         check(history, report)
+    check_rows_in_parallel(history, report)
     check_tokens(history, report)
     check_quarantine(history, report)
     check_minorities(history, report)

@@ -88,6 +88,7 @@ class FaultInjector:
         shutil.copytree(data_directory, old_copy)
         self.disks[node_id] = self.disk_type(data_directory)
         self.stack.callback(self.disks[node_id].unmount)
+        self.stack.callback(self.cluster.stop_nodes)
         self.restore_old_copy(node_id)
 
     def restore_old_copy(self, node_id: str) -> None:

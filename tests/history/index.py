@@ -22,6 +22,11 @@ class Report:
             self.violations[promise].append(evidence)
         return is_kept
 
+    def merge_report(self, other: "Report") -> None:
+        self.counts.update(other.counts)
+        for promise, cases in other.violations.items():
+            self.violations[promise] += cases
+
     def format_text(self) -> str:
         lines = [f"{count:>12,} {name}" for name, count in sorted(self.counts.items())]
         for promise, cases in self.violations.items():

@@ -2,6 +2,7 @@
 
 import argparse
 import contextlib
+import gc
 import itertools
 import os
 import random
@@ -237,6 +238,7 @@ def main() -> int:
     if not arguments.check_only:
         record_history(arguments, directory, enter_private_namespaces())
     slack_ms = None if arguments.skip_timing else arguments.slack_ms
+    gc.disable()  # The history is millions of objects without cycles.
     report = check_history(load_history(directory), slack_ms)
     print(report.format_text())
     if report.violations:

@@ -1,5 +1,7 @@
 """The checks that an overloaded machine can fail: deadlines, freshness and availability."""
 
+import math
+
 from history.index import History, Report, list_errors, parse_time_ms
 
 FRESHNESS_MS = 2000
@@ -23,6 +25,13 @@ def is_unconditional(read: dict) -> bool:
     )
 
 
+def count_late_reply(report: Report, protocol: str, late_ms: float) -> None:
+    if late_ms > 0:
+        report.counts[f"late {protocol} replies"] += 1
+        name = f"late {protocol} replies, maximum in ms"
+        report.counts[name] = max(report.counts[name], math.ceil(late_ms))
+
+
 def check_deadlines(history: History, report: Report, slack_ms: float) -> None:
     """Exempts a paused gateway, and a pipelined request, whose reply follows its predecessor's."""
     pauses = [fault for fault in history.outages if fault["fault"] == "pause"]
@@ -36,13 +45,13 @@ def check_deadlines(history: History, report: Report, slack_ms: float) -> None:
         if record.get("pipeline_index") == 0 and record["gateway"] not in paused_ids:
             late_ms = (record["arrival"] - record["start"]) * 1000 - record["timeout_ms"]
             report.check("deadline", late_ms <= slack_ms, late_ms, record)
-            report.counts["replies late http"] += late_ms > 0
+            count_late_reply(report, "http", late_ms)
         # The driver does not tell which gateway a failed statement ran on.
         elif "statement_waits_ms" in record and paused_ids.isdisjoint(record["gateway_ids"]):
             for wait_ms in record["statement_waits_ms"]:
                 late_ms = wait_ms - record["options"]["timeout_ms"]
                 report.check("bolt_deadline", late_ms <= slack_ms, late_ms, record)
-                report.counts["replies late bolt"] += late_ms > 0
+                count_late_reply(report, "bolt", late_ms)
 
 
 def check_timing(history: History, report: Report, slack_ms: float) -> None:
