@@ -141,3 +141,25 @@ RETURN h.id AS address, resident_count ORDER BY resident_count DESC, address LIM
 // name: sanctioned_to_frozen
 MATCH (c:Customer)-[:HOLDS]->(:Account)-[t:TRANSFER]->(b:Account)
 WHERE b.frozen AND c.sanctioned AND t.day >= $day RETURN count(*), sum(t.amount)
+
+// name: hub_largest_cash
+MATCH (:Account {id: $hub})<-[t:TRANSFER {channel: 'cash'}]-(a:Account)<-[:HOLDS]-(c:Customer)
+RETURN t.amount AS amount, t.id AS transfer, c.country ORDER BY amount DESC, transfer LIMIT 5
+
+// name: dormant_accounts
+MATCH (a:Account) WHERE a.balance > 990000
+AND NOT EXISTS { (a)-[t:TRANSFER]->() WHERE t.day >= $day } RETURN count(*), max(a.balance)
+
+// name: shared_phone_pairs
+MATCH (a:Customer)-[:USES]->(:Phone)<-[:USES]-(b:Customer)
+WHERE a.risk = $risk AND b.risk > 900 AND a.country <> b.country
+RETURN a.id AS first, b.id AS second ORDER BY first, second LIMIT 20
+
+// name: customers_by_country
+MATCH (c:Customer) WHERE c.risk > 100 AND c.country IN [$country, 'US']
+RETURN c.country AS country, c.risk / 500 AS band, count(*), sum(c.risk)
+ORDER BY country, band
+
+// name: transfer_by_id
+MATCH (a:Account)-[t:TRANSFER]->(b:Account) WHERE t.id = $account
+RETURN a.id, b.id, t.amount, b.balance

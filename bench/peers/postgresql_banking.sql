@@ -216,3 +216,25 @@ ORDER BY resident_count DESC, address LIMIT 10;
 SELECT count(*), coalesce(sum(t.amount), 0)
 FROM customer c JOIN holds h ON h.customer = c.id JOIN transfer t ON t.sender = h.account
 JOIN account b ON b.id = t.recipient WHERE b.frozen AND c.sanctioned AND t.day >= $day;
+
+-- name: hub_largest_cash
+SELECT t.amount, t.id, c.country FROM transfer t JOIN holds h ON h.account = t.sender
+JOIN customer c ON c.id = h.customer WHERE t.recipient = $hub AND t.channel = 'cash'
+ORDER BY t.amount DESC, t.id LIMIT 5;
+
+-- name: dormant_accounts
+SELECT count(*), max(balance) FROM account a WHERE balance > 990000
+AND NOT EXISTS (SELECT FROM transfer WHERE sender = a.id AND day >= $day);
+
+-- name: shared_phone_pairs
+SELECT a.id, b.id FROM customer a JOIN uses x ON x.customer = a.id JOIN uses y USING (phone)
+JOIN customer b ON b.id = y.customer
+WHERE a.risk = $risk AND b.risk > 900 AND a.country <> b.country ORDER BY a.id, b.id LIMIT 20;
+
+-- name: customers_by_country
+SELECT country, risk / 500, count(*), sum(risk) FROM customer
+WHERE risk > 100 AND country IN ($country, 'US') GROUP BY 1, 2 ORDER BY 1, 2;
+
+-- name: transfer_by_id
+SELECT t.sender, t.recipient, t.amount, b.balance FROM transfer t JOIN account b ON b.id = t.recipient
+WHERE t.id = $account;

@@ -1,4 +1,4 @@
-"""scripts/bench-peers --breadth: 32 queries of another schema, beside PostgreSQL."""
+"""scripts/bench-peers --breadth: 37 queries of another schema, beside PostgreSQL."""
 
 import json
 import re

@@ -210,7 +210,7 @@ def parse_options():
         type=parse_positive_integer,
         nargs="*",
         metavar="CUSTOMERS",
-        help="instead, time 32 queries of another schema at these sizes (default: 20000 200000)",
+        help="instead, time 37 queries of another schema at these sizes (default: 20000 200000)",
     )
     add("--template", nargs="+", help="with --breadth: only these queries")
     add("--partitions", type=parse_positive_integer, help="(default: 7; 8 with --breadth)")

@@ -141,6 +141,12 @@ class EdgeBlock {
   void filter_rows(const CellFilter& filter, RowSelection& selection) const;
   CellRange compute_range(std::size_t column) const;
   bool may_have_nulls(std::size_t column) const { return get_column(column).null_mode != kNoNulls; }
+  // Prefetches the strings of the selected rows.
+  void prefetch_text(std::size_t column, const RowSelection& selection) const {
+    for (const std::uint8_t index : selection.get_indexes()) {
+      prefetch_bytes(reinterpret_cast<const void*>(get_cell(index, column).value), 1);
+    }
+  }
   void prefetch_row(std::size_t index) const { prefetch_bytes(get_row_address(index), row_size_); }
 
   // True if another row needs a larger size class, which `max_row_count` rows would not fill.

@@ -226,10 +226,7 @@ bool EdgeScanner::scan_rows(const EdgeBlock& block, RowSelection& selection, Edg
     }
   }
   for (const TextFilter& filter : text_filters_) {
-    for (const std::uint8_t index : selection.get_indexes()) {
-      const Cell text = block.get_cell(index, filter.column);
-      if (!text.is_null) __builtin_prefetch(reinterpret_cast<const void*>(text.value));
-    }
+    block.prefetch_text(filter.column, selection);
     budget -= 2 * static_cast<WorkBudget>(selection.count);
   }
   const Changes changes = collect_changes(block, position, budget);

@@ -42,7 +42,7 @@ class EdgeScanner {
   bool scan_block(const EdgeBlock& block, EdgeKey& position, WorkBudget& budget,
                   EdgeVisitor visitor);
   EdgeKey find_tail_key(EdgeTree tree) const {
-    return graph_internal::find_tail_key(tree, filters_);
+    return graph_internal::find_tail_key(tree, end_, filters_);
   }
   // The index of the first row of `block` that is above the scan's keys or the epoch's edge ids.
   std::size_t find_end_index(const EdgeBlock& block) const;

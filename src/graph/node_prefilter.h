@@ -1,5 +1,5 @@
 // Applies a NodePrefilter to the records of one hash segment, before a scan orders and visits them.
-// Each step runs over the whole segment, so that the cache misses of its nodes overlap.
+// Each test runs some nodes behind the prefetch of its data, so that cache misses overlap.
 #pragma once
 
 #include <absl/container/inlined_vector.h>
@@ -10,7 +10,7 @@
 
 namespace epochgraph::graph_internal {
 
-// Ownership: the arguments of the constructor outlive it.
+// Ownership: `state` and `prefilter` outlive it.
 class SegmentFilter {
  public:
   SegmentFilter(const Store& store, const EpochState& state, const NodePrefilter& prefilter);
@@ -21,18 +21,20 @@ class SegmentFilter {
  private:
   struct PropertyTest {
     const PropertyFilter* filter;
-    CellRange cells;  // Unless the property is a string.
+    CellRange cells;  // For a string, of its first 8 bytes.
   };
   struct ListTest {
     AdjacencyKey list;
     absl::InlinedVector<CellFilter, 4> filters;
+    absl::InlinedVector<std::size_t, 2> text_columns;
   };
 
-  bool has_matching_properties(const NodeRecord& record) const;
-  bool may_have_edges(const NodeRecord& record, const ListTest& test) const;
+  bool may_match_properties(const NodeRecord& record) const;
+  bool may_have_edges(const NodeRecord& record) const;
+  bool may_have_rows(const EdgeBlock& block, const ListTest& test) const;
 
-  const Store& store_;
   const EpochState& state_;
+  const RowSelection all_rows_{0, kMaxBlockRowCount};
   absl::InlinedVector<PropertyTest, 4> property_tests_;
   absl::InlinedVector<ListTest, 2> list_tests_;
 };

@@ -136,12 +136,11 @@ bool NodeTable::read_segment(Position& position, std::vector<Entry>& entries,
     records[count] = get_record(slot);
     count += slot != 0 ? 1 : 0;
   }
-  for (NodeRecord* record : std::span(records).first(count)) {
-    prefetch_bytes(record, kRecordPrefetchBytes);
-  }
   count = selector(std::span(records).first(count));
+  for (NodeRecord* record : std::span(records).first(count)) __builtin_prefetch(record);
   entries.reserve(count);
   for (NodeRecord* record : std::span(records).first(count)) {
+    prefetch_bytes(record, kRecordPrefetchBytes);
     const Position record_position{compute_hash(record->key), record->key.high};
     if (record_position >= position) entries.push_back({record_position, record});
   }

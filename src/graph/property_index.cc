@@ -78,6 +78,15 @@ std::size_t PropertyIndex::read_keys(const ValueRange& range,
                    entries_.end());
 }
 
+bool PropertyIndex::has_entries(const ValueRange& range, std::size_t count) const {
+  const auto [lowest, highest] = IndexKey::make_bounds(range);
+  for (auto entry = entries_.lower_bound(lowest);
+       count > 0 && entry != entries_.end() && entry->first <= highest; ++entry) {
+    --count;
+  }
+  return count == 0;
+}
+
 std::size_t PropertyIndex::estimate_bytes() const {
   // The nodes of a B-tree are about three quarters full.
   return (entries_.size() * 4 / 3 + retired_.size()) * sizeof(Entries::value_type) +

@@ -39,6 +39,8 @@ class PropertyIndex {
   // their number, which is less than keys.size() only at the end.
   std::size_t read_keys(const ValueRange& range, const std::optional<IndexKey>& last_key,
                         bool is_descending, std::span<IndexKey> keys) const;
+  // True if there are at least `count` keys that a value in `range` can have.
+  bool has_entries(const ValueRange& range, std::size_t count) const;
   // False only if `node` has no entry. Most nodes of a sparse index are rejected in one cached
   // read.
   bool may_contain_node(const NodeKey& node) const { return nodes_.may_contain_key(node.low); }

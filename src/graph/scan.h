@@ -38,7 +38,7 @@ struct ValueRange {
 struct PropertyFilter {
   PropertyId property;
   ValueRange range;
-  bool accepts_null = false;  // Only for an edge property that is not a string.
+  bool accepts_null = false;  // Not for a string, and not in an index scan.
 };
 
 // A list is ordered by (edge id, neighbor). So an edge id equality or an int edge id range is a
@@ -58,11 +58,15 @@ struct EdgeScan {
 struct NodePrefilter {
   struct List {
     AdjacencyKey key;
+    ValueRange edge_id;  // As in EdgeScan.
     std::vector<PropertyFilter> filters;
+    std::vector<PropertyId> text_properties;  // These strings of matching edges are prefetched.
   };
   std::vector<PropertyFilter> properties;  // A node that fails one of these.
   std::vector<List> lists;  // If there are any, a node that has a matching edge in none of them.
 };
+
+enum class IndexOrder : std::uint8_t { kAny, kAscending, kDescending };
 
 // The position of a scan, as a key. It stays exact while later epochs are applied and maintenance
 // runs. A default cursor is at the start; resume with the same epoch and parameters. It is valid on

@@ -36,6 +36,23 @@ const PropertyIndex* find_ready_index(const Store& store, const EpochState& stat
   return is_ready ? &index->second : nullptr;
 }
 
+// A node costs about four times as much through an index as in a scan of its table. If the range
+// has many entries, one hash segment serves as a random sample of the nodes.
+bool is_table_scan_faster(const NodeTable& table, const PropertyIndex& index,
+                          const PropertyFilter& filter, WorkBudget& budget) {
+  constexpr std::size_t kMinEntryCount = 512;
+  if (table.get_size() < kMinEntryCount || !index.has_entries(filter.range, kMinEntryCount))
+    return false;
+  std::vector<NodeTable::Entry> sample;
+  NodeTable::Position position;
+  table.read_segment(position, sample);
+  budget -= kNodeCost * std::ssize(sample);
+  const auto match_count = std::ranges::count_if(sample, [&](const NodeTable::Entry& entry) {
+    return is_in_range(entry.record->get_latest_property(filter.property), filter.range);
+  });
+  return match_count * 4 > std::ssize(sample);
+}
+
 }  // namespace
 
 const NodeKey& NodeView::get_key() const { return record_->key; }
@@ -118,18 +135,22 @@ void Snapshot::scan_nodes(LabelId label, ScanCursor& cursor, WorkBudget& budget,
 }
 
 void Snapshot::scan_index(LabelId label, const PropertyFilter& filter, ScanCursor& cursor,
-                          WorkBudget& budget, NodeVisitor visitor, bool is_descending) const {
+                          WorkBudget& budget, NodeVisitor visitor, IndexOrder order) const {
   GRAPH_CHECK(can_scan_index(label, filter.property, cursor),
               "index of partition {} is not ready at epoch {}", store_->id, state_->epoch);
   const PropertyIndex* index = find_ready_index(*store_, *state_, label, filter.property);
   const bool is_start = cursor.state == ScanCursor::State::kStart;
-  if (index == nullptr || !(is_start || cursor.state == ScanCursor::State::kInIndex)) {
-    return scan_nodes(label, cursor, budget, [&](const NodeView& node) {
+  const NodeTable& table = store_->get_table(NodeRole::kOwned, label);
+  if (index == nullptr || !(is_start || cursor.state == ScanCursor::State::kInIndex) ||
+      (is_start && order == IndexOrder::kAny &&
+       is_table_scan_faster(table, *index, filter, budget))) {
+    const NodePrefilter prefilter{{filter}};
+    const auto visit_match = [&](const NodeView& node) {
       return !is_in_range(node.get_property(filter.property), filter.range) || visitor(node);
-    });
+    };
+    return scan_nodes(label, cursor, budget, visit_match, nullptr, &prefilter);
   }
   // In an index, the cursor is the last visited key.
-  const NodeTable& table = store_->get_table(NodeRole::kOwned, label);
   const auto get_node_key = [&](const IndexKey& key) {
     return NodeKey{key.node_low, key.node_high, label};
   };
@@ -138,7 +159,7 @@ void Snapshot::scan_index(LabelId label, const PropertyFilter& filter, ScanCurso
     std::optional<IndexKey> last_key;
     if (cursor.state == ScanCursor::State::kInIndex)
       last_key = std::bit_cast<IndexKey>(cursor.position);
-    count = index->read_keys(filter.range, last_key, is_descending, batch);
+    count = index->read_keys(filter.range, last_key, order == IndexOrder::kDescending, batch);
     const std::span<const IndexKey> keys = std::span(batch).first(count);
     for (const IndexKey& key : keys) table.prefetch_slot(get_node_key(key));
     for (const IndexKey& key : keys) table.prefetch_record(get_node_key(key));

@@ -98,11 +98,11 @@ class Snapshot {
                   const NodePrefilter* prefilter = nullptr) const;
   // Visits those of them that match `filter`, in no specified order. Exact for any property: it
   // filters a scan of the label if the property has no index, or if the index is being built.
-  // Requires can_scan_index(label, filter.property, cursor). An index is read from its lowest
-  // value, or from its highest if `is_descending`. The filter's far end may be narrowed between
-  // calls.
+  // Requires can_scan_index(label, filter.property, cursor). With IndexOrder::kAny it does the same
+  // if many of the nodes match. The filter's far end may be narrowed between calls.
   void scan_index(LabelId label, const PropertyFilter& filter, ScanCursor& cursor,
-                  WorkBudget& budget, NodeVisitor visitor, bool is_descending = false) const;
+                  WorkBudget& budget, NodeVisitor visitor,
+                  IndexOrder order = IndexOrder::kAny) const;
   // False if `cursor` is inside an index that this replica had not built by this epoch. The caller
   // must then decline the read, so that another replica serves it.
   bool can_scan_index(LabelId label, PropertyId property, const ScanCursor& cursor) const;

@@ -70,8 +70,10 @@ class PlanPrinter {
     }
     lines_.push_back(
         fmt::format("  {:2} => {}", stage.operators.size(), std::visit(format_any, stage.sink)));
-    if (stage.local_next_stage) lines_.back() += ", keeping the best groups";
-    if (stage.grouped_scan) lines_.back() += " of each partition";
+    if (stage.local_next_stage) {
+      lines_.back() +=
+          stage.grouped_scan ? ", completed in each partition" : ", keeping the best groups";
+    }
   }
 
   std::string format_slot(Slot slot) const {

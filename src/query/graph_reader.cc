@@ -50,14 +50,12 @@ void GraphReader::evaluate_bounds(const std::vector<RangePredicate>& ranges,
 }
 
 void GraphReader::apply_sort_bound(const PushedSortKey& key, const AdjacencyAccess& list,
-                                   const Value& bound) {
+                                   const Value& bound, ValueRange& id_range) {
   const FieldAccess& field = list.load_fields[key.load];
-  if (field.kind != Kind::kProperty) return;
-  const auto filter = std::ranges::find(filters_, field.property, &PropertyFilter::property);
-  if (filter != filters_.end()) {
-    narrow_to_sort_bound(filter->range, field.type, key.is_descending, bound);
-  } else if (ValueRange range; narrow_to_sort_bound(range, field.type, key.is_descending, bound)) {
-    filters_.push_back({field.property, range, key.is_descending});  // Null is the greatest value.
+  if (field.kind == Kind::kProperty) {
+    add_sort_bound(filters_, field.property, field.type, key.is_descending, bound);
+  } else if (field.kind == Kind::kId) {
+    narrow_to_sort_bound(id_range, field.type, key.is_descending, bound);
   }
 }
 
@@ -216,21 +214,21 @@ bool GraphReader::expand_edges(const ExpandOperator& expand, const Snapshot& sna
     scan.list = list.key;
     if (!prepare_filters(expand, list)) continue;
     scan.edge_id = edge_id_range_;
-    if (expand.sort_key) apply_sort_bound(*expand.sort_key, list, sort_bound);
+    if (expand.sort_key) apply_sort_bound(*expand.sort_key, list, sort_bound, scan.edge_id);
     scan.filters = filters_;
     prepare_exclusions(expand, scan);
     if (!expanded_list_) expanded_list_ = list.key;
 
     // Values that grow with the edge id, such as times, would each replace the sort bound.
     if (expand.sort_key && expand.sort_key->is_descending &&
-        cursor.scan.state == ScanCursor::State::kStart && !cursor.tail_id &&
-        scan.edge_id.lower.is_null() && scan.edge_id.upper.is_null()) {
+        cursor.scan.state == ScanCursor::State::kStart && !cursor.tail_id) {
       cursor.tail_id = snapshot.find_tail_id(scan);
     }
-    if (cursor.tail_id) {
-      const Scalar tail_id = Scalar::make_int(*cursor.tail_id);
-      scan.edge_id =
-          cursor.is_tail_done ? ValueRange{{}, tail_id, true, false} : ValueRange{tail_id, {}};
+    if (cursor.tail_id && cursor.is_tail_done) {
+      scan.edge_id.upper = Scalar::make_int(*cursor.tail_id);
+      scan.edge_id.includes_upper = false;
+    } else if (cursor.tail_id) {
+      narrow_to_sort_bound(scan.edge_id, ScalarType::kInt, true, Value::make_int(*cursor.tail_id));
     }
     if (!scan_list(expand, list, scan, snapshot, cursor.scan, visitor)) return false;
     if (cursor.tail_id && !std::exchange(cursor.is_tail_done, true)) {
@@ -250,7 +248,7 @@ std::optional<PropertyFilter> GraphReader::prepare_index_filter(const ScanNodesO
   PropertyFilter filter{*property, {}};
   for (std::size_t index = 0; index < scan.ranges.size(); ++index) {
     if (narrow_range(filter.range, properties[property->value].type, scan.ranges[index].comparison,
-                     index_bounds_[index]) == Narrowing::kEmpty) {
+                     index_bounds_[index], index_prefix_end_) == Narrowing::kEmpty) {
       return std::nullopt;
     }
   }
@@ -262,11 +260,14 @@ bool GraphReader::scan_nodes(const ScanNodesOperator& scan, const Snapshot& snap
   const absl::Cleanup forget_node = [&] { visited_node_ = nullptr; };
   bool is_suspended = false;
   int row_count = 0;
+  // An index yields the best rows first, so its first bound is final.
+  const int rows_per_bound =
+      scan.index_property && sort_bound.is_null() ? kRowsPerSortBound / 3 : kRowsPerSortBound;
   const auto visit_node = [&](const NodeView& node) {
     ++context_.node_count;
     frame_[scan.node] = Value::make_node(node.get_key());
     visited_node_ = &node;
-    is_suspended = !visitor(1) || (scan.sort_key && ++row_count == kRowsPerSortBound);
+    is_suspended = !visitor(1) || (scan.sort_key && ++row_count == rows_per_bound);
     prefetched_list_ = std::exchange(expanded_list_, std::nullopt);
     return !is_suspended;
   };
@@ -277,7 +278,7 @@ bool GraphReader::scan_nodes(const ScanNodesOperator& scan, const Snapshot& snap
     const WorkBudget initial_budget = std::max<WorkBudget>(context_.budget, 1);
     WorkBudget budget = initial_budget;
     if (!scan.index_property) {
-      const PreparedPrefilter prefilter(scan.prefilter, context_.get_schema(), label, frame_);
+      const PreparedPrefilter prefilter(scan, context_.get_schema(), label, frame_, sort_bound);
       snapshot.scan_nodes(label, cursor.scan, budget, visit_node, &prefetched_list_,
                           prefilter.get_filter());
     } else if (std::optional<PropertyFilter> filter = prepare_index_filter(scan, label)) {
@@ -286,13 +287,15 @@ bool GraphReader::scan_nodes(const ScanNodesOperator& scan, const Snapshot& snap
                     "this replica has not built the index of {} at epoch {}", *scan.index_property,
                     snapshot.get_epoch());
       }
-      const bool is_descending = scan.sort_key && scan.sort_key->is_descending;
+      IndexOrder order = IndexOrder::kAny;
       if (scan.sort_key) {
+        const bool is_descending = scan.sort_key->is_descending;
+        order = is_descending ? IndexOrder::kDescending : IndexOrder::kAscending;
         const ScalarType type =
             context_.get_schema().get_label(label).properties[filter->property.value].type;
         narrow_to_sort_bound(filter->range, type, is_descending, sort_bound);
       }
-      snapshot.scan_index(label, *filter, cursor.scan, budget, visit_node, is_descending);
+      snapshot.scan_index(label, *filter, cursor.scan, budget, visit_node, order);
     } else {
       continue;
     }

@@ -61,7 +61,8 @@ class GraphReader {
   };
 
   void evaluate_bounds(const std::vector<RangePredicate>& ranges, std::vector<Value>& bounds);
-  void apply_sort_bound(const PushedSortKey& key, const AdjacencyAccess& list, const Value& bound);
+  void apply_sort_bound(const PushedSortKey& key, const AdjacencyAccess& list, const Value& bound,
+                        ValueRange& id_range);
   bool scan_list(const ExpandOperator& expand, const AdjacencyAccess& list, EdgeScan& scan,
                  const Snapshot& snapshot, ScanCursor& cursor, RowVisitor visitor);
   bool prepare_filters(const ExpandOperator& expand, const AdjacencyAccess& list);
@@ -82,6 +83,7 @@ class GraphReader {
   std::optional<AdjacencyKey> expanded_list_;
   std::optional<AdjacencyKey> prefetched_list_;
   std::vector<Value> index_bounds_;
+  Value index_prefix_end_;
   // Of the current expansion. The filters' text points into `bounds_`.
   const AdjacencyAccess* prepared_list_ = nullptr;  // Set if they also serve its next rows.
   std::vector<Value> bounds_;

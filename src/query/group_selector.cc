@@ -10,8 +10,14 @@ constexpr std::size_t kBatchGroupCount = 64;
 void GroupSelector::start(const Stage& stage) {
   stage_ = &stage;
   const Stage& next_stage = context_.plan->stages[*stage.local_next_stage];
-  best_groups_.start(std::get<SortSink>(next_stage.sink), kNoSlot, frame_);
-  next_pipeline_.start(next_stage, &best_groups_);
+  if (const auto* sort = std::get_if<SortSink>(&next_stage.sink)) {
+    next_sink_ = &next_rows_;
+    next_rows_.start(*sort, kNoSlot, frame_);
+  } else {
+    next_sink_ = &next_groups_;
+    next_groups_.start(std::get<GroupSink>(next_stage.sink), kNoSlot);
+  }
+  next_pipeline_.start(next_stage, next_sink_);
   is_batch_complete_ = true;
   selects_batch_.reset();
   is_last_batch_flushed_ = false;
@@ -19,7 +25,7 @@ void GroupSelector::start(const Stage& stage) {
 
 void GroupSelector::clear() {
   next_pipeline_.clear();
-  best_groups_.clear();
+  next_sink_->clear();
 }
 
 bool GroupSelector::run_rows(Pipeline& pipeline, std::string& reply) {
@@ -53,7 +59,7 @@ bool GroupSelector::encode_results(std::string& reply) {
     is_last_batch_flushed_ = true;
     writer.write_byte(kNextStageTag);
   }
-  return best_groups_.encode_partial(writer);
+  return next_sink_->encode_partial(writer);
 }
 
 }  // namespace epochgraph

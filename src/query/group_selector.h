@@ -1,5 +1,5 @@
 // On a storage server, runs a stage's Stage::local_next_stage over the groups that are complete
-// there, so that only the best of them are sent. It applies if the scanned node is a grouping key:
+// there, so that only its partial result is sent. It applies if the scanned node is a grouping key:
 // all rows of a group then stem from one visit of the scan.
 //
 // Whenever the table has a batch of groups, the scan pauses until the rows behind it have finished.
@@ -22,7 +22,8 @@ class GroupSelector {
         frame_(frame),
         groups_(groups),
         next_pipeline_(context, frame, host),
-        best_groups_(context) {}
+        next_rows_(context),
+        next_groups_(context) {}
 
   // Requires stage.grouped_scan, a started table, and the next stage's global slots in the frame.
   void start(const Stage& stage);
@@ -34,7 +35,7 @@ class GroupSelector {
   bool run_rows(Pipeline& pipeline, std::string& reply);
   // As Sink::encode_partial, once the pipeline has no rows.
   bool encode_results(std::string& reply);
-  std::size_t get_byte_count() const { return best_groups_.get_byte_count(); }
+  std::size_t get_byte_count() const { return next_sink_->get_byte_count(); }
 
  private:
   // Returns false if the budget is spent first.
@@ -44,7 +45,9 @@ class GroupSelector {
   Frame& frame_;
   GroupTable& groups_;
   Pipeline next_pipeline_;
-  SortBuffer best_groups_;
+  SortBuffer next_rows_;
+  GroupTable next_groups_;
+  Sink* next_sink_ = &next_rows_;
   const Stage* stage_ = nullptr;
   bool is_batch_complete_ = true;
   std::optional<bool> selects_batch_;  // Set while a batch is being flushed.

@@ -44,7 +44,8 @@ struct FieldLoad {
   std::string name;
 };
 
-// `name` `comparison` `bound`, where the comparison is one of = < <= > >=.
+// `name` `comparison` `bound`, where the comparison is one of = < <= > >=; in a scan of nodes, also
+// STARTS WITH.
 struct RangePredicate {
   std::string name;
   BinaryOperator comparison = BinaryOperator::kEqual;
@@ -102,9 +103,11 @@ struct AdjacencyAccess {
 // What the operators behind a label scan require of a node. All bounds are literals or global
 // slots.
 struct PrefilterPlan {
-  std::vector<RangePredicate> ranges;  // The comparison may also be STARTS WITH.
+  std::vector<RangePredicate> ranges;
   std::vector<AdjacencyAccess> lists;  // Of the next expansion, with its `edge_ranges`.
   std::vector<RangePredicate> edge_ranges;
+  // The node's property that is the scan's sort_key. Without it, that is a load of `lists`.
+  std::optional<std::string> sorted_property;
 };
 
 // Runs on every partition.
@@ -114,7 +117,7 @@ struct ScanNodesOperator {
   // If set, the scan reads this index. It may yield more nodes than `ranges` admit.
   std::optional<std::string> index_property;
   std::vector<RangePredicate> ranges;
-  std::optional<PushedSortKey> sort_key;  // It is `index_property`.
+  std::optional<PushedSortKey> sort_key;  // It is `index_property`, if that is set.
   PrefilterPlan prefilter;
 };
 
@@ -240,8 +243,8 @@ struct Stage {
   // The next stage, if it only selects the best groups of this one. A sub-request that has all rows
   // of this stage runs it too.
   std::optional<std::uint32_t> local_next_stage;
-  // With a local_next_stage: the index of a scan that runs once, and whose node determines a
-  // grouping key. See GroupSelector.
+  // The index of a scan that runs once, and whose node determines a grouping key. Then any next
+  // stage that only filters, sorts or groups is a local_next_stage; see GroupSelector.
   std::optional<std::uint32_t> grouped_scan;
 
   std::uint32_t get_sink_index() const { return static_cast<std::uint32_t>(operators.size()); }

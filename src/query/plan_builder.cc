@@ -60,12 +60,15 @@ SubplanScope PlanBuilder::begin_correlated_subplan(SubplanResult result) {
   plan_.subplans.back().argument_index = add_slot("argument");
   scope.entry.allows_globals = false;
   scope.entry.sources = state_.sources;
+  scope.entry.location = state_.location;
   return scope;
 }
 
 void PlanBuilder::begin_branch(const SubplanScope& scope) {
   state_ = scope.entry;
   begin_stage(true);
+  // A subquery that starts where its row is may finish there; see LocalSubqueries.
+  state_.location = scope.entry.location;
 }
 
 PlanExpression PlanBuilder::end_subplan(const SubplanScope& scope) {

@@ -1,6 +1,6 @@
 // Lets a label scan skip the nodes that the next operators would drop: those that fail a comparison
-// with a constant, and those without an edge that the next expansion could match. The operators
-// stay in the plan, so a prefilter only has to be conservative.
+// with a constant or the sort bound, and those without an edge that the next expansion could match.
+// The operators stay in the plan, so a prefilter only has to be conservative.
 #pragma once
 
 #include <deque>
@@ -16,8 +16,9 @@ void plan_scan_prefilters(const QueryPlan& plan, Stage& stage);
 // The prefilter of one label, for the constants in one frame.
 class PreparedPrefilter {
  public:
-  PreparedPrefilter(const PrefilterPlan& plan, const Schema& schema, LabelId label,
-                    const Frame& frame);
+  // `sort_bound` is Sink::find_sort_bound, or null.
+  PreparedPrefilter(const ScanNodesOperator& scan, const Schema& schema, LabelId label,
+                    const Frame& frame, const Value& sort_bound);
   PreparedPrefilter(const PreparedPrefilter&) = delete;
   PreparedPrefilter& operator=(const PreparedPrefilter&) = delete;
 
@@ -27,9 +28,11 @@ class PreparedPrefilter {
   }
 
  private:
-  void add_range(const RangePredicate& predicate, const FieldAccess& field, const Frame& frame,
-                 std::vector<PropertyFilter>& filters);
+  void add_list(const ScanNodesOperator& scan, const AdjacencyAccess& access,
+                const Value& sort_bound);
+  void add_range(const RangePredicate& predicate, ScalarType type, ValueRange& range);
 
+  const Frame& frame_;
   std::deque<Value> bounds_;  // The filter's text points into these.
   NodePrefilter filter_;
 };

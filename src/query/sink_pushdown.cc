@@ -120,7 +120,9 @@ void mark_sort_keys(const QueryPlan& plan, Stage& stage) {
     const auto* load = std::get_if<LoadNodeOperator>(&entry.action);
     if (scan != nullptr && load != nullptr && load->node == scan->node) {
       const std::optional<PushedSortKey> pushed = match_sort_key(load->loads, key);
-      if (pushed && load->loads[pushed->load].name == scan->index_property) scan->sort_key = pushed;
+      if (pushed &&
+          (!scan->index_property || load->loads[pushed->load].name == scan->index_property))
+        scan->sort_key = pushed;
     }
     scan = std::get_if<ScanNodesOperator>(&entry.action);
   }
@@ -129,6 +131,8 @@ void mark_sort_keys(const QueryPlan& plan, Stage& stage) {
 bool can_run_after_grouping(const QueryPlan& plan, const Stage& stage, const Stage& next) {
   const auto* group = std::get_if<GroupSink>(&stage.sink);
   const auto* sort = std::get_if<SortSink>(&next.sink);
+  const bool needs_all_groups =
+      sort != nullptr ? !sort->keeps_first_rows : std::holds_alternative<GroupSink>(next.sink);
   // The global slots of `next` travel with every request of `stage`, so they must be constants.
   const auto is_constant = [&](Slot slot) {
     return (slot >= plan.first_parameter &&
@@ -137,8 +141,8 @@ bool can_run_after_grouping(const QueryPlan& plan, const Stage& stage, const Sta
              return constant.assignment.slot == slot;
            });
   };
-  return group != nullptr && !group->keys.empty() && sort != nullptr && sort->limit != kNoSlot &&
-         !sort->keeps_first_rows && plan.subplans[stage.subplan].argument_index == kNoSlot &&
+  return group != nullptr && !group->keys.empty() && needs_all_groups &&
+         plan.subplans[stage.subplan].argument_index == kNoSlot &&
          are_operators_independent(next, 0, {}) &&
          std::ranges::all_of(next.global_slots[0], is_constant);
 }
@@ -181,8 +185,11 @@ void push_down_sinks(QueryPlan& plan) {
       mark_sort_keys(plan, stage);
       plan_scan_prefilters(plan, stage);
       if (previous != nullptr && can_run_after_grouping(plan, *previous, stage)) {
-        previous->local_next_stage = index;
         previous->grouped_scan = find_grouped_scan(*previous);
+        const auto* sort = std::get_if<SortSink>(&stage.sink);
+        if (previous->grouped_scan || (sort != nullptr && sort->limit != kNoSlot)) {
+          previous->local_next_stage = index;
+        }
       }
       previous = &stage;
     }

@@ -18,6 +18,7 @@ enum class StartKind : std::uint8_t {
   kKeyList,
   kIndexEquality,
   kIndexList,
+  kIndexPrefix,
   kIndexRange,
   kIndexPresence,
   kScanWithEquality,
@@ -72,6 +73,18 @@ Start find_start(const Schema& schema, const MatchProgress& progress, const Node
       consider({&node, StartKind::kIndexPresence, &test, {variable, test.operands[0].name}});
     }
   }
+  for (const PendingPredicate& pending : progress.predicates) {
+    const Expression& test = *pending.expression;
+    if (test.kind == ExpressionKind::kBinary &&
+        test.binary_operator == BinaryOperator::kStartsWith &&
+        match_property_access(test.operands[0]) == variable && is_invariant(test.operands[1]) &&
+        is_indexed(schema, node, test.operands[0].name)) {
+      consider({&node,
+                StartKind::kIndexPrefix,
+                &test,
+                {variable, test.operands[0].name, test.binary_operator, &test.operands[1]}});
+    }
+  }
   return best;
 }
 
@@ -98,6 +111,10 @@ void add_scan(PlanBuilder& builder, const MatchProgress& progress, const Start& 
          .slots = {element}});
     scan.ranges.push_back(
         {start.comparison.name, BinaryOperator::kEqual, make_slot_reference(element)});
+  }
+  if (start.kind == StartKind::kIndexPrefix) {
+    scan.ranges.push_back({start.comparison.name, BinaryOperator::kStartsWith,
+                           compile_expression(builder, *start.comparison.bound)});
   }
   for (const auto& [predicate, comparison] : progress.list_comparisons(variable)) {
     const bool is_used =

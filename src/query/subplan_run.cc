@@ -81,24 +81,25 @@ void SubplanRun::start_stage() {
   exchange_.start(stage_index, may_stop_early, may_stop_early && sink_ == &output_);
 }
 
-std::unique_ptr<Sink> SubplanRun::create_sort_buffer(const Stage& stage) {
-  auto buffer = std::make_unique<SortBuffer>(context_);
-  buffer->start(std::get<SortSink>(stage.sink), subplan_->argument_index, frame_);
-  return buffer;
+std::unique_ptr<Sink> SubplanRun::create_sink(const Stage& stage) {
+  if (const auto* sort = std::get_if<SortSink>(&stage.sink)) {
+    auto buffer = std::make_unique<SortBuffer>(context_);
+    buffer->start(*sort, subplan_->argument_index, frame_);
+    return buffer;
+  }
+  auto table = std::make_unique<GroupTable>(context_);
+  table->start(std::get<GroupSink>(stage.sink), subplan_->argument_index);
+  return table;
 }
 
 Sink* SubplanRun::start_sink(const Stage& stage) {
-  if (std::holds_alternative<SortSink>(stage.sink)) {
-    return (owned_sink_ = next_sink_ ? std::move(next_sink_) : create_sort_buffer(stage)).get();
+  if (const auto* output = std::get_if<OutputSink>(&stage.sink)) {
+    output_.begin_branch(*output);
+    return &output_;
   }
-  if (const auto* group = std::get_if<GroupSink>(&stage.sink)) {
-    auto table = std::make_unique<GroupTable>(context_);
-    table->start(*group, subplan_->argument_index);
-    if (group->keys.empty()) grouped_argument_count_ = 0;
-    return (owned_sink_ = std::move(table)).get();
-  }
-  output_.begin_branch(std::get<OutputSink>(stage.sink));
-  return &output_;
+  const auto* group = std::get_if<GroupSink>(&stage.sink);
+  if (group != nullptr && group->keys.empty()) grouped_argument_count_ = 0;
+  return (owned_sink_ = next_sink_ ? std::move(next_sink_) : create_sink(stage)).get();
 }
 
 // An aggregation without keys yields a row even for arguments that have no input.
@@ -256,7 +257,7 @@ void SubplanRun::merge_records() {
     } else {
       require_well_formed(tag == kNextStageTag && stage_->grouped_scan.has_value());
       if (!next_sink_) {
-        next_sink_ = create_sort_buffer(context_.plan->stages[*stage_->local_next_stage]);
+        next_sink_ = create_sink(context_.plan->stages[*stage_->local_next_stage]);
       }
       reply_sink_ = next_sink_.get();
     }

@@ -42,7 +42,8 @@ class SubplanRun final : private PipelineHost {
   };
 
   void start_stage();
-  std::unique_ptr<Sink> create_sort_buffer(const Stage& stage);
+  // For a SortSink or a GroupSink.
+  std::unique_ptr<Sink> create_sink(const Stage& stage);
   Sink* start_sink(const Stage& stage);
   void load_arguments(std::size_t index);
   void create_argument_groups();

@@ -28,6 +28,23 @@ Narrowing narrow_range(ValueRange& range, ScalarType type, BinaryOperator compar
   return Narrowing::kExact;
 }
 
+Narrowing narrow_range(ValueRange& range, ScalarType type, BinaryOperator comparison,
+                       const Value& bound, Value& end) {
+  if (comparison != BinaryOperator::kStartsWith)
+    return narrow_range(range, type, comparison, bound);
+  if (type != ScalarType::kString || !bound.is_string()) return Narrowing::kEmpty;
+  narrow_range(range, type, BinaryOperator::kGreaterOrEqual, bound);
+  // The least byte string above all that start with the prefix. It may be invalid UTF-8.
+  const std::string_view prefix = bound.get_string();
+  std::string successor(prefix.substr(0, prefix.find_last_not_of('\xff') + 1));
+  if (!successor.empty()) {
+    ++successor.back();
+    end = Value::make_string(successor);
+    narrow_range(range, type, BinaryOperator::kLess, end);
+  }
+  return Narrowing::kInexact;
+}
+
 bool narrow_to_sort_bound(ValueRange& range, ScalarType type, bool is_descending,
                           const Value& bound) {
   // A stored float is never NaN, which would sort after infinity.
@@ -46,16 +63,19 @@ bool narrow_to_sort_bound(ValueRange& range, ScalarType type, bool is_descending
   return true;
 }
 
+void add_sort_bound(std::vector<PropertyFilter>& filters, PropertyId property, ScalarType type,
+                    bool is_descending, const Value& bound) {
+  const auto filter = std::ranges::find(filters, property, &PropertyFilter::property);
+  if (filter != filters.end()) {
+    narrow_to_sort_bound(filter->range, type, is_descending, bound);
+  } else if (ValueRange range; narrow_to_sort_bound(range, type, is_descending, bound)) {
+    filters.push_back({property, range, is_descending});  // Null is the greatest value.
+  }
+}
+
 ValueRange& find_or_add_range(std::vector<PropertyFilter>& filters, PropertyId property) {
   const auto filter = std::ranges::find(filters, property, &PropertyFilter::property);
   return filter != filters.end() ? filter->range : filters.emplace_back(property).range;
-}
-
-Value make_prefix_end(std::string_view prefix) {
-  std::string end(prefix.substr(0, prefix.find_last_not_of('\xff') + 1));
-  if (end.empty()) return {};
-  ++end.back();
-  return Value::make_string(end);
 }
 
 }  // namespace epochgraph

@@ -19,16 +19,20 @@ enum class Narrowing : std::uint8_t { kExact, kInexact, kEmpty };
 Narrowing narrow_range(ValueRange& range, ScalarType type, BinaryOperator comparison,
                        const Value& bound);
 
+// As narrow_range, and also for STARTS WITH, whose upper end is then stored in `end`.
+Narrowing narrow_range(ValueRange& range, ScalarType type, BinaryOperator comparison,
+                       const Value& bound, Value& end);
+
 // Excludes the values that sort after `bound`. Returns false, and changes nothing, unless the order
 // of `type` in a sort is that of a ValueRange.
 bool narrow_to_sort_bound(ValueRange& range, ScalarType type, bool is_descending,
                           const Value& bound);
 
+// The same for the filter of `property`, which is added if there is none.
+void add_sort_bound(std::vector<PropertyFilter>& filters, PropertyId property, ScalarType type,
+                    bool is_descending, const Value& bound);
+
 // The range of the filter of `property`, which is added if there is none.
 ValueRange& find_or_add_range(std::vector<PropertyFilter>& filters, PropertyId property);
-
-// The least byte string above all that start with `prefix`, or null if there is none. It may be
-// invalid UTF-8, so it serves only as a bound.
-Value make_prefix_end(std::string_view prefix);
 
 }  // namespace epochgraph

@@ -25,7 +25,8 @@ class SinkPushdownTest : public testing::TestWithParam<Layout> {
   SinkPushdownTest() {
     std::mt19937 random(1);
     for (int id = 0; id < kAccountCount; ++id) {
-      graph_.add_account(id, static_cast<int>(random() % 1000), id % 3);
+      graph_.add_account(id, static_cast<int>(random() % 1000), id % 3,
+                         (id * 37 % 4001 - 2000) / 8.0);
       const bool is_null = GetParam().has_null_amounts && id % 2500 == 7;
       graph_.add_transfer(id, 0, is_null ? std::nullopt : std::optional(id / 3));
       graph_.add_transfer(0, id, is_null ? std::nullopt : std::optional<int>(random() % 5000));
@@ -130,6 +131,35 @@ TEST_P(SinkPushdownTest, OnlyTheBestGroupsLeaveAServerThatHasAllRows) {
       "AND rand() < 2", "best groups");
 }
 
+TEST_P(SinkPushdownTest, SortBoundsApplyToEdgeIdsAndLabelScans) {
+  for (const char* order : {"", "DESC"}) {
+    const auto make_text = [&](std::string_view text) {
+      return fmt::format("{} {} LIMIT 5", text, order);
+    };
+    for (const char* filter : {"true", "s.id > 9000", "s.id < 9000"}) {
+      const std::string text = make_text("MATCH (:Account {{id: 0}})-[s]-() WHERE " +
+                                         std::string(filter) + " RETURN s.id{0} AS id ORDER BY id");
+      EXPECT_LT(expect_equivalence(text, " + 0", "bounded").edge_count, kAccountCount / 4U) << text;
+    }
+    for (const char* text :
+         {"MATCH (a:Account) RETURN a.id, a.weight{0} AS key ORDER BY key",
+          "MATCH (a:Account) RETURN a.id, a.tier{0} AS key ORDER BY key",
+          "MATCH (a:Account)-[s]->() RETURN s.id, s.amount{0} AS key ORDER BY key"}) {
+      EXPECT_LT(expect_equivalence(make_text(text), " + 0", "bounded").node_count,
+                kAccountCount / 4U)
+          << text << order;
+    }
+  }
+}
+
+TEST_P(SinkPushdownTest, WideIndexRangesEqualLabelScans) {
+  for (const char* bound : {"10", "500", "800", "990"}) {
+    expect_equivalence(
+        "MATCH (a:Account) WHERE a.tier{0} > " + std::string(bound) + " RETURN count(*), sum(a.id)",
+        " + 0", "IndexScan");
+  }
+}
+
 TEST_P(SinkPushdownTest, MinimumAndMaximumBoundTheScan) {
   for (const char* function : {"min", "max"}) {
     for (const char* pattern : {"<-[s]-()", "-[s]->()", "-[s]-() WHERE s.amount % 7 = 3"}) {
@@ -148,19 +178,26 @@ TEST_P(SinkPushdownTest, GroupsOfAScannedNodeAreSelectedInItsPartition) {
            "WHERE n > 1 RETURN id, n, top ORDER BY top, id LIMIT 5",
            "MATCH (a:Account {{tier: 5}})-[s]-(b) RETURN a.id{0} AS id, s.amount % 2 AS parity, "
            "count(DISTINCT b) AS n ORDER BY n DESC, id, parity LIMIT 5",
+           "MATCH (a:Account)-[s]->() WITH a.id{0} AS id, sum(s.amount) AS total WHERE total > "
+           "1995 "
+           "RETURN id, total",
+           "MATCH (a:Account)-[s]-() WITH a.id{0} AS id, count(s) AS n "
+           "RETURN n, count(*), count(DISTINCT id % 9)",
+           "MATCH (a:Account)-[s]->() WITH a.id{0} AS id, sum(s.amount) AS total WHERE total < 0 "
+           "RETURN count(*), max(total)",
        }) {
-    const QueryCounters counters = expect_equivalence(text, " + 0", "of each partition");
+    const QueryCounters counters = expect_equivalence(text, " + 0", "in each partition");
     EXPECT_LT(counters.reply_bytes, 5000U) << text;
   }
   // Rows that leave their partition make their groups partial.
   expect_equivalence(
       "MATCH (a:Account)-[s]->(b) WHERE s.amount > 9 AND (a.region = 1 OR b.region = 2) "
       "RETURN a.id{0} AS id, count(*) AS n, sum(s.amount) AS total ORDER BY total DESC, id LIMIT 9",
-      " + 0", "of each partition");
+      " + 0", "in each partition");
   expect_equivalence(
       "MATCH (a:Account)-[s]->(b) WHERE a.id % 100 > 0 OR EXISTS {{ (b)-[{{amount: 3}}]->() }} "
       "RETURN a.id{0} AS id, count(*) AS n ORDER BY n, id LIMIT 7000",
-      " + 0", "of each partition");
+      " + 0", "in each partition");
 }
 
 TEST_P(SinkPushdownTest, LabelScansSkipNodesThatFailAComparison) {

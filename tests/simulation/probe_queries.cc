@@ -206,6 +206,7 @@ std::span<const ProbeQuery> get_probe_queries() {
       {"MATCH ()-[:SENT]->(b:Account) RETURN count(*) AS n, b.id AS id "
        "ORDER BY n DESC, id DESC LIMIT 2",
        append_busiest_recipients},
+      {"MATCH (b:Account)<-[:SENT]-() WITH b, count(*) AS n RETURN b.id, sum(n)", append_degrees},
       {"MATCH (a:Account)-[r:USED]->(d) WHERE a.tier > 20 AND r.weight > 50 RETURN a.id, d.id",
        append_heavy_uses},
   };
