@@ -1,5 +1,7 @@
 #include "storage/read_execution.h"
 
+#include <absl/container/inlined_vector.h>
+
 namespace epochgraph::storage {
 
 ReadStatus check_readable(const Replica& replica, Epoch epoch, bool is_epoch_closed) {
@@ -44,10 +46,21 @@ bool ReadExecution::run_slice(std::int64_t work_budget) {
     export_page_ = exporter_->encode_page();
     return true;
   }
-  if (slice_count_ == 1) fragment_.start(read_.request.payload, target_, catalog_);
+  if (slice_count_ == 1) start_fragment();
   const bool is_complete = fragment_.run(work_budget);
   slice_work_ = fragment_.get_slice_work();
   return is_complete;
+}
+
+void ReadExecution::run_first_slices(std::span<const std::unique_ptr<ReadExecution>> executions,
+                                     std::int64_t work_budget) {
+  absl::InlinedVector<FragmentExecution*, FragmentExecution::kMaxBatchSize> fragments;
+  for (const auto& execution : executions) fragments.push_back(&execution->fragment_);
+  FragmentExecution::run_batch(fragments, work_budget);
+  for (const auto& execution : executions) {
+    execution->slice_count_ = 1;
+    execution->slice_work_ = execution->fragment_.get_slice_work();
+  }
 }
 
 void ReadExecution::clear_read() {

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <memory>
+#include <span>
 #include <string>
 #include <vector>
 
@@ -35,6 +36,12 @@ class ReadExecution final : private PartitionProvider {
   void detach_read();
   // Returns true once get_reply() is complete.
   bool run_slice(std::int64_t work_budget);
+  // For a query, the first slice in two steps: start_fragment, then run_first_slices for several
+  // reads together, before anything else runs on the event loop.
+  void start_fragment() { fragment_.start(read_.request.payload, target_, catalog_); }
+  static void run_first_slices(std::span<const std::unique_ptr<ReadExecution>> executions,
+                               std::int64_t work_budget);
+  bool is_fragment_done() const { return fragment_.is_done(); }
   void clear_read();
 
   const AcceptedRead& get_read() const { return read_; }

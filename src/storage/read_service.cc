@@ -23,6 +23,8 @@ constexpr std::size_t kMaxInterleavedReads = 4;
 constexpr Duration kInteractiveLoadTimeout = 100ms;
 constexpr Duration kMaxBackgroundPause = 20ms;
 constexpr std::size_t kMaxIdleExecutions = 16;
+// A larger read has enough rows to overlap its own cache misses.
+constexpr std::size_t kMaxBatchedPayloadBytes = 2048;
 constexpr std::size_t kMaxHeldReads = 8192;
 constexpr std::size_t kMaxHeldBytes = std::size_t{64} << 20;
 constexpr std::size_t kMaxQueuedBytes = std::size_t{128} << 20;
@@ -55,14 +57,43 @@ void ReadService::handle_request(ServerId sender, const ReadRequest& request) {
   const MonotonicTime now = context_.loop.get_time();
   if (request.priority == ReadPriority::kInteractive) last_interactive_read_time_ = now;
   const AcceptedRead read{sender, request, now + std::clamp(request.timeout, 0us, kMaxTimeout)};
-  if (!try_admit_read(read)) hold_read(read);
+  if (request.priority != ReadPriority::kInteractive || request.kind != ReadKind::kQuery ||
+      request.payload.size() > kMaxBatchedPayloadBytes || !backlog_.is_empty()) {
+    if (!try_admit_read(read)) hold_read(read);
+    return;
+  }
+  StoredRead& arrival = arrivals_[arrival_count_++];
+  arrival.read = read;
+  arrival.payload = request.payload;
+  if (arrival_count_ == arrivals_.size()) return admit_arrivals();
+  if (std::exchange(is_admission_scheduled_, true)) return;
+  context_.loop.defer_task([this] {
+    is_admission_scheduled_ = false;
+    admit_arrivals();
+  });
 }
 
-bool ReadService::try_admit_read(const AcceptedRead& read) {
+void ReadService::admit_arrivals() {
+  for (StoredRead& arrival : std::span(arrivals_).first(std::exchange(arrival_count_, 0))) {
+    if (!try_admit_read(arrival.bind_payload(), true)) hold_read(arrival.read);
+  }
+  ReadExecution::run_first_slices(batch_, kSliceBudget);
+  for (ExecutionPtr& execution : batch_) {
+    iteration_work_ += execution->get_slice_work();
+    if (execution->is_fragment_done()) {
+      finish_execution(std::move(execution), ReadStatus::kOk);
+    } else {
+      queue_execution(std::move(execution));
+    }
+  }
+  batch_.clear();
+}
+
+bool ReadService::try_admit_read(const AcceptedRead& read, bool joins_batch) {
   if (is_epoch_pending(read.request)) return false;
   if (iteration_work_ < context_.settings.read_work_per_iteration && backlog_.is_empty()) {
     if (iteration_work_ == 0) context_.loop.defer_task([this] { iteration_work_ = 0; });
-    iteration_work_ += start_read(read);
+    iteration_work_ += start_read(read, joins_batch);
   } else if (backlog_.try_push_read(read)) {
     ++context_.metrics.backlogged_read_count;
     backlog_timer_.start_if_idle({});
@@ -108,7 +139,7 @@ bool ReadService::is_epoch_pending(const ReadRequest& request) const {
          replica->is_serving();
 }
 
-std::int64_t ReadService::start_read(AcceptedRead read) {
+std::int64_t ReadService::start_read(AcceptedRead read, bool joins_batch) {
   ReadRequest& request = read.request;
   const Replica* replica = replica_set_.find_replica(request.partition);
   if (replica == nullptr) {
@@ -150,16 +181,18 @@ std::int64_t ReadService::start_read(AcceptedRead read) {
     send_error(read, started.get_error());
     return work;
   }
-  bool is_complete = false;
-  if (request.priority == ReadPriority::kInteractive) {
-    const std::uint64_t compile_count = plan_cache_.get_compile_count();
-    is_complete = execution->run_slice(kSliceBudget);
+  const std::uint64_t compile_count = plan_cache_.get_compile_count();
+  if (joins_batch) {
+    batch_.emplace_back(std::move(execution))->start_fragment();
+  } else if (request.priority == ReadPriority::kInteractive) {
+    const bool is_complete = execution->run_slice(kSliceBudget);
     work += execution->get_slice_work();
-    if (plan_cache_.get_compile_count() != compile_count) work += kCompileCost;
+    is_complete ? finish_execution(std::move(execution), ReadStatus::kOk)
+                : queue_execution(std::move(execution));
+  } else {
+    queue_execution(std::move(execution));
   }
-  is_complete ? finish_execution(std::move(execution), ReadStatus::kOk)
-              : queue_execution(std::move(execution));
-  return work;
+  return work + (plan_cache_.get_compile_count() != compile_count ? kCompileCost : 0);
 }
 
 bool ReadService::wait_for_plan(const AcceptedRead& read, const CatalogPtr& catalog) {
@@ -297,6 +330,7 @@ std::int64_t ReadService::run_next_slice(std::deque<ExecutionPtr>& queue) {
 }
 
 void ReadService::handle_cancel(ServerId sender, const ReadCancel& cancel) {
+  admit_arrivals();
   if (cancelled_reads_.empty()) context_.loop.defer_task([this] { remove_cancelled_reads(); });
   cancelled_reads_.emplace(sender, cancel.request_id);
 }

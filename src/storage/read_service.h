@@ -4,12 +4,14 @@
 // slices: a process that never sleeps would make its machine's other processes wait for a core.
 // The first slices of one iteration share a work budget. Further reads wait in a ReadBacklog, so
 // that apply and progress reports run every few milliseconds at any rate of reads.
+// Small reads that arrive in one iteration start in batches, whose cache misses overlap.
 // Threads: the event loop's.
 #pragma once
 
 #include <absl/container/flat_hash_set.h>
 #include <absl/functional/any_invocable.h>
 
+#include <array>
 #include <deque>
 #include <memory>
 #include <string>
@@ -45,13 +47,15 @@ class ReadService {
     MonotonicTime release_time;
   };
 
+  void admit_arrivals();
   // Starts the read, or adds it to the backlog. Returns false, without a reply, if it should wait
   // for its epoch.
-  bool try_admit_read(const AcceptedRead& read);
+  bool try_admit_read(const AcceptedRead& read, bool joins_batch = false);
   void run_backlog();
   bool is_epoch_pending(const ReadRequest& request) const;
   // Runs the first slice, or refuses the read. Returns the work. Requires !is_epoch_pending().
-  std::int64_t start_read(AcceptedRead read);
+  // If `joins_batch`, the caller runs that slice, with the others of `batch_`.
+  std::int64_t start_read(AcceptedRead read, bool joins_batch = false);
   // Returns true if the read carries a long text without a plan. It then starts after the
   // compilation.
   bool wait_for_plan(const AcceptedRead& read, const CatalogPtr& catalog);
@@ -73,6 +77,11 @@ class ReadService {
   PlanCache plan_cache_;
   PlanCompiler compiler_{context_.loop, plan_cache_};
   std::vector<ExecutionPtr> idle_executions_;
+
+  std::array<StoredRead, FragmentExecution::kMaxBatchSize> arrivals_;
+  std::size_t arrival_count_ = 0;
+  std::vector<ExecutionPtr> batch_;  // Empty outside admit_arrivals.
+  bool is_admission_scheduled_ = false;
 
   // The work of the reads that have started on arrival in this iteration.
   std::int64_t iteration_work_ = 0;
