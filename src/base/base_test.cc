@@ -26,6 +26,34 @@ const Sample kSample = {Epoch(std::numeric_limits<std::uint64_t>::max()),
                         {{true, -1.5}},
                         {{"a", std::uint16_t{7}}, {"b", 3ms}}};
 
+TEST(Varint, HasTheLeb128BytesAtEveryLength) {
+  for (int bit_count = 0; bit_count <= 64; ++bit_count) {
+    const std::uint64_t mask = bit_count == 0 ? 0 : ~std::uint64_t{0} >> (64 - bit_count);
+    for (const std::uint64_t value : {mask, mask - (mask >> 1), mask & 0xd6e8feb86659fd93}) {
+      std::string expected;
+      for (std::uint64_t rest = value; expected.empty() || rest != 0; rest >>= 7) {
+        expected.push_back(static_cast<char>((rest & 0x7f) | (rest >= 0x80 ? 0x80 : 0)));
+      }
+      std::string bytes;
+      ByteWriter(bytes).write_varint(value);
+      EXPECT_EQ(bytes, expected);
+      // Decoding near the end of the input takes another path.
+      for (const std::size_t padding_size : {0, 10}) {
+        const std::string input = bytes + std::string(padding_size, '\xff');
+        ByteReader reader(input);
+        EXPECT_EQ(reader.read_varint(), value);
+        EXPECT_EQ(reader.get_remaining().size(), padding_size);
+      }
+    }
+  }
+  for (const std::size_t size : {9, 10, 11}) {
+    const std::string unterminated(size, '\x80');
+    ByteReader reader(unterminated);
+    EXPECT_EQ(reader.read_varint(), 0);
+    EXPECT_FALSE(reader.is_ok());
+  }
+}
+
 TEST(CodecTest, DecodesWhatItEncodes) {
   EXPECT_EQ(*decode_from_string<Sample>(encode_to_string(kSample)), kSample);
 }

@@ -27,9 +27,21 @@ inline const unsigned char* get_unsigned_data(std::string_view bytes) {
 }
 
 inline constexpr std::size_t kMaxVarintBytes = 10;
+// The continuation bits of 8 bytes.
+inline constexpr std::uint64_t kVarintFlags = 0x8080808080808080;
 
 // `output` has room for kMaxVarintBytes. Returns the end of the encoding.
 inline char* encode_varint(std::uint64_t value, char* output) {
+  if (value >> 56 != 0) {
+    // Hashed ids are this long. Their first 8 bytes are computed at once.
+    std::uint64_t word = (value & 0xfffffff) | (value << 4 & 0x0fffffff00000000);
+    word = (word & 0x00003fff00003fff) | (word << 2 & 0x3fff00003fff0000);
+    word = (word & 0x007f007f007f007f) | (word << 1 & 0x7f007f007f007f00) | kVarintFlags;
+    std::memcpy(output, &word, sizeof(word));
+    output[8] = static_cast<char>(value >> 56);
+    output[9] = 1;
+    return output + 9 + (value >> 63);
+  }
   for (; value >= 0x80; value >>= 7) *output++ = static_cast<char>(value | 0x80);
   *output++ = static_cast<char>(value);
   return output;
@@ -104,8 +116,34 @@ class ByteReader {
 
   std::uint64_t read_varint() {
     if (!input_.empty() && static_cast<std::uint8_t>(input_[0]) < 0x80) return read_byte();
+    return read_long_varint();
+  }
+  std::int64_t read_signed_varint() { return decode_zigzag(read_varint()); }
+  std::string_view read_string() { return read_raw(read_varint()); }
+
+ private:
+  std::uint64_t read_long_varint() {
     std::uint64_t value = 0;
-    for (std::size_t index = 0; index < std::min(input_.size(), kMaxVarintBytes); ++index) {
+    if (input_.size() >= kMaxVarintBytes) {
+      // No branch depends on the length, except for whether it exceeds 8 bytes.
+      std::memcpy(&value, input_.data(), sizeof(value));
+      const std::uint64_t end_flags = ~value & kVarintFlags;
+      value &= (end_flags - 1) ^ end_flags;
+      value = (value & 0x007f007f007f007f) | (value >> 1 & 0x3f803f803f803f80);
+      value = (value & 0x00003fff00003fff) | (value >> 2 & 0x0fffc0000fffc000);
+      value = (value & 0xfffffff) | (value >> 4 & 0x00fffffff0000000);
+      if (end_flags != 0) {
+        input_.remove_prefix(static_cast<std::size_t>(std::countr_zero(end_flags)) / 8 + 1);
+        return value;
+      }
+      const std::uint64_t ninth = static_cast<std::uint8_t>(input_[8]);
+      const std::uint64_t tenth = static_cast<std::uint8_t>(input_[9]) * (ninth >> 7);
+      input_.remove_prefix(9 + (ninth >> 7));
+      if (tenth < 0x80) return value | (ninth & 0x7f) << 56 | tenth << 63;
+      mark_failed();
+      return 0;
+    }
+    for (std::size_t index = 0; index < input_.size(); ++index) {
       const auto byte = static_cast<std::uint8_t>(input_[index]);
       value |= static_cast<std::uint64_t>(byte & 0x7f) << (7 * index);
       if (byte >= 0x80) continue;
@@ -115,10 +153,7 @@ class ByteReader {
     mark_failed();
     return 0;
   }
-  std::int64_t read_signed_varint() { return decode_zigzag(read_varint()); }
-  std::string_view read_string() { return read_raw(read_varint()); }
 
- private:
   std::string_view input_;
   bool has_failed_ = false;
 };

@@ -111,13 +111,6 @@ std::optional<std::partial_ordering> compare_lists(std::span<const Value> left,
   return left.size() <=> right.size();
 }
 
-std::uint64_t combine_hashes(std::uint64_t seed, std::uint64_t word) {
-  const auto product =
-      static_cast<unsigned __int128>(std::rotl(seed, 23) ^ word ^ 0xa0761d6478bd642f) *
-      kGoldenRatioBits;
-  return static_cast<std::uint64_t>(product) ^ static_cast<std::uint64_t>(product >> 64);
-}
-
 std::uint64_t hash_text(std::string_view text) { return XXH3_64bits(text.data(), text.size()); }
 
 }  // namespace
@@ -183,15 +176,14 @@ int compare_for_ordering(const Value& left, const Value& right) {
   }
 }
 
-std::uint64_t hash_value(const Value& value) {
+std::uint64_t hash_other_value(const Value& value) {
   auto hash = static_cast<std::uint64_t>(value.get_type());
   switch (value.get_type()) {
-    case ValueType::kNode:
-      return value.get_node_key().get_hash();
     case ValueType::kString:
       return hash_text(value.get_string());
+    case ValueType::kNode:
     case ValueType::kInt:
-      return combine_hashes(hash, value.get_int());
+      return hash_value(value);
     case ValueType::kDateTime:
       return combine_hashes(hash, value.get_datetime());
     case ValueType::kBool:

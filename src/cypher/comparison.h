@@ -2,6 +2,7 @@
 // equivalence.
 #pragma once
 
+#include <bit>
 #include <compare>
 #include <cstdint>
 #include <optional>
@@ -27,8 +28,21 @@ inline bool are_equivalent(const Value& left, const Value& right) {
   return !(left.is_int() && right.is_int()) && compare_for_ordering(left, right) == 0;
 }
 
+inline std::uint64_t combine_hashes(std::uint64_t seed, std::uint64_t word) {
+  const auto product =
+      static_cast<unsigned __int128>(std::rotl(seed, 23) ^ word ^ 0xa0761d6478bd642f) *
+      kGoldenRatioBits;
+  return static_cast<std::uint64_t>(product) ^ static_cast<std::uint64_t>(product >> 64);
+}
+// The part of hash_value that is not inline.
+std::uint64_t hash_other_value(const Value& value);
+
 // Equal for equivalent values, and the same in every process.
-std::uint64_t hash_value(const Value& value);
+inline std::uint64_t hash_value(const Value& value) {
+  if (value.is_node()) return value.get_node_key().get_hash();
+  if (!value.is_int()) return hash_other_value(value);
+  return combine_hashes(static_cast<std::uint64_t>(ValueType::kInt), value.get_int());
+}
 
 // Hash table functors for a Value or a row of values.
 struct ValueHash {

@@ -172,9 +172,8 @@ Value Value::make_object(ValueType type, Payload payload, const Footprint& footp
   return {std::bit_cast<std::uint64_t>(object), make_tail(type) | kHeapBit};
 }
 
-void Value::destroy_object() noexcept {
-  HeapObject* object = get_object();
-  switch (get_type()) {
+void Value::destroy_object(HeapObject* object, ValueType type) noexcept {
+  switch (type) {
     case ValueType::kString:
       return ::operator delete(object);
     case ValueType::kDuration:
@@ -266,6 +265,7 @@ void Value::encode(ByteWriter& writer) const {
   switch (get_type()) {
     case ValueType::kNull:
     case ValueType::kInt:
+    case ValueType::kDateTime:
       return;
     case ValueType::kBool:
       return encode_value(writer, get_bool());
@@ -273,9 +273,6 @@ void Value::encode(ByteWriter& writer) const {
       return writer.write_fixed(get_float());
     case ValueType::kString:
       return writer.write_string(get_string());
-    case ValueType::kDateTime:
-      writer.write_signed_varint(get_datetime());
-      return writer.write_signed_varint(get_offset_seconds());
     case ValueType::kDuration:
       return encode_value(writer, get_duration());
     case ValueType::kNode:
@@ -293,9 +290,9 @@ void Value::encode(ByteWriter& writer) const {
 void Value::decode_any_type(ByteReader& reader) {
   const std::string_view input = reader.get_remaining();
   const auto type = input.empty() ? ValueType::kMap : static_cast<ValueType>(input[0]);
-  if (type == ValueType::kInt || type == ValueType::kNull) {
+  if (type == ValueType::kInt) {
     reader.read_byte();
-    *this = type == ValueType::kInt ? make_int(reader.read_signed_varint()) : Value();
+    *this = make_int(reader.read_signed_varint());
     return;
   }
   try {

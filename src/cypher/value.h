@@ -69,7 +69,9 @@ class Value {
     return *this;
   }
   ~Value() {
-    if (is_on_heap() && --get_object()->reference_count == 0) destroy_object();
+    if (is_on_heap() && --get_object()->reference_count == 0) [[unlikely]] {
+      destroy_object(get_object(), get_type());
+    }
   }
 
   static Value make_bool(bool value) { return {value ? 1U : 0U, make_tail(ValueType::kBool)}; }
@@ -169,6 +171,11 @@ class Value {
   void encode(ByteWriter& writer) const;
   void decode(ByteReader& reader) {
     const std::string_view input = reader.get_remaining();
+    if (input.starts_with(static_cast<char>(ValueType::kNull))) {
+      reader.read_byte();
+      *this = {};
+      return;
+    }
     if (input.size() < kNodeWireBytes || input[0] != static_cast<char>(ValueType::kNode)) {
       return decode_any_type(reader);
     }
@@ -177,13 +184,17 @@ class Value {
     key.decode(key_reader);
     *this = make_node(key);
   }
-  // Encodes a null, an integer or a node reference, the most common values of a row, into at most
-  // kMaxSimpleWireBytes, and returns their end. Returns nullptr for any other value.
+  // Encodes a null, an integer, a datetime or a node reference, the most common values of a row,
+  // into at most kMaxSimpleWireBytes, and returns their end. Returns nullptr for any other value.
   static constexpr std::size_t kMaxSimpleWireBytes = 17;
   char* encode_simple_value(char* output) const {
     *output = static_cast<char>(tail_ >> 56);
     if (is_null()) return output + 1;
     if (is_int()) return encode_varint(encode_zigzag(get_int()), output + 1);
+    if (is_datetime()) {
+      return encode_varint(encode_zigzag(get_offset_seconds()),
+                           encode_varint(encode_zigzag(get_datetime()), output + 1));
+    }
     if (!is_node() || is_on_heap()) return nullptr;
     std::memcpy(output + 1, &word_, sizeof(word_));  // As NodeKey::encode.
     std::memcpy(output + 1 + sizeof(word_), &tail_, sizeof(tail_));
@@ -222,7 +233,8 @@ class Value {
   const Payload& get_payload() const {
     return static_cast<const TypedObject<Payload>*>(get_object())->payload;
   }
-  void destroy_object() noexcept;
+  // Static, so that a temporary Value needs no address and can stay in registers.
+  static void destroy_object(HeapObject* object, ValueType type) noexcept;
   void decode_any_type(ByteReader& reader);
 
   // Byte 15 is the type and kHeapBit. An inline string is bytes 0-13, with its length in byte 14.

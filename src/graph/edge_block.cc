@@ -379,15 +379,18 @@ void EdgeBlock::filter_rows(const CellFilter& filter, RowSelection& selection) c
   if (accepts_all_codes && (!has_nulls || filter.accepts_null)) return;
   const char* first_row = get_row_address(0);
   const std::size_t row_size = row_size_;
-  std::size_t count = 0;
-  for (const std::uint8_t index : selection.get_indexes()) {
-    const char* row = first_row + index * row_size;
-    bool is_accepted = static_cast<std::uint64_t>(descriptor.read_value(row)) - min <= span;
-    if (has_nulls && descriptor.is_null(row)) is_accepted = filter.accepts_null;
-    selection.indexes[count] = index;
-    count += is_accepted ? 1 : 0;
-  }
-  selection.count = count;
+  const char* first_field = first_row + descriptor.bit_offset / 8;
+  const std::uint64_t shift = descriptor.bit_offset % 8;
+  const std::uint64_t mask = descriptor.get_mask();
+  const auto is_in_range = [=](std::size_t index) {
+    std::uint64_t word = 0;
+    std::memcpy(&word, first_field + index * row_size, sizeof(word));
+    return (word >> shift & mask) + base_offset <= span;
+  };
+  if (!has_nulls) return selection.keep_rows(is_in_range);
+  selection.keep_rows([=, accepts_null = filter.accepts_null](std::size_t index) {
+    return descriptor.is_null(first_row + index * row_size) ? accepts_null : is_in_range(index);
+  });
 }
 
 CellRange EdgeBlock::compute_range(std::size_t column) const {

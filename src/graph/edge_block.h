@@ -11,6 +11,7 @@
 #include <array>
 #include <cstdint>
 #include <cstring>
+#include <numeric>
 #include <span>
 #include <string>
 #include <vector>
@@ -74,11 +75,25 @@ struct UndoChain {
 // Increasing row indexes of one block.
 struct RowSelection {
   RowSelection(std::size_t begin, std::size_t end) : count(end - begin) {
-    for (std::size_t index = 0; index < count; ++index) {
-      indexes[index] = static_cast<std::uint8_t>(begin + index);
-    }
+    // A copy of constant size has no branch to mispredict.
+    static constexpr auto kIndexes = [] {
+      std::array<std::uint8_t, 2 * kMaxBlockRowCount> all{};
+      std::iota(all.begin(), all.begin() + kMaxBlockRowCount, std::uint8_t{0});
+      return all;
+    }();
+    std::memcpy(indexes.data(), kIndexes.data() + begin, indexes.size());
   }
   std::span<const std::uint8_t> get_indexes() const { return {indexes.data(), count}; }
+  template <typename Predicate>
+  void keep_rows(Predicate is_accepted) {
+    std::size_t kept_count = 0;
+    for (const std::uint8_t index : get_indexes()) {
+      const bool is_kept = is_accepted(index);
+      indexes[kept_count] = index;
+      kept_count += is_kept ? 1 : 0;
+    }
+    count = kept_count;
+  }
 
   std::size_t count;
   std::array<std::uint8_t, kMaxBlockRowCount> indexes;

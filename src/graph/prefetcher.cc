@@ -1,5 +1,7 @@
 #include "graph/prefetcher.h"
 
+#include "graph/edge_branch.h"
+
 namespace epochgraph::graph_internal {
 namespace {
 
@@ -9,11 +11,11 @@ using Stage = PrefetchTarget::Stage;
 constexpr std::size_t kMaxScanPrefetchBytes = 1024;
 
 void prefetch_tree(EdgeTree tree, PrefetchTarget& target) {
-  target.edge ? tree.prefetch_root() : tree.prefetch_root(kMaxScanPrefetchBytes);
+  tree.prefetch_root();
   target.stage = tree.is_branch() ? Stage::kChildren : Stage::kDone;
   if (tree.is_branch()) {
     target.branch = tree.get_branch();
-  } else if (target.edge) {
+  } else {
     Arena::prefetch_slab(tree.get_address());  // A write may move the block.
   }
 }
@@ -41,22 +43,38 @@ void advance_prefetch(PrefetchTarget& target) {
     }
     case Stage::kChildren:
       prefetch_children(*target.branch);
-      target.stage = target.edge ? Stage::kChild : Stage::kDone;
+      target.stage = Stage::kChild;
       return;
     case Stage::kChild:
-      return prefetch_tree(prefetch_child(*target.branch, *target.edge), target);
+      return prefetch_tree(prefetch_child(*target.branch, target.edge), target);
     case Stage::kDone:
       return;
   }
 }
 
-void prefetch_targets(std::span<PrefetchTarget> targets) {
-  for (bool is_done = false; !is_done;) {
-    is_done = true;
-    for (PrefetchTarget& target : targets) {
-      advance_prefetch(target);
-      is_done &= target.stage == Stage::kDone;
-    }
+void prefetch_scans(std::span<const ScanTarget> targets) {
+  for (const ScanTarget& target : targets) target.table->prefetch_directory(target.key->node);
+  for (const ScanTarget& target : targets) target.table->prefetch_slot(target.key->node);
+  for (const ScanTarget& target : targets) target.table->prefetch_record(target.key->node);
+
+  absl::InlinedVector<std::pair<const EdgeBranch*, bool>, 16> branches;
+  for (const auto& [table, key] : targets) {
+    const NodeRecord* record = key->list ? table->find_record(key->node) : nullptr;
+    const AdjacencyList* list = record != nullptr ? record->find_list(*key->list) : nullptr;
+    if (list == nullptr) continue;
+    list->tree.prefetch_root(kMaxScanPrefetchBytes);
+    if (list->tree.is_branch()) branches.emplace_back(list->tree.get_branch(), key->has_filters);
+  }
+  for (const auto& [branch, has_filters] : branches) {
+    prefetch_children(*branch);
+    if (!has_filters) continue;
+    prefetch_bytes(branch->ranges.data(),
+                   std::min(branch->ranges.size() * sizeof(CellRange), kMaxScanPrefetchBytes));
+  }
+  // A filter that skips blocks is most often a recent time window.
+  for (const auto& [branch, has_filters] : branches) {
+    (has_filters ? branch->children.back() : branch->children.front())
+        .tree.prefetch_root(kMaxScanPrefetchBytes);
   }
 }
 

@@ -6,10 +6,12 @@
 #include <optional>
 #include <span>
 
+#include "graph/snapshot.h"
 #include "graph/store.h"
 
 namespace epochgraph::graph_internal {
 
+// The node, and the edge in it, that a record will change.
 // It refers to no node record and reads no block, so it stays valid while records are applied.
 // Maintenance invalidates it, because it frees branches.
 struct PrefetchTarget {
@@ -19,14 +21,19 @@ struct PrefetchTarget {
   const NodeTable* table = nullptr;
   NodeKey node;
   std::optional<AdjacencyKey> list;
-  std::optional<EdgeKey> edge;  // Selects the block of a tree.
+  EdgeKey edge;  // Selects the block of `list`.
   Stage stage = Stage::kDirectory;
   EdgeBranch* branch = nullptr;
 };
 
 // Reads what the previous call prefetched, and prefetches the next link.
 void advance_prefetch(PrefetchTarget& target);
-// Advances all targets until they are done.
-void prefetch_targets(std::span<PrefetchTarget> targets);
+
+struct ScanTarget {
+  const NodeTable* table;
+  const PrefetchKey* key;
+};
+// Prefetches all links of all targets.
+void prefetch_scans(std::span<const ScanTarget> targets);
 
 }  // namespace epochgraph::graph_internal

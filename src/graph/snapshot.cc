@@ -1,7 +1,5 @@
 #include "graph/snapshot.h"
 
-#include <absl/container/inlined_vector.h>
-
 #include <bit>
 #include <vector>
 
@@ -23,6 +21,7 @@ constexpr WorkBudget kScannedNodeCost = 5;
 constexpr std::size_t kNodeLookahead = 8;
 constexpr std::size_t kListPrefetchBytes = 192;
 constexpr std::size_t kIndexBatchSize = 16;
+constexpr std::size_t kPrefetchBatchSize = 48;
 
 NodeRole get_edge_role(const Store& store, const NodeKey& key) {
   return store.is_owner(key) ? NodeRole::kOwned : NodeRole::kFragment;
@@ -225,14 +224,13 @@ std::uint64_t Snapshot::estimate_degree(const NodeKey& key, const AdjacencyKey& 
 }
 
 void Snapshot::prefetch_keys(std::span<const PrefetchKey> keys) {
-  absl::InlinedVector<PrefetchTarget, 32> targets;
+  std::array<ScanTarget, kPrefetchBatchSize> targets;
+  std::size_t count = 0;
   for (const PrefetchKey& key : keys) {
     const Store& store = *key.snapshot->store_;
-    targets.push_back(
-        {&store.get_table(get_edge_role(store, key.node), key.node.label), key.node, key.list});
-    if (targets.size() == targets.capacity() || &key == &keys.back()) {
-      prefetch_targets(targets);
-      targets.clear();
+    targets[count++] = {&store.get_table(get_edge_role(store, key.node), key.node.label), &key};
+    if (count == targets.size() || &key == &keys.back()) {
+      prefetch_scans(std::span(targets).first(std::exchange(count, 0)));
     }
   }
 }

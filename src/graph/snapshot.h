@@ -29,6 +29,7 @@ struct PrefetchKey {
   const Snapshot* snapshot = nullptr;
   NodeKey node;
   std::optional<AdjacencyKey> list;  // If set, its first edges are loaded too.
+  bool has_filters = false;          // The list's scan has property filters.
 };
 
 class NodeView {

@@ -198,7 +198,9 @@ bool GraphReader::expand_edges(const ExpandOperator& expand, const Snapshot& sna
                                RowVisitor visitor) {
   is_expanding_ = true;
   const absl::Cleanup end_expansion = [&] { is_expanding_ = false; };
-  EdgeScan scan{.node = frame_[expand.source].get_node_key()};
+  EdgeScan& scan = edge_scan_;
+  scan.node = frame_[expand.source].get_node_key();
+  scan.neighbor.reset();
   if (expand.is_target_bound) {
     if (!frame_[expand.target].is_node()) return true;
     scan.neighbor = frame_[expand.target].get_node_key();

@@ -86,6 +86,7 @@ class GraphReader {
   Value index_prefix_end_;
   // Of the current expansion. The filters' text points into `bounds_`.
   const AdjacencyAccess* prepared_list_ = nullptr;  // Set if they also serve its next rows.
+  EdgeScan edge_scan_;  // Initializing a new one would cost as much as a short scan.
   std::vector<Value> bounds_;
   ValueRange edge_id_range_;
   std::vector<PropertyFilter> filters_;

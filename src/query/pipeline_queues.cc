@@ -158,13 +158,15 @@ void Pipeline::append_prefetch_keys(OperatorState& state, std::vector<PrefetchKe
   const std::vector<Slot>& slots = stage_->row_slots[state.operator_index];
   const auto column = static_cast<std::size_t>(std::ranges::find(slots, source) - slots.begin());
   const std::optional<AdjacencyKey> list = find_first_list(action);
+  const auto* expand = std::get_if<ExpandOperator>(&action);
+  const bool has_filters = expand != nullptr && !expand->ranges.empty();
   const std::size_t row_count = state.queue.get_row_count();
   state.prefetched_count = std::min(row_count, kPrefetchCount);
   for (std::size_t position = 0; position < state.prefetched_count; ++position) {
     const std::span<const Value> row = state.queue.get_row(row_count - 1 - position);
     const bool is_global = column == slots.size();  // All rows read the same node.
     keys.push_back({context_.partitions->find_snapshot(get_partition(row)),
-                    (is_global ? frame_[source] : row[column]).get_node_key(), list});
+                    (is_global ? frame_[source] : row[column]).get_node_key(), list, has_filters});
     if (is_global) break;
   }
 }
