@@ -1,3 +1,4 @@
+// The margin that a gateway leaves between its own deadline and the client's.
 #pragma once
 
 #include <algorithm>

@@ -126,7 +126,6 @@ PartitionStatistics Partition::get_statistics() const {
   PartitionStatistics statistics{
       .node_count = store.count_nodes(std::array{NodeRole::kOwned}),
       .half_edge_count = store.row_count,
-      .remote_node_count = store.count_nodes(std::array{NodeRole::kRemote, NodeRole::kFragment}),
       .tombstone_count = store.tombstones.get_size(),
       .applied_record_count = components_->applier.get_record_count(),
       .graph_bytes = store.arena.get_reserved_bytes(),

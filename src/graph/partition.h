@@ -26,7 +26,6 @@ namespace epochgraph {
 struct PartitionStatistics {
   std::uint64_t node_count = 0;
   std::uint64_t half_edge_count = 0;
-  std::uint64_t remote_node_count = 0;  // Nodes with replicated properties or a fragment here.
   std::uint64_t tombstone_count = 0;
   std::uint64_t applied_record_count = 0;  // Since this object was created.
   std::uint64_t graph_bytes = 0;           // Reserved for nodes and edges, free space included.

@@ -1,3 +1,4 @@
+// Limits and identity of the Bolt server of one gateway.
 #pragma once
 
 #include <cstdint>

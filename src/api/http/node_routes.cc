@@ -74,13 +74,8 @@ void submit_change(Gateway& gateway, Command command, Duration timeout, HttpResp
 }
 
 void handle_get_nodes(Gateway& gateway, RouteCall& call, HttpResponder responder) {
-  const Result<Duration> timeout = parse_timeout_parameter(call.request, kDefaultLookupTimeout);
-  if (!timeout) return responder.send_error(timeout.get_error());
-  gateway.fetch_catalog(*timeout,
-                        [responder = std::move(responder)](Result<CatalogPtr> catalog) mutable {
-                          if (!catalog) return responder.send_error(catalog.get_error());
-                          responder.send_json(format_nodes((*catalog)->topology));
-                        });
+  send_catalog_json(gateway, call, std::move(responder),
+                    [](const Catalog& catalog) { return format_nodes(catalog.topology); });
 }
 
 void handle_put_node(Gateway& gateway, RouteCall& call, HttpResponder responder) {

@@ -21,6 +21,18 @@ inline auto make_epoch_callback(HttpResponder responder) {
   };
 }
 
+// Replies with a part of the current catalog.
+inline void send_catalog_json(Gateway& gateway, const RouteCall& call, HttpResponder responder,
+                              std::string (*format_json)(const Catalog&)) {
+  const Result<Duration> timeout = parse_timeout_parameter(call.request, kDefaultLookupTimeout);
+  if (!timeout) return responder.send_error(timeout.get_error());
+  gateway.fetch_catalog(*timeout, [format_json, responder = std::move(responder)](
+                                      const Result<CatalogPtr>& catalog) mutable {
+    if (!catalog) return responder.send_error(catalog.get_error());
+    responder.send_json(format_json(**catalog));
+  });
+}
+
 void add_query_routes(Router& router, Gateway& gateway);
 void add_stream_routes(Router& router, Gateway& gateway);
 void add_schema_routes(Router& router, Gateway& gateway);

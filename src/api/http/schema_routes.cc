@@ -14,13 +14,8 @@ void handle_put_schema(Gateway& gateway, RouteCall& call, HttpResponder responde
 }
 
 void handle_get_schema(Gateway& gateway, RouteCall& call, HttpResponder responder) {
-  const Result<Duration> timeout = parse_timeout_parameter(call.request, kDefaultLookupTimeout);
-  if (!timeout) return responder.send_error(timeout.get_error());
-  gateway.fetch_catalog(*timeout,
-                        [responder = std::move(responder)](Result<CatalogPtr> catalog) mutable {
-                          if (!catalog) return responder.send_error(catalog.get_error());
-                          responder.send_json(format_schema_json((*catalog)->schema));
-                        });
+  send_catalog_json(gateway, call, std::move(responder),
+                    [](const Catalog& catalog) { return format_schema_json(catalog.schema); });
 }
 
 }  // namespace
