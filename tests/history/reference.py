@@ -123,6 +123,15 @@ class ReferenceGraph:
                 return [[count, total]] if template == "bulk_in" else [[total + 50000]]
             case "bulk_top":
                 return [[seq] for seq in range(bulk_seq, max(0, bulk_seq - 3), -1)]
+            case "bulk_max":
+                return [[bulk_seq or None]]
+            case "bulk_window":
+                lower_bound = max(0, params["bulk_seq"] - 100, bulk_seq - CELL_COUNT)
+                return [[max(0, min(params["bulk_seq"], bulk_seq) - lower_bound)]]
+            case "ranked_lessors":
+                lessors = [node for node in items if list_edges(self.outgoing, node, "LEASE")]
+                ranks = [self.nodes[node].get("rank") for node in lessors]
+                return [[sum(rank is not None and rank >= params["value"] for rank in ranks)]]
             case "bulk_out":
                 seq = bulk_seq - (bulk_seq - params["value"]) % CELL_COUNT
                 return [[seq]] if seq > 0 else []

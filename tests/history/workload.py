@@ -54,6 +54,10 @@ QUERIES = {
     "bulk_in": "MATCH (:Hub {id: 2})<-[w:WRITE]-() RETURN count(w), sum(w.value)",
     "bulk_out": "MATCH (:Cell {id: $value})-[w:WRITE]->() RETURN w.value",
     "bulk_top": "MATCH (:Hub {id: 2})<-[w:WRITE]-() RETURN w.value AS v ORDER BY v DESC LIMIT 3",
+    "bulk_max": "MATCH (:Hub {id: 2})<-[w:WRITE]-() RETURN max(w.value)",
+    "bulk_window": "MATCH (:Hub {id: 2})<-[w:WRITE]-() "
+    "WHERE w.value > $bulk_seq - 100 AND w.value <= $bulk_seq RETURN count(w)",
+    "ranked_lessors": "MATCH (a:Item)-[:LEASE]->() WHERE a.rank >= $value RETURN count(DISTINCT a)",
     "top_sources": "MATCH (a:Item)-[:LINK]->() RETURN a.id AS id, count(*) AS n "
     "ORDER BY n DESC, id LIMIT 3",
     "top_marks": "MATCH (a:Item) WHERE a.mark >= $value RETURN a.mark AS mark, a.id AS id "
@@ -124,7 +128,7 @@ def format_bulk_events(first_seq: int, last_seq: int) -> str:
 def generate_statement(generator: random.Random, positions: dict) -> dict:
     stream = generator.choice(HTTP_STREAMS + KAFKA_STREAMS)
     item_id = choose_item(generator, stream, positions.get(stream, 0))[1]
-    params = {"id": item_id, "value": generator.randrange(8)}
+    params = {"id": item_id, "value": generator.randrange(8), "bulk_seq": positions.get("bulk", 0)}
     return {"template": generator.choice(list(QUERIES)), "params": params}
 
 

@@ -1,0 +1,1 @@
+"""Compares the answers of two builds on the same random graph."""
