@@ -199,6 +199,31 @@ void AggregateState::add_value(const Value& value, const Value& percentile) {
   keeps_values() ? keep_value(value) : fold_value(value);
 }
 
+void AggregateState::add_scalars(ScalarType type, std::span<const std::int64_t> values) {
+  if (values.empty()) return;
+  const bool is_sum = !is_distinct_ && (function_ == kSum || function_ == kAvg);
+  if (function_ == kMin || function_ == kMax) {
+    const auto find_extreme = [&](auto get_key) {
+      return function_ == kMin ? std::ranges::min(values, {}, get_key) : std::ranges::max(values, {}, get_key);
+    };
+    const std::int64_t extreme =
+        type == ScalarType::kFloat
+            ? find_extreme([](std::int64_t bits) { return std::bit_cast<double>(bits); })
+            : find_extreme(std::identity());
+    add_value(Value::from_scalar({type, extreme, {}}));
+  } else if (function_ == kCount && !is_distinct_) {
+    count_ += std::ssize(values);
+  } else if (is_sum && type == ScalarType::kInt) {
+    count_ += std::ssize(values);
+    for (const std::int64_t value : values) add_integer(value);
+  } else if (is_sum && type == ScalarType::kFloat) {
+    count_ += std::ssize(values);
+    ensure_sum().numbers.add_floats(values);
+  } else {
+    for (const std::int64_t bits : values) add_value(Value::from_scalar({type, bits, {}}));
+  }
+}
+
 Value AggregateState::get_result() const {
   if (function_ == kMin || function_ == kMax) return operand_;
   if (!keeps_values()) {

@@ -55,6 +55,8 @@ class AggregateState {
     ++count_;
     return true;
   }
+  // As add_value for each of the non-null values of `type` with these Scalar::bits. None is NaN.
+  void add_scalars(ScalarType type, std::span<const std::int64_t> values);
   Value get_result() const;
   // The result of a kMin or a kMax.
   const Value& get_extreme() const { return operand_; }

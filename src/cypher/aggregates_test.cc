@@ -105,5 +105,29 @@ TEST(AggregatesTest, DurationsAndTypeErrors) {
   EXPECT_EQ(aggregate_values(kSum, make_list("1")), "EVALUATION_ERROR");
 }
 
+TEST(AggregatesTest, BatchesOfFloatsSumLikeSingleValues) {
+  std::mt19937_64 random(1);
+  for (const int center : {-1070, -960, 0, 30, 950, 990}) {
+    for (const int spread : {1, 40, 200}) {
+      AggregateState single(AggregateFunction::kSum, false);
+      AggregateState batched(AggregateFunction::kSum, false);
+      std::vector<std::int64_t> values{0};
+      while (values.size() < 3000) {
+        const auto fraction = static_cast<double>(static_cast<std::int64_t>(random())) * 0x1p-63;
+        const double value = std::ldexp(fraction, center - static_cast<int>(random() % spread));
+        // Most values cancel, so that a lost bit shows in the result.
+        const bool cancels = values.size() % 7 != 0;
+        for (const double addend : {value, cancels ? -value : 0.0}) {
+          values.push_back(std::bit_cast<std::int64_t>(addend));
+          single.add_value(Value::make_float(addend));
+        }
+      }
+      std::ranges::shuffle(values, random);
+      batched.add_scalars(ScalarType::kFloat, values);
+      EXPECT_EQ(batched.get_result().get_float(), single.get_result().get_float()) << center << " " << spread;
+    }
+  }
+}
+
 }  // namespace
 }  // namespace epochgraph::test

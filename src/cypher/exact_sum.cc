@@ -1,5 +1,7 @@
 #include "cypher/exact_sum.h"
 
+#include <algorithm>
+#include <bit>
 #include <cmath>
 
 #include "base/codec.h"
@@ -24,6 +26,40 @@ void ExactSum::add_float(double value) {
   }
   partials_.resize(kept_count);
   partials_.push_back(value);
+}
+
+// Floats of similar magnitude are multiples of one power of two, so they add up as integers.
+void ExactSum::add_floats(std::span<const std::int64_t> values) {
+  constexpr std::size_t kChunkSize = 1024;
+  constexpr int kFractionBitCount = 52;
+  constexpr int kExponentBias = 1023;
+  constexpr int kMaxShift = 63;  // With 53 bits of a value and 10 of the count, a sum has 126.
+  constexpr int kPartBitCount = 43;
+  const auto get_exponent = [](std::int64_t bits) { return static_cast<int>(bits >> kFractionBitCount & 0x7ff); };
+  for (; !values.empty(); values = values.subspan(std::min(kChunkSize, values.size()))) {
+    const auto chunk = values.first(std::min(kChunkSize, values.size()));
+    // Far from subnormal numbers and from overflow.
+    const int max_exponent =
+        std::clamp(get_exponent(std::ranges::max(chunk, {}, get_exponent)), 2 * kMaxShift, 2000);
+    const int min_exponent = max_exponent - kMaxShift;
+    __int128 total = 0;
+    for (const std::int64_t bits : chunk) {
+      const int shift = get_exponent(bits) - min_exponent;
+      if (shift < 0 || shift > kMaxShift) [[unlikely]] {
+        add_float(std::bit_cast<double>(bits));
+        continue;
+      }
+      constexpr std::int64_t kLeadingBit = std::int64_t{1} << kFractionBitCount;
+      const std::int64_t magnitude = (bits & (kLeadingBit - 1)) | kLeadingBit;
+      total += static_cast<__int128>(bits < 0 ? -magnitude : magnitude) << shift;
+    }
+    has_float_ = true;
+    for (int exponent = min_exponent - kExponentBias - kFractionBitCount; total != 0; exponent += kPartBitCount) {
+      constexpr std::int64_t kPartBase = std::int64_t{1} << kPartBitCount;
+      add_float(std::ldexp(static_cast<double>(static_cast<std::int64_t>(total % kPartBase)), exponent));
+      total /= kPartBase;
+    }
+  }
 }
 
 void ExactSum::merge_sum(const ExactSum& other) {

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <cstdint>
+#include <span>
 #include <vector>
 
 #include "base/bytes.h"
@@ -13,6 +14,8 @@ class ExactSum {
  public:
   void add_integer(std::int64_t value) { integer_sum_ += value; }
   void add_float(double value);
+  // Adds the floats with these bits, several times faster than add_float.
+  void add_floats(std::span<const std::int64_t> values);
   void merge_sum(const ExactSum& other);
 
   bool has_float() const { return has_float_; }

@@ -393,6 +393,20 @@ void EdgeBlock::filter_rows(const CellFilter& filter, RowSelection& selection) c
   });
 }
 
+std::size_t EdgeBlock::read_values(std::size_t column, const RowSelection& selection,
+                                   std::span<std::int64_t, kMaxBlockRowCount> values) const {
+  const Column descriptor = get_column(column);
+  const char* first_row = get_row_address(0);
+  const std::size_t row_size = row_size_;
+  std::size_t count = 0;
+  for (const std::uint8_t index : selection.get_indexes()) {
+    const char* row = first_row + index * row_size;
+    values[count] = descriptor.read_value(row);
+    count += descriptor.is_null(row) ? 0 : 1;
+  }
+  return count;
+}
+
 CellRange EdgeBlock::compute_range(std::size_t column) const {
   CellRange range;
   const Column descriptor = get_column(column);

@@ -154,6 +154,9 @@ class EdgeBlock {
   std::size_t find_lower_bound(const EdgeKey& key) const;
   // Removes the rows that `filter` rejects from `selection`. The filter's range is not empty.
   void filter_rows(const CellFilter& filter, RowSelection& selection) const;
+  // Stores the non-null cells of the selected rows in `values`, and returns their number.
+  std::size_t read_values(std::size_t column, const RowSelection& selection,
+                          std::span<std::int64_t, kMaxBlockRowCount> values) const;
   CellRange compute_range(std::size_t column) const;
   bool may_have_nulls(std::size_t column) const { return get_column(column).null_mode != kNoNulls; }
   // Prefetches the strings of the selected rows.

@@ -117,7 +117,7 @@ void EdgeScanner::add_key_filters() {
 void EdgeScanner::scan_tree(EdgeTree tree, EdgeKey& position, WorkBudget& budget,
                             EdgeVisitor visitor) {
   position = std::max(position, begin_);
-  const bool reads_rows = !filters_.empty() || has_tombstones_ || scan_.unvisited_count == nullptr;
+  const bool reads_rows = must_read_rows() || has_tombstones_;
   const EdgeBranch* unsketched_branch = nullptr;
   while (position < end_) {
     const BlockSearchResult found = find_block(tree, position, end_, filters_);
@@ -205,7 +205,7 @@ bool EdgeScanner::scan_sketched_blocks(const BlockSearchResult& first, const Ske
 bool EdgeScanner::scan_block(const EdgeBlock& block, EdgeKey& position, WorkBudget& budget,
                              EdgeVisitor visitor) {
   if (position >= end_) return true;
-  if (scan_.unvisited_count == nullptr || !filters_.empty())
+  if (must_read_rows())
     prefetch_bytes(&block, block.get_size());
   RowSelection selection(find_begin_index(block, position), find_end_index(block));
   return scan_rows(block, selection, position, budget, visitor);
@@ -218,16 +218,15 @@ bool EdgeScanner::scan_rows(const EdgeBlock& block, RowSelection& selection, Edg
     if (selection.count > 0) block.filter_rows(filter, selection);
   }
   if (block.has_insert_epochs()) block.filter_rows(make_insert_filter(state_.epoch), selection);
-  if (block.undo.head < state_.end) {
-    if (selection.count == 0) return true;
-    if (scan_.unvisited_count != nullptr && text_filters_.empty() && !is_split_) {
-      *scan_.unvisited_count += count_live_rows(block, selection);
-      return true;
-    }
-  }
+  const bool is_unchanged = block.undo.head < state_.end;
+  if (is_unchanged && selection.count == 0) return true;
   for (const TextFilter& filter : text_filters_) {
     block.prefetch_text(filter.column, selection);
     budget -= 2 * static_cast<WorkBudget>(selection.count);
+  }
+  if (is_unchanged && scan_.batch != nullptr) {
+    append_to_batch(block, selection, budget);
+    return true;
   }
   const Changes changes = collect_changes(block, position, budget);
   auto change = changes.begin();
@@ -247,13 +246,6 @@ bool EdgeScanner::scan_rows(const EdgeBlock& block, RowSelection& selection, Edg
   return std::all_of(change, changes.end(), [&](const Change& remaining) {
     return visit_old_row(remaining, position, visitor);
   });
-}
-
-std::size_t EdgeScanner::count_live_rows(const EdgeBlock& block,
-                                         const RowSelection& selection) const {
-  if (!has_tombstones_) return selection.count;
-  return static_cast<std::size_t>(std::ranges::count_if(
-      selection.get_indexes(), [&](std::uint8_t index) { return !is_row_dead(block, index); }));
 }
 
 std::size_t EdgeScanner::find_end_index(const EdgeBlock& block) const {
@@ -303,16 +295,38 @@ bool EdgeScanner::visit_old_row(const Change& change, EdgeKey& position,
   return visit_row({&layout_, scan_.list.neighbor_label, nullptr, 0, cells}, position, visitor);
 }
 
+inline bool EdgeScanner::is_row_accepted(const EdgeRowView& row) const {
+  for (const TextFilter& filter : text_filters_) {
+    if (!is_in_range(row.get_value(filter.column), *filter.range)) return false;
+  }
+  return !is_split_ || store_.is_placed_here(*state_.catalog, scan_.node,
+                                             row.get_key().get_neighbor(row.neighbor_label));
+}
+
+void EdgeScanner::append_to_batch(const EdgeBlock& block, RowSelection& selection, WorkBudget& budget) const {
+  if (has_tombstones_ || is_split_ || !text_filters_.empty()) {
+    if (is_split_) budget -= static_cast<WorkBudget>(selection.count);
+    EdgeRowView row{&layout_, scan_.list.neighbor_label, &block};
+    std::size_t count = 0;
+    for (const std::uint8_t index : selection.get_indexes()) {
+      row.index = selection.indexes[count] = index;
+      count += !is_row_dead(block, index) && is_row_accepted(row) ? 1 : 0;
+    }
+    selection.count = count;
+  }
+  scan_.batch->edge_count += selection.count;
+  for (EdgeBatch::Column& column : scan_.batch->columns) {
+    budget -= static_cast<WorkBudget>(selection.count) / 2;
+    std::array<std::int64_t, kMaxBlockRowCount> buffer;
+    const std::span values(buffer.data(), block.read_values(layout_.get_column(column.property), selection, buffer));
+    if (column.type == ScalarType::kFloat) std::ranges::transform(values, values.begin(), reorder_float_bits);
+    column.values.insert(column.values.end(), values.begin(), values.end());
+  }
+}
+
 inline bool EdgeScanner::visit_row(const EdgeRowView& row, EdgeKey& position,
                                    EdgeVisitor visitor) const {
-  for (const TextFilter& filter : text_filters_) {
-    if (!is_in_range(row.get_value(filter.column), *filter.range)) return true;
-  }
-  if (is_split_ && !store_.is_placed_here(*state_.catalog, scan_.node,
-                                          row.get_key().get_neighbor(row.neighbor_label))) {
-    return true;
-  }
-  if (visitor(EdgeView(row))) return true;
+  if (!is_row_accepted(row) || visitor(EdgeView(row))) return true;
   position = row.get_key().get_successor();
   return false;
 }

@@ -41,8 +41,8 @@ class EdgeScanner {
   // and advances `position`.
   bool scan_block(const EdgeBlock& block, EdgeKey& position, WorkBudget& budget,
                   EdgeVisitor visitor);
-  EdgeKey find_tail_key(EdgeTree tree) const {
-    return graph_internal::find_tail_key(tree, end_, filters_);
+  EdgeKey find_tail_key(EdgeTree tree, bool is_long) const {
+    return graph_internal::find_tail_key(tree, end_, filters_, is_long ? kMaxChildCount : 2);
   }
   // The index of the first row of `block` that is above the scan's keys or the epoch's edge ids.
   std::size_t find_end_index(const EdgeBlock& block) const;
@@ -85,7 +85,13 @@ class EdgeScanner {
   // The oldest undo record after the epoch of each key from `begin`, in key order.
   Changes collect_changes(const EdgeBlock& block, const EdgeKey& begin, WorkBudget& budget) const;
   bool is_row_dead(const EdgeBlock& block, std::size_t index) const;
-  std::size_t count_live_rows(const EdgeBlock& block, const RowSelection& selection) const;
+  // Tests what a block's cell filters cannot: strings, and the placement of a split node's edge.
+  bool is_row_accepted(const EdgeRowView& row) const;
+  bool must_read_rows() const {
+    return !filters_.empty() || scan_.batch == nullptr || !scan_.batch->columns.empty();
+  }
+  // The block has not changed since the epoch, and `selection` has passed the cell filters.
+  void append_to_batch(const EdgeBlock& block, RowSelection& selection, WorkBudget& budget) const;
   bool visit_old_row(const Change& change, EdgeKey& position, EdgeVisitor visitor) const;
   bool visit_row(const EdgeRowView& row, EdgeKey& position, EdgeVisitor visitor) const;
 

@@ -41,6 +41,17 @@ struct PropertyFilter {
   bool accepts_null = false;  // Not for a string, and not in an index scan.
 };
 
+// Some edges of one list, as their number and the non-null values of some properties.
+struct EdgeBatch {
+  struct Column {
+    PropertyId property;
+    ScalarType type = ScalarType::kNull;  // Not kString.
+    std::vector<std::int64_t> values;     // As Scalar::bits.
+  };
+  std::uint64_t edge_count = 0;
+  std::vector<Column> columns;
+};
+
 // A list is ordered by (edge id, neighbor). So an edge id equality or an int edge id range is a
 // seek, and so is `neighbor` if the type declares no id or the id is given too. `neighbor` alone
 // filters the whole list of a type with ids: prefer the endpoint with the lower degree.
@@ -51,7 +62,7 @@ struct EdgeScan {
   ValueRange edge_id;                       // Ignored if both bounds are null.
   std::span<const PropertyFilter> filters;  // A conjunction, evaluated exactly.
   // If set, the scan may add the matching edges of a whole block to it, instead of visiting them.
-  std::uint64_t* unvisited_count = nullptr;
+  EdgeBatch* batch = nullptr;
 };
 
 // Nodes that a label scan may skip: it can still visit some of them.

@@ -205,7 +205,7 @@ void Snapshot::scan_edges(const EdgeScan& scan, ScanCursor& cursor, WorkBudget& 
             std::bit_cast<CursorWords>(position)};
 }
 
-std::optional<std::int64_t> Snapshot::find_tail_id(const EdgeScan& scan) const {
+std::optional<std::int64_t> Snapshot::find_tail_id(const EdgeScan& scan, bool is_long) const {
   const NodeRecord* record =
       store_->find_node(get_edge_role(*store_, scan.node), scan.node, *state_);
   const AdjacencyList* list = record != nullptr ? record->find_list(scan.list) : nullptr;
@@ -213,7 +213,7 @@ std::optional<std::int64_t> Snapshot::find_tail_id(const EdgeScan& scan) const {
       store_->layouts[scan.list.edge_type.value].id_type != ScalarType::kInt) {
     return std::nullopt;
   }
-  const EdgeKey key = EdgeScanner(*store_, *state_, *record, scan).find_tail_key(list->tree);
+  const EdgeKey key = EdgeScanner(*store_, *state_, *record, scan).find_tail_key(list->tree, is_long);
   return key == kMinEdgeKey ? std::nullopt : std::optional(key.id);
 }
 

@@ -39,6 +39,9 @@ struct ExecutionContext {
   std::size_t used_bytes = 0;  // The sum of all MemoryAccounts.
   std::uint64_t edge_count = 0;
   std::uint64_t node_count = 0;
+  // The edges for which a row of an expansion with counts_edges stands, and the slot of each column.
+  EdgeBatch edge_batch;
+  std::vector<Slot> edge_batch_slots;
   // On the coordinator, the segments of large containers. Each call frees one, and returns true if
   // none is left.
   std::vector<absl::AnyInvocable<bool()>> garbage;

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "query/edge_batch.h"
 #include "query/graph_values.h"
 #include "query/scan_prefilter.h"
 #include "query/value_ranges.h"
@@ -16,6 +17,24 @@ using Kind = FieldAccess::Kind;
 constexpr WorkBudget kSeekCost = 20;
 // A scan with a PushedSortKey pauses after this many rows, to resume with a tighter bound.
 constexpr int kRowsPerSortBound = 32;
+
+// Values that grow with the edge id, such as times, would each replace the bound of a descending
+// sort. So until there is a bound, the list is read from its end, in parts of increasing size.
+void restrict_to_tail(const Snapshot& snapshot, bool has_sort_bound, OperatorCursor& cursor, EdgeScan& scan) {
+  constexpr int kSmallPartCount = 4;
+  constexpr int kMaxPartCount = 36;
+  if (cursor.end_id) {
+    scan.edge_id.upper = Scalar::make_int(*cursor.end_id);
+    scan.edge_id.includes_upper = false;
+  }
+  if (cursor.scan.state == ScanCursor::State::kStart && !cursor.tail_id &&
+      cursor.part_index < (has_sort_bound ? 1 : kMaxPartCount)) {
+    cursor.tail_id = snapshot.find_tail_id(scan, cursor.part_index >= kSmallPartCount);
+  }
+  if (cursor.tail_id) {
+    narrow_to_sort_bound(scan.edge_id, ScalarType::kInt, true, Value::make_int(*cursor.tail_id));
+  }
+}
 
 Value read_scalar_field(const EdgeView& edge, const FieldAccess& field) {
   return Value::from_scalar(field.kind == Kind::kId ? edge.get_id()
@@ -159,9 +178,9 @@ bool GraphReader::scan_list(const ExpandOperator& expand, const AdjacencyAccess&
   const bool skips_self_loop =
       expand.is_undirected && list.key.direction == EdgeDirection::kIncoming;
   const bool may_reject = skips_self_loop || !excluded_edges_.empty() || !residual_ranges_.empty();
-  std::uint64_t unvisited_count = 0;
-  std::uint64_t counted_count = 0;
-  scan.unvisited_count = expand.counts_edges && !may_reject ? &unvisited_count : nullptr;
+  if (expand.counts_edges) start_edge_batch(expand, list, context_);
+  scan.batch = expand.counts_edges && !may_reject ? &context_.edge_batch : nullptr;
+  std::uint64_t visited_count = 0;
   int row_count = 0;
   bool is_suspended = false;
   const WorkBudget initial_budget = std::max<WorkBudget>(context_.budget, 1);
@@ -172,7 +191,10 @@ bool GraphReader::scan_list(const ExpandOperator& expand, const AdjacencyAccess&
     if (may_reject && ((skips_self_loop && neighbor == scan.node) || is_rejected(edge, neighbor))) {
       return true;
     }
-    if (expand.counts_edges) return ++counted_count > 0;
+    if (expand.counts_edges) {
+      append_batch_values(edge, context_.edge_batch);
+      return ++visited_count > 0;
+    }
     if (!expand.is_target_bound) frame_[expand.target] = Value::make_node(neighbor);
     for (std::size_t index = 0; index < expand.loads.size(); ++index) {
       frame_[expand.loads[index].slot] =
@@ -181,14 +203,13 @@ bool GraphReader::scan_list(const ExpandOperator& expand, const AdjacencyAccess&
     is_suspended = !visitor(1) || (expand.sort_key && ++row_count == kRowsPerSortBound);
     return !is_suspended;
   });
-  scan.unvisited_count = nullptr;
   context_.budget -= initial_budget - budget + kSeekCost;
-  context_.edge_count += unvisited_count;
-  if (counted_count + unvisited_count > 0) {
-    // The sink only tests these for null.
-    if (!expand.is_target_bound) frame_[expand.target] = Value::make_bool(true);
-    for (const FieldLoad& load : expand.loads) frame_[load.slot] = Value::make_bool(true);
-    visitor(counted_count + unvisited_count);
+  if (expand.counts_edges) {
+    context_.edge_count += context_.edge_batch.edge_count;
+    if (const std::uint64_t count = context_.edge_batch.edge_count + visited_count; count > 0) {
+      load_batch_row(expand, list, context_.edge_batch, frame_);
+      visitor(count);
+    }
   }
   return !is_suspended && cursor.is_done();
 }
@@ -220,21 +241,12 @@ bool GraphReader::expand_edges(const ExpandOperator& expand, const Snapshot& sna
     scan.filters = filters_;
     prepare_exclusions(expand, scan);
     if (!expanded_list_) expanded_list_ = list.key;
-
-    // Values that grow with the edge id, such as times, would each replace the sort bound.
-    if (expand.sort_key && expand.sort_key->is_descending &&
-        cursor.scan.state == ScanCursor::State::kStart && !cursor.tail_id) {
-      cursor.tail_id = snapshot.find_tail_id(scan);
-    }
-    if (cursor.tail_id && cursor.is_tail_done) {
-      scan.edge_id.upper = Scalar::make_int(*cursor.tail_id);
-      scan.edge_id.includes_upper = false;
-    } else if (cursor.tail_id) {
-      narrow_to_sort_bound(scan.edge_id, ScalarType::kInt, true, Value::make_int(*cursor.tail_id));
+    if (expand.sort_key && expand.sort_key->is_descending) {
+      restrict_to_tail(snapshot, !sort_bound.is_null(), cursor, scan);
     }
     if (!scan_list(expand, list, scan, snapshot, cursor.scan, visitor)) return false;
-    if (cursor.tail_id && !std::exchange(cursor.is_tail_done, true)) {
-      cursor.scan = {};
+    if (cursor.tail_id) {
+      cursor = {cursor.index, {}, std::nullopt, cursor.tail_id, static_cast<std::uint8_t>(cursor.part_index + 1)};
       return false;
     }
   }

@@ -25,7 +25,8 @@ class GraphReader {
       : context_(context), frame_(frame), evaluator_(evaluator) {}
 
   // Call before the plan or a global slot changes.
-  void reset() { prepared_list_ = nullptr; }
+  void reset() { prepared_list_ = nullptr;
+ for (EdgeBatch::Column& column : context_.edge_batch.columns) reset_buffer(column.values); }
 
   // These return true once the input row is exhausted, and otherwise leave `cursor` to resume from.
   // `sort_bound` is Sink::find_sort_bound, or null.

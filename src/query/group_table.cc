@@ -158,8 +158,13 @@ void GroupTable::count_rows(const Frame& frame, std::uint64_t row_count) {
   const AggregateColumn* column = sink_->aggregates.data();
   for (AggregateState& state : states_.get_row(find_or_add_group(frame))) {
     const Slot argument = column++->argument;
-    if (argument == kNoSlot || !frame[argument].is_null())
+    const std::vector<Slot>& batch_slots = context_.edge_batch_slots;
+    if (const auto slot = std::ranges::find(batch_slots, argument); slot != batch_slots.end()) {
+      const EdgeBatch::Column& values = context_.edge_batch.columns[slot - batch_slots.begin()];
+      update_state(state, [&] { state.add_scalars(values.type, values.values); });
+    } else if (argument == kNoSlot || !frame[argument].is_null()) {
       state.add_rows(static_cast<std::int64_t>(row_count));
+    }
   }
 }
 

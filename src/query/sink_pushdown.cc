@@ -36,8 +36,9 @@ bool are_operators_independent(const Stage& stage, std::size_t begin,
   });
 }
 
-// True if the sink counts rows, and at most tests the slots `edge_slots` for null.
-bool counts_rows(const QueryPlan& plan, const Stage& stage, const std::set<Slot>& edge_slots) {
+// True if the sink counts rows, tests the slots `edge_slots` for null, or folds `property_slots`.
+bool counts_rows(const QueryPlan& plan, const Stage& stage, const std::set<Slot>& edge_slots,
+                 const std::set<Slot>& property_slots) {
   const auto* group = std::get_if<GroupSink>(&stage.sink);
   if (group == nullptr) {
     return std::holds_alternative<OutputSink>(stage.sink) &&
@@ -46,9 +47,17 @@ bool counts_rows(const QueryPlan& plan, const Stage& stage, const std::set<Slot>
   const auto is_edge_slot = [&](Slot slot) { return edge_slots.contains(slot); };
   return !group->aggregates.empty() && std::ranges::none_of(group->keys, is_edge_slot) &&
          std::ranges::none_of(group->carried, is_edge_slot) &&
-         std::ranges::all_of(group->aggregates, [](const AggregateColumn& column) {
-           return column.function <= AggregateFunction::kCount && !column.is_distinct;
+         std::ranges::all_of(group->aggregates, [&](const AggregateColumn& column) {
+           const bool is_folded = column.function <= AggregateFunction::kMax && property_slots.contains(column.argument);
+           return (column.function <= AggregateFunction::kCount || is_folded) && !column.is_distinct;
          });
+}
+
+bool fits_edge_batch(const AdjacencyAccess& list) {
+  return std::ranges::all_of(list.load_fields, [](const FieldAccess& field) {
+    return field.kind == Kind::kOrientation || field.kind == Kind::kAbsent ||
+           (field.kind == Kind::kProperty && field.type != ScalarType::kString);
+  });
 }
 
 void mark_counting_expansions(const QueryPlan& plan, Stage& stage) {
@@ -57,12 +66,15 @@ void mark_counting_expansions(const QueryPlan& plan, Stage& stage) {
     if (expand == nullptr) continue;
     std::set<Slot> edge_slots;
     if (!expand->is_target_bound) edge_slots.insert(expand->target);
-    for (const FieldLoad& load : expand->loads) edge_slots.insert(load.slot);
-    expand->counts_edges =
-        std::ranges::all_of(
-            expand->loads, [](const FieldLoad& load) { return load.kind == Kind::kOrientation; }) &&
-        are_operators_independent(stage, index + 1, edge_slots) &&
-        counts_rows(plan, stage, edge_slots);
+    std::set<Slot> property_slots;
+    for (const FieldLoad& load : expand->loads) {
+      edge_slots.insert(load.slot);
+      if (load.kind == Kind::kProperty) property_slots.insert(load.slot);
+    }
+    // A sort bound reads fewer edges.
+    expand->counts_edges = !expand->sort_key && std::ranges::all_of(expand->lists, fits_edge_batch) &&
+                           are_operators_independent(stage, index + 1, edge_slots) &&
+                           counts_rows(plan, stage, edge_slots, property_slots);
   }
 }
 
@@ -181,8 +193,8 @@ void push_down_sinks(QueryPlan& plan) {
     for (const std::uint32_t index : subplan.stages) {
       Stage& stage = plan.stages[index];
       if (stage.row_slots.empty()) break;  // Nothing uses the subplan.
-      mark_counting_expansions(plan, stage);
       mark_sort_keys(plan, stage);
+      mark_counting_expansions(plan, stage);
       plan_scan_prefilters(plan, stage);
       if (previous != nullptr && can_run_after_grouping(plan, *previous, stage)) {
         previous->grouped_scan = find_grouped_scan(*previous);

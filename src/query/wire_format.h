@@ -86,9 +86,11 @@ bool has_reply_content(std::string_view reply);
 struct OperatorCursor {
   std::uint64_t index = 0;  // Of the adjacency list, the label or the list element.
   ScanCursor scan;
-  // A list whose greatest values are needed is read in two parts: from this edge id, then below it.
+  // A list whose greatest values are needed is read in parts, from its end: the current part has
+  // the edge ids in [tail_id, end_id).
   std::optional<std::int64_t> tail_id;
-  bool is_tail_done = false;
+  std::optional<std::int64_t> end_id;
+  std::uint8_t part_index = 0;
 
   // Unlike the assignment of a new cursor, it needs no temporary, whose copy would stall the CPU.
   void restart_at(std::uint64_t next_index) {
@@ -96,10 +98,11 @@ struct OperatorCursor {
     scan.state = ScanCursor::State::kStart;
     scan.position = {};
     tail_id.reset();
-    is_tail_done = false;
+    end_id.reset();
+    part_index = 0;
   }
   bool is_started() const {
-    return index > 0 || scan.state != ScanCursor::State::kStart || tail_id;
+    return index > 0 || scan.state != ScanCursor::State::kStart || tail_id || end_id;
   }
 };
 

@@ -71,7 +71,21 @@ TEST_P(SinkPushdownTest, CountsEqualThoseOfEnumeratedEdges) {
   }
 }
 
+TEST_P(SinkPushdownTest, FoldedPropertiesEqualThoseOfEnumeratedEdges) {
+  for (const char* pattern : {"(a:Account {{id: 0}})<-[s]-(b)", "(a:Account {{id: 0}})-[s]-(b)",
+                              "(a:Account {{id: 0}})-[s {{amount: 5}}]-(b)",
+                              "(:Account {{id: 5}})-->(a)-[s]-(b)", "(a:Account)-[s]->(b)"}) {
+    expect_equivalence("MATCH " + std::string(pattern) +
+                           " {0} RETURN a.id % 40, count(*), count(s.amount), sum(s.amount), "
+                           "avg(s.amount), min(s.amount), max(s.amount), sum(s.fee), min(s.fee), max(s.fee)",
+                       "WHERE s.id + b.id >= 0", "counting");
+  }
+}
+
 TEST_P(SinkPushdownTest, CountsAreOfTheirEpochWhileLaterOnesAreApplied) {
+  const std::string text = "MATCH (:Account)-[s]->() RETURN count(s), sum(s.amount)";
+  const std::vector<std::string> expected = graph_.query_rows(text);
+  EXPECT_THAT(expected, ElementsAre(testing::StartsWith("[18000,")));
   int slice_count = 0;
   graph_.get_cluster().slice_callback = [&] {
     if (++slice_count > 50) return;
@@ -79,8 +93,7 @@ TEST_P(SinkPushdownTest, CountsAreOfTheirEpochWhileLaterOnesAreApplied) {
     graph_.add_transfer(slice_count, 0);
     graph_.apply_changes();
   };
-  EXPECT_THAT(graph_.query_rows("MATCH (:Account)-[s]->() RETURN count(s)"),
-              ElementsAre("[18000]"));
+  EXPECT_EQ(graph_.query_rows(text), expected);
   EXPECT_GT(slice_count, 0);
   graph_.get_cluster().slice_callback = [] {};
   expect_equivalence("MATCH (:Account {{id: 0}})<-[s]-(b) {0} RETURN count(*)",
@@ -98,6 +111,21 @@ TEST_P(SinkPushdownTest, SortBoundsSkipMostEdges) {
       EXPECT_LT(expect_equivalence(text, " + 0", "bounded").edge_count, kAccountCount / 4U) << text;
     }
   }
+}
+
+TEST_P(SinkPushdownTest, DescendingScansContinueFromTheEndUntilTheyHaveABound) {
+  // The tail of the list may have fewer rows than the limit, depending on where the filter ends.
+  const auto expect_few_edges = [&](int max_amount, int limit) {
+    const std::string text = fmt::format(
+        "MATCH (:Account {{{{id: 0}}}})<-[s]-() WHERE s.amount < {} "
+        "RETURN s.amount{{0}} AS amount, s.id ORDER BY amount DESC LIMIT {}", max_amount, limit);
+    // Each fragment of a split hub fills a sink of its own.
+    const std::uint64_t fragment_count = GetParam().splits_hub ? GetParam().partition_count : 1;
+    EXPECT_LT(expect_equivalence(text, " + 0", "bounded").edge_count, fragment_count * (3 * limit + 600)) << text;
+  };
+  for (int max_amount = 1300; max_amount < 1450; max_amount += 7) expect_few_edges(max_amount, 30);
+  expect_few_edges(2000, 300);
+  expect_few_edges(2000, 1100);
 }
 
 TEST_P(SinkPushdownTest, SortBoundsEndIndexScans) {

@@ -17,7 +17,7 @@ class TransferGraph {
           "nodes": {"Account": {"id": "int", "index": ["tier"],
                                 "props": {"tier": "int", "region": "int", "weight": "float"}}},
           "edges": {"SENT": {"endpoints": [["Account", "Account"]], "id": "int",
-                             "props": {"amount": "int"}}}})",
+                             "props": {"amount": "int", "fee": "float"}}}})",
                                            options)) {}
 
   // These take effect with apply_changes. Edge ids count from 0.
@@ -32,8 +32,8 @@ class TransferGraph {
   void set_amount(int from, int to, int edge_id, std::optional<int> amount) {
     add_event(
         fmt::format(R"("op":"upsert_edge","type":"SENT","from":{{"label":"Account","id":{}}},)"
-                    R"("to":{{"label":"Account","id":{}}},"id":{},"props":{{"amount":{}}})",
-                    from, to, edge_id, amount ? std::to_string(*amount) : "null"));
+                    R"("to":{{"label":"Account","id":{}}},"id":{},"props":{{"amount":{},"fee":{}}})",
+                    from, to, edge_id, amount ? std::to_string(*amount) : "null", (edge_id % 1999 - 500) * 0.01));
   }
   void delete_account(int id) {
     add_event(fmt::format(R"("op":"delete_node","label":"Account","id":{})", id));

@@ -147,6 +147,18 @@ void append_busiest_recipients(const ReferenceGraph& graph, TimestampMs epoch_ti
   append_best_pairs(std::move(pairs), rows);
 }
 
+void append_amount_totals(const ReferenceGraph& graph, TimestampMs epoch_time, TextRows& rows) {
+  std::map<std::int64_t, std::pair<std::int64_t, std::optional<std::int64_t>>> totals;
+  for (const auto& element : graph) {
+    if (!is_live_transfer(element, epoch_time)) continue;
+    auto& [sum, max] = totals[element.first.to];
+    sum += element.second[1].value_or(0);
+    max = std::max(max, element.second[1]);
+  }
+  for (const auto& [account, total] : totals)
+    rows.push_back({format_cell(account), format_cell(total.first), format_cell(total.second)});
+}
+
 void append_heavy_uses(const ReferenceGraph& graph, TimestampMs, TextRows& rows) {
   for (const auto& [key, values] : graph) {
     if (key.kind == kUsed && values[0].value_or(0) > 50 &&
@@ -206,6 +218,8 @@ std::span<const ProbeQuery> get_probe_queries() {
       {"MATCH ()-[:SENT]->(b:Account) RETURN count(*) AS n, b.id AS id "
        "ORDER BY n DESC, id DESC LIMIT 2",
        append_busiest_recipients},
+      {"UNWIND $numbers AS n MATCH (b:Account {id: n})<-[r:SENT]-() RETURN b.id, sum(r.amount), max(r.amount)",
+       append_amount_totals},
       {"MATCH (b:Account)<-[:SENT]-() WITH b, count(*) AS n RETURN b.id, sum(n)", append_degrees},
       {"MATCH (a:Account)-[r:USED]->(d) WHERE a.tier > 20 AND r.weight > 50 RETURN a.id, d.id",
        append_heavy_uses},
