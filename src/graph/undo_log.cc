@@ -4,6 +4,7 @@
 #include <cstring>
 #include <utility>
 
+#include "base/bytes.h"
 #include "base/check.h"
 #include "graph/arena.h"
 
@@ -16,9 +17,11 @@ UndoLog::~UndoLog() {
 
 UndoPosition UndoLog::allocate_bytes(std::size_t size) {
   const UndoPosition mapped_end = (first_chunk_index_ + chunks_.size()) * kChunkBytes;
-  if (end_ + size > mapped_end) {
+  // A ByteReader of a payload may load a whole varint's bytes, whatever its real length.
+  const std::size_t readable_size = size + kMaxVarintBytes;
+  if (end_ + readable_size > mapped_end) {
     end_ = mapped_end;
-    const std::size_t chunk_count = (size + kChunkBytes - 1) / kChunkBytes;
+    const std::size_t chunk_count = (readable_size + kChunkBytes - 1) / kChunkBytes;
     char* address = chunk_count == 1 ? std::exchange(spare_chunk_, nullptr) : nullptr;
     if (address == nullptr) address = map_memory(chunk_count * kChunkBytes);
     for (std::size_t index = 0; index < chunk_count; ++index) {
