@@ -52,7 +52,7 @@ log, and had iterations of 50 to 300 ms, a quarter of its time in copies and a f
 
 A stopping gateway consumed its sources until it exited, and the others then waited for
 `source_failover_timeout_ms`. A source's lag counts toward `age_ms` on every gateway, so each restart
-brought all queries close to a `max_staleness_ms` of 2,000.
+made all queries a second staler.
 
 | Option | Verdict |
 | --- | --- |
@@ -62,3 +62,7 @@ brought all queries close to a `max_staleness_ms` of 2,000.
 
 The request holds the lease's token. A flag would outlive the takeover until the successor's first
 heartbeat, and a third gateway would take the source again. A stopping gateway takes over nothing.
+
+On a local cluster with an idle topic of the mock broker, the highest `age_ms` on the other gateway was
+272, 228 and 273 after SIGTERM, and 168 to 262 before a signal. After SIGINT, which leaves the source to
+the timeout as SIGTERM did, it was 1,251, 1,207 and 1,252.

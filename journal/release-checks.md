@@ -29,6 +29,12 @@ Running the suite on a busy machine found one more. Under ThreadSanitizer, a uni
 threads both logged a slow iteration: the first log call creates spdlog's registry, whose guard the
 sanitizer cannot see. The server creates it in `main`, and now the unit tests do too.
 
+Two tests had other flaws. The shared-memory test sent messages until ten had used the ring, so it never
+ended where `/proc/PID/fd` cannot be opened; it now fails with that cause. The test of a paused gateway took
+25 s, because the checked load sends half of its requests there and waited 2 s for each. Avoiding that
+gateway would have removed the stale requests that it executes on resuming. The load still sends them, but
+waits 50 ms for a process that is stopped: 3.5 s.
+
 ## A new machine
 
 A Debian 12 root from `debootstrap`, as an ordinary user with `sudo`.
