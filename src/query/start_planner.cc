@@ -152,6 +152,15 @@ void add_value_join(PlanBuilder& builder, const MatchProgress& progress, const S
   builder.add_unwind({.list = builder.end_subplan(scope), .slots = {variable}});
 }
 
+// Binds `node` to each element of `nodes`, which replaces the predicate `test`.
+void bind_to_list(PlanBuilder& builder, MatchProgress& progress, const NodePattern& node,
+                  PlanExpression nodes, const Expression& test) {
+  builder.add_unwind({.list = std::move(nodes), .slots = {node.variable.value}});
+  add_label_filter(builder, node);
+  progress.remove_predicate(&test);
+  progress.unbound_variables.erase(node.variable.value);
+}
+
 // Binds `node` by `node = value` or `node IN list`, if the value can only hold nodes.
 bool try_bind_given_nodes(PlanBuilder& builder, MatchProgress& progress, const NodePattern& node) {
   const Slot variable = node.variable.value;
@@ -173,10 +182,7 @@ bool try_bind_given_nodes(PlanBuilder& builder, MatchProgress& progress, const N
       }
       PlanExpression nodes = compile_expression(builder, given);
       if (is_list) nodes = make_operation(Opcode::kDistinctElements, std::move(nodes));
-      builder.add_unwind({.list = std::move(nodes), .slots = {variable}});
-      add_label_filter(builder, node);
-      progress.remove_predicate(&test);
-      progress.unbound_variables.erase(variable);
+      bind_to_list(builder, progress, node, std::move(nodes), test);
       return true;
     }
   }
@@ -230,10 +236,7 @@ bool try_bind_by_pattern(PlanBuilder& builder, MatchProgress& progress, const No
     builder.begin_branch(scope);
     plan_match(builder, *match);
     builder.finish_stage(OutputSink{{variable}});
-    builder.add_unwind({.list = builder.end_subplan(scope), .slots = {variable}});
-    add_label_filter(builder, node);
-    progress.remove_predicate(&test);
-    progress.unbound_variables.erase(variable);
+    bind_to_list(builder, progress, node, builder.end_subplan(scope), test);
     return true;
   }
   return false;
