@@ -12,6 +12,7 @@ namespace epochgraph {
 namespace {
 
 constexpr std::size_t kBytesPerStep = 64;
+constexpr WorkBudget kExceptionCost = 500;
 constexpr std::size_t kMinHashedListSize = 16;
 // A storage server hashes this many elements of a list for each row, until it has hashed all.
 constexpr std::size_t kHashedElementsPerRow = 16 << 10;
@@ -104,13 +105,9 @@ Value Evaluator::evaluate_root(const PlanExpression& expression) {
 }
 
 bool Evaluator::try_evaluate(const PlanExpression& expression, Value& result) {
-  // In a local subquery, the call for the outer expression handles LongEvaluation.
-  if (context_.partitions == nullptr || context_.functions.can_move_to_worker) {
-    result = evaluate_root(expression);
-    return true;
-  }
+  const WorkBudget budget = context_.budget;
   const WorkBudget allowance =
-      context_.settings.max_event_loop_steps + std::min<WorkBudget>(context_.budget, 0);
+      context_.settings.max_event_loop_steps + std::min<WorkBudget>(budget, 0);
   const WorkBudget withheld_steps = std::max<WorkBudget>(context_.step_allowance - allowance, 0);
   context_.step_allowance -= withheld_steps;
   context_.functions.can_move_to_worker = true;
@@ -122,6 +119,8 @@ bool Evaluator::try_evaluate(const PlanExpression& expression, Value& result) {
     result = evaluate_root(expression);
     return true;
   } catch (const LongEvaluation&) {
+    // An interrupted local subquery leaves its own budget in the context.
+    context_.budget = std::min(budget, context_.budget) - kExceptionCost;
     return false;
   }
 }

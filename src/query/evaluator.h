@@ -38,8 +38,8 @@ class Evaluator {
 
   // Evaluates a whole expression. The result is meaningless if get_miss_count() increases.
   Value evaluate_root(const PlanExpression& expression);
-  // As evaluate_root, but on a storage server it returns false, with `result` unchanged, instead of
-  // exceeding settings.max_event_loop_steps.
+  // Only on a storage server, and not inside another call. As evaluate_root, but it returns false,
+  // with `result` unchanged, instead of exceeding settings.max_event_loop_steps.
   bool try_evaluate(const PlanExpression& expression, Value& result);
   // Evaluates the most common predicates without building a value: a boolean slot, or a comparison
   // of two slots or literals that hold integers, datetimes, short strings or nodes. Returns nullopt

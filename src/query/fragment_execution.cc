@@ -141,6 +141,7 @@ class FragmentExecution::Implementation final : public PipelineHost {
     phase_ = Phase::kRunning;
     sink_ = start_sink(stage);
     pipeline_.start(stage, sink_);
+    pipeline_.forward_long_rows();
     if (next_stage_ != nullptr && stage.grouped_scan) start_group_selector(stage);
     reply_.push_back(static_cast<char>(ReplyKind::kRows));
     while (!reader.is_at_end()) load_row(stage, reader);
@@ -223,7 +224,6 @@ class FragmentExecution::Implementation final : public PipelineHost {
     reply_[0] = static_cast<char>(ReplyKind::kNextStageRows);
     sink_ = start_sink(*next_stage_);
     pipeline_.start(*next_stage_, sink_);
-    pipeline_.keep_rows_local();
     phase_ = Phase::kSelectingGroups;
   }
 

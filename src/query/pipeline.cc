@@ -33,7 +33,7 @@ void Pipeline::start(const Stage& stage, Sink* sink) {
   clear();
   stage_ = &stage;
   sink_ = sink;
-  keeps_rows_local_ = false;
+  forwards_long_rows_ = false;
   while (states_.size() <= stage.get_sink_index()) {
     states_.emplace_back(context_);
     state_numbers_.push_back(kNoState);
@@ -185,7 +185,7 @@ bool Pipeline::can_restart_operator(std::uint32_t index,
   const auto overwrites_input = [&](const SlotAssignment& assignment) {
     return std::ranges::count(stage_->row_slots[index], assignment.slot) > 0;
   };
-  return !keeps_rows_local_ && std::ranges::none_of(assigned, overwrites_input) &&
+  return std::ranges::none_of(assigned, overwrites_input) &&
          std::ranges::none_of(std::span(stage_->operators).first(index), counts_edges);
 }
 

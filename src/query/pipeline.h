@@ -34,8 +34,9 @@ class Pipeline {
 
   // Without a `sink`, finished rows go to the coordinator.
   void start(const Stage& stage, Sink* sink);
-  // Until the next start(), rows with long evaluations stay on this storage server.
-  void keep_rows_local() { keeps_rows_local_ = true; }
+  // Until the next start(), a row with a long evaluation continues on the coordinator. Only for the
+  // stage that the coordinator is running.
+  void forward_long_rows() { forwards_long_rows_ = true; }
   void clear();
 
   // Passes the frame's row to an operator, or to the sink. See Sink::count_rows for `row_count`.
@@ -102,8 +103,10 @@ class Pipeline {
   // operator `index` on the coordinator. `assigned` has been executed for the row already.
   bool evaluate_in_operator(const PlanExpression& expression, std::uint32_t index, Value& result,
                             std::span<const SlotAssignment> assigned = {}) {
-    if (evaluator_.try_evaluate(expression, result)) return true;
-    if (can_restart_operator(index, assigned)) return false;
+    if (forwards_long_rows_) {
+      if (evaluator_.try_evaluate(expression, result)) return true;
+      if (can_restart_operator(index, assigned)) return false;
+    }
     result = evaluator_.evaluate_root(expression);
     return true;
   }
@@ -146,7 +149,7 @@ class Pipeline {
   GraphReader reader_;
   const Stage* stage_ = nullptr;
   Sink* sink_ = nullptr;
-  bool keeps_rows_local_ = false;
+  bool forwards_long_rows_ = false;
   // Rows visit few of a plan's operators, so states are assigned in the order of their first use.
   std::vector<OperatorState> states_;
   std::vector<std::uint32_t> state_numbers_;  // By operator index, and one for the sink.

@@ -132,10 +132,13 @@ void RowExchange::send_round(bool has_no_other_rows) {
   const Stage& stage = context_.plan->stages[stage_index_];
   has_all_rows_ = has_no_other_rows && open_count_ == 1 && backlog_.empty() &&
                   stage.local_next_stage && !stage.grouped_scan;
-  for (const std::unique_ptr<RowBatch>& batch : round_) send_batch(*batch, table_.sends_text);
+  const RowBatch* previous = nullptr;
+  for (const std::unique_ptr<RowBatch>& batch : round_) {
+    send_batch(*batch, table_.sends_text, std::exchange(previous, batch.get()));
+  }
 }
 
-void RowExchange::send_batch(RowBatch& batch, bool includes_text) {
+void RowExchange::send_batch(RowBatch& batch, bool includes_text, const RowBatch* previous) {
   const QueryPlan& plan = *context_.plan;
   if (batch.state == RowBatch::State::kReplied) --table_.held_reply_count;
   batch.state = RowBatch::State::kSent;
@@ -152,14 +155,20 @@ void RowExchange::send_batch(RowBatch& batch, bool includes_text) {
   request.bytes.reserve(batch.rows.size() + 64);
 
   ByteWriter writer(request.bytes);
-  const RequestHeader header{plan.fingerprint, includes_text ? plan.text : std::string_view(),
-                             stage_index_,     batch.first_operator,
-                             page_bytes_,      has_all_rows_};
-  encode_request_header(writer, header);
-  encode_slots(writer, plan.stages[stage_index_].global_slots[batch.first_operator], frame_);
-  if (has_next_stage_values(plan.stages[stage_index_], header)) {
-    const Stage& next_stage = plan.stages[*plan.stages[stage_index_].local_next_stage];
-    encode_slots(writer, next_stage.global_slots[0], frame_);
+  if (previous != nullptr && previous->first_operator == batch.first_operator) {
+    // The global values, such as the keys of a join, are encoded once for the round.
+    const std::string_view bytes = table_.requests[table_.new_request_count - 2].bytes;
+    writer.write_raw(bytes.substr(0, bytes.size() - previous->rows.size()));
+  } else {
+    const RequestHeader header{plan.fingerprint, includes_text ? plan.text : std::string_view(),
+                               stage_index_,     batch.first_operator,
+                               page_bytes_,      has_all_rows_};
+    encode_request_header(writer, header);
+    encode_slots(writer, plan.stages[stage_index_].global_slots[batch.first_operator], frame_);
+    if (has_next_stage_values(plan.stages[stage_index_], header)) {
+      const Stage& next_stage = plan.stages[*plan.stages[stage_index_].local_next_stage];
+      encode_slots(writer, next_stage.global_slots[0], frame_);
+    }
   }
   writer.write_raw(batch.rows);
   if (request.bytes.size() > static_cast<std::size_t>(context_.settings.max_reply_bytes)) {

@@ -97,7 +97,8 @@ class RowExchange {
   RowBatch* find_open_batch(Outbox& outbox, PartitionId group);
   void forget_request(const RowBatch& batch);
   void close_outbox(Outbox& outbox);
-  void send_batch(RowBatch& batch, bool includes_text);
+  // `previous`, if not null, is the batch of the last request, which had the same `includes_text`.
+  void send_batch(RowBatch& batch, bool includes_text, const RowBatch* previous = nullptr);
   void release_batches(Batches& batches);
 
   ExecutionContext& context_;

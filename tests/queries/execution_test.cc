@@ -272,6 +272,21 @@ TEST(Execution, StorageForwardsOnlyRowsWithLongEvaluations) {
   }
 }
 
+TEST(Execution, ForwardedRowsCountTowardTheSlice) {
+  TransferGraph graph({.work_budget = 1000});
+  for (int id = 0; id < 100; ++id) {
+    graph.add_account(id);
+    graph.add_transfer(id, id);
+  }
+  graph.apply_changes();
+  int slice_count = 0;
+  graph.get_cluster().slice_callback = [&] { ++slice_count; };
+  EXPECT_THAT(graph.query_rows("MATCH (a:Account) WHERE a.id < 0 OR EXISTS { (a)-[s]->() WHERE "
+                               "size(range(s.id, 20000)) > 0 } RETURN count(*)"),
+              ElementsAre("[100]"));
+  EXPECT_GE(slice_count, 15);
+}
+
 TEST(Execution, LongMembershipListIsHashedOverSeveralRows) {
   TransferGraph graph({.partition_count = 2});
   add_hub(graph);

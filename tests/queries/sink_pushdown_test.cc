@@ -75,10 +75,11 @@ TEST_P(SinkPushdownTest, FoldedPropertiesEqualThoseOfEnumeratedEdges) {
   for (const char* pattern : {"(a:Account {{id: 0}})<-[s]-(b)", "(a:Account {{id: 0}})-[s]-(b)",
                               "(a:Account {{id: 0}})-[s {{amount: 5}}]-(b)",
                               "(:Account {{id: 5}})-->(a)-[s]-(b)", "(a:Account)-[s]->(b)"}) {
-    expect_equivalence("MATCH " + std::string(pattern) +
-                           " {0} RETURN a.id % 40, count(*), count(s.amount), sum(s.amount), "
-                           "avg(s.amount), min(s.amount), max(s.amount), sum(s.fee), min(s.fee), max(s.fee)",
-                       "WHERE s.id + b.id >= 0", "counting");
+    expect_equivalence(
+        "MATCH " + std::string(pattern) +
+            " {0} RETURN a.id % 40, count(*), count(s.amount), sum(s.amount), "
+            "avg(s.amount), min(s.amount), max(s.amount), sum(s.fee), min(s.fee), max(s.fee)",
+        "WHERE s.id + b.id >= 0", "counting");
   }
 }
 
@@ -118,10 +119,13 @@ TEST_P(SinkPushdownTest, DescendingScansContinueFromTheEndUntilTheyHaveABound) {
   const auto expect_few_edges = [&](int max_amount, int limit) {
     const std::string text = fmt::format(
         "MATCH (:Account {{{{id: 0}}}})<-[s]-() WHERE s.amount < {} "
-        "RETURN s.amount{{0}} AS amount, s.id ORDER BY amount DESC LIMIT {}", max_amount, limit);
+        "RETURN s.amount{{0}} AS amount, s.id ORDER BY amount DESC LIMIT {}",
+        max_amount, limit);
     // Each fragment of a split hub fills a sink of its own.
     const std::uint64_t fragment_count = GetParam().splits_hub ? GetParam().partition_count : 1;
-    EXPECT_LT(expect_equivalence(text, " + 0", "bounded").edge_count, fragment_count * (3 * limit + 600)) << text;
+    EXPECT_LT(expect_equivalence(text, " + 0", "bounded").edge_count,
+              fragment_count * (3 * limit + 600))
+        << text;
   };
   for (int max_amount = 1300; max_amount < 1450; max_amount += 7) expect_few_edges(max_amount, 30);
   expect_few_edges(2000, 300);
@@ -226,6 +230,27 @@ TEST_P(SinkPushdownTest, GroupsOfAScannedNodeAreSelectedInItsPartition) {
       "MATCH (a:Account)-[s]->(b) WHERE a.id % 100 > 0 OR EXISTS {{ (b)-[{{amount: 3}}]->() }} "
       "RETURN a.id{0} AS id, count(*) AS n ORDER BY n, id LIMIT 7000",
       " + 0", "in each partition");
+}
+
+TEST_P(SinkPushdownTest, LongEvaluationsDoNotChangePushedResults) {
+  // True, but too long for a storage server's loop if `number` is a multiple of 500.
+  const auto make_filter = [](std::string_view number) {
+    return fmt::format("size(range(0, CASE {} % 500 WHEN 0 THEN 20000 ELSE 0 END)) > 0", number);
+  };
+  // Before and after a grouping that each partition completes.
+  expect_equivalence("MATCH (a:Account)-[s]->() WHERE " + make_filter("s.id") +
+                         " RETURN a.id{0} AS id, count(*) AS n ORDER BY n, id LIMIT 600",
+                     " + 0", "in each partition");
+  expect_equivalence("MATCH (a:Account)-[s]->() WITH a.id{0} AS id, count(*) AS n WHERE " +
+                         make_filter("(id + n)") + " RETURN id, n ORDER BY n, id LIMIT 600",
+                     " + 0", "in each partition");
+  expect_equivalence("MATCH (:Account {{id: 0}})-[s]->(b) WITH b.id AS id, count(*) AS n WHERE " +
+                         make_filter("(id + n)") + " {0} RETURN id, n ORDER BY n, id LIMIT 600",
+                     "AND rand() < 2", "best groups");
+  // Behind an expansion that only counts its edges.
+  expect_equivalence("MATCH (a:Account)-[s]->(b) {0} WITH a, " + make_filter("a.id") +
+                         " AS key RETURN key, count(*)",
+                     "WHERE s.id + b.id >= 0", "counting");
 }
 
 TEST_P(SinkPushdownTest, LabelScansSkipNodesThatFailAComparison) {
