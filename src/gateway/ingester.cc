@@ -13,6 +13,7 @@ namespace {
 // Parsing this much takes about as long as a hand-over to a worker thread.
 constexpr std::size_t kMaxInlineParseBytes = 8 << 10;
 constexpr Duration kMaxRefusalDelay = 250ms;
+constexpr Duration kQueryActivityTimeout = 1s;
 constexpr std::size_t kMaxStreamErrorCount = 1024;
 
 Status validate_stream_name(std::string_view name) {
@@ -87,11 +88,19 @@ void Ingester::parse_body(const JobPtr& job) {
     finish_job(*job, make_error(ErrorCode::kThrottled,
                                 "the timeout elapsed before this gateway had parsed the events"));
   });
-  const WorkerQueue queue = select_event_queue(job->request.body.size());
-  loop_.run_on_worker(queue, std::move(parse_events), [this, job] {
+  loop_.run_on_worker(select_parse_queue(*job), std::move(parse_events), [this, job] {
     loop_.cancel_timer(job->parse_timer);
     job->callback ? handle_parsed_body(job) : release_body(*job);
   });
+}
+
+// A backlog of small requests is a bulk load too, unless queries need the CPUs of the loops.
+WorkerQueue Ingester::select_parse_queue(const Job& job) {
+  const MonotonicTime now = loop_.get_time();
+  if (std::exchange(observed_query_count_, metrics_.query_count) != metrics_.query_count) {
+    query_activity_end_ = now + kQueryActivityTimeout;
+  }
+  return select_event_queue(now < query_activity_end_ ? job.request.body.size() : body_bytes_);
 }
 
 void Ingester::handle_parsed_body(const JobPtr& job) {

@@ -41,6 +41,7 @@ class Ingester {
 
   void refuse_job(const JobPtr& job);
   void parse_body(const JobPtr& job);
+  WorkerQueue select_parse_queue(const Job& job);
   void handle_parsed_body(const JobPtr& job);
   void retry_with_newest_schema(const JobPtr& job);
   void release_body(Job& job);
@@ -55,6 +56,8 @@ class Ingester {
   LeaderSubmitter& submitter_;
   GatewayMetrics& metrics_;
   std::size_t body_bytes_ = 0;
+  std::uint64_t observed_query_count_ = 0;
+  MonotonicTime query_activity_end_;
   StreamErrors stream_errors_;
 };
 
