@@ -2,11 +2,13 @@
 
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
+#include <iterator>
 #include <thread>
 
 #include "api/http/source_routes.h"
 #include "cli/cpu_assignment.h"
-#include "cli/huge_page_heap.h"
+#include "cli/heap_tuning.h"
 #include "cli/process_metrics.h"
 #include "io/thread_scheduling.h"
 #include "rpc/read_messages.h"
@@ -36,7 +38,9 @@ void pin_threads(const ClusterConfig& config, const NodeConfig& node, EpollEvent
   const CpuAssignment assignment = assign_cpus(config, node, cpus);
   confine_new_threads(assignment.shared_cpus);
   if (assignment.loop_cpu) {
-    loop.pin_to_cpu(*assignment.loop_cpu);
+    std::vector<int> unshared_cpus;
+    std::ranges::set_difference(cpus, assignment.shared_cpus, std::back_inserter(unshared_cpus));
+    loop.pin_to_cpu(*assignment.loop_cpu, std::move(unshared_cpus));
   } else {
     confine_thread(assignment.shared_cpus);
   }
@@ -64,6 +68,8 @@ NodeProcess::NodeProcess(const ClusterConfig& config, const NodeConfig& node,
   request_time_slice(settings_.process.time_slice_us * 1us);
   if (settings_.process.pin_threads) pin_threads(config, node, loop_);
   if (node.server.is_gateway) allocate_from_huge_pages();
+  if (node.server.is_storage && !node.server.is_gateway && !node.server.is_sequencer)
+    shorten_free_page_retention();
   network_.set_batched_type(ReadRequest::kType);
   for (const MessageType type :
        {ReadRequest::kType, ReadReply::kType, ReadDeferred::kType, ReadHeld::kType})

@@ -38,6 +38,7 @@ bool Applier::apply_step(WorkBudget budget) {
   thread_local std::array<DecodedRecord, kWindowSize> window_storage;
   const std::span window(window_storage);
   const auto max_count = static_cast<std::size_t>(std::max<WorkBudget>(budget / kRecordCost, 1));
+  const std::uint64_t old_row_count = store_.row_count;
   std::size_t decoded_count = 0;
   std::size_t applied_count = 0;
   do {
@@ -55,6 +56,7 @@ bool Applier::apply_step(WorkBudget budget) {
     }
   } while (applied_count < decoded_count || (decoded_count < max_count && !records_.is_at_end()));
   record_count_ += applied_count;
+  growth_ += static_cast<std::int64_t>(store_.row_count - old_row_count);
   if (!records_.is_at_end()) return false;
   if (applied_count > 0) store_.request_sweep();
   next_->end = store_.log.get_end();
@@ -135,6 +137,7 @@ void Applier::apply_record(const DecodedRecord& decoded) {
 NodeRecord* Applier::ensure_owned_node(const NodeKey& key, const Scalar& id) {
   if (NodeRecord* node = store_.find_live_node(NodeRole::kOwned, key)) return node;
   add_to_digest(key.get_hash());
+  ++growth_;
   return store_.create_node(NodeRole::kOwned, key, id.text);
 }
 

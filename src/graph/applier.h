@@ -9,6 +9,7 @@
 #include <array>
 #include <optional>
 #include <string_view>
+#include <utility>
 #include <vector>
 
 #include "graph/edge_writer.h"
@@ -30,6 +31,8 @@ class Applier {
   std::uint64_t get_record_count() const { return record_count_; }
   // See Partition::take_hub_candidates.
   std::vector<HubCandidate> take_hub_candidates();
+  // See Partition::take_growth.
+  std::int64_t take_growth() { return std::exchange(growth_, 0); }
 
  private:
   // Each round of a step decodes one group of records, advances the prefetches of the decoded
@@ -76,6 +79,7 @@ class Applier {
   std::optional<EpochState> next_;  // The epoch that is being applied.
   ByteReader records_{{}};
   std::uint64_t record_count_ = 0;
+  std::int64_t growth_ = 0;
   // The half-edge updates of the live owned nodes, and of all; sampled for short lists.
   absl::flat_hash_map<NodeKey, NodeActivity> node_activities_;
   std::uint64_t total_update_count_ = 0;

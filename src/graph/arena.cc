@@ -277,6 +277,10 @@ bool Arena::release_empty_slabs(std::size_t reserve_bytes, WorkBudget& budget) {
   return true;
 }
 
+std::size_t Arena::get_fragmented_bytes() const {
+  return get_reserved_bytes() - empty_slabs_.size() * kSlabBytes - used_bytes_;
+}
+
 std::size_t Arena::get_reserved_bytes() const {
   return regions_.size() * kRegionBytes - unused_slabs_.size() * kSlabBytes + large_bytes_;
 }

@@ -70,6 +70,8 @@ class Arena final : public std::pmr::memory_resource {
 
   std::size_t get_used_bytes() const { return used_bytes_; }
   std::size_t get_reserved_bytes() const;
+  // The free space of the slabs that hold objects.
+  std::size_t get_fragmented_bytes() const;
 
  private:
   struct Slab;

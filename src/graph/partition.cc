@@ -74,7 +74,7 @@ void Partition::advance_horizon(Epoch epoch) {
 bool Partition::has_maintenance_work() const {
   const Store& store = components_->store;
   return store.log.has_expired_chunks() || components_->builder.has_work() ||
-         components_->sweeper.has_work() ||
+         components_->sweeper.has_work() || components_->compactor.has_work() ||
          std::ranges::any_of(store.indexes, [&](const auto& entry) {
            return entry.second.has_expired_entries(store.epochs.front().end);
          });
@@ -87,6 +87,7 @@ void Partition::run_maintenance_step(WorkBudget budget) {
   for (auto& [target, index] : store.indexes)
     index.erase_expired_entries(store.epochs.front().end, budget);
   if (budget > 0 && components_->builder.has_work()) components_->builder.run_step(budget);
+  if (budget > 0 && components_->compactor.has_work()) components_->compactor.run_step(budget);
   if (budget > 0 && components_->sweeper.has_work()) components_->sweeper.run_step(budget);
 }
 
@@ -109,6 +110,8 @@ bool Partition::is_fragment_ready(const NodeKey& key) const {
 std::vector<HubCandidate> Partition::take_hub_candidates() {
   return components_->applier.take_hub_candidates();
 }
+
+std::int64_t Partition::take_growth() { return components_->applier.take_growth(); }
 
 std::vector<std::pair<ReplicatedProperty, std::uint64_t>> Partition::get_replicated_property_sizes()
     const {

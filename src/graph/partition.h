@@ -89,6 +89,9 @@ class Partition {
   // Returns the updated nodes with thousands of edges, and a sample of the other updated nodes,
   // in no specified order. The caller calls it periodically, since the sample grows until then.
   std::vector<HubCandidate> take_hub_candidates();
+  // The owned nodes and half-edges that records have added since the previous call, less the
+  // half-edges that they have deleted.
+  std::int64_t take_growth();
 
   PartitionStatistics get_statistics() const;
   // The estimated bytes that other partitions' values of each replicated property occupy here.

@@ -3,6 +3,7 @@
 
 #include "graph/applier.h"
 #include "graph/builder.h"
+#include "graph/compactor.h"
 #include "graph/partition.h"
 #include "graph/store.h"
 #include "graph/sweeper.h"
@@ -16,6 +17,7 @@ struct Partition::Components {
   graph_internal::Store store;
   graph_internal::Applier applier{store};
   graph_internal::Builder builder{store};
+  graph_internal::Compactor compactor{store};
   graph_internal::Sweeper sweeper{store};
 };
 

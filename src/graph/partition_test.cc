@@ -402,6 +402,33 @@ TEST_F(PartitionTest, EvacuationKeepsEdgesAndReleasesMemory) {
   }
 }
 
+TEST_F(PartitionTest, GrowingListsReuseMemoryWithoutSweep) {
+  // Each round moves most lists to the next size class, and leaves the others in sparse slabs.
+  constexpr std::int64_t kNodeCount = 40'000;
+  constexpr std::int64_t kRoundCount = 16;
+  std::int64_t edge_count = 0;
+  for (std::int64_t round = 0; round < kRoundCount; ++round) {
+    for (std::int64_t node = 0; node < kNodeCount; ++node) {
+      if (node % kRoundCount < round) continue;
+      upsert_edge(node, node, ++edge_count, 0, (round + 1) << (3 * round));
+    }
+    commit_epoch();
+    finish_maintenance(partition_);
+  }
+  EXPECT_EQ(partition_.take_growth(), kNodeCount + 2 * edge_count);
+  const PartitionStatistics statistics = partition_.get_statistics();
+  // Without compaction, the ratio is above 4.
+  EXPECT_LT(statistics.graph_bytes, 2 * statistics.graph_used_bytes);
+  for (std::int64_t node = 0; node < kNodeCount; ++node) {
+    std::vector<std::int64_t> expected_amounts;
+    for (std::int64_t round = 0; round <= node % kRoundCount; ++round) {
+      expected_amounts.push_back((round + 1) << (3 * round));
+    }
+    ASSERT_EQ(read_amounts(partition_.get_applied_epoch(), make_incoming_scan(node)),
+              expected_amounts);
+  }
+}
+
 TEST_F(PartitionTest, MemoryIsConstantUnderSlidingWindow) {
   create_hub();
   collect_garbage();

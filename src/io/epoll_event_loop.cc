@@ -190,9 +190,17 @@ void EpollEventLoop::run_background_tasks() {
   }
 }
 
-void EpollEventLoop::pin_to_cpu(int cpu) {
+void EpollEventLoop::pin_to_cpu(int cpu, std::vector<int> suspended_cpus) {
   confine_thread({&cpu, 1});
   is_pinned_ = true;
+  pinned_cpu_ = cpu;
+  suspended_cpus_ = std::move(suspended_cpus);
+}
+
+void EpollEventLoop::set_pinning_suspended(bool is_suspended) {
+  if (suspended_cpus_.empty() || is_pinned_ != is_suspended) return;
+  is_pinned_ = !is_suspended;
+  confine_thread(is_pinned_ ? std::span(&pinned_cpu_, 1) : std::span(suspended_cpus_));
 }
 
 bool EpollEventLoop::has_pending_work() const {

@@ -80,7 +80,9 @@ class EpollEventLoop final : public EventLoop {
 
   // Confines the calling thread, which runs the loop, to `cpu`. It then yields between the slices
   // of long work, because a loop that polls on the same CPU cannot preempt it.
-  void pin_to_cpu(int cpu);
+  // `suspended_cpus` are its CPUs while pinning is suspended; if empty, it stays pinned.
+  void pin_to_cpu(int cpu, std::vector<int> suspended_cpus = {});
+  void set_pinning_suspended(bool is_suspended) override;
   bool is_pinned() const { return is_pinned_; }
   // `input` is removed before it is destroyed.
   void add_polled_input(PolledInput& input) { polled_inputs_.push_back(&input); }
@@ -131,6 +133,8 @@ class EpollEventLoop final : public EventLoop {
 
   std::optional<std::string> failure_reason_;
   bool is_pinned_ = false;
+  int pinned_cpu_ = 0;
+  std::vector<int> suspended_cpus_;
   bool has_precise_poll_ = true;
   // Set while overdue timers wait for input that accumulated during a stall of the process.
   std::optional<MonotonicTime> catch_up_deadline_;

@@ -59,6 +59,9 @@ class EventLoop {
   // Runs `work` on another thread, then `completion` on the loop's thread.
   virtual void run_on_worker(WorkerQueue queue, Task work, Task completion) = 0;
 
+  // While true, a loop that pin_threads confines to one CPU may use the CPUs of other loops.
+  virtual void set_pinning_suspended(bool /*is_suspended*/) {}
+
   // Logs `reason` and ends the server with a failure status, as after a failed sync. The caller
   // returns without further effects: no task runs and no message is sent after this call.
   virtual void stop_with_failure(std::string_view reason) = 0;

@@ -7,6 +7,8 @@
 
 #include <thread>
 
+#include "io/epoll_event_loop.h"
+
 namespace epochgraph {
 namespace {
 
@@ -30,6 +32,21 @@ TEST(ThreadSchedulingTest, KeepsAPolicyThatTheOperatorChose) {
     request_time_slice(200us);
     request_batch_scheduling();
     EXPECT_EQ(sched_getscheduler(0), SCHED_IDLE);
+  }).join();
+}
+
+TEST(ThreadSchedulingTest, LoopLeavesItsCpuOnlyWhilePinningIsSuspended) {
+  std::thread([] {
+    const std::vector<int> cpus = list_thread_cpus();
+    EpollEventLoop loop(1);
+    loop.set_pinning_suspended(false);
+    EXPECT_FALSE(loop.is_pinned());
+    loop.pin_to_cpu(cpus.back(), cpus);
+    for (const bool is_suspended : {false, true, true, false}) {
+      loop.set_pinning_suspended(is_suspended);
+      EXPECT_EQ(loop.is_pinned(), !is_suspended);
+      EXPECT_EQ(list_thread_cpus(), is_suspended ? cpus : std::vector{cpus.back()});
+    }
   }).join();
 }
 

@@ -75,6 +75,7 @@ bool EpochApplier::apply_to_replica(const PendingEpoch& pending, Replica& replic
       replica.get_partition().run_maintenance_step(kSliceBudget);
       return false;
     }
+    previous_timestamp_ = replica.get_partition().get_latest_snapshot().get_timestamp();
     replica.get_partition().begin_epoch(epoch.position.epoch, epoch.timestamp, new_catalog_,
                                         records);
     has_begun_epoch_ = true;
@@ -89,6 +90,9 @@ bool EpochApplier::apply_to_replica(const PendingEpoch& pending, Replica& replic
                                !records.empty() || new_catalog_ != nullptr);
   if (epoch.is_digest_epoch) events_.handle_digest_epoch(replica);
   replica_set_.record_cluster_epochs(Epoch(), pending.record.horizon);
+  replica_set_.record_applied_epoch({replica.get_partition().take_growth(),
+                                     epoch.timestamp - previous_timestamp_,
+                                     context_.loop.get_time() - pending.enqueue_time});
   replica_set_.maintain_replica(replica);
   return true;
 }

@@ -45,6 +45,7 @@ class EpochApplier {
   // The state of the epoch at the front of the queue.
   std::size_t replica_index_ = 0;
   bool has_begun_epoch_ = false;
+  TimestampMs previous_timestamp_ = 0;  // Of the replica at replica_index_.
   CatalogPtr new_catalog_;
   // A timer rather than a background task: apply must not wait behind scans and checkpoints.
   MonotonicTime slice_end_time_;

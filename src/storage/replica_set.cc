@@ -53,6 +53,11 @@ void ReplicaSet::record_cluster_epochs(Epoch closed_epoch, Epoch horizon) {
   horizon_ = std::max(horizon_, horizon);
 }
 
+void ReplicaSet::record_applied_epoch(const AppliedEpochSample& sample) {
+  bulk_load_.record_epoch(sample, context_.loop.get_time());
+  context_.loop.set_pinning_suspended(bulk_load_.is_overloaded());
+}
+
 void ReplicaSet::maintain_replica(Replica& replica) {
   replica.advance_horizon(horizon_);
   if (replica.get_partition().has_maintenance_work()) post_maintenance_step();
@@ -61,8 +66,9 @@ void ReplicaSet::maintain_replica(Replica& replica) {
 
 void ReplicaSet::supply_region(PartitionId partition) {
   if (!partitions_awaiting_region_.insert(partition).second) return;
-  run_for_result(context_.loop, WorkerQueue::kCompute, &MemoryRegion::create_resident_region,
-                 [this, partition](MemoryRegion region) {
+  run_for_result(context_.loop,
+                 bulk_load_.is_loading() ? WorkerQueue::kUnpinned : WorkerQueue::kCompute,
+                 &MemoryRegion::create_resident_region, [this, partition](MemoryRegion region) {
                    partitions_awaiting_region_.erase(partition);
                    const Replica* replica = find_replica(partition);
                    if (replica == nullptr || !replica->get_partition().needs_region()) return;

@@ -7,6 +7,7 @@
 #include <set>
 #include <vector>
 
+#include "storage/bulk_load_detector.h"
 #include "storage/replica.h"
 #include "storage/storage_context.h"
 
@@ -33,6 +34,8 @@ class ReplicaSet {
   Epoch get_horizon() const { return horizon_; }
   void record_cluster_epochs(Epoch closed_epoch, Epoch horizon);
 
+  // During a bulk load, lets this server use more CPUs than pin_threads gives it.
+  void record_applied_epoch(const AppliedEpochSample& sample);
   // Advances the replica's horizon, starts maintenance if it has work, and supplies its memory.
   void maintain_replica(Replica& replica);
   void record_wal_sync(WalPosition synced_position);
@@ -48,6 +51,7 @@ class ReplicaSet {
   std::map<PartitionId, ReplicaPtr> replicas_;
   std::vector<ReplicaPtr> dropped_replicas_;
   std::set<PartitionId> partitions_awaiting_region_;
+  BulkLoadDetector bulk_load_;
   Epoch closed_epoch_;
   Epoch horizon_;
   bool is_maintenance_posted_ = false;

@@ -1,4 +1,4 @@
-#include "cli/huge_page_heap.h"
+#include "cli/heap_tuning.h"
 
 #include <jemalloc/jemalloc.h>
 #include <spdlog/spdlog.h>
@@ -41,6 +41,17 @@ bool try_bind_huge_page_arena() {
 void allocate_from_huge_pages() {
   if (mallctl != nullptr && !try_bind_huge_page_arena()) {
     spdlog::warn("jemalloc refused an arena with huge pages; queries will use more CPU time");
+  }
+}
+
+void shorten_free_page_retention() {
+  if (mallctl == nullptr) return;
+  ssize_t decay_ms = 1000;
+  // The first is the default of the arenas that worker threads will create.
+  for (const char* name : {"arenas.dirty_decay_ms", "arena.0.dirty_decay_ms"}) {
+    if (mallctl(name, nullptr, nullptr, &decay_ms, sizeof(decay_ms)) != 0)
+      spdlog::warn("jemalloc refused {} = {}; free memory will stay resident longer", name,
+                   decay_ms);
   }
 }
 

@@ -1,0 +1,16 @@
+// Settings of jemalloc that depend on a node's roles. They have no effect without jemalloc, as in a
+// sanitizer build.
+#pragma once
+
+namespace epochgraph {
+
+// Makes the calling thread allocate from transparent huge pages, which can add a few megabytes to
+// the process. Call it at most once. A saturated gateway touches the state of hundreds of queries
+// in turn, and waits for TLB misses. See journal/query-cpu-cost.md.
+void allocate_from_huge_pages();
+
+// Returns free pages to the system within 1 s instead of 10 s. The buffers that a storage node
+// frees during a load vary in size, so few are reused. See journal/resident-memory.md.
+void shorten_free_page_retention();
+
+}  // namespace epochgraph
