@@ -213,26 +213,22 @@ def parse_options():
         help="instead, time 37 queries of another schema at these sizes (default: 20000 200000)",
     )
     add("--template", nargs="+", help="with --breadth: only these queries")
-    add("--partitions", type=parse_positive_integer, help="(default: 7; 8 with --breadth)")
+    add("--partitions", type=parse_positive_integer, help="(default: 7)")
     add("--storage-nodes", type=parse_positive_integer, help="(default: one per partition)")
-    add("--gateways", type=parse_positive_integer, help="(default: 7; 4 with --breadth)")
+    add("--gateways", type=parse_positive_integer, help="(default: one per storage node)")
     add(
         "--cluster-args",
         type=shlex.split,
         metavar="TEXT",
-        help="passed to `epochgraph cluster start` (default: colocated gateways and pin_threads, "
-        "except with --breadth)",
+        help="passed to `epochgraph cluster start` (default: colocated gateways and pin_threads)",
     )
     options = parser.parse_args()
-    # Checkout is fastest with a core per polling node. Scans need a storage node on every core.
-    is_checkout = options.breadth is None
-    options.partitions = options.partitions or (7 if is_checkout else 8)
+    # A core per polling node is fastest; the eighth core is left to the sequencers.
+    options.partitions = options.partitions or 7
     options.storage_nodes = options.storage_nodes or options.partitions
-    options.gateways = options.gateways or (options.storage_nodes if is_checkout else 4)
+    options.gateways = options.gateways or options.storage_nodes
     if options.cluster_args is None:
-        options.cluster_args = (
-            ["--colocate-gateways", "--set", "pin_threads=true"] if is_checkout else []
-        )
+        options.cluster_args = ["--colocate-gateways", "--set", "pin_threads=true"]
     cpus = [str(cpu) for cpu in sorted(os.sched_getaffinity(0))]
     options.core_count = min(SERVER_CORE_COUNT, len(cpus))
     options.server_cpus = ",".join(cpus[-SERVER_CORE_COUNT:])
