@@ -18,7 +18,6 @@ void GroupSelector::start(const Stage& stage) {
     next_groups_.start(std::get<GroupSink>(next_stage.sink), kNoSlot);
   }
   next_pipeline_.start(next_stage, next_sink_);
-  next_pipeline_.keep_rows_local();
   is_batch_complete_ = true;
   selects_batch_.reset();
   is_last_batch_flushed_ = false;
