@@ -30,6 +30,8 @@ void StorageMetrics::append_samples(MetricSamples& samples) const {
                  std::chrono::duration<double>(wal_sync_time).count());
   append_counter("sequencer_switches", "Moves of a subscription to another sequencer.",
                  sequencer_switch_count);
+  append_counter("slice_parts", "Parts received of epochs above max_delivery_bytes.",
+                 slice_part_count);
   append_counter("reads", "Sub-requests received.", read_count);
   append_counter("held_reads", "Sub-requests that waited for their epoch.", held_read_count);
   append_counter("backlogged_reads", "Sub-requests that waited because the node was saturated.",

@@ -17,6 +17,7 @@ struct StorageMetrics {
   std::uint64_t wal_sync_count = 0;
   Duration wal_sync_time{};
   std::uint64_t sequencer_switch_count = 0;
+  std::uint64_t slice_part_count = 0;
   std::uint64_t read_count = 0;
   std::uint64_t held_read_count = 0;
   std::uint64_t backlogged_read_count = 0;

@@ -147,6 +147,7 @@ void Subscription::handle_part(const SlicePart& part) {
   last_activity_time_ = last_trial_time_ = context_.loop.get_time();
   partial.epoch = part.epoch;
   ++partial.part_count;
+  ++context_.metrics.slice_part_count;
   if (partial.slices.empty() || partial.slices.back().first != part.partition) {
     partial.slices.emplace_back(part.partition, std::string());
   }

@@ -144,3 +144,4 @@ def test_request_for_all_partitions_is_delivered_in_parts_or_refused(start_clust
     epoch = client.append_events(make_notes(400, "text"))["epoch"]
     query = "MATCH (n:Note) RETURN count(n.body), count(n.text), sum(toInteger(n.text))"
     assert client.fetch_rows(query, min_epoch=epoch) == [[600, 400, sum(range(400))]]
+    wait_until(lambda: sum(client.fetch_metric("storage_slice_parts_total")) >= 600, "the parts")
