@@ -66,7 +66,7 @@ void run_case(const ReadCase& read, const Snapshot& snapshot, PartitionId partit
       {
         std::array<PrefetchKey, kPrefetchBatchSize> batch;
         for (std::size_t offset = 0; offset < batch.size(); ++offset)
-          batch[offset] = {&snapshot, keys[index + offset], list};
+          batch[offset] = {&snapshot, keys[index + offset], &list};
         Snapshot::prefetch_keys(batch);
       }
     }

@@ -115,14 +115,17 @@ class ByteReader {
   std::uint8_t read_byte() { return read_fixed<std::uint8_t>(); }
 
   std::uint64_t read_varint() {
-    if (!input_.empty() && static_cast<std::uint8_t>(input_[0]) < 0x80) return read_byte();
-    return read_long_varint();
+    if (input_.empty() || static_cast<std::uint8_t>(input_[0]) >= 0x80) return read_long_varint();
+    const auto value = static_cast<std::uint8_t>(input_[0]);
+    input_.remove_prefix(1);
+    return value;
   }
   std::int64_t read_signed_varint() { return decode_zigzag(read_varint()); }
   std::string_view read_string() { return read_raw(read_varint()); }
 
  private:
-  std::uint64_t read_long_varint() {
+  // Not inlined, so that read_varint is small enough to be.
+  [[gnu::noinline]] std::uint64_t read_long_varint() {
     std::uint64_t value = 0;
     if (input_.size() >= kMaxVarintBytes) {
       // No branch depends on the length, except for whether it exceeds 8 bytes.

@@ -205,8 +205,7 @@ bool EdgeScanner::scan_sketched_blocks(const BlockSearchResult& first, const Ske
 bool EdgeScanner::scan_block(const EdgeBlock& block, EdgeKey& position, WorkBudget& budget,
                              EdgeVisitor visitor) {
   if (position >= end_) return true;
-  if (must_read_rows())
-    prefetch_bytes(&block, block.get_size());
+  if (must_read_rows()) prefetch_bytes(&block, block.get_size());
   RowSelection selection(find_begin_index(block, position), find_end_index(block));
   return scan_rows(block, selection, position, budget, visitor);
 }
@@ -218,6 +217,10 @@ bool EdgeScanner::scan_rows(const EdgeBlock& block, RowSelection& selection, Edg
     if (selection.count > 0) block.filter_rows(filter, selection);
   }
   if (block.has_insert_epochs()) block.filter_rows(make_insert_filter(state_.epoch), selection);
+  if (has_tombstones_) {
+    // In a loop of its own, the reads of the tombstone filter overlap.
+    selection.keep_rows([&](std::size_t index) { return !is_row_dead(block, index); });
+  }
   const bool is_unchanged = block.undo.head < state_.end;
   if (is_unchanged && selection.count == 0) return true;
   for (const TextFilter& filter : text_filters_) {
@@ -241,7 +244,7 @@ bool EdgeScanner::scan_rows(const EdgeBlock& block, RowSelection& selection, Edg
       if (change != changes.end() && change->key == key) continue;
     }
     row.index = index;
-    if (!is_row_dead(block, index) && !visit_row(row, position, visitor)) return false;
+    if (!visit_row(row, position, visitor)) return false;
   }
   return std::all_of(change, changes.end(), [&](const Change& remaining) {
     return visit_old_row(remaining, position, visitor);
@@ -303,23 +306,24 @@ inline bool EdgeScanner::is_row_accepted(const EdgeRowView& row) const {
                                              row.get_key().get_neighbor(row.neighbor_label));
 }
 
-void EdgeScanner::append_to_batch(const EdgeBlock& block, RowSelection& selection, WorkBudget& budget) const {
-  if (has_tombstones_ || is_split_ || !text_filters_.empty()) {
+void EdgeScanner::append_to_batch(const EdgeBlock& block, RowSelection& selection,
+                                  WorkBudget& budget) const {
+  if (is_split_ || !text_filters_.empty()) {
     if (is_split_) budget -= static_cast<WorkBudget>(selection.count);
     EdgeRowView row{&layout_, scan_.list.neighbor_label, &block};
-    std::size_t count = 0;
-    for (const std::uint8_t index : selection.get_indexes()) {
-      row.index = selection.indexes[count] = index;
-      count += !is_row_dead(block, index) && is_row_accepted(row) ? 1 : 0;
-    }
-    selection.count = count;
+    selection.keep_rows([&](std::size_t index) {
+      row.index = index;
+      return is_row_accepted(row);
+    });
   }
   scan_.batch->edge_count += selection.count;
   for (EdgeBatch::Column& column : scan_.batch->columns) {
     budget -= static_cast<WorkBudget>(selection.count) / 2;
     std::array<std::int64_t, kMaxBlockRowCount> buffer;
-    const std::span values(buffer.data(), block.read_values(layout_.get_column(column.property), selection, buffer));
-    if (column.type == ScalarType::kFloat) std::ranges::transform(values, values.begin(), reorder_float_bits);
+    const std::span values(
+        buffer.data(), block.read_values(layout_.get_column(column.property), selection, buffer));
+    if (column.type == ScalarType::kFloat)
+      std::ranges::transform(values, values.begin(), reorder_float_bits);
     column.values.insert(column.values.end(), values.begin(), values.end());
   }
 }

@@ -321,7 +321,7 @@ class ModelCheck {
       ++coverage_.declined_scan_count;
       return;
     }
-    Snapshot::prefetch_keys(std::array{PrefetchKey{&snapshot, scan.node, scan.list}});
+    Snapshot::prefetch_keys(std::array{PrefetchKey{&snapshot, scan.node, &scan.list}});
     Rows expected = compute_edges(scan, replica.partition->get_id(), index);
     const bool is_owned = catalog.get_owner(scan.node) == replica.partition->get_id();
     (is_owned ? coverage_.edge_row_count : coverage_.fragment_row_count) += expected.size();

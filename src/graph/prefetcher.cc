@@ -59,7 +59,7 @@ void prefetch_scans(std::span<const ScanTarget> targets) {
 
   absl::InlinedVector<std::pair<const EdgeBranch*, bool>, 16> branches;
   for (const auto& [table, key] : targets) {
-    const NodeRecord* record = key->list ? table->find_record(key->node) : nullptr;
+    const NodeRecord* record = key->list != nullptr ? table->find_record(key->node) : nullptr;
     const AdjacencyList* list = record != nullptr ? record->find_list(*key->list) : nullptr;
     if (list == nullptr) continue;
     list->tree.prefetch_root(kMaxScanPrefetchBytes);

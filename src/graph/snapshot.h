@@ -28,8 +28,8 @@ class Snapshot;
 struct PrefetchKey {
   const Snapshot* snapshot = nullptr;
   NodeKey node;
-  std::optional<AdjacencyKey> list;  // If set, its first edges are loaded too.
-  bool has_filters = false;          // The list's scan has property filters.
+  const AdjacencyKey* list = nullptr;  // If set, its first edges are loaded too.
+  bool has_filters = false;            // The list's scan has property filters.
 };
 
 class NodeView {

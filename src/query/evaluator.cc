@@ -73,7 +73,10 @@ std::optional<bool> Evaluator::try_comparison(const PlanExpression& expression) 
   const Value* left = find_value(expression.operands[0]);
   const Value* right = find_value(expression.operands[1]);
   const BinaryOperator comparison = expression.binary_operator;
-  if (left == nullptr || right == nullptr) return std::nullopt;
+  if (left == nullptr || right == nullptr || comparison > BinaryOperator::kGreaterOrEqual) {
+    return std::nullopt;
+  }
+  if (left->is_null() || right->is_null()) return false;
   if (left->get_type() == right->get_type() && (left->is_int() || left->is_datetime())) {
     return compare_integers(comparison, left->get_int(), right->get_int());
   }
@@ -82,8 +85,7 @@ std::optional<bool> Evaluator::try_comparison(const PlanExpression& expression) 
     // A short string has only one representation.
     return left->has_same_bits(*right) == (comparison == BinaryOperator::kEqual);
   }
-  if (!left->is_node() || right->is_null() || comparison > BinaryOperator::kNotEqual)
-    return std::nullopt;
+  if (!left->is_node() || comparison > BinaryOperator::kNotEqual) return std::nullopt;
   const bool is_equal = right->is_node() && left->get_node_key() == right->get_node_key();
   return is_equal == (comparison == BinaryOperator::kEqual);
 }
@@ -102,6 +104,14 @@ Value Evaluator::evaluate_root(const PlanExpression& expression) {
     }
     return {};
   }
+}
+
+bool Evaluator::try_simple_value(const PlanExpression& expression, Value& result) const {
+  const bool is_id = expression.opcode == Opcode::kIntId;
+  const PlanExpression& source = is_id ? expression.operands[0] : expression;
+  if (source.opcode != Opcode::kSlot) return false;
+  result = is_id ? get_int_id(frame_[source.slot]) : frame_[source.slot];
+  return true;
 }
 
 bool Evaluator::try_evaluate(const PlanExpression& expression, Value& result) {

@@ -35,11 +35,6 @@ Value get_distinct_elements(const Value& list) {
   return Value::make_list(std::move(elements));
 }
 
-Value get_int_id(const Value& node) {
-  if (!node.is_node()) return {};
-  return Value::make_int(static_cast<std::int64_t>(node.get_node_key().low));
-}
-
 Value make_node_reference(const Catalog& catalog, LabelId label, const Value& id) {
   if (id.is_null()) return {};
   const std::optional<Scalar> scalar =

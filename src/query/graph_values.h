@@ -14,7 +14,10 @@ namespace epochgraph {
 Value test_labels(const Value& element, std::span<const LabelId> labels,
                   std::span<const EdgeTypeId> edge_types);  // kHasLabel
 Value get_distinct_elements(const Value& list);             // kDistinctElements
-Value get_int_id(const Value& node);                        // kIntId
+inline Value get_int_id(const Value& node) {
+  if (!node.is_node()) return {};
+  return Value::make_int(static_cast<std::int64_t>(node.get_node_key().low));
+}  // kIntId
 Value make_node_reference(const Catalog& catalog, LabelId label, const Value& id);  // kNodeKey
 Value make_node_references(const Catalog& catalog, std::span<const LabelId> labels,
                            const Value& ids);                         // kNodeKeys

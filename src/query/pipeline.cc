@@ -95,7 +95,8 @@ std::uint32_t Pipeline::apply_operator(const AssignOperator& assign, std::uint32
   const std::uint64_t miss_count = evaluator_.get_miss_count();
   for (const SlotAssignment& assignment : assign.assignments) {
     Value& value = frame_[assignment.slot];
-    if (!evaluate_in_operator(assignment.expression, index, value,
+    if (!evaluator_.try_simple_value(assignment.expression, value) &&
+        !evaluate_in_operator(assignment.expression, index, value,
                               {assign.assignments.data(), &assignment})) {
       return suspend_row(index);
     }
@@ -170,7 +171,8 @@ std::uint32_t Pipeline::apply_operator(const DegreeOperator& degree, std::uint32
   if (!frame_[degree.source].is_node()) return kRowEnded;
   const NodeKey key = frame_[degree.source].get_node_key();
   const Catalog& catalog = *context_.plan->catalog;
-  if (!catalog.is_split(key)) return route_row(index, catalog.get_owner(key));
+  if (catalog.split_nodes.empty() || !catalog.is_split(key))
+    return route_row(index, catalog.get_owner(key));
   frame_[degree.degree] = Value::make_int(std::numeric_limits<std::int64_t>::max());
   return index + 1;
 }

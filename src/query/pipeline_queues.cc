@@ -21,12 +21,11 @@ Slot get_source_slot(const OperatorAction& action) {
 }
 
 // A DegreeOperator counts too: its list is usually expanded next.
-std::optional<AdjacencyKey> find_first_list(const OperatorAction& action) {
+const AdjacencyKey* find_first_list(const OperatorAction& action) {
   const std::vector<AdjacencyAccess>* lists = nullptr;
   if (const auto* expand = std::get_if<ExpandOperator>(&action)) lists = &expand->lists;
   if (const auto* degree = std::get_if<DegreeOperator>(&action)) lists = &degree->lists;
-  if (lists == nullptr || lists->empty()) return std::nullopt;
-  return lists->front().key;
+  return lists == nullptr || lists->empty() ? nullptr : &lists->front().key;
 }
 
 PartitionId get_partition(std::span<const Value> queued_row) {
@@ -157,7 +156,7 @@ void Pipeline::append_prefetch_keys(OperatorState& state, std::vector<PrefetchKe
   const Slot source = get_source_slot(action);
   const std::vector<Slot>& slots = stage_->row_slots[state.operator_index];
   const auto column = static_cast<std::size_t>(std::ranges::find(slots, source) - slots.begin());
-  const std::optional<AdjacencyKey> list = find_first_list(action);
+  const AdjacencyKey* list = find_first_list(action);
   const auto* expand = std::get_if<ExpandOperator>(&action);
   const bool has_filters = expand != nullptr && !expand->ranges.empty();
   const std::size_t row_count = state.queue.get_row_count();
@@ -165,8 +164,11 @@ void Pipeline::append_prefetch_keys(OperatorState& state, std::vector<PrefetchKe
   for (std::size_t position = 0; position < state.prefetched_count; ++position) {
     const std::span<const Value> row = state.queue.get_row(row_count - 1 - position);
     const bool is_global = column == slots.size();  // All rows read the same node.
-    keys.push_back({context_.partitions->find_snapshot(get_partition(row)),
-                    (is_global ? frame_[source] : row[column]).get_node_key(), list, has_filters});
+    PrefetchKey& key = keys.emplace_back();
+    key.snapshot = context_.partitions->find_snapshot(get_partition(row));
+    key.node = (is_global ? frame_[source] : row[column]).get_node_key();
+    key.list = list;
+    key.has_filters = has_filters;
     if (is_global) break;
   }
 }

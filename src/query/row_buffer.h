@@ -26,7 +26,8 @@ class RowBuffer {
   void reserve_rows(std::size_t row_count) { rows_.reserve_rows(row_count); }
   // Appends the values of `slots`, followed by `extra_values`.
   template <typename... Values>
-  void append_row(const Frame& frame, std::span<const Slot> slots, Values... extra_values) {
+  [[gnu::flatten]] void append_row(const Frame& frame, std::span<const Slot> slots,
+                                   Values... extra_values) {
     std::vector<Value>& values = rows_.begin_row();
     std::size_t byte_count = 1;
     for (const Slot slot : slots) byte_count += values.emplace_back(frame[slot]).get_byte_size();

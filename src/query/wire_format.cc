@@ -23,13 +23,20 @@ void throw_malformed_message() {
 }
 
 void encode_request_header(ByteWriter& writer, const RequestHeader& header) {
-  writer.write_byte(kQueryWireVersion);
-  writer.write_fixed(header.fingerprint);
-  writer.write_string(header.text);
-  writer.write_varint(header.stage);
-  writer.write_varint(header.first_operator);
-  writer.write_varint(header.page_bytes);
-  encode_value(writer, header.has_all_rows);
+  // One append is several times faster than one per field.
+  std::array<char, 2 + sizeof(PlanFingerprint) + 4 * kMaxVarintBytes> buffer;
+  buffer[0] = static_cast<char>(kQueryWireVersion);
+  std::memcpy(&buffer[1], &header.fingerprint, sizeof(PlanFingerprint));
+  char* end = encode_varint(header.text.size(), &buffer[1 + sizeof(PlanFingerprint)]);
+  if (!header.text.empty()) {
+    writer.write_raw({buffer.data(), std::exchange(end, buffer.data())});
+    writer.write_raw(header.text);
+  }
+  for (const std::uint32_t field : {header.stage, header.first_operator, header.page_bytes}) {
+    end = encode_varint(field, end);
+  }
+  *end++ = header.has_all_rows ? 1 : 0;
+  writer.write_raw({buffer.data(), end});
 }
 
 RequestHeader decode_request_header(ByteReader& reader) {
