@@ -20,6 +20,8 @@ figures are those of the commits that they describe; [docs/](../docs) has the cu
 | [Query CPU cost](query-cpu-cost.md) | Cold state, huge pages, and what did not show on a cluster |
 | [Query slices](query-slices.md) | Growing, sorting and freeing in short steps |
 | [Query breadth](query-breadth.md) | Counts, top-k and rewrites for other shapes of query |
+| [Windows on a hub](hub-windows.md) | Column sketches, sort bounds and batches for long lists |
+| [Scans and grouping](scans-and-grouping.md) | Prefilters; groups that finish in their partition; inline `OPTIONAL MATCH` |
 | [Query path](query-path.md) | What a query costs in the gateway |
 | [Query admission](query-admission.md) | Keeping throughput under overload |
 | [Read scheduling](read-scheduling.md) | Sharing one thread among apply, short reads and scans |

@@ -63,6 +63,8 @@ twelve new queries average 0.99, and the worst of all is among them: `hub_latest
 
 ## Left as it is
 
+[hub-windows.md](hub-windows.md) and [scans-and-grouping.md](scans-and-grouping.md) later took up most of these.
+
 - Node scans take 50 to 150 ns per node, because nodes are separate allocations in hash order, and
   properties are decoded row by row. Columnar node storage would be another store.
 - Grouping 200,000 rows into 63,000 groups waits for cache misses in the table on both sides.

@@ -75,7 +75,7 @@ thousand rows are distinct would unload the owner, but would send millions of ro
 The documentation said that such a window scans the list. That holds for a window in the past. For one that ends now, the
 maximum that a branch keeps for each child already skips the blocks without a match; a test now bounds the work at one
 block per match. A second ordering of each list would remove the rest, at a cost of at least 12 bytes per half-edge for
-a string neighbour's key. Not built.
+a string neighbour's key. Not built; [hub-windows.md](hub-windows.md) has what was built later.
 
 ## Index scans and limits
 

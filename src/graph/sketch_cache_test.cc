@@ -144,6 +144,23 @@ TEST_F(SketchCacheTest, OrderedOrUnselectiveFiltersBuildNoSketch) {
   EXPECT_EQ(get_sketch_bytes(), 0U);
 }
 
+TEST_F(SketchCacheTest, NullInAnAppendedBlockIsKnownToAllBranches) {
+  for (std::int64_t id = 0; id < 20'000; ++id) write_edge(Operation::kUpsertEdge, id, id);
+  write_edge(Operation::kUpsertEdge, 20'000, std::nullopt);
+  // Loading a checkpoint appends whole blocks.
+  const auto loaded = *load_checkpoint(write_checkpoint(partition_, commit_epoch()));
+  const PropertyFilter filter = make_window(5, 6, true);
+  EdgeIds ids;
+  ScanCursor cursor;
+  WorkBudget budget = kLargeBudget;
+  loaded->get_latest_snapshot().scan_edges(make_scan({&filter, 1}), cursor, budget,
+                                           [&](const EdgeView& edge) {
+                                             ids.push_back(edge.get_id().bits);
+                                             return true;
+                                           });
+  EXPECT_EQ(ids, (EdgeIds{5, 20'000}));
+}
+
 TEST_F(SketchCacheTest, DropsSketchesThatNoReadUses) {
   read_ids(create_hub(20'000), make_window(100, 110));
   const std::uint64_t byte_count = get_sketch_bytes();

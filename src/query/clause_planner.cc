@@ -49,11 +49,59 @@ class BranchPlanner {
   }
 
   void plan_clause(const MatchClause& match) {
-    if (match.is_optional) {
-      plan_optional_match(match);
-    } else {
-      plan_match(builder_, match, find_grouped_node(match, remaining_.subspan(1)));
+    if (!match.is_optional) {
+      return plan_match(builder_, match, find_grouped_node(match, remaining_.subspan(1)));
     }
+    const std::optional<Aggregation> aggregation = match_aggregation(remaining_.subspan(1));
+    // A subquery runs once for equal arguments, which matters if it has to scan.
+    if (aggregation && (state_.is_single_row || has_key_or_bound_node(match)) &&
+        ignores_null_rows(*aggregation, list_match_variables(match).assigned)) {
+      plan_optional_aggregation(match, *aggregation->clause);
+    } else {
+      plan_optional_match(match);
+    }
+  }
+
+  // Each row goes to the sink once with nulls, and once per match. That needs no test of whether
+  // there is a match, so the matches are aggregated where they are instead of being collected.
+  void plan_optional_aggregation(const MatchClause& match, const AggregateClause& aggregate) {
+    remaining_ = remaining_.subspan(1);
+    if (const auto* project = std::get_if<ProjectClause>(remaining_.data())) {
+      plan_clause(*project);
+      remaining_ = remaining_.subspan(1);
+    }
+    const std::set<Slot> variables = list_match_variables(match).assigned;
+    std::vector<AggregateColumn> columns(aggregate.aggregates.size());
+    const auto plan_columns = [&](bool reads_match) {
+      std::vector<SlotAssignment> nulls;
+      for (std::size_t index = 0; index < columns.size(); ++index) {
+        const AggregateCall& call = aggregate.aggregates[index];
+        if (is_null_without(call.arguments[0], variables) != reads_match) continue;
+        columns[index] = plan_column(call);
+        nulls.push_back({columns[index].argument, make_literal({})});
+      }
+      return nulls;
+    };
+    plan_columns(false);
+    builder_.save_order();
+    const RowState before = state_;
+    const OperatorReference to_match =
+        builder_.add_operator(JumpOperator{0, make_literal(Value::make_bool(true)), true});
+    const OperatorReference assign_nulls = builder_.add_operator(AssignOperator{});
+    const OperatorReference to_sink = builder_.add_operator(JumpOperator{});
+    builder_.get_action<JumpOperator>(to_match).target = builder_.get_next_index();
+    state_.allows_globals = false;
+    plan_match(builder_, match);
+    std::vector<SlotAssignment> nulls = plan_columns(true);
+    builder_.get_action<AssignOperator>(assign_nulls).assignments = std::move(nulls);
+    builder_.get_action<JumpOperator>(to_sink).target = builder_.get_next_index();
+
+    // The row of nulls has passed none of the match's operators.
+    state_ = before;
+    state_.has_moved = state_.may_have_duplicates = true;
+    state_.is_single_row = false;
+    state_.location = kNoSlot;
+    finish_aggregation(aggregate, std::move(columns));
   }
 
   // The subplan's columns are chosen by liveness analysis, once all later clauses are known.
@@ -103,25 +151,31 @@ class BranchPlanner {
   }
 
   void plan_clause(const AggregateClause& aggregate) {
-    GroupSink sink{.keys = convert_to_slots(aggregate.keys)};
-    bool needs_order = false;
-    for (const AggregateCall& call : aggregate.aggregates) {
-      AggregateColumn column{call.variable.value, call.function, call.is_distinct};
-      if (!call.arguments.empty()) {
-        const bool needs_only_nullness =
-            call.function == AggregateFunction::kCount && !call.is_distinct;
-        column.argument = builder_.store_in_slot(
-            needs_only_nullness ? compile_null_indicator(builder_, call.arguments[0])
-                                : compile(call.arguments[0]));
-      }
-      if (call.arguments.size() > 1) {
-        column.percentile = builder_.store_in_slot(compile(call.arguments[1]));
-      }
-      needs_order |= call.function == AggregateFunction::kCollect;
-      sink.aggregates.push_back(column);
+    std::vector<AggregateColumn> columns;
+    for (const AggregateCall& call : aggregate.aggregates) columns.push_back(plan_column(call));
+    finish_aggregation(aggregate, std::move(columns));
+  }
+
+  AggregateColumn plan_column(const AggregateCall& call) {
+    AggregateColumn column{call.variable.value, call.function, call.is_distinct};
+    if (!call.arguments.empty()) {
+      const bool needs_only_nullness =
+          call.function == AggregateFunction::kCount && !call.is_distinct;
+      column.argument = builder_.store_in_slot(
+          needs_only_nullness ? compile_null_indicator(builder_, call.arguments[0])
+                              : compile(call.arguments[0]));
     }
-    if (needs_order) builder_.restore_order();
-    finish_grouping(std::move(sink));
+    if (call.arguments.size() > 1) {
+      column.percentile = builder_.store_in_slot(compile(call.arguments[1]));
+    }
+    return column;
+  }
+
+  void finish_aggregation(const AggregateClause& aggregate, std::vector<AggregateColumn> columns) {
+    if (std::ranges::count(columns, AggregateFunction::kCollect, &AggregateColumn::function) > 0) {
+      builder_.restore_order();
+    }
+    finish_grouping({.keys = convert_to_slots(aggregate.keys), .aggregates = std::move(columns)});
   }
 
   void finish_grouping(GroupSink sink) {

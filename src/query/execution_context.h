@@ -39,7 +39,10 @@ struct ExecutionContext {
   std::size_t used_bytes = 0;  // The sum of all MemoryAccounts.
   std::uint64_t edge_count = 0;
   std::uint64_t node_count = 0;
-  // The edges for which a row of an expansion with counts_edges stands, and the slot of each column.
+  // The first list that was read since a scan visited a node, also by a subquery.
+  std::optional<AdjacencyKey> expanded_list;
+  // The edges for which a row of an expansion with counts_edges stands, and the slot of each
+  // column.
   EdgeBatch edge_batch;
   std::vector<Slot> edge_batch_slots;
   // On the coordinator, the segments of large containers. Each call frees one, and returns true if

@@ -181,7 +181,7 @@ class FragmentExecution::Implementation final : public PipelineHost {
       return &group_table_;
     }
     if (const auto* sort = std::get_if<SortSink>(&stage.sink)) {
-      if (!SortBuffer::reduces_rows(*sort, subplan.argument_index)) return nullptr;
+      if (!SortBuffer::reduces_rows(*sort)) return nullptr;
       sort_buffer_.start(*sort, subplan.argument_index, frame_);
       return &sort_buffer_;
     }

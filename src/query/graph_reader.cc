@@ -20,7 +20,8 @@ constexpr int kRowsPerSortBound = 32;
 
 // Values that grow with the edge id, such as times, would each replace the bound of a descending
 // sort. So until there is a bound, the list is read from its end, in parts of increasing size.
-void restrict_to_tail(const Snapshot& snapshot, bool has_sort_bound, OperatorCursor& cursor, EdgeScan& scan) {
+void restrict_to_tail(const Snapshot& snapshot, bool has_sort_bound, OperatorCursor& cursor,
+                      EdgeScan& scan) {
   constexpr int kSmallPartCount = 4;
   constexpr int kMaxPartCount = 36;
   if (cursor.end_id) {
@@ -240,13 +241,17 @@ bool GraphReader::expand_edges(const ExpandOperator& expand, const Snapshot& sna
     if (expand.sort_key) apply_sort_bound(*expand.sort_key, list, sort_bound, scan.edge_id);
     scan.filters = filters_;
     prepare_exclusions(expand, scan);
-    if (!expanded_list_) expanded_list_ = list.key;
+    if (!context_.expanded_list) context_.expanded_list = list.key;
     if (expand.sort_key && expand.sort_key->is_descending) {
       restrict_to_tail(snapshot, !sort_bound.is_null(), cursor, scan);
     }
     if (!scan_list(expand, list, scan, snapshot, cursor.scan, visitor)) return false;
     if (cursor.tail_id) {
-      cursor = {cursor.index, {}, std::nullopt, cursor.tail_id, static_cast<std::uint8_t>(cursor.part_index + 1)};
+      cursor = {cursor.index,
+                {},
+                std::nullopt,
+                cursor.tail_id,
+                static_cast<std::uint8_t>(cursor.part_index + 1)};
       return false;
     }
   }
@@ -282,7 +287,7 @@ bool GraphReader::scan_nodes(const ScanNodesOperator& scan, const Snapshot& snap
     frame_[scan.node] = Value::make_node(node.get_key());
     visited_node_ = &node;
     is_suspended = !visitor(1) || (scan.sort_key && ++row_count == rows_per_bound);
-    prefetched_list_ = std::exchange(expanded_list_, std::nullopt);
+    prefetched_list_ = std::exchange(context_.expanded_list, std::nullopt);
     return !is_suspended;
   };
   evaluate_bounds(scan.ranges, index_bounds_);

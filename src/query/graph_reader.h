@@ -25,8 +25,10 @@ class GraphReader {
       : context_(context), frame_(frame), evaluator_(evaluator) {}
 
   // Call before the plan or a global slot changes.
-  void reset() { prepared_list_ = nullptr;
- for (EdgeBatch::Column& column : context_.edge_batch.columns) reset_buffer(column.values); }
+  void reset() {
+    prepared_list_ = nullptr;
+    for (EdgeBatch::Column& column : context_.edge_batch.columns) reset_buffer(column.values);
+  }
 
   // These return true once the input row is exhausted, and otherwise leave `cursor` to resume from.
   // `sort_bound` is Sink::find_sort_bound, or null.
@@ -80,8 +82,7 @@ class GraphReader {
   const NodeView* visited_node_ = nullptr;
   std::optional<NodeKey> estimated_node_;
   bool is_expanding_ = false;
-  // The first list that was read of the visited node, and of the one before it.
-  std::optional<AdjacencyKey> expanded_list_;
+  // ExecutionContext::expanded_list of the node before the visited one.
   std::optional<AdjacencyKey> prefetched_list_;
   std::vector<Value> index_bounds_;
   Value index_prefix_end_;

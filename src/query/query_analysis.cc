@@ -113,6 +113,11 @@ bool is_volatile_clause(const Clause& clause) {
   return is_found;
 }
 
+bool ignores_repeated_values(const AggregateCall& call) {
+  return call.is_distinct || call.function == AggregateFunction::kMin ||
+         call.function == AggregateFunction::kMax;
+}
+
 const Expression* get_boolean_literal(bool value) {
   static const Expression kFalse{.literal = Value::make_bool(false)};
   static const Expression kTrue{.literal = Value::make_bool(true)};
@@ -164,10 +169,7 @@ bool ignores_multiplicity(std::span<const Clause> clauses, bool is_ignored_at_en
     if (std::holds_alternative<SliceClause>(clause) || is_volatile_clause(clause)) return false;
     if (std::holds_alternative<DistinctClause>(clause)) return true;
     if (const auto* aggregate = std::get_if<AggregateClause>(&clause)) {
-      return std::ranges::all_of(aggregate->aggregates, [](const AggregateCall& call) {
-        return call.is_distinct || call.function == AggregateFunction::kMin ||
-               call.function == AggregateFunction::kMax;
-      });
+      return std::ranges::all_of(aggregate->aggregates, ignores_repeated_values);
     }
   }
   return is_ignored_at_end;
@@ -223,15 +225,46 @@ std::optional<PropertyComparison> match_comparison(const Expression& predicate, 
                             is_on_left ? predicate.binary_operator : *mirrored, &bound};
 }
 
+std::optional<Aggregation> match_aggregation(std::span<const Clause> clauses) {
+  std::span<const Assignment> assignments;
+  if (!clauses.empty() && std::holds_alternative<ProjectClause>(clauses[0])) {
+    assignments = std::get<ProjectClause>(clauses[0]).assignments;
+    clauses = clauses.subspan(1);
+  }
+  const auto* aggregate = clauses.empty() ? nullptr : std::get_if<AggregateClause>(clauses.data());
+  return aggregate != nullptr ? std::optional(Aggregation{assignments, aggregate}) : std::nullopt;
+}
+
+bool is_null_without(const Expression& expression, const std::set<Slot>& variables) {
+  if (expression.kind == ExpressionKind::kProperty)
+    return is_null_without(expression.operands[0], variables);
+  return expression.kind == ExpressionKind::kVariable &&
+         variables.contains(expression.variable.value);
+}
+
+bool ignores_null_rows(const Aggregation& aggregation, const std::set<Slot>& variables) {
+  const auto is_independent = [&](const Expression& expression) {
+    return !is_volatile(expression) &&
+           std::ranges::none_of(list_free_variables(expression),
+                                [&](Slot slot) { return variables.contains(slot); });
+  };
+  const auto ignores_null_row = [&](const AggregateCall& call) {
+    return call.arguments.size() == 1 &&
+           (is_null_without(call.arguments[0], variables) ||
+            (ignores_repeated_values(call) && is_independent(call.arguments[0])));
+  };
+  return std::ranges::all_of(aggregation.assignments, is_independent, &Assignment::expression) &&
+         std::ranges::none_of(aggregation.clause->keys,
+                              [&](VariableId key) { return variables.contains(key.value); }) &&
+         std::ranges::all_of(aggregation.clause->aggregates, ignores_null_row);
+}
+
 std::optional<Slot> find_grouped_node(const MatchClause& match, std::span<const Clause> following) {
   if (match.paths.size() != 1 || match.paths[0].edges.size() != 1) return std::nullopt;
-  std::span<const Assignment> assignments;
-  if (!following.empty() && std::holds_alternative<ProjectClause>(following[0])) {
-    assignments = std::get<ProjectClause>(following[0]).assignments;
-    following = following.subspan(1);
-  }
-  const auto* grouping = following.empty() ? nullptr : std::get_if<AggregateClause>(&following[0]);
-  if (grouping == nullptr) return std::nullopt;
+  const std::optional<Aggregation> aggregation = match_aggregation(following);
+  if (!aggregation) return std::nullopt;
+  const std::span<const Assignment> assignments = aggregation->assignments;
+  const AggregateClause* grouping = aggregation->clause;
   const auto is_key = [&](VariableId id) { return std::ranges::count(grouping->keys, id) > 0; };
   const std::vector<NodePattern>& nodes = match.paths[0].nodes;
   for (const std::size_t side : {0, 1}) {

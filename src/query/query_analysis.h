@@ -5,6 +5,7 @@
 
 #include <cstdint>
 #include <optional>
+#include <set>
 #include <span>
 #include <vector>
 
@@ -52,6 +53,19 @@ std::optional<BinaryOperator> mirror_comparison(BinaryOperator comparison);
 // Matches a comparison of a property of `variable`, a boolean property, or its negation. The bound
 // is not volatile, has no subquery and does not read `variable`.
 std::optional<PropertyComparison> match_comparison(const Expression& predicate, Slot variable);
+
+// An AggregateClause, and the ProjectClause before it that computes its keys, if there is one.
+struct Aggregation {
+  std::span<const Assignment> assignments;
+  const AggregateClause* clause = nullptr;
+};
+// Matches the start of `clauses`.
+std::optional<Aggregation> match_aggregation(std::span<const Clause> clauses);
+
+// True if `expression` is one of `variables`, or a property of one.
+bool is_null_without(const Expression& expression, const std::set<Slot>& variables);
+// True if the result stays the same when each input row is repeated with `variables` set to null.
+bool ignores_null_rows(const Aggregation& aggregation, const std::set<Slot>& variables);
 
 // For a pattern of one edge, the end by which the `following` clauses group, unless they read
 // properties of the other end. A scan of that end finds each group in one partition.

@@ -48,8 +48,10 @@ bool counts_rows(const QueryPlan& plan, const Stage& stage, const std::set<Slot>
   return !group->aggregates.empty() && std::ranges::none_of(group->keys, is_edge_slot) &&
          std::ranges::none_of(group->carried, is_edge_slot) &&
          std::ranges::all_of(group->aggregates, [&](const AggregateColumn& column) {
-           const bool is_folded = column.function <= AggregateFunction::kMax && property_slots.contains(column.argument);
-           return (column.function <= AggregateFunction::kCount || is_folded) && !column.is_distinct;
+           const bool is_folded = column.function <= AggregateFunction::kMax &&
+                                  property_slots.contains(column.argument);
+           return (column.function <= AggregateFunction::kCount || is_folded) &&
+                  !column.is_distinct;
          });
 }
 
@@ -72,7 +74,8 @@ void mark_counting_expansions(const QueryPlan& plan, Stage& stage) {
       if (load.kind == Kind::kProperty) property_slots.insert(load.slot);
     }
     // A sort bound reads fewer edges.
-    expand->counts_edges = !expand->sort_key && std::ranges::all_of(expand->lists, fits_edge_batch) &&
+    expand->counts_edges = !expand->sort_key &&
+                           std::ranges::all_of(expand->lists, fits_edge_batch) &&
                            are_operators_independent(stage, index + 1, edge_slots) &&
                            counts_rows(plan, stage, edge_slots, property_slots);
   }
@@ -81,18 +84,22 @@ void mark_counting_expansions(const QueryPlan& plan, Stage& stage) {
 // Follows the assignments that copy a slot at the end of the stage, where every row passes; with
 // `follows_ids`, also those that take a node's int id.
 Slot find_origin(const Stage& stage, Slot slot, bool follows_ids = false) {
+  std::size_t first_jump = stage.operators.size();
   std::size_t first_common = 0;
   for (std::size_t index = 0; index < stage.operators.size(); ++index) {
     if (const auto* jump = std::get_if<JumpOperator>(&stage.operators[index].action)) {
+      first_jump = std::min(first_jump, index);
       first_common = std::max({first_common, index, std::size_t{jump->target}});
     }
   }
-  for (std::size_t index = stage.operators.size(); index-- > first_common;) {
+  for (std::size_t index = stage.operators.size(); index-- > 0;) {
     const auto* assign = std::get_if<AssignOperator>(&stage.operators[index].action);
     if (assign == nullptr) continue;
     const auto copy = std::ranges::find(assign->assignments, slot, &SlotAssignment::slot);
     if (copy == assign->assignments.end()) continue;
     const bool is_id = follows_ids && copy->expression.opcode == Opcode::kIntId;
+    // Before a jump, a copy may be the initial value of a slot that a loop changes.
+    if (index < first_common && !(is_id && index < first_jump)) continue;
     const PlanExpression& source = is_id ? copy->expression.operands[0] : copy->expression;
     if (source.opcode == Opcode::kSlot) slot = source.slot;
   }

@@ -27,7 +27,7 @@ void SortBuffer::start(const SortSink& sink, Slot argument_index, const Frame& f
   end_count_ = sink.limit == kNoSlot
                    ? std::numeric_limits<std::uint64_t>::max()
                    : skip_count_ + convert_to_row_count(frame[sink.limit], "LIMIT");
-  keeps_best_rows_ = sink.limit != kNoSlot && !is_correlated_ && !sink.keeps_first_rows;
+  keeps_best_rows_ = sink.limit != kNoSlot && !sink.keeps_first_rows;
   can_stop_early_ = sink.keeps_first_rows;
   is_complete_ = end_count_ == skip_count_;
   added_counts_.reset(argument_index);
@@ -40,6 +40,7 @@ void SortBuffer::clear() {
   rows_.reset();
   encoded_count_ = 0;
   reset_buffer(best_rows_);
+  argument_heaps_.reset(context_, 1);
   order_.reset(context_, 1);
   reset_buffer(run_heads_);
   added_counts_.reset(kNoSlot);
@@ -70,6 +71,15 @@ bool SortBuffer::is_satisfied(const Frame& frame) {
   return added_counts_.get_counter(frame) >= end_count_;
 }
 
+std::vector<std::uint32_t>& SortBuffer::find_or_add_heap(const Frame& frame) {
+  std::uint64_t& position = added_counts_.get_counter(frame);
+  if (position == 0) {
+    argument_heaps_.begin_row().emplace_back();
+    position = argument_heaps_.get_row_count();
+  }
+  return argument_heaps_.get_row(position - 1)[0];
+}
+
 void SortBuffer::add_row(const Frame& frame) {
   if (is_complete_) return;
   if (can_stop_early_) {
@@ -78,19 +88,20 @@ void SortBuffer::add_row(const Frame& frame) {
   }
   const auto new_row = static_cast<std::uint32_t>(rows_.get_row_count());
   if (!keeps_best_rows_) return rows_.append_row(frame, slots_);
+  std::vector<std::uint32_t>& heap = is_correlated_ ? find_or_add_heap(frame) : best_rows_;
   const auto get_value = [&](std::size_t column) -> const Value& { return frame[slots_[column]]; };
-  const bool is_full = best_rows_.size() == end_count_;
-  if (is_full && !is_before(get_value, best_rows_.front())) return;
+  const bool is_full = heap.size() == end_count_;
+  if (is_full && !is_before(get_value, heap.front())) return;
   rows_.append_row(frame, slots_);
-  context_.budget -= static_cast<WorkBudget>(std::bit_width(best_rows_.size())) * 2;
+  context_.budget -= static_cast<WorkBudget>(std::bit_width(heap.size())) * 2;
   if (is_full) {
-    std::ranges::pop_heap(best_rows_, get_comparator());
-    rows_.swap_rows(best_rows_.back(), new_row);
+    std::ranges::pop_heap(heap, get_comparator());
+    rows_.swap_rows(heap.back(), new_row);
     rows_.remove_last_row();
   } else {
-    best_rows_.push_back(new_row);
+    heap.push_back(new_row);
   }
-  std::ranges::push_heap(best_rows_, get_comparator());
+  std::ranges::push_heap(heap, get_comparator());
 }
 
 const Value* SortBuffer::find_sort_bound() const {

@@ -1,5 +1,5 @@
-// ORDER BY, SKIP and LIMIT. With a limit, a heap holds only the best rows. Draining sorts short
-// runs and merges them, so that every step is short.
+// ORDER BY, SKIP and LIMIT. With a limit, a heap per argument holds only the best rows. Draining
+// sorts short runs and merges them, so that every step is short.
 #pragma once
 
 #include <absl/container/inlined_vector.h>
@@ -17,9 +17,7 @@ class SortBuffer final : public Sink {
   explicit SortBuffer(ExecutionContext& context) : context_(context), rows_(context) {}
 
   // True if a storage server's buffer would discard rows, so that it is worth filling.
-  static bool reduces_rows(const SortSink& sink, Slot argument_index) {
-    return sink.limit != kNoSlot && (sink.keeps_first_rows || argument_index == kNoSlot);
-  }
+  static bool reduces_rows(const SortSink& sink) { return sink.limit != kNoSlot; }
 
   // Reads the values of SKIP and LIMIT from `frame`.
   void start(const SortSink& sink, Slot argument_index, const Frame& frame);
@@ -46,6 +44,7 @@ class SortBuffer final : public Sink {
       return is_before(order_.get_row(right)[0], order_.get_row(left)[0]);
     };
   }
+  std::vector<std::uint32_t>& find_or_add_heap(const Frame& frame);
   void sort_next_run();
 
   ExecutionContext& context_;
@@ -58,6 +57,8 @@ class SortBuffer final : public Sink {
   RowBuffer rows_;
   std::size_t encoded_count_ = 0;
   std::vector<std::uint32_t> best_rows_;  // A max-heap of row indexes, if `keeps_best_rows_`.
+  // The heaps of a subplan with arguments; `added_counts_` has their positions plus one.
+  SegmentedRows<std::vector<std::uint32_t>> argument_heaps_;
   SegmentedRows<std::uint32_t> order_;    // Row indexes. Each segment is a sorted run.
   std::vector<std::uint32_t> run_heads_;  // A min-heap of positions in `order_`.
   ArgumentCounters added_counts_{context_};

@@ -83,6 +83,56 @@ TEST_P(SinkPushdownTest, FoldedPropertiesEqualThoseOfEnumeratedEdges) {
   }
 }
 
+TEST_P(SinkPushdownTest, OptionalMatchesAreAggregatedWithoutBeingCollected) {
+  const auto for_starts = [&](std::string_view pattern, std::string_view columns) {
+    for (const char* start : {"MATCH (a:Account {{id: 0}})", "MATCH (a:Account {{id: 9}})",
+                              "MATCH (a:Account {{id: -1}})",
+                              "UNWIND [7, 0, 7, -1] AS id OPTIONAL MATCH (a:Account {{id: id}})",
+                              "MATCH (:Account {{id: 5}})--(a)", "MATCH (a:Account {{tier: 5}})"}) {
+      // The obstacle is a clause between the match and the aggregation.
+      const std::string text =
+          fmt::format("{} OPTIONAL MATCH {} {{0}} RETURN {}", start, pattern, columns);
+      const std::string optimized = fmt::format(fmt::runtime(text), "");
+      const std::string plain = fmt::format(fmt::runtime(text), "UNWIND [1] AS one");
+      const auto has_copy = testing::Contains(testing::HasSubstr("if true"));
+      EXPECT_THAT(graph_.query_rows("EXPLAIN " + optimized), has_copy) << optimized;
+      EXPECT_THAT(graph_.query_rows("EXPLAIN " + plain), testing::Not(has_copy)) << plain;
+      EXPECT_EQ(graph_.query_rows(optimized), graph_.query_rows(plain)) << optimized;
+    }
+  };
+  for_starts("(a)-[s]->(b) WHERE s.amount < 4", "a.id, count(s), sum(s.amount), max(s.fee)");
+  for_starts("(a)<-[s {{amount: 3}}]-(b)",
+             "count(DISTINCT a), count(b), sum(b.region), min(a.tier)");
+  for_starts("(a)-[{{amount: 9}}]-(b) WHERE b.region = a.region",
+             "a, collect(b.tier), count(DISTINCT b.region)");
+  for_starts("(a)-[s]->(b:Account {{id: 36}})", "a.region, count(b), avg(s.amount)");
+  for_starts("(a)-[:SENT*1..2 {{amount: 9}}]->(b)", "a.id, count(DISTINCT b)");
+  for_starts("(a)-[{{amount: 5}}]->()-[s {{amount: 3}}]->(b)", "a.id, count(s.id)");
+
+  graph_.query_rows(
+      "MATCH (a:Account {id: 0}) OPTIONAL MATCH (a)<-[s]-() RETURN a.id, sum(s.amount)");
+  EXPECT_LT(graph_.get_counters().reply_bytes, 500U);
+  EXPECT_THAT(graph_.query_rows("MATCH (a:Account {id: 9}) OPTIONAL MATCH (a)-[s {amount: -1}]->() "
+                                "RETURN count(*), count(a), count(s)"),
+              ElementsAre("[1,1,0]"));
+  expect_equivalence(
+      "MATCH (a:Account) OPTIONAL MATCH (a)-[s {{amount: 3}}]->() "
+      "RETURN a.id{0} AS id, count(s) AS n ORDER BY n, id DESC LIMIT 5",
+      " + 0", "in each partition");
+}
+
+TEST_P(SinkPushdownTest, SubqueriesSendOnlyTheBestRowsOfEachArgument) {
+  const auto make_text = [](std::string_view ending) {
+    return fmt::format(
+        "UNWIND [5, 0, 9] AS id MATCH (a:Account {{id: id}}) RETURN COLLECT {{ "
+        "MATCH (a)-[s]-() RETURN s.id ORDER BY s.amount DESC, s.id {}",
+        ending);
+  };
+  const std::vector<std::string> expected = graph_.query_rows(make_text("}[1..4]"));
+  EXPECT_EQ(graph_.query_rows(make_text("SKIP 1 LIMIT 3 }")), expected);
+  EXPECT_LT(graph_.get_counters().reply_bytes, 1000U);
+}
+
 TEST_P(SinkPushdownTest, CountsAreOfTheirEpochWhileLaterOnesAreApplied) {
   const std::string text = "MATCH (:Account)-[s]->() RETURN count(s), sum(s.amount)";
   const std::vector<std::string> expected = graph_.query_rows(text);

@@ -159,6 +159,31 @@ void append_amount_totals(const ReferenceGraph& graph, TimestampMs epoch_time, T
     rows.push_back({format_cell(account), format_cell(total.first), format_cell(total.second)});
 }
 
+void append_posting_window(const ReferenceGraph& graph, TimestampMs, TextRows& rows) {
+  for (const auto& [key, values] : graph) {
+    if (key.kind == kPosted && values[0] >= 40 && values[0] < 52)
+      rows.push_back({format_cell(key.from), format_cell(key.edge_id), format_cell(values[0])});
+  }
+}
+
+void append_latest_postings(const ReferenceGraph& graph, TimestampMs, TextRows& rows) {
+  std::vector<std::pair<std::int64_t, std::int64_t>> pairs;
+  for (const auto& [key, values] : graph) {
+    if (key.kind == kPosted && values[0] >= 20 && values[0] < 35)
+      pairs.emplace_back(*values[0], key.edge_id);
+  }
+  append_best_pairs(std::move(pairs), rows);
+}
+
+void append_use_counts(const ReferenceGraph& graph, TimestampMs, TextRows& rows) {
+  std::map<std::int64_t, std::int64_t> counts;
+  for (const auto& [key, values] : graph) {
+    if (key.kind == kAccount || key.kind == kUsed) counts[key.from] += key.kind == kUsed ? 1 : 0;
+  }
+  for (const auto& [account, count] : counts)
+    rows.push_back({format_cell(account), format_cell(count)});
+}
+
 void append_heavy_uses(const ReferenceGraph& graph, TimestampMs, TextRows& rows) {
   for (const auto& [key, values] : graph) {
     if (key.kind == kUsed && values[0].value_or(0) > 50 &&
@@ -218,7 +243,16 @@ std::span<const ProbeQuery> get_probe_queries() {
       {"MATCH ()-[:SENT]->(b:Account) RETURN count(*) AS n, b.id AS id "
        "ORDER BY n DESC, id DESC LIMIT 2",
        append_busiest_recipients},
-      {"UNWIND $numbers AS n MATCH (b:Account {id: n})<-[r:SENT]-() RETURN b.id, sum(r.amount), max(r.amount)",
+      {"MATCH (l:Ledger)-[r:POSTED]->() WHERE r.at >= 40 AND r.at < 52 RETURN l.id, r.id, r.at",
+       append_posting_window},
+      {"MATCH (:Ledger)-[r:POSTED]->() WHERE r.at >= 20 AND r.at < 35 RETURN r.at AS at, r.id AS "
+       "id "
+       "ORDER BY at DESC, id DESC LIMIT 2",
+       append_latest_postings},
+      {"MATCH (a:Account) OPTIONAL MATCH (a)-[r:USED]->() RETURN a.id, count(r)",
+       append_use_counts},
+      {"UNWIND $numbers AS n MATCH (b:Account {id: n})<-[r:SENT]-() RETURN b.id, sum(r.amount), "
+       "max(r.amount)",
        append_amount_totals},
       {"MATCH (b:Account)<-[:SENT]-() WITH b, count(*) AS n RETURN b.id, sum(n)", append_degrees},
       {"MATCH (a:Account)-[r:USED]->(d) WHERE a.tier > 20 AND r.weight > 50 RETURN a.id, d.id",

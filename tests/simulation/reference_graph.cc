@@ -5,23 +5,57 @@
 namespace epochgraph::simulation {
 namespace {
 
-bool is_edge(ElementKind kind) { return kind == ElementKind::kUsed || kind == ElementKind::kSent; }
+bool is_edge(ElementKind kind) { return kind >= ElementKind::kUsed; }
 
-ElementKey get_source(const ElementKey& edge) { return {ElementKind::kAccount, edge.from}; }
+ElementKey get_source(const ElementKey& edge) {
+  return {edge.kind == ElementKind::kPosted ? ElementKind::kLedger : ElementKind::kAccount,
+          edge.from};
+}
 
 ElementKey get_target(const ElementKey& edge) {
+  if (edge.kind == ElementKind::kPosted) return {ElementKind::kLedger, edge.to};
   return {edge.kind == ElementKind::kUsed ? ElementKind::kDevice : ElementKind::kAccount, edge.to};
 }
 
 std::string format_node_fields(const ElementKey& node) {
+  if (node.kind == ElementKind::kLedger)
+    return fmt::format(R"("label":"Ledger","id":{})", node.from);
   return node.kind == ElementKind::kAccount
              ? fmt::format(R"("label":"Account","id":{})", node.from)
              : fmt::format(R"("label":"Device","id":"d{}")", node.from);
 }
 
+// Ledgers are never deleted, so their lists grow long.
+Event generate_posting(Random& random, std::int64_t ledger) {
+  Event event{random.draw_bool(0.1),
+              {ElementKind::kPosted, ledger, ledger, random.draw_integer(0, 199)}};
+  if (!event.is_delete) {
+    event.updates[0] =
+        random.draw_bool(0.02) ? std::nullopt : std::optional(random.draw_integer(0, 99));
+  }
+  return event;
+}
+
 }  // namespace
 
+std::string make_schema_json() {
+  // With this many properties a block holds 8 edges, so that a ledger's lists have sketches.
+  std::string padding;
+  for (int index = 0; index < 250; ++index) padding += fmt::format(R"(, "unused{}": "int")", index);
+  return R"({
+  "nodes": {"Account": {"id": "int", "props": {"score": "int", "tier": "int"}, "index": ["score"]},
+            "Device": {"id": "string"}, "Ledger": {"id": "int"}},
+  "edges": {"USED": {"endpoints": [["Account", "Device"]], "props": {"weight": "int", "rank": "int"}},
+            "SENT": {"endpoints": [["Account", "Account"]], "id": "int",
+                     "props": {"at": "timestamp", "amount": "int"},
+                     "ttl": {"property": "at", "duration": "PT3S"}},
+            "POSTED": {"endpoints": [["Ledger", "Ledger"]], "id": "int", "props": {"at": "int")" +
+         padding + "}}}}";
+}
+
 Event generate_event(Random& random, std::size_t stream_index, TimestampMs wall_time) {
+  if (random.draw_bool(0.25))
+    return generate_posting(random, static_cast<std::int64_t>(stream_index));
   const auto draw_node = [&] {
     // Skewed, so that the first nodes become hubs.
     return static_cast<std::int64_t>(stream_index) * kNodesPerStream +
@@ -61,14 +95,16 @@ std::string format_event_line(const Event& event, std::uint64_t seq) {
   if (is_edge(key.kind)) {
     line += fmt::format(R"("from":{{{}}},"to":{{{}}},)", format_node_fields(get_source(key)),
                         format_node_fields(get_target(key)));
-    line += key.kind == ElementKind::kUsed ? R"("type":"USED")"
-                                           : fmt::format(R"("type":"SENT","id":{})", key.edge_id);
+    line += key.kind == ElementKind::kUsed
+                ? R"("type":"USED")"
+                : fmt::format(R"("type":"{}","id":{})",
+                              key.kind == ElementKind::kSent ? "SENT" : "POSTED", key.edge_id);
   } else {
     line += format_node_fields(key);
   }
   // Indexed by ElementKind.
-  static constexpr std::array<std::array<std::string_view, 2>, 4> kNames = {
-      {{"score", "tier"}, {}, {"weight", "rank"}, {"at", "amount"}}};
+  static constexpr std::array<std::array<std::string_view, 2>, 6> kNames = {
+      {{"score", "tier"}, {}, {}, {"weight", "rank"}, {"at", "amount"}, {"at"}}};
   std::vector<std::string> updates;
   for (const auto& [index, value] : event.updates) {
     updates.push_back(fmt::format(R"("{}":{})", kNames[static_cast<std::size_t>(key.kind)][index],

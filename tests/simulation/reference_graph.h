@@ -15,22 +15,17 @@
 namespace epochgraph::simulation {
 
 // Accounts have int ids; the device with number n has the id "d<n>".
-inline constexpr std::string_view kSchemaJson = R"({
-  "nodes": {"Account": {"id": "int", "props": {"score": "int", "tier": "int"}, "index": ["score"]},
-            "Device": {"id": "string"}},
-  "edges": {"USED": {"endpoints": [["Account", "Device"]], "props": {"weight": "int", "rank": "int"}},
-            "SENT": {"endpoints": [["Account", "Account"]], "id": "int",
-                     "props": {"at": "timestamp", "amount": "int"},
-                     "ttl": {"property": "at", "duration": "PT3S"}}}})";
+// Each stream has one ledger, whose POSTED edges are self-loops with random ids.
+std::string make_schema_json();
 inline constexpr TimestampMs kSentTtlMs = 3000;
 
 // Each stream uses its own node numbers, so the graph does not depend on how streams interleave.
 inline constexpr std::int64_t kNodesPerStream = 8;
 
-// In schema order. Every element but a device has two.
+// In schema order. Devices and ledgers have none, and a POSTED edge uses only the first.
 using Properties = std::array<std::optional<std::int64_t>, 2>;
 
-enum class ElementKind : std::uint8_t { kAccount, kDevice, kUsed, kSent };
+enum class ElementKind : std::uint8_t { kAccount, kDevice, kLedger, kUsed, kSent, kPosted };
 
 struct ElementKey {
   ElementKind kind = ElementKind::kAccount;

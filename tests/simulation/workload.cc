@@ -18,7 +18,7 @@ bool Workload::put_schema(Duration timeout) {
   for (const Duration deadline = get_now() + timeout; get_now() < deadline;) {
     cluster_.call_gateway(
         simulator_.random.draw_element(cluster_.get_gateway_ids()), [=](Gateway& gateway) {
-          gateway.put_schema(get_or_throw(parse_schema_json(kSchemaJson)), 1s,
+          gateway.put_schema(get_or_throw(parse_schema_json(make_schema_json())), 1s,
                              [=](Result<Epoch> epoch) { *is_acknowledged |= epoch.is_ok(); });
         });
     if (simulator_.scheduler.run_until([&] { return *is_acknowledged; }, 1s)) return true;
