@@ -4,6 +4,8 @@
 #include <spdlog/spdlog.h>
 #include <sys/mman.h>
 
+#include <limits>
+
 // Only the executable links jemalloc.
 #pragma weak mallctl
 
@@ -42,6 +44,13 @@ void allocate_from_huge_pages() {
   if (mallctl != nullptr && !try_bind_huge_page_arena()) {
     spdlog::warn("jemalloc refused an arena with huge pages; queries will use more CPU time");
   }
+}
+
+void retain_large_free_extents() {
+  std::size_t threshold = std::numeric_limits<std::size_t>::max();
+  // A version without this control does not release such extents early either.
+  if (mallctl != nullptr)
+    mallctl("arena.0.oversize_threshold", nullptr, nullptr, &threshold, sizeof(threshold));
 }
 
 void shorten_free_page_retention() {

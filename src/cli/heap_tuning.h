@@ -13,4 +13,8 @@ void allocate_from_huge_pages();
 // frees during a load vary in size, so few are reused. See journal/resident-memory.md.
 void shorten_free_page_retention();
 
+// Makes the main thread's arena obey `oversize_threshold:0` in malloc_conf. jemalloc 5.3 leaves it
+// at 8 MB, so a sequencer's cache would fault in new pages for all that it has just evicted.
+void retain_large_free_extents();
+
 }  // namespace epochgraph

@@ -37,9 +37,11 @@ void pin_threads(const ClusterConfig& config, const NodeConfig& node, EpollEvent
   }
   const CpuAssignment assignment = assign_cpus(config, node, cpus);
   confine_new_threads(assignment.shared_cpus);
+  // In a bulk load, the sequencers need all of the shared CPUs.
+  std::vector<int> unshared_cpus;
+  std::ranges::set_difference(cpus, assignment.shared_cpus, std::back_inserter(unshared_cpus));
+  loop.confine_unpinned_workers(unshared_cpus);
   if (assignment.loop_cpu) {
-    std::vector<int> unshared_cpus;
-    std::ranges::set_difference(cpus, assignment.shared_cpus, std::back_inserter(unshared_cpus));
     loop.pin_to_cpu(*assignment.loop_cpu, std::move(unshared_cpus));
   } else {
     confine_thread(assignment.shared_cpus);
@@ -70,6 +72,7 @@ NodeProcess::NodeProcess(const ClusterConfig& config, const NodeConfig& node,
   if (node.server.is_gateway) allocate_from_huge_pages();
   if (node.server.is_storage && !node.server.is_gateway && !node.server.is_sequencer)
     shorten_free_page_retention();
+  if (node.server.is_sequencer) retain_large_free_extents();
   network_.set_batched_type(ReadRequest::kType);
   for (const MessageType type :
        {ReadRequest::kType, ReadReply::kType, ReadDeferred::kType, ReadHeld::kType})

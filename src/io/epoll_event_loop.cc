@@ -203,6 +203,11 @@ void EpollEventLoop::set_pinning_suspended(bool is_suspended) {
   confine_thread(is_pinned_ ? std::span(&pinned_cpu_, 1) : std::span(suspended_cpus_));
 }
 
+void EpollEventLoop::confine_unpinned_workers(std::vector<int> cpus) {
+  worker_pools_[static_cast<std::size_t>(WorkerQueue::kUnpinned)]->set_unpinned_cpus(
+      std::move(cpus));
+}
+
 bool EpollEventLoop::has_pending_work() const {
   return !background_tasks_.empty() || timers_.get_next_deadline() <= get_time();
 }

@@ -83,6 +83,8 @@ class EpollEventLoop final : public EventLoop {
   // `suspended_cpus` are its CPUs while pinning is suspended; if empty, it stays pinned.
   void pin_to_cpu(int cpu, std::vector<int> suspended_cpus = {});
   void set_pinning_suspended(bool is_suspended) override;
+  // Sets the CPUs of WorkerQueue::kUnpinned. Call it before that queue's first task.
+  void confine_unpinned_workers(std::vector<int> cpus);
   bool is_pinned() const { return is_pinned_; }
   // `input` is removed before it is destroyed.
   void add_polled_input(PolledInput& input) { polled_inputs_.push_back(&input); }

@@ -19,7 +19,7 @@ enum class WorkerQueue : std::uint8_t {
   kBulk,     // One thread, first in first out: checkpoints, snapshots, log reads, file deletion.
   kCompute,  // Several threads, any order: CPU work such as parsing a request's events.
   kQuery,    // Two threads, any order: long compilations and evaluations, apart from ingestion.
-  // Like kCompute, but pin_threads does not confine it, so it may delay the loops of other nodes.
+  // Like kCompute, but with pin_threads it runs on the CPUs of loops, which it may delay.
   // For bulk loads and restarts, which the CPUs of the other workers would limit.
   kUnpinned,
 };

@@ -50,5 +50,17 @@ TEST(ThreadSchedulingTest, LoopLeavesItsCpuOnlyWhilePinningIsSuspended) {
   }).join();
 }
 
+TEST(ThreadSchedulingTest, UnpinnedWorkersUseTheirOwnCpus) {
+  const std::vector<int> expected_cpus{list_thread_cpus().back()};
+  EpollEventLoop loop(1);
+  loop.confine_unpinned_workers(expected_cpus);
+  std::vector<int> cpus;
+  bool is_done = false;
+  loop.run_on_worker(
+      WorkerQueue::kUnpinned, [&] { cpus = list_thread_cpus(); }, [&] { is_done = true; });
+  ASSERT_TRUE(loop.run_until([&] { return is_done; }, 60s));
+  EXPECT_EQ(cpus, expected_cpus);
+}
+
 }  // namespace
 }  // namespace epochgraph

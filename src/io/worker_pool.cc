@@ -10,7 +10,7 @@ WorkerPool::WorkerPool(std::string thread_name, std::size_t max_thread_count, Sc
     : thread_name_(std::move(thread_name)),
       max_thread_count_(max_thread_count),
       scheduling_(scheduling),
-      creator_cpus_(list_thread_cpus()) {}
+      unpinned_cpus_(list_thread_cpus()) {}
 
 WorkerPool::~WorkerPool() {
   {
@@ -36,7 +36,7 @@ void WorkerPool::run_tasks(std::span<const int> submitter_cpus) {
   pthread_setname_np(pthread_self(), thread_name_.c_str());
   if (scheduling_ != Scheduling::kInherited) request_batch_scheduling();
   if (scheduling_ == Scheduling::kInherited) confine_thread(submitter_cpus);
-  if (scheduling_ == Scheduling::kUnpinned) confine_thread(creator_cpus_);
+  if (scheduling_ == Scheduling::kUnpinned) confine_thread(unpinned_cpus_);
   std::unique_lock lock(mutex_);
   while (true) {
     ++idle_thread_count_;

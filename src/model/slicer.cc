@@ -9,7 +9,7 @@ namespace epochgraph {
 namespace {
 
 constexpr std::size_t kMaxDerivedChunkBytes = 64 << 10;
-constexpr std::size_t kPrefetchDistance = 8;
+constexpr std::size_t kPrefetchDistance = 16;
 
 }  // namespace
 
@@ -140,7 +140,10 @@ std::string SlicedRecords::copy_slice_part(PartitionId partition, Cursor& cursor
     size += route.size;
     if (has_broadcast && broadcasts[broadcast_index].ordinal == route.ordinal) ++broadcast_index;
     if (is_broadcast) continue;
-    __builtin_prefetch(routes[std::min(index + kPrefetchDistance, routes.size() - 1)].data);
+    const Route& later = routes[std::min(index + kPrefetchDistance, routes.size() - 1)];
+    // Most records lie in two cache lines.
+    __builtin_prefetch(later.data);
+    __builtin_prefetch(later.data + later.size - 1);
     ++index;
   }
   cursor = {index, broadcast_index};
