@@ -8,7 +8,7 @@ ID_TYPES = {"A": "int", "B": "string"}
 ENDPOINTS = [["A", "A"], ["A", "B"], ["B", "A"], ["B", "B"]]
 SCHEMA = {
     "nodes": {
-        "A": {"id": "int", "props": SCHEMA_PROPERTIES, "index": ["t"]},
+        "A": {"id": "int", "props": SCHEMA_PROPERTIES, "index": ["t", "s"]},
         "B": {"id": "string", "props": SCHEMA_PROPERTIES, "index": ["x"]},
     },
     "edges": {
@@ -22,12 +22,13 @@ SCHEMA = {
         },
     },
 }
-NODE_COUNT = 1500  # Per label.
+NODES_PER_LABEL = 1500
 HUB_COUNT = 3
 # Edges of type Q have expired long ago, or expire after the run.
 PAST_MS, FUTURE_MS = 10**12, 4 * 10**12
 EXTREME_INTEGERS = [-(2**63), 2**63 - 1, 2**53 + 1, -(2**40), 2**31, 0, -1]
-STRINGS = ["", "a", "ab", "abc", "b", "é", "\U0010ffff", "a" * 40]
+EXTREME_FLOATS = [0.0, -0.0, 5e-324, -1e-300, 1e-20, 1e22, -1e22, 17.0, 17.0]
+STRINGS = ["", "a", "ab", "abc", "b", "é", "\U0010ffff", "a" * 40, "a" * 8]
 
 
 class Generator(random.Random):
@@ -39,8 +40,8 @@ class Generator(random.Random):
     def generate_value(self, name: str):
         if name == "x":
             return self.choice(EXTREME_INTEGERS) if self.random() < 0.002 else self.randrange(1000)
-        if name == "f":  # Sums of these are exact.
-            return self.choice([0.0, -0.0]) if self.random() < 0.02 else self.randint(-999, 999) / 4
+        if name == "f":
+            return self.choice(EXTREME_FLOATS) if self.random() < 0.02 else self.uniform(-99, 99)
         if name == "s":
             return self.choice(STRINGS) + self.choice(["", str(self.randrange(50))])
         if name == "t":
@@ -56,7 +57,7 @@ class Generator(random.Random):
 
     def choose_node(self, hub_share: float) -> dict:
         label = self.choice("AB")
-        number = self.randrange(HUB_COUNT if self.random() < hub_share else NODE_COUNT)
+        number = self.randrange(HUB_COUNT if self.random() < hub_share else NODES_PER_LABEL)
         sparse_number = number * (1 if number % 5 else -(2**50))
         return {"label": label, "id": sparse_number if label == "A" else f"b{number}"}
 
@@ -116,7 +117,8 @@ class Generator(random.Random):
         where = " AND ".join(predicates[: self.choice([0, 1, 1, 1, 2, 3])])
         if self.random() < 0.1:
             where = self.choice(["EXISTS", "NOT EXISTS", "1 < COUNT"]) + (
-                f" {{ MATCH (a)-[e:P]->() WHERE {self.generate_predicate('e')} }}"
+                f" {{ MATCH ({self.choice('ab')})-[e:E]->(c) "
+                f"WHERE {self.generate_predicate(self.choice('eabc'))} }}"
             )
         clause = self.choice(9 * ["MATCH "] + [f"MATCH {start} OPTIONAL MATCH "])
         return f"{clause}{start}{arrow}{end}" + (where and f" WHERE {where}")
@@ -124,6 +126,7 @@ class Generator(random.Random):
     def generate_aggregate(self) -> str:
         field = f"{self.choice('rrrab')}.{self.choice('xfst')}"
         forms = ["count(*)", "count(r)", f"count({field})", "sum(r.f)", "count(DISTINCT b)"]
+        forms += ["avg(r.f)", "avg(r.x)", "sum(r.x)", "max(r.b)"]
         return self.choice([*forms, "count(DISTINCT r.x)", f"min({field})", f"max({field})"])
 
     def generate_query(self) -> str:
@@ -152,6 +155,15 @@ class Generator(random.Random):
                 f"WHERE {group_filter} RETURN n, m ORDER BY n{order}, m {limit}",
                 f"{match} WITH {key} AS k, {self.generate_aggregate()} AS n, count(*) AS m "
                 f"WHERE {group_filter} RETURN k, n ORDER BY n{order}, k {limit}",
+                f"{match} RETURN {self.generate_aggregate()} AS n, {self.generate_aggregate()}",
+                f"{match} WITH a, {self.generate_aggregate()} AS n, count(*) AS m "
+                f"WHERE {group_filter} RETURN count(*), count(DISTINCT n), max(n), sum(m)",
+                f"{match} WITH {key} AS k, count(*) AS m RETURN m, count(k) ORDER BY m",
+                f"{match} WITH {key} AS k, count(*) AS m RETURN DISTINCT m ORDER BY m{order}",
+                f"{match} WITH r.id AS v ORDER BY v{order} {limit} RETURN count(v), min(v)",
+                f"{node_scan} RETURN a.{self.choice('xfst')} AS v ORDER BY v{order} {limit}",
+                f"{node_scan} OPTIONAL MATCH (a)-[r:E]->(b) WHERE b.x < a.x OR r.f > a.f "
+                f"RETURN {self.generate_aggregate()} AS n",
                 f"{match} WITH DISTINCT a MATCH (a)-[e:E]->(c) WHERE c.x < 100 "
                 "RETURN count(*), count(DISTINCT c), sum(e.f)",
                 f"{match} UNWIND range(1, r.x % 3) AS i RETURN i, count(*) ORDER BY i",

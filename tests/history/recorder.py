@@ -61,8 +61,8 @@ class TimestampedChannel(io.RawIOBase):
     def readable(self) -> bool:
         return True
 
-    def send_data(self, data: bytes) -> None:
-        self.socket.sendall(data)
+    def encode_data(self, data: bytes) -> bytes:
+        return data
 
     def readinto(self, buffer) -> int:
         size, messages, _, _ = self.socket.recvmsg_into([buffer], socket.CMSG_SPACE(TIMESPEC.size))
@@ -94,9 +94,9 @@ class TlsChannel(TimestampedChannel):
                 size = super().readinto(buffer)
                 self.incoming.write(buffer[:size]) if size else self.incoming.write_eof()
 
-    def send_data(self, data: bytes) -> None:
+    def encode_data(self, data: bytes) -> bytes:
         self.session.write(data)
-        self.socket.sendall(self.outgoing.read())
+        return self.outgoing.read()
 
     def readinto(self, buffer) -> int:
         return self.complete_operation(self.session.read, len(buffer), buffer)
@@ -123,9 +123,11 @@ class Connection:
         try:
             if not self.socket:
                 self.open_socket()
-                for record in records:  # A request's timeout does not cover the TLS handshake.
-                    record["start"] = time.monotonic()
-            self.input.raw.send_data(data)
+            data = self.input.raw.encode_data(data)
+            # The handshake and the encryption release the GIL, so they can take long.
+            for record in records:
+                record["start"] = time.monotonic()
+            self.socket.sendall(data)
             for index, record in enumerate(records):
                 record.update(self.read_reply(), session=self.identifier, pipeline_index=index)
         except OSError:
