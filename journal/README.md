@@ -37,6 +37,8 @@ figures are those of the commits that they describe; [docs/](../docs) has the cu
 | [Kafka sources](kafka-source.md) | Fencing consumers; counting lag as staleness |
 | [Bolt](bolt.md) | Mapping sessions and transactions to epochs |
 | [Write path](write-path.md) | Apply, versions of a bulk load, the slice cache and restart time |
+| [Resident memory](resident-memory.md) | Every byte of a loaded replica; insert epochs; compaction between sweeps |
+| [Bulk load speed](bulk-load-speed.md) | Why pinning slowed loads, and when a loop leaves its CPU |
 | [Import](import.md) | Validating and resuming CSV loads |
 | [Console](console.md) | A web page without dependencies that shows untrusted values |
 | [Dependencies](dependencies.md) | Libraries used and rejected; packaging |

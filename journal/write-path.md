@@ -72,7 +72,7 @@ belongs to a type without ids. Random or string ids gain nothing, and one very l
 A checkpoint of an older epoch copies the leading rows of such a block without decoding them.
 
 The target of 48 is still missed at the moment when the load ends: 45.0 for the graph with its allocator slack, 3.1 for
-versions, and 3.7 for the process and its receive buffers.
+versions, and 3.7 for the process and its receive buffers. [resident-memory.md](resident-memory.md) continues from there.
 
 ## Checkpoints after a load
 
