@@ -26,6 +26,8 @@ figures are those of the commits that they describe; [docs/](../docs) has the cu
 | [Query admission](query-admission.md) | Keeping throughput under overload |
 | [Read scheduling](read-scheduling.md) | Sharing one thread among apply, short reads and scans |
 | [Deadlines](deadlines.md) | What blocked a gateway's event loop, and where that work runs now |
+| [Query overload](query-overload.md) | Bounding the read work of one loop iteration |
+| [Large epochs](large-epochs.md) | A request that exceeded the message limit, and stopped the cluster |
 | [Failover latency](failover-latency.md) | Pacing the backlog of an election; cut-off and slow-disk faults under load |
 | [Hedging](hedging.md) | Choosing replicas, retrying and hedging |
 | [Transport](transport.md) | The event loop, connections between nodes and HTTP framing |

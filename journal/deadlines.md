@@ -77,11 +77,41 @@ would build or scan more than 256 KiB at once. Reference counts of values are no
 its own plan and parameters, and each slice hands the whole state over and back. The price is the work
 done before the restart, which is nearly nothing for a constant, and at most a doubling otherwise.
 
-A storage node evaluates in the middle of a scan of data that its loop changes, so it cannot do
-this. There, and on the worker, all expressions of one row share twice `max_expression_steps`.
+All expressions of one row share twice `max_expression_steps`. For storage nodes, see the last section.
 
 **Batches** start statements for 1 ms, and then continue in a background task. The first attempt put the
 rest into the admission queue. Deadlines held, but other clients queued behind them for 535 ms.
 
 **Request bodies** above 128 KiB are parsed on a worker. Their connection pauses meanwhile, because its
 queries must choose their epochs in order. So are Bolt messages above 64 KiB; their effect was not measured.
+
+## Long evaluations on a storage node
+
+A storage node evaluates in the middle of a scan of data that its loop changes, so it cannot use a worker.
+But a row that lacks a subquery's result already travels to the gateway and continues at the same
+operator. A filter, assignment or `UNWIND` that exceeds `max_event_loop_steps` now takes that path, and the
+gateway's worker evaluates it. The other rows of the scan stay on the node.
+
+Five requests each, on a busy machine, at `7831de0` and `740f36c`:
+
+| Expression of one row | Worst latency of another client: before | After | Its own latency: before | After |
+| --- | --- | --- | --- | --- |
+| `reduce` over 390,000 elements | 7.5-11 ms | 0.8-1.3 ms | 8-11 ms | 10-19 ms |
+| `size(range(a.v, 3900000))` | 45-70 ms | 0.6-1.1 ms | 45-71 ms | 13-75 ms |
+
+The price: if every row of a scan is that long, one gateway thread evaluates them all.
+
+A row cannot leave if it stands for many counted edges, if its assignment has already overwritten an input,
+or if the node is running the stage after a grouping. Planners keep `reduce`, quantifiers and
+comprehensions out of those positions and out of edge bounds; one huge function call can still run there.
+
+**A bug.** Forwarding was at first the default, which the one caller that ran a later stage turned off.
+A concurrent change added a second such caller. Its rows reached the gateway as rows of the wrong stage, and
+the independent check's query comparison got an `INTERNAL` error and, once, wrong rows. Forwarding is now
+opt-in. The query cases, the equivalence test and the simulator also run with a limit of 0, which forwards nearly every row.
+
+**Long lists.** Hashing an `IN` list, or a value join's keys, would exceed the limit for the first row of every
+sub-request. A storage node instead hashes 16,384 elements per row and searches the rest linearly. For
+180,000 keys, `query-bench --time-slices` gave a longest step of 12 to 17 ms before and 7 to 9 ms after, at
+the same total time. The rest is probably the decoding of the list. The gateway encoded that list once for each
+partition, and now does so once per round; that change was not measured.

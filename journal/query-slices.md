@@ -35,8 +35,8 @@ The longest gateway step, in ms of thread CPU time, from single runs on a busy v
 These maxima are over thousands of slices, and include page faults and time that the host took. They
 are still above the goal of a few hundred microseconds. The price is up to a third more gateway CPU
 for large sorts, whose runs are half as long. Known long steps remain: a value join sends its keys as
-one list, which a storage node decodes and hashes in one step (11 ms for 180,000 keys), and a result's
-values are freed together.
+one list, which a storage node decodes and hashes in one step (11 ms for 180,000 keys; since
+shortened, see [deadlines.md](deadlines.md)), and a result's values are freed together.
 
 ## Checkout beside a scan
 
