@@ -30,10 +30,11 @@ class TransferGraph {
     set_amount(from, to, edge_count_++, amount);
   }
   void set_amount(int from, int to, int edge_id, std::optional<int> amount) {
-    add_event(
-        fmt::format(R"("op":"upsert_edge","type":"SENT","from":{{"label":"Account","id":{}}},)"
-                    R"("to":{{"label":"Account","id":{}}},"id":{},"props":{{"amount":{},"fee":{}}})",
-                    from, to, edge_id, amount ? std::to_string(*amount) : "null", (edge_id % 1999 - 500) * 0.01));
+    add_event(fmt::format(
+        R"("op":"upsert_edge","type":"SENT","from":{{"label":"Account","id":{}}},)"
+        R"("to":{{"label":"Account","id":{}}},"id":{},"props":{{"amount":{},"fee":{}}})",
+        from, to, edge_id, amount ? std::to_string(*amount) : "null",
+        (edge_id % 1999 - 500) * 0.01));
   }
   void delete_account(int id) {
     add_event(fmt::format(R"("op":"delete_node","label":"Account","id":{})", id));
