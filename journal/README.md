@@ -18,6 +18,7 @@ figures are those of the commits that they describe; [docs/](../docs) has the cu
 | [Query language](query-language.md) | Values, parser and binder |
 | [Query execution](query-execution.md) | Moving rows to the data, in few rounds |
 | [Query CPU cost](query-cpu-cost.md) | Cold state, huge pages, and what did not show on a cluster |
+| [Query batching](query-batching.md) | Overlapping the cache misses of several sub-requests, and merging replies late |
 | [Query slices](query-slices.md) | Growing, sorting and freeing in short steps |
 | [Query breadth](query-breadth.md) | Counts, top-k and rewrites for other shapes of query |
 | [Windows on a hub](hub-windows.md) | Column sketches, sort bounds and batches for long lists |

@@ -94,4 +94,5 @@ It helps when each gateway holds hundreds of queries, and not at 73 each.
 - Fewer rounds. Each template already takes one round per hop that leaves a partition, and none for
   its filters. Only forwarding between storage servers, or copies of adjacency lists, would save more.
 - Prefetching across sub-requests. It would overlap the misses of requests with one or two rows,
-  at most 14% of storage's time, but only when requests queue.
+  at most 14% of storage's time, but only when requests queue. It was built later:
+  [query-batching.md](query-batching.md).
