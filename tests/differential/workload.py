@@ -129,7 +129,38 @@ class Generator(random.Random):
         forms += ["avg(r.f)", "avg(r.x)", "sum(r.x)", "max(r.b)"]
         return self.choice([*forms, "count(DISTINCT r.x)", f"min({field})", f"max({field})"])
 
+    def generate_correlated_query(self) -> str:
+        """An OPTIONAL MATCH or a subquery, for one row, repeated rows, null and a scan."""
+        node = self.choose_node(0.3)
+        start = self.choice(
+            [
+                f"MATCH (a:{node['label']} {{id: {node['id']!r}}})",
+                "UNWIND [7, 1, 7, -1, 8] AS k OPTIONAL MATCH (a:A {id: k})",
+                f"MATCH (a:{node['label']}) WHERE a.x < 20",
+                "MATCH (:A {id: 7})-[:P]-(a)",
+            ]
+        )
+        end = self.choice(["(b)", "(b:A)", "(b:A {id: 1})", "(b:B {id: 'b2'})"])
+        pattern = self.choice(["(a)-[r:P]->", "(a)-[r:E]-", "(a)-[:E]->(:A)-[r:E]->"]) + end
+        match = f"MATCH p = {pattern} WHERE {self.generate_predicate(self.choice('rrab'))}"
+        if self.random() < 0.25:
+            order = (
+                f"ORDER BY r.f{self.choice(['', ' DESC'])} {self.choice(['', 'SKIP 1'])} LIMIT 2"
+            )
+            return f"{start} RETURN a.id AS k, COLLECT {{ {match} RETURN r.f {order} }} ORDER BY k"
+        forms = ["count(p)", "count(b)", "count(b.id)", "max(b.id)", "size(collect(b.x))"]
+        forms += ["count(DISTINCT a)", "count(DISTINCT b.id)", "sum(a.f)", "count(a)", "max(1)"]
+        columns = [
+            f"{self.choice([self.choice(forms), self.generate_aggregate()])} AS n{index}"
+            for index in range(self.choice([1, 1, 2, 3]))
+        ]
+        if key := self.choice(["", "a.id", "a.id", "a.b", "b.b", "1"]):
+            columns.append(f"{key} AS k ORDER BY {self.choice(['k', 'n0 DESC, k LIMIT 4'])}")
+        return f"{start} OPTIONAL {match} RETURN {', '.join(columns)}"
+
     def generate_query(self) -> str:
+        if self.random() < 0.25:
+            return self.generate_correlated_query()
         match, order = self.generate_match(), self.choice(["", " DESC"])
         limit = self.choice(["LIMIT 1", "LIMIT 5", "SKIP 3 LIMIT 20", "LIMIT 500"])
         field = f"{self.choice('rrrab')}.{self.choice('xfst')}"

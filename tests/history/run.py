@@ -47,6 +47,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--sequencers", type=int, default=3)
     parser.add_argument("--storage-nodes", type=int, default=6)
+    parser.add_argument("--colocate-gateways", action="store_true")
     parser.add_argument("--file-system", choices=DISK_TYPES, default="tmpfs", help="of each node")
     parser.add_argument("--separate-clocks", action="store_true", help="for wrong_clocks")
     parser.add_argument("--tls", action="store_true", help="on every link, with tokens")
@@ -135,6 +136,8 @@ def select_scenarios(arguments: argparse.Namespace, injector: FaultInjector) -> 
         "token_rotation": not arguments.tls and "--tls",
         "secret_rotation": not arguments.tls and "--tls",
     }
+    for name in ("paused_partition", "replace_storage", "replace_gateway", "rebalance"):
+        missing_options[name] = arguments.colocate_gateways and "separate gateways"
     scenarios = arguments.scenarios.split(",")
     for name in sorted(set(filter(missing_options.get, scenarios))):
         print(f"SKIPPED: the scenario {name} needs {missing_options[name]}.")
@@ -149,6 +152,8 @@ def start_cluster(
 ) -> FaultInjector:
     settings = {**SETTINGS, **dict(item.split("=", 1) for item in arguments.set)}
     shape = {"sequencers": arguments.sequencers, "storage_nodes": arguments.storage_nodes}
+    if arguments.colocate_gateways:
+        shape["colocate_gateways"] = True
     directory = recorder.directory.parent
     cluster = SecurableCluster(directory / "cluster", settings, partitions=6, gateways=3, **shape)
     stack.enter_context(cluster)

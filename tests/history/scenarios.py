@@ -108,7 +108,7 @@ class ScenarioRunner:
         """At most one sequencer and two storage nodes lose data."""
         loss_budget, faults = {"sequencer": 1, "storage": 2, "gateway": 2}, {}
         for node_id in self.choose_nodes(5):
-            role = self.injector.nodes[node_id]["roles"][0]
+            role = max(self.injector.nodes[node_id]["roles"])  # "storage" for a colocated gateway.
             names = self.list_transient_faults() + (loss_budget[role] > 0) * self.loss_faults
             faults[node_id] = self.generator.choice(names)
             loss_budget[role] -= faults[node_id] in self.loss_faults
@@ -121,7 +121,7 @@ class ScenarioRunner:
     def run_minority(self) -> None:
         if not self.injector.is_isolated:
             return self.run_overlap()
-        other_ids = [self.choose_node(role) for role in ("gateway", "storage")]
+        other_ids = sorted({self.choose_node(role) for role in ("gateway", "storage")})
         self.injector.cut_off_nodes([self.cluster.get_leader_id(), *other_ids], 4)
 
     def run_restart_all(self) -> None:
