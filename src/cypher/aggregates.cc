@@ -204,7 +204,8 @@ void AggregateState::add_scalars(ScalarType type, std::span<const std::int64_t> 
   const bool is_sum = !is_distinct_ && (function_ == kSum || function_ == kAvg);
   if (function_ == kMin || function_ == kMax) {
     const auto find_extreme = [&](auto get_key) {
-      return function_ == kMin ? std::ranges::min(values, {}, get_key) : std::ranges::max(values, {}, get_key);
+      return function_ == kMin ? std::ranges::min(values, {}, get_key)
+                               : std::ranges::max(values, {}, get_key);
     };
     const std::int64_t extreme =
         type == ScalarType::kFloat

@@ -124,7 +124,8 @@ TEST(AggregatesTest, BatchesOfFloatsSumLikeSingleValues) {
       }
       std::ranges::shuffle(values, random);
       batched.add_scalars(ScalarType::kFloat, values);
-      EXPECT_EQ(batched.get_result().get_float(), single.get_result().get_float()) << center << " " << spread;
+      EXPECT_EQ(batched.get_result().get_float(), single.get_result().get_float())
+          << center << " " << spread;
     }
   }
 }

@@ -35,7 +35,9 @@ void ExactSum::add_floats(std::span<const std::int64_t> values) {
   constexpr int kExponentBias = 1023;
   constexpr int kMaxShift = 63;  // With 53 bits of a value and 10 of the count, a sum has 126.
   constexpr int kPartBitCount = 43;
-  const auto get_exponent = [](std::int64_t bits) { return static_cast<int>(bits >> kFractionBitCount & 0x7ff); };
+  const auto get_exponent = [](std::int64_t bits) {
+    return static_cast<int>(bits >> kFractionBitCount & 0x7ff);
+  };
   for (; !values.empty(); values = values.subspan(std::min(kChunkSize, values.size()))) {
     const auto chunk = values.first(std::min(kChunkSize, values.size()));
     // Far from subnormal numbers and from overflow.
@@ -54,9 +56,11 @@ void ExactSum::add_floats(std::span<const std::int64_t> values) {
       total += static_cast<__int128>(bits < 0 ? -magnitude : magnitude) << shift;
     }
     has_float_ = true;
-    for (int exponent = min_exponent - kExponentBias - kFractionBitCount; total != 0; exponent += kPartBitCount) {
+    for (int exponent = min_exponent - kExponentBias - kFractionBitCount; total != 0;
+         exponent += kPartBitCount) {
       constexpr std::int64_t kPartBase = std::int64_t{1} << kPartBitCount;
-      add_float(std::ldexp(static_cast<double>(static_cast<std::int64_t>(total % kPartBase)), exponent));
+      add_float(
+          std::ldexp(static_cast<double>(static_cast<std::int64_t>(total % kPartBase)), exponent));
       total /= kPartBase;
     }
   }

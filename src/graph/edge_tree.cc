@@ -48,7 +48,8 @@ BlockSearchResult find_block(EdgeTree tree, const EdgeKey& begin, const EdgeKey&
   }
 }
 
-EdgeKey find_tail_key(EdgeTree tree, const EdgeKey& end, std::span<const CellFilter> filters, std::size_t block_count) {
+EdgeKey find_tail_key(EdgeTree tree, const EdgeKey& end, std::span<const CellFilter> filters,
+                      std::size_t block_count) {
   EdgeKey key = kMinEdgeKey;
   while (tree.is_branch()) {
     const EdgeBranch& branch = *tree.get_branch();

@@ -213,7 +213,8 @@ std::optional<std::int64_t> Snapshot::find_tail_id(const EdgeScan& scan, bool is
       store_->layouts[scan.list.edge_type.value].id_type != ScalarType::kInt) {
     return std::nullopt;
   }
-  const EdgeKey key = EdgeScanner(*store_, *state_, *record, scan).find_tail_key(list->tree, is_long);
+  const EdgeKey key =
+      EdgeScanner(*store_, *state_, *record, scan).find_tail_key(list->tree, is_long);
   return key == kMinEdgeKey ? std::nullopt : std::optional(key.id);
 }
 

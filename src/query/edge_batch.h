@@ -17,7 +17,8 @@ inline void start_edge_batch(const ExpandOperator& expand, const AdjacencyAccess
     const FieldAccess& field = list.load_fields[index];
     if (field.kind != FieldAccess::Kind::kProperty) continue;
     const std::size_t position = context.edge_batch_slots.size();
-    EdgeBatch::Column& column = position < columns.size() ? columns[position] : columns.emplace_back();
+    EdgeBatch::Column& column =
+        position < columns.size() ? columns[position] : columns.emplace_back();
     column.property = field.property;
     column.type = field.type;
     column.values.clear();

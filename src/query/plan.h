@@ -165,7 +165,8 @@ struct ExpandOperator {
   // Relationship uniqueness.
   std::vector<EdgeIdentity> excluded_edges;
   std::vector<Slot> excluded_values;  // Each holds an edge, a list of edges or null.
-  // The stage only counts these rows or folds their numeric properties, so one row can stand for many edges of a list; see query/edge_batch.h.
+  // The stage only counts these rows or folds their numeric properties, so one row can stand for
+  // many edges of a list; see query/edge_batch.h.
   bool counts_edges = false;
   bool has_global_ranges = false;  // Their bounds are the same for all rows.
   std::optional<PushedSortKey> sort_key;

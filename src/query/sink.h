@@ -81,7 +81,8 @@ class Sink {
   // A hint that about `row_count` rows or records follow; at most a few thousand.
   virtual void reserve_rows(std::size_t /*row_count*/) {}
   virtual void add_row(const Frame& frame) = 0;
-  // Adds the row once per edge of ExecutionContext::edge_batch. Only for a stage with ExpandOperator::counts_edges.
+  // Adds the row once per edge of ExecutionContext::edge_batch. Only for a stage with
+  // ExpandOperator::counts_edges.
   virtual void count_rows(const Frame& /*frame*/, std::uint64_t /*row_count*/) {}
   // If there is one, a row whose first sort key comes after this value cannot change the result.
   virtual const Value* find_sort_bound() const { return nullptr; }
