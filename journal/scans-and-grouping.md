@@ -48,6 +48,17 @@ one additional row of nulls changes no aggregate and creates the group. So every
 ordinary `MATCH`. `count(*)` would count it, and keeps the subquery. The price is that equal arguments are no longer
 expanded only once.
 
+## On a cluster
+
+The 32 earlier queries went from 1.25 to 2.70 times PostgreSQL's throughput with 3 million edges, and from 1.12 to 2.42 with
+0.3 million. Much of that is not from this entry: the executor became cheaper at the same time, and the comparison now
+colocates gateways with 7 pinned storage nodes. That layout alone, on the small graph in single runs, took
+`account_summary` from 295,000 to 676,000 queries/s, `triangle_cycles` from 147,000 to 261,000 and `daily_volume` from
+2,700 to 3,200, and cost the two hub queries a tenth. Against PostgreSQL, `crowded_addresses` rose from 0.26 to 2.37,
+`daily_volume` from 0.47 to 1.73, `unindexed_name_search` from 0.71 to 4.16, `hub_top_senders` from 0.29 to 0.44, and
+`hub_latest_transfers` only from 0.04 to 0.15. A first run of both sizes was ended by a time limit before it had printed
+anything.
+
 ## What failed
 
 - The first pipelined prefilter was twice as slow as none. g++ had removed the calls of a function that only
