@@ -18,6 +18,8 @@ Every slice of work was bounded, but the number of slices in one iteration was n
 Reads start on arrival until they have done 32,000 units of work in this iteration. The rest are copied to a
 backlog, which gets the same budget in each later iteration. Each query text has its own queue there, the
 queues take turns, and reads that have already started get half of the work. An expired read is dropped before it starts.
+The backlog starts small reads in batches, as arrivals do. Without that it would cost 16% more CPU per read
+(`query-bench --batch-size 1 8`), and a burst near saturation could keep it from emptying. The figures below predate this.
 
 | Option | Why not |
 | --- | --- |

@@ -23,27 +23,30 @@ bool ReadBacklog::try_push_read(const AcceptedRead& read) {
 }
 
 StoredRead ReadBacklog::pop_read() {
-  Queue& queue = queues_.at(turns_.front());
+  auto entry = queues_.find(turns_.front());
+  while (entry->second.turn_used_work >= turn_work_) {
+    entry->second.turn_used_work -= turn_work_;
+    turns_.pop_front();
+    turns_.push_back(entry->first);
+    entry = queues_.find(turns_.front());
+  }
+  Queue& queue = entry->second;
   StoredRead stored = std::move(queue.reads.front());
   queue.reads.pop_front();
   queue.payload_bytes -= stored.payload.size();
   --read_count_;
   payload_bytes_ -= stored.payload.size();
+  if (queue.reads.empty()) {
+    queues_.erase(entry);
+    turns_.pop_front();
+  }
   return stored;
 }
 
-void ReadBacklog::charge_work(std::int64_t work) {
-  const PlanFingerprint key = turns_.front();
-  Queue& queue = queues_.at(key);
-  queue.turn_used_work += work;
-  if (queue.reads.empty()) {
-    queues_.erase(key);
-    turns_.pop_front();
-  } else if (queue.turn_used_work >= turn_work_) {
-    queue.turn_used_work = 0;
-    turns_.pop_front();
-    turns_.push_back(key);
-  }
+void ReadBacklog::charge_work(const AcceptedRead& read, std::int64_t work) {
+  if (is_empty()) return;
+  const auto entry = queues_.find(find_plan_fingerprint(read.request.payload));
+  if (entry != queues_.end()) entry->second.turn_used_work += work;
 }
 
 }  // namespace epochgraph::storage

@@ -1,6 +1,6 @@
 // The reads that wait for their first slice, because earlier ones have spent an iteration's work
 // budget. Each query text has its own queue, and the queues take turns with equal shares of work
-// (round robin), so a flood of one expensive query barely delays the other queries.
+// (deficit round robin), so a flood of one expensive query barely delays the other queries.
 // Threads: the event loop's.
 #pragma once
 
@@ -38,8 +38,8 @@ class ReadBacklog {
   bool try_push_read(const AcceptedRead& read);
   // Removes the oldest read of the query text whose turn it is. Requires !is_empty().
   StoredRead pop_read();
-  // Charges `work` to the query text of that read. Called once after each pop_read.
-  void charge_work(std::int64_t work);
+  // Charges `work` to the query text of `read`, if that has reads in the backlog.
+  void charge_work(const AcceptedRead& read, std::int64_t work);
 
   bool is_empty() const { return read_count_ == 0; }
   std::size_t get_read_count() const { return read_count_; }
@@ -48,12 +48,12 @@ class ReadBacklog {
   struct Queue {
     std::deque<StoredRead> reads;
     std::size_t payload_bytes = 0;
-    std::int64_t turn_used_work = 0;
+    std::int64_t turn_used_work = 0;  // What exceeds a turn counts toward the next ones.
   };
 
   const std::int64_t turn_work_;
   absl::flat_hash_map<PlanFingerprint, Queue> queues_;
-  std::deque<PlanFingerprint> turns_;  // The keys of queues_. Only the first queue may be empty.
+  std::deque<PlanFingerprint> turns_;  // The keys of queues_. No queue is empty.
   std::size_t read_count_ = 0;
   std::size_t payload_bytes_ = 0;
 };

@@ -30,6 +30,11 @@ constexpr std::size_t kMaxHeldBytes = std::size_t{64} << 20;
 constexpr std::size_t kMaxQueuedBytes = std::size_t{128} << 20;
 constexpr std::chrono::microseconds kMaxTimeout = 24h;
 
+bool can_join_batch(const ReadRequest& request) {
+  return request.priority == ReadPriority::kInteractive && request.kind == ReadKind::kQuery &&
+         request.payload.size() <= kMaxBatchedPayloadBytes;
+}
+
 std::size_t sum_payload_bytes(const std::deque<std::unique_ptr<ReadExecution>>& queue) {
   std::size_t byte_count = 0;
   for (const auto& execution : queue) byte_count += execution->get_payload_bytes();
@@ -57,8 +62,7 @@ void ReadService::handle_request(ServerId sender, const ReadRequest& request) {
   const MonotonicTime now = context_.loop.get_time();
   if (request.priority == ReadPriority::kInteractive) last_interactive_read_time_ = now;
   const AcceptedRead read{sender, request, now + std::clamp(request.timeout, 0us, kMaxTimeout)};
-  if (request.priority != ReadPriority::kInteractive || request.kind != ReadKind::kQuery ||
-      request.payload.size() > kMaxBatchedPayloadBytes || !backlog_.is_empty()) {
+  if (!can_join_batch(request) || !backlog_.is_empty()) {
     if (!try_admit_read(read)) hold_read(read);
     return;
   }
@@ -77,9 +81,15 @@ void ReadService::admit_arrivals() {
   for (StoredRead& arrival : std::span(arrivals_).first(std::exchange(arrival_count_, 0))) {
     if (!try_admit_read(arrival.bind_payload(), true)) hold_read(arrival.read);
   }
+  iteration_work_ += run_batch();
+}
+
+std::int64_t ReadService::run_batch() {
   ReadExecution::run_first_slices(batch_, kSliceBudget);
+  std::int64_t work = 0;
   for (ExecutionPtr& execution : batch_) {
-    iteration_work_ += execution->get_slice_work();
+    work += execution->get_slice_work();
+    backlog_.charge_work(execution->get_read(), execution->get_slice_work());
     if (execution->is_fragment_done()) {
       finish_execution(std::move(execution), ReadStatus::kOk);
     } else {
@@ -87,6 +97,7 @@ void ReadService::admit_arrivals() {
     }
   }
   batch_.clear();
+  return work;
 }
 
 bool ReadService::try_admit_read(const AcceptedRead& read, bool joins_batch) {
@@ -104,17 +115,27 @@ bool ReadService::try_admit_read(const AcceptedRead& read, bool joins_batch) {
 }
 
 void ReadService::run_backlog() {
-  const MonotonicTime now = context_.loop.get_time();
+  const std::int64_t budget = context_.settings.read_work_per_iteration;
   std::int64_t start_work = 0;
   std::int64_t continuation_work = 0;
-  while (!backlog_.is_empty() &&
-         start_work + continuation_work < context_.settings.read_work_per_iteration) {
+  while (!backlog_.is_empty() && start_work + continuation_work < budget) {
     // Reads that have started get half of the work. They would otherwise all time out.
     if (continuation_work < start_work && !short_reads_.empty()) {
       continuation_work += kReadCost + run_next_slice(short_reads_);
-      continue;
+    } else {
+      start_work += start_backlogged_reads(budget - start_work - continuation_work);
     }
-    StoredRead stored = backlog_.pop_read();
+  }
+  if (!backlog_.is_empty()) backlog_timer_.start_if_idle({});
+}
+
+std::int64_t ReadService::start_backlogged_reads(std::int64_t budget) {
+  const MonotonicTime now = context_.loop.get_time();
+  std::array<StoredRead, FragmentExecution::kMaxBatchSize> reads;  // Outlive run_batch.
+  std::int64_t total_work = 0;
+  for (StoredRead& stored : reads) {
+    if (backlog_.is_empty() || total_work >= budget) break;
+    stored = backlog_.pop_read();
     const AcceptedRead& read = stored.bind_payload();
     std::int64_t work = kRefusalCost;
     if (now >= read.deadline) {
@@ -122,12 +143,12 @@ void ReadService::run_backlog() {
     } else if (is_epoch_pending(read.request)) {
       hold_read(read);
     } else {
-      work = start_read(read);
+      work = start_read(read, can_join_batch(read.request));
     }
-    backlog_.charge_work(work);
-    start_work += work;
+    backlog_.charge_work(read, work);
+    total_work += work;
   }
-  if (!backlog_.is_empty()) backlog_timer_.start_if_idle({});
+  return total_work + run_batch();
 }
 
 bool ReadService::is_epoch_pending(const ReadRequest& request) const {

@@ -52,6 +52,9 @@ class ReadService {
   // for its epoch.
   bool try_admit_read(const AcceptedRead& read, bool joins_batch = false);
   void run_backlog();
+  // Both return their work.
+  std::int64_t start_backlogged_reads(std::int64_t budget);
+  std::int64_t run_batch();
   bool is_epoch_pending(const ReadRequest& request) const;
   // Runs the first slice, or refuses the read. Returns the work. Requires !is_epoch_pending().
   // If `joins_batch`, the caller runs that slice, with the others of `batch_`.
@@ -80,7 +83,7 @@ class ReadService {
 
   std::array<StoredRead, FragmentExecution::kMaxBatchSize> arrivals_;
   std::size_t arrival_count_ = 0;
-  std::vector<ExecutionPtr> batch_;  // Empty outside admit_arrivals.
+  std::vector<ExecutionPtr> batch_;  // Empty between tasks.
   bool is_admission_scheduled_ = false;
 
   // The work of the reads that have started on arrival in this iteration.
