@@ -200,9 +200,160 @@ takes about 25 s, most of it probably in one wait of at most 60 s, because half 
 the paused gateway. The shared-memory case of `tcp_network_test.cc` would loop forever, not fail, where a
 process cannot open its own `/proc/PID/fd`.
 
-### Not covered
+### Not covered by the second round
 
 Power loss, wrong clocks, corruption, membership changes, TLS, secret rotation, Kafka sources in backups,
 and deadlines over Bolt. A history permits a dropped connection, so it does not show that a stopping gateway
 finishes its requests; `test_shutdown.py` does. No run used a sanitizer, and the runs' checkpoints are
 small enough to load in one step.
+
+## Third round
+
+A third model, which had written none of the system, added the faults that the earlier rounds lacked,
+and reviewed the changes since `a59c04e`.
+
+### Additions
+
+| Promise | Fault or client | New check |
+| --- | --- | --- |
+| Acknowledged events survive a power loss; a node stops after a failed sync | Each node has ext4 on a loop device. `EXT4_IOC_SHUTDOWN` without a journal flush discards what was not synced, after a SIGKILL or under the running process. | none needed |
+| A corrupt disk costs only time | One to three files per node get a flipped bit, a zeroed page or another file's contents, or are truncated or deleted. One sequencer and two replicas of a partition at once, half of the time with all nodes down. | none needed |
+| One wrong clock has no effect | The wall clocks of one sequencer and of all other roles jump by 3 s to 10 years, in both directions. Time namespaces put the monotonic clocks 100,000 s apart. | An epoch's time is at most 100 ms ahead of the true time and, when healthy, at most 2 s behind. |
+| Nodes can be added and removed under load | Live and dead nodes of each role are replaced, and replicas are rebalanced, with faults during the moves. | The minority check follows the membership. During a change it covers only cut-off gateways. |
+| TLS, tokens and their rotation | TLS on every link, the least privileged tokens, and both rotation procedures. Some requests have a missing, unknown, revoked or insufficient token, and carry an event that would change the rows. | They get 401 or 403. No log holds a token or the cluster secret. |
+| Deadlines over Bolt | The official driver, with both spellings of the timeout | The time for which its thread was blocked in each statement |
+| An invalid Kafka message is kept | | The quarantine finally holds exactly the invalid offsets. |
+
+Wrong turns and controls:
+
+- libfaketime 0.9.10 hangs at the start of a process that links jemalloc, so `clock_offset.c` replaces it.
+  The nodes' log lines show the years 2017 and 2036, so it takes effect.
+- To show that the power loss discards data, two runs made the nodes' syncs no-ops: all of them with
+  libeatmydata, and then only `fdatasync`. Both runs failed, because the cluster did not recover.
+- `cluster add-node` takes no token or certificate authority, so the scenarios use the procedure for real hosts.
+- A five-minute history took over three minutes to check. Rows are now compared on all cores.
+- A first summary gave 3,444 as the greatest `age_ms` under overload. It included `at_epoch` reads of old epochs, which
+  the figures below exclude.
+- **The check was wrong once.** Its TLS client read the start time before it encrypted the request, which
+  releases the GIL, so a wait among 24 threads counted as the server's. The start time is now read directly
+  before the `send`, as it effectively was without TLS. The allowance is unchanged. Of the runs below,
+  the TLS runs at `a59c04e` and `36e2b61` have that error.
+
+### Runs before the last changes
+
+Each run had an 8-core virtual machine for 11 to 14 nodes and all clients, so the query overload saturates it.
+
+| Commit | Runs | Faults | Replies with an epoch | Row comparisons | Violations |
+| --- | --- | --- | --- | --- | --- |
+| `a59c04e` | 8, of 200 to 300 s | 757 | 327,455 | 650,351 | 5 deadlines |
+| `3a4ca39` | 5 | | | | All failed: storage nodes crashed (finding 2). |
+| `36e2b61` | 5 | 309 | 177,662 | 764,899 | 41 deadlines; 2 errors on a healthy cluster (finding 3) |
+| `dfb82c6` | 2, one with colocated gateways | 115 | 62,224 | 156,117 | 2 deadlines |
+
+Every reply that was more than 50 ms late fell into a query overload. The runs at `a59c04e` had 177 million
+events, at least 414 power losses of a node, at least 727 damaged files, 46 membership changes and 11
+episodes of wrong clocks. No run had a wrong row, a lost event, a decreasing epoch, an understated age, a write in a
+minority or an accepted invalid token.
+
+### Runs at `4e7295a`, after the last changes
+
+Each run has `--file-system ext4 --separate-clocks --seconds 0` and every scenario that its options allow. Shared memory
+means `pin_threads=true` and `polling_min_reads_per_second=1`. Runs 1 and 2 shared a 32-core machine with each other
+and with the test suite. The others each had an 8-core virtual machine.
+
+| Run | Faults | Replies with an epoch | Row comparisons | Messages through shared memory | Latest reply, HTTP and Bolt | Violations |
+| --- | --- | --- | --- | --- | --- | --- |
+| 1. TCP, TLS, seed 51 | 102 | 58,095 | 184,284 | 0 | 30 and 17 ms | none |
+| 2. Shared memory, seed 52 | 61 | 54,046 | 190,953 | over 750,000 | 11 ms and none | none |
+| 3. TCP, TLS, seed 21 | 107 | 50,550 | 141,808 | 0 | 94 and 7 ms | 7 deadlines |
+| 4. Shared memory, TLS, seed 24, 5 sequencers, 3 storage nodes | 103 | 50,278 | 133,193 | over 201,000 | 42 ms and none | none |
+| 5. TCP, seed 53, `max_delivery_bytes=2000`, `max_event_loop_steps=0`, `read_work_per_iteration=1` | 71 | 39,960 | 86,893 | 0 | 51 and 11 ms | 1 deadline |
+| 6. Shared memory, seed 54, colocated gateways | 58 | 39,681 | 126,546 | over 236,000 | 62 and 7 ms | 1 deadline |
+
+Together they had 94 million events, 167 power losses of a node, 21 failing disks, 102 damaged files, 21 membership changes
+with 46 moved replicas, 6 episodes of wrong clocks, and 3 rotations each of the tokens and the cluster secret.
+
+| Promise | Checks | Violations |
+| --- | --- | --- |
+| Rows, and the interleaving of streams | 885,904 | 0 |
+| An acknowledgement covers its request, is visible, and stays visible | 1,156,152 | 0 |
+| A request is visible whole or not at all | 1,344,590 | 0 |
+| Epochs never decrease in a session; a Bolt transaction reads one | 291,265 | 0 |
+| `age_ms` is an upper bound | 2,047,220 | 0 |
+| An epoch's time follows the true time | 299,062 | 0 |
+| No writes in a minority | 57,320 | 0 |
+| Invalid tokens are refused | 4,674 | 0 |
+| The quarantine is exact (1,168 messages) | 6 | 0 |
+| Healthy: no error, and at most 2 s old | 6,452 | 0 |
+| Deadlines over Bolt | 95,127 | 14 late; none by over 50 ms |
+| Deadlines over HTTP | 1,131,683 | 775 late; 9 by over 50 ms |
+
+The checks that this table omits passed too. The nine late replies all fell into the query overload on 8 cores, and runs 3,
+5 and 6 therefore exit with 1. During the overloads, `age_ms` stayed at or below 450.
+
+### The fix for query overload
+
+`a59c04e` and `613b280` ran alternately, eight times each, on the same machines: half with TCP and half with
+shared memory, without TLS, and with two overloads per run.
+
+| Range over the runs | Before | After |
+| --- | --- | --- |
+| Long iterations of an event loop in the logs | 40 to 69 | 0 |
+| Greatest `age_ms` of an overload | 311 to 2,752 | 230 to 302 |
+| Latest reply, in ms past its timeout | 26 to 73 | 21 to 48 |
+| Late replies, of 60,000 to 180,000 | 23 to 174 | 52 to 198 |
+
+So the stalls are gone and freshness holds, but replies on a saturated host are still late as often. With TLS,
+ext4 and 96 handshakes at the start of each overload, three further runs each had 3 replies that were 51 to
+118 ms late. The history cannot tell how much of that is the wait for a CPU.
+[guarantees.md](../docs/guarantees.md) states this limit; the check still reports it.
+
+### Findings
+
+1. **Two new optimizations together gave wrong rows, or `INTERNAL`.** One completes a grouping on the storage
+   node and runs the next stage there. The other forwards a row with a long evaluation to the gateway. A row of
+   the next stage was then decoded as a row of the current one. With default settings, queries of the form
+   `MATCH (a:A)-[:P]->() WITH a, count(*) AS m WHERE m > size(range(m, m + 20000)) - 20000 RETURN m ORDER BY m LIMIT 5`
+   failed; with `max_event_loop_steps=0`, three queries returned wrong rows. Each change had passed its own tests. Reading
+   the diffs suggested the defect, the comparison below confirmed it, and `b8a1bb8` fixes it.
+2. **Storage nodes crashed with SIGSEGV at `3a4ca39`,** always at a page boundary, in all five runs and in
+   `test_history.py`. A faster varint decoder read past the last record of an undo log chunk. `f95ca2d` had fixed
+   it before this check reported it, and no later run had a crash.
+3. **With `pin_threads`, a membership change puts two event loops on one CPU.** A node derives its CPU from
+   its index in the configuration when it starts. After a storage node and a gateway were replaced, two pairs of
+   nodes shared a CPU and two CPUs were idle. That probably explains why two scans missed a timeout of 500 ms on a
+   healthy cluster; a shorter repetition showed the shared CPUs but no missed timeout. The code is unchanged, and
+   [membership.md](../docs/membership.md) now says to restart the host's nodes.
+
+### Review of the server changes
+
+The changes are mostly optimizations of queries and of the edge format, which the histories' small graph barely
+reaches. So `tests/differential` sends the same random events and queries to a cluster of `a59c04e` and to one of the
+new build. Its graph has hubs of thousands of edges, extreme integers and floats, nulls and deletes. Its queries
+read past epochs, between restarts, with settings that force paging, hub splits and forwarding.
+
+Before the fix of finding 1, 255 of 31,043 queries differed, all of the form above. After it, none of 28,237
+did, and at `4e7295a` none of 30,874 (seeds 51 to 54, 61 to 64 and 71 to 74, for 80 s each).
+A defect that `a59c04e` shares would not show. Reading found no other defect in the insert epochs, sketches,
+prefilters, edge batches, aggregation of `OPTIONAL MATCH`, read backlog or delivery in parts.
+
+### Review of the changed tests
+
+| Change | Verdict |
+| --- | --- |
+| `CheckedLoad` waits 50 ms instead of 2 s for a paused gateway | No assertion changed. The loss: it no longer sees the reply to a request that it sent during a short pause. The histories still check those replies. |
+| `IndexScansArePaged` lowers `max_reply_bytes` from 100 to 80 KiB | As strict: replies are smaller now, and the assertions are the same. |
+| `CountsAreOfTheirEpochWhileLaterOnesAreApplied` compares with an earlier result | Stricter: that result must still start with the literal count, and it adds a sum. |
+| The shared-memory case of `tcp_network_test.cc` | It now fails after 30 s instead of looping forever. |
+| The simulation's new events, probes, settings and fault | Additions. A quarter of the events now go to the new edge type, so a seed has fewer of the others. |
+
+All other changes add tests. None was found to depend on timing. The new cluster tests of the Kafka handover and of
+delivery in parts, and the new benchmark test, passed 6 times on 2 CPUs; `test_pinned_cluster.py` passed twice on 4.
+
+### Not covered
+
+- A power loss within a block device: what ext4 has passed to the loop device is kept, and no sector is torn.
+- Corruption while a node runs, and corruption of the `identity` file, after which a node refuses to start.
+- Clocks that run at different rates, faults of Kafka brokers, backups under faults, and certificate renewal.
+- A Bolt statement's lateness is a lower bound, because it excludes the time in which the client waited for a CPU.
+- No history ran on several machines, or under a sanitizer.
