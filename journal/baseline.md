@@ -34,3 +34,11 @@ alternating runs each. There is no gain beyond the noise in this configuration; 
 | p99 at 40,000 queries/s | 19.2, 19.2, 28.7 ms | 17.7, 25.6, 21.8 ms |
 | Server cores at that rate | 22.7, 22.4, 21.9 | 21.3, 21.1, 21.1 |
 | Answers/s with 120,000 offered | 108,229, 119,137, 116,530 | 114,754, 95,737, 111,852 |
+
+## At the release commit
+
+[performance.md](../docs/performance.md#against-the-baseline) has the runs of `4e7295a`. Two figures are worse than the baseline's.
+Server CPU is 1.6 times as high, which is the price of polling ([shared-memory-reads.md](shared-memory-reads.md)). Staleness p99
+in the 20 s directly after a load was 137 and 150 ms, against 103 and 110. On a faster machine, the worst second directly after
+a load had 111 ms, and the 15-minute p99 was 61 ms. I suspect the checkpoints that follow a load, which share one disk with 180 logs,
+but did not confirm it.

@@ -89,6 +89,11 @@ The huge-page arena alone, in three alternating pairs of runs at `5a02445`, in t
 
 It helps when each gateway holds hundreds of queries, and not at 73 each.
 
+With this layout and [query-batching.md](query-batching.md), three full comparisons at `4e7295a` gave 6.2, 6.9 and 6.0 times
+PostgreSQL. Their absolute rates, 144,000 to 165,000 queries/s, overlap the earlier 108,000 to 158,000, and PostgreSQL
+answered 23,000 to 24,000 instead of 20,000 to 35,000. Each series had its own machine, and the two commits were not
+alternated, so they do not show how much of the better ratio is due to the code.
+
 ## Not done
 
 - Fewer rounds. Each template already takes one round per hop that leaves a partition, and none for
