@@ -90,3 +90,9 @@ On the cluster at `3a4ca39` (29 µs per query), storage's executor was about 35%
 - `ring_merchants` reads whole blocks to find the last few payments: 14% of its time. A flag for a
   column that increases with the edge id would allow a search from the end.
 - Reads in the backlog are not batched, because each one's work is charged before the next starts.
+
+## A weak point left by the faster varint
+
+`ByteReader` loads up to 10 bytes whenever its view has that many. `UndoLog::get_payload` returns a view that is longer than
+its record, so the log keeps 10 spare bytes at the end of each chunk. That is a special case: a view that ends at the mapping
+would need no padding. It was not changed, because the published figures and the independent check are of the present code.
