@@ -7,6 +7,7 @@
 #include <span>
 #include <vector>
 
+#include "base/work_budget.h"
 #include "model/node_key.h"
 #include "model/scalar.h"
 #include "model/schema.h"
@@ -90,9 +91,5 @@ struct ScanCursor {
 
   bool is_done() const { return state == State::kDone; }
 };
-
-// Remaining work of a step. One unit is about 10 ns, the cost of visiting one edge. A step may
-// overdraw its budget by one block or by the sketches of one branch, and always makes progress.
-using WorkBudget = std::int64_t;
 
 }  // namespace epochgraph
