@@ -1,8 +1,10 @@
 // Blocking file operations. Servers call them from EventLoop::run_on_worker, or during start-up.
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <memory>
+#include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -22,6 +24,8 @@ class File {
   // Until this returns, a power loss may keep any subset of the written 4 KiB blocks.
   virtual Status sync_data() = 0;
   virtual Status truncate_to(std::uint64_t size) = 0;
+  // Extends the file to `size` bytes, and takes their space from the file system.
+  virtual Status allocate_to(std::uint64_t size) = 0;
   virtual Result<std::uint64_t> get_size() = 0;
   // Hints that the synced contents before `end_offset` will not be read soon.
   virtual void drop_cached_pages(std::uint64_t end_offset) = 0;
@@ -32,6 +36,27 @@ enum class OpenMode : std::uint8_t {
   kReadWrite,  // Fails with kNotFound if the file is missing.
   kCreate,     // Creates or truncates the file.
 };
+
+struct DiskSpace {
+  std::uint64_t size_bytes = 0;
+  std::uint64_t available_bytes = 0;
+
+  // The free space that growth and spare files must leave for deletes, empty epochs and snapshots.
+  std::uint64_t get_reserve_bytes() const {
+    constexpr std::uint64_t kMinBytes = std::uint64_t{256} << 20;
+    constexpr std::uint64_t kMaxBytes = std::uint64_t{1} << 30;
+    return std::min(size_bytes / 4, std::clamp(size_bytes / 20, kMinBytes, kMaxBytes));
+  }
+};
+
+// The name of the ErrorField that marks a lack of disk space.
+inline constexpr std::string_view kDiskFullField = "disk_full";
+
+// True if the operation can be repeated once space is freed. Never true for a failed sync, after
+// which the file's contents are unknown.
+inline bool is_disk_full(const Error& error) {
+  return std::ranges::count(error.fields, kDiskFullField, &ErrorField::name) > 0;
+}
 
 // Creating, renaming or removing a file is durable after sync_directory of its directory.
 // Failures are kIoError, with the path and the cause in the message.
@@ -48,6 +73,8 @@ class FileSystem {
   // Succeeds if the file is missing.
   virtual Status remove_file(const std::string& path) = 0;
   virtual Status sync_directory(const std::string& path) = 0;
+  // Of the file system that holds `path`. Absent if that reports no size.
+  virtual std::optional<DiskSpace> read_disk_space(const std::string& path) = 0;
 };
 
 // Returns "." for a path without a directory.

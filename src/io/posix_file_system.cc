@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <sys/stat.h>
+#include <sys/statvfs.h>
 
 #include <algorithm>
 #include <array>
@@ -15,11 +16,19 @@ namespace {
 constexpr mode_t kFilePermissions = 0640;
 constexpr mode_t kDirectoryPermissions = 0750;
 
+Error make_write_error(std::string_view action, std::string_view path, int error_number = errno) {
+  Error error = make_system_error(action, path, error_number);
+  if (error_number == ENOSPC || error_number == EDQUOT) {
+    error.fields.push_back({std::string(kDiskFullField), 1});
+  }
+  return error;
+}
+
 Result<FileDescriptor> open_descriptor(const std::string& path, int flags, mode_t permissions = 0) {
   FileDescriptor descriptor(open(path.c_str(), flags | O_CLOEXEC, permissions));
   if (descriptor.is_open()) return descriptor;
   const bool is_missing = errno == ENOENT && (flags & O_CREAT) == 0;
-  Error error = make_system_error("open", path);
+  Error error = make_write_error("open", path);
   if (is_missing) error.code = ErrorCode::kNotFound;
   return error;
 }
@@ -51,7 +60,7 @@ class PosixFile final : public File {
     while (!bytes.empty()) {
       const ssize_t result =
           pwrite(descriptor_.get_number(), bytes.data(), bytes.size(), static_cast<off_t>(offset));
-      if (result < 0 && errno != EINTR) return make_system_error("write", path_);
+      if (result < 0 && errno != EINTR) return make_write_error("write", path_);
       bytes.remove_prefix(std::max<ssize_t>(result, 0));
       offset += std::max<ssize_t>(result, 0);
     }
@@ -67,6 +76,12 @@ class PosixFile final : public File {
     if (ftruncate(descriptor_.get_number(), static_cast<off_t>(size)) != 0) {
       return make_system_error("truncate", path_);
     }
+    return {};
+  }
+
+  Status allocate_to(std::uint64_t size) override {
+    const int error_number = posix_fallocate(descriptor_.get_number(), 0, static_cast<off_t>(size));
+    if (error_number != 0) return make_write_error("allocate", path_, error_number);
     return {};
   }
 
@@ -121,7 +136,7 @@ Result<std::vector<std::string>> PosixFileSystem::list_directory(const std::stri
 }
 
 Status PosixFileSystem::rename_file(const std::string& old_path, const std::string& new_path) {
-  if (rename(old_path.c_str(), new_path.c_str()) != 0) return make_system_error("rename", old_path);
+  if (rename(old_path.c_str(), new_path.c_str()) != 0) return make_write_error("rename", old_path);
   return {};
 }
 
@@ -136,6 +151,12 @@ Status PosixFileSystem::sync_directory(const std::string& path) {
     return make_system_error("sync the directory", path);
   }
   return {};
+}
+
+std::optional<DiskSpace> PosixFileSystem::read_disk_space(const std::string& path) {
+  struct statvfs disk{};
+  if (statvfs(path.c_str(), &disk) != 0 || disk.f_blocks == 0) return std::nullopt;
+  return DiskSpace{disk.f_blocks * disk.f_frsize, disk.f_bavail * disk.f_frsize};
 }
 
 Result<std::string> read_whole_file(const std::string& path) {

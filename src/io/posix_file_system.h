@@ -16,6 +16,7 @@ class PosixFileSystem final : public FileSystem {
   Status rename_file(const std::string& old_path, const std::string& new_path) override;
   Status remove_file(const std::string& path) override;
   Status sync_directory(const std::string& path) override;
+  std::optional<DiskSpace> read_disk_space(const std::string& path) override;
 };
 
 // Reads to the end, so `path` may be a pipe or in /proc. Fails with kNotFound if it is missing.

@@ -26,6 +26,7 @@
 #include "base/time.h"
 #include "io/network.h"
 #include "model/catalog.h"
+#include "rpc/resource_headroom.h"
 
 namespace epochgraph {
 
@@ -122,12 +123,21 @@ struct ReplicaProgress {
   Epoch restart_epoch;
   // Every split node whose prepare_epoch is at most this one is ready for its cutover.
   Epoch prepared_epoch;
+  // The replica is loading, being copied or following the log, and nothing blocks that. It may be
+  // slow, but it will advance.
+  bool is_progressing = false;
   bool operator==(const ReplicaProgress&) const = default;
 };
 
 struct SubscriptionProgress {
   std::uint64_t subscription_id = 0;
   Epoch consumed_epoch;  // Opens the window.
+};
+
+struct StorageHeadroom {
+  ResourceHeadroom resources;
+  Epoch epoch;              // The measurement includes the epochs up to this one.
+  bool is_loading = false;  // From its disk, so the measurement lacks a part of the graph.
 };
 
 // Replaces the server's previous report, so it lists all hosted partitions, as learner too.
@@ -137,12 +147,21 @@ struct ProgressReport {
   std::uint64_t report_number = 0;  // Increases within an incarnation.
   std::vector<ReplicaProgress> replicas;
   std::vector<SubscriptionProgress> subscriptions;  // All of the server's, at any member.
+  std::optional<StorageHeadroom> headroom;          // In the first report after each measurement.
+};
+
+enum class DigestKind : std::uint8_t {
+  kRecords,  // Of the effects of recent records; see Snapshot::get_digest.
+  kGraph,    // Of a part of the stored graph; see GraphHasher.
 };
 
 struct ReplicaDigest {
   PartitionId partition;
   Epoch epoch;  // A digest epoch.
   std::uint64_t digest = 0;
+  DigestKind kind = DigestKind::kRecords;
+  std::uint32_t version = 0;  // Of the algorithm. Only equal versions are compared.
+  bool operator==(const ReplicaDigest&) const = default;
 };
 
 struct ReplicatedPropertySize {
@@ -159,8 +178,8 @@ struct ReplicaStatistics {
   std::vector<ReplicatedPropertySize> replicated_property_sizes;
 };
 
-// The replica's digest differs from that of a majority of the partition's replicas, or no
-// majority agrees. The replica must stop and answer nothing.
+// The replica's digest differs from that of a majority of the partition's replicas.
+// The replica must stop and answer nothing.
 struct DivergenceNotice {
   static constexpr MessageType kType = 56;
   ReplicaDigest reported;

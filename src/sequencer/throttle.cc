@@ -24,8 +24,27 @@ std::string describe_limit(const IngestLimit& limit) {
       return "the sequencers commit events more slowly than they arrive";
     case ThrottleReason::kLogSize:
       return "the sequencers' log has reached max_log_bytes";
+    case ThrottleReason::kResource:
+      return fmt::format(
+          "node {} is low on {}: {} of {} MiB are available ({}), and {} MiB are reserved",
+          limit.server_name, limit.headroom.kind == ResourceKind::kDisk ? "disk space" : "memory",
+          limit.headroom.available_bytes >> 20, limit.headroom.limit_bytes >> 20,
+          get_resource_name(limit.headroom.kind), limit.headroom.reserve_bytes >> 20);
   }
   return "unknown reason";
+}
+
+IngestLimits Throttle::compute_limits(const EpochHistory& history, const ProgressTable& progress,
+                                      std::uint64_t end_offset, MonotonicTime now) {
+  std::vector<PartitionLoad> loads;
+  for (PartitionId partition; partition.value < history.get_catalog().get_partition_count();
+       ++partition) {
+    loads.push_back({history.get_record(progress.get_durable_index(partition)).end_offset,
+                     progress.is_stalled(partition, now)});
+  }
+  const LogOffsets offsets{history.get_record(history.get_first_index()).end_offset,
+                           history.get_last_record().end_offset, end_offset};
+  return {compute_limit(loads, offsets, now)};
 }
 
 IngestLimit Throttle::compute_limit(std::span<const PartitionLoad> loads, const LogOffsets& log,

@@ -15,6 +15,8 @@
 
 #include "base/ids.h"
 #include "base/time.h"
+#include "rpc/resource_headroom.h"
+#include "sequencer/progress_table.h"
 #include "sequencer/settings.h"
 
 namespace epochgraph {
@@ -29,6 +31,7 @@ enum class ThrottleReason : std::uint8_t {
   kUnclosedBytes,
   kSlowCommit,
   kLogSize,
+  kResource,
 };
 
 struct IngestLimit {
@@ -36,6 +39,15 @@ struct IngestLimit {
   std::uint64_t end_offset = 0;
   ThrottleReason reason = ThrottleReason::kSlowCommit;
   PartitionId partition;  // For kSlowPartition and kUnclosedBytes.
+  // For kResource.
+  std::string server_name;
+  Headroom headroom;
+};
+
+struct IngestLimits {
+  IngestLimit any_batch;
+  // A batch that adds data must also end before this limit.
+  IngestLimit growth{kUnlimitedLogBytes};
 };
 
 std::string describe_limit(const IngestLimit& limit);
@@ -51,7 +63,10 @@ class Throttle {
   // `settings` outlives the throttle.
   explicit Throttle(const SequencerSettings& settings) : settings_(settings) {}
 
-  // `loads` is indexed by PartitionId.
+  // `end_offset` includes the uncommitted entries and the open epoch.
+  IngestLimits compute_limits(const EpochHistory& history, const ProgressTable& progress,
+                              std::uint64_t end_offset, MonotonicTime now);
+  // The limit without memory and disk space. `loads` is indexed by PartitionId.
   IngestLimit compute_limit(std::span<const PartitionLoad> loads, const LogOffsets& log,
                             MonotonicTime now);
 

@@ -65,6 +65,7 @@ class SimulatedDisk::OpenFile final : public File {
 
   Status write_at(std::uint64_t offset, std::string_view bytes) override {
     RETURN_IF_ERROR(disk_.begin_modification(path_));
+    RETURN_IF_ERROR(check_space(offset + bytes.size()));
     inode_->mark_dirty(offset, offset + bytes.size());
     inode_->resize_to(std::max(inode_->contents.size(), offset + bytes.size()));
     inode_->contents.replace(offset, bytes.size(), bytes);
@@ -83,10 +84,23 @@ class SimulatedDisk::OpenFile final : public File {
     return {};
   }
 
+  Status allocate_to(std::uint64_t size) override {
+    RETURN_IF_ERROR(check_space(size));
+    return truncate_to(std::max(size, inode_->contents.size()));
+  }
+
   Result<std::uint64_t> get_size() override { return inode_->contents.size(); }
   void drop_cached_pages(std::uint64_t /*end_offset*/) override {}
 
  private:
+  Status check_space(std::uint64_t file_size) {
+    const std::optional<DiskSpace> space = disk_.read_disk_space(path_);
+    if (!space || file_size <= inode_->contents.size() + space->available_bytes) return {};
+    return Error{ErrorCode::kIoError,
+                 path_ + ": no space left on device",
+                 {{std::string(kDiskFullField), 1}}};
+  }
+
   SimulatedDisk& disk_;
   std::string path_;
   std::shared_ptr<Inode> inode_;
@@ -143,6 +157,18 @@ Status SimulatedDisk::sync_directory(const std::string& path) {
   for (const NameChange& change : unsynced_changes_[path]) apply_name_change(change, synced_names_);
   unsynced_changes_.erase(path);
   return {};
+}
+
+std::optional<DiskSpace> SimulatedDisk::read_disk_space(const std::string& /*path*/) {
+  if (!capacity_bytes_) return std::nullopt;
+  return DiskSpace{*capacity_bytes_,
+                   *capacity_bytes_ - std::min(*capacity_bytes_, count_used_bytes())};
+}
+
+std::uint64_t SimulatedDisk::count_used_bytes() const {
+  std::uint64_t byte_count = 0;
+  for (const auto& [path, inode] : names_) byte_count += inode->contents.size();
+  return byte_count;
 }
 
 void SimulatedDisk::lose_unsynced_writes(Random& random) {

@@ -27,6 +27,7 @@ class SimulatedDisk final : public FileSystem {
   Status rename_file(const std::string& old_path, const std::string& new_path) override;
   Status remove_file(const std::string& path) override;
   Status sync_directory(const std::string& path) override;
+  std::optional<DiskSpace> read_disk_space(const std::string& path) override;
 
   // Keeps a random subset of the unsynced blocks, and a random prefix of each directory's
   // unsynced creations, renames and removals. No file may be open.
@@ -41,6 +42,12 @@ class SimulatedDisk final : public FileSystem {
   // later ones until clear_failure.
   void fail_after(std::size_t success_count, std::function<void()> on_first_failure = {});
   void clear_failure();
+
+  // A write that would take the files past `capacity_bytes` fails. There is no limit by default.
+  void set_capacity(std::optional<std::uint64_t> capacity_bytes) {
+    capacity_bytes_ = capacity_bytes;
+  }
+  std::uint64_t count_used_bytes() const;
 
  private:
   struct Inode;
@@ -62,6 +69,7 @@ class SimulatedDisk final : public FileSystem {
   std::map<std::string, std::vector<NameChange>> unsynced_changes_;  // By directory.
   std::optional<std::size_t> remaining_success_count_;
   std::function<void()> on_first_failure_;
+  std::optional<std::uint64_t> capacity_bytes_;
 };
 
 }  // namespace epochgraph

@@ -74,22 +74,16 @@ void ProgressReporter::send_report() {
   report_timer_.restart_timer(kReportInterval);
 }
 
-void ProgressReporter::record_digest(const Replica& replica) {
-  // The sequencers compare recent epochs only.
-  if (!replica.is_serving()) return;
-  digests_.push_back({replica.get_id(), replica.get_applied_epoch(),
-                      replica.get_partition().get_latest_snapshot().get_digest()});
-  recent_digests_.push_back(digests_.back());
+void ProgressReporter::record_digest(const ReplicaDigest& digest) {
+  digests_.push_back(digest);
+  recent_digests_.push_back(digest);
   while (recent_digests_.size() > kRecentDigestsPerReplica * replica_set_.get_replicas().size()) {
     recent_digests_.pop_front();
   }
 }
 
 bool ProgressReporter::has_reported_digest(const ReplicaDigest& digest) const {
-  return std::ranges::any_of(recent_digests_, [&](const ReplicaDigest& recent) {
-    return recent.partition == digest.partition && recent.epoch == digest.epoch &&
-           recent.digest == digest.digest;
-  });
+  return std::ranges::find(recent_digests_, digest) != recent_digests_.end();
 }
 
 void ProgressReporter::send_statistics() {

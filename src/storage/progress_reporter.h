@@ -25,8 +25,8 @@ class ProgressReporter {
   // Sends a report if it would differ from the last in more than applied and restart epochs, and
   // starts the periodic reports.
   void report_changes();
-  // Queues the digest of the replica's applied epoch for send_statistics.
-  void record_digest(const Replica& replica);
+  // Queues `digest` for send_statistics.
+  void record_digest(const ReplicaDigest& digest);
   // True if this run of the server recently sent `digest`.
   bool has_reported_digest(const ReplicaDigest& digest) const;
   // Called about once a second.

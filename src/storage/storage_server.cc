@@ -160,7 +160,12 @@ class StorageServer::Components final : private StorageEvents {
     });
   }
 
-  void handle_digest_epoch(Replica& replica) override { reporter_.record_digest(replica); }
+  void handle_digest_epoch(Replica& replica) override {
+    // The sequencers compare recent epochs only.
+    if (!replica.is_serving()) return;
+    reporter_.record_digest({replica.get_id(), replica.get_applied_epoch(),
+                             replica.get_partition().get_latest_snapshot().get_digest()});
+  }
 
   void handle_progress() override {
     if (std::exchange(is_progress_deferred_, true)) return;

@@ -1,0 +1,33 @@
+// Reads the limits of the host, of the process's cgroup (v1 or v2) and its ancestors, and
+// RLIMIT_AS and RLIMIT_DATA. Every call reads them again, since they can change at run time.
+#pragma once
+
+#include <string>
+#include <utility>
+
+#include "io/memory_monitor.h"
+
+namespace epochgraph {
+
+class LinuxMemoryMonitor final : public MemoryMonitor {
+ public:
+  // Tests pass a `root_directory` that contains proc and sys.
+  explicit LinuxMemoryMonitor(std::string root_directory = "");
+
+  MemoryUsage read_usage() const override;
+
+ private:
+  struct CgroupMount {
+    bool is_version_2 = false;
+    std::string root;  // The cgroup that is mounted at `directory`, without a trailing slash.
+    std::string directory;
+  };
+
+  void append_cgroup_limits(const CgroupMount& mount, std::uint64_t host_bytes,
+                            std::vector<MemoryLimit>& limits) const;
+
+  const std::string root_directory_;
+  std::vector<CgroupMount> cgroup_mounts_;
+};
+
+}  // namespace epochgraph
