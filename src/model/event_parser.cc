@@ -5,15 +5,19 @@
 
 #include <algorithm>
 #include <bit>
+#include <span>
 
 #include "model/json_fields.h"
 #include "model/record.h"
+#include "model/value_limits.h"
 
 namespace epochgraph {
 namespace {
 
 using simdjson::dom::element;
 constexpr ErrorCode kInvalid = ErrorCode::kInvalidEvent;
+constexpr std::size_t kMinSizeLimit =
+    std::min(kMaxIdBytes, get_max_string_bytes(kMaxPropertyCount));
 
 enum EventField : std::uint8_t { kSeq, kOp, kType, kFrom, kTo, kId, kProps, kLabel };
 using EventFields = JsonFields<8>;
@@ -182,7 +186,39 @@ void refuse_fields(const EventFields& fields, std::uint32_t mask) {
   }
 }
 
-void append_event(const EventFields& fields, const Schema& schema, EventBatch& batch) {
+void check_id_size(const Scalar& id, std::string_view owner) {
+  if (id.text.size() <= kMaxIdBytes) return;
+  throw_error(kInvalid, "\"id\" of {} has {} bytes; the limit is {}", quote_text(owner),
+              id.text.size(), kMaxIdBytes);
+}
+
+template <typename Definition>
+void check_element_sizes(const Scalar& id, const Record& record, const Definition& owner) {
+  check_id_size(id, owner.name);
+  for (const auto& [property, value] : record.properties) {
+    if (value.text.size() <= kMinSizeLimit) continue;
+    const std::size_t max_bytes = get_max_string_bytes(static_cast<std::size_t>(
+        std::ranges::count(std::span(owner.properties).first(property.value), ScalarType::kString,
+                           &PropertyDefinition::type)));
+    if (value.text.size() <= max_bytes) continue;
+    throw_error(kInvalid, "{} of {} has {} bytes; the limit of this property is {}",
+                quote_text(owner.properties[property.value].name), quote_text(owner.name),
+                value.text.size(), max_bytes);
+  }
+}
+
+void check_value_sizes(const Record& record, const Schema& schema) {
+  if (record.operation == Operation::kUpsertNode) {
+    check_element_sizes(record.node.id, record, schema.get_label(record.node.label));
+  } else if (record.operation == Operation::kUpsertEdge) {
+    check_id_size(record.node.id, schema.get_label(record.node.label).name);
+    check_id_size(record.target.id, schema.get_label(record.target.label).name);
+    check_element_sizes(record.edge_id, record, schema.get_edge_type(record.edge_type));
+  }
+}
+
+void append_event(const EventFields& fields, const Schema& schema, ValueSizeCheck size_check,
+                  EventBatch& batch) {
   Record record;
   record.operation = parse_operation(fields.get_string(kOp));
   if (record.is_edge_operation()) {
@@ -197,7 +233,11 @@ void append_event(const EventFields& fields, const Schema& schema, EventBatch& b
   if (record.operation == Operation::kDeleteEdge || record.operation == Operation::kDeleteNode) {
     record.properties.clear();
   }
+  const std::size_t offset = batch.records.size();
   append_record(record, batch.records);
+  if (batch.records.size() - offset > kMinSizeLimit && size_check == ValueSizeCheck::kEnforce) {
+    check_value_sizes(record, schema);
+  }
   ++batch.event_count;
 }
 
@@ -213,7 +253,8 @@ void check_seq(const EventFields& fields, EventBatch& batch) {
 
 }  // namespace
 
-Result<EventBatch> parse_event_lines(std::string_view body, const Schema& schema) {
+Result<EventBatch> parse_event_lines(std::string_view body, const Schema& schema,
+                                     ValueSizeCheck size_check) {
   EventBatch batch;
   batch.records.reserve(body.size() / 3);
   DocumentParser parser;
@@ -229,7 +270,7 @@ Result<EventBatch> parse_event_lines(std::string_view body, const Schema& schema
           parser.parse_document(line, body.size() >= simdjson::SIMDJSON_PADDING), kEventFieldNames,
           "the event", kInvalid);
       check_seq(fields, batch);
-      append_event(fields, schema, batch);
+      append_event(fields, schema, size_check, batch);
     }
   } catch (const ErrorException& exception) {
     constexpr std::string_view kSpaces = " \t\r";
@@ -249,7 +290,7 @@ Result<EventBatch> parse_event_message(std::string_view message, const Schema& s
     const auto append_element = [&](element event) {
       const EventFields fields(event, kEventFieldNames, "the event", kInvalid);
       if (fields.has_field(kSeq)) throw_error(kInvalid, "an event of a source takes no \"seq\"");
-      append_event(fields, schema, batch);
+      append_event(fields, schema, ValueSizeCheck::kEnforce, batch);
     };
     DocumentParser parser;
     const element document = parser.parse_document(strip_byte_order_mark(message), false);

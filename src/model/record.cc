@@ -7,6 +7,8 @@
 // nothing for null, 8 bytes for a float, a length-prefixed string, or a signed varint.
 #include "model/record.h"
 
+#include <algorithm>
+
 #include "base/bytes.h"
 
 namespace epochgraph {
@@ -95,6 +97,33 @@ void append_record(const Record& record, std::string& records) {
     ByteWriter(prefix).write_varint(size);
     records.replace(start, 1, prefix);
   }
+}
+
+std::vector<Record> split_record(const Record& record, const Schema& schema,
+                                 std::size_t max_bytes) {
+  Record common{record.operation, record.node, record.target, record.edge_type, record.edge_id};
+  const auto is_ttl_property = [&](const PropertyUpdate& update) {
+    if (!record.is_edge_operation()) return false;
+    const std::optional<TtlDefinition>& ttl = schema.get_edge_type(record.edge_type).ttl;
+    return ttl && ttl->property == update.property;
+  };
+  std::ranges::copy_if(record.properties, std::back_inserter(common.properties), is_ttl_property);
+  std::vector<Record> parts{common};
+  std::size_t byte_count = 0;
+  for (const PropertyUpdate& update : record.properties) {
+    if (is_ttl_property(update)) continue;
+    const std::size_t size = update.value.text.size();
+    if (size > 0 && byte_count > 0 && byte_count + size > max_bytes) {
+      parts.push_back(common);
+      byte_count = 0;
+    }
+    byte_count += size;
+    auto& properties = parts.back().properties;
+    properties.insert(
+        std::ranges::lower_bound(properties, update.property, {}, &PropertyUpdate::property),
+        update);
+  }
+  return parts;
 }
 
 std::size_t count_node_record_bytes(std::string_view records) {

@@ -10,6 +10,7 @@
 #include <cstdint>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "model/scalar.h"
 #include "model/schema.h"
@@ -48,6 +49,11 @@ struct Record {
 
 // Appends `record` to the record sequence `records`.
 void append_record(const Record& record, std::string& records);
+
+// Divides the properties of the upsert `record` among upserts that together have its effect, in
+// any order. The string properties of each have at most `max_bytes`, unless there is only one. Each
+// repeats the ttl property. The results point to the strings of `record`.
+std::vector<Record> split_record(const Record& record, const Schema& schema, std::size_t max_bytes);
 
 // The size of the node operations in the record sequence `records`.
 std::size_t count_node_record_bytes(std::string_view records);

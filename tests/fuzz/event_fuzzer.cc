@@ -12,8 +12,8 @@ FUZZ_TARGET(input) {
     GRAPH_CHECK(*parse_schema_json(format_schema_json(*schema)) == *schema, "schema changed");
   }
   const CatalogPtr& catalog = get_sample_cluster().get_catalog();
-  for (const auto parse_events : {parse_event_lines, parse_event_message}) {
-    const Result<EventBatch> batch = parse_events(input, catalog->schema);
+  for (const Result<EventBatch>& batch :
+       {parse_event_lines(input, catalog->schema), parse_event_message(input, catalog->schema)}) {
     if (!batch) continue;
     const std::array<std::string_view, 1> sequences = {batch->records};
     Partition(PartitionId(0), catalog)
