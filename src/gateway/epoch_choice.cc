@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "gateway/restore_state.h"
+
 namespace epochgraph {
 namespace {
 
@@ -22,7 +24,8 @@ class EpochChooser {
   EpochChoice choose_recent_epoch() const {
     const QueryOptions& options = constraints_.options;
     Epoch epoch = std::max({timeline_.get_closed_epoch(), constraints_.session_epoch,
-                            options.min_epoch.value_or(Epoch())});
+                            options.min_epoch.value_or(Epoch()),
+                            find_first_readable_epoch(timeline_).value_or(Epoch())});
     for (const StreamSeq& position : options.min_positions) {
       const std::optional<Epoch> including_epoch =
           timeline_.find_epoch_with_position(position.stream, position.seq);
@@ -116,6 +119,9 @@ EpochChoice choose_epoch(const EpochConstraints& constraints, const EpochTimelin
   if (!timeline.has_history() || confirmation == nullptr ||
       confirmation->committed_epoch > timeline.get_newest_epoch()) {
     return {EpochOutcome::kAwaitingContact};
+  }
+  if (!check_restore_allows_query(timeline, constraints.options)) {
+    return {EpochOutcome::kRefusedByRestore};
   }
   const EpochChooser chooser(constraints, timeline, freshness, now);
   const std::optional<Epoch>& at_epoch = constraints.options.at_epoch;

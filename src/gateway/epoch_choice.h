@@ -15,7 +15,8 @@ inline constexpr std::int64_t kUnknownAgeMs = 1'000'000'000'000;
 
 enum class EpochOutcome : std::uint8_t {
   kChosen,
-  kExpired,  // `at_epoch` is below the horizon, or in a gap that a restore left.
+  kExpired,           // `at_epoch` is below the horizon.
+  kRefusedByRestore,  // check_restore_allows_query has the error.
   // The others name what the query waits for.
   kAwaitingContact,    // The first confirmed probe, and the feed up to its epoch.
   kAwaitingCommit,     // An epoch newer than any that the gateway knows.
