@@ -80,6 +80,7 @@ struct EpochDelivery {
 // The next records of the slice of `partition` in the subscription's next epoch.
 struct SlicePart {
   static constexpr MessageType kType = 57;
+  static constexpr MessageType kChannel = EpochDelivery::kType;
   std::uint64_t subscription_id = 0;
   Epoch epoch;
   std::uint32_t part_index = 0;  // Counts through all slices of the epoch.
@@ -106,6 +107,7 @@ struct SubscriptionRefusal {
 // Optional: a member also ends a subscription that a later report of its server does not list.
 struct Unsubscribe {
   static constexpr MessageType kType = 53;
+  static constexpr MessageType kChannel = Subscribe::kType;
   std::uint64_t subscription_id = 0;
 };
 
@@ -143,6 +145,7 @@ struct StorageHeadroom {
 // Replaces the server's previous report, so it lists all hosted partitions, as learner too.
 struct ProgressReport {
   static constexpr MessageType kType = 54;
+  static constexpr MessageType kChannel = Subscribe::kType;
   std::uint64_t incarnation = 0;    // Random for each start of the server.
   std::uint64_t report_number = 0;  // Increases within an incarnation.
   std::vector<ReplicaProgress> replicas;
