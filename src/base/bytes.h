@@ -93,6 +93,13 @@ class ByteReader {
     has_failed_ = true;
     input_ = {};
   }
+  // Fails because the input has a format `version` that is newer than this build.
+  void mark_unsupported(std::uint32_t version) {
+    unsupported_version_ = version;
+    mark_failed();
+  }
+  // 0 unless mark_unsupported was called.
+  std::uint32_t get_unsupported_version() const { return unsupported_version_; }
 
   std::string_view read_raw(std::size_t size) {
     if (size > input_.size()) [[unlikely]] {
@@ -159,6 +166,7 @@ class ByteReader {
 
   std::string_view input_;
   bool has_failed_ = false;
+  std::uint32_t unsupported_version_ = 0;
 };
 
 }  // namespace epochgraph

@@ -1,5 +1,5 @@
 // Binary encoding of plain structs, field by field in declaration order, without field tags.
-// Changing a struct therefore changes the file or wire format that contains it.
+// Changing a struct therefore changes the format that contains it; stored ones are in src/format.
 //
 // Supported: integers, enums, bool, double, StrongInteger, std::chrono durations and time points,
 // std::string, std::string_view (a decoded view points into the input), std::optional, std::pair,
@@ -144,6 +144,26 @@ void decode_value(ByteReader& reader, T& value) {
   }
 }
 
+template <typename... T>
+void encode_values(ByteWriter& writer, const T&... values) {
+  (encode_value(writer, values), ...);
+}
+
+template <typename... T>
+void decode_values(ByteReader& reader, T&... values) {
+  (decode_value(reader, values), ...);
+}
+
+// Fails with kIoError if `reader` met a newer format. Unlike corrupt data (kDataLoss), such data
+// must not be discarded.
+inline Status check_format_supported(const ByteReader& reader) {
+  if (reader.get_unsupported_version() == 0) return {};
+  return make_error(ErrorCode::kIoError,
+                    "the data has format version {}, which is newer than epochgraph {} reads; run "
+                    "the release that wrote it, or a later one",
+                    reader.get_unsupported_version(), EPOCHGRAPH_VERSION);
+}
+
 template <typename T>
 std::string encode_to_string(const T& value) {
   std::string bytes;
@@ -157,6 +177,7 @@ Result<T> decode_from_string(std::string_view bytes) {
   ByteReader reader(bytes);
   T value{};
   decode_value(reader, value);
+  RETURN_IF_ERROR(check_format_supported(reader));
   if (!reader.is_ok() || !reader.is_at_end()) {
     return make_error(ErrorCode::kDataLoss, "malformed encoding of {} bytes", bytes.size());
   }

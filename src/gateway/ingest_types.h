@@ -27,7 +27,8 @@ struct IngestRequest {
 struct StreamProgress {
   std::uint64_t accepted_seq = 0;
   std::uint64_t acknowledged_seq = 0;
-  Epoch epoch;  // A closed epoch that includes `acknowledged_seq`.
+  Epoch epoch;                      // A closed epoch that includes `acknowledged_seq`.
+  std::uint64_t skipped_count = 0;  // The request's events that the stream had already accepted.
 };
 
 using StreamCallback = absl::AnyInvocable<void(Result<StreamProgress>)>;

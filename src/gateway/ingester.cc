@@ -40,6 +40,7 @@ struct Ingester::Job {
   bool is_catalog_confirmed = false;
   Result<EventBatch> batch = EventBatch();
   std::uint64_t last_seq = 0;
+  std::uint64_t skipped_count = 0;
 };
 
 void Ingester::ingest_events(IngestRequest request, StreamCallback callback) {
@@ -78,7 +79,9 @@ void Ingester::refuse_job(const JobPtr& job) {
 void Ingester::parse_body(const JobPtr& job) {
   job->catalog = view_.get_timeline().get_newest_catalog();
   auto parse_events = [job] {
-    job->batch = parse_event_lines(job->request.body, job->catalog->schema);
+    const bool is_restore = job->request.stream.starts_with(kRestoreStreamPrefix);
+    job->batch = parse_event_lines(job->request.body, job->catalog->schema,
+                                   is_restore ? ValueSizeCheck::kSkip : ValueSizeCheck::kEnforce);
   };
   if (job->request.body.size() <= kMaxInlineParseBytes) {
     parse_events();
@@ -152,6 +155,7 @@ void Ingester::release_body(Job& job) {
 
 void Ingester::handle_acceptance(const JobPtr& job, const Acceptance& acceptance) {
   metrics_.submitted_event_count += job->batch->event_count;
+  job->skipped_count = acceptance.skipped_count;
   const std::string& stream = job->request.stream;
   if (job->request.wait == IngestWait::kAccepted) {
     StreamProgress progress = get_stream_progress(stream);
@@ -170,7 +174,9 @@ void Ingester::handle_acceptance(const JobPtr& job, const Acceptance& acceptance
 
 void Ingester::finish_job(Job& job, Result<StreamProgress> result) {
   metrics_.ingest_latency.record_duration(loop_.get_time() - job.start_time);
-  if (!result) {
+  if (result) {
+    result->skipped_count = job.skipped_count;
+  } else {
     const Error& error = result.get_error();
     ++metrics_.ingest_error_counts[get_error_name(error.code)];
     if (stream_errors_.size() >= kMaxStreamErrorCount) stream_errors_.erase(stream_errors_.begin());

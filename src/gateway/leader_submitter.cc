@@ -101,7 +101,7 @@ void LeaderSubmitter::handle_reply(ServerId sender, SubmitReply reply) {
   if (entry == submissions_.end()) return;
   auto& [id, submission] = *entry;
   if (reply.outcome == SubmitOutcome::kAccepted) {
-    return finish_submission(id, Acceptance{reply.epoch, reply.position});
+    return finish_submission(id, Acceptance{reply.epoch, reply.position, reply.skipped_count});
   }
   if (reply.outcome != SubmitOutcome::kRefused || !reply.error) {
     // A late refusal may concern a copy that was sent to an earlier term of the same leader.

@@ -1,1 +1,1 @@
-add_module(model epochgraph_base simdjson::simdjson PkgConfig::sodium)
+add_module(model epochgraph_format simdjson::simdjson PkgConfig::sodium)

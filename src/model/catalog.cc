@@ -2,6 +2,9 @@
 
 #include <algorithm>
 
+#include "format/convert_fields.h"
+#include "format/stored_catalog.h"
+
 namespace epochgraph {
 namespace {
 
@@ -49,6 +52,16 @@ const SplitNode* Catalog::find_split_node(const NodeKey& key) const {
 
 bool Catalog::is_split(const NodeKey& key) const {
   return get_cutover_epoch(*this, key) != Epoch();
+}
+
+void Catalog::encode(ByteWriter& writer) const {
+  format::convert_fields<format::StoredCatalog>(*this).encode(writer);
+}
+
+void Catalog::decode(ByteReader& reader) {
+  format::StoredCatalog stored;
+  stored.decode(reader);
+  *this = format::convert_fields<Catalog>(stored);
 }
 
 EdgePlacement get_edge_placement(const Catalog& catalog, const NodeKey& from, const NodeKey& to) {

@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "base/ids.h"
+#include "format/cluster_version.h"
 #include "model/node_key.h"
 #include "model/schema.h"
 
@@ -73,6 +74,7 @@ struct Catalog {
   Schema schema;
   std::vector<ReplicatedProperty> replicated_properties;
   std::vector<SplitNode> split_nodes;  // Sorted by key.
+  ClusterVersion cluster_version = kNewestClusterVersion;
 
   std::uint32_t get_partition_count() const {
     return static_cast<std::uint32_t>(topology.partitions.size());
@@ -88,6 +90,10 @@ struct Catalog {
   const SplitNode* find_split_node(const NodeKey& key) const;
   // True after the cutover: the node's edges are then the union of all partitions' fragments.
   bool is_split(const NodeKey& key) const;
+
+  // As a format::StoredCatalog, in files and in messages.
+  void encode(ByteWriter& writer) const;
+  void decode(ByteReader& reader);
 
   bool operator==(const Catalog&) const = default;
 };

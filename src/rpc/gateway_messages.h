@@ -151,6 +151,7 @@ struct SubmitReply {
   std::uint64_t position = 0;  // The stream's position at `epoch`.
   std::optional<Error> error;
   LeaderHint hint;
+  std::uint64_t skipped_count = 0;  // The batch's events that the stream had already accepted.
 };
 
 // Probes that arrive together share one quorum round.
@@ -230,10 +231,18 @@ struct ClusterStatusRequest {
   std::uint64_t request_id = 0;
 };
 
+struct ClockStatus {
+  // The member's wall clock minus the time that a new epoch would have.
+  std::int64_t skew_ms = 0;
+  // The largest step of the wall clock, of over a second, in the last 10 minutes; otherwise 0.
+  std::int64_t recent_step_ms = 0;
+};
+
 struct SequencerStatus {
   ServerId server;
   ReplicaState state = ReplicaState::kDown;
   Epoch committed_epoch;
+  ClockStatus clock;
 };
 
 struct ReplicaStatus {
@@ -255,6 +264,8 @@ struct ClusterStatusReply {
   std::uint64_t unclosed_bytes = 0;               // Of the log after the closed epoch.
   std::vector<SequencerStatus> sequencers;
   std::vector<ReplicaStatus> replicas;  // Sorted by partition.
+  ClusterVersion cluster_version = 0;
+  std::vector<std::string> clock_problems;  // One sentence for each, for the operator.
 };
 
 }  // namespace epochgraph

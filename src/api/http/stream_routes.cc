@@ -5,7 +5,7 @@ namespace epochgraph {
 namespace {
 
 std::string format_positions(const StreamProgress& progress) {
-  return fmt::format(R"({{"accepted_seq":{},"acknowledged_seq":{}}})", progress.accepted_seq,
+  return fmt::format(R"("accepted_seq":{},"acknowledged_seq":{})", progress.accepted_seq,
                      progress.acknowledged_seq);
 }
 
@@ -35,10 +35,14 @@ void handle_post_events(Gateway& gateway, RouteCall& call, HttpResponder respond
                                               wait](Result<StreamProgress> progress) mutable {
     if (!progress) return responder.send_error(progress.get_error());
     if (wait == IngestWait::kAccepted) {
-      return responder.send_response({.status = 202, .body = format_positions(*progress)});
+      return responder.send_response(
+          {.status = 202,
+           .body = fmt::format(R"({{{},"skipped_count":{}}})", format_positions(*progress),
+                               progress->skipped_count)});
     }
-    responder.send_json(fmt::format(R"({{"acknowledged_seq":{},"epoch":{}}})",
-                                    progress->acknowledged_seq, progress->epoch));
+    responder.send_json(fmt::format(R"({{"acknowledged_seq":{},"epoch":{},"skipped_count":{}}})",
+                                    progress->acknowledged_seq, progress->epoch,
+                                    progress->skipped_count));
   });
 }
 
@@ -49,7 +53,7 @@ void handle_get_stream(Gateway& gateway, RouteCall& call, HttpResponder responde
       std::move(call.path_parameters[0]), *timeout,
       [responder = std::move(responder)](Result<StreamProgress> progress) mutable {
         if (!progress) return responder.send_error(progress.get_error());
-        responder.send_json(format_positions(*progress));
+        responder.send_json("{" + format_positions(*progress) + "}");
       });
 }
 

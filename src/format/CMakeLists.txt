@@ -1,0 +1,1 @@
+add_module(format epochgraph_base)

@@ -1,0 +1,94 @@
+// What a sequencer stores. docs/formats.md says how to change a stored struct.
+// Ownership: views point into the decoded bytes, or into the value that was converted.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <utility>
+#include <vector>
+
+#include "format/stored_catalog.h"
+#include "format/stored_stream_state.h"
+
+namespace epochgraph::format {
+
+struct StoredVote {
+  ServerId member;
+  std::uint64_t nonce = 0;
+};
+
+struct StoredHardState {
+  std::uint64_t term = 0;
+  std::optional<StoredVote> voted_for;
+  bool may_begin_log = false;
+};
+
+// The file `state`.
+struct StoredStateFile {
+  StoredHardState hard_state;
+  bool is_trusted = false;
+};
+
+// The file `clock`: during the boot `boot_id`, the time is the host's uptime plus `offset_ms`.
+struct StoredClockFile {
+  std::string boot_id;
+  std::int64_t offset_ms = 0;
+};
+
+// One record of the directory `log`.
+struct StoredLogRecord {
+  std::uint64_t term = 0;
+  std::vector<ServerId> voters;
+  // A StoredEpochEntry. The hash chain covers these bytes, so no migration rewrites them.
+  std::string_view payload;
+};
+
+// A file `snapshot-INDEX`.
+struct StoredSnapshotFile {
+  std::uint64_t index = 0;
+  std::uint64_t term = 0;
+  std::vector<ServerId> voters;
+  std::string_view state;  // A StoredSequencerState.
+};
+
+struct StoredMetadataUpdate {
+  std::string_view key;
+  std::optional<std::string_view> value;
+};
+
+struct StoredBatch {
+  std::string_view stream;
+  std::uint8_t kind = 0;
+  std::uint64_t last_position = 0;
+  std::string_view records;
+  std::string_view restored_state;  // Empty, or a StoredStreamState.
+};
+
+// Follows a version prefix. Versions 1 and 2 have the same fields.
+struct StoredEpochEntry {
+  Epoch epoch;
+  std::int64_t timestamp_ms = 0;
+  Epoch closed_epoch;
+  Epoch horizon;
+  std::optional<StoredCatalog> catalog;
+  std::vector<StoredMetadataUpdate> metadata;
+  std::vector<StoredBatch> batches;
+};
+
+// Follows a version prefix, which equals that of `catalog`. Versions 1 and 2 have the same fields.
+struct StoredSequencerState {
+  StoredCatalog catalog;
+  Epoch epoch;
+  std::uint64_t chain_hash = 0;
+  std::int64_t timestamp_ms = 0;
+  Epoch closed_epoch;
+  Epoch horizon;
+  // Both are sorted by name.
+  std::vector<std::pair<std::string_view, StoredStreamState>> streams;
+  std::vector<std::pair<std::string_view, std::string_view>> metadata;
+  std::uint64_t metadata_bytes = 0;
+};
+
+}  // namespace epochgraph::format
