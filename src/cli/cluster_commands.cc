@@ -7,6 +7,7 @@
 #include "cli/commands.h"
 #include "cli/json_document.h"
 #include "cli/local_cluster.h"
+#include "gateway/restore_state.h"
 #include "io/posix_file_system.h"
 #include "io/thread_scheduling.h"
 
@@ -136,6 +137,9 @@ void wait_until_ready(const LocalCluster& cluster, const NodeList& started_nodes
     const Status status = probe.check_readiness();
     for (const NodeConfig* node : started_nodes) cluster.check_started_node(*node);
     if (status) return;
+    if (find_error_field(status.get_error(), kRestoringErrorField)) {
+      return fmt::print(stderr, "note: {}\n", status.get_error().message);
+    }
     if (Clock::now() > deadline || status.get_error().code == ErrorCode::kUnauthenticated) {
       throw_error(ErrorCode::kDeadlineExceeded,
                   "the cluster does not answer queries: {}\nIts processes keep running; their logs "

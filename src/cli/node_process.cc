@@ -62,7 +62,8 @@ NodeProcess::NodeProcess(const ClusterConfig& config, const NodeConfig& node,
       messenger_(network_),
       context_{node.server.id, loop_,
                messenger_,     file_system_,
-               data_directory, std::make_shared<const Catalog>(config.make_bootstrap_catalog())} {
+               data_directory, std::make_shared<const Catalog>(config.make_bootstrap_catalog()),
+               memory_} {
   if (node.is_removed)
     throw_error(ErrorCode::kInvalidRequest, "node {} was removed from the cluster",
                 node.server.name);
@@ -78,7 +79,7 @@ NodeProcess::NodeProcess(const ClusterConfig& config, const NodeConfig& node,
        {ReadRequest::kType, ReadReply::kType, ReadDeferred::kType, ReadHeld::kType})
     network_.add_unordered_type(type);
   for (const NodeConfig& peer : config.nodes)
-    network_.set_peer_address(peer.server.id, peer.server.address);
+    network_.set_configured_address(peer.server.id, peer.server.address);
   messenger_.register_handler<ServerReportRequest>(
       [this](ServerId sender, const ServerReportRequest& request) {
         messenger_.send_message(

@@ -10,6 +10,7 @@
 #include "api/kafka/kafka_sources.h"
 #include "cli/cluster_config.h"
 #include "cli/node_credentials.h"
+#include "io/linux_memory_monitor.h"
 #include "io/posix_file_system.h"
 #include "sequencer/sequencer.h"
 #include "storage/storage_server.h"
@@ -39,6 +40,7 @@ class NodeProcess {
   const NodeSettings settings_;
   EpollEventLoop loop_;
   PosixFileSystem file_system_;
+  LinuxMemoryMonitor memory_;
   NodeCredentials credentials_;
   TcpNetwork network_;
   Messenger messenger_;

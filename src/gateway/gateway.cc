@@ -4,6 +4,7 @@
 #include "gateway/ingester.h"
 #include "gateway/partition_exporter.h"
 #include "gateway/query_coordinator.h"
+#include "gateway/restore_state.h"
 #include "gateway/status_summary.h"
 #include "gateway/storage_connector.h"
 #include "gateway/stream_state_reader.h"
@@ -203,6 +204,7 @@ Status Gateway::check_readiness() const {
   if (timeline.get_closed_epoch() == Epoch()) {
     return make_error(ErrorCode::kUnavailable, "this gateway has not yet seen an epoch close");
   }
+  RETURN_IF_ERROR(check_restore_is_complete(timeline));
   if (!components_->connector.is_finished()) {
     return make_error(ErrorCode::kUnavailable, "this gateway is connecting to the storage nodes");
   }

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "gateway/deadline.h"
+#include "gateway/restore_state.h"
 #include "gateway/view_waiters.h"
 
 namespace epochgraph {
@@ -142,6 +143,10 @@ bool QueryCoordinator::try_start_request(std::uint64_t id, Request& request, Mon
     return true;
   }
   request.outcome = choice.outcome;
+  if (choice.outcome == EpochOutcome::kRefusedByRestore) {
+    abort_request(id, request, check_restore_allows_query(timeline, request.options).get_error());
+    return true;
+  }
   const std::optional<Epoch> at_epoch = request.options.at_epoch;
   if (choice.outcome == EpochOutcome::kExpired) {
     abort_request(id, request,

@@ -6,6 +6,7 @@
 
 #include "gateway/deadline.h"
 #include "gateway/epoch_choice.h"
+#include "gateway/restore_state.h"
 #include "rpc/server_descriptor.h"
 
 namespace epochgraph {
@@ -154,6 +155,9 @@ std::string describe_sequencers(const ClusterSummary& summary) {
 // a failure: before the sequencers notice it, and after closing has stalled.
 void list_problems(const ClusterView& view, ClusterSummary& summary) {
   std::vector<std::string>& problems = summary.problems;
+  if (const Status restore = check_restore_is_complete(view.get_timeline()); !restore) {
+    problems.push_back(restore.get_error().message);
+  }
   const std::string symptom = view.describe_problem();
   const bool has_leader = !summary.leader.empty();
   if (!has_leader) problems.push_back(symptom + ": " + describe_sequencers(summary));

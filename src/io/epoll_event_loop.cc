@@ -9,6 +9,8 @@
 #include "io/thread_scheduling.h"
 #include "io/worker_pool.h"
 
+#include <fstream>
+
 namespace epochgraph {
 namespace {
 
@@ -57,6 +59,15 @@ EpollEventLoop::EpollEventLoop(std::size_t compute_thread_count)
 EpollEventLoop::~EpollEventLoop() { discard_pending_tasks(); }
 
 MonotonicTime EpollEventLoop::get_time() const { return MonotonicTime(read_clock(CLOCK_BOOTTIME)); }
+
+BootTime EpollEventLoop::get_boot_time() const {
+  static const std::string kBootId = [] {
+    std::string boot_id;
+    std::ifstream("/proc/sys/kernel/random/boot_id") >> boot_id;
+    return boot_id;
+  }();
+  return {kBootId, read_clock(CLOCK_BOOTTIME)};
+}
 
 TimestampMs EpollEventLoop::get_wall_time() const { return read_clock(CLOCK_REALTIME) / 1ms; }
 

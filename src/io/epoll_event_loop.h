@@ -52,6 +52,7 @@ class EpollEventLoop final : public EventLoop {
 
   MonotonicTime get_time() const override;
   MonotonicTime get_iteration_time() const override { return iteration_time_; }
+  BootTime get_boot_time() const override;
   TimestampMs get_wall_time() const override;
   std::uint64_t generate_random() override { return random_generator_(); }
   TimerId start_timer(Duration delay, Task task) override;

@@ -4,6 +4,7 @@
 #include <absl/functional/any_invocable.h>
 
 #include <cstdint>
+#include <string_view>
 
 #include "base/strong_integer.h"
 #include "base/time.h"
@@ -29,6 +30,13 @@ constexpr WorkerQueue select_event_queue(std::size_t byte_count) {
   return byte_count < (std::size_t{1} << 20) ? WorkerQueue::kCompute : WorkerQueue::kUnpinned;
 }
 
+// Time since the host's boot, including suspension. Readings are comparable, also between
+// processes, if their boot_id is equal and not empty.
+struct BootTime {
+  std::string_view boot_id;
+  Duration uptime{};
+};
+
 // Threads: every call and every task is on the loop's thread, except the `work` of run_on_worker.
 // Lifetime: pending tasks are destroyed without running when the loop stops, before the objects
 // that they refer to.
@@ -42,6 +50,7 @@ class EventLoop {
   virtual MonotonicTime get_time() const = 0;
   // The time at which this iteration's poll returned. Cheaper than get_time.
   virtual MonotonicTime get_iteration_time() const = 0;
+  virtual BootTime get_boot_time() const = 0;
   // May be arbitrarily wrong and may jump.
   virtual TimestampMs get_wall_time() const = 0;
   virtual std::uint64_t generate_random() = 0;

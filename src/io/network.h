@@ -9,11 +9,14 @@
 
 #include "base/bytes.h"
 #include "base/ids.h"
+#include "base/time.h"
 
 namespace epochgraph {
 
 // Selects the decoder and the handler of a message. rpc/messenger.h lists the ranges.
 using MessageType = std::uint16_t;
+// Messages keep their order within a channel. Channels share a link's bandwidth equally.
+using MessageChannel = std::uint16_t;
 
 inline constexpr std::size_t kMaxMessageBytes = std::size_t{256} << 20;
 
@@ -28,22 +31,24 @@ class NetworkHandler {
 };
 
 // Connects on demand. Messages to one peer are batched until the end of the loop's iteration.
-// They normally arrive once and in order, but any may be lost, and messages sent before a
-// connection loss may arrive after later ones. A server may send to itself.
+// Those of a channel normally arrive once and in order, but any may be lost, and messages sent
+// before a connection loss may arrive after later ones. A server may send to itself.
 // Threads: the event loop's. Handlers are never called from inside send_message.
 class Network {
  public:
   virtual ~Network() = default;
 
   virtual void set_handler(NetworkHandler* handler) = 0;
-  // Adds a peer or changes its address, which is "host:port".
+  // Sets the "host:port" of a peer, unless the configuration file lists that peer.
   virtual void set_peer_address(ServerId peer, const std::string& address) = 0;
   // `write_payload` appends the payload directly to the peer's output buffer.
-  virtual void send_message(ServerId peer, MessageType type,
+  virtual void send_message(ServerId peer, MessageType type, MessageChannel channel,
                             absl::FunctionRef<void(ByteWriter&)> write_payload) = 0;
   // Bytes not yet handed to the kernel. Senders of bulk data pause while this is large; past a
   // hard limit the network drops the connection.
   virtual std::size_t get_queued_bytes(ServerId peer) const = 0;
+  // True if a part of a message that is still incomplete arrived at or after `since`.
+  virtual bool is_receiving(ServerId peer, MessageChannel channel, MonotonicTime since) const = 0;
 };
 
 }  // namespace epochgraph

@@ -6,6 +6,7 @@
 
 #include <cstring>
 
+#include "io/descriptor_limit.h"
 #include "io/socket_address.h"
 #include "io/tls.h"
 
@@ -15,10 +16,13 @@ namespace {
 constexpr std::size_t kMinReadBytes = 8 << 10;
 // One connection reads at most this much per iteration, so that it cannot delay the others.
 constexpr std::size_t kMaxReadBytes = 512 << 10;
+// A stream asks its handler for at most this much output per iteration.
+constexpr std::size_t kMaxProducedBytes = 1 << 20;
 // An empty buffer with a larger capacity is freed.
 constexpr std::size_t kMaxRetainedBytes = 2 << 20;
 constexpr Duration kCloseTimeout = 30s;
 constexpr Duration kAcceptRetryDelay = 100ms;
+constexpr Duration kLogInterval = 10s;
 constexpr int kMaxAcceptsPerIteration = 64;
 
 void set_socket_option(const FileDescriptor& socket, int level, int name, int value) {
@@ -100,6 +104,10 @@ void Stream::set_reading_paused(bool is_paused) {
   if (!is_paused && (!get_input().empty() || has_input_ended_)) {
     resume_timer_ = loop_.start_timer(Duration(), [this] { deliver_input(); });
   }
+}
+
+void Stream::limit_kernel_queue(int byte_count) {
+  set_socket_option(socket_, IPPROTO_TCP, TCP_NOTSENT_LOWAT, byte_count);
 }
 
 void Stream::close_after_flush() {
@@ -231,18 +239,25 @@ void Stream::flush_output() {
 }
 
 Status Stream::write_output() {
+  std::size_t produced_bytes = 0;
   while (true) {
     if (unsent_offset_ == unsent_.size()) {
       unsent_offset_ = 0;
       unsent_.clear();
       if (unsent_.capacity() > kMaxRetainedBytes) unsent_.shrink_to_fit();
+      // A blocked stream continues in the next iteration in which its socket is writable.
+      is_write_blocked_ = produced_bytes >= kMaxProducedBytes;
+      if (is_write_blocked_) return {};
+      if (output_.empty()) {
+        handler_->produce_output(output_);
+        produced_bytes += output_.size();
+      }
       if (tls_) {
         RETURN_IF_ERROR(tls_->write_records(output_, unsent_));
         if (output_.empty() && output_.capacity() > kMaxRetainedBytes) output_.shrink_to_fit();
       } else {
         unsent_.swap(output_);
       }
-      is_write_blocked_ = false;
       if (unsent_.empty()) return {};
     }
     const ssize_t size = send(get_descriptor(), unsent_.data() + unsent_offset_,
@@ -309,6 +324,15 @@ void Listener::handle_events(std::uint32_t /*events*/) {
   for (int count = 0; count < kMaxAcceptsPerIteration; ++count) {
     FileDescriptor socket(
         accept4(socket_.get_number(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC));
+    if (!may_use_reserved_descriptors_ &&
+        std::cmp_greater_equal(socket.get_number(), get_client_descriptor_limit())) {
+      if (loop_.get_iteration_time() < next_log_time_) continue;
+      next_log_time_ = loop_.get_iteration_time() + kLogInterval;
+      spdlog::warn(
+          "refusing connections on {}: too few of the {} file descriptors (ulimit -n) are free",
+          get_address(), get_descriptor_limit());
+      continue;
+    }
     if (socket.is_open()) {
       handler_(std::make_unique<Stream>(loop_, std::move(socket),
                                         tls_ ? tls_->create_server_session() : nullptr));

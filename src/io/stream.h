@@ -29,6 +29,8 @@ class StreamHandler {
   virtual void handle_input() = 0;
   // The output queue became empty, after a write was blocked or while reading is paused.
   virtual void handle_output_drained() {}
+  // The socket has accepted all output. May append more to `output`, but not use the stream.
+  virtual void produce_output(std::string& /*output*/) {}
   // The peer sends no more; output may still be written. By default the stream is then closed.
   // Return true to keep it open until close_after_flush.
   virtual bool handle_end_of_input() { return false; }
@@ -72,6 +74,9 @@ class Stream final : private DescriptorWatcher {
   // Like get_output, but the bytes may wait until the next call of get_output.
   std::string& get_delayed_output() { return output_; }
   std::size_t get_queued_bytes() const { return output_.size() + unsent_.size() - unsent_offset_; }
+
+  // Limits the bytes that wait in the kernel for transmission, and so the delay of later output.
+  void limit_kernel_queue(int byte_count);
 
   // Writes the queued output, then discards input until the peer closes (for a bounded time), so
   // that a peer that is still sending receives the output instead of a reset. Then handle_close.
@@ -140,6 +145,8 @@ class Listener final : private DescriptorWatcher {
 
   // The bound "host:port".
   std::string get_address() const;
+  // By default a connection is closed at once if it exceeds get_client_descriptor_limit().
+  void allow_reserved_descriptors() { may_use_reserved_descriptors_ = true; }
 
  private:
   void handle_events(std::uint32_t events) override;
@@ -149,6 +156,8 @@ class Listener final : private DescriptorWatcher {
   std::shared_ptr<const TlsContext> tls_;
   AcceptHandler handler_;
   TimerId retry_timer_;
+  bool may_use_reserved_descriptors_ = false;
+  MonotonicTime next_log_time_;
 };
 
 }  // namespace epochgraph

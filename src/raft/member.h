@@ -100,6 +100,7 @@ class Member {
     ServerId reply_receiver;
     LogIndex snapshot_index = 0;
     std::string snapshot_bytes;
+    bool has_leader_resigned = false;
   };
 
   // member.cc
@@ -130,8 +131,10 @@ class Member {
   bool accept_leader(ServerId sender, const MessageHeader& header);
   AppendReply& schedule_reply();
   void append_leader_entries(AppendRequest& request);
+  void follow_commit_index(LogIndex leader_commit_index);
   void install_snapshot(Snapshot snapshot);
   void process_message(ServerId sender, AppendRequest& request);
+  void process_message(ServerId sender, const Heartbeat& heartbeat);
   void process_message(ServerId sender, const SnapshotChunk& chunk);
 
   const Incarnation self_;

@@ -131,6 +131,7 @@ void Member::process_message(ServerId sender, const VoteReply& reply) {
 
 void Member::process_message(ServerId sender, const Resignation& resignation) {
   if (resignation.header.term != hard_state_.term || leader_ != sender) return;
+  follower_.has_leader_resigned = true;
   forget_leader();
   if (resignation.successor == self_.member) election_deadline_ = now_;
 }

@@ -19,6 +19,8 @@ bool Member::accept_leader(ServerId sender, const MessageHeader& header) {
         fmt::format("members {} and {} both lead term {}", self_.member, sender, header.term);
     return false;
   }
+  // A resignation overtakes queued entries, which must not delay the election.
+  if (follower_.has_leader_resigned) return false;
   campaign_.reset();
   failed_election_count_ = 0;
   leader_ = sender;
@@ -50,7 +52,18 @@ void Member::process_message(ServerId sender, AppendRequest& request) {
     reply.hint_index = log_.find_last_index(request.previous_index, request.previous_term);
     reply.hint_term = log_.get_term(std::max(reply.hint_index, base_index));
   }
-  commit_index_ = std::max(commit_index_, std::min(request.commit_index, follower_.matched_index));
+  follow_commit_index(request.commit_index);
+}
+
+void Member::process_message(ServerId sender, const Heartbeat& heartbeat) {
+  if (!accept_leader(sender, heartbeat.header)) return;
+  schedule_reply();
+  follower_.read_round = std::max(follower_.read_round, heartbeat.read_round);
+  follow_commit_index(heartbeat.commit_index);
+}
+
+void Member::follow_commit_index(LogIndex leader_commit_index) {
+  commit_index_ = std::max(commit_index_, std::min(leader_commit_index, follower_.matched_index));
   check_rejoin();
 }
 

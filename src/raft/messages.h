@@ -108,6 +108,15 @@ struct AppendRequest {
   std::uint64_t rejoin_nonce = 0;
 };
 
+// Sent while an empty AppendRequest would have to wait behind entries. It has a channel of its
+// own and names no position in the log, so it can overtake them. AppendReply answers it.
+struct Heartbeat {
+  static constexpr MessageType kType = 27;
+  MessageHeader header;
+  LogIndex commit_index = 0;
+  std::uint64_t read_round = 0;
+};
+
 // Sent at once for each request, and again when more of the log is durable.
 struct AppendReply {
   static constexpr MessageType kType = 23;
@@ -145,7 +154,7 @@ struct Resignation {
 };
 
 using Message = std::variant<VoteRequest, VoteReply, AppendRequest, AppendReply, SnapshotChunk,
-                             SnapshotReply, Resignation>;
+                             SnapshotReply, Resignation, Heartbeat>;
 
 struct OutgoingMessage {
   ServerId receiver;

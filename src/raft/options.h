@@ -13,6 +13,8 @@ struct Options {
   // A leader whose write has taken this long, while the others commit without it, steps down.
   Duration disk_stall_timeout = 1s;
   std::uint64_t max_message_bytes = std::uint64_t{1} << 20;  // One entry is always sent whole.
+  // With more than this sent to a follower and not yet received, heartbeats bypass the entries.
+  std::uint64_t heartbeat_bypass_bytes = 32 << 10;
   // Sent to one follower and not yet durable there.
   std::uint64_t max_in_flight_bytes = std::uint64_t{16} << 20;
 };

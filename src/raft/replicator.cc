@@ -92,6 +92,7 @@ void Replicator::handle_reply(ServerId sender, const SnapshotReply& reply, Monot
   }
   follower->snapshot_offset = reply.received_bytes;
   follower->next_chunk_time = now;
+  follower->chunk_attempt_count = 0;
 }
 
 template <typename Predicate>
@@ -149,6 +150,14 @@ void Replicator::append_messages(const LeaderState& leader, MonotonicTime now,
 
   bool is_snapshot_in_use = false;
   for (auto& [id, follower] : followers_) {
+    const bool is_bypass_due =
+        now >= follower.next_bypass_time || follower.sent_round < read_round_;
+    if (is_bypass_due && count_bytes_sent_after(follower, follower.matched_index) >
+                             options_.heartbeat_bypass_bytes) {
+      follower.next_bypass_time = now + options_.heartbeat_interval;
+      follower.sent_round = read_round_;
+      messages.push_back({id, Heartbeat{leader.header, leader.commit_index, read_round_}});
+    }
     for (auto entries = collect_entries(follower); !entries.empty();
          entries = collect_entries(follower)) {
       messages.push_back({id, make_request(leader, follower, std::move(entries), now)});
@@ -168,14 +177,18 @@ void Replicator::append_messages(const LeaderState& leader, MonotonicTime now,
   needs_snapshot_ = is_snapshot_in_use && !snapshot_;
 }
 
+std::uint64_t Replicator::count_bytes_sent_after(const Follower& follower, LogIndex index) const {
+  const LogIndex settled_index = std::max({index, follower.rewind_index, log_.get_base().index});
+  if (settled_index + 1 >= follower.next_index) return 0;
+  return log_.get_bytes_after(settled_index) - log_.get_bytes_after(follower.next_index - 1);
+}
+
 std::vector<Entry> Replicator::collect_entries(const Follower& follower) {
   std::vector<Entry> entries;
   if (follower.is_probing || follower.next_index <= log_.get_base().index) return entries;
-  const LogIndex settled_index =
-      std::min(std::max(follower.durable_index, follower.rewind_index), follower.next_index - 1);
-  const std::uint64_t in_flight_bytes =
-      log_.get_bytes_after(settled_index) - log_.get_bytes_after(follower.next_index - 1);
-  if (in_flight_bytes >= options_.max_in_flight_bytes) return entries;
+  if (count_bytes_sent_after(follower, follower.durable_index) >= options_.max_in_flight_bytes) {
+    return entries;
+  }
 
   std::uint64_t byte_count = 0;
   for (LogIndex index = follower.next_index;
@@ -215,9 +228,14 @@ std::optional<SnapshotChunk> Replicator::make_chunk(const LeaderState& leader, F
     follower.snapshot_index = snapshot_->prefix.index;
     follower.snapshot_offset = 0;
     follower.next_chunk_time = now;
+    follower.chunk_attempt_count = 0;
   }
   if (now < follower.next_chunk_time) return std::nullopt;
-  follower.next_chunk_time = now + options_.election_timeout;
+  // Backs off, because a chunk on a slow link is late rather than lost.
+  constexpr unsigned kMaxBackoffExponent = 3;
+  follower.next_chunk_time =
+      now + options_.election_timeout *
+                (1 << std::min(follower.chunk_attempt_count++, kMaxBackoffExponent));
   const std::string_view bytes = state.substr(follower.snapshot_offset, options_.max_message_bytes);
   return SnapshotChunk{leader.header, snapshot_->prefix, state.size(), follower.snapshot_offset,
                        SharedBytes(std::string(bytes))};

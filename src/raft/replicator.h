@@ -68,14 +68,17 @@ class Replicator {
     LogIndex sent_commit_index = 0;
     MonotonicTime reply_time;
     MonotonicTime next_heartbeat_time;
+    MonotonicTime next_bypass_time;  // Of the next Heartbeat message.
     LogIndex snapshot_index = 0;
     std::uint64_t snapshot_offset = 0;
     MonotonicTime next_chunk_time;
+    unsigned chunk_attempt_count = 0;
   };
 
   Follower* record_reply(ServerId sender, const MessageHeader& header, MonotonicTime now);
   template <typename Predicate>
   bool has_quorum_with(const LeaderState& leader, bool includes_leader, Predicate predicate) const;
+  std::uint64_t count_bytes_sent_after(const Follower& follower, LogIndex index) const;
   std::vector<Entry> collect_entries(const Follower& follower);
   AppendRequest make_request(const LeaderState& leader, Follower& follower,
                              std::vector<Entry> entries, MonotonicTime now) const;

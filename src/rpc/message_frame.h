@@ -10,6 +10,7 @@
 namespace epochgraph {
 
 inline constexpr MessageType kHandshakeMessageType = 0;
+inline constexpr MessageType kFragmentMessageType = 0xfffe;
 inline constexpr MessageType kRingOfferMessageType = 0xffff;
 inline constexpr std::size_t kFrameHeaderBytes = sizeof(std::uint32_t) + sizeof(MessageType);
 

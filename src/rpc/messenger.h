@@ -1,6 +1,7 @@
 // Typed messages over a Network. All roles of one server share one Messenger.
 //
 // A message is a struct that base/codec.h can encode, with `static constexpr MessageType kType`.
+// Each type is a channel of its own, unless `kChannel` names the type that it stays in order with.
 // Ranges of kType:
 //     1 to  19  status and metrics of any server
 //    20 to  49  sequencer and sequencer
@@ -31,8 +32,14 @@ class Messenger final : private NetworkHandler {
 
   template <typename Message>
   void send_message(ServerId peer, const Message& message) {
-    network_.send_message(peer, Message::kType,
+    network_.send_message(peer, Message::kType, get_channel<Message>(),
                           [&](ByteWriter& writer) { encode_value(writer, message); });
+  }
+
+  // See Network::is_receiving. A timeout that waits for a Message must not expire while it is true.
+  template <typename Message>
+  bool is_receiving(ServerId peer, MonotonicTime since) const {
+    return network_.is_receiving(peer, get_channel<Message>(), since);
   }
 
   // Calls `handler(ServerId sender, Message&& message)` for each well-formed Message. Its
@@ -63,6 +70,12 @@ class Messenger final : private NetworkHandler {
 
  private:
   static constexpr MessageType kMessageTypeCount = 256;
+
+  template <typename Message>
+  static constexpr MessageChannel get_channel() {
+    if constexpr (requires { Message::kChannel; }) return Message::kChannel;
+    return Message::kType;
+  }
 
   void handle_message(ServerId sender, MessageType type, std::string_view payload) override {
     if (type >= kMessageTypeCount || !decoders_[type] || !decoders_[type](sender, payload)) {

@@ -5,6 +5,7 @@
 
 #include "io/event_loop.h"
 #include "io/file_system.h"
+#include "io/memory_monitor.h"
 #include "model/catalog.h"
 #include "rpc/messenger.h"
 
@@ -20,6 +21,7 @@ struct ServerContext {
   // The catalog of epoch 0, from the configuration file, which may list servers that joined later.
   // All other catalogs come from the log, starting with epoch 1.
   CatalogPtr initial_catalog;
+  const MemoryMonitor& memory;
 };
 
 }  // namespace epochgraph

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "io/descriptor_limit.h"
 #include "io/socket_address.h"
 #include "io/tcp_probe.h"
 #include "rpc/message_frame.h"
@@ -17,6 +18,9 @@ constexpr Duration kHandshakeTimeout = 10s;
 // one means that the peer has abandoned ours.
 constexpr Duration kConcurrentConnectWindow = 1s;
 constexpr Duration kLogInterval = 10s;
+// The most that a message waits for, both in its stream and in the kernel, before its channel's
+// turn.
+constexpr int kMaxUnfragmentedBytes = 256 << 10;
 
 }  // namespace
 
@@ -52,10 +56,12 @@ struct TcpNetwork::Connection final : StreamHandler {
                   peer != nullptr ? std::optional(peer->id) : std::nullopt),
         state_time(owner.loop_.get_time()) {
     stream->set_handler(*this);
+    stream->limit_kernel_queue(kMaxUnfragmentedBytes);
     send_handshake_output();
   }
 
   void handle_input() override { network.read_frames(*this); }
+  void produce_output(std::string& output) override { fragment_writer.write_fragment(output); }
   void handle_close(std::string_view reason) override {
     network.fail_connection(*this, refusal.empty() ? std::string(reason) : std::string(refusal));
   }
@@ -83,10 +89,13 @@ struct TcpNetwork::Connection final : StreamHandler {
         now - state_time >= network.settings_.peer_connect_timeout_ms * 1ms) {
       return "the connection attempt timed out";
     }
-    if (state == TcpPathState::kAcknowledged && stream->get_queued_bytes() == 0) has_sent = false;
+    if (state == TcpPathState::kAcknowledged && get_queued_bytes() == 0) has_sent = false;
     return std::nullopt;
   }
 
+  std::size_t get_queued_bytes() const {
+    return stream->get_queued_bytes() + fragment_writer.get_queued_bytes();
+  }
   bool needs_check() const { return has_sent || handshake.has_value(); }
 
   TcpNetwork& network;
@@ -95,6 +104,8 @@ struct TcpNetwork::Connection final : StreamHandler {
   std::optional<PeerHandshake> handshake;  // Empty once the connection is established.
   MonotonicTime state_time;                // When it was opened, then when it was established.
   std::unique_ptr<LocalTransport::Channel> channel;  // Null unless the peer is on this host.
+  FragmentWriter fragment_writer;
+  FragmentReader fragment_reader;
   std::string refusal;
   bool has_sent = false;      // Since the kernel last reported everything as acknowledged.
   bool has_received = false;  // Since the last check.
@@ -116,17 +127,23 @@ TcpNetwork::~TcpNetwork() = default;
 
 Status TcpNetwork::listen_on(const std::string& address) {
   const auto accept_stream = [this](std::unique_ptr<Stream> stream) {
-    add_connection(std::move(stream), nullptr);
+    accept_connection(std::move(stream));
   };
   auto listener = Listener::listen_on(loop_, address, tls_, accept_stream);
   RETURN_IF_ERROR(listener);
   listener_ = *std::move(listener);
+  listener_->allow_reserved_descriptors();
   return {};
+}
+
+void TcpNetwork::set_configured_address(ServerId peer, const std::string& address) {
+  set_peer_address(peer, address);
+  get_peer(peer).is_address_configured = true;
 }
 
 void TcpNetwork::set_peer_address(ServerId peer_id, const std::string& address) {
   Peer& peer = get_peer(peer_id);
-  if (peer.address == address) return;
+  if (peer.is_address_configured || peer.address == address) return;
   peer.address = address;
   if (peer.outbound == nullptr) return;
   loop_.defer_task([this, &peer] {
@@ -134,26 +151,33 @@ void TcpNetwork::set_peer_address(ServerId peer_id, const std::string& address) 
   });
 }
 
-void TcpNetwork::send_message(ServerId peer_id, MessageType type,
+void TcpNetwork::send_message(ServerId peer_id, MessageType type, MessageChannel channel,
                               absl::FunctionRef<void(ByteWriter&)> write_payload) {
   Peer& peer = get_peer(peer_id);
   if (peer.is_overflowing) return;
   ++sent_message_count_;
+  Connection* const sender = peer.sender;
+  const bool is_own = peer_id == identity_.server_id;
+  std::string pending_frame;
+  std::string& unconnected_output = is_own ? own_frames_ : pending_frame;
   std::string& output =
-      peer.sender != nullptr ? peer.sender->stream->get_delayed_output() : peer.pending_frames;
+      sender != nullptr ? sender->stream->get_delayed_output() : unconnected_output;
   const std::size_t frame_offset = output.size();
   if (!append_frame(output, type, write_payload)) return drop_queued_messages(peer, type);
-  if (peer.sender == nullptr) {
-    if (peer_id != identity_.server_id) {
-      schedule_connect(peer);
-    } else if (frame_offset == 0) {
-      loop_.defer_task([this] { deliver_own_messages(); });
-    }
-  } else if (peer.sender->channel && is_unordered(type) &&
-             peer.sender->channel->try_send_frame(std::string_view(output).substr(frame_offset))) {
+  if (is_own) {
+    if (frame_offset == 0) loop_.defer_task([this] { deliver_own_messages(); });
+  } else if (sender == nullptr) {
+    peer.pending_frames.take_frame(channel, output, frame_offset);
+    schedule_connect(peer);
+  } else if (sender->channel && is_unordered(type) &&
+             sender->channel->try_send_frame(std::string_view(output).substr(frame_offset))) {
     ++shared_memory_message_count_;
     return output.resize(frame_offset);
   } else {
+    if (sender->stream->get_queued_bytes() > kMaxUnfragmentedBytes ||
+        sender->fragment_writer.has_backlog(channel)) {
+      sender->fragment_writer.take_frame(channel, output, frame_offset);
+    }
     schedule_write(peer, type);
   }
   if (std::cmp_greater(count_queued_bytes(peer), settings_.peer_queue_limit_bytes)) {
@@ -180,7 +204,7 @@ void TcpNetwork::drop_queued_messages(Peer& peer, MessageType type) {
   loop_.defer_task([this, &peer, type] {
     peer.is_overflowing = false;
     if (peer.sender != nullptr) remove_connection(*peer.sender);
-    peer.pending_frames = std::string();
+    peer.pending_frames = {};
     report_loss(peer, fmt::format("a message of type {} exceeds the message size limit or "
                                   "peer_queue_limit_bytes",
                                   type));
@@ -193,8 +217,18 @@ std::size_t TcpNetwork::get_queued_bytes(ServerId peer) const {
 }
 
 std::size_t TcpNetwork::count_queued_bytes(const Peer& peer) const {
-  return peer.sender != nullptr ? peer.sender->stream->get_queued_bytes()
-                                : peer.pending_frames.size();
+  if (peer.id == identity_.server_id) return own_frames_.size();
+  return peer.sender != nullptr ? peer.sender->get_queued_bytes()
+                                : peer.pending_frames.get_queued_bytes();
+}
+
+bool TcpNetwork::is_receiving(ServerId peer, MessageChannel channel, MonotonicTime since) const {
+  const auto entry = peers_.find(peer);
+  const auto has_fragment = [&](const Connection* connection) {
+    return connection != nullptr && connection->fragment_reader.is_receiving(channel, since);
+  };
+  return entry != peers_.end() &&
+         (has_fragment(entry->second.inbound) || has_fragment(entry->second.outbound));
 }
 
 TcpNetwork::Peer& TcpNetwork::get_peer(ServerId id) {
@@ -227,8 +261,8 @@ void TcpNetwork::release_batches() {
 }
 
 void TcpNetwork::deliver_own_messages() {
-  const std::string frames = std::exchange(get_peer(identity_.server_id).pending_frames, {});
-  for (std::string_view input = frames; !input.empty() && !loop_.has_failed();) {
+  const std::string frames = std::exchange(own_frames_, {});
+  for (std::string_view input = frames; !input.empty();) {
     const MessageFrame frame = **parse_frame(input, kMaxMessageBytes);
     input.remove_prefix(frame.get_size());
     deliver_frame(identity_.server_id, frame);
@@ -238,7 +272,8 @@ void TcpNetwork::deliver_own_messages() {
 void TcpNetwork::deliver_frame(ServerId sender, const MessageFrame& frame) {
   ++received_message_count_;
   received_byte_count_ += frame.get_size();
-  if (handler_ != nullptr) handler_->handle_message(sender, frame.type, frame.payload);
+  if (handler_ == nullptr || loop_.has_failed()) return;
+  handler_->handle_message(sender, frame.type, frame.payload);
 }
 
 void TcpNetwork::schedule_connect(Peer& peer) {
@@ -281,6 +316,16 @@ TcpNetwork::Connection& TcpNetwork::add_connection(std::unique_ptr<Stream> strea
   return *key;
 }
 
+// Connections that never authenticate must not take the descriptors of files and peers. A peer's
+// handshake takes a few round trips, so it is complete before it becomes the oldest.
+void TcpNetwork::accept_connection(std::unique_ptr<Stream> stream) {
+  if (unauthenticated_connections_.size() >= get_max_handshake_count()) {
+    fail_connection(*unauthenticated_connections_.front(),
+                    "too many connections have not completed their handshake");
+  }
+  unauthenticated_connections_.push_back(&add_connection(std::move(stream), nullptr));
+}
+
 void TcpNetwork::read_frames(Connection& connection) {
   connection.has_received = true;
   ++read_count_;
@@ -302,6 +347,13 @@ void TcpNetwork::read_frames(Connection& connection) {
       connection.send_handshake_output();
       if (!status) return connection.refuse_peer(status.get_error());
       if (connection.handshake->is_complete()) establish_connection(connection);
+      continue;
+    }
+    if (frame.type == kFragmentMessageType) {
+      const Status status = connection.fragment_reader.read_fragment(
+          frame.payload, loop_.get_iteration_time(),
+          [&](const MessageFrame& complete) { deliver_frame(connection.peer->id, complete); });
+      if (!status) return fail_connection(connection, status.get_error().message);
       continue;
     }
     if (connection.channel && frame.type == kRingOfferMessageType) {
@@ -330,6 +382,7 @@ void TcpNetwork::establish_connection(Connection& connection) {
       remove_connection(*peer.inbound);
       has_replaced_connection = true;
     }
+    unauthenticated_connections_.remove(&connection);
     connection.peer = &peer;
     peer.inbound = &connection;
   }
@@ -337,7 +390,8 @@ void TcpNetwork::establish_connection(Connection& connection) {
   if (peer.sender == nullptr) {
     peer.sender = &connection;
     connection.has_sent = true;
-    connection.stream->get_output() += std::exchange(peer.pending_frames, {});
+    connection.fragment_writer = std::exchange(peer.pending_frames, {});
+    connection.stream->get_output();
   }
   if (has_replaced_connection) report_loss(peer, "the peer reconnected");
 }
@@ -349,6 +403,8 @@ void TcpNetwork::remove_connection(Connection& connection) {
       const bool is_outbound_usable = peer->outbound != nullptr && !peer->outbound->handshake;
       peer->sender = is_outbound_usable ? peer->outbound : peer->inbound;
     }
+  } else {
+    unauthenticated_connections_.remove(&connection);
   }
   connections_.erase(&connection);
 }
@@ -369,7 +425,7 @@ void TcpNetwork::fail_connection(Connection& connection, std::string_view reason
 
 void TcpNetwork::report_loss(Peer& peer, std::string_view reason) {
   ++connection_loss_count_;
-  peer.pending_frames = std::string();
+  peer.pending_frames = {};
   log_failure(peer.next_log_time,
               fmt::format("no connection to server {} at {}: {}", peer.id, peer.address, reason));
   if (handler_ != nullptr) handler_->handle_connection_loss(peer.id);

@@ -7,6 +7,7 @@
 #include <absl/container/flat_hash_map.h>
 #include <absl/container/node_hash_map.h>
 
+#include <list>
 #include <memory>
 
 #include "base/metrics.h"
@@ -14,6 +15,7 @@
 #include "io/network.h"
 #include "io/stream.h"
 #include "io/tls.h"
+#include "rpc/channel_multiplexer.h"
 #include "rpc/local_transport.h"
 #include "rpc/peer_handshake.h"
 #include "rpc/write_pacer.h"
@@ -42,6 +44,9 @@ class TcpNetwork final : public Network {
   Status listen_on(const std::string& address);
   // The bound "host:port".
   std::string get_address() const { return listener_->get_address(); }
+  // An address from the configuration file. set_peer_address does not replace it, because the log
+  // and stored files have the address with which the peer joined.
+  void set_configured_address(ServerId peer, const std::string& address);
   // Under load, messages of `type` wait for the WritePacer, or for another message to their peer.
   void set_batched_type(MessageType type) { batched_type_ = type; }
   // Messages of `type` may use shared memory, and so overtake earlier ones.
@@ -50,9 +55,10 @@ class TcpNetwork final : public Network {
 
   void set_handler(NetworkHandler* handler) override { handler_ = handler; }
   void set_peer_address(ServerId peer, const std::string& address) override;
-  void send_message(ServerId peer, MessageType type,
+  void send_message(ServerId peer, MessageType type, MessageChannel channel,
                     absl::FunctionRef<void(ByteWriter&)> write_payload) override;
   std::size_t get_queued_bytes(ServerId peer) const override;
+  bool is_receiving(ServerId peer, MessageChannel channel, MonotonicTime since) const override;
 
  private:
   struct Connection;
@@ -63,7 +69,8 @@ class TcpNetwork final : public Network {
     Connection* outbound = nullptr;  // May still be in its handshake.
     Connection* inbound = nullptr;   // Always established.
     Connection* sender = nullptr;    // The established one of the two that carries our messages.
-    std::string pending_frames;      // Queued while there is no sender.
+    FragmentWriter pending_frames;   // Queued while there is no sender.
+    bool is_address_configured = false;
     bool is_connect_scheduled = false;
     bool is_overflowing = false;
     bool has_batch = false;  // The peer is in batching_peers_.
@@ -79,6 +86,7 @@ class TcpNetwork final : public Network {
   void drop_queued_messages(Peer& peer, MessageType type);
   void add_to_batch(Peer& peer);
   void release_batches();
+  void accept_connection(std::unique_ptr<Stream> stream);
   void deliver_own_messages();
   void deliver_frame(ServerId sender, const MessageFrame& frame);
   void schedule_connect(Peer& peer);
@@ -104,6 +112,8 @@ class TcpNetwork final : public Network {
   std::vector<MessageType> unordered_types_;
   absl::node_hash_map<ServerId, Peer> peers_;  // Never erased: tasks refer to the entries.
   absl::flat_hash_map<Connection*, std::unique_ptr<Connection>> connections_;
+  std::list<Connection*> unauthenticated_connections_;  // Inbound, the oldest first.
+  std::string own_frames_;                              // Sent to this server itself.
   std::optional<MessageType> batched_type_;
   WritePacer pacer_;
   std::vector<Peer*> batching_peers_;  // While it is not empty, release_batches is scheduled.

@@ -33,8 +33,8 @@ struct TestServer final : NetworkHandler {
   void learn_address(const TestServer& peer) {
     network.set_peer_address(peer.id, peer.network.get_address());
   }
-  void send_text(ServerId peer, std::string_view text) {
-    network.send_message(peer, kType, [&](ByteWriter& writer) { writer.write_raw(text); });
+  void send_text(ServerId peer, std::string_view text, MessageChannel channel = kType) {
+    network.send_message(peer, kType, channel, [&](ByteWriter& writer) { writer.write_raw(text); });
   }
   double get_metric(std::string_view name) const {
     MetricSamples samples;
@@ -92,6 +92,25 @@ TEST_P(TcpNetworkTest, RepliesOnTheSameConnectionWithoutKnowingTheAddress) {
   ASSERT_TRUE(wait_until([&] { return !first_->messages.empty(); }));
   EXPECT_THAT(first_->messages, ElementsAre("2:reply"));
   EXPECT_EQ(second_->get_metric("peer_connections"), 1);
+}
+
+TEST_P(TcpNetworkTest, LargeMessageDelaysOnlyItsOwnChannel) {
+  constexpr MessageChannel kControlChannel = 8;
+  const std::string large_text(24 << 20, 'x');
+  first_->learn_address(*second_);
+  first_->send_text(second_->id, "connect");
+  ASSERT_TRUE(wait_until([&] { return second_->messages.size() == 1; }));
+  first_->send_text(second_->id, "before");
+  first_->send_text(second_->id, large_text);
+  ASSERT_TRUE(wait_until([&] { return second_->network.is_receiving(first_->id, kType, {}); }));
+  EXPECT_FALSE(second_->network.is_receiving(first_->id, kControlChannel, {}));
+  first_->send_text(second_->id, "after");
+  first_->send_text(second_->id, "control", kControlChannel);
+  ASSERT_TRUE(wait_until([&] { return second_->messages.size() == 5; }));
+  EXPECT_TRUE(second_->messages == std::vector<std::string>({"1:connect", "1:before", "1:control",
+                                                             "1:" + large_text, "1:after"}));
+  EXPECT_FALSE(second_->network.is_receiving(first_->id, kType, {}));
+  EXPECT_EQ(first_->network.get_queued_bytes(second_->id), 0);
 }
 
 TEST_P(TcpNetworkTest, KeepsOrderWhenBothSidesConnectAtOnce) {

@@ -39,6 +39,7 @@ class SimulatedLoop final : public EventLoop {
   MonotonicTime get_iteration_time() const override {
     return get_time() - conditions_.iteration_duration;
   }
+  BootTime get_boot_time() const override { return {"simulated", get_time().time_since_epoch()}; }
   TimestampMs get_wall_time() const override;
   std::uint64_t generate_random() override { return random_.draw_bits(); }
   TimerId start_timer(Duration delay, Task task) override;

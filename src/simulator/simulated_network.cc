@@ -1,5 +1,7 @@
 #include "simulator/simulated_network.h"
 
+#include <algorithm>
+
 namespace epochgraph {
 
 SimulatedNetwork::Endpoint::Endpoint(SimulatedNetwork& network, ServerId id, SimulatedLoop& loop)
@@ -7,20 +9,84 @@ SimulatedNetwork::Endpoint::Endpoint(SimulatedNetwork& network, ServerId id, Sim
   network_.endpoints_[id_] = this;
 }
 
-SimulatedNetwork::Endpoint::~Endpoint() { network_.endpoints_.erase(id_); }
+SimulatedNetwork::Endpoint::~Endpoint() {
+  network_.endpoints_.erase(id_);
+  network_.uplinks_[id_].flows.clear();
+}
 
 void SimulatedNetwork::Endpoint::send_message(ServerId peer, MessageType type,
+                                              MessageChannel channel,
                                               absl::FunctionRef<void(ByteWriter&)> write_payload) {
   Message message{type, {}};
   ByteWriter writer(message.payload);
   write_payload(writer);
   if (loop_.is_stopped()) return;
   if (network_.message_filter && !network_.message_filter(id_, peer, type, message.payload)) return;
-  network_.transmit_message({id_, peer}, std::move(message));
+  Uplink& uplink = network_.uplinks_[id_];
+  if (peer == id_ || (uplink.bytes_per_second == 0 && uplink.flows.empty())) {
+    return network_.transmit_message({id_, peer}, std::move(message));
+  }
+  auto flow = std::ranges::find_if(uplink.flows, [&](const Flow& other) {
+    return other.receiver == peer && other.channel == channel;
+  });
+  if (flow == uplink.flows.end()) flow = uplink.flows.insert(flow, Flow{peer, channel});
+  flow->queued_bytes += message.payload.size();
+  flow->messages.push_back(std::move(message));
+  if (!uplink.is_sending) network_.schedule_fragment(id_);
 }
 
 std::size_t SimulatedNetwork::Endpoint::get_queued_bytes(ServerId peer) const {
-  return network_.links_[{id_, peer}].held_bytes;
+  std::size_t byte_count = network_.links_[{id_, peer}].held_bytes;
+  for (const Flow& flow : network_.uplinks_[id_].flows) {
+    if (flow.receiver == peer) byte_count += flow.queued_bytes;
+  }
+  return byte_count;
+}
+
+bool SimulatedNetwork::Endpoint::is_receiving(ServerId peer, MessageChannel channel,
+                                              MonotonicTime since) const {
+  const Duration min_send_time =
+      network_.scheduler_.get_elapsed_time() - (loop_.get_time() - since);
+  return !network_.links_[{peer, id_}].is_blocked &&
+         std::ranges::any_of(network_.uplinks_[peer].flows, [&](const Flow& flow) {
+           return flow.receiver == id_ && flow.channel == channel && flow.sent_bytes > 0 &&
+                  flow.send_time >= min_send_time;
+         });
+}
+
+void SimulatedNetwork::schedule_fragment(ServerId sender) {
+  // Smaller than in production, as are the simulated messages and bandwidths.
+  constexpr std::size_t kMinFragmentBytes = 512;
+  Uplink& uplink = uplinks_[sender];
+  uplink.is_sending = !uplink.flows.empty();
+  if (!uplink.is_sending) return;
+  std::size_t byte_count = uplink.flows.front().queued_bytes;
+  Duration duration{};
+  if (uplink.bytes_per_second > 0) {
+    byte_count = std::min(byte_count, std::max(kMinFragmentBytes, uplink.bytes_per_second / 1000));
+    duration = Duration(1s) * byte_count / uplink.bytes_per_second;
+  }
+  scheduler_.schedule_task(duration, [this, sender, byte_count] {
+    send_fragment(sender, byte_count);
+    schedule_fragment(sender);
+  });
+}
+
+void SimulatedNetwork::send_fragment(ServerId sender, std::size_t byte_count) {
+  std::deque<Flow>& flows = uplinks_[sender].flows;
+  if (flows.empty()) return;
+  Flow flow = std::move(flows.front());
+  flows.pop_front();
+  byte_count = std::min(byte_count, flow.queued_bytes);
+  flow.queued_bytes -= byte_count;
+  flow.sent_bytes += byte_count;
+  flow.send_time = scheduler_.get_elapsed_time();
+  while (!flow.messages.empty() && flow.messages.front().payload.size() <= flow.sent_bytes) {
+    flow.sent_bytes -= flow.messages.front().payload.size();
+    transmit_message({sender, flow.receiver}, std::move(flow.messages.front()));
+    flow.messages.pop_front();
+  }
+  if (!flow.messages.empty()) flows.push_back(std::move(flow));
 }
 
 void SimulatedNetwork::block_link(ServerId sender, ServerId receiver) {

@@ -1,6 +1,7 @@
 // The links between simulated servers.
 #pragma once
 
+#include <deque>
 #include <functional>
 #include <map>
 #include <string>
@@ -32,9 +33,10 @@ class SimulatedNetwork {
 
     void set_handler(NetworkHandler* handler) override { handler_ = handler; }
     void set_peer_address(ServerId, const std::string&) override {}
-    void send_message(ServerId peer, MessageType type,
+    void send_message(ServerId peer, MessageType type, MessageChannel channel,
                       absl::FunctionRef<void(ByteWriter&)> write_payload) override;
     std::size_t get_queued_bytes(ServerId peer) const override;
+    bool is_receiving(ServerId peer, MessageChannel channel, MonotonicTime since) const override;
 
    private:
     friend class SimulatedNetwork;
@@ -46,6 +48,10 @@ class SimulatedNetwork {
 
   SimulatedNetwork(Scheduler& scheduler, Random& random) : scheduler_(scheduler), random_(random) {}
 
+  // Limits what `sender` sends to all other servers together. 0 removes the limit.
+  void set_bandwidth(ServerId sender, std::uint64_t bytes_per_second) {
+    uplinks_[sender].bytes_per_second = bytes_per_second;
+  }
   // Holds back what `sender` sends to `receiver`, in that direction only.
   void block_link(ServerId sender, ServerId receiver);
   // Each blocked link either delivers what it held back, or breaks its connection.
@@ -72,6 +78,23 @@ class SimulatedNetwork {
     std::size_t held_bytes = 0;
   };
 
+  // The messages of one channel to one receiver that wait for bandwidth.
+  struct Flow {
+    ServerId receiver;
+    MessageChannel channel = 0;
+    std::deque<Message> messages;
+    std::size_t queued_bytes = 0;
+    std::size_t sent_bytes = 0;  // Of the first message.
+    Duration send_time{};        // Of its latest fragment.
+  };
+  struct Uplink {
+    std::uint64_t bytes_per_second = 0;
+    std::deque<Flow> flows;  // In the order of their turns. None is empty.
+    bool is_sending = false;
+  };
+
+  void schedule_fragment(ServerId sender);
+  void send_fragment(ServerId sender, std::size_t byte_count);
   void transmit_message(Route route, Message message);
   void report_connection_loss(ServerId observer, ServerId peer);
 
@@ -79,6 +102,7 @@ class SimulatedNetwork {
   Random& random_;
   std::map<ServerId, Endpoint*> endpoints_;
   std::map<Route, Link> links_;
+  std::map<ServerId, Uplink> uplinks_;
 };
 
 }  // namespace epochgraph

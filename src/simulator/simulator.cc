@@ -9,8 +9,8 @@ struct SimulatedServer::Process {
       : loop(simulator.scheduler, simulator.random, server.conditions),
         endpoint(simulator.network, server.id_, loop),
         messenger(endpoint),
-        context{server.id_, loop, messenger, server.disk, kDataDirectory, server.initial_catalog_} {
-  }
+        context{server.id_,   loop, messenger, server.disk, kDataDirectory, server.initial_catalog_,
+                server.memory} {}
 
   SimulatedLoop loop;
   SimulatedNetwork::Endpoint endpoint;

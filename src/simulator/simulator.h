@@ -15,6 +15,7 @@
 
 #include "rpc/server_context.h"
 #include "simulator/simulated_disk.h"
+#include "simulator/simulated_memory.h"
 #include "simulator/simulated_network.h"
 
 namespace epochgraph {
@@ -51,6 +52,7 @@ class SimulatedServer {
   SimulatedLoop& get_loop();
 
   SimulatedDisk disk;
+  SimulatedMemory memory;
   MachineConditions conditions;
 
  private:

@@ -3,6 +3,7 @@
 #include <absl/strings/ascii.h>
 #include <absl/strings/match.h>
 
+#include "api/http/origin_check.h"
 #include "api/http/routes.h"
 
 namespace epochgraph {
@@ -24,7 +25,7 @@ class ApiSession final : public HttpSession {
   ~ApiSession() override { Gateway::close_session(*session_); }
 
   Status check_headers(const HttpRequest& request) override {
-    if (!access_control_.is_enabled()) return {};
+    if (!access_control_.is_enabled()) return check_host_and_origin(request);
     const Result<const Route*> route = router_.find_route(request);
     // Without a valid token, a client cannot tell which routes exist.
     const std::optional<AccessRole> role = route ? (*route)->required_role : AccessRole::kAny;
