@@ -79,7 +79,8 @@ class FragmentExecution::Implementation final : public PipelineHost {
   std::vector<PrefetchKey>& get_batch_keys() { return batch_keys_; }
 
   void clear() {
-    is_done_ = is_declined_ = false;
+    is_done_ = false;
+    decline_reason_.reset();
     reset_buffer(reply_);
     reset_buffer(sink_rows_);
     if (!plan_) return;
@@ -96,7 +97,7 @@ class FragmentExecution::Implementation final : public PipelineHost {
 
   bool is_done() const { return is_done_; }
   std::int64_t get_slice_work() const { return slice_budget_ - remaining_budget_; }
-  bool is_declined() const { return is_declined_; }
+  const Error* find_decline_reason() const { return decline_reason_.get(); }
   std::string_view get_reply() const { return reply_; }
 
  private:
@@ -260,7 +261,7 @@ class FragmentExecution::Implementation final : public PipelineHost {
     reply_.assign(1, static_cast<char>(ReplyKind::kError));
     ByteWriter writer(reply_);
     encode_value(writer, error);
-    is_declined_ = error.code == ErrorCode::kUnavailable;
+    if (error.code == ErrorCode::kUnavailable) decline_reason_ = std::make_unique<Error>(error);
     is_done_ = true;
   }
 
@@ -302,7 +303,7 @@ class FragmentExecution::Implementation final : public PipelineHost {
   std::string reply_;
   std::string sink_rows_;  // The end of the reply, if there is no `sink_`.
   bool is_done_ = false;
-  bool is_declined_ = false;
+  std::unique_ptr<Error> decline_reason_;
 };
 
 FragmentExecution::FragmentExecution(const QuerySettings& settings, PlanCache& plan_cache,
@@ -343,7 +344,9 @@ void FragmentExecution::run_batch(std::span<FragmentExecution* const> executions
 
 bool FragmentExecution::is_done() const { return implementation_->is_done(); }
 std::int64_t FragmentExecution::get_slice_work() const { return implementation_->get_slice_work(); }
-bool FragmentExecution::is_declined() const { return implementation_->is_declined(); }
+const Error* FragmentExecution::find_decline_reason() const {
+  return implementation_->find_decline_reason();
+}
 std::string_view FragmentExecution::get_reply() const { return implementation_->get_reply(); }
 void FragmentExecution::clear() { implementation_->clear(); }
 

@@ -66,10 +66,10 @@ class FragmentExecution {
   bool is_done() const;
   // The work of the last run(), in the units of its budget, which it may exceed.
   std::int64_t get_slice_work() const;
-  // After run() returned true: this replica cannot serve the sub-request (it lacks the fragment of
-  // a split node), so the caller fails it with kUnavailable, for a retry on another replica.
-  bool is_declined() const;
-  // After run() returned true, unless is_declined(). Valid until start() or clear().
+  // After run() returned true. Null unless this replica cannot serve the sub-request although
+  // another may: it lacks an index or the fragment of a split node, or compiles another plan.
+  const Error* find_decline_reason() const;
+  // After run() returned true. Valid until start() or clear().
   std::string_view get_reply() const;
   // Releases the plan, the rows and large buffers.
   void clear();

@@ -47,19 +47,22 @@ enum class ReadStatus : std::uint8_t {
   // to StorageSettings::read_hold_ms.
   kNotYetApplied,
   kExpired,     // The replica no longer retains the epoch. Another replica may.
-  kOverloaded,  // The backlog or the queue of long reads is full.
+  kOverloaded,  // The backlog, the queue of long reads or the connection is full.
   kNotHosted,   // The server is no replica of the partition.
   kRecovering,  // The replica is being loaded or copied, or was copied after the epoch.
   kTimedOut,    // ReadRequest::timeout elapsed.
+  // This replica cannot run the sub-request, but another may; see ReadReply::error.
+  kDeclined,
 };
 
 struct ReadReply {
   static constexpr MessageType kType = 101;
   std::uint64_t request_id = 0;
   ReadStatus status = ReadStatus::kOk;
-  Epoch applied_epoch;         // Of the replica, when it replied.
-  std::string_view payload;    // With kOk.
-  std::optional<Error> error;  // With kQueryError.
+  Epoch applied_epoch;           // Of the replica, when it replied.
+  TimestampMs applied_time = 0;  // With kOk: the timestamp of applied_epoch, or 0 if unknown.
+  std::string_view payload;      // With kOk.
+  std::optional<Error> error;    // With kQueryError and kDeclined.
 };
 
 // Stops a held or running request, which then gets no reply. Worth sending only for long reads.

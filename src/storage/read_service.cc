@@ -28,11 +28,21 @@ constexpr std::size_t kMaxBatchedPayloadBytes = 2048;
 constexpr std::size_t kMaxHeldReads = 8192;
 constexpr std::size_t kMaxHeldBytes = std::size_t{64} << 20;
 constexpr std::size_t kMaxQueuedBytes = std::size_t{128} << 20;
+// A gateway for which more replies than this are unsent gets refusals instead.
+constexpr std::size_t kMaxUnsentBytes = std::size_t{64} << 20;
+// Smaller replies are sent without that test, once their read has started.
+constexpr std::size_t kLargeReplyBytes = 64 << 10;
 constexpr std::chrono::microseconds kMaxTimeout = 24h;
 
 bool can_join_batch(const ReadRequest& request) {
   return request.priority == ReadPriority::kInteractive && request.kind == ReadKind::kQuery &&
          request.payload.size() <= kMaxBatchedPayloadBytes;
+}
+
+TimestampMs find_applied_time(const Replica& replica) {
+  const Result<Snapshot> snapshot =
+      replica.get_partition().get_snapshot(replica.get_applied_epoch());
+  return snapshot ? snapshot->get_timestamp() : 0;
 }
 
 std::size_t sum_payload_bytes(const std::deque<std::unique_ptr<ReadExecution>>& queue) {
@@ -161,6 +171,10 @@ bool ReadService::is_epoch_pending(const ReadRequest& request) const {
 }
 
 std::int64_t ReadService::start_read(AcceptedRead read, bool joins_batch) {
+  if (is_connection_full(read.sender)) {
+    send_reply(read, ReadStatus::kOverloaded);
+    return kRefusalCost;
+  }
   ReadRequest& request = read.request;
   const Replica* replica = replica_set_.find_replica(request.partition);
   if (replica == nullptr) {
@@ -199,7 +213,7 @@ std::int64_t ReadService::start_read(AcceptedRead read, bool joins_batch) {
   ExecutionPtr execution = std::move(idle_executions_.back());
   idle_executions_.pop_back();
   if (const Status started = execution->begin_read(read, *snapshot); !started) {
-    send_error(read, started.get_error());
+    send_error(read, ReadStatus::kQueryError, started.get_error());
     return work;
   }
   const std::uint64_t compile_count = plan_cache_.get_compile_count();
@@ -227,19 +241,20 @@ bool ReadService::wait_for_plan(const AcceptedRead& read, const CatalogPtr& cata
   }
   context_.messenger.send_message(read.sender, ReadDeferred{read.request.request_id});
   held_bytes_ += read.request.payload.size();
-  compiler_.compile_on_worker(text, catalog, read.deadline,
-                              [this, read = read, payload = std::string(read.request.payload)](
-                                  const Compilation& compilation) mutable {
-                                held_bytes_ -= payload.size();
-                                read.request.payload = payload;
-                                if (context_.loop.get_time() >= read.deadline) {
-                                  send_reply(read, ReadStatus::kTimedOut);
-                                } else if (!compilation.plan) {
-                                  send_error(read, compilation.plan.get_error());
-                                } else if (!try_admit_read(read)) {
-                                  hold_read(read);
-                                }
-                              });
+  compiler_.compile_on_worker(
+      text, catalog, read.deadline,
+      [this, read = read,
+       payload = std::string(read.request.payload)](const Compilation& compilation) mutable {
+        held_bytes_ -= payload.size();
+        read.request.payload = payload;
+        if (context_.loop.get_time() >= read.deadline) {
+          send_reply(read, ReadStatus::kTimedOut);
+        } else if (!compilation.plan) {
+          send_error(read, ReadStatus::kQueryError, compilation.plan.get_error());
+        } else if (!try_admit_read(read)) {
+          hold_read(read);
+        }
+      });
   return true;
 }
 
@@ -383,17 +398,29 @@ void ReadService::expire_queued_reads() {
 }
 
 void ReadService::finish_execution(ExecutionPtr execution, ReadStatus status) {
-  send_reply(execution->get_read(), status,
-             status == ReadStatus::kOk ? execution->get_reply() : std::string_view());
+  if (const Error* reason = execution->find_decline_reason()) {
+    send_error(execution->get_read(), ReadStatus::kDeclined, *reason);
+  } else if (execution->get_reply().size() > kLargeReplyBytes &&
+             is_connection_full(execution->get_read().sender)) {
+    send_reply(execution->get_read(), ReadStatus::kOverloaded);
+  } else {
+    send_reply(execution->get_read(), status,
+               status == ReadStatus::kOk ? execution->get_reply() : std::string_view());
+  }
   execution->clear_read();
   if (idle_executions_.size() < kMaxIdleExecutions) {
     idle_executions_.push_back(std::move(execution));
   }
 }
 
-void ReadService::send_error(const AcceptedRead& read, const Error& error) {
+bool ReadService::is_connection_full(ServerId gateway) const {
+  return context_.messenger.get_network().get_queued_bytes(gateway) > kMaxUnsentBytes;
+}
+
+void ReadService::send_error(const AcceptedRead& read, ReadStatus status, const Error& error) {
+  if (status == ReadStatus::kDeclined) ++context_.metrics.refused_read_count;
   context_.messenger.send_message(read.sender, ReadReply{.request_id = read.request.request_id,
-                                                         .status = ReadStatus::kQueryError,
+                                                         .status = status,
                                                          .applied_epoch = read.request.epoch,
                                                          .error = error});
 }
@@ -407,6 +434,7 @@ void ReadService::send_reply(const AcceptedRead& read, ReadStatus status,
       ReadReply{.request_id = read.request.request_id,
                 .status = status,
                 .applied_epoch = replica != nullptr ? replica->get_applied_epoch() : Epoch(),
+                .applied_time = replica != nullptr ? find_applied_time(*replica) : 0,
                 .payload = payload});
 }
 

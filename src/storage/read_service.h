@@ -70,7 +70,8 @@ class ReadService {
   std::int64_t run_next_slice(std::deque<ExecutionPtr>& queue);
   void remove_cancelled_reads();
   void finish_execution(ExecutionPtr execution, ReadStatus status);
-  void send_error(const AcceptedRead& read, const Error& error);
+  bool is_connection_full(ServerId gateway) const;
+  void send_error(const AcceptedRead& read, ReadStatus status, const Error& error);
   void send_reply(const AcceptedRead& read, ReadStatus status, std::string_view payload = {});
 
   StorageContext& context_;
