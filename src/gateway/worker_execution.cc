@@ -59,8 +59,7 @@ class WorkerExecution::State : public std::enable_shared_from_this<State> {
     if (!execution_) {
       // Both were valid on the event loop, where only the text is subject to the settings' limits.
       const Value parameters = *decode_from_string<Value>(std::exchange(encoded_parameters_, {}));
-      const ValueLimitScope limit_scope(settings_.get_value_limits());
-      plan_ = *compile_plan(text_, catalog_, settings_.get_syntax_limits());
+      plan_ = *compile_plan(text_, catalog_, settings_);
       execution_.emplace(settings_).start(plan_, parameters, snapshot_);
     }
     for (const StoredReply& reply : replies) execution_->add_reply(reply.request_id, reply.bytes);

@@ -4,6 +4,7 @@
 
 #include "query/clause_rewriter.h"
 #include "query/expression_planner.h"
+#include "query/late_projection.h"
 #include "query/match_planner.h"
 #include "query/query_analysis.h"
 
@@ -29,17 +30,19 @@ class BranchPlanner {
   BranchPlanner(PlanBuilder& builder, const SubplanScope& scope)
       : builder_(builder), state_(builder.get_state()), scope_(scope) {}
 
-  void plan_branch(const SingleQuery& branch) {
+  void plan_branch(const SingleQuery& branch, bool is_only_branch) {
     builder_.begin_branch(scope_);
     const bool is_ignored_at_end =
         get_subplan().result == SubplanResult::kExists || get_subplan().is_distinct;
-    const std::vector<Clause> clauses = rewrite_clauses(builder_.get_plan().query, branch.clauses);
+    const std::vector<Clause> clauses =
+        rewrite_clauses(builder_.get_settings().disabled_rules, branch.clauses);
+    result_variables_ = branch.result_variables;
     for (remaining_ = clauses; !remaining_.empty(); remaining_ = remaining_.subspan(1)) {
       state_.ignores_multiplicity = ignores_multiplicity(remaining_, is_ignored_at_end);
       std::visit([&](const auto& clause) { plan_clause(clause); }, remaining_.front());
     }
     state_.ignores_multiplicity = is_ignored_at_end;
-    plan_output(convert_to_slots(branch.result_variables));
+    plan_output(convert_to_slots(branch.result_variables), is_only_branch);
   }
 
  private:
@@ -49,12 +52,17 @@ class BranchPlanner {
   }
 
   void plan_clause(const MatchClause& match) {
+    assigned_variables_.merge(list_match_variables(match).assigned);
     if (!match.is_optional) {
-      return plan_match(builder_, match, find_grouped_node(match, remaining_.subspan(1)));
+      return plan_match(builder_, match,
+                        builder_.is_enabled(PlannerRule::kGroupedStart)
+                            ? find_grouped_node(match, remaining_.subspan(1))
+                            : std::nullopt);
     }
     const std::optional<Aggregation> aggregation = match_aggregation(remaining_.subspan(1));
     // A subquery runs once for equal arguments, which matters if it has to scan.
-    if (aggregation && (state_.is_single_row || has_key_or_bound_node(match)) &&
+    if (aggregation && builder_.is_enabled(PlannerRule::kInlineOptionalMatch) &&
+        (state_.is_single_row || has_key_or_bound_node(match)) &&
         ignores_null_rows(*aggregation, list_match_variables(match).assigned)) {
       plan_optional_aggregation(match, *aggregation->clause);
     } else {
@@ -67,7 +75,7 @@ class BranchPlanner {
   void plan_optional_aggregation(const MatchClause& match, const AggregateClause& aggregate) {
     remaining_ = remaining_.subspan(1);
     if (const auto* project = std::get_if<ProjectClause>(remaining_.data())) {
-      plan_clause(*project);
+      plan_assignments(project->assignments);
       remaining_ = remaining_.subspan(1);
     }
     const std::set<Slot> variables = list_match_variables(match).assigned;
@@ -122,24 +130,53 @@ class BranchPlanner {
       }
     }
     const Slot tuples = builder_.store_in_slot(std::move(subquery));
-    builder_.save_order();
-    builder_.add_unwind({.list = make_slot_reference(tuples),
-                         .has_tuples = true,
-                         .optional_subplan = scope.entry.subplan});
+    builder_.add_unordered_unwind({.list = make_slot_reference(tuples),
+                                   .has_tuples = true,
+                                   .optional_subplan = scope.entry.subplan});
   }
 
   void plan_clause(const UnwindClause& unwind) {
     PlanExpression list = builder_.make_immediate(compile(unwind.list));
-    builder_.restore_order();
+    if (!state_.is_in_order) builder_.restore_order(list_tie_breakers(find_uses(remaining_)));
+    assigned_variables_.insert(unwind.variable.value);
     builder_.add_unwind({.list = std::move(list), .slots = {unwind.variable.value}});
   }
 
   void plan_clause(const ProjectClause& project) {
-    std::vector<SlotAssignment> assignments;
-    for (const Assignment& assignment : project.assignments) {
-      assignments.push_back({assignment.variable.value, compile(assignment.expression)});
+    std::vector<Assignment> assignments = project.assignments;
+    late_assignments_ = take_late_assignments(builder_, assignments, remaining_.subspan(1));
+    plan_assignments(assignments);
+  }
+
+  void plan_assignments(const std::vector<Assignment>& assignments) {
+    std::vector<SlotAssignment> compiled;
+    for (const auto& [variable, expression] : assignments) {
+      compiled.push_back({variable.value, compile(expression)});
+      assigned_variables_.insert(variable.value);
     }
-    builder_.add_assignments(std::move(assignments));
+    builder_.add_assignments(std::move(compiled));
+  }
+
+  // What `clauses` and the result read of the branch's variables so far.
+  std::map<Slot, VariableUse> find_uses(std::span<const Clause> clauses) const {
+    std::map<Slot, VariableUse> uses = find_variable_uses(clauses, result_variables_);
+    std::erase_if(uses, [&](const auto& use) { return !assigned_variables_.contains(use.first); });
+    return uses;
+  }
+
+  // An edge of which only properties are read is represented by those, so it is never built.
+  std::vector<Slot> list_tie_breakers(const std::map<Slot, VariableUse>& uses) {
+    std::vector<Slot> slots;
+    for (const auto& [variable, use] : uses) {
+      if (use.reads_value || !state_.sources.expansions.contains(variable)) {
+        slots.push_back(variable);
+        continue;
+      }
+      for (const std::string& name : use.property_names) {
+        slots.push_back(builder_.load_edge_field(variable, FieldAccess::Kind::kProperty, name));
+      }
+    }
+    return slots;
   }
 
   void plan_clause(const FilterClause& filter) {
@@ -173,7 +210,11 @@ class BranchPlanner {
 
   void finish_aggregation(const AggregateClause& aggregate, std::vector<AggregateColumn> columns) {
     if (std::ranges::count(columns, AggregateFunction::kCollect, &AggregateColumn::function) > 0) {
-      builder_.restore_order();
+      std::vector<Slot> tie_breakers = convert_to_slots(aggregate.keys);
+      for (const AggregateColumn& column : columns) {
+        if (column.function == AggregateFunction::kCollect) tie_breakers.push_back(column.argument);
+      }
+      builder_.restore_order(std::move(tie_breakers));
     }
     finish_grouping({.keys = convert_to_slots(aggregate.keys), .aggregates = std::move(columns)});
   }
@@ -222,20 +263,35 @@ class BranchPlanner {
   void finish_sorting(SortSink sink) {
     builder_.save_order();
     sink.ordinal = state_.ordinal;
+    if (!sink.keeps_first_rows && !late_assignments_.empty()) plan_preselection(sink);
+    sink.tie_breakers = list_tie_breakers(find_uses(remaining_.subspan(1)));
     builder_.finish_stage(std::move(sink));
     state_.is_in_order = true;
     state_.ordinal = kNoSlot;
+    plan_assignments(std::exchange(late_assignments_, {}));
   }
 
-  void plan_output(std::vector<Slot> columns) {
+  // Evaluates the late assignments for the rows that `sink` may keep. Their values break ties, so
+  // those are its best rows and all that tie with them on the earlier variables.
+  void plan_preselection(SortSink sink) {
+    std::map<Slot, VariableUse> uses = find_uses(remaining_.subspan(1));
+    uses.erase(uses.lower_bound(late_assignments_.front().variable.value), uses.end());
+    sink.tie_breakers = list_tie_breakers(uses);
+    sink.keeps_ties = true;
+    builder_.finish_stage(std::move(sink));
+    plan_assignments(std::exchange(late_assignments_, {}));
+  }
+
+  void plan_output(std::vector<Slot> columns, bool is_only_branch) {
     const SubplanResult result = get_subplan().result;
     if (result == SubplanResult::kExists || result == SubplanResult::kCount) columns.clear();
     if (result == SubplanResult::kRows) materialize_columns(columns);
     OutputSink sink{std::move(columns)};
     if ((result == SubplanResult::kRows || result == SubplanResult::kValues) &&
         !state_.is_in_order && !state_.is_single_row) {
-      sink.sorts_rows = result == SubplanResult::kValues && state_.ordinal == kNoSlot;
-      if (!sink.sorts_rows) builder_.restore_order();
+      sink.sorts_rows =
+          result == SubplanResult::kValues && state_.ordinal == kNoSlot && is_only_branch;
+      if (!sink.sorts_rows) builder_.restore_order(sink.columns);
     }
     builder_.finish_stage(std::move(sink));
   }
@@ -259,14 +315,18 @@ class BranchPlanner {
   RowState& state_;
   const SubplanScope& scope_;
   std::span<const Clause> remaining_;  // Starts with the current clause.
+  std::span<const VariableId> result_variables_;
+  std::set<Slot> assigned_variables_;
+  std::vector<Assignment> late_assignments_;  // Wait for the next SortSink.
 };
 
 }  // namespace
 
 void plan_union(PlanBuilder& builder, const SubplanScope& scope, const UnionQuery& query) {
   builder.get_plan().subplans[scope.entry.subplan].is_distinct = query.is_distinct;
-  for (const SingleQuery& branch : query.branches)
-    BranchPlanner(builder, scope).plan_branch(branch);
+  for (const SingleQuery& branch : query.branches) {
+    BranchPlanner(builder, scope).plan_branch(branch, query.branches.size() == 1);
+  }
 }
 
 PlanExpression plan_subquery(PlanBuilder& builder, const Expression& expression) {

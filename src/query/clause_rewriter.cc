@@ -117,54 +117,31 @@ bool try_merge_matches(MatchClause& first, MatchClause second) {
   return true;
 }
 
-// `clauses` end with a SliceClause. Returns the assignments that need not precede it.
-ProjectClause take_late_assignments(const BoundQuery& query, std::span<Clause> clauses) {
-  ProjectClause late;
-  std::set<Slot> sort_variables;
-  if (!std::get<SliceClause>(clauses.back()).limit || clauses.size() < 2) return late;
-  std::size_t position = clauses.size() - 2;
-  if (const auto* order = std::get_if<OrderClause>(&clauses[position]); order && position > 0) {
-    for (const SortKey& key : order->keys) {
-      std::ranges::copy(list_free_variables(key.expression),
-                        std::inserter(sort_variables, sort_variables.end()));
-    }
-    --position;
-  }
-  auto* project = std::get_if<ProjectClause>(&clauses[position]);
-  if (project == nullptr) return late;
-  const auto reads_graph = [&](const Expression& part) {
-    const std::optional<Slot> subject = match_property_access(part);
-    return part.subquery || (subject && query.variables[*subject].type.types == ValueType::kNode);
-  };
-  std::erase_if(project->assignments, [&](const Assignment& entry) {
-    const bool is_late = !sort_variables.contains(entry.variable.value) &&
-                         contains_expression(entry.expression, reads_graph);
-    if (is_late) late.assignments.push_back(entry);
-    return is_late;
-  });
-  return late;
-}
-
 }  // namespace
 
-std::vector<Clause> rewrite_clauses(const BoundQuery& query, std::vector<Clause> clauses) {
+std::vector<Clause> rewrite_clauses(const PlannerRuleSet& disabled_rules,
+                                    std::vector<Clause> clauses) {
+  const auto is_enabled = [&](PlannerRule rule) { return !contains_rule(disabled_rules, rule); };
   std::vector<Clause> rewritten;
   for (Clause& clause : clauses) {
     auto* match = std::get_if<MatchClause>(&clause);
-    if (match != nullptr) std::ranges::for_each(match->predicates, convert_alternatives_to_list);
-    if (std::vector<Expression>* predicates = find_filter_predicates(clause)) {
-      if (match == nullptr) std::ranges::for_each(*predicates, convert_alternatives_to_list);
+    std::vector<Expression>* predicates = find_filter_predicates(clause);
+    if ((match != nullptr || predicates != nullptr) && is_enabled(PlannerRule::kOrToIn)) {
+      std::ranges::for_each(match != nullptr ? match->predicates : *predicates,
+                            convert_alternatives_to_list);
+    }
+    if (predicates != nullptr && is_enabled(PlannerRule::kPredicateMove)) {
       std::erase_if(*predicates, [&](const Expression& predicate) {
         return try_move_predicate(predicate, rewritten);
       });
       if (match == nullptr && predicates->empty()) continue;
     }
     auto* previous = rewritten.empty() ? nullptr : std::get_if<MatchClause>(&rewritten.back());
-    if (match != nullptr && previous != nullptr && try_merge_matches(*previous, *match)) continue;
+    if (match != nullptr && previous != nullptr && is_enabled(PlannerRule::kMatchMerge) &&
+        try_merge_matches(*previous, *match)) {
+      continue;
+    }
     rewritten.push_back(std::move(clause));
-    if (!std::holds_alternative<SliceClause>(rewritten.back())) continue;
-    ProjectClause late = take_late_assignments(query, rewritten);
-    if (!late.assignments.empty()) rewritten.emplace_back(std::move(late));
   }
   return rewritten;
 }

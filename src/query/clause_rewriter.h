@@ -4,14 +4,15 @@
 #include <vector>
 
 #include "cypher/bound_query.h"
+#include "query/planner_rules.h"
 
 namespace epochgraph {
 
 // - `a.x = 1 OR a.x = 2` becomes `a.x IN [1, 2]`.
 // - A comparison of a property with a constant moves to the MATCH that binds the variable.
 // - A MATCH without a key or a bound node absorbs the next MATCH, which may offer a better start.
-// - Columns that read nodes or subqueries, and that ORDER BY does not need, move behind LIMIT.
 // The rows are the same, but an error may be raised for fewer or for other rows.
-std::vector<Clause> rewrite_clauses(const BoundQuery& query, std::vector<Clause> clauses);
+std::vector<Clause> rewrite_clauses(const PlannerRuleSet& disabled_rules,
+                                    std::vector<Clause> clauses);
 
 }  // namespace epochgraph

@@ -357,7 +357,8 @@ Value Evaluator::evaluate_membership(const PlanExpression& expression) {
   Value list_storage;
   const Value& element = borrow_value(expression.operands[0], element_storage);
   const Value& list = borrow_value(expression.operands[1], list_storage);
-  if (!list.is_list() || list.get_elements().size() < kMinHashedListSize ||
+  if (!list.is_list() ||
+      list.get_elements().size() < context_.settings.scale_threshold(kMinHashedListSize) ||
       !is_hashable_for_equality(element)) {
     return apply_operator(BinaryOperator::kIn, element, list);
   }
@@ -381,7 +382,7 @@ void Evaluator::hash_members(MemberSet& set) {
   // count_steps refuses a list above max_expression_steps.
   if (context_.partitions != nullptr &&
       std::ssize(elements) <= context_.settings.max_expression_steps) {
-    count = std::min(count, kHashedElementsPerRow);
+    count = std::min(count, context_.settings.scale_threshold(kHashedElementsPerRow));
   }
   count_steps(count);
   set.elements.reserve(elements.size());

@@ -202,7 +202,7 @@ class PlanPrinter {
     });
     return (sort.keeps_first_rows ? "FirstRows" : "Sort") + format_clause("by", keys) +
            format_clause("skip", format_slot(sort.skip)) +
-           format_clause("limit", format_slot(sort.limit));
+           format_clause("limit", format_slot(sort.limit)) + (sort.keeps_ties ? " with ties" : "");
   }
   std::string format_part(const GroupSink& group) const {
     const std::string calls = join_formatted(group.aggregates, [&](const AggregateColumn& column) {

@@ -41,7 +41,8 @@ PlanExpression fold_literals(PlanBuilder& builder, PlanExpression expression) {
           ? !expression.operands.empty() &&
                 expression.function->result_type.is_subset_of(kFoldedResults)
           : expression.opcode >= Opcode::kList && expression.opcode <= Opcode::kBinary;
-  if (!is_foldable || !std::ranges::all_of(expression.operands, [](const PlanExpression& operand) {
+  if (!is_foldable || !builder.is_enabled(PlannerRule::kConstantFolding) ||
+      !std::ranges::all_of(expression.operands, [](const PlanExpression& operand) {
         return operand.opcode == Opcode::kLiteral;
       })) {
     return expression;
@@ -101,7 +102,10 @@ class ExpressionPlanner {
 
   // The operand whose string id the comparison can test by its key, which needs no visit.
   std::optional<std::size_t> find_key_operand(const Expression& expression) const {
-    if (expression.kind != ExpressionKind::kBinary) return std::nullopt;
+    if (expression.kind != ExpressionKind::kBinary ||
+        !builder_.is_enabled(PlannerRule::kKeyComparison)) {
+      return std::nullopt;
+    }
     const std::vector<Expression>& operands = expression.operands;
     if (expression.binary_operator == BinaryOperator::kIn) {
       if (match_string_id(operands[0]) && is_invariant(operands[1])) return 0;
@@ -150,7 +154,7 @@ class ExpressionPlanner {
       default:
         break;
     }
-    if (is_size_of_subquery(expression)) {
+    if (is_size_of_subquery(expression) && builder_.is_enabled(PlannerRule::kSizeToCount)) {
       return plan_subquery(
           builder_, {.kind = ExpressionKind::kCount, .subquery = expression.operands[0].subquery});
     }
@@ -169,7 +173,8 @@ class ExpressionPlanner {
     if (compiled.opcode == Opcode::kReduce) compiled.accumulator = expression.accumulator.value;
     compile_operands(expression, compiled);
     if (compiled.opcode == Opcode::kBinary && compiled.binary_operator == BinaryOperator::kIn &&
-        is_same_in_all_rows(compiled.operands[1]) && !is_in_constant_) {
+        is_same_in_all_rows(compiled.operands[1]) && !is_in_constant_ &&
+        builder_.is_enabled(PlannerRule::kHashedMembership)) {
       compiled.opcode = Opcode::kMemberOf;
     }
     return is_in_constant_ ? fold_literals(builder_, std::move(compiled)) : compiled;

@@ -201,7 +201,9 @@ bool GraphReader::scan_list(const ExpandOperator& expand, const AdjacencyAccess&
       frame_[expand.loads[index].slot] =
           read_edge_field(expand, scan, edge, list.load_fields[index]);
     }
-    is_suspended = !visitor(1) || (expand.sort_key && ++row_count == kRowsPerSortBound);
+    is_suspended =
+        !visitor(1) ||
+        (expand.sort_key && ++row_count == context_.settings.scale_threshold(kRowsPerSortBound));
     return !is_suspended;
   });
   context_.budget -= initial_budget - budget + kSeekCost;
@@ -280,8 +282,8 @@ bool GraphReader::scan_nodes(const ScanNodesOperator& scan, const Snapshot& snap
   bool is_suspended = false;
   int row_count = 0;
   // An index yields the best rows first, so its first bound is final.
-  const int rows_per_bound =
-      scan.index_property && sort_bound.is_null() ? kRowsPerSortBound / 3 : kRowsPerSortBound;
+  const int rows_per_bound = context_.settings.scale_threshold(
+      scan.index_property && sort_bound.is_null() ? kRowsPerSortBound / 3 : kRowsPerSortBound);
   const auto visit_node = [&](const NodeView& node) {
     ++context_.node_count;
     frame_[scan.node] = Value::make_node(node.get_key());

@@ -29,7 +29,7 @@ void GroupSelector::clear() {
 }
 
 bool GroupSelector::run_rows(Pipeline& pipeline, std::string& reply) {
-  if (groups_.get_group_count() >= kBatchGroupCount &&
+  if (groups_.get_group_count() >= context_.settings.scale_threshold(kBatchGroupCount) &&
       !(pipeline.run(*stage_->grouped_scan + 1) && flush_batch(reply))) {
     return false;
   }

@@ -55,7 +55,7 @@ class GroupTable final : public Sink {
   void reserve_rows(std::size_t row_count) override;
   void add_row(const Frame& frame) override;
   // The minimum or maximum so far, in a stage with a PushedSortKey.
-  const Value* find_sort_bound() const override {
+  const Value* find_sort_bound(const Frame& /*frame*/) override {
     return get_group_count() > 0 ? &states_.get_row(0)[0].get_extreme() : nullptr;
   }
   void count_rows(const Frame& frame, std::uint64_t row_count) override;

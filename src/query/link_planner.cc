@@ -108,21 +108,21 @@ void plan_connectivity_test(PlanBuilder& builder, const Traversal& traversal,
 }  // namespace
 
 Slot plan_neighbor_list(PlanBuilder& builder, const Traversal& traversal) {
+  const PlanExpression max_count =
+      make_int_literal(builder.get_settings().scale_threshold(kMaxListedNeighbors));
   const SubplanScope scope = builder.begin_subplan(SubplanResult::kValues, {});
   builder.begin_branch(scope);
   const Slot neighbor = builder.add_slot("neighbor");
   StepPlanner(builder, traversal)
       .add_step(traversal.get_source().variable.value, neighbor, builder.add_slot(""));
   builder.finish_stage(
-      SortSink{.limit = builder.add_constant(make_int_literal(kMaxListedNeighbors), false),
-               .keeps_first_rows = true});
+      SortSink{.limit = builder.add_constant(max_count, false), .keeps_first_rows = true});
   builder.finish_stage(OutputSink{{neighbor}});
   const PlanExpression neighbors = builder.end_subplan(scope);
-  return builder.store_in_slot(
-      make_operation(Opcode::kCase,
-                     make_binary(make_function_call("size", neighbors), BinaryOperator::kLess,
-                                 make_int_literal(kMaxListedNeighbors)),
-                     neighbors, make_literal({})));
+  return builder.store_in_slot(make_operation(
+      Opcode::kCase,
+      make_binary(make_function_call("size", neighbors), BinaryOperator::kLess, max_count),
+      neighbors, make_literal({})));
 }
 
 void plan_traversal(PlanBuilder& builder, Traversal traversal) {
@@ -133,8 +133,9 @@ void plan_traversal(PlanBuilder& builder, Traversal traversal) {
   if (length) {
     std::optional<PlanExpression> max_length;
     if (length->max_length) max_length = make_int_literal(*length->max_length);
-    const bool tests_connectivity =
-        traversal.needs_only_reachability && traversal.is_target_bound && source != target;
+    const bool tests_connectivity = traversal.needs_only_reachability &&
+                                    traversal.is_target_bound && source != target &&
+                                    builder.is_enabled(PlannerRule::kBidirectionalReachability);
     (tests_connectivity ? plan_connectivity_test : plan_loop)(
         builder, traversal, make_int_literal(length->min_length), max_length);
   } else {
@@ -150,8 +151,8 @@ void plan_shortest_paths(PlanBuilder& builder, const Traversal& traversal,
   const Link& link = *traversal.link;
   PlanExpression search = plan_search(builder, traversal, path_predicates);
   const Slot paths = builder.store_in_slot(std::move(search));
-  builder.save_order();
-  builder.add_unwind({.list = make_slot_reference(paths), .slots = {link.get_variable()}});
+  builder.add_unordered_unwind(
+      {.list = make_slot_reference(paths), .slots = {link.get_variable()}});
 }
 
 }  // namespace epochgraph

@@ -187,6 +187,8 @@ class LivenessAnalysis {
     if (auto* sort = std::get_if<SortSink>(&stage.sink)) {
       for (const SortColumn& key : sort->keys) reads.set(key.slot);
       for (const Slot slot : {sort->ordinal, sort->skip, sort->limit}) add_slot(reads, slot);
+      std::erase_if(sort->tie_breakers,
+                    [&](Slot slot) { return plan_.slots[slot].is_global || reads.test_set(slot); });
       sort->carried = list_slots(passing - reads, false);
     } else if (auto* group = std::get_if<GroupSink>(&stage.sink)) {
       if (group->ordinal != kNoSlot && !live_after.test(group->ordinal)) group->ordinal = kNoSlot;

@@ -4,8 +4,8 @@ namespace epochgraph {
 namespace {
 
 constexpr WorkBudget kMaxWork = 30'000;
-// Attempts stop once abandoned ones have cost this much more than the completed ones.
-constexpr WorkBudget kMaxWastedWork = 4 * kMaxWork;
+// Attempts stop once abandoned ones have cost this many times kMaxWork more than completed ones.
+constexpr WorkBudget kMaxWastedAttempts = 4;
 
 }  // namespace
 
@@ -22,8 +22,9 @@ std::optional<Value> LocalSubqueries::try_subquery(std::uint32_t subplan_index) 
   const Subplan& subplan = context_.plan->subplans[subplan_index];
   if (!subplan.can_run_on_storage) return std::nullopt;
   wasted_work_.resize(context_.plan->subplans.size());
+  const WorkBudget max_work = context_.settings.scale_threshold(kMaxWork);
   // The second test bounds the slice when one expression calls many subqueries.
-  if (wasted_work_[subplan_index] > kMaxWastedWork || context_.budget < -kMaxWork) {
+  if (wasted_work_[subplan_index] > kMaxWastedAttempts * max_work || context_.budget < -max_work) {
     return std::nullopt;
   }
 
@@ -34,10 +35,10 @@ std::optional<Value> LocalSubqueries::try_subquery(std::uint32_t subplan_index) 
   if (subplan.argument_index != kNoSlot) frame_[subplan.argument_index] = Value::make_int(0);
   has_left_server_ = false;
   unused_budget_ = 0;
-  const WorkBudget slice_budget = std::exchange(context_.budget, kMaxWork);
+  const WorkBudget slice_budget = std::exchange(context_.budget, max_work);
   pipeline_.push_row(0);
   const bool is_finished = (pipeline_.run() && !has_left_server_) || output_.is_complete();
-  const WorkBudget work = kMaxWork - context_.budget - unused_budget_;
+  const WorkBudget work = max_work - context_.budget - unused_budget_;
   context_.budget = slice_budget - work;
   wasted_work_[subplan_index] += is_finished ? -work : work;
   if (!is_finished) return std::nullopt;

@@ -227,6 +227,7 @@ class MatchPlanner {
   }
 
   void prepare_neighbor_test(MatchProgress& progress, const Traversal& traversal) {
+    if (!builder_.is_enabled(PlannerRule::kLastHopPruning)) return;
     const Link& link = *traversal.link;
     if (link.edge->variable_length && link.edge->variable_length->max_length >= kMinPrunedLength &&
         traversal.is_target_bound && builder_.can_assign_globals()) {
@@ -257,7 +258,8 @@ class MatchPlanner {
   // Plans the rest of the clause in two orders if `traversal` may be the expensive one. Returns
   // false if there is no other order.
   bool try_plan_choice(MatchProgress progress, const Traversal& traversal) {
-    if (progress.choice_count++ == kMaxNestedChoices ||
+    if (!builder_.is_enabled(PlannerRule::kDegreeChoice) ||
+        progress.choice_count++ == kMaxNestedChoices ||
         builder_.get_operator_count() > kMaxOperatorsForChoice || is_seek(progress, traversal) ||
         traversal.link->left->variable == traversal.link->right->variable) {
       return false;
@@ -272,8 +274,8 @@ class MatchPlanner {
           [&](MatchProgress& remainder) { plan_link(remainder, *opposite); });
       return true;
     }
-    const NodePattern* start = find_selective_start(builder_.get_schema(), progress,
-                                                    progress.list_reached_nodes(traversal));
+    const NodePattern* start =
+        find_selective_start(builder_, progress, progress.list_reached_nodes(traversal));
     if (start == nullptr || !builder_.get_state().is_single_row) return false;
     plan_choice(
         progress, traversal, kHubDegree,
@@ -293,7 +295,8 @@ class MatchPlanner {
       return builder_.add_operator(
           JumpOperator{0, make_binary(degree, BinaryOperator::kLessOrEqual, std::move(limit))});
     };
-    const OperatorReference if_small = add_jump_to_traversal(make_int_literal(small_degree));
+    const OperatorReference if_small = add_jump_to_traversal(
+        make_int_literal(builder_.get_settings().scale_threshold(small_degree)));
     const OperatorReference if_cheaper = add_jump_to_traversal(estimate_alternative());
     MatchProgress remainder = progress;
     begin_alternative(remainder);
@@ -315,7 +318,8 @@ class MatchPlanner {
     if (link.is_shortest_path()) apply_predicates(progress, true);
     const auto sources = progress.last_step_sources.find({&link, traversal.is_reversed});
     if (sources != progress.last_step_sources.end()) traversal.last_step_sources = sources->second;
-    const std::uint32_t removed_count = progress.push_down_predicates(traversal);
+    const std::uint32_t removed_count =
+        progress.push_down_predicates(traversal, builder_.get_settings().disabled_rules);
     if (link.edge->variable_length) choose_loop_mode(traversal, removed_count);
     if (link.is_shortest_path()) {
       plan_shortest_paths(builder_, traversal, take_path_predicates(progress, link));
@@ -357,6 +361,7 @@ class MatchPlanner {
         (is_path_read && references.total_count > references.shape_count) ||
         builder_.get_references(link.edge->variable_length->edge_variable.value).total_count > 0;
     traversal.needs_only_reachability =
+        builder_.is_enabled(PlannerRule::kReachability) &&
         builder_.get_state().ignores_multiplicity && !link.is_shortest_path() && !is_path_read &&
         min_length <= 1 &&
         std::ranges::none_of(links_, [&](const Link& other) { return may_overlap(link, other); });

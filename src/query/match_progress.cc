@@ -55,7 +55,8 @@ void MatchProgress::remove_predicate(const Expression* expression) {
   });
 }
 
-std::uint32_t MatchProgress::push_down_predicates(Traversal& traversal) {
+std::uint32_t MatchProgress::push_down_predicates(Traversal& traversal,
+                                                  const PlannerRuleSet& disabled_rules) {
   const Link& link = *traversal.link;
   if (!link.edge->variable_length) {
     for (const auto& [expression, comparison] : list_comparisons(link.get_variable())) {
@@ -70,11 +71,14 @@ std::uint32_t MatchProgress::push_down_predicates(Traversal& traversal) {
   }
   for (const PendingPredicate& pending : predicates) {
     std::optional<Expression> test =
-        link.is_shortest_path() ? std::nullopt : match_window_predicate(*pending.expression, link);
+        link.is_shortest_path() || contains_rule(disabled_rules, PlannerRule::kWindowPushdown)
+            ? std::nullopt
+            : match_window_predicate(*pending.expression, link);
     if (test && is_ready({&*test, list_free_variables(*test)}, link.get_variable())) {
       traversal.window_predicates.push_back(std::move(*test));
     }
   }
+  if (contains_rule(disabled_rules, PlannerRule::kQuantifierPushdown)) return 0;
   std::uint32_t removed_count = 0;
   std::erase_if(predicates, [&](const PendingPredicate& pending) {
     const Expression& test = *pending.expression;

@@ -30,7 +30,7 @@ class MatchProgress {
 
   // Moves the predicates that the traversal can test edge by edge or node by node into it. Returns
   // how many references to the link's variable and to its path variable that removes.
-  std::uint32_t push_down_predicates(Traversal& traversal);
+  std::uint32_t push_down_predicates(Traversal& traversal, const PlannerRuleSet& disabled_rules);
 
   // Another traversal from a bound node that leads to the same nodes from the other side.
   std::optional<Traversal> find_opposite_traversal(const Traversal& traversal) const;

@@ -18,13 +18,14 @@ bool is_ordered_before(const Value& left, const Value& right) {
 // A merge sort that pauses whenever the budget is spent.
 ResumableTask sort_values(std::vector<Value>& values, ExecutionContext& context) {
   const std::size_t size = values.size();
-  for (std::size_t begin = 0; begin < size; begin += kSortRunLength) {
-    const std::size_t count = std::min(kSortRunLength, size - begin);
+  const std::size_t run_length = context.settings.scale_threshold(kSortRunLength);
+  for (std::size_t begin = 0; begin < size; begin += run_length) {
+    const std::size_t count = std::min(run_length, size - begin);
     std::ranges::sort(std::span(values).subspan(begin, count), is_ordered_before);
     context.budget -= static_cast<WorkBudget>(count) * 2 * kRowCost;
     if (context.budget <= 0) co_await std::suspend_always();
   }
-  for (std::size_t length = kSortRunLength; length < size; length *= 2) {
+  for (std::size_t length = run_length; length < size; length *= 2) {
     std::vector<Value> merged;
     merged.reserve(size);
     for (std::size_t begin = 0; begin < size; begin += 2 * length) {

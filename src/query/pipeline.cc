@@ -236,8 +236,10 @@ bool Pipeline::is_duplicate(std::uint32_t index, Deduplication deduplication,
                             std::string_view forwarded_row) {
   if (deduplication == Deduplication::kNone) return false;
   OperatorState& state = get_state(index);
-  if (!forwarded_row.empty() && ++state.forwarded_count <= kMinDeduplicatedRows) return false;
-  if (state.tested_count >= kDeduplicationSample &&
+  if (!forwarded_row.empty() &&
+      ++state.forwarded_count <= context_.settings.scale_threshold(kMinDeduplicatedRows))
+    return false;
+  if (state.tested_count >= context_.settings.scale_threshold(kDeduplicationSample) &&
       state.duplicate_count < state.tested_count / kMinDuplicateRatio) {
     return false;
   }

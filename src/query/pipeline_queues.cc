@@ -180,7 +180,8 @@ bool Pipeline::is_row_obsolete() const {
 // Passes on a row that the operator `index` yielded. Returns false if that operator should pause.
 bool Pipeline::emit_row(std::uint32_t index, std::uint64_t row_count) {
   push_row(index + 1, row_count);
-  return context_.budget > 0 && enqueued_count_ < kBatchSize && !is_row_obsolete();
+  return context_.budget > 0 && enqueued_count_ < context_.settings.scale_threshold(kBatchSize) &&
+         !is_row_obsolete();
 }
 
 // Returns true once the frame's row is exhausted.
@@ -213,7 +214,7 @@ bool Pipeline::run_active_row(std::uint32_t index) {
 }
 
 Value Pipeline::get_sort_bound(const std::optional<PushedSortKey>& key) const {
-  const Value* bound = key && sink_ != nullptr ? sink_->find_sort_bound() : nullptr;
+  const Value* bound = key && sink_ != nullptr ? sink_->find_sort_bound(frame_) : nullptr;
   return bound != nullptr ? *bound : Value();
 }
 

@@ -199,13 +199,18 @@ struct SortColumn {
   bool is_descending = false;
 };
 
-// Sorts by `keys`, then by the order of the input, then by the remaining values of the row.
+// Sorts by `keys`, then by the order of the input, then by `tie_breakers`.
 struct SortSink {
   std::vector<SortColumn> keys;
   Slot ordinal = kNoSlot;
+  // Values that tell the rows apart for the later clauses. Unlike `carried`, they follow from the
+  // query text alone, so an index does not change the order.
+  std::vector<Slot> tie_breakers;
   Slot skip = kNoSlot;
   Slot limit = kNoSlot;
   bool keeps_first_rows = false;  // Any rows satisfy the limit, so the stage can stop early.
+  // Yields the first `skip` + `limit` rows and all that tie with the last, for a later sort.
+  bool keeps_ties = false;
   std::vector<Slot> carried;
 };
 

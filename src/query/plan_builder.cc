@@ -22,8 +22,8 @@ void check_plan_limit(std::size_t count, std::size_t max_count, std::string_view
 
 }  // namespace
 
-PlanBuilder::PlanBuilder(QueryPlan& plan)
-    : plan_(plan), reference_counts_(count_variable_references(plan.query)) {
+PlanBuilder::PlanBuilder(QueryPlan& plan, const QuerySettings& settings)
+    : plan_(plan), settings_(settings), reference_counts_(count_variable_references(plan.query)) {
   for (const VariableInfo& variable : plan.query.variables) add_slot(variable.name);
   plan.first_parameter = static_cast<Slot>(plan.slots.size());
   for (const std::string& name : plan.query.parameter_names) {
@@ -90,7 +90,8 @@ void PlanBuilder::begin_stage(bool starts_branch) {
 void PlanBuilder::finish_stage(decltype(Stage::sink) sink) {
   offer_replicated_properties();
   Stage& stage = plan_.stages[state_.stage];
-  if (state_.ignores_multiplicity && !state_.is_single_row) {
+  if (state_.ignores_multiplicity && !state_.is_single_row &&
+      is_enabled(PlannerRule::kRowDeduplication)) {
     stage.sink_deduplication = Deduplication::kOptional;
   }
   stage.sink = std::move(sink);
@@ -112,7 +113,8 @@ OperatorReference PlanBuilder::add_remote_operator(OperatorAction action) {
   save_order();
   state_.has_moved = true;
   const OperatorReference reference = add_operator(std::move(action));
-  if (state_.ignores_multiplicity && state_.may_have_duplicates) {
+  if (state_.ignores_multiplicity && state_.may_have_duplicates &&
+      is_enabled(PlannerRule::kRowDeduplication)) {
     plan_.stages[state_.stage].operators.back().deduplication = Deduplication::kOptional;
   }
   return reference;
@@ -151,6 +153,12 @@ void PlanBuilder::add_unwind(UnwindOperator unwind) {
   state_.may_have_duplicates = true;
 }
 
+void PlanBuilder::add_unordered_unwind(UnwindOperator unwind) {
+  unwind.list = make_immediate(std::move(unwind.list));
+  save_order();
+  add_unwind(std::move(unwind));
+}
+
 void PlanBuilder::save_order() {
   if (!state_.is_in_order) return;
   state_.is_in_order = false;
@@ -158,9 +166,15 @@ void PlanBuilder::save_order() {
   if (state_.ordinal != kNoSlot) add_operator(NumberOperator{state_.ordinal});
 }
 
-void PlanBuilder::restore_order() {
+void PlanBuilder::restore_order(std::vector<Slot> tie_breakers) {
   if (state_.is_in_order) return;
-  if (state_.has_moved || !state_.is_single_row) finish_stage(SortSink{.ordinal = state_.ordinal});
+  // Variables come first, in the order of their declarations.
+  std::ranges::stable_sort(tie_breakers, {}, [&](Slot slot) {
+    return std::min<std::size_t>(slot, plan_.query.variables.size());
+  });
+  if (state_.has_moved || !state_.is_single_row) {
+    finish_stage(SortSink{.ordinal = state_.ordinal, .tie_breakers = std::move(tie_breakers)});
+  }
   state_.is_in_order = true;
   state_.ordinal = kNoSlot;
 }

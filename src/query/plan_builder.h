@@ -57,7 +57,10 @@ struct SubplanScope {
 class PlanBuilder {
  public:
   // Allocates the slots of the variables and parameters of plan.query.
-  explicit PlanBuilder(QueryPlan& plan);
+  PlanBuilder(QueryPlan& plan, const QuerySettings& settings);
+
+  const QuerySettings& get_settings() const { return settings_; }
+  bool is_enabled(PlannerRule rule) const { return !contains_rule(settings_.disabled_rules, rule); }
 
   QueryPlan& get_plan() { return plan_; }
   const Catalog& get_catalog() const { return *plan_.catalog; }
@@ -105,11 +108,14 @@ class PlanBuilder {
   // Returns an equivalent expression that cannot suspend its row.
   PlanExpression make_immediate(PlanExpression expression);
   void add_unwind(UnwindOperator unwind);
+  // For a list whose order depends on the plan or on the layout, and so must not order the rows.
+  void add_unordered_unwind(UnwindOperator unwind);
 
   // Call before an operator that reorders rows.
   void save_order();
-  // Makes the rows flow in a defined order on the coordinator, sorting them if necessary.
-  void restore_order();
+  // Makes the rows flow in a defined order on the coordinator, sorting them if necessary. See
+  // SortSink::tie_breakers.
+  void restore_order(std::vector<Slot> tie_breakers);
 
   // The labels that the node variable may have.
   std::vector<LabelId> get_labels(Slot node) const;
@@ -132,6 +138,7 @@ class PlanBuilder {
                    FieldAccess::Kind kind, const std::string& name);
 
   QueryPlan& plan_;
+  const QuerySettings& settings_;
   RowState state_;
   std::vector<ReferenceCounts> reference_counts_;
   std::set<Slot> constant_slots_;

@@ -1,18 +1,15 @@
 #include "query/plan_cache.h"
 
+#include <utility>
 #include "query/planner.h"
 
 namespace epochgraph {
 
-PlanCache::PlanCache(const QuerySettings& settings)
-    : syntax_limits_(settings.get_syntax_limits()),
-      value_limits_(settings.get_value_limits()),
-      max_bytes_(static_cast<std::size_t>(settings.plan_cache_bytes)) {}
+PlanCache::PlanCache(const QuerySettings& settings) : settings_(settings) {}
 
 Result<QueryPlanPtr> PlanCache::get_plan(std::string_view query_text, const CatalogPtr& catalog) {
   if (QueryPlanPtr cached = find_plan(query_text, catalog->version)) return cached;
-  const ValueLimitScope limit_scope(value_limits_);
-  Result<QueryPlanPtr> compiled = compile_plan(query_text, catalog, syntax_limits_);
+  Result<QueryPlanPtr> compiled = compile_plan(query_text, catalog, settings_);
   record_compilation(compiled);
   return compiled;
 }
@@ -46,7 +43,7 @@ const QueryPlanPtr& PlanCache::mark_used(Position position) {
 }
 
 void PlanCache::evict_plans() {
-  while (used_bytes_ > max_bytes_ && plans_.size() > 1) {
+  while (std::cmp_greater(used_bytes_, settings_.plan_cache_bytes) && plans_.size() > 1) {
     const QueryPlan& plan = *plans_.back();
     by_text_.erase(std::pair(std::string_view(plan.text), plan.catalog->version));
     by_fingerprint_.erase(std::pair(plan.fingerprint, plan.catalog->version));

@@ -37,8 +37,7 @@ class PlanCache {
   // Counts a compilation, and keeps its plan at least until the next one.
   void record_compilation(const Result<QueryPlanPtr>& compiled);
 
-  const ValueLimits& get_value_limits() const { return value_limits_; }
-  const SyntaxLimits& get_syntax_limits() const { return syntax_limits_; }
+  const QuerySettings& get_settings() const { return settings_; }
   std::size_t get_plan_count() const { return plans_.size(); }
   std::uint64_t get_compile_count() const { return compile_count_; }
 
@@ -48,9 +47,7 @@ class PlanCache {
   const QueryPlanPtr& mark_used(Position position);
   void evict_plans();
 
-  SyntaxLimits syntax_limits_;
-  ValueLimits value_limits_;
-  std::size_t max_bytes_;
+  QuerySettings settings_;
   std::size_t used_bytes_ = 0;
   std::uint64_t compile_count_ = 0;
   std::list<QueryPlanPtr> plans_;  // Most recently used first.

@@ -10,16 +10,16 @@ namespace {
 constexpr std::size_t kBytesPerTask = 32 << 10;
 
 Compilation describe_result(Result<QueryPlanPtr> plan, std::string_view text,
-                            const SyntaxLimits& limits) {
+                            const QuerySettings& settings) {
   const bool may_need_newer_schema = !plan && plan.get_error().code == ErrorCode::kInvalidQuery &&
-                                     check_query_syntax(text, limits).is_ok();
+                                     check_query_syntax(text, settings.get_syntax_limits()).is_ok();
   return {std::move(plan), may_need_newer_schema};
 }
 
 }  // namespace
 
 Compilation PlanCompiler::compile_inline(std::string_view text, const CatalogPtr& catalog) {
-  return describe_result(cache_.get_plan(text, catalog), text, cache_.get_syntax_limits());
+  return describe_result(cache_.get_plan(text, catalog), text, cache_.get_settings());
 }
 
 void PlanCompiler::compile_on_worker(std::string_view text, const CatalogPtr& catalog,
@@ -54,12 +54,11 @@ void PlanCompiler::start_jobs() {
   }
   loop_.run_on_worker(
       WorkerQueue::kQuery,
-      [jobs, syntax_limits = cache_.get_syntax_limits(), value_limits = cache_.get_value_limits()] {
-        const ValueLimitScope limit_scope(value_limits);
+      [jobs, settings = cache_.get_settings()] {
         for (const std::unique_ptr<Job>& job : *jobs) {
           if (job->is_expired) continue;
-          job->result = describe_result(compile_plan(job->text, job->catalog, syntax_limits),
-                                        job->text, syntax_limits);
+          job->result =
+              describe_result(compile_plan(job->text, job->catalog, settings), job->text, settings);
         }
       },
       [this, jobs] { finish_jobs(*jobs); });

@@ -60,21 +60,23 @@ std::size_t estimate_byte_size(const QueryPlan& plan) {
 }  // namespace
 
 Result<QueryPlanPtr> compile_plan(std::string_view query_text, const CatalogPtr& catalog,
-                                  const SyntaxLimits& limits) {
+                                  const QuerySettings& settings) {
+  const ValueLimitScope limit_scope(settings.get_value_limits());
   return catch_error([&]() -> QueryPlanPtr {
     auto plan = std::make_shared<QueryPlan>();
-    plan->query = get_or_throw(bind_query(query_text, catalog->schema, limits));
+    plan->query =
+        get_or_throw(bind_query(query_text, catalog->schema, settings.get_syntax_limits()));
     plan->text = query_text;
     plan->fingerprint = compute_fingerprint(query_text);
     plan->catalog = catalog;
     plan->partition_groups = group_partitions(catalog->topology);
 
-    PlanBuilder builder(*plan);
+    PlanBuilder builder(*plan, settings);
     const SubplanScope main_scope = builder.begin_subplan(SubplanResult::kRows, {});
     plan_node_loading(builder);
     plan_union(builder, main_scope, plan->query.query);
     analyze_liveness(*plan);
-    push_down_sinks(*plan);
+    push_down_sinks(*plan, settings.disabled_rules);
     plan->byte_size = estimate_byte_size(*plan);
     return plan;
   });

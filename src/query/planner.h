@@ -9,6 +9,6 @@ namespace epochgraph {
 
 // A pure function of its arguments. Fails with kInvalidQuery or kLimitExceeded.
 Result<QueryPlanPtr> compile_plan(std::string_view query_text, const CatalogPtr& catalog,
-                                  const SyntaxLimits& limits);
+                                  const QuerySettings& settings);
 
 }  // namespace epochgraph

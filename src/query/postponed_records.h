@@ -9,6 +9,7 @@
 
 #include <string>
 #include <string_view>
+#include "query/query_settings.h"
 
 namespace epochgraph {
 
@@ -16,8 +17,8 @@ class PostponedRecords {
  public:
   // Takes `reply`, whose last `byte_count` bytes are records. Returns false, and leaves it, if the
   // replies would become too large.
-  bool try_add_reply(std::string& reply, std::size_t byte_count) {
-    if (reply_bytes_ + reply.size() > kMaxReplyBytes) return false;
+  bool try_add_reply(std::string& reply, std::size_t byte_count, const QuerySettings& settings) {
+    if (reply_bytes_ + reply.size() > settings.scale_threshold(kMaxReplyBytes)) return false;
     reply_bytes_ += reply.size();
     record_bytes_ += byte_count;
     const std::size_t offset = reply.size() - byte_count;

@@ -105,6 +105,32 @@ void count_references(const UnionQuery& query, std::vector<ReferenceCounts>& cou
   }
 }
 
+void collect_uses(const Expression& expression, std::map<Slot, VariableUse>& uses);
+
+void collect_uses(std::span<const Clause> clauses, std::span<const VariableId> result_variables,
+                  std::map<Slot, VariableUse>& uses) {
+  const auto use_value = [&](VariableId id) { uses[id.value].reads_value = true; };
+  std::ranges::for_each(result_variables, use_value);
+  for (const Clause& clause : clauses) {
+    visit_clause(clause, [&](const Expression& root) { collect_uses(root, uses); }, use_value);
+  }
+}
+
+void collect_uses(const Expression& expression, std::map<Slot, VariableUse>& uses) {
+  if (const std::optional<Slot> subject = match_property_access(expression)) {
+    uses[*subject].property_names.insert(expression.name);
+    return;
+  }
+  if (expression.kind == ExpressionKind::kVariable) {
+    uses[expression.variable.value].reads_value = true;
+  }
+  for (const Expression& operand : expression.operands) collect_uses(operand, uses);
+  if (!expression.subquery) return;
+  for (const SingleQuery& branch : expression.subquery->query.branches) {
+    collect_uses(branch.clauses, branch.result_variables, uses);
+  }
+}
+
 bool is_volatile_clause(const Clause& clause) {
   bool is_found = false;
   visit_clause(
@@ -149,8 +175,19 @@ bool contains_subquery(const Expression& expression) {
 
 bool is_volatile(const Expression& expression) {
   return contains_expression(expression, [](const Expression& part) {
-    return part.function != nullptr && part.function->is_volatile;
+    if (!part.subquery) return part.function != nullptr && part.function->is_volatile;
+    return std::ranges::any_of(part.subquery->query.branches, [](const SingleQuery& branch) {
+      return std::ranges::any_of(branch.clauses, is_volatile_clause);
+    });
   });
+}
+
+bool has_volatile_predicate(const MatchClause& match) {
+  bool is_found = false;
+  visit_match(
+      match, [&](const Expression& expression) { is_found |= is_volatile(expression); },
+      [](VariableId) {});
+  return is_found;
 }
 
 bool is_invariant(const Expression& expression) {
@@ -162,6 +199,13 @@ std::vector<ReferenceCounts> count_variable_references(const BoundQuery& query) 
   std::vector<ReferenceCounts> counts(query.variables.size());
   count_references(query.query, counts);
   return counts;
+}
+
+std::map<Slot, VariableUse> find_variable_uses(std::span<const Clause> clauses,
+                                               std::span<const VariableId> result_variables) {
+  std::map<Slot, VariableUse> uses;
+  collect_uses(clauses, result_variables, uses);
+  return uses;
 }
 
 bool ignores_multiplicity(std::span<const Clause> clauses, bool is_ignored_at_end) {

@@ -4,6 +4,7 @@
 #include <absl/functional/function_ref.h>
 
 #include <cstdint>
+#include <map>
 #include <optional>
 #include <set>
 #include <span>
@@ -22,6 +23,7 @@ bool contains_expression(const Expression& expression,
 bool contains_subquery(const Expression& expression);
 // True if two evaluations may differ, as with rand().
 bool is_volatile(const Expression& expression);
+bool has_volatile_predicate(const MatchClause& match);
 // True if the value depends only on the parameters and the epoch.
 bool is_invariant(const Expression& expression);
 
@@ -31,6 +33,16 @@ struct ReferenceCounts {
 };
 // How often each variable is read, by VariableId.
 std::vector<ReferenceCounts> count_variable_references(const BoundQuery& query);
+
+// What clauses read of one variable.
+struct VariableUse {
+  bool reads_value = false;  // Other than as the subject of `variable.name`.
+  std::set<std::string> property_names;
+};
+
+// The variables that `clauses` or `result_variables` read.
+std::map<Slot, VariableUse> find_variable_uses(std::span<const Clause> clauses,
+                                               std::span<const VariableId> result_variables);
 
 // True if the outcome of `clauses` does not depend on how often equal rows enter them.
 // `is_ignored_at_end` tells the same of whatever consumes their output.

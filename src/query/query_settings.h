@@ -1,11 +1,13 @@
 // Limits of query execution. A query that exceeds one fails with LIMIT_EXCEEDED.
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 
 #include "base/result.h"
 #include "base/settings.h"
 #include "cypher/limits.h"
+#include "query/planner_rules.h"
 
 namespace epochgraph {
 
@@ -16,11 +18,22 @@ struct QuerySettings {
   std::int64_t max_value_depth = kMaxValueDepth;
   std::int64_t max_memory_bytes = std::int64_t{1} << 30;
   std::int64_t max_result_bytes = std::int64_t{256} << 20;
-  std::int64_t max_reply_bytes = std::int64_t{48} << 20;
+  std::int64_t max_reply_bytes = std::int64_t{224} << 20;  // Fits the largest node or edge.
   std::int64_t max_expression_steps = 1'000'000;
   std::int64_t max_event_loop_steps = 50'000;  // About 1 ms. One evaluation is not sliced.
   std::int64_t expensive_work_units = 200'000;
   std::int64_t plan_cache_bytes = std::int64_t{32} << 20;
+
+  // Only tests set these two, alike on all servers. Neither changes a result.
+  PlannerRuleSet disabled_rules;
+  // Divides the internal thresholds by 2^threshold_shift, so that a small graph reaches the code
+  // for hubs, full pages and abandoned work. At most 30.
+  int threshold_shift = 0;
+
+  template <typename Integer>
+  Integer scale_threshold(Integer threshold) const {
+    return std::max<Integer>(threshold >> threshold_shift, 1);
+  }
 
   Status validate_settings() const;
   SyntaxLimits get_syntax_limits() const {

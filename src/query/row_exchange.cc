@@ -23,7 +23,7 @@ void RowExchange::start(std::uint32_t stage_index, bool may_stop_early, bool acc
   stage_index_ = stage_index;
   may_stop_early_ = may_stop_early;
   accepts_any_order_ = accepts_any_order;
-  page_bytes_ = may_stop_early ? kMinPageBytes : kMaxPageBytes;
+  page_bytes_ = context_.settings.scale_threshold(may_stop_early ? kMinPageBytes : kMaxPageBytes);
 }
 
 void RowExchange::clear() {
@@ -91,7 +91,7 @@ void RowExchange::append_row(Outbox& outbox, PartitionId partition, std::uint32_
                              std::string_view row) {
   const PartitionId group = context_.plan->partition_groups[partition.value];
   RowBatch* batch = find_open_batch(outbox, group);
-  if (batch == nullptr || batch->rows.size() >= kBatchBytes) {
+  if (batch == nullptr || batch->rows.size() >= context_.settings.scale_threshold(kBatchBytes)) {
     batch = outbox.batches.emplace_back(std::make_unique<RowBatch>()).get();
     if (!outbox.open_batches.empty()) outbox.open_batches[group.value] = batch;
     batch->partition_group = group;
@@ -118,12 +118,13 @@ void RowExchange::close_outbox(Outbox& outbox) {
 
 void RowExchange::send_round(bool has_no_other_rows) {
   release_batches(round_);
-  if (!deferred_rows_.batches.empty()) page_bytes_ = std::min(page_bytes_ * 4, kMaxPageBytes);
+  if (!deferred_rows_.batches.empty())
+    page_bytes_ = std::min(page_bytes_ * 4, context_.settings.scale_threshold(kMaxPageBytes));
   const std::size_t new_count = new_rows_.batches.size();
   close_outbox(deferred_rows_);
   close_outbox(new_rows_);
-  const std::size_t max_count =
-      std::max(kMinRoundSize, kBatchesPerPartition * context_.plan->catalog->get_partition_count());
+  const std::size_t max_count = context_.settings.scale_threshold(std::max(
+      kMinRoundSize, kBatchesPerPartition * context_.plan->catalog->get_partition_count()));
   open_count_ = std::min(new_count > 0 ? new_count : backlog_.size(), max_count);
   first_open_ = 0;
   const auto first = backlog_.end() - static_cast<std::ptrdiff_t>(open_count_);

@@ -82,11 +82,11 @@ class ShortestPathFinder::Search {
       SearchSide* other = is_forward_smaller ? &backward_ : &forward_;
       if (side->frontier.empty()) co_return;
       request_speculatively(*side, *other);
-      for (auto task = fetch_frontier(*side, kHubDegree); !task.resume_task();) {
+      for (auto task = fetch_frontier(*side, hub_degree_); !task.resume_task();) {
         co_await std::suspend_always();
       }
       if (side->hub_edge_count > static_cast<double>(other->frontier.size())) {
-        for (auto task = fetch_frontier(*other, kHubDegree); !task.resume_task();) {
+        for (auto task = fetch_frontier(*other, hub_degree_); !task.resume_task();) {
           co_await std::suspend_always();
         }
         if (other->hub_edge_count < side->hub_edge_count) std::swap(side, other);
@@ -122,10 +122,10 @@ class ShortestPathFinder::Search {
   void request_speculatively(const SearchSide& side, const SearchSide& other) {
     if (other.frontier.size() > kMaxSpeculativeFrontier ||
         forward_.depth + backward_.depth + 1 == options_.max_length ||
-        !evaluate_subquery(side.subquery, side.frontier[0], kHubDegree).is_null()) {
+        !evaluate_subquery(side.subquery, side.frontier[0], hub_degree_).is_null()) {
       return;
     }
-    for (const Value& node : other.frontier) evaluate_subquery(other.subquery, node, kHubDegree);
+    for (const Value& node : other.frontier) evaluate_subquery(other.subquery, node, hub_degree_);
   }
 
   ResumableTask fetch_frontier(SearchSide& side, std::int64_t max_degree) {
@@ -227,6 +227,7 @@ class ShortestPathFinder::Search {
   Evaluator& evaluator_;
   const PlanExpression& expression_;
   const ShortestPathOptions& options_;
+  const std::int64_t hub_degree_ = context_.settings.scale_threshold(kHubDegree);
   SearchSide forward_;
   SearchSide backward_;
   std::vector<Value> meeting_nodes_;

@@ -84,8 +84,9 @@ class Sink {
   // Adds the row once per edge of ExecutionContext::edge_batch. Only for a stage with
   // ExpandOperator::counts_edges.
   virtual void count_rows(const Frame& /*frame*/, std::uint64_t /*row_count*/) {}
-  // If there is one, a row whose first sort key comes after this value cannot change the result.
-  virtual const Value* find_sort_bound() const { return nullptr; }
+  // If there is one, a row with the frame's arguments whose first sort key comes after this value
+  // cannot change the result.
+  virtual const Value* find_sort_bound(const Frame& /*frame*/) { return nullptr; }
   // True if some number of rows per argument is enough.
   bool can_stop_early() const { return can_stop_early_; }
   // True if no further row with the frame's arguments can change the result.

@@ -128,7 +128,9 @@ std::optional<PushedSortKey> match_sort_key(const std::vector<FieldLoad>& loads,
 
 void mark_sort_keys(const QueryPlan& plan, Stage& stage) {
   const std::optional<SortColumn> column = find_bounded_column(stage);
-  if (!column || plan.subplans[stage.subplan].argument_index != kNoSlot) return;
+  const bool is_correlated = plan.subplans[stage.subplan].argument_index != kNoSlot;
+  // Only a sort has a bound for each argument.
+  if (!column || (is_correlated && !std::holds_alternative<SortSink>(stage.sink))) return;
   const SortColumn key{find_origin(stage, column->slot), column->is_descending};
   ScanNodesOperator* scan = nullptr;
   for (Operator& entry : stage.operators) {
@@ -194,16 +196,18 @@ std::optional<std::uint32_t> find_grouped_scan(const Stage& stage) {
 
 }  // namespace
 
-void push_down_sinks(QueryPlan& plan) {
+void push_down_sinks(QueryPlan& plan, const PlannerRuleSet& disabled_rules) {
+  const auto is_enabled = [&](PlannerRule rule) { return !contains_rule(disabled_rules, rule); };
   for (const Subplan& subplan : plan.subplans) {
     Stage* previous = nullptr;
     for (const std::uint32_t index : subplan.stages) {
       Stage& stage = plan.stages[index];
       if (stage.row_slots.empty()) break;  // Nothing uses the subplan.
-      mark_sort_keys(plan, stage);
-      mark_counting_expansions(plan, stage);
-      plan_scan_prefilters(plan, stage);
-      if (previous != nullptr && can_run_after_grouping(plan, *previous, stage)) {
+      if (is_enabled(PlannerRule::kSortBound)) mark_sort_keys(plan, stage);
+      if (is_enabled(PlannerRule::kEdgeCounting)) mark_counting_expansions(plan, stage);
+      if (is_enabled(PlannerRule::kScanPrefilter)) plan_scan_prefilters(plan, stage);
+      if (previous != nullptr && is_enabled(PlannerRule::kLocalNextStage) &&
+          can_run_after_grouping(plan, *previous, stage)) {
         previous->grouped_scan = find_grouped_scan(*previous);
         const auto* sort = std::get_if<SortSink>(&stage.sink);
         if (previous->grouped_scan || (sort != nullptr && sort->limit != kNoSlot)) {

@@ -2,11 +2,12 @@
 #pragma once
 
 #include "query/plan.h"
+#include "query/planner_rules.h"
 
 namespace epochgraph {
 
 // Sets ExpandOperator::counts_edges, the `sort_key` of scans and expansions, and
 // Stage::local_next_stage. Requires analyze_liveness.
-void push_down_sinks(QueryPlan& plan);
+void push_down_sinks(QueryPlan& plan, const PlannerRuleSet& disabled_rules);
 
 }  // namespace epochgraph

@@ -19,6 +19,9 @@ void SortBuffer::start(const SortSink& sink, Slot argument_index, const Frame& f
   add_column(argument_index, false);
   for (const SortColumn& key : sink.keys) add_column(key.slot, key.is_descending);
   add_column(sink.ordinal, false);
+  for (const Slot slot : sink.tie_breakers) add_column(slot, false);
+  keeps_ties_ = sink.keeps_ties;
+  compared_column_count_ = slots_.size() + (keeps_ties_ ? 0 : sink.carried.size());
   for (const Slot slot : sink.carried) add_column(slot, false);
   rows_.reset(slots_.size());
 
@@ -39,8 +42,10 @@ void SortBuffer::clear() {
   is_descending_.clear();
   rows_.reset();
   encoded_count_ = 0;
-  reset_buffer(best_rows_);
-  argument_heaps_.reset(context_, 1);
+  reset_buffer(best_rows_.heap);
+  reset_buffer(best_rows_.ties);
+  reset_buffer(evicted_rows_);
+  argument_best_rows_.reset(context_, 1);
   order_.reset(context_, 1);
   reset_buffer(run_heads_);
   added_counts_.reset(kNoSlot);
@@ -48,36 +53,37 @@ void SortBuffer::clear() {
 }
 
 template <typename GetValue>
-bool SortBuffer::is_before(GetValue get_left_value, std::uint32_t right) const {
+int SortBuffer::compare_rows(GetValue get_left_value, std::uint32_t right) const {
   const Value* right_row = rows_.get_row(right).data();
-  for (std::size_t column = 0; column < slots_.size(); ++column) {
+  for (std::size_t column = 0; column < compared_column_count_; ++column) {
     const Value& left_value = get_left_value(column);
     const Value& right_value = right_row[column];
     const int order = left_value.is_int() && right_value.is_int()
                           ? (left_value.get_int() > right_value.get_int()) -
                                 (left_value.get_int() < right_value.get_int())
                           : compare_for_ordering(left_value, right_value);
-    if (order != 0) return (order < 0) != is_descending_[column];
+    if (order != 0) return (order < 0) != is_descending_[column] ? -1 : 1;
   }
-  return false;
+  return 0;
 }
 
-bool SortBuffer::is_before(std::uint32_t left, std::uint32_t right) const {
+int SortBuffer::compare_rows(std::uint32_t left, std::uint32_t right) const {
   const Value* left_row = rows_.get_row(left).data();
-  return is_before([&](std::size_t column) -> const Value& { return left_row[column]; }, right);
+  return compare_rows([&](std::size_t column) -> const Value& { return left_row[column]; }, right);
 }
 
 bool SortBuffer::is_satisfied(const Frame& frame) {
   return added_counts_.get_counter(frame) >= end_count_;
 }
 
-std::vector<std::uint32_t>& SortBuffer::find_or_add_heap(const Frame& frame) {
+SortBuffer::BestRows& SortBuffer::find_or_add_best_rows(const Frame& frame) {
+  if (!is_correlated_) return best_rows_;
   std::uint64_t& position = added_counts_.get_counter(frame);
   if (position == 0) {
-    argument_heaps_.begin_row().emplace_back();
-    position = argument_heaps_.get_row_count();
+    argument_best_rows_.begin_row().emplace_back();
+    position = argument_best_rows_.get_row_count();
   }
-  return argument_heaps_.get_row(position - 1)[0];
+  return argument_best_rows_.get_row(position - 1)[0];
 }
 
 void SortBuffer::add_row(const Frame& frame) {
@@ -86,30 +92,65 @@ void SortBuffer::add_row(const Frame& frame) {
     if (is_satisfied(frame)) return;
     is_complete_ = ++added_counts_.get_counter(frame) == end_count_ && !is_correlated_;
   }
-  const auto new_row = static_cast<std::uint32_t>(rows_.get_row_count());
-  if (!keeps_best_rows_) return rows_.append_row(frame, slots_);
-  std::vector<std::uint32_t>& heap = is_correlated_ ? find_or_add_heap(frame) : best_rows_;
-  const auto get_value = [&](std::size_t column) -> const Value& { return frame[slots_[column]]; };
-  const bool is_full = heap.size() == end_count_;
-  if (is_full && !is_before(get_value, heap.front())) return;
-  rows_.append_row(frame, slots_);
-  context_.budget -= static_cast<WorkBudget>(std::bit_width(heap.size())) * 2;
-  if (is_full) {
-    std::ranges::pop_heap(heap, get_comparator());
-    rows_.swap_rows(heap.back(), new_row);
-    rows_.remove_last_row();
-  } else {
-    heap.push_back(new_row);
-  }
-  std::ranges::push_heap(heap, get_comparator());
+  keeps_best_rows_ ? keep_if_best(frame) : rows_.append_row(frame, slots_);
 }
 
-const Value* SortBuffer::find_sort_bound() const {
-  const bool is_full = keeps_best_rows_ && !best_rows_.empty() && best_rows_.size() == end_count_;
-  return is_full ? rows_.get_row(best_rows_.front()).data() : nullptr;
+void SortBuffer::keep_if_best(const Frame& frame) {
+  auto& [heap, ties] = find_or_add_best_rows(frame);
+  const auto get_value = [&](std::size_t column) -> const Value& { return frame[slots_[column]]; };
+  if (heap.size() == end_count_) {
+    const int order = compare_rows(get_value, heap.front());
+    if (order == 0 && keeps_ties_) ties.push_back(store_row(frame));
+    if (order >= 0) return;
+    std::ranges::pop_heap(heap, get_comparator());
+    ties.push_back(heap.back());
+    heap.pop_back();
+  }
+  context_.budget -= static_cast<WorkBudget>(std::bit_width(heap.size())) * 2;
+  heap.push_back(store_row(frame));
+  std::ranges::push_heap(heap, get_comparator());
+  if (ties.empty() || (keeps_ties_ && compare_rows(ties.back(), heap.front()) == 0)) return;
+  context_.budget -= std::ssize(ties);
+  for (const std::uint32_t row : ties) {
+    evicted_rows_.push_back(row);
+    std::ranges::push_heap(evicted_rows_);
+  }
+  ties.clear();
+}
+
+std::uint32_t SortBuffer::store_row(const Frame& frame) {
+  const auto last_row = static_cast<std::uint32_t>(rows_.get_row_count());
+  rows_.append_row(frame, slots_);
+  if (evicted_rows_.empty()) return last_row;
+  const std::uint32_t row = evicted_rows_.back();
+  evicted_rows_.pop_back();
+  rows_.swap_rows(row, last_row);
+  rows_.remove_last_row();
+  return row;
+}
+
+bool SortBuffer::remove_evicted_rows() {
+  while (!evicted_rows_.empty()) {
+    std::ranges::pop_heap(evicted_rows_);
+    const std::size_t last_row = rows_.get_row_count() - 1;
+    if (evicted_rows_.back() != last_row) rows_.swap_rows(evicted_rows_.back(), last_row);
+    rows_.remove_last_row();
+    evicted_rows_.pop_back();
+    context_.budget -= kRowCost;
+    if (context_.budget <= 0) return false;
+  }
+  return true;
+}
+
+const Value* SortBuffer::find_sort_bound(const Frame& frame) {
+  if (!keeps_best_rows_) return nullptr;
+  const std::vector<std::uint32_t>& heap = find_or_add_best_rows(frame).heap;
+  if (heap.empty() || heap.size() < end_count_) return nullptr;
+  return &rows_.get_row(heap.front())[is_correlated_ ? 1 : 0];
 }
 
 bool SortBuffer::encode_partial(ByteWriter& writer) {
+  if (!remove_evicted_rows()) return false;
   for (; encoded_count_ < rows_.get_row_count(); ++encoded_count_) {
     if (context_.budget <= 0) return false;
     context_.budget -= kRowCost;
@@ -137,6 +178,7 @@ void SortBuffer::sort_next_run() {
 }
 
 DrainState SortBuffer::drain_row(Frame& frame) {
+  if (!remove_evicted_rows()) return DrainState::kBusy;
   if (order_.get_row_count() < rows_.get_row_count()) {
     sort_next_run();
     return DrainState::kBusy;
@@ -151,6 +193,7 @@ DrainState SortBuffer::drain_row(Frame& frame) {
   } else {
     std::ranges::push_heap(run_heads_, get_head_comparator());
   }
+  if (keeps_ties_) return DrainState::kRow;
   const std::uint64_t position = drained_counts_.get_counter(frame)++;
   return position >= skip_count_ && position < end_count_ ? DrainState::kRow : DrainState::kBusy;
 }

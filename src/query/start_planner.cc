@@ -34,34 +34,39 @@ struct Start {
 };
 
 // True if every label of `node` that has the property also indexes it.
-bool is_indexed(const Schema& schema, const NodePattern& node, const std::string& name) {
-  return name != "id" && std::ranges::all_of(node.labels, [&](LabelId label) {
-           const std::vector<PropertyDefinition>& properties = schema.get_label(label).properties;
-           const std::optional<PropertyId> property = find_property(properties, name);
-           return !property || properties[property->value].is_indexed;
-         });
+bool is_indexed(const PlanBuilder& builder, const NodePattern& node, const std::string& name) {
+  if (name == "id" || !builder.is_enabled(PlannerRule::kIndexStart)) return false;
+  return std::ranges::all_of(node.labels, [&](LabelId label) {
+    const std::vector<PropertyDefinition>& properties =
+        builder.get_schema().get_label(label).properties;
+    const std::optional<PropertyId> property = find_property(properties, name);
+    return !property || properties[property->value].is_indexed;
+  });
 }
 
-StartKind classify_comparison(const Schema& schema, const NodePattern& node,
+StartKind classify_comparison(const PlanBuilder& builder, const NodePattern& node,
                               const PropertyComparison& comparison) {
   const bool is_list = comparison.comparison == BinaryOperator::kIn;
   const bool is_equality = comparison.comparison == BinaryOperator::kEqual;
-  if (comparison.name == "id" && is_list) return StartKind::kKeyList;
-  if (!is_indexed(schema, node, comparison.name)) {
+  if (comparison.name == "id" && is_list && builder.is_enabled(PlannerRule::kKeyStart)) {
+    return StartKind::kKeyList;
+  }
+  if (!is_indexed(builder, node, comparison.name)) {
     return is_equality || is_list ? StartKind::kScanWithEquality : StartKind::kScanWithFilter;
   }
   if (is_equality) return StartKind::kIndexEquality;
   return is_list ? StartKind::kIndexList : StartKind::kIndexRange;
 }
 
-Start find_start(const Schema& schema, const MatchProgress& progress, const NodePattern& node) {
+Start find_start(const PlanBuilder& builder, const MatchProgress& progress,
+                 const NodePattern& node) {
   const Slot variable = node.variable.value;
   Start best{&node};
   const auto consider = [&](Start start) {
     if (start.kind < best.kind) best = std::move(start);
   };
   for (const auto& [predicate, comparison] : progress.list_comparisons(variable)) {
-    consider({&node, classify_comparison(schema, node, comparison), predicate, comparison});
+    consider({&node, classify_comparison(builder, node, comparison), predicate, comparison});
   }
   for (const PendingPredicate& pending : progress.predicates) {
     if (pending.variables != std::vector{variable}) continue;
@@ -69,7 +74,7 @@ Start find_start(const Schema& schema, const MatchProgress& progress, const Node
     const Expression& test = *pending.expression;
     if (test.kind == ExpressionKind::kUnary && test.unary_operator == UnaryOperator::kIsNotNull &&
         match_property_access(test.operands[0]) == variable &&
-        is_indexed(schema, node, test.operands[0].name)) {
+        is_indexed(builder, node, test.operands[0].name)) {
       consider({&node, StartKind::kIndexPresence, &test, {variable, test.operands[0].name}});
     }
   }
@@ -78,7 +83,7 @@ Start find_start(const Schema& schema, const MatchProgress& progress, const Node
     if (test.kind == ExpressionKind::kBinary &&
         test.binary_operator == BinaryOperator::kStartsWith &&
         match_property_access(test.operands[0]) == variable && is_invariant(test.operands[1]) &&
-        is_indexed(schema, node, test.operands[0].name)) {
+        is_indexed(builder, node, test.operands[0].name)) {
       consider({&node,
                 StartKind::kIndexPrefix,
                 &test,
@@ -105,7 +110,7 @@ void add_scan(PlanBuilder& builder, const MatchProgress& progress, const Start& 
   }
   if (start.kind == StartKind::kIndexList) {
     const Slot element = builder.add_slot("");
-    builder.add_unwind(
+    builder.add_unordered_unwind(
         {.list = make_operation(Opcode::kDistinctElements,
                                 compile_expression(builder, *start.comparison.bound)),
          .slots = {element}});
@@ -149,7 +154,7 @@ void add_value_join(PlanBuilder& builder, const MatchProgress& progress, const S
   builder.add_filter(
       make_operation(Opcode::kMemberOf, make_slot_reference(property), make_slot_reference(keys)));
   builder.finish_stage(OutputSink{{property, variable}});
-  builder.add_unwind({.list = builder.end_subplan(scope), .slots = {variable}});
+  builder.add_unordered_unwind({.list = builder.end_subplan(scope), .slots = {variable}});
 }
 
 // Binds `node` to each element of `nodes`, which replaces the predicate `test`.
@@ -163,6 +168,7 @@ void bind_to_list(PlanBuilder& builder, MatchProgress& progress, const NodePatte
 
 // Binds `node` by `node = value` or `node IN list`, if the value can only hold nodes.
 bool try_bind_given_nodes(PlanBuilder& builder, MatchProgress& progress, const NodePattern& node) {
+  if (!builder.is_enabled(PlannerRule::kGivenNodeStart)) return false;
   const Slot variable = node.variable.value;
   for (const PendingPredicate& pending : progress.predicates) {
     const Expression& test = *pending.expression;
@@ -222,6 +228,7 @@ std::optional<MatchClause> unbind_exists_pattern(const Expression& test, const N
 
 // Binds `node` to the distinct nodes that a pattern predicate reaches from its other end.
 bool try_bind_by_pattern(PlanBuilder& builder, MatchProgress& progress, const NodePattern& node) {
+  if (!builder.is_enabled(PlannerRule::kPatternPredicateStart)) return false;
   const Slot variable = node.variable.value;
   for (const PendingPredicate& pending : progress.predicates) {
     const Expression& test = *pending.expression;
@@ -236,7 +243,9 @@ bool try_bind_by_pattern(PlanBuilder& builder, MatchProgress& progress, const No
     builder.begin_branch(scope);
     plan_match(builder, *match);
     builder.finish_stage(OutputSink{{variable}});
-    bind_to_list(builder, progress, node, builder.end_subplan(scope), test);
+    PlanExpression nodes = builder.make_immediate(builder.end_subplan(scope));
+    builder.save_order();  // The list is in the order of the replies.
+    bind_to_list(builder, progress, node, std::move(nodes), test);
     return true;
   }
   return false;
@@ -258,20 +267,21 @@ PlanExpression count_index_entries(PlanBuilder& builder, const MatchProgress& pr
   const SubplanScope scope = builder.begin_subplan(SubplanResult::kCount, imported);
   builder.begin_branch(scope);
   add_scan(builder, progress, start);
-  builder.finish_stage(
-      SortSink{.limit = builder.add_constant(make_int_literal(kMaxCountedNodes), false),
-               .keeps_first_rows = true});
+  builder.finish_stage(SortSink{
+      .limit = builder.add_constant(
+          make_int_literal(builder.get_settings().scale_threshold(kMaxCountedNodes)), false),
+      .keeps_first_rows = true});
   builder.finish_stage(OutputSink{});
   return builder.end_subplan(scope);
 }
 
 }  // namespace
 
-const NodePattern* find_selective_start(const Schema& schema, const MatchProgress& progress,
+const NodePattern* find_selective_start(const PlanBuilder& builder, const MatchProgress& progress,
                                         const std::vector<const NodePattern*>& candidates) {
   Start best{.kind = StartKind::kScanWithEquality};
   for (const NodePattern* node : candidates) {
-    Start start = find_start(schema, progress, *node);
+    Start start = find_start(builder, progress, *node);
     if (start.kind < best.kind) best = std::move(start);
   }
   return best.node;
@@ -279,7 +289,7 @@ const NodePattern* find_selective_start(const Schema& schema, const MatchProgres
 
 PlanExpression estimate_start_cost(PlanBuilder& builder, const MatchProgress& progress,
                                    const NodePattern& node) {
-  const Start start = find_start(builder.get_schema(), progress, node);
+  const Start start = find_start(builder, progress, node);
   const Slot count = builder.store_in_slot(
       start.kind == StartKind::kKeyList
           ? make_function_call("size",
@@ -287,15 +297,17 @@ PlanExpression estimate_start_cost(PlanBuilder& builder, const MatchProgress& pr
                                               compile_expression(builder, *start.comparison.bound)))
           : count_index_entries(builder, progress, start));
 
-  return make_operation(Opcode::kCase,
-                        make_binary(make_slot_reference(count), BinaryOperator::kEqual,
-                                    make_int_literal(kMaxCountedNodes)),
-                        make_int_literal(std::numeric_limits<std::int64_t>::max()),
-                        make_binary(make_slot_reference(count), BinaryOperator::kMultiply,
-                                    make_int_literal(kEdgesPerStartNode)));
+  return make_operation(
+      Opcode::kCase,
+      make_binary(make_slot_reference(count), BinaryOperator::kEqual,
+                  make_int_literal(builder.get_settings().scale_threshold(kMaxCountedNodes))),
+      make_int_literal(std::numeric_limits<std::int64_t>::max()),
+      make_binary(make_slot_reference(count), BinaryOperator::kMultiply,
+                  make_int_literal(kEdgesPerStartNode)));
 }
 
 bool try_bind_key(PlanBuilder& builder, MatchProgress& progress, const NodePattern& node) {
+  if (!builder.is_enabled(PlannerRule::kKeyStart)) return false;
   const Slot variable = node.variable.value;
   for (const auto& [predicate, comparison] : progress.list_comparisons(variable)) {
     if (comparison.name != "id" || comparison.comparison != BinaryOperator::kEqual ||
@@ -330,7 +342,7 @@ void bind_best_start(PlanBuilder& builder, MatchProgress& progress,
       compile_expression(builder, *comparison.bound);
       if (try_bind_key(builder, progress, *node)) return;
     }
-    Start start = find_start(builder.get_schema(), progress, *node);
+    Start start = find_start(builder, progress, *node);
     if (!best || start.kind < best->kind) best = std::move(start);
   }
   if (best->kind >= StartKind::kScanWithEquality &&
@@ -345,6 +357,7 @@ void bind_best_start(PlanBuilder& builder, MatchProgress& progress,
     progress.remove_predicate(best->predicate);
     progress.unverified_nodes.insert(variable);
   } else if (best->kind == StartKind::kScanWithEquality &&
+             builder.is_enabled(PlannerRule::kHashJoin) &&
              best->comparison.comparison == BinaryOperator::kEqual &&
              depends_on_row(builder, *best->comparison.bound)) {
     add_value_join(builder, progress, *best);

@@ -11,7 +11,7 @@ namespace epochgraph {
 bool try_bind_key(PlanBuilder& builder, MatchProgress& progress, const NodePattern& node);
 
 // Returns the best of `candidates` that a list of keys or an index can bind, or nullptr.
-const NodePattern* find_selective_start(const Schema& schema, const MatchProgress& progress,
+const NodePattern* find_selective_start(const PlanBuilder& builder, const MatchProgress& progress,
                                         const std::vector<const NodePattern*>& candidates);
 
 // The cost in edges of starting from that node, from the real number of its keys or index entries.

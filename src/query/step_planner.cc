@@ -17,7 +17,8 @@ StepPlanner::StepPlanner(PlanBuilder& builder, const Traversal& traversal)
   for (const ElementPredicate& entry : traversal.edge_predicates) {
     const std::optional<PropertyComparison> comparison =
         entry.is_negated ? std::nullopt : match_comparison(*entry.predicate, entry.variable);
-    if (comparison && comparison->comparison != BinaryOperator::kIn) {
+    if (comparison && comparison->comparison != BinaryOperator::kIn &&
+        builder.is_enabled(PlannerRule::kEdgeRangePushdown)) {
       PlanExpression bound = compile_expression(builder, *comparison->bound);
       expand_.ranges.push_back({comparison->name, comparison->comparison,
                                 has_iteration(bound)

@@ -229,8 +229,8 @@ void SubplanRun::finish_rows() {
   require_well_formed(reply_reader_.is_ok());
   if (reply_reader_.is_at_end() ||
       (!sink_->can_stop_early() &&
-       postponed_records_.try_add_reply(current_reply_->reply,
-                                        reply_reader_.get_remaining().size()))) {
+       postponed_records_.try_add_reply(current_reply_->reply, reply_reader_.get_remaining().size(),
+                                        context_.settings))) {
     exchange_.finish_reply(*std::exchange(current_reply_, nullptr));
   } else {
     reply_sink_ = sink_;

@@ -93,11 +93,12 @@ void InProcessCluster::apply_records(std::string_view records) { apply_epoch(rec
 void InProcessCluster::apply_epoch(std::string_view records, CatalogPtr new_catalog) {
   ++epoch_;
   if (new_catalog) catalog_ = new_catalog;
+  catalogs_.push_back(catalog_);
   const std::vector<std::string> slices = slice_records(std::span(&records, 1), *catalog_);
   for (const std::unique_ptr<Partition>& partition : partitions_) {
     partition->apply_epoch(epoch_, get_epoch_time(epoch_), new_catalog,
                            slices[partition->get_id().value]);
-    if (!slice_callback) partition->advance_horizon(epoch_);
+    if (!slice_callback && !options_.retains_epochs) partition->advance_horizon(epoch_);
     while (partition->has_maintenance_work()) partition->run_maintenance_step(1'000'000);
   }
 }
@@ -117,7 +118,7 @@ std::string_view InProcessCluster::run_fragment(PartitionId partition, std::stri
                                                 Epoch epoch) {
   FragmentExecution& fragment = servers_[partition.value % servers_.size()]->get_execution(0);
   target_partition_ = partition;
-  fragment.start(request, {partition, epoch, get_epoch_time(epoch)}, catalog_);
+  fragment.start(request, {partition, epoch, get_epoch_time(epoch)}, catalogs_.at(epoch.value));
   fragment.run(options_.work_budget);
   return finish_fragment(fragment);
 }
@@ -167,9 +168,13 @@ Result<QueryOutcome> InProcessCluster::run_query(std::string_view text,
 }
 
 Result<QueryOutcome> InProcessCluster::run_query(std::string_view text, const Value& parameters) {
-  Result<QueryPlanPtr> plan = plan_cache_.get_plan(text, catalog_);
+  return run_query(text, parameters, epoch_);
+}
+
+Result<QueryOutcome> InProcessCluster::run_query(std::string_view text, const Value& parameters,
+                                                 Epoch epoch) {
+  Result<QueryPlanPtr> plan = plan_cache_.get_plan(text, catalogs_.at(epoch.value));
   RETURN_IF_ERROR(plan);
-  const Epoch epoch = epoch_;
   execution_.start(*std::move(plan), parameters, {epoch, get_epoch_time(epoch), 0});
   std::deque<SubRequest> pending;
   for (ExecutionState state = {}; state != ExecutionState::kFinished;) {

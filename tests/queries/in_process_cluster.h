@@ -23,6 +23,7 @@ struct InProcessOptions {
   std::int64_t work_budget = 10'000;   // Of each slice, on both sides.
   std::uint32_t reply_order_seed = 0;  // Other than 0: replies arrive shuffled, and twice.
   bool replicates_indexes = true;
+  bool retains_epochs = false;  // Earlier epochs stay readable.
   QuerySettings settings;
 };
 
@@ -51,6 +52,8 @@ class InProcessCluster {
   // Reads the latest epoch. `parameters_json` is an object.
   Result<QueryOutcome> run_query(std::string_view text, std::string_view parameters_json = "{}");
   Result<QueryOutcome> run_query(std::string_view text, const Value& parameters);
+  // An earlier epoch requires InProcessOptions::retains_epochs.
+  Result<QueryOutcome> run_query(std::string_view text, const Value& parameters, Epoch epoch);
   // Runs one sub-request at `epoch`, and returns its reply.
   std::string_view run_fragment(PartitionId partition, std::string_view request, Epoch epoch);
   // Replaces the bytes of each request with its reply. Each server runs its requests in batches of
@@ -75,6 +78,7 @@ class InProcessCluster {
 
   InProcessOptions options_;
   CatalogPtr catalog_;
+  std::vector<CatalogPtr> catalogs_{catalog_};  // By epoch.
   PartitionId target_partition_;
   Epoch epoch_;
   std::vector<std::unique_ptr<Partition>> partitions_;

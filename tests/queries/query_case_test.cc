@@ -1,4 +1,5 @@
 // Runs the cases in *.cases (see README.md) on several layouts of the same graph.
+#include <absl/strings/match.h>
 #include <absl/strings/str_split.h>
 #include <absl/strings/strip.h>
 #include <gmock/gmock.h>
@@ -129,6 +130,8 @@ TEST(QueryCases, EveryLayoutReturnsTheExpectedRowsInTheSameOrder) {
       {"lagging partitions", {.partition_count = 6, .server_count = 2, .serves_only_target = true}},
       {"local indexes", {.partition_count = 4, .reply_order_seed = 2, .replicates_indexes = false}},
       {"all evaluations are long", {.partition_count = 4, .settings = {.max_event_loop_steps = 0}}},
+      {"lowest thresholds",
+       {.partition_count = 4, .work_budget = 1, .settings = {.threshold_shift = 20}}},
       {"split nodes", {.partition_count = 4, .reply_order_seed = 3}, true},
   };
   std::vector<std::unique_ptr<InProcessCluster>> clusters;
@@ -142,6 +145,31 @@ TEST(QueryCases, EveryLayoutReturnsTheExpectedRowsInTheSameOrder) {
       const auto rows = run_case(*clusters[index], query_case, index <= 2);
       if (index == 0) first_rows = rows;
       EXPECT_EQ(rows, first_rows);
+    }
+  }
+}
+
+TEST(QueryCases, NoPlannerRuleChangesTheRows) {
+  std::vector<Layout> layouts;
+  const auto add_layout = [&](std::string_view name, PlannerRuleSet disabled_rules) {
+    layouts.push_back({std::string(name),
+                       {.partition_count = 4, .settings = {.disabled_rules = disabled_rules}}});
+  };
+  add_layout("any rule", PlannerRuleSet().set());
+  for (std::size_t rule = 0; rule < kPlannerRuleNames.size(); ++rule) {
+    add_layout(kPlannerRuleNames[rule], PlannerRuleSet().set(rule));
+  }
+  const std::vector<QueryCase> cases = load_query_cases();
+  for (const Layout& layout : layouts) {
+    const std::unique_ptr<InProcessCluster> cluster = load_graph(layout);
+    for (QueryCase query_case : cases) {
+      SCOPED_TRACE(query_case.name + " without " + layout.name);
+      // A start from `id IN list` follows the order of the list, and a scan does not.
+      if (contains_rule(layout.options.settings.disabled_rules, PlannerRule::kKeyStart) &&
+          absl::StrContains(query_case.text, ".id IN")) {
+        query_case.is_ordered = false;
+      }
+      run_case(*cluster, query_case, false);
     }
   }
 }

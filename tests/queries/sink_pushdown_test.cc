@@ -93,7 +93,7 @@ TEST_P(SinkPushdownTest, OptionalMatchesAreAggregatedWithoutBeingCollected) {
       const std::string text =
           fmt::format("{} OPTIONAL MATCH {} {{0}} RETURN {}", start, pattern, columns);
       const std::string optimized = fmt::format(fmt::runtime(text), "");
-      const std::string plain = fmt::format(fmt::runtime(text), "UNWIND [1] AS one");
+      const std::string plain = fmt::format(fmt::runtime(text), "WITH * WHERE true");
       const auto has_copy = testing::Contains(testing::HasSubstr("if true"));
       EXPECT_THAT(graph_.query_rows("EXPLAIN " + optimized), has_copy) << optimized;
       EXPECT_THAT(graph_.query_rows("EXPLAIN " + plain), testing::Not(has_copy)) << plain;

@@ -1,0 +1,82 @@
+// The planner's optimizations. Each can be disabled through QuerySettings::disabled_rules, so that
+// tests compare a query's result with and without it. docs/query-planning.md describes them.
+#pragma once
+
+#include <array>
+#include <bitset>
+#include <cstdint>
+#include <string_view>
+
+namespace epochgraph {
+
+enum class PlannerRule : std::uint8_t {
+  kOrToIn,
+  kPredicateMove,
+  kMatchMerge,
+  kLateProjection,
+  kInlineOptionalMatch,
+  kSizeToCount,
+  kConstantFolding,
+  kKeyComparison,
+  kHashedMembership,
+  kKeyStart,
+  kGivenNodeStart,
+  kIndexStart,
+  kPatternPredicateStart,
+  kGroupedStart,
+  kHashJoin,
+  kDegreeChoice,
+  kLastHopPruning,
+  kEdgeRangePushdown,
+  kQuantifierPushdown,
+  kWindowPushdown,
+  kReachability,
+  kBidirectionalReachability,
+  kRowDeduplication,
+  kEdgeCounting,
+  kSortBound,
+  kScanPrefilter,
+  kLocalNextStage,
+};
+
+// By PlannerRule.
+inline constexpr auto kPlannerRuleNames = std::to_array<std::string_view>({
+    "or_to_in",
+    "predicate_move",
+    "match_merge",
+    "late_projection",
+    "inline_optional_match",
+    "size_to_count",
+    "constant_folding",
+    "key_comparison",
+    "hashed_membership",
+    "key_start",
+    "given_node_start",
+    "index_start",
+    "pattern_predicate_start",
+    "grouped_start",
+    "hash_join",
+    "degree_choice",
+    "last_hop_pruning",
+    "edge_range_pushdown",
+    "quantifier_pushdown",
+    "window_pushdown",
+    "reachability",
+    "bidirectional_reachability",
+    "row_deduplication",
+    "edge_counting",
+    "sort_bound",
+    "scan_prefilter",
+    "local_next_stage",
+});
+static_assert(kPlannerRuleNames.size() ==
+              static_cast<std::size_t>(PlannerRule::kLocalNextStage) + 1);
+
+// By PlannerRule.
+using PlannerRuleSet = std::bitset<kPlannerRuleNames.size()>;
+
+inline bool contains_rule(const PlannerRuleSet& rules, PlannerRule rule) {
+  return rules[static_cast<std::size_t>(rule)];
+}
+
+}  // namespace epochgraph
