@@ -11,8 +11,8 @@ namespace epochgraph {
 
 struct KafkaSources {
   KafkaSources(ServerId server_id, EpollEventLoop& loop, Gateway& gateway,
-               const SourceSettings& settings)
-      : context{server_id, loop, gateway, settings} {}
+               const SourceSettings& settings, SourceKeyring keyring = {})
+      : context{server_id, loop, gateway, settings, std::move(keyring)} {}
 
   void join_threads() {
     supervisor.join_threads();

@@ -8,6 +8,7 @@
 #include <memory>
 
 #include "api/kafka/reader_channel.h"
+#include "api/kafka/source_keyring.h"
 #include "api/kafka/source_settings.h"
 #include "api/kafka/thread_group.h"
 #include "gateway/cluster_view.h"
@@ -21,6 +22,7 @@ struct SourceContext {
   EpollEventLoop& loop;
   Gateway& gateway;
   const SourceSettings& settings;
+  SourceKeyring keyring;
 
   const EpochTimeline& get_timeline() const { return gateway.get_view().get_timeline(); }
 };
