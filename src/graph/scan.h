@@ -90,6 +90,10 @@ struct ScanCursor {
   std::array<std::uint64_t, 3> position{};
 
   bool is_done() const { return state == State::kDone; }
+  // After a visitor has suspended scan_nodes or scan_edges, these make the scan resume with the
+  // same element.
+  void revisit_node() { --position[1]; }
+  void revisit_edge() { --position[2]; }
 };
 
 }  // namespace epochgraph

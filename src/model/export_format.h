@@ -4,6 +4,7 @@
 // length-prefixed upsert_edge record; every edge is in exactly one partition's export. A partition
 // does not know the text of a remote node's id, so a string id of an edge's endpoint is replaced
 // by format_id_hash of its key, which a reader resolves through the entries of kNodes.
+// An element with more than kMaxExportEntryBytes of strings has several consecutive entries.
 #pragma once
 
 #include <array>
@@ -15,6 +16,8 @@
 #include "model/node_key.h"
 
 namespace epochgraph {
+
+inline constexpr std::size_t kMaxExportEntryBytes = std::size_t{8} << 20;
 
 // The numeric values are part of the wire format.
 enum class ExportSection : std::uint8_t { kNodes, kEdges };
@@ -29,6 +32,8 @@ struct ExportPage {
   std::uint64_t entry_count = 0;
   std::string_view entries;
   std::string_view next_cursor;  // Empty on the last page.
+  std::uint64_t continued_entry_count =
+      0;  // Of `entry_count`: those that are not the first of their element.
 };
 
 using IdHashBytes = std::array<char, sizeof(NodeKey::low) + sizeof(NodeKey::high)>;

@@ -61,7 +61,7 @@ bool PartitionExporter::is_section_done() const {
 bool PartitionExporter::run_slice(WorkBudget budget) {
   granted_work_ += budget;
   while (budget > 0 && !is_section_done()) {
-    --budget;
+    charge_work(budget, 1);
     if (cursor_.current_node) {
       export_current_edges(budget);
     } else if (cursor_.label_index < outgoing_lists_.size()) {
@@ -84,27 +84,24 @@ void PartitionExporter::export_label(WorkBudget& budget) {
   }
   snapshot_.scan_nodes(label, cursor_.nodes, budget, [&](const NodeView& node) {
     if (section_ == ExportSection::kNodes) {
-      const std::size_t previous_size = entries_.size();
-      export_node(node);
-      budget -= kEntryCost +
-                static_cast<WorkBudget>((entries_.size() - previous_size) / kBytesPerWorkUnit);
+      export_node(node, budget);
     } else if (!catalog_->is_split(node.get_key())) {
       cursor_.current_node = {.node = node.get_key()};
       export_current_edges(budget);
     }
-    return budget > 0 && !cursor_.current_node;
+    return budget > 0 && !cursor_.current_node && cursor_.part_index == 0;
   });
+  if (section_ == ExportSection::kNodes && cursor_.part_index != 0) cursor_.nodes.revisit_node();
 }
 
-void PartitionExporter::export_node(const NodeView& node) {
+void PartitionExporter::export_node(const NodeView& node, WorkBudget& budget) {
   const LabelId label = node.get_key().label;
   record_.operation = Operation::kUpsertNode;
   record_.node = {label, node.get_id()};
   collect_properties(node, catalog_->schema.get_label(label).properties.size(), record_);
   ByteWriter writer(entries_);
   node.get_key().encode(writer);
-  append_record(record_, entries_);
-  ++entry_count_;
+  append_next_part(budget);
 }
 
 void PartitionExporter::export_current_edges(WorkBudget& budget) {
@@ -113,14 +110,12 @@ void PartitionExporter::export_current_edges(WorkBudget& budget) {
   for (; current.list_index < lists.size(); ++current.list_index, current.edges = {}) {
     if (budget <= 0) return;
     const AdjacencyKey& list = lists[current.list_index];
-    snapshot_.scan_edges(
-        {.node = current.node, .list = list}, current.edges, budget, [&](const EdgeView& edge) {
-          const std::size_t previous_size = entries_.size();
-          export_edge(current.node, list.edge_type, edge);
-          budget -= kEntryCost +
-                    static_cast<WorkBudget>((entries_.size() - previous_size) / kBytesPerWorkUnit);
-          return budget > 0;
-        });
+    snapshot_.scan_edges({.node = current.node, .list = list}, current.edges, budget,
+                         [&](const EdgeView& edge) {
+                           export_edge(current.node, list.edge_type, edge, budget);
+                           return budget > 0 && cursor_.part_index == 0;
+                         });
+    if (cursor_.part_index != 0) current.edges.revisit_edge();
     if (!current.edges.is_done()) return;
   }
   cursor_.current_node.reset();
@@ -135,8 +130,8 @@ NodeReference PartitionExporter::make_reference(const NodeKey& key,
   return {key.label, Scalar::make_string({hash_buffer.data(), hash_buffer.size()})};
 }
 
-void PartitionExporter::export_edge(const NodeKey& from, EdgeTypeId edge_type,
-                                    const EdgeView& edge) {
+void PartitionExporter::export_edge(const NodeKey& from, EdgeTypeId edge_type, const EdgeView& edge,
+                                    WorkBudget& budget) {
   IdHashBytes from_hash;
   IdHashBytes to_hash;
   record_.operation = Operation::kUpsertEdge;
@@ -145,13 +140,30 @@ void PartitionExporter::export_edge(const NodeKey& from, EdgeTypeId edge_type,
   record_.edge_type = edge_type;
   record_.edge_id = edge.get_id();
   collect_properties(edge, catalog_->schema.get_edge_type(edge_type).properties.size(), record_);
-  append_record(record_, entries_);
+  append_next_part(budget);
+}
+
+void PartitionExporter::append_next_part(WorkBudget& budget) {
+  const std::size_t previous_size = entries_.size();
+  std::size_t text_bytes = 0;
+  for (const PropertyUpdate& update : record_.properties) text_bytes += update.value.text.size();
+  if (text_bytes <= kMaxExportEntryBytes) {
+    append_record(record_, entries_);
+    cursor_.part_index = 0;
+  } else {
+    const std::vector<Record> parts = split_record(record_, catalog_->schema, kMaxExportEntryBytes);
+    append_record(parts[cursor_.part_index % parts.size()], entries_);  // The cursor is untrusted.
+    continued_entry_count_ += cursor_.part_index > 0 ? 1 : 0;
+    cursor_.part_index = static_cast<std::uint32_t>((cursor_.part_index + 1) % parts.size());
+  }
   ++entry_count_;
+  charge_work(budget, kEntryCost + static_cast<WorkBudget>((entries_.size() - previous_size) /
+                                                           kBytesPerWorkUnit));
 }
 
 std::string PartitionExporter::encode_page() const {
   const std::string next_cursor = is_section_done() ? "" : encode_to_string(cursor_);
-  return encode_to_string(ExportPage{entry_count_, entries_, next_cursor});
+  return encode_to_string(ExportPage{entry_count_, entries_, next_cursor, continued_entry_count_});
 }
 
 }  // namespace epochgraph::storage

@@ -35,16 +35,20 @@ class PartitionExporter {
     ScanCursor nodes;
     std::uint32_t split_node_index = 0;
     std::optional<NodeEdgeCursor> current_node;
+    std::uint32_t part_index = 0;  // The number of exported entries of the next element.
   };
 
   PartitionExporter(const Snapshot& snapshot, ExportSection section, const Cursor& cursor);
 
   bool is_section_done() const;
   void export_label(WorkBudget& budget);
-  void export_node(const NodeView& node);
+  // These append one entry. If the element has more, cursor_.part_index is not 0 afterwards.
+  void export_node(const NodeView& node, WorkBudget& budget);
+  void export_edge(const NodeKey& from, EdgeTypeId edge_type, const EdgeView& edge,
+                   WorkBudget& budget);
+  void append_next_part(WorkBudget& budget);
   // Resets cursor_.current_node once all its edges are exported.
   void export_current_edges(WorkBudget& budget);
-  void export_edge(const NodeKey& from, EdgeTypeId edge_type, const EdgeView& edge);
   NodeReference make_reference(const NodeKey& key, IdHashBytes& hash_buffer) const;
 
   Snapshot snapshot_;
@@ -55,6 +59,7 @@ class PartitionExporter {
   Record record_;
   std::string entries_;
   std::uint64_t entry_count_ = 0;
+  std::uint64_t continued_entry_count_ = 0;
   WorkBudget granted_work_ = 0;
 };
 
