@@ -14,6 +14,8 @@ enum class Defect : std::uint8_t {
   kReadHopAtLatestEpoch,        // A replica reads its newest epoch instead of the query's.
   kOrdinaryVoteAfterRollback,   // A recovering sequencer's replies count as active ones.
   kAcknowledgeUnrecordedClose,  // A gateway acknowledges before the log records the close.
+  kSweepLiveEdge,               // The sweep purges the first row of a block although it is live.
+  kOmitCheckpointEdge,          // The checkpoint writer omits the last row of a block.
 };
 
 // Per thread, so that simulations with different defects can run in parallel.

@@ -2,15 +2,14 @@
 
 #include <xxhash.h>
 
-#include <bit>
-
 #include "base/defect.h"
-#include "base/hash.h"
 
 namespace epochgraph::graph_internal {
 namespace {
 
 constexpr WorkBudget kRecordCost = 50;
+// An update decodes and encodes the numbers and inline strings of its whole node or row.
+constexpr std::size_t kPropertyListBytesPerUnit = 8;
 constexpr std::uint64_t kMinCountedRowCount = 4096;
 constexpr int kSampleBits = 4;
 
@@ -28,7 +27,8 @@ void Applier::begin_epoch(Epoch epoch, TimestampMs timestamp, CatalogPtr catalog
     store_.adopt_catalog(std::move(catalog));
     store_.request_sweep();
   }
-  next_ = EpochState{epoch, timestamp, store_.catalog, applied.digest};
+  next_ = EpochState{epoch, timestamp, store_.catalog,
+                     applied.digest.start_next_epoch(applied.timestamp, timestamp)};
   records_ = ByteReader(records);
 }
 
@@ -37,7 +37,7 @@ bool Applier::apply_step(WorkBudget budget) {
   // The partitions of one thread share it, so that it stays in the cache.
   thread_local std::array<DecodedRecord, kWindowSize> window_storage;
   const std::span window(window_storage);
-  const auto max_count = static_cast<std::size_t>(std::max<WorkBudget>(budget / kRecordCost, 1));
+  budget_ = std::max<WorkBudget>(budget, 1);
   const std::uint64_t old_row_count = store_.row_count;
   std::size_t decoded_count = 0;
   std::size_t applied_count = 0;
@@ -46,15 +46,15 @@ bool Applier::apply_step(WorkBudget budget) {
       advance_prefetches(window[index % kWindowSize]);
     }
     const std::size_t decoded_end =
-        std::min({decoded_count + kGroupSize, applied_count + kWindowSize, max_count});
-    while (decoded_count < decoded_end && !records_.is_at_end()) {
+        std::min(decoded_count + kGroupSize, applied_count + kWindowSize);
+    while (decoded_count < decoded_end && budget_ > 0 && !records_.is_at_end()) {
       decode_next_record(window[decoded_count++ % kWindowSize]);
     }
     const std::size_t applied_end = std::min(applied_count + kGroupSize, decoded_count);
     while (applied_count < applied_end && window[applied_count % kWindowSize].is_prefetched) {
       apply_record(window[applied_count++ % kWindowSize]);
     }
-  } while (applied_count < decoded_count || (decoded_count < max_count && !records_.is_at_end()));
+  } while (applied_count < decoded_count || (budget_ > 0 && !records_.is_at_end()));
   record_count_ += applied_count;
   growth_ += static_cast<std::int64_t>(store_.row_count - old_row_count);
   if (!records_.is_at_end()) return false;
@@ -66,8 +66,9 @@ bool Applier::apply_step(WorkBudget budget) {
 
 void Applier::decode_next_record(DecodedRecord& decoded) {
   const Record& record = decoded.record;
-  GRAPH_CHECK(decode_record(records_.read_string(), decoded.record), "malformed record in epoch {}",
-              next_->epoch);
+  const std::string_view bytes = records_.read_string();
+  charge_work(budget_, kRecordCost + 2 * compute_byte_cost(bytes.size()));  // Copied and hashed.
+  GRAPH_CHECK(decode_record(bytes, decoded.record), "malformed record in epoch {}", next_->epoch);
   decoded.half_count = 0;
   decoded.is_prefetched = false;
   decoded.targets.clear();
@@ -145,8 +146,10 @@ void Applier::upsert_owned_node(const Record& record, const NodeKey& key) {
   NodeRecord* node = ensure_owned_node(key, record.node.id);
   if (record.properties.empty()) return;
   node_writer_.merge_properties(NodeRole::kOwned, node, record.properties);
+  const std::size_t stored_size = node->get_properties().size();
+  charge_work(budget_, static_cast<WorkBudget>(stored_size / kPropertyListBytesPerUnit));
   add_to_digest(key.get_hash());
-  add_to_digest(node->get_properties());
+  add_to_digest(record.properties);
 }
 
 void Applier::upsert_remote_node(const Record& record, const NodeKey& key) {
@@ -154,9 +157,9 @@ void Applier::upsert_remote_node(const Record& record, const NodeKey& key) {
   for (const PropertyUpdate& update : record.properties) {
     if (node == nullptr && !update.value.is_null())
       node = store_.create_node(NodeRole::kRemote, key, {});
-    add_to_digest(key.get_hash() + static_cast<std::uint64_t>(update.value.bits));
-    add_to_digest(update.value.text);
   }
+  add_to_digest(key.get_hash());
+  add_to_digest(record.properties);
   if (node != nullptr) node_writer_.merge_properties(NodeRole::kRemote, node, record.properties);
 }
 
@@ -170,12 +173,11 @@ void Applier::upsert_half(const Record& record, const HalfEdge& half) {
   const RowLayout& layout = store_.layouts[record.edge_type.value];
   for (std::size_t column = 0; column < row.size(); ++column) {
     if (row[column].is_null || column == kInsertEpochColumn) continue;
-    if (layout.column_types[column] == ScalarType::kString) {
-      add_to_digest(get_cell_text(row[column].value));
-    } else {
-      add_to_digest(static_cast<std::uint64_t>(row[column].value) + column);
-    }
+    const bool is_text = layout.column_types[column] == ScalarType::kString;
+    add_to_digest((is_text ? 0 : static_cast<std::uint64_t>(row[column].value)) + column);
   }
+  if (!layout.text_columns.empty()) add_to_digest(record.properties);
+  charge_work(budget_, static_cast<WorkBudget>(row.size() - kLeadingColumnCount));
   if (half.is_mirrored) edge_writer_.mirror_row(half.node, half.list, row);
 }
 
@@ -192,7 +194,7 @@ void Applier::delete_half(const HalfEdge& half) {
 
 void Applier::count_update(const NodeRecord& node, const AdjacencyList& list) {
   const bool is_sampled = list.row_count < kMinCountedRowCount;
-  if (is_sampled && next_->digest >> (64 - kSampleBits) != 0) return;  // It is pseudo-random.
+  if (is_sampled && next_->digest.value >> (64 - kSampleBits) != 0) return;  // It is pseudo-random.
   const std::uint64_t weight = is_sampled ? 1 << kSampleBits : 1;
   NodeActivity& activity = node_activities_[node.key];
   activity.update_count += weight;
@@ -213,12 +215,15 @@ std::vector<HubCandidate> Applier::take_hub_candidates() {
   return candidates;
 }
 
-void Applier::add_to_digest(std::uint64_t value) {
-  next_->digest = (std::rotl(next_->digest, 29) ^ value) * kGoldenRatioBits + 1;
-}
+void Applier::add_to_digest(std::uint64_t value) { next_->digest.add_value(value); }
 
-void Applier::add_to_digest(std::string_view bytes) {
-  add_to_digest(XXH3_64bits(bytes.data(), bytes.size()));
+void Applier::add_to_digest(std::span<const PropertyUpdate> updates) {
+  for (const auto& [property, value] : updates) {
+    add_to_digest(std::uint64_t{property.value} << 3 | static_cast<std::uint64_t>(value.type));
+    add_to_digest(value.type == ScalarType::kString
+                      ? XXH3_64bits(value.text.data(), value.text.size())
+                      : static_cast<std::uint64_t>(value.bits));
+  }
 }
 
 }  // namespace epochgraph::graph_internal

@@ -1,6 +1,7 @@
 // Applies epochs: decodes the records, and decides from the catalog which parts of each one this
-// partition stores. The digest covers what each record found and left in the owned nodes, which is
-// logical state; it excludes fragments, whose contents depend on the progress of their build.
+// partition stores. The digest covers each record and what it found in the owned nodes, which is
+// logical state. It excludes fragments, whose contents depend on the progress of their build, and
+// stored strings, so that a record costs no more than its own size.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -71,13 +72,14 @@ class Applier {
   NodeRecord* ensure_owned_node(const NodeKey& key, const Scalar& id);
   void count_update(const NodeRecord& node, const AdjacencyList& list);
   void add_to_digest(std::uint64_t value);
-  void add_to_digest(std::string_view bytes);
+  void add_to_digest(std::span<const PropertyUpdate> updates);
 
   Store& store_;
   EdgeWriter edge_writer_;
   NodeWriter node_writer_;
   std::optional<EpochState> next_;  // The epoch that is being applied.
   ByteReader records_{{}};
+  WorkBudget budget_ = 0;  // Of the running step.
   std::uint64_t record_count_ = 0;
   std::int64_t growth_ = 0;
   // The half-edge updates of the live owned nodes, and of all; sampled for short lists.

@@ -4,7 +4,6 @@
 
 #include <algorithm>
 #include <bit>
-#include <cerrno>
 #include <cstdlib>
 #include <cstring>
 #include <functional>
@@ -54,16 +53,6 @@ std::size_t get_class_index(std::size_t size) {
 }
 
 }  // namespace
-
-char* map_memory(std::size_t size) {
-  void* address = mmap(nullptr, size, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
-  GRAPH_CHECK(address != MAP_FAILED, "mmap of {} bytes failed: {}", size, std::strerror(errno));
-  return static_cast<char*>(address);
-}
-
-void unmap_memory(char* address, std::size_t size) {
-  if (size > 0) munmap(address, size);
-}
 
 // The headers of a region's slabs are together at its start, where they stay cached.
 struct alignas(kSlabHeaderBytes) Arena::Slab {
@@ -262,6 +251,16 @@ bool Arena::can_release_slab(std::size_t reserve_bytes) const {
          reserve_bytes / kSlabBytes + (has_huge_pages ? kMinEvacuatedSlabCount : 0);
 }
 
+void Arena::release_unused_region(char* start) {
+  if (empty_slabs_.size() + unused_slabs_.size() < kSlabsPerRegion + kMinAvailableSlabCount) return;
+  char* address = start - reinterpret_cast<std::uintptr_t>(start) % kRegionBytes;
+  const auto begin = unused_slabs_.lower_bound(address);
+  const auto end = unused_slabs_.lower_bound(address + kRegionBytes);
+  if (std::distance(begin, end) != kSlabsPerRegion) return;
+  unused_slabs_.erase(begin, end);
+  regions_.erase(std::ranges::find(regions_, address, &MemoryRegion::get_address));
+}
+
 bool Arena::release_empty_slabs(std::size_t reserve_bytes, WorkBudget& budget) {
   while (can_release_slab(reserve_bytes)) {
     if (budget <= 0) return false;
@@ -271,7 +270,8 @@ bool Arena::release_empty_slabs(std::size_t reserve_bytes, WorkBudget& budget) {
     madvise(start + offset, kSlabBytes - offset, MADV_DONTNEED);
     empty_slabs_.erase(start);
     unused_slabs_.insert(start);
-    budget -= 2000;
+    release_unused_region(start);
+    charge_work(budget, 2000);
   }
   evacuated_slabs_ = std::vector<char*>();
   return true;

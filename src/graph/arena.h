@@ -18,12 +18,6 @@
 
 namespace epochgraph::graph_internal {
 
-inline constexpr std::size_t kPageBytes = 4096;
-
-// Maps zero-filled memory, and aborts if the system has none.
-char* map_memory(std::size_t size);
-void unmap_memory(char* address, std::size_t size);
-
 inline void prefetch_bytes(const void* address, std::size_t size) {
   const auto first = reinterpret_cast<std::uintptr_t>(address);
   for (std::uintptr_t line = first & ~std::uintptr_t{63}; line < first + size; line += 64) {
@@ -95,6 +89,8 @@ class Arena final : public std::pmr::memory_resource {
   bool can_release_slab(std::size_t reserve_bytes) const;
   void add_slab(SizeClass& size_class, std::size_t object_size);
   void add_region(MemoryRegion region, absl::btree_set<char*>& slabs);
+  // Unmaps the region of the slab at `start` if all its slabs are unused and others are available.
+  void release_unused_region(char* start);
 
   std::array<SizeClass, kSizeClassCount> size_classes_{};
   std::vector<MemoryRegion> regions_;

@@ -61,13 +61,14 @@ void Builder::run_step(WorkBudget& budget) {
 }
 
 bool Builder::copy_node(const NodeRecord& record, WorkBudget& budget) {
-  budget -= 5;
+  charge_work(budget, 5);
   if (std::exchange(incarnation_, record.created_position) != record.created_position) {
     position_ = {};
     for (const auto& target : indexes_) {
       if (target.first != record.key.label) continue;
-      store_.indexes.at(target).add_value(record.get_latest_property(target.second), record.key);
-      budget -= 30;
+      const Scalar value = record.get_latest_property(target.second);
+      store_.indexes.at(target).add_value(value, record.key);
+      charge_work(budget, 30 + compute_byte_cost(value.text.size()));
     }
   }
   while (position_.list_index < record.get_lists().size()) {
@@ -90,7 +91,7 @@ bool Builder::copy_node(const NodeRecord& record, WorkBudget& budget) {
 
 void Builder::copy_block(const NodeRecord& record, const AdjacencyKey& list, const EdgeBlock& block,
                          const NodeKey& hub, WorkBudget& budget) {
-  budget -= 10 + static_cast<WorkBudget>(block.get_row_count()) / 4;
+  charge_work(budget, 10 + static_cast<WorkBudget>(block.get_row_count()) / 4);
   const EdgeKey key = EdgeKey::make_key(0, hub);
   RowSelection selection(0, block.get_row_count());
   block.filter_rows({kNeighborLowColumn, {key.neighbor_low, key.neighbor_low}}, selection);
@@ -103,7 +104,7 @@ void Builder::copy_block(const NodeRecord& record, const AdjacencyKey& list, con
       continue;
     block.decode_row(index, row);
     edge_writer_.mirror_row(record.key, list, row);
-    budget -= 50;
+    charge_work(budget, 50);
   }
 }
 

@@ -16,22 +16,52 @@ CellRange make_equal_range(const Scalar& value) {
   return {encode_number(value), encode_number(value)};
 }
 
+// The reference count precedes the address in the cell.
+std::size_t get_reference_count_bytes(std::size_t text_size) {
+  return text_size > kMaxCopiedTextBytes ? sizeof(std::uint32_t) : 0;
+}
+
+std::uint32_t& get_reference_count(const Cell& cell) {
+  return *(reinterpret_cast<std::uint32_t*>(cell.value) - 1);
+}
+
 }  // namespace
 
 Cell encode_cell(const Scalar& value, Arena& arena) {
   if (value.is_null()) return {};
   if (value.type != ScalarType::kString) return Cell::make_value(encode_number(value));
   const auto size = static_cast<std::uint32_t>(value.text.size());
-  auto* address = static_cast<char*>(arena.allocate_bytes(sizeof(size) + size));
+  const std::size_t offset = get_reference_count_bytes(size);
+  auto* address = static_cast<char*>(arena.allocate_bytes(offset + sizeof(size) + size)) + offset;
   std::memcpy(address, &size, sizeof(size));
   value.text.copy(address + sizeof(size), size);
-  return Cell::make_value(reinterpret_cast<std::int64_t>(address));
+  const Cell cell = Cell::make_value(reinterpret_cast<std::int64_t>(address));
+  if (offset != 0) get_reference_count(cell) = 1;
+  return cell;
+}
+
+Cell share_text_cell(const Cell& cell, Arena& arena) {
+  const Scalar value = decode_cell(cell, ScalarType::kString);
+  if (value.text.size() <= kMaxCopiedTextBytes) return encode_cell(value, arena);
+  ++get_reference_count(cell);
+  return cell;
 }
 
 void free_text_cell(const Cell& cell, Arena& arena) {
   if (cell.is_null) return;
-  arena.free_bytes(reinterpret_cast<void*>(cell.value),
-                   sizeof(std::uint32_t) + get_cell_text(cell.value).size());
+  const std::size_t size = get_cell_text(cell.value).size();
+  const std::size_t offset = get_reference_count_bytes(size);
+  if (offset != 0 && --get_reference_count(cell) > 0) return;
+  arena.free_bytes(reinterpret_cast<char*>(cell.value) - offset,
+                   offset + sizeof(std::uint32_t) + size);
+}
+
+Cell compact_text_cell(const Cell& cell, Arena& arena) {
+  const std::size_t size = get_cell_text(cell.value).size();
+  const std::size_t offset = get_reference_count_bytes(size);
+  void* address = arena.compact_bytes(reinterpret_cast<char*>(cell.value) - offset,
+                                      offset + sizeof(std::uint32_t) + size);
+  return Cell::make_value(reinterpret_cast<std::int64_t>(static_cast<char*>(address) + offset));
 }
 
 CellRange make_cell_range(const ValueRange& range) {

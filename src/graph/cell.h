@@ -66,9 +66,20 @@ inline Scalar decode_cell(const Cell& cell, ScalarType type) {
   return {type, type == ScalarType::kFloat ? reorder_float_bits(cell.value) : cell.value, {}};
 }
 
+// A longer string is never copied after it is stored: its cell counts its references.
+inline constexpr std::size_t kMaxCopiedTextBytes = 256;
+
 // Copies a string into `arena`; free_text_cell releases the copy.
 Cell encode_cell(const Scalar& value, Arena& arena);
+// Returns a cell with the same string or null, which must be freed too.
+Cell share_text_cell(const Cell& cell, Arena& arena);
 void free_text_cell(const Cell& cell, Arena& arena);
+// Applies Arena::compact_bytes to a text cell that is not shared.
+Cell compact_text_cell(const Cell& cell, Arena& arena);
+// The inverse of get_cell_text.
+inline Cell get_text_cell(std::string_view text) {
+  return Cell::make_value(reinterpret_cast<std::int64_t>(text.data() - sizeof(std::uint32_t)));
+}
 
 // The cells of the values in `range`, whose type is not string.
 CellRange make_cell_range(const ValueRange& range);

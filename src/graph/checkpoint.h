@@ -1,7 +1,7 @@
 // A checkpoint is the logical state of a partition at one epoch, as a sequence of chunks. It has
-// the epoch's number, timestamp, catalog and digest, but no earlier versions. The caller frames,
-// checksums and stores the chunks.
-// Threads: the partition's for a writer; any one thread for a loader.
+// the epoch's number, timestamp, catalog, digest and graph hash, but no earlier versions. The
+// caller frames, checksums and stores the chunks. Threads: the partition's for a writer; any one
+// thread for a loader.
 #pragma once
 
 #include <memory>
@@ -18,6 +18,9 @@ namespace epochgraph {
 // Any retained epoch works; a recent one is the cheapest.
 class CheckpointWriter {
  public:
+  // Whatever the size of nodes and edges, a chunk exceeds this only by a few bytes of framing.
+  static constexpr std::size_t kMaxChunkBytes = std::size_t{1} << 20;
+
   CheckpointWriter(const Partition& partition, Epoch epoch);
   ~CheckpointWriter();
 
@@ -36,13 +39,15 @@ class CheckpointLoader {
   ~CheckpointLoader();
 
   // Takes the writer's chunks one by one, in order. Fails with kDataLoss if `chunk` is malformed,
+  // and with kIoError if its format version is unknown,
   // after which the loader is unusable.
   Status load_chunk(std::string_view chunk);
   // Optional: memory that load_chunk uses before it creates any.
   void add_region(MemoryRegion resident_region) { regions_.push_back(std::move(resident_region)); }
   std::size_t get_spare_region_count() const { return regions_.size(); }
   // Returns a partition whose horizon and applied epoch are the checkpoint's epoch. Fails with
-  // kDataLoss if the last chunk is missing.
+  // kDataLoss if the last chunk is missing, or if the graph's hash, which this computes in one
+  // blocking pass, differs from that of the writer's partition.
   Result<std::unique_ptr<Partition>> finish_loading();
 
  private:

@@ -11,7 +11,9 @@
 
 namespace epochgraph::graph_internal {
 
-inline constexpr std::uint32_t kCheckpointVersion = 1;
+// Version 1 has no items from kDigestState on, and its digests have RecordDigest version 1.
+inline constexpr std::uint32_t kOldestCheckpointVersion = 1;
+inline constexpr std::uint32_t kCheckpointVersion = 2;
 
 enum class CheckpointTag : std::uint8_t {
   kHeader = 1,  // kCheckpointVersion and a CheckpointHeader. The first item.
@@ -22,6 +24,11 @@ enum class CheckpointTag : std::uint8_t {
   kBlock,
   kPadding,  // Keeps a chunk from being empty.
   kEnd,
+  kDigestState,  // A CheckpointDigestState. Follows the header.
+  kGraphHash,    // A CheckpointGraphHash. Precedes kEnd.
+  // A string. Those of consecutive kPart items and one kLastPart together are an oversized chunk.
+  kPart,
+  kLastPart,
 };
 
 struct CheckpointHeader {
@@ -33,11 +40,23 @@ struct CheckpointHeader {
   std::vector<NodeKey> ready_fragments;  // The others are omitted, and rebuilt after loading.
 };
 
+// The other fields of the header's RecordDigest.
+struct CheckpointDigestState {
+  std::uint32_t version = 0;
+  bool ends_window = false;
+};
+
+// The result of a GraphHasher on the writer's store.
+struct CheckpointGraphHash {
+  std::uint32_t version = 0;
+  std::uint64_t hash = 0;
+};
+
 struct CheckpointNode {
   NodeRole role = NodeRole::kOwned;
   NodeKey key;
   std::string_view id_text;
-  std::string_view properties;  // See write_property.
+  std::string_view properties;  // In ListFormat::kCheckpoint.
 };
 
 }  // namespace epochgraph::graph_internal

@@ -4,6 +4,7 @@
 #include "base/codec.h"
 #include "graph/checkpoint.h"
 #include "graph/checkpoint_format.h"
+#include "graph/graph_hasher.h"
 #include "graph/partition_components.h"
 
 namespace epochgraph {
@@ -21,6 +22,7 @@ template <typename T>
 T read_item(ByteReader& reader, std::string_view item) {
   T value{};
   decode_value(reader, value);
+  get_or_throw(check_format_supported(reader));
   require_valid(reader.is_ok(), item);
   return value;
 }
@@ -51,10 +53,17 @@ bool is_catalog_usable(const Catalog& catalog, PartitionId partition) {
 
 class CheckpointLoader::Implementation {
  public:
-  void load_chunk(std::string_view chunk) {
+  void load_chunk(std::string_view chunk, bool is_joined = false) {
     for (ByteReader reader(chunk); !reader.is_at_end();) {
       const auto tag = read_item<CheckpointTag>(reader, "tag");
-      require_valid(!is_complete_ && (tag == CheckpointTag::kHeader) == (store_ == nullptr), "tag");
+      require_valid(!is_complete_, "tag");
+      if (!is_joined && (tag == CheckpointTag::kPart || tag == CheckpointTag::kLastPart)) {
+        parts_ += read_item<std::string_view>(reader, "part");
+        if (tag == CheckpointTag::kLastPart) load_chunk(std::exchange(parts_, {}), true);
+        continue;
+      }
+      require_valid(parts_.empty() && (tag == CheckpointTag::kHeader) == (store_ == nullptr),
+                    "tag");
       switch (tag) {
         case CheckpointTag::kHeader:
           load_header(reader);
@@ -67,6 +76,12 @@ class CheckpointLoader::Implementation {
           break;
         case CheckpointTag::kBlock:
           load_block(reader);
+          break;
+        case CheckpointTag::kDigestState:
+          load_digest_state(reader);
+          break;
+        case CheckpointTag::kGraphHash:
+          graph_hash_ = read_item<CheckpointGraphHash>(reader, "graph hash");
           break;
         case CheckpointTag::kPadding:
           break;
@@ -86,16 +101,34 @@ class CheckpointLoader::Implementation {
     if (!is_complete_ || partition_ == nullptr)
       throw_error(ErrorCode::kDataLoss, "checkpoint is incomplete");
     store_->epochs.back().end = store_->log.get_end();
+    if (graph_hash_.version == GraphHasher::kVersion) verify_graph_hash();
     return std::move(partition_);
   }
 
  private:
+  void verify_graph_hash() const {
+    GraphHasher hasher(partition_->get_latest_snapshot());
+    WorkBudget budget = kUnlimitedWork;
+    hasher.run_step(budget);
+    if (hasher.get_hash() == graph_hash_.hash) return;
+    throw_error(ErrorCode::kDataLoss,
+                "checkpoint of partition {} at epoch {} loads as a graph with the hash {:016x}, "
+                "but was written from one with {:016x}",
+                store_->id, partition_->get_applied_epoch(), hasher.get_hash(), graph_hash_.hash);
+  }
+
+  void load_digest_state(ByteReader& reader) {
+    const auto state = read_item<CheckpointDigestState>(reader, "digest state");
+    RecordDigest& digest = store_->epochs.back().digest;
+    digest = {digest.value, state.version, state.ends_window};
+  }
+
   void load_header(ByteReader& reader) {
     const auto version = read_item<std::uint32_t>(reader, "version");
-    if (version != kCheckpointVersion) {
-      throw_error(ErrorCode::kDataLoss,
-                  "checkpoint has format version {}; this program reads version {}", version,
-                  kCheckpointVersion);
+    if (version < kOldestCheckpointVersion || version > kCheckpointVersion) {
+      throw_error(ErrorCode::kIoError,
+                  "checkpoint has format version {}; this program reads versions {} to {}", version,
+                  kOldestCheckpointVersion, kCheckpointVersion);
     }
     auto header = read_item<CheckpointHeader>(reader, "header");
     require_valid(is_catalog_usable(header.catalog, header.partition), "catalog");
@@ -103,7 +136,8 @@ class CheckpointLoader::Implementation {
     const auto catalog = std::make_shared<const Catalog>(std::move(header.catalog));
     partition_ = std::make_unique<Partition>(header.partition, catalog);
     store_ = &partition_->components_->store;
-    store_->epochs.back() = {header.epoch, header.timestamp, catalog, header.digest};
+    store_->epochs.back() = {
+        header.epoch, header.timestamp, catalog, {.value = header.digest, .version = 1}};
     for (const NodeKey& key : header.ready_fragments) {
       require_valid(store_->fragment_ready_positions.contains(key), "fragment");
       store_->fragment_ready_positions[key] = kBeforeAll;
@@ -121,24 +155,29 @@ class CheckpointLoader::Implementation {
         "node");
     role_ = node.role;
     list_ = nullptr;
-    const NodeRecord* created = record_ = store_->create_node(role_, node.key, node.id_text);
-    record_ = NodeRecord::set_properties(record_, node.properties, store_->arena);
-    store_->get_table(role_, label).replace_record(created, record_);
-
+    properties_.clear();
+    ByteWriter writer(properties_);
+    bool has_external_text = false;
     const std::vector<PropertyDefinition>& definitions = schema.get_label(label).properties;
     std::size_t min_index = 0;
     for (ByteReader properties(node.properties); !properties.is_at_end();) {
-      const auto [property, value] = read_property(properties);
+      const auto [property, value] = read_property<ListFormat::kCheckpoint>(properties);
       require_valid(properties.is_ok() && property.value >= min_index &&
                         property.value < definitions.size() &&
                         value.type == definitions[property.value].type,
                     "node property");
       min_index = property.value + 1;
+      write_property(writer,
+                     {property, {value.type, value.bits, store_text(value.text, store_->arena)}});
+      has_external_text |= is_external_text(value.text);
       if (role_ == NodeRole::kRemote) store_->count_remote_value(label, {property, {}}, value);
       if (role_ == NodeRole::kOwned && definitions[property.value].is_indexed) {
         store_->indexes.at({label, property}).add_value(value, node.key);
       }
     }
+    const NodeRecord* created = record_ = store_->create_node(role_, node.key, node.id_text);
+    record_ = NodeRecord::set_properties(record_, properties_, has_external_text, store_->arena);
+    store_->get_table(role_, label).replace_record(created, record_);
   }
 
   void load_list(ByteReader& reader) {
@@ -193,6 +232,9 @@ class CheckpointLoader::Implementation {
   AdjacencyList* list_ = nullptr;
   EdgeKey last_key_;
   RowBuffer rows_;
+  std::string properties_;
+  std::string parts_;
+  CheckpointGraphHash graph_hash_;
   bool is_complete_ = false;
 };
 

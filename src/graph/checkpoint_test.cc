@@ -52,7 +52,8 @@ TEST(CheckpointTest, DamagedBytesFailOrYieldUsablePartition) {
     if (loaded) {
       EXPECT_FALSE(write_checkpoint(**loaded, (*loaded)->get_applied_epoch()).empty());
     } else {
-      EXPECT_EQ(loaded.get_error().code, ErrorCode::kDataLoss);
+      EXPECT_THAT(loaded.get_error().code,
+                  testing::AnyOf(ErrorCode::kDataLoss, ErrorCode::kIoError));
       ++failure_count;
     }
   }

@@ -2,9 +2,11 @@
 #include <optional>
 
 #include "base/codec.h"
+#include "base/defect.h"
 #include "graph/checkpoint.h"
 #include "graph/checkpoint_format.h"
 #include "graph/edge_scanner.h"
+#include "graph/graph_hasher.h"
 #include "graph/partition_components.h"
 
 namespace epochgraph {
@@ -18,30 +20,63 @@ class CheckpointWriter::Implementation {
         store_(partition.components_->store),
         state_(*std::ranges::lower_bound(store_.epochs, get_retained_epoch(partition, epoch), {},
                                          &EpochState::epoch)),
-        walker_(store_, kNodeRoles) {}
+        walker_(store_, kNodeRoles),
+        hasher_(Snapshot(store_, state_)) {}
 
-  bool is_done() const { return is_done_; }
+  bool is_done() const { return has_end_ && unsent_bytes_.empty(); }
 
   std::string write_chunk(WorkBudget budget) {
     get_retained_epoch(partition_, state_.epoch);
-    GRAPH_CHECK(!is_done_, "checkpoint of epoch {} is complete", state_.epoch);
-    chunk_.clear();
-    if (!std::exchange(has_header_, true)) write_header();
-    do {
-      const NodeWalker::Item* item = walker_.peek_item(budget);
-      if (item == nullptr) {
-        write_tag(CheckpointTag::kEnd);
-        is_done_ = true;
-      } else if (write_node(item->role, item->key, budget)) {
-        walker_.pop_item();
-        position_.reset();
-      }
-    } while (!is_done_ && budget > 0);
-    if (chunk_.empty()) write_tag(CheckpointTag::kPadding);
-    return chunk_;
+    GRAPH_CHECK(!is_done(), "checkpoint of epoch {} is complete", state_.epoch);
+    if (unsent_bytes_.empty()) {
+      write_items(budget);
+      if (chunk_.size() <= kMaxChunkBytes) return chunk_;
+      unsent_bytes_ = chunk_;
+    }
+    return take_part();
   }
 
  private:
+  void write_items(WorkBudget budget) {
+    chunk_.clear();
+    if (!std::exchange(has_header_, true)) write_header();
+    // The hasher shares no position with the writer, so it also counts what the writer skips.
+    WorkBudget hash_budget = has_all_nodes_ ? budget : budget / 2;
+    budget -= hash_budget;
+    const bool has_hash = hasher_.run_step(hash_budget);
+    if (has_hash) budget += hash_budget;
+    do {
+      const NodeWalker::Item* item = walker_.peek_item(budget);
+      has_all_nodes_ = item == nullptr;
+      if (item != nullptr && write_node(item->role, item->key, budget)) {
+        walker_.pop_item();
+        position_.reset();
+      }
+    } while (!has_all_nodes_ && budget > 0);
+    if (has_all_nodes_ && has_hash) {
+      write_tag(CheckpointTag::kGraphHash);
+      encode_value(writer_, CheckpointGraphHash{GraphHasher::kVersion, hasher_.get_hash()});
+      write_tag(CheckpointTag::kEnd);
+      has_end_ = true;
+    }
+    if (chunk_.empty()) write_tag(CheckpointTag::kPadding);
+  }
+
+  // Returns a chunk with the next bytes of the oversized `chunk_`.
+  std::string take_part() {
+    const std::string_view bytes = unsent_bytes_.substr(0, kMaxChunkBytes);
+    unsent_bytes_.remove_prefix(bytes.size());
+    record_work(compute_byte_cost(bytes.size()));
+    std::string part;
+    ByteWriter writer(part);
+    encode_value(writer, unsent_bytes_.empty() ? CheckpointTag::kLastPart : CheckpointTag::kPart);
+    writer.write_string(bytes);
+    if (unsent_bytes_.empty()) {
+      for (std::string* buffer : {&chunk_, &properties_, &texts_}) std::string().swap(*buffer);
+    }
+    return part;
+  }
+
   static Epoch get_retained_epoch(const Partition& partition, Epoch epoch) {
     return partition.get_snapshot(epoch)->get_epoch();
   }
@@ -54,7 +89,7 @@ class CheckpointWriter::Implementation {
   }
 
   void write_header() {
-    CheckpointHeader header{store_.id, state_.epoch, state_.timestamp, state_.digest,
+    CheckpointHeader header{store_.id, state_.epoch, state_.timestamp, state_.digest.value,
                             *state_.catalog};
     for (const auto& [key, ready_position] : store_.fragment_ready_positions) {
       if (is_fragment_included(key)) ready_fragments_.push_back(key);
@@ -63,35 +98,37 @@ class CheckpointWriter::Implementation {
     write_tag(CheckpointTag::kHeader);
     encode_value(writer_, kCheckpointVersion);
     encode_value(writer_, header);
+    write_tag(CheckpointTag::kDigestState);
+    encode_value(writer_, CheckpointDigestState{state_.digest.version, state_.digest.ends_window});
   }
 
-  std::string_view get_properties(NodeRole role, const NodeRecord& record) {
-    if (role == NodeRole::kOwned && record.undo_head < state_.end) return record.get_properties();
+  std::string_view get_properties(NodeRole role, const NodeRecord& record, WorkBudget& budget) {
+    if (role == NodeRole::kOwned && record.undo.head < state_.end &&
+        !record.may_have_external_text()) {
+      return record.get_properties();
+    }
     properties_.clear();
     ByteWriter writer(properties_);
-    const LabelId label = record.key.label;
-    const std::size_t count = state_.catalog->schema.get_label(label).properties.size();
-    for (PropertyId property; property.value < count; ++property) {
-      if (role == NodeRole::kRemote && !state_.catalog->is_replicated(label, property)) continue;
-      const Scalar value = record.get_property(property, store_.log, state_.end);
-      if (!value.is_null()) write_property(writer, {property, value});
-    }
+    store_.visit_properties(role, record, state_, budget, [&](const PropertyUpdate& stored) {
+      write_property<ListFormat::kCheckpoint>(writer, stored);
+    });
     return properties_;
   }
 
   // Returns false if the budget ran out first.
   bool write_node(NodeRole role, const NodeKey& key, WorkBudget& budget) {
-    budget -= 10;
+    charge_work(budget, 10);
     const NodeRecord* record = store_.find_node(role, key, state_);
     if (record == nullptr) return true;
     if (role == NodeRole::kFragment && !std::ranges::binary_search(ready_fragments_, key))
       return true;
     if (!position_) {
-      const CheckpointNode node{role, key, record->get_id_text(), get_properties(role, *record)};
+      const CheckpointNode node{role, key, record->get_id_text(),
+                                get_properties(role, *record, budget)};
       if (role == NodeRole::kRemote && node.properties.empty()) return true;
       write_tag(CheckpointTag::kNode);
       encode_value(writer_, node);
-      budget -= std::ssize(node.properties) / kBytesPerUnit;
+      charge_work(budget, (std::ssize(node.id_text) + std::ssize(node.properties)) / kBytesPerUnit);
       position_.emplace();
       last_list_.reset();
     }
@@ -99,9 +136,10 @@ class CheckpointWriter::Implementation {
       const AdjacencyList& list = record->get_lists()[position_->list_index];
       const BlockSearchResult found = find_block(list.tree, position_->key, kMaxEdgeKey);
       const std::size_t old_size = chunk_.size();
-      if (found.block != nullptr) write_block(*record, list.get_key(), *found.block, budget);
-      budget -= 5 + static_cast<WorkBudget>(chunk_.size() - old_size) / kBytesPerUnit;
-      position_->advance_to(found.end_key);
+      const bool is_block_done =
+          found.block == nullptr || write_block(*record, list.get_key(), found, budget);
+      charge_work(budget, 5 + static_cast<WorkBudget>(chunk_.size() - old_size) / kBytesPerUnit);
+      if (is_block_done) position_->advance_to(found.end_key);
       if (budget <= 0) return false;
     }
     return true;
@@ -115,32 +153,36 @@ class CheckpointWriter::Implementation {
     write_tag(CheckpointTag::kBlock);
   }
 
-  void write_block(const NodeRecord& record, const AdjacencyKey& list, const EdgeBlock& block,
-                   WorkBudget& budget) {
+  // Returns false if it wrote only the rows before the advanced position_->key.
+  bool write_block(const NodeRecord& record, const AdjacencyKey& list,
+                   const BlockSearchResult& found, WorkBudget& budget) {
+    const EdgeBlock& block = *found.block;
     const Schema& schema = state_.catalog->schema;
     const EdgeScan scan{record.key, list};
     EdgeScanner scanner(store_, state_, record, scan);
     const RowLayout& layout = store_.layouts[list.edge_type.value];
-    if (list.edge_type.value >= schema.edge_types.size()) return;
+    if (list.edge_type.value >= schema.edge_types.size()) return true;
     const std::size_t column_count =
         layout.first_property_column + schema.get_edge_type(list.edge_type).properties.size();
-    if (layout.text_columns.empty() && block.get_row_count() > 0 &&
-        block.get_column_count() <= column_count && position_->key <= block.get_key(0) &&
-        scanner.is_block_current(block)) {
-      const std::size_t row_count = scanner.find_end_index(block);
-      if (row_count == 0) return;
+    if (block.get_column_count() <= column_count &&
+        scanner.can_read_whole_block(block, position_->key)) {
+      std::size_t row_count = scanner.find_end_index(block);
+      if (row_count > 0 && is_defect_injected(Defect::kOmitCheckpointEdge)) --row_count;
+      if (row_count == 0) return true;
       begin_block(list);
-      return block.write_block(row_count, writer_);
+      block.write_block(row_count, writer_);
+      return true;
     }
     rows_.reset_rows(column_count);
-    EdgeKey position = position_->key;
-    scanner.scan_block(block, position, budget, [&](const EdgeView& edge) {
-      if (rows_.get_row_count() == kMaxBlockRowCount) write_rows(list);
-      add_row(edge.get_row());
-      budget -= static_cast<WorkBudget>(column_count);
-      return true;
-    });
+    const bool is_done =
+        scanner.scan_block(block, found.end_key, position_->key, budget, [&](const EdgeView& edge) {
+          if (rows_.get_row_count() == kMaxBlockRowCount) write_rows(list);
+          add_row(edge.get_row());
+          charge_work(budget, static_cast<WorkBudget>(column_count));
+          return texts_.size() < kMaxBlockTextBytes;
+        });
     if (rows_.get_row_count() > 0) write_rows(list);
+    return is_done;
   }
 
   void add_row(const EdgeRowView& view) {
@@ -166,18 +208,23 @@ class CheckpointWriter::Implementation {
   }
 
   static constexpr WorkBudget kBytesPerUnit = 20;
+  // A block is divided after the row with which its strings reach this size.
+  static constexpr std::size_t kMaxBlockTextBytes = 128 << 10;
 
   const Partition& partition_;
   const Store& store_;
   const EpochState state_;
   NodeWalker walker_;
+  GraphHasher hasher_;
   std::vector<NodeKey> ready_fragments_;  // Sorted.
   std::optional<ListPosition> position_;  // Present once the current node's item is written.
   std::optional<AdjacencyKey> last_list_;
   bool has_header_ = false;
-  bool is_done_ = false;
+  bool has_all_nodes_ = false;
+  bool has_end_ = false;
   std::string chunk_;
   ByteWriter writer_{chunk_};
+  std::string_view unsent_bytes_;  // Of an oversized `chunk_`.
   std::string properties_;
   std::string texts_;
   RowBuffer rows_;

@@ -43,7 +43,7 @@ void Compactor::compact_segment(WorkBudget& budget) {
       if (list.tree.is_null() || list.tree.is_branch()) continue;
       list.tree = EdgeTree(EdgeBlock::compact_block(list.tree.get_block(), store_.arena));
     }
-    budget -= kObjectCost * (1 + std::ssize(entry.record->get_lists()));
+    charge_work(budget, kObjectCost * (1 + std::ssize(entry.record->get_lists())));
     table.replace_record(entry.record, NodeRecord::compact_record(entry.record, store_.arena));
   }
 }

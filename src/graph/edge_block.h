@@ -66,12 +66,6 @@ class RowBuffer {
   std::vector<Column> columns_;
 };
 
-// The undo records of one block, from the newest.
-struct UndoChain {
-  UndoPosition head : 63 = kBeforeAll;
-  UndoPosition has_old_rows : 1 = 0;  // 0 if all records are of inserts.
-};
-
 // Increasing row indexes of one block.
 struct RowSelection {
   RowSelection(std::size_t begin, std::size_t end) : count(end - begin) {
@@ -157,6 +151,21 @@ class EdgeBlock {
   // Stores the non-null cells of the selected rows in `values`, and returns their number.
   std::size_t read_values(std::size_t column, const RowSelection& selection,
                           std::span<std::int64_t, kMaxBlockRowCount> values) const;
+  // Calls `visitor(index, value)` for the non-null cells of the first `row_count` rows.
+  template <typename Visitor>
+  void visit_values(std::size_t column, std::size_t row_count, Visitor visitor) const {
+    const Column descriptor = get_column(column);
+    if (descriptor.null_mode == kAllNulls) return;
+    const std::size_t row_size = row_size_;
+    const char* row = get_row_address(0);
+    const std::uint64_t base = descriptor.get_base();
+    const std::uint64_t mask = descriptor.get_mask();
+    const bool has_nulls = descriptor.null_mode == kSomeNulls;
+    for (std::size_t index = 0; index < row_count; ++index, row += row_size) {
+      if (has_nulls && descriptor.is_null(row)) continue;
+      visitor(index, static_cast<std::int64_t>(base + (descriptor.read_word(row) & mask)));
+    }
+  }
   CellRange compute_range(std::size_t column) const;
   bool may_have_nulls(std::size_t column) const { return get_column(column).null_mode != kNoNulls; }
   // Prefetches the strings of the selected rows.
@@ -186,10 +195,14 @@ class EdgeBlock {
       return static_cast<std::uint64_t>(base_mantissa) << (2 * base_exponent);
     }
     std::uint64_t get_mask() const { return width == 0 ? 0 : ~std::uint64_t{0} >> (64 - width); }
-    std::int64_t read_value(const char* row) const {
+    // The field, followed by other bits.
+    std::uint64_t read_word(const char* row) const {
       std::uint64_t word = 0;
       std::memcpy(&word, row + bit_offset / 8, sizeof(word));
-      return static_cast<std::int64_t>(get_base() + ((word >> (bit_offset % 8)) & get_mask()));
+      return word >> (bit_offset % 8);
+    }
+    std::int64_t read_value(const char* row) const {
+      return static_cast<std::int64_t>(get_base() + (read_word(row) & get_mask()));
     }
     bool is_null(const char* row) const {
       if (null_mode != kSomeNulls) return null_mode == kAllNulls;

@@ -8,8 +8,6 @@
 namespace epochgraph::graph_internal {
 namespace {
 
-// Following a chain is one dependent cache miss per record.
-constexpr WorkBudget kUndoRecordCost = 15;
 // Sketches pay off if they serve this many blocks of a branch, and reject three rows in four.
 constexpr std::size_t kMinSketchedBlockCount = 6;
 constexpr double kMaxSketchedSelectivity = 0.25;
@@ -133,7 +131,7 @@ void EdgeScanner::scan_tree(EdgeTree tree, EdgeKey& position, WorkBudget& budget
     if (!found.successor.is_null()) {
       prefetch_bytes(found.successor.get_address(), reads_rows ? found.block->get_size() : 1);
     }
-    if (!scan_block(*found.block, position, budget, visitor)) return;
+    if (!scan_block(*found.block, found.end_key, position, budget, visitor)) return;
     position = found.end_key;
     if (budget <= 0 && position < end_) return;
   }
@@ -194,7 +192,7 @@ bool EdgeScanner::scan_sketched_blocks(const BlockSearchResult& first, const Ske
       selection.indexes[selection.count] = static_cast<std::uint8_t>(index);
       selection.count += begin <= index && index < end ? 1 : 0;
     });
-    if (!scan_rows(block, selection, position, budget, visitor)) return false;
+    if (!scan_rows(block, end_key, selection, position, budget, visitor)) return false;
     position = end_key;
     if (budget <= 0 && position < end_) return false;
   }
@@ -202,17 +200,17 @@ bool EdgeScanner::scan_sketched_blocks(const BlockSearchResult& first, const Ske
   return budget > 0 || position >= end_;
 }
 
-bool EdgeScanner::scan_block(const EdgeBlock& block, EdgeKey& position, WorkBudget& budget,
-                             EdgeVisitor visitor) {
+bool EdgeScanner::scan_block(const EdgeBlock& block, const EdgeKey& end_key, EdgeKey& position,
+                             WorkBudget& budget, EdgeVisitor visitor) {
   if (position >= end_) return true;
   if (must_read_rows()) prefetch_bytes(&block, block.get_size());
   RowSelection selection(find_begin_index(block, position), find_end_index(block));
-  return scan_rows(block, selection, position, budget, visitor);
+  return scan_rows(block, end_key, selection, position, budget, visitor);
 }
 
-bool EdgeScanner::scan_rows(const EdgeBlock& block, RowSelection& selection, EdgeKey& position,
-                            WorkBudget& budget, EdgeVisitor visitor) {
-  budget -= 5 + static_cast<WorkBudget>(selection.count) / 4;
+bool EdgeScanner::scan_rows(const EdgeBlock& block, const EdgeKey& end_key, RowSelection& selection,
+                            EdgeKey& position, WorkBudget& budget, EdgeVisitor visitor) {
+  charge_work(budget, 5 + static_cast<WorkBudget>(selection.count) / 4);
   for (const CellFilter& filter : filters_) {
     if (selection.count > 0) block.filter_rows(filter, selection);
   }
@@ -225,30 +223,52 @@ bool EdgeScanner::scan_rows(const EdgeBlock& block, RowSelection& selection, Edg
   if (is_unchanged && selection.count == 0) return true;
   for (const TextFilter& filter : text_filters_) {
     block.prefetch_text(filter.column, selection);
-    budget -= 2 * static_cast<WorkBudget>(selection.count);
+    charge_work(budget, 2 * static_cast<WorkBudget>(selection.count));
   }
-  if (is_unchanged && scan_.batch != nullptr) {
+  if (!is_unchanged) {
+    return visit_changed_block(block, end_key, selection.get_indexes(), position, budget, visitor);
+  }
+  if (scan_.batch != nullptr) {
     append_to_batch(block, selection, budget);
     return true;
   }
-  const Changes changes = collect_changes(block, position, budget);
-  auto change = changes.begin();
   EdgeRowView row{&layout_, scan_.list.neighbor_label, &block};
   for (const std::uint8_t index : selection.get_indexes()) {
-    --budget;
-    if (change != changes.end()) {
-      const EdgeKey key = block.get_key(index);
-      for (; change != changes.end() && change->key < key; ++change) {
-        if (!visit_old_row(*change, position, visitor)) return false;
-      }
-      if (change != changes.end() && change->key == key) continue;
-    }
     row.index = index;
-    if (!visit_row(row, position, visitor)) return false;
+    if (!visit_row(row, position, budget, visitor)) return false;
   }
-  return std::all_of(change, changes.end(), [&](const Change& remaining) {
-    return visit_old_row(remaining, position, visitor);
-  });
+  return true;
+}
+
+bool EdgeScanner::visit_changed_block(const EdgeBlock& block, const EdgeKey& end_key,
+                                      std::span<const std::uint8_t> indexes, EdgeKey& position,
+                                      WorkBudget& budget, EdgeVisitor visitor) const {
+  const EdgeKey scan_end = std::min(end_key, end_);
+  EdgeRowView row{&layout_, scan_.list.neighbor_label, &block};
+  auto index = indexes.begin();
+  const auto visit_rows_below = [&](const EdgeKey& key) {
+    const bool is_last = key == scan_end;
+    for (; index != indexes.end() && (is_last || block.get_key(*index) < key); ++index) {
+      row.index = *index;
+      if (!visit_row(row, position, budget, visitor)) return false;
+    }
+    return true;
+  };
+  EdgeChanges changes;
+  do {
+    EdgeKeyRange range{position, scan_end};
+    collect_changes(store_.log, store_.edge_undo_index, list_id_, block.undo, state_.end, range,
+                    budget, changes);
+    for (const EdgeChange& change : changes) {
+      if (!visit_rows_below(change.key) || !visit_old_row(change, position, budget, visitor))
+        return false;
+      if (index != indexes.end() && block.get_key(*index) == change.key) ++index;
+    }
+    if (!visit_rows_below(range.end)) return false;
+    if (range.end == scan_end) return true;
+    position = range.end;
+  } while (budget > 0);
+  return false;
 }
 
 std::size_t EdgeScanner::find_end_index(const EdgeBlock& block) const {
@@ -258,7 +278,9 @@ std::size_t EdgeScanner::find_end_index(const EdgeBlock& block) const {
   return is_below_end ? row_count : block.find_lower_bound(end_);
 }
 
-bool EdgeScanner::is_block_current(const EdgeBlock& block) const {
+bool EdgeScanner::can_read_whole_block(const EdgeBlock& block, const EdgeKey& position) const {
+  if (!layout_.text_columns.empty() || block.get_row_count() == 0 || block.get_key(0) < position)
+    return false;
   if (is_split_ || block.undo.head >= state_.end || block.has_insert_epochs()) return false;
   for (std::size_t index = 0; has_tombstones_ && index < block.get_row_count(); ++index) {
     if (is_row_dead(block, index)) return false;
@@ -266,26 +288,11 @@ bool EdgeScanner::is_block_current(const EdgeBlock& block) const {
   return true;
 }
 
-EdgeScanner::Changes EdgeScanner::collect_changes(const EdgeBlock& block, const EdgeKey& begin,
-                                                  WorkBudget& budget) const {
-  Changes changes;
-  if (block.undo.head < state_.end) return changes;
-  for (UndoPosition position = block.undo.head; position >= state_.end;
-       position = store_.log.get_previous(position)) {
-    const EdgeKey key = EdgeUndoReader(store_.log, position).get_key();
-    if (begin <= key && key < end_) changes.push_back({key, position});
-    budget -= kUndoRecordCost;
-  }
-  std::sort(changes.begin(), changes.end());
-  changes.erase(std::ranges::unique(changes, {}, &Change::key).begin(), changes.end());
-  return changes;
-}
-
 inline bool EdgeScanner::is_row_dead(const EdgeBlock& block, std::size_t index) const {
   return has_tombstones_ && store_.tombstones.find_death(list_id_, block, index) < state_.end;
 }
 
-bool EdgeScanner::visit_old_row(const Change& change, EdgeKey& position,
+bool EdgeScanner::visit_old_row(const EdgeChange& change, EdgeKey& position, WorkBudget& budget,
                                 EdgeVisitor visitor) const {
   EdgeRow cells;
   UndoPosition death = kNever;
@@ -295,12 +302,17 @@ bool EdgeScanner::visit_old_row(const Change& change, EdgeKey& position,
   for (const CellFilter& filter : filters_) {
     if (!filter.accepts_cell(get_row_cell(cells, filter.column))) return true;
   }
-  return visit_row({&layout_, scan_.list.neighbor_label, nullptr, 0, cells}, position, visitor);
+  return visit_row({&layout_, scan_.list.neighbor_label, nullptr, 0, cells}, position, budget,
+                   visitor);
 }
 
-inline bool EdgeScanner::is_row_accepted(const EdgeRowView& row) const {
+inline bool EdgeScanner::is_row_accepted(const EdgeRowView& row, WorkBudget& budget) const {
   for (const TextFilter& filter : text_filters_) {
-    if (!is_in_range(row.get_value(filter.column), *filter.range)) return false;
+    const Scalar value = row.get_value(filter.column);
+    const ValueRange& range = *filter.range;
+    charge_bytes(budget,
+                 std::min(value.text.size(), range.lower.text.size() + range.upper.text.size()));
+    if (!is_in_range(value, range)) return false;
   }
   return !is_split_ || store_.is_placed_here(*state_.catalog, scan_.node,
                                              row.get_key().get_neighbor(row.neighbor_label));
@@ -309,16 +321,16 @@ inline bool EdgeScanner::is_row_accepted(const EdgeRowView& row) const {
 void EdgeScanner::append_to_batch(const EdgeBlock& block, RowSelection& selection,
                                   WorkBudget& budget) const {
   if (is_split_ || !text_filters_.empty()) {
-    if (is_split_) budget -= static_cast<WorkBudget>(selection.count);
+    if (is_split_) charge_work(budget, static_cast<WorkBudget>(selection.count));
     EdgeRowView row{&layout_, scan_.list.neighbor_label, &block};
     selection.keep_rows([&](std::size_t index) {
       row.index = index;
-      return is_row_accepted(row);
+      return is_row_accepted(row, budget);
     });
   }
   scan_.batch->edge_count += selection.count;
   for (EdgeBatch::Column& column : scan_.batch->columns) {
-    budget -= static_cast<WorkBudget>(selection.count) / 2;
+    charge_work(budget, static_cast<WorkBudget>(selection.count) / 2);
     std::array<std::int64_t, kMaxBlockRowCount> buffer;
     const std::span values(
         buffer.data(), block.read_values(layout_.get_column(column.property), selection, buffer));
@@ -328,9 +340,10 @@ void EdgeScanner::append_to_batch(const EdgeBlock& block, RowSelection& selectio
   }
 }
 
-inline bool EdgeScanner::visit_row(const EdgeRowView& row, EdgeKey& position,
+inline bool EdgeScanner::visit_row(const EdgeRowView& row, EdgeKey& position, WorkBudget& budget,
                                    EdgeVisitor visitor) const {
-  if (!is_row_accepted(row) || visitor(EdgeView(row))) return true;
+  charge_work(budget, 1);
+  if (!is_row_accepted(row, budget) || visitor(EdgeView(row))) return true;
   position = row.get_key().get_successor();
   return false;
 }

@@ -37,25 +37,20 @@ class EdgeScanner {
 
   // Visits rows from `position` and advances it; to kMaxEdgeKey if the scan is complete.
   void scan_tree(EdgeTree tree, EdgeKey& position, WorkBudget& budget, EdgeVisitor visitor);
-  // Visits the rows of `block` from `position`. If the visitor stops the scan, it returns false
-  // and advances `position`.
-  bool scan_block(const EdgeBlock& block, EdgeKey& position, WorkBudget& budget,
-                  EdgeVisitor visitor);
+  // Visits the rows of `block`, whose keys end at `end_key`, from `position`. If the visitor or the
+  // budget stops the scan, it returns false and advances `position`.
+  bool scan_block(const EdgeBlock& block, const EdgeKey& end_key, EdgeKey& position,
+                  WorkBudget& budget, EdgeVisitor visitor);
   EdgeKey find_tail_key(EdgeTree tree, bool is_long) const {
     return graph_internal::find_tail_key(tree, end_, filters_, is_long ? kMaxChildCount : 2);
   }
   // The index of the first row of `block` that is above the scan's keys or the epoch's edge ids.
   std::size_t find_end_index(const EdgeBlock& block) const;
-  // True if, expiry aside, the rows of `block` before find_end_index are exactly the epoch's.
-  bool is_block_current(const EdgeBlock& block) const;
+  // True if `block` has no strings, starts at or after `position`, and, expiry aside, its rows
+  // before find_end_index are exactly the epoch's.
+  bool can_read_whole_block(const EdgeBlock& block, const EdgeKey& position) const;
 
  private:
-  struct Change {
-    EdgeKey key;
-    UndoPosition position;
-    auto operator<=>(const Change&) const = default;
-  };
-  using Changes = absl::InlinedVector<Change, 8>;
   struct TextFilter {
     std::size_t column;
     const ValueRange* range;
@@ -78,22 +73,27 @@ class EdgeScanner {
   bool scan_sketched_blocks(const BlockSearchResult& first, const SketchedBlocks& blocks,
                             EdgeKey& position, WorkBudget& budget, EdgeVisitor visitor);
   // As scan_block. `selection` has every current row from `position` that might match.
-  bool scan_rows(const EdgeBlock& block, RowSelection& selection, EdgeKey& position,
-                 WorkBudget& budget, EdgeVisitor visitor);
+  bool scan_rows(const EdgeBlock& block, const EdgeKey& end_key, RowSelection& selection,
+                 EdgeKey& position, WorkBudget& budget, EdgeVisitor visitor);
   void add_filter(std::size_t column, const ValueRange& range, bool accepts_null = false);
   void add_key_filters();
-  // The oldest undo record after the epoch of each key from `begin`, in key order.
-  Changes collect_changes(const EdgeBlock& block, const EdgeKey& begin, WorkBudget& budget) const;
+  // Merges the current rows `indexes` of a block that has changed since the epoch with its old
+  // rows.
+  bool visit_changed_block(const EdgeBlock& block, const EdgeKey& end_key,
+                           std::span<const std::uint8_t> indexes, EdgeKey& position,
+                           WorkBudget& budget, EdgeVisitor visitor) const;
   bool is_row_dead(const EdgeBlock& block, std::size_t index) const;
   // Tests what a block's cell filters cannot: strings, and the placement of a split node's edge.
-  bool is_row_accepted(const EdgeRowView& row) const;
+  bool is_row_accepted(const EdgeRowView& row, WorkBudget& budget) const;
   bool must_read_rows() const {
     return !filters_.empty() || scan_.batch == nullptr || !scan_.batch->columns.empty();
   }
   // The block has not changed since the epoch, and `selection` has passed the cell filters.
   void append_to_batch(const EdgeBlock& block, RowSelection& selection, WorkBudget& budget) const;
-  bool visit_old_row(const Change& change, EdgeKey& position, EdgeVisitor visitor) const;
-  bool visit_row(const EdgeRowView& row, EdgeKey& position, EdgeVisitor visitor) const;
+  bool visit_old_row(const EdgeChange& change, EdgeKey& position, WorkBudget& budget,
+                     EdgeVisitor visitor) const;
+  bool visit_row(const EdgeRowView& row, EdgeKey& position, WorkBudget& budget,
+                 EdgeVisitor visitor) const;
 
   const Store& store_;
   const EpochState& state_;

@@ -4,6 +4,7 @@
 #include <array>
 
 #include "graph/edge_branch.h"
+#include "graph/edge_history.h"
 #include "graph/edge_undo.h"
 
 namespace epochgraph::graph_internal {
@@ -19,6 +20,10 @@ std::size_t get_max_row_count(std::size_t column_count) {
 
 EdgeBranch* create_branch(Arena& arena) {
   return std::pmr::polymorphic_allocator<>(&arena).new_object<EdgeBranch>(arena);
+}
+
+bool is_indexed_block(EdgeTree tree) {
+  return !tree.is_branch() && tree.get_block()->undo.is_indexed != 0;
 }
 
 }  // namespace
@@ -111,12 +116,20 @@ EdgeKey EdgeTreeEditor::get_end_key() const {
   return kMaxEdgeKey;
 }
 
+EdgeKey EdgeTreeEditor::get_begin_key() const {
+  for (auto step = path_.rbegin(); step != path_.rend(); ++step) {
+    if (step->index > 0) return step->branch->children[step->index].first_key;
+  }
+  return kMinEdgeKey;
+}
+
 EdgeTree& EdgeTreeEditor::get_slot(std::size_t depth) {
   return depth == 0 ? root_ : path_[depth - 1].branch->children[path_[depth - 1].index].tree;
 }
 
 void EdgeTreeEditor::write_row(const RowWrite& write, RowSpan row, UndoChain undo,
-                               RowBuffer& scratch) {
+                               EdgeHistoryEditor& history, RowBuffer& scratch) {
+  column_count_ = row.size();
   const auto [index, is_insert, is_above_undo_keys] = write;
   EdgeBlock* block = get_block();
   const std::size_t row_count =
@@ -149,8 +162,11 @@ void EdgeTreeEditor::write_row(const RowWrite& write, RowSpan row, UndoChain und
     is_insert ? scratch.insert_row(index, row) : scratch.set_row(index, row);
     if (is_overfull) {
       const bool has_undo_record = row[kInsertEpochColumn].is_null;
-      return split_block(scratch, is_append ? index : row_count / 2, undo,
-                         is_append && has_undo_record);
+      const std::size_t split_index = is_append ? index : row_count / 2;
+      return split_block(
+          scratch, split_index,
+          history.split_chain(undo, {get_begin_key(), get_end_key()}, scratch.get_key(split_index),
+                              is_append && has_undo_record));
     }
     block = EdgeBlock::create_block(scratch, 0, row_count, arena_);
   }
@@ -158,32 +174,14 @@ void EdgeTreeEditor::write_row(const RowWrite& write, RowSpan row, UndoChain und
   replace_block(block);
 }
 
-void EdgeTreeEditor::split_block(const RowBuffer& rows, std::size_t split_index, UndoChain undo,
-                                 bool is_append) {
-  const EdgeKey split_key = rows.get_key(split_index);
+void EdgeTreeEditor::split_block(const RowBuffer& rows, std::size_t split_index,
+                                 const std::array<UndoChain, 2>& chains) {
   const std::array blocks{EdgeBlock::create_block(rows, 0, split_index, arena_),
                           EdgeBlock::create_block(rows, split_index, rows.get_row_count(), arena_)};
-  std::array tails{kBeforeAll, kBeforeAll};
-  for (UndoPosition position = undo.head; position >= log_.get_start();) {
-    // After an append to a chain of inserts, only the newest record is of the second block.
-    if (undo.has_old_rows == 0 && is_append && position != undo.head) {
-      blocks[0]->undo.head = position;
-      break;
-    }
-    const EdgeUndoReader record(log_, position);
-    const std::size_t side = record.get_key() < split_key ? 0 : 1;
-    if (record.has_old_row()) blocks[side]->undo.has_old_rows = 1;
-    if (tails[side] == kBeforeAll) {
-      blocks[side]->undo.head = position;
-    } else {
-      log_.set_previous(tails[side], position);
-    }
-    tails[side] = position;
-    position = log_.get_previous(position);
-    log_.set_previous(tails[side], kBeforeAll);
-  }
+  blocks[0]->undo = chains[0];
+  blocks[1]->undo = chains[1];
   replace_block(blocks[0]);
-  insert_sibling(path_.size(), split_key, EdgeTree(blocks[1]));
+  insert_sibling(path_.size(), rows.get_key(split_index), EdgeTree(blocks[1]));
 }
 
 void EdgeTreeEditor::append_block(EdgeBlock* block) {
@@ -205,6 +203,9 @@ void EdgeTreeEditor::insert_sibling(std::size_t depth, const EdgeKey& first_key,
   }
   EdgeBranch& branch = *parent.branch;
   branch.insert_child(parent.index + 1, {first_key, sibling});
+  if (is_indexed_block(branch.children[parent.index].tree) || is_indexed_block(sibling)) {
+    inherit_ranges(branch, parent.index, depth > 0);
+  }
   if (is_tree_changed || depth == 0) compute_ranges(branch, parent.index);
   compute_ranges(branch, parent.index + 1);
   for (std::size_t level = 0; level + 1 < depth; ++level) {
@@ -226,9 +227,20 @@ void EdgeTreeEditor::insert_sibling(std::size_t depth, const EdgeKey& first_key,
   insert_sibling(depth - 1, upper_half.children[0].first_key, EdgeTree(&upper_half));
 }
 
+// An indexed block has too many old rows to read, so child `index` and its new successor start with
+// the ranges of the block that they come from, or with unbounded ones if that block had none.
+void EdgeTreeEditor::inherit_ranges(EdgeBranch& branch, std::size_t index, bool has_ranges) const {
+  if (!has_ranges) {
+    branch.reserve_ranges(column_count_ - kLeadingColumnCount);
+    std::ranges::fill(branch.get_ranges(index), CellRange{kMinCell, kMaxCell});
+    branch.non_null_columns = 0;
+  }
+  branch.include_ranges(index + 1, branch.get_ranges(index));
+}
+
 void EdgeTreeEditor::compute_ranges(EdgeBranch& branch, std::size_t index) {
-  std::ranges::fill(branch.get_ranges(index), CellRange{});
   const EdgeTree tree = branch.children[index].tree;
+  if (!is_indexed_block(tree)) std::ranges::fill(branch.get_ranges(index), CellRange{});
   if (tree.is_branch()) {
     EdgeBranch& child = *tree.get_branch();
     branch.non_null_columns &= child.non_null_columns;
@@ -244,7 +256,7 @@ void EdgeTreeEditor::compute_ranges(EdgeBranch& branch, std::size_t index) {
   for (std::size_t column = kLeadingColumnCount; column < block.get_column_count(); ++column) {
     branch.get_ranges(index)[column - kLeadingColumnCount] = block.compute_range(column);
   }
-  if (block.undo.has_old_rows == 0) return;
+  if (block.undo.has_old_rows == 0 || block.undo.is_indexed != 0) return;
   EdgeRow row;
   UndoPosition death = kNever;
   for (UndoPosition position = block.undo.head; position >= log_.get_start();

@@ -7,6 +7,7 @@
 
 #include <absl/container/inlined_vector.h>
 
+#include <array>
 #include <cstdint>
 #include <memory_resource>
 #include <span>
@@ -17,6 +18,7 @@
 namespace epochgraph::graph_internal {
 
 struct EdgeBranch;
+class EdgeHistoryEditor;
 
 // A tagged pointer: null, a block or a branch. The top bits of a block's pointer hold its size at
 // the pointer's creation, so that all of it is prefetched without waiting for its header.
@@ -94,7 +96,8 @@ class EdgeTreeEditor {
   // `block` has the same rows or fewer.
   void replace_block(EdgeBlock* block) { *slot_ = EdgeTree(block); }
   // Writes `row` and sets the block's undo chain.
-  void write_row(const RowWrite& write, RowSpan row, UndoChain undo, RowBuffer& scratch);
+  void write_row(const RowWrite& write, RowSpan row, UndoChain undo, EdgeHistoryEditor& history,
+                 RowBuffer& scratch);
   // `block` has no undo chain, and its keys are above all others, those of undo records included.
   // Requires the last block's editor.
   void append_block(EdgeBlock* block);
@@ -109,10 +112,13 @@ class EdgeTreeEditor {
     std::size_t index;
   };
 
-  void split_block(const RowBuffer& rows, std::size_t split_index, UndoChain undo, bool is_append);
+  EdgeKey get_begin_key() const;
+  void split_block(const RowBuffer& rows, std::size_t split_index,
+                   const std::array<UndoChain, 2>& chains);
   void insert_sibling(std::size_t depth, const EdgeKey& first_key, EdgeTree sibling,
                       bool is_tree_changed = true);
   EdgeTree& get_slot(std::size_t depth);
+  void inherit_ranges(EdgeBranch& branch, std::size_t index, bool has_ranges) const;
   void compute_ranges(EdgeBranch& branch, std::size_t index);
 
   EdgeTree& root_;
@@ -120,6 +126,7 @@ class EdgeTreeEditor {
   UndoLog& log_;
   absl::InlinedVector<Step, 6> path_;
   EdgeTree* slot_;
+  std::size_t column_count_ = 0;  // Of the row that write_row was given.
 };
 
 }  // namespace epochgraph::graph_internal

@@ -8,7 +8,7 @@ constexpr std::uint8_t kHasDeath = 2;
 constexpr std::uint8_t kHasNeighborHigh = 4;
 constexpr std::uint8_t kHasWideNeighborLow = 8;
 
-enum CellTag : std::uint8_t { kEndTag, kNullTag, kNumberTag, kTextTag };
+enum CellTag : std::uint8_t { kEndTag, kNullTag, kCellTag, kTextTag };
 
 }  // namespace
 
@@ -33,13 +33,14 @@ void encode_edge_undo(const EdgeKey& key, RowSpan old_row, UndoPosition death,
     const Cell& cell = old_row[column];
     if (cell.is_null) {
       writer.write_byte(kNullTag);
-    } else if (layout.column_types[column] == ScalarType::kString) {
+    } else if (layout.column_types[column] == ScalarType::kString &&
+               get_cell_text(cell.value).size() <= kMaxUndoTextBytes) {
       const std::string_view text = get_cell_text(cell.value);
       writer.write_byte(kTextTag);
       writer.write_fixed(static_cast<std::uint32_t>(text.size()));
       writer.write_raw(text);
     } else {
-      writer.write_byte(kNumberTag);
+      writer.write_byte(kCellTag);
       writer.write_signed_varint(cell.value);
     }
   }
@@ -63,7 +64,7 @@ bool EdgeUndoReader::read_old_row(EdgeRow& row, UndoPosition& death) {
   for (std::uint8_t tag = reader_.read_byte(); tag != kEndTag; tag = reader_.read_byte()) {
     if (tag == kNullTag) {
       row.emplace_back();
-    } else if (tag == kNumberTag) {
+    } else if (tag == kCellTag) {
       row.push_back(Cell::make_value(reader_.read_signed_varint()));
     } else {
       const char* address = reader_.get_remaining().data();

@@ -9,6 +9,10 @@
 
 namespace epochgraph::graph_internal {
 
+// A record holds the cell of a longer string, which must stay allocated while the record is
+// retained.
+inline constexpr std::size_t kMaxUndoTextBytes = 16;
+
 // Replaces `payload` with a record. `old_row` is empty if the edge did not exist. `death` is the
 // position of the tombstone that had already deleted `old_row`, or kNever.
 void encode_edge_undo(const EdgeKey& key, RowSpan old_row, UndoPosition death,
@@ -20,7 +24,7 @@ class EdgeUndoReader {
 
   const EdgeKey& get_key() const { return key_; }
   bool has_old_row() const;
-  // Returns false if the edge did not exist. The text cells of `row` point into the log.
+  // Returns false if the edge did not exist. The text cells of `row` are borrowed.
   bool read_old_row(EdgeRow& row, UndoPosition& death);
 
  private:

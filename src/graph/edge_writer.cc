@@ -65,17 +65,17 @@ void EdgeWriter::write_row(AdjacencyList& list, RowLookup& lookup, std::span<Cel
         Cell::make_value(static_cast<std::int64_t>(store_.epochs.back().epoch.value + 1));
   } else {
     row[kInsertEpochColumn] = get_row_cell(lookup.row, kInsertEpochColumn);
-    if (!is_new_id) undo = append_undo(undo, edge_type, key, lookup.row, lookup.death);
+    if (!is_new_id) undo = append_undo(undo, lookup.list_id, key, lookup.row, lookup.death);
   }
   store_.tombstones.record_write(lookup.list_id, key, store_.log.get_end());
-  lookup.editor.write_row({lookup.index, is_insert, is_new_id}, row, undo, scratch_rows_);
+  EdgeHistoryEditor history(store_.log, store_.edge_undo_index, lookup.list_id);
+  lookup.editor.write_row({lookup.index, is_insert, is_new_id}, row, undo, history, scratch_rows_);
   if (is_insert) {
     ++list.row_count;
     ++store_.row_count;
   } else {
     for (const std::size_t column : layout.text_columns) {
-      if (lookup.row[column].value != row[column].value)
-        free_text_cell(lookup.row[column], store_.arena);
+      if (lookup.row[column].value != row[column].value) release_text(lookup.row[column], undo);
     }
   }
   if (layout.ttl) {
@@ -89,7 +89,7 @@ bool EdgeWriter::delete_row(const NodeRecord& node, AdjacencyList& list, const E
   RowLookup lookup(store_, node, list, key);
   if (lookup.row.empty()) return false;
   EdgeBlock& block = *lookup.editor.get_block();
-  block.undo = append_undo(block.undo, lookup.list_id.key.edge_type, key, lookup.row, lookup.death);
+  block.undo = append_undo(block.undo, lookup.list_id, key, lookup.row, lookup.death);
   const auto index = static_cast<std::uint8_t>(lookup.index);
   erase_rows(list, lookup.editor, {&index, 1});
   return lookup.is_live(timestamp);
@@ -108,7 +108,8 @@ void EdgeWriter::mirror_row(const NodeKey& node, const AdjacencyKey& list, RowSp
   reset_row(key, row.size(), copy);
   std::copy(row.begin() + kLeadingColumnCount, row.end(), copy.begin() + kLeadingColumnCount);
   for (const std::size_t column : lookup.layout.text_columns) {
-    copy[column] = encode_cell(decode_cell(row[column], ScalarType::kString), store_.arena);
+    const bool is_shared = get_row_cell(lookup.row, column).value == row[column].value;
+    if (!is_shared) copy[column] = share_text_cell(row[column], store_.arena);
   }
   write_row(target, lookup, copy);
 }
@@ -123,19 +124,26 @@ void EdgeWriter::delete_mirrored_row(const NodeKey& node, const AdjacencyKey& li
   }
 }
 
-UndoChain EdgeWriter::append_undo(UndoChain undo, EdgeTypeId edge_type, const EdgeKey& key,
+UndoChain EdgeWriter::append_undo(UndoChain undo, const ListId& list, const EdgeKey& key,
                                   RowSpan old_row, UndoPosition death) {
+  const EdgeTypeId edge_type = list.key.edge_type;
   if (store_.is_new_edge_id(edge_type, key.id)) return undo;
-  // No reader can see a state between two updates of a hot edge in one epoch.
-  const bool is_head_recent = undo.head >= store_.epochs.back().end;
-  if (is_head_recent && !old_row.empty() &&
-      EdgeUndoReader(store_.log, undo.head).get_key() == key) {
-    return undo;
-  }
+  EdgeHistoryEditor history(store_.log, store_.edge_undo_index, list);
+  // No reader can see a state between two updates of an edge in one epoch.
+  if (!old_row.empty() && history.has_record(undo, key, store_.epochs.back().end)) return undo;
   encode_edge_undo(key, old_row, death, store_.layouts[edge_type.value], undo_payload_);
-  const bool has_old_rows =
-      !old_row.empty() || (undo.has_old_rows != 0 && undo.head >= store_.log.get_start());
-  return {store_.log.append_record(undo.head, undo_payload_), has_old_rows};
+  undo = history.append_record(undo, key, undo_payload_);
+  if (!old_row.empty()) undo.has_old_rows = 1;
+  return undo;
+}
+
+void EdgeWriter::release_text(const Cell& cell, UndoChain undo) {
+  if (cell.is_null) return;
+  if (undo.head >= store_.log.get_start() && get_cell_text(cell.value).size() > kMaxUndoTextBytes) {
+    store_.retire_text(cell);
+  } else {
+    free_text_cell(cell, store_.arena);
+  }
 }
 
 void EdgeWriter::erase_rows(AdjacencyList& list, EdgeTreeEditor& editor,
@@ -143,7 +151,7 @@ void EdgeWriter::erase_rows(AdjacencyList& list, EdgeTreeEditor& editor,
   EdgeBlock* block = editor.get_block();
   for (const std::size_t column : store_.layouts[list.get_key().edge_type.value].text_columns) {
     for (const std::uint8_t index : indexes)
-      free_text_cell(block->get_cell(index, column), store_.arena);
+      release_text(block->get_cell(index, column), block->undo);
   }
   editor.replace_block(EdgeBlock::erase_rows(block, indexes, store_.arena));
   list.row_count -= indexes.size();

@@ -35,7 +35,7 @@ class EdgeWriter {
 
   // Appends the undo record of a row that is about to change, and returns the longer chain.
   // Returns `undo` if no read needs the record.
-  UndoChain append_undo(UndoChain undo, EdgeTypeId edge_type, const EdgeKey& key, RowSpan old_row,
+  UndoChain append_undo(UndoChain undo, const ListId& list, const EdgeKey& key, RowSpan old_row,
                         UndoPosition death);
   // Erases rows of the editor's block without undo records.
   void erase_rows(AdjacencyList& list, EdgeTreeEditor& editor,
@@ -57,6 +57,8 @@ class EdgeWriter {
 
   // Sets the insert epoch of `row`, and stores it.
   void write_row(AdjacencyList& list, RowLookup& lookup, std::span<Cell> row);
+  // Frees a text cell that a row of the block with the chain `undo` no longer has.
+  void release_text(const Cell& cell, UndoChain undo);
 
   Store& store_;
   EdgeRow merged_row_;

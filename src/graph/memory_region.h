@@ -5,9 +5,10 @@
 #pragma once
 
 #include <cstddef>
-#include <memory>
 #include <utility>
 #include <vector>
+
+#include "graph/pages.h"
 
 namespace epochgraph {
 
@@ -22,16 +23,12 @@ class MemoryRegion {
   // Small pages, which become resident as they are used.
   static MemoryRegion create_lazy_region();
 
-  char* get_address() const { return address_.get(); }
+  char* get_address() const { return pages_.get(); }
 
  private:
-  struct Unmapper {
-    void operator()(char* address) const;
-  };
+  explicit MemoryRegion(graph_internal::Pages pages) : pages_(std::move(pages)) {}
 
-  explicit MemoryRegion(char* address) : address_(address) {}
-
-  std::unique_ptr<char, Unmapper> address_;
+  graph_internal::Pages pages_;
 };
 
 }  // namespace epochgraph

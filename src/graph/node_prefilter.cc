@@ -30,9 +30,9 @@ std::int64_t read_text_prefix(std::string_view text) {
 
 }  // namespace
 
-SegmentFilter::SegmentFilter(const Store& store, const EpochState& state,
+SegmentFilter::SegmentFilter(const Store& store, const EpochState& state, const NodeTable& table,
                              const NodePrefilter& prefilter)
-    : state_(state) {
+    : state_(state), table_(table) {
   for (const PropertyFilter& filter : prefilter.properties) {
     const auto [first, last] = IndexKey::make_bounds(filter.range);
     property_tests_.push_back({&filter, {first.order, last.order}});
@@ -67,11 +67,11 @@ std::size_t SegmentFilter::select_records(std::span<NodeRecord*> records) const 
   const auto test_lists = [&] {
     NodeRecord* newest = records[tested_count++];
     records[selected_count] = newest;
-    selected_count += may_have_edges(*newest->find_incarnation(state_.end)) ? 1 : 0;
+    selected_count += may_have_edges(*table_.find_incarnation(*newest, state_.end)) ? 1 : 0;
   };
   for (std::size_t index = 0; index < records.size(); ++index) {
     prefetch_object_start(records[std::min(index + kLookahead, records.size() - 1)]);
-    const NodeRecord* record = records[index]->find_incarnation(state_.end);
+    const NodeRecord* record = table_.find_incarnation(*records[index], state_.end);
     if (record == nullptr || !may_match_properties(*record)) continue;
     records[pending_count++] = records[index];
     if (list_tests_.empty()) continue;
@@ -88,7 +88,7 @@ std::size_t SegmentFilter::select_records(std::span<NodeRecord*> records) const 
 }
 
 inline bool SegmentFilter::may_match_properties(const NodeRecord& record) const {
-  if (record.undo_head >= state_.end) return true;  // An old value might match.
+  if (record.undo.head >= state_.end) return true;  // An old value might match.
   return std::ranges::all_of(property_tests_, [&](const PropertyTest& test) {
     const Scalar value = record.get_latest_property(test.filter->property);
     if (value.is_null()) return test.filter->accepts_null;

@@ -13,7 +13,8 @@ namespace epochgraph::graph_internal {
 // Ownership: `state` and `prefilter` outlive it.
 class SegmentFilter {
  public:
-  SegmentFilter(const Store& store, const EpochState& state, const NodePrefilter& prefilter);
+  SegmentFilter(const Store& store, const EpochState& state, const NodeTable& table,
+                const NodePrefilter& prefilter);
 
   // Moves the records that might pass to the front, and returns their number.
   std::size_t select_records(std::span<NodeRecord*> records) const;
@@ -34,6 +35,7 @@ class SegmentFilter {
   bool may_have_rows(const EdgeBlock& block, const ListTest& test) const;
 
   const EpochState& state_;
+  const NodeTable& table_;
   const RowSelection all_rows_{0, kMaxBlockRowCount};
   absl::InlinedVector<PropertyTest, 4> property_tests_;
   absl::InlinedVector<ListTest, 2> list_tests_;

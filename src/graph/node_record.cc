@@ -5,45 +5,46 @@
 #include <new>
 
 namespace epochgraph::graph_internal {
-namespace {
 
-inline Scalar read_tagged_value(ByteReader& reader, std::uint64_t tag) {
-  const auto type = static_cast<ScalarType>(tag & 7);
-  if (type == ScalarType::kString) return Scalar::make_string(reader.read_string());
-  return {type, type == ScalarType::kNull ? 0 : reader.read_signed_varint(), {}};
-}
-
-}  // namespace
-
-void write_property(ByteWriter& writer, const PropertyUpdate& property) {
-  const Scalar& value = property.value;
-  writer.write_varint(std::uint64_t{property.property.value} << 3 |
-                      static_cast<std::uint64_t>(value.type));
-  if (value.type == ScalarType::kString) {
-    writer.write_string(value.text);
-  } else if (!value.is_null()) {
-    writer.write_signed_varint(value.bits);
-  }
-}
-
-PropertyUpdate read_property(ByteReader& reader) {
-  const std::uint64_t tag = reader.read_varint();
-  return {PropertyId(static_cast<std::uint16_t>(tag >> 3)), read_tagged_value(reader, tag)};
-}
-
-NodeRecord* NodeRecord::create_record(const NodeKey& key, std::string_view id_text,
-                                      NodeRecord* older, Arena& arena) {
-  std::string id_prefix;
-  ByteWriter(id_prefix).write_varint(id_text.size());
+NodeRecord* NodeRecord::create_record(const NodeKey& key, std::string_view id_text, Arena& arena) {
+  thread_local std::string values;
+  values.clear();
+  ByteWriter writer(values);
+  write_text(writer, store_text(id_text, arena));
   NodeRecord header;
   header.key = key;
-  header.has_history_ = older != nullptr ? 1 : 0;
-  header.values_size_ = id_prefix.size() + id_text.size();
+  header.has_external_text_ = is_external_text(id_text) ? 1 : 0;
+  header.values_size_ = values.size();
   auto* record = new (arena.allocate_bytes(header.get_size())) NodeRecord(header);
-  if (older != nullptr) new (&record->get_history()) History{.older = older};
-  char* values = reinterpret_cast<char*>(record) + header.get_values_offset();
-  std::ranges::copy(id_text, std::ranges::copy(id_prefix, values).out);
+  std::ranges::copy(values, reinterpret_cast<char*>(record) + header.get_values_offset());
   return record;
+}
+
+template <typename Visitor>
+void NodeRecord::visit_external_texts(Visitor visitor) {
+  if (!may_have_external_text()) return;
+  ByteReader reader(get_values());
+  const auto visit_text = [&](std::string_view text) {
+    if (is_external_text(text)) visitor(text, const_cast<char*>(reader.get_remaining().data()));
+  };
+  visit_text(read_text(reader));
+  while (!reader.is_at_end()) visit_text(read_property(reader).value.text);
+}
+
+void NodeRecord::free_record(NodeRecord* record, Arena& arena) {
+  record->visit_external_texts(
+      [&](std::string_view text, char*) { free_text_cell(get_text_cell(text), arena); });
+  arena.free_bytes(record, record->get_size());
+}
+
+NodeRecord* NodeRecord::compact_record(NodeRecord* record, Arena& arena) {
+  // Undo records refer only to strings that the node no longer has.
+  record->visit_external_texts([&](std::string_view text, char* end) {
+    const Cell cell = compact_text_cell(get_text_cell(text), arena);
+    const auto address = reinterpret_cast<std::uintptr_t>(get_cell_text(cell.value).data());
+    std::memcpy(end - sizeof(address), &address, sizeof(address));
+  });
+  return static_cast<NodeRecord*>(arena.compact_bytes(record, record->get_size()));
 }
 
 NodeRecord* NodeRecord::insert_bytes(NodeRecord* record, std::size_t size, Arena& arena) {
@@ -62,44 +63,30 @@ NodeRecord* NodeRecord::add_list(NodeRecord* record, const AdjacencyKey& key, Ar
 }
 
 NodeRecord* NodeRecord::set_properties(NodeRecord* record, std::string_view properties,
-                                       Arena& arena) {
+                                       bool adds_external_text, Arena& arena) {
   const std::size_t size = record->get_size();
   const std::size_t offset = size - record->get_properties().size();
   record = static_cast<NodeRecord*>(arena.resize_bytes(record, size, offset + properties.size()));
   record->values_size_ = offset + properties.size() - record->get_values_offset();
+  if (adds_external_text) record->has_external_text_ = 1;
   properties.copy(reinterpret_cast<char*>(record) + offset, properties.size());
   return record;
 }
 
 NodeRecord* NodeRecord::mark_deleted(NodeRecord* record, UndoPosition position, Arena& arena) {
-  if (record->has_history_ == 0) {
-    record = insert_bytes(record, sizeof(History), arena);
-    record->has_history_ = 1;
-    new (&record->get_history()) History;
-  }
-  record->get_history().deleted_position = position;
+  record = insert_bytes(record, sizeof(position), arena);
+  record->is_deleted_ = 1;
+  new (reinterpret_cast<char*>(record) + record->get_lists_end()) UndoPosition(position);
   return record;
 }
 
 Scalar NodeRecord::get_latest_property(PropertyId property) const {
   for (ByteReader reader(get_properties()); !reader.is_at_end();) {
-    const std::uint64_t tag = reader.read_varint();
-    if (tag >> 3 > property.value) break;
-    const Scalar value = read_tagged_value(reader, tag);
-    if (tag >> 3 == property.value) return value;
+    const PropertyUpdate stored = read_property(reader);
+    if (stored.property == property) return stored.value;
+    if (stored.property > property) break;
   }
   return {};
-}
-
-Scalar NodeRecord::get_property(PropertyId property, const UndoLog& log, UndoPosition end) const {
-  if (undo_head < end) return get_latest_property(property);
-  Scalar value = get_latest_property(property);
-  for (UndoPosition position = undo_head; position >= end; position = log.get_previous(position)) {
-    ByteReader reader(log.get_payload(position));
-    const PropertyUpdate old = read_property(reader);
-    if (old.property == property) value = old.value;
-  }
-  return value;
 }
 
 }  // namespace epochgraph::graph_internal

@@ -110,6 +110,31 @@ void NodeTable::replace_record(const NodeRecord* old_record, NodeRecord* record)
   segment.slots[index] = hash << kTagShift | reinterpret_cast<std::uintptr_t>(record);
 }
 
+NodeRecord* NodeTable::find_superseded_record(const NodeKey& key, UndoPosition end) const {
+  if (superseded_records_.empty()) return nullptr;
+  const auto successor = superseded_records_.lower_bound({key, end});
+  if (successor == superseded_records_.begin()) return nullptr;
+  const auto& [identity, record] = *std::prev(successor);
+  return identity.first == key ? record : nullptr;
+}
+
+void NodeTable::supersede_record(NodeRecord* newest, NodeRecord* record) {
+  superseded_records_[{newest->key, newest->created_position}] = newest;
+  replace_record(newest, record);
+}
+
+bool NodeTable::erase_incarnation(const NodeRecord& record) {
+  if (superseded_records_.erase({record.key, record.created_position}) != 0) return false;
+  NodeRecord* older = find_superseded_record(record.key, kNever);
+  if (older == nullptr) {
+    erase_record(record.key);
+    return true;
+  }
+  superseded_records_.erase({older->key, older->created_position});
+  replace_record(&record, older);
+  return false;
+}
+
 void NodeTable::erase_record(const NodeKey& key) {
   const std::uint64_t hash = compute_hash(key);
   Segment& segment = get_segment(hash);

@@ -1,8 +1,9 @@
-// The newest incarnations of the nodes of one label, by key. Extendible hashing: the table grows by
+// The incarnations of the nodes of one label, by key. Extendible hashing: the table grows by
 // splitting one 2 KB segment, so it never pauses to rehash. The hash is keyed, and its order is the
 // same on every replica.
 #pragma once
 
+#include <absl/container/btree_map.h>
 #include <absl/functional/function_ref.h>
 
 #include <cstdint>
@@ -49,11 +50,27 @@ class NodeTable {
   // Prefetches the record without waiting for any record.
   void prefetch_record(const NodeKey& key) const;
 
+  // The newest incarnation of the node of `newest` that was created before `end`, or null.
+  NodeRecord* find_created_before(NodeRecord& newest, UndoPosition end) const {
+    return newest.created_position < end ? &newest : find_superseded_record(newest.key, end);
+  }
+  // The incarnation of the node of `newest` that exists after the changes that precede `end`.
+  const NodeRecord* find_incarnation(NodeRecord& newest, UndoPosition end) const {
+    const NodeRecord* record = find_created_before(newest, end);
+    return record != nullptr && record->get_deleted_position() >= end ? record : nullptr;
+  }
+  // The newest of the incarnations of `key` that find_record does not return and that were created
+  // before `end`, or null.
+  NodeRecord* find_superseded_record(const NodeKey& key, UndoPosition end) const;
+
+  // Makes `record` the successor of the incarnation `newest`.
+  void supersede_record(NodeRecord* newest, NodeRecord* record);
+  // Removes any incarnation. Returns true if it was the only one of its node.
+  bool erase_incarnation(const NodeRecord& record);
   // Adds a record whose key is not in the table.
   void insert_record(NodeRecord* record);
   // `record` has the key of `old_record`, which may have been freed.
   void replace_record(const NodeRecord* old_record, NodeRecord* record);
-  void erase_record(const NodeKey& key);
   // Applies Arena::compact_bytes to the segment of `key`, which is in the table.
   void compact_segment(const NodeKey& key);
 
@@ -101,12 +118,15 @@ class NodeTable {
   // Points all directory entries of the segment of `hash` to `segment`.
   void install_segment(std::uint64_t hash, Segment* segment);
   void split_segment(std::uint64_t hash);
+  void erase_record(const NodeKey& key);
 
   Arena* arena_;
   std::uint64_t seed_;
   std::vector<Segment*> directory_;  // Indexed by the leading `depth_` bits of the hash.
   std::uint32_t depth_ = 0;
   std::uint64_t size_ = 0;
+  // By key and created_position. A node may be deleted and created again at any rate.
+  absl::btree_map<std::pair<NodeKey, UndoPosition>, NodeRecord*> superseded_records_;
 };
 
 }  // namespace epochgraph::graph_internal

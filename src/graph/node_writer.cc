@@ -6,11 +6,15 @@ void NodeWriter::merge_properties(NodeRole role, NodeRecord*& record,
                                   std::span<const PropertyUpdate> updates) {
   properties_.clear();
   ByteWriter writer(properties_);
+  bool adds_external_text = false;
   const auto replace_value = [&](const Scalar& old_value) {
-    const PropertyUpdate& update = updates.front();
-    if (update.value != old_value)
-      record_change(role, *record, {update.property, old_value}, update.value);
-    if (!update.value.is_null()) write_property(writer, update);
+    PropertyUpdate stored{updates.front().property, old_value};
+    if (const Scalar& value = updates.front().value; value != old_value) {
+      record_change(role, *record, stored, value);
+      stored.value = {value.type, value.bits, store_text(value.text, store_.arena)};
+      adds_external_text |= is_external_text(value.text);
+    }
+    if (!stored.value.is_null()) write_property(writer, stored);
     updates = updates.subspan(1);
   };
   for (ByteReader reader(record->get_properties()); !reader.is_at_end();) {
@@ -23,25 +27,29 @@ void NodeWriter::merge_properties(NodeRole role, NodeRecord*& record,
     }
   }
   while (!updates.empty()) replace_value({});
-  const NodeRecord* old_record =
-      std::exchange(record, NodeRecord::set_properties(record, properties_, store_.arena));
+  const NodeRecord* old_record = std::exchange(
+      record, NodeRecord::set_properties(record, properties_, adds_external_text, store_.arena));
   store_.get_table(role, record->key.label).replace_record(old_record, record);
 }
 
 void NodeWriter::record_change(NodeRole role, NodeRecord& record, const PropertyUpdate& old,
                                const Scalar& value) {
-  // No completed epoch sees an incarnation that is newer than the applied epoch.
-  if (record.created_position < store_.epochs.back().end) {
-    undo_payload_.clear();
-    ByteWriter writer(undo_payload_);
-    write_property(writer, old);
-    record.undo_head = store_.log.append_record(record.undo_head, undo_payload_);
+  const UndoPosition applied_end = store_.epochs.back().end;
+  if (role == NodeRole::kRemote) {
+    store_.count_remote_value(record.key.label, old, value);
+  } else if (const auto index = store_.indexes.find({record.key.label, old.property});
+             index != store_.indexes.end()) {
+    const UndoPosition position = store_.log.advance_clock();
+    index->second.retire_value(old.value, record.key, position, applied_end);
+    index->second.add_value(value, record.key, position);
   }
-  if (role == NodeRole::kRemote) return store_.count_remote_value(record.key.label, old, value);
-  const auto index = store_.indexes.find({record.key.label, old.property});
-  if (index == store_.indexes.end()) return;
-  index->second.retire_value(old.value, record.key, store_.log.advance_clock());
-  index->second.add_value(value, record.key);
+  const bool is_retained = store_.node_history.save_old_value(store_.log, record, old, applied_end);
+  if (!is_external_text(old.value.text)) return;
+  if (is_retained) {
+    store_.retire_text(get_text_cell(old.value.text));
+  } else {
+    free_text_cell(get_text_cell(old.value.text), store_.arena);
+  }
 }
 
 void NodeWriter::delete_node(const NodeKey& key) {
@@ -58,7 +66,8 @@ void NodeWriter::delete_node(const NodeKey& key) {
     if (role != NodeRole::kOwned) continue;
     for (auto& [target, index] : store_.indexes) {
       if (target.first != key.label) continue;
-      index.retire_value(record->get_latest_property(target.second), key, position);
+      index.retire_value(record->get_latest_property(target.second), key, position,
+                         store_.epochs.back().end);
     }
   }
 }

@@ -20,12 +20,12 @@ class NodeWriter {
   void delete_node(const NodeKey& key);
 
  private:
+  // Ends the record's ownership of the string of `old`.
   void record_change(NodeRole role, NodeRecord& record, const PropertyUpdate& old,
                      const Scalar& value);
 
   Store& store_;
   std::string properties_;
-  std::string undo_payload_;
 };
 
 }  // namespace epochgraph::graph_internal

@@ -1,7 +1,6 @@
 #include "graph/partition.h"
 
 #include <algorithm>
-#include <limits>
 
 #include "graph/partition_components.h"
 
@@ -44,7 +43,7 @@ bool Partition::apply_step(WorkBudget budget) { return components_->applier.appl
 void Partition::apply_epoch(Epoch epoch, TimestampMs timestamp, CatalogPtr catalog,
                             std::string_view records) {
   begin_epoch(epoch, timestamp, std::move(catalog), records);
-  apply_step(std::numeric_limits<WorkBudget>::max());
+  apply_step(kUnlimitedWork);
 }
 
 Result<Snapshot> Partition::get_snapshot(Epoch epoch) const {
@@ -73,7 +72,7 @@ void Partition::advance_horizon(Epoch epoch) {
 
 bool Partition::has_maintenance_work() const {
   const Store& store = components_->store;
-  return store.log.has_expired_chunks() || components_->builder.has_work() ||
+  return store.has_expired_versions() || components_->builder.has_work() ||
          components_->sweeper.has_work() || components_->compactor.has_work() ||
          std::ranges::any_of(store.indexes, [&](const auto& entry) {
            return entry.second.has_expired_entries(store.epochs.front().end);
@@ -83,7 +82,7 @@ bool Partition::has_maintenance_work() const {
 void Partition::run_maintenance_step(WorkBudget budget) {
   Store& store = components_->store;
   budget = std::max<WorkBudget>(budget, 1);
-  store.log.free_expired_chunks(budget);
+  store.free_expired_versions(budget);
   for (auto& [target, index] : store.indexes)
     index.erase_expired_entries(store.epochs.front().end, budget);
   if (budget > 0 && components_->builder.has_work()) components_->builder.run_step(budget);
@@ -92,8 +91,8 @@ void Partition::run_maintenance_step(WorkBudget budget) {
 }
 
 void Partition::release_expired_versions() {
-  WorkBudget budget = std::numeric_limits<WorkBudget>::max();
-  components_->store.log.free_expired_chunks(budget);
+  WorkBudget budget = kUnlimitedWork;
+  components_->store.free_expired_versions(budget);
 }
 
 bool Partition::needs_region() const { return components_->store.arena.needs_region(); }
@@ -133,7 +132,9 @@ PartitionStatistics Partition::get_statistics() const {
       .applied_record_count = components_->applier.get_record_count(),
       .graph_bytes = store.arena.get_reserved_bytes(),
       .graph_used_bytes = store.arena.get_used_bytes(),
-      .version_bytes = store.log.get_reserved_bytes(),
+      .version_bytes = store.log.get_reserved_bytes() + store.node_history.index.estimate_bytes() +
+                       store.edge_undo_index.estimate_bytes() +
+                       store.retired_texts.size() * sizeof(RetiredText),
       .index_bytes = store.sketches.get_byte_count(),
   };
   for (const auto& [target, index] : store.indexes)

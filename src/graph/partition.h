@@ -60,7 +60,8 @@ class Partition {
   // this partition's result of slice_records and must stay valid until apply_step returns true.
   void begin_epoch(Epoch epoch, TimestampMs timestamp, CatalogPtr catalog,
                    std::string_view records);
-  // Returns true once the epoch is applied. A record costs about 50 units of `budget`.
+  // Returns true once the epoch is applied. A record costs about 50 units of `budget`, plus its
+  // bytes.
   bool apply_step(WorkBudget budget);
   // begin_epoch and all its steps.
   void apply_epoch(Epoch epoch, TimestampMs timestamp, CatalogPtr catalog,

@@ -24,6 +24,7 @@ struct LoggedEpoch {
   std::vector<std::string> slices;
   std::shared_ptr<const ReferenceGraph> graph;
   std::map<PartitionId, std::uint64_t> digests;
+  std::map<PartitionId, std::uint64_t> graph_hashes;
 };
 
 // A scan or checkpoint in progress, which pins its epoch.
@@ -48,6 +49,7 @@ struct Coverage {
   std::size_t node_row_count = 0;
   std::size_t declined_scan_count = 0;
   std::size_t restart_count = 0;
+  std::size_t compared_hash_count = 0;
 };
 
 template <typename Element>
@@ -71,7 +73,10 @@ std::uint64_t sum_replicated_bytes(const Partition& partition) {
 class ModelCheck {
  public:
   ModelCheck(std::uint64_t seed, Coverage& coverage)
-      : partition_count_(1 + seed % 3), workload_(seed, partition_count_), coverage_(coverage) {
+      : partition_count_(1 + seed % 3),
+        workload_(seed, partition_count_),
+        coverage_(coverage),
+        min_retained_epoch_count_(seed % 4 == 0 ? 60 : 0) {
     const auto catalog = std::make_shared<const Catalog>(workload_.get_catalog());
     log_.push_back({Epoch(), 0, catalog, {}, std::make_shared<ReferenceGraph>()});
     replicas_.resize(2 * partition_count_);
@@ -153,11 +158,45 @@ class ModelCheck {
     const std::uint64_t digest = partition.get_latest_snapshot().get_digest();
     check_equal(digest, next.digests.try_emplace(partition.get_id(), digest).first->second,
                 "digest", ++replica.applied_index);
+    if (const auto hasher = create_hasher(replica, replica.applied_index)) {
+      check_graph_hash(replica, replica.applied_index, finish_hash(std::move(*hasher)));
+    }
+  }
+
+  // Null for two epochs in three, and if the replica lacks a fragment, which a server's never does.
+  std::shared_ptr<GraphHasher> create_hasher(const Replica& replica, std::size_t index) const {
+    const Snapshot snapshot = *replica.partition->get_snapshot(log_[index].epoch);
+    const auto has_fragment = [&](const SplitNode& node) {
+      return snapshot.can_scan_edges(node.key);
+    };
+    if (index % 3 != 0 || !std::ranges::all_of(log_[index].catalog->split_nodes, has_fragment))
+      return nullptr;
+    return std::make_shared<GraphHasher>(snapshot,
+                                         GraphSample{index, index % 2 == 0 ? 100U : 1'000'000U});
+  }
+
+  void check_graph_hash(const Replica& replica, std::size_t index, std::uint64_t hash) {
+    const auto [first, is_first] =
+        log_[index].graph_hashes.try_emplace(replica.partition->get_id(), hash);
+    coverage_.compared_hash_count += is_first ? 0 : 1;
+    check_equal(hash, first->second, "graph hash", index);
+  }
+
+  void start_graph_hash(Replica& replica, std::size_t index) {
+    const auto hasher = create_hasher(replica, index);
+    if (hasher == nullptr) return;
+    replica.tasks.push_back({index, [this, &replica, index, hasher] {
+                               WorkBudget budget = choose_budget();
+                               if (!hasher->run_step(budget)) return false;
+                               check_graph_hash(replica, index, hasher->get_hash());
+                               return true;
+                             }});
   }
 
   void advance_horizon(Replica& replica) {
     std::size_t index =
-        replica.applied_index - std::min(replica.applied_index, workload_.choose_index(12));
+        replica.applied_index -
+        std::min(replica.applied_index, min_retained_epoch_count_ + workload_.choose_index(12));
     for (const Task& task : replica.tasks) index = std::min(index, task.log_index);
     replica.horizon_index = std::max(replica.horizon_index, index);
     replica.partition->advance_horizon(log_[index].epoch);
@@ -187,6 +226,7 @@ class ModelCheck {
     if (choice == 0) return start_checkpoint(replica, index);
     if (choice < 6) return start_node_scan(replica, index);
     if (choice < 10) return check_node(replica, index);
+    if (choice == 10) return start_graph_hash(replica, index);
     start_edge_scan(replica, index);
   }
 
@@ -371,6 +411,7 @@ class ModelCheck {
   const std::uint32_t partition_count_;
   RandomWorkload workload_;
   Coverage& coverage_;
+  const std::size_t min_retained_epoch_count_;  // With many, undo chains become indexed.
   std::deque<LoggedEpoch> log_;
   std::vector<Replica> replicas_;
   std::string failure_;
@@ -389,6 +430,7 @@ TEST(PartitionModelTest, ReadsEqualReferenceGraph) {
   EXPECT_GT(coverage.node_row_count, 10'000U);
   EXPECT_GT(coverage.declined_scan_count, 0U);
   EXPECT_GT(coverage.restart_count, 10U);
+  EXPECT_GT(coverage.compared_hash_count, 500U);
 }
 
 TEST(PartitionModelTest, DetectsSkippedReverseDelete) {

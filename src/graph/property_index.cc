@@ -42,18 +42,31 @@ std::pair<IndexKey, IndexKey> IndexKey::make_bounds(const ValueRange& range) {
   return {first, last};
 }
 
-void PropertyIndex::write_entry(const IndexKey& key, UndoPosition position) {
-  if (entries_.insert_or_assign(key, position).second) nodes_.add_key(key.node_low);
+std::pair<PropertyIndex::Entries::iterator, bool> PropertyIndex::ensure_entry(const IndexKey& key) {
+  const auto result = entries_.try_emplace(key);
+  if (result.second) nodes_.add_key(key.node_low);
+  return result;
 }
 
-void PropertyIndex::add_value(const Scalar& value, const NodeKey& node) {
-  if (!value.is_null()) write_entry(IndexKey::make_key(value, node), kNever);
+void PropertyIndex::erase_entry(Entries::iterator entry) {
+  nodes_.remove_key(entry->first.node_low);
+  entries_.erase(entry);
 }
 
-void PropertyIndex::retire_value(const Scalar& value, const NodeKey& node, UndoPosition position) {
+void PropertyIndex::add_value(const Scalar& value, const NodeKey& node, UndoPosition position) {
+  if (value.is_null()) return;
+  const auto [entry, is_new] = ensure_entry(IndexKey::make_key(value, node));
+  entry->second = {.position = is_new ? position : kBeforeAll};
+}
+
+void PropertyIndex::retire_value(const Scalar& value, const NodeKey& node, UndoPosition position,
+                                 UndoPosition applied_end) {
   if (value.is_null()) return;
   const IndexKey key = IndexKey::make_key(value, node);
-  write_entry(key, position);
+  const auto entry = ensure_entry(key).first;
+  if (entry->second.is_retired == 0 && entry->second.position >= applied_end)
+    return erase_entry(entry);
+  entry->second = {.position = position, .is_retired = 1};
   retired_.emplace_back(key, position);
 }
 
@@ -94,11 +107,12 @@ std::size_t PropertyIndex::estimate_bytes() const {
 }
 
 void PropertyIndex::erase_expired_entries(UndoPosition horizon, WorkBudget& budget) {
-  for (; budget > 0 && has_expired_entries(horizon); budget -= 50) {
+  while (budget > 0 && has_expired_entries(horizon)) {
+    charge_work(budget, 50);
     const auto found = entries_.find(retired_.front().first);
-    if (found != entries_.end() && found->second == retired_.front().second) {
-      nodes_.remove_key(found->first.node_low);
-      entries_.erase(found);
+    if (found != entries_.end() && found->second.is_retired != 0 &&
+        found->second.position == retired_.front().second) {
+      erase_entry(found);
     }
     retired_.pop_front();
   }

@@ -29,11 +29,11 @@ struct IndexKey {
 
 class PropertyIndex {
  public:
-  // Maps to the position at which the value was replaced, or to kNever.
-  using Entries = absl::btree_map<IndexKey, UndoPosition>;
-
-  void add_value(const Scalar& value, const NodeKey& node);
-  void retire_value(const Scalar& value, const NodeKey& node, UndoPosition position);
+  // `position` is that of the update, or kBeforeAll for a value that the node already had.
+  void add_value(const Scalar& value, const NodeKey& node, UndoPosition position = kBeforeAll);
+  // Erases the entry at once if it was added after `applied_end`, the end of the applied epoch.
+  void retire_value(const Scalar& value, const NodeKey& node, UndoPosition position,
+                    UndoPosition applied_end);
 
   // Fills `keys` with the next keys after `last_key` that a value in `range` can have. Returns
   // their number, which is less than keys.size() only at the end.
@@ -55,7 +55,16 @@ class PropertyIndex {
   UndoPosition ready_position = kNever;
 
  private:
-  void write_entry(const IndexKey& key, UndoPosition position);
+  struct Lifetime {
+    // If `is_retired`, where the value was replaced. Otherwise no earlier position has the value.
+    UndoPosition position : 63 = kBeforeAll;
+    std::uint64_t is_retired : 1 = 0;
+  };
+  using Entries = absl::btree_map<IndexKey, Lifetime>;
+
+  // Returns the entry, and true if it is new.
+  std::pair<Entries::iterator, bool> ensure_entry(const IndexKey& key);
+  void erase_entry(Entries::iterator entry);
 
   Entries entries_;
   NodeFilter nodes_;  // Of `entries_`.

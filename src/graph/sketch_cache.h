@@ -65,9 +65,9 @@ struct BranchSketch {
     if ((valid_children >> index & 1) == 0) [[unlikely]] {
       blocks[index].build_codes(block, column);
       valid_children |= std::uint32_t{1} << index;
-      budget -= kBuildCost;
+      charge_work(budget, kBuildCost);
     }
-    --budget;
+    charge_work(budget, 1);
     return blocks[index];
   }
 

@@ -45,7 +45,7 @@ bool is_table_scan_faster(const NodeTable& table, const PropertyIndex& index,
   std::vector<NodeTable::Entry> sample;
   NodeTable::Position position;
   table.read_segment(position, sample);
-  budget -= kNodeCost * std::ssize(sample);
+  charge_work(budget, kNodeCost * std::ssize(sample));
   const auto match_count = std::ranges::count_if(sample, [&](const NodeTable::Entry& entry) {
     return is_in_range(entry.record->get_latest_property(filter.property), filter.range);
   });
@@ -64,7 +64,7 @@ Scalar NodeView::get_id() const {
 }
 
 Scalar NodeView::get_property(PropertyId property) const {
-  return record_->get_property(property, store_->log, state_->end);
+  return store_->get_property(*record_, property, *state_);
 }
 
 NodeKey EdgeView::get_neighbor() const { return row_.get_key().get_neighbor(row_.neighbor_label); }
@@ -82,7 +82,8 @@ Scalar EdgeView::get_property(PropertyId property) const {
 Epoch Snapshot::get_epoch() const { return state_->epoch; }
 TimestampMs Snapshot::get_timestamp() const { return state_->timestamp; }
 const CatalogPtr& Snapshot::get_catalog() const { return state_->catalog; }
-std::uint64_t Snapshot::get_digest() const { return state_->digest; }
+std::uint64_t Snapshot::get_digest() const { return state_->digest.value; }
+std::uint32_t Snapshot::get_digest_version() const { return state_->digest.version; }
 
 NodeView Snapshot::find_node(const NodeKey& key) const {
   return {store_, state_, store_->find_node(NodeRole::kOwned, key, *state_)};
@@ -95,7 +96,7 @@ Scalar Snapshot::get_replicated_property(const NodeKey& key, PropertyId property
   if (index != nullptr && !index->may_contain_node(key) && !may_be_remote) return {};
   const NodeRole role = store_->is_owner(key) ? NodeRole::kOwned : NodeRole::kRemote;
   const NodeRecord* record = store_->find_node(role, key, *state_);
-  return record != nullptr ? record->get_property(property, store_->log, state_->end) : Scalar{};
+  return record != nullptr ? store_->get_property(*record, property, *state_) : Scalar{};
 }
 
 void Snapshot::scan_nodes(LabelId label, ScanCursor& cursor, WorkBudget& budget,
@@ -104,10 +105,10 @@ void Snapshot::scan_nodes(LabelId label, ScanCursor& cursor, WorkBudget& budget,
   const NodeTable& table = store_->get_table(NodeRole::kOwned, label);
   std::vector<NodeTable::Entry> entries;
   std::optional<SegmentFilter> filter;
-  if (prefilter != nullptr) filter.emplace(*store_, *state_, *prefilter);
+  if (prefilter != nullptr) filter.emplace(*store_, *state_, table, *prefilter);
   if (prefilter != nullptr && !prefilter->lists.empty()) prefetched_list = nullptr;
   const auto select_records = [&](std::span<NodeRecord*> records) {
-    budget -= kScannedNodeCost * std::ssize(records) + 1;
+    charge_work(budget, kScannedNodeCost * std::ssize(records) + 1);
     return filter ? filter->select_records(records) : records.size();
   };
   while (!cursor.is_done()) {
@@ -122,7 +123,7 @@ void Snapshot::scan_nodes(LabelId label, ScanCursor& cursor, WorkBudget& budget,
           prefetch_bytes(list->tree.get_address(), kListPrefetchBytes);
         }
       }
-      const NodeRecord* record = entry.record->find_incarnation(state_->end);
+      const NodeRecord* record = table.find_incarnation(*entry.record, state_->end);
       if (record == nullptr || visitor(NodeView(store_, state_, record))) continue;
       cursor.position = {entry.position.hash, entry.position.key_high + 1};
       return;
@@ -164,9 +165,9 @@ void Snapshot::scan_index(LabelId label, const PropertyFilter& filter, ScanCurso
     for (const IndexKey& key : keys) table.prefetch_record(get_node_key(key));
     for (const IndexKey& key : keys) {
       cursor = {ScanCursor::State::kInIndex, std::bit_cast<CursorWords>(key)};
-      budget -= 2 * kNodeCost;
       const NodeView node = find_node(get_node_key(key));
       const Scalar value = node ? node.get_property(filter.property) : Scalar{};
+      charge_work(budget, 2 * kNodeCost + compute_byte_cost(value.text.size()));
       const bool is_match =
           is_in_range(value, filter.range) && IndexKey::make_key(value, node.get_key()) == key;
       if ((is_match && !visitor(node)) || budget <= 0) return;
@@ -187,7 +188,7 @@ bool Snapshot::can_scan_edges(const NodeKey& key) const {
 void Snapshot::scan_edges(const EdgeScan& scan, ScanCursor& cursor, WorkBudget& budget,
                           EdgeVisitor visitor) const {
   if (cursor.is_done()) return;
-  budget -= kNodeCost;
+  charge_work(budget, kNodeCost);
   const NodeRole role = get_edge_role(*store_, scan.node);
   const NodeRecord* record = nullptr;
   if (role == NodeRole::kOwned || state_->catalog->is_split(scan.node)) {

@@ -82,9 +82,11 @@ class Snapshot {
   Epoch get_epoch() const;
   TimestampMs get_timestamp() const;
   const CatalogPtr& get_catalog() const;
-  // A hash of the effects of all records up to this epoch. Equal on all replicas of a partition,
-  // whatever their maintenance and checkpoints did.
+  // A hash of the effects of the records of up to a minute before this epoch. Equal on all replicas
+  // of a partition that have the same version, whatever their maintenance and checkpoints did.
   std::uint64_t get_digest() const;
+  // 0 if the digest is not comparable, because it continues one of another version.
+  std::uint32_t get_digest_version() const;
 
   // Finds a node that this partition owns.
   NodeView find_node(const NodeKey& key) const;
@@ -128,6 +130,8 @@ class Snapshot {
   static void prefetch_keys(std::span<const PrefetchKey> keys);
 
  private:
+  friend class GraphHasher;
+
   const graph_internal::Store* store_;
   const graph_internal::EpochState* state_;
 };

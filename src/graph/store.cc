@@ -3,6 +3,13 @@
 #include <algorithm>
 
 namespace epochgraph::graph_internal {
+namespace {
+
+bool has_expired_text(const Store& store) {
+  return !store.retired_texts.empty() && store.retired_texts.front().end <= store.log.get_start();
+}
+
+}  // namespace
 
 Store::Store(PartitionId partition_id, const EpochState& first_epoch)
     : id(partition_id), epochs{first_epoch} {
@@ -41,6 +48,25 @@ void Store::adopt_catalog(CatalogPtr next) {
   });
 }
 
+void Store::visit_properties(NodeRole role, const NodeRecord& record, const EpochState& state,
+                             WorkBudget& budget,
+                             absl::FunctionRef<void(const PropertyUpdate&)> visitor) const {
+  if (role == NodeRole::kOwned && record.undo.head < state.end) {
+    for (ByteReader reader(record.get_properties()); !reader.is_at_end(); charge_work(budget, 1)) {
+      visitor(read_property(reader));
+    }
+    return;
+  }
+  const LabelId label = record.key.label;
+  const std::size_t count = state.catalog->schema.get_label(label).properties.size();
+  for (PropertyId property; property.value < count; ++property) {
+    charge_work(budget, 3);
+    if (role == NodeRole::kRemote && !state.catalog->is_replicated(label, property)) continue;
+    const Scalar value = get_property(record, property, state);
+    if (!value.is_null()) visitor({property, value});
+  }
+}
+
 std::uint64_t Store::count_nodes(std::span<const NodeRole> roles) const {
   std::uint64_t count = 0;
   for (const NodeRole role : roles) {
@@ -52,13 +78,13 @@ std::uint64_t Store::count_nodes(std::span<const NodeRole> roles) const {
 NodeRecord* Store::create_node(NodeRole role, const NodeKey& key, std::string_view id_text) {
   NodeTable& table = get_table(role, key.label);
   NodeRecord* older = table.find_record(key);
-  NodeRecord* record = NodeRecord::create_record(key, id_text, older, arena);
+  NodeRecord* record = NodeRecord::create_record(key, id_text, arena);
   record->created_position = log.advance_clock();
   if (older == nullptr) {
     table.insert_record(record);
     if (role == NodeRole::kRemote) remote_nodes.add_key(key.low);
   } else {
-    table.replace_record(older, record);
+    table.supersede_record(older, record);
   }
   return record;
 }
@@ -89,6 +115,24 @@ void Store::count_remote_value(LabelId label, const PropertyUpdate& old, const S
   remote_value_bytes[{label, old.property}] += estimate_bytes(value) - estimate_bytes(old.value);
 }
 
+bool Store::has_expired_versions() const {
+  return log.has_expired_chunks() || has_expired_text(*this) ||
+         node_history.index.has_expired_entries(log.get_start()) ||
+         edge_undo_index.has_expired_entries(log.get_start());
+}
+
+void Store::free_expired_versions(WorkBudget& budget) {
+  log.free_expired_chunks(budget);
+  node_history.index.erase_expired_entries(log.get_start(), budget);
+  edge_undo_index.erase_expired_entries(log.get_start(), budget);
+  for (; budget > 0 && has_expired_text(*this); retired_texts.pop_front()) {
+    const Cell cell = Cell::make_value(retired_texts.front().cell_value);
+    // Returning pages to the system takes about a quarter of the time of a copy.
+    charge_work(budget, 10 + compute_byte_cost(get_cell_text(cell.value).size() / 4));
+    free_text_cell(cell, arena);
+  }
+}
+
 void Store::request_sweep() {
   last_sweep_request = log.advance_clock();
   first_sweep_request = std::min(first_sweep_request, last_sweep_request);
@@ -108,11 +152,17 @@ const NodeWalker::Item* NodeWalker::peek_item(WorkBudget& budget) {
       label_ = LabelId();
       continue;
     }
-    if (!store_->get_table(roles_.front(), label_).read_segment(position_, entries_)) ++label_;
-    for (auto entry = entries_.rbegin(); entry != entries_.rend(); ++entry) {
-      items_.push_back({roles_.front(), entry->record->key});
+    const bool has_more =
+        store_->get_table(roles_.front(), label_).read_segment(position_, entries_);
+    if (!has_more || position_.hash > range_.last) {
+      ++label_;
+      position_ = {range_.first};
     }
-    budget -= 5 * std::ssize(items_);
+    for (auto entry = entries_.rbegin(); entry != entries_.rend(); ++entry) {
+      if (entry->position.hash <= range_.last)
+        items_.push_back({roles_.front(), entry->record->key});
+    }
+    charge_work(budget, 5 * std::ssize(entries_));
   }
   if (items_.empty()) return nullptr;
   // Every walker reads the lists, whose first cache lines are fetched a few nodes ahead.

@@ -1,6 +1,8 @@
 // The state of one partition, shared by the readers and writers in this module.
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <array>
 #include <cstdint>
 #include <deque>
@@ -11,10 +13,13 @@
 #include <vector>
 
 #include "graph/arena.h"
+#include "graph/edge_history.h"
 #include "graph/edge_id_history.h"
 #include "graph/edge_row.h"
+#include "graph/node_history.h"
 #include "graph/node_table.h"
 #include "graph/property_index.h"
+#include "graph/record_digest.h"
 #include "graph/sketch_cache.h"
 #include "graph/tombstone_set.h"
 #include "graph/undo_log.h"
@@ -26,7 +31,7 @@ struct EpochState {
   Epoch epoch;
   TimestampMs timestamp = 0;
   CatalogPtr catalog;
-  std::uint64_t digest = 0;
+  RecordDigest digest;
   UndoPosition end = kBeforeAll;  // The epoch consists of the changes that precede this position.
 };
 
@@ -37,6 +42,11 @@ enum class NodeRole : std::uint8_t {
   kFragment,  // The edges between another partition's split node and nodes that are owned here.
 };
 inline constexpr std::array kNodeRoles{NodeRole::kOwned, NodeRole::kRemote, NodeRole::kFragment};
+
+struct RetiredText {
+  UndoPosition end;  // Only undo records before this position refer to the string.
+  std::int64_t cell_value;
+};
 
 struct Store {
   Store(PartitionId partition_id, const EpochState& first_epoch);
@@ -57,9 +67,18 @@ struct Store {
     return record != nullptr && !record->is_deleted() ? record : nullptr;
   }
   const NodeRecord* find_node(NodeRole role, const NodeKey& key, const EpochState& state) const {
-    const NodeRecord* record = get_table(role, key.label).find_record(key);
-    return record != nullptr ? record->find_incarnation(state.end) : nullptr;
+    const NodeTable& table = get_table(role, key.label);
+    NodeRecord* newest = table.find_record(key);
+    return newest != nullptr ? table.find_incarnation(*newest, state.end) : nullptr;
   }
+  Scalar get_property(const NodeRecord& record, PropertyId property,
+                      const EpochState& state) const {
+    return node_history.get_property(log, record, property, state.end);
+  }
+  // Visits the non-null properties that a read of `record` at the epoch can see, in their order.
+  void visit_properties(NodeRole role, const NodeRecord& record, const EpochState& state,
+                        WorkBudget& budget,
+                        absl::FunctionRef<void(const PropertyUpdate&)> visitor) const;
   // Includes deleted nodes that await their purge.
   std::uint64_t count_nodes(std::span<const NodeRole> roles) const;
   // Starts an incarnation of a node that is not live.
@@ -84,6 +103,11 @@ struct Store {
   void record_edge_id(EdgeTypeId edge_type, std::int64_t id) {
     edge_ids[edge_type.value].record_id(id, epochs.back().end, log);
   }
+  // Frees a text cell once the horizon has passed all undo records that may refer to it.
+  void retire_text(const Cell& cell) { retired_texts.push_back({log.get_end(), cell.value}); }
+  // Versions are undo records, their index entries, and retired strings.
+  bool has_expired_versions() const;
+  void free_expired_versions(WorkBudget& budget);
   // Notes a change that may leave garbage once the horizon has passed it.
   void request_sweep();
   // Records the smallest non-null TTL cell of some rows.
@@ -92,6 +116,9 @@ struct Store {
   const PartitionId id;
   Arena arena;
   UndoLog log;
+  NodeHistory node_history;
+  EdgeUndoIndex edge_undo_index;
+  std::deque<RetiredText> retired_texts;
   std::deque<EpochState> epochs;        // From the horizon to the applied epoch.
   CatalogPtr catalog;                   // Of the epoch that is being applied, if there is one.
   std::vector<RowLayout> layouts;       // Indexed by EdgeTypeId.
@@ -111,6 +138,12 @@ struct Store {
   TimestampMs earliest_expiry = kMaxCell;  // A lower bound over all rows.
 };
 
+// An inclusive interval of NodeTable::Position::hash.
+struct NodeHashRange {
+  std::uint64_t first = 0;
+  std::uint64_t last = ~std::uint64_t{0};
+};
+
 // Enumerates node keys across updates. It yields every key that stays in its table throughout.
 class NodeWalker {
  public:
@@ -120,7 +153,8 @@ class NodeWalker {
   };
 
   // Walks the tables of `roles`, which outlives the walker.
-  NodeWalker(const Store& store, std::span<const NodeRole> roles) : store_(&store), roles_(roles) {}
+  NodeWalker(const Store& store, std::span<const NodeRole> roles, NodeHashRange range = {})
+      : store_(&store), roles_(roles), range_(range), position_{range.first} {}
 
   // Null at the end. The same item is returned until pop_item.
   const Item* peek_item(WorkBudget& budget);
@@ -129,6 +163,7 @@ class NodeWalker {
  private:
   const Store* store_;
   std::span<const NodeRole> roles_;
+  NodeHashRange range_;
   LabelId label_;
   NodeTable::Position position_;
   std::vector<NodeTable::Entry> entries_;

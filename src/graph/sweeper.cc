@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/defect.h"
+
 namespace epochgraph::graph_internal {
 
 namespace {
@@ -53,7 +55,7 @@ void Sweeper::run_step(WorkBudget& budget) {
     } else if (sweep_node(item->role, item->key, budget)) {
       walker_->pop_item();
       finished_work_ += kRowsPerNode;
-      incarnation_ = kNever;
+      incarnation_ = unswept_end_ = kNever;
     }
   }
   if (!is_releasing_slabs_) return;
@@ -80,33 +82,26 @@ std::size_t Sweeper::get_reserve_bytes() const {
 }
 
 bool Sweeper::sweep_node(NodeRole role, const NodeKey& key, WorkBudget& budget) {
-  budget -= 5;
   NodeTable& table = store_.get_table(role, key.label);
   if (store_.arena.is_evacuating()) table.compact_segment(key);
-  NodeRecord* newer = nullptr;
-  for (NodeRecord* record = table.find_record(key); record != nullptr;) {
-    if (record->created_position < incarnation_) {
-      incarnation_ = record->created_position;
+  NodeRecord* newest = table.find_record(key);
+  for (NodeRecord* record = table.find_created_before(*newest, unswept_end_); record != nullptr;) {
+    charge_work(budget, 5);
+    if (std::exchange(incarnation_, record->created_position) != record->created_position) {
+      unswept_end_ = incarnation_ + 1;
       is_incarnation_expired_ = is_expired(*record);
       position_ = {};
     }
-    const bool is_current = record->created_position == incarnation_;
-    if (is_current && !sweep_lists(*record, budget)) return false;
-    NodeRecord* older = record->get_older();
-    if (is_current && is_incarnation_expired_) {
-      if (newer != nullptr) {
-        newer->replace_older(older);
-      } else if (older != nullptr) {
-        table.replace_record(record, older);
-      } else {
-        table.erase_record(key);
-        if (role == NodeRole::kRemote) store_.remote_nodes.remove_key(key.low);
-      }
+    if (!sweep_lists(*record, budget)) return false;
+    unswept_end_ = incarnation_;
+    NodeRecord* older = table.find_superseded_record(key, unswept_end_);
+    if (is_incarnation_expired_) {
+      const bool is_erased = table.erase_incarnation(*record);
+      if (is_erased && role == NodeRole::kRemote) store_.remote_nodes.remove_key(key.low);
       NodeRecord::free_record(record, store_.arena);
-    } else {
-      newer = record;
     }
     record = older;
+    if (record != nullptr && budget <= 0) return false;
   }
   if (NodeRecord* record = store_.find_live_node(role, key)) {
     if (role == NodeRole::kRemote) purge_demoted_properties(record);
@@ -130,13 +125,16 @@ void Sweeper::sweep_block(const NodeRecord& record, AdjacencyList& list, WorkBud
   EdgeTreeEditor editor(list.tree, position_.key, store_.arena, store_.log);
   position_.advance_to(editor.get_end_key());
   finished_work_ += editor.get_block()->get_row_count();
-  budget -= 15 + static_cast<WorkBudget>(editor.get_block()->get_row_count()) / 3;
+  charge_work(budget, 15 + static_cast<WorkBudget>(editor.get_block()->get_row_count()) / 3);
   if (is_incarnation_expired_) {
     edge_writer_.erase_rows(list, editor,
                             RowSelection(0, editor.get_block()->get_row_count()).get_indexes());
     return editor.remove_block();
   }
   purge_rows(record, list, editor);
+  if (is_defect_injected(Defect::kSweepLiveEdge) && editor.get_block()->get_row_count() > 0) {
+    edge_writer_.erase_rows(list, editor, RowSelection(0, 1).get_indexes());
+  }
   EdgeBlock* block = editor.get_block();
   if (block->get_row_count() == 0 && block->undo.head < store_.log.get_start()) {
     return editor.remove_block();
@@ -177,8 +175,7 @@ void Sweeper::purge_rows(const NodeRecord& record, AdjacencyList& list, EdgeTree
     if (death != kNever && death >= horizon.end) {
       EdgeRow row(layout.get_column_count());
       block.decode_row(index, row);
-      block.undo =
-          edge_writer_.append_undo(block.undo, list_id.key.edge_type, get_row_key(row), row, death);
+      block.undo = edge_writer_.append_undo(block.undo, list_id, get_row_key(row), row, death);
       store_.request_sweep();
     }
     return death != kNever;
@@ -195,7 +192,7 @@ EdgeBlock* Sweeper::purge_insert_epochs(EdgeBlock* block, WorkBudget& budget) {
   const std::size_t row_count = block->get_row_count();
   const CellRange visible = make_insert_filter(store_.epochs.front().epoch).range;
   if (row_count == 0 || block->compute_range(kInsertEpochColumn).max > visible.max) return block;
-  budget -= 15 + static_cast<WorkBudget>(row_count * block->get_column_count()) / 4;
+  charge_work(budget, 15 + static_cast<WorkBudget>(row_count * block->get_column_count()) / 4);
   scratch_rows_.reset_rows(block->get_column_count());
   block->append_rows_to(scratch_rows_);
   scratch_rows_.get_column(kInsertEpochColumn).null_flags.fill(true);

@@ -52,7 +52,9 @@ class Sweeper {
   TimestampMs planned_duration_ms_ = 0;
   std::uint64_t planned_work_ = 0;
   std::uint64_t finished_work_ = 0;  // In rows.
-  // Within the current node: the created_position of the incarnation, and the next block.
+  // Within the current node: the incarnations that were created before `unswept_end_` remain.
+  UndoPosition unswept_end_ = kNever;
+  // The created_position of the incarnation that is being swept, and its next block.
   UndoPosition incarnation_ = kNever;
   bool is_incarnation_expired_ = false;
   ListPosition position_;

@@ -12,6 +12,7 @@
 #include <vector>
 
 #include "graph/checkpoint.h"
+#include "graph/graph_hasher.h"
 #include "graph/partition.h"
 #include "model/record.h"
 #include "model/schema_json.h"
@@ -40,6 +41,12 @@ inline Result<std::unique_ptr<Partition>> load_checkpoint(const std::vector<std:
   CheckpointLoader loader;
   for (const std::string& chunk : chunks) RETURN_IF_ERROR(loader.load_chunk(chunk));
   return loader.finish_loading();
+}
+
+inline std::uint64_t finish_hash(GraphHasher&& hasher) {
+  WorkBudget budget = kUnlimitedWork;
+  hasher.run_step(budget);
+  return hasher.get_hash();
 }
 
 inline std::string format_scalar(const Scalar& value) {

@@ -93,6 +93,11 @@ class RandomWorkload {
         return Scalar::make_timestamp(timestamp_ + 10 * small - 20);
       default:
         if (choose_one_in(3000)) return make_text(std::string(300'000, 'x'));
+        // Around kMaxUndoTextBytes and kMaxCopiedTextBytes.
+        if (choose_one_in(4)) {
+          return make_text(std::string(choose_from<std::size_t>({16, 17, 256, 257}),
+                                       static_cast<char>('a' + choose_index(3))));
+        }
         return make_text(choose_from<std::string>(
             {"", "a", "b\xff", "long prefix 1", "long prefix 2", std::string("a\0", 2)}));
     }
@@ -144,7 +149,7 @@ class RandomWorkload {
   Scalar make_id(ScalarType type, std::size_t number) {
     if (type == ScalarType::kNull) return {};
     if (type == ScalarType::kString)
-      return make_text(number == 1 ? "" : fmt::format("id-{}", number));
+      return make_text(number == 1 ? "" : fmt::format("id-{:0{}}", number, number == 2 ? 300 : 1));
     if (number == 1 || number == 2)
       return Scalar::make_int(number == 1 ? Limits::max() : Limits::min());
     return Scalar::make_int(static_cast<std::int64_t>(number));

@@ -4,29 +4,19 @@
 #include <cstring>
 #include <utility>
 
-#include "base/bytes.h"
 #include "base/check.h"
-#include "graph/arena.h"
 
 namespace epochgraph::graph_internal {
 
-UndoLog::~UndoLog() {
-  for (char* chunk : chunks_) unmap_memory(chunk, kChunkBytes);
-  if (spare_chunk_ != nullptr) unmap_memory(spare_chunk_, kChunkBytes);
-}
-
 UndoPosition UndoLog::allocate_bytes(std::size_t size) {
   const UndoPosition mapped_end = (first_chunk_index_ + chunks_.size()) * kChunkBytes;
-  // A ByteReader of a payload may load a whole varint's bytes, whatever its real length.
-  const std::size_t readable_size = size + kMaxVarintBytes;
-  if (end_ + readable_size > mapped_end) {
+  if (end_ + size > mapped_end) {
+    GRAPH_CHECK(size <= kChunkBytes && mapped_end >> kUndoPositionBits == 0,
+                "undo record of {} bytes at position {}", size, mapped_end);
     end_ = mapped_end;
-    const std::size_t chunk_count = (readable_size + kChunkBytes - 1) / kChunkBytes;
-    char* address = chunk_count == 1 ? std::exchange(spare_chunk_, nullptr) : nullptr;
-    if (address == nullptr) address = map_memory(chunk_count * kChunkBytes);
-    for (std::size_t index = 0; index < chunk_count; ++index) {
-      chunks_.push_back(address + index * kChunkBytes);
-    }
+    chunks_.push_back(spare_chunk_ != nullptr
+                          ? std::move(spare_chunk_)
+                          : std::move(allocate_pages(1, kChunkBytes, kPageBytes)[0]));
   }
   return std::exchange(end_, end_ + size);
 }
@@ -57,10 +47,9 @@ void UndoLog::advance_start(UndoPosition position) { start_ = std::max(start_, p
 void UndoLog::free_expired_chunks(WorkBudget& budget) {
   for (; budget > 0 && has_expired_chunks(); ++first_chunk_index_) {
     if (spare_chunk_ == nullptr) {
-      spare_chunk_ = chunks_.front();
+      spare_chunk_ = std::move(chunks_.front());
     } else {
-      unmap_memory(chunks_.front(), kChunkBytes);
-      budget -= 2000;
+      charge_work(budget, 2000);
     }
     chunks_.pop_front();
   }

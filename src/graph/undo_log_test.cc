@@ -3,19 +3,22 @@
 #include <gtest/gtest.h>
 
 #include <string>
-
-#include "base/bytes.h"
+#include <vector>
 
 namespace epochgraph::graph_internal {
 namespace {
 
-// The view of a payload is longer than its mapping, so a ByteReader's bounds do not protect it.
-TEST(UndoLogTest, EveryPayloadIsFollowedByTheBytesOfOneVarint) {
+TEST(UndoLogTest, PayloadViewEndsWithinItsChunk) {
   UndoLog log;
-  const UndoPosition start = log.get_start();
-  for (std::size_t index = 0; index < 500'000; ++index) {
-    log.append_record(kBeforeAll, std::string(1 + index % 7, 'x'));
-    ASSERT_LE(log.get_end() + kMaxVarintBytes, start + log.get_reserved_bytes());
+  std::vector<UndoPosition> positions;
+  const auto make_payload = [](std::size_t index) { return std::string(1 + index % 7, 'x'); };
+  while (log.get_reserved_bytes() < 4 * UndoLog::kChunkBytes) {
+    positions.push_back(log.append_record(kBeforeAll, make_payload(positions.size())));
+  }
+  for (std::size_t index = 0; index < positions.size(); ++index) {
+    const std::string_view view = log.get_payload(positions[index]);
+    ASSERT_TRUE(view.starts_with(make_payload(index)));
+    ASSERT_LT(positions[index] % UndoLog::kChunkBytes + view.size(), UndoLog::kChunkBytes);
   }
 }
 

@@ -1,5 +1,7 @@
 #include "sequencer/digest_comparer.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 #include <optional>
 
@@ -13,7 +15,7 @@ constexpr std::size_t kRetainedEpochCount = 16;
 std::vector<DivergedReplica> DigestComparer::record_digest(ServerId server,
                                                            const ReplicaDigest& digest,
                                                            const PartitionPlacement& placement) {
-  std::map<Epoch, ServerDigests>& epochs = partitions_[digest.partition];
+  std::map<Epoch, ServerDigests>& epochs = series_[{digest.partition, digest.kind, digest.version}];
   ServerDigests& digests = epochs[digest.epoch];
   digests[server] = digest.digest;
 
@@ -29,7 +31,10 @@ std::vector<DivergedReplica> DigestComparer::record_digest(ServerId server,
     }
   }
   std::vector<DivergedReplica> diverged;
-  if (majority_digest || reported_count == placement.replicas.size()) {
+  if (!majority_digest && reported_count == placement.replicas.size()) {
+    spdlog::error("the replicas of partition {} have diverged at epoch {}, and no majority agrees",
+                  digest.partition, digest.epoch);
+  } else if (majority_digest) {
     for (const auto& [reporter, value] : digests) {
       if (value != majority_digest) {
         diverged.push_back({reporter, {digest.partition, digest.epoch, value}});

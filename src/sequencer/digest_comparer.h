@@ -2,7 +2,7 @@
 #pragma once
 
 #include <map>
-#include <utility>
+#include <tuple>
 #include <vector>
 
 #include "rpc/log_messages.h"
@@ -16,14 +16,15 @@ struct DivergedReplica {
 
 class DigestComparer {
  public:
-  // Returns the servers that contradict a majority of `placement.replicas`, or all replicas once
-  // they have all reported and no majority agrees.
+  // Returns the servers that contradict a majority of `placement.replicas`. Only digests of the
+  // same kind and version are compared. Without a majority, it logs an error and returns none.
   std::vector<DivergedReplica> record_digest(ServerId server, const ReplicaDigest& digest,
                                              const PartitionPlacement& placement);
 
  private:
   using ServerDigests = std::map<ServerId, std::uint64_t>;
-  std::map<PartitionId, std::map<Epoch, ServerDigests>> partitions_;
+  using Series = std::tuple<PartitionId, DigestKind, std::uint32_t>;
+  std::map<Series, std::map<Epoch, ServerDigests>> series_;
 };
 
 }  // namespace epochgraph

@@ -4,6 +4,8 @@
 #include <fmt/format.h>
 
 #include "base/codec.h"
+#include "format/convert_fields.h"
+#include "format/storage_files.h"
 
 namespace epochgraph::storage {
 namespace {
@@ -54,7 +56,8 @@ Status CheckpointFileWriter::append_batch(std::string_view batch) {
         ChunkFileWriter::create_file(file_system_, directory_ + "/" + name_, kCheckpointFormat);
     RETURN_IF_ERROR(file);
     file_ = *std::move(file);
-    RETURN_IF_ERROR(file_->append_chunk(encode_to_string(header_)));
+    RETURN_IF_ERROR(file_->append_chunk(
+        encode_to_string(format::convert_fields<format::StoredCheckpointHeader>(header_))));
   }
   return file_->append_chunk(batch);
 }
@@ -76,9 +79,9 @@ Status CheckpointFileReader::read_header() {
   file_ = *std::move(file);
   const Result<std::optional<std::string>> chunk = file_->read_chunk();
   RETURN_IF_ERROR(chunk);
-  const Result<CheckpointHeader> header = decode_from_string<CheckpointHeader>(chunk->value_or(""));
+  const auto header = decode_from_string<format::StoredCheckpointHeader>(chunk->value_or(""));
   RETURN_IF_ERROR(header);
-  header_ = *header;
+  header_ = format::convert_fields<CheckpointHeader>(*header);
   return {};
 }
 

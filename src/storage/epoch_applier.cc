@@ -69,7 +69,7 @@ bool EpochApplier::apply_to_replica(const PendingEpoch& pending, Replica& replic
   const DeliveredEpoch& epoch = pending.record.epoch;
   const std::string_view records = pending.record.find_slice(replica.get_id());
   if (!has_begun_epoch_) {
-    budget -= kEpochCost;
+    charge_work(budget, kEpochCost);
     if (replica.is_dropped() || !pending.record.is_next_epoch_of(replica)) return true;
     if (new_catalog_ && replica.lacks_fragment(*new_catalog_)) {
       replica.get_partition().run_maintenance_step(kSliceBudget);
@@ -80,10 +80,10 @@ bool EpochApplier::apply_to_replica(const PendingEpoch& pending, Replica& replic
                                         records);
     has_begun_epoch_ = true;
   }
+  const WorkBudget previous_work = thread_charged_work;
   if (!replica.get_partition().apply_step(std::max(budget, kEpochCost))) return false;
   has_begun_epoch_ = false;
-  // apply_step does not return its cost; a record costs about one unit per byte.
-  budget -= static_cast<WorkBudget>(records.size());
+  budget -= thread_charged_work - previous_work;
 
   ++context_.metrics.applied_epoch_count;
   replica.record_applied_epoch({epoch.position, pending.wal_position},
