@@ -1,6 +1,7 @@
 #include "gateway/statement_runner.h"
 
 #include "gateway/deadline.h"
+#include "query/plan.h"
 
 namespace epochgraph {
 namespace {
@@ -64,6 +65,7 @@ void StatementRunner::begin_execution(std::uint64_t id, Run& run, MonotonicTime 
     run.execution = std::move(idle_executions_.back());
     idle_executions_.pop_back();
   }
+  if (run.task.plan->is_volatile) run.task.snapshot.random_seed = loop_.generate_random();
   run.execution->start(run.task.plan, run.task.parameters, run.task.snapshot);
   continue_execution(id, run, now);
 }

@@ -115,7 +115,10 @@ class BranchPlanner {
   // The subplan's columns are chosen by liveness analysis, once all later clauses are known.
   void plan_optional_match(const MatchClause& match) {
     const MatchVariables variables = list_match_variables(match);
-    SubplanScope scope = builder_.begin_subplan(SubplanResult::kTuples, variables.imported);
+    const bool is_random = has_volatile_predicate(match);
+    SubplanScope scope = is_random
+                             ? builder_.begin_volatile_subplan(SubplanResult::kTuples)
+                             : builder_.begin_subplan(SubplanResult::kTuples, variables.imported);
     scope.entry.allows_globals = false;
     scope.entry.ignores_multiplicity = state_.ignores_multiplicity;
     builder_.begin_branch(scope);
@@ -123,6 +126,7 @@ class BranchPlanner {
     builder_.finish_stage(OutputSink{});
     const FieldSources inner = state_.sources;
     PlanExpression subquery = builder_.end_subplan(scope);
+    if (is_random) subquery = builder_.make_repeatable(std::move(subquery));
     for (const auto member :
          {&FieldSources::owner_loads, &FieldSources::replica_loads, &FieldSources::expansions}) {
       for (const auto& entry : inner.*member) {
@@ -256,8 +260,8 @@ class BranchPlanner {
   }
 
   void add_slice(const SliceClause& slice, SortSink& sink) {
-    if (slice.skip) sink.skip = builder_.add_constant(compile(*slice.skip), false);
-    if (slice.limit) sink.limit = builder_.add_constant(compile(*slice.limit), false);
+    if (slice.skip) sink.skip = compile_row_count(builder_, *slice.skip);
+    if (slice.limit) sink.limit = compile_row_count(builder_, *slice.limit);
   }
 
   void finish_sorting(SortSink sink) {
@@ -339,7 +343,9 @@ PlanExpression plan_subquery(PlanBuilder& builder, const Expression& expression)
                                    ? SubplanResult::kExists
                                    : SubplanResult::kValues;
   const SubplanScope scope =
-      builder.begin_subplan(result, convert_to_slots(subquery.imported_variables));
+      is_volatile(expression)
+          ? builder.begin_volatile_subplan(result)
+          : builder.begin_subplan(result, convert_to_slots(subquery.imported_variables));
   plan_union(builder, scope, subquery.query);
   PlanExpression call = builder.end_subplan(scope);
   return counts_distinct_rows ? make_function_call("size", std::move(call)) : call;

@@ -33,6 +33,26 @@ class ListBuilder {
   std::size_t byte_count_ = 0;
 };
 
+// Until the scope ends, rand() yields the sequence of `seed`.
+class RandomScope {
+ public:
+  RandomScope(ExecutionContext& context, std::uint64_t seed)
+      : state_(context.functions.random_state),
+        saved_state_(std::exchange(state_, seed)),
+        seed_(seed) {}
+  RandomScope(const RandomScope&) = delete;
+  RandomScope& operator=(const RandomScope&) = delete;
+  ~RandomScope() { state_ = saved_state_; }
+
+  // The next sequence does not depend on how many values the previous one has yielded.
+  void start_next_sequence() { state_ = mix_bits(++seed_); }
+
+ private:
+  std::uint64_t& state_;
+  std::uint64_t saved_state_;
+  std::uint64_t seed_;
+};
+
 std::optional<bool> compare_integers(BinaryOperator comparison, std::int64_t left,
                                      std::int64_t right) {
   switch (comparison) {
@@ -115,9 +135,8 @@ bool Evaluator::try_simple_value(const PlanExpression& expression, Value& result
 }
 
 bool Evaluator::try_evaluate(const PlanExpression& expression, Value& result) {
-  const WorkBudget budget = context_.budget;
   const WorkBudget allowance =
-      context_.settings.max_event_loop_steps + std::min<WorkBudget>(budget, 0);
+      context_.settings.max_event_loop_steps + std::min<WorkBudget>(context_.budget, 0);
   const WorkBudget withheld_steps = std::max<WorkBudget>(context_.step_allowance - allowance, 0);
   context_.step_allowance -= withheld_steps;
   context_.functions.can_move_to_worker = true;
@@ -129,8 +148,7 @@ bool Evaluator::try_evaluate(const PlanExpression& expression, Value& result) {
     result = evaluate_root(expression);
     return true;
   } catch (const LongEvaluation&) {
-    // An interrupted local subquery leaves its own budget in the context.
-    context_.budget = std::min(budget, context_.budget) - kExceptionCost;
+    context_.budget -= kExceptionCost;
     return false;
   }
 }
@@ -216,6 +234,8 @@ Value Evaluator::evaluate(const PlanExpression& expression) {
       return append_edge(get_first(), evaluate(operands[1]), expression.is_reversed);
     case Opcode::kEndpoints:
       return list_endpoints(get_first(), expression.direction);
+    case Opcode::kSeeded:
+      return evaluate_seeded(expression);
     case Opcode::kLoadNode: {
       const std::uint64_t previous_miss_count = miss_count_;
       Value loaded = load_node(get_first(), expression.name == "id");
@@ -224,6 +244,10 @@ Value Evaluator::evaluate(const PlanExpression& expression) {
     case Opcode::kMaterialize:
       return materialize_value(get_first());
     case Opcode::kSubquery:
+      if (expression.slot != kNoSlot) {
+        frame_[expression.slot] =
+            Value::make_int(static_cast<std::int64_t>(context_.generate_seed()));
+      }
       return resolve_subquery(expression.subplan);
     case Opcode::kShortestPaths:
       return shortest_paths_.find_paths(expression);
@@ -317,17 +341,23 @@ Value Evaluator::evaluate_collection(const PlanExpression& expression) {
 
 Value Evaluator::evaluate_iteration(const PlanExpression& expression) {
   const std::vector<PlanExpression>& operands = expression.operands;
+  const std::uint64_t initial_miss_count = miss_count_;
   const Value list = evaluate(operands[0]);
-  if (list.is_null()) return {};
+  // After a miss the elements are arbitrary, and must not become the arguments of a subquery.
+  if (list.is_null() || miss_count_ != initial_miss_count) return {};
   const std::span<const Value> elements = get_list_elements(list);
+  // Each element has its own random sequence, which a miss for an earlier element does not shift.
+  RandomScope random_scope(context_, context_.generate_seed());
   const auto bind_element = [&](const Value& element) {
     count_steps(2);
+    random_scope.start_next_sequence();
     frame_[expression.slot] = element;
   };
 
   if (expression.opcode == Opcode::kReduce) {
     frame_[expression.accumulator] = evaluate(operands[1]);
     for (const Value& element : elements) {
+      if (expression.stops_at_miss && miss_count_ != initial_miss_count) return {};
       bind_element(element);
       frame_[expression.accumulator] = evaluate(operands[2]);
     }
@@ -350,6 +380,11 @@ Value Evaluator::evaluate_iteration(const PlanExpression& expression) {
     }
   }
   return Value::make_list(builder.take_elements());
+}
+
+Value Evaluator::evaluate_seeded(const PlanExpression& expression) {
+  const RandomScope scope(context_, hash_value(evaluate(expression.operands[0])));
+  return evaluate(expression.operands[1]);
 }
 
 Value Evaluator::evaluate_membership(const PlanExpression& expression) {
@@ -393,6 +428,8 @@ void Evaluator::hash_members(MemberSet& set) {
 
 Value Evaluator::resolve_subquery(std::uint32_t subplan) {
   count_steps(kRowCost);
+  // The expression's later random values must not depend on where the subquery runs.
+  const RandomScope scope(context_, context_.generate_seed());
   std::optional<Value> result = resolver_.resolve_subquery(subplan);
   if (result) return std::move(*result);
   ++miss_count_;

@@ -80,6 +80,7 @@ class Evaluator {
   Value evaluate_function(const PlanExpression& expression);
   Value evaluate_collection(const PlanExpression& expression);
   Value evaluate_iteration(const PlanExpression& expression);
+  Value evaluate_seeded(const PlanExpression& expression);
   Value evaluate_membership(const PlanExpression& expression);
   void hash_members(MemberSet& set);
   Value resolve_subquery(std::uint32_t subplan);

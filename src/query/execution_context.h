@@ -9,6 +9,7 @@
 #include <utility>
 #include <vector>
 
+#include "base/hash.h"
 #include "cypher/functions.h"
 #include "graph/scan.h"
 #include "query/plan.h"
@@ -68,6 +69,9 @@ struct ExecutionContext {
     }
     return garbage.empty();
   }
+
+  // A seed for a random sequence that is independent of the current one, which it advances.
+  std::uint64_t generate_seed() { return mix_bits(~(functions.random_state += kGoldenRatioBits)); }
 
   const Schema& get_schema() const { return *functions.schema; }
   void begin_slice(WorkBudget slice_budget) {

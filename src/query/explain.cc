@@ -14,11 +14,11 @@ namespace {
 constexpr std::size_t kMaxLiteralLength = 60;
 
 // By Opcode, for those that are written as a call.
-constexpr std::array<std::string_view, 27> kOpcodeNames{
-    "",           "",       "",       "has_label", "list",     "map",     "",
-    "",           "and",    "or",     "case",      "case",     "",        "comprehension",
-    "quantifier", "reduce", "",       "in",        "distinct", "id",      "key",
-    "keys",       "path",   "append", "endpoints", "load",     "load_all"};
+constexpr std::array<std::string_view, 28> kOpcodeNames{
+    "",           "",       "",       "has_label", "list",     "map",  "",
+    "",           "and",    "or",     "case",      "case",     "",     "comprehension",
+    "quantifier", "reduce", "",       "in",        "distinct", "id",   "key",
+    "keys",       "path",   "append", "endpoints", "seeded",   "load", "load_all"};
 static_assert(kOpcodeNames.size() == static_cast<std::size_t>(Opcode::kSubquery));
 
 template <typename Range, typename Formatter>

@@ -33,6 +33,14 @@ bool is_size_of_subquery(const Expression& expression) {
          expression.operands[0].kind == ExpressionKind::kCollect;
 }
 
+// True if a subquery in `expression` may read `variable`, or a loop variable derived from it.
+bool may_pass_to_subquery(const Expression& expression, Slot variable) {
+  return contains_expression(expression, [&](const Expression& part) {
+    return part.kind >= ExpressionKind::kListComprehension && contains_subquery(part) &&
+           std::ranges::binary_search(list_free_variables(part), variable);
+  });
+}
+
 // Replaces an operation on literals by its value, if that needs no epoch and raises no error.
 PlanExpression fold_literals(PlanBuilder& builder, PlanExpression expression) {
   constexpr TypeSet kFoldedResults = kNumberType | ValueType::kDuration | ValueType::kBool;
@@ -170,7 +178,13 @@ class ExpressionPlanner {
                             .labels = expression.labels,
                             .edge_types = expression.edge_types};
     if (compiled.opcode >= Opcode::kListComprehension) compiled.slot = expression.variable.value;
-    if (compiled.opcode == Opcode::kReduce) compiled.accumulator = expression.accumulator.value;
+    if (compiled.opcode == Opcode::kReduce) {
+      compiled.accumulator = expression.accumulator.value;
+      compiled.stops_at_miss = may_pass_to_subquery(expression.operands[2], compiled.accumulator);
+    }
+    if (compiled.function != nullptr && compiled.function->is_volatile) {
+      builder_.get_plan().is_volatile = true;
+    }
     compile_operands(expression, compiled);
     if (compiled.opcode == Opcode::kBinary && compiled.binary_operator == BinaryOperator::kIn &&
         is_same_in_all_rows(compiled.operands[1]) && !is_in_constant_ &&
@@ -258,7 +272,14 @@ class ExpressionPlanner {
 }  // namespace
 
 PlanExpression compile_expression(PlanBuilder& builder, const Expression& expression) {
-  return ExpressionPlanner(builder).compile(expression);
+  PlanExpression compiled = ExpressionPlanner(builder).compile(expression);
+  const bool is_plain_call = compiled.opcode == Opcode::kFunction && compiled.operands.empty();
+  if (is_plain_call || !is_volatile(expression)) return compiled;
+  return builder.make_repeatable(std::move(compiled));
+}
+
+Slot compile_row_count(PlanBuilder& builder, const Expression& expression) {
+  return builder.add_constant(ExpressionPlanner(builder).compile(expression), false);
 }
 
 PlanExpression compile_null_indicator(PlanBuilder& builder, const Expression& expression) {

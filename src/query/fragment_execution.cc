@@ -1,7 +1,5 @@
 #include "query/fragment_execution.h"
 
-#include <xxhash.h>
-
 #include "base/codec.h"
 #include "query/group_selector.h"
 #include "query/group_table.h"
@@ -31,6 +29,13 @@ PlanFingerprint find_plan_fingerprint(std::string_view request) {
   ByteReader reader(request);
   reader.read_byte();
   return reader.read_fixed<PlanFingerprint>();
+}
+
+Error make_compilation_decline(const Error& cause) {
+  return make_error(ErrorCode::kUnavailable,
+                    "a storage server cannot compile a query that the gateway accepted; their "
+                    "versions or query settings differ: {}",
+                    cause.message);
 }
 
 class FragmentExecution::Implementation final : public PipelineHost {
@@ -113,9 +118,19 @@ class FragmentExecution::Implementation final : public PipelineHost {
       is_done_ = true;
       return;
     }
-    if (!plan_) plan_ = get_or_throw(plan_cache_.get_plan(header.text, catalog));
-    require_well_formed(plan_->fingerprint == header.fingerprint &&
-                        header.stage < plan_->stages.size() &&
+    if (!plan_) {
+      Result<QueryPlanPtr> compiled = plan_cache_.get_plan(header.text, catalog);
+      if (!compiled) return fail_request(make_compilation_decline(compiled.get_error()));
+      plan_ = *std::move(compiled);
+    }
+    require_well_formed(plan_->fingerprint == header.fingerprint);
+    if (plan_->plan_hash != header.plan_hash) {
+      throw_error(ErrorCode::kUnavailable,
+                  "a storage server compiles the query to plan {:016x} and the gateway to {:016x}: "
+                  "their versions or query settings differ",
+                  plan_->plan_hash, header.plan_hash);
+    }
+    require_well_formed(header.stage < plan_->stages.size() &&
                         target.partition.value < catalog->get_partition_count());
     const Stage& stage = plan_->stages[header.stage];
     require_well_formed(header.first_operator < stage.get_sink_index());
@@ -125,10 +140,8 @@ class FragmentExecution::Implementation final : public PipelineHost {
       throw_error(ErrorCode::kUnavailable, "this replica of partition {} does not have epoch {}",
                   target.partition, target.epoch);
     }
-    const std::string_view payload = reader.get_remaining();
     context_.plan = plan_.get();
-    context_.functions = {&plan_->catalog->schema, target.epoch, target.epoch_time, 0,
-                          XXH3_64bits(payload.data(), payload.size()) + target.partition.value};
+    context_.functions = {&plan_->catalog->schema, target.epoch, target.epoch_time};
     context_.edge_count = context_.node_count = 0;
     page_bytes_ = std::min<std::size_t>(
         header.page_bytes, static_cast<std::size_t>(context_.settings.max_reply_bytes) / 4);
@@ -139,6 +152,8 @@ class FragmentExecution::Implementation final : public PipelineHost {
       next_stage_ = &plan_->stages[*stage.local_next_stage];
       decode_slots(reader, context_.get_schema(), next_stage_->global_slots[0], frame_);
     }
+    if (plan_->is_volatile) context_.functions.random_state = reader.read_fixed<std::uint64_t>();
+    require_well_formed(reader.is_ok());
     phase_ = Phase::kRunning;
     sink_ = start_sink(stage);
     pipeline_.start(stage, sink_);

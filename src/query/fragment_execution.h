@@ -42,6 +42,9 @@ std::string_view find_query_text(std::string_view request);
 // The hash of its query text; arbitrary if the sub-request is malformed.
 PlanFingerprint find_plan_fingerprint(std::string_view request);
 
+// The reason to decline a sub-request whose text failed to compile with `cause`.
+Error make_compilation_decline(const Error& cause);
+
 class FragmentExecution {
  public:
   // The arguments outlive this object.

@@ -15,6 +15,8 @@ constexpr std::int64_t kMaxListedNeighbors = 512;
 PlanExpression plan_adjacency_subquery(PlanBuilder& builder, Traversal traversal, bool is_reversed,
                                        Slot node, Slot max_degree) {
   traversal.is_reversed = is_reversed;
+  traversal.overlapping_links
+      .clear();  // The search skips those edges, so all rows share the lists.
   const SubplanScope scope = builder.begin_correlated_subplan(SubplanResult::kValues);
   builder.begin_branch(scope);
   const Slot neighbor = builder.add_slot("next");
@@ -60,6 +62,19 @@ PlanExpression plan_exact_length_subquery(PlanBuilder& builder, const Traversal&
   return builder.end_subplan(scope);
 }
 
+// The edges, and lists of edges, that the clause has matched and that the traversal could meet.
+PlanExpression plan_matched_edges(PlanBuilder& builder, const Traversal& traversal) {
+  if (traversal.overlapping_links.empty()) return make_literal(Value::make_list({}));
+  PlanExpression edges = make_operation(Opcode::kList);
+  for (const Link* link : traversal.overlapping_links) {
+    const Slot identity =
+        builder.load_edge_field(link->get_variable(), FieldAccess::Kind::kEdgeIdentity);
+    edges.operands.push_back(
+        make_slot_reference(identity != kNoSlot ? identity : link->get_variable()));
+  }
+  return make_slot_reference(builder.store_in_slot(std::move(edges)));
+}
+
 PlanExpression plan_search(PlanBuilder& builder, const Traversal& traversal,
                            const std::vector<const Expression*>& path_predicates) {
   const Link& link = *traversal.link;
@@ -77,6 +92,7 @@ PlanExpression plan_search(PlanBuilder& builder, const Traversal& traversal,
   search.accumulator = length;
   search.operands.push_back(plan_adjacency_subquery(builder, traversal, false, node, length));
   search.operands.push_back(plan_adjacency_subquery(builder, traversal, true, node, length));
+  search.operands.push_back(plan_matched_edges(builder, traversal));
   if (!path_predicates.empty()) {
     search.operands.push_back(
         plan_exact_length_subquery(builder, traversal, path_predicates, length));

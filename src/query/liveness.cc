@@ -85,6 +85,7 @@ class LivenessAnalysis {
       }
     }
     remove_slot(live_at_entry, subplan.argument_index);
+    add_slot(live_at_entry, subplan.call_id);
     if (subplan.result == SubplanResult::kJoin) {
       live_at_entry.reset(subplan.argument_list).set(subplan.argument_slots[0]);
       return live_at_entry_[index].emplace(std::move(live_at_entry));

@@ -1,4 +1,5 @@
 #include "query/local_subqueries.h"
+#include <absl/cleanup/cleanup.h>
 
 namespace epochgraph {
 namespace {
@@ -35,12 +36,17 @@ std::optional<Value> LocalSubqueries::try_subquery(std::uint32_t subplan_index) 
   if (subplan.argument_index != kNoSlot) frame_[subplan.argument_index] = Value::make_int(0);
   has_left_server_ = false;
   unused_budget_ = 0;
-  const WorkBudget slice_budget = std::exchange(context_.budget, max_work);
-  pipeline_.push_row(0);
-  const bool is_finished = (pipeline_.run() && !has_left_server_) || output_.is_complete();
-  const WorkBudget work = max_work - context_.budget - unused_budget_;
-  context_.budget = slice_budget - work;
-  wasted_work_[subplan_index] += is_finished ? -work : work;
+  bool is_finished = false;
+  {
+    const WorkBudget slice_budget = std::exchange(context_.budget, max_work);
+    const absl::Cleanup restore_budget = [&] {
+      const WorkBudget work = max_work - context_.budget - unused_budget_;
+      context_.budget = slice_budget - work;
+      wasted_work_[subplan_index] += is_finished ? -work : work;
+    };
+    pipeline_.push_row(0);
+    is_finished = (pipeline_.run() && !has_left_server_) || output_.is_complete();
+  }
   if (!is_finished) return std::nullopt;
   result_.reset(1);
   while (!output_.build_results(result_)) {

@@ -101,7 +101,10 @@ class MatchPlanner {
       }
       std::vector<const NodePattern*> candidates = nodes_;
       std::erase_if(candidates, [&](const NodePattern* node) { return progress.is_bound(*node); });
-      verify_nodes(progress, /*only_isolated=*/!candidates.empty());
+      // An edge proves that its ends exist; any other keyed node is looked up.
+      for (const Slot node : std::set(progress.unverified_nodes)) {
+        progress.verify_node(builder_, node);
+      }
       if (!candidates.empty()) {
         bind_best_start(builder_, progress, candidates);
       } else if (!progress.pending_links.empty()) {
@@ -153,6 +156,7 @@ class MatchPlanner {
           progress.is_bound(path.nodes[0]) &&
           std::ranges::none_of(progress.pending_links,
                                [&](const Link* link) { return link->path == &path; })) {
+        progress.verify_node(builder_, path.nodes[0].variable.value);
         add_path_assignment(builder_, path);
         progress.unbound_variables.erase(path.path_variable->value);
       }
@@ -173,23 +177,28 @@ class MatchPlanner {
             (!allows_remote && (has_subquery || needs_remote_property(builder_, test)))) {
           continue;
         }
+        progress.verify_read_nodes(builder_, test);
         builder_.add_filter(compile_expression(builder_, test));
         progress.remove_predicate(&test);
       }
     }
   }
 
-  // An edge proves that its ends exist; any other keyed node is looked up.
-  void verify_nodes(MatchProgress& progress, bool only_isolated) {
-    std::erase_if(progress.unverified_nodes, [&](Slot node) {
-      if (only_isolated && std::ranges::any_of(progress.pending_links, [&](const Link* link) {
-            return link->left->variable.value == node || link->right->variable.value == node;
-          })) {
-        return false;
+  // The predicates of a traversal run before it has found the edge that proves its ends.
+  void verify_traversal_reads(MatchProgress& progress, const Traversal& traversal) {
+    for (const auto* predicates : {&traversal.edge_predicates, &traversal.node_predicates}) {
+      for (const ElementPredicate& entry : *predicates) {
+        progress.verify_read_nodes(builder_, *entry.predicate);
       }
-      builder_.visit_owner(node, true);
-      return true;
-    });
+    }
+    for (const Expression& predicate : traversal.window_predicates) {
+      progress.verify_read_nodes(builder_, predicate);
+    }
+    if (traversal.node_predicates.empty()) return;
+    if (traversal.needs_only_reachability) {
+      progress.verify_node(builder_, traversal.get_target().variable.value);
+    }
+    progress.verify_node(builder_, traversal.get_source().variable.value);
   }
 
   // Prefers closing a cycle, then a single edge, a filtered one, and one that needs no move.
@@ -321,12 +330,13 @@ class MatchPlanner {
     const std::uint32_t removed_count =
         progress.push_down_predicates(traversal, builder_.get_settings().disabled_rules);
     if (link.edge->variable_length) choose_loop_mode(traversal, removed_count);
+    verify_traversal_reads(progress, traversal);
+    for (const Link* other : progress.planned_links) {
+      if (may_overlap(link, *other)) traversal.overlapping_links.push_back(other);
+    }
     if (link.is_shortest_path()) {
       plan_shortest_paths(builder_, traversal, take_path_predicates(progress, link));
     } else {
-      for (const Link* other : progress.planned_links) {
-        if (may_overlap(link, *other)) traversal.overlapping_links.push_back(other);
-      }
       plan_traversal(builder_, traversal);
     }
     for (const NodePattern* end : {link.left, link.right}) {
@@ -343,7 +353,7 @@ class MatchPlanner {
 
   bool may_overlap(const Link& first, const Link& second) const {
     return &first != &second && first.path->clause_number == second.path->clause_number &&
-           !first.is_shortest_path() && !second.is_shortest_path() &&
+
            may_match_same_edge(builder_.get_schema(), first, second);
   }
 

@@ -49,6 +49,15 @@ std::vector<std::pair<const Expression*, PropertyComparison>> MatchProgress::lis
   return comparisons;
 }
 
+void MatchProgress::verify_read_nodes(PlanBuilder& builder, const Expression& predicate) {
+  if (unverified_nodes.empty() || is_plain_comparison(predicate)) return;
+  for (const Slot variable : list_free_variables(predicate)) verify_node(builder, variable);
+}
+
+void MatchProgress::verify_node(PlanBuilder& builder, Slot node) {
+  if (unverified_nodes.erase(node) > 0) builder.visit_owner(node, true);
+}
+
 void MatchProgress::remove_predicate(const Expression* expression) {
   std::erase_if(predicates, [&](const PendingPredicate& predicate) {
     return predicate.expression == expression;

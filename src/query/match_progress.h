@@ -26,6 +26,10 @@ class MatchProgress {
   // The comparisons of properties of `variable` with values that are known now.
   std::vector<std::pair<const Expression*, PropertyComparison>> list_comparisons(
       Slot variable) const;
+  // Call before compiling `predicate`. Drops the rows in which a node that it reads does not exist,
+  // unless the predicate is harmless for such a node.
+  void verify_read_nodes(PlanBuilder& builder, const Expression& predicate);
+  void verify_node(PlanBuilder& builder, Slot node);
   void remove_predicate(const Expression* expression);
 
   // Moves the predicates that the traversal can test edge by edge or node by node into it. Returns

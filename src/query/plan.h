@@ -276,6 +276,9 @@ struct Subplan {
   std::vector<Slot> argument_slots;
   // Tells which arguments a row belongs to. kNoSlot if the subplan reads only global slots.
   Slot argument_index = kNoSlot;
+  // For a subplan that calls rand(): an argument that differs between calls, so that none share a
+  // result.
+  Slot call_id = kNoSlot;
   Slot argument_list = kNoSlot;  // For kJoin: a global slot.
 };
 
@@ -298,6 +301,7 @@ inline constexpr std::uint32_t kLoadNodeSubplan = 1;
 struct QueryPlan {
   std::string text;
   PlanFingerprint fingerprint{};
+  std::uint64_t plan_hash = 0;  // See compute_plan_hash.
   CatalogPtr catalog;
   BoundQuery query;
   std::vector<SlotInfo> slots;
@@ -308,6 +312,7 @@ struct QueryPlan {
   // By partition: the first partition with the same replicas. Such partitions share sub-requests.
   std::vector<PartitionId> partition_groups;
   bool has_label_scan = false;
+  bool is_volatile = false;   // It calls rand().
   std::size_t byte_size = 0;  // An estimate.
   // The first executions send the text along, since no storage server has the plan yet.
   mutable std::uint64_t execution_count = 0;

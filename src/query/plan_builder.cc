@@ -64,6 +64,12 @@ SubplanScope PlanBuilder::begin_correlated_subplan(SubplanResult result) {
   return scope;
 }
 
+SubplanScope PlanBuilder::begin_volatile_subplan(SubplanResult result) {
+  SubplanScope scope = begin_correlated_subplan(result);
+  plan_.subplans.back().call_id = add_slot("call");
+  return scope;
+}
+
 void PlanBuilder::begin_branch(const SubplanScope& scope) {
   state_ = scope.entry;
   begin_stage(true);
@@ -73,7 +79,9 @@ void PlanBuilder::begin_branch(const SubplanScope& scope) {
 
 PlanExpression PlanBuilder::end_subplan(const SubplanScope& scope) {
   state_ = scope.outer;
-  return {.opcode = Opcode::kSubquery, .subplan = scope.entry.subplan};
+  return {.opcode = Opcode::kSubquery,
+          .slot = plan_.subplans[scope.entry.subplan].call_id,
+          .subplan = scope.entry.subplan};
 }
 
 void PlanBuilder::begin_stage(bool starts_branch) {
@@ -144,6 +152,11 @@ Slot PlanBuilder::store_in_slot(PlanExpression expression) {
 PlanExpression PlanBuilder::make_immediate(PlanExpression expression) {
   if (!may_suspend(expression)) return expression;
   return make_slot_reference(store_in_slot(std::move(expression)));
+}
+
+PlanExpression PlanBuilder::make_repeatable(PlanExpression expression) {
+  const Slot seed = store_in_slot(make_function_call("rand"));
+  return make_operation(Opcode::kSeeded, make_slot_reference(seed), std::move(expression));
 }
 
 void PlanBuilder::add_unwind(UnwindOperator unwind) {

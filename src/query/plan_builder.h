@@ -83,6 +83,8 @@ class PlanBuilder {
   SubplanScope begin_subplan(SubplanResult result, const std::vector<Slot>& imported);
   // For a subplan that may read any slot of the row.
   SubplanScope begin_correlated_subplan(SubplanResult result);
+  // For a subplan that calls rand(), and so runs once for each call.
+  SubplanScope begin_volatile_subplan(SubplanResult result);
   void begin_branch(const SubplanScope& scope);
   // Returns the subquery's expression.
   PlanExpression end_subplan(const SubplanScope& scope);
@@ -107,6 +109,8 @@ class PlanBuilder {
   Slot store_in_slot(PlanExpression expression);
   // Returns an equivalent expression that cannot suspend its row.
   PlanExpression make_immediate(PlanExpression expression);
+  // Returns an equivalent expression whose random values are the same if its row is suspended.
+  PlanExpression make_repeatable(PlanExpression expression);
   void add_unwind(UnwindOperator unwind);
   // For a list whose order depends on the plan or on the layout, and so must not order the rows.
   void add_unordered_unwind(UnwindOperator unwind);

@@ -47,14 +47,19 @@ enum class Opcode : std::uint8_t {
   kAppendEdge,  // The list operands[0] plus the edge operands[1], in front if `is_reversed`.
   kEndpoints,   // The [left, right] pairs with which the edge operands[0] matches `direction`.
 
+  // operands[1] with the random sequence of the seed operands[0]. A row that is evaluated again
+  // after a suspension would otherwise favour the values for which it needs none.
+  kSeeded,
+
   // These can suspend the row, because they need data that the current server may not have.
   kLoadNode,     // operands[0], loaded if it is a node. `name` is the only property read, if set.
   kMaterialize,  // operands[0] with every node in it loaded.
-  kSubquery,     // The result of `subplan` for the current values of its argument slots.
+  kSubquery,     // The result of `subplan` for its argument slots. `slot` is Subplan::call_id.
   // The edge lists of the shortest paths from operands[0] to operands[1]. operands[2] and [3] give
   // the forward and backward edges of the node in `slot`, or only its degree if that exceeds
-  // `accumulator`. operands[4], if present, gives one value per path of the length in
-  // `accumulator`: its edges, or null if a predicate rejects it.
+  // `accumulator`. operands[4] is a list of the edges, and lists of edges, that the paths avoid.
+  // operands[5], if present, gives one value per path of the length in `accumulator`: its edges, or
+  // null if a predicate rejects it.
   kShortestPaths,
 };
 
@@ -71,6 +76,7 @@ struct PlanExpression {
   Quantifier quantifier = Quantifier::kAll;
   PatternDirection direction = PatternDirection::kBoth;
   bool is_reversed = false;
+  bool stops_at_miss = false;  // For kReduce: a subquery may read the accumulator.
   Slot slot = kNoSlot;
   Slot accumulator = kNoSlot;
   std::uint32_t subplan = 0;

@@ -10,6 +10,7 @@
 #include "query/clause_planner.h"
 #include "query/liveness.h"
 #include "query/plan_builder.h"
+#include "query/plan_hash.h"
 #include "query/sink_pushdown.h"
 
 namespace epochgraph {
@@ -77,6 +78,7 @@ Result<QueryPlanPtr> compile_plan(std::string_view query_text, const CatalogPtr&
     plan_union(builder, main_scope, plan->query.query);
     analyze_liveness(*plan);
     push_down_sinks(*plan, settings.disabled_rules);
+    plan->plan_hash = compute_plan_hash(*plan);
     plan->byte_size = estimate_byte_size(*plan);
     return plan;
   });

@@ -139,6 +139,11 @@ bool is_volatile_clause(const Clause& clause) {
   return is_found;
 }
 
+bool is_plain_operand(const Expression& expression) {
+  return expression.kind == ExpressionKind::kVariable || match_property_access(expression) ||
+         is_invariant(expression);
+}
+
 bool ignores_repeated_values(const AggregateCall& call) {
   return call.is_distinct || call.function == AggregateFunction::kMin ||
          call.function == AggregateFunction::kMax;
@@ -193,6 +198,25 @@ bool has_volatile_predicate(const MatchClause& match) {
 bool is_invariant(const Expression& expression) {
   return list_free_variables(expression).empty() && !contains_subquery(expression) &&
          !is_volatile(expression);
+}
+
+bool is_plain_comparison(const Expression& predicate) {
+  const std::vector<Expression>& operands = predicate.operands;
+  switch (predicate.kind) {
+    case ExpressionKind::kAnd:
+    case ExpressionKind::kOr:
+      return std::ranges::all_of(operands, is_plain_comparison);
+    case ExpressionKind::kUnary:
+      if (predicate.unary_operator == UnaryOperator::kNot) return is_plain_comparison(operands[0]);
+      return predicate.unary_operator >= UnaryOperator::kIsNull && is_plain_operand(operands[0]);
+    case ExpressionKind::kBinary:
+      return predicate.binary_operator <= BinaryOperator::kGreaterOrEqual &&
+             std::ranges::all_of(operands, is_plain_operand);
+    case ExpressionKind::kHasLabel:
+      return operands[0].kind == ExpressionKind::kVariable;
+    default:
+      return predicate.type.types == ValueType::kBool && is_plain_operand(predicate);
+  }
 }
 
 std::vector<ReferenceCounts> count_variable_references(const BoundQuery& query) {

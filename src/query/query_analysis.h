@@ -27,6 +27,10 @@ bool has_volatile_predicate(const MatchClause& match);
 // True if the value depends only on the parameters and the epoch.
 bool is_invariant(const Expression& expression);
 
+// True if `predicate` only compares variables, their properties and constants. It then raises no
+// error that depends on a node's values, and loads no node through a list or a function.
+bool is_plain_comparison(const Expression& predicate);
+
 struct ReferenceCounts {
   std::uint32_t total_count = 0;
   std::uint32_t shape_count = 0;  // By length(), size() and nodes(), which read no edge property.

@@ -30,7 +30,7 @@ class QueryExecution::Implementation {
     plan_ = std::move(plan);
     context_.plan = plan_.get();
     context_.functions = {&plan_->catalog->schema, snapshot.epoch, snapshot.epoch_time,
-                          snapshot.age_ms};
+                          snapshot.age_ms, snapshot.random_seed};
     context_.edge_count = context_.node_count = 0;
     context_.functions.can_move_to_worker = thread_ == ExecutionThread::kEventLoop;
     context_.begin_slice(0);

@@ -31,6 +31,7 @@ struct QuerySnapshot {
   Epoch epoch;
   TimestampMs epoch_time = 0;
   std::int64_t age_ms = 0;
+  std::uint64_t random_seed = 0;  // Of rand(). It should differ between executions.
 };
 
 struct SubRequest {

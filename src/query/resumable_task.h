@@ -1,8 +1,9 @@
 // The result of a coroutine that pauses with `co_await std::suspend_always()`. It starts paused,
-// and an exception propagates to the caller of resume_task.
+// and an exception propagates to the caller of resume_task, which must then discard the task.
 #pragma once
 
 #include <coroutine>
+#include "base/check.h"
 
 namespace epochgraph {
 
@@ -12,8 +13,10 @@ class ResumableTask {
     ResumableTask get_return_object() { return ResumableTask(Handle::from_promise(*this)); }
     std::suspend_always initial_suspend() noexcept { return {}; }
     std::suspend_always final_suspend() noexcept { return {}; }
-    void return_void() {}
+    void return_void() { has_returned = true; }
     void unhandled_exception() { throw; }
+
+    bool has_returned = false;
   };
 
   ResumableTask(const ResumableTask&) = delete;
@@ -23,6 +26,8 @@ class ResumableTask {
   // Runs to the next pause. Returns true once the coroutine has ended.
   bool resume_task() {
     if (!handle_.done()) handle_.resume();
+    GRAPH_CHECK(!handle_.done() || handle_.promise().has_returned,
+                "a task was resumed after an exception had ended it");
     return handle_.done();
   }
 

@@ -99,6 +99,10 @@ void RowExchange::append_row(Outbox& outbox, PartitionId partition, std::uint32_
     batch->exchange = this;
     batch->partition = partition;
     batch->first_operator = operator_index;
+    if (context_.plan->is_volatile) {
+      ByteWriter(batch->rows).write_fixed(context_.generate_seed());
+      memory_.add_bytes(batch->rows.size());
+    }
   }
   batch->first_operator = std::min(batch->first_operator, operator_index);
   const std::size_t previous_size = batch->rows.size();
@@ -161,9 +165,10 @@ void RowExchange::send_batch(RowBatch& batch, bool includes_text, const RowBatch
     const std::string_view bytes = table_.requests[table_.new_request_count - 2].bytes;
     writer.write_raw(bytes.substr(0, bytes.size() - previous->rows.size()));
   } else {
-    const RequestHeader header{plan.fingerprint, includes_text ? plan.text : std::string_view(),
-                               stage_index_,     batch.first_operator,
-                               page_bytes_,      has_all_rows_};
+    const RequestHeader header{
+        plan.fingerprint, plan.plan_hash,       includes_text ? plan.text : std::string_view(),
+        stage_index_,     batch.first_operator, page_bytes_,
+        has_all_rows_};
     encode_request_header(writer, header);
     encode_slots(writer, plan.stages[stage_index_].global_slots[batch.first_operator], frame_);
     if (has_next_stage_values(plan.stages[stage_index_], header)) {

@@ -1,5 +1,6 @@
 #include "query/shortest_path.h"
 
+#include <absl/container/flat_hash_set.h>
 #include <absl/container/inlined_vector.h>
 
 #include <algorithm>
@@ -58,6 +59,7 @@ class ShortestPathFinder::Search {
         backward_(target, expression.operands[3]),
         memory_(finder.context_) {
     if (source.get_node_key() == target.get_node_key()) meeting_nodes_.push_back(source);
+    exclude_edges(evaluator_.evaluate(expression.operands[4]));
   }
   ~Search() { memory_.release_all(); }
 
@@ -66,6 +68,12 @@ class ShortestPathFinder::Search {
   Value take_paths() { return Value::make_list(std::move(paths_)); }
 
  private:
+  void exclude_edges(const Value& edges) {
+    if (edges.is_edge()) excluded_edges_.insert(edges);
+    if (!edges.is_list()) return;
+    for (const Value& element : edges.get_elements()) exclude_edges(element);
+  }
+
   bool must_yield() {
     if (context_.budget > 0) return false;
     evaluator_.yield_row();
@@ -96,13 +104,13 @@ class ShortestPathFinder::Search {
       }
     }
     if (meeting_nodes_.empty()) co_return;
-    if (expression_.operands.size() == 4) co_return list_paths();
+    if (expression_.operands.size() == 5) co_return list_paths();
 
     // A predicate on the whole path may reject the shortest ones, so longer ones are enumerated.
     for (std::int64_t length = forward_.depth + backward_.depth;
          length <= options_.max_length && paths_.empty(); ++length) {
       Value candidates;
-      while ((candidates = evaluate_subquery(expression_.operands[4], {}, length)).is_null()) {
+      while ((candidates = evaluate_subquery(expression_.operands[5], {}, length)).is_null()) {
         co_await std::suspend_always();
       }
       if (candidates.get_elements().empty()) co_return;
@@ -157,6 +165,7 @@ class ShortestPathFinder::Search {
     for (std::size_t index = 0; index < side.frontier.size(); ++index) {
       for (const Value& edge : side.adjacencies[index].get_elements()) {
         if (must_yield()) co_await std::suspend_always();
+        if (!excluded_edges_.empty() && excluded_edges_.contains(edge)) continue;
         const Value& neighbor = get_opposite_node(edge, side.frontier[index]);
         if (!visit_node(side, neighbor, edge)) continue;
         next_frontier.push_back(neighbor);
@@ -230,6 +239,7 @@ class ShortestPathFinder::Search {
   const std::int64_t hub_degree_ = context_.settings.scale_threshold(kHubDegree);
   SearchSide forward_;
   SearchSide backward_;
+  absl::flat_hash_set<Value, ValueHash, ValueEquivalence> excluded_edges_;
   std::vector<Value> meeting_nodes_;
   std::vector<Value> paths_;
   MemoryAccount memory_;
@@ -251,10 +261,8 @@ std::string ShortestPathFinder::encode_search_key(const PlanExpression& expressi
   const Frame& frame = evaluator_.get_frame();
   writer.write_varint(expression.slot);
   for (const PlanExpression& operand : expression.operands) {
-    if (operand.opcode == Opcode::kSlot) {
-      frame[operand.slot].encode(writer);
-      continue;
-    }
+    if (operand.opcode == Opcode::kSlot) frame[operand.slot].encode(writer);
+    if (operand.opcode != Opcode::kSubquery) continue;
     for (const Slot slot : context_.plan->subplans[operand.subplan].argument_slots) {
       if (slot != expression.slot && slot != expression.accumulator) frame[slot].encode(writer);
     }
@@ -271,19 +279,19 @@ Value ShortestPathFinder::find_paths(const PlanExpression& expression) {
                 "shortestPath with a minimum length of 1 needs different start and end nodes; "
                 "exclude equal nodes in WHERE, or use a minimum length of 0");
   }
-  const auto [position, is_new] = searches_.try_emplace(encode_search_key(expression));
-  std::unique_ptr<Search>& search = position->second;
-  if (is_new) search = std::make_unique<Search>(*this, expression, source, target);
+  // Only a search that pauses returns to the table. One that an exception ends has lost its state.
+  std::string key = encode_search_key(expression);
+  auto paused = searches_.extract(key);
+  std::unique_ptr<Search> search =
+      paused ? std::move(paused.mapped())
+             : std::make_unique<Search>(*this, expression, source, target);
   const std::uint64_t miss_count = evaluator_.get_miss_count();
-  if (!search->resume_search()) {
-    // A search that paused only because of misses in earlier slices waits for those.
-    if (evaluator_.get_miss_count() == miss_count) evaluator_.suspend_row();
-    return {};
-  }
-  Value paths = search->take_paths();
-
-  searches_.erase(position);
-  return paths;
+  if (search->resume_search()) return search->take_paths();
+  // A search that paused only because of misses in earlier slices waits for those.
+  if (evaluator_.get_miss_count() == miss_count) evaluator_.suspend_row();
+  // A storage server sends the row to the coordinator, so nothing would resume its search.
+  if (context_.partitions == nullptr) searches_.emplace(std::move(key), std::move(search));
+  return {};
 }
 
 }  // namespace epochgraph

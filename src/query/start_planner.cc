@@ -314,6 +314,7 @@ bool try_bind_key(PlanBuilder& builder, MatchProgress& progress, const NodePatte
         needs_remote_property(builder, *comparison.bound)) {
       continue;
     }
+    progress.verify_read_nodes(builder, *predicate);
     if (node.labels.size() == 1) {
       builder.add_assignments(
           {{variable, compile_node_key(builder, node.labels[0], *comparison.bound)}});

@@ -24,10 +24,13 @@ void throw_malformed_message() {
 
 void encode_request_header(ByteWriter& writer, const RequestHeader& header) {
   // One append is several times faster than one per field.
-  std::array<char, 2 + sizeof(PlanFingerprint) + 4 * kMaxVarintBytes> buffer;
-  buffer[0] = static_cast<char>(kQueryWireVersion);
+  std::array<char, 2 + sizeof(PlanFingerprint) + sizeof(header.plan_hash) + 4 * kMaxVarintBytes>
+      buffer;
+  buffer[0] = static_cast<char>(kRequestHeaderVersion);
   std::memcpy(&buffer[1], &header.fingerprint, sizeof(PlanFingerprint));
-  char* end = encode_varint(header.text.size(), &buffer[1 + sizeof(PlanFingerprint)]);
+  char* end = &buffer[1 + sizeof(PlanFingerprint)];
+  std::memcpy(end, &header.plan_hash, sizeof(header.plan_hash));
+  end = encode_varint(header.text.size(), end + sizeof(header.plan_hash));
   if (!header.text.empty()) {
     writer.write_raw({buffer.data(), std::exchange(end, buffer.data())});
     writer.write_raw(header.text);
@@ -41,12 +44,13 @@ void encode_request_header(ByteWriter& writer, const RequestHeader& header) {
 
 RequestHeader decode_request_header(ByteReader& reader) {
   const std::uint8_t version = reader.read_byte();
-  if (version != kQueryWireVersion) {
+  if (version != kRequestHeaderVersion) {
     throw_error(ErrorCode::kInternal, "sub-request has format version {}; this server supports {}",
-                version, kQueryWireVersion);
+                version, kRequestHeaderVersion);
   }
   RequestHeader header;
   header.fingerprint = reader.read_fixed<PlanFingerprint>();
+  header.plan_hash = reader.read_fixed<std::uint64_t>();
   header.text = reader.read_string();
   decode_value(reader, header.stage);
   decode_value(reader, header.first_operator);

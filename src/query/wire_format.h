@@ -1,7 +1,7 @@
 // The bytes of a sub-request and of its reply. Integers are varints.
 //
-//   request = version fingerprint text stage first_operator page_bytes has_all_rows
-//             global-values [next-stage-global-values] {partition row}
+//   request = version fingerprint plan_hash text stage first_operator page_bytes has_all_rows
+//             global-values [next-stage-global-values] [random_seed] {partition row}
 //   row     = length (operator * 2 + has_cursor) [cursor] live-values
 //   reply   = kPlanMissing
 //           | kError error
@@ -25,14 +25,18 @@
 
 namespace epochgraph {
 
-// Covers the planner too: any change to the plan of a given text needs a new version.
-inline constexpr std::uint8_t kQueryWireVersion = 1;
+// The layout of RequestHeader, which all versions in one cluster must share.
+inline constexpr std::uint8_t kRequestHeaderVersion = 2;
+// Part of QueryPlan::plan_hash. Increase it when the bytes after the header, the reply, or the
+// meaning of an unchanged plan changes.
+inline constexpr std::uint64_t kRowFormatVersion = 1;
 
 // The records of kNextStageRows are for the sink of Stage::local_next_stage.
 enum class ReplyKind : std::uint8_t { kRows, kPlanMissing, kError, kNextStageRows };
 
 struct RequestHeader {
   PlanFingerprint fingerprint{};
+  std::uint64_t plan_hash = 0;
   std::string_view text;  // Empty if the receiver probably has the plan.
   std::uint32_t stage = 0;
   std::uint32_t first_operator = 0;  // The least operator index of any row.

@@ -250,7 +250,8 @@ bool ReadService::wait_for_plan(const AcceptedRead& read, const CatalogPtr& cata
         if (context_.loop.get_time() >= read.deadline) {
           send_reply(read, ReadStatus::kTimedOut);
         } else if (!compilation.plan) {
-          send_error(read, ReadStatus::kQueryError, compilation.plan.get_error());
+          send_error(read, ReadStatus::kDeclined,
+                     make_compilation_decline(compilation.plan.get_error()));
         } else if (!try_admit_read(read)) {
           hold_read(read);
         }

@@ -4,6 +4,8 @@
 
 #include "model/export_format.h"
 #include "model/record.h"
+#include "query/planner.h"
+#include "query/wire_format.h"
 #include "storage/read_backlog.h"
 #include "storage/storage_test_fixture.h"
 
@@ -42,6 +44,24 @@ TEST_F(ReadServiceTest, RefusesEpochsAndPartitionsThatItLacks) {
   EXPECT_EQ(probe_epoch(kServer, log_.horizon - 2), ReadStatus::kExpired);
   EXPECT_EQ(probe_epoch(kServer, log_.get_last_epoch() + 1), ReadStatus::kNotYetApplied);
   EXPECT_EQ(probe_epoch(kSpare, log_.horizon), ReadStatus::kNotHosted);
+}
+
+TEST_F(ReadServiceTest, DeclinesASubRequestOfAnotherPlan) {
+  start_cluster();
+  run_workload(3);
+  const std::string text = "MATCH (a) RETURN count(*)";
+  const QueryPlanPtr plan = *compile_plan(text, std::make_shared<Catalog>(log_.catalog), {});
+  const auto send_plan_hash = [&](std::uint64_t plan_hash) {
+    std::string payload;
+    ByteWriter writer(payload);
+    encode_request_header(writer, {plan->fingerprint, plan_hash, text});
+    return wait_for_reply(
+               send_read(kServer,
+                         {.epoch = log_.closed_epoch, .is_epoch_closed = true, .payload = payload}))
+        .status;
+  };
+  EXPECT_EQ(send_plan_hash(plan->plan_hash + 1), ReadStatus::kDeclined);
+  EXPECT_EQ(send_plan_hash(plan->plan_hash), ReadStatus::kOk);
 }
 
 TEST_F(ReadServiceTest, HoldsReadUntilItsEpochIsApplied) {

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <deque>
 
+#include "base/hash.h"
 #include "cypher/value_json.h"
 #include "model/event_parser.h"
 #include "model/schema_json.h"
@@ -175,7 +176,8 @@ Result<QueryOutcome> InProcessCluster::run_query(std::string_view text, const Va
                                                  Epoch epoch) {
   Result<QueryPlanPtr> plan = plan_cache_.get_plan(text, catalogs_.at(epoch.value));
   RETURN_IF_ERROR(plan);
-  execution_.start(*std::move(plan), parameters, {epoch, get_epoch_time(epoch), 0});
+  execution_.start(*std::move(plan), parameters,
+                   {epoch, get_epoch_time(epoch), 0, mix_bits(++query_count_)});
   std::deque<SubRequest> pending;
   for (ExecutionState state = {}; state != ExecutionState::kFinished;) {
     state = execution_.run(options_.work_budget);

@@ -86,6 +86,7 @@ class InProcessCluster {
   PlanCache plan_cache_;
   QueryExecution execution_;
   std::mt19937 random_;
+  std::uint64_t query_count_ = 0;
 };
 
 }  // namespace epochgraph
