@@ -35,6 +35,7 @@ struct StoredStateFile {
 struct StoredClockFile {
   std::string boot_id;
   std::int64_t offset_ms = 0;
+  std::int64_t time_ms = 0;  // When the file was written.
 };
 
 // One record of the directory `log`.
@@ -50,7 +51,7 @@ struct StoredSnapshotFile {
   std::uint64_t index = 0;
   std::uint64_t term = 0;
   std::vector<ServerId> voters;
-  std::string_view state;  // A StoredSequencerState.
+  std::string_view state;  // See StoredStateHeader.
 };
 
 struct StoredMetadataUpdate {
@@ -77,18 +78,21 @@ struct StoredEpochEntry {
   std::vector<StoredBatch> batches;
 };
 
-// Follows a version prefix, which equals that of `catalog`. Versions 1 and 2 have the same fields.
-struct StoredSequencerState {
+// The replicated state is a version prefix, which equals that of `catalog`, then this header, the
+// number of streams, each stream's name and StoredStreamState, and a StoredMetadata. Names and keys
+// are sorted. Versions 1 and 2 have the same fields.
+struct StoredStateHeader {
   StoredCatalog catalog;
   Epoch epoch;
   std::uint64_t chain_hash = 0;
   std::int64_t timestamp_ms = 0;
   Epoch closed_epoch;
   Epoch horizon;
-  // Both are sorted by name.
-  std::vector<std::pair<std::string_view, StoredStreamState>> streams;
-  std::vector<std::pair<std::string_view, std::string_view>> metadata;
-  std::uint64_t metadata_bytes = 0;
+};
+
+struct StoredMetadata {
+  std::vector<std::pair<std::string_view, std::string_view>> entries;
+  std::uint64_t byte_count = 0;
 };
 
 }  // namespace epochgraph::format

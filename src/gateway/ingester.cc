@@ -6,6 +6,7 @@
 
 #include "gateway/deadline.h"
 #include "model/event_parser.h"
+#include "model/record_summary.h"
 
 namespace epochgraph {
 namespace {
@@ -15,6 +16,8 @@ constexpr std::size_t kMaxInlineParseBytes = 8 << 10;
 constexpr Duration kMaxRefusalDelay = 250ms;
 constexpr Duration kQueryActivityTimeout = 1s;
 constexpr std::size_t kMaxStreamErrorCount = 1024;
+// The reserve for deletes is this fraction of max_ingest_bytes, in addition to it.
+constexpr std::int64_t kReserveDivisor = 4;
 
 Status validate_stream_name(std::string_view name) {
   const auto is_control = [](unsigned char byte) { return byte < 0x20 || byte == 0x7f; };
@@ -25,6 +28,17 @@ Status validate_stream_name(std::string_view name) {
                       kMaxStreamNameBytes);
   }
   return {};
+}
+
+bool has_upsert(const Result<EventBatch>& batch) {
+  return batch && summarize_records(batch->records).last_upsert_number > 0;
+}
+
+// Spares an overloaded gateway the parsing of most bodies that may not use the reserve.
+bool starts_with_upsert(std::string_view body, const Schema& schema) {
+  const std::string_view start = body.substr(0, kMaxInlineParseBytes);
+  std::string first_line(start.substr(0, start.find('\n')));
+  return has_upsert(parse_event_lines(first_line, schema));
 }
 
 }  // namespace
@@ -39,6 +53,8 @@ struct Ingester::Job {
   CatalogPtr catalog;
   bool is_catalog_confirmed = false;
   Result<EventBatch> batch = EventBatch();
+  // Not 0 if the request arrived beyond max_ingest_bytes, so it must have no upsert.
+  std::size_t reserved_bytes = 0;
   std::uint64_t last_seq = 0;
   std::uint64_t skipped_count = 0;
 };
@@ -52,6 +68,11 @@ void Ingester::ingest_events(IngestRequest request, StreamCallback callback) {
     return callback(make_error(ErrorCode::kInvalidRequest, "stream {} belongs to source {}",
                                request.stream, stream->source));
   }
+  if (job_count_ >= kMaxJobCount) {
+    return callback(make_error(ErrorCode::kThrottled,
+                               "{} ingestion requests already wait in this gateway", job_count_));
+  }
+  ++job_count_;
   const MonotonicTime now = loop_.get_time();
   const MonotonicTime deadline = compute_reply_deadline(now, request.timeout);
   const auto job =
@@ -59,7 +80,12 @@ void Ingester::ingest_events(IngestRequest request, StreamCallback callback) {
   const std::size_t pending_bytes = get_pending_bytes();
   if (pending_bytes > 0 &&
       std::cmp_greater(pending_bytes + job->request.body.size(), settings_.max_ingest_bytes)) {
-    return refuse_job(job);
+    if (std::cmp_greater(reserved_bytes_, settings_.max_ingest_bytes / kReserveDivisor) ||
+        starts_with_upsert(job->request.body, view_.get_timeline().get_newest_catalog()->schema)) {
+      return refuse_job(job);
+    }
+    job->reserved_bytes = job->request.body.size();
+    reserved_bytes_ += job->reserved_bytes;
   }
   body_bytes_ += job->request.body.size();
   parse_body(job);
@@ -68,12 +94,18 @@ void Ingester::ingest_events(IngestRequest request, StreamCallback callback) {
 // The delay keeps a producer that retries at once from spinning. The body is not kept for it.
 void Ingester::refuse_job(const JobPtr& job) {
   std::string().swap(job->request.body);
+  job->batch = EventBatch();
+  reserved_bytes_ -= std::exchange(job->reserved_bytes, 0);
   Error error =
       make_error(ErrorCode::kThrottled,
                  "{} bytes of events already wait in this gateway; max_ingest_bytes is {}",
                  get_pending_bytes(), settings_.max_ingest_bytes);
-  loop_.start_timer(std::min(kMaxRefusalDelay, job->request.timeout / 2),
-                    [this, job, error = std::move(error)] { finish_job(*job, error); });
+  if (const std::string_view reason = submitter_.get_throttle_message(); !reason.empty()) {
+    error.message += fmt::format("; {}", reason);
+  }
+  loop_.start_timer(
+      std::min(kMaxRefusalDelay, std::max(job->deadline - loop_.get_time(), Duration()) / 2),
+      [this, job, error = std::move(error)] { finish_job(*job, error); });
 }
 
 void Ingester::parse_body(const JobPtr& job) {
@@ -110,6 +142,7 @@ void Ingester::handle_parsed_body(const JobPtr& job) {
   if (!job->batch && !job->is_catalog_confirmed) return retry_with_newest_schema(job);
   release_body(*job);
   if (!job->batch) return finish_job(*job, job->batch.get_error());
+  if (job->reserved_bytes > 0 && has_upsert(job->batch)) return refuse_job(job);
   EventBatch& batch = *job->batch;
   if (batch.event_count == 0) {
     return fetch_stream_progress(
@@ -122,6 +155,8 @@ void Ingester::handle_parsed_body(const JobPtr& job) {
                                        batch.records.size(), kMaxBatchBytes));
   }
   job->last_seq = batch.first_seq + batch.event_count - 1;
+  GRAPH_CHECK(batch.first_seq > 0 && job->last_seq >= batch.first_seq,
+              "the parser accepted {} events from seq {}", batch.event_count, batch.first_seq);
   submitter_.submit_batch({.stream = job->request.stream,
                            .previous_position = batch.first_seq - 1,
                            .last_position = job->last_seq},
@@ -149,11 +184,17 @@ void Ingester::retry_with_newest_schema(const JobPtr& job) {
 }
 
 void Ingester::release_body(Job& job) {
+  GRAPH_CHECK(job.request.body.size() <= body_bytes_, "a body has {} of the {} counted bytes",
+              job.request.body.size(), body_bytes_);
   body_bytes_ -= job.request.body.size();
   std::string().swap(job.request.body);
 }
 
 void Ingester::handle_acceptance(const JobPtr& job, const Acceptance& acceptance) {
+  GRAPH_CHECK(
+      acceptance.position >= job->last_seq && acceptance.skipped_count <= job->batch->event_count,
+      "{} events up to seq {} were accepted at position {}, with {} skipped",
+      job->batch->event_count, job->last_seq, acceptance.position, acceptance.skipped_count);
   metrics_.submitted_event_count += job->batch->event_count;
   job->skipped_count = acceptance.skipped_count;
   const std::string& stream = job->request.stream;
@@ -173,8 +214,19 @@ void Ingester::handle_acceptance(const JobPtr& job, const Acceptance& acceptance
 }
 
 void Ingester::finish_job(Job& job, Result<StreamProgress> result) {
+  GRAPH_CHECK(job.callback && job_count_ > 0, "a request of stream '{}' is answered twice",
+              job.request.stream);
+  --job_count_;
+  reserved_bytes_ -= std::exchange(job.reserved_bytes, 0);
+  GRAPH_CHECK(job_count_ > 0 || reserved_bytes_ == 0, "{} bytes are reserved without a request",
+              reserved_bytes_);
   metrics_.ingest_latency.record_duration(loop_.get_time() - job.start_time);
   if (result) {
+    const bool is_saved = result->acknowledged_seq >= job.last_seq;
+    GRAPH_CHECK(result->accepted_seq >= std::max(job.last_seq, result->acknowledged_seq) &&
+                    (is_saved || job.request.wait == IngestWait::kAccepted),
+                "the reply to a request up to seq {} has accepted_seq {} and acknowledged_seq {}",
+                job.last_seq, result->accepted_seq, result->acknowledged_seq);
     result->skipped_count = job.skipped_count;
   } else {
     const Error& error = result.get_error();

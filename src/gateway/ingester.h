@@ -18,6 +18,9 @@ class Ingester {
  public:
   using StreamErrors = std::map<std::string, std::string, std::less<>>;
 
+  // Further requests are refused with kThrottled.
+  static constexpr std::size_t kMaxJobCount = 65'536;
+
   Ingester(EventLoop& loop, const GatewaySettings& settings, const ClusterView& view,
            ViewWaiters& waiters, LeaderSubmitter& submitter, GatewayMetrics& metrics)
       : loop_(loop),
@@ -56,6 +59,9 @@ class Ingester {
   LeaderSubmitter& submitter_;
   GatewayMetrics& metrics_;
   std::size_t body_bytes_ = 0;
+  // Of requests without upserts that arrived while others filled max_ingest_bytes.
+  std::size_t reserved_bytes_ = 0;
+  std::size_t job_count_ = 0;  // Requests that have no reply yet.
   std::uint64_t observed_query_count_ = 0;
   MonotonicTime query_activity_end_;
   StreamErrors stream_errors_;

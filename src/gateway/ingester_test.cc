@@ -1,3 +1,5 @@
+#include "gateway/ingester.h"
+
 #include <gmock/gmock.h>
 
 #include "gateway/fake_cluster.h"
@@ -94,11 +96,41 @@ TEST_F(IngesterTest, DelaysAThrottledRequestBeforeRefusingIt) {
   EXPECT_TRUE(outcome.wait_for_result(cluster));
 }
 
-TEST_F(IngesterTest, RefusesRequestsPastTheMemoryLimitAndRecovers) {
-  const Outcome<StreamProgress>& first = send_request({"s", make_noops(1, 3000)});
-  EXPECT_EQ(ingest_events({"s", make_noops(3001, 6000)}).get_error().code, ErrorCode::kThrottled);
-  EXPECT_TRUE(*first.result);
-  EXPECT_TRUE(ingest_events({"s", make_noops(3001, 9000)}));
+TEST_F(IngesterTest, OnlyDeletesPassTheMemoryLimitUntilItRecovers) {
+  cluster.commit_schema(*parse_schema_json(R"({"nodes": {"A": {"id": "int"}}})"));
+  cluster.run_for(200ms);
+  const auto make_event = [](int seq, std::string_view operation) {
+    return fmt::format(R"({{"seq": {}, "op": "{}", "label": "A", "id": 1}})", seq, operation) +
+           "\n";
+  };
+  cluster.batch_refusal = make_error(ErrorCode::kThrottled, "memory is full");
+  for (int index = 0; index < 98; ++index) {
+    send_request({std::to_string(index), make_event(1, "upsert_node")});
+  }
+  cluster.run_for(200ms);
+  for (const std::string& body :
+       {make_event(1, "upsert_node"), make_noops(1, 1) + make_event(2, "upsert_node")}) {
+    EXPECT_THAT(ingest_events({"upserts", body}).get_error().message,
+                testing::AllOf(HasSubstr("max_ingest_bytes"), HasSubstr("memory is full")));
+  }
+  Outcome<StreamProgress>& deletes =
+      send_request({"deletes", make_event(1, "delete_node") + make_noops(2, 1000)});
+  EXPECT_THAT(ingest_events({"beyond-reserve", make_event(1, "delete_node")}).get_error().message,
+              HasSubstr("max_ingest_bytes"));
+  cluster.batch_refusal.reset();
+  EXPECT_EQ(deletes.wait_for_result(cluster)->acknowledged_seq, 1000);
+  cluster.run_for(1s);
+  EXPECT_TRUE(ingest_events({"upserts", make_event(1, "upsert_node") + make_noops(2, 6000)}));
+}
+
+TEST_F(IngesterTest, BoundsTheRequestsThatWaitForARefusal) {
+  cluster.get_loop(ServerId(1)).pause_tasks();
+  for (std::size_t count = 0; count < Ingester::kMaxJobCount; ++count) {
+    send_request({"s", make_noops(1, 1)});
+  }
+  EXPECT_FALSE(outcomes.back().result);
+  EXPECT_EQ(send_request({"s", make_noops(1, 1)}).result.value().get_error().code,
+            ErrorCode::kThrottled);
 }
 
 TEST_F(IngesterTest, UsesASchemaThatTheFeedHasNotDeliveredYet) {

@@ -13,6 +13,8 @@ constexpr Duration kFirstResendDelay = 2s;
 constexpr Duration kThrottledRetryDelay = 100ms;
 // Counted for each submission in addition to its records.
 constexpr std::size_t kSubmissionOverheadBytes = 1024;
+constexpr std::size_t kMaxCommandCount = 4096;
+constexpr Duration kThrottleReportTime = 15s;
 
 }  // namespace
 
@@ -33,7 +35,19 @@ void LeaderSubmitter::submit_batch(SubmitBatch batch, std::string records, Monot
 
 void LeaderSubmitter::submit_command(Command command, MonotonicTime deadline,
                                      AcceptanceCallback callback) {
+  if (command_count_ >= kMaxCommandCount) {
+    return context_.loop.defer_task([callback = std::move(callback)]() mutable {
+      callback(make_error(ErrorCode::kThrottled, "{} commands already wait in this gateway",
+                          kMaxCommandCount));
+    });
+  }
+  ++command_count_;
   add_submission({SubmitCommand{0, std::move(command)}, {}, deadline, std::move(callback)});
+}
+
+std::string_view LeaderSubmitter::get_throttle_message() const {
+  if (context_.loop.get_time() - throttle_time_ > kThrottleReportTime) return {};
+  return throttle_message_;
 }
 
 void LeaderSubmitter::add_submission(Submission submission) {
@@ -84,22 +98,33 @@ void LeaderSubmitter::send_submission(std::uint64_t id, Submission& submission) 
         context_.messenger.send_message(*view_.get_leader(), message);
       },
       submission.message);
+  sent_bytes_ += submission.records.size();
+  submission.send_end_offset = sent_bytes_;
   if (submission.send_count > 0) ++resend_count_;
   schedule_resend(id, submission, kFirstResendDelay * std::min(++submission.send_count, 4));
 }
 
 void LeaderSubmitter::schedule_resend(std::uint64_t id, Submission& submission, Duration delay) {
   context_.loop.cancel_timer(submission.resend_timer);
-  submission.resend_timer = context_.loop.start_timer(delay, [this, id] {
+  submission.resend_timer = context_.loop.start_timer(delay, [this, id, &submission] {
+    if (is_being_sent(submission)) return schedule_resend(id, submission, kFirstResendDelay);
     unsent_ids_.insert(id);
     send_submissions();
   });
+}
+
+bool LeaderSubmitter::is_being_sent(const Submission& submission) const {
+  const std::optional<ServerId> leader = view_.get_leader();
+  return leader && submission.send_end_offset &&
+         context_.messenger.get_network().get_queued_bytes(*leader) >
+             sent_bytes_ - *submission.send_end_offset;
 }
 
 void LeaderSubmitter::handle_reply(ServerId sender, SubmitReply reply) {
   const auto entry = submissions_.find(reply.request_id);
   if (entry == submissions_.end()) return;
   auto& [id, submission] = *entry;
+  submission.send_end_offset.reset();
   if (reply.outcome == SubmitOutcome::kAccepted) {
     return finish_submission(id, Acceptance{reply.epoch, reply.position, reply.skipped_count});
   }
@@ -108,6 +133,10 @@ void LeaderSubmitter::handle_reply(ServerId sender, SubmitReply reply) {
     if (view_.get_leader() == sender) schedule_resend(id, submission, kThrottledRetryDelay);
     view_.handle_leader_refusal(sender, reply.hint);
     return send_submissions();
+  }
+  if (reply.error->code == ErrorCode::kThrottled) {
+    throttle_message_ = reply.error->message;
+    throttle_time_ = context_.loop.get_time();
   }
   const bool has_time_to_retry =
       context_.loop.get_time() + 3 * kThrottledRetryDelay < submission.deadline;
@@ -120,9 +149,13 @@ void LeaderSubmitter::handle_reply(ServerId sender, SubmitReply reply) {
 
 void LeaderSubmitter::finish_submission(std::uint64_t id, Result<Acceptance> result) {
   auto node = submissions_.extract(id);
+  GRAPH_CHECK(!node.empty(), "submission {} is finished twice", id);
   Submission& submission = node.mapped();
   unsent_ids_.erase(id);
   pending_bytes_ -= submission.records.size() + kSubmissionOverheadBytes;
+  if (std::holds_alternative<SubmitCommand>(submission.message)) --command_count_;
+  GRAPH_CHECK(submissions_.empty() == (pending_bytes_ == 0), "{} submissions have {} bytes",
+              submissions_.size(), pending_bytes_);
   context_.loop.cancel_timer(submission.deadline_timer);
   context_.loop.cancel_timer(submission.resend_timer);
   submission.callback(std::move(result));

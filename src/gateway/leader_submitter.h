@@ -38,6 +38,8 @@ class LeaderSubmitter {
   // Of the batches that have no outcome yet.
   std::size_t get_pending_bytes() const { return pending_bytes_; }
   std::uint64_t get_resend_count() const { return resend_count_; }
+  // The leader's last refusal with kThrottled, if it is recent; otherwise empty.
+  std::string_view get_throttle_message() const;
 
  private:
   struct Submission {
@@ -48,13 +50,16 @@ class LeaderSubmitter {
     TimerId deadline_timer;
     TimerId resend_timer;
     int send_count = 0;
-    std::optional<Error> throttle_error;  // The leader's last reason for not taking it.
+    std::optional<std::uint64_t> send_end_offset;  // sent_bytes_ after its unanswered copy.
+    std::optional<Error> throttle_error;           // The leader's last reason for not taking it.
   };
 
   void add_submission(Submission submission);
   void send_submissions();
   void send_submission(std::uint64_t id, Submission& submission);
   void schedule_resend(std::uint64_t id, Submission& submission, Duration delay);
+  // True if the last copy may not have left the connection's queue yet.
+  bool is_being_sent(const Submission& submission) const;
   void handle_reply(ServerId sender, SubmitReply reply);
   void finish_submission(std::uint64_t id, Result<Acceptance> result);
 
@@ -66,7 +71,11 @@ class LeaderSubmitter {
   std::uint64_t leader_generation_ = 0;
   bool is_awaiting_buffer_space_ = false;
   std::size_t pending_bytes_ = 0;
+  std::uint64_t sent_bytes_ = 0;  // Of records.
+  std::size_t command_count_ = 0;
   std::uint64_t resend_count_ = 0;
+  std::string throttle_message_;
+  MonotonicTime throttle_time_;
 };
 
 }  // namespace epochgraph

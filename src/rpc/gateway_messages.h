@@ -124,9 +124,14 @@ struct RemoveServer {
 };
 // Sets Topology::is_rebalancing until no move would even out the servers' replica counts.
 struct RebalanceReplicas {};
+// The operator's statement of the current time. If the wall clocks of a majority of the sequencers
+// agree with it, epoch time adopts their step at once.
+struct ConfirmTime {
+  TimestampMs time = 0;
+};
 // Append only.
 using Command = std::variant<ExtendSchema, UpdateMetadata, AdvancePositions, AddServer, DrainServer,
-                             RemoveServer, RebalanceReplicas>;
+                             RemoveServer, RebalanceReplicas, ConfirmTime>;
 
 struct SubmitCommand {
   static constexpr MessageType kType = 72;
@@ -211,7 +216,7 @@ struct ClusterHealth {
 struct FeedUpdate {
   static constexpr MessageType kType = 77;
   std::uint64_t subscription_id = 0;
-  // Present if the gateway has no epoch or one below the horizon: the whole state at the horizon
+  // Present if the gateway has no epoch or one below the horizon: the whole state near the horizon
   // (all positions, all metadata, the catalog). It replaces the gateway's history.
   std::optional<EpochSummary> base;
   Epoch previous_epoch;  // The epoch before `epochs`: that of `base`, or the last one sent.

@@ -1,71 +1,20 @@
 #include "sequencer/batch_queue.h"
 
 #include <algorithm>
-#include <map>
 
 #include "base/defect.h"
-#include "model/record.h"
+#include "sequencer/batch_checks.h"
 
 namespace epochgraph {
 namespace {
 
-constexpr std::uint64_t kBatchOverheadBytes = 1024;
-// A WAL record has at most 4 GiB, and a server may gain replicas before it receives the epoch.
-constexpr std::int64_t kMaxBroadcastBytes = std::int64_t{1} << 30;
 constexpr Duration kMaxHoldTime = 10min;
 // For this long after a refusal for overload, a missing predecessor may be the refused batch.
 constexpr Duration kThrottleMemory = 15s;
+// The reserve is this fraction of max_held_bytes, in addition to it.
+constexpr std::int64_t kReserveDivisor = 4;
 
-std::uint64_t get_held_size(std::string_view records, const std::vector<MetadataUpdate>& metadata) {
-  std::uint64_t byte_count = kBatchOverheadBytes + records.size();
-  for (const MetadataUpdate& update : metadata) {
-    byte_count += update.key.size() + (update.value ? update.value->size() : 0);
-  }
-  return byte_count;
-}
-
-std::uint64_t count_broadcast_bytes(std::string_view records, const Catalog& catalog) {
-  std::uint64_t byte_count = 0;
-  Record record;
-  const auto is_replicated = [&](const PropertyUpdate& update) {
-    return catalog.is_replicated(record.node.label, update.property);
-  };
-  for (ByteReader reader(records); !reader.is_at_end();) {
-    const std::string_view bytes = reader.read_string();
-    const auto operation = static_cast<Operation>(ByteReader(bytes).read_byte());
-    if (operation == Operation::kDeleteNode ||
-        (operation == Operation::kUpsertNode && !catalog.replicated_properties.empty() &&
-         decode_record(bytes, record) && std::ranges::any_of(record.properties, is_replicated))) {
-      byte_count += bytes.size() + 1;
-    }
-  }
-  return byte_count;
-}
-
-Status validate_batch(const SubmitBatch& batch) {
-  if (batch.stream.empty() || batch.stream.size() > kMaxStreamNameBytes) {
-    return make_error(ErrorCode::kInvalidRequest, "a stream name has 1 to {} bytes, not {}",
-                      kMaxStreamNameBytes, batch.stream.size());
-  }
-  if (const auto size = get_held_size(batch.records, batch.metadata); size > kMaxBatchBytes) {
-    return make_error(ErrorCode::kRequestTooLarge, "the batch has {} bytes; the limit is {}", size,
-                      kMaxBatchBytes);
-  }
-  ByteReader reader(batch.records);
-  std::uint64_t record_count = 0;
-  for (; !reader.is_at_end(); ++record_count) reader.read_string();
-  const bool has_valid_positions =
-      batch.kind == StreamKind::kSequence
-          ? batch.last_position >= batch.previous_position &&
-                batch.last_position - batch.previous_position == record_count
-          : batch.kind == StreamKind::kOffset && batch.last_position > batch.previous_position;
-  if (!reader.is_ok() || !has_valid_positions) {
-    return make_error(ErrorCode::kInvalidRequest,
-                      "malformed batch of {} records from position {} to {}", record_count,
-                      batch.previous_position, batch.last_position);
-  }
-  return {};
-}
+std::string format_reason(const std::string& reason) { return reason.empty() ? "" : ": " + reason; }
 
 }  // namespace
 
@@ -77,70 +26,53 @@ AddressedReply make_refusal(const RequestOrigin& origin, Error error, std::uint6
            .error = std::move(error)}};
 }
 
-Status check_metadata_size(const std::vector<MetadataUpdate>& updates, const ReplicatedState& state,
-                           const SequencerSettings& settings) {
-  std::uint64_t added_bytes = 0;
-  for (const MetadataUpdate& update : updates) {
-    if (update.value) added_bytes += update.key.size() + update.value->size();
-  }
-  if (added_bytes > 0 &&
-      std::cmp_greater(state.metadata_bytes + added_bytes, settings.max_metadata_bytes)) {
-    return make_error(ErrorCode::kLimitExceeded,
-                      "the metadata would exceed max_metadata_bytes ({})",
-                      settings.max_metadata_bytes);
-  }
-  return {};
-}
-
-Status check_broadcast_size(std::string_view records, const Catalog& catalog,
-                            const SequencerSettings& settings) {
-  const std::int64_t limit = std::min(settings.max_broadcast_bytes, kMaxBroadcastBytes);
-  if (std::cmp_less_equal(records.size() * catalog.get_partition_count(), limit)) return {};
-  std::map<ServerId, std::uint64_t> replica_counts;
-  std::uint64_t max_replica_count = 0;
-  for (const PartitionPlacement& placement : catalog.topology.partitions) {
-    for (const ServerId server : placement.replicas) {
-      max_replica_count = std::max(max_replica_count, ++replica_counts[server]);
-    }
-  }
-  if (std::cmp_less_equal(records.size() * max_replica_count, limit)) return {};
-  const std::uint64_t byte_count = count_broadcast_bytes(records, catalog);
-  if (std::cmp_less_equal(byte_count * max_replica_count, limit)) return {};
-  return make_error(ErrorCode::kRequestTooLarge,
-                    "{} bytes of node deletes and updates of replicated indexes, for each of {} "
-                    "replicas on one storage server, exceed max_broadcast_bytes ({}); send fewer "
-                    "events per request",
-                    byte_count, max_replica_count, limit);
-}
-
 void BatchQueue::add_batch(ServerId gateway, SubmitBatch batch, MonotonicTime now) {
   const RequestOrigin origin{gateway, batch.request_id};
-  if (const Status status = validate_batch(batch); !status) {
-    replies_.push_back(make_refusal(origin, status.get_error()));
-    return;
-  }
   const BatchKey key{batch.previous_position, origin};
   const auto known = streams_.find(batch.stream);
   if (known != streams_.end() && known->second.batches.contains(key)) return;
 
-  // Early batches leave half of the memory to the predecessors for which they wait.
-  const bool is_early = batch.previous_position > get_position(batch.stream);
-  if (std::cmp_greater_equal(held_bytes_, settings_.max_held_bytes / (is_early ? 2 : 1))) {
-    last_throttle_time_ = now;
-    replies_.push_back(make_refusal(
-        origin, make_error(ErrorCode::kThrottled,
-                           "{} bytes of batches wait at the sequencer (max_held_bytes is {})",
-                           held_bytes_, settings_.max_held_bytes)));
-    return;
+  const RecordSummary summary = summarize_records(batch.records);
+  std::uint64_t last_upsert_position = 0;
+  if (summary.last_upsert_number > 0) {
+    last_upsert_position = batch.kind == StreamKind::kSequence
+                               ? batch.previous_position + summary.last_upsert_number
+                               : batch.last_position;
   }
+  const std::uint64_t position = get_position(batch.stream);
+  const bool may_use_reserve = last_upsert_position <= position;
+  Status status = validate_batch(batch, summary);
+  if (status) status = check_held_bytes(batch.previous_position > position, may_use_reserve, now);
+  if (status) status = check_broadcast_size(batch.records, *state_.catalog, settings_);
+  if (!status) return replies_.push_back(make_refusal(origin, status.get_error()));
+
   const MonotonicTime deadline = now + std::clamp(batch.timeout, Duration(), kMaxHoldTime);
-  held_bytes_ += get_held_size(batch.records, batch.metadata);
+  const std::uint64_t byte_count = get_held_size(batch);
+  const bool uses_reserve = std::cmp_greater_equal(held_bytes_, settings_.max_held_bytes);
+  (uses_reserve ? reserve_bytes_ : held_bytes_) += byte_count;
   deadlines_.emplace(deadline, batch.stream, key);
   unchecked_streams_.insert(batch.stream);
   streams_[batch.stream].batches[key] = {
       {origin, batch.stream, batch.kind, batch.last_position, std::string(batch.records),
        std::move(batch.metadata), std::move(batch.condition)},
-      deadline};
+      deadline,
+      last_upsert_position,
+      byte_count,
+      uses_reserve};
+}
+
+Status BatchQueue::check_held_bytes(bool is_early, bool may_use_reserve, MonotonicTime now) {
+  // Early batches leave half of the memory to the predecessors for which they wait.
+  if (std::cmp_less(held_bytes_, settings_.max_held_bytes / (is_early ? 2 : 1))) return {};
+  if (may_use_reserve && !is_early &&
+      std::cmp_less(reserve_bytes_, settings_.max_held_bytes / kReserveDivisor)) {
+    return {};
+  }
+  last_throttle_time_ = now;
+  last_refusal_reason_ = throttle_reason_;
+  return make_error(ErrorCode::kThrottled,
+                    "{} bytes of batches wait at the sequencer (max_held_bytes is {}){}",
+                    get_held_bytes(), settings_.max_held_bytes, format_reason(throttle_reason_));
 }
 
 std::uint64_t BatchQueue::get_position(const std::string& name) const {
@@ -159,6 +91,8 @@ void BatchQueue::check_stream(StreamMap::iterator stream) {
   auto& [name, entry] = *stream;
   const bool is_admissible = answer_replayed_batches(stream).has_value();
   if (entry.is_queued) return;
+  // Its next batch may have changed.
+  blocked_streams_.erase(entry.block_number);
   if (is_admissible) {
     entry.is_queued = true;
     admissible_streams_.push_back(name);
@@ -192,6 +126,7 @@ std::optional<BatchQueue::BatchKey> BatchQueue::answer_replayed_batches(
       replies_.push_back({origin.gateway,
                           {origin.request_id, SubmitOutcome::kAccepted, state_.position.epoch,
                            committed_position}});
+      replies_.back().reply.skipped_count = batch.last_position - previous_position;
     }
     remove_batch(stream, key);
   }
@@ -214,7 +149,7 @@ std::optional<Error> BatchQueue::find_refusal(const AdmittedBatch& batch,
     error.fields.push_back({"seq", static_cast<std::int64_t>(*seq)});
     return error;
   }
-  if (position == 0 && std::cmp_greater_equal(state_.streams.size() + new_stream_count_,
+  if (position == 0 && std::cmp_greater_equal(state_.streams.get_size() + new_stream_count_,
                                               settings_.max_stream_count)) {
     return make_error(ErrorCode::kLimitExceeded, "stream '{}' would exceed max_stream_count ({})",
                       batch.stream, settings_.max_stream_count);
@@ -223,27 +158,63 @@ std::optional<Error> BatchQueue::find_refusal(const AdmittedBatch& batch,
   return status ? std::nullopt : std::optional(status.get_error());
 }
 
-std::optional<AdmittedBatch> BatchQueue::admit_batch() {
+std::optional<AdmittedBatch> BatchQueue::admit_batch(std::uint64_t growth_bytes) {
   while (!admissible_streams_.empty()) {
     const auto stream = streams_.find(admissible_streams_.front());
+    GRAPH_CHECK(stream != streams_.end() && stream->second.is_queued,
+                "stream '{}' is admissible but not marked as queued", admissible_streams_.front());
     admissible_streams_.pop_front();
-    stream->second.is_queued = false;
+    Stream& entry = stream->second;
+    entry.is_queued = false;
     std::optional<AdmittedBatch> batch;
     if (const std::optional<BatchKey> key = answer_replayed_batches(stream)) {
-      const std::uint64_t position = get_position(stream->first);
-      batch = remove_batch(stream, *key);
-      if (!is_defect_injected(Defect::kApplyRepeatedBatch)) {
-        ByteReader reader(batch->records);
-        for (std::uint64_t seq = key->first; seq < position; ++seq) reader.read_string();
-        batch->records.erase(0, batch->records.size() - reader.get_remaining().size());
+      const HeldBatch& held = entry.batches.at(*key);
+      if (held.last_upsert_position > get_position(stream->first) &&
+          held.batch.records.size() >= growth_bytes) {
+        if (entry.block_number == 0) entry.block_number = ++last_block_number_;
+        blocked_streams_[entry.block_number] = {stream, held.batch.records.size()};
+        continue;
       }
-      batch->last_position = std::max(batch->last_position, position);
-      advance_stream(stream, batch->last_position);
+      entry.block_number = 0;
+      batch = take_new_events(stream, *key);
     }
     check_stream(stream);
     if (batch) return batch;
   }
   return std::nullopt;
+}
+
+void BatchQueue::unblock_streams(std::uint64_t growth_bytes) {
+  std::erase_if(blocked_streams_, [&](const auto& numbered) {
+    const auto& [stream, byte_count] = numbered.second;
+    GRAPH_CHECK(!stream->second.is_queued, "stream '{}' is blocked and queued", stream->first);
+    if (byte_count >= growth_bytes) return false;
+    stream->second.is_queued = true;
+    admissible_streams_.push_back(stream->first);
+    return true;
+  });
+}
+
+AdmittedBatch BatchQueue::take_new_events(StreamMap::iterator stream, const BatchKey& key) {
+  const std::uint64_t position = get_position(stream->first);
+  AdmittedBatch batch = remove_batch(stream, key);
+  if (!is_defect_injected(Defect::kApplyRepeatedBatch)) {
+    GRAPH_CHECK(key.first <= position && position < batch.last_position,
+                "the batch from position {} to {} does not continue stream '{}' at {}", key.first,
+                batch.last_position, stream->first, position);
+    batch.skipped_count = position - key.first;
+    GRAPH_CHECK(
+        batch.skipped_count == 0 || (batch.kind == StreamKind::kSequence &&
+                                     state_.get_stream(stream->first).get_position() == position),
+        "{} events of stream '{}' are skipped without a comparison", batch.skipped_count,
+        stream->first);
+    ByteReader reader(batch.records);
+    for (std::uint64_t seq = key.first; seq < position; ++seq) reader.read_string();
+    batch.records.erase(0, batch.records.size() - reader.get_remaining().size());
+  }
+  batch.last_position = std::max(batch.last_position, position);
+  advance_stream(stream, batch.last_position);
+  return batch;
 }
 
 bool BatchQueue::admit_jump(const std::string& stream, std::uint64_t position) {
@@ -253,6 +224,8 @@ bool BatchQueue::admit_jump(const std::string& stream, std::uint64_t position) {
 }
 
 void BatchQueue::advance_stream(StreamMap::iterator stream, std::uint64_t position) {
+  GRAPH_CHECK(position >= get_position(stream->first), "stream '{}' moves back from {} to {}",
+              stream->first, get_position(stream->first), position);
   if (get_position(stream->first) == 0 && position > 0) {
     stream->second.is_new = true;
     ++new_stream_count_;
@@ -263,24 +236,31 @@ void BatchQueue::advance_stream(StreamMap::iterator stream, std::uint64_t positi
 void BatchQueue::handle_commit(const std::string& stream) {
   const auto found = streams_.find(stream);
   if (found == streams_.end()) return;
-  if (std::exchange(found->second.is_new, false)) --new_stream_count_;
+  if (std::exchange(found->second.is_new, false)) {
+    GRAPH_CHECK(new_stream_count_ > 0, "the new stream '{}' was not counted", stream);
+    --new_stream_count_;
+  }
   unchecked_streams_.insert(stream);
 }
 
-void BatchQueue::expire_batches(std::string_view throttle_reason, MonotonicTime now) {
+void BatchQueue::expire_batches(std::string_view limit_reason, std::string_view growth_reason,
+                                MonotonicTime now) {
   while (!deadlines_.empty() && std::get<0>(*deadlines_.begin()) <= now) {
     const auto [deadline, name, key] = *deadlines_.begin();
     const auto stream = streams_.find(name);
+    GRAPH_CHECK(stream != streams_.end(), "stream '{}' has a deadline but no batch", name);
     const std::uint64_t position = get_position(name);
+    const bool is_blocked = blocked_streams_.contains(stream->second.block_number);
     const bool is_early = key.first > position;
     Error error;
-    if (stream->second.is_queued) {
+    if (stream->second.is_queued || is_blocked) {
       last_throttle_time_ = now;
-      error = make_error(ErrorCode::kThrottled, "ingestion is throttled: {}", throttle_reason);
+      last_refusal_reason_ = is_blocked ? growth_reason : limit_reason;
+      error = make_error(ErrorCode::kThrottled, "ingestion is throttled: {}", last_refusal_reason_);
     } else if (is_early && last_throttle_time_ && now - *last_throttle_time_ < kThrottleMemory) {
       error = make_error(ErrorCode::kThrottled,
-                         "ingestion is throttled, and stream '{}' has not received seq {}", name,
-                         position + 1);
+                         "ingestion is throttled, and stream '{}' has not received seq {}{}", name,
+                         position + 1, format_reason(last_refusal_reason_));
     } else if (is_early) {
       error = make_error(ErrorCode::kSequenceGap,
                          "stream '{}' expects seq {}, but the request starts at seq {}", name,
@@ -299,10 +279,16 @@ void BatchQueue::expire_batches(std::string_view throttle_reason, MonotonicTime 
 
 AdmittedBatch BatchQueue::remove_batch(StreamMap::iterator stream, const BatchKey& key) {
   const auto found = stream->second.batches.find(key);
+  GRAPH_CHECK(found != stream->second.batches.end(), "stream '{}' holds no batch after position {}",
+              stream->first, key.first);
   HeldBatch held = std::move(found->second);
-  deadlines_.erase({held.deadline, stream->first, key});
+  const bool had_deadline = deadlines_.erase({held.deadline, stream->first, key}) == 1;
+  GRAPH_CHECK(had_deadline, "a batch of stream '{}' has no deadline", stream->first);
   stream->second.batches.erase(found);
-  held_bytes_ -= get_held_size(held.batch.records, held.batch.metadata);
+  (held.uses_reserve ? reserve_bytes_ : held_bytes_) -= held.byte_count;
+  GRAPH_CHECK(deadlines_.empty() == (held_bytes_ == 0 && reserve_bytes_ == 0),
+              "{} batches are held, with {} bytes and {} of the reserve", deadlines_.size(),
+              held_bytes_, reserve_bytes_);
   return std::move(held.batch);
 }
 

@@ -26,6 +26,10 @@ struct EpochEntry {
   std::optional<Catalog> catalog;
   std::vector<MetadataUpdate> metadata;
   std::vector<LoggedBatch> batches;
+
+  // As a format::StoredEpochEntry, in the newest version that `cluster_version` allows.
+  void encode(ByteWriter& writer, ClusterVersion cluster_version = kNewestClusterVersion) const;
+  void decode(ByteReader& reader);
 };
 
 }  // namespace epochgraph

@@ -18,7 +18,33 @@ std::vector<StreamPosition> list_positions(const std::map<std::string_view, std:
 
 }  // namespace
 
+EpochSummary StateAtEpoch::summarize_state() const {
+  std::map<std::string_view, std::uint64_t> positions;
+  std::map<std::string_view, std::string_view> metadata;
+  base->streams.visit_entries([&](const std::string& name, const StreamState& stream) {
+    positions.emplace_hint(positions.end(), name, stream.get_position());
+  });
+  base->metadata.visit_entries([&](const std::string& key, const raft::SharedBytes& value) {
+    metadata.emplace_hint(metadata.end(), key, value.get_view());
+  });
+  for (const auto& [stream, position] : changes.positions) positions[stream] = position;
+  for (const MetadataUpdate& update : changes.metadata) {
+    metadata.erase(update.key);
+    if (update.value) metadata[update.key] = *update.value;
+  }
+  EpochSummary summary{changes.epoch, changes.timestamp, list_positions(positions),
+                       changes.catalog};
+  for (const auto& [key, value] : metadata) {
+    summary.metadata.push_back({std::string(key), std::string(value)});
+  }
+  return summary;
+}
+
 void EpochHistory::reset_to(raft::LogIndex index, ReplicatedState state, MonotonicTime now) {
+  GRAPH_CHECK(
+      records_.empty() || (index > get_last_index() && state.position.epoch > get_last_epoch()),
+      "the snapshot of epoch {} at index {} is not after epoch {} at index {}",
+      state.position.epoch, index, get_last_epoch(), get_last_index());
   state_ = std::move(state);
   base_ = {index, std::make_shared<const ReplicatedState>(state_)};
   const std::uint64_t end_offset = records_.empty() ? 0 : records_.back().end_offset;
@@ -85,6 +111,14 @@ raft::LogIndex EpochHistory::find_index_at_time(TimestampMs timestamp) const {
   return base_.index + static_cast<raft::LogIndex>(next - records_.begin()) - 1;
 }
 
+Epoch EpochHistory::find_epoch_at_time(TimestampMs timestamp) const {
+  if (timestamp >= records_.front().timestamp) {
+    return get_record(find_index_at_time(timestamp)).position.epoch;
+  }
+  const auto next = trimmed_epochs_.upper_bound(timestamp);
+  return next == trimmed_epochs_.begin() ? Epoch() : std::prev(next)->second;
+}
+
 EpochSummary EpochHistory::summarize_epoch(raft::LogIndex index) const {
   const EpochRecord& record = get_record(index);
   EpochSummary summary{record.position.epoch, record.timestamp, record.positions, std::nullopt,
@@ -93,28 +127,15 @@ EpochSummary EpochHistory::summarize_epoch(raft::LogIndex index) const {
   return summary;
 }
 
-EpochSummary EpochHistory::summarize_state(raft::LogIndex index) const {
-  std::map<std::string_view, std::uint64_t> positions;
-  std::map<std::string_view, std::string_view> metadata;
-  for (const auto& [name, stream] : base_.state->streams) positions[name] = stream.get_position();
-  for (const auto& [key, value] : base_.state->metadata) metadata[key] = value.get_view();
-  for (raft::LogIndex next = base_.index + 1; next <= index; ++next) {
-    const EpochRecord& record = get_record(next);
-    for (const StreamPosition& changed : record.positions) {
-      positions[changed.stream] = changed.position;
-    }
-    for (const MetadataUpdate& update : record.metadata) {
-      metadata.erase(update.key);
-      if (update.value) metadata[update.key] = *update.value;
-    }
+StateAtEpoch EpochHistory::capture_state(raft::LogIndex index) const {
+  const TrimPoint point = find_trim_point(index).value_or(base_);
+  const EpochRecord& last = get_record(index);
+  EpochSummary changes{last.position.epoch, last.timestamp, {}, *last.catalog};
+  for (raft::LogIndex next = point.index + 1; next <= index; ++next) {
+    std::ranges::copy(get_record(next).positions, std::back_inserter(changes.positions));
+    std::ranges::copy(get_record(next).metadata, std::back_inserter(changes.metadata));
   }
-  const EpochRecord& record = get_record(index);
-  EpochSummary summary{record.position.epoch, record.timestamp, list_positions(positions),
-                       *record.catalog};
-  for (const auto& [key, value] : metadata) {
-    summary.metadata.push_back({std::string(key), std::string(value)});
-  }
-  return summary;
+  return {point.state, std::move(changes)};
 }
 
 std::optional<TrimPoint> EpochHistory::find_trim_point(raft::LogIndex max_index) const {
@@ -124,6 +145,13 @@ std::optional<TrimPoint> EpochHistory::find_trim_point(raft::LogIndex max_index)
 }
 
 void EpochHistory::trim_to(const TrimPoint& point) {
+  GRAPH_CHECK(get_record(point.index).position == point.state->position,
+              "the trim point at index {} has the state of epoch {}", point.index,
+              point.state->position.epoch);
+  trimmed_epochs_.emplace(records_.front().timestamp, records_.front().position.epoch);
+  while (!trimmed_epochs_.empty() && trimmed_epochs_.begin()->second <= state_.horizon) {
+    trimmed_epochs_.erase(trimmed_epochs_.begin());
+  }
   records_.erase(records_.begin(),
                  records_.begin() + static_cast<std::ptrdiff_t>(point.index - base_.index));
   base_ = point;

@@ -144,10 +144,11 @@ TEST(HorizonTest, NewGatewayGetsStateAtHorizon) {
   cluster.submit_command(UpdateMetadata{{{"kept", "1"}, {"removed", "2"}}});
   cluster.submit_command(UpdateMetadata{{{"removed", std::nullopt}}});
   cluster.run_for(5s);
+  const Epoch earlier_horizon = cluster.get_gateway().horizon;
   cluster.add_machine({.id = ServerId(50), .is_gateway = true}, false);
   cluster.run_for(10ms);
   FakeGateway& gateway = *cluster.gateways.back();
-  EXPECT_NEAR(gateway.first_epoch.value, cluster.get_gateway().horizon.value, 1);
+  EXPECT_THAT(gateway.first_epoch, testing::AnyOf(earlier_horizon, cluster.get_gateway().horizon));
   EXPECT_EQ(gateway.positions["s"], 7U);
   EXPECT_THAT(gateway.metadata, testing::ElementsAre(testing::Pair("kept", "1")));
 }

@@ -12,8 +12,9 @@ namespace epochgraph {
 
 class GatewayFeed {
  public:
-  GatewayFeed(const ServerContext& context, const EpochHistory& history)
-      : context_(context), history_(history) {}
+  // Calls `on_ready` when send_updates has a new base to send.
+  GatewayFeed(const ServerContext& context, const EpochHistory& history, Task on_ready)
+      : context_(context), history_(history), on_ready_(std::move(on_ready)) {}
 
   void add_subscription(ServerId gateway, const FeedSubscribe& request);
   void remove_subscription(ServerId gateway) { subscriptions_.erase(gateway); }
@@ -32,11 +33,20 @@ class GatewayFeed {
     MonotonicTime next_heartbeat_time;
   };
 
+  bool needs_base(const Subscription& subscription) const;
+  // Summarizes the state at the horizon on a worker.
+  void prepare_base();
   void send_update(ServerId gateway, Subscription& subscription, Epoch closed_epoch,
                    const LeaderHint& hint);
 
   const ServerContext& context_;
   const EpochHistory& history_;
+  Task on_ready_;
+  // For the subscriptions that need the whole state. Those that start at about the same time share
+  // it.
+  std::optional<EpochSummary> base_;
+  MonotonicTime base_expiry_time_;
+  bool is_preparing_base_ = false;
   std::map<ServerId, Subscription> subscriptions_;
   ClusterHealth health_;
   std::uint64_t health_version_ = 1;

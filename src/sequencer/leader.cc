@@ -12,6 +12,7 @@ namespace {
 
 // An epoch is sealed early at this size, so that replicas report progress in small steps.
 constexpr std::uint64_t kFullEpochBytes = std::uint64_t{4} << 20;
+constexpr std::size_t kFullEpochBatchCount = 8192;
 // A node's record may go to every partition, so a server receives it once for each of its replicas.
 constexpr std::uint64_t kBroadcastWeight = 16;
 constexpr std::uint64_t kBatchHeaderBytes = 16;
@@ -19,6 +20,7 @@ constexpr Duration kLimitInterval = 20ms;
 constexpr Duration kThrottledLimitInterval = 1ms;
 constexpr Duration kThrottleReportTime = 1s;
 constexpr std::size_t kMaxWaitingCount = 4096;  // Of commands, and of probes.
+constexpr std::size_t kMaxUncommittedEpochCount = 4096;
 
 }  // namespace
 
@@ -32,7 +34,7 @@ Leader::Leader(const LeaderDependencies& dependencies)
       pacer_(settings),
       catch_up_pacer_(settings, history),
       tuner_(settings),
-      limit_time_(context.loop.get_time()),
+      version_poll_(context),
       next_planning_time_(context.loop.get_time()) {
   for (const ServerDescriptor& server : history.get_catalog().topology.servers) {
     if (server.is_gateway)
@@ -41,10 +43,6 @@ Leader::Leader(const LeaderDependencies& dependencies)
 }
 
 void Leader::handle_batch(ServerId gateway, SubmitBatch batch) {
-  if (Status status = check_broadcast_size(batch.records, history.get_catalog(), settings);
-      !status) {
-    return send_reply(make_refusal({gateway, batch.request_id}, status.get_error()));
-  }
   batches_.add_batch(gateway, std::move(batch), context.loop.get_time());
 }
 
@@ -90,11 +88,18 @@ void Leader::handle_commit() {
   if (history.get_last_index() == first_index_ || state.catalog->version == state.position.epoch) {
     pacer_.set_topology(state.catalog->topology);
   }
-  if (sealed_.empty() || sealed_.front().index != history.get_last_index()) return;
-  for (const auto& [origin, stream] : sealed_.front().requests) {
+  if (sealed_.empty() || sealed_.front().index > history.get_last_index()) return;
+  GRAPH_CHECK(sealed_.front().index == history.get_last_index() &&
+                  sealed_.front().epoch == state.position.epoch,
+              "epoch {} was sealed as entry {}, but entry {} is epoch {}", sealed_.front().epoch,
+              sealed_.front().index, history.get_last_index(), state.position.epoch);
+  for (const auto& [origin, stream, skipped_count] : sealed_.front().requests) {
     send_reply({origin.gateway,
-                {origin.request_id, SubmitOutcome::kAccepted, state.position.epoch,
-                 state.get_stream(stream).get_position()}});
+                {.request_id = origin.request_id,
+                 .outcome = SubmitOutcome::kAccepted,
+                 .epoch = state.position.epoch,
+                 .position = state.get_stream(stream).get_position(),
+                 .skipped_count = skipped_count}});
   }
   sealed_.pop_front();
 }
@@ -106,18 +111,21 @@ std::optional<MonotonicTime> Leader::run_pending_work() {
   std::optional<MonotonicTime> next_seal_time;
   while (is_last_entry_loaded_ || load_last_entry()) {
     if (is_ready()) {
+      update_limits(now);
       execute_commands();
       admit_batches(now);
     }
     const MonotonicTime seal_time = pacer_.get_seal_time(has_open_content(), now);
-    if (now < seal_time && open_.byte_count + open_.broadcast_byte_count < kFullEpochBytes) {
+    if (now < seal_time && !is_epoch_full()) {
       next_seal_time = seal_time;
       break;
     }
     if (!seal_epoch(now)) break;
   }
   // Until then the positions are unknown, so a timeout could not be explained.
-  if (is_ready() && get_held_bytes() > 0) batches_.expire_batches(describe_limit(limit_), now);
+  if (is_ready() && get_held_bytes() > 0) {
+    batches_.expire_batches(describe_limit(limits_.any_batch), describe_limit(limits_.growth), now);
+  }
   for (AddressedReply& reply : batches_.take_replies()) send_reply(std::move(reply));
   return next_seal_time;
 }
@@ -129,6 +137,10 @@ bool Leader::load_last_entry() {
     const auto stored = raft.get_log().find_entry(raft.get_log().get_last_index());
     if (!stored) return false;
     const Result<EpochEntry> entry = decode_from_string<EpochEntry>(stored->payload.get_view());
+    if (!entry) {
+      context.loop.stop_with_failure("sequencer: " + entry.get_error().message);
+      return false;
+    }
     last_epoch_ = entry->epoch;
     last_timestamp_ = entry->timestamp;
   }
@@ -143,58 +155,78 @@ std::uint64_t Leader::get_end_offset() const {
          raft.get_log().get_bytes_after(history.get_last_index()) + open_.byte_count;
 }
 
-void Leader::update_limit(MonotonicTime now) {
-  const bool is_throttled = get_end_offset() >= limit_.end_offset;
-  if (now < limit_time_ + (is_throttled ? kThrottledLimitInterval : kLimitInterval)) return;
-  limit_time_ = now;
-  std::vector<PartitionLoad> loads;
-  for (PartitionId partition; partition.value < catalog_->get_partition_count(); ++partition) {
-    loads.push_back({history.get_record(progress.get_durable_index(partition)).end_offset,
-                     progress.is_stalled(partition, now)});
+std::uint64_t Leader::get_growth_bytes() const {
+  return limits_.growth.end_offset - std::min(limits_.growth.end_offset, get_end_offset());
+}
+
+void Leader::update_limits(MonotonicTime now) {
+  const bool is_throttled = get_end_offset() >= limits_.any_batch.end_offset;
+  if (limit_time_ &&
+      now < *limit_time_ + (is_throttled ? kThrottledLimitInterval : kLimitInterval)) {
+    return;
   }
-  const LogOffsets offsets{history.get_record(history.get_first_index()).end_offset,
-                           history.get_last_record().end_offset, get_end_offset()};
-  limit_ = throttle_.compute_limit(loads, offsets, now);
+  limit_time_ = now;
+  limits_ = throttle_.compute_limits(history, progress, get_end_offset(), now);
+  batches_.unblock_streams(get_growth_bytes());
+  if (batches_.has_blocked_stream()) last_throttle_.emplace(limits_.growth, now);
+  batches_.set_throttle_reason(get_throttle_reason());
 }
 
 void Leader::admit_batches(MonotonicTime now) {
   batches_.check_batches();
-  update_limit(now);
-  while (batches_.has_admissible_batch() &&
-         open_.byte_count + open_.broadcast_byte_count < kFullEpochBytes) {
-    if (get_end_offset() >= limit_.end_offset) {
-      last_throttle_.emplace(limit_, now);
+  while (batches_.has_admissible_batch() && !is_epoch_full()) {
+    if (get_end_offset() >= limits_.any_batch.end_offset) {
+      last_throttle_.emplace(limits_.any_batch, now);
       return;
     }
     // The member's next iteration, within 10 ms, tries again.
     if (catch_up_pacer_.compute_admission_time(get_end_offset(), now) > now) return;
-    std::optional<AdmittedBatch> batch = batches_.admit_batch();
+    std::optional<AdmittedBatch> batch = batches_.admit_batch(get_growth_bytes());
     if (!batch) return;
     ++counters.admitted_batch_count;
     open_.byte_count += kBatchHeaderBytes + batch->stream.size() + batch->records.size();
     open_.broadcast_byte_count += kBroadcastWeight * count_node_record_bytes(batch->records);
     metadata_.admit_updates(batch->metadata);
     std::ranges::move(batch->metadata, std::back_inserter(open_.metadata));
-    open_.requests.push_back({batch->origin, batch->stream});
+    open_.requests.push_back({batch->origin, batch->stream, batch->skipped_count});
     open_.batches.push_back(std::move(*batch));
   }
 }
 
 bool Leader::has_open_content() const { return !open_.requests.empty(); }
 
+bool Leader::is_epoch_full() const {
+  return open_.byte_count + open_.broadcast_byte_count >= kFullEpochBytes ||
+         open_.batches.size() >= kFullEpochBatchCount;
+}
+
+void Leader::advance_timestamp(TimestampMs majority_time, MonotonicTime now) {
+  // Epoch time that is ahead of the clocks runs at half speed, so that they catch up while edges
+  // and old epochs still expire.
+  const std::int64_t min_advance_ms = last_seal_time_ ? (now - *last_seal_time_) / 2ms : 0;
+  last_timestamp_ = std::max({last_timestamp_ + std::max<std::int64_t>(min_advance_ms, 1),
+                              majority_time, open_.min_timestamp});
+  last_seal_time_ = now;
+}
+
 bool Leader::seal_epoch(MonotonicTime now) {
   const std::optional<TimestampMs> majority_time =
-      peers.compute_majority_time(raft.get_log().get_voters());
-  if (!majority_time) return false;
+      peers.compute_majority_time(raft.get_log().get_voters(), &PeerClock::filtered_time);
+  if (!majority_time || sealed_.size() >= kMaxUncommittedEpochCount) return false;
+  GRAPH_CHECK(raft.is_leader() && raft.get_term() == term_,
+              "the leader of term {} seals an epoch in term {}", term_, raft.get_term());
+  GRAPH_CHECK(is_ready() || !has_open_content(),
+              "requests were admitted before entry {} was committed", first_index_);
   if (is_ready()) plan_changes(now);
 
   const Epoch closed_epoch = progress.get_closed_epoch();
+  GRAPH_CHECK(closed_epoch <= history.get_last_epoch() && history.get_last_epoch() <= last_epoch_,
+              "the closed epoch is {}, the committed epoch {} and the sealed epoch {}",
+              closed_epoch, history.get_last_epoch(), last_epoch_);
   const TimestampMs closed_time = history.get_record(history.find_index(closed_epoch)).timestamp;
-  const Epoch horizon =
-      history.get_record(history.find_index_at_time(closed_time - settings.retention_ms))
-          .position.epoch;
+  const Epoch horizon = history.find_epoch_at_time(closed_time - settings.retention_ms);
   last_epoch_ = get_open_epoch();
-  last_timestamp_ = std::max(last_timestamp_ + 1, *majority_time);
+  advance_timestamp(*majority_time, now);
   if (open_.catalog) {
     open_.catalog->version = last_epoch_;
     catalog_ = std::make_shared<const Catalog>(*open_.catalog);
@@ -208,12 +240,17 @@ bool Leader::seal_epoch(MonotonicTime now) {
   std::string payload;
   payload.reserve(open_.byte_count + 2 * kBatchHeaderBytes);
   ByteWriter writer(payload);
-  encode_value(writer, entry);
+  // A raised cluster version applies once it is committed. Before the first entry is applied, the
+  // catalog is that of the configuration file, which does not know the cluster's version.
+  entry.encode(writer, history.get_last_epoch() == Epoch() ? kFirstClusterVersion
+                                                           : history.get_catalog().cluster_version);
 
   pacer_.record_seal(last_epoch_, has_open_content(), now);
   const raft::LogIndex index =
       raft.append_entry(raft::SharedBytes(std::move(payload)), std::move(open_.voters));
-  sealed_.push_back({index, std::move(open_.requests)});
+  GRAPH_CHECK(sealed_.empty() || sealed_.back().index + 1 == index,
+              "entry {} does not follow the sealed entry {}", index, sealed_.back().index);
+  sealed_.push_back({index, last_epoch_, std::move(open_.requests)});
   open_ = {};
   return true;
 }
@@ -231,6 +268,11 @@ void Leader::answer_probes() {
 }
 
 void Leader::send_reply(AddressedReply reply) {
+  GRAPH_CHECK(reply.reply.error.has_value() == (reply.reply.outcome == SubmitOutcome::kRefused),
+              "the outcome and the error of request {} disagree", reply.reply.request_id);
+  GRAPH_CHECK(reply.reply.epoch <= history.get_last_epoch(),
+              "a reply names epoch {}, but the committed epoch is {}", reply.reply.epoch,
+              history.get_last_epoch());
   if (const std::optional<Error>& error = reply.reply.error) {
     if (error->code == ErrorCode::kThrottled) ++counters.throttled_batch_count;
     if (error->code == ErrorCode::kSequenceConflict) ++counters.conflicting_batch_count;

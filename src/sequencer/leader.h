@@ -18,6 +18,7 @@
 #include "sequencer/metrics.h"
 #include "sequencer/peer_exchange.h"
 #include "sequencer/throttle.h"
+#include "sequencer/version_poll.h"
 
 namespace epochgraph {
 
@@ -39,6 +40,9 @@ class Leader : private LeaderDependencies {
   void handle_command(ServerId gateway, SubmitCommand command);
   void handle_probe(ServerId gateway, const FreshnessProbe& probe);
   void handle_statistics(ServerId server, const ReplicaStatistics& statistics);
+  void handle_version(ServerId server, const VersionReply& reply) {
+    version_poll_.record_reply(server, reply);
+  }
   // Call after each entry that the history applies.
   void handle_commit();
 
@@ -57,6 +61,7 @@ class Leader : private LeaderDependencies {
   struct WaitingRequest {
     RequestOrigin origin;
     std::string stream;  // Empty for a command.
+    std::uint64_t skipped_count = 0;
   };
   struct OpenEpoch {
     std::vector<AdmittedBatch> batches;
@@ -64,12 +69,14 @@ class Leader : private LeaderDependencies {
     std::optional<Catalog> catalog;
     std::vector<ServerId> voters;
     Epoch min_epoch;
+    TimestampMs min_timestamp = 0;
     std::vector<WaitingRequest> requests;
     std::uint64_t byte_count = 0;
     std::uint64_t broadcast_byte_count = 0;  // An estimate of what slicing adds.
   };
   struct SealedEpoch {
     raft::LogIndex index = 0;
+    Epoch epoch;
     std::vector<WaitingRequest> requests;
   };
   struct WaitingProbe {
@@ -88,10 +95,14 @@ class Leader : private LeaderDependencies {
   bool is_ready() const { return history.get_last_index() >= first_index_; }
   bool load_last_entry();
   std::uint64_t get_end_offset() const;
-  void update_limit(MonotonicTime now);
+  // The size below which a batch may add data.
+  std::uint64_t get_growth_bytes() const;
+  void update_limits(MonotonicTime now);
   void admit_batches(MonotonicTime now);
   Epoch get_open_epoch() const { return std::max(last_epoch_ + 1, open_.min_epoch); }
   bool has_open_content() const;
+  bool is_epoch_full() const;
+  void advance_timestamp(TimestampMs majority_time, MonotonicTime now);
   bool seal_epoch(MonotonicTime now);
   void answer_probes();
   void send_reply(AddressedReply reply);
@@ -106,6 +117,7 @@ class Leader : private LeaderDependencies {
   Status execute_command(const DrainServer& command);
   Status execute_command(const RemoveServer& command);
   Status execute_command(const RebalanceReplicas& command);
+  Status execute_command(const ConfirmTime& command);
   Status change_topology(absl::FunctionRef<Status(Topology&)> change);
   bool is_member_caught_up(ServerId member) const;
   // Adds the changes that the leader makes by itself to the open epoch.
@@ -120,6 +132,7 @@ class Leader : private LeaderDependencies {
   CatchUpPacer catch_up_pacer_;
   CatalogTuner tuner_;
   DigestComparer digests_;
+  VersionPoll version_poll_;
 
   // Of the log's last entry, committed or not.
   bool is_last_entry_loaded_ = false;
@@ -131,8 +144,9 @@ class Leader : private LeaderDependencies {
   std::deque<SealedEpoch> sealed_;
   std::deque<WaitingCommand> commands_;
   std::deque<WaitingProbe> probes_;
-  IngestLimit limit_;
-  MonotonicTime limit_time_;
+  IngestLimits limits_;
+  std::optional<MonotonicTime> limit_time_;
+  std::optional<MonotonicTime> last_seal_time_;
   MonotonicTime next_planning_time_;
   std::optional<std::pair<IngestLimit, MonotonicTime>> last_throttle_;
 };

@@ -1,8 +1,11 @@
 // The commands of Leader. Each changes the open epoch, and is answered when that epoch commits.
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 #include <limits>
 
 #include "base/text.h"
+#include "sequencer/batch_checks.h"
 #include "sequencer/leader.h"
 #include "sequencer/membership.h"
 #include "sequencer/replica_mover.h"
@@ -14,11 +17,20 @@ namespace {
 constexpr Duration kPlanningInterval = 200ms;
 constexpr TimestampMs kMaxMemberLagMs = 500;
 constexpr Epoch kMaxRestoredEpoch(std::numeric_limits<std::int64_t>::max() / 2);
+constexpr std::int64_t kConfirmationToleranceMs = 60'000;
+
+std::int64_t count_indexes(const Schema& schema) {
+  std::int64_t index_count = 0;
+  for (const LabelDefinition& label : schema.labels) {
+    index_count += std::ranges::count(label.properties, true, &PropertyDefinition::is_indexed);
+  }
+  return index_count;
+}
 
 }  // namespace
 
 void Leader::execute_commands() {
-  for (; !commands_.empty(); commands_.pop_front()) {
+  for (; !commands_.empty() && !is_epoch_full(); commands_.pop_front()) {
     const WaitingCommand& waiting = commands_.front();
     const Status status =
         std::visit([&](const auto& command) { return execute_command(command); }, waiting.command);
@@ -33,6 +45,12 @@ void Leader::execute_commands() {
 Status Leader::execute_command(const ExtendSchema& command) {
   Result<Catalog> catalog = apply_schema(get_open_catalog(), command.schema);
   RETURN_IF_ERROR(catalog);
+  if (get_growth_bytes() == 0 &&
+      count_indexes(catalog->schema) > count_indexes(get_open_catalog().schema)) {
+    last_throttle_.emplace(limits_.growth, context.loop.get_time());
+    return make_error(ErrorCode::kThrottled, "cannot add an index: {}",
+                      describe_limit(limits_.growth));
+  }
   if (*catalog != get_open_catalog()) open_.catalog = *std::move(catalog);
   return {};
 }
@@ -55,6 +73,10 @@ Status Leader::execute_command(const AdvancePositions& command) {
   }
   for (const auto& [stream, position, state] : command.streams) {
     const Result<StreamState> decoded = decode_from_string<StreamState>(state);
+    if (!decoded && decoded.get_error().code == ErrorCode::kIoError) {
+      return make_error(ErrorCode::kInvalidRequest, "the saved state of stream {}: {}",
+                        quote_text(stream), decoded.get_error().message);
+    }
     if (stream.empty() || stream.size() > kMaxStreamNameBytes ||
         (!state.empty() && (!decoded || decoded->get_position() != position))) {
       return make_error(ErrorCode::kInvalidRequest, "the saved state of stream {} is malformed",
@@ -99,6 +121,23 @@ Status Leader::execute_command(const RebalanceReplicas& /*command*/) {
   });
 }
 
+Status Leader::execute_command(const ConfirmTime& command) {
+  const std::optional<TimestampMs> wall_time =
+      peers.compute_majority_time(raft.get_log().get_voters(), &PeerClock::wall_time);
+  if (!wall_time) {
+    return make_error(ErrorCode::kUnavailable, "the clocks of most sequencers are unknown");
+  }
+  const TimestampMs time = std::clamp(command.time, kMinTimestampMs, kMaxTimestampMs);
+  if (std::abs(time - *wall_time) > kConfirmationToleranceMs) {
+    return make_error(
+        ErrorCode::kInvalidRequest,
+        "time is {}, but the sequencers' clocks show {}; they must agree within {} ms",
+        format_timestamp(time), format_timestamp(*wall_time), kConfirmationToleranceMs);
+  }
+  open_.min_timestamp = *wall_time;
+  return {};
+}
+
 Status Leader::change_topology(absl::FunctionRef<Status(Topology&)> change) {
   Catalog catalog = get_open_catalog();
   RETURN_IF_ERROR(change(catalog.topology));
@@ -123,6 +162,13 @@ void Leader::plan_changes(MonotonicTime now) {
   if (raft.can_change_voters()) {
     open_.voters = plan_voter_change(catalog_->topology, raft.get_log().get_voters(),
                                      [&](ServerId member) { return is_member_caught_up(member); });
+  }
+  if (const ClusterVersion version = version_poll_.poll_servers(*catalog_);
+      version > catalog_->cluster_version) {
+    spdlog::info("raising the cluster version from {} to {}", catalog_->cluster_version, version);
+    open_.catalog = *catalog_;
+    open_.catalog->cluster_version = version;
+    return;
   }
   if (auto topology = plan_moves(catalog_->topology, progress, settings, now)) {
     open_.catalog = *catalog_;

@@ -5,7 +5,8 @@
 
 #include <limits>
 
-#include "base/codec.h"
+#include "format/convert_fields.h"
+#include "format/sequencer_files.h"
 #include "wal/chunk_file.h"
 
 namespace epochgraph {
@@ -15,13 +16,6 @@ constexpr FileFormat kStateFormat{"EGSEQHST", 1};
 constexpr FileFormat kSnapshotFormat{"EGSEQSNP", 1};
 constexpr std::string_view kSnapshotPrefix = "snapshot-";
 constexpr std::size_t kStartupReadBytes = std::size_t{4} << 20;
-
-template <typename T>
-Result<T> read_value(FileSystem& file_system, const std::string& path, FileFormat format) {
-  const Result<std::string> bytes = read_checked_file(file_system, path, format);
-  RETURN_IF_ERROR(bytes);
-  return decode_from_string<T>(*bytes);
-}
 
 }  // namespace
 
@@ -129,7 +123,12 @@ Status LogStore::write_changes(const raft::DiskWrite& write) {
   if (write.entries.empty()) return {};
   std::vector<std::string> records;
   records.reserve(write.entries.size());
-  for (const raft::Entry& entry : write.entries) records.push_back(encode_to_string(entry));
+  for (const raft::Entry& entry : write.entries) {
+    GRAPH_CHECK(entry.payload.has_value(), "entry {} has no payload",
+                write.first_index + records.size());
+    records.push_back(encode_to_string(
+        format::StoredLogRecord{entry.term, entry.voters, entry.payload.get_view()}));
+  }
   return wal_->append_records(write.first_index, records);
 }
 
@@ -139,15 +138,20 @@ Result<std::vector<raft::Entry>> LogStore::read_entries(raft::LogIndex first_ind
   RETURN_IF_ERROR(records);
   std::vector<raft::Entry> entries;
   for (const std::string& record : *records) {
-    Result<raft::Entry> entry = decode_from_string<raft::Entry>(record);
+    const auto entry = decode_from_string<format::StoredLogRecord>(record);
     RETURN_IF_ERROR(entry);
-    entries.push_back(*std::move(entry));
+    entries.push_back({entry->term, entry->voters, raft::SharedBytes(std::string(entry->payload))});
   }
   return entries;
 }
 
 Result<raft::Snapshot> LogStore::read_snapshot(raft::LogIndex index) {
-  return read_value<raft::Snapshot>(file_system_, get_snapshot_path(index), kSnapshotFormat);
+  const auto bytes = read_checked_file(file_system_, get_snapshot_path(index), kSnapshotFormat);
+  RETURN_IF_ERROR(bytes);
+  const auto file = decode_from_string<format::StoredSnapshotFile>(*bytes);
+  RETURN_IF_ERROR(file);
+  return raft::Snapshot{{file->index, file->term, file->voters},
+                        raft::SharedBytes(std::string(file->state))};
 }
 
 Status LogStore::trim_log(const raft::Snapshot& snapshot) {
@@ -157,12 +161,17 @@ Status LogStore::trim_log(const raft::Snapshot& snapshot) {
 }
 
 Result<LogStore::StateFile> LogStore::read_state_file() {
-  return read_value<StateFile>(file_system_, directory_ + "/state", kStateFormat);
+  const auto bytes = read_checked_file(file_system_, directory_ + "/state", kStateFormat);
+  RETURN_IF_ERROR(bytes);
+  const auto file = decode_from_string<format::StoredStateFile>(*bytes);
+  RETURN_IF_ERROR(file);
+  return format::convert_fields<StateFile>(*file);
 }
 
 Status LogStore::write_state_file(const StateFile& state) {
-  return write_checked_file(file_system_, directory_ + "/state", kStateFormat,
-                            encode_to_string(state));
+  return write_checked_file(
+      file_system_, directory_ + "/state", kStateFormat,
+      encode_to_string(format::convert_fields<format::StoredStateFile>(state)));
 }
 
 Status LogStore::open_wal() {
@@ -194,8 +203,10 @@ Result<std::vector<raft::LogIndex>> LogStore::list_snapshots() {
 }
 
 Status LogStore::write_snapshot(const raft::Snapshot& snapshot) {
-  return write_checked_file(file_system_, get_snapshot_path(snapshot.prefix.index), kSnapshotFormat,
-                            encode_to_string(snapshot));
+  const auto& [index, term, voters] = snapshot.prefix;
+  return write_checked_file(
+      file_system_, get_snapshot_path(index), kSnapshotFormat,
+      encode_to_string(format::StoredSnapshotFile{index, term, voters, snapshot.state.get_view()}));
 }
 
 Status LogStore::remove_snapshots_before(raft::LogIndex index) {

@@ -28,9 +28,7 @@ void PeerExchange::handle_update(ServerId sender, PeerUpdate update) {
   if (!peers_.contains(sender) && find_server(sender) == nullptr && !update.address.empty()) {
     context_.messenger.get_network().set_peer_address(sender, update.address);
   }
-  peers_[sender] = {std::clamp(update.wall_time, kMinTimestampMs, kMaxTimestampMs),
-                    now,
-                    {sender, state, update.committed_epoch}};
+  peers_[sender] = {update.clock, now, {sender, state, update.committed_epoch}};
   progress_.record_closed_epoch(update.closed_epoch);
   for (ServerReport& report : update.reports) progress_.record_report(std::move(report), now);
 }
@@ -51,7 +49,7 @@ MonotonicTime PeerExchange::send_updates(const std::vector<ServerId>& members, b
   }
   const ServerDescriptor* self = find_server(context_.server_id);
   const PeerUpdate update{self != nullptr ? self->address : "",
-                          context_.loop.get_wall_time(),
+                          *estimate_clock(context_.server_id),
                           is_recovering,
                           history_.get_last_epoch(),
                           progress_.get_closed_epoch(),
@@ -65,18 +63,34 @@ MonotonicTime PeerExchange::send_updates(const std::vector<ServerId>& members, b
   return now + kMaxUpdateInterval;
 }
 
+std::optional<PeerClock> PeerExchange::estimate_clock(ServerId member) const {
+  if (member == context_.server_id) {
+    return PeerClock{clock_.get_filtered_time(), clock_.get_wall_time(),
+                     clock_.get_recent_step_ms()};
+  }
+  const auto found = peers_.find(member);
+  if (found == peers_.end()) return std::nullopt;
+  // Extrapolating a silent member's clock keeps time moving when another clock is behind.
+  const std::int64_t elapsed_ms = (context_.loop.get_time() - found->second.receive_time) / 1ms;
+  PeerClock clock = found->second.clock;
+  for (TimestampMs* time : {&clock.filtered_time, &clock.wall_time}) {
+    *time = std::clamp(*time, kMinTimestampMs, kMaxTimestampMs - elapsed_ms) + elapsed_ms;
+  }
+  return clock;
+}
+
+ClockStatus PeerExchange::get_clock_status(ServerId member, TimestampMs epoch_time) const {
+  if (member != context_.server_id && get_peer_status(member).state == ReplicaState::kDown)
+    return {};
+  const PeerClock clock = *estimate_clock(member);
+  return {clock.wall_time - epoch_time, clock.recent_step_ms};
+}
+
 std::optional<TimestampMs> PeerExchange::compute_majority_time(
-    const std::vector<ServerId>& voters) const {
-  const MonotonicTime now = context_.loop.get_time();
+    const std::vector<ServerId>& voters, TimestampMs PeerClock::* time) const {
   std::vector<TimestampMs> times;
   for (const ServerId voter : voters) {
-    if (voter == context_.server_id) {
-      times.push_back(context_.loop.get_wall_time());
-    } else if (const auto found = peers_.find(voter); found != peers_.end()) {
-      // Extrapolating a silent member's clock keeps time moving when another clock is behind.
-      const Duration elapsed = now - found->second.receive_time;
-      times.push_back(found->second.wall_time + elapsed / 1ms);
-    }
+    if (const std::optional<PeerClock> clock = estimate_clock(voter)) times.push_back(*clock.*time);
   }
   if (times.size() <= voters.size() / 2) return std::nullopt;
   std::ranges::sort(times, std::greater<>());

@@ -7,9 +7,8 @@ Status PendingMetadata::check_condition(const std::optional<MetadataCondition>& 
   std::optional<std::string_view> value;
   if (const auto pending = entries_.find(condition->key); pending != entries_.end()) {
     value = pending->second.value;
-  } else if (const auto stored = state_.metadata.find(condition->key);
-             stored != state_.metadata.end()) {
-    value = stored->second.get_view();
+  } else if (const raft::SharedBytes* stored = state_.metadata.find_value(condition->key)) {
+    value = stored->get_view();
   }
   if (value == condition->value) return {};
   return make_error(ErrorCode::kSequenceConflict, "metadata key '{}' has changed", condition->key);

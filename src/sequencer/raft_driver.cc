@@ -6,6 +6,7 @@ namespace epochgraph {
 namespace {
 
 constexpr std::int64_t kMaxReadBytes = std::int64_t{4} << 20;
+constexpr Duration kDiskFullRetryDelay = 250ms;
 
 raft::Options make_options(const SequencerSettings& settings) {
   const Duration election_timeout = std::chrono::milliseconds(settings.election_timeout_ms);
@@ -27,16 +28,30 @@ void RaftDriver::register_handlers(std::type_identity<std::variant<Messages...>>
 template <typename Work, typename OnSuccess>
 void RaftDriver::run_disk_task(WorkerQueue queue, bool& is_running, Work work,
                                OnSuccess on_success) {
+  struct DiskTask {
+    Work work;
+    OnSuccess on_success;
+    std::optional<std::invoke_result_t<Work&>> result;
+  };
+  GRAPH_CHECK(!is_running, "two disk tasks of one kind run at once");
   is_running = true;
-  auto outcome = std::make_shared<std::optional<decltype(work())>>();
+  const auto task = std::make_shared<DiskTask>(DiskTask{std::move(work), std::move(on_success)});
+  const auto repeat_task = [this, queue, &is_running, task] {
+    is_running = false;
+    run_disk_task(queue, is_running, std::move(task->work), std::move(task->on_success));
+  };
   context_.loop.run_on_worker(
-      queue, [outcome, work = std::move(work)]() mutable { outcome->emplace(work()); },
-      [this, &is_running, outcome, on_success = std::move(on_success)]() mutable {
+      queue, [task] { task->result.emplace(task->work()); },
+      [this, &is_running, task, repeat_task] {
+        auto& result = task->result.value();
+        if (!result && is_disk_full(result.get_error())) {
+          context_.loop.start_timer(kDiskFullRetryDelay, repeat_task);
+          return;
+        }
         is_running = false;
-        auto& result = outcome->value();
         member_.advance_time(context_.loop.get_time());
         if (result) {
-          on_success(result);
+          task->on_success(result);
         } else if (&is_running != &is_reading_ || result.get_error().code != ErrorCode::kNotFound) {
           // The next start repairs a corrupt log from the other members.
           context_.loop.stop_with_failure("sequencer log: " + result.get_error().message);
@@ -106,6 +121,9 @@ void RaftDriver::read_snapshot() {
 
 void RaftDriver::trim_log(raft::LogIndex index, absl::AnyInvocable<std::string()> encode_state,
                           absl::AnyInvocable<void(std::size_t)> on_trimmed) {
+  GRAPH_CHECK(index <= member_.get_commit_index() && index <= member_.get_durable_index(),
+              "trimming through {}, with the commit index {} and the durable index {}", index,
+              member_.get_commit_index(), member_.get_durable_index());
   run_disk_task(
       WorkerQueue::kBulk, is_trimming_,
       [this, prefix = member_.get_log().get_prefix(index),

@@ -2,17 +2,56 @@
 
 #include <xxhash.h>
 
-#include <tuple>
-
-#include "base/codec.h"
+#include "base/defect.h"
+#include "format/convert_fields.h"
+#include "format/sequencer_files.h"
 
 namespace epochgraph {
 namespace {
 
-// Every field of ReplicatedState except the catalog.
-auto tie_fields(auto& state) {
-  return std::tie(state.position, state.timestamp, state.closed_epoch, state.horizon, state.streams,
-                  state.metadata, state.metadata_bytes);
+void apply_catalog(const Catalog& catalog, bool is_first_entry, ReplicatedState& state) {
+  GRAPH_CHECK(catalog.version == state.position.epoch, "epoch {} has the catalog of epoch {}",
+              state.position.epoch, catalog.version);
+  // The first entry replaces the catalog that the configuration file gave this member.
+  if (!is_first_entry) {
+    GRAPH_CHECK(catalog.cluster_version >= state.catalog->cluster_version,
+                "epoch {} lowers the cluster version from {} to {}", catalog.version,
+                state.catalog->cluster_version, catalog.cluster_version);
+    GRAPH_CHECK(catalog.id_hash_key == state.catalog->id_hash_key &&
+                    catalog.get_partition_count() == state.catalog->get_partition_count(),
+                "epoch {} changes the partitioning", catalog.version);
+  }
+  state.catalog = std::make_shared<const Catalog>(catalog);
+}
+
+void apply_metadata_update(const MetadataUpdate& update, ReplicatedState& state) {
+  if (const raft::SharedBytes* old_value = state.metadata.find_value(update.key)) {
+    const std::uint64_t byte_count = update.key.size() + old_value->get_size();
+    GRAPH_CHECK(byte_count <= state.metadata_bytes, "key '{}' has {} of {} metadata bytes",
+                update.key, byte_count, state.metadata_bytes);
+    state.metadata_bytes -= byte_count;
+  }
+  if (!update.value) return state.metadata.erase_key(update.key);
+  state.metadata_bytes += update.key.size() + update.value->size();
+  state.metadata.edit_value(update.key) = raft::SharedBytes(*update.value);
+}
+
+void apply_batch(const LoggedBatch& batch, StreamState& stream) {
+  const bool may_repeat = is_defect_injected(Defect::kApplyRepeatedBatch);
+  GRAPH_CHECK(batch.last_position > stream.get_position() || may_repeat,
+              "a batch moves stream '{}' from position {} to {}", batch.stream,
+              stream.get_position(), batch.last_position);
+  if (batch.kind == StreamKind::kSequence && !may_repeat) {
+    stream.append_records(batch.records);
+  } else if (batch.restored_state.empty()) {
+    stream.jump_to(batch.last_position);
+  } else {
+    // The leader has validated it.
+    stream = *decode_from_string<StreamState>(batch.restored_state);
+  }
+  GRAPH_CHECK(stream.get_position() == batch.last_position,
+              "stream '{}' is at position {} after a batch that ends at {}", batch.stream,
+              stream.get_position(), batch.last_position);
 }
 
 }  // namespace
@@ -21,52 +60,62 @@ void ReplicatedState::apply_entry(const EpochEntry& entry, std::string_view payl
   GRAPH_CHECK(entry.epoch > position.epoch && entry.timestamp > timestamp,
               "epoch {} at {} ms does not follow epoch {} at {} ms", entry.epoch, entry.timestamp,
               position.epoch, timestamp);
+  GRAPH_CHECK(std::max(entry.horizon, entry.closed_epoch) <= position.epoch,
+              "the entry after epoch {} has the closed epoch {} and the horizon {}", position.epoch,
+              entry.closed_epoch, entry.horizon);
+  const bool is_first_entry = position.epoch == Epoch();
   position = {entry.epoch,
               XXH3_64bits_withSeed(payload.data(), payload.size(), position.chain_hash)};
   timestamp = entry.timestamp;
   closed_epoch = std::max(closed_epoch, entry.closed_epoch);
   horizon = std::max(horizon, entry.horizon);
-  if (entry.catalog) catalog = std::make_shared<const Catalog>(*entry.catalog);
-
-  for (const MetadataUpdate& update : entry.metadata) {
-    if (const auto old = metadata.find(update.key); old != metadata.end()) {
-      metadata_bytes -= old->first.size() + old->second.get_size();
-      metadata.erase(old);
-    }
-    if (update.value) {
-      metadata_bytes += update.key.size() + update.value->size();
-      metadata.emplace(update.key, raft::SharedBytes(*update.value));
-    }
-  }
+  if (entry.catalog) apply_catalog(*entry.catalog, is_first_entry, *this);
+  for (const MetadataUpdate& update : entry.metadata) apply_metadata_update(update, *this);
   for (const LoggedBatch& batch : entry.batches) {
-    StreamState& stream = streams[std::string(batch.stream)];
-    if (batch.kind == StreamKind::kSequence) stream.append_records(batch.records);
-    if (!batch.restored_state.empty()) {
-      // The leader has validated it.
-      Result<StreamState> restored = decode_from_string<StreamState>(batch.restored_state);
-      if (restored) stream = *std::move(restored);
-    }
-    if (stream.get_position() != batch.last_position) stream.jump_to(batch.last_position);
+    apply_batch(batch, streams.edit_value(batch.stream));
   }
 }
 
 const StreamState& ReplicatedState::get_stream(std::string_view name) const {
   static const StreamState kNewStream;
-  const auto found = streams.find(name);
-  return found == streams.end() ? kNewStream : found->second;
+  const StreamState* stream = streams.find_value(name);
+  return stream == nullptr ? kNewStream : *stream;
 }
 
 void ReplicatedState::encode(ByteWriter& writer) const {
-  encode_value(writer, *catalog);
-  std::apply([&](const auto&... fields) { (encode_value(writer, fields), ...); },
-             tie_fields(*this));
+  format::write_format_version(writer, format::select_replicated_format(catalog->cluster_version));
+  encode_value(writer, format::StoredStateHeader{
+                           format::convert_fields<format::StoredCatalog>(*catalog), position.epoch,
+                           position.chain_hash, timestamp, closed_epoch, horizon});
+  writer.write_varint(streams.get_size());
+  streams.visit_entries([&](const std::string& name, const StreamState& stream) {
+    encode_values(writer, name, stream);
+  });
+  format::StoredMetadata stored_metadata{.byte_count = metadata_bytes};
+  metadata.visit_entries([&](const std::string& key, const raft::SharedBytes& value) {
+    stored_metadata.entries.emplace_back(key, value.get_view());
+  });
+  encode_value(writer, stored_metadata);
 }
 
 void ReplicatedState::decode(ByteReader& reader) {
-  auto decoded_catalog = std::make_shared<Catalog>();
-  decode_value(reader, *decoded_catalog);
-  catalog = std::move(decoded_catalog);
-  std::apply([&](auto&... fields) { (decode_value(reader, fields), ...); }, tie_fields(*this));
+  format::read_format_version(reader, format::kNewestReplicatedFormat);
+  format::StoredStateHeader header;
+  decode_value(reader, header);
+  *this = {{header.epoch, header.chain_hash},
+           header.timestamp_ms,
+           header.closed_epoch,
+           header.horizon,
+           std::make_shared<const Catalog>(format::convert_fields<Catalog>(header.catalog))};
+  for (std::uint64_t count = reader.read_varint(); count > 0 && reader.is_ok(); --count) {
+    streams.edit_value(reader.read_string()).decode(reader);
+  }
+  format::StoredMetadata stored_metadata;
+  decode_value(reader, stored_metadata);
+  for (const auto& [key, value] : stored_metadata.entries) {
+    metadata.edit_value(key) = raft::SharedBytes(std::string(value));
+  }
+  metadata_bytes = stored_metadata.byte_count;
 }
 
 }  // namespace epochgraph

@@ -2,11 +2,11 @@
 // snapshot. A copy shares all large parts, and may be read on another thread.
 #pragma once
 
-#include <map>
 #include <string>
 #include <string_view>
 
 #include "raft/messages.h"
+#include "sequencer/copy_on_write_map.h"
 #include "sequencer/epoch_entry.h"
 #include "sequencer/stream_state.h"
 
@@ -18,8 +18,8 @@ struct ReplicatedState {
   Epoch closed_epoch;
   Epoch horizon;
   CatalogPtr catalog;
-  std::map<std::string, StreamState, std::less<>> streams;
-  std::map<std::string, raft::SharedBytes> metadata;
+  CopyOnWriteMap<StreamState> streams;
+  CopyOnWriteMap<raft::SharedBytes> metadata;
   std::uint64_t metadata_bytes = 0;
 
   // `entry` is the decoded `payload`.

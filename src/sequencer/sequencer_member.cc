@@ -31,10 +31,11 @@ SequencerMember::SequencerMember(const ServerContext& context, const SequencerSe
       raft_(driver_.get_member()),
       history_(settings.snapshot_interval_ms),
       progress_(history_, context.loop.get_time()),
-      peers_(context, history_, progress_),
+      clock_(context),
+      peers_(context, history_, progress_, clock_),
       slice_cache_(context.loop, raft_.get_log(), history_, [this] { schedule_iteration(); }),
       slice_feed_(context, history_, slice_cache_, settings),
-      gateway_feed_(context, history_),
+      gateway_feed_(context, history_, [this] { schedule_iteration(); }),
       trimmer_(settings, driver_, history_, progress_),
       next_health_time_(context.loop.get_time()),
       next_trim_time_(context.loop.get_time()) {
@@ -42,6 +43,9 @@ SequencerMember::SequencerMember(const ServerContext& context, const SequencerSe
   adopt_catalog();
   register_handler<PeerUpdate>([this](ServerId sender, PeerUpdate& update) {
     peers_.handle_update(sender, std::move(update));
+  });
+  register_handler<VersionReply>([this](ServerId server, const VersionReply& reply) {
+    if (Leader* leader = update_leader()) leader->handle_version(server, reply);
   });
   register_storage_handlers();
   register_gateway_handlers();
@@ -161,7 +165,12 @@ void SequencerMember::run_iteration() {
     context_.loop.stop_with_failure("sequencer: " + status.get_error().message);
     return;
   }
+  if (is_installing_snapshot_) {
+    driver_.flush_output();
+    return schedule_wakeup(now + kTickInterval);
+  }
   progress_.advance_closed_epoch();
+  clock_.update_offset(history_.get_state().timestamp);
   run_periodic_work(now);
 
   // After a restart, the voters of the log's end can be newer than the applied catalog.
@@ -197,7 +206,7 @@ Leader* SequencerMember::update_leader() {
     leader_->redirect_requests(get_hint());
     leader_.reset();
   }
-  if (!leader_ && raft_.is_leader()) {
+  if (!leader_ && raft_.is_leader() && !is_installing_snapshot_) {
     spdlog::info("elected leader of term {}", raft_.get_term());
     ++counters_.won_election_count;
     leader_.emplace(
@@ -206,16 +215,38 @@ Leader* SequencerMember::update_leader() {
   return leader_ ? &*leader_ : nullptr;
 }
 
+void SequencerMember::install_snapshot(const raft::Snapshot& snapshot) {
+  is_installing_snapshot_ = true;
+  const auto state = std::make_shared<Result<ReplicatedState>>(ReplicatedState());
+  context_.loop.run_on_worker(
+      WorkerQueue::kCompute,
+      [state, bytes = snapshot.state] {
+        *state = decode_from_string<ReplicatedState>(bytes.get_view());
+      },
+      [this, state, index = snapshot.prefix.index] {
+        if (!*state)
+          return context_.loop.stop_with_failure("sequencer: " + state->get_error().message);
+        history_.reset_to(index, std::move(**state), context_.loop.get_time());
+        spdlog::info("installing the leader's snapshot of epoch {}", history_.get_last_epoch());
+        ++counters_.installed_snapshot_count;
+        adopt_catalog();
+        is_installing_snapshot_ = false;
+        schedule_iteration();
+      });
+}
+
 Status SequencerMember::apply_committed_entries(MonotonicTime now) {
   if (const auto& failure = raft_.get_failure()) return Error{ErrorCode::kDataLoss, *failure};
+  if (is_installing_snapshot_) return {};
   if (const std::optional<raft::Snapshot> snapshot = raft_.take_installed_snapshot()) {
-    auto state = decode_from_string<ReplicatedState>(snapshot->state.get_view());
-    RETURN_IF_ERROR(state);
-    spdlog::info("installing the leader's snapshot of epoch {}", state->position.epoch);
-    ++counters_.installed_snapshot_count;
-    history_.reset_to(snapshot->prefix.index, *std::move(state), now);
-    adopt_catalog();
+    install_snapshot(*snapshot);
+    return {};
   }
+  GRAPH_CHECK(history_.get_first_index() == raft_.get_log().get_base().index &&
+                  history_.get_last_index() <= raft_.get_commit_index(),
+              "the history has the entries {} to {}, and the log has committed {} to {}",
+              history_.get_first_index(), history_.get_last_index(),
+              raft_.get_log().get_base().index, raft_.get_commit_index());
   for (std::uint64_t byte_count = 0; history_.get_last_index() < raft_.get_commit_index();) {
     if (byte_count >= kMaxAppliedBytes) {
       schedule_wakeup(now);
@@ -234,6 +265,7 @@ Status SequencerMember::apply_committed_entries(MonotonicTime now) {
       raft_.get_leader()) {
     spdlog::info("rejoined the sequencer group at epoch {}", history_.get_last_epoch());
     has_caught_up_ = true;
+    clock_.join_group(history_.get_state().timestamp);
   }
   return {};
 }

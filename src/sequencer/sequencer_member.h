@@ -39,12 +39,17 @@ class SequencerMember {
   void run_periodic_work(MonotonicTime now);
   // Returns null unless this member leads the current term.
   Leader* update_leader();
+  // Decodes a leader's snapshot on a worker, and then replaces the history.
+  void install_snapshot(const raft::Snapshot& snapshot);
   Status apply_committed_entries(MonotonicTime now);
   void adopt_catalog();
   LeaderHint get_hint() const { return {raft_.get_term(), raft_.get_leader()}; }
 
   // sequencer_status.cc
   ClusterStatusReply make_status() const;
+  void add_clock_status(ClusterStatusReply& status) const;
+  // The time that a new epoch would have.
+  TimestampMs estimate_epoch_time() const;
 
   const ServerContext& context_;
   const SequencerSettings& settings_;
@@ -53,6 +58,7 @@ class SequencerMember {
   raft::Member& raft_;
   EpochHistory history_;
   ProgressTable progress_;
+  MemberClock clock_;
   PeerExchange peers_;
   SliceCache slice_cache_;
   SliceFeed slice_feed_;
@@ -65,6 +71,8 @@ class SequencerMember {
   std::vector<ServerId> sequencers_;
   // Set once this incarnation has rejoined and applied the committed log.
   bool has_caught_up_ = false;
+  // While set, the history is behind the log's base, so only Raft runs.
+  bool is_installing_snapshot_ = false;
   bool is_iteration_scheduled_ = false;
   TimerId wakeup_timer_;
   std::optional<MonotonicTime> wakeup_time_;

@@ -2,6 +2,12 @@
 #include "sequencer/sequencer_member.h"
 
 namespace epochgraph {
+namespace {
+
+// Leaves room for a delayed update of a peer's clock.
+constexpr std::int64_t kMaxHealthySkewMs = 2 * kClockToleranceMs;
+
+}  // namespace
 
 ClusterStatusReply SequencerMember::make_status() const {
   const MonotonicTime now = context_.loop.get_time();
@@ -38,7 +44,30 @@ ClusterStatusReply SequencerMember::make_status() const {
       status.blocking_partition = partition;
     }
   }
+  status.cluster_version = history_.get_catalog().cluster_version;
+  add_clock_status(status);
   return status;
+}
+
+TimestampMs SequencerMember::estimate_epoch_time() const {
+  return std::max(
+      history_.get_state().timestamp,
+      peers_.compute_majority_time(raft_.get_log().get_voters(), &PeerClock::filtered_time)
+          .value_or(clock_.get_filtered_time()));
+}
+
+void SequencerMember::add_clock_status(ClusterStatusReply& status) const {
+  const TimestampMs epoch_time = estimate_epoch_time();
+  for (SequencerStatus& member : status.sequencers) {
+    member.clock = peers_.get_clock_status(member.server, epoch_time);
+    const std::int64_t skew_ms = member.clock.skew_ms;
+    if (std::abs(skew_ms) <= kMaxHealthySkewMs) continue;
+    status.clock_problems.push_back(
+        fmt::format("clock skew: the clock of sequencer {} is {} s {} epoch time ({})",
+                    history_.get_catalog().topology.find_server(member.server)->name,
+                    (std::abs(skew_ms) + 500) / 1000, skew_ms > 0 ? "ahead of" : "behind",
+                    format_timestamp(std::min(epoch_time, kMaxTimestampMs))));
+  }
 }
 
 void SequencerMember::collect_metrics(MetricSamples& samples) const {
@@ -60,6 +89,9 @@ void SequencerMember::collect_metrics(MetricSamples& samples) const {
   add_gauge("committed_epoch", "The newest committed epoch.", status.committed_epoch.value);
   add_gauge("closed_epoch", "The newest closed epoch.", status.closed_epoch.value);
   add_gauge("horizon_epoch", "The oldest readable epoch.", status.horizon.value);
+  add_gauge("cluster_version", "The cluster version.", status.cluster_version);
+  add_gauge("clock_skew_seconds", "This member's wall clock minus epoch time.",
+            static_cast<double>(clock_.get_wall_time() - estimate_epoch_time()) / 1000);
   add_gauge("log_bytes", "Size of the retained log.", raft_.get_log().get_bytes_after(0));
   add_gauge("unclosed_bytes", "Size of the log after the closed epoch.", status.unclosed_bytes);
   add_gauge("held_bytes", "Size of early and throttled batches.", status.held_bytes);
@@ -71,7 +103,7 @@ void SequencerMember::collect_metrics(MetricSamples& samples) const {
             count_replicas(ReplicaState::kRecovering));
   add_gauge("subscriptions", "Storage subscriptions at this member.",
             slice_feed_.get_subscription_count());
-  add_gauge("streams", "Streams with a position.", history_.get_state().streams.size());
+  add_gauge("streams", "Streams with a position.", history_.get_state().streams.get_size());
   add_gauge("split_hubs", "Hubs that are split or being split.",
             history_.get_catalog().split_nodes.size());
   add_gauge("epoch_interval_seconds", "The leader's current interval between epochs.",

@@ -4,49 +4,71 @@
 
 #include <algorithm>
 
-#include "base/codec.h"
+#include "base/check.h"
 
 namespace epochgraph {
 namespace {
 
-std::uint32_t hash_record(std::string_view record) {
-  return static_cast<std::uint32_t>(XXH3_64bits(record.data(), record.size()));
+using format::kEventSampleInterval;
+
+EventHash hash_record(std::string_view record) {
+  return static_cast<EventHash>(XXH3_64bits(record.data(), record.size()));
 }
 
 }  // namespace
 
-void StreamState::append_records(std::string_view records) {
-  for (ByteReader reader(records); !reader.is_at_end();) {
-    const EventHash hash = hash_record(reader.read_string());
-    if (++position_ == 1) first_hash_ = hash;
-    append_hash(hash);
-  }
+std::optional<EventHash> HashWindow::find_hash(std::uint64_t age) const {
+  if (age >= get_size()) return std::nullopt;
+  const std::size_t index = get_size() - 1 - age;
+  return age < tail_.size() ? tail_[index % kBlockSize]
+                            : (*blocks_[index / kBlockSize])[index % kBlockSize];
 }
 
-void StreamState::append_hash(EventHash hash) {
+std::vector<EventHash> HashWindow::list_hashes() const {
+  std::vector<EventHash> hashes;
+  hashes.reserve(get_size());
+  for (const auto& block : blocks_) hashes.insert(hashes.end(), block->begin(), block->end());
+  hashes.insert(hashes.end(), tail_.begin(), tail_.end());
+  return hashes;
+}
+
+void HashWindow::append_hash(EventHash hash) {
   tail_.push_back(hash);
   if (tail_.size() < kBlockSize) return;
   auto block = std::make_shared<Block>();
   std::ranges::copy(tail_, block->begin());
   tail_.clear();
-  if (blocks_.size() * kBlockSize >= kComparedEventCount) blocks_.erase(blocks_.begin());
+  if (blocks_.size() * kBlockSize >= min_count_) blocks_.erase(blocks_.begin());
   blocks_.push_back(std::move(block));
 }
 
-void StreamState::jump_to(std::uint64_t position) {
-  position_ = position;
+void HashWindow::clear_hashes() {
   blocks_.clear();
   tail_.clear();
 }
 
-std::optional<StreamState::EventHash> StreamState::find_hash(std::uint64_t seq) const {
+void StreamState::append_records(std::string_view records) {
+  ByteReader reader(records);
+  while (!reader.is_at_end()) {
+    const EventHash hash = hash_record(reader.read_string());
+    if (++position_ == 1) first_hash_ = hash;
+    recent_hashes_.append_hash(hash);
+    if (position_ % kEventSampleInterval == 0) sampled_hashes_.append_hash(hash);
+  }
+  GRAPH_CHECK(reader.is_ok(), "the record with seq {} is truncated", position_);
+}
+
+void StreamState::jump_to(std::uint64_t position) {
+  position_ = position;
+  recent_hashes_.clear_hashes();
+  sampled_hashes_.clear_hashes();
+}
+
+std::optional<EventHash> StreamState::find_hash(std::uint64_t seq) const {
   if (seq == 1) return first_hash_;
-  const std::uint64_t block_hash_count = blocks_.size() * kBlockSize;
-  const std::uint64_t hash_count = block_hash_count + tail_.size();
-  if (position_ - seq >= hash_count) return std::nullopt;
-  const std::uint64_t index = hash_count - 1 - (position_ - seq);
-  if (index >= block_hash_count) return tail_[index - block_hash_count];
-  return (*blocks_[index / kBlockSize])[index % kBlockSize];
+  if (const auto hash = recent_hashes_.find_hash(position_ - seq)) return hash;
+  if (seq % kEventSampleInterval != 0) return std::nullopt;
+  return sampled_hashes_.find_hash((position_ - seq) / kEventSampleInterval);
 }
 
 std::optional<std::uint64_t> StreamState::find_conflict(std::uint64_t first_seq,
@@ -61,19 +83,22 @@ std::optional<std::uint64_t> StreamState::find_conflict(std::uint64_t first_seq,
 }
 
 void StreamState::encode(ByteWriter& writer) const {
-  encode_value(writer, position_);
-  encode_value(writer, first_hash_);
-  writer.write_varint(blocks_.size() * kBlockSize + tail_.size());
-  for (const auto& block : blocks_) writer.write_fixed(*block);
-  for (const EventHash hash : tail_) writer.write_fixed(hash);
+  GRAPH_CHECK(recent_hashes_.get_size() <= position_ &&
+                  sampled_hashes_.get_size() <= position_ / kEventSampleInterval,
+              "a stream at position {} has {} recent and {} sampled hashes", position_,
+              recent_hashes_.get_size(), sampled_hashes_.get_size());
+  format::StoredStreamState{position_, first_hash_, recent_hashes_.list_hashes(),
+                            sampled_hashes_.list_hashes()}
+      .encode(writer);
 }
 
 void StreamState::decode(ByteReader& reader) {
-  decode_value(reader, position_);
-  decode_value(reader, first_hash_);
-  for (std::uint64_t count = reader.read_varint(); count > 0 && reader.is_ok(); --count) {
-    append_hash(reader.read_fixed<EventHash>());
-  }
+  format::StoredStreamState stored;
+  stored.decode(reader);
+  position_ = stored.position;
+  first_hash_ = stored.first_hash;
+  for (const EventHash hash : stored.recent_hashes) recent_hashes_.append_hash(hash);
+  for (const EventHash hash : stored.sampled_hashes) sampled_hashes_.append_hash(hash);
 }
 
 }  // namespace epochgraph

@@ -8,15 +8,42 @@
 #include <string_view>
 #include <vector>
 
-#include "base/bytes.h"
+#include "format/stored_stream_state.h"
 
 namespace epochgraph {
 
-// Copies share their full blocks of hashes, so a copy for a snapshot is cheap.
+using EventHash = std::uint32_t;
+
+// The newest hashes of a sequence. Copies share their full blocks.
+class HashWindow {
+ public:
+  // Keeps at least the newest `min_count` hashes.
+  explicit HashWindow(std::size_t min_count) : min_count_(min_count) {}
+
+  std::size_t get_size() const { return blocks_.size() * kBlockSize + tail_.size(); }
+  // The newest hash has the age 0.
+  std::optional<EventHash> find_hash(std::uint64_t age) const;
+  // The oldest first.
+  std::vector<EventHash> list_hashes() const;
+
+  void append_hash(EventHash hash);
+  void clear_hashes();
+
+ private:
+  static constexpr std::size_t kBlockSize = 1024;
+  using Block = std::array<EventHash, kBlockSize>;
+
+  std::size_t min_count_;
+  std::vector<std::shared_ptr<const Block>> blocks_;
+  std::vector<EventHash> tail_;
+};
+
+// Compares the first event, each of the latest kComparedEventCount, and every
+// format::kEventSampleInterval-th of the latest kSampledEventCount. That takes at most 4.5 MB.
 class StreamState {
  public:
-  // Besides the first event, at least this many of the latest events are compared.
   static constexpr std::size_t kComparedEventCount = 100'000;
+  static constexpr std::size_t kSampledEventCount = 1'000'000'000;
 
   std::uint64_t get_position() const { return position_; }
 
@@ -24,26 +51,21 @@ class StreamState {
   void append_records(std::string_view records);
   // Advances the position without records; earlier events can then no longer be compared.
   void jump_to(std::uint64_t position);
-  // Returns the seq of the first record that differs from the accepted event with that seq.
+  // Returns the seq of the first record that is known to differ from the accepted event.
   std::optional<std::uint64_t> find_conflict(std::uint64_t first_seq,
                                              std::string_view records) const;
 
+  // As a format::StoredStreamState.
   void encode(ByteWriter& writer) const;
   void decode(ByteReader& reader);
 
  private:
-  using EventHash = std::uint32_t;
-  static constexpr std::size_t kBlockSize = 1024;
-  using Block = std::array<EventHash, kBlockSize>;
-
-  void append_hash(EventHash hash);
   std::optional<EventHash> find_hash(std::uint64_t seq) const;
 
   std::uint64_t position_ = 0;
   std::optional<EventHash> first_hash_;
-  // The hashes of the events that end at position_.
-  std::vector<std::shared_ptr<const Block>> blocks_;
-  std::vector<EventHash> tail_;
+  HashWindow recent_hashes_{kComparedEventCount};
+  HashWindow sampled_hashes_{kSampledEventCount / format::kEventSampleInterval};
 };
 
 }  // namespace epochgraph

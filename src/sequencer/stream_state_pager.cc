@@ -20,15 +20,16 @@ std::optional<StreamStatePage> StreamStatePager::read_page(const ReplicatedState
   StreamStatePage page{state.position.epoch, state.timestamp};
   if (!cursor.last_stream) page.schema = state.catalog->schema;
 
-  auto stream =
-      cursor.last_stream ? state.streams.upper_bound(*cursor.last_stream) : state.streams.begin();
-  for (std::size_t byte_count = 0;
-       stream != state.streams.end() && byte_count < kStreamStatePageBytes; ++stream) {
-    const auto& [name, stream_state] = *stream;
-    page.streams.push_back({name, stream_state.get_position(), encode_to_string(stream_state)});
-    byte_count += name.size() + page.streams.back().state.size();
-  }
-  page.is_last = stream == state.streams.end();
+  // Appending a zero byte gives the smallest greater name.
+  const std::string first_name = cursor.last_stream ? *cursor.last_stream + '\0' : "";
+  std::size_t byte_count = 0;
+  page.is_last = state.streams.visit_entries_from(
+      first_name, [&](const std::string& name, const StreamState& stream) {
+        if (byte_count >= kStreamStatePageBytes) return false;
+        page.streams.push_back({name, stream.get_position(), encode_to_string(stream)});
+        byte_count += name.size() + page.streams.back().state.size();
+        return true;
+      });
 
   if (cursor.last_stream && page.is_last) {
     held_states_.erase(held);

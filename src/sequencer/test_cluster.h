@@ -30,12 +30,14 @@ inline std::vector<std::int64_t> make_id_range(std::int64_t last_id) {
 class TestCluster {
  public:
   explicit TestCluster(const ClusterShape& shape = {}, SequencerSettings initial_settings = {},
-                       std::uint64_t seed = 1)
+                       std::uint64_t seed = 1,
+                       ClusterVersion cluster_version = kNewestClusterVersion)
       : simulator(seed), settings(initial_settings) {
     spdlog::set_level(spdlog::level::off);
     settings.segment_bytes = 16 << 10;
     Catalog with_schema = *make_initial_catalog(shape);
     with_schema.schema.labels.push_back({.name = "Account"});
+    with_schema.cluster_version = cluster_version;
     catalog = std::make_shared<const Catalog>(std::move(with_schema));
     for (const ServerDescriptor& server : catalog->topology.servers) add_machine(server, true);
   }

@@ -80,7 +80,7 @@ class FakeStorage {
 
   void send_report() {
     const Epoch epoch = position.epoch;
-    ProgressReport report{1, ++report_number_, {}, {{subscription_id_, epoch}}};
+    ProgressReport report{incarnation_, ++report_number_, {}, {{subscription_id_, epoch}}};
     for (const PartitionId partition :
          catalog_.topology.get_hosted_partitions(context_.server_id)) {
       report.replicas.push_back({partition, ReplicaState::kServing, epoch,
@@ -103,6 +103,7 @@ class FakeStorage {
   std::size_t member_index_;
   ServerId member_;
   std::uint64_t subscription_id_ = 0;
+  const std::uint64_t incarnation_ = context_.loop.get_time().time_since_epoch().count();
   std::uint64_t report_number_ = 0;
   MonotonicTime delivery_time_;
 };

@@ -1,0 +1,48 @@
+// One sequencer's time: its monotonic clock plus an offset, which follows the wall clock only after
+// a step has persisted (journal/clock-steps.md). Epoch time cannot decrease and expires edges, so a
+// wrong step forward could never be undone.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+
+#include "base/time.h"
+
+namespace epochgraph {
+
+// Smaller differences between clocks are not reported.
+inline constexpr std::int64_t kClockToleranceMs = 1000;
+
+// How long a step of the wall clock by `step_ms` must persist before it is adopted.
+std::int64_t compute_step_delay_ms(std::int64_t step_ms);
+
+struct ClockReading {
+  std::int64_t uptime_ms = 0;
+  TimestampMs wall_time = 0;
+};
+
+class ClockFilter {
+ public:
+  // The filter's time is the uptime plus `offset_ms`.
+  explicit ClockFilter(std::int64_t offset_ms = 0) : offset_ms_(offset_ms) {}
+
+  // `epoch_time` is that of a committed epoch. The part of a step up to it can do no harm.
+  void record_reading(const ClockReading& reading, TimestampMs epoch_time);
+
+  std::int64_t get_offset_ms() const { return offset_ms_; }
+  // See ClockStatus::recent_step_ms.
+  std::int64_t get_recent_step_ms() const { return recent_step_ms_; }
+
+ private:
+  struct PendingStep {
+    std::int64_t offset_ms = 0;
+    std::int64_t start_uptime_ms = 0;
+  };
+
+  std::int64_t offset_ms_;
+  std::optional<PendingStep> pending_step_;
+  std::int64_t recent_step_ms_ = 0;
+  std::int64_t recent_step_uptime_ms_ = 0;
+};
+
+}  // namespace epochgraph

@@ -1,0 +1,64 @@
+"""A step of the wall clock on the host of all sequencers. Only their processes see it."""
+
+import signal
+import time
+from pathlib import Path
+
+from harness.client import wait_until
+from harness.cluster import run_command
+from harness.events import upsert_edge
+from harness.model import format_timestamp, parse_timestamp
+from history.clocks import NodeClocks
+
+YEAR_S = 365 * 86_400
+SCHEMA = {
+    "nodes": {"A": {"id": "int"}},
+    "edges": {
+        "E": {
+            "endpoints": [["A", "A"]],
+            "props": {"at": "timestamp"},
+            "ttl": {"property": "at", "duration": "P1D"},
+        }
+    },
+}
+
+
+def get_time_ms(offset_s: int = 0) -> int:
+    return int((time.time() + offset_s) * 1000)
+
+
+def test_step_has_no_effect_until_it_is_confirmed(start_cluster, tmp_path: Path) -> None:
+    cluster = start_cluster(partitions=1, replicas=1)
+    client = cluster.create_client()
+    client.put_schema(SCHEMA)
+    client.append_events([upsert_edge("E", ("A", 1), ("A", 2), at=get_time_ms())])
+
+    def assert_state(expected_offset_s: int, expected_edge_count: int) -> None:
+        start_ms = get_time_ms(expected_offset_s)
+        epoch = client.append_events([{"op": "noop"}])["epoch"]
+        reply = client.post_query("MATCH ()-[r]->() RETURN count(r)", min_epoch=epoch)
+        assert reply.get_success_body()["rows"] == [[expected_edge_count]]
+        epoch_time = parse_timestamp(reply.body["epoch_time"])
+        assert start_ms - 60_000 < epoch_time < get_time_ms(expected_offset_s) + 60_000
+
+    clocks = NodeClocks(tmp_path / "clocks")
+    clocks.set_offset("host", YEAR_S)
+    cluster.signal_nodes([node["id"] for node in cluster.get_nodes("sequencer")], signal.SIGKILL)
+    run_command(
+        "cluster", "start", "--dir", cluster.directory, env=clocks.build_environment("host")
+    )
+    cluster.wait_until_healthy()
+    assert_state(0, 1)
+    status = client.get_status()
+    assert any("clock skew" in problem for problem in status["problems"])
+    skew_ms = max(member["clock_skew_ms"] for member in status["sequencers"])
+    assert abs(skew_ms - YEAR_S * 1000) < 60_000
+
+    for body in ({}, {"time": "tomorrow"}, {"time": format_timestamp(get_time_ms())}):
+        assert client.send_request("POST", "/v1/clock", body).error_code == "INVALID_REQUEST"
+    assert_state(0, 1)
+
+    confirmation = {"time": format_timestamp(get_time_ms(YEAR_S))}
+    client.send_request("POST", "/v1/clock", confirmation).get_success_body()
+    assert_state(YEAR_S, 0)
+    wait_until(lambda: not client.get_status()["problems"], "end of the skew")
