@@ -10,7 +10,9 @@ from tck.values import Edge, GraphPath, Node
 
 NODE_KEYS = {"label", "id", "props"}
 EDGE_KEYS = {"type", "from", "to", "id", "props"}
-DATETIME_PATTERN = re.compile(r"\d{4}-\d\d-\d\dT\d\d:\d\d(:\d\d(\.\d{3})?)?(Z|[-+]\d\d:\d\d)")
+DATETIME_PATTERN = re.compile(
+    r"\d{4}-\d\d-\d\dT\d\d:\d\d(:\d\d(\.\d{3})?)?(Z|[-+]\d\d:\d\d)(\[.+\])?"
+)
 
 
 def convert_reply_value(value):
@@ -60,7 +62,7 @@ class Canonicalizer:
         if isinstance(value, float) and not math.isfinite(value):
             return "str", "NaN" if math.isnan(value) else "Infinity" if value > 0 else "-Infinity"
         if isinstance(value, str) and DATETIME_PATTERN.fullmatch(value):
-            return "datetime", datetime.fromisoformat(value)
+            return "datetime", datetime.fromisoformat(value.partition("[")[0])
         return type(value).__name__, value
 
     def make_list_key(self, elements):

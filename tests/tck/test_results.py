@@ -1,9 +1,13 @@
 """The comparison of results must notice each kind of wrong answer."""
 
+from pathlib import Path
+
 import pytest
 
+from tck.gherkin import Scenario, Step
 from tck.results import are_rows_equal
 from tck.values import parse_value
+from tck.verdicts import Verdict, classify_reply
 
 NODE_A = {"label": "A", "id": 0, "props": {}}
 NODE_B = {"label": "B", "id": 1, "props": {"k": 1}}
@@ -47,3 +51,18 @@ def test_row_order_and_multiplicity():
     assert compare_column(["1", "2"], [2, 1])
     assert not compare_column(["1", "2"], [2, 1], "in order")
     assert not compare_column(["1", "1", "2"], [1, 2, 2])
+
+
+@pytest.mark.parametrize(
+    "code, message, expected_verdict",
+    [
+        ("INVALID_QUERY", 'the variable "a" is not defined', Verdict.PASSED),
+        ("INVALID_QUERY", 'the label "A" is not declared in the schema', Verdict.FAILED),
+        ("EVALUATION_ERROR", 'the variable "a" is not defined', Verdict.FAILED),
+    ],
+)
+def test_error_must_have_expected_phase_and_detail(code, message, expected_verdict):
+    step = Step("a SyntaxError should be raised at compile time: UndefinedVariable")
+    scenario = Scenario(Path("Example.feature"), "Example [1] Undefined variable", [step])
+    verdict, _ = classify_reply(scenario, {"error": {"code": code, "message": message}})
+    assert verdict == expected_verdict

@@ -11,7 +11,41 @@ from tck.gherkin import Scenario
 from tck.results import are_rows_equal
 from tck.values import parse_value
 
-QUERY_ERROR_CODES = {"INVALID_QUERY", "EVALUATION_ERROR"}
+ERROR_STEP_PATTERN = re.compile(r"an? \w+ should be raised at ([\w ]+): (\w+)")
+CODES_BY_PHASE = {"compile time": "INVALID_QUERY", "runtime": "EVALUATION_ERROR"}
+# The messages that report each of the TCK's error details.
+MESSAGES_BY_DETAIL = {
+    "AmbiguousAggregationExpression": "not a grouping key",
+    "ColumnNameConflict": "column name .* occurs twice",
+    "DifferentColumnsInUnion": "same column names",
+    "IntegerOverflow": "too large for a 64-bit integer",
+    "InvalidAggregation": "aggregate function .* is not allowed here",
+    "InvalidArgumentType": "type error|must be a non-negative INTEGER",
+    "InvalidArgumentValue": "type error: argument",
+    "InvalidClauseComposition": "cannot be mixed",
+    "InvalidNumberLiteral": "number",
+    "InvalidParameterUse": "parameter",
+    "MapElementAccessByNonString": "cannot index MAP",
+    "NegativeIntegerArgument": "must be a non-negative INTEGER, but is -",
+    "NestedAggregation": "aggregate function .* is not allowed here",
+    "NoExpressionAlias": "needs an alias",
+    "NonConstantExpression": "cannot read variables|rand.. is not allowed",
+    "UndefinedVariable": "variable .* is not defined",
+    "UnexpectedSyntax": "expected .* but found|unexpected character|only allowed as a condition",
+    "VariableAlreadyBound": "already declared",
+    "VariableTypeConflict": "already declared",
+}
+# These queries have a second error, which epochgraph reports first.
+FIRST_DETAILS = {
+    "ReturnOrderBy6 [5]": "UndefinedVariable",
+    "WithOrderBy4 [13]": "InvalidAggregation",
+    "WithOrderBy4 [14]": "InvalidAggregation",
+    "WithOrderBy4 [20]": "NoExpressionAlias",
+}
+# Compares an integer property with a string.
+TYPE_ERROR_SCENARIO = "Comparison1 [3]"
+# Builds of the time zone database differ before 1970, where offsets have seconds.
+HISTORIC_OFFSET_PATTERN = re.compile(r"[-+]\d\d:\d\d:\d\d\[")
 
 
 class Verdict(Enum):
@@ -35,9 +69,25 @@ class Outcome:
         return bool(self.scenario.find_setup_steps())
 
 
-def classify_error(error, expects_error):
-    if error["code"] in QUERY_ERROR_CODES and expects_error:
+def get_scenario_id(scenario: Scenario) -> str:
+    return " ".join(scenario.name.split()[:2])
+
+
+def is_expected_error(scenario: Scenario, error: dict) -> bool:
+    """True if `error` has the phase and the detail that the scenario requires."""
+    for step in scenario.steps:
+        if match := ERROR_STEP_PATTERN.fullmatch(step.text):
+            detail = FIRST_DETAILS.get(get_scenario_id(scenario), match[2])
+            has_detail = re.search(MESSAGES_BY_DETAIL[detail], error["message"]) is not None
+            return has_detail and error["code"] == CODES_BY_PHASE[match[1]]
+    return False
+
+
+def classify_error(scenario: Scenario, error: dict) -> tuple[Verdict, str]:
+    if is_expected_error(scenario, error):
         return Verdict.PASSED, error["message"]
+    if get_scenario_id(scenario) == TYPE_ERROR_SCENARIO and "is always" in error["message"]:
+        return Verdict.DELIBERATE, error["message"]
     if error["code"] == "INVALID_QUERY" and re.search(
         r"\bunsupported\b(?! syntax)", error["message"]
     ):
@@ -49,7 +99,7 @@ def classify_reply(scenario, reply):
     """Returns (verdict, detail)."""
     result_steps = scenario.find_steps("the result should be")
     if "error" in reply:
-        return classify_error(reply["error"], expects_error=not result_steps)
+        return classify_error(scenario, reply["error"])
     if not result_steps:
         return Verdict.FAILED, f"expected an error, but got {reply['rows']}"
     step = result_steps[0]
@@ -61,6 +111,8 @@ def classify_reply(scenario, reply):
         return Verdict.PASSED, ""
     if are_rows_equal(expected_rows, reply["rows"], step.text, ignores_id=True):
         return Verdict.DELIBERATE, "keys() and properties() include id"
+    if HISTORIC_OFFSET_PATTERN.search(str(table)):
+        return Verdict.DELIBERATE, "offsets before 1970 are those of the system's zone database"
     return Verdict.FAILED, f"expected {table[1:]}, but got {json.dumps(reply['rows'])}"
 
 
