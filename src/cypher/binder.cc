@@ -35,8 +35,7 @@ Result<std::vector<Value>> resolve_parameters(const BoundQuery& query, const Val
   }
   for (const ParameterCheck& check : query.parameter_checks) {
     const Status status = catch_error([&] {
-      check_comparable_value(values[check.parameter_index], check.applies_to_elements,
-                             check.property_types, check.property_name);
+      check_comparable_value(values[check.parameter_index], check.types, check.description);
     });
     if (!status) {
       return make_error(ErrorCode::kEvaluationError, "parameter {}: {}",
@@ -143,6 +142,7 @@ Expression QueryBinder::bind_subquery(const ExpressionSyntax& syntax) {
     }
     expression = {.kind = ExpressionKind::kCollect, .type = make_list_type(element)};
   }
+  if (expression.type.source.empty() && has_pattern_) expression.type.source = kGraphSource;
   expression.subquery = std::make_shared<const Subquery>(std::move(subquery));
   return expression;
 }

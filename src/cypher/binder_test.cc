@@ -185,6 +185,78 @@ TEST(BinderTest, TypingErrorNeverReadsAsAnEmptyResult) {
       });
 }
 
+constexpr std::string_view kTransfers = "MATCH p = (a:Account)-[r:SENT]->(b) ";
+
+TEST(BinderTest, RefusesDerivedValueComparedWithAnotherType) {
+  for (const std::string_view rest : {
+           "WHERE r.amount > '1000'",
+           "WHERE a.country <> 1",
+           "MATCH (:Account {country: true})",
+           "MATCH (b)-[:SENT* {amount: '5'}]->()",
+           "WHERE r.amount IN [1, '2']",
+           "WHERE r.amount IN [b.id, a.country]",
+           "WHERE '5' IN [a.id, b.id]",
+           "WHERE r.amount CONTAINS $text",
+           "WHERE a.country =~ 1",
+           "WHERE 1 < r.amount * 2 < '9'",
+           "WHERE -r.amount / 100.0 = '1'",
+           "WHERE toLower(a.country) = 1",
+           "WHERE coalesce(r.amount, 0) > '1'",
+           "WHERE nullIf(r.amount, '0') IS NULL",
+           "WHERE a.flagged_at + duration('PT1H') > 5",
+           "WHERE a.flagged_at > date('2027-01-01')",
+           "WHERE date(a.flagged_at) = '2027-01-01'",
+           "WHERE a.flagged_at.hour = '17'",
+           "WHERE duration.between(a.flagged_at, b.flagged_at) < 300",
+           "WHERE CASE WHEN r.amount > 5 THEN 'high' ELSE 'low' END = 1",
+           "WHERE CASE r.amount WHEN '5' THEN true END",
+           "WHERE CASE '5' WHEN r.amount THEN true END",
+           "WHERE labels(a) = 'Account'",
+           "WHERE type(r) = 1",
+           "WHERE a = 17",
+           "WHERE length(p) = '1'",
+           "WHERE (r.amount > 1) = 'true'",
+           "WHERE COUNT { (a)-->() } > '1'",
+           "WHERE '1' IN COLLECT { MATCH (a)-[s:SENT]->() RETURN s.amount }",
+           "WHERE any(s IN relationships(p) WHERE s.amount = '1')",
+           "WHERE reduce(total = 0, s IN relationships(p) | total + s.amount) > '1'",
+           "WHERE properties(r).amount = '1'",
+           "WHERE r[$key] = '1'",
+           "WHERE [a.id, a.country] = ['NL', 1]",
+           "WHERE [a.id, b.id] IN [[1, 2], [3, '4']]",
+           "WITH max(a.flagged_at) AS last WHERE last < '2027-01-01'",
+           "WITH count(*) AS n WHERE n > '1'",
+           "WITH avg(r.amount) AS mean WITH mean AS m WHERE m > '1'",
+           "WITH sum(duration.between(a.flagged_at, b.flagged_at)) AS total WHERE total > 300",
+           "WITH collect(r.amount) AS amounts UNWIND amounts[1..] AS x WITH x WHERE x = '1'",
+           "WITH collect({amount: r.amount, country: a.country}) AS rows WHERE head(rows).amount = "
+           "'1'",
+           "WITH collect([a.country, r.amount]) AS rows WHERE rows[0][1] = '1'",
+           "WITH a {.*, amount: r.amount} AS row WHERE row['flagged_at'] > '2027'",
+       }) {
+    expect_errors(ErrorCode::kInvalidQuery,
+                  {{fmt::format("{}{} RETURN 1", kTransfers, rest), "is always"}});
+  }
+}
+
+TEST(BinderTest, AcceptsComparisonsThatCanMatch) {
+  for (const std::string_view rest : {
+           "WHERE r.amount = 1.5 OR r.amount / 2.0 = 1 OR a.id + 1 = 1.5",
+           "WHERE a.country = null OR r.amount IN [] OR r.amount IN [null, 1]",
+           "WHERE 1 = '1' OR [1] < 'a'",
+           "WHERE coalesce(r.amount, 'none') = 'none'",
+           "WHERE any(key IN keys(a) WHERE a[key] = 'NL')",
+           "WHERE 'NL' IN [a.id, a.country] AND reverse([a.id, a.country])[0] = 'NL'",
+           "WHERE reduce(text = 0, s IN nodes(p) | text + s.country) = '0NL'",
+           "MATCH (n) WHERE n.id = 1 OR n.id STARTS WITH 'c' OR n.id = a.id",
+           "WITH {amount: r.amount, tag: 1} AS row WHERE row.tag = 'a' OR row.absent = 1",
+       }) {
+    const Result<BoundQuery> query =
+        bind_query(fmt::format("{}{} RETURN 1", kTransfers, rest), make_schema());
+    EXPECT_TRUE(query) << rest << ": " << query.get_error().message;
+  }
+}
+
 TEST(BinderTest, ChecksParameters) {
   const BoundQuery query =
       bind_valid("MATCH (a:Account) WHERE a.id IN $ids AND a.flagged_at > $since RETURN $ids");
@@ -248,6 +320,7 @@ TEST(BinderTest, AcceptsLargeInputBelowTheLimits) {
   for (const std::string& text : {
            "RETURN " + repeat_text("COUNT{RETURN ", 190) + "1" + repeat_text("}", 190),
            "RETURN " + repeat_text("(1<", 90) + "2" + repeat_text("<3)", 90),
+           "WITH 1 AS m " + repeat_text("WITH [{a: m, b: m}, {c: m}] AS m ", 200) + "RETURN m",
            "RETURN true" + repeat_text(" OR true", 30'000),
            "RETURN 1 IN [" + repeat_text("1,", 100'000) + "1]",
        }) {

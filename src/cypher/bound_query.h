@@ -9,6 +9,7 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
 #include <memory>
 #include <optional>
 #include <string>
@@ -17,6 +18,7 @@
 
 #include "base/strong_integer.h"
 #include "cypher/aggregates.h"
+#include "cypher/comparable_types.h"
 #include "cypher/functions.h"
 #include "cypher/operators.h"
 #include "cypher/type_set.h"
@@ -35,9 +37,20 @@ struct StaticType {
   // If the value or a list element is a node or an edge, what it may be. Sorted; nullopt is any.
   std::optional<std::vector<LabelId>> labels;
   std::optional<std::vector<EdgeTypeId>> edge_types;
-  // Follows from a property's declared type. As in Neo4j, such a value causes a type error only at
-  // run time, and only where it is not null.
-  bool is_from_schema = false;
+  // Follows from a property's declared type, or from `element` or `members`. As in Neo4j, such a
+  // value causes a type error only at run time, and only where it is not null.
+  bool defers_errors = false;
+  // The value, or each list element, is an `id` property.
+  bool is_id = false;
+  // The stored data that the value derives from, such as `the property "at"`. Empty if it depends
+  // only on literals and parameters.
+  std::string source;
+
+  // Further detail, or null if it is unknown: the type of elements that are lists or maps, and the
+  // type per key of a map or per index of a list. A member that is absent is null.
+  std::shared_ptr<const StaticType> element;
+  std::shared_ptr<const std::map<std::string, StaticType>> members;
+  std::size_t nested_type_count = 0;  // In `element` and `members`, at any depth.
 };
 
 struct VariableInfo {
@@ -220,12 +233,11 @@ struct Subquery {
   std::vector<VariableId> imported_variables;
 };
 
-// An id or a timestamp property is compared with a parameter, or with each element of it.
+// A stored value is compared with a parameter.
 struct ParameterCheck {
   std::uint32_t parameter_index = 0;
-  bool applies_to_elements = false;
-  TypeSet property_types;
-  std::string property_name;
+  ComparableTypes types;
+  std::string description;  // Of the stored value.
 };
 
 enum class QueryMode : std::uint8_t { kExecute, kExplain, kProfile };

@@ -2,7 +2,9 @@
 #include <algorithm>
 
 #include "base/text.h"
+#include "cypher/comparable_types.h"
 #include "cypher/comparison.h"
+#include "cypher/conversion.h"
 #include "cypher/function_tables.h"
 #include "cypher/operators.h"
 #include "cypher/unicode.h"
@@ -65,11 +67,6 @@ Value reverse_sequence(FunctionArguments arguments, const FunctionContext&) {
 }
 
 Value make_range(FunctionArguments arguments, const FunctionContext& context) {
-  for (const Value& argument : arguments) {
-    if (argument.is_int()) continue;
-    throw_error(ErrorCode::kEvaluationError, "type error: range() expects INTEGER, but got {}",
-                get_type_name(argument.get_type()));
-  }
   const __int128 start = arguments[0].get_int();
   const __int128 distance = arguments[1].get_int() - start;
   const std::int64_t step = arguments.size() > 2 ? arguments[2].get_int() : 1;
@@ -105,7 +102,7 @@ void check_property_declared(const Value& subject, std::string_view name, const 
 
 Value apply_subscript(FunctionArguments arguments, const FunctionContext& context) {
   const Value& subject = arguments[0];
-  const Value& index = arguments[1];
+  const Value index = convert_whole_float(arguments[1]);
   if (subject.is_list() && index.is_int()) return get_element(subject, index.get_int());
   if (!subject.is_list() && index.is_string()) {
     check_property_declared(subject, index.get_string(), *context.schema);
@@ -145,7 +142,10 @@ Value nullify_if_equal(FunctionArguments arguments, const FunctionContext&) {
 Value test_comparison_chain(FunctionArguments arguments, const FunctionContext&) {
   QuantifierState state(Quantifier::kAll);
   for (std::size_t index = 1; index + 1 < arguments.size(); index += 2) {
-    const auto comparison = static_cast<BinaryOperator>(arguments[index].get_int());
+    const std::int64_t code = arguments[index].get_int();
+    const auto comparison = static_cast<BinaryOperator>(code & ~kCheckedComparisonBit);
+    if ((code & kCheckedComparisonBit) != 0)
+      check_comparable_operands(comparison, arguments[index - 1], arguments[index + 1]);
     state.add_result(
         convert_to_truth(apply_operator(comparison, arguments[index - 1], arguments[index + 1])));
   }
@@ -164,7 +164,7 @@ std::vector<FunctionDefinition> list_collection_functions() {
       {"last", {kList}, kAnyType, get_last},
       {"tail", {kList}, kList, get_tail},
       {"reverse", {kList | kString}, kList | kString, reverse_sequence},
-      {"range", {kAnyType, kAnyType, kAnyType}, kList, make_range, 1},
+      {"range", {kInt, kInt, kInt}, kList, make_range, 1},
       {.name = "coalesce",
        .parameter_types = {kAnyType},
        .result_type = kAnyType,

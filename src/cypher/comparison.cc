@@ -113,70 +113,7 @@ std::optional<std::partial_ordering> compare_lists(std::span<const Value> left,
 
 std::uint64_t hash_text(std::string_view text) { return XXH3_64bits(text.data(), text.size()); }
 
-}  // namespace
-
-std::optional<bool> test_equality(const Value& left, const Value& right) {
-  if (left.is_null() || right.is_null()) return std::nullopt;
-  if (left.is_number() && right.is_number()) return compare_numbers(left, right) == 0;
-  if (left.get_type() != right.get_type()) return false;
-  if (left.is_list()) {
-    return test_pairwise_equality(left.get_elements(), right.get_elements(), std::identity());
-  }
-  if (left.is_map()) {
-    if (order_map_keys(left.get_entries(), right.get_entries()) != 0) return false;
-    return test_pairwise_equality(left.get_entries(), right.get_entries(), &MapEntry::value);
-  }
-  return are_equivalent(left, right);
-}
-
-std::optional<std::partial_ordering> compare_values(const Value& left, const Value& right) {
-  if (left.is_number() && right.is_number()) return compare_numbers(left, right);
-  if (left.get_type() != right.get_type()) return std::nullopt;
-  switch (left.get_type()) {
-    case ValueType::kDateTime:
-      return left.get_datetime() <=> right.get_datetime();
-    case ValueType::kString:
-    case ValueType::kBool:
-    case ValueType::kNode:
-    case ValueType::kEdge:
-    case ValueType::kPath:
-      return compare_for_ordering(left, right) <=> 0;
-    case ValueType::kList:
-      return compare_lists(left.get_elements(), right.get_elements());
-    default:
-      return std::nullopt;
-  }
-}
-
-int compare_for_ordering(const Value& left, const Value& right) {
-  if (left.is_number() && right.is_number()) return order_numbers(left, right);
-  if (left.get_type() != right.get_type()) {
-    return compare_totally(left.get_type(), right.get_type());
-  }
-  switch (left.get_type()) {
-    case ValueType::kMap:
-      return order_maps(left.get_entries(), right.get_entries());
-    case ValueType::kNode:
-      return order_nodes(left.get_node_key(), right.get_node_key());
-    case ValueType::kEdge:
-      return order_edges(left.get_edge(), right.get_edge());
-    case ValueType::kList:
-    case ValueType::kPath:
-      return order_sequences(left.get_elements(), right.get_elements());
-    case ValueType::kDateTime:
-      return compare_totally(left.get_datetime(), right.get_datetime());
-    case ValueType::kDuration:
-      return order_durations(left.get_duration(), right.get_duration());
-    case ValueType::kString:
-      return left.get_string().compare(right.get_string());
-    case ValueType::kBool:
-      return compare_totally(left.get_bool(), right.get_bool());
-    default:
-      return 0;
-  }
-}
-
-std::uint64_t hash_other_value(const Value& value) {
+std::uint64_t compute_hash(const Value& value) {
   auto hash = static_cast<std::uint64_t>(value.get_type());
   switch (value.get_type()) {
     case ValueType::kString:
@@ -185,6 +122,10 @@ std::uint64_t hash_other_value(const Value& value) {
     case ValueType::kInt:
       return hash_value(value);
     case ValueType::kDateTime:
+    case ValueType::kLocalDateTime:
+    case ValueType::kDate:
+    case ValueType::kTime:
+    case ValueType::kLocalTime:
       return combine_hashes(hash, value.get_datetime());
     case ValueType::kBool:
       return combine_hashes(hash, value.get_bool() ? 1 : 0);
@@ -214,6 +155,88 @@ std::uint64_t hash_other_value(const Value& value) {
       break;
   }
   return combine_hashes(hash, 0);
+}
+
+}  // namespace
+
+std::optional<bool> test_equality(const Value& left, const Value& right) {
+  if (left.is_null() || right.is_null()) return std::nullopt;
+  if (left.is_number() && right.is_number()) return compare_numbers(left, right) == 0;
+  if (left.get_type() != right.get_type()) return false;
+  if (left.is_list()) {
+    return test_pairwise_equality(left.get_elements(), right.get_elements(), std::identity());
+  }
+  if (left.is_map()) {
+    if (order_map_keys(left.get_entries(), right.get_entries()) != 0) return false;
+    return test_pairwise_equality(left.get_entries(), right.get_entries(), &MapEntry::value);
+  }
+  return are_equivalent(left, right);
+}
+
+std::optional<std::partial_ordering> compare_values(const Value& left, const Value& right) {
+  if (left.is_number() && right.is_number()) return compare_numbers(left, right);
+  if (left.get_type() != right.get_type()) return std::nullopt;
+  switch (left.get_type()) {
+    case ValueType::kDateTime:
+    case ValueType::kLocalDateTime:
+    case ValueType::kDate:
+    case ValueType::kTime:
+    case ValueType::kLocalTime:
+      return left.get_datetime() <=> right.get_datetime();
+    case ValueType::kString:
+    case ValueType::kBool:
+    case ValueType::kNode:
+    case ValueType::kEdge:
+    case ValueType::kPath:
+      return compare_for_ordering(left, right) <=> 0;
+    case ValueType::kList:
+      return compare_lists(left.get_elements(), right.get_elements());
+    case ValueType::kDuration:
+      return compare_durations(left.get_duration(), right.get_duration());
+    default:
+      return std::nullopt;
+  }
+}
+
+int compare_for_ordering(const Value& left, const Value& right) {
+  if (left.has_same_bits(right)) return 0;
+  if (left.is_number() && right.is_number()) return order_numbers(left, right);
+  if (left.get_type() != right.get_type()) {
+    return compare_totally(left.get_type(), right.get_type());
+  }
+  switch (left.get_type()) {
+    case ValueType::kMap:
+      return order_maps(left.get_entries(), right.get_entries());
+    case ValueType::kNode:
+      return order_nodes(left.get_node_key(), right.get_node_key());
+    case ValueType::kEdge:
+      return order_edges(left.get_edge(), right.get_edge());
+    case ValueType::kList:
+    case ValueType::kPath:
+      return order_sequences(left.get_elements(), right.get_elements());
+    case ValueType::kDateTime:
+    case ValueType::kLocalDateTime:
+    case ValueType::kDate:
+    case ValueType::kTime:
+    case ValueType::kLocalTime:
+      return compare_totally(left.get_datetime(), right.get_datetime());
+    case ValueType::kDuration:
+      return order_durations(left.get_duration(), right.get_duration());
+    case ValueType::kString:
+      return left.get_string().compare(right.get_string());
+    case ValueType::kBool:
+      return compare_totally(left.get_bool(), right.get_bool());
+    default:
+      return 0;
+  }
+}
+
+// No heap value other than a node is equivalent to an inline value.
+std::uint64_t hash_other_value(const Value& value) {
+  std::uint32_t* const cache = value.find_hash_cache();
+  if (cache == nullptr) return compute_hash(value);
+  if (*cache == 0) *cache = static_cast<std::uint32_t>(compute_hash(value));
+  return combine_hashes(0, *cache);
 }
 
 std::size_t ValueHash::operator()(std::span<const Value> values) const {

@@ -49,12 +49,10 @@ Value convert_to_string(const Value& value) {
       return Value::make_string(format_float(value.get_float()));
     case ValueType::kBool:
       return Value::make_string(value.get_bool() ? "true" : "false");
-    case ValueType::kDateTime:
-      return Value::make_string(format_datetime(value));
     case ValueType::kDuration:
       return Value::make_string(format_duration_value(value.get_duration()));
     default:
-      return {};
+      return value.is_temporal() ? Value::make_string(format_temporal(value)) : Value();
   }
 }
 
@@ -94,6 +92,13 @@ Value convert_to_boolean(const Value& value) {
   const std::string text = strip_whitespace(value.get_string());
   if (are_equal_ignoring_case(text, "true")) return Value::make_bool(true);
   return are_equal_ignoring_case(text, "false") ? Value::make_bool(false) : Value();
+}
+
+Value convert_whole_float(const Value& value) {
+  if (!value.is_float()) return value;
+  const double number = value.get_float();
+  const bool is_safe_integer = std::fabs(number) < 0x1p53 && std::trunc(number) == number;
+  return is_safe_integer ? Value::make_int(static_cast<std::int64_t>(number)) : value;
 }
 
 }  // namespace epochgraph

@@ -49,7 +49,7 @@ void add_conversion(std::vector<FunctionDefinition>& functions, const Conversion
 std::vector<FunctionDefinition> list_conversion_functions() {
   std::vector<FunctionDefinition> functions;
   add_conversion<convert_to_string>(functions, {"toString", "toStringOrNull", "toStringList"},
-                                    kNumberType | kString | kBool | kDateTime | kDuration, kString);
+                                    kPrintableType, kString);
   add_conversion<convert_to_integer>(functions, {"toInteger", "toIntegerOrNull", "toIntegerList"},
                                      kNumberType | kString | kBool, kInt);
   add_conversion<convert_to_float>(functions, {"toFloat", "toFloatOrNull", "toFloatList"},

@@ -1,34 +1,46 @@
-// Construction, text, arithmetic and accessors of datetimes: instants of millisecond precision in
-// the years 1 to 9999, with a fixed UTC offset. Named time zones are unsupported, because an answer
-// would then depend on each server's zone database. Errors are thrown as by an operator.
+// Text, arithmetic and accessors of the temporal types: datetime, local datetime, date, time and
+// local time. They have millisecond precision and lie in the years 1 to 9999. Errors are thrown as
+// by an operator.
 #pragma once
 
 #include <string>
 #include <string_view>
 
+#include "cypher/time_zone.h"
+#include "cypher/type_set.h"
 #include "cypher/value.h"
 
 namespace epochgraph {
 
-// Checks the range.
-Value make_checked_datetime(__int128 timestamp_ms, std::int32_t offset_seconds = 0);
-// ISO 8601: a calendar, week, ordinal or quarter date, an optional time and an optional offset
-// (default UTC). Digits below one millisecond are truncated, as in ingestion.
-Value parse_datetime(std::string_view text);
-// From a map such as {epochMillis: 0} or {year: 2027, month: 1}. {timezone: ...} alone gives `now`.
-Value convert_map_to_datetime(const Value& map, TimestampMs now);
-// As toString() does: 2027-01-06T09:30Z, 2027-01-06T09:30:00.120+01:00.
-std::string format_datetime(const Value& datetime);
+inline constexpr std::int64_t kMillisPerDay = 86'400'000;
 
+inline std::int64_t divide_rounding_down(std::int64_t dividend, std::int64_t divisor) {
+  return dividend / divisor - (dividend % divisor < 0 ? 1 : 0);
+}
+
+// The local date and time, in milliseconds since 1970-01-01T00:00.
+inline std::int64_t get_local_millis(const Value& temporal) {
+  return temporal.get_datetime() + std::int64_t{temporal.get_time_zone().offset_seconds} * 1000;
+}
+
+// The instant `timestamp_ms` in `zone`. Checks the range.
+Value make_checked_datetime(__int128 timestamp_ms, TimeZone zone = {});
+// The inverse of get_local_millis. Drops the date, time or zone that `type` lacks, and checks the
+// range. For kTime, the offset of `zone` must be resolved.
+Value make_local_temporal(ValueType type, __int128 local_ms, TimeZone zone = {});
+
+// As toString() does: 2027-01-06, 09:30Z, 2027-01-06T09:30:00.120+01:00[Europe/Paris].
+std::string format_temporal(const Value& temporal);
 // Such as `.year` or `.epochMillis`.
-Value get_datetime_field(const Value& datetime, std::string_view name);
-// `unit` is such as "day". `overrides` is null or a map of fields to set afterwards.
-Value truncate_datetime(std::string_view unit, const Value& datetime, const Value& overrides);
+Value get_temporal_field(const Value& temporal, std::string_view name);
 
-Value add_duration_to_datetime(const Value& datetime, const DurationValue& duration);
-// The whole calendar months from `start` to `end`.
-std::int64_t count_months_between(const Value& start, const Value& end);
-// Whole months, then whole days, then the rest.
-DurationValue get_duration_between(const Value& start, const Value& end);
+// Adds the months and the days on the local calendar, then the rest as elapsed time.
+Value add_duration_to_temporal(const Value& temporal, const DurationValue& duration);
+
+// kAll is whole months, then whole days, then the rest.
+enum class DurationUnits : std::uint8_t { kAll, kMonths, kDays, kSeconds };
+// Months and days are those of the calendar in the zone of `start`. An operand without a date or a
+// zone takes that of the other.
+DurationValue measure_duration(const Value& start, const Value& end, DurationUnits units);
 
 }  // namespace epochgraph

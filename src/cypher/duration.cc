@@ -138,6 +138,11 @@ __int128 multiply_component(__int128 component, std::int64_t factor) {
   return component * factor;
 }
 
+__int128 compute_length_nanos(const DurationValue& duration, std::int64_t nanos_per_month) {
+  return static_cast<__int128>(duration.months) * nanos_per_month +
+         static_cast<__int128>(duration.days) * kNanosPerDay + get_time_nanos(duration);
+}
+
 }  // namespace
 
 DurationValue make_duration_value(__int128 months, __int128 days, __int128 nanos) {
@@ -152,8 +157,7 @@ __int128 get_time_nanos(const DurationValue& duration) {
 }
 
 __int128 get_average_nanos(const DurationValue& duration) {
-  return static_cast<__int128>(duration.months) * kNanosPerAverageMonth +
-         static_cast<__int128>(duration.days) * kNanosPerDay + get_time_nanos(duration);
+  return compute_length_nanos(duration, kNanosPerAverageMonth);
 }
 
 DurationValue parse_duration_value(std::string_view text) {
@@ -238,6 +242,21 @@ DurationValue divide_duration(const DurationValue& duration, const Value& diviso
 
 DurationValue negate_duration(const DurationValue& duration) {
   return multiply_duration(duration, Value::make_int(-1));
+}
+
+std::strong_ordering compare_durations(const DurationValue& left, const DurationValue& right) {
+  const auto compare_lengths = [&](std::int64_t days_per_month) {
+    return compute_length_nanos(left, days_per_month * kNanosPerDay) <=>
+           compute_length_nanos(right, days_per_month * kNanosPerDay);
+  };
+  const std::strong_ordering ordering = compare_lengths(28);
+  if (ordering != compare_lengths(31)) {
+    throw_error(ErrorCode::kEvaluationError,
+                "the order of the durations {} and {} depends on the length of a month; use "
+                "duration.inSeconds() or duration.inDays(), or compare datetimes",
+                format_duration_value(left), format_duration_value(right));
+  }
+  return ordering;
 }
 
 Value get_duration_field(const DurationValue& duration, std::string_view name) {

@@ -1,7 +1,7 @@
 // Construction, text, arithmetic and accessors of durations. Errors are thrown as by an operator.
 #pragma once
 
-#include <optional>
+#include <compare>
 #include <string>
 #include <string_view>
 
@@ -30,6 +30,10 @@ DurationValue add_durations(const DurationValue& left, const DurationValue& righ
 DurationValue multiply_duration(const DurationValue& duration, const Value& factor);
 DurationValue divide_duration(const DurationValue& duration, const Value& divisor);
 DurationValue negate_duration(const DurationValue& duration);
+
+// Orders by length, with days of 24 hours. Throws if the order depends on whether the months by
+// which the durations differ have 28 or 31 days.
+std::strong_ordering compare_durations(const DurationValue& left, const DurationValue& right);
 
 // Such as `.hours` or `.minutesOfHour`.
 Value get_duration_field(const DurationValue& duration, std::string_view name);

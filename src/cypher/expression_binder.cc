@@ -17,13 +17,6 @@ bool is_literal(const Expression& expression) {
   return expression.kind == ExpressionKind::kLiteral;
 }
 
-// True if evaluating the expression twice is cheap and gives the same value.
-bool is_simple(const ExpressionSyntax& syntax) {
-  if (syntax.kind == SyntaxKind::kProperty) return syntax.operands[0].kind == SyntaxKind::kVariable;
-  return syntax.kind == SyntaxKind::kLiteral || syntax.kind == SyntaxKind::kParameter ||
-         syntax.kind == SyntaxKind::kVariable;
-}
-
 std::string describe_unknown_function(std::string_view name) {
   return fmt::format("the function {} is unknown or unsupported{}", quote_text(name),
                      name == "id" ? "; use the property id, or elementId()" : "");
@@ -45,6 +38,16 @@ Expression make_call_expression(std::string_view name, std::vector<Expression> a
 
 Expression QueryBinder::bind_expression(const ExpressionSyntax& syntax) {
   if (const auto variable = find_substitution(syntax)) return make_variable_expression(*variable);
+  Expression expression = bind_operation(syntax);
+  // A member has its own source, whatever else its map or list contains.
+  const bool is_member = syntax.kind == SyntaxKind::kProperty || syntax.name == kSubscriptFunction;
+  for (const Expression& operand : expression.operands) {
+    if (!is_member && expression.type.source.empty()) expression.type.source = operand.type.source;
+  }
+  return expression;
+}
+
+Expression QueryBinder::bind_operation(const ExpressionSyntax& syntax) {
   switch (syntax.kind) {
     case SyntaxKind::kLiteral:
       return make_literal_expression(syntax.literal);
@@ -136,30 +139,24 @@ Expression QueryBinder::bind_collection(const ExpressionSyntax& syntax) {
   operands.reserve(syntax.operands.size());
   for (const ExpressionSyntax& operand : syntax.operands)
     operands.push_back(bind_expression(operand));
-  const bool is_constant = std::ranges::all_of(operands, is_literal);
-  if (syntax.kind == SyntaxKind::kMap) {
-    if (!is_constant) {
-      return {.kind = ExpressionKind::kMap,
-              .type = {.types = kMap},
-              .operands = std::move(operands),
-              .keys = syntax.names};
-    }
+  const bool is_map = syntax.kind == SyntaxKind::kMap;
+  StaticType type = is_map ? infer_map_type(syntax.names, operands) : infer_list_type(operands);
+  if (!std::ranges::all_of(operands, is_literal)) {
+    return {.kind = is_map ? ExpressionKind::kMap : ExpressionKind::kList,
+            .type = std::move(type),
+            .operands = std::move(operands),
+            .keys = syntax.names};
+  }
+  if (is_map) {
     std::vector<MapEntry> entries;
     for (const Expression& operand : operands) {
       entries.push_back({syntax.names[entries.size()], operand.literal});
     }
-    return make_literal_expression(Value::make_map(std::move(entries)));
-  }
-  if (!is_constant) {
-    StaticType element = make_empty_type();
-    for (const Expression& operand : operands) element = unite_types(element, operand.type);
-    return {.kind = ExpressionKind::kList,
-            .type = make_list_type(element),
-            .operands = std::move(operands)};
+    return {.type = std::move(type), .literal = Value::make_map(std::move(entries))};
   }
   std::vector<Value> elements;
   for (const Expression& operand : operands) elements.push_back(operand.literal);
-  return make_literal_expression(Value::make_list(std::move(elements)));
+  return {.type = std::move(type), .literal = Value::make_list(std::move(elements))};
 }
 
 Expression QueryBinder::bind_map_projection(const ExpressionSyntax& syntax) {
@@ -168,6 +165,7 @@ Expression QueryBinder::bind_map_projection(const ExpressionSyntax& syntax) {
   Expression entries = bind_collection(syntax.operands[1]);
   if (syntax.has_star) {
     Expression properties = make_call_expression("properties", make_operands(std::move(subject)));
+    properties.type = get_properties_type(properties.operands[0].type, schema_);
     return make_call_expression(kMergeMapsFunction,
                                 make_operands(std::move(properties), std::move(entries)));
   }
@@ -176,7 +174,7 @@ Expression QueryBinder::bind_map_projection(const ExpressionSyntax& syntax) {
                      .operands = make_operands(std::move(subject)),
                      .unary_operator = UnaryOperator::kIsNull};
   return {.kind = ExpressionKind::kCase,
-          .type = {.types = kMap},
+          .type = entries.type,
           .operands =
               make_operands(std::move(is_null), make_literal_expression({}), std::move(entries))};
 }
@@ -207,22 +205,6 @@ Expression QueryBinder::bind_binary(const ExpressionSyntax& syntax) {
                      (this->*bind_operand)(syntax.operands[1]), syntax.offset);
 }
 
-Expression QueryBinder::make_binary(BinaryOperator binary_operator, Expression left,
-                                    Expression right, std::uint32_t offset) {
-  const std::optional<StaticType> type =
-      infer_operator_type(binary_operator, left.type, right.type);
-  if (!type) {
-    fail_at(offset,
-            fmt::format("type error: cannot evaluate {} {} {}", left.type.types.format_names(),
-                        get_operator_text(binary_operator), right.type.types.format_names()));
-  }
-  check_comparison(binary_operator, left, right, offset);
-  return {.kind = ExpressionKind::kBinary,
-          .type = *type,
-          .operands = make_operands(std::move(left), std::move(right)),
-          .binary_operator = binary_operator};
-}
-
 Expression QueryBinder::bind_connective(const ExpressionSyntax& syntax) {
   Expression operation{
       .kind = syntax.kind == SyntaxKind::kAnd ? ExpressionKind::kAnd : ExpressionKind::kOr,
@@ -231,33 +213,6 @@ Expression QueryBinder::bind_connective(const ExpressionSyntax& syntax) {
     operation.operands.push_back(bind_condition(operand));
   }
   return operation;
-}
-
-// A conjunction lets the planner use each comparison. It repeats the inner operands, which would
-// double the tree at each level of nesting unless they are simple.
-Expression QueryBinder::bind_comparison_chain(const ExpressionSyntax& syntax) {
-  std::vector<Expression> operands;
-  const std::size_t comparison_count = syntax.operators.size();
-  if (std::ranges::all_of(std::span(syntax.operands).subspan(1, comparison_count - 1), is_simple)) {
-    for (std::size_t index = 0; index < comparison_count; ++index) {
-      Expression left = bind_expression(syntax.operands[index]);
-      operands.push_back(make_binary(syntax.operators[index], std::move(left),
-                                     bind_expression(syntax.operands[index + 1]),
-                                     syntax.operands[index].offset));
-    }
-    return {
-        .kind = ExpressionKind::kAnd, .type = {.types = kBool}, .operands = std::move(operands)};
-  }
-  operands.push_back(bind_expression(syntax.operands[0]));
-  for (std::size_t index = 0; index < comparison_count; ++index) {
-    Expression right = bind_expression(syntax.operands[index + 1]);
-    check_comparison(syntax.operators[index], operands.back(), right,
-                     syntax.operands[index].offset);
-    operands.push_back(
-        make_literal_expression(Value::make_int(static_cast<int>(syntax.operators[index]))));
-    operands.push_back(std::move(right));
-  }
-  return make_call_expression(kComparisonChainFunction, std::move(operands));
 }
 
 Expression QueryBinder::bind_case(const ExpressionSyntax& syntax) {
@@ -273,11 +228,10 @@ Expression QueryBinder::bind_case(const ExpressionSyntax& syntax) {
   while (operands.size() + 1 < syntax.operands.size()) {
     const ExpressionSyntax& test = syntax.operands[operands.size()];
     operands.push_back(has_subject ? bind_expression(test) : bind_condition(test));
-    if (has_subject)
-      check_operand(BinaryOperator::kEqual, operands[0], operands.back(), test.offset);
     bind_result();
   }
   bind_result();
+  if (has_subject) check_simple_case(expression, syntax.offset);
   return expression;
 }
 
@@ -309,8 +263,23 @@ Expression QueryBinder::bind_call(const ExpressionSyntax& syntax) {
     return make_property(std::move(arguments[0]), std::string(arguments[1].literal.get_string()),
                          syntax.offset);
   }
+  if (function->name == kSubscriptFunction && is_static_error(arguments[1].type, kInt | kString)) {
+    fail_at(syntax.offset,
+            fmt::format("type error: a subscript must be STRING or INTEGER, but is {}",
+                        arguments[1].type.types.format_names()));
+  }
+  if (function->name == "nullIf")
+    check_comparison(BinaryOperator::kEqual, arguments[0], arguments[1], syntax.offset);
   volatile_call_count_ += function->is_volatile ? 1 : 0;
   Expression call = make_call_expression(function->name, std::move(arguments));
+  if (function->name == "properties") {
+    call.type = get_properties_type(call.operands[0].type, schema_);
+  } else if (function->name == kSubscriptFunction &&
+             is_graph_element(call.operands[0].type.types)) {
+    call.type = get_any_property_type(call.operands[0].type, schema_);
+  } else if (count == 0 && function->result_type != kFloat) {  // All but pi(), e() and rand().
+    call.type.source = "the epoch";
+  }
   fold_temporal_call(call, syntax.offset);
   return call;
 }
@@ -351,7 +320,7 @@ Expression QueryBinder::bind_iteration(const ExpressionSyntax& syntax) {
     iteration.kind = ExpressionKind::kReduce;
     iteration.accumulator = declare_local(syntax.names[0], {});
     operands.push_back(bind_expression(syntax.operands[2]));
-    iteration.type = unite_types(operands[1].type, operands[2].type);
+    iteration.type = infer_reduce_type(iteration);
   } else if (syntax.kind == SyntaxKind::kQuantifier) {
     iteration.kind = ExpressionKind::kQuantifier;
     operands.push_back(bind_condition(syntax.operands[1]));

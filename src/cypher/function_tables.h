@@ -22,16 +22,9 @@ inline constexpr std::string_view kSliceFunction = "<slice>";          // (list,
 inline constexpr std::string_view kMergeMapsFunction = "<merge>";      // (map, overriding map)
 // (value, BinaryOperator, value, ...): a < b <= c, with each operand evaluated once.
 inline constexpr std::string_view kComparisonChainFunction = "<chain>";
-// (value, bits of a TypeSet, property name, applies to elements): returns the value, if
-// check_comparable_value accepts it.
+// Added to an operator of the chain whose operands must pass check_comparable_operands.
+inline constexpr std::int64_t kCheckedComparisonBit = 0x100;
+// (value, bits of ComparableTypes, description): the value, if check_comparable_value accepts it.
 inline constexpr std::string_view kCheckComparableFunction = "<check>";
-
-// Throws kEvaluationError if an id or timestamp property of `property_types` is compared with
-// `value` (or an element of it), although it can never have that type. A float that is exactly an
-// integer counts as one, since JavaScript drivers send every number as a float.
-void check_comparable_value(const Value& value, bool applies_to_elements, TypeSet property_types,
-                            std::string_view property_name);
-std::string describe_impossible_comparison(std::string_view property_name, TypeSet property_types,
-                                           TypeSet value_types);
 
 }  // namespace epochgraph

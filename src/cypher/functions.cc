@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_map.h>
 #include <absl/strings/ascii.h>
 
+#include "cypher/conversion.h"
 #include "cypher/function_tables.h"
 
 namespace epochgraph {
@@ -37,6 +38,12 @@ Value call_function(const FunctionDefinition& function, std::span<const Value> a
     if (argument.is_null()) {
       if (!function.accepts_null) return {};
     } else if (!function.get_parameter_type(index).intersects(argument.get_type())) {
+      if (Value integer = convert_whole_float(argument);
+          function.get_parameter_type(index).intersects(integer.get_type())) {
+        std::vector<Value> converted(arguments.begin(), arguments.end());
+        converted[index] = std::move(integer);
+        return call_function(function, converted, context);
+      }
       throw_error(ErrorCode::kEvaluationError,
                   "type error: argument {} of {}() must be {}, but is {}", index + 1, function.name,
                   function.get_parameter_type(index).format_names(),

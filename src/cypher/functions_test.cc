@@ -1,48 +1,10 @@
 // Operators and scalar functions, on constant expressions.
 #include <gtest/gtest.h>
 
-#include "cypher/binder.h"
-#include "cypher/test_values.h"
+#include "cypher/test_expressions.h"
 
 namespace epochgraph::test {
 namespace {
-
-const Schema kSchema;
-
-Value evaluate_constant(const Expression& expression) {
-  std::vector<Value> operands;
-  for (const Expression& operand : expression.operands)
-    operands.push_back(evaluate_constant(operand));
-  switch (expression.kind) {
-    case ExpressionKind::kList:
-      return Value::make_list(operands);
-    case ExpressionKind::kProperty:
-      return get_property(operands[0], expression.name, kSchema);
-    case ExpressionKind::kUnary:
-      return apply_operator(expression.unary_operator, operands[0]);
-    case ExpressionKind::kBinary:
-      return apply_operator(expression.binary_operator, operands[0], operands[1]);
-    case ExpressionKind::kFunction:
-      return call_function(*expression.function, operands,
-                           {&kSchema, Epoch(815), 1'799'227'800'120, 31});
-    default:
-      EXPECT_EQ(expression.kind, ExpressionKind::kLiteral);
-      return expression.literal;
-  }
-}
-
-// Each case is an expression, and its JSON or the name of its error.
-void expect_outcomes(std::initializer_list<std::pair<std::string, std::string>> cases) {
-  for (const auto& [text, expected] : cases) {
-    const std::string query_text = "RETURN " + text;
-    const std::string outcome = describe_outcome([&] {
-      const BoundQuery query = get_or_throw(bind_query(query_text, kSchema));
-      const Clause& clause = query.query.branches[0].clauses[0];
-      return evaluate_constant(std::get<ProjectClause>(clause).assignments[0].expression);
-    });
-    EXPECT_EQ(outcome, expected) << text;
-  }
-}
 
 TEST(FunctionsTest, Literals) {
   expect_outcomes({
@@ -103,7 +65,7 @@ TEST(FunctionsTest, Lists) {
       {"[coalesce(null, 1, 2), nullIf(1, 1.0), keys({b: null, a: 1})]", R"([1,null,["a","b"]])"},
       {"range(0, 9223372036854775807)", "LIMIT_EXCEEDED"},
       {"range(0, 1, 0)", "EVALUATION_ERROR"},
-      {"[1][0.0]", "EVALUATION_ERROR"},
+      {"[1][0.0]", "INVALID_QUERY"},
   });
 }
 
@@ -168,8 +130,6 @@ TEST(FunctionsTest, DateTimes) {
       {"duration.inSeconds(datetime('2024-01-01'), datetime('2024-01-03')).hours", "48"},
       {"datetime('2027-02-30T00:00:00Z')", "EVALUATION_ERROR"},
       {"datetime() + duration('P8000Y')", "EVALUATION_ERROR"},
-      {"datetime('2027-01-06T00:00[Europe/Paris]')", "INVALID_QUERY"},
-      {"date()", "INVALID_QUERY"},
   });
 }
 

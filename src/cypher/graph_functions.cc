@@ -1,7 +1,7 @@
 // Functions of nodes, edges, paths and the epoch.
-#include <cmath>
+#include <bit>
 
-#include "base/text.h"
+#include "cypher/comparable_types.h"
 #include "cypher/conversion.h"
 #include "cypher/function_tables.h"
 #include "cypher/value_json.h"
@@ -83,8 +83,7 @@ Value get_age_ms(FunctionArguments, const FunctionContext& context) {
 }
 
 Value check_comparable_argument(FunctionArguments arguments, const FunctionContext&) {
-  check_comparable_value(arguments[0], arguments[3].get_bool(),
-                         TypeSet::from_bits(static_cast<unsigned>(arguments[1].get_int())),
+  check_comparable_value(arguments[0], std::bit_cast<ComparableTypes>(arguments[1].get_int()),
                          arguments[2].get_string());
   return arguments[0];
 }
@@ -100,34 +99,6 @@ std::string format_element_id(const Value& element) {
   const Value id = convert_to_string(edge.id);
   return fmt::format("e{}:{}:{}:{}", edge.type, format_element_id(edge.from),
                      format_element_id(edge.to), id.is_null() ? "" : id.get_string());
-}
-
-void check_comparable_value(const Value& value, bool applies_to_elements, TypeSet property_types,
-                            std::string_view property_name) {
-  if (applies_to_elements) {
-    if (!value.is_list()) return;
-    for (const Value& element : value.get_elements()) {
-      check_comparable_value(element, false, property_types, property_name);
-    }
-    return;
-  }
-  if (value.is_null() || property_types.intersects(value.get_type())) return;
-  if (value.is_float() && property_types.intersects(kInt) &&
-      std::fabs(value.get_float()) < 0x1p53 && std::trunc(value.get_float()) == value.get_float()) {
-    return;
-  }
-  throw_error(ErrorCode::kEvaluationError, "{}",
-              describe_impossible_comparison(property_name, property_types, value.get_type()));
-}
-
-std::string describe_impossible_comparison(std::string_view property_name, TypeSet property_types,
-                                           TypeSet value_types) {
-  return fmt::format("the property {} is always {}, but is compared with a value of type {}{}",
-                     quote_text(property_name), property_types.format_names(),
-                     value_types.format_names(),
-                     property_types == kDateTime
-                         ? "; convert it with datetime(text) or datetime({epochMillis: number})"
-                         : "");
 }
 
 std::vector<FunctionDefinition> list_graph_functions() {
@@ -152,10 +123,7 @@ std::vector<FunctionDefinition> list_graph_functions() {
       {"elementId", {kNode | kEdge}, kString, get_element_id},
       {"epochgraph.epoch", {}, kInt, get_epoch},
       {"epochgraph.age_ms", {}, kInt, get_age_ms},
-      {kCheckComparableFunction,
-       {kAnyType, kInt, kString, kBool},
-       kAnyType,
-       check_comparable_argument},
+      {kCheckComparableFunction, {kAnyType, kInt, kString}, kAnyType, check_comparable_argument},
   };
 }
 

@@ -27,7 +27,7 @@ constexpr std::int64_t kMaxRegexMemoryBytes = 2 << 20;
   throw_error(ErrorCode::kEvaluationError, "type error: cannot evaluate {} {} {}{}",
               get_type_name(left.get_type()), get_operator_text(binary_operator),
               get_type_name(right.get_type()),
-              left.is_datetime() && right.is_datetime() ? "; use duration.between()" : "");
+              left.is_temporal() && right.is_temporal() ? "; use duration.between()" : "");
 }
 
 Value compute_integers(BinaryOperator binary_operator, std::int64_t left, std::int64_t right) {
@@ -87,10 +87,10 @@ Value concatenate_lists(const Value& left, const Value& right) {
 
 Value add_non_numbers(const Value& left, const Value& right) {
   if (left.is_list() || right.is_list()) return concatenate_lists(left, right);
-  if (left.is_datetime() && right.is_duration()) {
-    return add_duration_to_datetime(left, right.get_duration());
+  if (left.is_temporal() && right.is_duration()) {
+    return add_duration_to_temporal(left, right.get_duration());
   }
-  if (left.is_duration() && right.is_datetime()) return add_non_numbers(right, left);
+  if (left.is_duration() && right.is_temporal()) return add_non_numbers(right, left);
   if (left.is_duration() && right.is_duration()) {
     return Value::make_duration(add_durations(left.get_duration(), right.get_duration()));
   }
@@ -118,7 +118,7 @@ Value compute_arithmetic(BinaryOperator binary_operator, const Value& left, cons
   if (binary_operator == kAdd) return add_non_numbers(left, right);
   if (binary_operator == kSubtract && right.is_duration()) {
     const DurationValue negated = negate_duration(right.get_duration());
-    if (left.is_datetime()) return add_duration_to_datetime(left, negated);
+    if (left.is_temporal()) return add_duration_to_temporal(left, negated);
     if (left.is_duration())
       return Value::make_duration(add_durations(left.get_duration(), negated));
   }
@@ -282,7 +282,11 @@ Value get_property(const Value& subject, std::string_view name, const Schema& sc
                                  schema.get_edge_type(edge.type).properties, name);
     }
     case ValueType::kDateTime:
-      return get_datetime_field(subject, name);
+    case ValueType::kLocalDateTime:
+    case ValueType::kDate:
+    case ValueType::kTime:
+    case ValueType::kLocalTime:
+      return get_temporal_field(subject, name);
     case ValueType::kDuration:
       return get_duration_field(subject.get_duration(), name);
     default:
@@ -317,11 +321,11 @@ Value QuantifierState::get_result() const {
 }
 
 std::uint64_t convert_to_row_count(const Value& value, std::string_view clause_name) {
-  if (value.is_int() && value.get_int() >= 0) return value.get_int();
+  const Value count = convert_whole_float(value);
+  if (count.is_int() && count.get_int() >= 0) return count.get_int();
+  const Value text = convert_to_string(value);
   throw_error(ErrorCode::kEvaluationError, "{} must be a non-negative INTEGER, but is {}",
-              clause_name,
-              value.is_int() ? std::to_string(value.get_int())
-                             : std::string(get_type_name(value.get_type())));
+              clause_name, value.is_number() ? text.get_string() : get_type_name(value.get_type()));
 }
 
 }  // namespace epochgraph

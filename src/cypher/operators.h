@@ -35,6 +35,14 @@ enum class BinaryOperator : std::uint8_t {
   kMatchesRegex,
 };
 
+inline bool is_ordering_comparison(BinaryOperator binary_operator) {
+  return binary_operator >= BinaryOperator::kLess &&
+         binary_operator <= BinaryOperator::kGreaterOrEqual;
+}
+inline bool is_string_comparison(BinaryOperator binary_operator) {
+  return binary_operator >= BinaryOperator::kStartsWith;
+}
+
 // The operator as it is written in a query.
 std::string_view get_operator_text(UnaryOperator unary_operator);
 std::string_view get_operator_text(BinaryOperator binary_operator);

@@ -45,6 +45,10 @@ MatchClause QueryBinder::bind_match(const MatchSyntax& syntax) {
   }
   narrow_patterns(match.paths, schema_);
   record_inferred_types(match);
+  has_pattern_ = true;
+  for (VariableInfo& variable : std::span(query_.variables).subspan(first_variable.value)) {
+    variable.type.source = kGraphSource;
+  }
 
   for (std::size_t path_index = 0; path_index < match.paths.size(); ++path_index) {
     const PathSyntax& path_syntax = syntax.paths[path_index];

@@ -91,7 +91,9 @@ VariableId QueryBinder::bind_item(const ItemSyntax& item, ProjectClause& project
     return expression.variable;
   }
   const VariableId variable = add_variable(item.name, expression.type, item.expression.offset);
-  notes_.back().checked_property = find_checked_property(expression);
+  if (expression.kind == ExpressionKind::kParameter) {
+    notes_.back().parameter_index = expression.parameter_index;
+  }
   project.assignments.push_back({variable, std::move(expression)});
   return variable;
 }
@@ -163,8 +165,11 @@ Expression QueryBinder::bind_aggregate(const ExpressionSyntax& syntax, Aggregate
   allows_aggregate_ = true;
   projection_ = &state;
 
-  const VariableId variable = call.variable =
-      add_variable("", infer_aggregate_type(call), syntax.offset);
+  StaticType type = infer_aggregate_type(call);
+  if (!call.arguments.empty()) type.source = call.arguments[0].type.source;
+  if (type.source.empty() && has_pattern_ && type.types.is_subset_of(kNumberType))
+    type.source = kGraphSource;
+  const VariableId variable = call.variable = add_variable("", std::move(type), syntax.offset);
   state.aggregation.aggregates.push_back(std::move(call));
   add_substitution(state, syntax, variable, first_reference);
   state.argument_references.insert(

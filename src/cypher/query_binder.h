@@ -19,6 +19,9 @@ inline constexpr std::size_t kMaxVariableCount = 4096;
 // Bounds the time spent copying scopes: the names in scope, summed over projections and subqueries.
 inline constexpr std::size_t kMaxScopeEntryCount = 100'000;
 
+// The StaticType::source of what derives from no particular property.
+inline constexpr std::string_view kGraphSource = "the graph";
+
 // Failures are thrown as ErrorException. Single use.
 class QueryBinder {
  public:
@@ -46,8 +49,8 @@ class QueryBinder {
   struct VariableNotes {
     // With the labels or edge types as written, before inference narrowed them.
     std::optional<StaticType> written_type;
-    // Set if the variable is an alias of an id or a timestamp property.
-    std::optional<std::string> checked_property;
+    // Set if the variable is an alias of a parameter.
+    std::optional<std::uint32_t> parameter_index;
   };
 
   // An expression that a projection has computed. After aggregation or DISTINCT, an expression of
@@ -110,6 +113,7 @@ class QueryBinder {
 
   // expression_binder.cc
   Expression bind_expression(const ExpressionSyntax& syntax);
+  Expression bind_operation(const ExpressionSyntax& syntax);
   Expression bind_typed(const ExpressionSyntax& syntax, TypeSet expected_types,
                         std::string_view description);
   Expression bind_condition(const ExpressionSyntax& syntax);
@@ -119,13 +123,10 @@ class QueryBinder {
   Expression bind_map_projection(const ExpressionSyntax& syntax);
   Expression bind_unary(const ExpressionSyntax& syntax);
   Expression bind_binary(const ExpressionSyntax& syntax);
-  Expression bind_comparison_chain(const ExpressionSyntax& syntax);
   Expression bind_connective(const ExpressionSyntax& syntax);
   Expression bind_case(const ExpressionSyntax& syntax);
   Expression bind_call(const ExpressionSyntax& syntax);
   Expression bind_iteration(const ExpressionSyntax& syntax);
-  Expression make_binary(BinaryOperator binary_operator, Expression left, Expression right,
-                         std::uint32_t offset);
   void fold_temporal_call(Expression& call, std::uint32_t offset) const;
 
   // schema_binder.cc
@@ -134,12 +135,17 @@ class QueryBinder {
   void check_label_names(const ExpressionSyntax& syntax, TypeSet subject_types) const;
   Expression bind_label_test(const ExpressionSyntax& syntax);
   Expression make_property(Expression subject, const std::string& name, std::uint32_t offset) const;
-  std::optional<std::string> find_checked_property(const Expression& expression) const;
-  void check_comparison(BinaryOperator binary_operator, Expression& left, Expression& right,
+
+  // comparison_binder.cc
+  Expression make_binary(BinaryOperator binary_operator, Expression left, Expression right,
+                         std::uint32_t offset);
+  Expression bind_comparison_chain(const ExpressionSyntax& syntax);
+  void check_simple_case(Expression& expression, std::uint32_t offset);
+  // Returns false if only the values of both operands together can show a type error.
+  bool check_comparison(BinaryOperator comparison, Expression& left, Expression& right,
                         std::uint32_t offset);
-  void check_operand(BinaryOperator comparison, const Expression& property, Expression& other,
-                     std::uint32_t offset);
-  void check_compared_value(ParameterCheck check, Expression& other, std::uint32_t offset);
+  void check_compared_value(const StaticType& stored, const std::string& description,
+                            Expression& other, std::uint32_t offset);
 
   std::string_view text_;
   const Schema& schema_;
@@ -151,6 +157,7 @@ class QueryBinder {
   Scope outer_scope_;  // What the current subquery imports; visible in all its clauses.
   ProjectionState* projection_ = nullptr;  // Set while substitutions apply.
   bool allows_aggregate_ = false;
+  bool has_pattern_ = false;  // Aggregates and subqueries after a pattern derive from the graph.
   std::size_t volatile_call_count_ = 0;
   std::size_t subquery_count_ = 0;
   std::size_t scope_entry_count_ = 0;

@@ -46,5 +46,15 @@ constexpr TypeSet operator&(TypeSet left, TypeSet right) {
 
 inline constexpr TypeSet kAnyType = TypeSet::from_bits(~0U);
 inline constexpr TypeSet kNumberType = ValueType::kInt | ValueType::kFloat;
+// The temporal types with a date, with a time of day, and with a time zone.
+inline constexpr TypeSet kTypesWithDate =
+    ValueType::kDateTime | ValueType::kLocalDateTime | ValueType::kDate;
+inline constexpr TypeSet kTypesWithTime =
+    ValueType::kDateTime | ValueType::kLocalDateTime | ValueType::kTime | ValueType::kLocalTime;
+inline constexpr TypeSet kTypesWithZone = ValueType::kDateTime | ValueType::kTime;
+inline constexpr TypeSet kTemporalType = kTypesWithDate | kTypesWithTime;
+// What toString() accepts.
+inline constexpr TypeSet kPrintableType =
+    kNumberType | ValueType::kString | ValueType::kBool | kTemporalType | ValueType::kDuration;
 
 }  // namespace epochgraph

@@ -6,13 +6,15 @@
 #include <new>
 
 #include "base/codec.h"
+#include "cypher/time_zone.h"
 
 namespace epochgraph {
 namespace {
 
 constexpr std::size_t kMaxInlineStringBytes = 14;
-// The wire tag of a loaded node. Every other tag is a ValueType.
+// Every other wire tag is a ValueType.
 constexpr std::uint8_t kLoadedNodeTag = 0x40;
+constexpr std::uint8_t kNamedZoneTag = 0x41;
 
 // Up to 8 bytes as a word. A copy through memory would stall the load that follows it.
 std::uint64_t pack_bytes(std::string_view bytes) {
@@ -42,6 +44,7 @@ class ValueDecoder {
       return Value::make_node(
           NodeData{read_field<NodeKey>(), read_value(depth + 1), read_sequence(depth)});
     }
+    if (tag == kNamedZoneTag) return read_temporal(ValueType::kDateTime, true);
     switch (static_cast<ValueType>(tag)) {
       case ValueType::kNull:
         return {};
@@ -53,10 +56,12 @@ class ValueDecoder {
         return Value::make_float(reader_.read_fixed<double>());
       case ValueType::kString:
         return Value::make_string(reader_.read_string());
-      case ValueType::kDateTime: {
-        const TimestampMs timestamp = reader_.read_signed_varint();
-        return Value::make_datetime(timestamp, read_field<std::int32_t>());
-      }
+      case ValueType::kDateTime:
+      case ValueType::kLocalDateTime:
+      case ValueType::kDate:
+      case ValueType::kTime:
+      case ValueType::kLocalTime:
+        return read_temporal(static_cast<ValueType>(tag), false);
       case ValueType::kDuration:
         return Value::make_duration(read_field<DurationValue>());
       case ValueType::kNode:
@@ -84,6 +89,13 @@ class ValueDecoder {
   Value reject_input() {
     reader_.mark_failed();
     return {};
+  }
+
+  Value read_temporal(ValueType type, bool has_zone_name) {
+    const TimestampMs timestamp = reader_.read_signed_varint();
+    TimeZone zone{read_field<std::int32_t>()};
+    if (has_zone_name) zone.zone_id = parse_time_zone(reader_.read_string()).zone_id;
+    return Value::make_temporal(type, timestamp, zone);
   }
 
   std::vector<Value> read_sequence(std::size_t depth) {
@@ -139,9 +151,10 @@ struct Value::Footprint {
 };
 
 std::string_view get_type_name(ValueType type) {
-  static constexpr std::array<std::string_view, 12> kNames = {
-      "MAP",      "NODE",   "RELATIONSHIP", "LIST",    "PATH",  "DATETIME",
-      "DURATION", "STRING", "BOOLEAN",      "INTEGER", "FLOAT", "NULL"};
+  static constexpr std::array<std::string_view, 16> kNames = {
+      "MAP",   "NODE", "RELATIONSHIP", "LIST",     "PATH",   "DATETIME", "LOCAL DATETIME",
+      "DATE",  "TIME", "LOCAL TIME",   "DURATION", "STRING", "BOOLEAN",  "INTEGER",
+      "FLOAT", "NULL"};
   return kNames[static_cast<std::size_t>(type)];
 }
 
@@ -261,11 +274,21 @@ void Value::encode(ByteWriter& writer) const {
   if (const char* end = encode_simple_value(buffer.data())) {
     return writer.write_raw({buffer.data(), end});
   }
+  if (is_datetime()) {
+    writer.write_byte(kNamedZoneTag);
+    writer.write_signed_varint(get_datetime());
+    encode_value(writer, get_time_zone().offset_seconds);
+    return writer.write_string(format_time_zone(get_time_zone()));
+  }
   writer.write_byte(is_node() ? kLoadedNodeTag : static_cast<std::uint8_t>(get_type()));
   switch (get_type()) {
     case ValueType::kNull:
     case ValueType::kInt:
     case ValueType::kDateTime:
+    case ValueType::kLocalDateTime:
+    case ValueType::kDate:
+    case ValueType::kTime:
+    case ValueType::kLocalTime:
       return;
     case ValueType::kBool:
       return encode_value(writer, get_bool());

@@ -1,5 +1,6 @@
-// A value of the query language, in 16 bytes. Null, booleans, numbers, datetimes, node references
-// and strings of up to 14 bytes are inline; everything else is an immutable, shared heap object.
+// A value of the query language, in 16 bytes. Null, booleans, numbers, dates and times, node
+// references and strings of up to 14 bytes are inline; everything else is an immutable, shared heap
+// object.
 //
 // Threads: reference counts are not atomic, so a Value and all its copies stay on one thread.
 // Errors: a constructor throws ErrorException (kLimitExceeded) past the current ValueLimits, which
@@ -31,6 +32,10 @@ enum class ValueType : std::uint8_t {
   kList,
   kPath,
   kDateTime,
+  kLocalDateTime,
+  kDate,
+  kTime,
+  kLocalTime,
   kDuration,
   kString,
   kBool,
@@ -49,6 +54,12 @@ struct DurationValue {
   std::int64_t seconds = 0;
   std::int32_t nanoseconds = 0;
   auto operator<=>(const DurationValue&) const = default;
+};
+
+// A UTC offset, and the named zone that has this offset at the value's instant.
+struct TimeZone {
+  std::int32_t offset_seconds = 0;
+  std::uint16_t zone_id = 0;  // 0 for a fixed offset. Valid only in this process; see time_zone.h.
 };
 
 struct MapEntry;
@@ -81,10 +92,15 @@ class Value {
   static Value make_float(double value) {
     return {std::bit_cast<std::uint64_t>(value), make_tail(ValueType::kFloat)};
   }
-  // The offset affects accessors, calendar arithmetic and toString(), never comparisons.
   static Value make_datetime(TimestampMs value, std::int32_t offset_seconds = 0) {
-    return {static_cast<std::uint64_t>(value),
-            make_tail(ValueType::kDateTime) | static_cast<std::uint32_t>(offset_seconds)};
+    return make_temporal(ValueType::kDateTime, value, {offset_seconds});
+  }
+  // `value` is the local date and time minus the offset, in milliseconds since 1970. A type without
+  // a date lies on 1970-01-01, one without a time at midnight, and one without a zone in UTC. The
+  // zone affects accessors, calendar arithmetic and toString(), never comparisons.
+  static Value make_temporal(ValueType type, TimestampMs value, TimeZone zone) {
+    return {static_cast<std::uint64_t>(value), make_tail(type) | std::uint64_t{zone.zone_id} << 32 |
+                                                   static_cast<std::uint32_t>(zone.offset_seconds)};
   }
   // A node reference: its identity without its id or properties.
   static Value make_node(const NodeKey& key) {
@@ -127,6 +143,10 @@ class Value {
   bool is_number() const { return is_int() || is_float(); }
   bool is_string() const { return get_type() == ValueType::kString; }
   bool is_datetime() const { return get_type() == ValueType::kDateTime; }
+  // A datetime, local datetime, date, time or local time.
+  bool is_temporal() const {
+    return get_type() >= ValueType::kDateTime && get_type() <= ValueType::kLocalTime;
+  }
   bool is_duration() const { return get_type() == ValueType::kDuration; }
   bool is_list() const { return get_type() == ValueType::kList; }
   bool is_map() const { return get_type() == ValueType::kMap; }
@@ -140,8 +160,10 @@ class Value {
   std::int64_t get_int() const { return static_cast<std::int64_t>(word_); }
   double get_float() const { return std::bit_cast<double>(word_); }
   double get_number() const { return is_int() ? static_cast<double>(get_int()) : get_float(); }
-  TimestampMs get_datetime() const { return get_int(); }
-  std::int32_t get_offset_seconds() const { return static_cast<std::int32_t>(tail_); }
+  TimestampMs get_datetime() const { return get_int(); }  // Of any temporal value.
+  TimeZone get_time_zone() const {
+    return {static_cast<std::int32_t>(tail_), static_cast<std::uint16_t>(tail_ >> 32)};
+  }
   std::string_view get_string() const {
     if (is_on_heap()) {
       return {reinterpret_cast<const char*>(get_object() + 1), get_object()->byte_size};
@@ -166,8 +188,14 @@ class Value {
   }
   // 0 for a value that contains no other. O(1).
   std::size_t get_depth() const { return is_on_heap() ? get_object()->depth : 0; }
+  // The heap object, which all copies share, and the number of those copies. Require a heap value.
+  const void* get_address() const { return get_object(); }
+  std::uint32_t get_reference_count() const { return get_object()->reference_count; }
+  // The cache of hash_value, 0 until it is computed. Returns nullptr for an inline value.
+  std::uint32_t* find_hash_cache() const { return is_on_heap() ? &get_object()->hash : nullptr; }
 
-  // The wire format, also used by base/codec.h. Malformed input marks `reader` as failed.
+  // The wire format, also used by base/codec.h. Its first byte is below 0x80. Malformed input marks
+  // `reader` as failed.
   void encode(ByteWriter& writer) const;
   void decode(ByteReader& reader) {
     const std::string_view input = reader.get_remaining();
@@ -184,15 +212,16 @@ class Value {
     key.decode(key_reader);
     *this = make_node(key);
   }
-  // Encodes a null, an integer, a datetime or a node reference, the most common values of a row,
-  // into at most kMaxSimpleWireBytes, and returns their end. Returns nullptr for any other value.
+  // Encodes a null, an integer, a temporal value without a named zone or a node reference, the most
+  // common values of a row, into at most kMaxSimpleWireBytes, and returns their end. Returns
+  // nullptr for any other value.
   static constexpr std::size_t kMaxSimpleWireBytes = 17;
   char* encode_simple_value(char* output) const {
     *output = static_cast<char>(tail_ >> 56);
     if (is_null()) return output + 1;
     if (is_int()) return encode_varint(encode_zigzag(get_int()), output + 1);
-    if (is_datetime()) {
-      return encode_varint(encode_zigzag(get_offset_seconds()),
+    if (is_temporal() && get_time_zone().zone_id == 0) {
+      return encode_varint(encode_zigzag(get_time_zone().offset_seconds),
                            encode_varint(encode_zigzag(get_datetime()), output + 1));
     }
     if (!is_node() || is_on_heap()) return nullptr;
@@ -211,6 +240,7 @@ class Value {
     std::uint32_t reference_count = 1;
     std::uint32_t byte_size = 0;  // Of the payload and everything that it contains.
     std::uint32_t depth = 0;
+    std::uint32_t hash = 0;
   };
   template <typename Payload>
   struct TypedObject : HeapObject {

@@ -2,6 +2,7 @@
 
 #include <simdjson.h>
 
+#include "cypher/datetime.h"
 #include "cypher/duration.h"
 
 namespace epochgraph {
@@ -116,6 +117,12 @@ void write_value_json(JsonWriter& writer, const Value& value, const Schema& sche
       break;
     case ValueType::kDateTime:
       writer.write_string(format_timestamp(value.get_datetime()));
+      break;
+    case ValueType::kLocalDateTime:
+    case ValueType::kDate:
+    case ValueType::kTime:
+    case ValueType::kLocalTime:
+      writer.write_string(format_temporal(value));
       break;
     case ValueType::kDuration:
       writer.write_string(format_duration_value(value.get_duration()));

@@ -35,13 +35,18 @@ class BoltServer::Connection final : private StreamHandler, private bolt::Transp
   }
   bool has_unsent_output() const { return stream_->get_queued_bytes() > 0; }
 
+  void begin_drain() {
+    is_draining_ = true;
+    close_if_finished();
+  }
+
+ private:
   void close_if_finished() {
-    if (!session_->is_closed() && (!server_.is_draining_ || is_busy())) return;
+    if (!session_->is_closed() && (!is_draining_ || is_busy())) return;
     is_closing_ = true;
     stream_->close_after_flush();
   }
 
- private:
   void handle_input() override { resume_input(); }
   void handle_output_drained() override { resume_input(); }
   void handle_close(std::string_view) override { server_.connections_.erase(this); }
@@ -63,6 +68,7 @@ class BoltServer::Connection final : private StreamHandler, private bolt::Transp
   std::unique_ptr<Stream> stream_;
   std::shared_ptr<bolt::Session> session_;
   MonotonicTime activity_time_;
+  bool is_draining_ = false;
   bool is_closing_ = false;
 };
 
@@ -88,8 +94,11 @@ Status BoltServer::listen_on(const std::string& address, std::shared_ptr<const T
 
 void BoltServer::begin_drain() {
   listener_.reset();
-  is_draining_ = true;
-  for (const auto& [key, connection] : connections_) connection->close_if_finished();
+  close_connections();
+}
+
+void BoltServer::close_connections() {
+  for (const auto& [key, connection] : connections_) connection->begin_drain();
 }
 
 bool BoltServer::has_unfinished_requests() const {

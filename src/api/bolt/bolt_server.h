@@ -19,6 +19,8 @@ class BoltServer {
   Status listen_on(const std::string& address, std::shared_ptr<const TlsContext> tls);
   // Refuses new connections, and closes each existing one once it has no transaction.
   void begin_drain();
+  // Closes each existing connection once it has no transaction. New connections are accepted.
+  void close_connections();
   // After begin_drain: true while a connection has a transaction or unsent output.
   bool has_unfinished_requests() const;
   void collect_metrics(MetricSamples& samples) const;
@@ -32,7 +34,6 @@ class BoltServer {
   std::unique_ptr<Listener> listener_;
   std::map<Connection*, std::unique_ptr<Connection>> connections_;
   TimerId idle_timer_;
-  bool is_draining_ = false;
 };
 
 }  // namespace epochgraph

@@ -5,6 +5,8 @@
 #include <bit>
 #include <limits>
 
+#include "api/bolt/temporal_structures.h"
+
 namespace epochgraph::bolt {
 namespace {
 
@@ -27,50 +29,6 @@ enum Marker : std::uint8_t {
 constexpr std::int64_t kMinTinyInteger = -16;
 constexpr std::size_t kMaxChunkBytes = 0xffff;
 constexpr ErrorCode kInvalid = ErrorCode::kInvalidRequest;
-
-Value make_datetime(std::int64_t seconds, std::int64_t nanoseconds, std::int64_t offset_seconds) {
-  if (seconds < kMinTimestampMs / 1000 || seconds > kMaxTimestampMs / 1000 || nanoseconds < 0 ||
-      nanoseconds > 999'999'999) {
-    throw_error(kInvalid, "a datetime parameter is outside the years 1 to 9999");
-  }
-  return Value::make_datetime(seconds * 1000 + nanoseconds / 1'000'000,
-                              static_cast<std::int32_t>(offset_seconds));
-}
-
-Value convert_structure(Tag tag, const std::vector<Value>& fields) {
-  const auto get_integer = [&](std::size_t index, std::int64_t max_magnitude) {
-    if (index >= fields.size() || !fields[index].is_int() ||
-        fields[index].get_int() < -max_magnitude || fields[index].get_int() > max_magnitude) {
-      throw_error(kInvalid, "field {} of a temporal parameter is invalid", index + 1);
-    }
-    return fields[index].get_int();
-  };
-  constexpr std::int64_t kMaxCount = std::int64_t{1} << 48;
-  constexpr std::int64_t kMaxOffset = std::int64_t{18} * 3600;
-  constexpr std::int64_t kSecond = 1'000'000'000;
-  switch (tag) {
-    case Tag::kDateTime:
-      return make_datetime(get_integer(0, kMaxCount), get_integer(1, kSecond),
-                           get_integer(2, kMaxOffset));
-    case Tag::kZonedDateTime:
-      return make_datetime(get_integer(0, kMaxCount), get_integer(1, kSecond), 0);
-    case Tag::kLocalSecondsDateTime:
-      return make_datetime(get_integer(0, kMaxCount) - get_integer(2, kMaxOffset),
-                           get_integer(1, kSecond), get_integer(2, kMaxOffset));
-    case Tag::kDuration: {
-      const std::int64_t nanoseconds = (get_integer(3, kMaxCount) % kSecond + kSecond) % kSecond;
-      const std::int64_t carry = (get_integer(3, kMaxCount) - nanoseconds) / kSecond;
-      return Value::make_duration({get_integer(0, kMaxCount), get_integer(1, kMaxCount),
-                                   get_integer(2, kMaxCount) + carry,
-                                   static_cast<std::int32_t>(nanoseconds)});
-    }
-    default:
-      throw_error(kInvalid,
-                  "a parameter has the unsupported structure type {:#04x}; the temporal types are "
-                  "durations and datetimes with a time zone",
-                  static_cast<int>(tag));
-  }
-}
 
 class Decoder {
  public:
@@ -143,7 +101,7 @@ class Decoder {
         return read_map(tiny_size, depth);
       case kStructure: {
         const auto tag = static_cast<Tag>(read_big_endian(1));
-        return convert_structure(tag, read_values(tiny_size, depth));
+        return read_temporal_structure(tag, read_values(tiny_size, depth));
       }
       default:
         return read_sized_value(marker, depth);

@@ -38,7 +38,13 @@ enum class Tag : std::uint8_t {
   kDuration = 'E',
   kDateTime = 'I',
   kZonedDateTime = 'i',
-  kLocalSecondsDateTime = 'F',  // Bolt 4.4 without the "utc" patch.
+  kLocalDateTime = 'd',
+  kDate = 'D',
+  kTime = 'T',
+  kLocalTime = 't',
+  // Bolt 4.4 without the "utc" patch.
+  kLocalSecondsDateTime = 'F',
+  kLocalSecondsZonedDateTime = 'f',
 };
 
 // Appends to `output`, which outlives the writer. A container's header is followed by its contents.

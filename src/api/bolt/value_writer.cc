@@ -2,6 +2,7 @@
 
 #include <xxhash.h>
 
+#include "api/bolt/temporal_structures.h"
 #include "cypher/functions.h"
 #include "cypher/value_json.h"
 
@@ -77,16 +78,6 @@ struct ValueWriter {
     }
   }
 
-  void write_datetime(const Value& value) {
-    const std::int64_t milliseconds = (value.get_datetime() % 1000 + 1000) % 1000;
-    const std::int64_t seconds = (value.get_datetime() - milliseconds) / 1000;
-    const std::int64_t offset = value.get_offset_seconds();
-    writer.begin_structure(format.has_utc_datetimes ? Tag::kDateTime : Tag::kLocalSecondsDateTime,
-                           3);
-    writer.write_integer(format.has_utc_datetimes ? seconds : seconds + offset);
-    writer.write_integer(milliseconds * 1'000'000).write_integer(offset);
-  }
-
   void write_value(const Value& value) {
     switch (value.get_type()) {
       case ValueType::kNull:
@@ -105,15 +96,13 @@ struct ValueWriter {
         writer.write_string(value.get_string());
         break;
       case ValueType::kDateTime:
-        write_datetime(value);
+      case ValueType::kLocalDateTime:
+      case ValueType::kDate:
+      case ValueType::kTime:
+      case ValueType::kLocalTime:
+      case ValueType::kDuration:
+        write_temporal_structure(writer, value, format.has_utc_datetimes);
         break;
-      case ValueType::kDuration: {
-        const DurationValue& duration = value.get_duration();
-        writer.begin_structure(Tag::kDuration, 4).write_integer(duration.months);
-        writer.write_integer(duration.days).write_integer(duration.seconds);
-        writer.write_integer(duration.nanoseconds);
-        break;
-      }
       case ValueType::kNode:
         write_node(value);
         break;
