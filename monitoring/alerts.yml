@@ -101,9 +101,11 @@ groups:
 
       - alert: EpochgraphMemoryHigh
         expr: >
-          max by (job, node)
-            (epochgraph_process_resident_memory_bytes / epochgraph_machine_memory_bytes) > 0.8
+          min by (job, node) (
+            (epochgraph_memory_available_bytes - epochgraph_memory_reserve_bytes)
+            / epochgraph_memory_limit_bytes
+          ) < 0.1
         for: 5m
         labels: {severity: warning}
         annotations:
-          summary: Node {{ $labels.node }} uses more than 80% of its machine's memory.
+          summary: Less than 10% of the memory of {{ $labels.node }} is left above its reserve.

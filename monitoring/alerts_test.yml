@@ -61,8 +61,9 @@ tests:
       - {series: 'epochgraph_source_quarantined_messages{node="n4",source="kafka"}', values: 3x9 4x10}
       - {series: 'epochgraph_disk_size_bytes{node="n6"}', values: 100x20}
       - {series: 'epochgraph_disk_available_bytes{node="n6"}', values: 20x9 10x10}
-      - {series: 'epochgraph_machine_memory_bytes{node="n6"}', values: 100x20}
-      - {series: 'epochgraph_process_resident_memory_bytes{node="n6"}', values: 70x9 90x10}
+      - {series: 'epochgraph_memory_limit_bytes{node="n6"}', values: 100x20}
+      - {series: 'epochgraph_memory_reserve_bytes{node="n6"}', values: 10x20}
+      - {series: 'epochgraph_memory_available_bytes{node="n6"}', values: 25x9 15x10}
     promql_expr_test:
       - {expr: ALERTS, eval_time: 9m, exp_samples: []}
       - expr: count without (alertstate, severity) (ALERTS{alertstate="firing"})

@@ -1,10 +1,11 @@
 #include "cli/process_metrics.h"
 
-#include <sys/statvfs.h>
-#include <unistd.h>
-
+#include <algorithm>
 #include <ctime>
-#include <fstream>
+
+#include "io/linux_memory_monitor.h"
+#include "io/posix_file_system.h"
+#include "rpc/resource_sampler.h"
 
 namespace epochgraph {
 
@@ -15,21 +16,28 @@ void collect_process_metrics(const std::string& data_directory, MetricSamples& s
   samples.push_back({"process_cpu_seconds_total", "User and system CPU time of the process.",
                      MetricType::kCounter, static_cast<double>(std::clock()) / CLOCKS_PER_SEC});
 
-  const std::uint64_t page_bytes = sysconf(_SC_PAGESIZE);
-  std::uint64_t virtual_page_count = 0;
-  std::uint64_t resident_page_count = 0;
-  if (std::ifstream("/proc/self/statm") >> virtual_page_count >> resident_page_count) {
-    add_gauge("process_resident_memory_bytes", "Resident memory of the process.",
-              resident_page_count * page_bytes);
+  static const LinuxMemoryMonitor memory_monitor;
+  const MemoryUsage memory = memory_monitor.read_usage();
+  add_gauge("process_resident_memory_bytes", "Resident memory of the process.",
+            memory.resident_bytes);
+  const auto host = std::ranges::find(memory.limits, ResourceKind::kHostMemory, &MemoryLimit::kind);
+  if (host != memory.limits.end()) {
+    add_gauge("machine_memory_bytes", "Physical memory of the node's machine.", host->limit_bytes);
   }
-  add_gauge("machine_memory_bytes", "Physical memory of the node's machine.",
-            sysconf(_SC_PHYS_PAGES) * page_bytes);
-
-  if (struct statvfs disk{}; statvfs(data_directory.c_str(), &disk) == 0) {
+  if (!memory.limits.empty()) {
+    const Headroom tightest = compute_headroom({memory}, {}).memory;
+    add_gauge("memory_limit_bytes",
+              "The tightest of the host's, the cgroup's and the process's memory limits.",
+              tightest.limit_bytes);
+    add_gauge("memory_available_bytes", "What all processes under that limit have left.",
+              tightest.available_bytes);
+    add_gauge("memory_reserve_bytes", "Available memory at which ingestion is throttled.",
+              tightest.reserve_bytes);
+  }
+  if (const std::optional<DiskSpace> disk = PosixFileSystem().read_disk_space(data_directory)) {
     add_gauge("disk_available_bytes", "Free space on the data directory's file system.",
-              disk.f_bavail * disk.f_frsize);
-    add_gauge("disk_size_bytes", "Size of the data directory's file system.",
-              disk.f_blocks * disk.f_frsize);
+              disk->available_bytes);
+    add_gauge("disk_size_bytes", "Size of the data directory's file system.", disk->size_bytes);
   }
 }
 

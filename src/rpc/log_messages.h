@@ -128,6 +128,7 @@ struct ReplicaProgress {
   // The replica is loading, being copied or following the log, and nothing blocks that. It may be
   // slow, but it will advance.
   bool is_progressing = false;
+  Epoch copied_epoch;  // During a copy, the epoch after which it will need the log.
   bool operator==(const ReplicaProgress&) const = default;
 };
 
@@ -136,7 +137,7 @@ struct SubscriptionProgress {
   Epoch consumed_epoch;  // Opens the window.
 };
 
-struct StorageHeadroom {
+struct HeadroomReport {
   ResourceHeadroom resources;
   Epoch epoch;              // The measurement includes the epochs up to this one.
   bool is_loading = false;  // From its disk, so the measurement lacks a part of the graph.
@@ -150,7 +151,7 @@ struct ProgressReport {
   std::uint64_t report_number = 0;  // Increases within an incarnation.
   std::vector<ReplicaProgress> replicas;
   std::vector<SubscriptionProgress> subscriptions;  // All of the server's, at any member.
-  std::optional<StorageHeadroom> headroom;          // In the first report after each measurement.
+  std::optional<HeadroomReport> headroom;           // In the first report after each measurement.
 };
 
 enum class DigestKind : std::uint8_t {

@@ -10,6 +10,8 @@ namespace {
 // Bounds the history's memory on an idle cluster with a replica that stays down.
 constexpr std::int64_t kMaxCatchUpRetentionFactor = 10;
 constexpr raft::LogIndex kMaxUntrimmedEntryCount = 10'000;
+// Outlasts a copy's change of peer, an election and a short pause.
+constexpr Duration kLeaseDuration = 15s;
 
 }  // namespace
 
@@ -18,12 +20,12 @@ void LogTrimmer::trim_log(MonotonicTime now) {
   // if two successive calls see it.
   const Epoch restart_epoch = progress_.compute_common_epoch(&ReplicaProgress::restart_epoch, now);
   const Epoch safe_epoch =
-      std::min({history_.get_state().horizon, restart_epoch, previous_restart_epoch_});
+      std::min({history_.get_state().closed_epoch, restart_epoch, previous_restart_epoch_});
   previous_restart_epoch_ = restart_epoch;
   if (driver_.is_trimming()) return;
 
   const std::optional<TrimPoint> point = history_.find_trim_point(
-      std::min({history_.find_index(safe_epoch), compute_catch_up_index(now),
+      std::min({history_.find_index(safe_epoch), compute_retained_index(now),
                 driver_.get_member().get_durable_index()}));
   if (!point) return;
   const raft::LogIndex first_index = history_.get_first_index();
@@ -40,19 +42,64 @@ void LogTrimmer::trim_log(MonotonicTime now) {
       });
 }
 
-raft::LogIndex LogTrimmer::compute_catch_up_index(MonotonicTime now) const {
+Epoch LogTrimmer::renew_leases(MonotonicTime now) {
+  progress_.visit_replicas(now, [&](ServerId server, const ReplicaProgress& replica) {
+    if (replica.is_progressing && replica.state != ReplicaState::kDown) {
+      leases_[{replica.partition, server}] = {std::max(replica.restart_epoch, replica.copied_epoch),
+                                              now + kLeaseDuration};
+    }
+  });
+  std::erase_if(leases_, [&](const auto& entry) { return entry.second.expiry_time <= now; });
+  Epoch oldest_epoch = history_.get_last_epoch();
+  for (const auto& [replica, lease] : leases_) oldest_epoch = std::min(oldest_epoch, lease.epoch);
+  return oldest_epoch;
+}
+
+raft::LogIndex LogTrimmer::compute_retained_index(MonotonicTime now) {
   const EpochRecord& last = history_.get_last_record();
-  const auto indexes = std::views::iota(history_.get_first_index(), history_.get_last_index());
-  const auto budget_bytes = std::min(settings_.catch_up_log_bytes, settings_.max_log_bytes / 2);
-  const raft::LogIndex budget_index =
-      *std::ranges::partition_point(indexes, [&](raft::LogIndex index) {
-        return std::cmp_greater(last.end_offset - history_.get_record(index).end_offset,
-                                budget_bytes);
-      });
-  const TimestampMs oldest_time =
-      last.timestamp - kMaxCatchUpRetentionFactor * settings_.retention_ms;
-  return std::max({history_.find_index(progress_.compute_oldest_restart_epoch(now)), budget_index,
-                   history_.find_index_at_time(oldest_time)});
+  // The rest of max_log_bytes is for the growth until the next trim point.
+  const auto compute_budget = [&](std::uint64_t max_log_percent, std::uint64_t reserve_percent) {
+    const std::uint64_t max_bytes =
+        static_cast<std::uint64_t>(settings_.max_log_bytes) / 100 * max_log_percent;
+    const std::optional<DiskSpace>& disk = progress_.get_local_disk();
+    if (!disk) return max_bytes;
+    const std::uint64_t usable_bytes = last.end_offset -
+                                       history_.get_record(history_.get_first_index()).end_offset +
+                                       disk->available_bytes;
+    return std::min(max_bytes, usable_bytes - std::min(usable_bytes, disk->get_reserve_bytes() *
+                                                                         reserve_percent / 100));
+  };
+  std::uint64_t lease_budget_bytes = compute_budget(75, 125);
+  if (const std::optional<DiskSpace>& disk = progress_.get_local_disk()) {
+    // Inside the reserve the log hardly grows, so a small budget lets a copy finish.
+    const std::uint64_t min_bytes =
+        std::min({disk->available_bytes, disk->get_reserve_bytes(),
+                  static_cast<std::uint64_t>(settings_.max_log_bytes)}) /
+        4;
+    lease_budget_bytes = std::max(lease_budget_bytes, min_bytes);
+  }
+  const raft::LogIndex lease_index =
+      std::max(history_.find_index(renew_leases(now)), find_budget_index(lease_budget_bytes));
+
+  Epoch oldest_restart_epoch = history_.get_last_epoch();
+  progress_.visit_replicas(now, [&](ServerId /*server*/, const ReplicaProgress& replica) {
+    oldest_restart_epoch = std::min(oldest_restart_epoch, replica.restart_epoch);
+  });
+  const raft::LogIndex catch_up_index = std::max(
+      {history_.find_index(oldest_restart_epoch), find_budget_index(settings_.catch_up_log_bytes),
+       history_.find_index_at_time(last.timestamp -
+                                   kMaxCatchUpRetentionFactor * settings_.retention_ms)});
+  const raft::LogIndex horizon_index = history_.find_index(history_.get_state().horizon);
+  return std::min(lease_index, std::max(std::min(horizon_index, catch_up_index),
+                                        find_budget_index(compute_budget(50, 200))));
+}
+
+raft::LogIndex LogTrimmer::find_budget_index(std::uint64_t byte_count) const {
+  const std::uint64_t end_offset = history_.get_last_record().end_offset;
+  const auto indexes = std::views::iota(history_.get_first_index(), history_.get_last_index() + 1);
+  return *std::ranges::partition_point(indexes, [&](raft::LogIndex index) {
+    return end_offset - history_.get_record(index).end_offset > byte_count;
+  });
 }
 
 }  // namespace epochgraph

@@ -1,9 +1,17 @@
 // Trims the log and the history to a snapshot. Each member decides for itself.
 //
-// It never trims past the horizon, or past what a majority of every partition's live replicas
-// would have after a power loss. Within a budget it also keeps what any other replica needs.
+// It never trims past the closed epoch, or past what a majority of every partition's live replicas
+// would have after a power loss. Beyond that it keeps
+// - what a replica needs that is making progress, such as a running copy;
+// - the epochs above the horizon;
+// - up to catch_up_log_bytes for any other replica.
+// It releases these, from the last to the first, before the log would throttle ingestion at
+// max_log_bytes or at the disk's reserve.
 // Ownership: the constructor's arguments outlive the trimmer.
 #pragma once
+
+#include <map>
+#include <utility>
 
 #include "sequencer/progress_table.h"
 #include "sequencer/raft_driver.h"
@@ -20,12 +28,23 @@ class LogTrimmer {
   void trim_log(MonotonicTime now);
 
  private:
-  raft::LogIndex compute_catch_up_index(MonotonicTime now) const;
+  struct LogLease {
+    Epoch epoch;
+    MonotonicTime expiry_time;
+  };
+
+  // Returns the oldest epoch that a lease keeps.
+  Epoch renew_leases(MonotonicTime now);
+  // The newest index to which the log may be trimmed as far as the three optional parts go.
+  raft::LogIndex compute_retained_index(MonotonicTime now);
+  // The oldest index after which the log has at most `byte_count` bytes.
+  raft::LogIndex find_budget_index(std::uint64_t byte_count) const;
 
   const SequencerSettings& settings_;
   RaftDriver& driver_;
   EpochHistory& history_;
   const ProgressTable& progress_;
+  std::map<std::pair<PartitionId, ServerId>, LogLease> leases_;
   Epoch previous_restart_epoch_;
   std::size_t snapshot_bytes_ = 0;
 };

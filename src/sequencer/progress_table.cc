@@ -16,13 +16,28 @@ constexpr Duration kLagTimeout = 250ms;
 // Above the lag that the throttle maintains by default, so that overload is not reported as a
 // stall.
 constexpr Duration kCatchUpLag = 1s;
+// Allows for one late report. At peak, min_backlog_bytes lasts longer than this.
+constexpr Duration kProgressTimeout = 600ms;
+// A measurement can wait behind a worker's other tasks.
+constexpr Duration kHeadroomTimeout = 5s;
+
+const RecordedHeadroom* find_headroom(
+    const absl::flat_hash_map<ServerId, RecordedHeadroom>& headrooms, ServerId server) {
+  const auto found = headrooms.find(server);
+  return found == headrooms.end() ? nullptr : &found->second;
+}
 
 }  // namespace
+
+StorageReport make_storage_report(ServerId server, ProgressReport& report) {
+  return {server, report.incarnation, report.report_number, std::move(report.replicas),
+          report.headroom};
+}
 
 ProgressTable::ProgressTable(const EpochHistory& history, MonotonicTime now)
     : history_(history), start_time_(now) {}
 
-bool ProgressTable::record_report(ServerReport report, MonotonicTime now) {
+bool ProgressTable::record_report(StorageReport report, MonotonicTime now) {
   const auto [found, is_new] = servers_.try_emplace(report.server);
   ServerEntry& entry = found->second;
   if (!is_new && entry.report.incarnation == report.incarnation &&
@@ -31,6 +46,13 @@ bool ProgressTable::record_report(ServerReport report, MonotonicTime now) {
   }
   std::ranges::sort(report.replicas, {}, &ReplicaProgress::partition);
   entry = {std::move(report), now};
+  if (const std::optional<HeadroomReport>& headroom = entry.report.headroom) {
+    // The graph that a server is loading will be as large as before its restart.
+    const RecordedHeadroom* previous = find_storage_headroom(entry.report.server);
+    if (!headroom->is_loading || previous == nullptr || previous->is_loading) {
+      storage_headrooms_[entry.report.server] = convert_headroom(*headroom, now);
+    }
+  }
 
   for (const ReplicaProgress& replica : entry.report.replicas) {
     if (replica.partition.value >= partitions_.size()) continue;
@@ -80,6 +102,17 @@ bool ProgressTable::is_stalled(PartitionId partition, MonotonicTime now) const {
       static_cast<Duration::rep>(awaited.end_offset - history_.get_record(index).end_offset);
   return now - std::max(progress.advance_time, awaited.commit_time) >=
          kStallTimeout + byte_count * kStallTimeoutPerByte;
+}
+
+bool ProgressTable::is_progressing(PartitionId partition, MonotonicTime now) const {
+  const std::vector<ServerId>& servers = get_placements()[partition.value].replicas;
+  const auto progressing_count = std::ranges::count_if(servers, [&](ServerId server) {
+    const ReplicaProgress replica = get_replica(partition, server, now);
+    // A replica has no applied epoch while it is being loaded or copied.
+    return replica.is_progressing && replica.applied_epoch != Epoch() &&
+           get_silence(server, now) < kProgressTimeout;
+  });
+  return progressing_count > std::ssize(servers) / 2;
 }
 
 ReplicaProgress ProgressTable::get_replica(PartitionId partition, ServerId server,
@@ -167,17 +200,35 @@ Epoch ProgressTable::compute_common_epoch(Epoch ReplicaProgress::* field, Monoto
   return common_epoch;
 }
 
-Epoch ProgressTable::compute_oldest_restart_epoch(MonotonicTime now) const {
-  Epoch oldest_epoch = history_.get_last_epoch();
+void ProgressTable::visit_replicas(
+    MonotonicTime now, absl::FunctionRef<void(ServerId, const ReplicaProgress&)> visit) const {
   for (PartitionId partition; partition.value < get_placements().size(); ++partition) {
     const PartitionPlacement& placement = get_placements()[partition.value];
     for (const auto* servers : {&placement.replicas, &placement.learners}) {
-      for (const ServerId server : *servers) {
-        oldest_epoch = std::min(oldest_epoch, get_replica(partition, server, now).restart_epoch);
-      }
+      for (const ServerId server : *servers) visit(server, get_replica(partition, server, now));
     }
   }
-  return oldest_epoch;
+}
+
+RecordedHeadroom ProgressTable::convert_headroom(const HeadroomReport& report,
+                                                 MonotonicTime now) const {
+  // The lag of a minority is not charged, or a server that is catching up would stop ingestion.
+  const Epoch base_epoch = std::max(report.epoch, get_closed_epoch());
+  return {report.resources, history_.get_record(history_.find_index(base_epoch)).end_offset,
+          report.is_loading ? now : now + kHeadroomTimeout, report.is_loading};
+}
+
+void ProgressTable::record_member_headroom(ServerId member, const HeadroomReport& report,
+                                           MonotonicTime now) {
+  member_headrooms_[member] = convert_headroom(report, now);
+}
+
+const RecordedHeadroom* ProgressTable::find_storage_headroom(ServerId server) const {
+  return find_headroom(storage_headrooms_, server);
+}
+
+const RecordedHeadroom* ProgressTable::find_member_headroom(ServerId member) const {
+  return find_headroom(member_headrooms_, member);
 }
 
 }  // namespace epochgraph

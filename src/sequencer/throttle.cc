@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "sequencer/resource_limits.h"
+
 namespace epochgraph {
 namespace {
 
@@ -39,12 +41,15 @@ IngestLimits Throttle::compute_limits(const EpochHistory& history, const Progres
   std::vector<PartitionLoad> loads;
   for (PartitionId partition; partition.value < history.get_catalog().get_partition_count();
        ++partition) {
-    loads.push_back({history.get_record(progress.get_durable_index(partition)).end_offset,
-                     progress.is_stalled(partition, now)});
+    loads.push_back(
+        {history.get_record(progress.get_durable_index(partition)).end_offset,
+         progress.is_stalled(partition, now) && !progress.is_progressing(partition, now)});
   }
   const LogOffsets offsets{history.get_record(history.get_first_index()).end_offset,
                            history.get_last_record().end_offset, end_offset};
-  return {compute_limit(loads, offsets, now)};
+  IngestLimits limits{compute_limit(loads, offsets, now)};
+  apply_resource_limits(history, progress, now, limits);
+  return limits;
 }
 
 IngestLimit Throttle::compute_limit(std::span<const PartitionLoad> loads, const LogOffsets& log,

@@ -23,7 +23,7 @@ namespace epochgraph {
 
 struct PartitionLoad {
   std::uint64_t durable_offset = 0;  // On a majority of the replicas.
-  bool is_stalled = false;
+  bool is_stalled = false;  // No majority is working on the log. A slow partition is not stalled.
 };
 
 enum class ThrottleReason : std::uint8_t {

@@ -20,8 +20,26 @@ constexpr Duration kRetryDelay = 10s;
 constexpr std::uint64_t kMinBytesPerWalByte = 4;
 constexpr Duration kPauseCheckInterval = 50ms;
 constexpr Duration kMaxPause = 2s;
+// On a nearly full disk, a round must free this part of the graph's size and of the reserve.
+constexpr std::uint64_t kMinFreedDivisor = 16;
 
 std::uint64_t draw_threshold_percent(EventLoop& loop) { return 100 + loop.generate_random() % 50; }
+
+// A checkpoint leaves this much to the WAL, so that epochs go on closing.
+std::uint64_t get_min_free_bytes(const DiskSpace& disk) { return disk.get_reserve_bytes() / 8; }
+
+// Early enough that a round normally ends before the throttle stops ingestion.
+bool is_near_reserve(const DiskSpace& disk, std::uint64_t checkpoint_bytes) {
+  return disk.available_bytes < 2 * disk.get_reserve_bytes() + checkpoint_bytes;
+}
+
+Status check_disk_space(FileSystem& file_system, const std::string& directory,
+                        std::uint64_t byte_count) {
+  const std::optional<DiskSpace> disk = file_system.read_disk_space(directory);
+  if (!disk || disk->available_bytes >= byte_count + get_min_free_bytes(*disk)) return {};
+  return make_error(ErrorCode::kIoError, "{} has only {} bytes of free disk space", directory,
+                    disk->available_bytes);
+}
 
 }  // namespace
 
@@ -32,6 +50,7 @@ Checkpointer::Checkpointer(StorageContext& context, const ReplicaSet& replica_se
       rate_limiter_(context.settings.checkpoint_bytes_per_second),
       threshold_percent_(draw_threshold_percent(context.loop)),
       earliest_start_time_(context.loop.get_time()),
+      next_retirement_time_(context.loop.get_time()),
       pause_timer_(context.loop, [this] { continue_after_pause(); }) {}
 
 std::uint64_t Checkpointer::compute_graph_bytes() const {
@@ -69,18 +88,48 @@ Checkpointer::WalSizes Checkpointer::compute_wal_sizes() const {
   return {horizon_offset - std::min(needed_offset, horizon_offset), end_offset - horizon_offset};
 }
 
+bool Checkpointer::is_disk_short(const WalSizes& sizes) const {
+  const std::optional<DiskSpace>& disk = context_.disk_space;
+  if (!disk || !is_near_reserve(*disk, replica_set_.estimate_checkpoint_bytes())) return false;
+  // Deletes free the space of a checkpoint only through the next one.
+  std::uint64_t freed_bytes = sizes.releasable_bytes;
+  for (const auto& [partition, replica] : replica_set_.get_replicas()) {
+    freed_bytes += replica->get_checkpoint_graph_bytes() -
+                   std::min(replica->get_checkpoint_graph_bytes(), replica->get_graph_bytes());
+  }
+  return freed_bytes >=
+         std::max(disk->get_reserve_bytes(), compute_graph_bytes()) / kMinFreedDivisor;
+}
+
+// Epoch timestamps make the age independent of restarts.
+bool Checkpointer::has_expired_checkpoint() const {
+  const Duration max_age = context_.settings.erasure.get_interval() / 150 * threshold_percent_;
+  return std::ranges::any_of(replica_set_.get_replicas(), [&](const auto& entry) {
+    return entry.second->get_checkpoint_age_ms(replica_set_.get_horizon()) >= max_age / 1ms;
+  });
+}
+
 void Checkpointer::check_wal_size() {
+  if (const MonotonicTime now = context_.loop.get_time(); now >= next_retirement_time_) {
+    next_retirement_time_ = now + context_.settings.erasure.get_interval();
+    wal_.retire_segments();
+  }
+  // Removes the spare segments.
+  if (context_.disk_space && is_near_reserve(*context_.disk_space, 0)) trim_wal();
   const WalSizes sizes = compute_wal_sizes();
-  is_overdue_ = sizes.releasable_bytes > get_max_wal_bytes();
+  const bool needs_space = is_disk_short(sizes);
+  is_overdue_ = needs_space || sizes.releasable_bytes > get_max_wal_bytes();
   rate_limiter_.set_suspended(is_overdue_);
   if (producer_) return;
   const bool is_waiting = context_.loop.get_time() < earliest_start_time_;
   if (!remaining_partitions_.empty()) {
     if (is_overdue_ || !is_waiting) start_next_checkpoint();
-  } else if (!is_waiting && sizes.releasable_bytes > get_wal_threshold_bytes() &&
-             sizes.releasable_bytes >= kMinReleasableBytesPerRetainedByte * sizes.retained_bytes) {
-    start_round();
+    return;
   }
+  const bool is_wal_large =
+      sizes.releasable_bytes > get_wal_threshold_bytes() &&
+      sizes.releasable_bytes >= kMinReleasableBytesPerRetainedByte * sizes.retained_bytes;
+  if (!is_waiting && (is_wal_large || needs_space || has_expired_checkpoint())) start_round();
 }
 
 void Checkpointer::start_round() {
@@ -138,7 +187,9 @@ void Checkpointer::write_next_batch() {
     written_bytes_ += batch.size();
     run_for_result(
         context_.loop, WorkerQueue::kBulk,
-        [file = file_, batch = std::move(batch), is_last]() -> Status {
+        [file = file_, batch = std::move(batch), is_last, &file_system = context_.file_system,
+         directory = context_.directory]() -> Status {
+          RETURN_IF_ERROR(check_disk_space(file_system, directory, batch.size()));
           RETURN_IF_ERROR(file->append_batch(batch));
           return is_last ? file->commit_checkpoint() : Status();
         },

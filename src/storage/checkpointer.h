@@ -3,7 +3,8 @@
 // A round of checkpoints is spread over time. Each one pauses in proportion to the time that its
 // writes take, so it backs off when the disk is busy, also because of other processes; but not
 // while it lags behind the WAL's growth. Once the WAL exceeds checkpoint_max_wal_bytes, the round
-// is overdue and runs without any delay.
+// is overdue and runs without any delay. That also holds while the disk is nearly full.
+// A round also starts once a checkpoint is so old that deleted data in it must be erased.
 // Threads: the event loop's.
 #pragma once
 
@@ -34,6 +35,9 @@ class Checkpointer {
   std::uint64_t compute_graph_bytes() const;
   std::uint64_t get_max_wal_bytes() const;
   std::uint64_t get_wal_threshold_bytes() const;
+  // True if a round would free space that the throttle needs.
+  bool is_disk_short(const WalSizes& sizes) const;
+  bool has_expired_checkpoint() const;
   void start_round();
   // Starts it in a later check_wal_size if `delay` is at least the period of those calls.
   void schedule_next_checkpoint(Duration delay);
@@ -51,6 +55,7 @@ class Checkpointer {
   // From 100 to 149, drawn for each round, so that servers do not write at the same time.
   std::uint64_t threshold_percent_;
   MonotonicTime earliest_start_time_;
+  MonotonicTime next_retirement_time_;
   std::deque<PartitionId> remaining_partitions_;
   Duration checkpoint_spacing_{};
   bool is_overdue_ = false;

@@ -25,8 +25,7 @@ struct DiskRecovery::ReplayedEpochs {
     CatalogPtr new_catalog;
   };
 
-  // Leaves out the sweeps, each of which would visit the whole partition: the first one after the
-  // replay collects the garbage of all epochs. Returns true if the replica needed more memory.
+  // Returns true if the replica needed more memory.
   bool apply_epochs(Replica& replica, std::vector<MemoryRegion>& spare_regions) const;
 
   std::vector<Entry> entries;
@@ -55,6 +54,7 @@ bool DiskRecovery::ReplayedEpochs::apply_epochs(Replica& replica,
     replica.advance_horizon(final_horizon);
     partition.release_expired_versions();
   }
+  while (replica.is_collection_overdue()) partition.run_maintenance_step(kStepBudget);
   // The replay's update rates say nothing about the stream's.
   partition.take_hub_candidates();
   return partition.get_statistics().graph_bytes >= old_graph_bytes + MemoryRegion::kBytes;

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "format/convert_fields.h"
+#include "format/storage_files.h"
 #include "storage/scheduling.h"
 #include "wal/chunk_file.h"
 
@@ -23,10 +25,15 @@ Status HostingCatalog::load_file() {
       read_checked_file(context_.file_system, get_path(), kTopologyFormat);
   if (!bytes && bytes.get_error().code == ErrorCode::kNotFound) return {};
   RETURN_IF_ERROR(bytes);
-  Result<StoredTopology> stored = decode_from_string<StoredTopology>(*bytes);
+  const auto stored = decode_from_string<format::StoredTopologyFile>(*bytes);
   RETURN_IF_ERROR(stored);
-  stored_ = *std::move(stored);
+  stored_ = format::convert_fields<KnownTopology>(*stored);
   derive_from_topology();
+  // The stored sequencers may all have been replaced while this server was down.
+  for (const ServerId member : context_.initial_catalog->topology.get_sequencers()) {
+    const auto position = std::ranges::lower_bound(sequencers_, member);
+    if (position == sequencers_.end() || *position != member) sequencers_.insert(position, member);
+  }
   publish_addresses();
   return {};
 }
@@ -38,16 +45,25 @@ bool HostingCatalog::adopt_catalog(const Catalog& catalog) {
   stored_.topology = catalog.topology;
   derive_from_topology();
   publish_addresses();
+  write_file();
+  return true;
+}
+
+void HostingCatalog::write_file() {
   // On the queue of the checkpoints, so that no checkpoint of a new partition precedes it.
   run_for_result(
       context_.loop, WorkerQueue::kBulk,
-      [&file_system = context_.file_system, path = get_path(), bytes = encode_to_string(stored_)] {
+      [&file_system = context_.file_system, path = get_path(),
+       bytes = encode_to_string(format::convert_fields<format::StoredTopologyFile>(stored_))] {
         return write_checked_file(file_system, path, kTopologyFormat, bytes);
       },
       [this](Status status) {
-        if (!status) context_.loop.stop_with_failure(status.get_error().message);
+        if (status) return;
+        if (!is_disk_full(status.get_error())) {
+          return context_.loop.stop_with_failure(status.get_error().message);
+        }
+        context_.loop.start_timer(kResourceSampleInterval, [this] { write_file(); });
       });
-  return true;
 }
 
 bool HostingCatalog::is_hosted(PartitionId partition) const {
@@ -73,6 +89,7 @@ void HostingCatalog::derive_from_topology() {
            static_cast<std::size_t>(std::ranges::find(replicas, context_.server_id) -
                                     replicas.begin());
   }
+  amplification_ = estimate_amplification(stored_.topology, context_.server_id);
   preferred_sequencer_ = sequencers_[rank % sequencers_.size()];
 }
 

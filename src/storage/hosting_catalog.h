@@ -5,6 +5,7 @@
 
 #include <vector>
 
+#include "rpc/resource_sampler.h"
 #include "storage/storage_context.h"
 
 namespace epochgraph::storage {
@@ -20,6 +21,7 @@ class HostingCatalog {
 
   // The epoch of the newest catalog seen.
   Epoch get_version() const { return stored_.version; }
+  const Topology& get_topology() const { return stored_.topology; }
   const std::vector<ServerId>& get_sequencers() const { return sequencers_; }
   const std::vector<PartitionId>& get_hosted_partitions() const { return hosted_partitions_; }
   bool is_hosted(PartitionId partition) const;
@@ -27,22 +29,25 @@ class HostingCatalog {
   std::vector<ServerId> get_peers(PartitionId partition) const;
   // Different for the replicas of one partition, and evenly spread over the servers.
   ServerId get_preferred_sequencer() const { return preferred_sequencer_; }
+  const LogAmplification& get_amplification() const { return amplification_; }
 
  private:
-  struct StoredTopology {
+  struct KnownTopology {
     Epoch version;
     Topology topology;
   };
 
   std::string get_path() const { return context_.directory + "/topology"; }
+  void write_file();
   void derive_from_topology();
   void publish_addresses();
 
   StorageContext& context_;
-  StoredTopology stored_;
+  KnownTopology stored_;
   std::vector<ServerId> sequencers_;
   std::vector<PartitionId> hosted_partitions_;
   ServerId preferred_sequencer_;
+  LogAmplification amplification_;
 };
 
 }  // namespace epochgraph::storage

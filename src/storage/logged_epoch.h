@@ -8,7 +8,6 @@
 #include <string>
 #include <vector>
 
-#include "base/codec.h"
 #include "storage/replica.h"
 
 namespace epochgraph::storage {
@@ -36,11 +35,8 @@ struct PendingEpoch {
   MonotonicTime enqueue_time;  // Set by EpochApplier.
 };
 
-inline Result<PendingEpoch> decode_logged_epoch(std::string bytes, WalPosition wal_position) {
-  auto owned_bytes = std::make_unique<std::string>(std::move(bytes));
-  Result<LoggedEpoch> record = decode_from_string<LoggedEpoch>(*owned_bytes);
-  RETURN_IF_ERROR(record);
-  return PendingEpoch{std::move(owned_bytes), *std::move(record), wal_position};
-}
+// The bytes are a format::StoredWalRecord.
+std::string encode_logged_epoch(const LoggedEpoch& record);
+Result<PendingEpoch> decode_logged_epoch(std::string bytes, WalPosition wal_position);
 
 }  // namespace epochgraph::storage

@@ -54,13 +54,17 @@ void ProgressReporter::build_report() {
   report_.replicas.clear();
   report_.subscriptions.clear();
   members_.clear();
+  append_replicas(report_.replicas);
+  append_subscriptions_(report_, members_);
+}
+
+void ProgressReporter::append_replicas(std::vector<ReplicaProgress>& replicas) const {
   for (const auto& [partition, replica] : replica_set_.get_replicas()) {
-    report_.replicas.push_back(replica->get_progress());
+    replicas.push_back(replica->get_progress());
   }
   for (const PartitionId partition : hosting_.get_hosted_partitions()) {
-    if (replica_set_.find_replica(partition) == nullptr) report_.replicas.push_back({partition});
+    if (replica_set_.find_replica(partition) == nullptr) replicas.push_back({partition});
   }
-  append_subscriptions_(report_, members_);
 }
 
 void ProgressReporter::send_report() {
@@ -70,6 +74,7 @@ void ProgressReporter::send_report() {
   }
   ++report_.report_number;
   for (const ServerId member : members_) context_.messenger.send_message(member, report_);
+  report_.headroom.reset();
   sent_report_ = report_;
   report_timer_.restart_timer(kReportInterval);
 }

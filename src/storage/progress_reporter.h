@@ -16,7 +16,8 @@ namespace epochgraph::storage {
 
 class ProgressReporter {
  public:
-  // Adds the current subscriptions to a report, and their members to the second argument.
+  // Adds the current subscriptions to a report, and their members to the second argument. Sets
+  // is_progressing of the report's replicas.
   using SubscriptionSource = absl::AnyInvocable<void(ProgressReport&, std::vector<ServerId>&)>;
 
   ProgressReporter(StorageContext& context, const HostingCatalog& hosting,
@@ -25,6 +26,10 @@ class ProgressReporter {
   // Sends a report if it would differ from the last in more than applied and restart epochs, and
   // starts the periodic reports.
   void report_changes();
+  // One entry for each hosted partition.
+  void append_replicas(std::vector<ReplicaProgress>& replicas) const;
+  // Adds `headroom` to the next report.
+  void record_headroom(const HeadroomReport& headroom) { report_.headroom = headroom; }
   // Queues `digest` for send_statistics.
   void record_digest(const ReplicaDigest& digest);
   // True if this run of the server recently sent `digest`.

@@ -7,13 +7,12 @@
 namespace epochgraph::storage {
 
 Replica::Replica(std::unique_ptr<Partition> partition, const RetainedEpoch& start)
-    : partition_(std::move(partition)),
-      history_{start},
-      checkpoint_(start),
-      restart_epoch_(start.position.epoch) {
+    : partition_(std::move(partition)), history_{start} {
   GRAPH_CHECK(partition_->get_applied_epoch() == start.position.epoch,
               "partition is at epoch {}, expected {}", partition_->get_applied_epoch(),
               start.position.epoch);
+  record_checkpoint(start);
+  collected_memory_bytes_ = count_collectable_bytes();
 }
 
 Epoch Replica::get_durable_epoch() const {
@@ -28,6 +27,14 @@ const RetainedEpoch& Replica::find_retained_epoch(Epoch epoch) const {
       history_.begin() + 1, history_.end(),
       [&](const RetainedEpoch& retained) { return retained.position.epoch <= epoch; });
   return *std::prev(successor);
+}
+
+TimestampMs Replica::find_timestamp(Epoch epoch) const {
+  return partition_->get_snapshot(find_retained_epoch(epoch).position.epoch)->get_timestamp();
+}
+
+TimestampMs Replica::get_checkpoint_age_ms(Epoch horizon) const {
+  return find_timestamp(horizon) - checkpoint_timestamp_;
 }
 
 Epoch Replica::get_prepared_epoch() const {
@@ -57,6 +64,9 @@ bool Replica::lacks_fragment(const Catalog& next_catalog) const {
 }
 
 void Replica::record_applied_epoch(const RetainedEpoch& epoch, bool has_changes) {
+  if (get_applied_epoch() == Epoch()) {
+    checkpoint_timestamp_ = partition_->get_latest_snapshot().get_timestamp();
+  }
   if (has_changes) unsynced_changes_.push_back({get_applied_epoch(), epoch.wal_position});
   unsynced_epochs_.push_back(epoch);
   history_.push_back(epoch);
@@ -74,7 +84,27 @@ void Replica::record_wal_sync(WalPosition synced_position) {
 
 void Replica::record_checkpoint(const RetainedEpoch& epoch) {
   checkpoint_ = epoch;
+  checkpoint_graph_bytes_ = get_graph_bytes();
+  checkpoint_timestamp_ = find_timestamp(epoch.position.epoch);
   restart_epoch_ = std::max(restart_epoch_, epoch.position.epoch);
+}
+
+std::uint64_t Replica::count_collectable_bytes() const {
+  const PartitionStatistics statistics = partition_->get_statistics();
+  return statistics.graph_used_bytes + statistics.index_bytes;
+}
+
+bool Replica::is_collection_overdue() {
+  constexpr std::uint64_t kMinGrowthBytes = std::uint64_t{1} << 20;
+  const std::uint64_t byte_count = count_collectable_bytes();
+  if (byte_count > collected_memory_bytes_ + collected_memory_bytes_ / 8 + kMinGrowthBytes) {
+    is_collection_overdue_ = true;
+  }
+  if (!partition_->has_maintenance_work()) {
+    is_collection_overdue_ = false;
+    collected_memory_bytes_ = byte_count;
+  }
+  return is_collection_overdue_;
 }
 
 void Replica::advance_horizon(Epoch horizon) {

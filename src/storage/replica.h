@@ -38,6 +38,11 @@ class Replica {
   Epoch get_oldest_epoch() const { return history_.front().position.epoch; }
   Epoch get_durable_epoch() const;
   const RetainedEpoch& get_checkpoint() const { return checkpoint_; }
+  std::uint64_t get_graph_bytes() const { return partition_->get_statistics().graph_used_bytes; }
+  // get_graph_bytes() when the checkpoint was written or loaded.
+  std::uint64_t get_checkpoint_graph_bytes() const { return checkpoint_graph_bytes_; }
+  // The epoch time from the checkpoint, or from the first epoch if there is none, to `horizon`.
+  TimestampMs get_checkpoint_age_ms(Epoch horizon) const;
   // The newest retained epoch that is at most `epoch`, or the oldest one if there is none.
   const RetainedEpoch& find_retained_epoch(Epoch epoch) const;
   ReplicaProgress get_progress() const;
@@ -52,6 +57,10 @@ class Replica {
   void record_checkpoint(const RetainedEpoch& epoch);
   // Releases the epochs that are below `horizon` and below every pin.
   void advance_horizon(Epoch horizon);
+  // True from the time that memory has grown by an eighth since maintenance was last idle until it
+  // is idle again. A replay must then run maintenance before it applies more, or it
+  // would accumulate garbage that the running node had collected.
+  bool is_collection_overdue();
 
   // True once the replica has caught up with the closed epoch.
   bool is_serving() const { return is_serving_; }
@@ -69,14 +78,21 @@ class Replica {
   };
 
   Epoch get_prepared_epoch() const;
+  std::uint64_t count_collectable_bytes() const;
+  // Of find_retained_epoch(epoch).
+  TimestampMs find_timestamp(Epoch epoch) const;
 
   std::unique_ptr<Partition> partition_;
   std::deque<RetainedEpoch> history_;  // Never empty.
   std::deque<RetainedEpoch> unsynced_epochs_;
   std::deque<UnsyncedChange> unsynced_changes_;
   RetainedEpoch checkpoint_;
+  std::uint64_t checkpoint_graph_bytes_ = 0;
+  TimestampMs checkpoint_timestamp_ = 0;
   Epoch restart_epoch_;
   std::multiset<Epoch> pinned_epochs_;
+  std::uint64_t collected_memory_bytes_ = 0;
+  bool is_collection_overdue_ = false;
   bool is_serving_ = false;
   bool is_dropped_ = false;
 };

@@ -131,7 +131,8 @@ void ReplicaCopier::handle_stored(Result<std::unique_ptr<Partition>> partition) 
     const std::string message =
         fmt::format("copy of partition {} from server {} failed: {}", request_.partition, *peer_,
                     partition.get_error().message);
-    if (partition.get_error().code != ErrorCode::kDataLoss) {
+    if (partition.get_error().code != ErrorCode::kDataLoss &&
+        !is_disk_full(partition.get_error())) {
       return context_.loop.stop_with_failure(message);
     }
     spdlog::error("{}", message);

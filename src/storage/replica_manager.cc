@@ -95,6 +95,17 @@ void ReplicaManager::finish_copy(PartitionId partition, std::unique_ptr<Partitio
   follower_.follow_replicas({replica});
 }
 
+void ReplicaManager::append_progress(ProgressReport& report, std::vector<ServerId>& members) const {
+  follower_.append_progress(report, members);
+  for (ReplicaProgress& replica : report.replicas) {
+    const auto copier = copiers_.find(replica.partition);
+    if (copier == copiers_.end()) continue;
+    // The copier abandons a peer that is silent.
+    replica.is_progressing = true;
+    replica.copied_epoch = copier->second->get_epoch();
+  }
+}
+
 void ReplicaManager::handle_batch(const TransferBatch& batch) {
   // A copier may remove itself.
   for (auto entry = copiers_.begin(); entry != copiers_.end();) {

@@ -21,6 +21,8 @@ class ReplicaManager {
   // Called after a topology change, and periodically. Not from a StorageEvents handler.
   void reconcile_replicas();
   LogFollower& get_follower() { return follower_; }
+  // See ProgressReporter::SubscriptionSource.
+  void append_progress(ProgressReport& report, std::vector<ServerId>& members) const;
   void handle_batch(const TransferBatch& batch);
   void handle_pending(const TransferPending& pending);
   void handle_refusal(const TransferRefusal& refusal);

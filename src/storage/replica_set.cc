@@ -102,6 +102,13 @@ void ReplicaSet::run_maintenance_step() {
   if (std::ranges::any_of(replicas_, has_work)) post_maintenance_step();
 }
 
+std::uint64_t ReplicaSet::estimate_checkpoint_bytes() const {
+  std::uint64_t byte_count = 0;
+  for (const auto& [partition, replica] : replicas_)
+    byte_count = std::max(byte_count, replica->get_graph_bytes());
+  return byte_count;
+}
+
 void ReplicaSet::append_samples(MetricSamples& samples) const {
   for (const auto& [partition, replica] : replicas_) {
     const std::map<std::string, std::string> labels{{"partition", std::to_string(partition.value)}};

@@ -40,6 +40,8 @@ class ReplicaSet {
   void maintain_replica(Replica& replica);
   void record_wal_sync(WalPosition synced_position);
 
+  // The size of the largest checkpoint that a replica would write now.
+  std::uint64_t estimate_checkpoint_bytes() const;
   void append_samples(MetricSamples& samples) const;
 
  private:

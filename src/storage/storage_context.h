@@ -51,6 +51,7 @@ struct StorageContext : ServerContext {
   StorageSettings settings;
   std::string directory;
   StorageMetrics metrics;
+  std::optional<DiskSpace> disk_space;  // The last measurement.
 };
 
 }  // namespace epochgraph::storage

@@ -4,6 +4,7 @@
 
 #include <optional>
 
+#include "rpc/resource_sampler.h"
 #include "storage/checkpointer.h"
 #include "storage/disk_recovery.h"
 #include "storage/epoch_leases.h"
@@ -25,7 +26,8 @@ class StorageServer::Components final : private StorageEvents {
         replica_set_(context_),
         reporter_(context_, hosting_, replica_set_,
                   [this](ProgressReport& report, std::vector<ServerId>& members) {
-                    if (manager_) manager_->get_follower().append_progress(report, members);
+                    if (manager_) return manager_->append_progress(report, members);
+                    for (ReplicaProgress& replica : report.replicas) replica.is_progressing = true;
                   }),
         reads_(context_, hosting_, replica_set_,
                [this](PartitionId partition) {
@@ -37,6 +39,7 @@ class StorageServer::Components final : private StorageEvents {
                   [this](std::shared_ptr<WriteAheadLog> log, WalPosition end_position) {
                     start_following(std::move(log), end_position);
                   }),
+        sampler_(context_, context_.directory, [this] { return begin_resource_sample(); }),
         periodic_timer_(context_.loop, [this] { run_periodic_tasks(); }) {}
 
   Status start_role() {
@@ -49,7 +52,9 @@ class StorageServer::Components final : private StorageEvents {
           "the settings background_read_cpu_percent, checkpoint_disk_percent, "
           "max_background_reads, read_work_per_iteration and wal_segment_bytes must be at least 1");
     }
+    maintain_ballast(context_.file_system, context_.directory);
     RETURN_IF_ERROR(recovery_.start_recovery());
+    sampler_.start_sampling();
     register_read_handlers();
     register_log_handlers();
     register_transfer_handlers();
@@ -67,6 +72,12 @@ class StorageServer::Components final : private StorageEvents {
                        MetricType::kGauge, static_cast<double>(leases_.get_lease_count())});
     samples.push_back({"storage_queued_reads", "Sub-requests in the backlog, and long ones.",
                        MetricType::kGauge, static_cast<double>(reads_.get_queued_read_count())});
+  }
+
+  std::vector<ReplicaProgress> list_replica_progress() const {
+    std::vector<ReplicaProgress> replicas;
+    reporter_.append_replicas(replicas);
+    return replicas;
   }
 
  private:
@@ -133,6 +144,20 @@ class StorageServer::Components final : private StorageEvents {
     manager_->reconcile_replicas();
   }
 
+  ResourceSampler::SampleHandler begin_resource_sample() {
+    std::optional<Epoch> measured_epoch;
+    for (const auto& [partition, replica] : replica_set_.get_replicas()) {
+      const Epoch epoch = replica->get_durable_epoch();
+      measured_epoch = std::min(measured_epoch.value_or(epoch), epoch);
+    }
+    return [this, measured_epoch, is_loading = !manager_](const ResourceSample& sample) {
+      context_.disk_space = sample.disk;
+      reporter_.record_headroom({compute_headroom(sample, hosting_.get_amplification(),
+                                                  replica_set_.estimate_checkpoint_bytes()),
+                                 measured_epoch.value_or(Epoch()), is_loading});
+    };
+  }
+
   void run_periodic_tasks() {
     periodic_timer_.start_if_idle(kPeriodicInterval);
     reads_.expire_queued_reads();
@@ -189,6 +214,7 @@ class StorageServer::Components final : private StorageEvents {
   std::optional<WalAppender> wal_;
   std::optional<Checkpointer> checkpointer_;
   std::optional<ReplicaManager> manager_;
+  ResourceSampler sampler_;
   OwnedTimer periodic_timer_;
   bool is_progress_deferred_ = false;
 };
@@ -199,6 +225,10 @@ StorageServer::StorageServer(const ServerContext& context, const StorageSettings
 StorageServer::~StorageServer() = default;
 
 Status StorageServer::start() { return components_->start_role(); }
+
+std::vector<ReplicaProgress> StorageServer::list_replica_progress() const {
+  return components_->list_replica_progress();
+}
 
 void StorageServer::collect_metrics(MetricSamples& samples) const {
   components_->collect_metrics(samples);

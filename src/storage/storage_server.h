@@ -3,9 +3,11 @@
 #pragma once
 
 #include <memory>
+#include <vector>
 
 #include "base/metrics.h"
 #include "base/result.h"
+#include "rpc/log_messages.h"
 #include "rpc/server_context.h"
 #include "storage/storage_settings.h"
 
@@ -19,6 +21,8 @@ class StorageServer {
   // Registers the message handlers and begins recovery from the disk, which continues on the loop.
   Status start();
   void collect_metrics(MetricSamples& samples) const;
+  // What a ProgressReport would hold now.
+  std::vector<ReplicaProgress> list_replica_progress() const;
 
  private:
   class Components;

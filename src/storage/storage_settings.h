@@ -5,6 +5,7 @@
 
 #include "base/settings.h"
 #include "query/query_settings.h"
+#include "wal/erasure_settings.h"
 
 namespace epochgraph {
 
@@ -22,6 +23,7 @@ struct StorageSettings {
   std::int64_t transfer_bytes_per_second = std::int64_t{64} << 20;
   std::int64_t hub_split_degree = 1'000'000;
   std::int64_t hub_split_updates_per_second = 1500;
+  ErasureSettings erasure;
   QuerySettings query;
 
   void visit_settings(SettingVisitor& visitor) {
@@ -54,6 +56,7 @@ struct StorageSettings {
                   "Edge count from which a node is proposed for splitting");
     visitor.visit("hub_split_updates_per_second", hub_split_updates_per_second,
                   "Sustained edge update rate from which a node is proposed for splitting");
+    erasure.visit_settings(visitor);
     query.visit_settings(visitor);
   }
 };

@@ -207,11 +207,13 @@ bool Subscription::accept_epoch(DeliveredEpoch epoch) {
   }
   position_ = epoch.position;
   const bool has_changes = !partitions_.empty() && (!epoch.slices.empty() || epoch.catalog);
-  std::string bytes = encode_to_string(
-      LoggedEpoch{partitions_, dependencies_.replica_set.get_horizon(), std::move(epoch)});
+  std::string bytes =
+      encode_logged_epoch({partitions_, dependencies_.replica_set.get_horizon(), std::move(epoch)});
   const WalPosition wal_position =
       partitions_.empty() ? WalPosition() : dependencies_.wal.append_record(bytes);
-  unconsumed_epochs_.push_back({position_.epoch, has_changes ? wal_position : WalPosition()});
+  // Empty epochs too must not queue without bound behind a blocked disk.
+  const bool needs_sync = has_changes || dependencies_.wal.get_unsynced_bytes() > kWindowBytes;
+  unconsumed_epochs_.push_back({position_.epoch, needs_sync ? wal_position : WalPosition()});
   applier_.enqueue_epoch(*decode_logged_epoch(std::move(bytes), wal_position));
   return true;
 }
@@ -243,6 +245,11 @@ void Subscription::append_progress(ProgressReport& report, std::vector<ServerId>
     report.subscriptions.push_back({link.id, consumed_epoch_});
     if (std::ranges::find(members, link.member) == members.end()) members.push_back(link.member);
   };
+  const bool is_progressing = failed_member_count_ <= 1 && !dependencies_.wal.is_blocked();
+  for (ReplicaProgress& replica : report.replicas) {
+    if (std::ranges::binary_search(partitions_, replica.partition))
+      replica.is_progressing = is_progressing;
+  }
   append_link(link_);
   if (trial_link_) append_link(*trial_link_);
 }

@@ -1,5 +1,5 @@
 // Group commit on the server's WAL: one write and one sync for all records that arrived during the
-// previous sync. A failed write or sync stops the server.
+// previous sync. A write to a full disk is repeated; any other failure stops the server.
 // Threads: the event loop's.
 #pragma once
 
@@ -27,13 +27,25 @@ class WalAppender {
   void request_sync();
   // Releases the records before `position`; see WriteAheadLog::trim_prefix.
   void trim_to(WalPosition position, std::uint64_t reusable_bytes);
+  // See WriteAheadLog::retire_segments.
+  void retire_segments();
 
   WalPosition get_end_position() const { return end_position_; }
   WalPosition get_synced_position() const { return synced_position_; }
   std::uint64_t get_byte_count() const { return log_->get_byte_count(); }
+  std::uint64_t get_unsynced_bytes() const {
+    return end_position_.byte_offset - synced_position_.byte_offset;
+  }
+  // True if the disk is full, or a sync takes too long for a disk that is merely slow.
+  bool is_blocked() const;
 
  private:
   void start_sync();
+  // `position` is the end of `records`.
+  void write_records(const std::shared_ptr<std::vector<std::string>>& records,
+                     WalPosition position);
+  // Runs `work` on the bulk worker, and stops the server if it fails.
+  void release_files(absl::AnyInvocable<Status()> work);
   void prepare_spare_segment();
 
   StorageContext& context_;
@@ -42,6 +54,8 @@ class WalAppender {
   std::vector<std::string> queued_records_;
   WalPosition end_position_;
   WalPosition synced_position_;
+  MonotonicTime sync_start_time_;
+  bool is_disk_full_ = false;
   bool is_syncing_ = false;
   bool is_sync_requested_ = false;
   bool is_preparing_spare_ = false;

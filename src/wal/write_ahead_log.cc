@@ -19,6 +19,9 @@ constexpr std::string_view kRemovalMarkerName = "removing";
 constexpr std::size_t kMaxSpareCount = 16;
 constexpr std::uint64_t kMaxSpareBytes = std::uint64_t{256} << 20;
 constexpr std::uint64_t kMaxSmallFrameBytes = std::uint64_t{64} << 10;
+constexpr std::uint64_t kMinSegmentsPerDisk = 64;
+// Spare segments go before the sequencers shorten their log, which is at twice the reserve.
+constexpr std::uint64_t kMinReserveFactorForSpares = 3;
 
 std::optional<std::uint64_t> parse_file_number(std::string_view name, std::string_view suffix) {
   std::uint64_t number = 0;
@@ -46,7 +49,12 @@ Result<std::unique_ptr<WriteAheadLog>> WriteAheadLog::open_directory(FileSystem&
   if (file_system.open_file(fmt::format("{}/{}", directory, kRemovalMarkerName), OpenMode::kRead)) {
     RETURN_IF_ERROR(remove_files(file_system, directory));
   }
-  std::unique_ptr<WriteAheadLog> log(new WriteAheadLog(file_system, directory, options));
+  WalOptions limited_options = options;
+  if (const std::optional<DiskSpace> disk = file_system.read_disk_space(directory)) {
+    limited_options.segment_bytes =
+        std::min(options.segment_bytes, disk->size_bytes / kMinSegmentsPerDisk + 1);
+  }
+  std::unique_ptr<WriteAheadLog> log(new WriteAheadLog(file_system, directory, limited_options));
   RETURN_IF_ERROR(log->recover_segments());
   return log;
 }
@@ -129,7 +137,13 @@ Status WriteAheadLog::append_frame(FrameKind kind, std::uint64_t first_index,
   // more syncs, at the same epoch.
   const std::uint64_t limit_bytes =
       options_.segment_bytes - options_.random_seed % (options_.segment_bytes / 4 + 1);
-  if (!writer_ || writer_->get_end_offset() >= limit_bytes) RETURN_IF_ERROR(start_segment());
+  const auto is_active_segment_retired = [this] {
+    const std::lock_guard lock(state_mutex_);
+    return segments_.back().is_retired && segments_.back().frame_count > 0;
+  };
+  if (!writer_ || writer_->get_end_offset() >= limit_bytes || is_active_segment_retired()) {
+    RETURN_IF_ERROR(start_segment());
+  }
   const Result<FrameSummary> frame =
       writer_->write_frame(next_frame_number_, kind, first_index, records);
   RETURN_IF_ERROR(frame);
@@ -143,8 +157,10 @@ Status WriteAheadLog::start_segment() {
   std::uint64_t number = 1;
   std::string source_path = directory_ + std::string(kNewSegmentName);
   OpenMode mode = OpenMode::kCreate;
+  std::uint64_t retirement_count = 0;
   {
     const std::lock_guard lock(state_mutex_);
+    retirement_count = retirement_count_;
     if (!segments_.empty()) number = segments_.back().number + 1;
     if (!spare_paths_.empty()) {
       source_path = std::move(spare_paths_.front());
@@ -161,7 +177,7 @@ Status WriteAheadLog::start_segment() {
   RETURN_IF_ERROR(file_system_.sync_directory(directory_));
   writer_ = std::move(writer);
   const std::lock_guard lock(state_mutex_);
-  segments_.push_back({number, 0});
+  segments_.push_back({.number = number, .is_retired = retirement_count != retirement_count_});
   return {};
 }
 
@@ -222,6 +238,8 @@ Result<std::vector<std::string>> WriteAheadLog::read_records(std::uint64_t first
 
 Status WriteAheadLog::trim_prefix(std::uint64_t index, std::uint64_t reusable_bytes) {
   const std::lock_guard maintenance_lock(maintenance_mutex_);
+  const bool keeps_spares = has_space_for_spares();
+  if (!keeps_spares) RETURN_IF_ERROR(remove_spare_segments());
   while (true) {
     std::uint64_t number = 0;
     bool becomes_spare = false;
@@ -238,7 +256,8 @@ Status WriteAheadLog::trim_prefix(std::uint64_t index, std::uint64_t reusable_by
       locations_.erase(locations_.begin(), end);
       first_index_ += record_count;
       const std::uint64_t spare_bytes = spare_paths_.size() * options_.segment_bytes;
-      becomes_spare = (spare_bytes < reusable_bytes ||
+      becomes_spare = keeps_spares && !segments_.front().is_retired &&
+                      (spare_bytes < reusable_bytes ||
                        (spare_paths_.size() < kMaxSpareCount && spare_bytes < kMaxSpareBytes)) &&
                       segments_.front().byte_count <= 2 * options_.segment_bytes;
       segments_.pop_front();
@@ -256,11 +275,36 @@ Status WriteAheadLog::trim_prefix(std::uint64_t index, std::uint64_t reusable_by
   }
 }
 
+Status WriteAheadLog::retire_segments() {
+  const std::lock_guard maintenance_lock(maintenance_mutex_);
+  RETURN_IF_ERROR(remove_spare_segments());
+  const std::lock_guard lock(state_mutex_);
+  ++retirement_count_;
+  for (SegmentEntry& segment : segments_) segment.is_retired = true;
+  return {};
+}
+
+bool WriteAheadLog::has_space_for_spares() const {
+  const std::optional<DiskSpace> disk = file_system_.read_disk_space(directory_);
+  return !disk || disk->available_bytes >= kMinReserveFactorForSpares * disk->get_reserve_bytes();
+}
+
+Status WriteAheadLog::remove_spare_segments() {
+  std::deque<std::string> paths;
+  {
+    const std::lock_guard lock(state_mutex_);
+    paths.swap(spare_paths_);
+  }
+  for (const std::string& path : paths) RETURN_IF_ERROR(file_system_.remove_file(path));
+  return paths.empty() ? Status() : file_system_.sync_directory(directory_);
+}
+
 bool WriteAheadLog::needs_spare_segment() const {
   const std::lock_guard lock(state_mutex_);
   if (!spare_paths_.empty() || segments_.empty()) return false;
   const SegmentEntry& active = segments_.back();
-  return active.byte_count >= options_.segment_bytes / 2 &&
+  return active.number != unprepared_segment_number_ &&
+         active.byte_count >= options_.segment_bytes / 2 &&
          active.byte_count <= active.frame_count * kMaxSmallFrameBytes;
 }
 
@@ -268,12 +312,20 @@ Status WriteAheadLog::prepare_spare_segment() {
   constexpr std::uint64_t kWriteBytes = std::uint64_t{1} << 20;
   const std::lock_guard maintenance_lock(maintenance_mutex_);
   if (!needs_spare_segment()) return {};
+  if (!has_space_for_spares()) {
+    const std::lock_guard lock(state_mutex_);
+    unprepared_segment_number_ = segments_.back().number;
+    return {};
+  }
   const std::string path = get_path(next_spare_number_++, kSpareSuffix);
   const auto file = file_system_.open_file(path, OpenMode::kCreate);
   RETURN_IF_ERROR(file);
   const std::string zeros(std::min(kWriteBytes, options_.segment_bytes), '\0');
   for (std::uint64_t offset = 0; offset < options_.segment_bytes; offset += zeros.size()) {
-    RETURN_IF_ERROR((*file)->write_at(offset, zeros));
+    const Status status = (*file)->write_at(offset, zeros);
+    // A shorter file is a valid spare segment too.
+    if (!status && is_disk_full(status.get_error())) break;
+    RETURN_IF_ERROR(status);
     RETURN_IF_ERROR((*file)->sync_data());
   }
   const std::lock_guard lock(state_mutex_);

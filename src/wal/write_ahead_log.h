@@ -6,10 +6,11 @@
 // Nothing valid is overwritten: a frame that repeats an index supersedes the earlier records.
 //
 // Threads: every call except the getters blocks on the disk. append_records and reset_to are
-// called from one thread at a time (WorkerQueue::kLog). read_records, trim_prefix and
-// prepare_spare_segment may run concurrently with them (WorkerQueue::kBulk) and never block them
+// called from one thread at a time (WorkerQueue::kLog). The other calls
+// may run concurrently with them (WorkerQueue::kBulk) and never block them
 // on I/O. The getters may be called from any thread.
-// After a failed append_records or reset_to, the log must be reopened.
+// After a failed append_records or reset_to, the log must be reopened, except that the same call
+// may be repeated if the disk was full.
 #pragma once
 
 #include <cstdint>
@@ -27,7 +28,8 @@
 namespace epochgraph {
 
 struct WalOptions {
-  // A segment ends with the first frame that passes a random 75% to 100% of this size.
+  // A segment ends with the first frame that passes a random 75% to 100% of this size. It is
+  // lowered on a small disk, because only whole segments are released.
   std::uint64_t segment_bytes = std::uint64_t{8} << 20;
   // From EventLoop::generate_random. Keeps record contents from imitating frame headers.
   std::uint64_t random_seed = 0;
@@ -57,8 +59,11 @@ class WriteAheadLog {
 
   // Releases whole segments that hold only records below `index`, so get_first_index() may stay
   // below `index`. Released segments are kept for reuse, up to a default limit or up to
-  // `reusable_bytes`, whichever is more.
+  // `reusable_bytes`, whichever is more. If disk space is short, all spare segments are removed.
   Status trim_prefix(std::uint64_t index, std::uint64_t reusable_bytes = 0);
+  // Ensures that the records appended so far leave the disk when they are trimmed: removes the
+  // spare segments, excludes the others from reuse, and makes the next append start a segment.
+  Status retire_segments();
 
   // True if the active segment is half full of small frames and no spare segment exists. Large
   // frames need few syncs, so pre-writing would only double their disk traffic.
@@ -81,6 +86,7 @@ class WriteAheadLog {
     std::uint64_t number = 0;
     std::uint64_t byte_count = 0;
     std::uint64_t frame_count = 0;
+    bool is_retired = false;
   };
 
   WriteAheadLog(FileSystem& file_system, std::string directory, const WalOptions& options);
@@ -89,6 +95,9 @@ class WriteAheadLog {
   Status append_frame(FrameKind kind, std::uint64_t first_index,
                       std::span<const std::string> records);
   Status start_segment();
+  bool has_space_for_spares() const;
+  // Requires maintenance_mutex_.
+  Status remove_spare_segments();
   // Requires state_mutex_.
   void index_frame(std::uint64_t segment_number, const FrameSummary& frame);
   std::string get_path(std::uint64_t number, std::string_view suffix) const;
@@ -111,6 +120,9 @@ class WriteAheadLog {
   std::deque<RecordLocation> locations_;
   std::deque<SegmentEntry> segments_;
   std::deque<std::string> spare_paths_;
+  std::uint64_t retirement_count_ = 0;  // Reveals a retire_segments during start_segment.
+  // The last segment during which prepare_spare_segment found too little disk space.
+  std::uint64_t unprepared_segment_number_ = 0;
 };
 
 }  // namespace epochgraph

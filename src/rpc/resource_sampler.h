@@ -1,0 +1,61 @@
+// Measures a role's memory and disk space periodically, and converts them to a ResourceHeadroom.
+//
+// It also keeps a ballast file, which it deletes when another program has filled the disk, so that
+// the role can still restart, close epochs and trim its log.
+// Threads: the event loop's; the measurements run on a worker. `context` outlives the sampler.
+#pragma once
+
+#include <absl/functional/any_invocable.h>
+
+#include <optional>
+#include <string>
+
+#include "rpc/resource_headroom.h"
+#include "rpc/server_context.h"
+
+namespace epochgraph {
+
+inline constexpr Duration kResourceSampleInterval = 250ms;
+
+struct ResourceSample {
+  MemoryUsage memory;
+  std::optional<DiskSpace> disk;
+};
+
+// Upper estimates of the bytes that one byte of the log takes.
+struct LogAmplification {
+  std::uint64_t process_memory = 1;
+  std::uint64_t host_memory = 1;  // In all servers of the host, which may also share a cgroup.
+  std::uint64_t disk = 1;
+};
+
+LogAmplification estimate_amplification(const Topology& topology, ServerId server);
+// The memory that growth must leave for queries, deletes, buffers and the garbage of a replay.
+std::uint64_t compute_memory_reserve(std::uint64_t limit_bytes, std::uint64_t resident_bytes);
+// `checkpoint_bytes` of the disk are reserved too: only a new checkpoint frees disk space.
+ResourceHeadroom compute_headroom(const ResourceSample& sample,
+                                  const LogAmplification& amplification,
+                                  std::uint64_t checkpoint_bytes = 0);
+
+class ResourceSampler {
+ public:
+  using SampleHandler = absl::AnyInvocable<void(const ResourceSample&)>;
+
+  // `directory` is the role's, and holds the ballast file. `begin_sample` is called before each
+  // measurement, and returns the handler of its result.
+  ResourceSampler(const ServerContext& context, std::string directory,
+                  absl::AnyInvocable<SampleHandler()> begin_sample);
+
+  void start_sampling();
+
+ private:
+  const ServerContext& context_;
+  const std::string directory_;
+  absl::AnyInvocable<SampleHandler()> begin_sample_;
+};
+
+// Creates or deletes the ballast file in `directory`, and returns the resulting disk space. A role
+// that writes at start-up calls it before that. Blocks on the disk.
+std::optional<DiskSpace> maintain_ballast(FileSystem& file_system, const std::string& directory);
+
+}  // namespace epochgraph
