@@ -29,6 +29,19 @@ std::string load_token(const ClientOptions& options) {
   return token;
 }
 
+// A token travels in clear text only to an explicit http URL, and only if no option implies TLS.
+std::string complete_url(const std::string& url, bool has_ca_file, bool has_token) {
+  if (url.find("://") == std::string::npos) {
+    return (has_ca_file || has_token ? "https://" : "http://") + url;
+  }
+  if (url.starts_with("http://") && has_ca_file && has_token) {
+    throw_error(ErrorCode::kInvalidRequest,
+                "--url starts with http://, which would send the token in clear text although a CA "
+                "file is given; use https://, or omit --ca-file and $EPOCHGRAPH_CA_FILE");
+  }
+  return url;
+}
+
 Error decode_error(const HttpResponse& response) {
   try {
     const JsonDocument document(response.body);
@@ -73,12 +86,20 @@ void add_client_options(CLI::App& command, ClientOptions& options) {
 
 ApiClient::ApiClient(const ClientOptions& options, std::size_t first_url_index) {
   const std::string token = load_token(options);
+  std::size_t tls_url_count = 0;
   for (const std::string& url : options.urls) {
-    HttpEndpoint endpoint = get_or_throw(parse_endpoint(url, options.ca_file));
+    HttpEndpoint endpoint = get_or_throw(parse_endpoint(
+        complete_url(url, !options.ca_file.empty(), !token.empty()), options.ca_file));
+    tls_url_count += endpoint.tls ? 1 : 0;
     endpoint.token = token;
     clients_.push_back(std::make_unique<HttpClient>(std::move(endpoint)));
   }
   if (clients_.empty()) throw_error(ErrorCode::kInvalidRequest, "--url is empty");
+  if (!token.empty() && tls_url_count > 0 && tls_url_count < clients_.size()) {
+    throw_error(
+        ErrorCode::kInvalidRequest,
+        "--url mixes https:// and http://, so a failover would send the token in clear text");
+  }
   client_index_ = first_url_index % clients_.size();
 }
 

@@ -1,6 +1,7 @@
 // `backup`: copies one closed epoch into a directory. `backup verify` checks such a directory.
 #include <atomic>
 
+#include "api/http/http_server.h"
 #include "base/codec.h"
 #include "cli/backup_contents.h"
 #include "cli/backup_snapshot.h"
@@ -120,9 +121,6 @@ void create_backup(const BackupOptions& options) {
   std::vector<SavedSource> sources = fetch_sources(client, retry_duration);
   BackupManifest manifest = fetch_closed_snapshot(client, retry_duration);
   manifest.sources = std::move(sources);
-  std::erase_if(manifest.streams, [](const SavedStream& saved) {
-    return saved.stream.starts_with(kRestoreStreamPrefix);
-  });
   double seconds = 0;
   {
     ProgressBar progress("Copying", partition_count);
@@ -135,10 +133,14 @@ void create_backup(const BackupOptions& options) {
 }
 
 void verify_backup(const VerifyOptions& options) {
-  const BackupContents contents(options.directory, kVerifyThreadCount);
-  const BackupManifest& manifest = contents.get_manifest();
+  const BackupManifest manifest = read_backup_manifest(options.directory);
+  const BackupContents contents(options.directory, manifest, kVerifyThreadCount);
   fmt::print("The backup is intact: {}.\nStream positions:\n{}{}", manifest.format_summary(),
              manifest.format_positions(), manifest.format_sources());
+  if (std::cmp_greater(contents.get_max_request_bytes(), HttpServerSettings().max_request_bytes)) {
+    fmt::print("Its largest value needs a cluster whose max_request_bytes is at least {}.\n",
+               contents.get_max_request_bytes());
+  }
 }
 
 }  // namespace

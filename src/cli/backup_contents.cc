@@ -2,28 +2,76 @@
 
 #include <algorithm>
 
-#include "base/json_writer.h"
-#include "cli/event_sender.h"
 #include "cli/parallel_tasks.h"
 #include "cli/progress_bar.h"
+#include "model/record_validation.h"
 #include "model/schema_json.h"
 
 namespace epochgraph {
+namespace {
 
-BackupContents::BackupContents(std::string directory, std::size_t thread_count)
+// The size from which an entry is split, and at which a block ends.
+constexpr std::size_t kBlockBytes = std::size_t{4} << 20;
+
+// An upper bound.
+std::size_t estimate_record_bytes(const Record& record) {
+  constexpr std::size_t kMaxIdentityBytes = 64;
+  constexpr std::size_t kMaxUpdateBytes = 16;
+  std::size_t size = kMaxIdentityBytes + record.node.id.text.size();
+  if (record.is_edge_operation()) size += record.target.id.text.size() + record.edge_id.text.size();
+  for (const PropertyUpdate& update : record.properties) {
+    size += kMaxUpdateBytes + update.value.text.size();
+  }
+  return size;
+}
+
+// A backup omits nulls, but the upsert of an edge that never expires must carry one.
+void add_missing_ttl_property(const Schema& schema, Record& record) {
+  if (!record.is_edge_operation() || record.edge_type.value >= schema.edge_types.size()) return;
+  const auto& ttl = schema.get_edge_type(record.edge_type).ttl;
+  if (!ttl) return;
+  const auto position =
+      std::ranges::lower_bound(record.properties, ttl->property, {}, &PropertyUpdate::property);
+  if (position == record.properties.end() || position->property != ttl->property) {
+    record.properties.insert(position, {ttl->property, Scalar()});
+  }
+}
+
+}  // namespace
+
+BackupContents::BackupContents(std::string directory, const BackupManifest& manifest,
+                               std::size_t thread_count)
     : directory_(std::move(directory)),
+      manifest_(manifest),
       thread_count_(thread_count),
-      manifest_(read_backup_manifest(directory_)),
-      schema_(get_or_throw(parse_schema_json(manifest_.schema_json))) {
+      schema_(get_or_throw(parse_schema_json(manifest.schema_json))) {
   ProgressBar progress("Verifying", manifest_.count_entries());
-  process_pages(ExportSection::kNodes, [&](const PageTask& task) {
-    collect_id_texts(task);
-    progress.add_progress(task.page.entry_count, task.page.entry_count);
-  });
-  process_pages(ExportSection::kEdges, [&](const PageTask& task) {
-    visit_entries(task, [](const NodeKey&, const Record&) {});
-    progress.add_progress(task.page.entry_count, task.page.entry_count);
-  });
+  for (const ExportSection section : {ExportSection::kNodes, ExportSection::kEdges}) {
+    process_pages(section, [&](const PageTask& task) {
+      verify_page(task);
+      progress.add_progress(task.page.entry_count, task.page.entry_count);
+    });
+  }
+  std::uint64_t total_count = 0;
+  for (auto& [entry_index, count] : extra_record_counts_) count = total_count += count;
+  if (max_record_bytes_ > kMaxBatchBytes) {
+    throw_error(ErrorCode::kLimitExceeded,
+                "{}: an element's ids and one of its values take {} bytes; a restore's limit is {}",
+                directory_, max_record_bytes_, kMaxBatchBytes);
+  }
+}
+
+std::uint64_t BackupContents::count_records_before(std::uint64_t entry_index) const {
+  const auto next = extra_record_counts_.lower_bound(entry_index);
+  return entry_index + (next == extra_record_counts_.begin() ? 0 : std::prev(next)->second);
+}
+
+std::uint64_t BackupContents::get_record_count() const {
+  return count_records_before(manifest_.count_entries());
+}
+
+std::size_t BackupContents::get_max_request_bytes() const {
+  return max_record_bytes_ + kMaxStreamNameBytes;
 }
 
 void BackupContents::process_pages(ExportSection section,
@@ -35,8 +83,8 @@ void BackupContents::process_pages(ExportSection section,
     if (file.section != section) continue;
     readers.push_back(std::make_unique<BackupFileReader>(directory_, file));
   }
-  std::uint64_t next_seq =
-      1 + (section == ExportSection::kEdges ? manifest_.count_entries(ExportSection::kNodes) : 0);
+  std::uint64_t next_index =
+      section == ExportSection::kEdges ? manifest_.count_entries(ExportSection::kNodes) : 0;
   const auto take_task = [&](std::size_t thread_index) -> std::optional<PageTask> {
     const std::lock_guard lock(mutex);
     while (!readers.empty()) {
@@ -44,8 +92,8 @@ void BackupContents::process_pages(ExportSection section,
       readers.pop_front();
       if (std::optional<StoredPage> page = reader->read_page()) {
         readers.push_back(std::move(reader));
-        const std::uint64_t first_seq = std::exchange(next_seq, next_seq + page->entry_count);
-        return PageTask{thread_index, section, first_seq, *std::move(page)};
+        const std::uint64_t index = std::exchange(next_index, next_index + page->entry_count);
+        return PageTask{thread_index, section, index, *std::move(page)};
       }
     }
     return std::nullopt;
@@ -55,27 +103,6 @@ void BackupContents::process_pages(ExportSection section,
     if (task) process(*task);
     return task.has_value();
   });
-}
-
-bool BackupContents::conforms_to_schema(const Record& record, ExportSection section) const {
-  const auto is_valid_node = [&](const NodeReference& node) {
-    return node.label.value < schema_.labels.size() &&
-           node.id.type == schema_.get_label(node.label).id_type;
-  };
-  const auto has_valid_properties = [&](const std::vector<PropertyDefinition>& definitions) {
-    return std::ranges::all_of(record.properties, [&](const PropertyUpdate& update) {
-      return update.property.value < definitions.size() &&
-             update.value.type == definitions[update.property.value].type;
-    });
-  };
-  if (section == ExportSection::kNodes) {
-    return record.operation == Operation::kUpsertNode && is_valid_node(record.node) &&
-           has_valid_properties(schema_.get_label(record.node.label).properties);
-  }
-  return record.operation == Operation::kUpsertEdge && is_valid_node(record.node) &&
-         is_valid_node(record.target) && record.edge_type.value < schema_.edge_types.size() &&
-         record.edge_id.type == schema_.get_edge_type(record.edge_type).id_type &&
-         has_valid_properties(schema_.get_edge_type(record.edge_type).properties);
 }
 
 void BackupContents::resolve_endpoint(NodeReference& node) const {
@@ -90,106 +117,80 @@ void BackupContents::resolve_endpoint(NodeReference& node) const {
   node.id.text = entry->second;
 }
 
-void BackupContents::visit_entries(const PageTask& task, EntryVisitor visitor) const {
+void BackupContents::visit_records(const PageTask& task, RecordVisitor visitor) const {
+  const bool has_edges = task.section == ExportSection::kEdges;
   const std::string entries = task.page.decompress_entries();
   ByteReader reader(entries);
   Record record;
   for (std::uint64_t index = 0; index < task.page.entry_count; ++index) {
     NodeKey node_key;
-    if (task.section == ExportSection::kNodes) node_key.decode(reader);
-    if (!decode_record(reader.read_string(), record) || !conforms_to_schema(record, task.section) ||
+    if (!has_edges) node_key.decode(reader);
+    const std::string_view bytes = reader.read_string();
+    const bool is_decoded = decode_record(bytes, record);
+    if (is_decoded) add_missing_ttl_property(schema_, record);
+    if (!is_decoded || record.is_edge_operation() != has_edges ||
+        !is_valid_upsert(record, schema_) ||
         reader.is_at_end() != (index + 1 == task.page.entry_count)) {
       throw_error(ErrorCode::kDataLoss, "{}: entry {} is malformed", directory_,
-                  task.first_seq + index);
+                  task.first_entry_index + index + 1);
     }
-    if (task.section == ExportSection::kEdges) {
+    if (has_edges) {
       resolve_endpoint(record.node);
       resolve_endpoint(record.target);
     }
-    visitor(node_key, record);
-  }
-}
-
-void BackupContents::collect_id_texts(const PageTask& task) {
-  std::string buffer;
-  std::vector<std::pair<NodeKey, std::size_t>> sizes;
-  visit_entries(task, [&](const NodeKey& key, const Record& record) {
-    if (record.node.id.type != ScalarType::kString) return;
-    buffer += record.node.id.text;
-    sizes.emplace_back(key, record.node.id.text.size());
-  });
-  buffer.shrink_to_fit();
-  const std::lock_guard lock(id_mutex_);
-  ByteReader reader(id_buffers_.emplace_back(std::move(buffer)));
-  for (const auto& [key, size] : sizes) id_texts_[key] = reader.read_raw(size);
-}
-
-void BackupContents::produce_events(std::uint64_t first_seq,
-                                    absl::FunctionRef<void(const BackupEvents&)> consumer) const {
-  std::vector<std::string> buffers(thread_count_);
-  for (const ExportSection section : {ExportSection::kNodes, ExportSection::kEdges}) {
-    process_pages(section, [&](const PageTask& task) {
-      if (task.first_seq + task.page.entry_count <= first_seq) return;
-      std::string& lines = buffers[task.thread_index];
-      lines.clear();
-      std::uint64_t seq = task.first_seq;
-      visit_entries(
-          task, [&](const NodeKey&, const Record& record) { append_event(record, seq++, lines); });
-      consumer({task.thread_index, lines, task.page.entry_count});
-    });
-  }
-}
-
-void BackupContents::append_event(const Record& record, std::uint64_t seq,
-                                  std::string& lines) const {
-  const auto append_node = [&](const NodeReference& node) {
-    lines += R"("label":)";
-    JsonWriter(lines).write_string(schema_.get_label(node.label).name);
-    lines += R"(,"id":)";
-    append_json_value(node.id, lines);
-  };
-  const auto append_property = [&](const PropertyDefinition& definition, const Scalar& value) {
-    if (lines.back() != '{') lines += ',';
-    JsonWriter(lines).write_string(definition.name);
-    lines += ':';
-    append_json_value(value, lines);
-  };
-
-  lines += R"({"seq":)";
-  JsonWriter(lines).write_unsigned(seq);
-  const EdgeTypeDefinition* edge_type =
-      record.is_edge_operation() ? &schema_.get_edge_type(record.edge_type) : nullptr;
-  if (edge_type != nullptr) {
-    lines += R"(,"op":"upsert_edge","type":)";
-    JsonWriter(lines).write_string(edge_type->name);
-    lines += R"(,"from":{)";
-    append_node(record.node);
-    lines += R"(},"to":{)";
-    append_node(record.target);
-    lines += '}';
-    if (!record.edge_id.is_null()) {
-      lines += R"(,"id":)";
-      append_json_value(record.edge_id, lines);
+    if (bytes.size() <= kBlockBytes) {
+      visitor(node_key, record);
+    } else {
+      for (const Record& part : split_record(record, schema_, kBlockBytes)) visitor(node_key, part);
     }
-  } else {
-    lines += R"(,"op":"upsert_node",)";
-    append_node(record.node);
   }
+}
 
-  lines += R"(,"props":{)";
-  const std::vector<PropertyDefinition>& definitions =
-      edge_type != nullptr ? edge_type->properties
-                           : schema_.get_label(record.node.label).properties;
-  for (const PropertyUpdate& update : record.properties) {
-    append_property(definitions[update.property.value], update.value);
+void BackupContents::verify_page(const PageTask& task) {
+  std::string id_buffer;
+  std::vector<std::pair<NodeKey, std::size_t>> id_sizes;
+  std::uint64_t record_count = 0;
+  std::size_t max_record_bytes = 0;
+  visit_records(task, [&](const NodeKey& key, const Record& record) {
+    ++record_count;
+    max_record_bytes = std::max(max_record_bytes, estimate_record_bytes(record));
+    if (record.is_edge_operation() || record.node.id.type != ScalarType::kString) return;
+    id_buffer += record.node.id.text;
+    id_sizes.emplace_back(key, record.node.id.text.size());
+  });
+  id_buffer.shrink_to_fit();
+
+  const std::lock_guard lock(mutex_);
+  max_record_bytes_ = std::max(max_record_bytes_, max_record_bytes);
+  if (record_count > task.page.entry_count) {
+    extra_record_counts_[task.first_entry_index] = record_count - task.page.entry_count;
   }
-  // An edge that never expires must say so with an explicit null.
-  if (edge_type != nullptr && edge_type->ttl &&
-      std::ranges::count(record.properties, edge_type->ttl->property, &PropertyUpdate::property) ==
-          0) {
-    append_property(definitions[edge_type->ttl->property.value], {});
-  }
-  lines += "}}\n";
+  if (id_sizes.empty()) return;
+  ByteReader reader(id_buffers_.emplace_back(std::move(id_buffer)));
+  for (const auto& [key, size] : id_sizes) id_texts_[key] = reader.read_raw(size);
+}
+
+void BackupContents::produce_records(std::uint64_t first_seq, BlockConsumer consumer) const {
+  std::vector<std::string> buffers(thread_count_);
+  const auto produce_page = [&](const PageTask& task) {
+    if (count_records_before(task.first_entry_index + task.page.entry_count) < first_seq) return;
+    std::string& records = buffers[task.thread_index];
+    std::uint64_t seq = count_records_before(task.first_entry_index) + 1;
+    std::uint64_t record_count = 0;
+    const auto flush_block = [&] {
+      if (record_count > 0) consumer(task.thread_index, {seq, record_count, records});
+      seq += std::exchange(record_count, 0);
+      records.clear();
+    };
+    visit_records(task, [&](const NodeKey&, const Record& record) {
+      if (records.size() + estimate_record_bytes(record) > kBlockBytes) flush_block();
+      append_record(record, records);
+      ++record_count;
+    });
+    flush_block();
+  };
+  process_pages(ExportSection::kNodes, produce_page);
+  process_pages(ExportSection::kEdges, produce_page);
 }
 
 }  // namespace epochgraph

@@ -39,6 +39,14 @@ void add_to_summary(const StoredPage& page, std::string_view chunk, BackupFileSu
 
 }  // namespace
 
+void EarlierRestores::encode(ByteWriter& writer) const {
+  if (!gaps.empty()) encode_value(writer, gaps);
+}
+
+void EarlierRestores::decode(ByteReader& reader) {
+  if (!reader.is_at_end()) decode_value(reader, gaps);
+}
+
 std::uint64_t BackupManifest::count_entries(ExportSection section) const {
   std::uint64_t count = 0;
   for (const BackupFileSummary& file : files)

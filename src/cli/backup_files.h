@@ -9,6 +9,7 @@
 #include <string>
 #include <vector>
 
+#include "api/http/restore_messages.h"
 #include "io/posix_file_system.h"
 #include "model/export_format.h"
 #include "rpc/gateway_messages.h"
@@ -26,18 +27,30 @@ struct BackupFileSummary {
   bool operator==(const BackupFileSummary&) const = default;
 };
 
-struct SavedSource {
-  std::string name;
-  std::string definition_json;  // The body of a PUT that resumes it, with redacted secrets.
+// The stored form of a SavedStream.
+struct BackupStream {
+  std::string stream;
+  std::uint64_t position = 0;
+  std::string state;
+};
+
+// The epochs that restores into the backed-up cluster and its predecessors have lost. The encoding
+// is empty if there are none, so this is the manifest's last field.
+struct EarlierRestores {
+  std::vector<EpochGap> gaps;
+
+  void encode(ByteWriter& writer) const;
+  void decode(ByteReader& reader);
 };
 
 struct BackupManifest {
   Epoch epoch;
   std::string epoch_time;
   std::string schema_json;
-  std::vector<SavedStream> streams;
+  std::vector<BackupStream> streams;
   std::vector<BackupFileSummary> files;  // All files of nodes, then all files of edges.
   std::vector<SavedSource> sources;
+  EarlierRestores earlier_restores;
 
   std::uint64_t count_entries(ExportSection section) const;
   std::uint64_t count_entries() const;

@@ -21,20 +21,19 @@ std::uint64_t generate_lease_id() {
   return id;
 }
 
-// Returns the epoch of a query with `option`, if that epoch is closed.
-Epoch fetch_closed_epoch(ApiClient& client, std::string_view option) {
+// Sets no max_staleness_ms, which a halted or lagging source would fail.
+void wait_until_closed(ApiClient& client, Epoch epoch) {
   const JsonDocument reply(get_or_throw(client.send_request(
-      {"POST", "/v1/query", fmt::format(R"({{"query":"RETURN 1 AS one",{}}})", option)})));
+      {"POST", "/v1/query", fmt::format(R"({{"query":"RETURN 1","min_epoch":{}}})", epoch)})));
   if (!reply["closed"].get_bool()) {
     throw_error(ErrorCode::kUnavailable, "epochs are not closing; see `epochgraph status`");
   }
-  return Epoch(reply["epoch"].get_uint64());
 }
 
-BackupManifest try_fetch_snapshot(ApiClient& client) {
+// `min_epoch` keeps a deposed leader from supplying an old epoch.
+BackupManifest try_fetch_snapshot(ApiClient& client, Epoch min_epoch) {
   BackupManifest manifest;
-  // The lower bound keeps a deposed leader from supplying an old epoch.
-  StreamStateCursor cursor{fetch_closed_epoch(client, R"("max_staleness_ms":2000)")};
+  StreamStateCursor cursor{min_epoch};
   for (bool is_last = false; !is_last;) {
     StreamStatePage page = get_or_throw(decode_from_string<StreamStatePage>(get_or_throw(
         client.send_request({"POST", "/v1/backup/streams", encode_to_string(cursor)}))));
@@ -43,18 +42,33 @@ BackupManifest try_fetch_snapshot(ApiClient& client) {
     }
     is_last = page.is_last || page.streams.empty();
     if (!is_last) cursor = {page.epoch, page.streams.back().stream};
-    std::ranges::move(page.streams, std::back_inserter(manifest.streams));
+    for (auto& [stream, position, state] : page.streams) {
+      if (stream.starts_with(kRestoreStreamPrefix)) continue;
+      manifest.streams.push_back({std::move(stream), position, std::move(state)});
+    }
   }
-  fetch_closed_epoch(client, fmt::format(R"("min_epoch":{})", manifest.epoch));
+  wait_until_closed(client, manifest.epoch);
   return manifest;
 }
 
 }  // namespace
 
+RestoreStatus fetch_restore_status(ApiClient& client, Duration retry_duration) {
+  return get_or_throw(decode_from_string<RestoreStatus>(
+      get_or_throw(client.send_with_retries({"GET", "/v1/restore"}, retry_duration))));
+}
+
 BackupManifest fetch_closed_snapshot(ApiClient& client, Duration retry_duration) {
+  const RestoreStatus status = fetch_restore_status(client, retry_duration);
+  if (status.record && !status.is_complete) {
+    throw_error(ErrorCode::kInvalidRequest,
+                "the cluster's restore is incomplete, so a backup would lack data");
+  }
   const auto deadline = std::chrono::steady_clock::now() + retry_duration;
   while (true) {
-    Result<BackupManifest> manifest = catch_error([&] { return try_fetch_snapshot(client); });
+    Result<BackupManifest> manifest =
+        catch_error([&] { return try_fetch_snapshot(client, status.epoch); });
+    if (manifest && status.record) manifest->earlier_restores.gaps = status.record->gaps;
     if (manifest || !is_retryable(manifest.get_error().code) ||
         std::chrono::steady_clock::now() > deadline) {
       return get_or_throw(std::move(manifest));

@@ -11,8 +11,10 @@
 
 namespace epochgraph {
 
-// Returns the epoch that is newest now, once it is closed, with its schema and the states of all
-// streams (those of restores included), and no files.
+RestoreStatus fetch_restore_status(ApiClient& client, Duration retry_duration);
+
+// Returns the epoch that is newest now, once it is closed, with its schema and the states of its
+// streams, and no files. Fails during a restore.
 BackupManifest fetch_closed_snapshot(ApiClient& client, Duration retry_duration);
 
 // Renews a lease on `epoch` from a thread of its own, for as long as it exists.

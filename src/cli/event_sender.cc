@@ -54,15 +54,20 @@ Status EventSender::send_lines(std::string_view lines) {
   return {};
 }
 
-Status EventSender::send_block(std::string_view lines, std::atomic<bool>& has_failed) {
-  const auto deadline = std::chrono::steady_clock::now() + retry_duration_;
-  Status status = send_lines(lines);
+Status send_after_predecessors(Duration retry_duration, std::atomic<bool>& has_failed,
+                               absl::FunctionRef<Status()> send_block) {
+  const auto deadline = std::chrono::steady_clock::now() + retry_duration;
+  Status status = send_block();
   while (!status && status.get_error().code == ErrorCode::kSequenceGap && !has_failed &&
          std::chrono::steady_clock::now() < deadline) {
-    status = send_lines(lines);
+    status = send_block();
   }
   if (!status) has_failed = true;
   return status;
+}
+
+Status EventSender::send_block(std::string_view lines, std::atomic<bool>& has_failed) {
+  return send_after_predecessors(retry_duration_, has_failed, [&] { return send_lines(lines); });
 }
 
 Result<Acknowledgement> EventSender::wait_for_acknowledgement(std::string_view last_line) {

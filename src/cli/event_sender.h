@@ -2,6 +2,8 @@
 // Threads: one at a time. Several senders may feed one stream concurrently.
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <atomic>
 #include <cstdint>
 #include <string>
@@ -25,8 +27,7 @@ class EventSender {
   // Returns once the sequencers have accepted all of `lines`, in as many requests as the gateway's
   // size limit requires. An error's field "line" counts from the start of `lines`.
   Status send_lines(std::string_view lines);
-  // For concurrent senders, which share `has_failed`: also waits while another sender is still
-  // retrying an earlier block.
+  // send_lines within send_after_predecessors.
   Status send_block(std::string_view lines, std::atomic<bool>& has_failed);
   // Replays `last_line`, the stream's last accepted event, which returns when it is acknowledged.
   Result<Acknowledgement> wait_for_acknowledgement(std::string_view last_line);
@@ -37,6 +38,11 @@ class EventSender {
   Duration retry_duration_;
   std::size_t max_request_bytes_;
 };
+
+// For the concurrent senders of one stream, which share `has_failed`: repeats `send_block` while
+// another sender is still retrying an earlier block.
+Status send_after_predecessors(Duration retry_duration, std::atomic<bool>& has_failed,
+                               absl::FunctionRef<Status()> send_block);
 
 // Appends `value` as an event writes it.
 void append_json_value(const Scalar& value, std::string& json);

@@ -1,17 +1,16 @@
 // `restore`: loads a backup into an empty cluster, as a stream that is named after the backup.
+// Each step is idempotent, so a later run resumes an interrupted one.
 #include <xxhash.h>
 
 #include <atomic>
 
 #include "base/codec.h"
-#include "base/text.h"
 #include "cli/backup_contents.h"
 #include "cli/backup_snapshot.h"
 #include "cli/commands.h"
 #include "cli/event_sender.h"
 #include "cli/json_document.h"
 #include "cli/progress_bar.h"
-#include "model/schema_json.h"
 #include "rpc/stream_state_messages.h"
 
 namespace epochgraph {
@@ -27,13 +26,17 @@ struct RestoreOptions {
   std::uint32_t retry_seconds = 60;
 };
 
-// A cluster makes at most 1,000 epochs per second. So the current time in microseconds exceeds
-// every epoch of every earlier cluster, another restore of the same backup included. It is below
-// 2^53, which JavaScript clients need, until the year 2255.
-Epoch choose_first_epoch(Epoch backup_epoch) {
-  const auto microseconds = std::chrono::system_clock::now().time_since_epoch() / 1us;
-  return std::max(backup_epoch + kMinEpochJump,
-                  Epoch(static_cast<std::uint64_t>(std::max<std::int64_t>(microseconds, 0))));
+// A cluster makes at most 1,000 epochs per second, and the result grows by one per microsecond. So
+// it exceeds every epoch of the old cluster and of an earlier restore of the same backup. It is
+// below 2^53, which JavaScript clients need, until about the year 2250.
+Epoch choose_first_epoch(const BackupManifest& manifest) {
+  const auto count_microseconds_since = [](TimestampMs time) {
+    const auto elapsed = std::chrono::system_clock::now().time_since_epoch() / 1us - time * 1000;
+    return static_cast<std::uint64_t>(std::max<std::int64_t>(elapsed, 0));
+  };
+  const TimestampMs backup_time = get_or_throw(parse_timestamp(manifest.epoch_time));
+  return std::max(manifest.epoch + kMinEpochJump + count_microseconds_since(backup_time),
+                  Epoch(count_microseconds_since(0)));
 }
 
 std::string get_stream_name(const BackupManifest& manifest) {
@@ -41,100 +44,149 @@ std::string get_stream_name(const BackupManifest& manifest) {
   return fmt::format("{}{:016x}", kRestoreStreamPrefix, XXH3_64bits(bytes.data(), bytes.size()));
 }
 
-// Returns the closed epoch from which the values hold.
-Epoch advance_positions(ApiClient& client, Duration retry_duration,
-                        const AdvancePositions& command) {
-  const JsonDocument reply(get_or_throw(client.send_with_retries(
-      {"POST", "/v1/restore/positions", encode_to_string(command)}, retry_duration)));
-  return Epoch(reply["epoch"].get_uint64());
-}
+class Restore {
+ public:
+  explicit Restore(const RestoreOptions& options)
+      : options_(options),
+        retry_duration_(options.retry_seconds * 1s),
+        client_(options.client),
+        manifest_(read_backup_manifest(options.directory)),
+        stream_(get_stream_name(manifest_)) {}
 
-// Returns the closed epoch from which all streams are restored.
-Epoch restore_streams(ApiClient& client, Duration retry_duration,
-                      const std::vector<SavedStream>& streams) {
-  AdvancePositions command;
-  std::size_t byte_count = 0;
-  for (const SavedStream& saved : streams) {
-    if (byte_count >= kStreamStatePageBytes) {
-      advance_positions(client, retry_duration, std::exchange(command, {}));
-      byte_count = 0;
+  const BackupManifest& get_manifest() const { return manifest_; }
+
+  // Returns a closed epoch that has the whole backup.
+  Epoch run_steps() {
+    const RestoreStatus status = fetch_restore_status(client_, retry_duration_);
+    const bool is_resumed = status.record && status.record->stream == stream_;
+    if (is_resumed) {
+      fmt::print(stderr, "{}\n",
+                 status.is_complete ? "This backup has already been restored."
+                                    : "Resuming an earlier restore of this backup.");
     }
-    command.streams.push_back(saved);
-    byte_count += sizeof(saved) + saved.stream.size() + saved.state.size();
-  }
-  return advance_positions(client, retry_duration, command);
-}
+    // Before the verification, which takes long: the empty graph must not look like the result.
+    const RestoreRecord record = is_resumed ? *status.record : begin_restore();
+    std::optional<BackupContents> contents;
+    const Status verification = catch_error(
+        [&] { contents.emplace(options_.directory, manifest_, options_.thread_count); });
+    if (!verification && !is_resumed) {
+      (void)client_.send_with_retries({"DELETE", "/v1/restore"}, retry_duration_);
+    }
+    get_or_throw(verification);
 
-void check_cluster_is_empty(const BackupManifest& cluster, const BackupManifest& backup,
-                            std::string_view own_stream) {
-  for (const SavedStream& other : cluster.streams) {
-    if (other.stream == own_stream) continue;
-    throw_error(ErrorCode::kInvalidRequest,
-                "the cluster is not empty: its stream {} is at position {}; restore into a new one",
-                quote_text(other.stream), other.position);
-  }
-  // The hashes of events depend on the order of the schema's declarations.
-  if (cluster.schema_json != format_schema_json({}) && cluster.schema_json != backup.schema_json) {
-    throw_error(ErrorCode::kInvalidRequest,
-                "the cluster is not empty: it has another schema; restore into a new one");
-  }
-}
-
-// The stream has one event for each entry, and then a noop that marks its completion.
-void load_events(const RestoreOptions& options, const BackupContents& contents,
-                 const std::string& stream, std::uint64_t accepted_seq) {
-  const std::uint64_t entry_count = contents.get_manifest().count_entries();
-  std::vector<EventSender> senders;
-  for (std::size_t index = 0; index < options.thread_count; ++index) {
-    senders.emplace_back(options.client, index, stream, options.retry_seconds * 1s);
-  }
-  ProgressBar progress("Loading", entry_count - std::min(accepted_seq, entry_count));
-  std::atomic<bool> has_failed = false;
-  contents.produce_events(accepted_seq + 1, [&](const BackupEvents& events) {
-    get_or_throw(senders[events.thread_index].send_block(events.lines, has_failed));
-    progress.add_progress(events.event_count, events.event_count);
-  });
-  get_or_throw(senders.front().wait_for_acknowledgement(
-      fmt::format(R"({{"seq":{},"op":"noop"}})", entry_count + 1)));
-}
-
-void restore_backup(const RestoreOptions& options) {
-  const auto start_time = std::chrono::steady_clock::now();
-  const Duration retry_duration = options.retry_seconds * 1s;
-  ApiClient client(options.client);
-  const BackupContents contents(options.directory, options.thread_count);
-  const BackupManifest& manifest = contents.get_manifest();
-  const std::string stream = get_stream_name(manifest);
-
-  const JsonDocument progress(
-      get_or_throw(client.send_with_retries({"GET", "/v1/streams/" + stream}, retry_duration)));
-  const std::uint64_t accepted_seq = progress["accepted_seq"].get_uint64();
-  if (accepted_seq <= manifest.count_entries()) {
-    check_cluster_is_empty(fetch_closed_snapshot(client, retry_duration), manifest, stream);
-  }
-  if (accepted_seq == 0) {
-    get_or_throw(
-        client.send_with_retries({"PUT", "/v1/schema", manifest.schema_json}, retry_duration));
-    advance_positions(client, retry_duration, {choose_first_epoch(manifest.epoch)});
-  } else {
-    fmt::print(stderr, "Resuming an earlier restore of this backup.\n");
-  }
-
-  const Result<Epoch> epoch = catch_error([&] {
-    load_events(options, contents, stream, accepted_seq);
-    // Last, so that producers are refused with SEQUENCE_GAP until the graph is complete.
-    return restore_streams(client, retry_duration, manifest.streams);
-  });
-  if (!epoch) {
+    const Result<Epoch> epoch = catch_error([&] {
+      if (!status.is_complete) {
+        load_graph(*contents, record.gaps.back().first_epoch);
+        restore_streams();
+      }
+      return post_command("completion", RestoreCompletion{stream_, contents->get_record_count(),
+                                                          manifest_.sources});
+    });
+    if (epoch) return *epoch;
     throw_error(epoch.get_error().code,
                 "{}\nThe restore is incomplete; run the same command again to resume it.",
                 epoch.get_error().message);
   }
+
+ private:
+  // Returns the closed epoch from which the command holds.
+  template <typename Body>
+  Epoch post_command(std::string_view name, const Body& body) {
+    const JsonDocument reply(get_or_throw(client_.send_with_retries(
+        {"POST", fmt::format("/v1/restore/{}", name), encode_to_string(body)}, retry_duration_)));
+    return Epoch(reply["epoch"].get_uint64());
+  }
+
+  RestoreRecord begin_restore() {
+    RestoreRequest request{{stream_, manifest_.earlier_restores.gaps}, manifest_.schema_json};
+    request.record.gaps.push_back({manifest_.epoch, choose_first_epoch(manifest_)});
+    const Result<std::string> reply = client_.send_with_retries(
+        {"PUT", "/v1/restore", encode_to_string(request)}, retry_duration_);
+    if (!reply && reply.get_error().code == ErrorCode::kSequenceConflict) {
+      // After a change of leader, the conditional write may conflict with its own first delivery.
+      const auto record = fetch_restore_status(client_, retry_duration_).record;
+      if (record && record->stream == stream_) return *record;
+    }
+    get_or_throw(reply);
+    return request.record;
+  }
+
+  void load_graph(const BackupContents& contents, Epoch first_epoch) {
+    const JsonDocument positions(get_or_throw(
+        client_.send_with_retries({"GET", "/v1/streams/" + stream_}, retry_duration_)));
+    const std::uint64_t accepted_seq = positions["accepted_seq"].get_uint64();
+    if (accepted_seq == 0) {
+      get_or_throw(
+          client_.send_with_retries({"PUT", "/v1/schema", manifest_.schema_json}, retry_duration_));
+      post_command("positions", AdvancePositions{first_epoch});
+    }
+    std::vector<ApiClient> clients;
+    for (std::size_t index = 0; index < options_.thread_count; ++index) {
+      clients.emplace_back(options_.client, index);
+    }
+    const std::uint64_t record_count = contents.get_record_count();
+    ProgressBar progress("Loading", record_count - std::min(accepted_seq, record_count));
+    std::atomic<bool> has_failed = false;
+    contents.produce_records(
+        accepted_seq + 1, [&](std::size_t thread_index, const BackupRecords& block) {
+          get_or_throw(send_after_predecessors(retry_duration_, has_failed, [&] {
+            return send_records(clients[thread_index], block);
+          }));
+          progress.add_progress(block.record_count, block.record_count);
+        });
+  }
+
+  // Halves `block` until it fits the gateway's max_request_bytes.
+  Status send_records(ApiClient& client, const BackupRecords& block) const {
+    const Result<std::string> reply = client.send_with_retries(
+        {"POST", "/v1/restore/records",
+         encode_to_string(RestoreBatch{stream_, block.first_seq, block.records})},
+        retry_duration_);
+    if (reply) return {};
+    if (reply.get_error().code != ErrorCode::kRequestTooLarge || block.record_count == 1) {
+      return reply.get_error();
+    }
+    const std::uint64_t head_count = block.record_count / 2;
+    ByteReader reader(block.records);
+    for (std::uint64_t index = 0; index < head_count; ++index) reader.read_string();
+    const std::string_view tail = reader.get_remaining();
+    const std::string_view head = block.records.substr(0, block.records.size() - tail.size());
+    RETURN_IF_ERROR(send_records(client, {block.first_seq, head_count, head}));
+    return send_records(client,
+                        {block.first_seq + head_count, block.record_count - head_count, tail});
+  }
+
+  void restore_streams() {
+    AdvancePositions command;
+    std::size_t byte_count = 0;
+    for (const BackupStream& saved : manifest_.streams) {
+      if (byte_count >= kStreamStatePageBytes) {
+        post_command("positions", std::exchange(command, {}));
+        byte_count = 0;
+      }
+      command.streams.push_back({saved.stream, saved.position, saved.state});
+      byte_count += sizeof(saved) + saved.stream.size() + saved.state.size();
+    }
+    post_command("positions", command);
+  }
+
+  const RestoreOptions& options_;
+  const Duration retry_duration_;
+  ApiClient client_;
+  const BackupManifest manifest_;
+  const std::string stream_;
+};
+
+void restore_backup(const RestoreOptions& options) {
+  const auto start_time = std::chrono::steady_clock::now();
+  Restore restore(options);
+  const Epoch epoch = restore.run_steps();
+  const BackupManifest& manifest = restore.get_manifest();
   fmt::print(
       "Restored {} in {:.1f} s, visible from epoch {}.\nProducers resume after these "
       "positions:\n{}{}",
       manifest.format_summary(),
-      std::chrono::duration<double>(std::chrono::steady_clock::now() - start_time).count(), *epoch,
+      std::chrono::duration<double>(std::chrono::steady_clock::now() - start_time).count(), epoch,
       manifest.format_positions(), manifest.format_sources());
 }
 

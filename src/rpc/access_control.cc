@@ -1,10 +1,12 @@
 #include "rpc/access_control.h"
 
 #include <absl/strings/escaping.h>
+#include <absl/strings/str_replace.h>
 #include <absl/strings/str_split.h>
 #include <sodium.h>
 
 #include "base/bytes.h"
+#include "base/text.h"
 
 namespace epochgraph {
 namespace {
@@ -28,11 +30,12 @@ std::array<unsigned char, 32> compute_digest(std::string_view token) {
 Status AccessControl::load_tokens(std::string_view file_contents) {
   std::vector<Grant> grants;
   int line_number = 0;
-  for (const absl::string_view line :
-       absl::StrSplit(absl::string_view(file_contents.data(), file_contents.size()), '\n')) {
+  const std::string text = absl::StrReplaceAll(std::string(strip_byte_order_mark(file_contents)),
+                                               {{"\r\n", "\n"}, {"\r", "\n"}});
+  for (const absl::string_view line : absl::StrSplit(text, '\n')) {
     ++line_number;
     const std::vector<std::string> words =
-        absl::StrSplit(line.substr(0, line.find('#')), absl::ByAnyChar(" \t\r"), absl::SkipEmpty());
+        absl::StrSplit(line.substr(0, line.find('#')), absl::ByAnyChar(" \t"), absl::SkipEmpty());
     if (words.empty()) continue;
     // Messages never quote the line, which may hold a token.
     const std::optional<AccessRole> role = parse_access_role(words[0]);

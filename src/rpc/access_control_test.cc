@@ -28,6 +28,19 @@ TEST(AccessControlTest, GrantsEachRoleItsOperationsOnly) {
   }
 }
 
+TEST(AccessControlTest, ReadsEveryLineEndingAndAByteOrderMark) {
+  for (const char* line_end : {"\n", "\r\n", "\r"}) {
+    AccessControl access;
+    const std::string text = fmt::format("\xef\xbb\xbf# tokens{0}{1} # a{0}{2}{0}", line_end,
+                                         format_token_line(AccessRole::kRead, "reader"),
+                                         format_token_line(AccessRole::kAdmin, "operator"));
+    ASSERT_TRUE(access.load_tokens(text));
+    EXPECT_TRUE(access.authorize_token("reader", AccessRole::kRead));
+    EXPECT_TRUE(access.authorize_token("operator", AccessRole::kAdmin));
+    EXPECT_THAT(access.load_tokens(text + "x").get_error().message, HasSubstr("line 4"));
+  }
+}
+
 TEST(AccessControlTest, InvalidFileKeepsTheTokensAndIsNotQuoted) {
   AccessControl access;
   ASSERT_TRUE(access.load_tokens(format_token_line(AccessRole::kRead, "reader")));

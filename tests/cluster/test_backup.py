@@ -14,6 +14,8 @@ from harness.client import wait_until
 from harness.cluster import BINARY, run_command
 from harness.events import delete_node, upsert_edge, upsert_node
 from harness.holding_proxy import HoldingProxy
+from harness.kafka_mock import MockKafka
+from harness.kafka_source import Source
 from harness.model import SCHEMA, EventGenerator
 from harness.random_queries import list_dump_queries
 
@@ -137,23 +139,145 @@ def test_restore_keeps_positions_and_conflict_detection(start_cluster, tmp_path)
         assert client.post_events(stream, [noop, other], position).status == 200
 
 
-def test_interrupted_restore_resumes(start_cluster, tmp_path):
-    source = start_cluster(partitions=2, replicas=1)
-    expected_rows = load_star_graph(source.create_client(), 300_000)
-    run_command("backup", "--url", source.get_url(), "--to", tmp_path / "backup")
+def assert_restore_blocks_clients(cluster) -> None:
+    for gateway_index in range(2):
+        client = cluster.create_client(gateway_index)
+        wait_until(
+            lambda: "restore" in str(client.send_request("GET", "/readyz").body), "unreadiness"
+        )
+        for reply in (
+            client.send_request("GET", "/readyz"),
+            client.post_query("RETURN 1"),
+            client.post_query("RETURN 1", at_epoch=client.get_status()["closed_epoch"]),
+            client.post_events("producer", [{"op": "noop"}], 1),
+        ):
+            assert reply.error_code == "UNAVAILABLE" and "restore" in str(reply.body)
+        assert "restore" in client.get_status()["problems"][0]
 
+
+@pytest.mark.parametrize(
+    "target_text, passed_count",
+    [("/v1/restore", 1), ("/v1/restore/records", 1), ("/v1/restore/positions", 1)],
+    ids=["before_verification", "while_loading", "before_completion"],
+)
+def test_killed_restore_serves_nothing_until_resumed(
+    start_cluster, small_backup, tmp_path, target_text, passed_count
+):
     target = start_cluster(partitions=3, replicas=1)
     client = target.create_client()
-    arguments = ["restore", "--from", tmp_path / "backup"]
-    with HoldingProxy(client.address, "/events") as proxy:
+    arguments = ["restore", "--from", small_backup]
+    with HoldingProxy(client.address, target_text, passed_count) as proxy:
         restore = start_command(*arguments, "--url", proxy.url, "--threads", 1)
         proxy.wait_for_held_reply()
         restore.kill()
         restore.wait()
-    wait_until(lambda: client.fetch_rows("MATCH (n) RETURN count(n)") != [[0]], "restored nodes")
-    assert client.fetch_rows(COUNT_QUERY) != expected_rows
+    assert_restore_blocks_clients(target)
+    result = run_command("backup", "--url", target.get_url(), "--to", tmp_path / "b", check=False)
+    assert result.returncode == 1 and "restore is incomplete" in result.stderr
+
+    target.signal_nodes([node["id"] for node in target.get_nodes()], signal.SIGKILL)
+    target.start_nodes()
+    assert_restore_blocks_clients(target)
     assert "Resuming" in run_command(*arguments, "--url", target.get_url()).stderr
-    assert client.fetch_rows(COUNT_QUERY) == expected_rows
+    client = target.create_client()
+    assert client.fetch_rows(COUNT_QUERY) == [[100, 4950]]
+    wait_until(lambda: client.send_request("GET", "/readyz").status == 200, "readiness")
+
+    client.append_events([delete_node(HUB)])
+    assert "already" in run_command(*arguments, "--url", target.get_url()).stderr
+    assert client.fetch_rows(COUNT_QUERY) == [[0, 0]]
+
+
+def test_epochs_that_a_restore_lost_are_refused(start_cluster, tmp_path):
+    cluster = start_cluster(partitions=1, replicas=1)
+    client = cluster.create_client()
+    client.put_schema(SCHEMA)
+    kept_epochs, lost_epochs = [], []
+    for generation in range(2):
+        directory = tmp_path / f"backup{generation}"
+        kept_epochs.append(client.append_events([upsert_node(("Person", generation))])["epoch"])
+        run_command("backup", "--url", cluster.get_url(), "--to", directory)
+        lost_epochs.append(client.append_events([upsert_node(("Person", 99))])["epoch"])
+        # The first restore of the backup takes a write that the second one lacks.
+        for is_final in (False, True):
+            cluster.stop_nodes()
+            cluster = start_cluster(partitions=1, replicas=1)
+            client = cluster.create_client()
+            empty_epoch = client.post_query("RETURN 1").body["epoch"]
+            run_command("restore", "--url", cluster.get_url(), "--from", directory)
+            if not is_final:
+                lost_epochs.append(client.append_events([upsert_node(("Person", 98))])["epoch"])
+
+        for epoch in kept_epochs:
+            rows = client.fetch_rows("MATCH (p:Person) RETURN count(p)", min_epoch=epoch)
+            assert rows == [[generation + 1]]
+        options = [{"min_epoch": epoch} for epoch in lost_epochs]
+        options += [{"at_epoch": epoch} for epoch in [empty_epoch, *kept_epochs, *lost_epochs]]
+        for option in options:
+            reply = client.post_query("RETURN 1", **option)
+            assert reply.error_code == "SNAPSHOT_EXPIRED" and "restore" in str(reply.body), option
+
+
+def test_restored_source_counts_toward_age_until_resumed(start_cluster, tmp_path):
+    def post_fresh_query(client, timeout_ms: int):
+        query = "MATCH (p:Person) RETURN count(p)"
+        return client.post_query(query, max_staleness_ms=5000, timeout_ms=timeout_ms)
+
+    old_cluster = start_cluster(partitions=1, replicas=1)
+    client = old_cluster.create_client()
+    client.put_schema(SCHEMA)
+    with MockKafka(1) as kafka:
+        for name in ("people", "unused"):
+            kafka.create_topic(name, 1)
+            kafka.produce_messages(name, 0, [upsert_node(("Person", 1))])
+            source = Source(client, name, kafka.brokers)
+            source.put_definition()
+            source.wait_for_offsets([1])
+        cluster = old_cluster
+        # The second backup is of a cluster whose sources are halted.
+        for generation in ("first", "second"):
+            run_command("backup", "--url", cluster.get_url(), "--to", tmp_path / generation)
+            cluster.stop_nodes()
+            kafka.produce_messages("people", 0, [upsert_node(("Person", 2))])
+            cluster = start_cluster(partitions=1, replicas=1)
+            run_command("restore", "--url", cluster.get_url(), "--from", tmp_path / generation)
+            client = cluster.create_client()
+            assert client.post_query("RETURN 1").body["age_ms"] == 10**12
+            assert post_fresh_query(client, 500).error_code == "STALE_SNAPSHOT"
+
+        source = Source(client, "people", kafka.brokers)
+        source.wait_for_state("halted", "restore")
+        assert any("people" in problem for problem in client.get_status()["problems"])
+        source.put_definition()
+        source.wait_for_offsets([3])
+        assert post_fresh_query(client, 500).error_code == "STALE_SNAPSHOT"
+        client.send_request("DELETE", "/v1/sources/unused").get_success_body()
+        assert post_fresh_query(client, 60_000).get_success_body()["rows"] == [[2]]
+
+
+def test_restore_fits_the_request_limit(start_cluster, tmp_path):
+    names = [f"text{index}" for index in range(5)]
+    source = start_cluster(partitions=1, replicas=1)
+    client = source.create_client()
+    client.put_schema({"nodes": {"A": {"id": "string", "props": dict.fromkeys(names, "string")}}})
+    client.append_events([upsert_node(("A", "large"), **{name: "\n" * 2**21}) for name in names])
+    client.append_events([upsert_node(("A", str(index)), text0="x") for index in range(100)])
+    run_command("backup", "--url", source.get_url(), "--to", tmp_path / "backup")
+
+    target = start_cluster(partitions=2, replicas=1, settings={"max_request_bytes": 5 << 20})
+    run_command("restore", "--url", target.get_url(), "--from", tmp_path / "backup")
+    query = "MATCH (a:A) RETURN count(a), " + ", ".join(f"sum(size(a.{n}))" for n in names)
+    rows = target.create_client().fetch_rows(query, timeout_ms=60_000)
+    assert rows == [[101, 2**21 + 100, *[2**21] * 4]]
+
+
+def test_restore_halves_requests_above_the_limit(start_cluster, tmp_path):
+    source = start_cluster(partitions=1, replicas=1)
+    expected_rows = load_star_graph(source.create_client(), 2000)
+    run_command("backup", "--url", source.get_url(), "--to", tmp_path / "backup")
+    target = start_cluster(partitions=1, replicas=1, settings={"max_request_bytes": 20_000})
+    run_command("restore", "--url", target.get_url(), "--from", tmp_path / "backup")
+    assert target.create_client().fetch_rows(COUNT_QUERY) == expected_rows
 
 
 def test_restore_keeps_edge_values_and_expiry(start_cluster, tmp_path):
@@ -235,7 +359,30 @@ def test_refusals_change_nothing(start_cluster, small_backup, tmp_path):
         ("/v1/backup/export?epoch=1&partition=x", ""),
         ("/v1/backup/export?epoch=1&partition=0", "malformed"),
         ("/v1/restore/positions", "malformed"),
-        ("/v1/restore/positions", b"\x00\x01\x01s\x05\x01x"),  # A truncated stream state.
+        ("/v1/restore/positions", b"\x00\x01\x01s\x05\x00"),  # No restore is running.
+        ("/v1/restore/records", "malformed"),
+        ("/v1/restore/completion", "malformed"),
         ("/v1/backup/streams", "malformed"),
     ]:
         assert client.send_request("POST", target, body).error_code == "INVALID_REQUEST", target
+
+
+def test_running_restore_refuses_invalid_steps(start_cluster):
+    def encode_text(text: bytes) -> bytes:
+        return bytes([len(text)]) + text
+
+    client = start_cluster(partitions=1, replicas=1).create_client()
+    assert client.post_events("epochgraph-restore-x", [{"op": "noop"}], 1).status == 400
+    stream = encode_text(b"epochgraph-restore-x")
+    client.send_request("PUT", "/v1/restore", stream + b"\x01\x05\x09\x00").get_success_body()
+    for step, body, cause in [
+        ("positions", b"\x00\x01\x01s\x05\x01x", "malformed"),  # A truncated stream state.
+        ("records", stream + b"\x01" + encode_text(encode_text(b"\x01\x07")), "record 1"),
+        ("records", stream + b"\x01\x00", "needs a record"),
+        ("records", encode_text(b"other") + b"\x01\x00", "has begun"),
+        ("completion", stream + b"\x03\x00", "0 of 3 records"),
+    ]:
+        reply = client.send_request("POST", f"/v1/restore/{step}", body)
+        assert reply.error_code == "INVALID_REQUEST" and cause in str(reply.body)
+    client.send_request("DELETE", "/v1/restore").get_success_body()
+    assert client.fetch_rows("RETURN 1") == [[1]]

@@ -1,7 +1,7 @@
 """The data directories and backups of every release open whole with the current binary."""
 
-import fcntl
 import json
+import re
 import signal
 import tarfile
 from pathlib import Path
@@ -156,14 +156,14 @@ def release(request, tmp_path: Path) -> Release:
 def stored_cluster(release: Release) -> Iterator[Cluster]:
     cluster = Cluster(release.directory / "cluster")
     cluster.flags = []
-    state_path = cluster.directory / "cluster.json"
-    state_path.write_text(state_path.read_text().replace("DIRECTORY", str(cluster.directory)))
-    # The stored catalog has the nodes' addresses, so concurrent runs share the archive's ports.
-    lock_path = Path(cluster.port_lock.name).with_name("epochgraph-release-ports.lock")
-    with open(lock_path, "w") as lock_file:
-        fcntl.flock(lock_file, fcntl.LOCK_EX)
-        with cluster:
-            yield cluster
+    port_offset = cluster.base_port - release.history["base_port"]
+    for path in (cluster.directory / "cluster.json", cluster.directory / "cluster.toml"):
+        text = re.sub(
+            r"(?<=127\.0\.0\.1:)\d+", lambda port: str(int(port[0]) + port_offset), path.read_text()
+        )
+        path.write_text(text.replace("DIRECTORY", str(cluster.directory)))
+    with cluster:
+        yield cluster
 
 
 def assert_source_is_intact(client: Client, release: Release) -> None:

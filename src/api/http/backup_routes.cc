@@ -1,6 +1,8 @@
-// The routes behind `epochgraph backup` and `epochgraph restore`.
+// The routes behind `epochgraph backup`.
 #include <absl/strings/numbers.h>
 
+#include "api/http/binary_body.h"
+#include "api/http/restore_routes.h"
 #include "api/http/routes.h"
 #include "model/json_fields.h"
 #include "rpc/gateway_messages.h"
@@ -12,7 +14,6 @@ namespace {
 constexpr ErrorCode kInvalid = ErrorCode::kInvalidRequest;
 constexpr std::size_t kMaxExportRequestBytes = 1024;
 constexpr std::size_t kMaxLeaseRequestBytes = std::size_t{1} << 20;
-constexpr std::string_view kBinaryType = "application/octet-stream";
 constexpr std::string_view kUnsigned = "a non-negative integer";
 
 void check_body_size(const HttpRequest& request, std::size_t max_bytes) {
@@ -48,14 +49,6 @@ EpochLease parse_lease(const HttpRequest& request, std::uint32_t partition_count
   return lease;
 }
 
-template <typename Body>
-Result<Body> decode_body(const HttpRequest& request, std::size_t max_bytes) {
-  RETURN_IF_ERROR(catch_error([&] { check_body_size(request, max_bytes); }));
-  Result<Body> body = decode_from_string<Body>(request.body);
-  if (!body) return make_error(kInvalid, "the body is not in the binary format of this route");
-  return body;
-}
-
 void handle_lease(Gateway& gateway, RouteCall& call, HttpResponder responder) {
   const Result<EpochLease> lease = catch_error(
       [&] { return parse_lease(call.request, gateway.get_catalog()->get_partition_count()); });
@@ -75,35 +68,26 @@ void handle_export(Gateway& gateway, RouteCall& call, HttpResponder responder) {
   });
   if (!target) return responder.send_error(target.get_error());
   const auto [partition, epoch, timeout] = *target;
-  gateway.export_partition(
-      partition, epoch, std::move(call.request.body), timeout,
-      [responder = std::move(responder)](Result<std::string> page) mutable {
-        if (!page) return responder.send_error(page.get_error());
-        responder.send_response({.body = *std::move(page), .content_type = kBinaryType});
-      });
+  gateway.export_partition(partition, epoch, std::move(call.request.body), timeout,
+                           [responder = std::move(responder)](Result<std::string> page) mutable {
+                             if (!page) return responder.send_error(page.get_error());
+                             responder.send_response(make_binary_response(*std::move(page)));
+                           });
 }
 
 void handle_streams(Gateway& gateway, RouteCall& call, HttpResponder responder) {
   const Result<Duration> timeout = parse_timeout_parameter(call.request, kDefaultLookupTimeout);
   if (!timeout) return responder.send_error(timeout.get_error());
-  Result<StreamStateCursor> cursor =
-      decode_body<StreamStateCursor>(call.request, kMaxExportRequestBytes);
+  Result<StreamStateCursor> cursor = catch_error([&] {
+    check_body_size(call.request, kMaxExportRequestBytes);
+    return get_or_throw(decode_binary_body<StreamStateCursor>(call.request.body));
+  });
   if (!cursor) return responder.send_error(cursor.get_error());
-  gateway.export_streams(
-      *std::move(cursor), *timeout,
-      [responder = std::move(responder)](Result<StreamStatePage> page) mutable {
-        if (!page) return responder.send_error(page.get_error());
-        responder.send_response({.body = encode_to_string(*page), .content_type = kBinaryType});
-      });
-}
-
-void handle_positions(Gateway& gateway, RouteCall& call, HttpResponder responder) {
-  const Result<Duration> timeout = parse_timeout_parameter(call.request, kDefaultWriteTimeout);
-  if (!timeout) return responder.send_error(timeout.get_error());
-  Result<AdvancePositions> command =
-      decode_body<AdvancePositions>(call.request, 2 * kStreamStatePageBytes);
-  if (!command) return responder.send_error(command.get_error());
-  gateway.submit_command(*std::move(command), *timeout, make_epoch_callback(std::move(responder)));
+  gateway.export_streams(*std::move(cursor), *timeout,
+                         [responder = std::move(responder)](Result<StreamStatePage> page) mutable {
+                           if (!page) return responder.send_error(page.get_error());
+                           responder.send_response(make_binary_response(encode_to_string(*page)));
+                         });
 }
 
 }  // namespace
@@ -115,8 +99,7 @@ void add_backup_routes(Router& router, Gateway& gateway) {
       {"POST", "/v1/backup/export", AccessRole::kAdmin, bind_gateway(handle_export, gateway)});
   router.add_route(
       {"POST", "/v1/backup/streams", AccessRole::kAdmin, bind_gateway(handle_streams, gateway)});
-  router.add_route({"POST", "/v1/restore/positions", AccessRole::kAdmin,
-                    bind_gateway(handle_positions, gateway)});
+  add_restore_routes(router, gateway);
 }
 
 }  // namespace epochgraph

@@ -1,0 +1,47 @@
+// The binary bodies of the routes under /v1/restore.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "gateway/restore_state.h"
+
+namespace epochgraph {
+
+// Stored in a backup's manifest.
+struct SavedSource {
+  std::string name;
+  std::string definition_json;  // The body of a PUT that resumes it, with redacted secrets.
+};
+
+// The reply of GET /v1/restore.
+struct RestoreStatus {
+  Epoch epoch;  // Includes everything that was committed before the request.
+  std::optional<RestoreRecord> record;
+  bool is_complete = false;
+};
+
+// The body of PUT /v1/restore.
+struct RestoreRequest {
+  RestoreRecord record;
+  std::string schema_json;
+};
+
+// The body of POST /v1/restore/records.
+struct RestoreBatch {
+  std::string stream;
+  std::uint64_t first_seq = 0;
+  std::string_view records;  // A record sequence of upserts.
+};
+
+// The body of POST /v1/restore/completion.
+struct RestoreCompletion {
+  std::string stream;
+  std::uint64_t last_seq = 0;
+  std::vector<SavedSource> sources;
+};
+
+}  // namespace epochgraph

@@ -1,0 +1,203 @@
+#include "api/http/restore_routes.h"
+
+#include "api/http/binary_body.h"
+#include "api/http/restore_messages.h"
+#include "api/http/routes.h"
+#include "base/text.h"
+#include "gateway/leader_submitter.h"
+#include "model/record_validation.h"
+#include "model/schema_json.h"
+
+namespace epochgraph {
+namespace {
+
+constexpr ErrorCode kInvalid = ErrorCode::kInvalidRequest;
+
+// A request at a time when `timeline` has every epoch that was committed before its arrival.
+struct RestoreCall {
+  Gateway& gateway;
+  const EpochTimeline& timeline;
+  std::string body;
+  Duration timeout;
+  HttpResponder responder;
+
+  void submit_command(Command command) {
+    gateway.submit_command(std::move(command), timeout, make_epoch_callback(std::move(responder)));
+  }
+};
+
+// Either fails, or takes over the call's responder.
+using RestoreHandler = Status (*)(RestoreCall& call);
+
+RouteHandler bind_synchronized(RestoreHandler handler, Gateway& gateway) {
+  return [handler, &gateway](RouteCall& route_call, HttpResponder responder) {
+    const Result<Duration> timeout =
+        parse_timeout_parameter(route_call.request, kDefaultWriteTimeout);
+    if (!timeout) return responder.send_error(timeout.get_error());
+    const MonotonicTime deadline = gateway.get_loop().get_time() + *timeout;
+    gateway.fetch_catalog(
+        *timeout, [handler, &gateway, deadline, body = std::move(route_call.request.body),
+                   responder = std::move(responder)](const Result<CatalogPtr>& catalog) mutable {
+          if (!catalog) return responder.send_error(catalog.get_error());
+          RestoreCall call{gateway, gateway.get_view().get_timeline(), std::move(body),
+                           std::max(deadline - gateway.get_loop().get_time(), Duration()),
+                           std::move(responder)};
+          if (const Status status = handler(call); !status) {
+            call.responder.send_error(status.get_error());
+          }
+        });
+  };
+}
+
+Status check_cluster_is_empty(const EpochTimeline& timeline, const RestoreRequest& request) {
+  const auto refuse = [](std::string_view cause) {
+    return make_error(kInvalid, "the cluster is not empty: {}; restore into a new one", cause);
+  };
+  for (const auto& [stream, history] : timeline.get_streams()) {
+    if (stream == request.record.stream) continue;
+    if (stream.starts_with(kRestoreStreamPrefix)) return refuse("it has data of another restore");
+    return refuse(fmt::format("its stream {} is at position {}", quote_text(stream),
+                              timeline.get_position(stream, timeline.get_newest_epoch())));
+  }
+  if (!timeline.get_metadata().find_entries(kSourceLeasePrefix).empty()) {
+    return refuse("it has a Kafka source");
+  }
+  // Records and the hashes of events depend on the order of the schema's declarations.
+  const Schema& schema = timeline.get_newest_catalog()->schema;
+  if (schema != Schema() && format_schema_json(schema) != request.schema_json) {
+    return refuse("it has another schema");
+  }
+  return {};
+}
+
+Status check_restore_is_recorded(const EpochTimeline& timeline, std::string_view stream) {
+  const std::optional<RestoreRecord> record = find_restore_record(timeline);
+  if (record && record->stream == stream) return {};
+  return make_error(kInvalid, "no restore with the stream {} has begun", quote_text(stream));
+}
+
+Status send_status(RestoreCall& call) {
+  RestoreStatus status{call.timeline.get_newest_epoch(), find_restore_record(call.timeline)};
+  status.is_complete = status.record && find_first_readable_epoch(call.timeline);
+  call.responder.send_response(make_binary_response(encode_to_string(status)));
+  return {};
+}
+
+Status begin_restore(RestoreCall& call) {
+  const Result<RestoreRequest> request = decode_binary_body<RestoreRequest>(call.body);
+  RETURN_IF_ERROR(request);
+  const RestoreRecord& record = request->record;
+  if (!record.stream.starts_with(kRestoreStreamPrefix) ||
+      record.stream == kRestoreCompletionStream || record.gaps.empty()) {
+    return make_error(kInvalid, "a restore needs an epoch gap and a stream with the prefix {}",
+                      kRestoreStreamPrefix);
+  }
+  RETURN_IF_ERROR(check_cluster_is_empty(call.timeline, *request));
+  call.submit_command(
+      UpdateMetadata{{make_restore_update(record)}, make_restore_condition(call.timeline)});
+  return {};
+}
+
+Status cancel_restore(RestoreCall& call) {
+  if (!call.timeline.get_streams().empty()) {
+    return make_error(kInvalid, "a restore cannot be cancelled once the cluster has data");
+  }
+  call.submit_command(UpdateMetadata{{make_restore_update(std::nullopt)}});
+  return {};
+}
+
+Status load_records(RestoreCall& call) {
+  const Result<RestoreBatch> batch = decode_binary_body<RestoreBatch>(call.body);
+  RETURN_IF_ERROR(batch);
+  RETURN_IF_ERROR(check_restore_is_recorded(call.timeline, batch->stream));
+  if (find_first_readable_epoch(call.timeline)) {
+    return make_error(kInvalid, "the restore is already complete");
+  }
+  std::uint64_t seq = batch->first_seq;
+  Record record;
+  for (ByteReader reader(batch->records); !reader.is_at_end(); ++seq) {
+    if (!decode_record(reader.read_string(), record) ||
+        !is_valid_upsert(record, call.timeline.get_newest_catalog()->schema)) {
+      return make_error(kInvalid, "record {} is no upsert that conforms to the schema", seq);
+    }
+  }
+  if (batch->first_seq == 0 || seq <= batch->first_seq) {
+    return make_error(kInvalid, "a batch needs a record and a first seq of at least 1");
+  }
+  call.gateway.get_submitter().submit_batch(
+      {.stream = batch->stream,
+       .previous_position = batch->first_seq - 1,
+       .last_position = seq - 1,
+       .condition = make_restore_condition(call.timeline)},
+      std::string(batch->records),
+      compute_reply_deadline(call.gateway.get_loop().get_time(), call.timeout),
+      [reply = make_epoch_callback(std::move(call.responder))](
+          const Result<Acceptance>& acceptance) mutable {
+        acceptance ? reply(acceptance->epoch) : reply(acceptance.get_error());
+      });
+  return {};
+}
+
+Status advance_positions(RestoreCall& call) {
+  Result<AdvancePositions> command = decode_binary_body<AdvancePositions>(call.body);
+  RETURN_IF_ERROR(command);
+  if (find_first_readable_epoch(call.timeline)) {
+    return make_error(kInvalid, "positions can be advanced only during a restore");
+  }
+  call.submit_command(*std::move(command));
+  return {};
+}
+
+// No source has caught up, so age_ms is unknown until each is resumed or deleted.
+Result<std::vector<MetadataUpdate>> make_source_updates(const std::vector<SavedSource>& sources) {
+  std::vector<MetadataUpdate> updates;
+  for (const SavedSource& source : sources) {
+    updates.push_back({make_watermark_key(source.name), encode_source_record(SourceWatermark())});
+  }
+  return updates;
+}
+
+Status complete_restore(RestoreCall& call) {
+  const Result<RestoreCompletion> completion = decode_binary_body<RestoreCompletion>(call.body);
+  RETURN_IF_ERROR(completion);
+  RETURN_IF_ERROR(check_restore_is_recorded(call.timeline, completion->stream));
+  const std::uint64_t position =
+      call.timeline.get_position(completion->stream, call.timeline.get_newest_epoch());
+  if (position != completion->last_seq) {
+    return make_error(kInvalid, "the restore has loaded {} of {} records", position,
+                      completion->last_seq);
+  }
+  AdvancePositions command{.streams = {{std::string(kRestoreCompletionStream), 1}}};
+  // A repeated request must not halt a source that has been resumed since.
+  if (find_first_readable_epoch(call.timeline)) {
+    call.submit_command(std::move(command));
+    return {};
+  }
+  Result<std::vector<MetadataUpdate>> updates = make_source_updates(completion->sources);
+  RETURN_IF_ERROR(updates);
+  const Duration step_timeout = call.timeout / 2;
+  call.gateway.submit_command(
+      UpdateMetadata{*std::move(updates)}, step_timeout,
+      [&gateway = call.gateway, step_timeout, command = std::move(command),
+       reply = make_epoch_callback(std::move(call.responder))](const Result<Epoch>& epoch) mutable {
+        if (!epoch) return reply(epoch);
+        gateway.submit_command(std::move(command), step_timeout, std::move(reply));
+      });
+  return {};
+}
+
+}  // namespace
+
+void add_restore_routes(Router& router, Gateway& gateway) {
+  const auto add_route = [&](const char* method, const char* path, RestoreHandler handler) {
+    router.add_route({method, path, AccessRole::kAdmin, bind_synchronized(handler, gateway)});
+  };
+  add_route("GET", "/v1/restore", send_status);
+  add_route("PUT", "/v1/restore", begin_restore);
+  add_route("DELETE", "/v1/restore", cancel_restore);
+  add_route("POST", "/v1/restore/records", load_records);
+  add_route("POST", "/v1/restore/positions", advance_positions);
+  add_route("POST", "/v1/restore/completion", complete_restore);
+}
+
+}  // namespace epochgraph
