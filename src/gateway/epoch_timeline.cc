@@ -1,10 +1,18 @@
 #include "gateway/epoch_timeline.h"
 
+#include <absl/container/flat_hash_set.h>
+
 #include <algorithm>
+#include <ranges>
 
 #include "base/defect.h"
 
 namespace epochgraph {
+namespace {
+
+constexpr std::size_t kScannedChangesPerStream = 8;
+
+}  // namespace
 
 std::uint64_t get_position_at(const EpochTimeline::StreamHistory& history, Epoch epoch) {
   if (history.back().epoch <= epoch) return history.back().position;
@@ -17,7 +25,7 @@ bool EpochTimeline::apply_update(FeedUpdate update, MonotonicTime now) {
     entries_.clear();
     streams_.clear();
     metadata_ = {};
-    superseding_changes_.clear();
+    changes_.clear();
     closed_index_ = 0;
     append_epoch(*update.base, now);
   }
@@ -41,9 +49,10 @@ void EpochTimeline::append_epoch(EpochSummary& summary, MonotonicTime now) {
   entries_.push_back(
       {summary.epoch, summary.timestamp, newest_catalog_, now, std::move(oldest_watermark)});
   for (StreamPosition& position : summary.positions) {
-    StreamHistory& history = streams_[std::move(position.stream)];
-    if (!history.empty()) superseding_changes_.emplace_back(summary.epoch, &history);
-    history.push_back({summary.epoch, position.position, now});
+    // A base is sorted, so the hint saves its searches.
+    const auto stream = streams_.try_emplace(streams_.end(), std::move(position.stream));
+    changes_.emplace_back(summary.epoch, stream);
+    stream->second.push_back({summary.epoch, position.position, now});
   }
 }
 
@@ -57,9 +66,9 @@ void EpochTimeline::advance_horizon(Epoch horizon) {
   for (; closed_index_ > 0 && entries_.front().epoch < horizon; --closed_index_) {
     entries_.pop_front();
   }
-  while (!superseding_changes_.empty() && superseding_changes_.front().first <= get_horizon()) {
-    superseding_changes_.front().second->pop_front();
-    superseding_changes_.pop_front();
+  for (; !changes_.empty() && changes_.front().first <= get_horizon(); changes_.pop_front()) {
+    const auto& [epoch, stream] = changes_.front();
+    if (stream->second.front().epoch < epoch) stream->second.pop_front();
   }
 }
 
@@ -95,6 +104,23 @@ std::vector<StreamSeq> EpochTimeline::list_positions(Epoch epoch) const {
       positions.push_back({stream, position});
   }
   return positions;
+}
+
+std::vector<const EpochTimeline::StreamMap::value_type*> EpochTimeline::list_recent_streams(
+    std::size_t max_count) const {
+  absl::flat_hash_set<const StreamMap::value_type*> selected;
+  if (streams_.size() <= max_count) {
+    for (const auto& stream : streams_) selected.insert(&stream);
+  } else {
+    for (const auto& [epoch, stream] :
+         changes_ | std::views::reverse | std::views::take(max_count * kScannedChangesPerStream)) {
+      selected.insert(&*stream);
+      if (selected.size() == max_count) break;
+    }
+  }
+  std::vector streams(selected.begin(), selected.end());
+  std::ranges::sort(streams, {}, &StreamMap::value_type::first);
+  return streams;
 }
 
 std::optional<Epoch> EpochTimeline::find_epoch_with_position(std::string_view stream,

@@ -77,6 +77,9 @@ class EpochTimeline {
   std::optional<Epoch> find_epoch_with_position(std::string_view stream,
                                                 std::uint64_t position) const;
   const StreamMap& get_streams() const { return streams_; }
+  // All streams if there are at most `max_count`; otherwise up to that many of those that advanced
+  // last. Sorted by name. The work does not depend on the number of streams.
+  std::vector<const StreamMap::value_type*> list_recent_streams(std::size_t max_count) const;
   // At the newest epoch.
   const MetadataTable& get_metadata() const { return metadata_; }
 
@@ -90,8 +93,8 @@ class EpochTimeline {
   CatalogPtr newest_catalog_;
   StreamMap streams_;
   MetadataTable metadata_;
-  // For each change that supersedes another, its epoch and its stream, in epoch order.
-  std::deque<std::pair<Epoch, StreamHistory*>> superseding_changes_;
+  // The epoch and the stream of each change after the horizon, in epoch order.
+  std::deque<std::pair<Epoch, StreamMap::iterator>> changes_;
   ClusterHealth health_;
 };
 
