@@ -219,8 +219,10 @@ class PartitionBenchmark {
     CheckpointLoader loader;
     for (; !chunks.empty(); chunks.pop_front())
       load_timer.time_step([&] { get_or_throw(loader.load_chunk(chunks.front())); });
-    partition_ = get_or_throw(loader.finish_loading());
+    StepTimer verify_timer;
+    verify_timer.time_step([&] { partition_ = get_or_throw(loader.finish_loading()); });
     load_timer.print_summary("load", half_edge_count, "half-edge");
+    verify_timer.print_summary("verify", half_edge_count, "half-edge");
     fmt::print("  size        {:>8.1f} MB\n", static_cast<double>(byte_count) / 1e6);
     print_memory("after the restart");
   }

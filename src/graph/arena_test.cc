@@ -1,7 +1,9 @@
 #include "graph/arena.h"
 
 #include <gtest/gtest.h>
+#include <sys/mman.h>
 
+#include <algorithm>
 #include <cstring>
 #include <random>
 #include <set>
@@ -76,6 +78,11 @@ TEST(ArenaTest, CompactionReleasesSparseSlabs) {
   WorkBudget budget = 1'000'000'000;
   EXPECT_TRUE(arena.release_empty_slabs(0, budget));
   EXPECT_LT(arena.get_reserved_bytes(), arena.get_used_bytes() * 5 / 4);
+  if (kHasSlabs) {
+    EXPECT_TRUE(std::ranges::any_of(old_regions, [](std::uintptr_t region) {
+      return msync(reinterpret_cast<void*>(region << 21), 1, MS_ASYNC) != 0;  // It is unmapped.
+    }));
+  }
   for (const Allocation& allocation : allocations) ASSERT_TRUE(allocation.is_intact());
 }
 

@@ -120,6 +120,7 @@ void EdgeScanner::scan_tree(EdgeTree tree, EdgeKey& position, WorkBudget& budget
   while (position < end_) {
     const BlockSearchResult found = find_block(tree, position, end_, filters_);
     if (found.block == nullptr) break;
+    position = std::max(position, *found.begin_key);
     if (found.parent != unsketched_branch && !filters_.empty()) {
       if (SketchedBlocks blocks; match_sketches(found, blocks, budget)) {
         if (!scan_sketched_blocks(found, blocks, position, budget, visitor)) return;
@@ -187,6 +188,7 @@ bool EdgeScanner::scan_sketched_blocks(const BlockSearchResult& first, const Ske
     const std::size_t begin =
         match.child_index == first.child_index ? find_begin_index(block, position) : 0;
     const std::size_t end = end_key <= end_ ? kMaxBlockRowCount : find_end_index(block);
+    if (match.child_index != first.child_index) position = get_begin_key(match.child_index);
     RowSelection selection(0, 0);
     visit_set_bits(match.rows, [&](std::size_t index) {
       selection.indexes[selection.count] = static_cast<std::uint8_t>(index);

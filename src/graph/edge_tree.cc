@@ -38,6 +38,8 @@ BlockSearchResult find_block(EdgeTree tree, const EdgeKey& begin, const EdgeKey&
     if (branch.can_match(index, filters)) {
       BlockSearchResult result = find_block(branch.children[index].tree, begin, end, filters);
       result.end_key = std::min(result.end_key, end_key);
+      if (index > 0 && result.begin_key == &kMinEdgeKey)
+        result.begin_key = &branch.children[index].first_key;
       if (result.parent == nullptr) {
         result.parent = &branch;
         result.child_index = index;
@@ -254,7 +256,8 @@ void EdgeTreeEditor::compute_ranges(EdgeBranch& branch, std::size_t index) {
   branch.include_nulls(block.get_column_count(),
                        [&](std::size_t column) { return block.may_have_nulls(column); });
   for (std::size_t column = kLeadingColumnCount; column < block.get_column_count(); ++column) {
-    branch.get_ranges(index)[column - kLeadingColumnCount] = block.compute_range(column);
+    branch.get_ranges(index)[column - kLeadingColumnCount].include_range(
+        block.compute_range(column));
   }
   if (block.undo.has_old_rows == 0 || block.undo.is_indexed != 0) return;
   EdgeRow row;

@@ -58,6 +58,7 @@ struct BlockSearchResult {
   const EdgeBranch* parent = nullptr;
   std::size_t child_index = 0;
   EdgeKey parent_end_key = kMaxEdgeKey;
+  const EdgeKey* begin_key = &kMinEdgeKey;  // Where the block's keys begin.
 };
 
 // Finds the first block for keys in [begin, end) that might have rows that pass `filters`.

@@ -37,7 +37,8 @@ std::vector<DivergedReplica> DigestComparer::record_digest(ServerId server,
   } else if (majority_digest) {
     for (const auto& [reporter, value] : digests) {
       if (value != majority_digest) {
-        diverged.push_back({reporter, {digest.partition, digest.epoch, value}});
+        diverged.push_back(
+            {reporter, {digest.partition, digest.epoch, value, digest.kind, digest.version}});
       }
     }
   }
