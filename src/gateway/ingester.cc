@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "gateway/deadline.h"
+#include "gateway/restore_state.h"
 #include "model/event_parser.h"
 #include "model/record_summary.h"
 
@@ -63,6 +64,10 @@ void Ingester::ingest_events(IngestRequest request, StreamCallback callback) {
   if (const Status status = validate_stream_name(request.stream); !status) {
     return callback(status.get_error());
   }
+  if (const Status status = check_restore_allows_ingestion(view_.get_timeline(), request.stream);
+      !status) {
+    return callback(status.get_error());
+  }
   if (const auto stream = parse_source_stream(request.stream);
       stream && view_.get_timeline().get_metadata().find_value(make_lease_key(stream->source))) {
     return callback(make_error(ErrorCode::kInvalidRequest, "stream {} belongs to source {}",
@@ -111,9 +116,7 @@ void Ingester::refuse_job(const JobPtr& job) {
 void Ingester::parse_body(const JobPtr& job) {
   job->catalog = view_.get_timeline().get_newest_catalog();
   auto parse_events = [job] {
-    const bool is_restore = job->request.stream.starts_with(kRestoreStreamPrefix);
-    job->batch = parse_event_lines(job->request.body, job->catalog->schema,
-                                   is_restore ? ValueSizeCheck::kSkip : ValueSizeCheck::kEnforce);
+    job->batch = parse_event_lines(job->request.body, job->catalog->schema);
   };
   if (job->request.body.size() <= kMaxInlineParseBytes) {
     parse_events();

@@ -149,8 +149,9 @@ std::optional<Error> BatchQueue::find_refusal(const AdmittedBatch& batch,
     error.fields.push_back({"seq", static_cast<std::int64_t>(*seq)});
     return error;
   }
-  if (position == 0 && std::cmp_greater_equal(state_.streams.get_size() + new_stream_count_,
-                                              settings_.max_stream_count)) {
+  if (position == 0 && !batch.stream.starts_with(kRestoreStreamPrefix) &&
+      std::cmp_greater_equal(state_.streams.get_size() + new_stream_count_,
+                             settings_.max_stream_count)) {
     return make_error(ErrorCode::kLimitExceeded, "stream '{}' would exceed max_stream_count ({})",
                       batch.stream, settings_.max_stream_count);
   }

@@ -13,6 +13,7 @@ namespace {
 // An epoch is sealed early at this size, so that replicas report progress in small steps.
 constexpr std::uint64_t kFullEpochBytes = std::uint64_t{4} << 20;
 constexpr std::size_t kFullEpochBatchCount = 8192;
+constexpr std::size_t kLargeBatchBytes = std::size_t{8} << 20;
 // A node's record may go to every partition, so a server receives it once for each of its replicas.
 constexpr std::uint64_t kBroadcastWeight = 16;
 constexpr std::uint64_t kBatchHeaderBytes = 16;
@@ -43,6 +44,7 @@ Leader::Leader(const LeaderDependencies& dependencies)
 }
 
 void Leader::handle_batch(ServerId gateway, SubmitBatch batch) {
+  has_received_large_batch_ = has_received_large_batch_ || batch.records.size() >= kLargeBatchBytes;
   batches_.add_batch(gateway, std::move(batch), context.loop.get_time());
 }
 
@@ -108,7 +110,9 @@ std::optional<MonotonicTime> Leader::run_pending_work() {
   const MonotonicTime now = context.loop.get_time();
   answer_probes();
   pacer_.record_close(progress.get_closed_epoch(), now);
+  if (std::exchange(has_received_large_batch_, false)) return now;
   std::optional<MonotonicTime> next_seal_time;
+  const std::uint64_t start_offset = get_end_offset();
   while (is_last_entry_loaded_ || load_last_entry()) {
     if (is_ready()) {
       update_limits(now);
@@ -121,6 +125,10 @@ std::optional<MonotonicTime> Leader::run_pending_work() {
       break;
     }
     if (!seal_epoch(now)) break;
+    if (get_end_offset() >= start_offset + kLargeBatchBytes) {
+      next_seal_time = now;
+      break;
+    }
   }
   // Until then the positions are unknown, so a timeout could not be explained.
   if (is_ready() && get_held_bytes() > 0) {

@@ -140,6 +140,8 @@ class Leader : private LeaderDependencies {
   TimestampMs last_timestamp_ = 0;
   CatalogPtr catalog_;  // Valid once is_ready().
 
+  // Holding a batch copies it and so does sealing. A large one gets an iteration for each.
+  bool has_received_large_batch_ = false;
   OpenEpoch open_;
   std::deque<SealedEpoch> sealed_;
   std::deque<WaitingCommand> commands_;

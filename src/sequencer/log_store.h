@@ -41,6 +41,8 @@ class LogStore {
   Result<raft::Snapshot> read_snapshot(raft::LogIndex index);
   // Stores `snapshot`, then releases the entries that it covers.
   Status trim_log(const raft::Snapshot& snapshot);
+  // See WriteAheadLog::retire_segments.
+  Status retire_segments() { return wal_->retire_segments(); }
 
  private:
   struct StateFile {

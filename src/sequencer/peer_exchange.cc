@@ -16,7 +16,7 @@ constexpr std::size_t kMaxQueuedBytes = std::size_t{64} << 20;
 
 }  // namespace
 
-void PeerExchange::handle_report(ServerReport report) {
+void PeerExchange::handle_report(StorageReport report) {
   if (progress_.record_report(report, context_.loop.get_time())) {
     unsent_reports_.push_back(std::move(report));
   }
@@ -30,7 +30,7 @@ void PeerExchange::handle_update(ServerId sender, PeerUpdate update) {
   }
   peers_[sender] = {update.clock, now, {sender, state, update.committed_epoch}};
   progress_.record_closed_epoch(update.closed_epoch);
-  for (ServerReport& report : update.reports) progress_.record_report(std::move(report), now);
+  for (StorageReport& report : update.reports) progress_.record_report(std::move(report), now);
 }
 
 MonotonicTime PeerExchange::send_updates(const std::vector<ServerId>& members, bool is_recovering) {

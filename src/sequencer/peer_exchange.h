@@ -27,7 +27,7 @@ struct PeerUpdate {
   bool is_recovering = false;
   Epoch committed_epoch;
   Epoch closed_epoch;
-  std::vector<ServerReport> reports;
+  std::vector<StorageReport> reports;
 };
 
 struct ForwardedStatistics {
@@ -43,7 +43,7 @@ class PeerExchange {
       : context_(context), history_(history), progress_(progress), clock_(clock) {}
 
   // A report from a storage server itself.
-  void handle_report(ServerReport report);
+  void handle_report(StorageReport report);
   void handle_update(ServerId sender, PeerUpdate update);
   // Sends an update, if one is due, to `members` and to every other member that sends updates, so
   // that a leader gets the clocks of followers that do not know it yet. Returns the next due time.
@@ -71,7 +71,7 @@ class PeerExchange {
   ProgressTable& progress_;
   const MemberClock& clock_;
   std::map<ServerId, Peer> peers_;
-  std::vector<ServerReport> unsent_reports_;
+  std::vector<StorageReport> unsent_reports_;
   std::optional<MonotonicTime> send_time_;
 };
 

@@ -7,6 +7,23 @@ namespace {
 
 constexpr std::int64_t kMaxReadBytes = std::int64_t{4} << 20;
 constexpr Duration kDiskFullRetryDelay = 250ms;
+constexpr std::size_t kLargeRequestBytes = std::size_t{8} << 20;
+// Room for a request's other fields, so that appending them does not reallocate the buffer.
+constexpr std::size_t kRequestSlackBytes = std::size_t{1} << 20;
+
+std::size_t count_payload_bytes(const raft::AppendRequest& request) {
+  std::size_t byte_count = 0;
+  for (const raft::Entry& entry : request.entries) byte_count += entry.payload.get_size();
+  return byte_count;
+}
+
+struct LargeAppendRequest : raft::AppendRequest {
+  void encode(ByteWriter& writer) const {
+    std::string& output = writer.get_output();
+    output.reserve(output.size() + count_payload_bytes(*this) + kRequestSlackBytes);
+    encode_value<raft::AppendRequest>(writer, *this);
+  }
+};
 
 raft::Options make_options(const SequencerSettings& settings) {
   const Duration election_timeout = std::chrono::milliseconds(settings.election_timeout_ms);
@@ -84,11 +101,34 @@ void RaftDriver::flush_output() {
         [this, write = std::move(*write)] { return store_->write_changes(write); },
         [this](const Status& /*status*/) { member_.complete_write(); });
   }
-  for (const raft::OutgoingMessage& outgoing : member_.take_messages()) {
+  for (raft::OutgoingMessage& outgoing : member_.take_messages()) {
+    if (auto* request = std::get_if<raft::AppendRequest>(&outgoing.message)) {
+      delayed_requests_.emplace_back(outgoing.receiver, std::move(*request));
+      send_append_requests(false);
+      continue;
+    }
     std::visit(
         [&](const auto& message) { context_.messenger.send_message(outgoing.receiver, message); },
         outgoing.message);
   }
+}
+
+void RaftDriver::send_append_requests(bool may_send_large_request) {
+  for (; !delayed_requests_.empty(); delayed_requests_.pop_front()) {
+    const auto& [follower, request] = delayed_requests_.front();
+    if (count_payload_bytes(request) < kLargeRequestBytes) {
+      context_.messenger.send_message(follower, request);
+    } else if (std::exchange(may_send_large_request, false)) {
+      context_.messenger.send_message(follower, LargeAppendRequest{request});
+    } else {
+      break;
+    }
+  }
+  if (delayed_requests_.empty() || std::exchange(is_send_scheduled_, true)) return;
+  context_.loop.start_timer(Duration(), [this] {
+    is_send_scheduled_ = false;
+    send_append_requests(true);
+  });
 }
 
 void RaftDriver::maintain_cache() {
@@ -127,8 +167,10 @@ void RaftDriver::trim_log(raft::LogIndex index, absl::AnyInvocable<std::string()
   run_disk_task(
       WorkerQueue::kBulk, is_trimming_,
       [this, prefix = member_.get_log().get_prefix(index),
+       should_retire_segments = std::exchange(should_retire_segments_, false),
        encode_state = std::move(encode_state)]() mutable -> Result<std::size_t> {
         const raft::Snapshot snapshot{prefix, raft::SharedBytes(encode_state())};
+        if (should_retire_segments) RETURN_IF_ERROR(store_->retire_segments());
         RETURN_IF_ERROR(store_->trim_log(snapshot));
         return snapshot.state.get_size();
       },

@@ -4,6 +4,7 @@
 
 #include <absl/functional/any_invocable.h>
 
+#include <deque>
 #include <memory>
 
 #include "raft/member.h"
@@ -33,6 +34,8 @@ class RaftDriver {
   // leader's snapshot has replaced the log meanwhile.
   void trim_log(raft::LogIndex index, absl::AnyInvocable<std::string()> encode_state,
                 absl::AnyInvocable<void(std::size_t)> on_trimmed);
+  // Makes the next trim_log call WriteAheadLog::retire_segments first.
+  void retire_segments() { should_retire_segments_ = true; }
 
  private:
   template <typename... Messages>
@@ -40,6 +43,9 @@ class RaftDriver {
   // Runs `work` on a worker and passes its Result, if it is ok, to `on_success`.
   template <typename Work, typename OnSuccess>
   void run_disk_task(WorkerQueue queue, bool& is_running, Work work, OnSuccess on_success);
+  // Encoding a large request copies it, so each gets an iteration of its own, and heartbeats go out
+  // in between. Other AppendRequests keep their order with it.
+  void send_append_requests(bool may_send_large_request);
   void read_snapshot();
 
   const ServerContext& context_;
@@ -50,6 +56,10 @@ class RaftDriver {
   bool is_writing_ = false;
   bool is_reading_ = false;
   bool is_trimming_ = false;
+  bool should_retire_segments_ = false;
+  // Starts with a large request. The replicator's window for each follower bounds it.
+  std::deque<std::pair<ServerId, raft::AppendRequest>> delayed_requests_;
+  bool is_send_scheduled_ = false;
 };
 
 }  // namespace epochgraph

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "rpc/resource_sampler.h"
 #include "sequencer/sequencer_member.h"
 
 namespace epochgraph {
@@ -51,6 +52,7 @@ Sequencer::~Sequencer() = default;
 
 Status Sequencer::start() {
   RETURN_IF_ERROR(validate_settings(settings_));
+  maintain_ballast(context_.file_system, context_.data_directory + "/sequencer");
   auto store =
       std::make_unique<LogStore>(context_.file_system, context_.data_directory,
                                  WalOptions{static_cast<std::uint64_t>(settings_.segment_bytes),

@@ -66,8 +66,7 @@ void SequencerMember::register_storage_handlers() {
   register_handler<ProgressReport>([this](ServerId server, ProgressReport& report) {
     slice_feed_.record_consumption(server, report.subscriptions);
     if (slice_feed_.is_ahead(server)) return;
-    peers_.handle_report(
-        {server, report.incarnation, report.report_number, std::move(report.replicas)});
+    peers_.handle_report(make_storage_report(server, report));
   });
   register_handler<ReplicaStatistics>([this](ServerId server, ReplicaStatistics& statistics) {
     forward_statistics(server, std::move(statistics));

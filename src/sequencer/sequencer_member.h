@@ -7,6 +7,7 @@
 
 #include "base/metrics.h"
 #include "sequencer/gateway_feed.h"
+#include "sequencer/headroom_exchange.h"
 #include "sequencer/leader.h"
 #include "sequencer/log_trimmer.h"
 #include "sequencer/raft_driver.h"
@@ -58,6 +59,7 @@ class SequencerMember {
   raft::Member& raft_;
   EpochHistory history_;
   ProgressTable progress_;
+  HeadroomExchange headroom_{context_, history_, progress_};
   MemberClock clock_;
   PeerExchange peers_;
   SliceCache slice_cache_;

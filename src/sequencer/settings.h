@@ -4,6 +4,7 @@
 #include <cstdint>
 
 #include "base/settings.h"
+#include "wal/erasure_settings.h"
 
 namespace epochgraph {
 
@@ -32,6 +33,7 @@ struct SequencerSettings {
   std::int64_t max_replicated_index_bytes = std::int64_t{64} << 20;
   std::int64_t rebuild_delay_ms = 120'000;
   std::int64_t max_concurrent_moves = 8;
+  ErasureSettings erasure;
 
   void visit_settings(SettingVisitor& visitor) {
     visitor.visit("election_timeout_ms", election_timeout_ms,
@@ -87,6 +89,7 @@ struct SequencerSettings {
                   "Silence after which a storage node's replicas are rebuilt on spares; 0: never.");
     visitor.visit("max_concurrent_moves", max_concurrent_moves,
                   "Replicas that are copied to other storage nodes at the same time.");
+    erasure.visit_settings(visitor);
   }
 };
 
