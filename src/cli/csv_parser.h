@@ -13,15 +13,21 @@
 
 namespace epochgraph {
 
+struct CsvDialect {
+  char delimiter = ',';
+  // In a quoted cell, a backslash escapes a quote or a backslash, as Spark writes them.
+  bool has_backslash_escapes = false;
+};
+
 struct CsvCell {
-  std::string_view text;  // Without the enclosing quotes, and with doubled quotes undone.
+  std::string_view text;  // Without the enclosing quotes, and with escapes undone.
   bool is_quoted = false;
 };
 
 class CsvParser {
  public:
   // `text` starts at a record and outlives the parser.
-  CsvParser(std::string_view text, char delimiter) : text_(text), delimiter_(delimiter) {}
+  CsvParser(std::string_view text, CsvDialect dialect) : text_(text), dialect_(dialect) {}
 
   bool is_at_end() const { return offset_ == text_.size(); }
   // The offset of the next record.
@@ -34,14 +40,16 @@ class CsvParser {
   Result<CsvCell> parse_quoted_cell(std::size_t quote_offset);
 
   std::string_view text_;
-  char delimiter_;
+  CsvDialect dialect_;
   std::size_t offset_ = 0;
   std::deque<std::string> unescaped_texts_;
 };
 
 // The size of the longest prefix of `text` that certainly consists of whole records, whatever
 // follows.
-std::size_t find_last_record_end(std::string_view text, char delimiter);
+std::size_t find_last_record_end(std::string_view text, CsvDialect dialect);
+// Whether the whole records of `text` are malformed without backslash escapes, and valid with them.
+bool needs_backslash_escapes(std::string_view text, char delimiter);
 std::uint64_t count_line_breaks(std::string_view text);
 // Removes spaces, tabs and no-break spaces from both ends.
 std::string_view trim_spaces(std::string_view text);

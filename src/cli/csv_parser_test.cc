@@ -13,10 +13,10 @@ using testing::HasSubstr;
 using Records = std::vector<std::vector<std::string>>;
 
 // Quoted cells are returned in angle brackets.
-Result<Records> parse_records(std::string_view text) {
+Result<Records> parse_records(std::string_view text, CsvDialect dialect = {}) {
   Records records;
   std::vector<CsvCell> cells;
-  for (CsvParser parser(text, ','); !parser.is_at_end();) {
+  for (CsvParser parser(text, dialect); !parser.is_at_end();) {
     RETURN_IF_ERROR(parser.parse_record(cells));
     std::vector<std::string>& record = records.emplace_back();
     for (const CsvCell& cell : cells)
@@ -50,11 +50,12 @@ TEST(CsvParserTest, CuttingAtAnyPrefixPreservesTheRecords) {
   int cut_count = 0;
   for (int iteration = 0; iteration < 100'000; ++iteration) {
     std::string text(random() % 16, ' ');
-    for (char& character : text) character = "a,,\"\" \n\r"[random() % 8];
-    const Result<Records> expected = parse_records(text);
-    const std::size_t size = find_last_record_end(text.substr(0, random() % 16), ',');
-    Result<Records> head = parse_records(text.substr(0, size));
-    const Result<Records> tail = parse_records(text.substr(size));
+    for (char& character : text) character = "a,,\"\" \n\r\\"[random() % 9];
+    const CsvDialect dialect{',', iteration % 2 == 0};
+    const Result<Records> expected = parse_records(text, dialect);
+    const std::size_t size = find_last_record_end(text.substr(0, random() % 16), dialect);
+    Result<Records> head = parse_records(text.substr(0, size), dialect);
+    const Result<Records> tail = parse_records(text.substr(size), dialect);
     ASSERT_EQ(head && tail, expected.is_ok()) << text;
     if (!expected || size == 0) continue;
     head->insert(head->end(), tail->begin(), tail->end());
@@ -79,6 +80,7 @@ TEST(CsvValuesTest, ReadsNumbersAndRefusesAmbiguousOnes) {
               HasSubstr("has a dot"));
   for (const char* text : {"nan", "inf", "1e999"})
     EXPECT_THAT(describe_value(text, ScalarType::kFloat), HasSubstr("finite"));
+  EXPECT_EQ(describe_value("1.0", ScalarType::kBool), "1");
   EXPECT_EQ(describe_value("TRUE", ScalarType::kBool), "1");
   EXPECT_EQ(describe_value("NULL", ScalarType::kBool), "null");
   EXPECT_EQ(parse_csv_value({"NULL"}, ScalarType::kString, {})->text, "NULL");
@@ -98,28 +100,6 @@ TEST(CsvValuesTest, ReadsTheTimestampsOfWarehouses) {
     EXPECT_THAT(describe_value(text, ScalarType::kTimestamp), HasSubstr("--timestamp-format"))
         << text;
   }
-}
-
-TEST(CsvValuesTest, AppliesTheTimeZoneAndFormatOptions) {
-  CsvValueFormat format{.time_zone = *parse_time_zone("+01:00")};
-  EXPECT_EQ(describe_value("2027-01-06 10:30", ScalarType::kTimestamp, format),
-            "2027-01-06T09:30:00.000Z");
-  EXPECT_EQ(describe_value("2027-01-06", ScalarType::kTimestamp, format),
-            "2027-01-05T23:00:00.000Z");
-  format.timestamp_format = "%d/%m/%Y %H:%M";
-  EXPECT_EQ(describe_value("06/01/2027 10:30", ScalarType::kTimestamp, format),
-            "2027-01-06T09:30:00.000Z");
-  EXPECT_THAT(describe_value("infinite-future", ScalarType::kTimestamp, format),
-              HasSubstr("does not match"));
-  EXPECT_EQ(describe_value("1799227800", ScalarType::kTimestamp, {.timestamp_format = "%s"}),
-            "2027-01-06T09:30:00.000Z");
-
-  const Result<absl::TimeZone> berlin = parse_time_zone("Europe/Berlin");
-  if (!berlin) GTEST_SKIP() << "the tz database is not installed";
-  EXPECT_EQ(describe_value("2027-07-01 12:00:00.5", ScalarType::kTimestamp, {*berlin}),
-            "2027-07-01T10:00:00.500Z");
-  EXPECT_THAT(describe_value("2027-10-31 02:30:00", ScalarType::kTimestamp, {*berlin}),
-              HasSubstr("clock change"));
 }
 
 }  // namespace

@@ -38,6 +38,8 @@ Status EventSender::send_lines(std::string_view lines) {
             : client_.send_with_retries({"POST", target_ + "?wait=accepted", body},
                                         retry_duration_);
     if (reply) {
+      if (!reply->empty())
+        skipped_count_ += JsonDocument(*reply)["skipped_count"].get_uint64().value();
       offset += body.size();
       continue;
     }

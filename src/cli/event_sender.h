@@ -31,12 +31,15 @@ class EventSender {
   Status send_block(std::string_view lines, std::atomic<bool>& has_failed);
   // Replays `last_line`, the stream's last accepted event, which returns when it is acknowledged.
   Result<Acknowledgement> wait_for_acknowledgement(std::string_view last_line);
+  // The events of send_lines that the stream already had, also from a request that was repeated.
+  std::uint64_t get_skipped_count() const { return skipped_count_; }
 
  private:
   ApiClient client_;
   std::string target_;
   Duration retry_duration_;
   std::size_t max_request_bytes_;
+  std::uint64_t skipped_count_ = 0;
 };
 
 // For the concurrent senders of one stream, which share `has_failed`: repeats `send_block` while

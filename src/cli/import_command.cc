@@ -2,13 +2,12 @@
 #include <absl/strings/str_split.h>
 
 #include <atomic>
-#include <thread>
 
 #include "base/text.h"
 #include "cli/commands.h"
 #include "cli/event_sender.h"
 #include "cli/import_files.h"
-#include "cli/json_document.h"
+#include "cli/import_streams.h"
 #include "cli/progress_bar.h"
 #include "model/schema_json.h"
 
@@ -16,27 +15,22 @@ namespace epochgraph {
 namespace {
 
 constexpr ErrorCode kInvalid = ErrorCode::kInvalidRequest;
-constexpr std::string_view kStreamPrefix = "import-";
 
 struct ImportOptions {
   ClientOptions client;
   std::vector<std::string> node_arguments;
   std::vector<std::string> edge_arguments;
   std::vector<std::string> column_arguments;
+  std::vector<std::string> format_arguments;
   CsvOptions csv;
   std::string delimiter;
   std::string time_zone;
   std::string summary_rows;
-  std::int64_t first_row_number = 1;
+  std::optional<std::int64_t> first_row_number;
   std::size_t thread_count = get_default_sender_count();
   std::uint32_t retry_seconds = 60;
   bool is_forced = false;
   bool is_dry_run = false;
-};
-
-struct StreamState {
-  std::uint64_t accepted_seq = 0;
-  std::int64_t idle_ms = 0;
 };
 
 std::vector<ImportSource> parse_sources(const ImportOptions& options) {
@@ -68,7 +62,18 @@ CsvOptions resolve_csv_options(const ImportOptions& options) {
     const std::size_t name_size = argument.rfind('=');
     if (name_size == std::string::npos)
       throw_error(kInvalid, "--column takes FILE_COLUMN=NAME, not {}", quote_text(argument));
-    csv.column_names[argument.substr(0, name_size)] = argument.substr(name_size + 1);
+    csv.column_rules.push_back({argument.substr(0, name_size), argument.substr(name_size + 1)});
+  }
+  for (const std::string& argument : options.format_arguments) {
+    const std::size_t name_size = argument.substr(0, argument.find('%')).rfind('=');
+    if (name_size == std::string::npos) {
+      csv.value_format.timestamps.formats.push_back(
+          get_or_throw(TimestampFormat::parse_format(argument)));
+    } else {
+      csv.column_formats.push_back(
+          {argument.substr(0, name_size),
+           get_or_throw(TimestampFormat::parse_format(argument.substr(name_size + 1)))});
+    }
   }
   if (options.delimiter == "tab" || options.delimiter == "\\t") {
     csv.delimiter = '\t';
@@ -81,55 +86,8 @@ CsvOptions resolve_csv_options(const ImportOptions& options) {
   if (options.summary_rows == "skip") csv.summary_rows = SummaryRowPolicy::kSkip;
   if (options.summary_rows == "load") csv.summary_rows = SummaryRowPolicy::kLoad;
   if (!options.time_zone.empty())
-    csv.value_format.time_zone = get_or_throw(parse_time_zone(options.time_zone));
+    csv.value_format.timestamps.time_zone = get_or_throw(parse_time_zone(options.time_zone));
   return csv;
-}
-
-// A gateway that has no leader lists no streams, which must not pass for an unused graph.
-std::map<std::string, StreamState> fetch_streams(ApiClient& client, Duration retry_duration) {
-  const auto deadline = std::chrono::steady_clock::now() + retry_duration;
-  while (true) {
-    const JsonDocument status(
-        get_or_throw(client.send_with_retries({"GET", "/v1/status"}, retry_duration)));
-    if (status["leader"].is_string()) {
-      std::map<std::string, StreamState> streams;
-      for (const JsonElement stream : get_array(status["streams"])) {
-        const StreamState state{stream["accepted_seq"].get_uint64(), stream["idle_ms"].get_int64()};
-        if (state.accepted_seq > 0) streams[get_text(stream["name"])] = state;
-      }
-      return streams;
-    }
-    if (std::chrono::steady_clock::now() > deadline)
-      throw_error(ErrorCode::kUnavailable, "the cluster has no leader");
-    std::this_thread::sleep_for(200ms);
-  }
-}
-
-// Continues the last import of the same contents. If that one is complete and another stream has
-// written since, its rows may have been changed, so they are loaded again as a new stream.
-std::string choose_stream(const std::map<std::string, StreamState>& streams,
-                          const ImportFiles& files) {
-  const auto make_name = [prefix = std::string(kStreamPrefix) + files.compute_fingerprint()](
-                             int run) { return fmt::format("{}-{}", prefix, run); };
-  int run = 1;
-  while (streams.contains(make_name(run + 1))) ++run;
-  const auto previous = streams.find(make_name(run));
-  const bool is_superseded =
-      previous != streams.end() && previous->second.accepted_seq == files.get_row_count() &&
-      std::ranges::any_of(streams, [&](const auto& stream) {
-        return stream.first != previous->first && stream.second.idle_ms <= previous->second.idle_ms;
-      });
-  return make_name(is_superseded ? run + 1 : run);
-}
-
-void refuse_live_streams(const std::map<std::string, StreamState>& streams) {
-  for (const auto& [name, state] : streams) {
-    if (name.starts_with(kStreamPrefix)) continue;
-    throw_error(kInvalid,
-                "the graph is fed by the live stream {} (last event {} s ago), and the files could "
-                "overwrite its newer values; pass --force to import anyway",
-                quote_text(name), state.idle_ms / 1000);
-  }
 }
 
 Acknowledgement load_events(const ImportOptions& options, const ImportFiles& files,
@@ -159,22 +117,26 @@ void import_files(const ImportOptions& options) {
   const auto start_time = std::chrono::steady_clock::now();
   const Duration retry_duration = options.retry_seconds * 1s;
   const CsvOptions csv = resolve_csv_options(options);
-  std::vector<ImportSource> sources = parse_sources(options);
+  const std::vector<ImportSource> sources = parse_sources(options);
   ApiClient client(options.client);
   const Schema schema = get_or_throw(parse_schema_json(
       get_or_throw(client.send_with_retries({"GET", "/v1/schema"}, retry_duration))));
-  ImportFiles files(std::move(sources), schema, csv, options.first_row_number,
-                    options.thread_count);
+  ImportFiles files(sources, schema, csv, options.thread_count);
   files.validate_rows();
   if (options.is_dry_run || files.get_row_count() == 0) {
     fmt::print("Validated {} rows; nothing was loaded.\n", files.get_row_count());
     return;
   }
 
-  std::map<std::string, StreamState> streams = fetch_streams(client, retry_duration);
-  if (!options.is_forced) refuse_live_streams(streams);
-  const std::string stream = choose_stream(streams, files);
-  const std::uint64_t accepted_seq = streams[stream].accepted_seq;
+  ImportStreams streams(client, retry_duration);
+  if (!options.is_forced) streams.refuse_live_streams();
+  if (const NumberedRows rows = files.describe_numbered_rows(); rows.number_count > 0) {
+    const std::int64_t first_number = streams.reserve_row_numbers(rows, options.first_row_number);
+    files.set_first_row_number(first_number);
+    fmt::print(stderr, "Rows are numbered from {}.\n", first_number);
+  }
+  const std::string stream = streams.choose_stream(files);
+  const std::uint64_t accepted_seq = streams.get_accepted_seq(stream);
   if (accepted_seq > 0) {
     fmt::print(stderr, "Resuming: {} of {} rows are already loaded.\n", accepted_seq,
                files.get_row_count());
@@ -199,19 +161,27 @@ void add_format_options(CLI::App& command, ImportOptions& options) {
     return command.add_option(name, value, help)->type_name(type_name)->group("File format");
   };
   CsvValueFormat& format = options.csv.value_format;
-  add_option("--column", options.column_arguments, "FILE_COLUMN=NAME",
-             "Rename a column; an empty NAME skips it");
+  add_option("--column", options.column_arguments, "[SCOPE:]COLUMN=NAME",
+             "Rename a column or #N, in a label, type or file; an empty NAME skips it");
   command
       .add_flag("--number-rows", options.csv.numbers_rows,
                 "Use row numbers as the ids of edges that have none")
       ->group("File format");
   add_option("--first-row-number", options.first_row_number, "N",
-             "The first of those ids (default 1)")
+             "The first of those ids (default: after those of earlier imports)")
       ->check(CLI::Range(std::int64_t{0}, INT64_MAX / 2).description(""));
   add_option("--timezone", options.time_zone, "ZONE",
              "Zone of timestamps without an offset: UTC, +01:00, Europe/Berlin");
-  add_option("--timestamp-format", format.timestamp_format, "FORMAT",
-             "As for strptime: '%d/%m/%Y %H:%M'; %s for seconds");
+  add_option("--timestamp-format", options.format_arguments, "[COLUMN=]FORMAT",
+             "As for strptime: '%d/%m/%Y %H:%M'; or %s (seconds), %Q (ms), excel");
+  command
+      .add_flag("--literal-text", options.csv.is_text_literal,
+                "Ids such as NULL, NA and 4.1E+15 are real text")
+      ->group("File format");
+  command
+      .add_flag("--backslash-escapes", options.csv.has_backslash_escapes,
+                "A backslash escapes a quote (default: as in a file's first MiB)")
+      ->group("File format");
   command.add_flag("--decimal-comma", format.has_decimal_comma, "Floats are written as 12,5")
       ->group("File format");
   add_option("--null", format.null_texts, "TEXT", "An unquoted cell that means null, such as NA");
@@ -242,8 +212,9 @@ void add_import_command(CLI::App& app) {
   add_retry_option(command, options.retry_seconds);
   add_format_options(command, options);
   command.footer(
-      "Other columns are properties. Files may be in gzip. All files are validated before\n"
-      "anything is loaded. An interrupted import resumes when it is run again.\n\n"
+      "Other columns are properties. FILE may be in gzip, or a directory of part files.\n"
+      "All files are validated before anything is loaded.\n"
+      "An interrupted import resumes when it is run again.\n\n"
       "Example:\n"
       "  epochgraph import --nodes Account=accounts.csv --edges "
       "SENT:Account:Account=transfers.csv.gz");

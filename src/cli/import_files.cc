@@ -3,10 +3,12 @@
 #include <xxhash.h>
 
 #include <filesystem>
+#include <map>
 #include <mutex>
 #include <thread>
 
 #include "base/text.h"
+#include "cli/event_sender.h"
 #include "cli/input_file.h"
 #include "cli/progress_bar.h"
 
@@ -18,6 +20,44 @@ constexpr std::size_t kBlockBytes = 1 << 20;
 constexpr std::size_t kMaxRecordBytes = 16 << 20;
 
 std::uint64_t hash_bytes(std::string_view bytes) { return XXH3_64bits(bytes.data(), bytes.size()); }
+
+// In a directory of part files, names such as _SUCCESS and .part-0.crc hold no rows.
+std::vector<std::string> list_data_files(const std::string& path) {
+  if (!std::filesystem::is_directory(path)) return {path};
+  std::vector<std::string> paths;
+  for (const std::filesystem::directory_entry& entry : std::filesystem::directory_iterator(path)) {
+    if (entry.path().filename().string().find_first_of("._") != 0) paths.push_back(entry.path());
+  }
+  if (paths.empty()) throw_error(ErrorCode::kInvalidRequest, "{} has no data files", path);
+  std::ranges::sort(paths);
+  return paths;
+}
+
+// An option that has no effect on any file is probably misspelled.
+void check_column_options(const CsvOptions& options, const std::deque<CsvEventMapping>& mappings) {
+  const auto has_column = [&](const auto& predicate) {
+    return std::ranges::any_of(mappings, [&](const CsvEventMapping& mapping) {
+      return std::ranges::any_of(mapping.get_header().get_columns(), predicate);
+    });
+  };
+  for (std::size_t index = 0; index < options.column_rules.size(); ++index) {
+    const ColumnRule& rule = options.column_rules[index];
+    if (has_column([&](const CsvColumn& column) { return column.applied_rule == index; })) continue;
+    if (has_column([&](const CsvColumn& column) {
+          return std::ranges::count(column.selecting_rules, index) > 0;
+        })) {
+      throw_error(ErrorCode::kInvalidRequest,
+                  "--column: no file with the column {} lacks a key or property {}",
+                  quote_text(rule.selector), quote_text(rule.target));
+    }
+    fmt::print(stderr, "note: --column: no file has the column {}\n", quote_text(rule.selector));
+  }
+  for (const ColumnTimestampFormat& entry : options.column_formats) {
+    if (has_column([&](const CsvColumn& column) { return entry.is_for_column(column); })) continue;
+    throw_error(ErrorCode::kInvalidRequest, "--timestamp-format: no file has the column {}",
+                quote_text(entry.column));
+  }
+}
 
 }  // namespace
 
@@ -37,17 +77,17 @@ class ImportFiles::BlockReader {
 
   std::optional<BlockTask> read_block() {
     if (file_index_ == files_.sources_.size()) return std::nullopt;
-    const CsvEventMapping& mapping = files_.mappings_[file_index_];
+    const CsvHeader& header = files_.mappings_[file_index_].get_header();
     const std::uint64_t old_offset = file_ ? file_->get_offset() : 0;
     if (!file_) {
       file_.emplace(files_.sources_[file_index_].path, files_.options_.encoding)
           .read_text(kBlockBytes, text_);
-      line_ = 1 + count_line_breaks(text_.substr(0, mapping.get_header_size()));
-      text_.erase(0, mapping.get_header_size());
+      line_ = 1 + count_line_breaks(text_.substr(0, header.get_size()));
+      text_.erase(0, header.get_size());
     }
     bool has_more = true;
     std::size_t size = 0;
-    while (has_more && (size = find_last_record_end(text_, mapping.get_delimiter())) == 0) {
+    while (has_more && (size = find_last_record_end(text_, header.get_dialect())) == 0) {
       if (text_.size() > kMaxRecordBytes) {
         throw_error(ErrorCode::kInvalidRequest,
                     "{}: line {}: the row exceeds {} bytes; a closing quote may be missing",
@@ -79,32 +119,39 @@ class ImportFiles::BlockReader {
   std::uint64_t line_ = 1;
 };
 
-ImportFiles::ImportFiles(std::vector<ImportSource> sources, const Schema& schema,
-                         const CsvOptions& options, std::int64_t first_row_number,
-                         std::size_t thread_count)
-    : sources_(std::move(sources)),
-      options_(options),
-      first_row_number_(first_row_number),
-      thread_count_(thread_count) {
-  for (const ImportSource& source : sources_) {
-    if (std::filesystem::exists(source.path) && !std::filesystem::is_regular_file(source.path)) {
-      throw_error(ErrorCode::kInvalidRequest,
-                  "{} is not a regular file; an import reads each file twice", source.path);
-    }
-    std::string file_start;
-    InputFile(source.path, options.encoding).read_text(kBlockBytes, file_start);
-    const CsvEventMapping& mapping = mappings_.emplace_back(source, schema, options, file_start);
-    if (mapping.get_skipped_record_count() > 0) {
-      fmt::print(stderr, "note: {}: skipping {} rows above the header\n", source.path,
-                 mapping.get_skipped_record_count());
+ImportFiles::ImportFiles(const std::vector<ImportSource>& sources, const Schema& schema,
+                         const CsvOptions& options, std::size_t thread_count)
+    : options_(options), thread_count_(thread_count) {
+  for (const ImportSource& source : sources) {
+    for (const std::string& path : list_data_files(source.path)) {
+      add_file({path, source.name, source.from_label, source.to_label}, schema);
     }
   }
-  for (const auto& entry : options.column_names) {
-    if (std::ranges::none_of(mappings_, [&](const CsvEventMapping& mapping) {
-          return mapping.is_column_renamed(entry.first);
-        })) {
-      fmt::print(stderr, "note: --column: no file has the column {}\n", quote_text(entry.first));
-    }
+  if (sources_.empty()) {
+    throw_error(ErrorCode::kInvalidRequest, "{}: line 1: expected a header row",
+                sources.at(0).path);
+  }
+  check_column_options(options, mappings_);
+}
+
+void ImportFiles::add_file(const ImportSource& source, const Schema& schema) {
+  if (std::filesystem::exists(source.path) && !std::filesystem::is_regular_file(source.path)) {
+    throw_error(ErrorCode::kInvalidRequest,
+                "{} is not a regular file; an import reads each file twice", source.path);
+  }
+  std::string file_start;
+  InputFile file(source.path, options_.encoding);
+  file.read_text(kBlockBytes, file_start);
+  if (std::string rest; find_last_line(file_start).empty() && !file.read_text(1, rest)) {
+    fmt::print(stderr, "note: {} is empty\n", source.path);
+    return;
+  }
+  sources_.push_back(source);
+  const CsvHeader& header =
+      mappings_.emplace_back(source, schema, options_, file_start).get_header();
+  if (header.get_skipped_record_count() > 0) {
+    fmt::print(stderr, "note: {}: skipping {} rows above the header\n", source.path,
+               header.get_skipped_record_count());
   }
 }
 
@@ -149,8 +196,12 @@ void ImportFiles::validate_rows() {
     std::string& events = buffers[thread_index];
     events.clear();
     BlockSummary summary{task.file_index};
-    summary.row_count =
-        mappings_[task.file_index].convert_block(task.block, 1, first_row_number_, events);
+    const CsvEventMapping& mapping = mappings_[task.file_index];
+    summary.row_count = mapping.convert_block(task.block, 1, 1, events);
+    if (summary.row_count > 0 && mapping.has_row_numbers()) {
+      summary.outer_row_hashes = {hash_numbered_event(events.substr(0, events.find('\n'))),
+                                  hash_numbered_event(find_last_line(events))};
+    }
     summary.text_hash = hash_bytes(task.block.text);
     summary.event_hash = hash_bytes(events);
     progress.add_progress(task.stored_bytes, summary.row_count);
@@ -164,15 +215,38 @@ void ImportFiles::validate_rows() {
   for (BlockSummary& block : blocks_) {
     const ImportSource& source = sources_[block.file_index];
     std::int64_t& earlier_row_count = row_counts[{source.is_edge_file(), source.name}];
-    block.first_row_number = first_row_number_ + earlier_row_count;
+    block.row_offset = earlier_row_count;
     block.first_seq = row_count_ + 1;
     earlier_row_count += static_cast<std::int64_t>(block.row_count);
     row_count_ += block.row_count;
   }
 }
 
+NumberedRows ImportFiles::describe_numbered_rows() const {
+  NumberedRows rows;
+  std::optional<std::size_t> previous_file_index;
+  for (const BlockSummary& block : blocks_) {
+    if (block.row_count == 0 || !mappings_[block.file_index].has_row_numbers()) continue;
+    rows.number_count =
+        std::max(rows.number_count, block.row_offset + static_cast<std::int64_t>(block.row_count));
+    rows.content_hash = XXH3_64bits_withSeed(&block.event_hash, sizeof(block.event_hash),
+                                             rows.content_hash + block.row_offset);
+    if (std::exchange(previous_file_index, block.file_index) != block.file_index) {
+      const ImportSource& source = sources_[block.file_index];
+      const auto type_hash = static_cast<std::uint32_t>(hash_bytes(source.name));
+      if (std::ranges::count(rows.type_hashes, type_hash) == 0)
+        rows.type_hashes.push_back(type_hash);
+      rows.sampled_rows.push_back({block.outer_row_hashes[0], source.path + ": the first row"});
+      rows.sampled_rows.push_back({0, source.path + ": the last row"});
+    }
+    // Inverted, so that a first row is compared only with first rows.
+    rows.sampled_rows.back().hash = ~block.outer_row_hashes[1];
+  }
+  return rows;
+}
+
 std::string ImportFiles::compute_fingerprint() const {
-  std::vector<std::uint64_t> hashes;
+  std::vector<std::uint64_t> hashes{static_cast<std::uint64_t>(first_row_number_)};
   for (const BlockSummary& block : blocks_) hashes.push_back(block.event_hash);
   return fmt::format("{:016x}", XXH3_64bits(hashes.data(), hashes.size() * sizeof(std::uint64_t)));
 }
@@ -190,8 +264,8 @@ void ImportFiles::produce_events(std::uint64_t first_seq,
     if (block.row_count == 0 || block.first_seq + block.row_count <= first_seq) return;
     std::string& events = buffers[thread_index];
     events.clear();
-    mappings_[task.file_index].convert_block(task.block, block.first_seq, block.first_row_number,
-                                             events);
+    mappings_[task.file_index].convert_block(task.block, block.first_seq,
+                                             first_row_number_ + block.row_offset, events);
     consumer({thread_index, events, block.first_seq + block.row_count - 1, block.row_count});
   });
 }

@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include <filesystem>
 #include <mutex>
 
 #include "io/temporary_directory.h"
@@ -18,7 +19,7 @@ class ImportFilesTest : public testing::Test {
   // Returns the events, which the gateway's parser must accept, or the error's message.
   std::string convert_files(const std::vector<ImportSource>& sources) {
     const Result<std::string> result = catch_error([&] {
-      ImportFiles files(sources, schema_, options_, 1, 3);
+      ImportFiles files(sources, schema_, options_, 3);
       files.validate_rows();
       fingerprint_ = files.compute_fingerprint();
       std::mutex mutex;
@@ -37,10 +38,14 @@ class ImportFilesTest : public testing::Test {
   std::string convert_nodes(std::string_view text) {
     return convert_files({{directory_.write_file("a.csv", text), "Card"}});
   }
+  std::string convert_edges(std::string_view text) {
+    return convert_files({{directory_.write_file("e.csv", text), "LINK", "Card", "Card"}});
+  }
 
   const Schema schema_ = *parse_schema_json(R"({
       "nodes": {"Card": {"id": "string", "props": {"full_name": "string", "limit": "int"}}},
-      "edges": {"SENT": {"endpoints": [["Card", "Card"]], "id": "int", "props": {"at": "timestamp"},
+      "edges": {"LINK": {"endpoints": [["Card", "Card"]]},
+                "SENT": {"endpoints": [["Card", "Card"]], "id": "int", "props": {"at": "timestamp"},
                          "ttl": {"property": "at", "duration": "P1D"}}}})");
   const TemporaryDirectory directory_;
   CsvOptions options_;
@@ -79,6 +84,7 @@ TEST_F(ImportFilesTest, ErrorsNameTheFileLineAndColumn) {
       {"", "a.csv: line 1: expected a header row"},
       {"a;1\nb;2\n", R"(line 1: the header ("a", "1") lacks the column "id")"},
       {"\nid,colour\n", R"(line 2, column 2 "colour": Card has no such property)"},
+      {"BZh91AY&SY", "a.csv is in the bzip2 format"},
       {"id,ID\n", R"(line 1, column 2 "ID": an earlier column is also "id")"},
       {"id,limit\n\"a\nb\",1\n\nc,x\n", R"(line 5, column 2 "limit": "x" is not an int)"},
       {"id,limit\n,1\n", R"(line 2, column 1 "id": an id must not be empty)"},
@@ -112,10 +118,98 @@ TEST_F(ImportFilesTest, SummaryRowsAreRefusedUnlessSkippedOrLoaded) {
 
 TEST_F(ImportFilesTest, RenamesSkipsAndConvertsEncodings) {
   options_ = {.encoding = "windows-1252",
-              .column_names = {{"Card No", "id"}, {"note", ""}, {"", ""}}};
+              .column_rules = {{"Card No", "id"}, {"note", ""}, {"", ""}}};
   EXPECT_THAT(convert_nodes(",card no,note\n0,Jos\xe9,x\n"), HasSubstr("\"id\":\"Jos\xc3\xa9\"}"));
-  options_.column_names = {{"note", "remark"}};
+  options_.column_rules = {{"note", "remark"}};
   EXPECT_THAT(convert_nodes("id,note\n"), HasSubstr("renames it to \"remark\", but Card has only"));
+}
+
+TEST_F(ImportFilesTest, MissingAndRoundedIdsAreRefusedUnlessLiteral) {
+  for (const std::string id : {"\\N", "NULL", "null", "None", "nan", "NA", "#N/A", " ",
+                               "4.11111E+15", "4.1e15", "4E+15", "12345.0"}) {
+    for (const std::string& text : {"from,to\na," + id, "\"from\",\"to\"\n\"a\",\"" + id + '"'}) {
+      options_.is_text_literal = false;
+      EXPECT_THAT(convert_edges(text), HasSubstr(R"(e.csv: line 2, column 2 "to")")) << text;
+      const std::string expected = convert_edges("from,to\na,\"" + id + '"');
+      EXPECT_THAT(expected, HasSubstr("upsert_edge"));
+      options_.is_text_literal = true;
+      EXPECT_EQ(convert_edges(text), expected);
+    }
+  }
+  options_.is_text_literal = false;
+  EXPECT_THAT(convert_nodes("id\n\"4,11E+15\""), HasSubstr("converted to a float"));
+  EXPECT_THAT(convert_edges("\"from\",\"to\"\n\"a\",\"\""), HasSubstr("missing id"));
+  for (const std::string id : {"4e15", "800E12345", "1.5", "10.0.0.0", "Nan", "nullable"}) {
+    EXPECT_THAT(convert_nodes("id\n" + id), HasSubstr("\"id\":\"" + id));
+  }
+  EXPECT_THAT(convert_nodes("id,full_name\na,NULL"), HasSubstr(R"("full_name":"NULL")"));
+  EXPECT_THAT(convert_nodes("id,full_name\na,\\N"), HasSubstr("--null"));
+  options_.value_format.null_texts = {"\\N"};
+  EXPECT_THAT(convert_nodes("id,full_name\na,\\N"), HasSubstr(R"("full_name":null)"));
+}
+
+TEST_F(ImportFilesTest, TextAboveTheLimitOfEventsFailsValidation) {
+  EXPECT_THAT(convert_nodes("id\n" + std::string((1 << 20) + 1, 'x')),
+              HasSubstr(R"(line 2, column 1 "id": the text has 1048577 bytes)"));
+}
+
+TEST_F(ImportFilesTest, ConcatenatedFilesGiveTheEventsOfTheirParts) {
+  const std::string expected = convert_edges("from,to\na,b\nfrom,c\n");
+  EXPECT_EQ(std::ranges::count(expected, '\n'), 2);
+  for (const std::string header : {"from,to", "From, To,", "\xef\xbb\xbf\"from\",\"to\""}) {
+    EXPECT_EQ(convert_edges("from,to\na,b\n" + header + "\r\nfrom,c\n"), expected) << header;
+  }
+  EXPECT_THAT(convert_edges("from,to\na,b\nto,from\nc,d\n"),
+              HasSubstr("line 3, column 1 \"from\": the row looks like a header"));
+  EXPECT_THAT(convert_nodes("id\na\nid\n"), HasSubstr("repeats the header"));
+  EXPECT_THAT(convert_nodes("id\na\n\"id\"\n"), HasSubstr(R"("id":"id")"));
+}
+
+TEST_F(ImportFilesTest, ReadsSparkOutput) {
+  const std::string expected =
+      convert_nodes("id,full_name\na,\"5\"\" \\, \"\"x\"\"\"\nb,\"\"\nc,d\\e\n");
+  std::filesystem::create_directory(directory_.get_path("parts"));
+  directory_.write_file("parts/_SUCCESS", "{}");
+  directory_.write_file("parts/.part-0.csv.crc", "crc");
+  directory_.write_file("parts/part-0.csv", "");
+  directory_.write_file("parts/part-1.csv", "id,full_name\na,\"5\\\" \\\\, \\\"x\\\"\"\nb,\"\"\n");
+  const std::filesystem::path path =
+      directory_.write_file("parts/part-2.csv", "id,full_name\nc,d\\e");
+  EXPECT_EQ(convert_files({{path.parent_path(), "Card"}}), expected);
+
+  EXPECT_THAT(convert_nodes("id,full_name\na,\"C:\\\"\nb,\"D:\\\"\n"), HasSubstr(R"("C:\\"})"));
+  options_.has_backslash_escapes = true;
+  EXPECT_THAT(convert_nodes("id,full_name\na,\"C:\\\\\"\n"), HasSubstr(R"("C:\\"})"));
+}
+
+TEST_F(ImportFilesTest, ReadsNeo4jHeaders) {
+  EXPECT_EQ(convert_nodes("fullName:ID(Card),limit:int,:LABEL,x:IGNORE\na,1,Old;Card,y\n"),
+            convert_nodes("id,full_name,limit\na,a,1\n"));
+  EXPECT_EQ(convert_edges(":END_ID(Card),:START_ID,:TYPE\nb,a,LINK\n"),
+            convert_edges("from,to\na,b\n"));
+  EXPECT_THAT(convert_edges(":START_ID,:END_ID,:TYPE\na,b,SENT\n"),
+              HasSubstr(R"(line 2, column 3 ":TYPE": "SENT" is not LINK)"));
+  EXPECT_THAT(convert_nodes("id:ID,full_name:string[]\n"), HasSubstr("no such property"));
+}
+
+TEST_F(ImportFilesTest, ColumnRulesSelectByOrderPositionAndScope) {
+  const std::vector<ImportSource> sources{
+      {directory_.write_file("n.csv", "id\na\n"), "Card"},
+      {directory_.write_file("m.csv", "id,full_name\nb,x\n"), "Card"},
+      {directory_.write_file("l.csv", "from,to\na,b\n"), "LINK", "Card", "Card"}};
+  const std::string expected = convert_files(sources);
+  directory_.write_file("n.csv", "full_name\na\n");
+  directory_.write_file("l.csv", "full_name,full_name\na,b\n");
+  for (const std::vector<ColumnRule>& rules : std::vector<std::vector<ColumnRule>>{
+           {{"full_name", "from"}, {"full_name", "id"}, {"full_name", "to"}},
+           {{"LINK:#2", "to"}, {"LINK:#1", "from"}, {"n.csv:Full Name", "id"}}}) {
+    options_.column_rules = rules;
+    EXPECT_EQ(convert_files(sources), expected);
+  }
+  options_.column_rules = {{"x", "limit"}, {"x", "full_name"}};
+  EXPECT_THAT(convert_nodes("id,x\na,1\n"), HasSubstr("several --column options"));
+  options_.column_rules = {{"limit", "limti"}};
+  EXPECT_THAT(convert_nodes("id,limit\na,1\n"), HasSubstr(R"(key or property "limti")"));
 }
 
 TEST_F(ImportFilesTest, NumbersRowsAcrossFilesOfOneType) {
@@ -145,7 +239,7 @@ TEST_F(ImportFilesTest, BlocksKeepLineNumbersAndTheEarliestErrorIsReported) {
 }
 
 TEST_F(ImportFilesTest, DetectsAFileThatChangedAfterValidation) {
-  ImportFiles files({{directory_.write_file("a.csv", "id\na\n"), "Card"}}, schema_, options_, 1, 1);
+  ImportFiles files({{directory_.write_file("a.csv", "id\na\n"), "Card"}}, schema_, options_, 1);
   files.validate_rows();
   directory_.write_file("a.csv", "id\nb\n");
   const Status status =

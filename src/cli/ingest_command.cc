@@ -77,7 +77,12 @@ void ingest_events(const IngestOptions& options) {
     return;
   }
   const Acknowledgement result = get_or_throw(sender.wait_for_acknowledgement(last_line));
-  fmt::print("{{\"acknowledged_seq\":{},\"epoch\":{}}}\n", result.acknowledged_seq, result.epoch);
+  fmt::print("{{\"acknowledged_seq\":{},\"epoch\":{},\"skipped_count\":{}}}\n",
+             result.acknowledged_seq, result.epoch, sender.get_skipped_count());
+  if (sender.get_skipped_count() > 0) {
+    fmt::print(stderr, "note: skipped {} events whose seq the stream already had\n",
+               sender.get_skipped_count());
+  }
 }
 
 }  // namespace

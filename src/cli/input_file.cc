@@ -2,6 +2,8 @@
 
 #include <zlib.h>
 
+#include <array>
+
 #include "base/text.h"
 #include "io/file_descriptor.h"
 
@@ -12,6 +14,28 @@ constexpr unsigned kReadBufferBytes = 256 << 10;
 constexpr std::size_t kMaxTextFileBytes = 64 << 20;
 // No character takes more than four times its source bytes in UTF-8.
 constexpr std::size_t kMaxExpansion = 4;
+
+void refuse_binary_format(const std::string& path, std::string_view bytes) {
+  constexpr auto kSignatures =
+      std::to_array<std::pair<std::string_view, std::string_view>>({{"PK\x03\x04", "ZIP or Excel"},
+                                                                    {"\xd0\xcf\x11\xe0", "Excel"},
+                                                                    {"PAR1", "Parquet"},
+                                                                    {"Obj\x01", "Avro"},
+                                                                    {"\x28\xb5\x2f\xfd", "zstd"},
+                                                                    {"\xfd\x37zXZ", "xz"},
+                                                                    {"\x04\x22\x4d\x18", "LZ4"},
+                                                                    {"7z\xbc\xaf", "7-Zip"}});
+  // After the block size, bzip2 has the marker of a block or of the end.
+  const std::string_view marker = bytes.substr(std::min<std::size_t>(4, bytes.size()), 3);
+  std::string_view name =
+      bytes.starts_with("BZh") && (marker == "1AY" || marker == "\x17rE") ? "bzip2" : "";
+  for (const auto& [signature, format_name] : kSignatures) {
+    if (bytes.starts_with(signature)) name = format_name;
+  }
+  if (name.empty()) return;
+  throw_error(ErrorCode::kInvalidRequest,
+              "{} is in the {} format; convert it to plain text or gzip", path, name);
+}
 
 }  // namespace
 
@@ -39,10 +63,7 @@ bool InputFile::read_text(std::size_t size, std::string& text) {
   const bool is_first_read = std::exchange(is_at_start_, false);
   if (is_first_read) {
     const std::string_view bytes = std::string_view(text).substr(old_size);
-    if (bytes.starts_with("PK\x03\x04") || bytes.starts_with("PAR1")) {
-      throw_error(ErrorCode::kInvalidRequest, "{} is a ZIP, Excel or Parquet file; save it as text",
-                  path_);
-    }
+    refuse_binary_format(path_, bytes);
     if (encoding_.empty() && (bytes.starts_with("\xff\xfe") || bytes.starts_with("\xfe\xff")))
       encoding_ = "UTF-16";
     if (!encoding_.empty()) open_converter(encoding_);

@@ -70,6 +70,9 @@ def test_ingest_is_repeatable_and_reports_the_line_in_the_file(run_client, tmp_p
     for _ in range(2):
         reply = json.loads(run_client("ingest", "--stream", "bulk", input=lines.rstrip()).stdout)
         assert reply["acknowledged_seq"] == 40_000
+    assert reply["skipped_count"] == 40_000
+    result = run_client("ingest", "--stream", "bulk", input=format_events([{"op": "noop"}], 40_001))
+    assert json.loads(result.stdout)["skipped_count"] == 0
 
 
 def test_ingest_forwards_standard_input_as_it_arrives(cluster):

@@ -5,6 +5,8 @@ import csv
 import gzip
 import signal
 import subprocess
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 import pytest
 
@@ -60,6 +62,59 @@ def test_spreadsheet_and_gzip_files_load_in_order(cluster, tmp_path):
     ]
     edges = client.fetch_rows("MATCH (a)-[s:SENT]->(b) RETURN a.id, b.id, s.id, s.amount")
     assert sorted(edges) == [[1, 2, 1, 5.0], [1, 2, 2, 7.25]]
+
+
+def write_numbered_file(path: Path, amounts: list[int]) -> list[str]:
+    """Returns the arguments that import the file."""
+    path.write_text("from,to,amount\n" + "".join(f"1,2,{amount}\n" for amount in amounts))
+    return ["--number-rows", "--edges", f"SENT:Account:Account={path}"]
+
+
+def fetch_amounts(cluster) -> dict[int, float]:
+    query = "MATCH ()-[s:SENT]->() RETURN s.id, s.amount"
+    return dict(cluster.create_client().fetch_rows(query))
+
+
+def test_row_numbers_continue_across_imports(cluster, tmp_path):
+    january = write_numbered_file(tmp_path / "january.csv", [60, 40])
+    february = write_numbered_file(tmp_path / "february.csv", [7])
+    for arguments in (january, february, january, february):
+        run_import(cluster, *arguments)
+    assert fetch_amounts(cluster) == {1: 60, 2: 40, 3: 7}
+
+    corrected = write_numbered_file(tmp_path / "corrected.csv", [60, 41])
+    for arguments in (corrected, january + february):
+        result = run_import(cluster, *arguments, check=False)
+        assert result.returncode == 1 and "--first-row-number 4" in result.stderr
+    run_import(cluster, *corrected, "--first-row-number", 1)
+    assert fetch_amounts(cluster) == {1: 60, 2: 41, 3: 7}
+
+
+def test_concurrent_imports_get_distinct_row_numbers(cluster, tmp_path):
+    files = [write_numbered_file(tmp_path / f"{index}.csv", [index] * 3) for index in range(4)]
+    with ThreadPoolExecutor(len(files)) as executor:
+        list(executor.map(lambda arguments: run_import(cluster, *arguments), files))
+    assert sorted(fetch_amounts(cluster).values()) == sorted([0, 1, 2, 3] * 3)
+
+
+def test_unrecorded_row_numbers_need_a_first_number(cluster, tmp_path):
+    cluster.create_client().append_events([{"op": "noop"}], "import-0123456789abcdef-1")
+    arguments = write_numbered_file(tmp_path / "a.csv", [1])
+    assert "--first-row-number" in run_import(cluster, *arguments, check=False).stderr
+    run_import(cluster, *arguments, "--first-row-number", 100)
+    run_import(cluster, *write_numbered_file(tmp_path / "b.csv", [2]))
+    assert fetch_amounts(cluster) == {100: 1, 101: 2}
+
+
+def test_timestamp_formats_apply_to_their_columns(cluster, tmp_path):
+    (tmp_path / "a.csv").write_text("id,opened_at\n1,20240102\n2,2024-01-02\n3,1704153600000.0\n")
+    (tmp_path / "b.csv").write_text("id,day\n4,45293\n")
+    arguments = ["--nodes", f"Account={tmp_path}/a.csv", f"Account={tmp_path}/b.csv"]
+    arguments += ["--column", "day=opened_at", "--timezone", "UTC"]
+    assert 'line 2, column 2 "opened_at"' in run_import(cluster, *arguments, check=False).stderr
+    run_import(cluster, *arguments, "--timestamp-format", "%Y%m%d", "day=excel")
+    rows = cluster.create_client().fetch_rows("MATCH (a:Account) RETURN a.opened_at")
+    assert rows == [["2024-01-02T00:00:00.000Z"]] * 4
 
 
 def test_error_in_the_last_row_loads_nothing(cluster, tmp_path):
