@@ -1,5 +1,7 @@
 // Element construction. Strings become text nodes, so no value is ever parsed as markup.
 
+import { escapeBidiControls, isolateParts } from "./bidi.js";
+
 const SVG_NAMESPACE = "http://www.w3.org/2000/svg";
 
 export function getElement(id) {
@@ -13,13 +15,17 @@ export function setAttributes(element, attributes) {
 
 export function createElement(tag, attributes = {}, ...children) {
   const element = document.createElement(tag);
-  element.append(...children);
+  for (const child of children) {
+    for (const part of typeof child === "string" ? isolateParts(child) : [child])
+      element.append(part);
+  }
   return setAttributes(element, attributes);
 }
 
 export function createSvgElement(tag, attributes = {}, ...children) {
   const element = document.createElementNS(SVG_NAMESPACE, tag);
-  element.append(...children);
+  for (const child of children)
+    element.append(typeof child === "string" ? escapeBidiControls(child) : child);
   return setAttributes(element, attributes);
 }
 

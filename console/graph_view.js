@@ -1,5 +1,6 @@
 // Draws a GraphModel, and handles selection and expansion.
 
+import { isolateText } from "./bidi.js";
 import { createDefinitions, createElement, getElement } from "./dom.js";
 import { computeLayout } from "./graph_layout.js";
 import { MAX_EDGE_COUNT, MAX_NODE_COUNT } from "./graph_model.js";
@@ -110,7 +111,7 @@ export class GraphView {
     if (!selection) return getElement("inspector").replaceChildren();
     const properties = listProperties(selection).map(([name, value]) => [
       name,
-      formatPlainValue(value),
+      isolateText(formatPlainValue(value)),
     ]);
     getElement("inspector").replaceChildren(
       createElement("strong", {}, selection.type ?? createLabelCaption(selection.label)),

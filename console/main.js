@@ -1,18 +1,19 @@
 // Connects the editor, the result views and the status polling.
 
 import { fetchJson, initializeTokenEntry, postQuery } from "./api.js";
-import { getElement } from "./dom.js";
+import { createElement, getElement } from "./dom.js";
 import { GraphModel } from "./graph_model.js";
 import { GraphView } from "./graph_view.js";
 import { hideError, initializeEditor, readRequest, showError } from "./query_editor.js";
 import { showSchema } from "./schema_view.js";
 import { showStatus, showStatusError } from "./status_view.js";
 import { clearTable, showTable } from "./table_view.js";
-import { formatCount, formatValue, supportsExactNumbers } from "./values.js";
+import { formatAge, formatCount, formatValue, supportsExactNumbers } from "./values.js";
 
 const POLL_INTERVAL_MS = 1000;
 const graphView = new GraphView();
 let queryController = null;
+let updateResultAge = () => {};
 
 function selectView(selectedName) {
   for (const name of ["graph", "table"]) {
@@ -35,15 +36,27 @@ function clearResult() {
   selectView("table");
 }
 
-function showResult(reply, elapsedMs) {
+/** Returns a function that measures the milliseconds since this call. */
+function startStopwatch() {
+  // The monotonic clock may stop while the machine sleeps, and the wall clock may be set back.
+  const [monotonicStart, wallStart] = [performance.now(), Date.now()];
+  return () => Math.max(performance.now() - monotonicStart, Date.now() - wallStart);
+}
+
+function showResult(reply, getElapsedMs) {
+  // A screen reader would otherwise announce every update.
+  const age = createElement("span", { "aria-live": "off" });
+  const initialAgeMs = Number(formatValue(reply.age_ms));
+  updateResultAge = () => age.replaceChildren(formatAge(initialAgeMs + getElapsedMs()));
+  updateResultAge();
   const label = getElement("result-label");
   label.title = `Epoch time: ${reply.epoch_time}`;
-  label.textContent = [
-    formatCount(reply.rows.length, "row"),
-    `epoch ${formatValue(reply.epoch)}${reply.closed ? "" : " (not closed)"}`,
-    `age ${formatValue(reply.age_ms)} ms`,
-    `round trip ${Math.round(elapsedMs)} ms`,
-  ].join(" · ");
+  label.replaceChildren(
+    `${formatCount(reply.rows.length, "row")} · `,
+    `epoch ${formatValue(reply.epoch)}${reply.closed ? "" : " (not closed)"} · age `,
+    age,
+    ` · round trip ${Math.round(getElapsedMs())} ms`,
+  );
   showTable(reply);
   const model = new GraphModel(reply);
   if (model.nodes.size === 0) return;
@@ -66,10 +79,10 @@ async function runQuery() {
   let request;
   try {
     request = readRequest();
-    const startTime = performance.now();
+    const getElapsedMs = startStopwatch();
     const reply = await postQuery(request, signal);
     setRunning(false);
-    showResult(reply, performance.now() - startTime);
+    showResult(reply, getElapsedMs);
   } catch (error) {
     if (signal.aborted) return;
     setRunning(false);
@@ -95,6 +108,8 @@ if (!supportsExactNumbers) {
     message: "queries need JSON.rawJSON to keep 64-bit integers exact; update the browser",
   });
 }
+setInterval(() => updateResultAge(), POLL_INTERVAL_MS);
+document.addEventListener("visibilitychange", () => updateResultAge());
 pollResource("v1/status", showStatus, showStatusError);
 // The status panel reports connection errors, and a schema only grows, so the last one stays.
 pollResource("v1/schema", showSchema, () => {});

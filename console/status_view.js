@@ -1,7 +1,7 @@
 // The cluster's health and each partition's lag, from GET /v1/status.
 
 import { createDefinitions, createElement, createSvgElement, getElement } from "./dom.js";
-import { formatCount } from "./values.js";
+import { formatAge, formatCount } from "./values.js";
 
 const HISTORY_LENGTH = 60;
 const CHART_HEIGHT = 20;
@@ -86,7 +86,7 @@ export function showStatus(status) {
   showDetails(
     [
       ["Closed epoch", status.closed_epoch],
-      ["Age", status.age_ms === null ? "unknown" : `${status.age_ms} ms`],
+      ["Age", formatAge(status.age_ms)],
       ["Leader", status.leader ?? "none"],
     ],
     status.partitions.map((partition) => createPartitionRow(partition, status)),

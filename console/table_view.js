@@ -1,5 +1,6 @@
 // A result as a table, rendered one page at a time.
 
+import { isolateText } from "./bidi.js";
 import { createElement, getElement } from "./dom.js";
 import { formatCount, formatPlainValue, formatValue, truncateText } from "./values.js";
 
@@ -9,10 +10,12 @@ const MAX_CELL_LENGTH = 2000;
 function createCell(value) {
   const type = value === null ? "null" : JSON.isRawJSON(value) ? "number" : typeof value;
   const text = formatPlainValue(value);
-  const cell = createElement("td", { class: type }, truncateText(text, MAX_CELL_LENGTH));
+  const createCellWith = (shownText) =>
+    createElement("td", { class: type }, type === "string" ? isolateText(shownText) : shownText);
+  const cell = createCellWith(truncateText(text, MAX_CELL_LENGTH));
   if (text.length > MAX_CELL_LENGTH) {
     const button = createElement("button", { type: "button" }, "Show all");
-    button.addEventListener("click", () => cell.replaceChildren(text));
+    button.addEventListener("click", () => cell.replaceWith(createCellWith(text)));
     cell.append(" ", button);
   }
   return cell;

@@ -1,5 +1,8 @@
 // Query values. Numbers stay JSON.rawJSON objects, because a double cannot hold 64-bit integers.
 
+// The age_ms of an epoch whose age the gateway cannot measure.
+const UNKNOWN_AGE_MS = 1e12;
+
 export const supportsExactNumbers = "rawJSON" in JSON;
 
 /** JSON.stringify writes each number of the result back as its source text. */
@@ -52,11 +55,44 @@ function formatElement(name, element) {
   return properties.length > 0 ? `:${name} ${formatEntries(properties)}` : `:${name}`;
 }
 
-/** Formats a value in Cypher notation. */
+function isSameNode(left, right) {
+  return left.label === right.label && formatValue(left.id) === formatValue(right.id);
+}
+
+function isEdgeBetween(edge, source, target) {
+  return isSameNode(edge.from, source) && isSameNode(edge.to, target);
+}
+
+/** Whether `list` alternates between nodes and the edges that join them. */
+function isPath(list) {
+  const isValidElement = (element, index) => {
+    if (index % 2 === 0) return isNode(element);
+    const [previous, next] = [list[index - 1], list[index + 1]];
+    if (!isEdge(element) || !isNode(next)) return false;
+    return isEdgeBetween(element, previous, next) || isEdgeBetween(element, next, previous);
+  };
+  return list.length > 1 && list.every(isValidElement);
+}
+
+function formatNode(node) {
+  return `(${formatElement(node.label, node)})`;
+}
+
+function formatPath(path) {
+  const formatStep = (element, index) => {
+    if (index % 2 === 0) return formatNode(element);
+    const text = `-[${formatElement(element.type, element)}]-`;
+    return isSameNode(element.from, path[index - 1]) ? `${text}>` : `<${text}`;
+  };
+  return path.map(formatStep).join("");
+}
+
+/** Formats a value in Cypher notation. An edge includes its endpoints, to show its direction. */
 export function formatValue(value) {
-  if (Array.isArray(value)) return `[${value.map(formatValue).join(", ")}]`;
-  if (isNode(value)) return `(${formatElement(value.label, value)})`;
-  if (isEdge(value)) return `[${formatElement(value.type, value)}]`;
+  if (Array.isArray(value))
+    return isPath(value) ? formatPath(value) : `[${value.map(formatValue).join(", ")}]`;
+  if (isNode(value)) return formatNode(value);
+  if (isEdge(value)) return formatPath([value.from, value, value.to]);
   return isMap(value) ? formatEntries(Object.entries(value)) : JSON.stringify(value);
 }
 
@@ -71,6 +107,14 @@ export function truncateText(text, maxLength) {
 
 export function formatCount(count, noun) {
   return `${count.toLocaleString("en")} ${noun}${count === 1 ? "" : "s"}`;
+}
+
+export function formatAge(ageMs) {
+  if (ageMs === null || ageMs >= UNKNOWN_AGE_MS) return "unknown";
+  if (ageMs < 1000) return `${Math.ceil(ageMs)} ms`;
+  const seconds = Math.floor(ageMs / 1000);
+  if (seconds < 120) return `${seconds} s`;
+  return seconds < 7200 ? `${Math.floor(seconds / 60)} min` : `${Math.floor(seconds / 3600)} h`;
 }
 
 /** Formats a label or an edge type for use in query text. */

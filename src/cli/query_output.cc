@@ -7,6 +7,7 @@
 #include "cli/api_client.h"
 #include "cli/json_document.h"
 #include "cli/text_table.h"
+#include "gateway/epoch_choice.h"
 
 namespace epochgraph {
 namespace {
@@ -67,12 +68,14 @@ std::string format_result_table(const JsonDocument& reply) {
   };
   append_row(get_array(reply["columns"]));
   for (const simdjson::dom::array row : get_array(reply["rows"])) append_row(row);
+  const std::int64_t age_ms = reply["age_ms"].get_int64();
   const std::size_t row_count = rows.size() - 1;
   std::string output = rows[0].empty() ? "" : format_table(std::move(rows));
-  output += fmt::format("({} row{}; epoch {} at {}, age {} ms{})\n", row_count,
-                        row_count == 1 ? "" : "s", format_value(reply["epoch"].value()),
-                        get_text(reply["epoch_time"]), format_value(reply["age_ms"].value()),
-                        reply["closed"].get_bool() ? "" : ", not closed");
+  output +=
+      fmt::format("({} row{}; epoch {} at {}, age {}{})\n", row_count, row_count == 1 ? "" : "s",
+                  format_value(reply["epoch"].value()), get_text(reply["epoch_time"]),
+                  age_ms < kUnknownAgeMs ? fmt::format("{} ms", age_ms) : "unknown",
+                  reply["closed"].get_bool() ? "" : ", not closed");
   for (const char* key : {"positions", "profile"}) {
     if (reply[key].is_object()) output += format_named_values(key, reply[key].get_object());
   }

@@ -23,6 +23,17 @@ TEST(QueryOutputTest, TableAlignsWideCharactersAndEscapesControlCharacters) {
             "(3 rows; epoch 7 at 2027-01-06T09:30:00.120Z, age 31 ms, not closed)\n");
 }
 
+TEST(QueryOutputTest, TableEnclosesRightToLeftTextAndEscapesOverrides) {
+  const std::string reply =
+      R"({"columns": ["a", "b"], "rows": [["\u05d0", 1], ["\u202e1", ["\u0645", 1, 2]]],
+      "epoch": 7, "epoch_time": "T", "age_ms": 1000000000000, "closed": true})";
+  EXPECT_THAT(format_query_reply(reply, OutputFormat::kTable),
+              testing::EndsWith(fmt::format("{0}\u05d0{0}       | 1\n"
+                                            "\\u202e1 | {0}[\"\u0645{0}\",1,2]\n"
+                                            "(2 rows; epoch 7 at T, age unknown)\n",
+                                            "\xe2\x80\x8e")));
+}
+
 TEST(QueryOutputTest, CsvKeepsTextAsTextAndNullApartFromTheEmptyString) {
   EXPECT_EQ(format_query_reply(kReply, OutputFormat::kCsv),
             "a,b\n'=1,-1\n\"\",\n\"東\x1b\"\"\",\"[1,2]\"\n");

@@ -3,12 +3,52 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <optional>
+#include <utility>
 
 namespace epochgraph {
 namespace {
 
 // A wider cell overflows its column, so that one long value does not pad every row.
 constexpr std::size_t kMaxColumnWidth = 120;
+constexpr std::string_view kLeftToRightMark = "\xe2\x80\x8e";
+
+// Whether the first character of `text` is in the inclusive range. UTF-8 sorts by code point.
+bool starts_in_range(std::string_view text, std::string_view first, std::string_view last) {
+  return text >= first && text.substr(0, last.size()) <= last;
+}
+
+// Embeddings and overrides (U+202A to U+202E) and isolates (U+2066 to U+2069) can reverse any text.
+std::optional<unsigned> find_leading_bidi_control(std::string_view text) {
+  if (text.size() < 3 || text[0] != '\xe2') return std::nullopt;
+  const unsigned code_point = 0x2000U | (text[1] & 0x3fU) << 6 | (text[2] & 0x3fU);
+  const bool is_control = (code_point >= 0x202a && code_point <= 0x202e) ||
+                          (code_point >= 0x2066 && code_point <= 0x2069);
+  return is_control ? std::optional(code_point) : std::nullopt;
+}
+
+// The Unicode blocks of right-to-left scripts, and the right-to-left mark.
+bool starts_right_to_left(std::string_view text) {
+  return starts_in_range(text, "\u0590", "\u08ff") || text.starts_with("\xe2\x80\x8f") ||
+         starts_in_range(text, "\ufb1d", "\ufdff") || starts_in_range(text, "\ufe70", "\ufefe") ||
+         starts_in_range(text, "\U00010800", "\U00010fff") ||
+         starts_in_range(text, "\U0001e800", "\U0001efff");
+}
+
+// A terminal with bidirectional layout would move the following digits and cells to the left of
+// right-to-left text. Marks end such text at the end of its JSON string or cell.
+std::string enclose_right_to_left_text(std::string_view cell) {
+  std::string text;
+  bool is_open = false;
+  for (std::size_t index = 0; index < cell.size(); ++index) {
+    if (cell[index] == '"' && std::exchange(is_open, false)) text += kLeftToRightMark;
+    is_open |= (cell[index] & 0x80) != 0 && starts_right_to_left(cell.substr(index));
+    text += cell[index];
+  }
+  if (is_open) text += kLeftToRightMark;
+  if (text.size() > cell.size()) text.insert(0, kLeftToRightMark);
+  return text;
+}
 
 }  // namespace
 
@@ -25,6 +65,9 @@ std::string escape_control_characters(std::string_view text) {
     } else if (byte == 0xc2 && next_byte >= 0x80 && next_byte < 0xa0) {
       escaped += fmt::format("\\u{:04x}", next_byte);
       ++index;
+    } else if (const auto code_point = find_leading_bidi_control(text.substr(index))) {
+      escaped += fmt::format("\\u{:04x}", *code_point);
+      index += 2;
     } else {
       escaped.push_back(text[index]);
     }
@@ -50,9 +93,11 @@ std::string format_table(std::vector<std::vector<std::string>> rows) {
   std::string table;
   for (const std::vector<std::string>& row : rows) {
     for (std::size_t column = 0; column + 1 < widths.size(); ++column) {
-      table += fmt::format("{:<{}} | ", row[column], widths[column]);
+      const std::size_t width = std::min(measure_display_width(row[column]), widths[column]);
+      table.append(enclose_right_to_left_text(row[column])).append(widths[column] - width, ' ');
+      table += " | ";
     }
-    table += row.back() + "\n";
+    table += enclose_right_to_left_text(row.back()) + "\n";
     if (&row != &rows.front()) continue;
     for (const std::size_t& width : widths)
       table += std::string(width, '-') + (&width == &widths.back() ? "\n" : "-+-");

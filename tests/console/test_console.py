@@ -3,6 +3,7 @@
 With CONSOLE_SCREENSHOTS=DIR, each test saves its last screen there.
 """
 
+import json
 import os
 import re
 import signal
@@ -111,7 +112,50 @@ def test_table_shows_exact_values_with_epoch_and_age(page):
     *cells, epoch = page.get_texts("td")
     expected_map = f'{{list: [-{MAX_INTEGER}, "a"]}}'
     assert cells == [str(MAX_INTEGER), str(MAX_INTEGER - 1), "0.5", "null", expected_map]
-    assert re.match(rf"1 row · epoch {epoch} · age \d+ ms", page.get_texts("#result-label")[0])
+    assert re.match(rf"1 row · epoch {epoch} · age \d+ m?s", page.get_texts("#result-label")[0])
+
+
+def test_table_shows_the_direction_of_edges_and_paths(page):
+    page.run_query(
+        "MATCH p = (:Account {id: 17})-[:USED]->(d)<-[r:USED]-(:Account {id: 204}) RETURN p, r, [d]"
+    )
+    page.find_element("#show-table").click()
+    path, edge, nodes = page.get_texts("td")
+    assert path.endswith(')-[:USED]->(:Device {id: "d-1"})<-[:USED]-(:Account {id: 204})')
+    assert edge == '(:Account {id: 204})-[:USED]->(:Device {id: "d-1"})'
+    assert nodes == '[(:Device {id: "d-1"})]'
+
+
+def test_right_to_left_text_keeps_the_digits_beside_it_in_order(page):
+    hebrew, arabic, override = "\u05d0\u05d1", "\u0645\u062d", "\u202e"
+    page.run_query(
+        f"RETURN [$h, 1, 2, $a, 3, 4] AS `{hebrew} 1 2`, [$o, 1, 2], {{`{hebrew}`: [1, 2]}}, "
+        "$o + '12', $h",
+        json.dumps({"h": hebrew, "a": arabic, "o": override}),
+    )
+    digits_by_position = page.browser.execute_script(
+        """return [...document.querySelectorAll("th:first-child, td")].map((cell) => {
+             const walker = document.createTreeWalker(cell, NodeFilter.SHOW_TEXT);
+             const digits = [];
+             while (walker.nextNode()) {
+               for (const match of walker.currentNode.data.matchAll(/[0-9]/g)) {
+                 const range = new Range();
+                 range.setStart(walker.currentNode, match.index);
+                 range.setEnd(walker.currentNode, match.index + 1);
+                 digits.push([range.getBoundingClientRect().x, match[0]]);
+               }
+             }
+             return digits.sort((a, b) => a[0] - b[0]).map((digit) => digit[1]).join("");
+           })"""
+    )
+    assert digits_by_position == ["12", "1234", "20212", "12", "20212", ""]
+    assert page.get_texts("td")[-2:] == ["\\u202e12", hebrew]
+
+
+def test_age_of_a_result_keeps_growing(page):
+    page.run_query("RETURN 1")
+    page.browser.execute_script("const now = Date.now; Date.now = () => now() + 3 * 3600_000")
+    page.wait_for_text("#result-label", "age 3 h")
 
 
 def test_long_results_are_shown_in_pages(page):
