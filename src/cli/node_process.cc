@@ -80,17 +80,20 @@ NodeProcess::NodeProcess(const ClusterConfig& config, const NodeConfig& node,
     network_.add_unordered_type(type);
   for (const NodeConfig& peer : config.nodes)
     network_.set_configured_address(peer.server.id, peer.server.address);
-  messenger_.register_handler<ServerReportRequest>(
-      [this](ServerId sender, const ServerReportRequest& request) {
-        messenger_.send_message(
-            sender, ServerReport{request.request_id, EPOCHGRAPH_VERSION,
-                                 request.include_metrics ? collect_metrics() : MetricSamples()});
-      });
+  messenger_.register_handler<ServerReportRequest>([this](ServerId sender,
+                                                          const ServerReportRequest& request) {
+    messenger_.send_message(
+        sender,
+        ServerReport{request.request_id, EPOCHGRAPH_VERSION,
+                     request.include_metrics ? collect_metrics() : MetricSamples(),
+                     storage_ ? storage_->list_replica_progress() : std::vector<ReplicaProgress>(),
+                     gateway_ && gateway_->is_link_faulty()});
+  });
   try {
     start_roles(node);
     listen_with_retries(
         [&] { return network_.listen_on(node.get_listen_address(node.server.address)); });
-    if (gateway_) start_client_protocols(node);
+    if (gateway_) start_client_protocols(node, config_path);
   } catch (const ErrorException&) {
     loop_.discard_pending_tasks();
     throw;
@@ -138,15 +141,22 @@ void NodeProcess::start_roles(const NodeConfig& node) {
   if (node.server.is_gateway) get_or_throw(gateway_.emplace(context_, settings_.gateway).start());
 }
 
-void NodeProcess::start_client_protocols(const NodeConfig& node) {
+void NodeProcess::start_client_protocols(const NodeConfig& node, const std::string& config_path) {
   http_api_.emplace(*gateway_, credentials_.get_access_control());
-  get_or_throw(
-      sources_.emplace(context_.server_id, loop_, *gateway_, settings_.sources).supervisor.start());
+  sources_.emplace(
+      context_.server_id, loop_, *gateway_, settings_.sources,
+      SourceKeyring{credentials_.get_cluster_secret(), credentials_.get_alternate_secret(),
+                    resolve_config_path(config_path, "source.secret")});
+  get_or_throw(sources_->supervisor.start());
   add_source_routes(http_api_->get_router(), *sources_);
   http_server_.emplace(loop_, settings_.http, [this] { return http_api_->create_session(); });
   listen_with_retries([&] {
     return http_server_->listen_on(node.get_listen_address(node.server.http_address),
                                    credentials_.get_client_tls());
+  });
+  gateway_->set_link_fault_handler([this] {
+    http_server_->close_connections();
+    if (bolt_server_) bolt_server_->close_connections();
   });
   if (node.server.bolt_address.empty()) return;
   bolt_server_.emplace(

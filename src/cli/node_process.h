@@ -34,7 +34,7 @@ class NodeProcess {
  private:
   void drain_gateway();
   void start_roles(const NodeConfig& node);
-  void start_client_protocols(const NodeConfig& node);
+  void start_client_protocols(const NodeConfig& node, const std::string& config_path);
   MetricSamples collect_metrics() const;
 
   const NodeSettings settings_;

@@ -18,6 +18,7 @@ ClusterView::ClusterView(const ServerContext& context, const GatewaySettings& se
     : context_(context),
       settings_(settings),
       timeline_(context.initial_catalog),
+      configured_catalog_(context.initial_catalog),
       next_probe_id_(context.loop.generate_random() >> 1) {}
 
 void ClusterView::start() {
@@ -37,7 +38,10 @@ void ClusterView::start() {
 
 void ClusterView::run_tick() {
   send_probe();
-  if (!is_feed_connected_ || context_.loop.get_time() - feed_progress_time_ > kFeedTimeout) {
+  const MonotonicTime min_progress_time = context_.loop.get_time() - kFeedTimeout;
+  if (!is_feed_connected_ ||
+      (feed_progress_time_ < min_progress_time &&
+       !context_.messenger.is_receiving<FeedUpdate>(*feed_member_, min_progress_time))) {
     subscribe_to_next_member();
   }
   notify_listeners();
@@ -74,6 +78,8 @@ void ClusterView::handle_probe_reply(ServerId sender, const FreshnessReply& repl
   if (probe == pending_probes_.end()) return;
   const Confirmation confirmation{probe->send_time, *reply.committed_epoch};
   pending_probes_.erase(pending_probes_.begin(), probe + 1);
+  GRAPH_CHECK(last_confirmation_time_ <= confirmation.probe_time,
+              "probe {} is confirmed after a later one", reply.probe_id);
   last_confirmation_time_ = confirmation.probe_time;
   freshness_.add_confirmation(confirmation);
   if (undelivered_confirmations_.size() == kMaxPendingProbes) undelivered_confirmations_.pop_back();
@@ -97,6 +103,7 @@ void ClusterView::apply_hint(const LeaderHint& hint) {
 }
 
 void ClusterView::set_leader(ServerId leader, std::uint64_t term) {
+  GRAPH_CHECK(term >= leader_term_, "the leader's term fell from {} to {}", leader_term_, term);
   if (term != leader_term_) {
     spdlog::info("gateway: sequencer {} leads term {}", get_server_name(leader), term);
   }
@@ -128,21 +135,46 @@ void ClusterView::handle_feed_update(FeedUpdate update) {
   if (update.subscription_id != subscription_id_) return;
   const LeaderHint hint = update.hint;
   const Epoch previous_newest_epoch = timeline_.get_newest_epoch();
+  const Epoch previous_closed_epoch = timeline_.get_closed_epoch();
   const CatalogPtr previous_catalog = timeline_.get_newest_catalog();
   const MonotonicTime now = context_.loop.get_time();
   if (!timeline_.apply_update(std::move(update), now)) return subscribe_to_feed(*feed_member_);
 
+  GRAPH_CHECK(timeline_.get_closed_epoch() >= previous_closed_epoch,
+              "the closed epoch fell from {} to {}", previous_closed_epoch,
+              timeline_.get_closed_epoch());
   if (timeline_.get_newest_epoch() > previous_newest_epoch) feed_progress_time_ = now;
   freshness_.discard_before(timeline_.get_horizon());
-  if (timeline_.get_newest_catalog() != previous_catalog) {
-    for (const ServerDescriptor& server : get_topology().servers) {
-      const ServerDescriptor* previous = previous_catalog->topology.find_server(server.id);
-      if (previous != nullptr && previous->address == server.address) continue;
-      context_.messenger.get_network().set_peer_address(server.id, server.address);
-    }
-  }
+  if (timeline_.get_newest_catalog() != previous_catalog) adopt_newest_catalog();
   apply_hint(hint);
   notify_listeners();
+}
+
+void ClusterView::publish_addresses(const Topology& topology) {
+  for (const ServerDescriptor& server : topology.servers) {
+    context_.messenger.get_network().set_peer_address(server.id, server.address);
+  }
+}
+
+void ClusterView::adopt_newest_catalog() {
+  publish_addresses(get_topology());
+  const auto catalog = std::make_shared<Catalog>(*timeline_.get_newest_catalog());
+  for (ServerDescriptor& server : catalog->topology.servers) {
+    const ServerDescriptor* configured = context_.initial_catalog->topology.find_server(server.id);
+    if (configured == nullptr) continue;
+    server.address = configured->address;
+    server.http_address = configured->http_address;
+    server.bolt_address = configured->bolt_address;
+  }
+  configured_catalog_ = catalog;
+}
+
+void ClusterView::probe_sequencers(const Topology& topology) {
+  publish_addresses(topology);
+  send_probe();
+  for (const ServerId member : topology.get_sequencers()) {
+    context_.messenger.send_message(member, FreshnessProbe{next_probe_id_});
+  }
 }
 
 void ClusterView::handle_connection_loss(ServerId peer) {

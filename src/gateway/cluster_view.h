@@ -31,6 +31,8 @@ class ClusterView {
   const EpochTimeline& get_timeline() const { return timeline_; }
   const FreshnessTracker& get_freshness() const { return freshness_; }
   const Topology& get_topology() const { return timeline_.get_newest_catalog()->topology; }
+  // The newest catalog, with the addresses of the configuration file.
+  const CatalogPtr& get_configured_catalog() const { return configured_catalog_; }
   std::string get_server_name(ServerId server) const;
 
   std::optional<ServerId> get_leader() const { return leader_; }
@@ -43,6 +45,8 @@ class ClusterView {
 
   // Sends a probe as soon as the previous one is answered, ahead of the interval.
   void request_probe();
+  // Also tries the sequencers of `topology`, which is newer than the timeline.
+  void probe_sequencers(const Topology& topology);
   // Whether the timeline holds every epoch that was committed before `time`. Call request_probe
   // after reading `time`, and ask again from a listener.
   bool is_synchronized_since(MonotonicTime time) const;
@@ -58,6 +62,8 @@ class ClusterView {
 
   void run_tick();
   void send_probe();
+  void publish_addresses(const Topology& topology);
+  void adopt_newest_catalog();
   void subscribe_to_feed(ServerId member);
   void subscribe_to_next_member();
   void set_leader(ServerId leader, std::uint64_t term);
@@ -70,6 +76,7 @@ class ClusterView {
   const ServerContext& context_;
   const GatewaySettings& settings_;
   EpochTimeline timeline_;
+  CatalogPtr configured_catalog_;
   FreshnessTracker freshness_;
   std::vector<Task> listeners_;
 

@@ -24,6 +24,7 @@ class FakeCluster {
 
   struct ReplicaBehavior {
     ReadStatus status = ReadStatus::kOk;
+    std::optional<Error> error;
     Duration delay{};
     bool defers_reads = false;
     bool holds_reads = false;
@@ -177,17 +178,20 @@ class FakeCluster {
     ReplicaBehavior& behavior = replicas[context.server_id];
     context.messenger.register_handler<ReadCancel>(
         [&behavior](ServerId, ReadCancel&&) { ++behavior.cancel_count; });
-    context.messenger.register_handler<ReadRequest>([&context, &behavior](ServerId sender,
-                                                                          ReadRequest&& request) {
-      behavior.read_epochs.push_back(request.epoch);
-      const std::uint64_t id = request.request_id;
-      if (behavior.defers_reads) context.messenger.send_message(sender, ReadDeferred{id});
-      if (behavior.holds_reads) context.messenger.send_message(sender, ReadHeld{id});
-      context.loop.start_timer(behavior.delay, [&context, &behavior, sender, id,
-                                                payload = std::string(request.payload)] {
-        context.messenger.send_message(sender, ReadReply{id, behavior.status, Epoch(), payload});
-      });
-    });
+    context.messenger.register_handler<ReadRequest>(
+        [&context, &behavior](ServerId sender, ReadRequest&& request) {
+          behavior.read_epochs.push_back(request.epoch);
+          const std::uint64_t id = request.request_id;
+          if (behavior.defers_reads) context.messenger.send_message(sender, ReadDeferred{id});
+          if (behavior.holds_reads) context.messenger.send_message(sender, ReadHeld{id});
+          context.loop.start_timer(behavior.delay, [&context, &behavior, sender, id,
+                                                    payload = std::string(request.payload)] {
+            context.messenger.send_message(sender, ReadReply{.request_id = id,
+                                                             .status = behavior.status,
+                                                             .payload = payload,
+                                                             .error = behavior.error});
+          });
+        });
   }
 
   CatalogPtr catalog_ = make_initial_catalog({.gateway_count = 1});

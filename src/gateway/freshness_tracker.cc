@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/check.h"
 #include "gateway/deadline.h"
 
 namespace epochgraph {
@@ -32,6 +33,9 @@ void FreshnessTracker::add_confirmation(const Confirmation& confirmation) {
 void FreshnessTracker::discard_before(Epoch horizon) {
   while (confirmations_.size() > 1 && confirmations_[1].committed_epoch <= horizon) {
     const Confirmation& oldest = confirmations_.front();
+    GRAPH_CHECK(oldest.probe_time < confirmations_[1].probe_time &&
+                    oldest.committed_epoch < confirmations_[1].committed_epoch,
+                "the confirmation of epoch {} is out of order", oldest.committed_epoch);
     if (old_confirmations_.empty() ||
         oldest.probe_time - old_confirmations_.back().probe_time >= kOldConfirmationInterval) {
       if (old_confirmations_.size() == kMaxOldConfirmations) old_confirmations_.pop_front();

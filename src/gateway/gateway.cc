@@ -2,9 +2,11 @@
 
 #include "gateway/deadline.h"
 #include "gateway/ingester.h"
+#include "gateway/link_monitor.h"
 #include "gateway/partition_exporter.h"
 #include "gateway/query_coordinator.h"
 #include "gateway/restore_state.h"
+#include "gateway/sequencer_discovery.h"
 #include "gateway/status_summary.h"
 #include "gateway/storage_connector.h"
 #include "gateway/stream_state_reader.h"
@@ -32,6 +34,8 @@ struct Gateway::Components {
                               dispatcher.record_activity(server, context.loop.get_time());
                               connector.finish_attempt(server);
                             }};
+  LinkMonitor link_monitor{context, view};
+  SequencerDiscovery discovery{context, view};
   bool is_stopping = false;
   absl::AnyInvocable<void(std::vector<std::string>&)> problem_reporter;
 
@@ -201,6 +205,9 @@ Status Gateway::check_readiness() const {
   if (self == nullptr || self->is_draining) {
     return make_error(ErrorCode::kUnavailable, "this gateway is draining or not in the cluster");
   }
+  if (is_link_faulty()) {
+    return make_error(ErrorCode::kUnavailable, "this gateway's network link loses packets");
+  }
   if (timeline.get_closed_epoch() == Epoch()) {
     return make_error(ErrorCode::kUnavailable, "this gateway has not yet seen an epoch close");
   }
@@ -219,9 +226,13 @@ Status Gateway::check_readiness() const {
 
 void Gateway::mark_stopping() { components_->is_stopping = true; }
 
-CatalogPtr Gateway::get_catalog() const {
-  return components_->view.get_timeline().get_newest_catalog();
+bool Gateway::is_link_faulty() const { return components_->link_monitor.is_link_faulty(); }
+
+void Gateway::set_link_fault_handler(Task handler) {
+  components_->link_monitor.set_fault_handler(std::move(handler));
 }
+
+CatalogPtr Gateway::get_catalog() const { return components_->view.get_configured_catalog(); }
 
 EventLoop& Gateway::get_loop() const { return components_->context.loop; }
 

@@ -80,6 +80,9 @@ class Gateway {
   Status check_readiness() const;
   // check_readiness fails from now on. Requests are still served.
   void mark_stopping();
+  // See LinkMonitor. While this is true, check_readiness fails and `handler` runs every second.
+  bool is_link_faulty() const;
+  void set_link_fault_handler(Task handler);
 
   // The newest catalog that this gateway knows.
   CatalogPtr get_catalog() const;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "gateway/age_cross_check.h"
 #include "gateway/deadline.h"
 #include "gateway/restore_state.h"
 #include "gateway/view_waiters.h"
@@ -36,6 +37,10 @@ std::size_t compute_input_bytes(const QueryRequest& input) {
   return byte_count;
 }
 
+bool exceeds_max_staleness(const QueryOptions& options, std::int64_t age_ms) {
+  return options.max_staleness && age_ms > *options.max_staleness / 1ms;
+}
+
 }  // namespace
 
 QueryCoordinator::QueryCoordinator(EventLoop& loop, const GatewaySettings& settings,
@@ -44,6 +49,7 @@ QueryCoordinator::QueryCoordinator(EventLoop& loop, const GatewaySettings& setti
     : loop_(loop),
       settings_(settings),
       view_(view),
+      dispatcher_(dispatcher),
       metrics_(metrics),
       plan_cache_(settings.query),
       runner_(loop, settings, dispatcher, concurrency_limit, metrics,
@@ -134,8 +140,15 @@ bool QueryCoordinator::try_start_request(std::uint64_t id, Request& request, Mon
   if (request.compiling_count > 0) return false;
   const EpochTimeline& timeline = view_.get_timeline();
   const Epoch session_epoch = request.is_ordered() ? request.session->get_min_epoch() : Epoch();
-  const EpochChoice choice = choose_epoch({request.options, session_epoch, request.receive_time},
-                                          timeline, view_.get_freshness(), now);
+  EpochChoice choice = choose_epoch({request.options, session_epoch, request.receive_time},
+                                    timeline, view_.get_freshness(), now);
+  if (choice.outcome == EpochOutcome::kChosen) {
+    choice.age_ms =
+        cross_check_age(request, choice.age_ms, choice.entry->timestamp).value_or(choice.age_ms);
+    if (exceeds_max_staleness(request.options, choice.age_ms)) {
+      choice.outcome = EpochOutcome::kAwaitingFreshness;
+    }
+  }
   if (choice.outcome == EpochOutcome::kChosen) {
     compile_statements(id, request, choice.entry->catalog);
     if (request.compiling_count > 0 || needs_newer_catalog(request)) return false;
@@ -216,6 +229,7 @@ void QueryCoordinator::handle_compilation(std::uint64_t id, std::size_t index,
                                           const Compilation& compilation) {
   Request* request = requests_.find_object(id);
   if (request == nullptr) return;
+  GRAPH_CHECK(request->compiling_count > 0, "request {} awaits no compilation", id);
   store_compilation(*request, index, compilation);
   if (--request->compiling_count == 0) retry_waiting_requests();
 }
@@ -231,6 +245,15 @@ bool QueryCoordinator::needs_newer_catalog(const Request& request) {
 
 void QueryCoordinator::start_statements(std::uint64_t id, Request& request,
                                         const EpochChoice& choice, MonotonicTime now) {
+  const Epoch epoch = choice.entry->epoch;
+  const QueryOptions& options = request.options;
+  GRAPH_CHECK(
+      epoch >= options.min_epoch.value_or(epoch) && epoch == options.at_epoch.value_or(epoch),
+      "epoch {} violates min_epoch or at_epoch", epoch);
+  GRAPH_CHECK(epoch >= view_.get_timeline().get_horizon(), "epoch {} is below the horizon", epoch);
+  GRAPH_CHECK(!choice.is_closed || epoch <= view_.get_timeline().get_closed_epoch(),
+              "epoch {} is labelled as closed, but is not", epoch);
+  GRAPH_CHECK(choice.age_ms >= 0, "epoch {} has age_ms {}", epoch, choice.age_ms);
   end_waiting(request);
   request.outcome = EpochOutcome::kChosen;
   if (request.is_ordered()) request.session->begin_request(choice.entry->epoch);
@@ -269,13 +292,14 @@ void QueryCoordinator::continue_statements(std::uint64_t id, Request& request, s
     PendingStatement& statement = request.statements[index];
     if (!statement.plan) continue;
     const std::size_t count = ++request.unfinished_count;
-    const std::uint64_t run_id = runner_.start_statement(
-        {id, index, std::move(statement.plan), std::move(statement.parameters), snapshot,
-         request.response.deadline, max_silence},
-        may_run_now, now);
+    statement.started_plan = statement.plan;
+    const std::uint64_t run_id =
+        runner_.start_statement({id, index, std::move(statement.plan), statement.parameters,
+                                 snapshot, request.response.deadline, max_silence},
+                                may_run_now, now);
     if (request.unfinished_count == count) statement.run_id = run_id;
   }
-  if (--request.unfinished_count == 0) finish_request(id, request, nullptr);
+  if (--request.unfinished_count == 0) complete_statements(id, request);
 }
 
 void QueryCoordinator::end_waiting(Request& request) {
@@ -307,7 +331,10 @@ void QueryCoordinator::retry_waiting_requests() {
 
 void QueryCoordinator::handle_statement_result(std::uint64_t id, std::size_t index,
                                                Result<StatementResult> result) {
-  Request& request = *requests_.find_object(id);
+  Request* const found = requests_.find_object(id);
+  GRAPH_CHECK(found != nullptr && found->unfinished_count > 0 && index < found->statement_count,
+              "request {} does not await statement {}", id, index);
+  Request& request = *found;
   request.statements[index].run_id = 0;
   if (!result && result.get_error().code == ErrorCode::kSnapshotExpired &&
       !request.options.at_epoch) {
@@ -326,7 +353,39 @@ void QueryCoordinator::handle_statement_result(std::uint64_t id, std::size_t ind
     }
   }
   request.response.results[index] = std::move(result);
-  if (--request.unfinished_count == 0) finish_request(id, request, nullptr);
+  if (--request.unfinished_count == 0) complete_statements(id, request);
+}
+
+std::optional<std::int64_t> QueryCoordinator::cross_check_age(const Request& request,
+                                                              std::int64_t age_ms,
+                                                              TimestampMs epoch_time) const {
+  const EpochTimeline& timeline = view_.get_timeline();
+  const Duration elapsed = std::max(loop_.get_iteration_time() - request.receive_time, Duration());
+  return find_corrected_age_ms(
+      age_ms, elapsed, epoch_time,
+      std::max(dispatcher_.get_newest_applied_time(), timeline.get_closed_entry().timestamp));
+}
+
+void QueryCoordinator::complete_statements(std::uint64_t id, Request& request) {
+  SnapshotLabel& label = request.response.label;
+  const std::optional<std::int64_t> age_ms =
+      cross_check_age(request, label.age_ms, label.epoch_time);
+  if (!age_ms || std::exchange(request.is_age_corrected, true)) {
+    return finish_request(id, request, nullptr);
+  }
+  label.age_ms = *age_ms;
+  if (exceeds_max_staleness(request.options, *age_ms)) {
+    const Error error = make_error(
+        ErrorCode::kStaleSnapshot,
+        "epoch {} is up to {} ms older than the replicas' newest; max_staleness_ms is {}",
+        label.epoch, *age_ms, *request.options.max_staleness / 1ms);
+    return finish_request(id, request, &error);
+  }
+  // The statements run again, because they may have read epochgraph.age_ms().
+  for (PendingStatement& statement : request.statements) statement.plan = statement.started_plan;
+  request.result_bytes = 0;
+  request.unfinished_count = 1;
+  continue_statements(id, request, 0, false, loop_.get_time());
 }
 
 void QueryCoordinator::schedule_expiry(MonotonicTime time, MonotonicTime now) {
@@ -424,7 +483,7 @@ void QueryCoordinator::finish_request(std::uint64_t id, Request& request, const 
       ++metrics_.query_error_counts[get_error_name(cause.code)];
     }
   }
-  if (error == nullptr && request.is_ordered()) {
+  if (request.outcome == EpochOutcome::kChosen && request.is_ordered()) {
     request.session->end_request(request.response.label.epoch, is_label_reported);
   }
   const MonotonicTime now = loop_.get_time();
@@ -439,18 +498,22 @@ void QueryCoordinator::finish_request(std::uint64_t id, Request& request, const 
 
   pending_statement_count_ -=
       static_cast<std::int64_t>(std::max<std::size_t>(request.statement_count, 1));
+  GRAPH_CHECK(pending_statement_count_ >= 0 && pending_bytes_ >= request.input_bytes,
+              "request {} releases more than is pending", id);
   pending_bytes_ -= request.input_bytes;
   request.statements.resize(std::min(request.statements.size(), kMaxRetainedStatementCount));
   for (PendingStatement& statement : request.statements) {
     if (statement.text.capacity() > kMaxRetainedTextBytes) std::string().swap(statement.text);
     statement.parameters = {};
     statement.plan = nullptr;
+    statement.started_plan = nullptr;
   }
   request.session = nullptr;
   request.options = {};
   request.outcome = EpochOutcome::kAwaitingContact;
   request.result_bytes = 0;
   request.compiling_count = 0;
+  request.is_age_corrected = false;
   QueryCallback callback = std::move(request.callback);
   QueryResponse response = std::move(request.response);
   request.response.results.clear();

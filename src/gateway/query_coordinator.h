@@ -31,7 +31,8 @@ class QueryCoordinator {
   struct PendingStatement {
     std::string text;
     Value parameters;
-    QueryPlanPtr plan;         // From its compilation until it starts.
+    QueryPlanPtr plan;  // From its compilation until it starts.
+    QueryPlanPtr started_plan;
     std::uint64_t run_id = 0;  // Not 0 while the runner has the statement.
   };
 
@@ -49,6 +50,7 @@ class QueryCoordinator {
     // kChosen once the statements run; until then, what the request waits for.
     EpochOutcome outcome = EpochOutcome::kAwaitingContact;
     bool is_waiting = false;
+    bool is_age_corrected = false;
     bool has_invalid_statement = false;  // Under response.label.catalog.
     std::size_t compiling_count = 0;     // Statements that a worker compiles under that catalog.
     std::size_t unfinished_count = 0;
@@ -73,6 +75,10 @@ class QueryCoordinator {
   void end_waiting(Request& request);
   void retry_waiting_requests();
   void handle_statement_result(std::uint64_t id, std::size_t index, Result<StatementResult> result);
+  // Replies, unless the age that the statements used has turned out to be too small.
+  void complete_statements(std::uint64_t id, Request& request);
+  std::optional<std::int64_t> cross_check_age(const Request& request, std::int64_t age_ms,
+                                              TimestampMs epoch_time) const;
 
   void schedule_expiry(MonotonicTime time, MonotonicTime now);
   void expire_requests();
@@ -84,6 +90,7 @@ class QueryCoordinator {
   EventLoop& loop_;
   const GatewaySettings& settings_;
   ClusterView& view_;
+  const ReadDispatcher& dispatcher_;
   GatewayMetrics& metrics_;
   PlanCache plan_cache_;
   PlanCompiler compiler_{loop_, plan_cache_};

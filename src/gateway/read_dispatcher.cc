@@ -109,6 +109,9 @@ Result<std::uint64_t> ReadDispatcher::start_read(const ReadParameters& parameter
     return status.get_error();
   }
   const auto [read_id, read] = reads_.acquire_slot();
+  GRAPH_CHECK(parameters.listener != nullptr, "a read of partition {} has no listener",
+              parameters.partition);
+  GRAPH_CHECK(read.attempts.empty(), "read {} inherits {} attempts", read_id, read.attempts.size());
   read.parameters = parameters;
   read.payload.swap(payload);
   payload.clear();
@@ -135,7 +138,8 @@ bool ReadDispatcher::send_attempt(std::uint64_t read_id, Read& read, MonotonicTi
   const std::optional<ServerId> server =
       selector_.select_replica(read.parameters.partition, [&](ServerId candidate) {
         const Attempt* attempt = find_attempt(read.attempts, candidate);
-        return (attempt == nullptr || attempt->retry_time <= now) &&
+        return (attempt == nullptr || (attempt->retry_time <= now &&
+                                       !is_receiving_reply(candidate, now - kResendDelay))) &&
                (read.payload.size() <= kMaxRetainedPayloadBytes ||
                 context_.messenger.get_network().get_queued_bytes(candidate) < kMaxQueuedBytes);
       });
@@ -167,6 +171,7 @@ void ReadDispatcher::send_request(ServerId server, std::uint64_t request_id,
 void ReadDispatcher::handle_reply(ServerId sender, ReadReply& reply) {
   const MonotonicTime now = context_.loop.get_time();
   record_activity(sender, now);
+  newest_applied_time_ = std::max(newest_applied_time_, reply.applied_time);
   Read* read = reads_.find_object(reply.request_id);
   if (read == nullptr) {
     if (SlotPool<Read>::is_unused_id(reply.request_id) && reply.status == ReadStatus::kOk) {
@@ -176,7 +181,11 @@ void ReadDispatcher::handle_reply(ServerId sender, ReadReply& reply) {
   }
   Attempt* attempt = find_attempt(read->attempts, sender);
   if (attempt == nullptr) return;
-  if (reply.status == ReadStatus::kQueryError && reply.error) {
+  attempt->is_declined = reply.status == ReadStatus::kDeclined;
+  if (reply.error &&
+      (reply.status == ReadStatus::kQueryError ||
+       std::cmp_greater_equal(std::ranges::count_if(read->attempts, &Attempt::is_declined),
+                              selector_.get_replica_count(read->parameters.partition)))) {
     attempt->state = AttemptState::kRefused;
     return fail_read(reply.request_id, *read, *std::move(reply.error));
   }
@@ -323,6 +332,11 @@ bool ReadDispatcher::check_attempt(const Read& read, Attempt& attempt, Monotonic
   if (poll_time_ - *attempt.watch_time < hedge_delay) return true;
 
   Server& server = servers_[attempt.server];
+  // A large reply on a slow link is not repeated while it arrives, but a short read is hedged.
+  if ((is_background || is_deferred) &&
+      is_receiving_reply(attempt.server, poll_time_ - hedge_delay)) {
+    return true;
+  }
   const Duration silence = poll_time_ - std::max(server.activity_time, *attempt.watch_time);
   if (is_deferred && silence < kLongReadSilenceLimit + hedge_delay) {
     if (silence >= kPingInterval && now - server.ping_time >= kPingInterval) {
@@ -339,6 +353,10 @@ bool ReadDispatcher::check_attempt(const Read& read, Attempt& attempt, Monotonic
     selector_.avoid_replica(read.parameters.partition, attempt.server, now);
   }
   return false;
+}
+
+bool ReadDispatcher::is_receiving_reply(ServerId server, MonotonicTime since) const {
+  return context_.messenger.is_receiving<ReadReply>(server, since);
 }
 
 void ReadDispatcher::avoid_silent_server(ServerId server, MonotonicTime now) {

@@ -65,6 +65,8 @@ class ReadDispatcher {
   // Any message shows that a server is alive.
   void record_activity(ServerId server, MonotonicTime now) { servers_[server].activity_time = now; }
   std::size_t get_avoided_replica_count() const { return selector_.get_avoided_count(); }
+  // The newest epoch timestamp that a replica has reported.
+  TimestampMs get_newest_applied_time() const { return newest_applied_time_; }
   // How late the last periodic check ran.
   Duration get_loop_delay() const { return loop_delay_; }
   Duration get_hedge_delay() const { return hedge_policy_.get_delay(); }
@@ -83,6 +85,7 @@ class ReadDispatcher {
     MonotonicTime retry_time;  // From when this server may be asked again.
     // The first check after `send_time`. Until then the request may be in the output buffer.
     std::optional<MonotonicTime> watch_time;
+    bool is_declined = false;
   };
   struct Read {
     ReadParameters parameters;
@@ -116,6 +119,7 @@ class ReadDispatcher {
   void check_read(std::uint64_t read_id, Read& read, MonotonicTime now);
   // Returns whether the attempt is still expected to be answered soon.
   bool check_attempt(const Read& read, Attempt& attempt, MonotonicTime now);
+  bool is_receiving_reply(ServerId server, MonotonicTime since) const;
   void avoid_silent_server(ServerId server, MonotonicTime now);
   void fail_read(std::uint64_t read_id, Read& read, Error error);
   void release_read(std::uint64_t read_id, Read& read);
@@ -141,6 +145,7 @@ class ReadDispatcher {
   // Since when no replica of a partition has answered. An epoch that closes disproves them all.
   absl::flat_hash_map<PartitionId, MonotonicTime> silent_partitions_;
   Epoch closed_epoch_;
+  TimestampMs newest_applied_time_ = 0;
 };
 
 }  // namespace epochgraph

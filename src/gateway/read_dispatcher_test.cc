@@ -82,6 +82,17 @@ TEST_F(ReadDispatcherTest, HedgesAroundAPausedReplicaAndReturnsToIt) {
   EXPECT_EQ(get_read_count(1), substitute_count);
 }
 
+TEST_F(ReadDispatcherTest, DeclinedReadFailsOnlyIfEveryReplicaDeclines) {
+  const FakeCluster::ReplicaBehavior declining{ReadStatus::kDeclined,
+                                               make_error(ErrorCode::kUnavailable, "declined")};
+  cluster.replicas[kReplicas[0]] = cluster.replicas[kReplicas[1]] = declining;
+  run_reads(1, 20ms);
+  EXPECT_EQ(reply_count, 1);
+  cluster.replicas[kReplicas[2]] = declining;
+  run_reads(1, 20ms);
+  EXPECT_THAT(failures, testing::ElementsAre(ErrorCode::kUnavailable));
+}
+
 TEST_F(ReadDispatcherTest, AvoidsASlowReplica) {
   cluster.replicas[kReplicas[0]].delay = 30ms;
   run_reads(1000);

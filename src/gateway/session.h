@@ -4,6 +4,7 @@
 #include <algorithm>
 #include <cstdint>
 
+#include "base/check.h"
 #include "base/ids.h"
 #include "base/time.h"
 
@@ -15,12 +16,15 @@ class Session {
   Epoch get_min_epoch() const { return std::max(reported_epoch_, running_epoch_); }
 
   void begin_request(Epoch epoch) {
+    GRAPH_CHECK(epoch >= get_min_epoch(), "a session reads epoch {} after epoch {}", epoch,
+                get_min_epoch());
     ++running_count_;
     running_epoch_ = epoch;
   }
   // An epoch that the client never saw does not bind the session, so one failed attempt at an
   // unclosed epoch does not keep later queries from the closed one.
   void end_request(Epoch epoch, bool is_epoch_reported) {
+    GRAPH_CHECK(running_count_ > 0, "a request at epoch {} ends without having begun", epoch);
     if (is_epoch_reported) reported_epoch_ = std::max(reported_epoch_, epoch);
     if (--running_count_ == 0) running_epoch_ = Epoch();
   }
@@ -28,7 +32,10 @@ class Session {
   // Requests choose their epochs in arrival order, so one that waits holds back the later ones.
   bool has_waiting_requests() const { return waiting_count_ > 0; }
   void begin_waiting() { ++waiting_count_; }
-  void end_waiting() { --waiting_count_; }
+  void end_waiting() {
+    GRAPH_CHECK(waiting_count_ > 0, "no request of the session waits");
+    --waiting_count_;
+  }
   // Whether an earlier request stayed waiting in the pass `pass_number` over the waiting requests.
   bool is_blocked_in(std::uint64_t pass_number) const { return blocked_pass_ == pass_number; }
   void mark_blocked_in(std::uint64_t pass_number) { blocked_pass_ = pass_number; }

@@ -70,6 +70,12 @@ class ServerSummarizer {
     for (const ServerDescriptor& server : view_.get_topology().servers) {
       NodeSummary& node = summary_.nodes.emplace_back(NodeSummary{server.name});
       for (const std::string_view role : get_role_names(server)) node.roles.emplace_back(role);
+      if (const auto report = reports_.servers.find(server.id);
+          report != reports_.servers.end() && report->second.is_link_faulty) {
+        summary_.problems.push_back(
+            fmt::format("the network link of {} loses packets", server.name));
+        worst_states_[server.id] = ReplicaState::kRecovering;
+      }
       const auto state = worst_states_.find(server.id);
       node.state = get_state_name(state != worst_states_.end()           ? state->second
                                   : reports_.servers.contains(server.id) ? ReplicaState::kServing
@@ -112,6 +118,17 @@ class ServerSummarizer {
     if (reports_.sequencer_status) {
       for (const ReplicaStatus& replica : reports_.sequencer_status->replicas) {
         progress_by_replica[{replica.progress.partition, replica.server}] = replica.progress;
+      }
+    }
+    // Without a leader, what the sequencers know is absent or old. With one, a replica that it does
+    // not hear is cut off from the log, although the replica may not have noticed.
+    for (const auto& [server, report] : reports_.servers) {
+      for (const ReplicaProgress& own_progress : report.replicas) {
+        ReplicaProgress& progress = progress_by_replica[{own_progress.partition, server}];
+        if (!reports_.sequencer_status || !view_.is_leader_responsive()) progress = own_progress;
+        if (progress.state != ReplicaState::kDown) continue;
+        progress.applied_epoch = own_progress.applied_epoch;
+        progress.durable_epoch = own_progress.durable_epoch;
       }
     }
     for (const PartitionPlacement& placement : view_.get_topology().partitions) {

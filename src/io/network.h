@@ -20,6 +20,11 @@ using MessageChannel = std::uint16_t;
 
 inline constexpr std::size_t kMaxMessageBytes = std::size_t{256} << 20;
 
+struct PacketLoss {
+  int active_connection_count = 0;
+  int lossy_connection_count = 0;  // Active ones that lose a noticeable share of what they send.
+};
+
 class NetworkHandler {
  public:
   virtual ~NetworkHandler() = default;
@@ -49,6 +54,8 @@ class Network {
   virtual std::size_t get_queued_bytes(ServerId peer) const = 0;
   // True if a part of a message that is still incomplete arrived at or after `since`.
   virtual bool is_receiving(ServerId peer, MessageChannel channel, MonotonicTime since) const = 0;
+  // Covers the time of the last few calls, so there is one caller, with a regular interval.
+  virtual PacketLoss sample_packet_loss() = 0;
 };
 
 }  // namespace epochgraph

@@ -227,13 +227,13 @@ void Stream::reserve_input(std::size_t size) {
 void Stream::flush_output() {
   is_flush_requested_ = false;
   if (state_ == State::kDiscardingInput) return;
-  const bool was_blocked = is_write_blocked_;
+  const bool had_backlog = is_write_blocked_ || output_.size() > kMinReadBytes;
   if (const Status status = write_output(); !status) return close_now(status.get_error().message);
   update_watched_events();
   if (is_write_blocked_) return;
   if (state_ == State::kFlushingBeforeClose) {
     finish_output();
-  } else if (was_blocked || is_reading_paused_) {
+  } else if (had_backlog || is_reading_paused_) {
     handler_->handle_output_drained();
   }
 }

@@ -27,7 +27,7 @@ class StreamHandler {
   virtual ~StreamHandler() = default;
   // New bytes were appended to get_input(), or reading was resumed after it had been paused.
   virtual void handle_input() = 0;
-  // The output queue became empty, after a write was blocked or while reading is paused.
+  // The output queue became empty, after a large or blocked write, or while reading is paused.
   virtual void handle_output_drained() {}
   // The socket has accepted all output. May append more to `output`, but not use the stream.
   virtual void produce_output(std::string& /*output*/) {}

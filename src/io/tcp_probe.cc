@@ -12,12 +12,22 @@ namespace {
 // TCP_SYN_SENT of <netinet/tcp.h>, whose tcp_info lacks the newer fields.
 constexpr std::uint8_t kSynSentState = 2;
 
-}  // namespace
-
-Duration get_min_round_trip_time(int descriptor) {
+tcp_info read_tcp_info(int descriptor) {
   tcp_info info{};
   socklen_t info_size = sizeof(info);
   getsockopt(descriptor, IPPROTO_TCP, TCP_INFO, &info, &info_size);
+  return info;
+}
+
+}  // namespace
+
+TcpSegmentCounts count_tcp_segments(int descriptor) {
+  const tcp_info info = read_tcp_info(descriptor);
+  return {info.tcpi_data_segs_out, info.tcpi_total_retrans - info.tcpi_dsack_dups};
+}
+
+Duration get_min_round_trip_time(int descriptor) {
+  const tcp_info info = read_tcp_info(descriptor);
   return info.tcpi_min_rtt == UINT32_MAX ? Duration() : info.tcpi_min_rtt * 1us;
 }
 

@@ -19,4 +19,12 @@ TcpPathState probe_tcp_path(int descriptor);
 // The smallest round-trip time seen on an established connection; zero if unknown.
 Duration get_min_round_trip_time(int descriptor);
 
+// Totals of a connection, which wrap around.
+struct TcpSegmentCounts {
+  std::uint32_t sent = 0;
+  std::uint32_t lost = 0;  // Retransmitted, and not reported by the peer as duplicates.
+};
+
+TcpSegmentCounts count_tcp_segments(int descriptor);
+
 }  // namespace epochgraph

@@ -36,7 +36,17 @@ void Member::check_timeouts() {
                           std::ranges::count(log_.get_voters(), self_.member) == 0;
   if (is_disk_stalled || is_removed ||
       !get_replicator().has_recent_quorum(get_leader_state(), now_)) {
-    resign_leadership();
+    return resign_leadership();
+  }
+  if (!uplink_monitor_.record_sample(get_replicator().sample_uplink(get_leader_state(), now_),
+                                     now_)) {
+    return;
+  }
+  if (const std::optional<ServerId> successor = get_replicator().find_successor(now_)) {
+    uplink_monitor_.record_resignation(now_);
+    resign_leadership(successor);
+    // Its log is the longest, so it would win again.
+    election_deadline_ += 3 * options_.election_timeout;
   }
 }
 

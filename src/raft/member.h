@@ -157,6 +157,7 @@ class Member {
   std::optional<Campaign> campaign_;
   FollowerState follower_;
   std::optional<Replicator> replicator_;
+  UplinkMonitor uplink_monitor_{options_};
 
   // durable_index_ <= written_index_, the last entry that was handed to the driver.
   LogIndex written_index_;

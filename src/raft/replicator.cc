@@ -127,6 +127,19 @@ bool Replicator::has_recent_quorum(const LeaderState& leader, MonotonicTime now)
   });
 }
 
+UplinkSample Replicator::sample_uplink(const LeaderState& leader, MonotonicTime now) const {
+  LogIndex received_index = leader.commit_index;
+  for (const auto& [id, follower] : followers_) {
+    const LogIndex index = follower.matched_index;
+    const auto has_index = [&](const Follower& other) { return other.matched_index >= index; };
+    if (index > received_index && has_quorum_with(leader, true, has_index)) received_index = index;
+  }
+  return {log_.get_last_index(), received_index, log_.get_bytes_after(received_index),
+          has_quorum_with(leader, true, [&](const Follower& follower) {
+            return now - follower.reply_time < 4 * options_.heartbeat_interval;
+          })};
+}
+
 std::uint64_t Replicator::request_read_round() {
   is_round_requested_ = true;
   return read_round_ + 1;

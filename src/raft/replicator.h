@@ -9,6 +9,7 @@
 #include "raft/log.h"
 #include "raft/options.h"
 #include "raft/quorum.h"
+#include "raft/uplink_monitor.h"
 
 namespace epochgraph::raft {
 
@@ -41,6 +42,7 @@ class Replicator {
 
   LogIndex compute_commit_index(const LeaderState& leader) const;
   bool has_recent_quorum(const LeaderState& leader, MonotonicTime now) const;
+  UplinkSample sample_uplink(const LeaderState& leader, MonotonicTime now) const;
 
   // Returns a round that begins after this call.
   std::uint64_t request_read_round();

@@ -10,14 +10,15 @@ namespace {
 
 constexpr std::string_view kMagic = "epochgraph";
 
-// `magic` and `version` stay first in every version.
+// The same in every version, except that version 1 lacks `oldest_version`.
 struct Hello {
   std::string_view magic;
-  std::uint32_t version = 0;
+  ClusterVersion newest_version = 0;
   std::string_view cluster_id;
   ServerId sender;
   ServerId receiver;
   std::string_view nonce;
+  ClusterVersion oldest_version = 0;
 };
 
 }  // namespace
@@ -53,9 +54,11 @@ Status PeerHandshake::handle_hello(std::string_view message) {
     peer_ = hello.sender;
     send_hello();
   }
-  if (hello.version != kWireVersion) {
-    return make_error(ErrorCode::kDataLoss, "the peer has wire version {}, and this node has {}",
-                      hello.version, kWireVersion);
+  const VersionRange& versions = identity_.wire_versions;
+  if (hello.newest_version < versions.oldest || hello.oldest_version > versions.newest) {
+    return make_error(ErrorCode::kDataLoss,
+                      "the peer has wire version {}, and this node supports {} to {}",
+                      hello.newest_version, versions.oldest, versions.newest);
   }
   if (!reader.is_ok() || !reader.is_at_end()) {
     return make_error(ErrorCode::kDataLoss, "the peer sent a malformed hello");
@@ -79,11 +82,12 @@ void PeerHandshake::send_hello() {
   std::array<char, 16> nonce{};
   randombytes_buf(nonce.data(), nonce.size());
   own_hello_ = encode_to_string(Hello{kMagic,
-                                      kWireVersion,
+                                      identity_.wire_versions.newest,
                                       identity_.cluster_id,
                                       identity_.server_id,
                                       peer_,
-                                      {nonce.data(), nonce.size()}});
+                                      {nonce.data(), nonce.size()},
+                                      identity_.wire_versions.oldest});
   output_.push_back(own_hello_);
 }
 

@@ -1,7 +1,7 @@
 // The handshake that opens a connection between two servers. It performs no I/O.
 //
 // The initiator sends a hello. The acceptor answers with its hello and its proof, and the initiator
-// ends with its proof. A hello holds the wire version, the cluster id, both server ids and a
+// ends with its proof. A hello holds the wire versions, the cluster id, both server ids and a
 // nonce. A proof is a MAC of both hellos and the sender's side, keyed by the cluster secret.
 // During a rotation, a proof with the alternate secret is accepted too.
 #pragma once
@@ -14,10 +14,13 @@
 
 #include "base/ids.h"
 #include "base/result.h"
+#include "format/cluster_version.h"
 
 namespace epochgraph {
 
-inline constexpr std::uint32_t kWireVersion = 1;
+// The cluster versions whose messages this build reads and writes. Two servers connect if their
+// ranges overlap, and then use the messages of the catalog's version.
+inline constexpr VersionRange kWireVersions{2, kNewestClusterVersion};
 inline constexpr std::size_t kMaxHandshakeMessageBytes = 1024;
 
 struct ServerIdentity {
@@ -25,6 +28,7 @@ struct ServerIdentity {
   std::string cluster_id;
   std::string cluster_secret;  // Empty on loopback.
   std::optional<std::string> alternate_secret;
+  VersionRange wire_versions = kWireVersions;
 };
 
 class PeerHandshake {

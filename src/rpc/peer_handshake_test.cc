@@ -57,11 +57,17 @@ TEST(PeerHandshakeTest, AlternateSecretIsAcceptedButNeverSent) {
               HasSubstr("different cluster secret"));
 }
 
-TEST(PeerHandshakeTest, RefusesANewerWireVersion) {
-  std::vector<std::string> hello = PeerHandshake(kFirst, kSecond.server_id).take_output();
-  ++hello[0][1 + std::string_view("epochgraph").size()];
-  PeerHandshake acceptor(kSecond, std::nullopt);
-  EXPECT_THAT(deliver_messages(hello, acceptor), HasSubstr("wire version"));
+TEST(PeerHandshakeTest, RequiresACommonWireVersion) {
+  const auto send_hello = [](VersionRange versions) {
+    ServerIdentity identity = kFirst;
+    identity.wire_versions = versions;
+    PeerHandshake acceptor(kSecond, std::nullopt);
+    return deliver_messages(PeerHandshake(identity, kSecond.server_id).take_output(), acceptor);
+  };
+  EXPECT_EQ(send_hello({kWireVersions.newest, kWireVersions.newest + 1}), "");
+  EXPECT_THAT(send_hello({kWireVersions.newest + 1, kWireVersions.newest + 2}),
+              HasSubstr("wire version"));
+  EXPECT_THAT(send_hello({1, 1}), HasSubstr("wire version"));
 }
 
 TEST(PeerHandshakeTest, ProofIsValidForOneConnectionAndOneSide) {

@@ -6,6 +6,7 @@
 
 #include "base/metrics.h"
 #include "io/network.h"
+#include "rpc/log_messages.h"
 
 namespace epochgraph {
 
@@ -22,6 +23,8 @@ struct ServerReport {
   std::string version;
   // Of the process and of all its roles. The gateway adds the label "node".
   MetricSamples metrics;
+  std::vector<ReplicaProgress> replicas;  // For the status while no sequencer knows them.
+  bool is_link_faulty = false;            // See gateway/link_monitor.h.
 };
 
 }  // namespace epochgraph

@@ -6,6 +6,7 @@
 #include "io/socket_address.h"
 #include "io/tcp_probe.h"
 #include "rpc/message_frame.h"
+#include "rpc/packet_loss_meter.h"
 
 namespace epochgraph {
 namespace {
@@ -106,6 +107,7 @@ struct TcpNetwork::Connection final : StreamHandler {
   std::unique_ptr<LocalTransport::Channel> channel;  // Null unless the peer is on this host.
   FragmentWriter fragment_writer;
   FragmentReader fragment_reader;
+  PacketLossMeter loss_meter;
   std::string refusal;
   bool has_sent = false;      // Since the kernel last reported everything as acknowledged.
   bool has_received = false;  // Since the last check.
@@ -229,6 +231,18 @@ bool TcpNetwork::is_receiving(ServerId peer, MessageChannel channel, MonotonicTi
   };
   return entry != peers_.end() &&
          (has_fragment(entry->second.inbound) || has_fragment(entry->second.outbound));
+}
+
+PacketLoss TcpNetwork::sample_packet_loss() {
+  // Each connection costs a system call, and this many are representative.
+  constexpr int kMaxActiveCount = 32;
+  PacketLoss loss;
+  for (const auto& [connection, owner] : connections_) {
+    connection->loss_meter.record_sample(count_tcp_segments(connection->stream->get_descriptor()),
+                                         loss);
+    if (loss.active_connection_count == kMaxActiveCount) break;
+  }
+  return loss;
 }
 
 TcpNetwork::Peer& TcpNetwork::get_peer(ServerId id) {

@@ -59,6 +59,7 @@ class TcpNetwork final : public Network {
                     absl::FunctionRef<void(ByteWriter&)> write_payload) override;
   std::size_t get_queued_bytes(ServerId peer) const override;
   bool is_receiving(ServerId peer, MessageChannel channel, MonotonicTime since) const override;
+  PacketLoss sample_packet_loss() override;
 
  private:
   struct Connection;

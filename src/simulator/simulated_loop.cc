@@ -1,6 +1,15 @@
 #include "simulator/simulated_loop.h"
 
 namespace epochgraph {
+namespace {
+
+void run_as_worker(Task& work) {
+  const WorkBudget loop_work = thread_charged_work;
+  work();
+  thread_charged_work = loop_work;
+}
+
+}  // namespace
 
 MonotonicTime SimulatedLoop::get_time() const {
   return MonotonicTime(scheduler_.get_elapsed_time() + conditions_.monotonic_clock_offset);
@@ -28,7 +37,7 @@ void SimulatedLoop::run_on_worker(WorkerQueue queue, Task work, Task completion)
   if (queue != WorkerQueue::kLog && queue != WorkerQueue::kBulk) {
     start_timer(random_.draw_duration(10us, 500us),
                 [work = std::move(work), completion = std::move(completion)]() mutable {
-                  work();
+                  run_as_worker(work);
                   completion();
                 });
     return;
@@ -69,7 +78,9 @@ void SimulatedLoop::run_timer(TimerId timer) {
   if (is_paused_) {
     overdue_timers_.push_back(timer);
   } else if (auto entry = tasks_.extract(timer)) {
+    const WorkBudget start_work = thread_charged_work;
     entry.mapped()();
+    max_task_work_ = std::max(max_task_work_, thread_charged_work - start_work);
   }
 }
 
@@ -89,7 +100,7 @@ void SimulatedLoop::start_next_disk_task(WorkerQueue queue) {
     WorkerTask task = std::move(tasks.front());
     tasks.pop_front();
     if (!tasks.empty()) start_next_disk_task(queue);
-    task.work();
+    run_as_worker(task.work);
     // A fixed delay keeps completions in order, and lets a crash separate work from completion.
     start_timer(20us, std::move(task.completion));
   });

@@ -8,6 +8,7 @@
 #include <optional>
 #include <string>
 
+#include "base/work_budget.h"
 #include "io/event_loop.h"
 #include "simulator/random.h"
 #include "simulator/scheduler.h"
@@ -57,6 +58,8 @@ class SimulatedLoop final : public EventLoop {
   // Stops the loop and destroys its pending tasks.
   void discard_tasks();
 
+  // The most work that one task has charged, without that of its worker threads.
+  WorkBudget get_max_task_work() const { return max_task_work_; }
   bool is_stopped() const { return stop_reason_.has_value(); }
   const std::optional<std::string>& get_stop_reason() const { return stop_reason_; }
 
@@ -79,6 +82,7 @@ class SimulatedLoop final : public EventLoop {
   std::map<TimerId, Task> tasks_;
   std::deque<Task> background_tasks_;
   std::array<std::deque<WorkerTask>, 2> disk_tasks_;  // Indexed by WorkerQueue.
+  WorkBudget max_task_work_ = 0;
   bool is_paused_ = false;
   std::deque<TimerId> overdue_timers_;
   std::optional<std::string> stop_reason_;

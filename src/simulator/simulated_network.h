@@ -37,6 +37,7 @@ class SimulatedNetwork {
                       absl::FunctionRef<void(ByteWriter&)> write_payload) override;
     std::size_t get_queued_bytes(ServerId peer) const override;
     bool is_receiving(ServerId peer, MessageChannel channel, MonotonicTime since) const override;
+    PacketLoss sample_packet_loss() override { return network_.reported_packet_loss[id_]; }
 
    private:
     friend class SimulatedNetwork;
@@ -61,6 +62,8 @@ class SimulatedNetwork {
   void reset_connections(ServerId id);
 
   NetworkConditions conditions;
+  // What each server measures. It has no effect on messages.
+  std::map<ServerId, PacketLoss> reported_packet_loss;
   // If set, sees each sent message, and returns false to drop it.
   std::function<bool(ServerId sender, ServerId receiver, MessageType, std::string_view payload)>
       message_filter;

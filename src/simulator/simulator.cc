@@ -43,8 +43,13 @@ ServerContext& SimulatedServer::get_context() { return process_->context; }
 
 SimulatedLoop& SimulatedServer::get_loop() { return process_->loop; }
 
+WorkBudget SimulatedServer::get_max_task_work() const {
+  return std::max(max_task_work_, has_process() ? process_->loop.get_max_task_work() : 0);
+}
+
 void SimulatedServer::destroy_process() {
   if (!has_process()) return;
+  max_task_work_ = get_max_task_work();
   process_->loop.discard_tasks();
   while (!roles_.empty()) roles_.pop_back();
   process_.reset();

@@ -47,6 +47,8 @@ class SimulatedServer {
   // Also true for a process that called stop_with_failure, until it is killed.
   bool has_process() const { return process_ != nullptr; }
   ServerId get_id() const { return id_; }
+  // Over all of its processes. See SimulatedLoop::get_max_task_work.
+  WorkBudget get_max_task_work() const;
   // These require a process.
   ServerContext& get_context();
   SimulatedLoop& get_loop();
@@ -64,6 +66,7 @@ class SimulatedServer {
   CatalogPtr initial_catalog_;
   std::unique_ptr<Process> process_;
   std::vector<std::shared_ptr<void>> roles_;
+  WorkBudget max_task_work_ = 0;
 };
 
 class Simulator {

@@ -6,6 +6,7 @@ import time
 import pytest
 
 from harness.checked_load import CheckedLoad
+from harness.client import wait_until
 from harness.cluster import select_node, wait_until_healthy
 from harness.namespace_cluster import NamespaceCluster, can_create_namespaces
 
@@ -47,3 +48,23 @@ def test_minority_with_gateway_acknowledges_nothing(cluster):
             assert reply.error_code in ("STALE_SNAPSHOT", "UNAVAILABLE")
             assert cluster.create_client(0).get_stream("minority")["accepted_seq"] == 0
         wait_until_healthy(client)
+
+
+def test_gateway_that_loses_packets_is_not_ready(cluster):
+    lossy_client, other_client = cluster.create_client(0), cluster.create_client(1)
+
+    def fetch_readiness(client):
+        return client.send_request("GET", "/readyz")
+
+    with CheckedLoad(cluster):
+        with cluster.drop_packets(cluster.get_nodes("gateway")[0], percent=10):
+            wait_until(
+                lambda: fetch_readiness(lossy_client).headers["Connection"] == "close",
+                "closed connection",
+            )
+            wait_until(
+                lambda: "loses packets" in str(fetch_readiness(lossy_client).body),
+                "failure of /readyz",
+            )
+            assert "loses packets" not in str(fetch_readiness(other_client).body)
+        wait_until(lambda: fetch_readiness(lossy_client).status == 200, "readiness")

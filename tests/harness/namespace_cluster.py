@@ -117,8 +117,7 @@ class NamespaceCluster:
             tls_context=ssl.create_default_context(cafile=credentials / "ca.crt"),
         )
 
-    @contextlib.contextmanager
-    def disconnect_nodes(self, node_ids: list[str]) -> Iterator[None]:
+    def disconnect_nodes(self, node_ids: list[str]) -> contextlib.AbstractContextManager:
         """Drops all packets between these nodes and the other nodes."""
         inside = [node for node in self.nodes if node["id"] in node_ids]
         outside = ", ".join(node["host"] for node in self.nodes if node not in inside)
@@ -126,9 +125,22 @@ class NamespaceCluster:
             chain input {{ type filter hook input priority 0; ip saddr {{ {outside} }} drop; }}
             chain output {{ type filter hook output priority 0; ip daddr {{ {outside} }} drop; }}
         }}"""
+        return self.filter_packets(inside, rules)
 
+    def drop_packets(self, node: dict, percent: int) -> contextlib.AbstractContextManager:
+        """Drops a share of the node's packets at their receivers, where its kernel cannot tell."""
+        rules = f"""table ip cut {{
+            chain input {{
+                type filter hook input priority 0;
+                ip saddr {node["host"]} numgen random mod 100 < {percent} drop;
+            }}
+        }}"""
+        return self.filter_packets([other for other in self.nodes if other != node], rules)
+
+    @contextlib.contextmanager
+    def filter_packets(self, nodes: list[dict], rules: str) -> Iterator[None]:
         def apply_rules(text: str) -> None:
-            for node in inside:
+            for node in nodes:
                 command = self.prefix_command(node, "nft", "-f", "-")
                 subprocess.run(command, input=text, text=True, check=True)
 

@@ -36,6 +36,9 @@ void FaultInjector::start_faults() {
       {"skew_clock", &FaultInjector::skew_clock},
       {"forget_acknowledged_writes", &FaultInjector::forget_acknowledged_writes},
       {"replace_server", &FaultInjector::replace_server},
+      {"limit_bandwidth", &FaultInjector::limit_bandwidth},
+      {"limit_memory", &FaultInjector::limit_memory},
+      {"limit_disk_space", &FaultInjector::limit_disk_space},
   });
   while (enabled_kinds_.empty()) {
     std::ranges::copy_if(kKinds, std::back_inserter(enabled_kinds_),

@@ -70,6 +70,12 @@ class FaultInjector {
   bool forget_acknowledged_writes();
   bool replace_server();
 
+  // resource_faults.cc
+  std::vector<ServerId> draw_one_or_all_servers();
+  bool limit_bandwidth();
+  bool limit_memory();
+  bool limit_disk_space();
+
   Simulator& simulator_;
   Random& random_;
   SimulatedCluster& cluster_;

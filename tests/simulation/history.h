@@ -27,6 +27,7 @@ enum class ViolationKind : std::uint8_t {
   kMinorityWrite,
   kUnexpectedError,
   kUnexpectedStop,
+  kLongTask,
   kNoProgress,
 };
 

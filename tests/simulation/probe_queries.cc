@@ -66,6 +66,16 @@ void append_transfers(const ReferenceGraph& graph, TimestampMs epoch_time, TextR
   }
 }
 
+// A note's size and its last digits both equal its value.
+void append_notes(const ReferenceGraph& graph, TimestampMs, TextRows& rows) {
+  for (const auto& [key, values] : graph) {
+    if (key.kind != kUsed) continue;
+    const std::string node_note = format_cell(graph.at({kAccount, key.from})[kNoteIndex]);
+    const std::string edge_note = format_cell(values[kNoteIndex]);
+    rows.push_back({format_cell(key.from), node_note, node_note, edge_note, edge_note});
+  }
+}
+
 void append_shared_devices(const ReferenceGraph& graph, TimestampMs, TextRows& rows) {
   for (const auto& [first, first_values] : graph) {
     if (first.kind != kUsed) continue;
@@ -257,6 +267,9 @@ std::span<const ProbeQuery> get_probe_queries() {
       {"MATCH (b:Account)<-[:SENT]-() WITH b, count(*) AS n RETURN b.id, sum(n)", append_degrees},
       {"MATCH (a:Account)-[r:USED]->(d) WHERE a.tier > 20 AND r.weight > 50 RETURN a.id, d.id",
        append_heavy_uses},
+      {"UNWIND $numbers AS n MATCH (a:Account {id: n})-[r:USED]->() RETURN a.id, size(a.note), "
+       "toInteger(right(a.note, 6)), size(r.note), toInteger(right(r.note, 6))",
+       append_notes},
   };
   return kQueries;
 }

@@ -43,9 +43,11 @@ std::string make_schema_json() {
   std::string padding;
   for (int index = 0; index < 250; ++index) padding += fmt::format(R"(, "unused{}": "int")", index);
   return R"({
-  "nodes": {"Account": {"id": "int", "props": {"score": "int", "tier": "int"}, "index": ["score"]},
+  "nodes": {"Account": {"id": "int", "props": {"score": "int", "tier": "int", "note": "string"},
+                        "index": ["score"]},
             "Device": {"id": "string"}, "Ledger": {"id": "int"}},
-  "edges": {"USED": {"endpoints": [["Account", "Device"]], "props": {"weight": "int", "rank": "int"}},
+  "edges": {"USED": {"endpoints": [["Account", "Device"]],
+                     "props": {"weight": "int", "rank": "int", "note": "string"}},
             "SENT": {"endpoints": [["Account", "Account"]], "id": "int",
                      "props": {"at": "timestamp", "amount": "int"},
                      "ttl": {"property": "at", "duration": "PT3S"}},
@@ -103,12 +105,14 @@ std::string format_event_line(const Event& event, std::uint64_t seq) {
     line += format_node_fields(key);
   }
   // Indexed by ElementKind.
-  static constexpr std::array<std::array<std::string_view, 2>, 6> kNames = {
-      {{"score", "tier"}, {}, {}, {"weight", "rank"}, {"at", "amount"}, {"at"}}};
+  static constexpr std::array<std::array<std::string_view, 3>, 6> kNames = {
+      {{"score", "tier", "note"}, {}, {}, {"weight", "rank", "note"}, {"at", "amount"}, {"at"}}};
   std::vector<std::string> updates;
   for (const auto& [index, value] : event.updates) {
-    updates.push_back(fmt::format(R"("{}":{})", kNames[static_cast<std::size_t>(key.kind)][index],
-                                  value ? std::to_string(*value) : "null"));
+    std::string text = value ? std::to_string(*value) : "null";
+    if (value && index == kNoteIndex) text = fmt::format(R"("{0:0{0}}")", *value);
+    updates.push_back(
+        fmt::format(R"("{}":{})", kNames[static_cast<std::size_t>(key.kind)][index], text));
   }
   return fmt::format("{},\"props\":{{{}}}}}\n", line, fmt::join(updates, ","));
 }

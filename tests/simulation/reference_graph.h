@@ -23,7 +23,9 @@ inline constexpr TimestampMs kSentTtlMs = 3000;
 inline constexpr std::int64_t kNodesPerStream = 8;
 
 // In schema order. Devices and ledgers have none, and a POSTED edge uses only the first.
-using Properties = std::array<std::optional<std::int64_t>, 2>;
+using Properties = std::array<std::optional<std::int64_t>, 3>;
+// Accounts and USED edges have the string `note`. The value n stands for n padded to n digits.
+inline constexpr std::size_t kNoteIndex = 2;
 
 enum class ElementKind : std::uint8_t { kAccount, kDevice, kLedger, kUsed, kSent, kPosted };
 

@@ -10,6 +10,8 @@ namespace {
 
 constexpr Duration kFaultPhase = 10s;
 constexpr Duration kRecoveryTimeout = 20s;
+// About 5 ms. A task is one message, timer or background step of an event loop.
+constexpr WorkBudget kMaxTaskWork = 500'000;
 
 class SimulatedTimeSink final : public spdlog::sinks::base_sink<spdlog::details::null_mutex> {
  public:
@@ -60,6 +62,11 @@ class Scenario {
       report_no_progress("the schema was not acknowledged");
     }
     cluster_.check_stopped_servers();
+    if (const WorkBudget work = cluster_.get_max_task_work(); work > kMaxTaskWork) {
+      history_.report_violation(
+          ViolationKind::kLongTask,
+          fmt::format("one task charged {} units of work; the limit is {}", work, kMaxTaskWork));
+    }
     return {history_.get_violation(), collect_coverage()};
   }
 
@@ -98,6 +105,8 @@ class Scenario {
 
   std::map<std::string, std::uint64_t> collect_coverage() {
     std::map<std::string, std::uint64_t> counts = faults_.get_fault_counts();
+    counts["large_values"] = workload_.get_large_value_count();
+    counts["hot_element_bursts"] = workload_.get_burst_count();
     counts["checked_answers"] = history_.get_checked_answer_count();
     counts["unclosed_replies"] = history_.get_unclosed_reply_count();
     counts["executed_tasks"] = simulator_.scheduler.get_executed_task_count();

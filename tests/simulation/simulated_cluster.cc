@@ -26,6 +26,7 @@ ClusterSettings draw_settings(Random& random) {
   if (random.draw_bool(0.3)) settings.storage.read_work_per_iteration = 1;
   if (random.draw_bool(0.2)) settings.storage.query.max_event_loop_steps = 0;
   if (random.draw_bool(0.3)) settings.sequencer.max_delivery_bytes = draw_bytes(6, 10);
+  if (random.draw_bool(0.15)) settings.link_bytes_per_second = draw_bytes(20, 22);
   return settings;
 }
 
@@ -105,12 +106,17 @@ void SimulatedCluster::restart_server(ServerId id) {
   ++interruption_counts_[id];
   acknowledged_epochs_at_start_[id] = history_.get_acknowledged_epoch();
   get_or_throw(server.disk.create_directories(SimulatedServer::kDataDirectory));
+  simulator_.network.set_bandwidth(id, settings_.link_bytes_per_second);
   ServerContext& context = server.start_process();
 
   context.messenger.register_handler<ServerReportRequest>(
-      [&context](ServerId sender, ServerReportRequest&& request) {
-        context.messenger.send_message(sender,
-                                       ServerReport{request.request_id, EPOCHGRAPH_VERSION});
+      [this, id, &context](ServerId sender, ServerReportRequest&& request) {
+        ServerReport report{request.request_id, EPOCHGRAPH_VERSION};
+        if (storage_servers_.contains(id)) {
+          report.replicas = storage_servers_[id]->list_replica_progress();
+        }
+        if (gateways_.contains(id)) report.is_link_faulty = gateways_[id]->is_link_faulty();
+        context.messenger.send_message(sender, report);
       });
   const ServerDescriptor& descriptor = *get_topology().find_server(id);
   Status status;
@@ -119,7 +125,7 @@ void SimulatedCluster::restart_server(ServerId id) {
   } else if (descriptor.is_gateway) {
     status = (gateways_[id] = &server.add_role<Gateway>(settings_.gateway))->start();
   } else {
-    status = server.add_role<StorageServer>(settings_.storage).start();
+    status = (storage_servers_[id] = &server.add_role<StorageServer>(settings_.storage))->start();
   }
   if (!status) context.loop.stop_with_failure(status.get_error().message);
 }
@@ -132,6 +138,14 @@ void SimulatedCluster::check_stopped_servers() {
         ViolationKind::kUnexpectedStop,
         fmt::format("n{} stopped: {}", id, server.get_loop().get_stop_reason().value()));
   }
+}
+
+WorkBudget SimulatedCluster::get_max_task_work() {
+  WorkBudget max_work = 0;
+  for (const auto& [id, count] : interruption_counts_) {
+    max_work = std::max(max_work, simulator_.get_server(id).get_max_task_work());
+  }
+  return max_work;
 }
 
 void SimulatedCluster::pause_server(ServerId id) {

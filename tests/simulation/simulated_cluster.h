@@ -17,6 +17,7 @@ struct ClusterSettings {
   SequencerSettings sequencer;
   StorageSettings storage;
   GatewaySettings gateway;
+  std::uint64_t link_bytes_per_second = 0;  // Of every server, also after the faults. 0: unlimited.
 };
 
 // Small, random limits, so that a short run trims logs, writes checkpoints and splits hubs.
@@ -32,6 +33,7 @@ class SimulatedCluster {
   // The servers that exist, with the initial placement.
   const Topology& get_topology() const { return topology_; }
   const std::vector<ServerId>& get_gateway_ids() const { return gateway_ids_; }
+  const ClusterSettings& get_settings() const { return settings_; }
   bool is_running(ServerId id);
   // Null if the server is not running.
   Gateway* find_gateway(ServerId id);
@@ -49,6 +51,8 @@ class SimulatedCluster {
   void expect_failure(ServerId id) { servers_expected_to_fail_.insert(id); }
   // Reports a violation for each process that stopped without an injected cause.
   void check_stopped_servers();
+  // The most work that any server has charged in one task of its loop.
+  WorkBudget get_max_task_work();
 
   // Changes whenever the server's process is replaced or paused.
   std::uint64_t get_interruption_count(ServerId id) { return interruption_counts_[id]; }
@@ -66,6 +70,7 @@ class SimulatedCluster {
   std::vector<ServerId> gateway_ids_;
   std::map<ServerId, Gateway*> gateways_;
   std::map<ServerId, Sequencer*> sequencers_;
+  std::map<ServerId, StorageServer*> storage_servers_;
   std::set<ServerId> servers_expected_to_fail_;
   std::map<ServerId, std::uint64_t> interruption_counts_;
   std::map<ServerId, Epoch> acknowledged_epochs_at_start_;

@@ -86,16 +86,38 @@ std::function<void()> Workload::make_deadline_check(ServerId gateway, Duration t
   return [has_replied] { *has_replied = true; };
 }
 
+void Workload::generate_events(std::size_t stream) {
+  Random& random = simulator_.random;
+  for (std::int64_t count = random.draw_integer(1, 8); count > 0; --count) {
+    Event event = generate_event(random, stream, SimulatedLoop::kStartWallTime + get_now() / 1ms);
+    const bool has_note = !event.is_delete && (event.key.kind == ElementKind::kAccount ||
+                                               event.key.kind == ElementKind::kUsed);
+    const bool is_hot = has_note && has_hot_elements_ && random.draw_bool(0.003);
+    if (has_note && has_large_values_ && (is_hot || random.draw_bool(0.02))) {
+      event.updates[kNoteIndex] = random.draw_integer(6, 150'000);
+      ++large_value_count_;
+    } else if (has_note && random.draw_bool(0.05)) {
+      event.updates[kNoteIndex] =
+          random.draw_bool() ? std::optional(random.draw_integer(6, 300)) : std::nullopt;
+    }
+    history_.append_event(stream, event);
+    if (!is_hot) continue;
+    ++burst_count_;
+    for (std::int64_t update_count = random.draw_integer(50, 300); update_count > 0;
+         --update_count) {
+      event.updates = {{random.draw_index(2), random.draw_integer(0, 99)}};
+      history_.append_event(stream, event);
+    }
+  }
+}
+
 void Workload::run_producer(std::size_t stream) {
   Random& random = simulator_.random;
   const std::uint64_t generated_seq = history_.get_generated_seq(stream);
   const std::uint64_t accepted_seq = history_.get_accepted_seq(stream);
   if (is_generating_ && generated_seq < accepted_seq + kMaxUnacceptedEvents &&
       random.draw_bool(0.7)) {
-    for (std::int64_t count = random.draw_integer(1, 8); count > 0; --count) {
-      history_.append_event(
-          stream, generate_event(random, stream, SimulatedLoop::kStartWallTime + get_now() / 1ms));
-    }
+    generate_events(stream);
     send_events(stream, generated_seq + 1, history_.get_generated_seq(stream));
   } else if (generated_seq > 0) {
     // A replay with new boundaries, which may overlap the accepted events.

@@ -29,6 +29,9 @@ class Workload {
   // Sends every probe query through every gateway, and returns the first failure, if any.
   std::optional<std::string> verify_final_state();
 
+  std::uint64_t get_large_value_count() const { return large_value_count_; }
+  std::uint64_t get_burst_count() const { return burst_count_; }
+
  private:
   struct Reader {
     ServerId gateway;
@@ -43,6 +46,7 @@ class Workload {
   // Returns a function that reports a reply that comes after `timeout`.
   std::function<void()> make_deadline_check(ServerId gateway, Duration timeout);
 
+  void generate_events(std::size_t stream);
   void run_producer(std::size_t stream);
   void send_events(std::size_t stream, std::uint64_t first_seq, std::uint64_t last_seq);
   void run_reader(std::size_t index);
@@ -53,6 +57,10 @@ class Workload {
   SimulatedCluster& cluster_;
   History& history_;
   bool is_generating_ = true;
+  const bool has_large_values_ = simulator_.random.draw_bool(0.3);
+  const bool has_hot_elements_ = simulator_.random.draw_bool(0.3);
+  std::uint64_t large_value_count_ = 0;
+  std::uint64_t burst_count_ = 0;
   std::vector<Reader> readers_;
   std::optional<ServerId> minority_gateway_;
   std::vector<std::uint64_t> seqs_before_isolation_;

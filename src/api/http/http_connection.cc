@@ -13,6 +13,8 @@ namespace http = boost::beast::http;
 // Reading pauses while a client leaves this much output unread.
 constexpr std::size_t kMaxQueuedOutputBytes = 4 << 20;
 constexpr std::size_t kMaxRetainedBodyBytes = 64 << 10;
+// Only reads have larger responses, so replacing one with an error never hides a write's outcome.
+constexpr std::size_t kMaxSmallResponseBytes = 16 << 10;
 
 void append_header_text(std::string& output, std::string_view text) {
   for (const char character : text) {
@@ -150,7 +152,7 @@ void HttpConnection::account_body_bytes() {
 
 void HttpConnection::dispatch_request() {
   ++server_.request_count;
-  is_accepting_requests_ = parser_->keep_alive() && !server_.is_draining;
+  is_accepting_requests_ = parser_->keep_alive() && !server_.is_draining && !is_draining_;
   Persistence persistence = Persistence::kClose;
   if (is_accepting_requests_) {
     persistence = parser_->is_version_1_0() ? Persistence::kKeepAlive : Persistence::kDefault;
@@ -184,6 +186,7 @@ void HttpConnection::fail_request(const Error& error) {
 
 std::uint64_t HttpConnection::add_slot(ResponseSlot slot) {
   held_bytes_ += slot.held_bytes;
+  completed_slot_bytes_ += slot.bytes.size();
   slots_.push_back(std::move(slot));
   return first_slot_index_ + slots_.size() - 1;
 }
@@ -191,7 +194,14 @@ std::uint64_t HttpConnection::add_slot(ResponseSlot slot) {
 void HttpConnection::complete_request(std::uint64_t request_index, const HttpResponse& head,
                                       std::string_view body) {
   if (!is_open()) return;
+  if (body.size() > kMaxSmallResponseBytes) {
+    if (const Status capacity = check_output_capacity(); !capacity) {
+      const HttpResponse response = make_error_response(capacity.get_error());
+      return complete_request(request_index, response, response.body);
+    }
+  }
   ResponseSlot& slot = slots_[request_index - first_slot_index_];
+  GRAPH_CHECK(!slot.is_complete, "request {} has two responses", request_index);
   std::string& output = request_index == first_slot_index_ ? stream_->get_output() : slot.bytes;
   append_response_head(output, head, body.size());
   if (slot.persistence == Persistence::kClose) output += "\r\nConnection: close";
@@ -199,6 +209,7 @@ void HttpConnection::complete_request(std::uint64_t request_index, const HttpRes
   output += "\r\n\r\n";
   if (!slot.omits_body && head.status != 204) output += body;
   slot.is_complete = true;
+  completed_slot_bytes_ += slot.bytes.size();
   held_bytes_ += slot.bytes.size() - std::exchange(slot.held_bytes, slot.bytes.size());
   write_completed_responses();
 }
@@ -207,10 +218,31 @@ void HttpConnection::write_completed_responses() {
   for (; !slots_.empty() && slots_.front().is_complete; ++first_slot_index_) {
     stream_->get_output() += slots_.front().bytes;
     held_bytes_ -= slots_.front().held_bytes;
+    completed_slot_bytes_ -= slots_.front().bytes.size();
     slots_.pop_front();
     if (!parser_ || is_paused_) progress_time_ = server_.loop.get_iteration_time();
   }
   update_flow_control();
+}
+
+Status HttpConnection::check_output_capacity() const {
+  if (accounted_unsent_bytes_ <= kMaxUnsentBytesPerConnection &&
+      server_.unsent_bytes <= kMaxUnsentBytes) {
+    return {};
+  }
+  return make_error(ErrorCode::kThrottled,
+                    "clients have not read {} bytes of responses, {} of them on this connection",
+                    server_.unsent_bytes, accounted_unsent_bytes_);
+}
+
+std::int64_t HttpConnection::account_unsent_bytes() {
+  const auto byte_count = static_cast<std::int64_t>(
+      is_open() ? completed_slot_bytes_ + stream_->get_queued_bytes() : 0);
+  if (byte_count < accounted_unsent_bytes_ && !parser_) {
+    progress_time_ = server_.loop.get_iteration_time();
+  }
+  server_.unsent_bytes += byte_count - std::exchange(accounted_unsent_bytes_, byte_count);
+  return byte_count;
 }
 
 bool HttpConnection::is_backlogged() const {
@@ -220,6 +252,7 @@ bool HttpConnection::is_backlogged() const {
 }
 
 void HttpConnection::update_flow_control() {
+  account_unsent_bytes();
   if (!is_accepting_requests_ && slots_.empty()) return stream_->close_after_flush();
   is_paused_ = is_paused_by_handler_ || is_backlogged();
   stream_->set_reading_paused(is_paused_);
@@ -258,6 +291,7 @@ void HttpConnection::close_now() {
   stream_.reset();
   parser_.reset();
   account_body_bytes();
+  account_unsent_bytes();
   request_ = {};
   slots_.clear();
   session_.reset();

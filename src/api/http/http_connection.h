@@ -11,12 +11,17 @@
 
 namespace epochgraph {
 
+// Bounds on responses that clients have not read. Above one, large responses become THROTTLED.
+inline constexpr std::int64_t kMaxUnsentBytesPerConnection = std::int64_t{64} << 20;
+inline constexpr std::int64_t kMaxUnsentBytes = std::int64_t{256} << 20;
+
 // What the connections of one server share.
 struct HttpServerState {
   EpollEventLoop& loop;
   const HttpServerSettings settings;
   absl::flat_hash_map<const HttpConnection*, std::shared_ptr<HttpConnection>> connections;
   std::int64_t buffered_body_bytes = 0;  // Of requests that are not complete yet.
+  std::int64_t unsent_bytes = 0;         // Of responses that the kernel has not accepted yet.
   std::uint64_t request_count = 0;
   std::uint64_t refused_request_count = 0;
   bool is_draining = false;
@@ -34,9 +39,16 @@ class HttpConnection final : public std::enable_shared_from_this<HttpConnection>
   // Answers the request that is being read with `error`, then closes the connection.
   void fail_request(const Error& error);
   void set_paused_by_handler(bool is_paused);
+  // The next request is the connection's last.
+  void begin_drain() { is_draining_ = true; }
+  // Fails while the client leaves too many responses unread.
+  Status check_output_capacity() const;
+  // Updates the server's total, and returns this connection's part.
+  std::int64_t account_unsent_bytes();
   void close_if_expired(MonotonicTime now);
   // May destroy this object. Afterwards it never uses the server's state.
   void close_now();
+  MonotonicTime get_progress_time() const { return progress_time_; }
   bool is_open() const { return stream_ != nullptr; }
   bool has_unfinished_requests() const {
     return parser_ || !slots_.empty() || stream_->get_queued_bytes() > 0;
@@ -82,6 +94,9 @@ class HttpConnection final : public std::enable_shared_from_this<HttpConnection>
   std::deque<ResponseSlot> slots_;
   std::uint64_t first_slot_index_ = 0;
   std::size_t held_bytes_ = 0;
+  std::size_t completed_slot_bytes_ = 0;
+  std::int64_t accounted_unsent_bytes_ = 0;
+  bool is_draining_ = false;
   bool is_accepting_requests_ = true;
   bool is_paused_ = false;
   bool is_paused_by_handler_ = false;

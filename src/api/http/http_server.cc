@@ -8,6 +8,8 @@ namespace epochgraph {
 namespace {
 
 constexpr Duration kExpiryCheckInterval = 1s;
+// While memory for responses is short, a client that has read nothing for this long loses them.
+constexpr Duration kMaxOutputStall = 2s;
 // Connections above max_connections get an error response. Past this many, they are just closed.
 constexpr std::int64_t kMaxRefusedConnections = 256;
 
@@ -46,6 +48,10 @@ void HttpResponder::set_connection_paused(bool is_paused) {
   if (is_awaited()) connection_->set_paused_by_handler(is_paused);
 }
 
+Status HttpResponder::check_output_capacity() const {
+  return is_awaited() ? connection_->check_output_capacity() : Status();
+}
+
 bool HttpResponder::is_awaited() const { return connection_ && connection_->is_open(); }
 
 HttpServer::HttpServer(EpollEventLoop& loop, const HttpServerSettings& settings,
@@ -72,6 +78,10 @@ Status HttpServer::listen_on(const std::string& address, std::shared_ptr<const T
 
 void HttpServer::begin_drain() { state_->is_draining = true; }
 
+void HttpServer::close_connections() {
+  for (const auto& [key, connection] : state_->connections) connection->begin_drain();
+}
+
 bool HttpServer::has_unfinished_requests() const {
   return std::ranges::any_of(state_->connections, [](const auto& entry) {
     return entry.second->has_unfinished_requests();
@@ -94,9 +104,18 @@ void HttpServer::accept_connection(std::unique_ptr<Stream> stream) {
 
 void HttpServer::close_expired_connections() {
   std::vector<std::shared_ptr<HttpConnection>> connections;
-  for (const auto& [key, connection] : state_->connections) connections.push_back(connection);
+  for (const auto& [key, connection] : state_->connections) {
+    connection->account_unsent_bytes();
+    connections.push_back(connection);
+  }
+  const MonotonicTime now = state_->loop.get_iteration_time();
   for (const auto& connection : connections) {
-    connection->close_if_expired(state_->loop.get_iteration_time());
+    if (state_->unsent_bytes > kMaxUnsentBytes / 2 && connection->account_unsent_bytes() > 0 &&
+        now - connection->get_progress_time() > kMaxOutputStall) {
+      connection->close_now();
+    } else {
+      connection->close_if_expired(now);
+    }
   }
   expiry_timer_ =
       state_->loop.start_timer(kExpiryCheckInterval, [this] { close_expired_connections(); });
@@ -105,6 +124,8 @@ void HttpServer::close_expired_connections() {
 void HttpServer::collect_metrics(MetricSamples& samples) const {
   samples.push_back({"http_connections", "Open HTTP connections.", MetricType::kGauge,
                      static_cast<double>(state_->connections.size())});
+  samples.push_back({"http_unsent_bytes", "Responses that wait for their clients to read them.",
+                     MetricType::kGauge, static_cast<double>(state_->unsent_bytes)});
   samples.push_back({"http_requests_total", "Completely received HTTP requests.",
                      MetricType::kCounter, static_cast<double>(state_->request_count)});
   samples.push_back({"http_refused_requests_total",

@@ -51,6 +51,9 @@ class HttpResponder {
   // session.
   void set_connection_paused(bool is_paused);
 
+  // Fails if a large response would be replaced by this error, because earlier ones are unread.
+  Status check_output_capacity() const;
+
   // False once the client has disconnected or the response was sent.
   bool is_awaited() const;
 
@@ -82,6 +85,8 @@ class HttpServer {
   std::string get_address() const { return listener_->get_address(); }
   // Each further request is the last of its connection, and its response has `Connection: close`.
   void begin_drain();
+  // The same, but only for the connections that are open now.
+  void close_connections();
   // Refuses new connections.
   void stop_listening() { listener_.reset(); }
   // True while a request is partly received, is running, or has an unsent response.

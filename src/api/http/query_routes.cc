@@ -13,6 +13,8 @@ constexpr std::size_t kBytesPerSlice = 32 << 10;
 // About a millisecond of parsing.
 constexpr std::size_t kMaxInlineParseBytes = 128 << 10;
 constexpr std::size_t kMaxUnparsedBytes = std::size_t{256} << 20;
+// Of the results that wait to be encoded.
+constexpr std::size_t kMaxUnencodedBytes = std::size_t{256} << 20;
 
 struct ReplyFormat {
   bool is_batch = false;
@@ -46,21 +48,33 @@ struct LargeReply {
   QueryResponse response;
   ReplyFormat format;
   HttpResponder responder;
+  std::size_t result_bytes = 0;
   std::string body;
   QueryResponseWriter writer{response, format.is_batch, format.includes_positions, body};
 };
 
-void continue_large_reply(EventLoop& loop, std::unique_ptr<LargeReply> reply) {
-  if (!reply->responder.is_awaited()) return;
-  if (reply->writer.write_next_part(kBytesPerSlice)) return reply->responder.send_json(reply->body);
-  if (loop.get_time() >= reply->response.deadline) {
-    return reply->responder.send_error(make_error(
-        ErrorCode::kDeadlineExceeded,
-        "the timeout elapsed after {} bytes of the reply were encoded", reply->body.size()));
+std::size_t count_result_bytes(const QueryResponse& response) {
+  std::size_t byte_count = response.label.positions.size() * sizeof(StreamSeq);
+  for (const Result<StatementResult>& result : response.results) {
+    if (!result) continue;
+    for (const Value& value : result->values) byte_count += value.get_byte_size();
   }
-  loop.post_background_task([&loop, reply = std::move(reply)]() mutable {
-    continue_large_reply(loop, std::move(reply));
-  });
+  return byte_count;
+}
+
+// Returns true once the reply needs no further slice.
+bool encode_next_slice(LargeReply& reply, MonotonicTime now) {
+  if (!reply.responder.is_awaited()) return true;
+  if (const Status capacity = reply.responder.check_output_capacity(); !capacity) {
+    reply.responder.send_error(capacity.get_error());
+  } else if (reply.writer.write_next_part(kBytesPerSlice)) {
+    reply.responder.send_json(reply.body);
+  } else if (now >= reply.response.deadline) {
+    reply.responder.send_error(make_error(
+        ErrorCode::kDeadlineExceeded,
+        "the timeout elapsed after {} bytes of the reply were encoded", reply.body.size()));
+  }
+  return !reply.responder.is_awaited();
 }
 
 class QueryHandler {
@@ -127,9 +141,25 @@ class QueryHandler {
     if (is_complete) responder.send_json(buffer_);
     if (buffer_.capacity() > 4 * kBytesPerSlice) std::string().swap(buffer_);
     if (is_complete) return;
-    continue_large_reply(
-        gateway_.get_loop(),
-        std::make_unique<LargeReply>(*std::move(response), format, std::move(responder)));
+    const std::size_t result_bytes = count_result_bytes(*response);
+    if (unencoded_bytes_ > 0 && unencoded_bytes_ + result_bytes > kMaxUnencodedBytes) {
+      return responder.send_error(make_error(ErrorCode::kThrottled,
+                                             "overloaded: {} bytes of results wait to be encoded",
+                                             unencoded_bytes_));
+    }
+    auto reply = std::make_unique<LargeReply>(*std::move(response), format, std::move(responder));
+    reply->result_bytes = result_bytes;
+    unencoded_bytes_ += result_bytes;
+    continue_large_reply(std::move(reply));
+  }
+
+  void continue_large_reply(std::unique_ptr<LargeReply> reply) {
+    if (encode_next_slice(*reply, gateway_.get_loop().get_time())) {
+      unencoded_bytes_ -= reply->result_bytes;
+      return;
+    }
+    gateway_.get_loop().post_background_task(
+        [this, reply = std::move(reply)]() mutable { continue_large_reply(std::move(reply)); });
   }
 
   Gateway& gateway_;
@@ -138,6 +168,7 @@ class QueryHandler {
                  "overloaded: queries wait longer than an eighth of timeout_ms to start"));
   QueryRequestParser parser_;
   std::size_t unparsed_bytes_ = 0;
+  std::size_t unencoded_bytes_ = 0;
   std::string buffer_;
 };
 

@@ -1,0 +1,181 @@
+// Single faults of links and of a gateway's clock, on the production roles with default settings.
+#include <gmock/gmock.h>
+
+#include "gateway/cluster_view.h"
+#include "model/schema_json.h"
+#include "tests/simulation/simulated_cluster.h"
+
+namespace epochgraph::simulation {
+namespace {
+
+constexpr std::uint64_t kMegabit = 125'000;
+
+class SingleFaultTest : public testing::Test {
+ protected:
+  SingleFaultTest() {
+    run_for(2s);
+    submit_command(ExtendSchema{*parse_schema_json(make_schema_json())});
+    run_for(12s);
+  }
+
+  void run_for(Duration duration) { simulator.scheduler.run_for(duration); }
+  Gateway& get_gateway(std::size_t index = 0) { return *cluster.find_gateway(gateways[index]); }
+
+  template <typename T, typename Start>
+  T wait_for_result(Start start) {
+    std::optional<T> result;
+    start([&](T value) { result = std::move(value); });
+    simulator.scheduler.run_until([&] { return result.has_value(); }, 120s);
+    return std::move(result).value();
+  }
+
+  void submit_command(const Command& command) {
+    for (int attempt = 0; attempt < 50; ++attempt, run_for(200ms)) {
+      if (wait_for_result<Result<Epoch>>(
+              [&](auto callback) { get_gateway().submit_command(command, 2s, callback); }))
+        return;
+    }
+    FAIL() << "the command was refused 50 times";
+  }
+
+  IngestRequest make_request(int event_count, std::int64_t note_bytes) {
+    IngestRequest request{"s", "", IngestWait::kAcknowledged, 60s};
+    for (int index = 0; index < event_count; ++index) {
+      request.body += format_event_line(
+          {false, {ElementKind::kAccount, index}, {{kNoteIndex, note_bytes}}}, ++last_seq);
+    }
+    return request;
+  }
+
+  Result<QueryResponse> run_query(std::string_view text, const QueryOptions& options = {}) {
+    return wait_for_result<Result<QueryResponse>>(
+        [&](auto callback) { get_gateway().execute_queries({{{text}}, options}, callback); });
+  }
+
+  ClusterSummary fetch_status() {
+    return wait_for_result<ClusterSummary>(
+        [&](auto callback) { get_gateway().fetch_status(callback); });
+  }
+
+  // What was sent to a paused machine arrives only after a retransmission timeout.
+  void freeze_gateway(Duration duration) {
+    for (const ServerId member : sequencers) simulator.network.block_link(member, gateways[0]);
+    cluster.pause_server(gateways[0]);
+    run_for(duration);
+    simulator.get_server(gateways[0]).conditions.monotonic_clock_offset -= duration;
+    cluster.resume_server(gateways[0]);
+  }
+
+  Simulator simulator{1};
+  History history{1, 60s};
+  SimulatedCluster cluster{simulator, history, {}, {}};
+  const std::vector<ServerId> gateways = cluster.get_gateway_ids();
+  const std::vector<ServerId> sequencers = cluster.get_topology().get_sequencers();
+  std::uint64_t last_seq = 0;
+};
+
+constexpr std::string_view kAgeQuery = "MATCH (a:Account) RETURN count(a) + epochgraph.age_ms()";
+
+TEST_F(SingleFaultTest, AgeCoversAPauseWithAFrozenClock) {
+  freeze_gateway(6s);
+  const Result<QueryResponse> response = run_query(kAgeQuery);
+  ASSERT_TRUE(response && response->results[0]);
+  EXPECT_GE(response->label.age_ms, 6000);
+  EXPECT_LT(response->label.age_ms, 7000);
+  EXPECT_EQ(response->results[0]->values.at(0).get_int(), response->label.age_ms);
+}
+
+TEST_F(SingleFaultTest, StalenessBoundHoldsAfterAPauseWithAFrozenClock) {
+  freeze_gateway(6s);
+  for (int count = 0; count < 2; ++count) {
+    const Result<QueryResponse> response =
+        run_query(kAgeQuery, {.timeout = 100ms, .max_staleness = 2s});
+    ASSERT_FALSE(response);
+    EXPECT_EQ(response.get_error().code, ErrorCode::kStaleSnapshot);
+  }
+  simulator.network.unblock_links();
+  run_for(1s);
+  EXPECT_LT(run_query(kAgeQuery, {.max_staleness = 2s})->label.age_ms, 100);
+}
+
+TEST_F(SingleFaultTest, StatusShowsReplicasWhileTheSequencersArePaused) {
+  const Epoch closed_epoch = fetch_status().closed_epoch;
+  for (const ServerId member : sequencers) cluster.pause_server(member);
+  run_for(5s);
+  const ClusterSummary status = fetch_status();
+  ASSERT_EQ(status.partitions.at(0).replicas.size(), 3);
+  for (const ReplicaSummary& replica : status.partitions[0].replicas) {
+    EXPECT_EQ(replica.state, "serving");
+    EXPECT_GE(replica.applied_epoch, closed_epoch);
+  }
+  for (const SequencerSummary& member : status.sequencers) EXPECT_EQ(member.state, "down");
+}
+
+TEST_F(SingleFaultTest, LargeRequestOnSlowLinksCausesNoElection) {
+  for (const ServerDescriptor& server : cluster.get_topology().servers) {
+    simulator.network.set_bandwidth(server.id, 50 * kMegabit);
+  }
+  const std::uint64_t generation = get_gateway().get_view().get_leader_generation();
+  const auto progress = wait_for_result<Result<StreamProgress>>(
+      [&](auto callback) { get_gateway().ingest_events(make_request(160, 100'000), callback); });
+  ASSERT_TRUE(progress) << progress.get_error().message;
+  EXPECT_EQ(progress->acknowledged_seq, 160);
+  EXPECT_EQ(get_gateway().get_view().get_leader_generation(), generation);
+}
+
+TEST_F(SingleFaultTest, LeaderWithASlowLinkHandsOver) {
+  const ServerId leader = cluster.get_leaders().at(0);
+  simulator.network.set_bandwidth(leader, 50 * kMegabit);
+  std::int64_t max_age_ms = 0;
+  // 40 Mbit/s of events, which the leader must send at least three times.
+  for (int count = 0; count < 400; ++count, run_for(10ms)) {
+    get_gateway().ingest_events(
+        make_request(5, 10'000),
+        [](const Result<StreamProgress>& progress) { EXPECT_TRUE(progress); });
+    get_gateway().execute_queries({{{"RETURN 1"}}}, [&](const Result<QueryResponse>& response) {
+      max_age_ms = std::max(max_age_ms, response->label.age_ms);
+    });
+  }
+  EXPECT_THAT(cluster.get_leaders(), testing::ElementsAre(testing::Ne(leader)));
+  EXPECT_LT(max_age_ms, 1000);
+  EXPECT_GT(fetch_status().streams.at(0).acknowledged_seq, last_seq - 100);
+}
+
+TEST_F(SingleFaultTest, GatewayIsUnreadyOnlyIfItAloneLosesPackets) {
+  const auto measure_loss = [&](int first_lossy_count, int second_lossy_count) {
+    simulator.network.reported_packet_loss[gateways[0]] = {5, first_lossy_count};
+    simulator.network.reported_packet_loss[gateways[1]] = {5, second_lossy_count};
+    run_for(4s);
+    return std::pair(get_gateway(0).check_readiness().is_ok(),
+                     get_gateway(1).check_readiness().is_ok());
+  };
+  EXPECT_EQ(measure_loss(1, 1), std::pair(true, true));
+  EXPECT_EQ(measure_loss(4, 1), std::pair(false, true));
+  EXPECT_THAT(fetch_status().problems.at(0), testing::HasSubstr("loses packets"));
+  EXPECT_EQ(measure_loss(4, 4), std::pair(true, true));
+  EXPECT_EQ(measure_loss(0, 5), std::pair(true, false));
+  EXPECT_EQ(measure_loss(0, 0), std::pair(true, true));
+}
+
+TEST_F(SingleFaultTest, NodesThatMissedTheReplacementOfAllSequencersFindTheNewOnes) {
+  const ServerId storage = cluster.get_topology().partitions[0].replicas[0];
+  simulator.network.message_filter = [&](ServerId sender, ServerId receiver, MessageType,
+                                         std::string_view) {
+    return sender != storage && receiver != storage && sender != gateways[1] &&
+           receiver != gateways[1];
+  };
+  for (const ServerId member : sequencers) {
+    submit_command(AddServer{cluster.add_server_like(member)});
+    submit_command(DrainServer{member});
+    submit_command(RemoveServer{member});
+    cluster.destroy_server(member);
+  }
+  run_for(2s);
+  simulator.network.message_filter = nullptr;
+  run_for(8s);
+  EXPECT_TRUE(get_gateway(1).check_readiness());
+  EXPECT_THAT(fetch_status().problems, testing::IsEmpty());
+}
+
+}  // namespace
+}  // namespace epochgraph::simulation
