@@ -13,6 +13,7 @@
 #include "io/thread_scheduling.h"
 #include "rpc/read_messages.h"
 #include "rpc/status_messages.h"
+#include "rpc/version_messages.h"
 
 namespace epochgraph {
 namespace {
@@ -89,6 +90,7 @@ NodeProcess::NodeProcess(const ClusterConfig& config, const NodeConfig& node,
                      storage_ ? storage_->list_replica_progress() : std::vector<ReplicaProgress>(),
                      gateway_ && gateway_->is_link_faulty()});
   });
+  serve_version_requests(messenger_);
   try {
     start_roles(node);
     listen_with_retries(

@@ -26,6 +26,8 @@ struct PartitionSummary {
 struct SequencerSummary {
   std::string node;
   std::string state;
+  std::int64_t clock_skew_ms = 0;
+  std::int64_t recent_clock_step_ms = 0;
 };
 
 struct NodeSummary {
@@ -56,7 +58,9 @@ struct ClusterSummary {
   std::string throttle_reason;  // Empty if ingestion is not throttled.
   std::vector<SequencerSummary> sequencers;
   std::vector<PartitionSummary> partitions;
-  std::vector<StreamSummary> streams;
+  std::vector<StreamSummary> streams;  // A bounded selection of `stream_count`.
+  std::size_t stream_count = 0;
+  std::uint32_t cluster_version = 0;
   std::vector<NodeSummary> nodes;
 };
 

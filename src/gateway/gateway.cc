@@ -161,14 +161,15 @@ void Gateway::lease_epoch(const EpochLease& lease) {
   }
 }
 
-void Gateway::fetch_status(absl::AnyInvocable<void(ClusterSummary)> callback) {
+void Gateway::fetch_status(absl::AnyInvocable<void(ClusterSummary)> callback,
+                           std::string stream_prefix) {
   components_->collector.gather_reports(
       StatusCollector::Content::kStatus,
-      [this,
+      [this, stream_prefix = std::move(stream_prefix),
        callback = std::move(callback)](std::shared_ptr<const ClusterReports> reports) mutable {
-        ClusterSummary summary =
-            summarize_cluster(components_->view, *reports,
-                              components_->ingester.get_stream_errors(), get_loop().get_time());
+        ClusterSummary summary = summarize_cluster(components_->view, *reports,
+                                                   components_->ingester.get_stream_errors(),
+                                                   stream_prefix, get_loop().get_time());
         if (components_->problem_reporter) components_->problem_reporter(summary.problems);
         callback(std::move(summary));
       });

@@ -73,7 +73,9 @@ class Gateway {
   void lease_epoch(const EpochLease& lease);
 
   // Never fails: the summary then says what is unreachable.
-  void fetch_status(absl::AnyInvocable<void(ClusterSummary)> callback);
+  // It lists only streams whose names start with `stream_prefix`.
+  void fetch_status(absl::AnyInvocable<void(ClusterSummary)> callback,
+                    std::string stream_prefix = {});
   // The metrics of every server that answers, or only of this one, each with the label "node".
   void fetch_metrics(bool is_local_only, absl::AnyInvocable<void(MetricSamples)> callback);
   // Succeeds if this gateway can answer queries with fresh data; the error names the cause.

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <set>
 
 #include "gateway/deadline.h"
 #include "gateway/epoch_choice.h"
@@ -13,8 +14,8 @@ namespace epochgraph {
 namespace {
 
 constexpr std::size_t kMaxListedNameCount = 10;
-// Each stream is a series of four metrics.
-constexpr std::size_t kMaxStreamMetricCount = 1000;
+// In the status, and in the metrics, where each stream has four series.
+constexpr std::size_t kMaxListedStreamCount = 1000;
 
 std::string get_state_name(ReplicaState state) {
   if (state == ReplicaState::kServing) return "serving";
@@ -40,20 +41,37 @@ StreamSummary summarize_stream(const std::string& name, const EpochTimeline::Str
   return stream;
 }
 
+// Without `prefix`, the most recently advanced streams. Those with an error are always included.
 std::vector<StreamSummary> summarize_streams(const EpochTimeline& timeline,
                                              const Ingester::StreamErrors& errors,
-                                             MonotonicTime now) {
-  std::vector<StreamSummary> streams;
-  for (const auto& [name, history] : timeline.get_streams()) {
-    if (name.starts_with(kRestoreStreamPrefix)) continue;
-    streams.push_back(summarize_stream(name, history, timeline, now));
-    if (const auto error = errors.find(name); error != errors.end()) {
-      streams.back().last_error = error->second;
+                                             std::string_view prefix, MonotonicTime now) {
+  const EpochTimeline::StreamMap& histories = timeline.get_streams();
+  std::set<std::string_view> names;
+  if (prefix.empty()) {
+    for (const auto* entry : timeline.list_recent_streams(kMaxListedStreamCount)) {
+      names.insert(entry->first);
+    }
+  } else {
+    for (auto entry = histories.lower_bound(prefix);
+         entry != histories.end() && entry->first.starts_with(prefix) &&
+         names.size() < kMaxListedStreamCount;
+         ++entry) {
+      names.insert(entry->first);
     }
   }
   for (const auto& [name, error] : errors) {
-    if (!timeline.get_streams().contains(name))
-      streams.push_back({.name = name, .last_error = error});
+    if (name.starts_with(prefix)) names.insert(name);
+  }
+  std::vector<StreamSummary> streams;
+  for (const std::string_view name : names) {
+    if (name.starts_with(kRestoreStreamPrefix)) continue;
+    const auto entry = histories.find(name);
+    streams.push_back(entry == histories.end()
+                          ? StreamSummary{std::string(name)}
+                          : summarize_stream(entry->first, entry->second, timeline, now));
+    if (const auto error = errors.find(streams.back().name); error != errors.end()) {
+      streams.back().last_error = error->second;
+    }
   }
   return streams;
 }
@@ -101,15 +119,17 @@ class ServerSummarizer {
   }
 
   void add_sequencers() {
-    std::map<ServerId, ReplicaState> states;
+    std::map<ServerId, SequencerStatus> statuses;
     if (reports_.sequencer_status) {
       for (const SequencerStatus& member : reports_.sequencer_status->sequencers) {
-        states[member.server] = member.state;
+        statuses[member.server] = member;
       }
     }
     for (const ServerId member : view_.get_topology().get_sequencers()) {
-      const ReplicaState state = states.try_emplace(member, ReplicaState::kDown).first->second;
-      summary_.sequencers.push_back({view_.get_server_name(member), resolve_state(member, state)});
+      const SequencerStatus& status = statuses[member];
+      summary_.sequencers.push_back({view_.get_server_name(member),
+                                     resolve_state(member, status.state), status.clock.skew_ms,
+                                     status.clock.recent_step_ms});
     }
   }
 
@@ -206,13 +226,16 @@ std::optional<std::int64_t> find_closed_age_ms(const ClusterView& view, Monotoni
 }  // namespace
 
 ClusterSummary summarize_cluster(const ClusterView& view, const ClusterReports& reports,
-                                 const Ingester::StreamErrors& stream_errors, MonotonicTime now) {
+                                 const Ingester::StreamErrors& stream_errors,
+                                 std::string_view stream_prefix, MonotonicTime now) {
   const EpochTimeline& timeline = view.get_timeline();
   ClusterSummary summary{.closed_epoch = timeline.get_closed_epoch(),
                          .committed_epoch = timeline.get_newest_epoch(),
                          .oldest_readable_epoch = timeline.get_horizon(),
                          .age_ms = find_closed_age_ms(view, now),
-                         .streams = summarize_streams(timeline, stream_errors, now)};
+                         .streams = summarize_streams(timeline, stream_errors, stream_prefix, now),
+                         .stream_count = timeline.get_streams().size(),
+                         .cluster_version = timeline.get_newest_catalog()->cluster_version};
   if (view.is_leader_responsive()) summary.leader = view.get_server_name(*view.get_leader());
   if (reports.sequencer_status) {
     summary.blocking_partition = reports.sequencer_status->blocking_partition;
@@ -220,6 +243,10 @@ ClusterSummary summarize_cluster(const ClusterView& view, const ClusterReports& 
   }
   ServerSummarizer(view, reports, summary).add_servers();
   list_problems(view, summary);
+  if (reports.sequencer_status) {
+    std::ranges::copy(reports.sequencer_status->clock_problems,
+                      std::back_inserter(summary.problems));
+  }
   return summary;
 }
 
@@ -269,10 +296,9 @@ void write_view_metrics(const ClusterView& view, MonotonicTime now, MetricWriter
          {"state",
           replica.state == ReplicaState::kServing ? "lagging" : get_state_name(replica.state)}});
   }
-  std::size_t stream_count = 0;
-  for (const auto& [name, history] : timeline.get_streams()) {
+  for (const auto* entry : timeline.list_recent_streams(kMaxListedStreamCount)) {
+    const auto& [name, history] = *entry;
     if (name.starts_with(kRestoreStreamPrefix)) continue;
-    if (++stream_count > kMaxStreamMetricCount) break;
     const StreamSummary stream = summarize_stream(name, history, timeline, now);
     const MetricLabels labels = {{"stream", name}};
     writer.add_gauge("stream_accepted_position", "The stream's last accepted seq or offset.",

@@ -10,7 +10,8 @@
 namespace epochgraph {
 
 ClusterSummary summarize_cluster(const ClusterView& view, const ClusterReports& reports,
-                                 const Ingester::StreamErrors& stream_errors, MonotonicTime now);
+                                 const Ingester::StreamErrors& stream_errors,
+                                 std::string_view stream_prefix, MonotonicTime now);
 
 // The samples of `reports`, each with the label "node", and whether each server answered.
 MetricSamples merge_metrics(const Topology& topology, const ClusterReports& reports,

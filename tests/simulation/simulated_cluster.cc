@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "rpc/status_messages.h"
+#include "rpc/version_messages.h"
 
 namespace epochgraph::simulation {
 
@@ -27,6 +28,7 @@ ClusterSettings draw_settings(Random& random) {
   if (random.draw_bool(0.2)) settings.storage.query.max_event_loop_steps = 0;
   if (random.draw_bool(0.3)) settings.sequencer.max_delivery_bytes = draw_bytes(6, 10);
   if (random.draw_bool(0.15)) settings.link_bytes_per_second = draw_bytes(20, 22);
+  if (random.draw_bool(0.3)) settings.initial_version = kFirstClusterVersion;
   return settings;
 }
 
@@ -37,6 +39,9 @@ SimulatedCluster::SimulatedCluster(Simulator& simulator, History& history,
       catalog_(make_initial_catalog(shape)),
       topology_(catalog_->topology),
       settings_(std::move(settings)) {
+  Catalog catalog = *catalog_;
+  catalog.cluster_version = settings_.initial_version;
+  catalog_ = std::make_shared<const Catalog>(std::move(catalog));
   for (const ServerDescriptor& descriptor : get_topology().servers) {
     SimulatedServer& server = simulator_.add_server(descriptor.id, catalog_);
     get_or_throw(server.disk.create_directories(SimulatedServer::kDataDirectory));
@@ -118,6 +123,7 @@ void SimulatedCluster::restart_server(ServerId id) {
         if (gateways_.contains(id)) report.is_link_faulty = gateways_[id]->is_link_faulty();
         context.messenger.send_message(sender, report);
       });
+  serve_version_requests(context.messenger);
   const ServerDescriptor& descriptor = *get_topology().find_server(id);
   Status status;
   if (descriptor.is_sequencer) {

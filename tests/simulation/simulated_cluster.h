@@ -17,6 +17,7 @@ struct ClusterSettings {
   SequencerSettings sequencer;
   StorageSettings storage;
   GatewaySettings gateway;
+  ClusterVersion initial_version = kNewestClusterVersion;
   std::uint64_t link_bytes_per_second = 0;  // Of every server, also after the faults. 0: unlimited.
 };
 

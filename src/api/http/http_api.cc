@@ -3,6 +3,7 @@
 #include <absl/strings/ascii.h>
 #include <absl/strings/match.h>
 
+#include "api/http/clock_routes.h"
 #include "api/http/origin_check.h"
 #include "api/http/routes.h"
 
@@ -55,6 +56,7 @@ HttpApi::HttpApi(Gateway& gateway, const AccessControl& access_control)
   add_query_routes(router_, gateway);
   add_stream_routes(router_, gateway);
   add_schema_routes(router_, gateway);
+  add_clock_routes(router_, gateway);
   add_status_routes(router_, gateway);
   add_node_routes(router_, gateway);
   add_backup_routes(router_, gateway);

@@ -42,6 +42,8 @@ void write_element(JsonWriter& writer, const PartitionSummary& partition) {
 
 void write_element(JsonWriter& writer, const SequencerSummary& sequencer) {
   writer.begin_object().write_key("node").write_string(sequencer.node);
+  writer.write_key("clock_skew_ms").write_integer(sequencer.clock_skew_ms);
+  writer.write_key("recent_clock_step_ms").write_integer(sequencer.recent_clock_step_ms);
   writer.write_key("state").write_string(sequencer.state).end_object();
 }
 
@@ -79,18 +81,25 @@ std::string format_summary(const ClusterSummary& summary) {
   summary.blocking_partition ? writer.write_unsigned(summary.blocking_partition->value)
                              : writer.write_null();
   write_text_or_null(writer, "throttle_reason", summary.throttle_reason);
+  writer.write_key("cluster_version").write_unsigned(summary.cluster_version);
   write_list(writer, "sequencers", summary.sequencers);
   write_list(writer, "partitions", summary.partitions);
+  writer.write_key("stream_count").write_unsigned(summary.stream_count);
   write_list(writer, "streams", summary.streams);
   write_list(writer, "nodes", summary.nodes);
   writer.end_object();
   return body;
 }
 
-void handle_get_status(Gateway& gateway, RouteCall& /*call*/, HttpResponder responder) {
-  gateway.fetch_status([responder = std::move(responder)](const ClusterSummary& summary) mutable {
-    responder.send_json(format_summary(summary));
-  });
+void handle_get_status(Gateway& gateway, RouteCall& call, HttpResponder responder) {
+  const Result<UrlParameters> parameters =
+      UrlParameters::parse_request(call.request, {"stream_prefix"});
+  if (!parameters) return responder.send_error(parameters.get_error());
+  gateway.fetch_status(
+      [responder = std::move(responder)](const ClusterSummary& summary) mutable {
+        responder.send_json(format_summary(summary));
+      },
+      std::string(parameters->get_text("stream_prefix", "")));
 }
 
 void handle_get_readiness(Gateway& gateway, RouteCall& /*call*/, HttpResponder responder) {
