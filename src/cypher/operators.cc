@@ -1,26 +1,19 @@
 #include "cypher/operators.h"
 
-#include <re2/re2.h>
-
 #include <array>
 #include <cmath>
 #include <limits>
-#include <map>
-#include <memory>
 
 #include "base/text.h"
 #include "cypher/comparison.h"
 #include "cypher/conversion.h"
 #include "cypher/datetime.h"
 #include "cypher/duration.h"
+#include "cypher/regex.h"
 #include "cypher/unicode.h"
 
 namespace epochgraph {
 namespace {
-
-constexpr std::size_t kMaxCachedRegexCount = 32;
-constexpr std::size_t kMaxRegexBytes = 16 << 10;
-constexpr std::int64_t kMaxRegexMemoryBytes = 2 << 20;
 
 [[noreturn]] void throw_operand_error(BinaryOperator binary_operator, const Value& left,
                                       const Value& right) {
@@ -144,27 +137,6 @@ Value test_membership(const Value& element, const Value& list) {
   return state.get_result();
 }
 
-// The cache is a memo: it changes no result.
-const RE2& compile_regex(std::string_view pattern) {
-  thread_local std::map<std::string, std::unique_ptr<RE2>, std::less<>> cache;
-  if (const auto entry = cache.find(pattern); entry != cache.end()) return *entry->second;
-  if (pattern.size() > kMaxRegexBytes) {
-    throw_error(ErrorCode::kLimitExceeded,
-                "a regular expression of {} bytes exceeds the limit of {} bytes", pattern.size(),
-                kMaxRegexBytes);
-  }
-  RE2::Options options(RE2::Quiet);
-  options.set_never_capture(true);
-  options.set_max_mem(kMaxRegexMemoryBytes);
-  auto regex = std::make_unique<RE2>(pattern, options);
-  if (!regex->ok()) {
-    throw_error(ErrorCode::kEvaluationError, "{} is not a regular expression in RE2 syntax: {}",
-                quote_text(pattern), quote_text(regex->error()));
-  }
-  if (cache.size() >= kMaxCachedRegexCount) cache.clear();
-  return *cache.emplace(pattern, std::move(regex)).first->second;
-}
-
 bool test_strings(BinaryOperator binary_operator, std::string_view text, std::string_view pattern) {
   switch (binary_operator) {
     case BinaryOperator::kStartsWith:
@@ -174,7 +146,7 @@ bool test_strings(BinaryOperator binary_operator, std::string_view text, std::st
     case BinaryOperator::kContains:
       return find_substring(text, pattern) != std::string_view::npos;
     default:
-      return RE2::FullMatch(text, compile_regex(pattern));
+      return match_regex(text, pattern);
   }
 }
 
