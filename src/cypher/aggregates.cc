@@ -10,6 +10,7 @@
 #include "cypher/comparison.h"
 #include "cypher/duration.h"
 #include "cypher/exact_sum.h"
+#include "cypher/rational.h"
 #include "cypher/unicode.h"
 
 namespace epochgraph {
@@ -22,6 +23,7 @@ constexpr auto kFunctionNames =
                                      "stDev", "stDevP", "percentileCont", "percentileDisc"});
 // Up to this many distinct values are searched linearly, without a hash table.
 constexpr std::size_t kMaxUnindexedCount = 8;
+constexpr std::size_t kDurationComponentCount = 4;
 
 bool is_percentile(AggregateFunction function) {
   return function == kPercentileCont || function == kPercentileDisc;
@@ -48,17 +50,26 @@ bool is_ordered_before(const Value& left, const Value& right) {
   return order != 0 ? order < 0 : left.get_type() < right.get_type();
 }
 
+bool is_finite(const Value& number) { return std::isfinite(number.get_number()); }
+
+Rational convert_to_rational(const Value& number) {
+  return number.is_int() ? Rational(number.get_int()) : Rational::from_float(number.get_float());
+}
+
 Value compute_deviation(std::span<const Value> values, bool is_sample) {
   if (values.size() < 2) return Value::make_float(0);
-  const auto count = static_cast<double>(values.size());
-  ExactSum sum;
-  for (const Value& value : values) sum.add_float(value.get_number());
-  const double mean = sum.get_float() / count;
-  ExactSum squares;
+  Rational sum;
+  Rational square_sum;
   for (const Value& value : values) {
-    squares.add_float((value.get_number() - mean) * (value.get_number() - mean));
+    if (!is_finite(value)) return Value::make_float(std::nan(""));
+    const Rational number = convert_to_rational(value);
+    sum = std::move(sum) + number;
+    square_sum = std::move(square_sum) + number * number;
   }
-  return Value::make_float(std::sqrt(squares.get_float() / (is_sample ? count - 1 : count)));
+  const __int128 count = std::ssize(values);
+  const Rational variance =
+      (square_sum * count - sum * sum) / (count * (is_sample ? count - 1 : count));
+  return Value::make_float(variance.compute_square_root());
 }
 
 Value compute_percentile(std::vector<Value> values, double percentile, bool is_continuous) {
@@ -68,25 +79,48 @@ Value compute_percentile(std::vector<Value> values, double percentile, bool is_c
     std::ranges::nth_element(values, position, is_ordered_before);
     return *position;
   };
-  const auto count = static_cast<double>(values.size());
-  if (!is_continuous) return select_value(std::max(std::ceil(percentile * count) - 1, 0.0));
-  const double rank = percentile * (count - 1);
-  const double lower = select_value(std::floor(rank)).get_number();
-  if (rank == std::floor(rank)) return Value::make_float(lower);
-  const double upper = select_value(std::ceil(rank)).get_number();
-  return Value::make_float(lower * (std::ceil(rank) - rank) + upper * (rank - std::floor(rank)));
+  const auto scale = static_cast<double>(values.size() - (is_continuous ? 1 : 0));
+  // The product is inexact (0.07 * 100 is above 7), so the quotient decides on which side it is.
+  const double nearest_rank = std::round(percentile * scale);
+  const double nearest_percentile = scale == 0 ? percentile : nearest_rank / scale;
+  const double upper_rank = nearest_rank + (nearest_percentile < percentile ? 1 : 0);
+  if (!is_continuous) return select_value(std::max(upper_rank - 1, 0.0));
+  const Value upper = select_value(upper_rank);
+  if (nearest_percentile == percentile) return Value::make_float(upper.get_number());
+  const Value lower = select_value(upper_rank - 1);
+  if (!is_finite(lower) || !is_finite(upper))
+    return Value::make_float(lower.get_number() + upper.get_number());
+  const Rational lower_weight =
+      Rational::from_float(upper_rank) -
+      Rational::from_shortest_decimal(percentile) * Rational::from_float(scale);
+  return Value::make_float(
+      (convert_to_rational(lower) * lower_weight + convert_to_rational(upper) * (1 - lower_weight))
+          .to_float());
 }
 
 }  // namespace
 
 struct AggregateState::Sum {
   ExactSum numbers;
-  DurationValue durations;
+  std::vector<ExactSum> duration_components;  // Empty, or one per field of DurationValue.
   std::int64_t duration_count = 0;
+
+  void add_duration(const DurationValue& duration) {
+    duration_components.resize(kDurationComponentCount);
+    duration_components[0].add_integer(duration.months);
+    duration_components[1].add_integer(duration.days);
+    duration_components[2].add_integer(duration.seconds);
+    duration_components[3].add_integer(duration.nanoseconds);
+    ++duration_count;
+  }
 
   void merge_sum(const Sum& other) {
     numbers.merge_sum(other.numbers);
-    durations = add_durations(durations, other.durations);
+    duration_components.resize(
+        std::max(duration_components.size(), other.duration_components.size()));
+    for (std::size_t index = 0; index < other.duration_components.size(); ++index) {
+      duration_components[index].merge_sum(other.duration_components[index]);
+    }
     duration_count += other.duration_count;
   }
 
@@ -96,11 +130,15 @@ struct AggregateState::Sum {
         throw_error(ErrorCode::kEvaluationError, "type error: {}() mixes numbers and durations",
                     get_function_name(function));
       }
+      const auto get_total = [&](int index) {
+        return duration_components[index].get_wide_integer();
+      };
+      const __int128 nanos = get_total(2) * kNanosPerSecond + get_total(3);
       return Value::make_duration(
-          function == kSum ? durations : divide_duration(durations, Value::make_int(count)));
+          function == kSum ? make_duration_value(get_total(0), get_total(1), nanos)
+                           : compute_mean_duration(get_total(0), get_total(1), nanos, count));
     }
-    if (function == kAvg)
-      return Value::make_float(numbers.get_float() / static_cast<double>(count));
+    if (function == kAvg) return Value::make_float(numbers.get_float(count));
     return numbers.has_float() ? Value::make_float(numbers.get_float())
                                : Value::make_int(numbers.get_integer());
   }
@@ -182,7 +220,7 @@ void AggregateState::fold_value(const Value& value) {
     } else if (value.is_float()) {
       ensure_sum().numbers.add_float(value.get_float());
     } else if (value.is_duration()) {
-      ensure_sum().merge_sum({.durations = value.get_duration(), .duration_count = 1});
+      ensure_sum().add_duration(value.get_duration());
     } else {
       throw_argument_error(function_, value);
     }
@@ -230,7 +268,7 @@ Value AggregateState::get_result() const {
   if (!keeps_values()) {
     if (function_ == kCount || function_ == kCountRows) return Value::make_int(count_);
     if (function_ == kSum && !sum_) return Value::make_int(integer_sum_);
-    if (count_ == 0) return {};
+    if (count_ <= 0) return {};
     Sum total = sum_ ? *sum_ : Sum();
     total.numbers.add_integer(integer_sum_);
     return total.get_result(function_, count_);
@@ -282,7 +320,10 @@ void AggregateState::merge_encoded(ByteReader& reader) {
   if (!has_sum) return;
   Sum sum;
   decode_value(reader, sum);
-  if (count == 0 || static_cast<std::uint64_t>(sum.duration_count) > count) reader.mark_failed();
+  if (count == 0 || static_cast<std::uint64_t>(sum.duration_count) > count ||
+      sum.duration_components.size() != (sum.duration_count > 0 ? kDurationComponentCount : 0)) {
+    reader.mark_failed();
+  }
   if (reader.is_ok()) ensure_sum().merge_sum(sum);
 }
 

@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include <algorithm>
+#include <cmath>
 #include <limits>
 #include <random>
 
@@ -73,6 +74,41 @@ TEST(AggregatesTest, FloatSumIsRoundedOnce) {
   const double infinity = std::numeric_limits<double>::infinity();
   EXPECT_EQ(aggregate_values(kSum, make_list(infinity, 1.0)), R"("Infinity")");
   EXPECT_EQ(aggregate_values(kSum, make_list(infinity, 1.0, -infinity)), R"("NaN")");
+}
+
+TEST(AggregatesTest, MeanAndDeviationAreRoundedOnce) {
+  EXPECT_EQ(aggregate_values(kAvg, make_list(0.1, 0.1, 0.1)), "0.1");
+  EXPECT_EQ(aggregate_values(kStDev, make_list(0.1, 0.1, 0.1)), "0.0");
+  EXPECT_EQ(aggregate_values(kStDev, make_list(kMaxInt, kMaxInt - 1, kMaxInt - 2)), "1.0");
+  EXPECT_EQ(aggregate_values(kStDev, make_list(1, 3.0)), format_json(make_value(std::sqrt(2.0))));
+}
+
+TEST(AggregatesTest, IntermediateResultsNeitherOverflowNorUnderflow) {
+  for (const double number : {std::numeric_limits<double>::max(), 1e200, 1e-200, 5e-324}) {
+    const std::string expected = format_json(make_value(number));
+    EXPECT_EQ(aggregate_values(kSum, make_list(number, number, -number)), expected);
+    EXPECT_EQ(aggregate_values(kAvg, make_list(number, number, number)), expected);
+    EXPECT_EQ(aggregate_values(kStDevP, make_list(number, -number)), expected);
+    EXPECT_EQ(aggregate_values(kPercentileCont, make_list(number, number), false, make_value(0.3)),
+              expected);
+  }
+  EXPECT_EQ(aggregate_values(kSum, make_list(1e308, 1e308)), R"("Infinity")");
+  const Value longest = Value::make_duration({.days = kMaxInt});
+  EXPECT_EQ(aggregate_values(kAvg, make_list(longest, longest)), format_json(longest));
+  EXPECT_EQ(aggregate_values(kSum, make_list(longest, longest)), "EVALUATION_ERROR");
+}
+
+TEST(AggregatesTest, PercentileRanksAreExact) {
+  std::vector<Value> values;
+  for (int number = 1; number <= 100; ++number) values.push_back(make_value(number));
+  const auto compute_percentile = [&](AggregateFunction function, double percentile) {
+    return aggregate_values(function, Value::make_list(values), false, make_value(percentile));
+  };
+  EXPECT_EQ(compute_percentile(kPercentileDisc, 0.07), "7");
+  EXPECT_EQ(compute_percentile(kPercentileDisc, 0.071), "8");
+  EXPECT_EQ(compute_percentile(kPercentileCont, 0.07), "7.93");
+  values.push_back(make_value(0));
+  EXPECT_EQ(compute_percentile(kPercentileCont, 0.57), "57.0");
 }
 
 TEST(AggregatesTest, DistinctSpansPartialStates) {

@@ -2,11 +2,13 @@
 
 #include <absl/strings/ascii.h>
 #include <absl/strings/numbers.h>
+#include <re2/re2.h>
 
 #include <array>
 #include <charconv>
 #include <cmath>
 
+#include "base/text.h"
 #include "cypher/datetime.h"
 #include "cypher/duration.h"
 #include "cypher/unicode.h"
@@ -59,9 +61,15 @@ Value convert_to_string(const Value& value) {
 Value convert_to_integer(const Value& value) {
   if (value.is_int()) return value;
   if (value.is_bool()) return Value::make_int(value.get_bool() ? 1 : 0);
-  if (std::int64_t integer = 0;
-      value.is_string() && absl::SimpleAtoi(std::string(value.get_string()), &integer)) {
-    return Value::make_int(integer);
+  if (value.is_string()) {
+    // A float would round the digits before the point.
+    static const RE2 kDecimalFormat(R"(\s*([-+]?\d+)(?:\.\d*)?\s*)");
+    if (std::string digits; RE2::FullMatch(value.get_string(), kDecimalFormat, &digits)) {
+      if (std::int64_t integer = 0; absl::SimpleAtoi(digits, &integer))
+        return Value::make_int(integer);
+      throw_error(ErrorCode::kEvaluationError, "integer overflow: {} exceeds 64 bits",
+                  quote_text(digits));
+    }
   }
   const Value number = convert_to_float(value);
   if (number.is_null() || std::isnan(number.get_float())) return {};

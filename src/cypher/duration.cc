@@ -8,10 +8,14 @@
 #include <cmath>
 
 #include "base/text.h"
+#include "cypher/conversion.h"
+#include "cypher/rational.h"
 #include "cypher/unicode.h"
 
 namespace epochgraph {
 namespace {
+
+using Rounding = Rational::Rounding;
 
 constexpr std::int64_t kNanosPerMinute = 60 * kNanosPerSecond;
 constexpr std::int64_t kNanosPerHour = 60 * kNanosPerMinute;
@@ -71,44 +75,46 @@ std::int64_t narrow_component(__int128 value) {
   return static_cast<std::int64_t>(value);
 }
 
-// Sums whole and fractional amounts. A fraction carries into the next smaller component.
+// A float counts as the decimal that it prints as, which is what the query's author wrote.
+Rational convert_to_decimal(const Value& number) {
+  if (number.is_int()) return number.get_int();
+  if (!std::isfinite(number.get_float())) throw_overflow();
+  return Rational::from_shortest_decimal(number.get_float());
+}
+
+// Sums whole and fractional amounts. A fraction carries into the smaller components.
 class DurationBuilder {
  public:
-  void add_whole(Component component, __int128 amount) {
-    totals_[static_cast<std::size_t>(component)] += amount;
-  }
-
-  void add_fractional(Component component, long double amount) {
-    if (!(std::fabs(amount) < 0x1p100L)) throw_overflow();
-    const long double whole =
-        component == Component::kNanos ? std::round(amount) : std::trunc(amount);
-    add_whole(component, static_cast<__int128>(whole));
-    if (component == Component::kMonths) {
-      add_fractional(Component::kDays, (amount - whole) * kNanosPerAverageMonth / kNanosPerDay);
-    } else if (component == Component::kDays) {
-      add_fractional(Component::kNanos, (amount - whole) * kNanosPerDay);
+  void add_amount(Component component, const Rational& amount,
+                  Rounding rounding = Rounding::kNearestWithTiesTowardZero) {
+    static constexpr std::array<std::int64_t, 3> kUnitNanos = {kNanosPerAverageMonth, kNanosPerDay,
+                                                               1};
+    auto index = static_cast<std::size_t>(component);
+    for (__int128 nanos = (amount * kUnitNanos[index]).to_integer(rounding); nanos != 0; ++index) {
+      totals_[index] += nanos / kUnitNanos[index];
+      nanos %= kUnitNanos[index];
     }
+    build_duration();  // Fails if the amount was saturated, before another could cancel it.
   }
 
   void add_field(const DurationField& field, const Value& amount) {
-    if (amount.is_int()) {
-      add_whole(field.component, static_cast<__int128>(amount.get_int()) * field.unit_size);
+    if (const Value number = convert_whole_float(amount); number.is_int()) {
+      totals_[static_cast<std::size_t>(field.component)] +=
+          static_cast<__int128>(number.get_int()) * field.unit_size;
     } else {
-      add_fractional(field.component,
-                     static_cast<long double>(amount.get_float()) * field.unit_size);
+      add_amount(field.component, convert_to_decimal(number) * field.unit_size);
     }
   }
 
   // `number` is a sign, digits and an optional fraction.
-  void add_field_text(const DurationField& field, std::string number) {
+  void add_field_text(const DurationField& field, const std::string& number) {
     const std::size_t point = number.find_first_of(".,");
     std::int64_t whole = 0;
     if (!absl::SimpleAtoi(number.substr(0, point), &whole)) throw_overflow();
     add_field(field, Value::make_int(whole));
     if (point == std::string::npos) return;
-    number[point] = '.';
-    const long double fraction = std::strtold(number.c_str() + point, nullptr);
-    add_fractional(field.component, (number[0] == '-' ? -fraction : fraction) * field.unit_size);
+    add_amount(field.component, Rational::from_fraction_digits(number.substr(point + 1)) *
+                                    (number[0] == '-' ? -field.unit_size : field.unit_size));
   }
 
   DurationValue build_duration() const {
@@ -119,14 +125,12 @@ class DurationBuilder {
   std::array<__int128, 3> totals_{};
 };
 
-DurationValue scale_duration(const DurationValue& duration, long double factor,
-                             long double divisor) {
+DurationValue scale_components(__int128 months, __int128 days, __int128 nanos,
+                               const Rational& factor, Rounding rounding) {
   DurationBuilder builder;
-  builder.add_fractional(Component::kMonths, duration.months * factor / divisor);
-  builder.add_fractional(Component::kDays, duration.days * factor / divisor);
-  builder.add_fractional(
-      Component::kNanos,
-      std::trunc(static_cast<long double>(get_time_nanos(duration)) * factor / divisor));
+  if (months != 0) builder.add_amount(Component::kMonths, factor * months, rounding);
+  if (days != 0) builder.add_amount(Component::kDays, factor * days, rounding);
+  builder.add_amount(Component::kNanos, factor * nanos, rounding);
   return builder.build_duration();
 }
 
@@ -229,7 +233,10 @@ DurationValue add_durations(const DurationValue& left, const DurationValue& righ
 }
 
 DurationValue multiply_duration(const DurationValue& duration, const Value& factor) {
-  if (factor.is_float()) return scale_duration(duration, factor.get_float(), 1);
+  if (factor.is_float()) {
+    return scale_components(duration.months, duration.days, get_time_nanos(duration),
+                            convert_to_decimal(factor), Rounding::kNearestWithTiesTowardZero);
+  }
   return make_duration_value(multiply_component(duration.months, factor.get_int()),
                              multiply_component(duration.days, factor.get_int()),
                              multiply_component(get_time_nanos(duration), factor.get_int()));
@@ -237,7 +244,16 @@ DurationValue multiply_duration(const DurationValue& duration, const Value& fact
 
 DurationValue divide_duration(const DurationValue& duration, const Value& divisor) {
   if (divisor.get_number() == 0) throw_error(ErrorCode::kEvaluationError, "division by zero");
-  return scale_duration(duration, 1, divisor.get_number());
+  if (std::isinf(divisor.get_number())) return {};
+  return scale_components(
+      duration.months, duration.days, get_time_nanos(duration), 1 / convert_to_decimal(divisor),
+      convert_whole_float(divisor).is_int() ? Rounding::kTowardZero
+                                            : Rounding::kNearestWithTiesTowardZero);
+}
+
+DurationValue compute_mean_duration(__int128 months, __int128 days, __int128 nanos,
+                                    std::int64_t count) {
+  return scale_components(months, days, nanos, Rational(1) / count, Rounding::kTowardZero);
 }
 
 DurationValue negate_duration(const DurationValue& duration) {

@@ -26,9 +26,14 @@ DurationValue convert_map_to_duration(const Value& map);
 std::string format_duration_value(const DurationValue& duration);
 
 DurationValue add_durations(const DurationValue& left, const DurationValue& right);
-// `factor` and `divisor` are numbers. Fractions of months and days carry into smaller units.
+// `factor` and `divisor` are numbers. Fractions of months and days carry into smaller units. A
+// whole divisor truncates to nanoseconds. A fraction rounds, since it may be inexact, as 1.0 / 3
+// is.
 DurationValue multiply_duration(const DurationValue& duration, const Value& factor);
 DurationValue divide_duration(const DurationValue& duration, const Value& divisor);
+// From the totals of `count` durations.
+DurationValue compute_mean_duration(__int128 months, __int128 days, __int128 nanos,
+                                    std::int64_t count);
 DurationValue negate_duration(const DurationValue& duration);
 
 // Orders by length, with days of 24 hours. Throws if the order depends on whether the months by

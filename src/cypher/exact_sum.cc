@@ -3,26 +3,50 @@
 #include <algorithm>
 #include <bit>
 #include <cmath>
+#include <numeric>
 
 #include "base/codec.h"
+#include "cypher/rational.h"
 
 namespace epochgraph {
+namespace {
+
+constexpr double kLargeUnit = 0x1p970;
+
+void write_wide_integer(ByteWriter& writer, __int128 value) {
+  const auto low = static_cast<std::int64_t>(value);
+  writer.write_signed_varint(low);
+  writer.write_signed_varint(static_cast<std::int64_t>((value - low) >> 64));
+}
+
+__int128 read_wide_integer(ByteReader& reader) {
+  const std::int64_t low = reader.read_signed_varint();
+  std::int32_t high = 0;  // Enough for 2^32 extreme addends; keeps merges from overflowing.
+  decode_value(reader, high);
+  return (static_cast<__int128>(high) << 64) + low;
+}
+
+}  // namespace
 
 void ExactSum::add_float(double value) {
   has_float_ = true;
+  if (!(std::fabs(value) < kLargeUnit)) [[unlikely]] {
+    if (!std::isfinite(value)) {
+      non_finite_sum_ += value;
+      return;
+    }
+    const double unit_count = std::trunc(value / kLargeUnit);
+    large_unit_count_ += static_cast<std::int64_t>(unit_count);
+    value -= unit_count * kLargeUnit;
+  }
   std::size_t kept_count = 0;
-  for (std::size_t index = 0; index < partials_.size() && std::isfinite(value); ++index) {
+  for (std::size_t index = 0; index < partials_.size(); ++index) {
     double smaller = partials_[index];
     if (std::fabs(value) < std::fabs(smaller)) std::swap(value, smaller);
     const double rounded = value + smaller;
     const double error = smaller - (rounded - value);
     if (error != 0) partials_[kept_count++] = error;
     value = rounded;
-  }
-  if (!std::isfinite(value)) {
-    non_finite_sum_ += value;
-    partials_.clear();
-    return;
   }
   partials_.resize(kept_count);
   partials_.push_back(value);
@@ -68,6 +92,7 @@ void ExactSum::add_floats(std::span<const std::int64_t> values) {
 
 void ExactSum::merge_sum(const ExactSum& other) {
   integer_sum_ += other.integer_sum_;
+  large_unit_count_ += other.large_unit_count_;
   for (const double partial : other.partials_) add_float(partial);
   non_finite_sum_ += other.non_finite_sum_;
   has_float_ |= other.has_float_;
@@ -80,50 +105,38 @@ std::int64_t ExactSum::get_integer() const {
   return static_cast<std::int64_t>(integer_sum_);
 }
 
-double ExactSum::get_float() const {
-  ExactSum total = *this;
-  for (__int128 remainder = integer_sum_; remainder != 0;) {
-    const auto part = static_cast<double>(remainder);
-    total.add_float(part);
-    remainder -= static_cast<__int128>(part);
+double ExactSum::get_float(std::int64_t divisor) const {
+  if (non_finite_sum_ != 0) return non_finite_sum_;
+  // One operation on two exact floats is rounded once.
+  constexpr std::int64_t kMaxExactInteger = std::int64_t{1} << 53;
+  if (!has_float_ &&
+      std::max({integer_sum_, -integer_sum_, __int128{divisor}}) <= kMaxExactInteger) {
+    return static_cast<double>(integer_sum_) / static_cast<double>(divisor);
   }
-  if (total.non_finite_sum_ != 0) return total.non_finite_sum_;
-
-  // Adds from the largest partial until one addition is inexact. If that was a tie, the sign of
-  // the remaining partials decides the rounding.
-  std::vector<double>& partials = total.partials_;
-  double result = 0;
-  double error = 0;
-  for (; !partials.empty() && error == 0; partials.pop_back()) {
-    const double rounded = result + partials.back();
-    error = partials.back() - (rounded - result);
-    result = rounded;
+  if (integer_sum_ == 0 && large_unit_count_ == 0 && divisor == 1 && partials_.size() <= 2) {
+    return std::accumulate(partials_.begin(), partials_.end(), 0.0);
   }
-  if (!partials.empty() && (error < 0) == (partials.back() < 0)) {
-    const double neighbor = result + 2 * error;
-    if (neighbor - result == 2 * error) return neighbor;
-  }
-  return result;
+  Rational total = integer_sum_;
+  for (const double partial : partials_) total = std::move(total) + Rational::from_float(partial);
+  if (large_unit_count_ != 0) total = total + Rational::from_float(kLargeUnit) * large_unit_count_;
+  return (total / divisor).to_float();
 }
 
 void ExactSum::encode(ByteWriter& writer) const {
-  const auto low = static_cast<std::int64_t>(integer_sum_);
-  writer.write_signed_varint(low);
-  writer.write_signed_varint(static_cast<std::int64_t>((integer_sum_ - low) >> 64));
+  write_wide_integer(writer, integer_sum_);
   encode_value(writer, has_float_);
   if (!has_float_) return;
   encode_value(writer, partials_);
+  write_wide_integer(writer, large_unit_count_);
   encode_value(writer, non_finite_sum_);
 }
 
 void ExactSum::decode(ByteReader& reader) {
-  const std::int64_t low = reader.read_signed_varint();
-  std::int32_t high = 0;  // Enough for 2^32 extreme addends; keeps merges from overflowing.
-  decode_value(reader, high);
-  integer_sum_ = (static_cast<__int128>(high) << 64) + low;
+  integer_sum_ = read_wide_integer(reader);
   decode_value(reader, has_float_);
   if (!has_float_) return;
   decode_value(reader, partials_);
+  large_unit_count_ = read_wide_integer(reader);
   decode_value(reader, non_finite_sum_);
 }
 

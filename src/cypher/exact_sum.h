@@ -19,10 +19,11 @@ class ExactSum {
   void merge_sum(const ExactSum& other);
 
   bool has_float() const { return has_float_; }
+  __int128 get_wide_integer() const { return integer_sum_; }
   // Throws kEvaluationError if the total of the integers exceeds 64 bits.
   std::int64_t get_integer() const;
-  // The total of integers and floats, rounded once.
-  double get_float() const;
+  // The total of integers and floats, divided by the positive `divisor` and rounded once.
+  double get_float(std::int64_t divisor = 1) const;
 
   void encode(ByteWriter& writer) const;
   void decode(ByteReader& reader);
@@ -30,7 +31,9 @@ class ExactSum {
  private:
   __int128 integer_sum_ = 0;
   std::vector<double> partials_;  // Finite, non-overlapping, in increasing magnitude.
-  double non_finite_sum_ = 0;     // Infinities, NaNs and overflows.
+  // The multiples of 2^970 in the floats, with which `partials_` could overflow.
+  __int128 large_unit_count_ = 0;
+  double non_finite_sum_ = 0;  // Infinities and NaNs.
   bool has_float_ = false;
 };
 

@@ -147,5 +147,20 @@ TEST(FunctionsTest, Durations) {
   });
 }
 
+TEST(FunctionsTest, NoIntermediateRounding) {
+  expect_outcomes({
+      {"[(duration('PT1H') * 0.3).minutes, (duration('P10D') * 0.3).days]", "[18,3]"},
+      {"[duration('P3D') * (1.0 / 3), duration('P1000D') / 0.1, duration('PT2S') / 3]",
+       R"(["P1D","P10000D","PT0.666666666S"])"},
+      {"[duration({seconds: 1799227800.12}).millisecondsOfSecond, duration({days: 1000.1})]",
+       R"([120,"P1000DT2H24M"])"},
+      {"duration('P9007199254740993D') / 9007199254740993", R"("P1D")"},
+      {"duration('PT1S') * 1e300", "EVALUATION_ERROR"},
+      {"duration({hours: 1e300, seconds: -1e300})", "EVALUATION_ERROR"},
+      {"toInteger('9007199254740993.5')", "9007199254740993"},
+      {"toInteger('-9223372036854775809')", "EVALUATION_ERROR"},
+  });
+}
+
 }  // namespace
 }  // namespace epochgraph::test
