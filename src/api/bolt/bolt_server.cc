@@ -1,5 +1,7 @@
 #include "api/bolt/bolt_server.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 
 #include "io/epoll_event_loop.h"
@@ -8,8 +10,9 @@ namespace epochgraph {
 namespace {
 
 constexpr std::size_t kMaxBufferedBytes = 128 << 10;  // Of the input, and of the output.
+// All connections together buffer at most this many times bolt_max_open_result_bytes.
+constexpr std::size_t kMaxFullTransactionCount = 2;
 constexpr Duration kAuthenticationTimeout = 30s;
-constexpr Duration kIdleCheckInterval = 5s;
 
 }  // namespace
 
@@ -21,6 +24,15 @@ class BoltServer::Connection final : private StreamHandler, private bolt::Transp
         session_(std::make_shared<bolt::Session>(server.services_, static_cast<Transport&>(*this))),
         activity_time_(server.loop_.get_iteration_time()) {
     stream_->set_handler(*this);
+  }
+  ~Connection() override { server_.buffered_bytes_ -= charged_bytes_; }
+
+  std::size_t get_charged_bytes() const { return charged_bytes_; }
+  MonotonicTime get_activity_time() const { return activity_time_; }
+
+  void send_keep_alive() {
+    if (!is_closing_ && session_->needs_keep_alive() && !has_unsent_output())
+      bolt::append_chunked("", get_output());
   }
 
   bool is_idle(MonotonicTime now) const {
@@ -62,22 +74,39 @@ class BoltServer::Connection final : private StreamHandler, private bolt::Transp
         !session_->is_closed() &&
         (is_output_full() || stream_->get_input().size() > kMaxBufferedBytes));
     close_if_finished();
+    update_charged_bytes();
+  }
+
+  void update_charged_bytes() {
+    const std::size_t byte_count = session_->get_buffered_bytes() + stream_->get_queued_bytes();
+    const std::size_t previous_bytes =
+        std::exchange(charged_bytes_, byte_count > 2 * kMaxBufferedBytes ? byte_count : 0);
+    server_.buffered_bytes_ += charged_bytes_ - previous_bytes;
+    if (charged_bytes_ <= previous_bytes) return;
+    // Deferred, because a connection on the call stack must not be destroyed.
+    server_.loop_.cancel_timer(server_.limit_timer_);
+    server_.limit_timer_ =
+        server_.loop_.start_timer(0ms, [&server = server_] { server.enforce_buffer_limit(); });
   }
 
   BoltServer& server_;
   std::unique_ptr<Stream> stream_;
   std::shared_ptr<bolt::Session> session_;
   MonotonicTime activity_time_;
+  std::size_t charged_bytes_ = 0;  // Buffered for the client; 0 if that is a small amount.
   bool is_draining_ = false;
   bool is_closing_ = false;
 };
 
 BoltServer::BoltServer(EpollEventLoop& loop, const bolt::Services& services)
     : loop_(loop), services_(services) {
-  close_idle_connections();
+  check_connections();
 }
 
-BoltServer::~BoltServer() { loop_.cancel_timer(idle_timer_); }
+BoltServer::~BoltServer() {
+  loop_.cancel_timer(check_timer_);
+  loop_.cancel_timer(limit_timer_);
+}
 
 Status BoltServer::listen_on(const std::string& address, std::shared_ptr<const TlsContext> tls) {
   auto listener =
@@ -112,10 +141,31 @@ void BoltServer::collect_metrics(MetricSamples& samples) const {
                      static_cast<double>(connections_.size())});
 }
 
-void BoltServer::close_idle_connections() {
+void BoltServer::check_connections() {
   std::erase_if(connections_,
                 [now = loop_.get_time()](const auto& entry) { return entry.second->is_idle(now); });
-  idle_timer_ = loop_.start_timer(kIdleCheckInterval, [this] { close_idle_connections(); });
+  for (const auto& [key, connection] : connections_) connection->send_keep_alive();
+  check_timer_ = loop_.start_timer(bolt::kKeepAliveInterval, [this] { check_connections(); });
+}
+
+// Closes the connections that have held the most memory for the longest time without progress.
+void BoltServer::enforce_buffer_limit() {
+  const auto max_bytes = kMaxFullTransactionCount *
+                         static_cast<std::size_t>(services_.settings.bolt_max_open_result_bytes);
+  const auto compute_cost = [now = loop_.get_time()](const auto& entry) {
+    return static_cast<double>(entry.first->get_charged_bytes()) *
+           (now - entry.first->get_activity_time() + 1ms);
+  };
+  while (buffered_bytes_ > max_bytes) {
+    const auto entry = std::ranges::max_element(connections_, {}, compute_cost);
+    // The limits of a transaction and of a result bound a single connection.
+    if (entry->first->get_charged_bytes() == buffered_bytes_) return;
+    spdlog::warn(
+        "closing a Bolt connection that buffers {} bytes: all connections exceed {} times "
+        "bolt_max_open_result_bytes",
+        entry->first->get_charged_bytes(), kMaxFullTransactionCount);
+    connections_.erase(entry);
+  }
 }
 
 }  // namespace epochgraph

@@ -27,13 +27,17 @@ class BoltServer {
 
  private:
   class Connection;
-  void close_idle_connections();
+  // Sends keep-alives and closes idle connections.
+  void check_connections();
+  void enforce_buffer_limit();
 
   EpollEventLoop& loop_;
   bolt::Services services_;
   std::unique_ptr<Listener> listener_;
+  std::size_t buffered_bytes_ = 0;  // The sum of the connections' charged bytes.
   std::map<Connection*, std::unique_ptr<Connection>> connections_;
-  TimerId idle_timer_;
+  TimerId check_timer_;
+  TimerId limit_timer_;
 };
 
 }  // namespace epochgraph

@@ -1,8 +1,13 @@
 #include "api/bolt/metadata.h"
 
+#include <absl/strings/ascii.h>
+
+#include <algorithm>
+#include <array>
 #include <charconv>
 
 #include "base/text.h"
+#include "cypher/unicode.h"
 #include "gateway/deadline.h"
 #include "gateway/query_options.h"
 
@@ -10,6 +15,7 @@ namespace epochgraph::bolt {
 namespace {
 
 constexpr std::string_view kBookmarkPrefix = "epochgraph:";
+constexpr std::size_t kMaxMetadataKeyCount = 1000;
 constexpr ErrorCode kInvalid = ErrorCode::kInvalidRequest;
 
 Epoch parse_bookmark(const Value& bookmark) {
@@ -23,12 +29,59 @@ Epoch parse_bookmark(const Value& bookmark) {
   throw_error(kInvalid, "the bookmark {} is not \"{}EPOCH\"", quote_text(text), kBookmarkPrefix);
 }
 
+// An edit inserts, deletes or replaces a character, or swaps two adjacent ones.
+bool is_within_edits(std::string_view left, std::string_view right, int edit_count) {
+  const auto [left_rest, right_rest] = std::ranges::mismatch(left, right);
+  left = {left_rest, left.end()};
+  right = {right_rest, right.end()};
+  if (left.empty() || right.empty()) return std::ssize(left) + std::ssize(right) <= edit_count;
+  if (edit_count == 0) return false;
+  const auto matches_after = [&](std::size_t left_size, std::size_t right_size) {
+    return is_within_edits(left.substr(left_size), right.substr(right_size), edit_count - 1);
+  };
+  const bool is_swapped =
+      left.size() > 1 && right.size() > 1 && left[0] == right[1] && left[1] == right[0];
+  return matches_after(1, 0) || matches_after(0, 1) || matches_after(1, 1) ||
+         (is_swapped && matches_after(2, 2));
+}
+
+std::string normalize_key(std::string_view key) {
+  std::string normalized = absl::AsciiStrToLower(std::string(key));
+  std::erase_if(normalized, [](char character) { return !absl::ascii_isalnum(character); });
+  return normalized;
+}
+
+// Other keys are the application's own, but one that resembles an option would drop its guarantee.
+void check_option_spelling(std::string_view key) {
+  static constexpr auto kOptionNames =
+      std::to_array<std::string_view>({"max_staleness_ms", "min_epoch", "min_positions", "at_epoch",
+                                       "include_positions", "timeout_ms"});
+  if (std::ranges::find(kOptionNames, key) != kOptionNames.end()) return;
+  const std::string normalized = normalize_key(key);
+  const bool names_staleness =
+      normalized.starts_with("maxstale") || normalized.find("staleness") != std::string::npos;
+  for (const std::string_view name : kOptionNames) {
+    if (names_staleness ||
+        is_within_edits(normalized, normalize_key(name), name.size() > 10 ? 2 : 1)) {
+      throw_error(
+          kInvalid,
+          "the transaction metadata key {} resembles the option \"{}\"; correct or rename it",
+          quote_text(key), name);
+    }
+  }
+}
+
 }  // namespace
 
 const Value& get_entry(const Value& map, std::string_view key) {
   static const Value kNull;
   const Value* value = map.is_map() ? map.find_entry(key) : nullptr;
   return value != nullptr ? *value : kNull;
+}
+
+std::string_view get_text(const Value& map, std::string_view key, std::string_view fallback) {
+  const Value& value = get_entry(map, key);
+  return value.is_string() ? value.get_string() : fallback;
 }
 
 TransactionOptions parse_transaction_options(const Value& extra) {
@@ -40,8 +93,12 @@ TransactionOptions parse_transaction_options(const Value& extra) {
         convert_client_milliseconds(milliseconds == 0 ? UINT64_MAX : milliseconds);
   }
   if (const Value& metadata = get_entry(extra, "tx_metadata"); metadata.is_map()) {
-    // A key that names no option is the application's own.
+    if (metadata.get_entries().size() > kMaxMetadataKeyCount) {
+      throw_error(ErrorCode::kLimitExceeded, "the transaction metadata has more than {} keys",
+                  kMaxMetadataKeyCount);
+    }
     for (const MapEntry& entry : metadata.get_entries()) {
+      check_option_spelling(entry.key);
       set_query_option(entry.key, entry.value, options.query);
     }
   }
@@ -58,6 +115,23 @@ TransactionOptions parse_transaction_options(const Value& extra) {
   return options;
 }
 
+std::string select_database(const Value& extra, bool is_routing) {
+  if (!get_text(extra, "imp_user").empty()) {
+    throw_error(ErrorCode::kForbidden,
+                "impersonation is unsupported; connect with a token that has the intended role");
+  }
+  const std::string_view name = get_text(extra, "db");
+  if (name.empty()) return "neo4j";
+  // Drivers route to "system" to verify their credentials.
+  if (!are_equal_ignoring_case(name, "neo4j") && !are_equal_ignoring_case(name, "epochgraph") &&
+      !(is_routing && name == "system")) {
+    throw_error(ErrorCode::kNotFound,
+                "the database {} does not exist; name none, \"neo4j\" or \"epochgraph\"",
+                quote_text(name));
+  }
+  return std::string(name);
+}
+
 std::string format_bookmark(Epoch epoch) { return fmt::format("{}{}", kBookmarkPrefix, epoch); }
 
 std::string_view get_neo4j_error_code(ErrorCode code) {
@@ -72,6 +146,8 @@ std::string_view get_neo4j_error_code(ErrorCode code) {
       return "Neo.ClientError.Security.Unauthorized";
     case ErrorCode::kForbidden:
       return "Neo.ClientError.Security.Forbidden";
+    case ErrorCode::kNotFound:
+      return "Neo.ClientError.Database.DatabaseNotFound";
     case ErrorCode::kSnapshotExpired:
       return "Neo.ClientError.Transaction.SnapshotExpired";
     case ErrorCode::kRequestTooLarge:
@@ -86,7 +162,7 @@ std::string_view get_neo4j_error_code(ErrorCode code) {
     case ErrorCode::kStaleSnapshot:
       return "Neo.TransientError.Transaction.StaleSnapshot";
     case ErrorCode::kDeadlineExceeded:
-      return "Neo.TransientError.Transaction.DeadlineExceeded";
+      return "Neo.ClientError.Transaction.TransactionTimedOut";
     default:
       return "Neo.DatabaseError.General.UnknownError";
   }

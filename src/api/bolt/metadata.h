@@ -11,6 +11,8 @@ namespace epochgraph::bolt {
 
 // Returns null if `map` is not a map or lacks `key`.
 const Value& get_entry(const Value& map, std::string_view key);
+// Returns `fallback` unless the entry is a string.
+std::string_view get_text(const Value& map, std::string_view key, std::string_view fallback = "");
 
 struct TransactionOptions {
   QueryOptions query;
@@ -22,7 +24,11 @@ TransactionOptions parse_transaction_options(const Value& extra);
 
 std::string format_bookmark(Epoch epoch);
 
-// Drivers retry the codes that start with Neo.TransientError, which are those of is_retryable.
+// The database that `extra` of BEGIN, RUN or ROUTE selects. Throws ErrorException for an unknown
+// one, and for impersonation.
+std::string select_database(const Value& extra, bool is_routing);
+
+// Drivers retry the codes that start with Neo.TransientError.
 std::string_view get_neo4j_error_code(ErrorCode code);
 
 }  // namespace epochgraph::bolt

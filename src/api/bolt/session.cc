@@ -8,6 +8,8 @@ namespace {
 constexpr std::string_view kPreamble = "\x60\x60\xb0\x17";
 constexpr std::size_t kHandshakeBytes = 20;
 constexpr std::size_t kSmallMessageBytes = 64 << 10;
+// An open result keeps its plan, which takes up to about this much per byte of the query's text.
+constexpr std::size_t kPlanBytesPerQueryByte = 512;
 constexpr ErrorCode kInvalid = ErrorCode::kInvalidRequest;
 
 const Value& get_field(const Message& message, std::size_t index, ValueType type) {
@@ -18,13 +20,13 @@ const Value& get_field(const Message& message, std::size_t index, ValueType type
   return message.fields[index];
 }
 
-std::string_view get_text(const Value& map, std::string_view key, std::string_view fallback = "") {
-  const Value& value = get_entry(map, key);
-  return value.is_string() ? value.get_string() : fallback;
+std::size_t measure_result(const StatementResult& rows, const SnapshotLabel& label) {
+  std::size_t byte_size = rows.profile.get_byte_size();
+  for (const Value& value : rows.values) byte_size += value.get_byte_size();
+  for (const StreamSeq& position : label.positions)
+    byte_size += sizeof(position) + position.stream.size();
+  return byte_size;
 }
-
-// There is one graph, whatever database a client names.
-std::string get_database(const Value& extra) { return std::string(get_text(extra, "db", "neo4j")); }
 
 void clear_buffer(std::string& buffer) {
   buffer.clear();
@@ -177,7 +179,9 @@ void Session::handle_hello(const Value& extra) {
       });
   value_format_.has_utc_datetimes |= has_utc_patch;
   send_message(Tag::kSuccess, [&](PackStreamWriter& writer) {
-    writer.begin_map(has_utc_patch ? 3 : 2);
+    writer.begin_map(has_utc_patch ? 4 : 3);
+    writer.write_string("hints").begin_map(1).write_string("connection.recv_timeout_seconds");
+    writer.write_integer(kReceiveTimeout / 1s);
     writer.write_string("server").write_string(services_.settings.bolt_agent);
     writer.write_string("connection_id");
     writer.write_string(fmt::format("bolt-{:x}", services_.gateway.get_loop().generate_random()));
@@ -194,7 +198,7 @@ void Session::authenticate_client(const Value& credentials) {
 
 void Session::begin_transaction(const Value& extra, bool is_explicit) {
   if (transaction_) throw_error(kInvalid, "a transaction or an auto-commit result is still open");
-  transaction_ = {parse_transaction_options(extra), is_explicit, get_database(extra)};
+  transaction_ = {parse_transaction_options(extra), is_explicit, select_database(extra, false)};
 }
 
 void Session::end_transaction(bool is_commit) {
@@ -219,8 +223,10 @@ void Session::run_query(const Message& message) {
                 max_bytes);
   }
   QueryRequest request{.options = transaction_->options.query, .session = gateway_session_};
-  request.statements.push_back({get_field(message, 0, ValueType::kString).get_string(),
-                                get_field(message, 1, ValueType::kMap)});
+  const std::string_view text = get_field(message, 0, ValueType::kString).get_string();
+  request.statements.push_back({text, get_field(message, 1, ValueType::kMap)});
+  transaction_->query_start_time = services_.gateway.get_loop().get_time();
+  transaction_->query_bytes = text.size();
   services_.gateway.execute_queries(std::move(request),
                                     await_callback([this](Result<QueryResponse> response) {
                                       handle_query_response(std::move(response));
@@ -228,12 +234,20 @@ void Session::run_query(const Message& message) {
 }
 
 void Session::handle_query_response(Result<QueryResponse> response) {
-  if (!response) return send_failure(response.get_error());
-  if (!response->results[0]) return send_failure(response->results[0].get_error());
+  if (!response || !response->results[0]) {
+    const Error& error = response ? response->results[0].get_error() : response.get_error();
+    // A retry would overrun the client's timeout, whatever the query was waiting for.
+    const std::optional<Duration> timeout = transaction_->options.query.timeout;
+    const bool has_timed_out =
+        is_retryable(error.code) && timeout &&
+        services_.gateway.get_loop().get_time() - transaction_->query_start_time >= *timeout / 2;
+    return send_failure(error, has_timed_out);
+  }
   const std::int64_t query_id = transaction_->query_count++;
   OpenResult& result = transaction_->results[query_id];
   result = {*std::move(response->results[0]), std::move(response->label), sizeof(OpenResult)};
-  for (const Value& value : result.rows.values) result.byte_size += value.get_byte_size();
+  result.byte_size += measure_result(result.rows, result.label) +
+                      transaction_->query_bytes * kPlanBytesPerQueryByte;
   transaction_->result_bytes += result.byte_size;
 
   // The first query fixes the transaction's epoch.
@@ -331,8 +345,8 @@ void Session::send_summary(const OpenResult& result) {
 
 void Session::fetch_routing_table(const Value& extra) {
   get_or_throw(services_.access_control.authorize_token(token_, AccessRole::kAny));
-  services_.gateway.fetch_status(
-      await_callback([this, database = get_database(extra)](const ClusterSummary& summary) {
+  services_.gateway.fetch_status(await_callback(
+      [this, database = select_database(extra, true)](const ClusterSummary& summary) {
         send_message(Tag::kSuccess, [&](PackStreamWriter& writer) {
           write_routing_table(writer, services_.gateway.get_catalog()->topology, summary, database);
         });
@@ -351,10 +365,12 @@ void Session::send_empty_success() {
 }
 
 // After one failure, every message is ignored until RESET.
-void Session::send_failure(const Error& error) {
+void Session::send_failure(const Error& error, bool has_timed_out) {
   if (state_ == State::kFailed) return send_message(Tag::kIgnored, [](PackStreamWriter&) {});
   send_message(Tag::kFailure, [&](PackStreamWriter& writer) {
-    writer.begin_map(2).write_string("code").write_string(get_neo4j_error_code(error.code));
+    writer.begin_map(2).write_string("code");
+    writer.write_string(
+        get_neo4j_error_code(has_timed_out ? ErrorCode::kDeadlineExceeded : error.code));
     writer.write_string("message");
     writer.write_string(fmt::format("{}: {}", get_error_name(error.code), error.message));
   });

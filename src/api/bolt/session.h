@@ -17,6 +17,10 @@
 
 namespace epochgraph::bolt {
 
+// Drivers are told to abandon a connection that is silent for kReceiveTimeout during a request.
+inline constexpr Duration kReceiveTimeout = 5s;
+inline constexpr Duration kKeepAliveInterval = 1s;
+
 // Every reference outlives the sessions.
 struct Services {
   Gateway& gateway;
@@ -49,6 +53,14 @@ class Session : public std::enable_shared_from_this<Session> {
   // An auto-commit query counts as a transaction until its rows are fetched.
   bool has_transaction() const { return transaction_.has_value(); }
   bool is_closed() const { return state_ == State::kClosed; }
+  // True while the client may be waiting for a reply that is not ready.
+  bool needs_keep_alive() const {
+    return is_authenticated() && (is_waiting_ || !incoming_message_.empty());
+  }
+  // The memory of the unfetched results and of a partly received message.
+  std::size_t get_buffered_bytes() const {
+    return incoming_message_.size() + (transaction_ ? transaction_->result_bytes : 0);
+  }
 
  private:
   enum class State : std::uint8_t { kHandshake, kHello, kLogon, kReady, kFailed, kClosed };
@@ -66,6 +78,9 @@ class Session : public std::enable_shared_from_this<Session> {
     std::int64_t query_count = 0;
     std::map<std::int64_t, OpenResult> results;  // By query id.
     std::size_t result_bytes = 0;
+    // Of the latest query.
+    MonotonicTime query_start_time;
+    std::size_t query_bytes = 0;
   };
   // A PULL or DISCARD in progress.
   struct Fetch {
@@ -96,7 +111,7 @@ class Session : public std::enable_shared_from_this<Session> {
   auto await_callback(Handler handler);
   void send_message(Tag tag, absl::FunctionRef<void(PackStreamWriter&)> write_field);
   void send_empty_success();
-  void send_failure(const Error& error);
+  void send_failure(const Error& error, bool has_timed_out = false);
 
   Services services_;
   Transport& transport_;

@@ -21,7 +21,8 @@ struct BoltSettings {
     visitor.visit("bolt_max_message_bytes", bolt_max_message_bytes,
                   "Maximum size of a Bolt message; 64 KiB before authentication.");
     visitor.visit("bolt_max_open_result_bytes", bolt_max_open_result_bytes,
-                  "Size of a transaction's unfetched results above which its next query fails.");
+                  "Size of a transaction's unfetched results above which its next query fails. "
+                  "When all connections together buffer twice this, the stalled ones are closed.");
     visitor.visit("bolt_max_connections", bolt_max_connections,
                   "Bolt connections of one gateway; further ones are closed.");
     visitor.visit("bolt_idle_timeout_ms", bolt_idle_timeout_ms,
