@@ -18,14 +18,22 @@ std::int32_t get_case_key(std::int32_t code_point) {
   return utf8proc_tolower(utf8proc_toupper(code_point));
 }
 
-// The characters that differ from their case key, by that key.
-std::multimap<std::int32_t, std::int32_t> list_case_variants() {
-  std::multimap<std::int32_t, std::int32_t> variants;
+struct CasedCharacter {
+  std::int32_t key;
+  std::int32_t code_point;
+  std::int32_t upper_case;
+};
+
+// Sorted by key.
+std::vector<CasedCharacter> list_cased_characters() {
+  std::vector<CasedCharacter> characters;
   for (std::int32_t code_point = 0; code_point <= kMaxCasedCodePoint; ++code_point) {
-    if (const std::int32_t key = get_case_key(code_point); key != code_point)
-      variants.emplace(key, code_point);
+    const std::int32_t upper_case = utf8proc_toupper(code_point);
+    if (upper_case != utf8proc_tolower(code_point))
+      characters.push_back({get_case_key(code_point), code_point, upper_case});
   }
-  return variants;
+  std::ranges::sort(characters, {}, &CasedCharacter::key);
+  return characters;
 }
 
 // Sorted and disjoint.
@@ -60,19 +68,17 @@ void CharacterSet::add_case_variants(CharacterRange range, bool is_unicode) {
     }
     return;
   }
-  static const auto* const kVariants = new auto(list_case_variants());
+  static const auto* const kCharacters = new auto(list_cased_characters());
   if (range.first == range.last) {
-    const std::int32_t key = get_case_key(range.first);
-    ranges.push_back({key});
-    for (auto [entry, end] = kVariants->equal_range(key); entry != end; ++entry)
-      ranges.push_back({entry->second});
+    for (const CasedCharacter& variant : std::ranges::equal_range(
+             *kCharacters, get_case_key(range.first), {}, &CasedCharacter::key)) {
+      ranges.push_back({variant.code_point});
+    }
     return;
   }
-  for (const auto& [key, variant] : *kVariants) {
-    for (const std::int32_t code_point : {key, variant}) {
-      if (!is_inside(code_point) && (is_inside(key) || is_inside(utf8proc_toupper(code_point))))
-        ranges.push_back({code_point});
-    }
+  for (const auto& [key, code_point, upper_case] : *kCharacters) {
+    if ((is_inside(key) || is_inside(upper_case)) && !is_inside(code_point))
+      ranges.push_back({code_point});
   }
 }
 

@@ -7,6 +7,7 @@ import sys
 import time
 
 import neo4j
+import pytz
 
 EPOCH_QUERY = "RETURN epochgraph.epoch()"
 
@@ -35,20 +36,33 @@ def check_transaction(driver):
         assert session.run(EPOCH_QUERY).single().value() >= epoch + 20
 
 
+def check_temporal(driver: neo4j.Driver) -> None:
+    zone = pytz.timezone("America/Los_Angeles")
+    now = zone.localize(datetime.datetime(2027, 3, 13, 17))
+    values = [now, now.replace(tzinfo=None), now.date(), now.time()]
+    query = "RETURN $now.hour, $now + duration('PT24H'), $values, date($now)"
+    ((hour, later, returned, date),) = driver.execute_query(query, now=now, values=values).records
+    assert (hour, later.hour, later.tzinfo.zone) == (17, 18, zone.zone)
+    assert [value.to_native() for value in returned] == values and date == now.date()
+
+
+def expect_error(session: neo4j.Session, query: str | neo4j.Query, code: str) -> None:
+    with session:
+        try:
+            session.run(query).consume()
+        except neo4j.exceptions.Neo4jError as error:
+            assert error.code.endswith(code) and not error.is_retryable(), error
+        else:
+            raise AssertionError(f"{query} succeeded")
+
+
 def check_errors(driver):
     unreachable = neo4j.Query("RETURN 1", {"min_positions": {"missing": 1}}, timeout=0.1)
-    cases = {
-        "CREATE ()": neo4j.exceptions.CypherSyntaxError,
-        unreachable: neo4j.exceptions.TransientError,
-    }
-    with driver.session() as session:
-        for query, expected_type in cases.items():
-            try:
-                session.run(query).consume()
-            except expected_type as error:
-                assert error.is_retryable() == (query is unreachable)
-            else:
-                raise AssertionError(f"{query} succeeded")
+    expect_error(driver.session(), unreachable, "TransactionTimedOut")
+    expect_error(driver.session(), "CREATE ()", "SyntaxError")
+    expect_error(driver.session(database="staging"), "RETURN 1", "DatabaseNotFound")
+    expect_error(driver.session(impersonated_user="analyst"), "RETURN 1", "Forbidden")
+    assert driver.verify_authentication()
 
 
 def check_failover(driver):

@@ -5,6 +5,7 @@ import os
 import signal
 import socket
 import subprocess
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
@@ -50,7 +51,7 @@ def address(start_module_cluster):
 
 
 @pytest.mark.parametrize("scheme", ["bolt", "neo4j"])
-@pytest.mark.parametrize("check", ["values", "transaction", "errors"])
+@pytest.mark.parametrize("check", ["values", "temporal", "transaction", "errors"])
 @pytest.mark.parametrize("driver", [*JAVASCRIPT_DRIVERS, PYTHON_DRIVER])
 def test_driver(address, driver, check, scheme):
     result = run_check(driver, f"{scheme}://{address}", check)
@@ -63,8 +64,17 @@ def test_results_are_fetched_in_batches(address, driver):
     assert result.returncode == 0, result.stderr
 
 
+def test_long_query_and_idle_transaction_outlast_the_receive_timeout(address):
+    with ThreadPoolExecutor() as executor:
+        for result in executor.map(
+            lambda driver: run_check(driver, f"bolt://{address}", "keep_alive"), JAVASCRIPT_DRIVERS
+        ):
+            assert result.returncode == 0, result.stderr
+
+
+@pytest.mark.parametrize("fault", [signal.SIGKILL, signal.SIGSTOP], ids=["killed", "paused"])
 @pytest.mark.parametrize("driver", ["neo4j-driver", PYTHON_DRIVER])
-def test_session_survives_killed_gateways(start_cluster, driver):
+def test_session_survives_failed_gateways(start_cluster, driver, fault):
     cluster = start_cluster(partitions=1)
     gateways = cluster.get_nodes("gateway")
     command = make_command(driver, f"neo4j://{gateways[0]['bolt']}", "failover")
@@ -79,8 +89,10 @@ def test_session_survives_killed_gateways(start_cluster, driver):
                 epochs.append(int(process.stdout.readline()))
 
         for index, gateway in enumerate(gateways):
-            cluster.signal_nodes([gateway["id"]], signal.SIGKILL)
+            cluster.signal_nodes([gateway["id"]], fault)
             read_past_current_epoch()
+            if fault == signal.SIGSTOP:
+                cluster.signal_nodes([gateway["id"]], signal.SIGCONT)
             cluster.start_node(gateway["id"])
         process.communicate()
     assert process.returncode == 0 and epochs == sorted(epochs)

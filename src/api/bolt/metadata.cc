@@ -62,7 +62,7 @@ void check_option_spelling(std::string_view key) {
       normalized.starts_with("maxstale") || normalized.find("staleness") != std::string::npos;
   for (const std::string_view name : kOptionNames) {
     if (names_staleness ||
-        is_within_edits(normalized, normalize_key(name), name.size() > 10 ? 2 : 1)) {
+        is_within_edits(normalized, normalize_key(name), name.size() >= 10 ? 2 : 1)) {
       throw_error(
           kInvalid,
           "the transaction metadata key {} resembles the option \"{}\"; correct or rename it",
@@ -116,7 +116,8 @@ TransactionOptions parse_transaction_options(const Value& extra) {
 }
 
 std::string select_database(const Value& extra, bool is_routing) {
-  if (!get_text(extra, "imp_user").empty()) {
+  // Some drivers hide the cause of a failed ROUTE, so the transaction reports impersonation.
+  if (!is_routing && !get_text(extra, "imp_user").empty()) {
     throw_error(ErrorCode::kForbidden,
                 "impersonation is unsupported; connect with a token that has the intended role");
   }

@@ -8,8 +8,8 @@ namespace {
 constexpr std::string_view kPreamble = "\x60\x60\xb0\x17";
 constexpr std::size_t kHandshakeBytes = 20;
 constexpr std::size_t kSmallMessageBytes = 64 << 10;
-// An open result keeps its plan, which takes up to about this much per byte of the query's text.
-constexpr std::size_t kPlanBytesPerQueryByte = 512;
+// An open result keeps its plan, whose size is estimated from that of the query's text.
+constexpr std::size_t kPlanBytesPerQueryByte = 64;
 constexpr ErrorCode kInvalid = ErrorCode::kInvalidRequest;
 
 const Value& get_field(const Message& message, std::size_t index, ValueType type) {

@@ -1,0 +1,124 @@
+"""Bolt, through a minimal client that can do what drivers do not."""
+
+import contextlib
+import signal
+import socket
+import struct
+
+import pytest
+
+from harness.client import wait_until
+from harness.cluster import Cluster
+
+HELLO, RESET, RUN, BEGIN, DISCARD, PULL, SUCCESS = 0x01, 0x0F, 0x10, 0x11, 0x2F, 0x3F, 0x70
+MAX_OPEN_RESULT_BYTES = 2 << 20
+
+
+def pack_value(value: int | str | dict) -> bytes:
+    if isinstance(value, int):
+        return struct.pack(">Bq", 0xCB, value)
+    if isinstance(value, str):
+        return struct.pack(">BH", 0xD1, len(value.encode())) + value.encode()
+    entries = (pack_value(key) + pack_value(element) for key, element in value.items())
+    return bytes([0xA0 + len(value)]) + b"".join(entries)
+
+
+def pack_message(tag: int, *fields: str | dict) -> bytes:
+    body = bytes([0xB0 + len(fields), tag]) + b"".join(map(pack_value, fields))
+    return struct.pack(">H", len(body)) + body + bytes(2)
+
+
+class BoltConnection(contextlib.ExitStack):
+    def __init__(self, cluster: Cluster):
+        super().__init__()
+        host, port = cluster.get_nodes("gateway")[0]["bolt"].split(":")
+        self.socket = self.enter_context(socket.create_connection((host, int(port)), timeout=60))
+        self.input = self.enter_context(self.socket.makefile("rb"))
+        self.socket.sendall(bytes.fromhex("6060b017 00000005") + bytes(12))
+        assert self.input.read(4) == bytes.fromhex("00000005")
+        assert self.send_request(HELLO, {})[1] == SUCCESS
+
+    def send_request(self, tag: int, *fields: str | dict) -> bytes:
+        """Returns the next message from the server."""
+        self.socket.sendall(pack_message(tag, *fields))
+        message = b""
+        while header := self.input.read(2):
+            chunk = self.input.read(int.from_bytes(header, "big"))
+            if message and not chunk:
+                return message
+            message += chunk
+        raise ConnectionError("the server closed the connection")
+
+
+@pytest.fixture(scope="module")
+def cluster(start_module_cluster) -> Cluster:
+    settings = {"bolt_max_open_result_bytes": MAX_OPEN_RESULT_BYTES}
+    return start_module_cluster(partitions=1, replicas=1, settings=settings)
+
+
+@pytest.mark.parametrize(
+    "key",
+    [
+        "max_staleness",
+        "maxStalenessMs",
+        "max_stalness_ms",
+        "staleness_s",
+        "minEpoch",
+        "min_epcoh",
+        "min_position",
+        "timeout",
+    ],
+)
+def test_misspelled_option_is_refused(cluster, key):
+    with BoltConnection(cluster) as connection:
+        assert b"resembles the option" in connection.send_request(BEGIN, {"tx_metadata": {key: 1}})
+
+
+def test_metadata_of_the_application_is_accepted(cluster):
+    metadata = {"app": "scorer", "epoch": 1, "timestamp_ms": 1, "max_staleness_ms": 2000}
+    with BoltConnection(cluster) as connection:
+        assert connection.send_request(BEGIN, {"tx_metadata": metadata})[1] == SUCCESS
+
+
+def test_timeout_while_awaiting_freshness_is_not_transient(start_cluster):
+    cluster = start_cluster(partitions=1, replicas=1)
+    sequencer_ids = [node["id"] for node in cluster.get_nodes("sequencer")]
+    extra = {"tx_timeout": 50, "tx_metadata": {"max_staleness_ms": 100}}
+
+    def is_timeout_reported() -> bool:
+        with BoltConnection(cluster) as connection:
+            reply = connection.send_request(RUN, "RETURN 1", {}, extra)
+        return b"ClientError.Transaction.TransactionTimedOut" in reply and b"STALE" in reply
+
+    cluster.signal_nodes(sequencer_ids, signal.SIGKILL)
+    wait_until(is_timeout_reported, "a stale snapshot")
+
+
+def test_server_stops_reading_from_a_client_that_never_reads(cluster):
+    requests = pack_message(RUN, "RETURN $text", {"text": "x" * 60_000}, {})
+    requests += pack_message(PULL, {"n": -1})
+    with BoltConnection(cluster) as connection, pytest.raises(TimeoutError):
+        connection.socket.settimeout(2)
+        for _ in range(2000):
+            connection.socket.sendall(requests)
+
+
+def test_unfetched_empty_results_count_toward_the_limit(cluster):
+    query = f"UNWIND [] AS n RETURN '{'x' * 30_000}'"
+    with BoltConnection(cluster) as connection:
+        connection.send_request(BEGIN, {})
+        query_count = MAX_OPEN_RESULT_BYTES // len(query) + 2
+        replies = (connection.send_request(RUN, query, {}, {}) for _ in range(query_count))
+        assert any(b"bolt_max_open_result_bytes" in reply for reply in replies)
+
+
+def test_stalled_connections_are_closed_when_all_exceed_the_limit(cluster):
+    query = f"RETURN range(1, {MAX_OPEN_RESULT_BYTES // 32})"
+    with contextlib.ExitStack() as stack:
+        idle, *stalled = [stack.enter_context(BoltConnection(cluster)) for _ in range(9)]
+        for connection in stalled:
+            assert connection.send_request(RUN, query, {}, {})[1] == SUCCESS
+        assert stalled[-1].send_request(DISCARD, {"n": -1})[1] == SUCCESS
+        assert idle.send_request(RESET)[1] == SUCCESS
+        with pytest.raises(ConnectionError):
+            stalled[0].send_request(DISCARD, {"n": -1})
