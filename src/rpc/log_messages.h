@@ -4,13 +4,12 @@
 // after `after`, in order, as EpochDelivery. The server accepts an epoch only if its `previous`
 // equals the subscription's last position. It subscribes again, with a new subscription_id,
 // - at the same member after a gap (a lost message);
-// - at the next member after a connection loss, or after kSubscriptionTimeout without a new epoch
-//   while its window is open. A healthy group commits an epoch at least every 200 ms.
+// - at the next member after a connection loss, or after kSubscriptionTimeout without any byte of a
+//   new epoch while its window is open. A healthy group commits an epoch at least every 200 ms.
 // The replicas of a partition should start at different members, for example at member
 // (partition + the server's index in `replicas`) modulo the member count.
 // An epoch whose slices exceed one message is sent as SliceParts, followed by its EpochDelivery.
-// Each part restarts the timeout. A server may hold several subscriptions, such as one for each
-// partition that is catching up.
+// A server may hold several subscriptions, such as one for each partition that is catching up.
 //
 // Progress. A server sends ProgressReport to each member at which it has a subscription (to any
 // member if it has none) when an epoch becomes durable, and at least every kMaxReportInterval. A
@@ -86,6 +85,12 @@ struct SlicePart {
   std::uint32_t part_index = 0;  // Counts through all slices of the epoch.
   PartitionId partition;
   std::string_view records;
+};
+
+// Restarts the timeout: the next epoch is being read or sliced, or is queued behind other messages.
+struct DeliveryPending {
+  static constexpr MessageType kType = 58;
+  std::uint64_t subscription_id = 0;
 };
 
 enum class SubscriptionFailure : std::uint8_t {

@@ -27,6 +27,7 @@ struct TransferRequest {
   TransferKind kind = TransferKind::kCheckpointAtHorizon;
   Epoch min_epoch;
   std::uint64_t batch_number = 0;  // 0 starts the transfer. Acknowledges all earlier batches.
+  bool is_receiving = false;       // A batch is arriving, so this request only renews the lease.
 };
 
 struct TransferBatch {
@@ -54,6 +55,7 @@ struct TransferPending {
 // Releases the pin before the lease ends.
 struct TransferEnd {
   static constexpr MessageType kType = 123;
+  static constexpr MessageType kChannel = TransferRequest::kType;
   std::uint64_t transfer_id = 0;
 };
 

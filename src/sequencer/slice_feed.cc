@@ -12,12 +12,17 @@ constexpr std::int64_t kMaxWholeEpochBytes = kMaxMessageBytes / 4;
 constexpr std::uint64_t kMaxWindowBytes = std::uint64_t{32} << 20;
 // A server that subscribes again has a new window, while its old deliveries may still be queued.
 constexpr std::size_t kMaxQueuedBytes = std::size_t{8} << 20;
+// Less than this may be just the current iteration's messages.
+constexpr std::size_t kMinBacklogBytes = std::size_t{16} << 10;
 constexpr std::uint64_t kEpochOverheadBytes = 64;
 // Bounds the slicing that one message can cause.
 constexpr std::uint64_t kMaxDeliveryLogBytes = std::uint64_t{4} << 20;
 // A silent server is paused or has moved to another member.
 constexpr Duration kPauseTimeout = 4 * kMaxReportInterval;
 constexpr Duration kExpiryTimeout = 60s;
+constexpr Duration kKeepaliveInterval = kSubscriptionTimeout / 4;
+// After this, the member's disk may be blocked, so the subscriber should try another member.
+constexpr Duration kMaxSlicingTime = 5s;
 constexpr TimestampMs kDigestIntervalMs = 1000;
 
 }  // namespace
@@ -36,7 +41,8 @@ void SliceFeed::add_subscription(ServerId server, Subscribe request) {
       .partitions = std::move(request.partitions),
       .window_bytes = std::clamp<std::uint64_t>(request.window_bytes, 1, kMaxWindowBytes),
       .position = request.after,
-      .report_time = context_.loop.get_time()};
+      .report_time = context_.loop.get_time(),
+      .keepalive_time = context_.loop.get_time()};
 }
 
 void SliceFeed::remove_subscription(ServerId server, std::uint64_t subscription_id) {
@@ -88,6 +94,7 @@ MonotonicTime SliceFeed::send_epochs(Epoch closed_epoch) {
       continue;
     }
     ++current;
+    if (silence < kPauseTimeout) send_keepalive(key, subscription, now);
     if (is_idle ||
         context_.messenger.get_network().get_queued_bytes(key.first) >= kMaxQueuedBytes) {
       continue;
@@ -95,12 +102,27 @@ MonotonicTime SliceFeed::send_epochs(Epoch closed_epoch) {
     if (const MonotonicTime due_time = compute_due_time(subscription, closed_epoch);
         due_time > now) {
       next_time = std::min(next_time, due_time);
-    } else if (send_delivery(key, subscription, closed_epoch) &&
-               subscription.position != last_position) {
-      next_time = now;
+    } else if (send_delivery(key, subscription, closed_epoch)) {
+      subscription.slicing_start_time.reset();
+      if (subscription.position != last_position) next_time = now;
+    } else if (!subscription.slicing_start_time) {
+      subscription.slicing_start_time = now;
     }
   }
   return next_time;
+}
+
+void SliceFeed::send_keepalive(const Key& key, Subscription& subscription, MonotonicTime now) {
+  if (now - subscription.keepalive_time < kKeepaliveInterval) return;
+  subscription.keepalive_time = now;
+  const bool is_slicing =
+      subscription.slicing_start_time && now - *subscription.slicing_start_time < kMaxSlicingTime;
+  const bool has_epochs = !subscription.unconsumed_messages.empty() ||
+                          subscription.position.epoch < history_.get_last_epoch();
+  if (is_slicing || (has_epochs && context_.messenger.get_network().get_queued_bytes(key.first) >=
+                                       kMinBacklogBytes)) {
+    context_.messenger.send_message(key.first, DeliveryPending{key.second});
+  }
 }
 
 MonotonicTime SliceFeed::compute_due_time(const Subscription& subscription,

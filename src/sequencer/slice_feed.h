@@ -53,9 +53,13 @@ class SliceFeed {
     std::deque<std::pair<Epoch, std::uint64_t>> unconsumed_messages;  // Last epoch and size.
     std::uint64_t unconsumed_bytes = 0;
     MonotonicTime report_time;
-    std::optional<PartTransfer> transfer;  // Of the epoch after `position`.
+    MonotonicTime keepalive_time;
+    std::optional<MonotonicTime> slicing_start_time;  // While it waits for the SliceCache.
+    std::optional<PartTransfer> transfer;             // Of the epoch after `position`.
   };
 
+  // Sends DeliveryPending if it is due.
+  void send_keepalive(const Key& key, Subscription& subscription, MonotonicTime now);
   // Returns false after refusing the subscription.
   bool verify_position(const Key& key, const Subscription& subscription);
   // The earliest time to send the subscription's next epoch, which must exist.

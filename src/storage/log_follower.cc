@@ -85,6 +85,10 @@ void LogFollower::handle_part(const SlicePart& part) {
   for (const auto& subscription : subscriptions_) subscription->handle_part(part);
 }
 
+void LogFollower::handle_pending(const DeliveryPending& pending) {
+  for (const auto& subscription : subscriptions_) subscription->handle_pending(pending);
+}
+
 void LogFollower::handle_refusal(const SubscriptionRefusal& refusal) {
   for (const auto& subscription : subscriptions_) subscription->handle_refusal(refusal);
 }

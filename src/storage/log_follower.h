@@ -28,6 +28,7 @@ class LogFollower {
 
   void handle_delivery(EpochDelivery& delivery);
   void handle_part(const SlicePart& part);
+  void handle_pending(const DeliveryPending& pending);
   void handle_refusal(const SubscriptionRefusal& refusal);
   void handle_connection_loss(ServerId peer);
   void handle_wal_sync();

@@ -68,13 +68,19 @@ void ReplicaCopier::try_next_peer() {
   send_request();
 }
 
-void ReplicaCopier::send_request() {
+void ReplicaCopier::send_request(bool is_receiving) {
   ++unanswered_request_count_;
+  request_.is_receiving = is_receiving;
   context_.messenger.send_message(*peer_, request_);
   timer_.restart_timer(kRequestTimeout);
 }
 
 void ReplicaCopier::handle_timer() {
+  if (peer_ && context_.messenger.is_receiving<TransferBatch>(
+                   *peer_, context_.loop.get_time() - kRequestTimeout)) {
+    handle_pending({request_.transfer_id});
+    return send_request(true);
+  }
   const int max_count = has_peer_answered_ ? kMaxUnansweredRequests : kMaxUnansweredFirstRequests;
   if (!peer_ || unanswered_request_count_ >= max_count) return try_next_peer();
   send_request();

@@ -48,7 +48,7 @@ class ReplicaCopier {
   };
 
   void try_next_peer();
-  void send_request();
+  void send_request(bool is_receiving = false);
   void handle_timer();
   void handle_stored(Result<std::unique_ptr<Partition>> partition);
 

@@ -11,6 +11,7 @@
 #include "storage/progress_reporter.h"
 #include "storage/read_service.h"
 #include "storage/replica_manager.h"
+#include "storage/sequencer_discovery.h"
 #include "storage/transfer_source.h"
 
 namespace epochgraph {
@@ -23,6 +24,7 @@ class StorageServer::Components final : private StorageEvents {
   Components(const ServerContext& server, const StorageSettings& settings)
       : context_(server, settings),
         hosting_(context_),
+        discovery_(context_, hosting_, *this),
         replica_set_(context_),
         reporter_(context_, hosting_, replica_set_,
                   [this](ProgressReport& report, std::vector<ServerId>& members) {
@@ -95,10 +97,14 @@ class StorageServer::Components final : private StorageEvents {
   void register_log_handlers() {
     Messenger& messenger = context_.messenger;
     messenger.register_handler<EpochDelivery>([this](ServerId, EpochDelivery&& delivery) {
+      discovery_.record_delivery();
       if (manager_) manager_->get_follower().handle_delivery(delivery);
     });
     messenger.register_handler<SlicePart>([this](ServerId, SlicePart&& part) {
       if (manager_) manager_->get_follower().handle_part(part);
+    });
+    messenger.register_handler<DeliveryPending>([this](ServerId, DeliveryPending&& pending) {
+      if (manager_) manager_->get_follower().handle_pending(pending);
     });
     messenger.register_handler<SubscriptionRefusal>(
         [this](ServerId, SubscriptionRefusal&& refusal) {
@@ -166,6 +172,7 @@ class StorageServer::Components final : private StorageEvents {
     replica_set_.destroy_dropped_replicas();
     reporter_.send_statistics();
     if (!manager_) return;
+    discovery_.send_request_if_silent();
     manager_->reconcile_replicas();
     checkpointer_->check_wal_size();
   }
@@ -204,6 +211,7 @@ class StorageServer::Components final : private StorageEvents {
 
   StorageContext context_;
   HostingCatalog hosting_;
+  SequencerDiscovery discovery_;
   ReplicaSet replica_set_;
   ProgressReporter reporter_;
   ReadService reads_;

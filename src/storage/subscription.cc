@@ -110,21 +110,34 @@ void Subscription::start_trial(ServerId member) {
 
 void Subscription::suspect_member() {
   if (is_closed_ || trial_link_ || !unconsumed_epochs_.empty()) return;
+  // A trial cannot take over an epoch that arrives in parts.
+  if (link_.partial_epoch.part_count > 0) return;
   if (context_.loop.get_time() - last_trial_time_ < kMinTrialInterval) return;
   ServerId member = get_next_member(last_trial_member_);
   if (member == link_.member) member = get_next_member(member);
   if (member != link_.member) start_trial(member);
 }
 
+bool Subscription::is_receiving(const MemberLink& link) const {
+  return context_.messenger.is_receiving<EpochDelivery>(
+      link.member, context_.loop.get_time() - kSubscriptionTimeout);
+}
+
+void Subscription::handle_pending(const DeliveryPending& pending) {
+  if (pending.subscription_id == link_.id) last_activity_time_ = context_.loop.get_time();
+  if (trial_link_ && pending.subscription_id == trial_link_->id)
+    trial_link_->start_time = context_.loop.get_time();
+}
+
 void Subscription::handle_timer() {
   const MonotonicTime now = context_.loop.get_time();
   // The member may be waiting for this server to open the window.
-  if (!unconsumed_epochs_.empty()) last_activity_time_ = now;
+  if (!unconsumed_epochs_.empty() || is_receiving(link_)) last_activity_time_ = now;
   if (now - last_activity_time_ >= kSubscriptionTimeout) {
     switch_to_next_member();
     if (is_closed_) return;
   } else if (trial_link_) {
-    if (now - trial_link_->start_time >= kSubscriptionTimeout) {
+    if (now - trial_link_->start_time >= kSubscriptionTimeout && !is_receiving(*trial_link_)) {
       close_link(*std::exchange(trial_link_, std::nullopt));
     }
   } else if (const ServerId preferred = dependencies_.hosting.get_preferred_sequencer();
@@ -145,6 +158,7 @@ void Subscription::handle_part(const SlicePart& part) {
   // A switch of members would discard the parts.
   if (trial_link_) close_link(*std::exchange(trial_link_, std::nullopt));
   last_activity_time_ = last_trial_time_ = context_.loop.get_time();
+  failed_member_count_ = 0;
   partial.epoch = part.epoch;
   ++partial.part_count;
   ++context_.metrics.slice_part_count;
@@ -245,7 +259,8 @@ void Subscription::append_progress(ProgressReport& report, std::vector<ServerId>
     report.subscriptions.push_back({link.id, consumed_epoch_});
     if (std::ranges::find(members, link.member) == members.end()) members.push_back(link.member);
   };
-  const bool is_progressing = failed_member_count_ <= 1 && !dependencies_.wal.is_blocked();
+  const bool is_progressing =
+      (failed_member_count_ <= 1 || is_receiving(link_)) && !dependencies_.wal.is_blocked();
   for (ReplicaProgress& replica : report.replicas) {
     if (std::ranges::binary_search(partitions_, replica.partition))
       replica.is_progressing = is_progressing;

@@ -36,6 +36,7 @@ class Subscription {
   // These ignore the messages of other subscriptions.
   void handle_delivery(EpochDelivery& delivery);
   void handle_part(const SlicePart& part);
+  void handle_pending(const DeliveryPending& pending);
   void handle_refusal(const SubscriptionRefusal& refusal);
   void handle_connection_loss(ServerId peer);
   // Tries another member if this subscription has nothing to do although a newer epoch exists.
@@ -70,7 +71,7 @@ class Subscription {
   struct MemberLink {
     ServerId member;
     std::uint64_t id = 0;
-    MonotonicTime start_time;
+    MonotonicTime start_time;  // Or that of its last DeliveryPending.
     PartialEpoch partial_epoch;
   };
   struct UnconsumedEpoch {
@@ -85,6 +86,8 @@ class Subscription {
   ServerId get_next_member(ServerId member) const;
   void switch_to_next_member();
   void start_trial(ServerId member);
+  // True if bytes of an incomplete message have arrived from the link's member within the timeout.
+  bool is_receiving(const MemberLink& link) const;
   void handle_timer();
   // Returns false if it stopped the server.
   bool accept_epoch(DeliveredEpoch epoch);

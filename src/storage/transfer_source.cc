@@ -53,8 +53,10 @@ void TransferSource::handle_request(ServerId sender, const TransferRequest& requ
     context_.messenger.send_message(sender, TransferPending{request.transfer_id});
   } else if (session->produced_count > 0 && request.batch_number == session->produced_count - 1) {
     // On a slow link the batch may still be on its way.
-    if (context_.messenger.get_network().get_queued_bytes(sender) <
-        session->last_batch.size() / 2 + 1) {
+    if (request.is_receiving || context_.messenger.get_network().get_queued_bytes(sender) >
+                                    session->last_batch.size() / 2) {
+      context_.messenger.send_message(sender, TransferPending{request.transfer_id});
+    } else {
       send_last_batch(request.transfer_id, *session);
     }
   } else if (request.batch_number == session->produced_count && session->producer) {
