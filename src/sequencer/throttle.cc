@@ -9,6 +9,9 @@ namespace {
 
 constexpr Duration kSampleInterval = 250ms;
 constexpr std::uint64_t kMaxUncommittedBytes = std::uint64_t{32} << 20;
+// The window of an idle partition. The costliest events of this size take under a second.
+constexpr std::uint64_t kMinWindowBytes = std::uint64_t{256} << 10;
+constexpr TimestampMs kRecentRateIntervalMs = 2000;
 // A partition at its limit spends one part in this many on the backlog of a stall.
 constexpr std::uint64_t kCatchUpDivisor = 10;
 
@@ -45,8 +48,14 @@ IngestLimits Throttle::compute_limits(const EpochHistory& history, const Progres
         {history.get_record(progress.get_durable_index(partition)).end_offset,
          progress.is_stalled(partition, now) && !progress.is_progressing(partition, now)});
   }
+  const EpochRecord& last = history.get_last_record();
+  const std::uint64_t recent_bytes =
+      last.end_offset -
+      history.get_record(history.find_index_at_time(last.timestamp - kRecentRateIntervalMs))
+          .end_offset;
   const LogOffsets offsets{history.get_record(history.get_first_index()).end_offset,
-                           history.get_last_record().end_offset, end_offset};
+                           last.end_offset, end_offset,
+                           static_cast<double>(recent_bytes) * 1000 / kRecentRateIntervalMs};
   IngestLimits limits{compute_limit(loads, offsets, now)};
   apply_resource_limits(history, progress, now, limits);
   return limits;
@@ -63,8 +72,8 @@ IngestLimit Throttle::compute_limit(std::span<const PartitionLoad> loads, const 
     const PartitionLoad& load = loads[partition.value];
     if (partition.value == windows_.size()) {
       // A new leader does not know the past, so it treats the backlog as that of a stall.
-      windows_.push_back(
-          {now, load.durable_offset, 0, load.durable_offset, log.end - load.durable_offset});
+      windows_.push_back({now, load.durable_offset, log.recent_bytes_per_second,
+                          load.durable_offset, log.end - load.durable_offset});
     }
     const std::uint64_t window_bytes = update_window(windows_[partition.value], load, log.end, now);
     lower_limit({load.durable_offset + settings_.max_unclosed_bytes, ThrottleReason::kUnclosedBytes,
@@ -103,7 +112,10 @@ std::uint64_t Throttle::update_window(Window& window, const PartitionLoad& load,
   }
   const auto lag_bytes = static_cast<std::uint64_t>(
       window.bytes_per_second * static_cast<double>(settings_.target_lag_ms) / 1000);
-  return window.inherited_bytes + std::max<std::uint64_t>(settings_.min_backlog_bytes, lag_bytes);
+  // A small window may be limited by latency rather than by the rate, so it gets twice the lag.
+  const std::uint64_t small_window_bytes = std::min<std::uint64_t>(
+      settings_.min_backlog_bytes, std::max(kMinWindowBytes, 2 * lag_bytes));
+  return window.inherited_bytes + std::max(small_window_bytes, lag_bytes);
 }
 
 }  // namespace epochgraph

@@ -56,6 +56,7 @@ struct LogOffsets {
   std::uint64_t first = 0;
   std::uint64_t committed = 0;
   std::uint64_t end = 0;
+  double recent_bytes_per_second = 0;  // A new leader's first estimate of each partition's rate.
 };
 
 class Throttle {

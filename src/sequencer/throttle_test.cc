@@ -44,6 +44,13 @@ TEST(ThrottleTest, OverloadRunsAtCapacityWithTargetLag) {
   EXPECT_EQ(pipeline.limit.reason, ThrottleReason::kSlowPartition);
 }
 
+TEST(ThrottleTest, BacklogOfCostlyEventsIsBoundedByTime) {
+  Pipeline pipeline;
+  pipeline.run_for(5s, 10, 1);
+  EXPECT_NEAR(pipeline.run_for(5s, 10, 1), 1, 0.05);
+  EXPECT_LT(pipeline.get_backlog(), 1.1 * kMegabyte);
+}
+
 TEST(ThrottleTest, LatencyAboveTargetLagDoesNotStopIngestion) {
   Pipeline pipeline{.report_delay_ms = 700};
   pipeline.run_for(10s, 11, 50);

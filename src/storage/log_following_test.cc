@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include "rpc/discovery_messages.h"
 #include "storage/storage_test_fixture.h"
 
 namespace epochgraph::storage {
@@ -14,6 +15,23 @@ class LogFollowingTest : public StorageTest {
       if (sequencer->count_subscriptions(server) > 0) return member;
     }
     return {};
+  }
+
+  void set_only_sequencer(ServerId member) {
+    Catalog catalog = log_.catalog;
+    for (ServerDescriptor& server : catalog.topology.servers)
+      server.is_sequencer = server.id == member;
+    log_.append_epoch({}, std::move(catalog));
+  }
+
+  // Afterwards the storage servers know only sequencer 1, which has been replaced.
+  void replace_sequencers_unnoticed() {
+    set_only_sequencer(ServerId(1));
+    run_workload(5);
+    simulator_.scheduler.run_for(1s);
+    simulator_.get_server(ServerId(1)).kill_process();
+    set_only_sequencer(ServerId(2));
+    ASSERT_FALSE(wait_until_durable(kServer, 1s));
   }
 };
 
@@ -76,6 +94,24 @@ TEST_F(LogFollowingTest, LeavesPausedMemberEarlyWhenAReadLacksItsEpoch) {
   simulator_.get_server(find_member(kServer)).get_loop().pause_tasks();
   EXPECT_EQ(probe_epoch(kServer, append_edges(1)), ReadStatus::kNotYetApplied);
   EXPECT_TRUE(wait_until_durable(kServer, 50ms));
+}
+
+TEST_F(LogFollowingTest, TriesConfiguredSequencersDespiteStaleTopologyFile) {
+  start_cluster();
+  replace_sequencers_unnoticed();
+  simulator_.get_server(kServer).kill_process();
+  start_server(kServer);
+  EXPECT_TRUE(wait_until_durable(kServer));
+}
+
+TEST_F(LogFollowingTest, LearnsReplacedSequencersFromGateway) {
+  start_cluster();
+  replace_sequencers_unnoticed();
+  Messenger& messenger = simulator_.get_server(kGateway).get_context().messenger;
+  messenger.register_handler<DiscoveryRequest>([&](ServerId sender, const DiscoveryRequest&) {
+    messenger.send_message(sender, StorageDiscoveryReply{log_.catalog});
+  });
+  EXPECT_TRUE(wait_until_durable(kServer));
 }
 
 TEST_F(LogFollowingTest, SurvivesLostAndReorderedMessages) {

@@ -6,6 +6,7 @@
 
 #include "rpc/resource_sampler.h"
 #include "storage/checkpointer.h"
+#include "storage/digest_producer.h"
 #include "storage/disk_recovery.h"
 #include "storage/epoch_leases.h"
 #include "storage/progress_reporter.h"
@@ -192,12 +193,7 @@ class StorageServer::Components final : private StorageEvents {
     });
   }
 
-  void handle_digest_epoch(Replica& replica) override {
-    // The sequencers compare recent epochs only.
-    if (!replica.is_serving()) return;
-    reporter_.record_digest({replica.get_id(), replica.get_applied_epoch(),
-                             replica.get_partition().get_latest_snapshot().get_digest()});
-  }
+  void handle_digest_epoch(Replica& replica) override { digests_.handle_digest_epoch(replica); }
 
   void handle_progress() override {
     if (std::exchange(is_progress_deferred_, true)) return;
@@ -214,6 +210,8 @@ class StorageServer::Components final : private StorageEvents {
   SequencerDiscovery discovery_;
   ReplicaSet replica_set_;
   ProgressReporter reporter_;
+  DigestProducer digests_{context_.loop, replica_set_,
+                          [this](const ReplicaDigest& digest) { reporter_.record_digest(digest); }};
   ReadService reads_;
   EpochLeases leases_;
   TransferSource transfer_source_;
