@@ -26,6 +26,7 @@ That table is the restore's only large allocation; at 256 million string ids it 
 
 ## How to load
 
+(Since replaced by binary records; see [restore-state.md](restore-state.md).)
 Restore sends JSON events to a stream, as `import` does. A binary route would save the parsing, but
 would be a second way into the log that must be validated as strictly as the first. With a stream,
 throttling, exactly-once and resuming come for free, and hubs are split again for the new partition

@@ -41,6 +41,7 @@ class ExportWorker {
   bool is_idle() const { return file_ == nullptr; }
   PartitionId get_partition() const { return partition_; }
   const std::vector<BackupFileSummary>& get_finished_files() const { return finished_files_; }
+  const auto& get_continued_entry_counts() const { return continued_entry_counts_; }
 
   void start_section(PartitionId partition, ExportSection section) {
     partition_ = partition;
@@ -56,6 +57,7 @@ class ExportWorker {
         options_.retry_seconds * 1s));
     const ExportPage page = get_or_throw(decode_from_string<ExportPage>(reply));
     file_->append_page(page);
+    continued_entry_counts_[static_cast<std::size_t>(section_)] += page.continued_entry_count;
     cursor_ = page.next_cursor;
     if (cursor_.empty()) {
       finished_files_.push_back(std::exchange(file_, nullptr)->commit_file());
@@ -73,11 +75,12 @@ class ExportWorker {
   std::string cursor_;
   std::unique_ptr<BackupFileWriter> file_;
   std::vector<BackupFileSummary> finished_files_;
+  std::array<std::uint64_t, 2> continued_entry_counts_{};
 };
 
-std::vector<BackupFileSummary> export_partitions(const BackupOptions& options, Epoch epoch,
-                                                 std::uint32_t partition_count,
-                                                 ProgressBar& progress) {
+void export_partitions(const BackupOptions& options, std::uint32_t partition_count,
+                       ProgressBar& progress, BackupManifest& manifest) {
+  const Epoch epoch = manifest.epoch;
   BackupLease lease(options.client, epoch, partition_count);
   std::deque<ExportWorker> workers;
   for (std::size_t index = 0; index < options.thread_count; ++index) {
@@ -97,14 +100,15 @@ std::vector<BackupFileSummary> export_partitions(const BackupOptions& options, E
     return true;
   });
 
-  std::vector<BackupFileSummary> files;
+  auto& continued_counts = manifest.extension.continued_entry_counts;
   for (const ExportWorker& worker : workers) {
-    std::ranges::copy(worker.get_finished_files(), std::back_inserter(files));
+    std::ranges::copy(worker.get_finished_files(), std::back_inserter(manifest.files));
+    std::ranges::transform(continued_counts, worker.get_continued_entry_counts(),
+                           continued_counts.begin(), std::plus());
   }
-  std::ranges::sort(files, {}, [](const BackupFileSummary& file) {
+  std::ranges::sort(manifest.files, {}, [](const BackupFileSummary& file) {
     return std::pair(file.section, file.partition);
   });
-  return files;
 }
 
 void create_backup(const BackupOptions& options) {
@@ -124,7 +128,7 @@ void create_backup(const BackupOptions& options) {
   double seconds = 0;
   {
     ProgressBar progress("Copying", partition_count);
-    manifest.files = export_partitions(options, manifest.epoch, partition_count, progress);
+    export_partitions(options, partition_count, progress, manifest);
     write_backup_manifest(options.directory, manifest);
     seconds = progress.get_elapsed_seconds();
   }

@@ -39,12 +39,16 @@ void add_to_summary(const StoredPage& page, std::string_view chunk, BackupFileSu
 
 }  // namespace
 
-void EarlierRestores::encode(ByteWriter& writer) const {
-  if (!gaps.empty()) encode_value(writer, gaps);
+void ManifestExtension::encode(ByteWriter& writer) const {
+  if (gaps.empty() && continued_entry_counts == ManifestExtension().continued_entry_counts) return;
+  encode_value(writer, gaps);
+  encode_value(writer, continued_entry_counts);
 }
 
-void EarlierRestores::decode(ByteReader& reader) {
-  if (!reader.is_at_end()) decode_value(reader, gaps);
+void ManifestExtension::decode(ByteReader& reader) {
+  if (reader.is_at_end()) return;
+  decode_value(reader, gaps);
+  decode_value(reader, continued_entry_counts);
 }
 
 std::uint64_t BackupManifest::count_entries(ExportSection section) const {
@@ -62,7 +66,8 @@ std::string BackupManifest::format_summary() const {
   std::uint64_t byte_count = 0;
   for (const BackupFileSummary& file : files) byte_count += file.byte_count;
   return fmt::format("epoch {} ({}), {} nodes, {} edges, {:.1f} MiB", epoch, epoch_time,
-                     count_entries(ExportSection::kNodes), count_entries(ExportSection::kEdges),
+                     count_entries(ExportSection::kNodes) - extension.continued_entry_counts[0],
+                     count_entries(ExportSection::kEdges) - extension.continued_entry_counts[1],
                      static_cast<double>(byte_count) / (1 << 20));
 }
 

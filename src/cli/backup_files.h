@@ -3,6 +3,7 @@
 // Errors are thrown as ErrorException. Threads: one at a time for each object.
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <memory>
 #include <optional>
@@ -34,10 +35,13 @@ struct BackupStream {
   std::string state;
 };
 
-// The epochs that restores into the backed-up cluster and its predecessors have lost. The encoding
-// is empty if there are none, so this is the manifest's last field.
-struct EarlierRestores {
+// The fields that a manifest of 0.1.0 lacks. Default values have an empty encoding, so this is the
+// manifest's last field.
+struct ManifestExtension {
+  // The epochs that restores into the backed-up cluster and its predecessors have lost.
   std::vector<EpochGap> gaps;
+  // For each section, the entries that continue a large node or edge.
+  std::array<std::uint64_t, 2> continued_entry_counts{};
 
   void encode(ByteWriter& writer) const;
   void decode(ByteReader& reader);
@@ -50,7 +54,7 @@ struct BackupManifest {
   std::vector<BackupStream> streams;
   std::vector<BackupFileSummary> files;  // All files of nodes, then all files of edges.
   std::vector<SavedSource> sources;
-  EarlierRestores earlier_restores;
+  ManifestExtension extension;
 
   std::uint64_t count_entries(ExportSection section) const;
   std::uint64_t count_entries() const;

@@ -68,7 +68,7 @@ BackupManifest fetch_closed_snapshot(ApiClient& client, Duration retry_duration)
   while (true) {
     Result<BackupManifest> manifest =
         catch_error([&] { return try_fetch_snapshot(client, status.epoch); });
-    if (manifest && status.record) manifest->earlier_restores.gaps = status.record->gaps;
+    if (manifest && status.record) manifest->extension.gaps = status.record->gaps;
     if (manifest || !is_retryable(manifest.get_error().code) ||
         std::chrono::steady_clock::now() > deadline) {
       return get_or_throw(std::move(manifest));

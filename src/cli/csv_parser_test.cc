@@ -81,6 +81,8 @@ TEST(CsvValuesTest, ReadsNumbersAndRefusesAmbiguousOnes) {
   for (const char* text : {"nan", "inf", "1e999"})
     EXPECT_THAT(describe_value(text, ScalarType::kFloat), HasSubstr("finite"));
   EXPECT_EQ(describe_value("1.0", ScalarType::kBool), "1");
+  EXPECT_EQ(describe_value("\u22127.25", ScalarType::kFloat), "-7.25");
+  EXPECT_THAT(describe_value("#N/A", ScalarType::kInt), HasSubstr("--null '#N/A'"));
   EXPECT_EQ(describe_value("TRUE", ScalarType::kBool), "1");
   EXPECT_EQ(describe_value("NULL", ScalarType::kBool), "null");
   EXPECT_EQ(parse_csv_value({"NULL"}, ScalarType::kString, {})->text, "NULL");

@@ -41,9 +41,15 @@ bool is_float_spelling_of_integer(std::string_view text) {
 
 }  // namespace
 
+bool is_null_marker(std::string_view text) {
+  // Most ids end with a digit, and no marker does.
+  return (text.empty() || text.back() < '0' || text.back() > '9') &&
+         std::ranges::find(kNullMarkers, text) != kNullMarkers.end();
+}
+
 Status check_id_text(std::string_view text) {
   const std::string_view trimmed = trim_spaces(text);
-  const bool is_missing = std::ranges::find(kNullMarkers, trimmed) != kNullMarkers.end();
+  const bool is_missing = is_null_marker(trimmed);
   if (!is_missing && !is_float_spelling_of_integer(trimmed)) return {};
   return make_error(ErrorCode::kInvalidRequest,
                     "{} {}, or pass --literal-text if it is the real id", quote_text(text),

@@ -93,6 +93,16 @@ bool is_certainly_milliseconds(std::int64_t number) {
   return number == 0 || std::abs(number) > kMaxAmbiguousNumber;
 }
 
+std::vector<TimestampFormat> list_named_month_formats() {
+  std::vector<TimestampFormat> formats;
+  for (const char* date : {"%d %b %Y", "%d-%b-%Y", "%b %d, %Y"}) {
+    for (const char* time : {"", " %R", " %T"}) {
+      formats.push_back(*TimestampFormat::parse_format(fmt::format("{}{}", date, time)));
+    }
+  }
+  return formats;
+}
+
 Result<TimestampMs> parse_default_spelling(std::string_view text, const TimestampOptions& options) {
   if (std::int64_t number = 0; absl::SimpleAtoi({text.data(), text.size()}, &number)) {
     if (is_certainly_milliseconds(number)) return number;
@@ -108,11 +118,17 @@ Result<TimestampMs> parse_default_spelling(std::string_view text, const Timestam
   if (const Result<TimestampMs> reading = parse_timestamp(iso + "Z")) {
     return resolve_reading(text, {*reading}, options);
   }
+  // A month's name and a year of four digits leave no doubt about the order.
+  static const std::vector<TimestampFormat> named_month_formats = list_named_month_formats();
+  for (const TimestampFormat& format : named_month_formats) {
+    const Result<std::optional<TimestampReading>> reading = format.read_timestamp(text);
+    if (reading && *reading) return resolve_reading(text, **reading, options);
+  }
   if (!options.formats.empty()) return make_value_error(text, "does not match --timestamp-format");
   return make_value_error(
       text,
       "is not a timestamp: expected ISO 8601 or milliseconds since 1970; for another "
-      "spelling, pass --timestamp-format, as in '%d/%m/%Y %H:%M'");
+      "spelling, pass --timestamp-format, as in '%d/%m/%Y %H:%M', or excel for Excel's days");
 }
 
 // Data frames write an integer column with nulls as 20240102.0.

@@ -8,6 +8,7 @@
 #include <cmath>
 
 #include "base/text.h"
+#include "cli/csv_suspect_text.h"
 
 namespace epochgraph {
 namespace {
@@ -70,23 +71,33 @@ Result<Scalar> parse_bool(std::string_view text) {
   return make_value_error(text, "is not a bool: expected true or false");
 }
 
-}  // namespace
-
-Result<Scalar> parse_csv_value(const CsvCell& cell, ScalarType type, const CsvValueFormat& format) {
-  const std::string_view text = type == ScalarType::kString ? cell.text : trim_spaces(cell.text);
-  if (!cell.is_quoted &&
-      (text.empty() || std::ranges::find(format.null_texts, text) != format.null_texts.end())) {
-    return Scalar();
+Result<Scalar> parse_typed_value(std::string_view text, ScalarType type,
+                                 const CsvValueFormat& format) {
+  if (constexpr std::string_view kMinusSign = "\u2212"; text.starts_with(kMinusSign)) {
+    return parse_typed_value(fmt::format("-{}", text.substr(kMinusSign.size())), type, format);
   }
-  if (type == ScalarType::kString) return Scalar::make_string(text);
-  if (text.empty() || (!absl::ascii_isdigit(text[0]) && is_any_of(text, {"null", "\\N"})))
-    return Scalar();
   if (type == ScalarType::kInt) return parse_integer(text, format);
   if (type == ScalarType::kFloat) return parse_float(text, format);
   if (type == ScalarType::kBool) return parse_bool(text);
   const Result<TimestampMs> timestamp = parse_csv_timestamp(text, format.timestamps);
   RETURN_IF_ERROR(timestamp);
   return Scalar::make_timestamp(*timestamp);
+}
+
+}  // namespace
+
+Result<Scalar> parse_csv_value(const CsvCell& cell, ScalarType type, const CsvValueFormat& format) {
+  const std::string_view text = type == ScalarType::kString ? cell.text : trim_spaces(cell.text);
+  if ((!cell.is_quoted || type != ScalarType::kString) &&
+      (text.empty() || std::ranges::find(format.null_texts, text) != format.null_texts.end())) {
+    return Scalar();
+  }
+  if (type == ScalarType::kString) return Scalar::make_string(text);
+  if (!absl::ascii_isdigit(text[0]) && is_any_of(text, {"null", "\\N"})) return Scalar();
+  Result<Scalar> value = parse_typed_value(text, type, format);
+  if (value || !is_null_marker(text)) return value;
+  return make_error(ErrorCode::kInvalidRequest, "{}; if it means null, pass --null '{}'",
+                    value.get_error().message, text);
 }
 
 Error make_value_error(std::string_view text, std::string_view problem) {

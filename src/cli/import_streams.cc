@@ -1,5 +1,6 @@
 #include "cli/import_streams.h"
 
+#include <absl/strings/ascii.h>
 #include <absl/strings/escaping.h>
 #include <sodium.h>
 
@@ -16,6 +17,8 @@ constexpr ErrorCode kInvalid = ErrorCode::kInvalidRequest;
 constexpr std::string_view kStreamPrefix = "import-";
 constexpr std::string_view kRunInfix = "-run";
 constexpr std::string_view kReservationPrefix = "import-rows-v1-";
+// A status lists at most this many streams.
+constexpr std::size_t kMaxStatusStreamCount = 1000;
 // Two lists of this length fit in a stream's name.
 constexpr std::size_t kMaxHashCount = 32;
 // A reservation's first event announces it. The second says that no concurrent one overlaps it.
@@ -54,18 +57,31 @@ ImportStreams::ImportStreams(ApiClient& client, Duration retry_duration)
   fetch_streams();
 }
 
-// A gateway that has no leader lists no streams, which must not pass for an unused graph.
+// Of the other streams, the most recently active ones suffice.
 void ImportStreams::fetch_streams() {
+  fetch_recent_streams("");
+  fetch_all_streams(std::string(kStreamPrefix));
+}
+
+void ImportStreams::fetch_all_streams(const std::string& prefix) {
+  if (fetch_recent_streams(prefix) < kMaxStatusStreamCount) return;
+  for (char next = '-'; next <= 'z'; ++next) {
+    if (absl::ascii_isalnum(next) || next == '-' || next == '_') fetch_all_streams(prefix + next);
+  }
+}
+
+// A gateway that has no leader lists no streams, which must not pass for an unused graph.
+std::size_t ImportStreams::fetch_recent_streams(const std::string& prefix) {
   const auto deadline = std::chrono::steady_clock::now() + retry_duration_;
   while (true) {
-    const JsonDocument status(
-        get_or_throw(client_.send_with_retries({"GET", "/v1/status"}, retry_duration_)));
+    const JsonDocument status(get_or_throw(
+        client_.send_with_retries({"GET", "/v1/status?stream_prefix=" + prefix}, retry_duration_)));
     if (status["leader"].is_string()) {
       for (const JsonElement stream : get_array(status["streams"])) {
         const StreamState state{stream["accepted_seq"].get_uint64(), stream["idle_ms"].get_int64()};
         if (state.accepted_seq > 0) streams_[get_text(stream["name"])] = state;
       }
-      return;
+      return get_array(status["streams"]).size();
     }
     if (std::chrono::steady_clock::now() > deadline) {
       throw_error(ErrorCode::kUnavailable, "the cluster has no leader");

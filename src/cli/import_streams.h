@@ -39,6 +39,9 @@ class ImportStreams {
   struct Reservation;
 
   void fetch_streams();
+  void fetch_all_streams(const std::string& prefix);
+  // Returns the number of listed streams.
+  std::size_t fetch_recent_streams(const std::string& prefix);
   void append_noop(const std::string& stream, std::uint64_t seq);
   std::vector<Reservation> list_reservations() const;
   std::int64_t choose_first_number(const NumberedRows& rows, const Reservation& own) const;

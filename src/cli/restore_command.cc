@@ -98,7 +98,7 @@ class Restore {
   }
 
   RestoreRecord begin_restore() {
-    RestoreRequest request{{stream_, manifest_.earlier_restores.gaps}, manifest_.schema_json};
+    RestoreRequest request{{stream_, manifest_.extension.gaps}, manifest_.schema_json};
     request.record.gaps.push_back({manifest_.epoch, choose_first_epoch(manifest_)});
     const Result<std::string> reply = client_.send_with_retries(
         {"PUT", "/v1/restore", encode_to_string(request)}, retry_duration_);

@@ -265,7 +265,8 @@ def test_restore_fits_the_request_limit(start_cluster, tmp_path):
     run_command("backup", "--url", source.get_url(), "--to", tmp_path / "backup")
 
     target = start_cluster(partitions=2, replicas=1, settings={"max_request_bytes": 5 << 20})
-    run_command("restore", "--url", target.get_url(), "--from", tmp_path / "backup")
+    restore = run_command("restore", "--url", target.get_url(), "--from", tmp_path / "backup")
+    assert " 101 nodes, 0 edges" in restore.stdout
     query = "MATCH (a:A) RETURN count(a), " + ", ".join(f"sum(size(a.{n}))" for n in names)
     rows = target.create_client().fetch_rows(query, timeout_ms=60_000)
     assert rows == [[101, 2**21 + 100, *[2**21] * 4]]

@@ -97,6 +97,20 @@ def test_concurrent_imports_get_distinct_row_numbers(cluster, tmp_path):
     assert sorted(fetch_amounts(cluster).values()) == sorted([0, 1, 2, 3] * 3)
 
 
+def test_row_numbers_continue_past_the_stream_limit_of_the_status(cluster, tmp_path):
+    def add_streams(group: int) -> None:
+        client = cluster.create_client()
+        for index in range(21):
+            reply = client.post_events(f"import-{group}x{index}-run1", [{"op": "noop"}], 1)
+            reply.get_success_body()
+
+    run_import(cluster, *write_numbered_file(tmp_path / "a.csv", [1]))
+    with ThreadPoolExecutor(50) as executor:
+        list(executor.map(add_streams, range(50)))
+    run_import(cluster, *write_numbered_file(tmp_path / "b.csv", [2]))
+    assert fetch_amounts(cluster) == {1: 1, 2: 2}
+
+
 def test_unrecorded_row_numbers_need_a_first_number(cluster, tmp_path):
     cluster.create_client().append_events([{"op": "noop"}], "import-0123456789abcdef-1")
     arguments = write_numbered_file(tmp_path / "a.csv", [1])
