@@ -26,7 +26,7 @@ Duration get_cpu_time() {
 struct Options {
   std::string schema_path = "bench/payments/schema.json";
   double scale = 0.1;
-  InProcessOptions cluster{.partition_count = 60, .work_budget = 4000};
+  InProcessOptions cluster{.partition_count = 60, .work_budget = 20'000};
   std::uint64_t query_count = 20'000;
   std::uint32_t repeat_count = 3;
   std::uint32_t concurrency = 64;

@@ -7,8 +7,8 @@ namespace epochgraph {
 namespace {
 
 // Work units of one slice: about 400 and 75 microseconds.
-constexpr std::int64_t kInteractiveBudget = 8000;
-constexpr std::int64_t kLowPriorityBudget = 1500;
+constexpr WorkBudget kInteractiveBudget = 40'000;
+constexpr WorkBudget kLowPriorityBudget = 7500;
 // The time of one iteration for slices in I/O handlers, and for those that had to wait.
 constexpr Duration kFullIterationDuration = 3ms;
 constexpr Duration kMaxReadySliceDuration = 2ms;

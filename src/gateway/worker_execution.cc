@@ -12,7 +12,7 @@ namespace epochgraph {
 namespace {
 
 // A few milliseconds, so that the hand-over is negligible.
-constexpr std::int64_t kSliceBudget = 64'000;
+constexpr WorkBudget kSliceBudget = 320'000;
 
 struct StoredReply {
   std::uint32_t request_id = 0;
@@ -68,7 +68,7 @@ class WorkerExecution::State : public std::enable_shared_from_this<State> {
     // Frees the intermediate values here, and not on the event loop.
     QueryResult result = std::move(execution_->get_result());
     execution_->clear();
-    execution_->free_garbage(std::numeric_limits<std::int64_t>::max());
+    execution_->free_garbage(kUnlimitedWork);
     execution_->get_result() = std::move(result);
   }
 

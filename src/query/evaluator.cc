@@ -148,14 +148,14 @@ bool Evaluator::try_evaluate(const PlanExpression& expression, Value& result) {
     result = evaluate_root(expression);
     return true;
   } catch (const LongEvaluation&) {
-    context_.budget -= kExceptionCost;
+    context_.charge_work(kExceptionCost);
     return false;
   }
 }
 
 void Evaluator::count_steps(std::size_t step_count) {
   step_count_ += step_count;
-  context_.budget -= static_cast<WorkBudget>(step_count);
+  context_.charge_work(static_cast<WorkBudget>(step_count));
   if (step_count_ > static_cast<std::size_t>(context_.settings.max_expression_steps)) [[unlikely]] {
     throw_error(ErrorCode::kLimitExceeded,
                 "an expression needs more than max_expression_steps ({}) steps for one row",
@@ -178,6 +178,7 @@ const Value& Evaluator::borrow_value(const PlanExpression& expression, Value& st
 const Value& Evaluator::read_list_operand(const PlanExpression& expression, Value& storage) {
   const Value& list = borrow_value(expression, storage);
   context_.functions.check_loop_time(list.get_byte_size());
+  if (list.is_list()) context_.charge_work(std::ssize(list.get_elements()) * 2);
   return list;
 }
 
@@ -308,7 +309,10 @@ Value Evaluator::evaluate_function(const PlanExpression& expression) {
   for (const PlanExpression& operand : expression.operands) {
     argument_bytes += arguments.emplace_back(evaluate(operand)).get_byte_size();
     context_.check_memory(argument_bytes);
-    if (arguments.back().is_string()) context_.functions.check_loop_time(argument_bytes);
+    if (arguments.back().is_string()) {
+      context_.functions.check_loop_time(argument_bytes);
+      context_.charge_bytes(arguments.back().get_byte_size());
+    }
     if (expression.function->stops_at_non_null &&
         (!arguments.back().is_null() || miss_count_ != previous_miss_count)) {
       return std::move(arguments.back());
@@ -395,6 +399,7 @@ Value Evaluator::evaluate_membership(const PlanExpression& expression) {
   if (!list.is_list() ||
       list.get_elements().size() < context_.settings.scale_threshold(kMinHashedListSize) ||
       !is_hashable_for_equality(element)) {
+    if (!element.is_null()) context_.charge_bytes(list.get_byte_size());
     return apply_operator(BinaryOperator::kIn, element, list);
   }
   const std::span<const Value> elements = list.get_elements();
@@ -404,6 +409,7 @@ Value Evaluator::evaluate_membership(const PlanExpression& expression) {
   if (set.hashed_count < elements.size()) hash_members(set);
   if (set.elements.contains(element)) return Value::make_bool(true);
   bool has_null = set.elements.contains(Value());
+  context_.charge_work(static_cast<WorkBudget>(elements.size() - set.hashed_count));
   for (const Value& other : elements.subspan(set.hashed_count)) {
     if (are_equivalent(element, other)) return Value::make_bool(true);
     has_null |= other.is_null();

@@ -9,18 +9,20 @@
 #include <utility>
 #include <vector>
 
+#include "base/check.h"
 #include "base/hash.h"
+#include "base/work_budget.h"
 #include "cypher/functions.h"
 #include "graph/scan.h"
 #include "query/plan.h"
 #include "query/query_settings.h"
+#include "query/shared_values.h"
 
 namespace epochgraph {
 
 class LocalPartitions;
 
-// The cost of passing one row through a few operators, in units of WorkBudget. It is also the unit
-// of the budgets in this module's public interfaces.
+// The cost of passing one row through a few operators. Settings count work in these rows.
 inline constexpr WorkBudget kRowCost = 5;
 inline constexpr WorkBudget kCacheMissCost = 10;
 
@@ -50,6 +52,17 @@ struct ExecutionContext {
   // none is left.
   std::vector<absl::AnyInvocable<bool()>> garbage;
 
+  SharedValueTable shared_values{settings};
+
+  // Returns true if the slice has budget left.
+  bool charge_work(WorkBudget cost) {
+    epochgraph::charge_work(budget, cost);
+    return budget > 0;
+  }
+  void charge_bytes(std::size_t byte_count) { charge_work(compute_byte_cost(byte_count)); }
+  // For work that is already part of `thread_charged_work`.
+  void deduct_recorded_work(WorkBudget cost) { budget -= cost; }
+
   // Empties `segments`. A sub-request's containers are bounded by its page, so it frees them here.
   template <typename Segment>
   void discard_segments(std::vector<Segment>& segments) {
@@ -64,7 +77,7 @@ struct ExecutionContext {
   // Spends the budget on `garbage`. Returns true if none is left.
   bool free_garbage() {
     constexpr WorkBudget kSegmentCost = 2000;
-    for (; !garbage.empty() && budget > 0; budget -= kSegmentCost) {
+    for (; !garbage.empty() && budget > 0; charge_work(kSegmentCost)) {
       if (garbage.back()()) garbage.pop_back();
     }
     return garbage.empty();
@@ -105,6 +118,8 @@ class MemoryAccount {
     context_->check_memory();
   }
   void release_bytes(std::size_t byte_count) {
+    GRAPH_CHECK(byte_count <= byte_count_, "released {} bytes of an account of {}", byte_count,
+                byte_count_);
     byte_count_ -= byte_count;
     context_->used_bytes -= byte_count;
   }

@@ -1,6 +1,7 @@
 #include "query/fragment_execution.h"
 
 #include "base/codec.h"
+#include "model/value_limits.h"
 #include "query/group_selector.h"
 #include "query/group_table.h"
 #include "query/local_partitions.h"
@@ -16,6 +17,8 @@ namespace {
 constexpr WorkBudget kPageCheckInterval = 4096;
 // A sink takes about this many times the memory of its encoding.
 constexpr std::size_t kSinkExpansion = 4;
+
+static_assert(std::cmp_greater(QuerySettings().max_reply_bytes, kMaxElementBytes));
 
 }  // namespace
 
@@ -55,8 +58,8 @@ class FragmentExecution::Implementation final : public PipelineHost {
     }
   }
 
-  void begin_run(std::int64_t work_budget, bool shares_prefetching) {
-    slice_budget_ = remaining_budget_ = std::max<std::int64_t>(work_budget, 1);
+  void begin_run(WorkBudget work_budget, bool shares_prefetching) {
+    slice_budget_ = remaining_budget_ = std::max<WorkBudget>(work_budget, 1);
     pipeline_.share_prefetching(shares_prefetching);
   }
 
@@ -64,15 +67,14 @@ class FragmentExecution::Implementation final : public PipelineHost {
   bool continue_run() {
     const ValueLimitScope limit_scope(context_.settings.get_value_limits());
     while (!is_done_ && remaining_budget_ > 0) {
-      const WorkBudget step_budget =
-          std::min(remaining_budget_, kPageCheckInterval / kRowCost) * kRowCost;
+      const WorkBudget step_budget = std::min(remaining_budget_, kPageCheckInterval);
       context_.begin_slice(step_budget);
       try {
         run_step();
       } catch (const ErrorException& exception) {
         fail_request(exception.get_error());
       }
-      remaining_budget_ -= (step_budget - context_.budget) / kRowCost;
+      remaining_budget_ -= step_budget - context_.budget;
       if (!is_done_ && pipeline_.is_stalled()) return true;
     }
     return false;
@@ -97,11 +99,12 @@ class FragmentExecution::Implementation final : public PipelineHost {
     next_stage_ = nullptr;
     sink_ = nullptr;
     frame_.clear();
+    context_.shared_values.clear();
     plan_.reset();
   }
 
   bool is_done() const { return is_done_; }
-  std::int64_t get_slice_work() const { return slice_budget_ - remaining_budget_; }
+  WorkBudget get_slice_work() const { return slice_budget_ - remaining_budget_; }
   const Error* find_decline_reason() const { return decline_reason_.get(); }
   std::string_view get_reply() const { return reply_; }
 
@@ -143,14 +146,13 @@ class FragmentExecution::Implementation final : public PipelineHost {
     context_.plan = plan_.get();
     context_.functions = {&plan_->catalog->schema, target.epoch, target.epoch_time};
     context_.edge_count = context_.node_count = 0;
-    page_bytes_ = std::min<std::size_t>(
-        header.page_bytes, static_cast<std::size_t>(context_.settings.max_reply_bytes) / 4);
+    const std::size_t payload_bytes = reader.get_remaining().size();
     frame_.resize(plan_->slots.size());
-    decode_slots(reader, context_.get_schema(), stage.global_slots[header.first_operator], frame_);
+    decode_slots(reader, context_, stage.global_slots[header.first_operator], frame_);
     if (has_next_stage_values(stage, header)) {
       require_well_formed(stage.local_next_stage.has_value());
       next_stage_ = &plan_->stages[*stage.local_next_stage];
-      decode_slots(reader, context_.get_schema(), next_stage_->global_slots[0], frame_);
+      decode_slots(reader, context_, next_stage_->global_slots[0], frame_);
     }
     if (plan_->is_volatile) context_.functions.random_state = reader.read_fixed<std::uint64_t>();
     require_well_formed(reader.is_ok());
@@ -160,7 +162,22 @@ class FragmentExecution::Implementation final : public PipelineHost {
     pipeline_.forward_long_rows();
     if (next_stage_ != nullptr && stage.grouped_scan) start_group_selector(stage);
     reply_.push_back(static_cast<char>(ReplyKind::kRows));
-    while (!reader.is_at_end()) load_row(stage, reader);
+    std::size_t value_bytes = payload_bytes - reader.get_remaining().size();
+    while (!reader.is_at_end()) {
+      const std::uint64_t number = reader.read_varint();
+      const std::size_t remaining_bytes = reader.get_remaining().size();
+      require_well_formed(number <= plan_->partition_groups.size());
+      if (number < plan_->partition_groups.size()) {
+        load_row(stage, PartitionId(static_cast<std::uint32_t>(number)), reader.read_string());
+      } else {
+        decode_definition(reader, context_.shared_values.defined_values, context_);
+        value_bytes += remaining_bytes - reader.get_remaining().size();
+      }
+    }
+    // The request for the next page repeats the values, so a page is at least as large as they are.
+    page_bytes_ = std::min(
+        std::max<std::size_t>(header.page_bytes, context_.settings.scale_threshold(value_bytes)),
+        static_cast<std::size_t>(context_.settings.max_reply_bytes) / 4);
   }
 
   void start_group_selector(const Stage& stage) {
@@ -171,13 +188,9 @@ class FragmentExecution::Implementation final : public PipelineHost {
     group_selector_->start(stage);
   }
 
-  void load_row(const Stage& stage, ByteReader& reader) {
-    const std::uint64_t number = reader.read_varint();
-    require_well_formed(number < plan_->partition_groups.size());
-    const PartitionId partition(static_cast<std::uint32_t>(number));
-    const std::string_view row = reader.read_string();
+  void load_row(const Stage& stage, PartitionId partition, std::string_view row) {
     if (partitions_.find_snapshot(partition) != nullptr) {
-      const DecodedRow decoded = decode_row(context_.get_schema(), stage, row, frame_);
+      const DecodedRow decoded = decode_row(context_, stage, row, frame_);
       if (selects_groups_ && decoded.operator_index != stage.grouped_scan) {
         group_selector_->mark_batch_incomplete();
       }
@@ -243,15 +256,19 @@ class FragmentExecution::Implementation final : public PipelineHost {
     phase_ = Phase::kSelectingGroups;
   }
 
+  std::size_t get_reply_bytes() const {
+    return context_.shared_values.reply_definitions.size() + reply_.size() + sink_rows_.size();
+  }
+
   bool is_page_full() const {
     const std::size_t sink_bytes = (sink_ != nullptr ? sink_->get_byte_count() : 0) +
                                    (selects_groups_ ? group_selector_->get_byte_count() : 0);
-    return reply_.size() + sink_rows_.size() + sink_bytes / kSinkExpansion > page_bytes_;
+    return get_reply_bytes() + sink_bytes / kSinkExpansion > page_bytes_;
   }
 
   void check_reply_size() const {
-    if (reply_.size() + sink_rows_.size() >
-        static_cast<std::size_t>(context_.settings.max_reply_bytes)) [[unlikely]] {
+    if (get_reply_bytes() > static_cast<std::size_t>(context_.settings.max_reply_bytes))
+        [[unlikely]] {
       throw_error(ErrorCode::kLimitExceeded,
                   "an intermediate result of one partition exceeds max_reply_bytes ({})",
                   context_.settings.max_reply_bytes);
@@ -268,6 +285,11 @@ class FragmentExecution::Implementation final : public PipelineHost {
 
   void finish_reply() {
     check_reply_size();
+    if (const std::string& definitions = context_.shared_values.reply_definitions;
+        !definitions.empty()) {
+      reply_.insert(
+          0, encode_to_string(std::pair(ReplyKind::kDefinitions, std::string_view(definitions))));
+    }
     reply_.append(sink_rows_);
     is_done_ = true;
   }
@@ -312,8 +334,8 @@ class FragmentExecution::Implementation final : public PipelineHost {
   bool selects_groups_ = false;
   Phase phase_ = Phase::kRunning;
   std::size_t page_bytes_ = 0;
-  std::int64_t slice_budget_ = 0;
-  std::int64_t remaining_budget_ = 0;
+  WorkBudget slice_budget_ = 0;
+  WorkBudget remaining_budget_ = 0;
   std::vector<PrefetchKey> batch_keys_;  // Of the batch whose first execution this is.
   std::string reply_;
   std::string sink_rows_;  // The end of the reply, if there is no `sink_`.
@@ -330,14 +352,14 @@ void FragmentExecution::start(std::string_view request, const FragmentTarget& ta
                               const CatalogPtr& catalog) {
   implementation_->start(request, target, catalog);
 }
-bool FragmentExecution::run(std::int64_t work_budget) {
+bool FragmentExecution::run(WorkBudget work_budget) {
   implementation_->begin_run(work_budget, false);
   implementation_->continue_run();
   return is_done();
 }
 
 void FragmentExecution::run_batch(std::span<FragmentExecution* const> executions,
-                                  std::int64_t work_budget) {
+                                  WorkBudget work_budget) {
   if (executions.empty()) return;
   absl::InlinedVector<Implementation*, kMaxBatchSize> running;
   for (FragmentExecution* execution : executions) {
@@ -358,7 +380,7 @@ void FragmentExecution::run_batch(std::span<FragmentExecution* const> executions
 }
 
 bool FragmentExecution::is_done() const { return implementation_->is_done(); }
-std::int64_t FragmentExecution::get_slice_work() const { return implementation_->get_slice_work(); }
+WorkBudget FragmentExecution::get_slice_work() const { return implementation_->get_slice_work(); }
 const Error* FragmentExecution::find_decline_reason() const {
   return implementation_->find_decline_reason();
 }

@@ -16,6 +16,7 @@
 
 #include "base/ids.h"
 #include "base/time.h"
+#include "base/work_budget.h"
 #include "model/catalog.h"
 #include "query/plan_cache.h"
 #include "query/query_settings.h"
@@ -55,20 +56,20 @@ class FragmentExecution {
   // `catalog` is that of target.epoch. `request` stays valid until the first run() returns.
   // Discards the previous sub-request.
   void start(std::string_view request, const FragmentTarget& target, const CatalogPtr& catalog);
-  // Performs about `work_budget` units of work (one row or edge: 20 to 100 ns), and returns true
+  // Performs about `work_budget` units of work, and returns true
   // once the reply is complete. Between calls, partitions may apply epochs and compact. The caller
   // pins target.epoch in all hosted partitions, and abandons the sub-request (clear) if it drops
   // or replaces any of them.
-  bool run(std::int64_t work_budget);
+  bool run(WorkBudget work_budget);
   // Does what run() does for each of `executions`, which are at most kMaxBatchSize. They take
   // turns, so that their cache misses overlap: most sub-requests have too few rows to overlap their
   // own.
   static constexpr std::size_t kMaxBatchSize = 8;
-  static void run_batch(std::span<FragmentExecution* const> executions, std::int64_t work_budget);
+  static void run_batch(std::span<FragmentExecution* const> executions, WorkBudget work_budget);
   // True if the reply is complete.
   bool is_done() const;
   // The work of the last run(), in the units of its budget, which it may exceed.
-  std::int64_t get_slice_work() const;
+  WorkBudget get_slice_work() const;
   // After run() returned true. Null unless this replica cannot serve the sub-request although
   // another may: it lacks an index or the fragment of a split node, or compiles another plan.
   const Error* find_decline_reason() const;

@@ -168,7 +168,6 @@ Value GraphReader::read_edge_field(const ExpandOperator& expand, const EdgeScan&
     data.properties =
         read_properties(edge, context_.get_schema().get_edge_type(type).properties.size());
   }
-  context_.budget -= kRowCost;
   return Value::make_edge(std::move(data));
 }
 
@@ -198,15 +197,17 @@ bool GraphReader::scan_list(const ExpandOperator& expand, const AdjacencyAccess&
     }
     if (!expand.is_target_bound) frame_[expand.target] = Value::make_node(neighbor);
     for (std::size_t index = 0; index < expand.loads.size(); ++index) {
-      frame_[expand.loads[index].slot] =
-          read_edge_field(expand, scan, edge, list.load_fields[index]);
+      Value& value = frame_[expand.loads[index].slot];
+      value = read_edge_field(expand, scan, edge, list.load_fields[index]);
+      charge_copy(value);
     }
     is_suspended =
         !visitor(1) ||
         (expand.sort_key && ++row_count == context_.settings.scale_threshold(kRowsPerSortBound));
     return !is_suspended;
   });
-  context_.budget -= initial_budget - budget + kSeekCost;
+  context_.deduct_recorded_work(initial_budget - budget);
+  context_.charge_work(kSeekCost);
   if (expand.counts_edges) {
     context_.edge_count += context_.edge_batch.edge_count;
     if (const std::uint64_t count = context_.edge_batch.edge_count + visited_count; count > 0) {
@@ -320,7 +321,8 @@ bool GraphReader::scan_nodes(const ScanNodesOperator& scan, const Snapshot& snap
     } else {
       continue;
     }
-    context_.budget -= initial_budget - budget + kSeekCost;
+    context_.deduct_recorded_work(initial_budget - budget);
+    context_.charge_work(kSeekCost);
     if (is_suspended || !cursor.scan.is_done()) return false;
   }
   return true;
@@ -335,12 +337,16 @@ Value GraphReader::read_whole_node(const NodeView& node) const {
 bool GraphReader::load_node(const LoadNodeOperator& load,
                             const LoadNodeOperator::LabelAccess& access, const Snapshot* snapshot) {
   const NodeKey key = frame_[load.node].get_node_key();
+  const WorkBudget initial_work = thread_charged_work;  // The store records its undo walks.
+  const absl::Cleanup deduct_work = [&] {
+    context_.deduct_recorded_work(thread_charged_work - initial_work);
+  };
   NodeView node;
   if (is_visiting(key)) {
     node = *visited_node_;
   } else if (access.location == DataLocation::kOwner) {
     ++context_.node_count;
-    context_.budget -= kSeekCost;
+    record_work(kSeekCost);
     node = snapshot->find_node(key);
     if (!node) return false;
   }
@@ -365,6 +371,7 @@ bool GraphReader::load_node(const LoadNodeOperator& load,
       default:
         value = {};
     }
+    record_work(compute_byte_cost(value.get_byte_size()));
   }
   return true;
 }
@@ -376,7 +383,7 @@ void GraphReader::estimate_degree(const DegreeOperator& degree, const Snapshot& 
     if (list.source_label == key.label) edge_count += snapshot.estimate_degree(key, list.key);
   }
   estimated_node_ = key;
-  context_.budget -= kSeekCost;
+  context_.charge_work(kSeekCost);
   frame_[degree.degree] = Value::make_int(static_cast<std::int64_t>(edge_count));
 }
 

@@ -63,6 +63,9 @@ class GraphReader {
     const Value* bound;
   };
 
+  void charge_copy(const Value& value) {
+    if (value.get_byte_size() > sizeof(Value)) context_.charge_bytes(value.get_byte_size());
+  }
   void evaluate_bounds(const std::vector<RangePredicate>& ranges, std::vector<Value>& bounds);
   void apply_sort_bound(const PushedSortKey& key, const AdjacencyAccess& list, const Value& bound,
                         ValueRange& id_range);

@@ -171,16 +171,21 @@ void GroupTable::count_rows(const Frame& frame, std::uint64_t row_count) {
 bool GroupTable::encode_partial(ByteWriter& writer) {
   for (; drained_count_ < states_.get_row_count(); ++drained_count_) {
     if (context_.budget <= 0) return false;
-    context_.budget -= kRowCost;
+    context_.charge_work(kRowCost);
     begin_record(writer);
-    for (const Value& value : groups_.get_rows().get_row(drained_count_)) value.encode(writer);
-    for (const AggregateState& state : states_.get_row(drained_count_)) state.encode(writer);
+    for (const Value& value : groups_.get_rows().get_row(drained_count_)) {
+      encode_row_value(writer, value, context_);
+    }
+    for (const AggregateState& state : states_.get_row(drained_count_)) {
+      context_.charge_bytes(state.get_byte_size() - sizeof(state));
+      state.encode(writer);
+    }
   }
   return true;
 }
 
 void GroupTable::merge_record(ByteReader& reader, Frame& frame) {
-  decode_slots(reader, context_.get_schema(), slots_, frame);
+  decode_slots(reader, context_, slots_, frame);
   const std::size_t group = find_or_add_group(frame);
   const std::span<AggregateState> states = states_.get_row(group);
   for (std::size_t index = 0; index < states.size(); ++index) {
@@ -202,6 +207,7 @@ DrainState GroupTable::drain_row(Frame& frame) {
   const AggregateColumn* column = sink_->aggregates.data();
   for (const AggregateState& state : states_.get_row(drained_count_++)) {
     Value& result = frame[column++->result];
+    context_.charge_bytes(state.get_byte_size() - sizeof(state));
     result = state.get_result();
     // It may stem from a reply.
     if (!result.is_number()) require_declared_elements(result, context_.get_schema());

@@ -44,7 +44,7 @@ void HashIndex::grow_table(std::uint32_t hash) {
   Table& table = get_table(hash);
   const std::size_t size = table.buckets.size();
   if (size == 0) return table.buckets.assign(kMinBucketCount, {});
-  context_->budget -= static_cast<WorkBudget>(size / 2);
+  context_->charge_work(static_cast<WorkBudget>(size / 2));
   if (size == kSplitBucketCount && table.depth < kMaxDepth) return split_table(hash);
   Table grown{std::vector<Bucket>(size < kSplitBucketCount ? std::min(size * 8, kSplitBucketCount)
                                                            : size * 2),

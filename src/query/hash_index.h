@@ -64,7 +64,7 @@ class HashIndex {
   }
   Table& get_table(std::uint32_t hash) {
     if (depth_ == 0) return only_table_;
-    context_->budget -= kCacheMissCost;
+    context_->charge_work(kCacheMissCost);
     return tables_[directory_[get_directory_index(hash)]];
   }
   void grow_table(std::uint32_t hash);

@@ -22,7 +22,7 @@ ResumableTask sort_values(std::vector<Value>& values, ExecutionContext& context)
   for (std::size_t begin = 0; begin < size; begin += run_length) {
     const std::size_t count = std::min(run_length, size - begin);
     std::ranges::sort(std::span(values).subspan(begin, count), is_ordered_before);
-    context.budget -= static_cast<WorkBudget>(count) * 2 * kRowCost;
+    context.charge_work(static_cast<WorkBudget>(count) * 2 * kRowCost);
     if (context.budget <= 0) co_await std::suspend_always();
   }
   for (std::size_t length = run_length; length < size; length *= 2) {
@@ -35,7 +35,7 @@ ResumableTask sort_values(std::vector<Value>& values, ExecutionContext& context)
         const bool takes_right =
             left == middle || (right < end && is_ordered_before(values[right], values[left]));
         merged.push_back(std::move(values[takes_right ? right++ : left++]));
-        if ((context.budget -= 2) <= 0) co_await std::suspend_always();
+        if (!context.charge_work(2)) co_await std::suspend_always();
       }
     }
     values = std::move(merged);
@@ -62,7 +62,7 @@ struct OutputCollector::ListBuilder {
     lists.reset(context, 0);
   }
 
-  bool must_pause() { return (context.budget -= kCacheMissCost) <= 0; }
+  bool must_pause() { return !context.charge_work(kCacheMissCost); }
 
   ResumableTask build_lists(const OutputCollector& collector, RowBuffer& results) {
     const bool is_correlated = collector.subplan_->argument_index != kNoSlot;
@@ -163,7 +163,7 @@ void OutputCollector::add_row(const Frame& frame) {
   }
   const std::int64_t max_bytes = context_.settings.max_result_bytes;
   if (subplan_->result == SubplanResult::kRows &&
-      rows_.get_rows().get_byte_count() > static_cast<std::size_t>(max_bytes)) {
+      rows_.get_rows().get_unshared_byte_count() > static_cast<std::size_t>(max_bytes)) {
     throw_error(ErrorCode::kLimitExceeded,
                 "the result exceeds max_result_bytes ({}); add a LIMIT or an aggregation",
                 max_bytes);
@@ -172,6 +172,7 @@ void OutputCollector::add_row(const Frame& frame) {
 
 bool OutputCollector::encode_partial(ByteWriter& writer) {
   counts_.visit_counters([&](std::int64_t argument, std::uint64_t row_count) {
+    context_.charge_work(1);
     if (row_count == 0) return;
     begin_record(writer);
     writer.write_signed_varint(argument);
@@ -196,7 +197,7 @@ bool OutputCollector::build_results(RowBuffer& results, std::span<const Value> j
                        subplan_->result == SubplanResult::kExists
                            ? Value::make_bool(count > 0)
                            : Value::make_int(static_cast<std::int64_t>(count)));
-  } while (result_count_ < argument_count_ && --context_.budget > 0);
+  } while (result_count_ < argument_count_ && context_.charge_work(1));
   return result_count_ == argument_count_;
 }
 

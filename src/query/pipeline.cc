@@ -62,7 +62,7 @@ void Pipeline::clear() {
 }
 
 void Pipeline::push_row(std::uint32_t index, std::uint64_t row_count) {
-  context_.budget -= kRowCost;
+  context_.charge_work(kRowCost);
   const std::uint32_t sink_index = stage_->get_sink_index();
   while (index < sink_index) {
     index = std::visit([&](const auto& action) { return apply_operator(action, index); },
@@ -244,7 +244,7 @@ bool Pipeline::is_duplicate(std::uint32_t index, Deduplication deduplication,
     return false;
   }
   const std::string_view row =
-      !forwarded_row.empty() ? forwarded_row : encoder_.encode_row(*stage_, index, nullptr, frame_);
+      !forwarded_row.empty() ? forwarded_row : encoder_.encode_key(*stage_, index, frame_);
   const bool is_new = seen_rows_.find_or_add(row).second;
   ++state.tested_count;
   state.duplicate_count += is_new ? 0 : 1;

@@ -162,7 +162,7 @@ class Pipeline {
   std::size_t enqueued_count_ = 0;  // Since the active row last resumed.
   std::size_t suspended_row_count_ = 0;
   std::int64_t next_ordinal_ = 0;
-  RowEncoder encoder_;
+  RowEncoder encoder_{context_};
   ByteStringSet seen_rows_;
 };
 

@@ -99,7 +99,7 @@ bool Pipeline::run(std::uint32_t first_index) {
       append_prefetch_keys(state, prefetch_keys_);
       if (prefetch_keys_.size() > 1) Snapshot::prefetch_keys(prefetch_keys_);
     }
-    context_.budget -= kRowCost;
+    context_.charge_work(kRowCost);
     if (state.active_row.get_row_count() > 0) {
       state.active_row.load_row(0, stage_->row_slots[index], frame_);
     } else {

@@ -1,27 +1,18 @@
 #include "query/planner.h"
 
-#include <sodium.h>
-
 #include <algorithm>
 #include <map>
 
-#include "base/bytes.h"
 #include "cypher/binder.h"
 #include "query/clause_planner.h"
 #include "query/liveness.h"
 #include "query/plan_builder.h"
 #include "query/plan_hash.h"
+#include "query/shared_values.h"
 #include "query/sink_pushdown.h"
 
 namespace epochgraph {
 namespace {
-
-PlanFingerprint compute_fingerprint(std::string_view text) {
-  PlanFingerprint fingerprint{};
-  crypto_generichash(reinterpret_cast<unsigned char*>(fingerprint.data()), sizeof(fingerprint),
-                     get_unsigned_data(text), text.size(), nullptr, 0);
-  return fingerprint;
-}
 
 std::vector<PartitionId> group_partitions(const Topology& topology) {
   std::map<std::vector<ServerId>, PartitionId> first_partitions;
@@ -68,7 +59,7 @@ Result<QueryPlanPtr> compile_plan(std::string_view query_text, const CatalogPtr&
     plan->query =
         get_or_throw(bind_query(query_text, catalog->schema, settings.get_syntax_limits()));
     plan->text = query_text;
-    plan->fingerprint = compute_fingerprint(query_text);
+    plan->fingerprint = compute_digest(query_text);
     plan->catalog = catalog;
     plan->partition_groups = group_partitions(catalog->topology);
 

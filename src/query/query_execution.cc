@@ -10,12 +10,12 @@ namespace epochgraph {
 namespace {
 
 constexpr std::uint64_t kExecutionsWithText = 2;
-constexpr std::int64_t kMaxWorkBudget = std::int64_t{1} << 40;
+constexpr WorkBudget kMaxWorkBudget = WorkBudget{1} << 40;
 // Replies of this total size are processed while the rest of their round is under way.
 constexpr std::size_t kMaxInboxBytes = 16 << 10;
 
-WorkBudget convert_budget(std::int64_t work_budget) {
-  return std::clamp<std::int64_t>(work_budget, 1, kMaxWorkBudget) * kRowCost;
+WorkBudget clamp_budget(WorkBudget work_budget) {
+  return std::clamp<WorkBudget>(work_budget, 1, kMaxWorkBudget);
 }
 
 }  // namespace
@@ -54,14 +54,14 @@ class QueryExecution::Implementation {
     }
   }
 
-  ExecutionState run(std::int64_t work_budget) {
+  ExecutionState run(WorkBudget work_budget) {
     for (std::size_t index = 0; index < requests_.new_request_count; ++index) {
       reset_buffer(requests_.requests[index].bytes);
     }
     requests_.new_request_count = 0;
     if (has_ended()) return state_;
     const ValueLimitScope limit_scope(context_.settings.get_value_limits());
-    const WorkBudget budget = convert_budget(work_budget);
+    const WorkBudget budget = clamp_budget(work_budget);
     context_.begin_slice(budget);
     try {
       state_ = context_.free_garbage() ? main_run_.run() : ExecutionState::kRunnable;
@@ -74,7 +74,7 @@ class QueryExecution::Implementation {
     } catch (const LongEvaluation&) {
       request_worker();
     }
-    local_work_ += static_cast<std::uint64_t>((budget - context_.budget) / kRowCost);
+    local_work_ += static_cast<std::uint64_t>(budget - context_.budget);
     requests_.counters.edge_count = context_.edge_count;
     requests_.counters.node_count = context_.node_count;
     requests_.counters.round_count = main_run_.get_round_count();
@@ -89,14 +89,15 @@ class QueryExecution::Implementation {
   }
   const RequestTable& get_requests() const { return requests_; }
 
-  bool free_garbage(std::int64_t work_budget) {
-    context_.budget = convert_budget(work_budget);
+  bool free_garbage(WorkBudget work_budget) {
+    context_.budget = clamp_budget(work_budget);
     return context_.free_garbage();
   }
 
   void clear() {
     if (!plan_) return;
     main_run_.clear();
+    context_.shared_values.clear();
     requests_.batches.clear();
     requests_.new_request_count = 0;
     requests_.is_partition_read.clear();
@@ -114,7 +115,7 @@ class QueryExecution::Implementation {
   const QueryCounters& get_counters() const { return requests_.counters; }
   bool is_expensive() const {
     return (plan_ && plan_->has_label_scan) ||
-           local_work_ + context_.edge_count + context_.node_count >
+           local_work_ / kRowCost + context_.edge_count + context_.node_count >
                static_cast<std::uint64_t>(context_.settings.expensive_work_units);
   }
 
@@ -214,7 +215,7 @@ void QueryExecution::start(QueryPlanPtr plan, const Value& parameters,
   implementation_->start(std::move(plan), parameters, snapshot);
   is_expensive_ = implementation_->is_expensive();
 }
-ExecutionState QueryExecution::run(std::int64_t work_budget) {
+ExecutionState QueryExecution::run(WorkBudget work_budget) {
   prefetch_object(*implementation_);
   for (StoredReply& reply : inbox_) {
     __builtin_prefetch(reply.bytes.data());
@@ -244,7 +245,7 @@ void QueryExecution::clear() {
   inbox_.clear();
   implementation_->clear();
 }
-bool QueryExecution::free_garbage(std::int64_t work_budget) {
+bool QueryExecution::free_garbage(WorkBudget work_budget) {
   return implementation_->free_garbage(work_budget);
 }
 QueryResult& QueryExecution::get_result() { return implementation_->get_result(); }

@@ -21,6 +21,7 @@
 #include <vector>
 
 #include "base/ids.h"
+#include "base/work_budget.h"
 #include "cypher/value.h"
 #include "query/plan_cache.h"
 #include "query/query_settings.h"
@@ -81,8 +82,8 @@ class QueryExecution {
   // `plan` was compiled for the catalog of snapshot.epoch. `parameters` is a map or null. An error
   // is reported by the next run(). Discards the previous query.
   void start(QueryPlanPtr plan, const Value& parameters, const QuerySnapshot& snapshot);
-  // Performs about `work_budget` units of work. A unit is one row or edge: 20 to 100 ns.
-  ExecutionState run(std::int64_t work_budget);
+  // Performs about `work_budget` units of work.
+  ExecutionState run(WorkBudget work_budget);
   // The sub-requests that the last run() produced. Valid until the next run().
   std::span<SubRequest> get_new_requests();
   // Copies `bytes`. Replies may come in any order; a repeated or obsolete one is ignored. Returns
@@ -93,7 +94,7 @@ class QueryExecution {
   void clear();
   // After clear(), a query that held millions of rows has yet to free them. This frees some, and
   // returns true once none are left. run() and the destructor also free them.
-  bool free_garbage(std::int64_t work_budget);
+  bool free_garbage(WorkBudget work_budget);
 
   QueryResult& get_result();       // After kFinished.
   const Error& get_error() const;  // After kFailed.

@@ -1,6 +1,7 @@
 // Rows of one width, counted toward the query's memory.
 #pragma once
 
+#include <memory>
 #include <span>
 #include <vector>
 
@@ -15,12 +16,18 @@ class RowBuffer {
   void reset(std::size_t width = 0) {
     rows_.reset(memory_.get_context(), width);
     memory_.release_all();
+    shared_counts_.reset();
   }
 
   std::size_t get_row_count() const { return rows_.get_row_count(); }
   // False after reset() without a width, until a row is added.
   bool is_used() const { return rows_.get_width() > 0 || get_row_count() > 0; }
+  // A shared value (see is_shared_value) counts once, however many rows hold it.
   std::size_t get_byte_count() const { return memory_.get_byte_count(); }
+  // With each shared value counted for every row.
+  std::size_t get_unshared_byte_count() const {
+    return get_byte_count() + (shared_counts_ ? shared_counts_->repeated_bytes : 0);
+  }
   std::span<const Value> get_row(std::size_t index) const { return rows_.get_row(index); }
 
   void reserve_rows(std::size_t row_count) { rows_.reserve_rows(row_count); }
@@ -30,13 +37,16 @@ class RowBuffer {
                                    Values... extra_values) {
     std::vector<Value>& values = rows_.begin_row();
     std::size_t byte_count = 1;
-    for (const Slot slot : slots) byte_count += values.emplace_back(frame[slot]).get_byte_size();
-    ((byte_count += values.emplace_back(std::move(extra_values)).get_byte_size()), ...);
+    for (const Slot slot : slots) byte_count += count_added_bytes(values.emplace_back(frame[slot]));
+    ((byte_count += count_added_bytes(values.emplace_back(std::move(extra_values)))), ...);
     memory_.add_bytes(byte_count);
   }
   void remove_last_row() {
+    GRAPH_CHECK(get_row_count() > 0, "the row buffer is empty");
     std::size_t byte_count = 1;
-    for (const Value& value : get_row(get_row_count() - 1)) byte_count += value.get_byte_size();
+    for (const Value& value : get_row(get_row_count() - 1)) {
+      byte_count += count_removed_bytes(value);
+    }
     memory_.release_bytes(byte_count);
     rows_.remove_last_row();
   }
@@ -61,7 +71,7 @@ class RowBuffer {
     } else if (values.size() < value_count) {
       values.reserve(value_count);
       std::vector<Value>& segment = rows_.get_segment(values.size() / rows_.get_width());
-      memory_.get_context().budget -= std::ssize(segment);
+      memory_.get_context().charge_work(std::ssize(segment));
       std::ranges::move(segment, std::back_inserter(values));
       std::vector<Value>().swap(segment);
     }
@@ -71,6 +81,26 @@ class RowBuffer {
   }
 
  private:
+  struct SharedCounts {
+    absl::flat_hash_map<const void*, std::size_t> reference_counts;  // By Value::get_address.
+    std::size_t repeated_bytes = 0;
+  };
+
+  static constexpr std::size_t kMinCountedBytes = kMinSharedListLength * sizeof(Value);
+
+  std::size_t count_added_bytes(const Value& value) {
+    const std::size_t byte_size = value.get_byte_size();
+    return byte_size < kMinCountedBytes ? byte_size : byte_size - add_reference(value);
+  }
+  std::size_t count_removed_bytes(const Value& value) {
+    const std::size_t byte_size = value.get_byte_size();
+    return byte_size < kMinCountedBytes ? byte_size : byte_size - remove_reference(value);
+  }
+  // Each returns the bytes that `value` shares with another row.
+  std::size_t add_reference(const Value& value);
+  std::size_t remove_reference(const Value& value);
+
+  std::unique_ptr<SharedCounts> shared_counts_;
   MemoryAccount memory_;
   SegmentedRows<Value> rows_;
 };

@@ -64,7 +64,7 @@ void RowExchange::add_row(Destination destination, std::string_view row) {
   Outbox& outbox = destination.is_deferred ? deferred_rows_ : new_rows_;
   const std::uint32_t partition_count = context_.plan->catalog->get_partition_count();
   if (destination.code == Destination::kAllPartitions) {
-    context_.budget -= partition_count;
+    context_.charge_work(partition_count);
     for (PartitionId id; id.value < partition_count; ++id) append_row(outbox, id, index, row);
     return;
   }
@@ -87,23 +87,69 @@ RowBatch* RowExchange::find_open_batch(Outbox& outbox, PartitionId group) {
   return nullptr;
 }
 
+// Each batch repeats the global and shared values, so it holds at least as many bytes of rows.
+bool RowExchange::is_batch_full(const RowBatch& batch, std::size_t shared_bytes) const {
+  const QuerySettings& settings = context_.settings;
+  if (batch.rows.size() < settings.scale_threshold(kBatchBytes)) return false;
+  std::size_t extra_bytes = 2 * shared_bytes;
+  for (const Slot slot : context_.plan->stages[stage_index_].global_slots[batch.first_operator]) {
+    extra_bytes += frame_[slot].get_byte_size();
+  }
+  extra_bytes = std::min(extra_bytes, static_cast<std::size_t>(settings.max_reply_bytes) / 4);
+  return batch.rows.size() >= settings.scale_threshold(kBatchBytes + extra_bytes);
+}
+
+RowBatch& RowExchange::ensure_batch(Outbox& outbox, RowBatch* batch, PartitionId partition,
+                                    std::size_t shared_bytes) {
+  if (batch != nullptr && !is_batch_full(*batch, shared_bytes)) return *batch;
+  const PartitionId group = context_.plan->partition_groups[partition.value];
+  batch = outbox.batches.emplace_back(std::make_unique<RowBatch>()).get();
+  if (!outbox.open_batches.empty()) outbox.open_batches[group.value] = batch;
+  batch->partition_group = group;
+  batch->rows.reserve(kInitialBatchBytes);
+  batch->exchange = this;
+  batch->partition = partition;
+  if (context_.plan->is_volatile) {
+    ByteWriter(batch->rows).write_fixed(context_.generate_seed());
+    memory_.add_bytes(batch->rows.size());
+  }
+  return *batch;
+}
+
+RowBatch& RowExchange::define_row_values(Outbox& outbox, PartitionId partition,
+                                         std::string_view row) {
+  const PartitionId group = context_.plan->partition_groups[partition.value];
+  RowBatch* const open_batch = find_open_batch(outbox, group);
+  if (context_.shared_values.is_empty()) return ensure_batch(outbox, open_batch, partition, 0);
+  const auto digests = list_row_digests(row);
+  if (digests.empty()) return ensure_batch(outbox, open_batch, partition, 0);
+
+  const auto get_byte_size = [&](const ValueDigest& digest) {
+    return get_shared_value(digest, context_).get_byte_size();
+  };
+  std::size_t shared_bytes = 0;
+  for (const ValueDigest& digest : digests) shared_bytes += get_byte_size(digest);
+  RowBatch*& batch =
+      outbox.batches_by_value
+          .try_emplace({group, std::ranges::max(digests, {}, get_byte_size)}, open_batch)
+          .first->second;
+  batch = &ensure_batch(outbox, batch, partition, shared_bytes);
+  const std::size_t previous_size = batch->rows.size();
+  ByteWriter writer(batch->rows);
+  for (const ValueDigest& digest : digests) {
+    if (batch->defined_values.contains(digest)) continue;
+    writer.write_varint(context_.plan->partition_groups.size());
+    encode_definition(writer, digest, batch->defined_values, context_);
+  }
+  memory_.add_bytes(batch->rows.size() - previous_size);
+  return *batch;
+}
+
 void RowExchange::append_row(Outbox& outbox, PartitionId partition, std::uint32_t operator_index,
                              std::string_view row) {
-  const PartitionId group = context_.plan->partition_groups[partition.value];
-  RowBatch* batch = find_open_batch(outbox, group);
-  if (batch == nullptr || batch->rows.size() >= context_.settings.scale_threshold(kBatchBytes)) {
-    batch = outbox.batches.emplace_back(std::make_unique<RowBatch>()).get();
-    if (!outbox.open_batches.empty()) outbox.open_batches[group.value] = batch;
-    batch->partition_group = group;
-    batch->rows.reserve(kInitialBatchBytes);
-    batch->exchange = this;
-    batch->partition = partition;
-    batch->first_operator = operator_index;
-    if (context_.plan->is_volatile) {
-      ByteWriter(batch->rows).write_fixed(context_.generate_seed());
-      memory_.add_bytes(batch->rows.size());
-    }
-  }
+  RowBatch* const batch = &define_row_values(outbox, partition, row);
+  GRAPH_CHECK(batch->state == RowBatch::State::kUnsent,
+              "a row joins request {}, which has been sent", batch->request_id);
   batch->first_operator = std::min(batch->first_operator, operator_index);
   const std::size_t previous_size = batch->rows.size();
   ByteWriter writer(batch->rows);
@@ -117,6 +163,7 @@ void RowExchange::close_outbox(Outbox& outbox) {
   if (outbox.batches.empty()) return;
   std::ranges::move(outbox.batches, std::back_inserter(backlog_));
   std::vector<RowBatch*>().swap(outbox.open_batches);
+  if (!outbox.batches_by_value.empty()) outbox.batches_by_value.clear();
   outbox.batches.clear();
 }
 
@@ -170,10 +217,11 @@ void RowExchange::send_batch(RowBatch& batch, bool includes_text, const RowBatch
         stage_index_,     batch.first_operator, page_bytes_,
         has_all_rows_};
     encode_request_header(writer, header);
-    encode_slots(writer, plan.stages[stage_index_].global_slots[batch.first_operator], frame_);
+    encode_global_slots(writer, plan.stages[stage_index_].global_slots[batch.first_operator],
+                        frame_);
     if (has_next_stage_values(plan.stages[stage_index_], header)) {
       const Stage& next_stage = plan.stages[*plan.stages[stage_index_].local_next_stage];
-      encode_slots(writer, next_stage.global_slots[0], frame_);
+      encode_global_slots(writer, next_stage.global_slots[0], frame_);
     }
   }
   writer.write_raw(batch.rows);
@@ -184,7 +232,7 @@ void RowExchange::send_batch(RowBatch& batch, bool includes_text, const RowBatch
   }
   // Global values are repeated in every request of the round.
   context_.check_memory(request.bytes.size() * table_.new_request_count);
-  context_.budget -= kRowCost + static_cast<WorkBudget>(request.bytes.size() / 16);
+  context_.charge_work(kRowCost + static_cast<WorkBudget>(request.bytes.size() / 16));
   ++table_.counters.sub_request_count;
   table_.counters.request_bytes += request.bytes.size();
 }

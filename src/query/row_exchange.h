@@ -30,11 +30,12 @@ struct RowBatch {
   State state = State::kUnsent;
   PartitionId partition;  // Of the first row.
   PartitionId partition_group;
-  std::uint32_t first_operator = 0;
+  std::uint32_t first_operator = std::numeric_limits<std::uint32_t>::max();
   std::uint32_t request_id = 0;
   bool has_sent_text = false;
   std::string rows;
   std::string reply;
+  DefinedValues defined_values;
 };
 
 // The sub-requests of one query, over all its exchanges.
@@ -90,10 +91,19 @@ class RowExchange {
   struct Outbox {
     Batches batches;
     std::vector<RowBatch*> open_batches;  // By partition group; empty while `batches` is short.
+    // By partition group and digest: the last batch that got a row whose largest value this is.
+    absl::flat_hash_map<std::pair<PartitionId, ValueDigest>, RowBatch*> batches_by_value;
   };
 
   void append_row(Outbox& outbox, PartitionId partition, std::uint32_t operator_index,
                   std::string_view row);
+  // Returns `batch`, or a new one if that is null or full. `shared_bytes` is the size of the shared
+  // values of the row that is to be added.
+  RowBatch& ensure_batch(Outbox& outbox, RowBatch* batch, PartitionId partition,
+                         std::size_t shared_bytes);
+  // Returns a batch that defines the shared values of `row`.
+  RowBatch& define_row_values(Outbox& outbox, PartitionId partition, std::string_view row);
+  bool is_batch_full(const RowBatch& batch, std::size_t shared_bytes) const;
   RowBatch* find_open_batch(Outbox& outbox, PartitionId group);
   void forget_request(const RowBatch& batch);
   void close_outbox(Outbox& outbox);

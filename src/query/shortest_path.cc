@@ -9,6 +9,7 @@
 #include "query/evaluator.h"
 #include "query/graph_values.h"
 #include "query/resumable_task.h"
+#include "query/wire_format.h"
 
 namespace epochgraph {
 namespace {
@@ -140,6 +141,7 @@ class ShortestPathFinder::Search {
     while (true) {
       bool is_complete = true;
       side.hub_edge_count = 0;
+      context_.charge_bytes(side.frontier.size() * sizeof(Value));
       for (std::size_t index = 0; index < side.frontier.size(); ++index) {
         Value& adjacency = side.adjacencies[index];
         if (adjacency.is_null() || (max_degree == kAnyDegree && holds_only_degree(adjacency))) {
@@ -179,7 +181,7 @@ class ShortestPathFinder::Search {
   // Returns true if `node` is new. For a single path it keeps the least of its parent edges, so
   // that the order in which edges arrive does not matter.
   bool visit_node(SearchSide& side, const Value& node, const Value& edge) {
-    context_.budget -= kRowCost;
+    context_.charge_work(kRowCost);
     const auto [position, is_new] =
         side.visits.try_emplace(node.get_node_key(), SearchSide::Visit{side.depth});
     auto& [depth, parent_edges] = position->second;
@@ -261,10 +263,12 @@ std::string ShortestPathFinder::encode_search_key(const PlanExpression& expressi
   const Frame& frame = evaluator_.get_frame();
   writer.write_varint(expression.slot);
   for (const PlanExpression& operand : expression.operands) {
-    if (operand.opcode == Opcode::kSlot) frame[operand.slot].encode(writer);
+    if (operand.opcode == Opcode::kSlot) encode_key_value(writer, frame[operand.slot], context_);
     if (operand.opcode != Opcode::kSubquery) continue;
     for (const Slot slot : context_.plan->subplans[operand.subplan].argument_slots) {
-      if (slot != expression.slot && slot != expression.accumulator) frame[slot].encode(writer);
+      if (slot != expression.slot && slot != expression.accumulator) {
+        encode_key_value(writer, frame[slot], context_);
+      }
     }
   }
   return key;

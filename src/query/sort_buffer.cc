@@ -106,11 +106,11 @@ void SortBuffer::keep_if_best(const Frame& frame) {
     ties.push_back(heap.back());
     heap.pop_back();
   }
-  context_.budget -= static_cast<WorkBudget>(std::bit_width(heap.size())) * 2;
+  context_.charge_work(static_cast<WorkBudget>(std::bit_width(heap.size())) * 2);
   heap.push_back(store_row(frame));
   std::ranges::push_heap(heap, get_comparator());
   if (ties.empty() || (keeps_ties_ && compare_rows(ties.back(), heap.front()) == 0)) return;
-  context_.budget -= std::ssize(ties);
+  context_.charge_work(std::ssize(ties));
   for (const std::uint32_t row : ties) {
     evicted_rows_.push_back(row);
     std::ranges::push_heap(evicted_rows_);
@@ -136,8 +136,7 @@ bool SortBuffer::remove_evicted_rows() {
     if (evicted_rows_.back() != last_row) rows_.swap_rows(evicted_rows_.back(), last_row);
     rows_.remove_last_row();
     evicted_rows_.pop_back();
-    context_.budget -= kRowCost;
-    if (context_.budget <= 0) return false;
+    if (!context_.charge_work(kRowCost)) return false;
   }
   return true;
 }
@@ -153,15 +152,17 @@ bool SortBuffer::encode_partial(ByteWriter& writer) {
   if (!remove_evicted_rows()) return false;
   for (; encoded_count_ < rows_.get_row_count(); ++encoded_count_) {
     if (context_.budget <= 0) return false;
-    context_.budget -= kRowCost;
+    context_.charge_work(kRowCost);
     begin_record(writer);
-    for (const Value& value : rows_.get_row(encoded_count_)) value.encode(writer);
+    for (const Value& value : rows_.get_row(encoded_count_)) {
+      encode_row_value(writer, value, context_);
+    }
   }
   return true;
 }
 
 void SortBuffer::merge_record(ByteReader& reader, Frame& frame) {
-  decode_slots(reader, context_.get_schema(), slots_, frame);
+  decode_slots(reader, context_, slots_, frame);
   add_row(frame);
 }
 
@@ -172,7 +173,7 @@ void SortBuffer::sort_next_run() {
     order_.begin_row().push_back(static_cast<std::uint32_t>(index));
   }
   std::ranges::sort(order_.get_segment(begin), get_comparator());
-  context_.budget -= static_cast<WorkBudget>(end - begin) * 3 * kRowCost;
+  context_.charge_work(static_cast<WorkBudget>(end - begin) * 3 * kRowCost);
   run_heads_.push_back(static_cast<std::uint32_t>(begin));
   std::ranges::push_heap(run_heads_, get_head_comparator());
 }
@@ -184,7 +185,7 @@ DrainState SortBuffer::drain_row(Frame& frame) {
     return DrainState::kBusy;
   }
   if (run_heads_.empty()) return DrainState::kDone;
-  context_.budget -= static_cast<WorkBudget>(std::bit_width(run_heads_.size() - 1)) * kRowCost;
+  context_.charge_work(static_cast<WorkBudget>(std::bit_width(run_heads_.size() - 1)) * kRowCost);
   std::ranges::pop_heap(run_heads_, get_head_comparator());
   std::uint32_t& head = run_heads_.back();
   rows_.load_row(order_.get_row(head)[0], slots_, frame);

@@ -105,7 +105,7 @@ Sink* SubplanRun::start_sink(const Stage& stage) {
 // An aggregation without keys yields a row even for arguments that have no input.
 void SubplanRun::create_argument_groups() {
   while (grouped_argument_count_ < arguments_.get_row_count() && context_.budget > 0) {
-    context_.budget -= kRowCost;
+    context_.charge_work(kRowCost);
     load_arguments(grouped_argument_count_++);
     static_cast<GroupTable*>(sink_)->find_or_add_group(frame_);
   }
@@ -176,13 +176,19 @@ void SubplanRun::feed_input() {
     const DrainState state = input_->drain_row(frame_);
     if (state == DrainState::kRow) pipeline_.push_row(0);
     is_input_done_ = state == DrainState::kDone;
-  } while (--context_.budget > 0 && !is_input_done_ && !pipeline_.has_queued_rows() &&
+  } while (context_.charge_work(1) && !is_input_done_ && !pipeline_.has_queued_rows() &&
            !sink_->is_complete());
 }
 
 void SubplanRun::begin_reply(RowBatch& batch) {
   reply_reader_ = ByteReader(batch.reply);
-  const auto kind = static_cast<ReplyKind>(reply_reader_.read_byte());
+  auto kind = static_cast<ReplyKind>(reply_reader_.read_byte());
+  if (kind == ReplyKind::kDefinitions) {
+    for (ByteReader reader(reply_reader_.read_string()); !reader.is_at_end();) {
+      decode_definition(reader, batch.defined_values, context_);
+    }
+    kind = static_cast<ReplyKind>(reply_reader_.read_byte());
+  }
   if (kind == ReplyKind::kPlanMissing) return exchange_.resend_with_text(batch);
   if (kind == ReplyKind::kError) {
     Error decoded;
@@ -208,15 +214,16 @@ void SubplanRun::process_reply() {
     const std::uint64_t tag = reply_reader_.read_varint();
     if (tag == kEndTag) return finish_rows();
     require_well_formed(!expects_only_records_);
-    context_.budget -= kRowCost;
+    context_.charge_work(kRowCost);
     if (tag == kRecordTag) {
       sink_->merge_record(reply_reader_, frame_);
       continue;
     }
     const Destination destination = Destination::from_tag(tag);
     const std::string_view row = reply_reader_.read_string();
+    context_.charge_bytes(row.size());
     if (destination.code == Destination::kCoordinator) {
-      pipeline_.push_row(decode_row(context_.get_schema(), *stage_, row, frame_).operator_index);
+      pipeline_.push_row(decode_row(context_, *stage_, row, frame_).operator_index);
     } else if (!is_row_obsolete(row)) {
       exchange_.add_row(destination, row);
     }
@@ -228,7 +235,7 @@ void SubplanRun::finish_rows() {
   context_.node_count += reply_reader_.read_varint();
   require_well_formed(reply_reader_.is_ok());
   if (reply_reader_.is_at_end() ||
-      (!sink_->can_stop_early() &&
+      (!sink_->can_stop_early() && current_reply_->defined_values.empty() &&
        postponed_records_.try_add_reply(current_reply_->reply, reply_reader_.get_remaining().size(),
                                         context_.settings))) {
     exchange_.finish_reply(*std::exchange(current_reply_, nullptr));
@@ -246,13 +253,14 @@ void SubplanRun::begin_postponed_records() {
 }
 
 void SubplanRun::merge_records() {
-  for (; !reply_reader_.is_at_end(); context_.budget -= kRowCost) {
+  while (!reply_reader_.is_at_end()) {
     if (context_.budget <= 0 || sink_->is_complete()) return;
+    const std::size_t remaining_bytes = reply_reader_.get_remaining().size();
     const std::uint8_t tag = reply_reader_.read_byte();
     if (tag == kRecordTag) {
       reply_sink_->merge_record(reply_reader_, frame_);
     } else if (tag == kSinkRowTag) {
-      decode_slots(reply_reader_, context_.get_schema(), stage_->row_slots.back(), frame_);
+      decode_slots(reply_reader_, context_, stage_->row_slots.back(), frame_);
       sink_->add_row(frame_);
     } else {
       require_well_formed(tag == kNextStageTag && stage_->grouped_scan.has_value());
@@ -261,6 +269,8 @@ void SubplanRun::merge_records() {
       }
       reply_sink_ = next_sink_.get();
     }
+    context_.charge_work(kRowCost +
+                         compute_byte_cost(remaining_bytes - reply_reader_.get_remaining().size()));
   }
   require_well_formed(reply_reader_.is_ok());
   reply_sink_ = nullptr;
@@ -289,7 +299,7 @@ std::optional<Value> SubplanRun::resolve_subquery(std::uint32_t subplan) {
   }
   encoded_arguments_.clear();
   ByteWriter writer(encoded_arguments_);
-  encode_slots(writer, argument_slots, frame_);
+  for (const Slot slot : argument_slots) encode_key_value(writer, frame_[slot], context_);
   const auto [entry, is_new] = memo.arguments.find_or_add(encoded_arguments_);
   if (entry < memo.results.get_row_count()) return memo.results.get_row(entry)[0];
   if (is_new) {

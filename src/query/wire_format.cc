@@ -7,6 +7,9 @@ namespace epochgraph {
 
 namespace {
 
+// No encoding of a Value starts with this byte.
+constexpr std::uint8_t kDigestTag = 0xff;
+
 // Reads a row up to its values.
 std::optional<OperatorCursor> decode_cursor(ByteReader& reader) {
   if (reader.read_varint() % 2 == 0) return std::nullopt;
@@ -14,6 +17,50 @@ std::optional<OperatorCursor> decode_cursor(ByteReader& reader) {
   decode_value(reader, cursor);
   require_well_formed(cursor.scan.state <= ScanCursor::State::kDone);
   return cursor;
+}
+
+template <typename Encoder>
+void encode_slots(ByteWriter& writer, std::span<const Slot> slots, const Frame& frame,
+                  Encoder encode_other_value) {
+  // One append per row is several times faster than one per byte or field.
+  std::array<char, 8 * Value::kMaxSimpleWireBytes> buffer;
+  char* end = buffer.data();
+  const auto flush_buffer = [&] {
+    writer.write_raw({buffer.data(), std::exchange(end, buffer.data())});
+  };
+  for (const Slot slot : slots) {
+    if (end + Value::kMaxSimpleWireBytes > buffer.data() + buffer.size()) flush_buffer();
+    if (char* value_end = frame[slot].encode_simple_value(end)) {
+      end = value_end;
+    } else {
+      flush_buffer();
+      encode_other_value(frame[slot]);
+    }
+  }
+  flush_buffer();
+}
+
+// Returns the digest, if it wrote one.
+std::optional<ValueDigest> encode_value_or_digest(ByteWriter& writer, const Value& value,
+                                                  ExecutionContext& context) {
+  if (!is_shared_value(value, context.settings.threshold_shift)) {
+    context.charge_bytes(value.get_byte_size());
+    value.encode(writer);
+    return std::nullopt;
+  }
+  const ValueDigest digest = context.shared_values.find_or_add_digest(value, context.budget);
+  writer.write_byte(kDigestTag);
+  writer.write_fixed(digest);
+  return digest;
+}
+
+// Reads the next value if it is a digest.
+std::optional<ValueDigest> try_read_digest(ByteReader& reader) {
+  if (!reader.get_remaining().starts_with(static_cast<char>(kDigestTag))) [[likely]] {
+    return std::nullopt;
+  }
+  reader.read_byte();
+  return reader.read_fixed<ValueDigest>();
 }
 
 }  // namespace
@@ -98,29 +145,61 @@ void require_declared_elements(const Value& value, const Schema& schema) {
   }
 }
 
-void encode_slots(ByteWriter& writer, std::span<const Slot> slots, const Frame& frame) {
-  // One append per row is several times faster than one per byte or field.
-  std::array<char, 8 * Value::kMaxSimpleWireBytes> buffer;
-  char* end = buffer.data();
-  const auto flush_buffer = [&] {
-    writer.write_raw({buffer.data(), std::exchange(end, buffer.data())});
-  };
-  for (const Slot slot : slots) {
-    if (end + Value::kMaxSimpleWireBytes > buffer.data() + buffer.size()) flush_buffer();
-    if (char* value_end = frame[slot].encode_simple_value(end)) {
-      end = value_end;
-    } else {
-      flush_buffer();
-      frame[slot].encode(writer);
-    }
-  }
-  flush_buffer();
+void encode_global_slots(ByteWriter& writer, std::span<const Slot> slots, const Frame& frame) {
+  encode_slots(writer, slots, frame, [&](const Value& value) { value.encode(writer); });
 }
 
-void decode_slots(ByteReader& reader, const Schema& schema, std::span<const Slot> slots,
+void encode_key_value(ByteWriter& writer, const Value& value, ExecutionContext& context) {
+  encode_value_or_digest(writer, value, context);
+}
+
+void encode_row_value(ByteWriter& writer, const Value& value, ExecutionContext& context) {
+  const std::optional<ValueDigest> digest = encode_value_or_digest(writer, value, context);
+  if (!digest || context.partitions == nullptr) return;
+  ByteWriter definitions(context.shared_values.reply_definitions);
+  encode_definition(definitions, *digest, context.shared_values.defined_values, context);
+}
+
+const Value& get_shared_value(const ValueDigest& digest, const ExecutionContext& context) {
+  const Value* value = context.shared_values.find_value(digest);
+  if (value == nullptr) throw_malformed_message();
+  return *value;
+}
+
+void encode_definition(ByteWriter& writer, const ValueDigest& digest, DefinedValues& defined_values,
+                       ExecutionContext& context) {
+  const auto [entry, is_new] =
+      defined_values.try_emplace(digest, get_shared_value(digest, context));
+  if (!is_new) return;
+  context.charge_bytes(entry->second.get_byte_size());
+  writer.write_fixed(digest);
+  writer.write_string(encode_to_string(entry->second));
+}
+
+void decode_definition(ByteReader& reader, DefinedValues& defined_values,
+                       ExecutionContext& context) {
+  const auto digest = reader.read_fixed<ValueDigest>();
+  const std::string_view bytes = reader.read_string();
+  require_well_formed(reader.is_ok());
+  if (context.shared_values.find_value(digest) == nullptr) {
+    const Result<Value> value = decode_from_string<Value>(bytes);
+    require_well_formed(value && value->get_byte_size() > sizeof(Value));
+    require_declared_elements(*value, context.get_schema());
+    context.charge_bytes(2 * value->get_byte_size());
+    context.shared_values.add_value(digest, *value);
+  }
+  defined_values.try_emplace(digest, get_shared_value(digest, context));
+}
+
+void decode_slots(ByteReader& reader, const ExecutionContext& context, std::span<const Slot> slots,
                   Frame& frame) {
+  const Schema& schema = context.get_schema();
   for (const Slot slot : slots) {
     Value& value = frame[slot];
+    if (const std::optional<ValueDigest> digest = try_read_digest(reader)) {
+      value = get_shared_value(*digest, context);
+      continue;
+    }
     value.decode(reader);
     if (value.is_node() && value.find_node_data() == nullptr) {
       require_well_formed(value.get_node_key().label.value < schema.labels.size());
@@ -132,7 +211,7 @@ void decode_slots(ByteReader& reader, const Schema& schema, std::span<const Slot
 }
 
 std::string_view RowEncoder::encode_values(std::uint64_t prefix, std::span<const Slot> slots,
-                                           const Frame& frame) {
+                                           const Frame& frame, ValueEncoder encode_other_value) {
   if ((slots.size() + 1) * Value::kMaxSimpleWireBytes <= short_row_.size()) {
     char* end = encode_varint(prefix, short_row_.data());
     for (std::size_t index = 0; index < slots.size() && end != nullptr; ++index) {
@@ -143,29 +222,33 @@ std::string_view RowEncoder::encode_values(std::uint64_t prefix, std::span<const
   long_row_.clear();
   ByteWriter writer(long_row_);
   writer.write_varint(prefix);
-  encode_slots(writer, slots, frame);
+  encode_slots(writer, slots, frame,
+               [&](const Value& value) { encode_other_value(writer, value, context_); });
   return long_row_;
 }
 
 std::string_view RowEncoder::encode_row(const Stage& stage, std::uint32_t operator_index,
                                         const OperatorCursor* cursor, const Frame& frame) {
   const std::uint64_t prefix = std::uint64_t{operator_index} * 2;
-  if (cursor == nullptr) return encode_values(prefix, stage.row_slots[operator_index], frame);
+  if (cursor == nullptr) {
+    return encode_values(prefix, stage.row_slots[operator_index], frame, encode_row_value);
+  }
   long_row_.clear();
   ByteWriter writer(long_row_);
   writer.write_varint(prefix + 1);
   encode_value(writer, *cursor);
-  encode_slots(writer, stage.row_slots[operator_index], frame);
+  encode_slots(writer, stage.row_slots[operator_index], frame,
+               [&](const Value& value) { encode_row_value(writer, value, context_); });
   return long_row_;
 }
 
 void RowEncoder::reset() { reset_buffer(long_row_); }
 
-DecodedRow decode_row(const Schema& schema, const Stage& stage, std::string_view row,
+DecodedRow decode_row(const ExecutionContext& context, const Stage& stage, std::string_view row,
                       Frame& frame) {
   ByteReader reader(row);
   DecodedRow decoded{peek_operator_index(stage, row), decode_cursor(reader)};
-  decode_slots(reader, schema, stage.row_slots[decoded.operator_index], frame);
+  decode_slots(reader, context, stage.row_slots[decoded.operator_index], frame);
   require_well_formed(reader.is_at_end());
   return decoded;
 }
@@ -176,6 +259,21 @@ Value peek_first_value(std::string_view row) {
   Value value;
   value.decode(reader);
   return value;
+}
+
+absl::InlinedVector<ValueDigest, 2> list_row_digests(std::string_view row) {
+  absl::InlinedVector<ValueDigest, 2> digests;
+  ByteReader reader(row);
+  decode_cursor(reader);
+  while (!reader.is_at_end()) {
+    if (const std::optional<ValueDigest> digest = try_read_digest(reader)) {
+      digests.push_back(*digest);
+    } else {
+      Value().decode(reader);
+    }
+  }
+  require_well_formed(reader.is_ok());
+  return digests;
 }
 
 std::uint32_t peek_operator_index(const Stage& stage, std::string_view row) {

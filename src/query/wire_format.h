@@ -1,13 +1,17 @@
 // The bytes of a sub-request and of its reply. Integers are varints.
 //
 //   request = version fingerprint plan_hash text stage first_operator page_bytes has_all_rows
-//             global-values [next-stage-global-values] [random_seed] {partition row}
+//             global-values [next-stage-global-values] [random_seed]
+//             {partition row | partition_count definition}
 //   row     = length (operator * 2 + has_cursor) [cursor] live-values
 //   reply   = kPlanMissing
 //           | kError error
-//           | (kRows | kNextStageRows) {tag row | record} kEndTag edge_count node_count
+//           | [kDefinitions length {definition}]
+//             (kRows | kNextStageRows) {tag row | record} kEndTag edge_count node_count
 //             {record} [kNextStageTag {record}]
 //   record  = kRecordTag partial-result | kSinkRowTag live-values
+//   live-value = value | kDigestTag digest                    (see query/shared_values.h)
+//   definition = digest length value
 //
 // The tag of a row says where it goes next, so the coordinator forwards it without decoding it.
 // What is for the sink mostly follows kEndTag, so the coordinator can postpone it as a whole.
@@ -19,8 +23,10 @@
 #include <string>
 #include <string_view>
 
+#include <absl/container/inlined_vector.h>
 #include "base/bytes.h"
 #include "graph/scan.h"
+#include "query/execution_context.h"
 #include "query/plan.h"
 
 namespace epochgraph {
@@ -32,7 +38,7 @@ inline constexpr std::uint8_t kRequestHeaderVersion = 2;
 inline constexpr std::uint64_t kRowFormatVersion = 1;
 
 // The records of kNextStageRows are for the sink of Stage::local_next_stage.
-enum class ReplyKind : std::uint8_t { kRows, kPlanMissing, kError, kNextStageRows };
+enum class ReplyKind : std::uint8_t { kRows, kPlanMissing, kError, kNextStageRows, kDefinitions };
 
 struct RequestHeader {
   PlanFingerprint fingerprint{};
@@ -118,29 +124,54 @@ inline void require_well_formed(bool condition) {
   }
 }
 
-void encode_slots(ByteWriter& writer, std::span<const Slot> slots, const Frame& frame);
-void decode_slots(ByteReader& reader, const Schema& schema, std::span<const Slot> slots,
+// Global values travel once per request, so they are never replaced by digests.
+void encode_global_slots(ByteWriter& writer, std::span<const Slot> slots, const Frame& frame);
+// Encodes a large value as its digest. Equal encodings imply equal values.
+void encode_key_value(ByteWriter& writer, const Value& value, ExecutionContext& context);
+// As encode_key_value; a storage server also adds the definition to its reply.
+void encode_row_value(ByteWriter& writer, const Value& value, ExecutionContext& context);
+void decode_slots(ByteReader& reader, const ExecutionContext& context, std::span<const Slot> slots,
                   Frame& frame);
+
+// Does nothing if `defined_values` has the value already.
+void encode_definition(ByteWriter& writer, const ValueDigest& digest, DefinedValues& defined_values,
+                       ExecutionContext& context);
+void decode_definition(ByteReader& reader, DefinedValues& defined_values,
+                       ExecutionContext& context);
+// Throws if no message has defined `digest`.
+const Value& get_shared_value(const ValueDigest& digest, const ExecutionContext& context);
 
 // Throws unless `schema` declares every label, edge type and property that occurs in `value`.
 void require_declared_elements(const Value& value, const Schema& schema);
 
+using ValueEncoder = decltype(&encode_row_value);
+
 // Encodes the frame's row, without the length. The result is valid until the next call.
 class RowEncoder {
  public:
+  // `context` outlives this object.
+  explicit RowEncoder(ExecutionContext& context) : context_(context) {}
+
   // `cursor` may be null.
   std::string_view encode_row(const Stage& stage, std::uint32_t operator_index,
                               const OperatorCursor* cursor, const Frame& frame);
   std::string_view encode_sink_row(const Stage& stage, const Frame& frame) {
-    return encode_values(kSinkRowTag, stage.row_slots.back(), frame);
+    return encode_values(kSinkRowTag, stage.row_slots.back(), frame, encode_row_value);
+  }
+  // As encode_row, for a row that stays on this server.
+  std::string_view encode_key(const Stage& stage, std::uint32_t operator_index,
+                              const Frame& frame) {
+    return encode_values(std::uint64_t{operator_index} * 2, stage.row_slots[operator_index], frame,
+                         encode_key_value);
   }
   // Frees a large buffer.
   void reset();
 
  private:
   std::string_view encode_values(std::uint64_t prefix, std::span<const Slot> slots,
-                                 const Frame& frame);
+                                 const Frame& frame, ValueEncoder encode_other_value);
 
+  ExecutionContext& context_;
   std::array<char, 8 * Value::kMaxSimpleWireBytes> short_row_;
   std::string long_row_;
 };
@@ -150,9 +181,11 @@ struct DecodedRow {
   std::optional<OperatorCursor> cursor;
 };
 // Loads the row's values into `frame`.
-DecodedRow decode_row(const Schema& schema, const Stage& stage, std::string_view row, Frame& frame);
+DecodedRow decode_row(const ExecutionContext& context, const Stage& stage, std::string_view row,
+                      Frame& frame);
 std::uint32_t peek_operator_index(const Stage& stage, std::string_view row);
 // In a subplan with arguments, this is the argument index.
 Value peek_first_value(std::string_view row);
+absl::InlinedVector<ValueDigest, 2> list_row_digests(std::string_view row);
 
 }  // namespace epochgraph

@@ -43,7 +43,7 @@ StoredRead ReadBacklog::pop_read() {
   return stored;
 }
 
-void ReadBacklog::charge_work(const AcceptedRead& read, std::int64_t work) {
+void ReadBacklog::charge_work(const AcceptedRead& read, WorkBudget work) {
   if (is_empty()) return;
   const auto entry = queues_.find(find_plan_fingerprint(read.request.payload));
   if (entry != queues_.end()) entry->second.turn_used_work += work;

@@ -31,7 +31,7 @@ class ReadBacklog {
   static constexpr std::size_t kMaxPayloadBytes = std::size_t{128} << 20;
 
   // `turn_work` is the work after which the next query text takes its turn.
-  explicit ReadBacklog(std::int64_t turn_work) : turn_work_(turn_work) {}
+  explicit ReadBacklog(WorkBudget turn_work) : turn_work_(turn_work) {}
 
   // Copies the payload. Returns false if the backlog is full. One query text may fill at most half
   // of the space that the others leave.
@@ -39,7 +39,7 @@ class ReadBacklog {
   // Removes the oldest read of the query text whose turn it is. Requires !is_empty().
   StoredRead pop_read();
   // Charges `work` to the query text of `read`, if that has reads in the backlog.
-  void charge_work(const AcceptedRead& read, std::int64_t work);
+  void charge_work(const AcceptedRead& read, WorkBudget work);
 
   bool is_empty() const { return read_count_ == 0; }
   std::size_t get_read_count() const { return read_count_; }
@@ -48,10 +48,10 @@ class ReadBacklog {
   struct Queue {
     std::deque<StoredRead> reads;
     std::size_t payload_bytes = 0;
-    std::int64_t turn_used_work = 0;  // What exceeds a turn counts toward the next ones.
+    WorkBudget turn_used_work = 0;  // What exceeds a turn counts toward the next ones.
   };
 
-  const std::int64_t turn_work_;
+  const WorkBudget turn_work_;
   absl::flat_hash_map<PlanFingerprint, Queue> queues_;
   std::deque<PlanFingerprint> turns_;  // The keys of queues_. No queue is empty.
   std::size_t read_count_ = 0;

@@ -37,12 +37,11 @@ void ReadExecution::detach_read() {
   }
 }
 
-bool ReadExecution::run_slice(std::int64_t work_budget) {
+bool ReadExecution::run_slice(WorkBudget work_budget) {
   ++slice_count_;
   slice_work_ = work_budget;
   if (exporter_) {
-    constexpr WorkBudget kGraphUnitsPerQueryUnit = 4;
-    if (!exporter_->run_slice(work_budget * kGraphUnitsPerQueryUnit)) return false;
+    if (!exporter_->run_slice(work_budget)) return false;
     export_page_ = exporter_->encode_page();
     return true;
   }
@@ -53,7 +52,7 @@ bool ReadExecution::run_slice(std::int64_t work_budget) {
 }
 
 void ReadExecution::run_first_slices(std::span<const std::unique_ptr<ReadExecution>> executions,
-                                     std::int64_t work_budget) {
+                                     WorkBudget work_budget) {
   absl::InlinedVector<FragmentExecution*, FragmentExecution::kMaxBatchSize> fragments;
   for (const auto& execution : executions) fragments.push_back(&execution->fragment_);
   FragmentExecution::run_batch(fragments, work_budget);

@@ -35,12 +35,12 @@ class ReadExecution final : private PartitionProvider {
   // Prepares for slices in later iterations: pins the epoch in every readable replica.
   void detach_read();
   // Returns true once get_reply() is complete.
-  bool run_slice(std::int64_t work_budget);
+  bool run_slice(WorkBudget work_budget);
   // For a query, the first slice in two steps: start_fragment, then run_first_slices for several
   // reads together, before anything else runs on the event loop.
   void start_fragment() { fragment_.start(read_.request.payload, target_, catalog_); }
   static void run_first_slices(std::span<const std::unique_ptr<ReadExecution>> executions,
-                               std::int64_t work_budget);
+                               WorkBudget work_budget);
   bool is_fragment_done() const { return fragment_.is_done(); }
   void clear_read();
 
@@ -50,7 +50,7 @@ class ReadExecution final : private PartitionProvider {
   std::size_t get_payload_bytes() const { return read_.request.payload.size(); }
   std::int64_t get_slice_count() const { return slice_count_; }
   // The work of the last slice, in the units of its budget.
-  std::int64_t get_slice_work() const { return slice_work_; }
+  WorkBudget get_slice_work() const { return slice_work_; }
 
  private:
   const Partition* find_partition(PartitionId id, Epoch epoch) override;
@@ -61,7 +61,7 @@ class ReadExecution final : private PartitionProvider {
   CatalogPtr catalog_;
   std::string owned_payload_;
   std::int64_t slice_count_ = 0;
-  std::int64_t slice_work_ = 0;
+  WorkBudget slice_work_ = 0;
   std::vector<EpochPin> pins_;  // Outlive the scans in fragment_.
   FragmentExecution fragment_;
   // Used instead of fragment_ for ReadKind::kExport.

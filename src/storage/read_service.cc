@@ -3,19 +3,19 @@
 #include <algorithm>
 
 #include "base/defect.h"
+#include "query/execution_context.h"
 
 namespace epochgraph::storage {
 namespace {
 
-// In FragmentExecution's units of 20 to 100 ns.
-constexpr std::int64_t kSliceBudget = 4'000;
+constexpr WorkBudget kSliceBudget = 20'000;
 // Every short read can wait for one background slice in each of its rounds.
-constexpr std::int64_t kBackgroundSliceBudget = 1'000;
+constexpr WorkBudget kBackgroundSliceBudget = 5'000;
 // Work that FragmentExecution does not count: for each read, for its payload, for a compilation.
-constexpr std::int64_t kReadCost = 50;
-constexpr std::int64_t kRefusalCost = 10;
-constexpr std::size_t kPayloadBytesPerUnit = 8;
-constexpr std::int64_t kCompileCost = kSliceBudget;
+constexpr WorkBudget kReadCost = 250;
+constexpr WorkBudget kRefusalCost = 50;
+constexpr std::size_t kPayloadBytesPerRow = 8;
+constexpr WorkBudget kCompileCost = kSliceBudget;
 // An interactive read moves to the background after this many slices.
 constexpr std::int64_t kMaxShortSliceCount = 32;
 // Only the first reads of a queue take turns, which bounds the memory of partial results.
@@ -94,9 +94,9 @@ void ReadService::admit_arrivals() {
   iteration_work_ += run_batch();
 }
 
-std::int64_t ReadService::run_batch() {
+WorkBudget ReadService::run_batch() {
   ReadExecution::run_first_slices(batch_, kSliceBudget);
-  std::int64_t work = 0;
+  WorkBudget work = 0;
   for (ExecutionPtr& execution : batch_) {
     work += execution->get_slice_work();
     backlog_.charge_work(execution->get_read(), execution->get_slice_work());
@@ -110,9 +110,13 @@ std::int64_t ReadService::run_batch() {
   return work;
 }
 
+WorkBudget ReadService::get_iteration_budget() const {
+  return std::min(context_.settings.read_work_per_iteration, kUnlimitedWork / kRowCost) * kRowCost;
+}
+
 bool ReadService::try_admit_read(const AcceptedRead& read, bool joins_batch) {
   if (is_epoch_pending(read.request)) return false;
-  if (iteration_work_ < context_.settings.read_work_per_iteration && backlog_.is_empty()) {
+  if (iteration_work_ < get_iteration_budget() && backlog_.is_empty()) {
     if (iteration_work_ == 0) context_.loop.defer_task([this] { iteration_work_ = 0; });
     iteration_work_ += start_read(read, joins_batch);
   } else if (backlog_.try_push_read(read)) {
@@ -125,9 +129,9 @@ bool ReadService::try_admit_read(const AcceptedRead& read, bool joins_batch) {
 }
 
 void ReadService::run_backlog() {
-  const std::int64_t budget = context_.settings.read_work_per_iteration;
-  std::int64_t start_work = 0;
-  std::int64_t continuation_work = 0;
+  const WorkBudget budget = get_iteration_budget();
+  WorkBudget start_work = 0;
+  WorkBudget continuation_work = 0;
   while (!backlog_.is_empty() && start_work + continuation_work < budget) {
     // Reads that have started get half of the work. They would otherwise all time out.
     if (continuation_work < start_work && !short_reads_.empty()) {
@@ -139,15 +143,15 @@ void ReadService::run_backlog() {
   if (!backlog_.is_empty()) backlog_timer_.start_if_idle({});
 }
 
-std::int64_t ReadService::start_backlogged_reads(std::int64_t budget) {
+WorkBudget ReadService::start_backlogged_reads(WorkBudget budget) {
   const MonotonicTime now = context_.loop.get_time();
   std::array<StoredRead, FragmentExecution::kMaxBatchSize> reads;  // Outlive run_batch.
-  std::int64_t total_work = 0;
+  WorkBudget total_work = 0;
   for (StoredRead& stored : reads) {
     if (backlog_.is_empty() || total_work >= budget) break;
     stored = backlog_.pop_read();
     const AcceptedRead& read = stored.bind_payload();
-    std::int64_t work = kRefusalCost;
+    WorkBudget work = kRefusalCost;
     if (now >= read.deadline) {
       send_reply(read, ReadStatus::kTimedOut);
     } else if (is_epoch_pending(read.request)) {
@@ -170,7 +174,7 @@ bool ReadService::is_epoch_pending(const ReadRequest& request) const {
          replica->is_serving();
 }
 
-std::int64_t ReadService::start_read(AcceptedRead read, bool joins_batch) {
+WorkBudget ReadService::start_read(AcceptedRead read, bool joins_batch) {
   if (is_connection_full(read.sender)) {
     send_reply(read, ReadStatus::kOverloaded);
     return kRefusalCost;
@@ -199,8 +203,9 @@ std::int64_t ReadService::start_read(AcceptedRead read, bool joins_batch) {
     send_reply(read, ReadStatus::kExpired);
     return kRefusalCost;
   }
-  std::int64_t work =
-      kReadCost + static_cast<std::int64_t>(request.payload.size() / kPayloadBytesPerUnit);
+  WorkBudget work =
+      kReadCost + static_cast<WorkBudget>(request.payload.size() / kPayloadBytesPerRow) * kRowCost;
+  record_work(work);
   if (request.payload.size() > kMaxInlineCompileBytes && request.kind == ReadKind::kQuery &&
       wait_for_plan(read, snapshot->get_catalog())) {
     return work;
@@ -227,7 +232,9 @@ std::int64_t ReadService::start_read(AcceptedRead read, bool joins_batch) {
   } else {
     queue_execution(std::move(execution));
   }
-  return work + (plan_cache_.get_compile_count() != compile_count ? kCompileCost : 0);
+  if (plan_cache_.get_compile_count() == compile_count) return work;
+  record_work(kCompileCost);
+  return work + kCompileCost;
 }
 
 bool ReadService::wait_for_plan(const AcceptedRead& read, const CatalogPtr& catalog) {
@@ -278,6 +285,7 @@ void ReadService::hold_read(const AcceptedRead& read) {
 void ReadService::retry_held_reads() {
   if (held_reads_.empty()) return;
   const MonotonicTime now = context_.loop.get_time();
+  record_work(std::ssize(held_reads_));
   std::erase_if(held_reads_, [&](HeldRead& held) {
     if (now >= held.read.deadline) {
       send_reply(held.read, ReadStatus::kTimedOut);
@@ -337,7 +345,7 @@ void ReadService::run_long_slice() {
   schedule_slices();
 }
 
-std::int64_t ReadService::run_next_slice(std::deque<ExecutionPtr>& queue) {
+WorkBudget ReadService::run_next_slice(std::deque<ExecutionPtr>& queue) {
   // Expired reads do not use up the turns of the others.
   const MonotonicTime now = context_.loop.get_time();
   for (; !queue.empty() && now >= queue.front()->get_read().deadline; queue.pop_front()) {
@@ -348,7 +356,7 @@ std::int64_t ReadService::run_next_slice(std::deque<ExecutionPtr>& queue) {
   queue.pop_front();
   const bool is_complete =
       execution->run_slice(&queue == &long_reads_ ? kBackgroundSliceBudget : kSliceBudget);
-  const std::int64_t work = execution->get_slice_work();
+  const WorkBudget work = execution->get_slice_work();
   if (is_complete) {
     finish_execution(std::move(execution), ReadStatus::kOk);
   } else if (&queue == &short_reads_ && execution->get_slice_count() >= kMaxShortSliceCount) {
@@ -428,7 +436,10 @@ void ReadService::send_error(const AcceptedRead& read, ReadStatus status, const 
 
 void ReadService::send_reply(const AcceptedRead& read, ReadStatus status,
                              std::string_view payload) {
-  if (status != ReadStatus::kOk) ++context_.metrics.refused_read_count;
+  if (status != ReadStatus::kOk) {
+    ++context_.metrics.refused_read_count;
+    record_work(kRefusalCost);
+  }
   const Replica* replica = replica_set_.find_replica(read.request.partition);
   context_.messenger.send_message(
       read.sender,

@@ -47,18 +47,19 @@ class ReadService {
     MonotonicTime release_time;
   };
 
-  void admit_arrivals();
+  WorkBudget get_iteration_budget() const;
+void admit_arrivals();
   // Starts the read, or adds it to the backlog. Returns false, without a reply, if it should wait
   // for its epoch.
   bool try_admit_read(const AcceptedRead& read, bool joins_batch = false);
   void run_backlog();
   // Both return their work.
-  std::int64_t start_backlogged_reads(std::int64_t budget);
-  std::int64_t run_batch();
+  WorkBudget start_backlogged_reads(WorkBudget budget);
+  WorkBudget run_batch();
   bool is_epoch_pending(const ReadRequest& request) const;
   // Runs the first slice, or refuses the read. Returns the work. Requires !is_epoch_pending().
   // If `joins_batch`, the caller runs that slice, with the others of `batch_`.
-  std::int64_t start_read(AcceptedRead read, bool joins_batch = false);
+  WorkBudget start_read(AcceptedRead read, bool joins_batch = false);
   // Returns true if the read carries a long text without a plan. It then starts after the
   // compilation.
   bool wait_for_plan(const AcceptedRead& read, const CatalogPtr& catalog);
@@ -67,7 +68,7 @@ class ReadService {
   void schedule_slices();
   void run_long_slice();
   // Returns the work of the slice.
-  std::int64_t run_next_slice(std::deque<ExecutionPtr>& queue);
+  WorkBudget run_next_slice(std::deque<ExecutionPtr>& queue);
   void remove_cancelled_reads();
   void finish_execution(ExecutionPtr execution, ReadStatus status);
   bool is_connection_full(ServerId gateway) const;
@@ -88,7 +89,7 @@ class ReadService {
   bool is_admission_scheduled_ = false;
 
   // The work of the reads that have started on arrival in this iteration.
-  std::int64_t iteration_work_ = 0;
+  WorkBudget iteration_work_ = 0;
   ReadBacklog backlog_;
   OwnedTimer backlog_timer_;
   // Removed together, in one pass over the queues.

@@ -29,7 +29,7 @@ inline void run_bounded_query(std::string_view text,
   execution.start(*plan, Value(), {cluster.get_epoch(), InProcessCluster::kStartTime});
   try {
     for (ExecutionState state{}; state < ExecutionState::kFinished; cluster.slice_callback()) {
-      state = execution.run(1000);
+      state = execution.run(5000);
       const std::span<SubRequest> new_requests = execution.get_new_requests();
       for (SubRequest& request : std::vector(new_requests.begin(), new_requests.end())) {
         alter_message(request.bytes);

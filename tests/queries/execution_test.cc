@@ -130,7 +130,7 @@ TEST_P(HubTest, LargeTraversalsArePagedWithoutLosingRows) {
 }
 
 TEST(Execution, ReadsItsEpochWhileLaterOnesAreApplied) {
-  TransferGraph graph({.partition_count = 2, .work_budget = 500});
+  TransferGraph graph({.partition_count = 2, .work_budget = 2500});
   add_hub(graph);
   int slice_count = 0;
   graph.get_cluster().slice_callback = [&] {
@@ -164,13 +164,13 @@ TEST(Execution, RunIsDueOnlyWhenARoundIsCompleteOrMayEndTheQuery) {
     QueryExecution execution(settings);
     execution.start(*PlanCache(settings).get_plan(text, cluster.get_catalog()), {},
                     {cluster.get_epoch()});
-    EXPECT_EQ(execution.run(1000), ExecutionState::kWaiting);
+    EXPECT_EQ(execution.run(5000), ExecutionState::kWaiting);
     std::vector<bool> flags;
     for (const SubRequest& request : execution.get_new_requests()) {
       flags.push_back(execution.add_reply(
           request.id, cluster.run_fragment(request.partition, request.bytes, cluster.get_epoch())));
     }
-    EXPECT_EQ(execution.run(1000), ExecutionState::kFinished);
+    EXPECT_EQ(execution.run(5000), ExecutionState::kFinished);
     return flags;
   };
   EXPECT_THAT(list_due_flags("MATCH (a:Account) RETURN count(*)"),
@@ -273,7 +273,7 @@ TEST(Execution, StorageForwardsOnlyRowsWithLongEvaluations) {
 }
 
 TEST(Execution, ForwardedRowsCountTowardTheSlice) {
-  TransferGraph graph({.work_budget = 1000});
+  TransferGraph graph({.work_budget = 5000});
   for (int id = 0; id < 100; ++id) {
     graph.add_account(id);
     graph.add_transfer(id, id);

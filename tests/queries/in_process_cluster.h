@@ -20,7 +20,7 @@ struct InProcessOptions {
   std::uint32_t server_count = 0;
   // A server serves only the partition that a sub-request is addressed to, as if the others lagged.
   bool serves_only_target = false;
-  std::int64_t work_budget = 10'000;   // Of each slice, on both sides.
+  WorkBudget work_budget = 50'000;     // Of each slice, on both sides.
   std::uint32_t reply_order_seed = 0;  // Other than 0: replies arrive shuffled, and twice.
   bool replicates_indexes = true;
   bool retains_epochs = false;  // Earlier epochs stay readable.

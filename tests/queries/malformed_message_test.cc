@@ -66,6 +66,7 @@ TEST(MalformedMessages, FailTheQueryWithoutCrashing) {
           "MATCH (a) WHERE COUNT { (a)-->()-->(a) } < 9 RETURN DISTINCT [(a)--(b) | b.weight]",
           "MATCH p = shortestPath(({id: 1})-[*]->({id: 7})) WHERE length(p) > 2 RETURN p",
           "MATCH (a {id: 1})-[*]-(b) RETURN count(DISTINCT b), max(b.weight)",
+          "MATCH (a) WITH a, range(a.id, 23) AS l MATCH (a)-->()-->() RETURN l, rand(), count(*)",
       }) {
     const QueryPlanPtr plan = *cache.get_plan(text, cluster.get_catalog());
     int failure_count = 0;
