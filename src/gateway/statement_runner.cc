@@ -96,7 +96,7 @@ void StatementRunner::move_to_worker(std::uint64_t id, Run& run) {
   run.worker = std::make_unique<WorkerExecution>(
       loop_, settings_.query, run.task.plan, run.task.parameters, run.task.snapshot,
       [this, id](QueryExecution& execution, ExecutionState state, const QueryPlanPtr& plan) {
-        handle_slice_end(id, *runs_.find_object(id), execution, state, plan, loop_.get_time());
+        handle_slice_end(id, get_run(id), execution, state, plan, loop_.get_time());
       });
 }
 
@@ -134,6 +134,7 @@ bool StatementRunner::handle_slice_end(std::uint64_t id, Run& run, QueryExecutio
 }
 
 void StatementRunner::post_slice(std::uint64_t id, Run& run) {
+  GRAPH_CHECK(run.execution && !run.worker, "statement {} has no execution on the event loop", id);
   run.is_slice_posted = true;
   loop_.post_background_task([this, id] {
     Run* current = runs_.find_object(id);
@@ -174,7 +175,7 @@ void StatementRunner::demote_run(std::uint64_t id, Run& run) {
 
 void StatementRunner::handle_read_reply(const ReadParameters& read, std::string_view payload,
                                         MonotonicTime now) {
-  Run& run = *runs_.find_object(read.owner_id);
+  Run& run = get_run(read.owner_id);
   if (run.worker) return run.worker->add_reply(read.sub_request_id, payload);
   if (!run.execution->add_reply(read.sub_request_id, payload) || run.is_slice_posted) return;
   if (!is_iteration_full(now) || run.phase >= Phase::kLowQueued) {
@@ -186,11 +187,11 @@ void StatementRunner::handle_read_reply(const ReadParameters& read, std::string_
 }
 
 void StatementRunner::handle_read_failure(const ReadParameters& read, Error error) {
-  finish_run(read.owner_id, *runs_.find_object(read.owner_id), std::move(error));
+  finish_run(read.owner_id, get_run(read.owner_id), std::move(error));
 }
 
 void StatementRunner::handle_read_stall(const ReadParameters& read) {
-  Run& run = *runs_.find_object(read.owner_id);
+  Run& run = get_run(read.owner_id);
   if (run.phase != Phase::kInteractive) return;
   set_phase(run, Phase::kStalled);
   schedule_admission();
@@ -248,7 +249,16 @@ void StatementRunner::recycle_execution(std::unique_ptr<QueryExecution> executio
   }
 }
 
+StatementRunner::Run& StatementRunner::get_run(std::uint64_t id) {
+  Run* run = runs_.find_object(id);
+  GRAPH_CHECK(run != nullptr, "statement {} has ended, but its reads or its worker have not", id);
+  return *run;
+}
+
 void StatementRunner::set_phase(Run& run, Phase phase) {
+  GRAPH_CHECK(phase > run.phase && get_count(run.phase) > 0,
+              "a statement moves from phase {} to {}", static_cast<int>(run.phase),
+              static_cast<int>(phase));
   --phase_counts_[static_cast<int>(run.phase)];
   ++phase_counts_[static_cast<int>(phase)];
   run.phase = phase;

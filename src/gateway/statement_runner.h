@@ -110,6 +110,7 @@ class StatementRunner final : private ReadListener {
   void record_execution(const Run& run, MonotonicTime now);
   void release_run(std::uint64_t id, Run& run);
   void recycle_execution(std::unique_ptr<QueryExecution> execution);
+  Run& get_run(std::uint64_t id);
   void set_phase(Run& run, Phase phase);
   void schedule_admission();
   void admit_queued_runs();

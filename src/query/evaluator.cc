@@ -135,6 +135,8 @@ bool Evaluator::try_simple_value(const PlanExpression& expression, Value& result
 }
 
 bool Evaluator::try_evaluate(const PlanExpression& expression, Value& result) {
+  GRAPH_CHECK(context_.partitions != nullptr && !context_.functions.can_move_to_worker,
+              "try_evaluate is nested, or runs on the coordinator");
   const WorkBudget allowance =
       context_.settings.max_event_loop_steps + std::min<WorkBudget>(context_.budget, 0);
   const WorkBudget withheld_steps = std::max<WorkBudget>(context_.step_allowance - allowance, 0);

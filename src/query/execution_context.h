@@ -87,6 +87,12 @@ struct ExecutionContext {
   std::uint64_t generate_seed() { return mix_bits(~(functions.random_state += kGoldenRatioBits)); }
 
   const Schema& get_schema() const { return *functions.schema; }
+  // Call once all containers are cleared, so that nothing passes to the next query.
+  void end_execution() {
+    GRAPH_CHECK(used_bytes == 0, "{} bytes are accounted after all rows were released", used_bytes);
+    shared_values.clear();
+  }
+
   void begin_slice(WorkBudget slice_budget) {
     budget = slice_budget;
     step_allowance = budget + (functions.can_move_to_worker ? settings.max_event_loop_steps

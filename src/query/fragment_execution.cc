@@ -99,7 +99,7 @@ class FragmentExecution::Implementation final : public PipelineHost {
     next_stage_ = nullptr;
     sink_ = nullptr;
     frame_.clear();
-    context_.shared_values.clear();
+    context_.end_execution();
     plan_.reset();
   }
 
@@ -136,7 +136,7 @@ class FragmentExecution::Implementation final : public PipelineHost {
     require_well_formed(header.stage < plan_->stages.size() &&
                         target.partition.value < catalog->get_partition_count());
     const Stage& stage = plan_->stages[header.stage];
-    require_well_formed(header.first_operator < stage.get_sink_index());
+    require_well_formed(header.first_operator < stage.get_sink_index() && !stage.row_slots.empty());
 
     partitions_.start(target, catalog->get_partition_count());
     if (partitions_.find_snapshot(target.partition) == nullptr) {
@@ -250,6 +250,7 @@ class FragmentExecution::Implementation final : public PipelineHost {
   }
 
   void start_next_stage() {
+    GRAPH_CHECK(sink_ == &group_table_, "the next stage needs the groups of this one");
     reply_[0] = static_cast<char>(ReplyKind::kNextStageRows);
     sink_ = start_sink(*next_stage_);
     pipeline_.start(*next_stage_, sink_);
@@ -276,6 +277,7 @@ class FragmentExecution::Implementation final : public PipelineHost {
   }
 
   void finish_rows() {
+    GRAPH_CHECK(phase_ == Phase::kRunning, "the rows of a reply end twice");
     ByteWriter writer(reply_);
     writer.write_byte(kEndTag);
     writer.write_varint(context_.edge_count);
@@ -284,6 +286,8 @@ class FragmentExecution::Implementation final : public PipelineHost {
   }
 
   void finish_reply() {
+    GRAPH_CHECK(phase_ == Phase::kEncoding && !is_done_,
+                "a reply of {} bytes ends in the wrong phase", reply_.size());
     check_reply_size();
     if (const std::string& definitions = context_.shared_values.reply_definitions;
         !definitions.empty()) {
@@ -361,6 +365,7 @@ bool FragmentExecution::run(WorkBudget work_budget) {
 void FragmentExecution::run_batch(std::span<FragmentExecution* const> executions,
                                   WorkBudget work_budget) {
   if (executions.empty()) return;
+  GRAPH_CHECK(executions.size() <= kMaxBatchSize, "a batch has {} sub-requests", executions.size());
   absl::InlinedVector<Implementation*, kMaxBatchSize> running;
   for (FragmentExecution* execution : executions) {
     running.push_back(execution->implementation_.get());

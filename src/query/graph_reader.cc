@@ -221,6 +221,7 @@ bool GraphReader::scan_list(const ExpandOperator& expand, const AdjacencyAccess&
 bool GraphReader::expand_edges(const ExpandOperator& expand, const Snapshot& snapshot,
                                OperatorCursor& cursor, const Value& sort_bound,
                                RowVisitor visitor) {
+  GRAPH_CHECK(!is_expanding_, "an expansion of slot {} interrupts another", expand.source);
   is_expanding_ = true;
   const absl::Cleanup end_expansion = [&] { is_expanding_ = false; };
   EdgeScan& scan = edge_scan_;

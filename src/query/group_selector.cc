@@ -8,6 +8,8 @@ constexpr std::size_t kBatchGroupCount = 64;
 }  // namespace
 
 void GroupSelector::start(const Stage& stage) {
+  GRAPH_CHECK(stage.grouped_scan && stage.local_next_stage,
+              "a stage of subplan {} does not complete its groups locally", stage.subplan);
   stage_ = &stage;
   const Stage& next_stage = context_.plan->stages[*stage.local_next_stage];
   if (const auto* sort = std::get_if<SortSink>(&next_stage.sink)) {
@@ -47,6 +49,7 @@ bool GroupSelector::flush_batch(std::string& reply) {
   } else if (ByteWriter writer(reply); !groups_.encode_partial(writer)) {
     return false;
   }
+  GRAPH_CHECK(!next_pipeline_.has_queued_rows(), "a local next stage has queued a row");
   selects_batch_.reset();
   groups_.start(std::get<GroupSink>(stage_->sink), kNoSlot);
   return true;

@@ -70,6 +70,9 @@ std::size_t GroupTable::find_or_add_group(const Frame& frame) {
   if (key_count_ == 0 && states_.get_row_count() > 0) return 0;
   const auto [group, is_new] = groups_.find_or_add(frame, slots_, key_count_);
   if (is_new) {
+    GRAPH_CHECK(group == states_.get_row_count() && drained_count_ == 0,
+                "group {} joins a table of {} groups, of which {} are drained", group,
+                states_.get_row_count(), drained_count_);
     std::vector<AggregateState>& states = states_.begin_row();
     for (const AggregateColumn& column : sink_->aggregates) {
       states.emplace_back(column.function, column.is_distinct && !is_counted_here(column));

@@ -101,6 +101,8 @@ std::pair<std::uint32_t, bool> ByteStringSet::find_or_add(std::string_view key) 
       index_.find_or_add(XXH3_64bits(key.data(), key.size()),
                          [&](std::uint32_t entry) { return get_key(entry) == key; });
   if (!result.second) return result;
+  GRAPH_CHECK(result.first == entry_count_, "a set of {} keys numbered a new one {}", entry_count_,
+              result.first);
   Keys& keys = keys_.ensure_segment(entry_count_++);
   if (keys.ends.empty()) keys.ends.reserve(kMinKeyCount);
   keys.bytes.append(key);

@@ -4,6 +4,7 @@
 #include <optional>
 #include <vector>
 
+#include "base/check.h"
 #include "graph/snapshot.h"
 #include "query/fragment_execution.h"
 
@@ -22,6 +23,14 @@ class LocalPartitions {
     Entry& entry = entries_[partition.value];
     if (entry.generation != generation_) entry = {generation_, open_snapshot(partition)};
     return entry.snapshot ? &*entry.snapshot : nullptr;
+  }
+
+  // For a partition that find_snapshot has returned.
+  const Snapshot& get_snapshot(PartitionId partition) {
+    const Snapshot* snapshot = find_snapshot(partition);
+    GRAPH_CHECK(snapshot != nullptr, "a row was queued for partition {}, which lacks epoch {}",
+                partition, target_.epoch);
+    return *snapshot;
   }
 
  private:

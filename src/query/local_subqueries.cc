@@ -52,6 +52,8 @@ std::optional<Value> LocalSubqueries::try_subquery(std::uint32_t subplan_index) 
   while (!output_.build_results(result_)) {
     // kMaxWork has bounded the rows.
   }
+  GRAPH_CHECK(result_.get_row_count() == 1, "subplan {} has {} results for one argument",
+              subplan_index, result_.get_row_count());
   return result_.get_row(0)[0];
 }
 

@@ -30,6 +30,8 @@ Pipeline::Pipeline(ExecutionContext& context, Frame& frame, PipelineHost& host)
       seen_rows_(context) {}
 
 void Pipeline::start(const Stage& stage, Sink* sink) {
+  GRAPH_CHECK(stage.row_slots.size() == stage.operators.size() + 1,
+              "a stage of subplan {} has not been analyzed", stage.subplan);
   clear();
   stage_ = &stage;
   sink_ = sink;
@@ -64,6 +66,7 @@ void Pipeline::clear() {
 void Pipeline::push_row(std::uint32_t index, std::uint64_t row_count) {
   context_.charge_work(kRowCost);
   const std::uint32_t sink_index = stage_->get_sink_index();
+  GRAPH_CHECK(index <= sink_index, "operator {} is beyond the sink {}", index, sink_index);
   while (index < sink_index) {
     index = std::visit([&](const auto& action) { return apply_operator(action, index); },
                        stage_->operators[index].action);
@@ -258,6 +261,7 @@ std::uint32_t Pipeline::enqueue_row(std::uint32_t index, PartitionId partition,
   const std::vector<Slot>& slots = stage_->row_slots[index];
   if (!queue.is_used()) queue.reset(slots.size() + 2);
   if (!state.is_pending) mark_pending(state);
+
   queue.append_row(frame_, slots, Value::make_int(partition.value),
                    cursor != nullptr ? Value::make_string(encode_to_string(*cursor)) : Value());
   ++enqueued_count_;

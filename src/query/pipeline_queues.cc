@@ -46,6 +46,7 @@ void Pipeline::accept_row(const DecodedRow& row, PartitionId partition) {
 }
 
 void Pipeline::mark_pending(OperatorState& state) {
+  GRAPH_CHECK(!state.is_pending, "operator {} is pending already", state.operator_index);
   state.is_pending = true;
   pending_indexes_.push_back(state.operator_index);
   for (std::size_t position = pending_indexes_.size() - 1;
@@ -127,6 +128,8 @@ void Pipeline::activate_next_row(OperatorState& state) {
   const std::uint32_t index = state.operator_index;
   const OperatorAction& action = stage_->operators[index].action;
   const bool keeps_order = get_source_slot(action) == kNoSlot;
+  GRAPH_CHECK(state.dequeued_count < state.queue.get_row_count(), "operator {} has no queued row",
+              index);
   if (state.prefetched_count > 0) --state.prefetched_count;
   const std::size_t position =
       keeps_order ? state.dequeued_count++ : state.queue.get_row_count() - 1;
@@ -197,7 +200,7 @@ bool Pipeline::run_active_row(std::uint32_t index) {
   if (std::holds_alternative<ExpandOperator>(action)) {
     return run_expand(index, state.active_partition, state.cursor);
   }
-  const Snapshot& snapshot = *context_.partitions->find_snapshot(state.active_partition);
+  const Snapshot& snapshot = context_.partitions->get_snapshot(state.active_partition);
   if (const auto* scan = std::get_if<ScanNodesOperator>(&action)) {
     return reader_.scan_nodes(*scan, snapshot, state.cursor, get_sort_bound(scan->sort_key),
                               [&](std::uint64_t /*row_count*/) { return emit_row(index); });
@@ -220,7 +223,7 @@ Value Pipeline::get_sort_bound(const std::optional<PushedSortKey>& key) const {
 
 bool Pipeline::run_expand(std::uint32_t index, PartitionId partition, OperatorCursor& cursor) {
   const auto& expand = std::get<ExpandOperator>(stage_->operators[index].action);
-  const Snapshot& snapshot = *context_.partitions->find_snapshot(partition);
+  const Snapshot& snapshot = context_.partitions->get_snapshot(partition);
   if (!context_.plan->catalog->split_nodes.empty() &&
       !snapshot.can_scan_edges(frame_[expand.source].get_node_key())) {
     throw_error(ErrorCode::kUnavailable,
@@ -270,6 +273,8 @@ bool Pipeline::run_unwind(const UnwindOperator& unwind, std::uint32_t index) {
 }
 
 void Pipeline::defer_rows() {
+  GRAPH_CHECK(context_.partitions != nullptr && suspended_row_count_ == 0,
+              "only a storage server defers rows; {} are suspended", suspended_row_count_);
   for (const std::uint32_t index : pending_indexes_) {
     OperatorState& state = get_state(index);
     state.is_pending = false;
@@ -295,6 +300,9 @@ void Pipeline::defer_rows() {
 void Pipeline::retry_suspended_rows() {
   for (OperatorState& state : std::span(states_).first(used_state_count_)) {
     if (state.suspended_rows.get_row_count() == 0) continue;
+    GRAPH_CHECK(state.queue.get_row_count() == 0 && state.active_row.get_row_count() == 0,
+                "operator {} retries its suspended rows before it has run its others",
+                state.operator_index);
     std::swap(state.queue, state.suspended_rows);
     if (!state.is_pending) mark_pending(state);
   }

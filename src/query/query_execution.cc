@@ -97,7 +97,11 @@ class QueryExecution::Implementation {
   void clear() {
     if (!plan_) return;
     main_run_.clear();
-    context_.shared_values.clear();
+    context_.end_execution();
+    GRAPH_CHECK(requests_.expected_count == 0 && requests_.early_stop_count == 0 &&
+                    requests_.held_reply_count == 0,
+                "a cleared query expects {} replies and holds {}", requests_.expected_count,
+                requests_.held_reply_count);
     requests_.batches.clear();
     requests_.new_request_count = 0;
     requests_.is_partition_read.clear();
@@ -160,6 +164,9 @@ class QueryExecution::Implementation {
   void finish_query() {
     requests_.new_request_count = 0;
     result_.columns = plan_->query.column_names;
+    GRAPH_CHECK(result_.values.size() % result_.columns.size() == 0,
+                "a result of {} columns has {} values", result_.columns.size(),
+                result_.values.size());
     if (plan_->query.mode != QueryMode::kProfile) return;
     const QueryCounters& counters = requests_.counters;
     const auto make_entry = [](const char* key, std::uint64_t count) {

@@ -20,6 +20,7 @@ class RowBuffer {
   }
 
   std::size_t get_row_count() const { return rows_.get_row_count(); }
+  std::size_t get_width() const { return rows_.get_width(); }
   // False after reset() without a width, until a row is added.
   bool is_used() const { return rows_.get_width() > 0 || get_row_count() > 0; }
   // A shared value (see is_shared_value) counts once, however many rows hold it.
@@ -35,6 +36,9 @@ class RowBuffer {
   template <typename... Values>
   [[gnu::flatten]] void append_row(const Frame& frame, std::span<const Slot> slots,
                                    Values... extra_values) {
+    GRAPH_CHECK(slots.size() + sizeof...(Values) == get_width(),
+                "a row of {} values does not fit a buffer of width {}",
+                slots.size() + sizeof...(Values), get_width());
     std::vector<Value>& values = rows_.begin_row();
     std::size_t byte_count = 1;
     for (const Slot slot : slots) byte_count += count_added_bytes(values.emplace_back(frame[slot]));
@@ -55,6 +59,8 @@ class RowBuffer {
   }
   // `value` has the byte size of the one that it replaces.
   void replace_value(std::size_t index, std::size_t column, const Value& value) {
+    GRAPH_CHECK(value.get_byte_size() == get_row(index)[column].get_byte_size(),
+                "column {} of row {} would change its size", column, index);
     rows_.get_row(index)[column] = value;
   }
   // Copies the row's first values into `slots`.

@@ -45,6 +45,8 @@ void RowExchange::release_batches(Batches& batches) {
 }
 
 void RowExchange::forget_request(const RowBatch& batch) {
+  GRAPH_CHECK(table_.expected_count > 0 && table_.batches[batch.request_id] == &batch,
+              "request {} is not outstanding", batch.request_id);
   table_.batches[batch.request_id] = nullptr;
   --table_.expected_count;
   table_.early_stop_count -= may_stop_early_ ? 1 : 0;
@@ -168,6 +170,8 @@ void RowExchange::close_outbox(Outbox& outbox) {
 }
 
 void RowExchange::send_round(bool has_no_other_rows) {
+  GRAPH_CHECK(has_unsent_rows() && !is_round_open(),
+              "a round starts without rows, or while {} requests are open", open_count_);
   release_batches(round_);
   if (!deferred_rows_.batches.empty())
     page_bytes_ = std::min(page_bytes_ * 4, context_.settings.scale_threshold(kMaxPageBytes));
@@ -191,6 +195,8 @@ void RowExchange::send_round(bool has_no_other_rows) {
 }
 
 void RowExchange::send_batch(RowBatch& batch, bool includes_text, const RowBatch* previous) {
+  GRAPH_CHECK(batch.state == RowBatch::State::kUnsent || batch.state == RowBatch::State::kReplied,
+              "request {} is sent again while it is outstanding or processed", batch.request_id);
   const QueryPlan& plan = *context_.plan;
   if (batch.state == RowBatch::State::kReplied) --table_.held_reply_count;
   batch.state = RowBatch::State::kSent;
@@ -238,6 +244,8 @@ void RowExchange::send_batch(RowBatch& batch, bool includes_text, const RowBatch
 }
 
 void RowExchange::store_reply(RowBatch& batch, std::string bytes) {
+  GRAPH_CHECK(batch.state == RowBatch::State::kSent, "request {} expects no reply",
+              batch.request_id);
   forget_request(batch);
   table_.counters.reply_bytes += bytes.size();
   batch.reply = std::move(bytes);
@@ -255,6 +263,8 @@ RowBatch* RowExchange::find_reply() {
 }
 
 void RowExchange::finish_reply(RowBatch& batch) {
+  GRAPH_CHECK(batch.state == RowBatch::State::kReplied && open_count_ > 0,
+              "request {} has no reply to finish; {} are open", batch.request_id, open_count_);
   batch.state = RowBatch::State::kProcessed;
   --table_.held_reply_count;
   memory_.release_bytes(batch.rows.size());

@@ -31,6 +31,7 @@ void SortBuffer::start(const SortSink& sink, Slot argument_index, const Frame& f
                    ? std::numeric_limits<std::uint64_t>::max()
                    : skip_count_ + convert_to_row_count(frame[sink.limit], "LIMIT");
   keeps_best_rows_ = sink.limit != kNoSlot && !sink.keeps_first_rows;
+  GRAPH_CHECK(keeps_best_rows_ || !keeps_ties_, "only a sort with a limit keeps ties");
   can_stop_early_ = sink.keeps_first_rows;
   is_complete_ = end_count_ == skip_count_;
   added_counts_.reset(argument_index);
@@ -96,6 +97,8 @@ void SortBuffer::add_row(const Frame& frame) {
 }
 
 void SortBuffer::keep_if_best(const Frame& frame) {
+  GRAPH_CHECK(encoded_count_ == 0 && order_.get_row_count() == 0,
+              "a sort gets a row after it has started to yield rows");
   auto& [heap, ties] = find_or_add_best_rows(frame);
   const auto get_value = [&](std::size_t column) -> const Value& { return frame[slots_[column]]; };
   if (heap.size() == end_count_) {

@@ -65,10 +65,14 @@ void SubplanRun::start(std::uint32_t subplan_index, std::uint32_t round_count) {
 }
 
 void SubplanRun::start_stage() {
+  GRAPH_CHECK(running_child_count_ == 0, "a stage starts while {} subqueries run",
+              running_child_count_);
   const std::uint32_t stage_index = subplan_->stages[stage_position_];
   stage_ = &context_.plan->stages[stage_index];
   release_sink(input_);
   input_ = std::move(owned_sink_);  // Null after an OutputSink, which ends a branch.
+  GRAPH_CHECK(stage_->starts_branch == (input_ == nullptr), "stage {} has the wrong kind of input",
+              stage_index);
   grouped_argument_count_ = arguments_.get_row_count();
   sink_ = start_sink(*stage_);
   fed_argument_count_ = 0;
@@ -158,6 +162,9 @@ ExecutionState SubplanRun::run() {
       create_argument_groups();
       continue;
     }
+    GRAPH_CHECK(
+        sink_->is_complete() || !(pipeline_.has_queued_rows() || pipeline_.has_suspended_rows()),
+        "stage {} ends before all its rows have", subplan_->stages[stage_position_]);
     is_finished_ = ++stage_position_ == subplan_->stages.size() || output_.is_complete();
     if (!is_finished_) start_stage();
   }
@@ -181,6 +188,8 @@ void SubplanRun::feed_input() {
 }
 
 void SubplanRun::begin_reply(RowBatch& batch) {
+  GRAPH_CHECK(current_reply_ == nullptr && reply_sink_ == nullptr,
+              "the reply to request {} interrupts another", batch.request_id);
   reply_reader_ = ByteReader(batch.reply);
   auto kind = static_cast<ReplyKind>(reply_reader_.read_byte());
   if (kind == ReplyKind::kDefinitions) {
@@ -303,6 +312,7 @@ std::optional<Value> SubplanRun::resolve_subquery(std::uint32_t subplan) {
   const auto [entry, is_new] = memo.arguments.find_or_add(encoded_arguments_);
   if (entry < memo.results.get_row_count()) return memo.results.get_row(entry)[0];
   if (is_new) {
+    GRAPH_CHECK(!memo.is_running, "subplan {} gets an argument while it runs", subplan);
     RowBuffer& arguments = memo.child->arguments_;
     if (arguments.get_row_count() == 0) arguments.reset(argument_slots.size());
     arguments.append_row(frame_, argument_slots);
@@ -314,6 +324,7 @@ void SubplanRun::start_children() {
   for (const std::uint32_t subplan : used_memos_) {
     SubqueryMemo& memo = memos_[subplan];
     if (memo.child->arguments_.get_row_count() == 0) continue;
+    GRAPH_CHECK(!memo.is_running, "subplan {} is running already", subplan);
     memo.child->frame_ = frame_;
     memo.child->start(subplan, round_count_);
     memo.is_running = true;
@@ -338,6 +349,9 @@ ExecutionState SubplanRun::run_children() {
                                                        : std::span<const Value>())) {
       return ExecutionState::kRunnable;
     }
+    GRAPH_CHECK(memo.results.get_row_count() == memo.arguments.get_entry_count(),
+                "subplan {} has {} results for {} arguments", subplan, memo.results.get_row_count(),
+                memo.arguments.get_entry_count());
     round_count_ = std::max(round_count_, child.round_count_);
     child.clear();
     memo.is_running = false;

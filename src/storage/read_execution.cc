@@ -12,6 +12,8 @@ ReadStatus check_readable(const Replica& replica, Epoch epoch, bool is_epoch_clo
 }
 
 Status ReadExecution::begin_read(const AcceptedRead& read, const Snapshot& snapshot) {
+  GRAPH_CHECK(pins_.empty() && !exporter_, "read {} reuses an execution that was not cleared",
+              read.request.request_id);
   read_ = read;
   target_ = {read.request.partition, snapshot.get_epoch(), snapshot.get_timestamp()};
   catalog_ = snapshot.get_catalog();
