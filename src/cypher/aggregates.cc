@@ -57,7 +57,8 @@ Rational convert_to_rational(const Value& number) {
 }
 
 Value compute_deviation(std::span<const Value> values, bool is_sample) {
-  if (values.size() < 2) return Value::make_float(0);
+  if (values.empty()) return {};
+  if (values.size() == 1) return Value::make_float(0);
   Rational sum;
   Rational square_sum;
   for (const Value& value : values) {

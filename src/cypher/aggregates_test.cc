@@ -57,7 +57,7 @@ TEST(AggregatesTest, EmptyInput) {
   }
   EXPECT_EQ(aggregate_values(kCountRows, make_list(nullptr)), "1");
   EXPECT_EQ(aggregate_values(kCollect, make_list(nullptr)), "[]");
-  EXPECT_EQ(aggregate_values(kStDev, make_list()), "0.0");
+  EXPECT_EQ(aggregate_values(kStDev, make_list()), "null");
 }
 
 TEST(AggregatesTest, IntegerSumOverflowsOnlyIfTheTotalDoes) {

@@ -122,6 +122,14 @@ Value apply_slice(FunctionArguments arguments, const FunctionContext&) {
   return copy_list(elements.subspan(start, end - start));
 }
 
+Value concatenate_sequences(FunctionArguments arguments, const FunctionContext& context) {
+  if (arguments[0].get_type() != arguments[1].get_type()) {
+    throw_error(ErrorCode::kEvaluationError, "type error: || takes two strings or two lists");
+  }
+  context.check_loop_time(arguments[0].get_byte_size() + arguments[1].get_byte_size());
+  return apply_operator(BinaryOperator::kAdd, arguments[0], arguments[1]);
+}
+
 Value merge_maps(FunctionArguments arguments, const FunctionContext&) {
   std::vector<MapEntry> entries;
   for (const Value& map : arguments) {
@@ -189,6 +197,10 @@ std::vector<FunctionDefinition> list_collection_functions() {
        .is_variadic = true,
        .accepts_null = true},
       {kSliceFunction, {kList, kInt, kInt}, kList, apply_slice},
+      {kConcatenateFunction,
+       {kList | kString, kList | kString},
+       kList | kString,
+       concatenate_sequences},
       {kMergeMapsFunction, {kMap, kMap}, kMap, merge_maps},
   };
 }

@@ -73,7 +73,7 @@ Value convert_to_integer(const Value& value) {
   }
   const Value number = convert_to_float(value);
   if (number.is_null() || std::isnan(number.get_float())) return {};
-  if (value.is_string() && std::isinf(number.get_float())) return {};
+  if (value.is_string() && value.get_string().find("Infinity") != std::string_view::npos) return {};
   const std::optional<Scalar> integer =
       convert_to_scalar(Value::make_float(std::trunc(number.get_float())), ScalarType::kInt);
   if (!integer) {

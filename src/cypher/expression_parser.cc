@@ -56,7 +56,7 @@ bool Parser::parse_infix(ExpressionSyntax& left, Precedence min_precedence) {
       {"CONTAINS", Precedence::kPredicate, BinaryOperator::kContains},
       {"=~", Precedence::kPredicate, BinaryOperator::kMatchesRegex},
       {"+", Precedence::kSum, BinaryOperator::kAdd},
-      {"||", Precedence::kSum, BinaryOperator::kAdd},
+      {"||", Precedence::kSum},
       {"-", Precedence::kSum, BinaryOperator::kSubtract},
       {"*", Precedence::kProduct, BinaryOperator::kMultiply},
       {"/", Precedence::kProduct, BinaryOperator::kDivide},
@@ -84,6 +84,10 @@ bool Parser::parse_infix(ExpressionSyntax& left, Precedence min_precedence) {
     while (cursor_.accept_token(rule->token)) {
       left.operands.push_back(parse_expression(operand_precedence));
     }
+  } else if (cursor_.accept_token("||")) {
+    left = wrap_expression(SyntaxKind::kFunction, std::move(left));
+    left.name = kConcatenateFunction;
+    left.operands.push_back(parse_expression(operand_precedence));
   } else {
     cursor_.take_token();
     if (rule->token == "STARTS" || rule->token == "ENDS") cursor_.expect_token("WITH");

@@ -73,7 +73,7 @@ TEST(FunctionsTest, StringsCountCharacters) {
   expect_outcomes({
       {"[size('aé😀'), reverse('aé😀'), substring('aé😀b', 1, 2)]", R"([3,"😀éa","é😀"])"},
       {"[left('éa', 1), right('aé', 1), right('a', 5), substring('a', 9)]", R"(["é","é","a",""])"},
-      {"[toUpper('éa'), toLower('ÉA'), trim(' \\u00a0a b\\t'), ltrim('xxa', 'x'), rtrim('  ')]",
+      {"[toUpper('éa'), toLower('ÉA'), trim(' \\u2003a b\\t'), ltrim('xxa', 'x'), rtrim('  ')]",
        R"(["ÉA","éa","a b","a",""])"},
       {"[toUpper('Straße ﬁ ς ẞ')]", R"(["STRASSE FI Σ ẞ"])"},
       {"[split('a,,b,', ','), split('aé', ''), split('', ',')]",
@@ -159,6 +159,17 @@ TEST(FunctionsTest, NoIntermediateRounding) {
       {"duration({hours: 1e300, seconds: -1e300})", "EVALUATION_ERROR"},
       {"toInteger('9007199254740993.5')", "9007199254740993"},
       {"toInteger('-9223372036854775809')", "EVALUATION_ERROR"},
+  });
+}
+
+TEST(FunctionsTest, EdgeCasesAgreeWithNeo4j) {
+  expect_outcomes({
+      {"['a' || 'b', [1] || [2], null || 'a']", R"(["ab",[1,2],null])"},
+      {"1 || 5", "INVALID_QUERY"},
+      {"'a' || [1]", "EVALUATION_ERROR"},
+      {R"([round(-0.0, 2), size(trim('\u00a0a\u001f')), size(toLower('İ')), toLower('ΣΟΦΟΣ')])",
+       R"([0.0,2,2,"σοφος"])"},
+      {"toInteger('1e400')", "EVALUATION_ERROR"},
   });
 }
 

@@ -89,7 +89,7 @@ double round_decimal(double number, std::size_t precision, std::string_view mode
   std::string digits = "0" + std::string(text.substr(0, kept_size));
   std::erase(digits, '.');
   if (!rounds_away_from_zero(mode, text.substr(kept_size), number < 0, digits.back() % 2 == 1)) {
-    if (kept_size == text.size()) return number;
+    if (kept_size == text.size()) return number + 0.0;  // Never -0.0.
   } else {
     const std::size_t carry_index = digits.find_last_not_of('9');
     ++digits[carry_index];

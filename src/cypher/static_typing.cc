@@ -285,6 +285,12 @@ StaticType infer_function_type(const FunctionDefinition& function,
   const std::string_view name = function.name;
   if (name == "head" || name == "last") return get_element_type(arguments[0].type);
   if (name == kSubscriptFunction) return infer_subscript_type(arguments[0].type, arguments[1]);
+  if (name == kConcatenateFunction) {
+    StaticType type = make_list_type(
+        unite_types(get_element_type(arguments[0].type), get_element_type(arguments[1].type)));
+    type.types = function.result_type & arguments[0].type.types & arguments[1].type.types;
+    return type;
+  }
   if (name == kMergeMapsFunction && arguments[0].type.members && arguments[1].type.members) {
     MemberTypes members = *arguments[1].type.members;
     members.insert(arguments[0].type.members->begin(), arguments[0].type.members->end());

@@ -22,6 +22,12 @@ Value convert_case(FunctionArguments arguments, const FunctionContext&) {
   return Value::make_string(convert(arguments[0].get_string()));
 }
 
+// As Java's Character.isWhitespace.
+bool is_breaking_whitespace(std::int32_t code_point) {
+  return is_whitespace(code_point) && code_point != 0xa0 && code_point != 0x2007 &&
+         code_point != 0x202f;
+}
+
 // Removes whitespace, or the characters of the second argument.
 template <bool kTrimsStart, bool kTrimsEnd>
 Value trim_string(FunctionArguments arguments, const FunctionContext&) {
@@ -38,7 +44,7 @@ Value trim_string(FunctionArguments arguments, const FunctionContext&) {
   for (std::size_t offset = 0; offset < text.size();) {
     const Character character = decode_character(text.substr(offset));
     const bool is_trimmed = arguments.size() > 1 ? trimmed_characters.contains(character.code_point)
-                                                 : is_whitespace(character.code_point);
+                                                 : is_breaking_whitespace(character.code_point);
     if (!is_trimmed) {
       start = std::min(start, offset);
       end = offset + character.byte_count;

@@ -13,23 +13,14 @@ namespace {
 
 constexpr std::int32_t kReplacementCharacter = 0xfffd;
 
-template <typename Mapping>
-std::string map_characters(std::string_view text, Mapping mapping) {
-  std::string output;
-  output.reserve(text.size());
-  while (!text.empty()) {
-    const Character character = decode_character(text);
-    append_character(
-        output, character.code_point < 0 ? kReplacementCharacter : mapping(character.code_point));
-    text.remove_prefix(character.byte_count);
-  }
-  return output;
-}
-
 bool is_in_categories(std::int32_t code_point, utf8proc_category_t first,
                       utf8proc_category_t last) {
   const utf8proc_category_t category = utf8proc_category(code_point);
   return category >= first && category <= last;
+}
+
+bool is_cased_letter(std::int32_t code_point) {
+  return is_in_categories(code_point, UTF8PROC_CATEGORY_LU, UTF8PROC_CATEGORY_LT);
 }
 
 }  // namespace
@@ -78,7 +69,25 @@ bool is_identifier_part(std::int32_t code_point) {
 }
 
 std::string convert_to_lower_case(std::string_view text) {
-  return map_characters(text, utf8proc_tolower);
+  constexpr std::int32_t kCapitalIWithDot = 0x130;
+  constexpr std::int32_t kCapitalSigma = 0x3a3;
+  std::string output;
+  output.reserve(text.size());
+  for (std::int32_t previous = 0; !text.empty();) {
+    const auto [code_point, byte_count] = decode_character(text);
+    text.remove_prefix(byte_count);
+    if (code_point == kCapitalIWithDot) {
+      output += "i\u0307";
+    } else if (code_point == kCapitalSigma && is_cased_letter(previous) &&
+               (text.empty() || !is_cased_letter(decode_character(text).code_point))) {
+      output += "\u03c2";  // The form at the end of a word.
+    } else {
+      append_character(output,
+                       code_point < 0 ? kReplacementCharacter : utf8proc_tolower(code_point));
+    }
+    previous = code_point;
+  }
+  return output;
 }
 
 std::string convert_to_upper_case(std::string_view text) {
