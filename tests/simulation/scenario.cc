@@ -98,6 +98,10 @@ class Scenario {
       return report_no_progress("after the faults, events are not acknowledged");
     }
     if (history_.get_violation()) return;
+    // The final read moves megabytes of large values, more than a limited link does in its timeout.
+    for (const ServerDescriptor& server : cluster_.get_topology().servers) {
+      simulator_.network.set_bandwidth(server.id, 0);
+    }
     if (const std::optional<std::string> failure = workload_.verify_final_state()) {
       report_no_progress("after the faults, a fresh read failed at " + *failure);
     }
