@@ -2,7 +2,7 @@
 
 ## Problem
 
-The project must build on a fresh Debian 12 with g++ 12, from Debian's packages, and run as up to
+The project must build on a fresh Debian 12 with g++ 12, from Debian's packages where possible, and run as up to
 1,000 processes on one machine. Each library should replace code that is hard to get right, without
 owning the threads, the clock or the sockets, because the roles also run in a deterministic simulator.
 
@@ -18,7 +18,7 @@ owning the threads, the clock or the sockets, because the roles also run in a de
 | JSON input | simdjson | The design's measurement: 0.2 µs per event, against 0.4 to 0.75 µs for Boost.JSON. Output is one small writer. |
 | Containers, time zones | Abseil | |
 | Regular expressions, Unicode | RE2, utf8proc | RE2 takes linear time on users' patterns. |
-| Kafka | librdkafka | |
+| Kafka | librdkafka | Built from source; see below. |
 | Allocator | jemalloc | Left out of sanitizer builds, which bring their own. |
 | Formatting, logs, flags, configuration, line editing | fmt, spdlog, CLI11, toml++, libedit | |
 | Tests | GoogleTest, pytest, spin | |
@@ -33,6 +33,25 @@ These were decided by reading, not by measurement, unless a number is given.
 | gRPC, Protocol Buffers | Framed structs on TCP | The design measured about 60 µs per call for gRPC, against 1 µs batched. The price is that any change to a message changes the wire version. |
 | libcsv | `csv_parser.cc`, about 100 lines | Parallel import must find record boundaries without parsing, by exactly the parser's quoting rules, and errors need line numbers. With libcsv those rules would stand twice. A randomized test checks that cutting never changes the records. |
 | libraft, a parser generator | Written here | Debian's libraft has no I/O-free interface, and no packaged grammar has `EXISTS {}`. |
+
+## A newer librdkafka
+
+Debian 12 has 2.0.2. SCRAM with Kafka 4 needs 2.6.1, and the source needs topic ids and leader epochs.
+
+| Origin | Verdict |
+| --- | --- |
+| bookworm-backports | Has no librdkafka. |
+| conda-forge, 2.14.1 | Debian packages no conda client. The build requires OpenSSL 3.5, whose soname is that of the system's 3.0, and also libcurl, Cyrus SASL and libstdc++ 14. |
+| The makers' Python wheel | Not tried: a prebuilt library would bring its own OpenSSL, outside Debian's security updates. |
+| The makers' npm package, which includes the source of 2.15.1 | Chosen. `npm pack` fetches 2.8 MB, checked against a pinned SHA-256, and runs no install script. |
+
+The library takes about 140 CPU seconds to compile, once per checkout, and uses the system's OpenSSL, so the
+process has one copy. It is linked statically, so the packages need no new file but its licence. Kerberos and
+curl are left out. The price is that a machine without npm gets Debian's, which the tests need anyway, and
+that librdkafka's own fixes no longer arrive through apt.
+
+The npm package omits the CMake modules, so the script uses `configure`. `--disable-c11threads` replaced 80
+lines that had mapped C11 threads to pthreads for ThreadSanitizer.
 
 ## Shipping them
 

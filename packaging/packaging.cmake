@@ -8,6 +8,8 @@ target_link_options(epochgraph PRIVATE LINKER:--disable-new-dtags)
 
 install(TARGETS epochgraph)
 install(FILES ${CMAKE_CURRENT_LIST_DIR}/epochgraph@.service DESTINATION lib/systemd/system)
+install(FILES ${librdkafka_directory}/LICENSES.txt DESTINATION ${CMAKE_INSTALL_DOCDIR}/licenses
+        RENAME librdkafka)
 # The layout is the repository's, so that the README's links and quick start work when installed.
 install(FILES ${PROJECT_SOURCE_DIR}/README.md ${PROJECT_SOURCE_DIR}/CHANGELOG.md TYPE DOC)
 install(DIRECTORY ${PROJECT_SOURCE_DIR}/docs ${PROJECT_SOURCE_DIR}/examples
@@ -24,8 +26,8 @@ and answers each Cypher query from one epoch of that graph.")
 set(CPACK_DEBIAN_FILE_NAME DEB-DEFAULT)
 set(CPACK_DEBIAN_PACKAGE_SECTION database)
 set(CPACK_DEBIAN_PACKAGE_SHLIBDEPS ON)
-set(CPACK_DEBIAN_PACKAGE_DEPENDS passwd)
-set(CPACK_DEBIAN_PACKAGE_RECOMMENDS "ca-certificates, tzdata")
+set(CPACK_DEBIAN_PACKAGE_DEPENDS "passwd, tzdata")
+set(CPACK_DEBIAN_PACKAGE_RECOMMENDS ca-certificates)
 set(CPACK_DEBIAN_PACKAGE_CONTROL_EXTRA ${CMAKE_CURRENT_LIST_DIR}/postinst ${CMAKE_CURRENT_LIST_DIR}/prerm
                                        ${CMAKE_CURRENT_LIST_DIR}/postrm)
 set(CPACK_DEBIAN_PACKAGE_CONTROL_STRICT_PERMISSION ON)

@@ -1,7 +1,5 @@
-pkg_check_modules(rdkafka REQUIRED IMPORTED_TARGET rdkafka)
-
-add_module(kafka epochgraph_gateway PkgConfig::rdkafka)
+add_module(kafka epochgraph_gateway librdkafka PkgConfig::sodium PkgConfig::xxhash)
 if(EPOCHGRAPH_SANITIZERS STREQUAL "thread")
-  # Only librdkafka refers to thread_sanitizer_support.cc, so the linker would omit it.
-  target_link_options(epochgraph_kafka INTERFACE LINKER:--undefined=thrd_create)
+  # Only the sanitizer's runtime refers to thread_sanitizer_support.cc, so the linker would omit it.
+  target_link_options(epochgraph_kafka INTERFACE LINKER:--undefined=kLibrdkafkaSuppression)
 endif()
