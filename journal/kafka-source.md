@@ -3,6 +3,10 @@
 The source has to apply each message once, move between gateways, and never let a stale graph look
 fresh. Apart from the throughput section, the options were compared by reasoning, not built.
 
+This entry describes version 0.1.0, with librdkafka 2.0.2. [Kafka continuity](kafka-continuity.md) has the later
+checks. The real broker has replaced most of the scripted one, and `scripts/bench --kafka` has replaced
+`scripts/bench-kafka` (last in commit 8fb956f).
+
 ## Who consumes
 
 | Option | Verdict |

@@ -25,7 +25,8 @@ std::string format_definition(JsonElement source) {
   std::string json;
   JsonWriter writer(json);
   writer.begin_object();
-  for (const char* key : {"brokers", "topic", "on_invalid", "counts_toward_age", "properties"}) {
+  for (const char* key : {"brokers", "topic", "cluster_id", "topic_id", "on_invalid",
+                          "counts_toward_age", "allow_compaction", "properties"}) {
     writer.write_key(key).write_raw(simdjson::minify(source[key].value()));
   }
   write_resuming_start(writer.write_key("start"), source);

@@ -12,7 +12,7 @@ from harness.client import CONNECTION_ERRORS, Client, wait_until
 from harness.cluster import is_process_running, run_command
 from harness.events import upsert_node
 from harness.kafka_mock import MockKafka
-from harness.kafka_source import Source, fetch_person_ids
+from harness.kafka_source import Source, fetch_person_ids, make_people, wait_until_fresh
 from harness.model import SCHEMA, EventGenerator, Graph
 from harness.random_queries import list_dump_queries
 
@@ -36,18 +36,8 @@ def start_source_cluster(kafka, start_cluster):
     return start
 
 
-def make_people(ids) -> list[dict]:
-    return [upsert_node(("Person", person_id)) for person_id in ids]
-
-
 def fetch_age_ms(client) -> int:
     return client.post_query("RETURN 1").get_success_body()["age_ms"]
-
-
-def wait_until_fresh(client) -> None:
-    wait_until(
-        lambda: client.post_query("RETURN 1", max_staleness_ms=2000).status == 200, "fresh epoch"
-    )
 
 
 def test_start_modes_replacement_and_deletion(kafka, start_source_cluster):
@@ -156,12 +146,59 @@ def test_halts_at_invalid_message_until_resumed(kafka, start_source_cluster):
     assert source.get_quarantine()["count"] == 0
 
 
+@pytest.mark.parametrize("partition_count, message_count", [(1, 10), (1, 500), (4, 5)])
+def test_halts_if_every_message_is_invalid(
+    kafka, start_source_cluster, partition_count, message_count
+):
+    _, source = start_source_cluster(partition_count)
+    for partition in range(partition_count):
+        ids = range(partition * message_count, (partition + 1) * message_count)
+        kafka.produce_messages("orders", partition, [upsert_node(("Store", id)) for id in ids])
+    source.put_definition()
+    status = source.wait_for_state("halted", "too many invalid messages")
+    assert "Store" in status["error"] and status["quarantined_count"] < 10
+    reply = source.client.post_query("RETURN 1", max_staleness_ms=600_000, timeout_ms=1000)
+    assert reply.error_code == "STALE_SNAPSHOT"
+
+    source.client.put_schema({**SCHEMA, "nodes": {**SCHEMA["nodes"], "Store": {"id": "int"}}})
+    source.put_definition()
+    source.wait_for_offsets([message_count] * partition_count)
+    expected_count = partition_count * message_count - status["quarantined_count"]
+    assert source.client.fetch_rows("MATCH (s:Store) RETURN count(s)") == [[expected_count]]
+
+
+def test_halts_once_most_messages_of_one_partition_are_invalid(kafka, start_source_cluster):
+    _, source = start_source_cluster(2)
+    kafka.produce_messages("orders", 0, make_people(range(1000)))
+    kafka.produce_messages("orders", 1, make_people(range(1000)) + [b"?", b"?", b"?", []] * 100)
+    source.put_definition()
+    assert "of partition 1" in source.wait_for_state("halted", "too many invalid")["error"]
+
+
+def test_quarantine_is_a_problem_until_cleared_and_omits_tombstones(kafka, start_source_cluster):
+    _, source = start_source_cluster()
+
+    def has_quarantine_problem() -> bool:
+        return any("quarantined" in text for text in source.client.get_status()["problems"])
+
+    kafka.produce_messages("orders", 0, [b"key:"] * 200 + [b"key:?"], "-Z", "-K", ":")
+    source.put_definition()
+    assert source.wait_for_offsets([201])["quarantined_count"] == 1
+    wait_until_fresh(source.client)
+    wait_until(
+        lambda: sum(source.client.fetch_metric("source_tombstones_total")) == 200, "tombstone count"
+    )
+    assert has_quarantine_problem()
+    source.client.send_request("DELETE", f"{source.path}/quarantine").get_success_body()
+    assert not has_quarantine_problem()
+
+
 def test_halts_at_deleted_or_future_offset(kafka, start_source_cluster):
     _, source = start_source_cluster()
     kafka.produce_messages("orders", 0, make_people([1]))
     source.put_definition()
     source.wait_for_offsets([1])
-    source.client.send_request("DELETE", source.path).get_success_body()
+    source.delete_definition()
     kafka.produce_messages("orders", 0, [upsert_node(("Person", 2), name="x" * 100_000)] * 100)
     source.put_definition()
     source.wait_for_state("halted", "the broker has deleted offset 1 of partition 0")
@@ -173,6 +210,12 @@ def test_halts_at_deleted_or_future_offset(kafka, start_source_cluster):
     earliest = Source(source.client, "earliest", kafka.brokers)
     earliest.put_definition(topic="orders")
     earliest.wait_for_offsets([101])
+
+    kafka.produce_messages("orders", 0, [[]] * 5000)
+    future.put_definition(topic="orders", start={"0": 5000})
+    future.wait_for_state("halted", "does not lead to offset 5000")
+    future.put_definition(topic="orders", start={"0": 5001})
+    future.wait_for_offsets([5101])
 
 
 def test_restore_prints_a_definition_that_resumes_the_source(

@@ -1,6 +1,19 @@
 """A client of one Kafka source, whose topic has the source's name."""
 
+from typing import Iterable
+
 from harness.client import Client, Reply, wait_until
+from harness.events import upsert_node
+
+
+def make_people(ids: Iterable[int]) -> list[dict]:
+    return [upsert_node(("Person", person_id)) for person_id in ids]
+
+
+def wait_until_fresh(client: Client) -> None:
+    wait_until(
+        lambda: client.post_query("RETURN 1", max_staleness_ms=2000).status == 200, "fresh epoch"
+    )
 
 
 def fetch_person_ids(client: Client) -> list[int]:
@@ -18,6 +31,9 @@ class Source:
 
     def put_definition(self, **fields) -> int:
         return self.send_definition(**fields).get_success_body()["epoch"]
+
+    def delete_definition(self) -> None:
+        self.client.send_request("DELETE", self.path).get_success_body()
 
     def get_status(self) -> dict:
         return self.client.send_request("GET", self.path).get_success_body()

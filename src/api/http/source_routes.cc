@@ -18,13 +18,22 @@ constexpr std::size_t kMaxPageBytes = std::size_t{4} << 20;
 
 using BodyBuilder = absl::AnyInvocable<Result<std::string>()>;
 
+void write_optional_text(JsonWriter& writer, std::string_view text) {
+  text.empty() ? writer.write_null() : writer.write_string(text);
+}
+
 void write_source(JsonWriter& writer, const SourceContext& context, const SourceState& source) {
   const ClusterView& view = context.gateway.get_view();
   const SourceStatus status = compute_source_status(view, source, context.loop.get_time());
   writer.begin_object().write_key("name").write_string(source.name);
   write_definition_fields(writer, source.definition);
-  writer.write_key("state").write_string(status.state).write_key("error");
-  status.error.empty() ? writer.write_null() : writer.write_string(status.error);
+  const TopicIdentity& identity = source.binding.identity == TopicIdentity()
+                                      ? source.definition.expected_identity
+                                      : source.binding.identity;
+  write_optional_text(writer.write_key("cluster_id"), identity.cluster_id);
+  write_optional_text(writer.write_key("topic_id"), identity.topic_id);
+  writer.write_key("state").write_string(status.state);
+  write_optional_text(writer.write_key("error"), status.error);
   writer.write_key("node").write_string(view.get_server_name(source.lease.gateway));
   writer.write_key("lag_ms");
   status.lag_ms ? writer.write_integer(*status.lag_ms) : writer.write_null();

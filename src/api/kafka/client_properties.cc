@@ -1,6 +1,7 @@
 #include "api/kafka/client_properties.h"
 
 #include <absl/strings/ascii.h>
+#include <absl/strings/numbers.h>
 
 #include <algorithm>
 #include <array>
@@ -53,10 +54,13 @@ constexpr auto kDefaultProperties = std::to_array<Property>(
      {"topic.metadata.refresh.interval.ms", "2000"},
      {"socket.keepalive.enable", "true"},
      {"socket.nagle.disable", "true"},
-     // librdkafka 2.0 resumes fetching up to 1 s after its queue was full, so the queue has to
-     // hold 1 s of messages.
-     {"queued.min.messages", "500000"},
-     {"queued.max.messages.kbytes", "98304"}});
+     {"fetch.queue.backoff.ms", "5"},
+     // librdkafka would reduce this to the size of one partition's queue.
+     {"fetch.max.bytes", "52428800"}});
+
+// Totals over all partitions. librdkafka applies these properties to each partition's queue.
+constexpr auto kDefaultQueueLimits = std::to_array<std::pair<std::string_view, std::size_t>>(
+    {{"queued.min.messages", 500'000}, {"queued.max.messages.kbytes", 98'304}});
 
 Status validate_property(const std::string& name, const std::string& value) {
   const auto* fixed = std::ranges::find(kFixedProperties, name, &Property::first);
@@ -79,10 +83,6 @@ Status validate_property(const std::string& name, const std::string& value) {
   }
   if (value.find('\0') != std::string::npos) {
     return make_error(kInvalid, "property {} contains a NUL character", quote_text(name));
-  }
-  if (value == kRedactedValue) {
-    return make_error(kInvalid, "property {} needs its real value, not {}", quote_text(name),
-                      kRedactedValue);
   }
   return {};
 }
@@ -118,6 +118,24 @@ Status validate_sasl_mechanism(const ClientProperties& properties) {
 Status validate_client_properties(const ClientProperties& properties) {
   for (const auto& [name, value] : properties) RETURN_IF_ERROR(validate_property(name, value));
   return validate_sasl_mechanism(properties);
+}
+
+Status check_properties_are_unredacted(const ClientProperties& properties) {
+  for (const auto& [name, value] : properties) {
+    if (value != kRedactedValue) continue;
+    return make_error(kInvalid, "property {} needs its real value, not {}", quote_text(name),
+                      kRedactedValue);
+  }
+  return {};
+}
+
+void divide_queue_limits(ClientProperties& properties, std::size_t partition_count) {
+  for (const auto& [name, default_total] : kDefaultQueueLimits) {
+    std::string& value = properties[std::string(name)];
+    std::size_t total = 0;
+    if (!absl::SimpleAtoi(value, &total)) total = default_total;
+    value = std::to_string((total + partition_count - 1) / partition_count);
+  }
 }
 
 bool is_secret_property(std::string_view name) {

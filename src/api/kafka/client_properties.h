@@ -12,6 +12,9 @@ inline constexpr std::string_view kRedactedValue = "<redacted>";
 // Accepts only listed names, so that a property of a later librdkafka is refused until it has been
 // reviewed. librdkafka checks the values when a client is created.
 Status validate_client_properties(const ClientProperties& properties);
+Status check_properties_are_unredacted(const ClientProperties& properties);
+// Replaces the source's prefetch limits with one partition's share. `partition_count` is positive.
+void divide_queue_limits(ClientProperties& properties, std::size_t partition_count);
 bool is_secret_property(std::string_view name);
 // The defaults, overridden by the source's properties, and the properties that are fixed.
 ClientProperties build_client_properties(const SourceDefinition& definition);

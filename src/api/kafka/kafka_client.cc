@@ -1,7 +1,11 @@
 #include "api/kafka/kafka_client.h"
 
 #include <absl/strings/ascii.h>
+#include <absl/strings/str_replace.h>
+#include <poll.h>
 #include <spdlog/spdlog.h>
+#include <sys/eventfd.h>
+#include <syslog.h>
 
 #include <algorithm>
 #include <array>
@@ -14,13 +18,23 @@ namespace epochgraph {
 namespace {
 
 using ErrorBuffer = std::array<char, 512>;
+using PartitionList = std::unique_ptr<rd_kafka_topic_partition_list_t,
+                                      KafkaDeleter<rd_kafka_topic_partition_list_destroy>>;
 
-int convert_timeout(Duration timeout) { return static_cast<int>(timeout / 1ms); }
+// The id of every topic before Kafka 2.8, and of a topic whose metadata has not arrived.
+constexpr std::string_view kZeroTopicId = "AAAAAAAAAAAAAAAAAAAAAA";
 
-// A source's status and its own log lines report each cause once; librdkafka repeats it.
-void log_library_message(const rd_kafka_t* /*handle*/, int /*level*/, const char* facility,
-                         const char* text) {
-  spdlog::debug("librdkafka: {}: {}", facility, sanitize_broker_text(text));
+// Kafka's own tools print the URL-safe alphabet.
+std::string format_topic_id(const rd_kafka_Uuid_t* id) {
+  const char* text = rd_kafka_Uuid_base64str(id);
+  return text == kZeroTopicId ? "" : absl::StrReplaceAll(text, {{"+", "-"}, {"/", "_"}});
+}
+
+bool is_topic_id_change(std::string_view log_line) {
+  constexpr std::string_view kMarker = " changed id from ";
+  const std::size_t index = log_line.find(kMarker);
+  return index != std::string_view::npos &&
+         !log_line.substr(index + kMarker.size()).starts_with(kZeroTopicId);
 }
 
 }  // namespace
@@ -33,11 +47,16 @@ std::string sanitize_broker_text(std::string_view text) {
 }
 
 Result<std::unique_ptr<KafkaClient>> KafkaClient::create_client(const SourceDefinition& definition,
-                                                                IsolationLevel isolation_level) {
-  std::unique_ptr<KafkaClient> client(new KafkaClient(definition.topic));
+                                                                IsolationLevel isolation_level,
+                                                                Duration request_timeout) {
+  std::unique_ptr<KafkaClient> client(new KafkaClient(definition.topic, request_timeout));
+  client->message_event_ = FileDescriptor(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK));
+  if (!client->message_event_.is_open()) return make_system_error("create", "an eventfd");
   ClientProperties properties = build_client_properties(definition);
   if (isolation_level == IsolationLevel::kReadUncommitted) {
     properties["isolation.level"] = "read_uncommitted";
+  } else {
+    properties["debug"] = "topic";  // Enables the line that is_topic_id_change matches.
   }
   std::unique_ptr<rd_kafka_conf_t, KafkaDeleter<rd_kafka_conf_destroy>> config(rd_kafka_conf_new());
   ErrorBuffer error{};
@@ -50,7 +69,7 @@ Result<std::unique_ptr<KafkaClient>> KafkaClient::create_client(const SourceDefi
   }
   rd_kafka_conf_set_opaque(config.get(), client.get());
   rd_kafka_conf_set_error_cb(config.get(), record_error);
-  rd_kafka_conf_set_log_cb(config.get(), log_library_message);
+  rd_kafka_conf_set_log_cb(config.get(), handle_log_line);
   client->handle_.reset(rd_kafka_new(RD_KAFKA_CONSUMER, config.get(), error.data(), error.size()));
   if (!client->handle_) {
     return make_error(ErrorCode::kInvalidRequest, "cannot create the Kafka client: {}",
@@ -60,12 +79,11 @@ Result<std::unique_ptr<KafkaClient>> KafkaClient::create_client(const SourceDefi
   client->topic_.reset(
       rd_kafka_topic_new(client->handle_.get(), definition.topic.c_str(), nullptr));
   if (!client->topic_) return client->make_request_error("a handle", rd_kafka_last_error());
-  client->queue_.reset(rd_kafka_queue_new(client->handle_.get()));
   return client;
 }
 
 KafkaClient::~KafkaClient() {
-  for (std::int32_t partition = 0; partition < started_partition_count_; ++partition) {
+  for (std::int32_t partition = 0; partition < std::ssize(partition_queues_); ++partition) {
     rd_kafka_consume_stop(topic_.get(), partition);
   }
 }
@@ -79,6 +97,17 @@ void KafkaClient::record_error(rd_kafka_t* /*handle*/, int error, const char* re
   }
 }
 
+// Runs on librdkafka's threads. A source's status and its own log lines report each cause once;
+// librdkafka repeats it.
+void KafkaClient::handle_log_line(const rd_kafka_t* handle, int level, const char* facility,
+                                  const char* text) {
+  if (is_topic_id_change(text) ||
+      (level < LOG_DEBUG && std::string_view(facility) == "CLUSTERID")) {
+    static_cast<KafkaClient*>(rd_kafka_opaque(handle))->has_identity_changed_ = true;
+  }
+  if (level < LOG_DEBUG) spdlog::debug("librdkafka: {}: {}", facility, sanitize_broker_text(text));
+}
+
 void KafkaClient::poll_events() { rd_kafka_poll(handle_.get(), 0); }
 
 Error KafkaClient::make_request_error(std::string_view subject, rd_kafka_resp_err_t error) {
@@ -88,10 +117,10 @@ Error KafkaClient::make_request_error(std::string_view subject, rd_kafka_resp_er
                     connection_error_);
 }
 
-Result<std::int32_t> KafkaClient::fetch_partition_count(Duration timeout) {
+Result<std::size_t> KafkaClient::fetch_partition_count() {
   const rd_kafka_metadata_t* response = nullptr;
   rd_kafka_resp_err_t error =
-      rd_kafka_metadata(handle_.get(), 0, topic_.get(), &response, convert_timeout(timeout));
+      rd_kafka_metadata(handle_.get(), 0, topic_.get(), &response, timeout_ms_);
   if (error != RD_KAFKA_RESP_ERR_NO_ERROR) return make_request_error("the metadata", error);
   const std::unique_ptr<const rd_kafka_metadata_t, KafkaDeleter<rd_kafka_metadata_destroy>>
       metadata(response);
@@ -100,57 +129,167 @@ Result<std::int32_t> KafkaClient::fetch_partition_count(Duration timeout) {
     return make_error(ErrorCode::kNotFound, "topic {} does not exist", topic_name_);
   }
   if (error != RD_KAFKA_RESP_ERR_NO_ERROR) return make_request_error("the metadata", error);
-  return metadata->topics->partition_cnt;
+  const std::span partitions(metadata->topics->partitions,
+                             static_cast<std::size_t>(metadata->topics->partition_cnt));
+  live_broker_id_ = metadata->broker_cnt > 0 ? metadata->brokers->id : -1;
+  for (const rd_kafka_metadata_partition_t& partition : partitions) {
+    if (partition.leader >= 0) live_broker_id_ = partition.leader;
+  }
+  return partitions.size();
 }
 
-Result<PartitionOffsets> KafkaClient::fetch_end_offsets(std::int32_t partition_count,
-                                                        Duration timeout) {
-  const std::unique_ptr<rd_kafka_topic_partition_list_t,
-                        KafkaDeleter<rd_kafka_topic_partition_list_destroy>>
-      list(rd_kafka_topic_partition_list_new(partition_count));
-  // The timestamp -1 requests the end offset, with one ListOffsets request for each leader.
-  for (std::int32_t partition = 0; partition < partition_count; ++partition) {
-    rd_kafka_topic_partition_list_add(list.get(), topic_name_.c_str(), partition)->offset = -1;
+Result<KafkaClient::Event> KafkaClient::run_admin_request(std::string_view subject,
+                                                          const auto& send_request) {
+  const std::unique_ptr<rd_kafka_AdminOptions_t, KafkaDeleter<rd_kafka_AdminOptions_destroy>>
+      options(rd_kafka_AdminOptions_new(handle_.get(), RD_KAFKA_ADMIN_OP_ANY));
+  ErrorBuffer text{};
+  rd_kafka_AdminOptions_set_request_timeout(options.get(), timeout_ms_, text.data(), text.size());
+  rd_kafka_AdminOptions_set_broker(options.get(), live_broker_id_, text.data(), text.size());
+  const Queue queue(rd_kafka_queue_new(handle_.get()));
+  send_request(options.get(), queue.get());
+  // The request's timeout also produces an event.
+  Event event(rd_kafka_queue_poll(queue.get(), -1));
+  const rd_kafka_resp_err_t error = rd_kafka_event_error(event.get());
+  if (error == RD_KAFKA_RESP_ERR__UNSUPPORTED_FEATURE) return Event();
+  if (error != RD_KAFKA_RESP_ERR_NO_ERROR) return make_request_error(subject, error);
+  return event;
+}
+
+Result<TopicDescription> KafkaClient::describe_topic() {
+  // From this request on, has_identity_changed covers a change.
+  const Result<std::size_t> partition_count = fetch_partition_count();
+  RETURN_IF_ERROR(partition_count);
+  TopicDescription description{.partition_count = *partition_count};
+  if (char* cluster_id = rd_kafka_clusterid(handle_.get(), timeout_ms_)) {
+    description.identity.cluster_id = sanitize_broker_text(cluster_id);
+    rd_kafka_mem_free(handle_.get(), cluster_id);
+  }
+  const Result<Event> event = run_admin_request("the id", [&](auto* options, auto* queue) {
+    const char* name = topic_name_.c_str();
+    rd_kafka_TopicCollection_t* topics = rd_kafka_TopicCollection_of_topic_names(&name, 1);
+    rd_kafka_DescribeTopics(handle_.get(), topics, options, queue);
+    rd_kafka_TopicCollection_destroy(topics);
+  });
+  RETURN_IF_ERROR(event);
+  if (!*event) return description;
+  std::size_t count = 0;
+  const rd_kafka_TopicDescription_t** topics = rd_kafka_DescribeTopics_result_topics(
+      rd_kafka_event_DescribeTopics_result(event->get()), &count);
+  if (count != 1) return make_request_error("the id", RD_KAFKA_RESP_ERR__BAD_MSG);
+  if (const rd_kafka_error_t* error = rd_kafka_TopicDescription_error(*topics)) {
+    return make_request_error("the id", rd_kafka_error_code(error));
+  }
+  description.identity.topic_id = format_topic_id(rd_kafka_TopicDescription_topic_id(*topics));
+  return description;
+}
+
+Result<std::string> KafkaClient::fetch_cleanup_policy() {
+  constexpr std::string_view kSubject = "the cleanup.policy";
+  RETURN_IF_ERROR(fetch_partition_count());
+  const Result<Event> event = run_admin_request(kSubject, [&](auto* options, auto* queue) {
+    rd_kafka_ConfigResource_t* resource =
+        rd_kafka_ConfigResource_new(RD_KAFKA_RESOURCE_TOPIC, topic_name_.c_str());
+    rd_kafka_DescribeConfigs(handle_.get(), &resource, 1, options, queue);
+    rd_kafka_ConfigResource_destroy(resource);
+  });
+  RETURN_IF_ERROR(event);
+  if (!*event) return std::string();
+  std::size_t count = 0;
+  const rd_kafka_ConfigResource_t** resources = rd_kafka_DescribeConfigs_result_resources(
+      rd_kafka_event_DescribeConfigs_result(event->get()), &count);
+  const rd_kafka_resp_err_t code =
+      count == 1 ? rd_kafka_ConfigResource_error(*resources) : RD_KAFKA_RESP_ERR__BAD_MSG;
+  if (code != RD_KAFKA_RESP_ERR_NO_ERROR) {
+    Error error = make_request_error(kSubject, code);
+    if (code == RD_KAFKA_RESP_ERR_TOPIC_AUTHORIZATION_FAILED) error.code = ErrorCode::kForbidden;
+    return error;
+  }
+  const rd_kafka_ConfigEntry_t** entries = rd_kafka_ConfigResource_configs(*resources, &count);
+  for (const rd_kafka_ConfigEntry_t* entry : std::span(entries, count)) {
+    const char* value = rd_kafka_ConfigEntry_value(entry);
+    if (value != nullptr && std::string_view(rd_kafka_ConfigEntry_name(entry)) == "cleanup.policy")
+      return sanitize_broker_text(value);
+  }
+  return std::string();
+}
+
+// Sends one request to each leader.
+Result<PartitionOffsets> KafkaClient::fetch_offsets(LogBoundary boundary,
+                                                    std::size_t partition_count) {
+  const PartitionList list(rd_kafka_topic_partition_list_new(static_cast<int>(partition_count)));
+  for (std::int32_t partition = 0; std::cmp_less(partition, partition_count); ++partition) {
+    rd_kafka_topic_partition_list_add(list.get(), topic_name_.c_str(), partition)->offset =
+        static_cast<std::int64_t>(boundary);
   }
   const rd_kafka_resp_err_t error =
-      rd_kafka_offsets_for_times(handle_.get(), list.get(), convert_timeout(timeout));
-  if (error != RD_KAFKA_RESP_ERR_NO_ERROR) return make_request_error("the end offsets", error);
-  PartitionOffsets offsets(static_cast<std::size_t>(partition_count));
-  for (const rd_kafka_topic_partition_t& entry : std::span(list->elems, offsets.size())) {
-    // librdkafka leaves the entry of a partition without a leader unchanged.
-    if (entry.err != RD_KAFKA_RESP_ERR_NO_ERROR || entry.offset < 0) {
-      return make_request_error(fmt::format("the end offset of partition {}", entry.partition),
-                                entry.err != RD_KAFKA_RESP_ERR_NO_ERROR
-                                    ? entry.err
-                                    : RD_KAFKA_RESP_ERR_LEADER_NOT_AVAILABLE);
-    }
-    offsets.at(static_cast<std::size_t>(entry.partition)) = entry.offset;
+      rd_kafka_offsets_for_times(handle_.get(), list.get(), timeout_ms_);
+  if (error != RD_KAFKA_RESP_ERR_NO_ERROR) return make_request_error("the offsets", error);
+  const std::span entries(list->elems, partition_count);
+  // librdkafka leaves the entry of a partition without a leader or a reply unchanged. Separate
+  // requests then give the offsets, or the cause.
+  const bool is_complete = std::ranges::all_of(entries, [](const auto& entry) {
+    return entry.err == RD_KAFKA_RESP_ERR_NO_ERROR && entry.offset >= 0;
+  });
+  PartitionOffsets offsets(partition_count);
+  for (const rd_kafka_topic_partition_t& entry : entries) {
+    const auto partition = static_cast<std::size_t>(entry.partition);
+    const Result<std::int64_t> offset =
+        is_complete ? entry.offset : fetch_offset(boundary, partition);
+    RETURN_IF_ERROR(offset);
+    offsets.at(partition) = *offset;
   }
   poll_events();
   connection_error_.clear();
   return offsets;
 }
 
-Result<OffsetRange> KafkaClient::fetch_offset_range(std::int32_t partition, Duration timeout) {
-  OffsetRange range;
+Result<std::int64_t> KafkaClient::fetch_offset(LogBoundary boundary, std::size_t partition) {
+  std::int64_t earliest_offset = 0;
+  std::int64_t end_offset = 0;
   const rd_kafka_resp_err_t error = rd_kafka_query_watermark_offsets(
-      handle_.get(), topic_name_.c_str(), partition, &range.first_offset, &range.end_offset,
-      convert_timeout(timeout));
-  if (error != RD_KAFKA_RESP_ERR_NO_ERROR) return make_request_error("the offset range", error);
-  return range;
+      handle_.get(), topic_name_.c_str(), static_cast<std::int32_t>(partition), &earliest_offset,
+      &end_offset, timeout_ms_);
+  if (error != RD_KAFKA_RESP_ERR_NO_ERROR) {
+    return make_request_error(fmt::format("the offsets of partition {}", partition), error);
+  }
+  return boundary == LogBoundary::kEarliest ? earliest_offset : end_offset;
 }
 
 Status KafkaClient::start_next_partition(std::int64_t offset) {
-  if (rd_kafka_consume_start_queue(topic_.get(), started_partition_count_, offset, queue_.get()) !=
-      0) {
+  Queue queue(rd_kafka_queue_new(handle_.get()));
+  const eventfd_t increment = 1;
+  rd_kafka_queue_io_event_enable(queue.get(), message_event_.get_number(), &increment,
+                                 sizeof(increment));
+  const auto partition = static_cast<std::int32_t>(partition_queues_.size());
+  if (rd_kafka_consume_start_queue(topic_.get(), partition, offset, queue.get()) != 0) {
     return make_request_error("the messages", rd_kafka_last_error());
   }
-  ++started_partition_count_;
+  partition_queues_.push_back(std::move(queue));
   return {};
 }
 
-KafkaMessage KafkaClient::poll_message(Duration timeout) {
-  return KafkaMessage(rd_kafka_consume_queue(queue_.get(), convert_timeout(timeout)));
+Status KafkaClient::seek_partition(std::size_t partition, std::int64_t offset,
+                                   std::int32_t leader_epoch) {
+  const PartitionList list(rd_kafka_topic_partition_list_new(1));
+  rd_kafka_topic_partition_t* entry = rd_kafka_topic_partition_list_add(
+      list.get(), topic_name_.c_str(), static_cast<std::int32_t>(partition));
+  entry->offset = offset;
+  rd_kafka_topic_partition_set_leader_epoch(entry, leader_epoch);
+  const std::unique_ptr<rd_kafka_error_t, KafkaDeleter<rd_kafka_error_destroy>> failure(
+      rd_kafka_seek_partitions(handle_.get(), list.get(), timeout_ms_));
+  const rd_kafka_resp_err_t error = failure ? rd_kafka_error_code(failure.get()) : entry->err;
+  if (error != RD_KAFKA_RESP_ERR_NO_ERROR) return make_request_error("the messages", error);
+  return {};
+}
+
+KafkaMessage KafkaClient::poll_message(std::size_t partition) {
+  return KafkaMessage(rd_kafka_consume_queue(partition_queues_[partition].get(), 0));
+}
+
+void KafkaClient::wait_for_messages(Duration timeout) {
+  pollfd request{message_event_.get_number(), POLLIN};
+  eventfd_t count = 0;
+  if (poll(&request, 1, static_cast<int>(timeout / 1ms)) > 0) eventfd_read(request.fd, &count);
 }
 
 }  // namespace epochgraph

@@ -4,6 +4,7 @@
 
 #include <librdkafka/rdkafka.h>
 
+#include <atomic>
 #include <cstdint>
 #include <memory>
 #include <string>
@@ -11,6 +12,7 @@
 
 #include "api/kafka/source_definition.h"
 #include "base/time.h"
+#include "io/file_descriptor.h"
 
 namespace epochgraph {
 
@@ -24,45 +26,72 @@ using KafkaMessage = std::unique_ptr<rd_kafka_message_t, KafkaDeleter<rd_kafka_m
 // Decides a partition's end: the last stable offset, or the high watermark.
 enum class IsolationLevel : std::uint8_t { kReadCommitted, kReadUncommitted };
 
-struct OffsetRange {
-  std::int64_t first_offset = 0;
-  std::int64_t end_offset = 0;
+// The values are the timestamps with which ListOffsets requests these offsets.
+enum class LogBoundary : std::int8_t { kEarliest = -2, kEnd = -1 };
+
+struct TopicDescription {
+  TopicIdentity identity;
+  std::size_t partition_count = 0;
 };
+
+inline constexpr Duration kKafkaRequestTimeout = 2s;
 
 class KafkaClient {
  public:
   // Fails with kInvalidRequest if librdkafka refuses a property or cannot load a credential.
-  static Result<std::unique_ptr<KafkaClient>> create_client(const SourceDefinition& definition,
-                                                            IsolationLevel isolation_level);
+  static Result<std::unique_ptr<KafkaClient>> create_client(
+      const SourceDefinition& definition, IsolationLevel isolation_level,
+      Duration request_timeout = kKafkaRequestTimeout);
   ~KafkaClient();
 
-  // These three ask the brokers. They fail with kNotFound if the topic does not exist, and
-  // otherwise with kUnavailable.
-  Result<std::int32_t> fetch_partition_count(Duration timeout);
-  Result<PartitionOffsets> fetch_end_offsets(std::int32_t partition_count, Duration timeout);
-  Result<OffsetRange> fetch_offset_range(std::int32_t partition, Duration timeout);
+  // These ask the brokers. They fail with kNotFound if the topic does not exist, and otherwise with
+  // kUnavailable.
+  Result<std::size_t> fetch_partition_count();
+  Result<TopicDescription> describe_topic();
+  Result<PartitionOffsets> fetch_offsets(LogBoundary boundary, std::size_t partition_count);
+  Result<std::int64_t> fetch_offset(LogBoundary boundary, std::size_t partition);
+  // Empty if the broker has no topic configuration. Fails with kForbidden without the permission.
+  Result<std::string> fetch_cleanup_policy();
 
-  // Starts the partition get_started_partition_count(). `offset` may be RD_KAFKA_OFFSET_BEGINNING.
+  // Starts the partitions in ascending order, each with a prefetch queue of its own.
   Status start_next_partition(std::int64_t offset);
-  std::int32_t get_started_partition_count() const { return started_partition_count_; }
-  // Returns nullptr after `timeout`. Each partition's results are in offset order.
-  KafkaMessage poll_message(Duration timeout);
+  // The partition yields an error if the log's `leader_epoch` now ends before `offset`.
+  Status seek_partition(std::size_t partition, std::int64_t offset, std::int32_t leader_epoch);
+  // Returns nullptr if nothing is prefetched.
+  KafkaMessage poll_message(std::size_t partition);
+  // Returns early once a partition for which poll_message has returned nullptr has a message.
+  void wait_for_messages(Duration timeout);
+  // librdkafka follows a new topic id or cluster id at the old offsets, and reports no error. This
+  // is true before the first message of such another topic can be polled.
+  bool has_identity_changed() const { return has_identity_changed_; }
   // Drains the handle's own event queue, which would otherwise grow during an outage.
   void poll_events();
 
  private:
-  explicit KafkaClient(std::string topic_name) : topic_name_(std::move(topic_name)) {}
+  using Queue = std::unique_ptr<rd_kafka_queue_t, KafkaDeleter<rd_kafka_queue_destroy>>;
+  using Event = std::unique_ptr<rd_kafka_event_t, KafkaDeleter<rd_kafka_event_destroy>>;
+
+  KafkaClient(std::string topic_name, Duration request_timeout)
+      : topic_name_(std::move(topic_name)), timeout_ms_(static_cast<int>(request_timeout / 1ms)) {}
   static void record_error(rd_kafka_t* handle, int error, const char* reason, void* client);
+  static void handle_log_line(const rd_kafka_t* handle, int level, const char* facility,
+                              const char* text);
   Error make_request_error(std::string_view subject, rd_kafka_resp_err_t error);
+  // Calls send_request(options, queue) for the broker `live_broker_id_`, and waits for the result.
+  // The event is null if the broker does not implement the request.
+  Result<Event> run_admin_request(std::string_view subject, const auto& send_request);
 
   const std::string topic_name_;
+  const int timeout_ms_;
   // The newest cause of a connection failure since the last successful request. librdkafka's
   // results name only the symptom, such as a timeout.
   std::string connection_error_;
-  std::int32_t started_partition_count_ = 0;
+  std::int32_t live_broker_id_ = -1;  // A partition's leader, as of fetch_partition_count.
+  std::atomic<bool> has_identity_changed_ = false;
+  FileDescriptor message_event_;  // An eventfd.
   std::unique_ptr<rd_kafka_t, KafkaDeleter<rd_kafka_destroy>> handle_;
   std::unique_ptr<rd_kafka_topic_t, KafkaDeleter<rd_kafka_topic_destroy>> topic_;
-  std::unique_ptr<rd_kafka_queue_t, KafkaDeleter<rd_kafka_queue_destroy>> queue_;
+  std::vector<Queue> partition_queues_;
 };
 
 // Replaces every byte that is not printable ASCII, so that a broker's text is safe in JSON and

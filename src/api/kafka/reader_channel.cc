@@ -25,7 +25,7 @@ void ReaderChannel::confirm_catalog(CatalogPtr catalog) {
 
 void ReaderChannel::release_bytes(std::size_t byte_count) {
   const std::lock_guard lock(mutex_);
-  if (pending_bytes_ >= max_pending_bytes_) condition_.notify_all();
+  if (pending_bytes_ >= max_pending_bytes_ || pending_bytes_ == byte_count) condition_.notify_all();
   pending_bytes_ -= byte_count;
 }
 
@@ -43,6 +43,12 @@ void ReaderChannel::post_batch(PartitionBatch batch) {
   pending_bytes_ += batch.get_byte_count();
   lock.unlock();
   post_event(std::move(batch));
+}
+
+bool ReaderChannel::wait_until_batches_are_accepted() {
+  std::unique_lock lock(mutex_);
+  condition_.wait(lock, [&] { return is_stopped_ || pending_bytes_ == 0; });
+  return !is_stopped_;
 }
 
 CatalogPtr ReaderChannel::get_catalog() const {

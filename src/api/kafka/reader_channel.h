@@ -22,6 +22,8 @@ struct PartitionBatch {
   std::int64_t previous_position = 0;
   std::int64_t next_offset = 0;
   std::uint64_t event_count = 0;
+  std::uint64_t tombstone_count = 0;
+  std::optional<PartitionAnchor> anchor;  // Of next_offset.
   std::string records;
   std::vector<MetadataUpdate> quarantine_updates;
 
@@ -38,8 +40,9 @@ struct EndOffsetSample {
 struct MonitorReport {
   Result<EndOffsetSample> sample;
 };
-struct ReaderErrorReport {
-  std::string error;  // Empty once the reader has recovered.
+struct ReaderReport {
+  // Empty once every partition is known to continue the log that the positions refer to.
+  std::string error;
 };
 // Follows the batches of all messages before the cause.
 struct HaltRequest {
@@ -48,8 +51,8 @@ struct HaltRequest {
 // Asks for a call of confirm_catalog.
 struct CatalogRequest {};
 
-using ReaderEvent =
-    std::variant<PartitionBatch, MonitorReport, ReaderErrorReport, HaltRequest, CatalogRequest>;
+using ReaderEvent = std::variant<PartitionBatch, MonitorReport, ReaderReport, TopicBinding,
+                                 HaltRequest, CatalogRequest>;
 
 class ReaderChannel {
  public:
@@ -68,6 +71,8 @@ class ReaderChannel {
   void post_event(ReaderEvent event) { post_event_(std::move(event)); }
   // Waits until fewer than max_pending_bytes are unreleased.
   void post_batch(PartitionBatch batch);
+  // Returns false after request_stop.
+  bool wait_until_batches_are_accepted();
   CatalogPtr get_catalog() const;
   // Waits for a catalog with every change that was committed before this call. Returns nullptr
   // after request_stop.

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "api/kafka/source_secrets.h"
 #include "api/kafka/topic_reader.h"
 #include "gateway/leader_submitter.h"
 
@@ -15,20 +16,13 @@ constexpr std::size_t kMaxUnreachedSamples = 256;
 
 }  // namespace
 
-std::vector<MetadataUpdate> make_progress_updates(const SourceState& source) {
-  MetadataUpdate watermark{make_watermark_key(source.name)};
-  if (source.definition.counts_toward_age) {
-    watermark.value = encode_source_record(source.progress.watermark);
-  }
-  return {{make_progress_key(source.name), encode_source_record(source.progress)}, watermark};
-}
-
 SourceConsumer::SourceConsumer(const SourceContext& context, SourceState source,
                                std::shared_ptr<SourceCounters> counters)
     : context_(context),
       source_(std::move(source)),
       lease_condition_(make_lease_condition(context.get_timeline(), source_.name)),
-      counters_(std::move(counters)) {
+      counters_(std::move(counters)),
+      end_offsets_(source_.progress.end_offsets) {
   source_.progress.handover_token.reset();
 }
 
@@ -48,14 +42,17 @@ void SourceConsumer::start_threads(ThreadGroup& threads) {
       std::make_shared<ReaderChannel>(context_.settings.max_source_pending_bytes, post_event);
   // The previous consumer's error stands until this one has reached the brokers.
   monitor_error_ = source_.progress.error;
+  SourceState source = source_;
+  const Status decryption = decrypt_secrets(context_.keyring, source.definition);
+  const auto cursors = read_cursors(context_.get_timeline(), source.name);
+  if (!decryption) monitor_error_ = decryption.get_error().message;
+  if (!cursors) halt_cause_ = cursors.get_error().message;
   run_tick();
-  const EpochTimeline& timeline = context_.get_timeline();
-  threads.start_thread(
-      [source = source_, channel = channel_,
-       positions = read_positions(timeline, source_.name, timeline.get_newest_epoch())] {
-        run_topic_reader(source, positions, *channel);
-      });
-  threads.start_thread([definition = source_.definition, channel = channel_] {
+  if (!decryption || !cursors) return;
+  threads.start_thread([source, cursors = *cursors, channel = channel_] {
+    run_topic_reader(source, cursors, *channel);
+  });
+  threads.start_thread([definition = source.definition, channel = channel_] {
     run_end_offset_monitor(definition, *channel);
   });
 }
@@ -65,7 +62,7 @@ void SourceConsumer::run_tick() {
   channel_->publish_view(timeline.get_newest_catalog(), timeline.get_newest_epoch());
   submit_batches();
   if (!is_heartbeat_pending_ && context_.loop.get_time() - heartbeat_time_ >= kHeartbeatInterval) {
-    advance_watermark();
+    if (are_positions_verified_ && halt_cause_.empty()) advance_watermark();
     send_heartbeat();
   }
 }
@@ -87,7 +84,7 @@ void SourceConsumer::handle_event(PartitionBatch batch) {
 void SourceConsumer::handle_event(MonitorReport report) {
   monitor_error_ = report.sample ? "" : report.sample.get_error().message;
   if (!report.sample) return;
-  source_.progress.end_offsets = report.sample->end_offsets;
+  end_offsets_ = report.sample->end_offsets;
   // Without every second sample, a lagging source's watermark advances in larger steps.
   if (unreached_samples_.size() >= kMaxUnreachedSamples) {
     std::erase_if(unreached_samples_,
@@ -96,11 +93,25 @@ void SourceConsumer::handle_event(MonitorReport report) {
   unreached_samples_.push_back(*std::move(report.sample));
 }
 
+void SourceConsumer::handle_event(ReaderReport report) {
+  are_positions_verified_ = report.error.empty();
+  reader_error_ = std::move(report.error);
+}
+
 void SourceConsumer::handle_event(CatalogRequest request) {
   context_.gateway.fetch_catalog(
       kSubmitTimeout, bind_weakly([this, request](const Result<CatalogPtr>& catalog) {
         catalog ? channel_->confirm_catalog(*catalog) : handle_event(request);
       }));
+}
+
+// Every write carries the binding until it is committed, so no position is saved without it.
+void SourceConsumer::append_binding_update(std::vector<MetadataUpdate>& updates) {
+  if (!unsaved_binding_) return;
+  std::string key = make_binding_key(source_.name);
+  if (context_.get_timeline().get_metadata().find_value(key) == unsaved_binding_)
+    return unsaved_binding_.reset();
+  updates.push_back({std::move(key), unsaved_binding_});
 }
 
 void SourceConsumer::submit_batches() {
@@ -140,12 +151,16 @@ void SourceConsumer::submit_batch(std::uint64_t id, PendingBatch& pending) {
   const PartitionBatch& batch = pending.batch;
   pending.is_submitted = true;
   submitted_quarantine_bytes_ += batch.get_quarantine_bytes();
+  std::vector<MetadataUpdate> updates = batch.quarantine_updates;
+  updates.push_back({make_anchor_key(source_.name, batch.partition)});
+  if (batch.anchor) updates.back().value = encode_source_record(*batch.anchor);
+  append_binding_update(updates);
   context_.gateway.get_submitter().submit_batch(
       {.stream = make_stream_name(source_.name, batch.partition),
        .kind = StreamKind::kOffset,
        .previous_position = static_cast<std::uint64_t>(batch.previous_position),
        .last_position = static_cast<std::uint64_t>(batch.next_offset),
-       .metadata = batch.quarantine_updates,
+       .metadata = std::move(updates),
        .condition = lease_condition_},
       batch.records, context_.loop.get_time() + kSubmitTimeout,
       bind_weakly([this, id](const Result<Acceptance>& acceptance) {
@@ -170,6 +185,7 @@ void SourceConsumer::complete_batch(std::uint64_t id) {
   const auto node = batches_.extract(id);
   const PartitionBatch& batch = node.mapped().batch;
   counters_->event_count += batch.event_count;
+  counters_->tombstone_count += batch.tombstone_count;
   channel_->release_bytes(batch.get_byte_count());
   if (batches_.empty() || batches_.begin()->first > id) submit_error_.clear();
 }
@@ -199,10 +215,14 @@ void SourceConsumer::send_heartbeat() {
   if (error.empty() != source_.progress.error.empty()) {
     spdlog::warn("source {}: {}", source_.name, error.empty() ? "recovered" : error);
   }
+  // The state is "starting" while there are no end offsets.
+  if (are_positions_verified_ || !error.empty() || !halt_cause_.empty())
+    source_.progress.end_offsets = end_offsets_;
   source_.progress.error = std::move(error);
   source_.progress.has_client_error = !monitor_error_.empty() || !reader_error_.empty();
   source_.progress.heartbeat_id = context_.loop.generate_random();
   UpdateMetadata command{make_progress_updates(source_), lease_condition_};
+  append_binding_update(command.updates);
   if (!halt_cause_.empty() && batches_.empty()) {
     const SourceLease lease{context_.server_id, context_.loop.generate_random(), halt_cause_};
     command.updates.push_back({lease_condition_.key, encode_source_record(lease)});

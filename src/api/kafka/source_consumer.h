@@ -30,6 +30,7 @@ struct SourceContext {
 // Of the batches that this gateway has seen accepted.
 struct SourceCounters {
   std::uint64_t event_count = 0;
+  std::uint64_t tombstone_count = 0;
 };
 
 class SourceConsumer : public std::enable_shared_from_this<SourceConsumer> {
@@ -66,10 +67,14 @@ class SourceConsumer : public std::enable_shared_from_this<SourceConsumer> {
 
   void handle_event(PartitionBatch batch);
   void handle_event(MonitorReport report);
-  void handle_event(ReaderErrorReport report) { reader_error_ = std::move(report.error); }
+  void handle_event(ReaderReport report);
+  void handle_event(const TopicBinding& binding) {
+    unsaved_binding_ = encode_source_record(binding);
+  }
   void handle_event(HaltRequest request) { halt_cause_ = std::move(request.cause); }
   void handle_event(CatalogRequest request);
 
+  void append_binding_update(std::vector<MetadataUpdate>& updates);
   void submit_batches();
   bool has_quarantine_space(const PartitionBatch& batch) const;
   void submit_batch(std::uint64_t id, PendingBatch& pending);
@@ -89,18 +94,19 @@ class SourceConsumer : public std::enable_shared_from_this<SourceConsumer> {
   std::uint64_t next_batch_id_ = 0;
   std::size_t submitted_quarantine_bytes_ = 0;
   std::deque<EndOffsetSample> unreached_samples_;  // Oldest first.
+  PartitionOffsets end_offsets_;
+  std::optional<std::string> unsaved_binding_;
 
   std::string monitor_error_;
   std::string reader_error_;
   std::string submit_error_;
   std::string halt_cause_;
+  // Until the reader has verified the positions, comparing them with end offsets means nothing.
+  bool are_positions_verified_ = false;
   bool is_quarantine_full_ = false;
   bool has_diverged_ = false;
   bool is_heartbeat_pending_ = false;
   MonotonicTime heartbeat_time_;
 };
-
-// The updates that store `source.progress`, and its watermark if the source counts toward age_ms.
-std::vector<MetadataUpdate> make_progress_updates(const SourceState& source);
 
 }  // namespace epochgraph

@@ -18,10 +18,21 @@ constexpr std::size_t kMaxNameBytes = 128;
 constexpr std::size_t kMaxTopicBytes = 249;
 constexpr std::size_t kMaxBrokersBytes = 4096;
 
-enum Field : std::uint8_t { kBrokers, kTopic, kStart, kOnInvalid, kCountsTowardAge, kProperties };
-using DefinitionFields = JsonFields<6>;
+enum Field : std::uint8_t {
+  kBrokers,
+  kTopic,
+  kStart,
+  kOnInvalid,
+  kCountsTowardAge,
+  kProperties,
+  kAllowCompaction,
+  kClusterId,
+  kTopicId
+};
+using DefinitionFields = JsonFields<9>;
 constexpr DefinitionFields::Names kFieldNames = {
-    "brokers", "topic", "start", "on_invalid", "counts_toward_age", "properties"};
+    "brokers",          "topic",      "start",   "on_invalid", "counts_toward_age", "properties",
+    "allow_compaction", "cluster_id", "topic_id"};
 
 // The error does not repeat `text`, since a broker list may have been given a password.
 Status validate_characters(std::string_view description, std::string_view text,
@@ -85,6 +96,11 @@ ClientProperties parse_properties(simdjson::dom::object object) {
   return properties;
 }
 
+std::string parse_optional_id(const DefinitionFields& fields, Field field) {
+  if (!fields.has_field(field) || fields.get_field(field).is_null()) return "";
+  return std::string(fields.get_string(field));
+}
+
 SourceDefinition parse_fields(const DefinitionFields& fields) {
   SourceDefinition definition{.brokers = std::string(fields.get_string(kBrokers)),
                               .topic = std::string(fields.get_string(kTopic))};
@@ -106,6 +122,11 @@ SourceDefinition parse_fields(const DefinitionFields& fields) {
   if (fields.has_field(kProperties)) {
     definition.properties = parse_properties(fields.get_object(kProperties));
   }
+  if (fields.has_field(kAllowCompaction)) {
+    definition.allows_compaction = fields.get_typed_field<bool>(kAllowCompaction, "true or false");
+  }
+  definition.expected_identity = {parse_optional_id(fields, kClusterId),
+                                  parse_optional_id(fields, kTopicId)};
   return definition;
 }
 
@@ -142,6 +163,7 @@ void write_definition_fields(JsonWriter& writer, const SourceDefinition& definit
   }
   writer.write_key("on_invalid").write_string(definition.halts_on_invalid ? "halt" : "quarantine");
   writer.write_key("counts_toward_age").write_bool(definition.counts_toward_age);
+  writer.write_key("allow_compaction").write_bool(definition.allows_compaction);
   writer.write_key("properties").begin_object();
   for (const auto& [name, value] : definition.properties) {
     writer.write_key(name).write_string(is_secret_property(name) ? kRedactedValue : value);

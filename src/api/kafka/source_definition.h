@@ -19,6 +19,15 @@ using ClientProperties = std::map<std::string, std::string>;
 // The numeric values are part of the stored format.
 enum class StartMode : std::uint8_t { kEarliest, kLatest, kOffsets };
 
+// Distinguishes a topic from others of the same name. An id that is unknown is empty.
+struct TopicIdentity {
+  std::string cluster_id;
+  std::string topic_id;
+
+  bool operator==(const TopicIdentity&) const = default;
+};
+
+// Stored; see encode_definition before adding a field.
 struct SourceDefinition {
   std::string brokers;
   std::string topic;
@@ -27,7 +36,11 @@ struct SourceDefinition {
   PartitionOffsets start_offsets;
   bool halts_on_invalid = false;
   bool counts_toward_age = true;
-  ClientProperties properties;  // May hold secrets.
+  ClientProperties properties;  // Holds secrets, unless they are in `encrypted_secrets`.
+  bool allows_compaction = false;
+  // As given, or that of the topic in which `start_offsets` were resolved.
+  TopicIdentity expected_identity;
+  std::map<std::string, std::string> encrypted_secrets;  // One ciphertext for each key id.
 
   bool operator==(const SourceDefinition&) const = default;
 };

@@ -73,7 +73,10 @@ TEST(SourceDefinitionTest, RedactsSecretsAndRefusesTheRedactedValue) {
   write_definition_fields(writer.begin_object(), definition);
   writer.end_object();
   EXPECT_THAT(json, Not(HasSubstr("hunter2")));
-  EXPECT_THAT(parse_source_definition(json).get_error().message, HasSubstr("real value"));
+  EXPECT_THAT(check_properties_are_unredacted(parse_source_definition(json)->properties)
+                  .get_error()
+                  .message,
+              HasSubstr("real value"));
   EXPECT_EQ(build_client_properties(definition).at("fetch.wait.max.ms"), "7");
 }
 

@@ -7,6 +7,18 @@
 namespace epochgraph {
 namespace {
 
+constexpr char kDefinitionVersion = 2;
+
+struct DefinitionVersion1 {
+  std::string brokers;
+  std::string topic;
+  StartMode start_mode = StartMode::kEarliest;
+  PartitionOffsets start_offsets;
+  bool halts_on_invalid = false;
+  bool counts_toward_age = true;
+  ClientProperties properties;
+};
+
 template <typename Record>
 Status read_record(const EpochTimeline& timeline, const std::string& key, Record& record) {
   const std::optional<std::string_view> bytes = timeline.get_metadata().find_value(key);
@@ -28,6 +40,14 @@ std::string make_progress_key(std::string_view name) {
 
 std::string make_topic_key(std::string_view name) { return fmt::format("source/topic/{}", name); }
 
+std::string make_binding_key(std::string_view name) {
+  return fmt::format("source/binding/{}", name);
+}
+
+std::string make_anchor_key(std::string_view name, std::size_t partition) {
+  return fmt::format("source/anchor/{}/{}", name, partition);
+}
+
 std::string make_quarantine_prefix(std::string_view name) {
   return fmt::format("{}{}/", kQuarantinePrefix, name);
 }
@@ -39,6 +59,48 @@ std::string make_quarantine_key(std::string_view name, std::int64_t partition,
 
 std::string make_stream_name(std::string_view name, std::size_t partition) {
   return fmt::format("{}/{}", name, partition);
+}
+
+std::string encode_definition(const SourceDefinition& definition) {
+  return kDefinitionVersion + encode_to_string(definition);
+}
+
+Result<SourceDefinition> decode_definition(std::string_view bytes) {
+  if (bytes.starts_with(kDefinitionVersion))
+    return decode_from_string<SourceDefinition>(bytes.substr(1));
+  const Result<DefinitionVersion1> old = decode_source_record<DefinitionVersion1>(bytes);
+  RETURN_IF_ERROR(old);
+  return SourceDefinition{old->brokers,          old->topic,
+                          old->start_mode,       old->start_offsets,
+                          old->halts_on_invalid, old->counts_toward_age,
+                          old->properties};
+}
+
+std::vector<MetadataUpdate> make_progress_updates(const SourceState& source) {
+  MetadataUpdate watermark{make_watermark_key(source.name)};
+  if (source.definition.counts_toward_age) {
+    watermark.value = encode_source_record(source.progress.watermark);
+  }
+  return {{make_progress_key(source.name), encode_source_record(source.progress)}, watermark};
+}
+
+std::vector<MetadataUpdate> make_put_updates(const SourceState& source) {
+  std::vector<MetadataUpdate> updates = make_progress_updates(source);
+  updates.push_back({make_definition_key(source.name), encode_definition(source.definition)});
+  updates.push_back({make_lease_key(source.name), encode_source_record(source.lease)});
+  updates.push_back({make_topic_key(source.name), source.definition.topic});
+  return updates;
+}
+
+Result<std::vector<MetadataUpdate>> make_restored_source_updates(const std::string& name,
+                                                                 std::string_view definition_json) {
+  RETURN_IF_ERROR(validate_source_name(name));
+  const Result<SourceDefinition> definition = parse_source_definition(definition_json);
+  RETURN_IF_ERROR(definition);
+  return make_put_updates(
+      {name,
+       *definition,
+       {.halt_cause = "restored from a backup; `epochgraph source put` resumes it"}});
 }
 
 std::vector<std::string> list_source_names(const EpochTimeline& timeline) {
@@ -53,11 +115,27 @@ Result<SourceState> read_source(const EpochTimeline& timeline, const std::string
   if (!timeline.get_metadata().find_value(make_lease_key(name))) {
     return make_error(ErrorCode::kNotFound, "there is no source {}", quote_text(name));
   }
-  SourceState source{.name = name};
-  RETURN_IF_ERROR(read_record(timeline, make_definition_key(name), source.definition));
+  Result<SourceDefinition> definition =
+      decode_definition(timeline.get_metadata().find_value(make_definition_key(name)).value_or(""));
+  RETURN_IF_ERROR(definition);
+  SourceState source{name, *std::move(definition)};
   RETURN_IF_ERROR(read_record(timeline, make_lease_key(name), source.lease));
   RETURN_IF_ERROR(read_record(timeline, make_progress_key(name), source.progress));
+  if (const std::string key = make_binding_key(name); timeline.get_metadata().find_value(key))
+    RETURN_IF_ERROR(read_record(timeline, key, source.binding));
   return source;
+}
+
+Result<std::vector<PartitionCursor>> read_cursors(const EpochTimeline& timeline,
+                                                  std::string_view name) {
+  std::vector<PartitionCursor> cursors;
+  for (const std::int64_t position : read_positions(timeline, name, timeline.get_newest_epoch())) {
+    const std::string key = make_anchor_key(name, cursors.size());
+    cursors.push_back({position});
+    if (timeline.get_metadata().find_value(key))
+      RETURN_IF_ERROR(read_record(timeline, key, cursors.back().anchor.emplace()));
+  }
+  return cursors;
 }
 
 std::int64_t count_quarantined_messages(const EpochTimeline& timeline, std::string_view name) {

@@ -42,11 +42,45 @@ struct QuarantinedMessage {
   std::string value;
 };
 
+// The last message before a partition's position. If the partition still has this message, then it
+// is the log that the position refers to.
+struct PartitionAnchor {
+  std::int64_t offset = 0;
+  std::int32_t leader_epoch = -1;
+  std::uint64_t fingerprint = 0;  // Of the timestamp and the value.
+};
+
+// A partition's log was found not to lead to `offset`, whatever it holds by now.
+struct LogDivergence {
+  std::uint64_t partition = 0;
+  std::int64_t offset = 0;
+  std::string cause;
+
+  bool operator==(const LogDivergence&) const = default;
+};
+
+// What a consumer has learned about the topic to which a source's positions belong.
+struct TopicBinding {
+  TopicIdentity identity;
+  // The meaning of "earliest" at the first contact. Absent before it.
+  std::optional<PartitionOffsets> earliest_offsets;
+  std::optional<LogDivergence> divergence;
+
+  bool operator==(const TopicBinding&) const = default;
+};
+
+// The saved state of one topic partition. Version 0.1.0 and backups have no anchors.
+struct PartitionCursor {
+  std::int64_t position = 0;
+  std::optional<PartitionAnchor> anchor;
+};
+
 struct SourceState {
   std::string name;
   SourceDefinition definition;
   SourceLease lease;
   SourceProgress progress;
+  TopicBinding binding;
 
   bool is_handover_requested() const { return progress.handover_token == lease.token; }
 };
@@ -55,17 +89,32 @@ inline constexpr std::string_view kQuarantinePrefix = "source/quarantine/";
 
 std::string make_definition_key(std::string_view name);
 std::string make_progress_key(std::string_view name);
-// Outlives the source, as its stream positions do.
+// These three outlive the source, as its stream positions do.
 std::string make_topic_key(std::string_view name);
+std::string make_binding_key(std::string_view name);
+std::string make_anchor_key(std::string_view name, std::size_t partition);
 std::string make_quarantine_prefix(std::string_view name);
 // Sorts by partition, then offset.
 std::string make_quarantine_key(std::string_view name, std::int64_t partition, std::int64_t offset);
 std::string make_stream_name(std::string_view name, std::size_t partition);
 
+std::string encode_definition(const SourceDefinition& definition);
+// Also accepts the format of version 0.1.0.
+Result<SourceDefinition> decode_definition(std::string_view bytes);
+// The updates that store `source.progress`, and its watermark if the source counts toward age_ms.
+std::vector<MetadataUpdate> make_progress_updates(const SourceState& source);
+// The updates that store `source`, except its binding.
+std::vector<MetadataUpdate> make_put_updates(const SourceState& source);
+// The metadata of a source from a backup: halted until the next PUT, and never caught up.
+Result<std::vector<MetadataUpdate>> make_restored_source_updates(const std::string& name,
+                                                                 std::string_view definition_json);
+
 // The functions below read the newest committed epoch of `timeline`.
 std::vector<std::string> list_source_names(const EpochTimeline& timeline);
 // Fails with kNotFound.
 Result<SourceState> read_source(const EpochTimeline& timeline, const std::string& name);
+Result<std::vector<PartitionCursor>> read_cursors(const EpochTimeline& timeline,
+                                                  std::string_view name);
 std::int64_t count_quarantined_messages(const EpochTimeline& timeline, std::string_view name);
 // Holds while the lease of source `name` stays as it is, or stays absent.
 MetadataCondition make_lease_condition(const EpochTimeline& timeline, std::string_view name);

@@ -1,7 +1,10 @@
 #include "api/kafka/source_registry.h"
 
+#include "api/kafka/client_properties.h"
 #include "api/kafka/kafka_client.h"
+#include "api/kafka/source_secrets.h"
 #include "base/text.h"
+#include "gateway/restore_state.h"
 
 namespace epochgraph {
 namespace {
@@ -19,21 +22,25 @@ bool has_same_start(const SourceDefinition& current, const SourceDefinition& req
           current.start_offsets == requested.start_offsets);
 }
 
-// Without `needs_end_offsets`, only checks that librdkafka accepts the properties. A topic that
-// does not exist has no end offsets.
-Result<PartitionOffsets> fetch_topic_offsets(const SourceDefinition& definition,
-                                             bool needs_end_offsets, Duration timeout) {
-  const Result<std::unique_ptr<KafkaClient>> client =
-      KafkaClient::create_client(definition, IsolationLevel::kReadCommitted);
-  RETURN_IF_ERROR(client);
-  if (!needs_end_offsets) return PartitionOffsets();
-  const Result<std::int32_t> partition_count = (*client)->fetch_partition_count(timeout);
-  if (partition_count) return (*client)->fetch_end_offsets(*partition_count, timeout);
-  if (partition_count.get_error().code == ErrorCode::kNotFound) return PartitionOffsets();
-  return partition_count.get_error();
-}
-
 }  // namespace
+
+Status SourceRegistry::fetch_topic_state(const SourceDefinition& definition, bool needs_end_offsets,
+                                         Duration request_timeout, TopicLookup& lookup) {
+  RETURN_IF_ERROR(check_properties_are_unredacted(definition.properties));
+  const Result<std::unique_ptr<KafkaClient>> client =
+      KafkaClient::create_client(definition, IsolationLevel::kReadCommitted, request_timeout);
+  RETURN_IF_ERROR(client);
+  if (!needs_end_offsets) return {};
+  lookup.end_offsets.emplace();
+  const Result<TopicDescription> topic = (*client)->describe_topic();
+  if (!topic) return topic.get_error().code == ErrorCode::kNotFound ? Status() : topic.get_error();
+  Result<PartitionOffsets> offsets =
+      (*client)->fetch_offsets(LogBoundary::kEnd, topic->partition_count);
+  RETURN_IF_ERROR(offsets);
+  lookup.end_offsets = *std::move(offsets);
+  lookup.identity = topic->identity;
+  return {};
+}
 
 Duration SourceRegistry::get_remaining_time(const Change& change) const {
   return std::max(change.deadline - context_.loop.get_time(), Duration());
@@ -58,14 +65,14 @@ void SourceRegistry::look_up_topic(std::shared_ptr<Change> change, SourceDefinit
   const Result<SourceState> current = read_source(context_.get_timeline(), change->name);
   const bool needs_end_offsets = definition.start_mode != StartMode::kEarliest &&
                                  !(current && has_same_start(current->definition, definition));
-  const Duration timeout = std::min(get_remaining_time(*change) / 3, kMaxLookupRequestTimeout);
+  const Duration timeout = std::min(get_remaining_time(*change) / 4, kMaxLookupRequestTimeout);
   TopicLookup lookup{context_.get_timeline().get_newest_epoch()};
   // `change` moves back to the event loop, whose thread must destroy its callback.
   lookup_threads_.start_thread([=, this, change = std::move(change)]() mutable {
-    Result<PartitionOffsets> offsets = fetch_topic_offsets(definition, needs_end_offsets, timeout);
-    if (offsets && needs_end_offsets) lookup.end_offsets = *offsets;
+    Status status = fetch_topic_state(definition, needs_end_offsets, timeout, lookup);
+    if (status) status = encrypt_secrets(context_.keyring, definition);
     context_.loop.post_from_any_thread([=, this, change = std::move(change)] {
-      if (!offsets) return change->callback(offsets.get_error());
+      if (!status) return change->callback(status.get_error());
       change->build_updates = [=, this, name = change->name] {
         return build_put_updates(name, definition, lookup);
       };
@@ -85,8 +92,8 @@ Result<Updates> SourceRegistry::build_put_updates(const std::string& name,
   }
   const std::string_view previous_topic =
       timeline.get_metadata().find_value(make_topic_key(name)).value_or(definition.topic);
-  if (previous_topic != definition.topic &&
-      !read_positions(timeline, name, timeline.get_newest_epoch()).empty()) {
+  const bool has_positions = !read_positions(timeline, name, timeline.get_newest_epoch()).empty();
+  if (previous_topic != definition.topic && has_positions) {
     return make_error(
         ErrorCode::kInvalidRequest,
         "the saved offsets of source {} belong to topic {}; use another name for topic {}",
@@ -95,10 +102,12 @@ Result<Updates> SourceRegistry::build_put_updates(const std::string& name,
   SourceState source{
       name, std::move(definition), {context_.server_id, context_.loop.generate_random()}};
   if (current && previous_topic == source.definition.topic) {
-    source.progress = {.watermark = current->progress.watermark,
-                       .end_offsets = current->progress.end_offsets};
+    source.progress.watermark = current->progress.watermark;
   }
+  TopicIdentity start_identity = lookup.identity;
   if (current && has_same_start(current->definition, source.definition)) {
+    if (!current->definition.start_offsets.empty())
+      start_identity = current->definition.expected_identity;
     source.definition.start_offsets = current->definition.start_offsets;
   } else if (source.definition.start_mode == StartMode::kEarliest) {
     // The stream positions decide where the source starts.
@@ -114,10 +123,12 @@ Result<Updates> SourceRegistry::build_put_updates(const std::string& name,
                       source.definition.start_offsets.size(), quote_text(source.definition.topic),
                       lookup.end_offsets->size());
   }
-  Updates updates = make_progress_updates(source);
-  updates.push_back({make_definition_key(name), encode_source_record(source.definition)});
-  updates.push_back({make_lease_key(name), encode_source_record(source.lease)});
-  updates.push_back({make_topic_key(name), source.definition.topic});
+  if (source.definition.expected_identity == TopicIdentity())
+    source.definition.expected_identity = std::move(start_identity);
+  Updates updates = make_put_updates(source);
+  // A source that has read nothing may start over, but not by a repeated PUT.
+  if (!has_positions && (lookup.end_offsets || previous_topic != source.definition.topic))
+    updates.push_back({make_binding_key(name)});
   return updates;
 }
 
@@ -154,6 +165,8 @@ void SourceRegistry::apply_change(const std::shared_ptr<Change>& change) {
   context_.gateway.fetch_catalog(
       get_remaining_time(*change), [this, change](const Result<CatalogPtr>& catalog) {
         if (!catalog) return change->callback(catalog.get_error());
+        if (const Status status = check_restore_is_complete(context_.get_timeline()); !status)
+          return change->callback(status.get_error());
         Result<Updates> updates = change->build_updates();
         if (!updates) return change->callback(updates.get_error());
         context_.gateway.submit_command(

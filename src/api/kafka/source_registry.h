@@ -39,8 +39,13 @@ class SourceRegistry {
   struct TopicLookup {
     SourceWatermark watermark;
     std::optional<PartitionOffsets> end_offsets;  // Absent if the PUT keeps the start offsets.
+    TopicIdentity identity;
   };
 
+  // Blocks. Without `needs_end_offsets`, only checks that librdkafka accepts the properties. A
+  // topic that does not exist has no end offsets.
+  static Status fetch_topic_state(const SourceDefinition& definition, bool needs_end_offsets,
+                                  Duration request_timeout, TopicLookup& lookup);
   void look_up_topic(std::shared_ptr<Change> change, SourceDefinition definition);
   Result<std::vector<MetadataUpdate>> build_put_updates(const std::string& name,
                                                         SourceDefinition definition,

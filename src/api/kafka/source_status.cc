@@ -42,6 +42,12 @@ void append_source_problems(const ClusterView& view, MonotonicTime now,
     } else if (source->definition.counts_toward_age && status.lag_ms > kMaxHealthyLagMs) {
       problems.push_back(fmt::format("source {} lags by {} ms", name, *status.lag_ms));
     }
+    if (const std::int64_t count = count_quarantined_messages(view.get_timeline(), name)) {
+      problems.push_back(fmt::format(
+          "source {0} has quarantined {1} of its messages; review them, and dismiss them with "
+          "`epochgraph source quarantine {0} --clear`",
+          name, count));
+    }
   }
 }
 

@@ -20,7 +20,7 @@ struct SourceStatus {
 
 SourceStatus compute_source_status(const ClusterView& view, const SourceState& source,
                                    MonotonicTime now);
-// Describes each source that is halted, retrying or lagging.
+// Describes each source that is halted, retrying or lagging, or has quarantined messages.
 void append_source_problems(const ClusterView& view, MonotonicTime now,
                             std::vector<std::string>& problems);
 

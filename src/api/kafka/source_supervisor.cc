@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "api/kafka/source_secrets.h"
 #include "api/kafka/source_status.h"
 #include "base/metric_writer.h"
 #include "gateway/leader_submitter.h"
@@ -16,6 +17,7 @@ constexpr Duration kTakeoverStagger = 250ms;
 constexpr Duration kTakeoverTimeout = 1s;
 // A consumer that cannot read for this long moves, in case only its gateway is affected.
 constexpr Duration kClientErrorTimeout = 10s;
+constexpr Duration kEncryptionRetryDelay = 5s;
 
 }  // namespace
 
@@ -58,6 +60,7 @@ void SourceSupervisor::run_tick() {
   for (const std::string& name : list_source_names(timeline)) {
     watches_.insert(previous_watches.extract(name));
     if (const Result<SourceState> source = read_source(timeline, name)) {
+      update_encryption(*source, watches_[name]);
       supervise_source(*source, watches_[name]);
     }
   }
@@ -95,6 +98,23 @@ void SourceSupervisor::supervise_source(const SourceState& source, Watch& watch)
     if (drain_start_time_) watch.consumer->request_handover();
     watch.consumer->run_tick();
   }
+}
+
+// Encrypts the secrets that version 0.1.0 stored, and follows a rotation of the cluster secret.
+void SourceSupervisor::update_encryption(const SourceState& source, Watch& watch) {
+  const MonotonicTime now = context_.loop.get_time();
+  if (watch.encryption_time && now - *watch.encryption_time < kEncryptionRetryDelay) return;
+  if (!needs_encryption(context_.keyring, source.definition)) return;
+  watch.encryption_time = now;
+  SourceDefinition definition = source.definition;
+  if (const Status status = encrypt_secrets(context_.keyring, definition); !status) {
+    return spdlog::warn("source {}: {}", source.name, status.get_error().message);
+  }
+  MetadataCondition condition{make_definition_key(source.name)};
+  condition.value = context_.get_timeline().get_metadata().find_value(condition.key);
+  context_.gateway.get_submitter().submit_command(
+      UpdateMetadata{{{condition.key, encode_definition(definition)}}, condition},
+      now + kEncryptionRetryDelay, [](const Result<Acceptance>&) {});
 }
 
 // The gateways try in the cyclic order of their ids, starting after the holder of `lease`.
@@ -139,6 +159,8 @@ void SourceSupervisor::collect_metrics(MetricSamples& samples) const {
     const MetricLabels labels{{"source", name}};
     writer.add_counter("source_events_total", "Events that this gateway has consumed.",
                        watch.counters->event_count, labels);
+    writer.add_counter("source_tombstones_total", "Null values that this gateway has skipped.",
+                       watch.counters->tombstone_count, labels);
     writer.add_gauge("source_quarantined_messages", "Messages in the source's quarantine.",
                      count_quarantined_messages(view.get_timeline(), name), labels);
     writer.add_gauge("source_consuming", "Whether this gateway consumes the source.",

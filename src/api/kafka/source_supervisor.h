@@ -37,12 +37,14 @@ class SourceSupervisor {
     MonotonicTime healthy_time;    // When it last saw a new lease, or no client error.
     MonotonicTime settled_time;    // When it last saw a new lease, or no handover request.
     MonotonicTime takeover_time;
+    std::optional<MonotonicTime> encryption_time;
     std::shared_ptr<SourceCounters> counters = std::make_shared<SourceCounters>();
     std::shared_ptr<SourceConsumer> consumer;
   };
 
   void run_tick();
   void supervise_source(const SourceState& source, Watch& watch);
+  void update_encryption(const SourceState& source, Watch& watch);
   Duration compute_takeover_delay(const SourceLease& lease) const;
   void request_takeover(const SourceState& source, Watch& watch, std::string_view reason);
 

@@ -1,0 +1,104 @@
+#include "api/kafka/batch_builder.h"
+
+#include <algorithm>
+#include <iterator>
+
+namespace epochgraph {
+namespace {
+
+constexpr std::size_t kMaxQuarantinedValueBytes = std::size_t{1} << 20;
+constexpr std::size_t kMaxDeferredBytes = std::size_t{1} << 20;
+constexpr std::size_t kTrailingInvalidLimit = 10;
+constexpr std::size_t kExcessInvalidLimit = 100;
+
+}  // namespace
+
+void BatchBuilder::add_valid_message(const TopicEntry& entry, const EventBatch& events) {
+  for (InvalidCounts* counts : {&partitions_[entry.partition].counts, &topic_counts_}) {
+    counts->consecutive_count = 0;
+    if (counts->excess_count > 0) --counts->excess_count;
+  }
+  PartitionBatch& batch = advance_partition(entry.partition, entry.next_offset, entry.anchor);
+  batch.records += events.records;
+  batch.event_count += events.event_count;
+}
+
+void BatchBuilder::add_tombstone(const TopicEntry& entry) {
+  ++advance_partition(entry.partition, entry.next_offset, entry.anchor).tombstone_count;
+}
+
+Status BatchBuilder::add_invalid_message(const TopicEntry& entry, const std::string& cause) {
+  const std::string description =
+      fmt::format("the message at offset {} of partition {} is invalid: {}", entry.anchor.offset,
+                  entry.partition, cause);
+  if (source_.definition.halts_on_invalid) return Error{kHaltCode, description};
+  Partition& partition = partitions_[entry.partition];
+  for (InvalidCounts* counts : {&partition.counts, &topic_counts_}) {
+    if (counts->consecutive_count++ == 0) counts->first_description = description;
+    ++counts->excess_count;
+  }
+  RETURN_IF_ERROR(
+      check_invalid_count(entry.partition, &InvalidCounts::excess_count, kExcessInvalidLimit));
+
+  const std::string_view value = entry.value.value_or("");
+  const QuarantinedMessage message{static_cast<std::int32_t>(entry.partition), entry.anchor.offset,
+                                   cause, value.size(),
+                                   std::string(value.substr(0, kMaxQuarantinedValueBytes))};
+  PartitionBatch& deferred =
+      partition.deferred ? *partition.deferred : partition.deferred.emplace();
+  deferred.next_offset = entry.next_offset;
+  deferred.anchor = entry.anchor;
+  deferred.quarantine_updates.push_back(
+      {make_quarantine_key(source_.name, message.partition, message.offset),
+       encode_source_record(message)});
+  if (deferred.get_quarantine_bytes() >= kMaxDeferredBytes)
+    quarantine_deferred_messages(entry.partition);
+  return {};
+}
+
+Status BatchBuilder::add_end_of_partition(const TopicEntry& entry) {
+  if (partitions_[entry.partition].counts.consecutive_count > 0) {
+    RETURN_IF_ERROR(check_invalid_count(entry.partition, &InvalidCounts::consecutive_count,
+                                        kTrailingInvalidLimit));
+  }
+  quarantine_deferred_messages(entry.partition);
+  const PartitionCursor& cursor = cursors_[entry.partition];
+  if (entry.next_offset > cursor.position)
+    advance_partition(entry.partition, entry.next_offset, cursor.anchor);
+  return {};
+}
+
+Status BatchBuilder::check_invalid_count(std::size_t partition, std::size_t InvalidCounts::* count,
+                                         std::size_t limit) const {
+  for (const InvalidCounts* counts : {&partitions_[partition].counts, &topic_counts_}) {
+    if (counts->*count < limit) continue;
+    return make_error(kHaltCode, "too many invalid messages to quarantine (at least {}); {}",
+                      counts->*count, counts->first_description);
+  }
+  return {};
+}
+
+void BatchBuilder::quarantine_deferred_messages(std::size_t partition) {
+  if (const std::optional<PartitionBatch>& deferred = partitions_[partition].deferred)
+    advance_partition(partition, deferred->next_offset, deferred->anchor);
+}
+
+PartitionBatch& BatchBuilder::advance_partition(std::size_t partition, std::int64_t next_offset,
+                                                std::optional<PartitionAnchor> anchor) {
+  PartitionCursor& cursor = cursors_[partition];
+  GRAPH_CHECK(next_offset > cursor.position, "offset {} does not advance position {}", next_offset,
+              cursor.position);
+  const auto [entry, is_new] = batches_.try_emplace(partition);
+  PartitionBatch& batch = entry->second;
+  if (is_new) batch = {partition, cursor.position};
+  cursor = {next_offset, anchor};
+  batch.next_offset = next_offset;
+  batch.anchor = anchor;
+  if (std::optional<PartitionBatch>& deferred = partitions_[partition].deferred) {
+    std::ranges::move(deferred->quarantine_updates, std::back_inserter(batch.quarantine_updates));
+    deferred.reset();
+  }
+  return batch;
+}
+
+}  // namespace epochgraph

@@ -1,0 +1,148 @@
+#include "api/kafka/partition_merger.h"
+
+#include <algorithm>
+#include <cstring>
+
+namespace epochgraph {
+namespace {
+
+constexpr std::size_t kMaxLookaheadCount = 16'384;
+
+// Only breaks ties, so it need not parse the value.
+bool mentions_node_delete(std::string_view value) {
+  constexpr std::string_view kName = "delete_node";
+  return memmem(value.data(), value.size(), kName.data(), kName.size()) != nullptr;
+}
+
+}  // namespace
+
+PartitionMerger::PartitionMerger(const PartitionOffsets& start_offsets, EntryPoller poll_entry,
+                                 AccessLister list_accesses)
+    : partitions_(start_offsets.size()),
+      poll_entry_(std::move(poll_entry)),
+      list_accesses_(std::move(list_accesses)) {
+  for (std::size_t index = 0; index < partitions_.size(); ++index)
+    partitions_[index].next_offset = start_offsets[index];
+}
+
+void PartitionMerger::poll_partitions() {
+  for (std::size_t index = 0; index < partitions_.size(); ++index) {
+    if (partitions_[index].buffer.empty()) extend_buffer(index);
+  }
+}
+
+bool PartitionMerger::extend_buffer(std::size_t partition) {
+  std::optional<TopicEntry> entry = poll_entry_(partition);
+  if (!entry) return false;
+  const bool may_delete_node =
+      partitions_.size() > 1 && mentions_node_delete(entry->value.value_or(""));
+  partitions_[partition].buffer.push_back({*std::move(entry), may_delete_node});
+  return true;
+}
+
+void PartitionMerger::add_end_offsets(const PartitionOffsets& end_offsets) {
+  needs_end_offsets_ = false;
+  for (std::size_t index = 0; index < partitions_.size(); ++index) {
+    Partition& partition = partitions_[index];
+    partition.overdue_end = partition.released_end;
+    partition.released_end =
+        std::max(partition.sampled_end,
+                 partition.buffer.empty() ? 0 : partition.buffer.back().entry.next_offset);
+    partition.sampled_end = std::max(partition.released_end, end_offsets.at(index));
+  }
+}
+
+std::optional<TopicEntry> PartitionMerger::pop_entry() {
+  const std::optional<std::size_t> index = select_partition();
+  if (!index) return std::nullopt;
+  Partition& partition = partitions_[*index];
+  if (partition.analyzed_count > 0) {
+    --partition.analyzed_count;
+    for (const std::uint64_t node : partition.buffer.front().accesses.upserted) {
+      if (--partition.upsert_counts[node] == 0) partition.upsert_counts.erase(node);
+    }
+  }
+  TopicEntry entry = std::move(partition.buffer.front().entry);
+  partition.buffer.pop_front();
+  partition.next_offset = entry.next_offset;
+  if (partition.buffer.empty() && entry.status) extend_buffer(*index);
+  return entry;
+}
+
+std::optional<std::size_t> PartitionMerger::select_partition() {
+  // Among equal timestamps, node deletes come last.
+  const auto keep_earlier = [&](std::optional<std::size_t>& earliest, std::size_t candidate) {
+    const auto get_key = [&](std::size_t index) {
+      const BufferedEntry& head = partitions_[index].buffer.front();
+      return std::pair(head.entry.timestamp, head.may_delete_node);
+    };
+    if (!earliest || get_key(candidate) < get_key(*earliest)) earliest = candidate;
+  };
+  std::optional<std::size_t> earliest;
+  std::optional<std::size_t> earliest_released;
+  is_waiting_ = false;
+  bool has_overdue_message = false;
+  for (std::size_t index = 0; index < partitions_.size(); ++index) {
+    const Partition& partition = partitions_[index];
+    if (partition.buffer.empty()) {
+      is_waiting_ |= partition.next_offset < partition.sampled_end;
+      continue;
+    }
+    if (partition.get_head().kind != TopicEntry::Kind::kMessage || partitions_.size() == 1)
+      return index;
+    keep_earlier(earliest, index);
+    if (partition.is_head_released()) keep_earlier(earliest_released, index);
+    has_overdue_message |= partition.get_head().next_offset <= partition.overdue_end;
+  }
+  // Every unreleased message was appended after an overdue one, whatever their timestamps say. So a
+  // timestamp in the future does not starve its partition.
+  std::optional<std::size_t> selected = has_overdue_message ? earliest_released : earliest;
+  if (is_waiting_ || !selected) return std::nullopt;
+  if (partitions_[*selected].buffer.front().may_delete_node) selected = break_delete_tie(*selected);
+  needs_end_offsets_ = selected && !partitions_[*selected].is_head_released();
+  return needs_end_offsets_ ? std::nullopt : selected;
+}
+
+// A producer sends many messages in one millisecond. If several partitions are at a node delete
+// with the same timestamp, selects one whose node no other partition upserts with that timestamp.
+std::optional<std::size_t> PartitionMerger::break_delete_tie(std::size_t default_partition) {
+  const TimestampMs timestamp = partitions_[default_partition].get_head().timestamp;
+  absl::InlinedVector<std::size_t, 32> tied;
+  for (std::size_t index = 0; index < partitions_.size(); ++index) {
+    if (!partitions_[index].buffer.empty() && partitions_[index].get_head().timestamp == timestamp)
+      tied.push_back(index);
+  }
+  if (tied.size() == 1) return default_partition;
+  for (const std::size_t index : tied) {
+    if (!analyze_equal_timestamps(index)) return std::nullopt;
+  }
+  for (const std::size_t index : tied) {
+    const auto is_upserted_elsewhere = [&](std::uint64_t node) {
+      return std::ranges::any_of(tied, [&](std::size_t other) {
+        return other != index && partitions_[other].upsert_counts.contains(node);
+      });
+    };
+    if (std::ranges::none_of(partitions_[index].buffer.front().accesses.deleted,
+                             is_upserted_elsewhere))
+      return index;
+  }
+  return default_partition;
+}
+
+bool PartitionMerger::analyze_equal_timestamps(std::size_t partition) {
+  Partition& state = partitions_[partition];
+  while (state.analyzed_count < kMaxLookaheadCount) {
+    if (state.analyzed_count == state.buffer.size() && !extend_buffer(partition))
+      return state.buffer.back().entry.next_offset >= state.sampled_end;
+    BufferedEntry& next = state.buffer[state.analyzed_count];
+    if (next.entry.kind != TopicEntry::Kind::kMessage ||
+        next.entry.timestamp != state.get_head().timestamp)
+      break;
+    next.accesses = list_accesses_(next.entry.value.value_or("[]"));
+    for (const std::uint64_t node : next.accesses.upserted) ++state.upsert_counts[node];
+    ++state.analyzed_count;
+  }
+  return true;
+}
+
+}  // namespace epochgraph

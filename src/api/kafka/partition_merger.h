@@ -1,0 +1,70 @@
+// Merges the partitions of a topic by message timestamp, so that a backlog is applied in the order
+// in which a live consumer would have seen it. Each partition keeps its offset order. It does no
+// I/O.
+//
+// A partition without a prefetched message may be at its end, or merely slow. So a message is
+// released only by a sample of the end offsets that was requested after the message was known to
+// exist, and once every partition has a prefetched message or has reached its sampled end.
+#pragma once
+
+#include <absl/functional/any_invocable.h>
+
+#include <deque>
+
+#include "api/kafka/delete_barrier.h"
+#include "api/kafka/topic_entry.h"
+
+namespace epochgraph {
+
+class PartitionMerger {
+ public:
+  using EntryPoller = absl::AnyInvocable<std::optional<TopicEntry>(std::size_t partition)>;
+  using AccessLister = absl::AnyInvocable<NodeAccesses(std::string_view value)>;
+
+  PartitionMerger(const PartitionOffsets& start_offsets, EntryPoller poll_entry,
+                  AccessLister list_accesses);
+
+  // Polls the partitions that had no entry.
+  void poll_partitions();
+  // Returns nothing if a partition has to be polled again, or if needs_end_offsets().
+  std::optional<TopicEntry> pop_entry();
+  // True if a partition has no entry, although it has not reached its sampled end.
+  bool is_waiting() const { return is_waiting_; }
+  bool needs_end_offsets() const { return needs_end_offsets_; }
+  // `end_offsets` were requested after the last call of any other method.
+  void add_end_offsets(const PartitionOffsets& end_offsets);
+
+ private:
+  struct BufferedEntry {
+    TopicEntry entry;
+    bool may_delete_node = false;
+    NodeAccesses accesses;  // Only in the analyzed prefix.
+  };
+  struct Partition {
+    std::deque<BufferedEntry> buffer;
+    std::int64_t next_offset = 0;
+    std::int64_t sampled_end = 0;
+    std::int64_t released_end = 0;  // Messages below it existed before the newest sample.
+    std::int64_t overdue_end = 0;   // Messages below it existed before the previous sample.
+    // The analyzed prefix of `buffer`, and how often it upserts each node.
+    std::size_t analyzed_count = 0;
+    absl::flat_hash_map<std::uint64_t, std::size_t> upsert_counts;
+
+    const TopicEntry& get_head() const { return buffer.front().entry; }
+    bool is_head_released() const { return get_head().next_offset <= released_end; }
+  };
+
+  bool extend_buffer(std::size_t partition);
+  std::optional<std::size_t> select_partition();
+  std::optional<std::size_t> break_delete_tie(std::size_t default_partition);
+  // Returns false if more messages with the head's timestamp may exist, but are not prefetched yet.
+  bool analyze_equal_timestamps(std::size_t partition);
+
+  std::vector<Partition> partitions_;
+  EntryPoller poll_entry_;
+  AccessLister list_accesses_;
+  bool is_waiting_ = false;
+  bool needs_end_offsets_ = false;
+};
+
+}  // namespace epochgraph

@@ -1,0 +1,26 @@
+// One step in the log of a topic partition.
+#pragma once
+
+#include "api/kafka/kafka_client.h"
+#include "api/kafka/source_records.h"
+
+namespace epochgraph {
+
+struct TopicEntry {
+  enum class Kind : std::uint8_t { kMessage, kEndOfPartition, kError };
+
+  Kind kind = Kind::kMessage;
+  std::size_t partition = 0;
+  // The end of a partition is past any trailing transaction markers and aborted messages.
+  std::int64_t next_offset = 0;
+  TimestampMs timestamp = 0;
+  std::optional<std::string_view> value;  // Absent in a tombstone. Points into `message`.
+  PartitionAnchor anchor;
+  Status status;  // Of kError.
+  KafkaMessage message;
+};
+
+// In the reader, an error with this code halts the source, and any other is retried.
+inline constexpr ErrorCode kHaltCode = ErrorCode::kDataLoss;
+
+}  // namespace epochgraph

@@ -1,0 +1,239 @@
+#include "api/kafka/topic_session.h"
+
+#include <xxhash.h>
+
+#include <algorithm>
+
+#include "api/kafka/client_properties.h"
+#include "base/text.h"
+
+namespace epochgraph {
+namespace {
+
+using Kind = TopicEntry::Kind;
+
+// A transactional topic has a gap after each transaction.
+constexpr Duration kCleanupPolicyLifetime = 5s;
+
+TopicEntry convert_message(std::size_t partition, KafkaMessage message) {
+  TopicEntry entry{.partition = partition, .next_offset = message->offset};
+  if (message->err == RD_KAFKA_RESP_ERR_NO_ERROR) {
+    ++entry.next_offset;
+    entry.timestamp = rd_kafka_message_timestamp(message.get(), nullptr);
+    if (message->payload != nullptr)
+      entry.value.emplace(static_cast<const char*>(message->payload), message->len);
+    entry.anchor = {message->offset, rd_kafka_message_leader_epoch(message.get()),
+                    XXH3_64bits_withSeed(message->payload, message->len,
+                                         static_cast<std::uint64_t>(entry.timestamp))};
+  } else {
+    entry.kind =
+        message->err == RD_KAFKA_RESP_ERR__PARTITION_EOF ? Kind::kEndOfPartition : Kind::kError;
+  }
+  entry.message = std::move(message);
+  return entry;
+}
+
+Status compare_identities(std::string_view topic, const TopicIdentity& expected,
+                          const TopicIdentity& actual) {
+  if (!expected.cluster_id.empty() && expected.cluster_id != actual.cluster_id) {
+    return make_error(
+        kHaltCode,
+        "the brokers belong to the Kafka cluster {}, but the source's offsets belong to "
+        "the cluster {}; correct \"brokers\", or use a new source name",
+        quote_text(actual.cluster_id), quote_text(expected.cluster_id));
+  }
+  if (!expected.topic_id.empty() && expected.topic_id != actual.topic_id) {
+    return make_error(
+        kHaltCode,
+        "topic {} was re-created: its topic id is {}, but the source's offsets belong "
+        "to {}; use a new source name",
+        topic, quote_text(actual.topic_id), quote_text(expected.topic_id));
+  }
+  return {};
+}
+
+}  // namespace
+
+Result<TopicDescription> TopicSession::connect_clients() {
+  Result<std::unique_ptr<KafkaClient>> client =
+      KafkaClient::create_client(definition_, IsolationLevel::kReadUncommitted);
+  RETURN_IF_ERROR(client);
+  lookup_client_ = *std::move(client);
+  const Result<std::size_t> partition_count = lookup_client_->fetch_partition_count();
+  RETURN_IF_ERROR(partition_count);
+  SourceDefinition definition = definition_;
+  divide_queue_limits(definition.properties, std::max<std::size_t>(*partition_count, 1));
+  client = KafkaClient::create_client(definition, IsolationLevel::kReadCommitted);
+  RETURN_IF_ERROR(client);
+  fetch_client_ = *std::move(client);
+  return fetch_client_->describe_topic();
+}
+
+Status TopicSession::bind_identity(const TopicIdentity& identity) {
+  RETURN_IF_ERROR(compare_identities(definition_.topic, binding_.identity, identity));
+  RETURN_IF_ERROR(compare_identities(definition_.topic, definition_.expected_identity, identity));
+  binding_.identity = identity;
+  return {};
+}
+
+// A partition that was empty or absent at the first contact needs every offset from 0.
+std::int64_t TopicSession::get_start_offset(const std::vector<PartitionCursor>& cursors,
+                                            std::size_t partition) const {
+  return std::max(
+      {partition < cursors.size() ? cursors[partition].position : 0,
+       get_offset(definition_.start_offsets, partition),
+       binding_.earliest_offsets ? get_offset(*binding_.earliest_offsets, partition) : 0});
+}
+
+Result<PartitionOffsets> TopicSession::start_partitions(
+    const std::vector<PartitionCursor>& cursors) {
+  const Result<TopicDescription> topic = connect_clients();
+  RETURN_IF_ERROR(topic);
+  RETURN_IF_ERROR(bind_identity(topic->identity));
+  if (const std::optional<LogDivergence>& divergence = binding_.divergence;
+      divergence && get_start_offset(cursors, divergence->partition) == divergence->offset) {
+    return Error{kHaltCode, divergence->cause};
+  }
+  binding_.divergence.reset();
+  const Result<PartitionOffsets> earliest_offsets =
+      lookup_client_->fetch_offsets(LogBoundary::kEarliest, topic->partition_count);
+  RETURN_IF_ERROR(earliest_offsets);
+  if (!binding_.earliest_offsets) binding_.earliest_offsets = *earliest_offsets;
+
+  PartitionOffsets start_offsets;
+  for (std::size_t index = 0; index < topic->partition_count; ++index) {
+    const std::int64_t offset = start_offsets.emplace_back(get_start_offset(cursors, index));
+    std::optional<PartitionAnchor> anchor;
+    if (index < cursors.size() && cursors[index].position == offset) anchor = cursors[index].anchor;
+    if (anchor && anchor->offset < (*earliest_offsets)[index]) anchor.reset();
+    partitions_.push_back({offset, anchor});
+    RETURN_IF_ERROR(fetch_client_->start_next_partition(anchor ? anchor->offset : offset));
+    if (anchor)
+      RETURN_IF_ERROR(fetch_client_->seek_partition(index, anchor->offset, anchor->leader_epoch));
+  }
+  return start_offsets;
+}
+
+std::optional<TopicEntry> TopicSession::poll_entry(std::size_t partition) {
+  while (true) {
+    KafkaMessage message = fetch_client_->poll_message(partition);
+    // The next session compares the ids, and names them.
+    if (fetch_client_->has_identity_changed()) {
+      return TopicEntry{.kind = Kind::kError,
+                        .partition = partition,
+                        .status = make_error(ErrorCode::kUnavailable,
+                                             "the topic id or the cluster id has changed")};
+    }
+    if (!message) return std::nullopt;
+    TopicEntry entry = convert_message(partition, std::move(message));
+    const Result<bool> is_new = verify_entry(entry);
+    if (!is_new)
+      return TopicEntry{.kind = Kind::kError, .partition = partition, .status = is_new.get_error()};
+    if (*is_new) return entry;
+  }
+}
+
+Result<bool> TopicSession::verify_entry(const TopicEntry& entry) {
+  if (entry.kind == Kind::kError) return diagnose_fetch_error(entry.partition, *entry.message);
+  Partition& partition = partitions_[entry.partition];
+  const std::int64_t offset = entry.message->offset;
+  if (offset < partition.next_offset) {
+    RETURN_IF_ERROR(verify_repeated_entry(entry));
+    return false;
+  }
+  if (offset > partition.next_offset) RETURN_IF_ERROR(verify_gap(entry.partition, offset));
+  partition = {.next_offset = entry.next_offset, .is_verified = true};
+  return true;
+}
+
+// Between the anchor and the position, the source has read no other message.
+Status TopicSession::verify_repeated_entry(const TopicEntry& entry) {
+  const std::optional<PartitionAnchor>& anchor = partitions_[entry.partition].anchor;
+  if (!anchor) return {};
+  const bool is_at_anchor = entry.message->offset == anchor->offset;
+  if (entry.kind == Kind::kEndOfPartition) {
+    // The anchor was truncated, or a new leader's high watermark lags. Its epoch decides.
+    if (!is_at_anchor) return {};
+    return fetch_client_->seek_partition(entry.partition, anchor->offset + 1, anchor->leader_epoch);
+  }
+  if (is_at_anchor && entry.anchor.fingerprint == anchor->fingerprint) return {};
+  return record_divergence(
+      entry.partition, fmt::format("the message at offset {} is not the one that the source read",
+                                   entry.anchor.offset));
+}
+
+// librdkafka delivers no transaction markers, so these cannot be told from compacted messages.
+Status TopicSession::verify_gap(std::size_t partition, std::int64_t end_offset) {
+  const auto now = std::chrono::steady_clock::now();
+  if (definition_.allows_compaction || now < cleanup_policy_expiry_) return {};
+  const Result<std::string> policy = lookup_client_->fetch_cleanup_policy();
+  if (!policy && policy.get_error().code != ErrorCode::kForbidden) return policy.get_error();
+  if (policy && policy->find("compact") == std::string::npos) {
+    cleanup_policy_expiry_ = now + kCleanupPolicyLifetime;
+    return {};
+  }
+  return make_error(
+      kHaltCode,
+      "offsets {} to {} of partition {} have no message, and compaction may have removed their "
+      "events: {}. If each message fully replaces the earlier ones of its key, set "
+      "\"allow_compaction\": true",
+      partitions_[partition].next_offset, end_offset - 1, partition,
+      policy
+          ? "the topic's cleanup.policy is " + *policy
+          : "the source lacks the permission DescribeConfigs to read the topic's cleanup.policy");
+}
+
+Error TopicSession::diagnose_fetch_error(std::size_t partition, const rd_kafka_message_t& message) {
+  Error error = make_error(ErrorCode::kUnavailable, "cannot read partition {}: {}", partition,
+                           sanitize_broker_text(rd_kafka_message_errstr(&message)));
+  // This code means an offset out of range, or a leader epoch that ends before the offset.
+  if (message.err != RD_KAFKA_RESP_ERR__AUTO_OFFSET_RESET) return error;
+  const Partition& state = partitions_[partition];
+  const Result<std::int64_t> earliest_offset =
+      lookup_client_->fetch_offset(LogBoundary::kEarliest, partition);
+  RETURN_IF_ERROR(earliest_offset);
+  if (state.next_offset < *earliest_offset) {
+    return make_error(kHaltCode,
+                      "the broker has deleted offset {} of partition {}; its earliest offset is {}",
+                      state.next_offset, partition, *earliest_offset);
+  }
+  if (state.anchor && state.anchor->offset < *earliest_offset) return error;
+  const Result<std::int64_t> end_offset =
+      lookup_client_->fetch_offset(LogBoundary::kEnd, partition);
+  return record_divergence(
+      partition,
+      end_offset ? fmt::format("the partition now ends at offset {}", *end_offset) : error.message);
+}
+
+// This holds even once the partition has grown past the offset: its messages are other ones.
+Error TopicSession::record_divergence(std::size_t partition, std::string_view evidence) {
+  const std::int64_t offset = partitions_[partition].next_offset;
+  Error error = make_error(
+      kHaltCode,
+      "the log of partition {} does not lead to offset {} ({}): it was truncated, as by an unclean "
+      "leader election, or re-created, or the start offset is wrong",
+      partition, offset, evidence);
+  binding_.divergence = {partition, offset, error.message};
+  return error;
+}
+
+void TopicSession::wait_for_entries(Duration timeout) {
+  fetch_client_->poll_events();
+  lookup_client_->poll_events();
+  fetch_client_->wait_for_messages(timeout);
+}
+
+Result<PartitionOffsets> TopicSession::fetch_end_offsets() {
+  Result<PartitionOffsets> offsets =
+      lookup_client_->fetch_offsets(LogBoundary::kEnd, partitions_.size());
+  if (offsets) return offsets;
+  // The cached leaders may be outdated.
+  RETURN_IF_ERROR(lookup_client_->fetch_partition_count());
+  return lookup_client_->fetch_offsets(LogBoundary::kEnd, partitions_.size());
+}
+
+bool TopicSession::is_verified() const {
+  return std::ranges::all_of(partitions_, &Partition::is_verified);
+}
+
+}  // namespace epochgraph

@@ -1,0 +1,56 @@
+// Reads a topic through one librdkafka handle, and verifies that each partition continues the log
+// to which the source's positions refer: the same topic, not truncated, and with no message
+// removed. Threads: the reader's. After any error, destroy the session: librdkafka would continue
+// behind a record batch that it cannot decode.
+#pragma once
+
+#include <chrono>
+
+#include "api/kafka/topic_entry.h"
+
+namespace epochgraph {
+
+class TopicSession {
+ public:
+  // Records what it learns about the topic in `binding`. Both arguments outlive it.
+  TopicSession(const SourceDefinition& definition, TopicBinding& binding)
+      : definition_(definition), binding_(binding) {}
+
+  // Starts every partition, and returns the first offset that each of them will deliver.
+  Result<PartitionOffsets> start_partitions(const std::vector<PartitionCursor>& cursors);
+  // Does not wait for messages. Destroy the result before the session.
+  std::optional<TopicEntry> poll_entry(std::size_t partition);
+  void wait_for_entries(Duration timeout);
+  // Includes the messages of open transactions.
+  Result<PartitionOffsets> fetch_end_offsets();
+  // True once every partition has delivered a new message or its end.
+  bool is_verified() const;
+
+ private:
+  struct Partition {
+    std::int64_t next_offset = 0;
+    std::optional<PartitionAnchor> anchor;  // Present while it is being read again.
+    bool is_verified = false;
+  };
+
+  Result<TopicDescription> connect_clients();
+  Status bind_identity(const TopicIdentity& identity);
+  std::int64_t get_start_offset(const std::vector<PartitionCursor>& cursors,
+                                std::size_t partition) const;
+  // Returns whether `entry` is new, as opposed to read again.
+  Result<bool> verify_entry(const TopicEntry& entry);
+  Status verify_repeated_entry(const TopicEntry& entry);
+  Status verify_gap(std::size_t partition, std::int64_t end_offset);
+  Error diagnose_fetch_error(std::size_t partition, const rd_kafka_message_t& message);
+  Error record_divergence(std::size_t partition, std::string_view evidence);
+
+  const SourceDefinition& definition_;
+  TopicBinding& binding_;
+  std::unique_ptr<KafkaClient> fetch_client_;
+  std::unique_ptr<KafkaClient> lookup_client_;  // Its requests never wait behind a fetch.
+  std::vector<Partition> partitions_;
+  // Until when the topic is taken not to be compacted.
+  std::chrono::steady_clock::time_point cleanup_policy_expiry_;
+};
+
+}  // namespace epochgraph

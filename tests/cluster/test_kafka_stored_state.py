@@ -1,0 +1,46 @@
+"""Stored sources survive an upgrade and a rotation of the cluster secret."""
+
+from pathlib import Path
+
+from cluster.test_cli_security import run_deployment
+from cluster.test_release_fixtures import release, stored_cluster  # noqa: F401
+from harness.client import wait_until
+from harness.events import upsert_node
+from harness.kafka_mock import MockKafka
+from harness.kafka_source import Source, make_people
+from harness.model import SCHEMA
+
+
+def test_source_of_a_release_resumes(release, stored_cluster):  # noqa: F811
+    wait_until((stored_cluster.directory / "source.secret").exists, "encryption of the password")
+    logs = release.history["source"]["partitions"]
+    with MockKafka() as kafka:
+        kafka.create_topic("orders", len(logs))
+        for partition, log in enumerate(logs):
+            # The first ones are below the saved offset.
+            ids = [-100] * len(log) + [-1 - partition]
+            kafka.produce_messages("orders", partition, [upsert_node(("Shop", id)) for id in ids])
+        source = Source(stored_cluster.create_client(), "orders", kafka.brokers)
+        source.put_definition()
+        source.wait_for_offsets([len(log) + 1 for log in logs])
+    rows = source.client.fetch_rows("MATCH (s:Shop) WHERE s.id < 0 RETURN s.id ORDER BY s.id DESC")
+    assert rows == [[-1 - partition] for partition in range(len(logs))]
+
+
+def test_secrets_follow_a_rotation_of_the_cluster_secret(tmp_path: Path):
+    with MockKafka() as kafka, run_deployment(tmp_path) as deployment:
+        kafka.create_topic("orders", 1)
+        client = deployment.create_client(deployment.read_token("admin"))
+        client.put_schema(SCHEMA)
+        source = Source(client, "orders", kafka.brokers)
+        source.put_definition(properties={"ssl.key.password": "secret-1"})
+        path = deployment.config_path.with_name("cluster.secret")
+        old_secret, new_secret = path.read_text().strip(), "n" * 64
+        for secrets in ([old_secret, new_secret], [new_secret, old_secret], [new_secret]):
+            path.write_text("\n".join(secrets))
+            deployment.restart_failure_domains()
+        kafka.produce_messages("orders", 0, make_people([1]))
+        source.wait_for_offsets([1])
+    stored = b"".join(path.read_bytes() for path in tmp_path.rglob("*") if path.is_file())
+    assert stored.count(b"ssl.key.password") > 0 and stored.count(b"secret-1") == 0
+    assert not path.with_name("source.secret").exists()
