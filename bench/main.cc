@@ -8,6 +8,7 @@
 #include "base/json_writer.h"
 #include "bench/driver/bolt_protocol.h"
 #include "bench/driver/http_protocol.h"
+#include "bench/driver/kafka_protocol.h"
 #include "bench/driver/replay_workload.h"
 #include "bench/driver/run_report.h"
 #include "bench/oracle/sample_checker.h"
@@ -24,6 +25,7 @@ struct Arguments {
   std::vector<std::string> urls;
   std::vector<std::string> query_urls;
   std::string ca_file;
+  std::string kafka_brokers;
   std::filesystem::path state_directory;
   Timeline graph;
   RequestOptions requests;
@@ -113,7 +115,11 @@ void write_graph_files(const Arguments& arguments) {
 }
 
 void run_sources(const Arguments& arguments, RunSources sources) {
-  const Target event_target = create_target(arguments, arguments.urls);
+  Target event_target = create_target(arguments, arguments.urls);
+  if (!arguments.kafka_brokers.empty()) {
+    event_target.create_protocol =
+        make_kafka_protocol_factory(arguments.kafka_brokers, arguments.requests);
+  }
   Target query_target = create_target(
       arguments, arguments.query_urls.empty() ? arguments.urls : arguments.query_urls);
   if (arguments.is_round_robin) query_target.balancing = Balancing::kRoundRobin;
@@ -248,6 +254,8 @@ void add_commands(CLI::App& application, Arguments& arguments) {
   add_run_options(run, arguments);
   run.add_option("--hub-rate", arguments.hub_rate,
                  "Events/s for the largest merchant, if above 8%");
+  run.add_option("--kafka-brokers", arguments.kafka_brokers,
+                 "Send the events to Kafka; --stream is TOPIC/0");
   run.callback([&] { run_payments(arguments); });
 
   CLI::App& replay = add_command(application, "replay", "Run a workload from files", arguments);

@@ -1,1 +1,1 @@
-add_module(bench_driver epochgraph_base epochgraph_bolt simdjson::simdjson OpenSSL::SSL)
+add_module(bench_driver epochgraph_base epochgraph_bolt simdjson::simdjson OpenSSL::SSL librdkafka)

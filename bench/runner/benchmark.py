@@ -10,6 +10,7 @@ from .cluster import Cluster, LocalCluster, create_directory, discard_cluster
 from .cpu_pinning import list_client_cpus, pin_driver
 from .driver import get_connection_arguments, measure_run, run_driver
 from .faults import prepare_fault, wait_until_healthy
+from .kafka_source import TOPIC_STREAM, open_brokers, start_source
 from .options import parse_options
 from .report_table import format_report
 from .resource_monitor import ResourceMonitor, read_cluster_usage, sum_resident_bytes
@@ -51,10 +52,11 @@ def search_capacity(start_rate, run_at_rate):
 class Benchmark:
     """The runs on one cluster. state_directory holds what a later invocation needs to continue."""
 
-    def __init__(self, options, cluster, state_directory):
+    def __init__(self, options, cluster, state_directory, kafka_brokers=None):
         self.options = options
         self.cluster = cluster
         self.state_directory = state_directory
+        self.kafka_brokers = kafka_brokers
         self.graph = None
 
     def load_graph(self):
@@ -116,6 +118,8 @@ class Benchmark:
         for name in ("events", "queries", "template", "hub_rate"):
             if value := getattr(options, name):
                 arguments += ["--" + name.replace("_", "-"), value]
+        if self.kafka_brokers:
+            arguments += ["--kafka-brokers", self.kafka_brokers]
         if options.protocol != "http":
             arguments += ["--query-url", *self.cluster.get_urls(options.protocol)]
             # A Bolt connection runs one query at a time.
@@ -132,8 +136,9 @@ class Benchmark:
                 pin_driver(driver_pid, cpus)
 
         cpu_list = self.options.driver_cpus
+        stream = TOPIC_STREAM if self.kafka_brokers else STREAM
         return measure_run(
-            self.cluster, arguments, seconds, STREAM, cpu_list, fault, pin_run, on_measuring
+            self.cluster, arguments, seconds, stream, cpu_list, fault, pin_run, on_measuring
         )
 
     def measure_event_cost(self):
@@ -194,6 +199,8 @@ class Benchmark:
 
     def collect_report(self):
         self.load_graph()
+        if self.kafka_brokers:
+            start_source(self.cluster, self.kafka_brokers)
         (self.state_directory / "samples.jsonl").write_text("")
         event_cost = self.measure_event_cost()
         runs = self.perform_runs()
@@ -269,9 +276,12 @@ def main():
         if not (options.discard / "kept-benchmark").exists():
             raise BenchmarkError(f"{options.discard} was not created by --keep")
         return discard_cluster(options.discard)
-    with open_state_directory(options) as directory:
+    with (
+        open_state_directory(options) as directory,
+        open_brokers(options.kafka, directory) as kafka_brokers,
+    ):
         cluster = open_cluster(options, directory)
-        benchmark = Benchmark(options, cluster, directory)
+        benchmark = Benchmark(options, cluster, directory, kafka_brokers)
         report = benchmark.collect_report()
         if not options.keep and not options.url:
             cluster.stop_nodes()  # Frees the memory for the oracle.

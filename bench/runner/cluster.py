@@ -55,7 +55,7 @@ class Cluster:
         return json.loads(self.send_request("/v1/status", timeout=timeout))
 
     def get_stream(self, stream):
-        return json.loads(self.send_request(f"/v1/streams/{stream}"))
+        return json.loads(self.send_request("/v1/streams/" + urllib.parse.quote(stream, safe="")))
 
     def put_schema(self, schema_path):
         self.send_request("/v1/schema", "PUT", schema_path.read_bytes())

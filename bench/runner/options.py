@@ -6,6 +6,7 @@ import shlex
 from pathlib import Path
 
 from .faults import FAULT_NAMES
+from .kafka_source import LOCAL_BROKERS, TOPIC
 from .system import get_core_count, get_memory_bytes
 
 QUERY_RATE_PER_GATEWAY = 5_000
@@ -59,6 +60,13 @@ def add_workload_options(group):
         type=parse_positive_integer,
         default=0,
         help="idle time after the load; in 90 s its old versions are collected",
+    )
+    add(
+        "--kafka",
+        nargs="?",
+        const=LOCAL_BROKERS,
+        metavar="BROKERS",
+        help=f"send the events through the empty topic {TOPIC} (default: start three brokers)",
     )
     add("--template", help="send only this query template")
     add("--no-check", action="store_true", help="skip the oracle, for tuning runs")
@@ -145,6 +153,10 @@ def parse_options(arguments=None):
         parser.error(f"--scale {options.scale} is not between 0.001 and 100")
     if options.url and (options.fault or options.pin or options.protocol != "http"):
         parser.error("--fault, --pin and --protocol need a local cluster, not --url")
+    if options.kafka and (options.schema or "pause-partition" in options.fault):
+        parser.error("--kafka excludes --schema and --fault pause-partition")
+    if options.kafka == LOCAL_BROKERS and (options.url or options.keep):
+        parser.error("--url and --keep need the BROKERS of --kafka")
     if options.fault and options.fault_at + options.fault_seconds >= options.seconds:
         parser.error("--seconds must exceed --fault-at plus --fault-seconds")
     if not options.schema and (options.nodes or options.edges or options.events or options.queries):

@@ -1,0 +1,24 @@
+<!-- The jars of the Apache Kafka that the tests run. Nothing of it is linked or distributed. -->
+<project>
+  <modelVersion>4.0.0</modelVersion>
+  <groupId>epochgraph</groupId>
+  <artifactId>kafka-brokers</artifactId>
+  <version>1</version>
+  <dependencies>
+    <dependency>
+      <groupId>org.apache.kafka</groupId>
+      <artifactId>kafka_2.13</artifactId>
+      <version>4.1.2</version>
+    </dependency>
+    <dependency>
+      <groupId>org.slf4j</groupId>
+      <artifactId>slf4j-api</artifactId>
+      <version>2.0.17</version>
+    </dependency>
+    <dependency>
+      <groupId>org.slf4j</groupId>
+      <artifactId>slf4j-simple</artifactId>
+      <version>2.0.17</version>
+    </dependency>
+  </dependencies>
+</project>
