@@ -31,6 +31,8 @@ std::uint32_t measure_depth(const QuerySyntax& query) {
         add_optional(projection->skip);
         add_optional(projection->limit);
         add_optional(projection->predicate);
+      } else if (const auto* call = std::get_if<CallSyntax>(&clause)) {
+        depth = std::max(depth, call->body.depth);
       } else {
         depth = std::max(depth, std::get<UnwindSyntax>(clause).list.depth);
       }

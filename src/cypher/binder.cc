@@ -48,16 +48,17 @@ Result<std::vector<Value>> resolve_parameters(const BoundQuery& query, const Val
 
 BoundQuery QueryBinder::bind_statement(const QuerySyntax& syntax) {
   query_.mode = syntax.mode;
-  query_.query = bind_union(syntax, query_.column_names);
+  query_.query = bind_union(syntax, {}, query_.column_names);
   return std::move(query_);
 }
 
-UnionQuery QueryBinder::bind_union(const QuerySyntax& syntax,
+UnionQuery QueryBinder::bind_union(const QuerySyntax& syntax, const Scope& importable,
                                    std::vector<std::string>& column_names) {
   UnionQuery query{.is_distinct = syntax.is_distinct};
   for (const BranchSyntax& branch_syntax : syntax.branches) {
     std::vector<Column> columns;
-    SingleQuery& branch = query.branches.emplace_back(bind_branch(branch_syntax, columns));
+    SingleQuery& branch =
+        query.branches.emplace_back(bind_branch(branch_syntax, importable, columns));
     Scope variables_by_name;
     for (const Column& column : columns) {
       variables_by_name[column.name] = column.variable;
@@ -75,9 +76,11 @@ UnionQuery QueryBinder::bind_union(const QuerySyntax& syntax,
   return query;
 }
 
-SingleQuery QueryBinder::bind_branch(const BranchSyntax& syntax, std::vector<Column>& columns) {
+SingleQuery QueryBinder::bind_branch(const BranchSyntax& syntax, const Scope& importable,
+                                     std::vector<Column>& columns) {
   SingleQuery branch;
   scope_ = outer_scope_;
+  import_variables(syntax, importable);
   count_scope_entries(syntax.offset);
   for (const ClauseSyntax& clause : syntax.clauses) {
     if (const auto* match = std::get_if<MatchSyntax>(&clause)) {
@@ -85,6 +88,8 @@ SingleQuery QueryBinder::bind_branch(const BranchSyntax& syntax, std::vector<Col
     } else if (const auto* projection = std::get_if<ProjectionSyntax>(&clause)) {
       std::vector<Column> projected_columns = bind_projection(*projection, branch.clauses);
       if (projection->is_return) columns = std::move(projected_columns);
+    } else if (const auto* call = std::get_if<CallSyntax>(&clause)) {
+      bind_call_clause(*call, branch.clauses);
     } else {
       branch.clauses.emplace_back(bind_unwind(std::get<UnwindSyntax>(clause)));
     }
@@ -99,16 +104,19 @@ UnwindClause QueryBinder::bind_unwind(const UnwindSyntax& syntax) {
   return {std::move(list), declare_variable(syntax.variable, std::move(type), syntax.list.offset)};
 }
 
-Expression QueryBinder::bind_subquery(const ExpressionSyntax& syntax) {
+Subquery QueryBinder::bind_subquery_body(const QuerySyntax& syntax, Scope visible,
+                                         const Scope& importable,
+                                         std::vector<std::string>& column_names) {
   ++subquery_count_;
   const VariableId first_variable = get_next_variable();
   const std::size_t first_reference = references_.size();
-  Scope saved_outer_scope = std::exchange(outer_scope_, std::move(scope_));
+  Scope saved_outer_scope = std::exchange(outer_scope_, std::move(visible));
+  Scope saved_scope = std::exchange(scope_, {});
   const bool saved_allows_aggregate = std::exchange(allows_aggregate_, false);
-  std::vector<std::string> column_names;
-  Subquery subquery{bind_union(*syntax.subquery, column_names)};
+  Subquery subquery{bind_union(syntax, importable, column_names)};
   allows_aggregate_ = saved_allows_aggregate;
-  scope_ = std::exchange(outer_scope_, std::move(saved_outer_scope));
+  outer_scope_ = std::move(saved_outer_scope);
+  scope_ = std::move(saved_scope);
 
   // Only the imports stay in the log, once each, so enclosing constructs do not scan the rest
   // again.
@@ -129,7 +137,12 @@ Expression QueryBinder::bind_subquery(const ExpressionSyntax& syntax) {
       variables.push_back(reference.variable);
     }
   }
+  return subquery;
+}
 
+Expression QueryBinder::bind_subquery(const ExpressionSyntax& syntax) {
+  std::vector<std::string> column_names;
+  Subquery subquery = bind_subquery_body(*syntax.subquery, scope_, {}, column_names);
   Expression expression{.kind = ExpressionKind::kExists, .type = {.types = ValueType::kBool}};
   if (syntax.kind == SyntaxKind::kCount) {
     expression = {.kind = ExpressionKind::kCount, .type = {.types = ValueType::kInt}};

@@ -126,7 +126,7 @@ TEST(BinderTest, SaysWhatIsUnsupported) {
                 {
                     {"CREATE (n)", "CREATE is unsupported: queries are read-only"},
                     {"MATCH (n) DETACH DELETE n", "DETACH is unsupported"},
-                    {"MATCH (n) CALL { RETURN 1 } RETURN n", "CALL is unsupported"},
+                    {"CALL db.labels()", "CALL of a procedure is unsupported"},
                     {"MATCH (a)-->{1,3}(b) RETURN a",
                      "quantified relationship (use [*min..max]) is unsupported"},
                     {"RETURN apoc.text.clean('a')", "unknown or unsupported"},

@@ -45,7 +45,9 @@ BranchSyntax Parser::parse_branch(bool requires_return) {
   while (!cursor_.is_at("RETURN")) {
     const bool is_optional = cursor_.accept_token("OPTIONAL");
     reject_unsupported_clause();
-    if (is_optional || cursor_.is_at("MATCH")) {
+    if (cursor_.is_at("CALL")) {
+      branch.clauses.emplace_back(parse_call_clause(is_optional));
+    } else if (is_optional || cursor_.is_at("MATCH")) {
       cursor_.expect_token("MATCH");
       MatchSyntax match = parse_match_body();
       match.is_optional = is_optional;
@@ -60,7 +62,7 @@ BranchSyntax Parser::parse_branch(bool requires_return) {
     } else if (!requires_return && !branch.clauses.empty()) {
       return branch;
     } else {
-      cursor_.fail_expecting("MATCH, OPTIONAL MATCH, UNWIND, WITH or RETURN");
+      cursor_.fail_expecting("MATCH, OPTIONAL MATCH, UNWIND, CALL, WITH or RETURN");
     }
   }
   branch.clauses.emplace_back(parse_projection());
@@ -129,8 +131,7 @@ void Parser::reject_unsupported_clause() const {
                                 "sent to a stream",
                                 keyword));
   }
-  for (const std::string_view keyword :
-       {"CALL", "LOAD", "USE", "USING", "SHOW", "START", "FINISH"}) {
+  for (const std::string_view keyword : {"LOAD", "USE", "USING", "SHOW", "START", "FINISH"}) {
     if (cursor_.is_at(keyword)) cursor_.fail_unsupported(keyword);
   }
 }

@@ -57,6 +57,9 @@ class Parser {
   void reject_unsupported_clause() const;
   void count_clause();
 
+  // call_parser.cc
+  CallSyntax parse_call_clause(bool is_optional);
+
   // pattern_parser.cc
   bool is_at_path_pattern(std::size_t distance) const;
   PathSyntax parse_path();

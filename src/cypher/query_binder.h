@@ -7,6 +7,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <deque>
 #include <map>
 #include <string>
 
@@ -73,9 +74,15 @@ class QueryBinder {
   };
 
   // binder.cc
-  UnionQuery bind_union(const QuerySyntax& syntax, std::vector<std::string>& column_names);
-  SingleQuery bind_branch(const BranchSyntax& syntax, std::vector<Column>& columns);
+  // A WITH at the start of a branch may import the variables of `importable`.
+  UnionQuery bind_union(const QuerySyntax& syntax, const Scope& importable,
+                        std::vector<std::string>& column_names);
+  SingleQuery bind_branch(const BranchSyntax& syntax, const Scope& importable,
+                          std::vector<Column>& columns);
   UnwindClause bind_unwind(const UnwindSyntax& syntax);
+  // All clauses of the subquery see the variables of `visible`.
+  Subquery bind_subquery_body(const QuerySyntax& syntax, Scope visible, const Scope& importable,
+                              std::vector<std::string>& column_names);
   Expression bind_subquery(const ExpressionSyntax& syntax);
   VariableId add_variable(std::string_view name, StaticType type, std::uint32_t offset);
   VariableId get_next_variable() const;
@@ -84,6 +91,11 @@ class QueryBinder {
   std::optional<VariableId> use_variable(std::string_view name, std::uint32_t offset);
   Expression make_variable_expression(VariableId variable) const;
   [[noreturn]] void fail_at(std::uint32_t offset, std::string_view message) const;
+
+  // call_binder.cc
+  void bind_call_clause(const CallSyntax& syntax, std::vector<Clause>& clauses);
+  void import_variables(const BranchSyntax& syntax, const Scope& importable);
+  void pack_columns(SingleQuery& branch, std::uint32_t offset);
 
   // pattern_binder.cc
   MatchClause bind_match(const MatchSyntax& syntax);
@@ -153,6 +165,7 @@ class QueryBinder {
   std::vector<VariableNotes> notes_;  // Indexed by VariableId.
   std::vector<Reference> references_;
   absl::flat_hash_map<std::string_view, std::uint32_t> parameter_indexes_;
+  std::deque<std::string> call_column_names_;  // Scopes also point into these.
   Scope scope_;
   Scope outer_scope_;  // What the current subquery imports; visible in all its clauses.
   ProjectionState* projection_ = nullptr;  // Set while substitutions apply.

@@ -119,7 +119,16 @@ struct ProjectionSyntax {
   std::optional<ExpressionSyntax> predicate;
 };
 
-using ClauseSyntax = std::variant<MatchSyntax, UnwindSyntax, ProjectionSyntax>;
+// [OPTIONAL] CALL [(variables)] { ... }
+struct CallSyntax {
+  bool is_optional = false;
+  bool has_scope_clause = false;  // Otherwise a leading WITH imports the variables.
+  bool has_star = false;
+  std::vector<std::string> variables;
+  ExpressionSyntax body;  // A kCollect, of any number of columns.
+};
+
+using ClauseSyntax = std::variant<MatchSyntax, UnwindSyntax, ProjectionSyntax, CallSyntax>;
 
 struct BranchSyntax {
   std::uint32_t offset = 0;
