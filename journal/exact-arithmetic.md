@@ -21,3 +21,6 @@ Aggregated values count as the binary numbers that they are.
 
 `avg` and `stDev` of 3,000 random lists, with 64-bit integers and floats from 1e-320 to 1e307, equalled the
 results of Python's `fractions` and `statistics` in every bit.
+
+On a shared machine, three runs of a query with `stDev` of 500,000 floats took 71 to 88 ms before and
+99 to 152 ms after. With `avg` of 100,000 groups they took 146 to 161 ms before and 167 to 183 ms after.

@@ -62,11 +62,13 @@ Value convert_to_integer(const Value& value) {
   if (value.is_int()) return value;
   if (value.is_bool()) return Value::make_int(value.get_bool() ? 1 : 0);
   if (value.is_string()) {
+    std::int64_t integer = 0;
+    if (absl::SimpleAtoi(std::string(value.get_string()), &integer))
+      return Value::make_int(integer);
     // A float would round the digits before the point.
     static const RE2 kDecimalFormat(R"(\s*([-+]?\d+)(?:\.\d*)?\s*)");
     if (std::string digits; RE2::FullMatch(value.get_string(), kDecimalFormat, &digits)) {
-      if (std::int64_t integer = 0; absl::SimpleAtoi(digits, &integer))
-        return Value::make_int(integer);
+      if (absl::SimpleAtoi(digits, &integer)) return Value::make_int(integer);
       throw_error(ErrorCode::kEvaluationError, "integer overflow: {} exceeds 64 bits",
                   quote_text(digits));
     }

@@ -187,6 +187,12 @@ StaticType unite_types(const StaticType& left, const StaticType& right) {
                   .defers_errors = first.defers_errors || second.defers_errors,
                   .is_id = first.is_id && second.is_id,
                   .source = first.source.empty() ? second.source : first.source};
+  if (first.element == second.element && first.members == second.members) {
+    type.element = first.element;
+    type.members = first.members;
+    type.nested_type_count = first.nested_type_count;
+    return type;
+  }
   if (first.element || second.element)
     set_element(type, unite_types(get_element_type(first), get_element_type(second)));
   if (first.members && second.members && first.types == second.types) {
