@@ -31,8 +31,15 @@ void LogTrimmer::trim_log(MonotonicTime now) {
   const raft::LogIndex first_index = history_.get_first_index();
   const std::uint64_t released_bytes =
       history_.get_record(point->index).end_offset - history_.get_record(first_index).end_offset;
-  if (released_bytes < snapshot_bytes_ && point->index - first_index < kMaxUntrimmedEntryCount) {
+  const Duration erasure_interval = settings_.erasure.get_interval();
+  if (released_bytes < snapshot_bytes_ && point->index - first_index < kMaxUntrimmedEntryCount &&
+      now - trim_time_ < erasure_interval / 4) {
     return;
+  }
+  trim_time_ = now;
+  if (now >= next_retirement_time_.value_or(now)) {
+    next_retirement_time_ = now + erasure_interval;
+    driver_.retire_segments();
   }
   driver_.trim_log(
       point->index, [state = point->state] { return encode_to_string(*state); },
@@ -85,10 +92,11 @@ raft::LogIndex LogTrimmer::compute_retained_index(MonotonicTime now) {
   progress_.visit_replicas(now, [&](ServerId /*server*/, const ReplicaProgress& replica) {
     oldest_restart_epoch = std::min(oldest_restart_epoch, replica.restart_epoch);
   });
+  const TimestampMs max_catch_up_age_ms = std::min(
+      kMaxCatchUpRetentionFactor * settings_.retention_ms, settings_.erasure.get_interval() / 1ms);
   const raft::LogIndex catch_up_index = std::max(
       {history_.find_index(oldest_restart_epoch), find_budget_index(settings_.catch_up_log_bytes),
-       history_.find_index_at_time(last.timestamp -
-                                   kMaxCatchUpRetentionFactor * settings_.retention_ms)});
+       history_.find_index_at_time(last.timestamp - max_catch_up_age_ms)});
   const raft::LogIndex horizon_index = history_.find_index(history_.get_state().horizon);
   return std::min(lease_index, std::max(std::min(horizon_index, catch_up_index),
                                         find_budget_index(compute_budget(50, 200))));

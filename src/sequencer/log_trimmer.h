@@ -11,6 +11,7 @@
 #pragma once
 
 #include <map>
+#include <optional>
 #include <utility>
 
 #include "sequencer/progress_table.h"
@@ -45,7 +46,9 @@ class LogTrimmer {
   EpochHistory& history_;
   const ProgressTable& progress_;
   std::map<std::pair<PartitionId, ServerId>, LogLease> leases_;
+  std::optional<MonotonicTime> next_retirement_time_;
   Epoch previous_restart_epoch_;
+  MonotonicTime trim_time_;
   std::size_t snapshot_bytes_ = 0;
 };
 

@@ -22,8 +22,6 @@ struct StorageReport {
   std::optional<HeadroomReport> headroom;
 };
 
-using ServerReport = StorageReport;
-
 // Moves the fields of `report` that the members exchange.
 StorageReport make_storage_report(ServerId server, ProgressReport& report);
 

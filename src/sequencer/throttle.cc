@@ -31,10 +31,12 @@ std::string describe_limit(const IngestLimit& limit) {
       return "the sequencers' log has reached max_log_bytes";
     case ThrottleReason::kResource:
       return fmt::format(
-          "node {} is low on {}: {} of {} MiB are available ({}), and {} MiB are reserved",
+          "node {} is low on {}: {} of {} MiB are available ({}) and {} MiB are reserved, which "
+          "leaves room for {} KiB of new events",
           limit.server_name, limit.headroom.kind == ResourceKind::kDisk ? "disk space" : "memory",
           limit.headroom.available_bytes >> 20, limit.headroom.limit_bytes >> 20,
-          get_resource_name(limit.headroom.kind), limit.headroom.reserve_bytes >> 20);
+          get_resource_name(limit.headroom.kind), limit.headroom.reserve_bytes >> 20,
+          limit.headroom.growth_log_bytes >> 10);
   }
   return "unknown reason";
 }

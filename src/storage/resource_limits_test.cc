@@ -1,0 +1,281 @@
+// Real sequencers and storage servers in the simulator, with limited memory, disks and links.
+#include <gmock/gmock.h>
+
+#include <span>
+
+#include "sequencer/test_cluster.h"
+#include "storage/storage_server.h"
+
+namespace epochgraph {
+namespace {
+
+using testing::HasSubstr;
+
+constexpr std::array kSequencers{ServerId(1), ServerId(2), ServerId(3)};
+constexpr std::array kReplicas{ServerId(6), ServerId(7), ServerId(8)};
+constexpr std::uint64_t kMebibyte = 1 << 20;
+constexpr std::int64_t kBatchEventCount = 50;
+
+class ResourceLimitsTest : public testing::Test {
+ protected:
+  void start_cluster(SequencerSettings settings = {.retention_ms = 1000}) {
+    settings.snapshot_interval_ms = 250;
+    cluster_.emplace(ClusterShape{}, settings);
+    cluster_->storages.clear();
+    for (const ServerId id : kReplicas) restart_storage(id);
+    cluster_->wait_for_leader();
+    Schema schema = cluster_->catalog->schema;
+    schema.labels[0].properties.push_back({"note", ScalarType::kString});
+    ASSERT_TRUE(cluster_->wait_for_close(cluster_->submit_command(ExtendSchema{schema}).epoch));
+  }
+
+  SimulatedServer& get_machine(ServerId id) { return cluster_->simulator.get_server(id); }
+
+  void restart_storage(ServerId id) {
+    get_machine(id).kill_process();
+    get_machine(id).start_process();
+    storage_servers_[id] = &get_machine(id).add_role<StorageServer>(storage_settings_);
+    ASSERT_TRUE(storage_servers_[id]->start());
+  }
+
+  void restart_with_empty_disk(ServerId id) {
+    get_machine(id).kill_process();
+    get_machine(id).disk.restore_image({});
+    restart_storage(id);
+  }
+
+  std::uint64_t get_metric(ServerId id, std::string_view name) {
+    MetricSamples samples;
+    storage_servers_.at(id)->collect_metrics(samples);
+    const auto sample = std::ranges::find(samples, name, &MetricSample::name);
+    return sample == samples.end() ? 0 : static_cast<std::uint64_t>(sample->value);
+  }
+
+  // Each upsert has about 1 KB.
+  SubmitReply submit_events(Operation operation, std::int64_t first_id,
+                            std::int64_t event_count = kBatchEventCount) {
+    std::string records;
+    for (std::int64_t id = first_id; id < first_id + event_count; ++id) {
+      Record record{.operation = operation, .node = {LabelId(), Scalar::make_int(id)}};
+      if (operation == Operation::kUpsertNode)
+        record.properties.push_back({PropertyId(), Scalar::make_string(note_)});
+      append_record(record, records);
+    }
+    SubmitReply reply = cluster_->wait_for_reply(
+        cluster_->send_request(SubmitBatch{.timeout = 3s,
+                                           .stream = "s",
+                                           .previous_position = position_,
+                                           .last_position = position_ + event_count,
+                                           .records = records}));
+    if (!get_error_code(reply)) position_ += event_count;
+    return reply;
+  }
+
+  void expect_closed(const SubmitReply& reply, Duration timeout = 10s) {
+    ASSERT_EQ(get_error_code(reply), std::nullopt) << reply.error.value_or(Error()).message;
+    EXPECT_TRUE(cluster_->wait_for_close(reply.epoch, timeout));
+  }
+
+  // Returns the message of the refusal.
+  std::string add_nodes_until_throttled() {
+    for (; node_count_ < 40'000; node_count_ += kBatchEventCount) {
+      const SubmitReply reply = submit_events(Operation::kUpsertNode, node_count_);
+      if (!reply.error) continue;
+      EXPECT_EQ(reply.error->code, ErrorCode::kThrottled);
+      return reply.error->message;
+    }
+    return "";
+  }
+
+  void update_nodes_for(Duration duration) {
+    for (Duration elapsed{}; elapsed < duration && !HasFailure(); elapsed += 100ms) {
+      expect_closed(submit_events(Operation::kUpsertNode, 0));
+      cluster_->run_for(100ms);
+    }
+  }
+
+  void limit_memory(ServerId id, std::uint64_t limit_bytes) {
+    get_machine(id).memory.limit_bytes = limit_bytes;
+    get_machine(id).memory.get_used_bytes = [this, id] {
+      return get_metric(id, "replica_graph_used_bytes") + get_metric(id, "replica_version_bytes");
+    };
+    cluster_->run_for(1s);
+  }
+
+  void set_free_space(std::span<const ServerId> servers, std::uint64_t free_bytes) {
+    for (const ServerId id : servers) {
+      get_machine(id).disk.set_capacity(get_machine(id).disk.count_used_bytes() + free_bytes);
+    }
+    cluster_->run_for(1s);
+  }
+
+  void TearDown() override {
+    for (const ServerDescriptor& server : cluster_->catalog->topology.servers) {
+      EXPECT_EQ(get_machine(server.id).get_loop().get_stop_reason(), std::nullopt);
+    }
+  }
+
+  StorageSettings storage_settings_{.wal_segment_bytes = 64 << 10};
+  std::optional<TestCluster> cluster_;
+  std::map<ServerId, StorageServer*> storage_servers_;
+  std::string note_ = std::string(1000, 'x');
+  std::uint64_t position_ = 0;
+  std::int64_t node_count_ = 0;
+};
+
+TEST_F(ResourceLimitsTest, MemoryOfOneReplicaStopsGrowthUntilDeletesFreeIt) {
+  start_cluster();
+  limit_memory(kReplicas[1], 6 * kMebibyte);
+  EXPECT_THAT(add_nodes_until_throttled(), HasSubstr("node n7 is low on memory"));
+  EXPECT_NEAR(get_machine(kReplicas[1]).memory.get_used_bytes(), 3.5 * kMebibyte, 0.5 * kMebibyte);
+  expect_closed(submit_events(Operation::kDeleteNode, 0, node_count_ / 2));
+  cluster_->run_for(5s);
+  expect_closed(submit_events(Operation::kUpsertNode, 0));
+}
+
+TEST_F(ResourceLimitsTest, BacklogOfStoppedReplicasFitsTheirMemory) {
+  start_cluster();
+  for (const ServerId id : kReplicas) limit_memory(id, 6 * kMebibyte);
+  for (const ServerId id : kReplicas) get_machine(id).kill_process();
+  cluster_->run_for(10s);
+  EXPECT_THAT(add_nodes_until_throttled(), HasSubstr("is low on memory"));
+  EXPECT_GT(node_count_, 0);
+  EXPECT_LT(node_count_, 4000);
+  for (const ServerId id : kReplicas) restart_storage(id);
+  expect_closed(submit_events(Operation::kUpsertNode, 0));
+}
+
+TEST_F(ResourceLimitsTest, DisksOfReplicasStopGrowthUntilDeletesFreeThem) {
+  start_cluster();
+  set_free_space(kReplicas, 8 * kMebibyte);
+  EXPECT_THAT(add_nodes_until_throttled(), HasSubstr("is low on disk space"));
+  for (const ServerId id : kReplicas) restart_storage(id);
+  expect_closed(submit_events(Operation::kDeleteNode, 0, node_count_));
+  cluster_->run_for(10s);
+  expect_closed(submit_events(Operation::kUpsertNode, 0, 4 * kBatchEventCount));
+}
+
+TEST_F(ResourceLimitsTest, LogsShrinkToFitSmallDisks) {
+  start_cluster();
+  set_free_space(kSequencers, 4 * kMebibyte);
+  set_free_space(kReplicas, 4 * kMebibyte);
+  update_nodes_for(20s);
+}
+
+TEST_F(ResourceLimitsTest, EpochsCloseAfterAnotherProgramFillsAllDisks) {
+  start_cluster();
+  set_free_space(kSequencers, 16 * kMebibyte);
+  set_free_space(kReplicas, 16 * kMebibyte);
+  expect_closed(submit_events(Operation::kUpsertNode, 0));
+  for (const auto& servers : {kSequencers, kReplicas}) {
+    for (const ServerId id : servers) {
+      SimulatedDisk& disk = get_machine(id).disk;
+      ASSERT_TRUE(
+          (*disk.open_file("/data/other", OpenMode::kCreate))
+              ->allocate_to(disk.read_disk_space("/").value_or(DiskSpace()).available_bytes));
+    }
+  }
+  for (const ServerId id : kReplicas) restart_storage(id);
+  cluster_->run_for(3s);
+  cluster_->wait_for_leader();
+  EXPECT_THAT(add_nodes_until_throttled(), HasSubstr("is low on disk space"));
+  expect_closed(submit_events(Operation::kDeleteNode, 0));
+  for (const auto& servers : {kSequencers, kReplicas}) {
+    for (const ServerId id : servers) ASSERT_TRUE(get_machine(id).disk.remove_file("/data/other"));
+  }
+  expect_closed(submit_events(Operation::kUpsertNode, 0));
+}
+
+TEST_F(ResourceLimitsTest, MinorityWithFullDiskFallsBehindAndCatchesUp) {
+  start_cluster();
+  const std::array servers{kReplicas[0], cluster_->wait_for_leader()};
+  set_free_space(servers, 0);
+  cluster_->run_for(3s);
+  update_nodes_for(3s);
+  set_free_space(servers, 64 * kMebibyte);
+  const Epoch closed_epoch = cluster_->get_gateway().closed_epoch;
+  cluster_->run_for(3s);
+  EXPECT_GE(get_metric(kReplicas[0], "replica_durable_epoch"), closed_epoch.value);
+}
+
+TEST_F(ResourceLimitsTest, SlowPartitionIsThrottled) {
+  start_cluster({.min_backlog_bytes = 200'000});
+  for (const ServerId id : kReplicas) {
+    get_machine(id).conditions = {.min_disk_latency = 1s, .max_disk_latency = 1s};
+  }
+  for (int count = 0; count < 40; ++count) {
+    submit_events(Operation::kUpsertNode, 0);
+    ASSERT_LT(cluster_->fetch_status().unclosed_bytes, 300'000U);
+  }
+}
+
+TEST_F(ResourceLimitsTest, RetentionBeyondMaxLogBytesNeitherThrottlesNorEndsEarly) {
+  start_cluster({.retention_ms = 30'000, .max_log_bytes = 4 * kMebibyte});
+  const Epoch first_epoch = submit_events(Operation::kUpsertNode, 0).epoch;
+  update_nodes_for(20s);
+  EXPECT_LE(cluster_->get_gateway().horizon, first_epoch);
+  update_nodes_for(15s);
+  EXPECT_GT(cluster_->get_gateway().horizon, first_epoch);
+}
+
+TEST_F(ResourceLimitsTest, LogIsKeptForCopyThatOutlastsCatchUpBudget) {
+  storage_settings_.transfer_bytes_per_second = 100'000;
+  start_cluster({.retention_ms = 1000, .catch_up_log_bytes = 100'000});
+  expect_closed(submit_events(Operation::kUpsertNode, 0, 2000));
+  update_nodes_for(5s);
+  restart_with_empty_disk(kReplicas[0]);
+  update_nodes_for(25s);
+  EXPECT_EQ(get_metric(kReplicas[0], "replica_serving"), 1U);
+  EXPECT_EQ(get_metric(kReplicas[0], "storage_replica_copies_total"), 1U);
+  cluster_->run_for(10s);
+  EXPECT_LT(cluster_->get_metric(kSequencers[0], "sequencer_log_bytes"), 100'000);
+}
+
+TEST_F(ResourceLimitsTest, EpochsThatOutlastTheTimeoutAreDeliveredOnce) {
+  start_cluster({.max_delivery_bytes = 3 * kMebibyte});
+  for (const ServerId id : kSequencers) cluster_->simulator.network.set_bandwidth(id, 2'500'000);
+  // The first is one message, and the second has four parts.
+  expect_closed(submit_events(Operation::kUpsertNode, 0, 2000));
+  expect_closed(submit_events(Operation::kUpsertNode, 0, 4000), 20s);
+  cluster_->run_for(15s);
+  for (const ServerId id : kReplicas) EXPECT_EQ(get_metric(id, "storage_slice_parts_total"), 4U);
+}
+
+TEST_F(ResourceLimitsTest, CopyOverSlowLinkSendsEachBatchOnce) {
+  start_cluster();
+  expect_closed(submit_events(Operation::kUpsertNode, 0, 1500));
+  cluster_->run_for(10s);
+  // One batch takes longer than kTransferLease.
+  for (const ServerId id : kReplicas) cluster_->simulator.network.set_bandwidth(id, 40'000);
+  restart_with_empty_disk(kReplicas[0]);
+  cluster_->run_for(60s);
+  EXPECT_EQ(get_metric(kReplicas[0], "replica_nodes"), 1500U);
+  EXPECT_LT(get_metric(kReplicas[1], "storage_transfer_sent_bytes_total") +
+                get_metric(kReplicas[2], "storage_transfer_sent_bytes_total"),
+            1'700'000U);
+}
+
+TEST_F(ResourceLimitsTest, DeletedValueLeavesAllDisksOfIdleCluster) {
+  SequencerSettings settings{.retention_ms = 1000};
+  settings.erasure = storage_settings_.erasure = {60'000};
+  start_cluster(settings);
+  const auto count_disks_with_value = [&] {
+    return std::ranges::count_if(cluster_->catalog->topology.servers, [&](const auto& server) {
+      return std::ranges::any_of(
+          get_machine(server.id).disk.take_image().files, [&](const auto& file) {
+            return file.second.find(note_.substr(0, 20)) != std::string::npos;
+          });
+    });
+  };
+  for (const Duration lifetime : {0s, 27s, 55s}) {
+    expect_closed(submit_events(Operation::kUpsertNode, 0, 20));
+    cluster_->run_for(lifetime + 100ms);
+    EXPECT_GE(count_disks_with_value(), 3);
+    expect_closed(submit_events(Operation::kDeleteNode, 0, 20));
+    cluster_->run_for(60s);
+    EXPECT_EQ(count_disks_with_value(), 0);
+  }
+}
+
+}  // namespace
+}  // namespace epochgraph

@@ -1,0 +1,99 @@
+"""Real processes under memory limits. src/storage/resource_limits_test.cc covers disks."""
+
+import re
+import resource
+import signal
+import time
+from pathlib import Path
+
+import pytest
+
+from harness.client import wait_until
+from harness.events import delete_node, upsert_edge, upsert_node
+
+SCHEMA = {
+    "nodes": {"Account": {"id": "int", "props": {"note": "string"}}},
+    "edges": {
+        "SENT": {
+            "endpoints": [["Account", "Account"]],
+            "id": "int",
+            "props": {"at": "timestamp", "note": "string"},
+            "ttl": {"property": "at", "duration": "PT1S"},
+        }
+    },
+}
+
+
+def read_memory_bytes(pid: int, field: str) -> int:
+    status = Path(f"/proc/{pid}/status").read_text()
+    return int(re.search(rf"{field}:\s+(\d+)", status)[1]) * 1024
+
+
+def get_storage_node(cluster) -> dict:
+    (node,) = cluster.get_nodes("storage")
+    if read_memory_bytes(node["pid"], "VmSize") > 1 << 40:
+        pytest.skip("a sanitizer's allocator does not return freed memory")
+    return node
+
+
+@pytest.mark.parametrize(
+    "limit_name, field, note_bytes",
+    [("RLIMIT_AS", "VmSize", 1000), ("RLIMIT_DATA", "VmData", 50_000)],
+)
+def test_growth_stops_at_limit_and_resumes_after_deletes(
+    start_cluster, limit_name: str, field: str, note_bytes: int
+) -> None:
+    cluster = start_cluster(partitions=1, replicas=1, sequencers=1, settings={"retention_ms": 500})
+    client = cluster.create_client()
+    client.put_schema(SCHEMA)
+    pid = get_storage_node(cluster)["pid"]
+    limit_bytes = (read_memory_bytes(pid, field) + (150 << 20)) * 3 // 2
+    resource.prlimit(pid, getattr(resource, limit_name), (limit_bytes, limit_bytes))
+    batch_size = 1_000_000 // note_bytes
+
+    def post_nodes():
+        position = client.get_stream("s")["accepted_seq"]
+        events = [
+            upsert_node(("Account", position + index), note="x" * note_bytes)
+            for index in range(batch_size)
+        ]
+        return client.post_events("s", events, position + 1, timeout_ms=2000)
+
+    def post_nodes_until_error():
+        while (reply := post_nodes()).status == 200:
+            pass
+        return reply if reply.error_code == "THROTTLED" else None
+
+    message = wait_until(post_nodes_until_error, "throttled request").body["error"]["message"]
+    assert "is low on memory" in message and limit_name in message
+    node_count = client.get_stream("s")["accepted_seq"]
+    assert node_count * note_bytes > 50 << 20
+    assert client.fetch_rows("MATCH (a:Account) RETURN count(a)") == [[node_count]]
+    client.append_events(delete_node(("Account", index)) for index in range(node_count))
+    wait_until(
+        lambda: post_nodes().body.get("acknowledged_seq", 0) > 1.5 * node_count, "new growth"
+    )
+
+
+def test_replay_collects_expired_edges(start_cluster) -> None:
+    settings = {"retention_ms": 200, "checkpoint_min_wal_bytes": 1 << 30}
+    cluster = start_cluster(partitions=1, replicas=1, sequencers=1, settings=settings)
+    client = cluster.create_client()
+    client.put_schema(SCHEMA)
+    node = get_storage_node(cluster)
+    idle_bytes = read_memory_bytes(node["pid"], "VmHWM")
+    for batch_index in range(150):
+        props = {"at": int(time.time() * 1000), "note": "x" * 2000}
+        client.append_events(
+            upsert_edge("SENT", ("Account", index), ("Account", 0), batch_index, **props)
+            for index in range(500)
+        )
+    wait_until(lambda: client.fetch_metric("replica_half_edges") == [0], "purge of the edges")
+    assert client.fetch_metric("storage_wal_bytes")[0] > 150_000_000
+    # Forces a WAL record with the current horizon to the disk.
+    client.append_events([upsert_node(("Account", 0))])
+    cluster.signal_nodes([node["id"]], signal.SIGKILL)
+    cluster.start_nodes()
+    client.append_events([upsert_node(("Account", 0))])
+    peak_bytes = read_memory_bytes(get_storage_node(cluster)["pid"], "VmHWM")
+    assert peak_bytes - idle_bytes < 150_000_000
