@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "api/kafka/source_records.h"
 #include "cli/parallel_tasks.h"
 #include "cli/progress_bar.h"
 #include "model/record_validation.h"
@@ -45,6 +46,9 @@ BackupContents::BackupContents(std::string directory, const BackupManifest& mani
       manifest_(manifest),
       thread_count_(thread_count),
       schema_(get_or_throw(parse_schema_json(manifest.schema_json))) {
+  for (const auto& [name, definition_json] : manifest_.sources) {
+    get_or_throw(make_restored_source_updates(name, definition_json));
+  }
   ProgressBar progress("Verifying", manifest_.count_entries());
   for (const ExportSection section : {ExportSection::kNodes, ExportSection::kEdges}) {
     process_pages(section, [&](const PageTask& task) {

@@ -1,5 +1,6 @@
 #include "cli/csv_header.h"
 
+#include <absl/strings/ascii.h>
 #include <fmt/format.h>
 
 #include <algorithm>
@@ -203,7 +204,13 @@ std::optional<std::size_t> CsvHeader::find_column(std::string_view target_name) 
 
 HeaderMatch CsvHeader::compare_with_row(const std::vector<CsvCell>& cells) const {
   const auto is_first_key_name = [&](const CsvCell& cell) {
-    return are_names_similar(strip_inner_byte_order_mark(cell.text), first_key_header_);
+    // This runs for every cell, and the first character decides nearly all of them.
+    const bool has_other_start =
+        !cell.text.empty() && absl::ascii_isalnum(cell.text[0]) &&
+        absl::ascii_isalnum(first_key_header_[0]) &&
+        absl::ascii_tolower(cell.text[0]) != absl::ascii_tolower(first_key_header_[0]);
+    return !has_other_start &&
+           are_names_similar(strip_inner_byte_order_mark(cell.text), first_key_header_);
   };
   if (std::ranges::none_of(cells, is_first_key_name)) return HeaderMatch::kNone;
 

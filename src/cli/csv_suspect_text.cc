@@ -42,8 +42,9 @@ bool is_float_spelling_of_integer(std::string_view text) {
 }  // namespace
 
 bool is_null_marker(std::string_view text) {
-  // Most ids end with a digit, and no marker does.
-  return (text.empty() || text.back() < '0' || text.back() > '9') &&
+  // Most ids have a digit, and only a spreadsheet's error does among the markers.
+  const auto is_digit = [](char character) { return character >= '0' && character <= '9'; };
+  return (text.starts_with('#') || std::ranges::none_of(text, is_digit)) &&
          std::ranges::find(kNullMarkers, text) != kNullMarkers.end();
 }
 

@@ -1,6 +1,6 @@
 #include "cli/csv_timestamps.h"
 
-#include <absl/strings/numbers.h>
+#include <charconv>
 
 #include "base/text.h"
 #include "cli/csv_values.h"
@@ -104,7 +104,10 @@ std::vector<TimestampFormat> list_named_month_formats() {
 }
 
 Result<TimestampMs> parse_default_spelling(std::string_view text, const TimestampOptions& options) {
-  if (std::int64_t number = 0; absl::SimpleAtoi({text.data(), text.size()}, &number)) {
+  std::int64_t number = 0;
+  const auto [end, error] =
+      std::from_chars(text.begin() + (text.starts_with('+') ? 1 : 0), text.end(), number);
+  if (error == std::errc() && end == text.end()) {
     if (is_certainly_milliseconds(number)) return number;
     if (options.formats.empty()) {
       return make_value_error(text,

@@ -223,8 +223,8 @@ def test_restored_source_counts_toward_age_until_resumed(start_cluster, tmp_path
         query = "MATCH (p:Person) RETURN count(p)"
         return client.post_query(query, max_staleness_ms=5000, timeout_ms=timeout_ms)
 
-    old_cluster = start_cluster(partitions=1, replicas=1)
-    client = old_cluster.create_client()
+    cluster = start_cluster(partitions=1, replicas=1)
+    client = cluster.create_client()
     client.put_schema(SCHEMA)
     with MockKafka(1) as kafka:
         for name in ("people", "unused"):
@@ -233,7 +233,6 @@ def test_restored_source_counts_toward_age_until_resumed(start_cluster, tmp_path
             source = Source(client, name, kafka.brokers)
             source.put_definition()
             source.wait_for_offsets([1])
-        cluster = old_cluster
         # The second backup is of a cluster whose sources are halted.
         for generation in ("first", "second"):
             run_command("backup", "--url", cluster.get_url(), "--to", tmp_path / generation)

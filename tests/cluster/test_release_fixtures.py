@@ -204,4 +204,6 @@ def test_backup_restores_whole(release: Release, start_cluster) -> None:
     cluster = start_cluster(partitions=2, replicas=1)
     output = run_command("restore", "--url", cluster.get_url(), "--from", backup_directory).stdout
     assert release.history["source"]["brokers"] in output
+    source = cluster.create_client().send_request("GET", "/v1/sources/orders").get_success_body()
+    assert source["state"] == "halted"
     release.assert_cluster_is_usable(cluster)

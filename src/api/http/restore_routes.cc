@@ -3,6 +3,7 @@
 #include "api/http/binary_body.h"
 #include "api/http/restore_messages.h"
 #include "api/http/routes.h"
+#include "api/kafka/source_records.h"
 #include "base/text.h"
 #include "gateway/leader_submitter.h"
 #include "model/record_validation.h"
@@ -152,7 +153,9 @@ Status advance_positions(RestoreCall& call) {
 Result<std::vector<MetadataUpdate>> make_source_updates(const std::vector<SavedSource>& sources) {
   std::vector<MetadataUpdate> updates;
   for (const SavedSource& source : sources) {
-    updates.push_back({make_watermark_key(source.name), encode_source_record(SourceWatermark())});
+    auto source_updates = make_restored_source_updates(source.name, source.definition_json);
+    RETURN_IF_ERROR(source_updates);
+    std::ranges::move(*source_updates, std::back_inserter(updates));
   }
   return updates;
 }
