@@ -46,7 +46,7 @@ struct StoredLogRecord {
   std::string_view payload;
 };
 
-// A file `snapshot-INDEX`.
+// The first chunk of a file `snapshot-INDEX`. Since version 2, further chunks continue `state`.
 struct StoredSnapshotFile {
   std::uint64_t index = 0;
   std::uint64_t term = 0;

@@ -7,13 +7,12 @@
 
 #include "format/convert_fields.h"
 #include "format/sequencer_files.h"
-#include "wal/chunk_file.h"
 
 namespace epochgraph {
 namespace {
 
 constexpr FileFormat kStateFormat{"EGSEQHST", 1};
-constexpr FileFormat kSnapshotFormat{"EGSEQSNP", 1};
+constexpr FileFormat kSnapshotFormat{"EGSEQSNP", 2};
 constexpr std::string_view kSnapshotPrefix = "snapshot-";
 constexpr std::size_t kStartupReadBytes = std::size_t{4} << 20;
 
@@ -117,7 +116,9 @@ Status LogStore::write_changes(const raft::DiskWrite& write) {
   if (!write.snapshot && write.entries.empty()) return {};
   if (!wal_) RETURN_IF_ERROR(discard_corrupt_files());
   if (write.snapshot) {
-    RETURN_IF_ERROR(write_snapshot(*write.snapshot));
+    const auto file = start_snapshot(*write.snapshot);
+    RETURN_IF_ERROR(file);
+    RETURN_IF_ERROR((*file)->commit_file());
     RETURN_IF_ERROR(wal_->reset_to(write.snapshot->prefix.index + 1));
   }
   if (write.entries.empty()) return {};
@@ -146,18 +147,37 @@ Result<std::vector<raft::Entry>> LogStore::read_entries(raft::LogIndex first_ind
 }
 
 Result<raft::Snapshot> LogStore::read_snapshot(raft::LogIndex index) {
-  const auto bytes = read_checked_file(file_system_, get_snapshot_path(index), kSnapshotFormat);
-  RETURN_IF_ERROR(bytes);
-  const auto file = decode_from_string<format::StoredSnapshotFile>(*bytes);
+  const std::string path = get_snapshot_path(index);
+  // A file of version 1 is one of version 2 with a single chunk.
+  auto file = ChunkFileReader::open_file(file_system_, path, {kSnapshotFormat.magic, 1});
+  if (!file) file = ChunkFileReader::open_file(file_system_, path, kSnapshotFormat);
   RETURN_IF_ERROR(file);
-  return raft::Snapshot{{file->index, file->term, file->voters},
-                        raft::SharedBytes(std::string(file->state))};
+  Result<std::optional<std::string>> chunk = (*file)->read_chunk();
+  RETURN_IF_ERROR(chunk);
+  if (!*chunk) return make_error(ErrorCode::kDataLoss, "{} has no chunk", path);
+  const auto header = decode_from_string<format::StoredSnapshotFile>(**chunk);
+  RETURN_IF_ERROR(header);
+  std::string state;
+  state.reserve((*file)->get_byte_count());
+  state += header->state;
+  for (chunk = (*file)->read_chunk(); chunk && *chunk; chunk = (*file)->read_chunk())
+    state += **chunk;
+  RETURN_IF_ERROR(chunk);
+  return raft::Snapshot{{header->index, header->term, header->voters},
+                        raft::SharedBytes(std::move(state))};
 }
 
-Status LogStore::trim_log(const raft::Snapshot& snapshot) {
-  RETURN_IF_ERROR(write_snapshot(snapshot));
-  RETURN_IF_ERROR(remove_snapshots_before(snapshot.prefix.index));
-  return wal_->trim_prefix(snapshot.prefix.index + 1);
+Result<std::size_t> LogStore::trim_log(const raft::LogPrefix& prefix,
+                                       const ReplicatedState& state) {
+  const auto file = start_snapshot({prefix});
+  RETURN_IF_ERROR(file);
+  RETURN_IF_ERROR(
+      state.encode_in_parts([&](std::string_view part) { return (*file)->append_chunk(part); }));
+  const std::size_t byte_count = (*file)->get_byte_count();
+  RETURN_IF_ERROR((*file)->commit_file());
+  RETURN_IF_ERROR(remove_snapshots_before(prefix.index));
+  RETURN_IF_ERROR(wal_->trim_prefix(prefix.index + 1));
+  return byte_count;
 }
 
 Result<LogStore::StateFile> LogStore::read_state_file() {
@@ -202,11 +222,14 @@ Result<std::vector<raft::LogIndex>> LogStore::list_snapshots() {
   return indexes;
 }
 
-Status LogStore::write_snapshot(const raft::Snapshot& snapshot) {
+Result<std::unique_ptr<ChunkFileWriter>> LogStore::start_snapshot(const raft::Snapshot& snapshot) {
   const auto& [index, term, voters] = snapshot.prefix;
-  return write_checked_file(
-      file_system_, get_snapshot_path(index), kSnapshotFormat,
-      encode_to_string(format::StoredSnapshotFile{index, term, voters, snapshot.state.get_view()}));
+  auto file = ChunkFileWriter::create_file(file_system_, get_snapshot_path(index), kSnapshotFormat);
+  RETURN_IF_ERROR(file);
+  RETURN_IF_ERROR(
+      (*file)->append_chunk(encode_to_string(format::StoredSnapshotFile{index, term, voters})));
+  if (snapshot.state.has_value()) RETURN_IF_ERROR((*file)->append_chunk(snapshot.state.get_view()));
+  return file;
 }
 
 Status LogStore::remove_snapshots_before(raft::LogIndex index) {

@@ -11,6 +11,8 @@
 
 #include "io/file_system.h"
 #include "raft/member.h"
+#include "sequencer/replicated_state.h"
+#include "wal/chunk_file.h"
 #include "wal/write_ahead_log.h"
 
 namespace epochgraph {
@@ -39,8 +41,9 @@ class LogStore {
   // Both fail with kNotFound if the log has been trimmed or replaced meanwhile.
   Result<std::vector<raft::Entry>> read_entries(raft::LogIndex first_index, std::size_t max_bytes);
   Result<raft::Snapshot> read_snapshot(raft::LogIndex index);
-  // Stores `snapshot`, then releases the entries that it covers.
-  Status trim_log(const raft::Snapshot& snapshot);
+  // Stores `state` as the snapshot of `prefix`, then releases the entries that it covers. Returns
+  // the snapshot's size.
+  Result<std::size_t> trim_log(const raft::LogPrefix& prefix, const ReplicatedState& state);
   // See WriteAheadLog::retire_segments.
   Status retire_segments() { return wal_->retire_segments(); }
 
@@ -56,7 +59,8 @@ class LogStore {
   Status open_wal();
   Status discard_corrupt_files();
   Result<std::vector<raft::LogIndex>> list_snapshots();
-  Status write_snapshot(const raft::Snapshot& snapshot);
+  // The caller may append further parts of the state before it commits the file.
+  Result<std::unique_ptr<ChunkFileWriter>> start_snapshot(const raft::Snapshot& snapshot);
   Status remove_snapshots_before(raft::LogIndex index);
   std::string get_snapshot_path(raft::LogIndex index) const;
 

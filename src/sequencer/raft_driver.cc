@@ -159,7 +159,7 @@ void RaftDriver::read_snapshot() {
       });
 }
 
-void RaftDriver::trim_log(raft::LogIndex index, absl::AnyInvocable<std::string()> encode_state,
+void RaftDriver::trim_log(raft::LogIndex index, std::shared_ptr<const ReplicatedState> state,
                           absl::AnyInvocable<void(std::size_t)> on_trimmed) {
   GRAPH_CHECK(index <= member_.get_commit_index() && index <= member_.get_durable_index(),
               "trimming through {}, with the commit index {} and the durable index {}", index,
@@ -168,11 +168,9 @@ void RaftDriver::trim_log(raft::LogIndex index, absl::AnyInvocable<std::string()
       WorkerQueue::kBulk, is_trimming_,
       [this, prefix = member_.get_log().get_prefix(index),
        should_retire_segments = std::exchange(should_retire_segments_, false),
-       encode_state = std::move(encode_state)]() mutable -> Result<std::size_t> {
-        const raft::Snapshot snapshot{prefix, raft::SharedBytes(encode_state())};
+       state = std::move(state)]() -> Result<std::size_t> {
         if (should_retire_segments) RETURN_IF_ERROR(store_->retire_segments());
-        RETURN_IF_ERROR(store_->trim_log(snapshot));
-        return snapshot.state.get_size();
+        return store_->trim_log(prefix, *state);
       },
       [this, index, on_trimmed = std::move(on_trimmed)](const Result<std::size_t>& size) mutable {
         if (index <= member_.get_log().get_base().index) return;

@@ -29,11 +29,18 @@ class RaftDriver {
   void maintain_cache();
 
   bool is_trimming() const { return is_trimming_; }
-  // Stores the snapshot that `encode_state` returns, on a worker, and then trims the log through
-  // `index`, which is committed and durable. Calls `on_trimmed` with the snapshot's size, unless a
-  // leader's snapshot has replaced the log meanwhile.
-  void trim_log(raft::LogIndex index, absl::AnyInvocable<std::string()> encode_state,
+  // Stores `state` as a snapshot, on a worker, and then trims the log through `index`, which is
+  // committed and durable. Calls `on_trimmed` with the snapshot's size, unless a leader's snapshot
+  // has replaced the log meanwhile.
+  void trim_log(raft::LogIndex index, std::shared_ptr<const ReplicatedState> state,
                 absl::AnyInvocable<void(std::size_t)> on_trimmed);
+  void trim_log(raft::LogIndex index, absl::AnyInvocable<std::string()> encode_state,
+                absl::AnyInvocable<void(std::size_t)> on_trimmed) {
+    trim_log(index,
+             std::make_shared<const ReplicatedState>(
+                 *decode_from_string<ReplicatedState>(encode_state())),
+             std::move(on_trimmed));
+  }
   // Makes the next trim_log call WriteAheadLog::retire_segments first.
   void retire_segments() { should_retire_segments_ = true; }
 

@@ -9,6 +9,8 @@
 namespace epochgraph {
 namespace {
 
+constexpr std::size_t kPartBytes = std::size_t{1} << 20;
+
 void apply_catalog(const Catalog& catalog, bool is_first_entry, ReplicatedState& state) {
   GRAPH_CHECK(catalog.version == state.position.epoch, "epoch {} has the catalog of epoch {}",
               state.position.epoch, catalog.version);
@@ -82,20 +84,37 @@ const StreamState& ReplicatedState::get_stream(std::string_view name) const {
   return stream == nullptr ? kNewStream : *stream;
 }
 
-void ReplicatedState::encode(ByteWriter& writer) const {
+Status ReplicatedState::encode_in_parts(
+    absl::FunctionRef<Status(std::string_view)> write_part) const {
+  std::string part;
+  ByteWriter writer(part);
   format::write_format_version(writer, format::select_replicated_format(catalog->cluster_version));
   encode_value(writer, format::StoredStateHeader{
                            format::convert_fields<format::StoredCatalog>(*catalog), position.epoch,
                            position.chain_hash, timestamp, closed_epoch, horizon});
   writer.write_varint(streams.get_size());
-  streams.visit_entries([&](const std::string& name, const StreamState& stream) {
+  Status status;
+  streams.visit_entries_from("", [&](const std::string& name, const StreamState& stream) {
     encode_values(writer, name, stream);
+    if (part.size() < kPartBytes) return true;
+    status = write_part(part);
+    part.clear();
+    return status.is_ok();
   });
+  RETURN_IF_ERROR(status);
   format::StoredMetadata stored_metadata{.byte_count = metadata_bytes};
   metadata.visit_entries([&](const std::string& key, const raft::SharedBytes& value) {
     stored_metadata.entries.emplace_back(key, value.get_view());
   });
   encode_value(writer, stored_metadata);
+  return write_part(part);
+}
+
+void ReplicatedState::encode(ByteWriter& writer) const {
+  std::ignore = encode_in_parts([&](std::string_view part) {
+    writer.write_raw(part);
+    return Status();
+  });
 }
 
 void ReplicatedState::decode(ByteReader& reader) {

@@ -2,6 +2,8 @@
 // snapshot. A copy shares all large parts, and may be read on another thread.
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <string>
 #include <string_view>
 
@@ -27,6 +29,8 @@ struct ReplicatedState {
   // An unknown stream is at position 0.
   const StreamState& get_stream(std::string_view name) const;
 
+  // Passes the encoding to `write_part` in parts of about 1 MiB, until that fails.
+  Status encode_in_parts(absl::FunctionRef<Status(std::string_view)> write_part) const;
   void encode(ByteWriter& writer) const;
   void decode(ByteReader& reader);
 };

@@ -145,3 +145,13 @@ def test_request_for_all_partitions_is_delivered_in_parts_or_refused(start_clust
     query = "MATCH (n:Note) RETURN count(n.body), count(n.text), sum(toInteger(n.text))"
     assert client.fetch_rows(query, min_epoch=epoch) == [[600, 400, sum(range(400))]]
     wait_until(lambda: sum(client.fetch_metric("storage_slice_parts_total")) >= 600, "the parts")
+
+
+def test_old_events_are_compared_and_skipped_events_are_counted(client, stream: str) -> None:
+    noops = [{"op": "noop"}] * 110_000
+    assert client.post_events(stream, noops, 1).get_success_body()["skipped_count"] == 0
+    reply = client.post_events(stream, make_updates(1000), 2001)
+    assert (reply.error_code, reply.body["error"]["seq"]) == ("SEQUENCE_CONFLICT", 3000)
+    assert client.post_events(stream, noops[:1000], 2001).body["skipped_count"] == 1000
+    reply = client.post_events(stream, noops[:10], len(noops) - 2, wait="accepted")
+    assert (reply.body["accepted_seq"], reply.body["skipped_count"]) == (len(noops) + 7, 3)
