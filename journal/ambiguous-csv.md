@@ -43,3 +43,8 @@ Two samples were rewritten in 131 ways. 75 gave the clean result, 40 were refuse
 cause, 15 changed a value and loaded it as written, and one failed in the comparison script. None was misread.
 Of the refused, month names and the Unicode minus sign have one meaning and are now read, and the errors for
 `NaN` and Excel's days now name their option.
+
+## Cost
+
+Validating three million edges with string ids on one thread took 1.2 to 1.6 s of CPU, against 0.9 to 1.3 s
+with 0.1.0, in four alternating runs on a loaded machine.

@@ -48,3 +48,6 @@ last 12.7 days. The second term now also grows with the backup's age.
 events now have size limits. Exempting a stream name from those limits would have opened them to any
 producer. Restore now sends the backup's own records to an `admin` route, split by property above 4 MiB.
 `backup verify` and the gateway call the same validation function.
+
+It gained no speed. One million nodes and three million edges restored into 2 partitions in 4.6, 4.5 and 5.4 s,
+against 4.9, 4.5 and 4.3 s with 0.1.0, alternating on a loaded 32-core machine.
