@@ -91,7 +91,8 @@ Status ReadDispatcher::check_partition(const ReadParameters& parameters, Monoton
   if (entry == silent_partitions_.end()) return {};
   const MonotonicTime start_time = entry->second;
   if (selector_.select_replica(partition, [&](ServerId server) {
-        return servers_[server].activity_time > start_time;
+        return servers_[server].activity_time > start_time ||
+               is_receiving_reply(server, start_time);
       })) {
     silent_partitions_.erase(entry);
     return {};
@@ -311,7 +312,8 @@ void ReadDispatcher::check_read(std::uint64_t read_id, Read& read, MonotonicTime
   // Replicas that are merely overloaded keep answering other reads.
   const bool is_stalled = std::ranges::all_of(read.attempts, [&](const Attempt& attempt) {
     return attempt.state != AttemptState::kOverdue ||
-           now - servers_[attempt.server].activity_time > kPingInterval;
+           (now - servers_[attempt.server].activity_time > kPingInterval &&
+            !is_receiving_reply(attempt.server, now - kPingInterval));
   });
   if (!is_stalled) return;
   const MonotonicTime send_time =

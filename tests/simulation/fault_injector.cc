@@ -34,6 +34,7 @@ void FaultInjector::start_faults() {
       {"roll_back_disk", &FaultInjector::roll_back_disk},
       {"corrupt_disk", &FaultInjector::corrupt_disk},
       {"skew_clock", &FaultInjector::skew_clock},
+      {"step_all_clocks", &FaultInjector::step_all_clocks},
       {"forget_acknowledged_writes", &FaultInjector::forget_acknowledged_writes},
       {"replace_server", &FaultInjector::replace_server},
       {"limit_bandwidth", &FaultInjector::limit_bandwidth},
@@ -337,9 +338,26 @@ bool FaultInjector::corrupt_disk() {
 }
 
 bool FaultInjector::skew_clock() {
+  if (are_clocks_stepped_) return false;
   ServerId id = draw_server();
   if (cluster_.get_topology().find_server(id)->is_sequencer) id = sequencer_with_wrong_clock_;
   simulator_.get_server(id).conditions.wall_clock_offset = random_.draw_duration(-48h, 48h);
+  return true;
+}
+
+bool FaultInjector::step_all_clocks() {
+  if (std::exchange(are_clocks_stepped_, true)) return false;
+  const auto add_offset = [this, servers = cluster_.get_topology().servers](Duration offset) {
+    for (const ServerDescriptor& server : servers) {
+      simulator_.get_server(server.id).conditions.wall_clock_offset += offset;
+    }
+  };
+  const Duration step = random_.draw_duration(60s, 9000h) * (random_.draw_bool(0.7) ? 1 : -1);
+  add_offset(step);
+  schedule_repair([=, this] {
+    add_offset(-step);
+    are_clocks_stepped_ = false;
+  });
   return true;
 }
 

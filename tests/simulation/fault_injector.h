@@ -1,6 +1,7 @@
 // Draws faults, overlapping in time, within the failures that the system promises to tolerate:
 // any number of crashes, pauses and network faults, but one old, empty or corrupt disk or one
-// replacement of a server at a time, and one wrong clock among the sequencers.
+// replacement of a server at a time, one wrong clock among the sequencers, and brief steps of all
+// clocks.
 #pragma once
 
 #include <functional>
@@ -67,6 +68,7 @@ class FaultInjector {
   bool roll_back_disk();
   bool corrupt_disk();
   bool skew_clock();
+  bool step_all_clocks();
   bool forget_acknowledged_writes();
   bool replace_server();
 
@@ -86,6 +88,7 @@ class FaultInjector {
   bool is_network_partitioned_ = false;
   std::vector<ServerId> minority_;  // Cut off from the others, also from a new server.
   bool is_disk_damaged_ = false;
+  bool are_clocks_stepped_ = false;
   bool has_replaced_server_ = false;
   std::string pending_replacement_;  // The last refusal; empty if no replacement is running.
   ServerId sequencer_with_wrong_clock_;

@@ -24,6 +24,11 @@ TextRows subtract_rows(const TextRows& left, const TextRows& right) {
   return difference;
 }
 
+// No epoch's time is ahead of the correct clocks, apart from 1 ms per epoch.
+TimestampMs compute_max_epoch_time(Duration now) {
+  return SimulatedLoop::kStartWallTime + (now + 100ms) / 1ms;
+}
+
 // The value of the greatest key below `key`, or 0.
 template <typename Key>
 std::uint64_t get_value_before(const std::map<Key, std::uint64_t>& values, Key key) {
@@ -104,6 +109,10 @@ void History::check_query_reply(const SentQuery& sent, const Result<QueryRespons
   }
   if (label.is_closed) closed_epoch_ = std::max(closed_epoch_, label.epoch);
   unclosed_reply_count_ += label.is_closed ? 0 : 1;
+  if (label.epoch_time > compute_max_epoch_time(now)) {
+    report_violation(kInconsistentEpoch,
+                     fmt::format("the time of epoch {} is in the future", label.epoch));
+  }
   check_epoch_order(label.epoch, contents);
   check_positions(sent, label, contents);
   check_options(sent, label);
@@ -122,8 +131,7 @@ void History::report_violation(ViolationKind kind, std::string description) {
 
 void History::check_error(const SentQuery& sent, const Error& error, Duration now) {
   if (error.code == ErrorCode::kSnapshotExpired && sent.options.at_epoch) {
-    // No epoch's time is ahead of the correct clocks, apart from 1 ms per epoch.
-    const TimestampMs newest_time = SimulatedLoop::kStartWallTime + (now + 100ms) / 1ms;
+    const TimestampMs newest_time = compute_max_epoch_time(now);
     if (epochs_.at(*sent.options.at_epoch).time + retention_ / 1ms <= newest_time) return;
   } else if (is_retryable(error.code)) {
     return;

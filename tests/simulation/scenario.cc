@@ -50,8 +50,10 @@ class Scenario {
         faults_(simulator, cluster_, workload_) {}
 
   ScenarioResult run_phases() {
-    spdlog::info("simulation: {} sequencers, {} partitions on {} storage servers",
-                 shape_.sequencer_count, shape_.partition_count, shape_.storage_count);
+    spdlog::info(
+        "simulation: {} sequencers, {} partitions on {} storage servers, links of {} bytes/s",
+        shape_.sequencer_count, shape_.partition_count, shape_.storage_count,
+        settings_.link_bytes_per_second);
     if (workload_.put_schema(kRecoveryTimeout)) {
       workload_.start_clients();
       if (options_.has_faults) faults_.start_faults();
@@ -95,7 +97,8 @@ class Scenario {
     run_until([] { return false; }, 500ms);
     workload_.stop_new_events();
     if (!run_until([&] { return workload_.are_all_events_acknowledged(); }, kRecoveryTimeout)) {
-      return report_no_progress("after the faults, events are not acknowledged");
+      return report_no_progress("after the faults, events are not acknowledged: " +
+                                workload_.get_last_ingest_error());
     }
     if (history_.get_violation()) return;
     // The final read moves megabytes of large values, more than a limited link does in its timeout.

@@ -144,6 +144,7 @@ void Workload::send_events(std::size_t stream, std::uint64_t first_seq, std::uin
                           Result<StreamProgress> reply) {
     mark_replied();
     if (!reply) {
+      last_ingest_error_ = reply.get_error().message;
       if (is_retryable(reply.get_error().code)) return;
       return history_.report_violation(ViolationKind::kUnexpectedError,
                                        "ingestion failed: " + reply.get_error().message);

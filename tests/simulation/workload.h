@@ -29,6 +29,7 @@ class Workload {
   // Sends every probe query through every gateway, and returns the first failure, if any.
   std::optional<std::string> verify_final_state();
 
+  const std::string& get_last_ingest_error() const { return last_ingest_error_; }
   std::uint64_t get_large_value_count() const { return large_value_count_; }
   std::uint64_t get_burst_count() const { return burst_count_; }
 
@@ -61,6 +62,7 @@ class Workload {
   const bool has_hot_elements_ = simulator_.random.draw_bool(0.3);
   std::uint64_t large_value_count_ = 0;
   std::uint64_t burst_count_ = 0;
+  std::string last_ingest_error_;
   std::vector<Reader> readers_;
   std::optional<ServerId> minority_gateway_;
   std::vector<std::uint64_t> seqs_before_isolation_;
