@@ -91,6 +91,9 @@ void Member::process_message(ServerId sender, const SnapshotChunk& chunk) {
   if (prefix.index > commit_index_ && !log_.contains_entry(prefix.index, prefix.term)) {
     std::string& bytes = follower_.snapshot_bytes;
     if (std::exchange(follower_.snapshot_index, prefix.index) != prefix.index) bytes.clear();
+    // Growing a large snapshot would copy it in one step of the loop.
+    constexpr std::uint64_t kMaxReservedBytes = std::uint64_t{1} << 30;
+    bytes.reserve(std::min(chunk.total_bytes, kMaxReservedBytes));
     if (chunk.offset == bytes.size()) bytes.append(chunk.bytes.get_view());
     if (bytes.size() < chunk.total_bytes) {
       send_message(sender, SnapshotReply{get_header(), prefix.index, bytes.size()});
