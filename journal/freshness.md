@@ -62,3 +62,14 @@ and its failure is already detected by the probes, whereas a paused follower wou
 400 ms timeout. A hint that names the leader of an already known term is ignored. Followers keep
 naming a dead leader until the next election, and believing them would resend every pending batch
 on each feed update.
+
+## A clock that stands still
+
+The probes assume that the gateway's monotonic clock runs. In a paused virtual machine it may not, and
+after 6 s the first query reported an age of 22 ms. A probe per query would be exact, at the price
+rejected above. Instead each storage reply carries its replica's newest epoch time. If that is further
+ahead of the query's epoch than the measured age allows (plus 300 ms, since idle epochs are 200 ms
+apart), the difference becomes the age. Timestamps can only raise an age, so the argument of seed 433
+does not apply. Relabelling the reply was not enough: a query may have read `epochgraph.age_ms()`, so it
+runs again at the same epoch. Choosing a newer epoch would break the order of a pipelined connection.
+A query that reads no other machine has no evidence until the feed arrives.
