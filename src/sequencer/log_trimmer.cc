@@ -41,12 +41,10 @@ void LogTrimmer::trim_log(MonotonicTime now) {
     next_retirement_time_ = now + erasure_interval;
     driver_.retire_segments();
   }
-  driver_.trim_log(
-      point->index, [state = point->state] { return encode_to_string(*state); },
-      [this, point = *point](std::size_t snapshot_bytes) {
-        snapshot_bytes_ = snapshot_bytes;
-        history_.trim_to(point);
-      });
+  driver_.trim_log(point->index, point->state, [this, point = *point](std::size_t snapshot_bytes) {
+    snapshot_bytes_ = snapshot_bytes;
+    history_.trim_to(point);
+  });
 }
 
 Epoch LogTrimmer::renew_leases(MonotonicTime now) {
@@ -73,20 +71,14 @@ raft::LogIndex LogTrimmer::compute_retained_index(MonotonicTime now) {
     const std::uint64_t usable_bytes = last.end_offset -
                                        history_.get_record(history_.get_first_index()).end_offset +
                                        disk->available_bytes;
-    return std::min(max_bytes, usable_bytes - std::min(usable_bytes, disk->get_reserve_bytes() *
-                                                                         reserve_percent / 100));
+    const std::uint64_t free_bytes =
+        std::min(usable_bytes, disk->get_reserve_bytes() * reserve_percent / 100);
+    // Inside the reserve the log hardly grows, and trimming a small one would free nothing useful.
+    const std::uint64_t min_bytes = std::min(disk->available_bytes, disk->get_reserve_bytes()) / 4;
+    return std::min(max_bytes, std::max(min_bytes, usable_bytes - free_bytes));
   };
-  std::uint64_t lease_budget_bytes = compute_budget(75, 125);
-  if (const std::optional<DiskSpace>& disk = progress_.get_local_disk()) {
-    // Inside the reserve the log hardly grows, so a small budget lets a copy finish.
-    const std::uint64_t min_bytes =
-        std::min({disk->available_bytes, disk->get_reserve_bytes(),
-                  static_cast<std::uint64_t>(settings_.max_log_bytes)}) /
-        4;
-    lease_budget_bytes = std::max(lease_budget_bytes, min_bytes);
-  }
   const raft::LogIndex lease_index =
-      std::max(history_.find_index(renew_leases(now)), find_budget_index(lease_budget_bytes));
+      std::max(history_.find_index(renew_leases(now)), find_budget_index(compute_budget(75, 125)));
 
   Epoch oldest_restart_epoch = history_.get_last_epoch();
   progress_.visit_replicas(now, [&](ServerId /*server*/, const ReplicaProgress& replica) {

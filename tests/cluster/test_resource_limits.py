@@ -1,4 +1,4 @@
-"""Real processes under memory limits. src/storage/resource_limits_test.cc covers disks."""
+"""The memory and files of real processes. src/storage/resource_limits_test.cc limits disks."""
 
 import re
 import resource
@@ -97,3 +97,27 @@ def test_replay_collects_expired_edges(start_cluster) -> None:
     client.append_events([upsert_node(("Account", 0))])
     peak_bytes = read_memory_bytes(get_storage_node(cluster)["pid"], "VmHWM")
     assert peak_bytes - idle_bytes < 150_000_000
+
+
+def test_removed_values_leave_all_files(start_cluster) -> None:
+    settings = {"retention_ms": 500, "snapshot_interval_ms": 250, "erasure_delay_ms": 6000}
+    cluster = start_cluster(partitions=2, replicas=1, sequencers=1, settings=settings)
+    client = cluster.create_client()
+    client.put_schema(SCHEMA)
+    accounts = [("Account", index) for index in range(3)]
+    now_ms = int(time.time() * 1000)
+    client.append_events(
+        [
+            upsert_node(accounts[0], note="removed: overwritten"),
+            upsert_edge("SENT", accounts[0], accounts[1], 1, at=now_ms, note="removed: expired"),
+            upsert_edge("SENT", accounts[0], accounts[2], 2, at=None, note="removed: detached"),
+        ]
+    )
+    client.append_events([upsert_node(accounts[0], note="retained"), delete_node(accounts[2])])
+
+    def is_in_any_file(text: bytes) -> bool:
+        # wait_until repeats the scan if a file is removed during it.
+        paths = [path for path in cluster.directory.glob("n*/**/*") if path.is_file()]
+        return any(text in path.read_bytes() for path in paths)
+
+    wait_until(lambda: is_in_any_file(b"retained") and not is_in_any_file(b"removed:"), "erasure")
