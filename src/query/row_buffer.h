@@ -46,7 +46,6 @@ class RowBuffer {
     memory_.add_bytes(byte_count);
   }
   void remove_last_row() {
-    GRAPH_CHECK(get_row_count() > 0, "the row buffer is empty");
     std::size_t byte_count = 1;
     for (const Value& value : get_row(get_row_count() - 1)) {
       byte_count += count_removed_bytes(value);
@@ -100,7 +99,7 @@ class RowBuffer {
   }
   std::size_t count_removed_bytes(const Value& value) {
     const std::size_t byte_size = value.get_byte_size();
-    return byte_size < kMinCountedBytes ? byte_size : byte_size - remove_reference(value);
+    return shared_counts_ ? byte_size - remove_reference(value) : byte_size;
   }
   // Each returns the bytes that `value` shares with another row.
   std::size_t add_reference(const Value& value);

@@ -90,22 +90,21 @@ RowBatch* RowExchange::find_open_batch(Outbox& outbox, PartitionId group) {
 }
 
 // Each batch repeats the global and shared values, so it holds at least as many bytes of rows.
-bool RowExchange::is_batch_full(const RowBatch& batch, std::size_t shared_bytes) const {
+inline bool RowExchange::needs_new_batch(const RowBatch* batch, std::size_t shared_bytes) const {
+  if (batch == nullptr) return true;
   const QuerySettings& settings = context_.settings;
-  if (batch.rows.size() < settings.scale_threshold(kBatchBytes)) return false;
+  if (batch->rows.size() < settings.scale_threshold(kBatchBytes)) return false;
   std::size_t extra_bytes = 2 * shared_bytes;
-  for (const Slot slot : context_.plan->stages[stage_index_].global_slots[batch.first_operator]) {
+  for (const Slot slot : context_.plan->stages[stage_index_].global_slots[batch->first_operator]) {
     extra_bytes += frame_[slot].get_byte_size();
   }
   extra_bytes = std::min(extra_bytes, static_cast<std::size_t>(settings.max_reply_bytes) / 4);
-  return batch.rows.size() >= settings.scale_threshold(kBatchBytes + extra_bytes);
+  return batch->rows.size() >= settings.scale_threshold(kBatchBytes + extra_bytes);
 }
 
-RowBatch& RowExchange::ensure_batch(Outbox& outbox, RowBatch* batch, PartitionId partition,
-                                    std::size_t shared_bytes) {
-  if (batch != nullptr && !is_batch_full(*batch, shared_bytes)) return *batch;
+RowBatch& RowExchange::add_batch(Outbox& outbox, PartitionId partition) {
   const PartitionId group = context_.plan->partition_groups[partition.value];
-  batch = outbox.batches.emplace_back(std::make_unique<RowBatch>()).get();
+  RowBatch* const batch = outbox.batches.emplace_back(std::make_unique<RowBatch>()).get();
   if (!outbox.open_batches.empty()) outbox.open_batches[group.value] = batch;
   batch->partition_group = group;
   batch->rows.reserve(kInitialBatchBytes);
@@ -118,13 +117,13 @@ RowBatch& RowExchange::ensure_batch(Outbox& outbox, RowBatch* batch, PartitionId
   return *batch;
 }
 
-RowBatch& RowExchange::define_row_values(Outbox& outbox, PartitionId partition,
-                                         std::string_view row) {
+RowBatch& RowExchange::define_row_values(Outbox& outbox, RowBatch* open_batch,
+                                         PartitionId partition, std::string_view row) {
   const PartitionId group = context_.plan->partition_groups[partition.value];
-  RowBatch* const open_batch = find_open_batch(outbox, group);
-  if (context_.shared_values.is_empty()) return ensure_batch(outbox, open_batch, partition, 0);
   const auto digests = list_row_digests(row);
-  if (digests.empty()) return ensure_batch(outbox, open_batch, partition, 0);
+  if (digests.empty()) {
+    return needs_new_batch(open_batch, 0) ? add_batch(outbox, partition) : *open_batch;
+  }
 
   const auto get_byte_size = [&](const ValueDigest& digest) {
     return get_shared_value(digest, context_).get_byte_size();
@@ -135,7 +134,7 @@ RowBatch& RowExchange::define_row_values(Outbox& outbox, PartitionId partition,
       outbox.batches_by_value
           .try_emplace({group, std::ranges::max(digests, {}, get_byte_size)}, open_batch)
           .first->second;
-  batch = &ensure_batch(outbox, batch, partition, shared_bytes);
+  if (needs_new_batch(batch, shared_bytes)) batch = &add_batch(outbox, partition);
   const std::size_t previous_size = batch->rows.size();
   ByteWriter writer(batch->rows);
   for (const ValueDigest& digest : digests) {
@@ -149,7 +148,12 @@ RowBatch& RowExchange::define_row_values(Outbox& outbox, PartitionId partition,
 
 void RowExchange::append_row(Outbox& outbox, PartitionId partition, std::uint32_t operator_index,
                              std::string_view row) {
-  RowBatch* const batch = &define_row_values(outbox, partition, row);
+  RowBatch* batch = find_open_batch(outbox, context_.plan->partition_groups[partition.value]);
+  if (!context_.shared_values.is_empty()) {
+    batch = &define_row_values(outbox, batch, partition, row);
+  } else if (needs_new_batch(batch, 0)) {
+    batch = &add_batch(outbox, partition);
+  }
   GRAPH_CHECK(batch->state == RowBatch::State::kUnsent,
               "a row joins request {}, which has been sent", batch->request_id);
   batch->first_operator = std::min(batch->first_operator, operator_index);

@@ -97,13 +97,12 @@ class RowExchange {
 
   void append_row(Outbox& outbox, PartitionId partition, std::uint32_t operator_index,
                   std::string_view row);
-  // Returns `batch`, or a new one if that is null or full. `shared_bytes` is the size of the shared
-  // values of the row that is to be added.
-  RowBatch& ensure_batch(Outbox& outbox, RowBatch* batch, PartitionId partition,
-                         std::size_t shared_bytes);
-  // Returns a batch that defines the shared values of `row`.
-  RowBatch& define_row_values(Outbox& outbox, PartitionId partition, std::string_view row);
-  bool is_batch_full(const RowBatch& batch, std::size_t shared_bytes) const;
+  // True if `batch` is null or full. `shared_bytes` is the size of the next row's shared values.
+  bool needs_new_batch(const RowBatch* batch, std::size_t shared_bytes) const;
+  RowBatch& add_batch(Outbox& outbox, PartitionId partition);
+  // Returns a batch that defines the shared values of `row`. `open_batch` may be null.
+  RowBatch& define_row_values(Outbox& outbox, RowBatch* open_batch, PartitionId partition,
+                              std::string_view row);
   RowBatch* find_open_batch(Outbox& outbox, PartitionId group);
   void forget_request(const RowBatch& batch);
   void close_outbox(Outbox& outbox);

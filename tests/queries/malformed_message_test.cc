@@ -67,6 +67,8 @@ TEST(MalformedMessages, FailTheQueryWithoutCrashing) {
           "MATCH p = shortestPath(({id: 1})-[*]->({id: 7})) WHERE length(p) > 2 RETURN p",
           "MATCH (a {id: 1})-[*]-(b) RETURN count(DISTINCT b), max(b.weight)",
           "MATCH (a) WITH a, range(a.id, 23) AS l MATCH (a)-->()-->() RETURN l, rand(), count(*)",
+          "MATCH (a) CALL (a) { MATCH (a)-[s]-(b) RETURN b.region AS x ORDER BY s.amount LIMIT 1 } "
+          "RETURN x",
       }) {
     const QueryPlanPtr plan = *cache.get_plan(text, cluster.get_catalog());
     int failure_count = 0;
