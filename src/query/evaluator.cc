@@ -11,11 +11,7 @@
 namespace epochgraph {
 namespace {
 
-constexpr std::size_t kBytesPerStep = 64;
 constexpr WorkBudget kExceptionCost = 500;
-constexpr std::size_t kMinHashedListSize = 16;
-// A storage server hashes this many elements of a list for each row, until it has hashed all.
-constexpr std::size_t kHashedElementsPerRow = 16 << 10;
 
 // Accumulates the elements of a list, and fails before they outgrow the size of a value.
 class ListBuilder {
@@ -71,12 +67,6 @@ std::optional<bool> compare_integers(BinaryOperator comparison, std::int64_t lef
     default:
       return std::nullopt;
   }
-}
-
-// True if `=` with this value is the same as equivalence, unless the other side is null.
-bool is_hashable_for_equality(const Value& value) {
-  if (value.is_float()) return !std::isnan(value.get_float());
-  return !value.is_null() && !value.is_list() && !value.is_map();
 }
 
 }  // namespace
@@ -391,47 +381,6 @@ Value Evaluator::evaluate_iteration(const PlanExpression& expression) {
 Value Evaluator::evaluate_seeded(const PlanExpression& expression) {
   const RandomScope scope(context_, hash_value(evaluate(expression.operands[0])));
   return evaluate(expression.operands[1]);
-}
-
-Value Evaluator::evaluate_membership(const PlanExpression& expression) {
-  Value element_storage;
-  Value list_storage;
-  const Value& element = borrow_value(expression.operands[0], element_storage);
-  const Value& list = borrow_value(expression.operands[1], list_storage);
-  if (!list.is_list() ||
-      list.get_elements().size() < context_.settings.scale_threshold(kMinHashedListSize) ||
-      !is_hashable_for_equality(element)) {
-    if (!element.is_null()) context_.charge_bytes(list.get_byte_size());
-    return apply_operator(BinaryOperator::kIn, element, list);
-  }
-  const std::span<const Value> elements = list.get_elements();
-  const auto [position, is_new] = member_sets_.try_emplace(elements.data());
-  MemberSet& set = position->second;
-  if (is_new) set.list = list;
-  if (set.hashed_count < elements.size()) hash_members(set);
-  if (set.elements.contains(element)) return Value::make_bool(true);
-  bool has_null = set.elements.contains(Value());
-  context_.charge_work(static_cast<WorkBudget>(elements.size() - set.hashed_count));
-  for (const Value& other : elements.subspan(set.hashed_count)) {
-    if (are_equivalent(element, other)) return Value::make_bool(true);
-    has_null |= other.is_null();
-  }
-  return has_null ? Value() : Value::make_bool(false);
-}
-
-void Evaluator::hash_members(MemberSet& set) {
-  const std::span<const Value> elements = set.list.get_elements();
-  std::size_t count = elements.size() - set.hashed_count;
-  // count_steps refuses a list above max_expression_steps.
-  if (context_.partitions != nullptr &&
-      std::ssize(elements) <= context_.settings.max_expression_steps) {
-    count = std::min(count, context_.settings.scale_threshold(kHashedElementsPerRow));
-  }
-  count_steps(count);
-  set.elements.reserve(elements.size());
-  const std::span<const Value> added = elements.subspan(set.hashed_count, count);
-  set.elements.insert(added.begin(), added.end());
-  set.hashed_count += count;
 }
 
 Value Evaluator::resolve_subquery(std::uint32_t subplan) {

@@ -32,6 +32,7 @@ class Evaluator {
 
   void reset() {
     if (!member_sets_.empty()) member_sets_.clear();
+    row_list_bytes_ = 0;
     shortest_paths_.reset();
     has_yielded_ = false;
   }
@@ -64,10 +65,14 @@ class Evaluator {
   Frame& get_frame() { return frame_; }
 
  private:
+  static constexpr std::size_t kBytesPerStep = 64;
+
   struct MemberSet {
     Value list;  // Keeps the address that identifies the set in use.
     absl::flat_hash_set<Value, ValueHash, ValueEquivalence> elements;
     std::size_t hashed_count = 0;  // `elements` holds this prefix of `list`.
+    std::size_t test_count = 0;
+    bool is_row_list = false;  // It is no constant or global value.
   };
 
   // Returns a slot or a literal without a copy; computes anything else into `storage`.
@@ -82,6 +87,7 @@ class Evaluator {
   Value evaluate_iteration(const PlanExpression& expression);
   Value evaluate_seeded(const PlanExpression& expression);
   Value evaluate_membership(const PlanExpression& expression);
+  MemberSet& find_or_add_member_set(const Value& list, bool is_row_list);
   void hash_members(MemberSet& set);
   Value resolve_subquery(std::uint32_t subplan);
   Value load_node(const Value& value, bool needs_only_id);
@@ -95,6 +101,7 @@ class Evaluator {
   std::size_t step_count_ = 0;
   ShortestPathFinder shortest_paths_;
   absl::flat_hash_map<const Value*, MemberSet> member_sets_;
+  std::size_t row_list_bytes_ = 0;  // Of the lists in `member_sets_` that rows carry.
 };
 
 }  // namespace epochgraph

@@ -187,7 +187,7 @@ class ExpressionPlanner {
     }
     compile_operands(expression, compiled);
     if (compiled.opcode == Opcode::kBinary && compiled.binary_operator == BinaryOperator::kIn &&
-        is_same_in_all_rows(compiled.operands[1]) && !is_in_constant_ &&
+        may_repeat(compiled.operands[1]) && !is_in_constant_ &&
         builder_.is_enabled(PlannerRule::kHashedMembership)) {
       compiled.opcode = Opcode::kMemberOf;
     }
@@ -214,11 +214,12 @@ class ExpressionPlanner {
     builder_.get_state().expression_locals.erase(compiled.accumulator);
   }
 
-  bool is_same_in_all_rows(const PlanExpression& expression) const {
+  // True if many rows or iterations may get the same list from `expression`.
+  bool may_repeat(const PlanExpression& expression) const {
     return expression.opcode == Opcode::kLiteral ||
-           ((expression.opcode == Opcode::kSlot ||
-             expression.opcode == Opcode::kConditionalConstant) &&
-            builder_.is_global(expression.slot));
+           expression.opcode == Opcode::kConditionalConstant ||
+           (expression.opcode == Opcode::kSlot &&
+            !builder_.get_state().expression_locals.contains(expression.slot));
   }
 
   PlanExpression compile_key_comparison(const Expression& expression, std::size_t side) {

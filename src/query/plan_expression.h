@@ -38,7 +38,7 @@ enum class Opcode : std::uint8_t {
 
   // `slot`, or operands[0] if it is null: a constant whose error is raised only when it is used.
   kConditionalConstant,
-  kMemberOf,          // operands[0] IN operands[1], where many rows test the same list.
+  kMemberOf,          // operands[0] IN operands[1], where many rows may test the same list.
   kDistinctElements,  // The list operands[0] without nulls and duplicates.
   kIntId,             // The id of the node operands[0], whose label has int ids.
   kNodeKey,     // The node of labels[0] with the id operands[0]; false if no id can equal that.

@@ -23,7 +23,7 @@ class RowBuffer {
   std::size_t get_width() const { return rows_.get_width(); }
   // False after reset() without a width, until a row is added.
   bool is_used() const { return rows_.get_width() > 0 || get_row_count() > 0; }
-  // A shared value (see is_shared_value) counts once, however many rows hold it.
+  // A shared value (see choose_sharing) counts once, however many rows hold it.
   std::size_t get_byte_count() const { return memory_.get_byte_count(); }
   // With each shared value counted for every row.
   std::size_t get_unshared_byte_count() const {
@@ -87,7 +87,7 @@ class RowBuffer {
 
  private:
   struct SharedCounts {
-    absl::flat_hash_map<const void*, std::size_t> reference_counts;  // By Value::get_address.
+    absl::flat_hash_map<const void*, std::int64_t> reference_counts;  // By Value::get_address.
     std::size_t repeated_bytes = 0;
   };
 
@@ -95,15 +95,15 @@ class RowBuffer {
 
   std::size_t count_added_bytes(const Value& value) {
     const std::size_t byte_size = value.get_byte_size();
-    return byte_size < kMinCountedBytes ? byte_size : byte_size - add_reference(value);
+    return byte_size < kMinCountedBytes ? byte_size : byte_size - count_references(value, 1);
   }
   std::size_t count_removed_bytes(const Value& value) {
     const std::size_t byte_size = value.get_byte_size();
-    return shared_counts_ ? byte_size - remove_reference(value) : byte_size;
+    return shared_counts_ ? byte_size - count_references(value, -1) : byte_size;
   }
-  // Each returns the bytes that `value` shares with another row.
-  std::size_t add_reference(const Value& value);
-  std::size_t remove_reference(const Value& value);
+  // Adds `change` to the count of each shared value in `value`. Returns the bytes of those that the
+  // buffer also holds elsewhere.
+  std::size_t count_references(const Value& value, int change, int depth = 0);
 
   std::unique_ptr<SharedCounts> shared_counts_;
   MemoryAccount memory_;

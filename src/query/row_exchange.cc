@@ -120,7 +120,7 @@ RowBatch& RowExchange::add_batch(Outbox& outbox, PartitionId partition) {
 RowBatch& RowExchange::define_row_values(Outbox& outbox, RowBatch* open_batch,
                                          PartitionId partition, std::string_view row) {
   const PartitionId group = context_.plan->partition_groups[partition.value];
-  const auto digests = list_row_digests(row);
+  const auto digests = list_row_digests(row, context_);
   if (digests.empty()) {
     return needs_new_batch(open_batch, 0) ? add_batch(outbox, partition) : *open_batch;
   }

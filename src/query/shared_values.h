@@ -27,13 +27,26 @@ inline constexpr std::size_t kMinSharedListLength = 16;
 // Above the size of the paths of a traversal, which differ from row to row.
 inline constexpr std::size_t kMinSharedBytes = 4096;
 
-// A loaded node is not shared: it goes into the result, which repeats it anyway.
-inline bool is_shared_value(const Value& value, int threshold_shift = 0) {
+// Bounds the members that one row visits.
+inline constexpr int kMaxWrapperDepth = 3;
+
+enum class Sharing : std::uint8_t {
+  kNone,
+  kWhole,
+  kMembers,  // A short list or map, such as one built for each row, around large values.
+};
+
+// `depth` counts the enclosing values with Sharing::kMembers.
+inline Sharing choose_sharing(const Value& value, int depth, int threshold_shift = 0) {
   const std::size_t byte_size = value.get_byte_size();
-  if (byte_size == sizeof(Value) || value.is_node()) return false;
-  return byte_size >= kMinSharedBytes >> threshold_shift ||
-         (value.is_list() &&
-          value.get_elements().size() >= kMinSharedListLength >> threshold_shift);
+  // A loaded node goes into the result, which repeats it anyway.
+  if (byte_size == sizeof(Value) || value.is_node()) return Sharing::kNone;
+  const std::size_t min_length = std::max<std::size_t>(kMinSharedListLength >> threshold_shift, 3);
+  if (value.is_list() && value.get_elements().size() >= min_length) return Sharing::kWhole;
+  if (byte_size < kMinSharedBytes >> threshold_shift) return Sharing::kNone;
+  const bool is_short =
+      value.is_list() || (value.is_map() && value.get_entries().size() < min_length);
+  return is_short && depth < kMaxWrapperDepth ? Sharing::kMembers : Sharing::kWhole;
 }
 
 // A value stays in the table at least as long as anything else refers to it. The others are

@@ -7,7 +7,9 @@ namespace epochgraph {
 
 namespace {
 
-// No encoding of a Value starts with this byte.
+// No encoding of a Value starts with one of these.
+constexpr std::uint8_t kListTag = 0xfd;
+constexpr std::uint8_t kMapTag = 0xfe;
 constexpr std::uint8_t kDigestTag = 0xff;
 
 // Reads a row up to its values.
@@ -40,27 +42,68 @@ void encode_slots(ByteWriter& writer, std::span<const Slot> slots, const Frame& 
   flush_buffer();
 }
 
-// Returns the digest, if it wrote one.
-std::optional<ValueDigest> encode_value_or_digest(ByteWriter& writer, const Value& value,
-                                                  ExecutionContext& context) {
-  if (!is_shared_value(value, context.settings.threshold_shift)) {
+void encode_live_value(ByteWriter& writer, const Value& value, bool is_in_reply, int depth,
+                       ExecutionContext& context) {
+  const Sharing sharing = choose_sharing(value, depth, context.settings.threshold_shift);
+  if (sharing == Sharing::kNone) {
     context.charge_bytes(value.get_byte_size());
     value.encode(writer);
-    return std::nullopt;
+  } else if (sharing == Sharing::kWhole) {
+    SharedValueTable& table = context.shared_values;
+    const ValueDigest digest = table.find_or_add_digest(value, context.budget);
+    writer.write_byte(kDigestTag);
+    writer.write_fixed(digest);
+    ByteWriter definitions(table.reply_definitions);
+    if (is_in_reply) encode_definition(definitions, digest, table.defined_values, context);
+  } else if (value.is_list()) {
+    writer.write_byte(kListTag);
+    writer.write_varint(value.get_elements().size());
+    for (const Value& element : value.get_elements()) {
+      encode_live_value(writer, element, is_in_reply, depth + 1, context);
+    }
+  } else {
+    writer.write_byte(kMapTag);
+    writer.write_varint(value.get_entries().size());
+    for (const MapEntry& entry : value.get_entries()) {
+      writer.write_string(entry.key);
+      encode_live_value(writer, entry.value, is_in_reply, depth + 1, context);
+    }
   }
-  const ValueDigest digest = context.shared_values.find_or_add_digest(value, context.budget);
-  writer.write_byte(kDigestTag);
-  writer.write_fixed(digest);
-  return digest;
 }
 
-// Reads the next value if it is a digest.
-std::optional<ValueDigest> try_read_digest(ByteReader& reader) {
-  if (!reader.get_remaining().starts_with(static_cast<char>(kDigestTag))) [[likely]] {
-    return std::nullopt;
+bool is_at_plain_value(const ByteReader& reader) {
+  return reader.is_at_end() || static_cast<std::uint8_t>(reader.get_remaining()[0]) < kListTag;
+}
+
+// Appends the digests that it resolves to `digests`.
+Value decode_live_value(ByteReader& reader, const ExecutionContext& context, int depth,
+                        DigestList& digests) {
+  if (is_at_plain_value(reader)) {
+    Value value;
+    value.decode(reader);
+    require_well_formed(reader.is_ok());
+    require_declared_elements(value, context.get_schema());
+    return value;
   }
-  reader.read_byte();
-  return reader.read_fixed<ValueDigest>();
+  const std::uint8_t tag = reader.read_byte();
+  if (tag == kDigestTag) {
+    return get_shared_value(digests.emplace_back(reader.read_fixed<ValueDigest>()), context);
+  }
+  const std::uint64_t count = reader.read_varint();
+  require_well_formed(depth < kMaxWrapperDepth && count < kMinSharedListLength);
+  if (tag == kListTag) {
+    std::vector<Value> elements(count);
+    for (Value& element : elements) {
+      element = decode_live_value(reader, context, depth + 1, digests);
+    }
+    return Value::make_list(std::move(elements));
+  }
+  std::vector<MapEntry> entries(count);
+  for (MapEntry& entry : entries) {
+    entry = {std::string(reader.read_string()),
+             decode_live_value(reader, context, depth + 1, digests)};
+  }
+  return Value::make_map(std::move(entries));
 }
 
 }  // namespace
@@ -150,14 +193,11 @@ void encode_global_slots(ByteWriter& writer, std::span<const Slot> slots, const 
 }
 
 void encode_key_value(ByteWriter& writer, const Value& value, ExecutionContext& context) {
-  encode_value_or_digest(writer, value, context);
+  encode_live_value(writer, value, false, 0, context);
 }
 
 void encode_row_value(ByteWriter& writer, const Value& value, ExecutionContext& context) {
-  const std::optional<ValueDigest> digest = encode_value_or_digest(writer, value, context);
-  if (!digest || context.partitions == nullptr) return;
-  ByteWriter definitions(context.shared_values.reply_definitions);
-  encode_definition(definitions, *digest, context.shared_values.defined_values, context);
+  encode_live_value(writer, value, context.partitions != nullptr, 0, context);
 }
 
 const Value& get_shared_value(const ValueDigest& digest, const ExecutionContext& context) {
@@ -196,8 +236,9 @@ void decode_slots(ByteReader& reader, const ExecutionContext& context, std::span
   const Schema& schema = context.get_schema();
   for (const Slot slot : slots) {
     Value& value = frame[slot];
-    if (const std::optional<ValueDigest> digest = try_read_digest(reader)) {
-      value = get_shared_value(*digest, context);
+    if (!is_at_plain_value(reader)) [[unlikely]] {
+      DigestList digests;
+      value = decode_live_value(reader, context, 0, digests);
       continue;
     }
     value.decode(reader);
@@ -261,18 +302,11 @@ Value peek_first_value(std::string_view row) {
   return value;
 }
 
-absl::InlinedVector<ValueDigest, 2> list_row_digests(std::string_view row) {
-  absl::InlinedVector<ValueDigest, 2> digests;
+DigestList list_row_digests(std::string_view row, const ExecutionContext& context) {
+  DigestList digests;
   ByteReader reader(row);
   decode_cursor(reader);
-  while (!reader.is_at_end()) {
-    if (const std::optional<ValueDigest> digest = try_read_digest(reader)) {
-      digests.push_back(*digest);
-    } else {
-      Value().decode(reader);
-    }
-  }
-  require_well_formed(reader.is_ok());
+  while (!reader.is_at_end()) decode_live_value(reader, context, 0, digests);
   return digests;
 }
 

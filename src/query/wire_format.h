@@ -11,6 +11,7 @@
 //             {record} [kNextStageTag {record}]
 //   record  = kRecordTag partial-result | kSinkRowTag live-values
 //   live-value = value | kDigestTag digest                    (see query/shared_values.h)
+//              | kListTag count {live-value} | kMapTag count {key live-value}
 //   definition = digest length value
 //
 // The tag of a row says where it goes next, so the coordinator forwards it without decoding it.
@@ -186,6 +187,8 @@ DecodedRow decode_row(const ExecutionContext& context, const Stage& stage, std::
 std::uint32_t peek_operator_index(const Stage& stage, std::string_view row);
 // In a subplan with arguments, this is the argument index.
 Value peek_first_value(std::string_view row);
-absl::InlinedVector<ValueDigest, 2> list_row_digests(std::string_view row);
+
+using DigestList = absl::InlinedVector<ValueDigest, 2>;
+DigestList list_row_digests(std::string_view row, const ExecutionContext& context);
 
 }  // namespace epochgraph

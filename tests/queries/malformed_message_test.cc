@@ -66,7 +66,8 @@ TEST(MalformedMessages, FailTheQueryWithoutCrashing) {
           "MATCH (a) WHERE COUNT { (a)-->()-->(a) } < 9 RETURN DISTINCT [(a)--(b) | b.weight]",
           "MATCH p = shortestPath(({id: 1})-[*]->({id: 7})) WHERE length(p) > 2 RETURN p",
           "MATCH (a {id: 1})-[*]-(b) RETURN count(DISTINCT b), max(b.weight)",
-          "MATCH (a) WITH a, range(a.id, 23) AS l MATCH (a)-->()-->() RETURN l, rand(), count(*)",
+          "MATCH (a) WITH a, [range(a.id, 23), {k: range(1, 300 - 40 * a.id)}] AS l MATCH "
+          "(a)-->()-->() RETURN l, rand(), count(*)",
           "MATCH (a) CALL (a) { MATCH (a)-[s]-(b) RETURN b.region AS x ORDER BY s.amount LIMIT 1 } "
           "RETURN x",
       }) {

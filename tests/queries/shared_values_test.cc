@@ -31,6 +31,9 @@ TEST_P(SharedValuesTest, WorkAndTrafficAreLinearInTheDegree) {
              "OPTIONAL MATCH (m)<-[p]-() WITH m, list, collect(p.amount) AS amounts UNWIND amounts "
              "AS x",
              "OPTIONAL MATCH (m)<-[p]-() WITH list, p.amount AS x, count(*) AS n",
+             "MATCH (m)<--(d) WHERE d IN list",
+             "MATCH (m)<-[p]-(d) WITH d, {lists: [list], amount: p.amount} AS entry ORDER BY p.id "
+             "MATCH (d)-->() WITH DISTINCT entry UNWIND entry.lists AS list",
              "MATCH (m)<--(d) WITH DISTINCT list, d, d.region AS region",
              "MATCH (m)<-[p]-(d) WITH list, d ORDER BY p.amount LIMIT 9999 MATCH (d)-->()",
              "UNWIND list AS d MATCH (d)-[p]->() WITH list, p.id AS x, max(p.amount) AS amount",
