@@ -29,6 +29,7 @@ constexpr std::size_t kMaxSlabObjectBytes = 0;  // Lets the sanitizer see every 
 #else
 constexpr std::size_t kMaxSlabObjectBytes = 4088;
 #endif
+static_assert(kMaxSlabObjectBytes < kPageBytes);
 
 // Classes are 8 bytes apart up to 256 bytes, and there are 16 per power of two up to this size.
 // Above it, each class divides a slab into equal parts, so no space remains at the slab's end.

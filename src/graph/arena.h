@@ -44,7 +44,7 @@ class Arena final : public std::pmr::memory_resource {
   // Returns an allocation of `new_size` with the same leading bytes; `address` if it fits exactly.
   void* resize_bytes(void* address, std::size_t size, std::size_t new_size);
   // Moves an allocation out of a sparse slab, if its size class is fragmented. During an
-  // evacuation, moves it if must_move instead.
+  // evacuation, moves it if must_move instead. An allocation of a page or more never moves.
   void* compact_bytes(void* address, std::size_t size);
 
   // Releasing one slab splits its whole huge page. So if many slabs beyond `reserve_bytes` are

@@ -17,7 +17,7 @@ inline constexpr std::uint32_t kCheckpointVersion = 2;
 
 enum class CheckpointTag : std::uint8_t {
   kHeader = 1,  // kCheckpointVersion and a CheckpointHeader. The first item.
-  kNode,        // A CheckpointNode.
+  kNode,        // A CheckpointNode and its property list in ListFormat::kCheckpoint.
   kList,        // An AdjacencyKey of the last node.
   // The next EdgeBlock of the last list, with 0 in its text cells, and then the strings of those
   // cells, row by row. It may contain expired rows.
@@ -56,7 +56,7 @@ struct CheckpointNode {
   NodeRole role = NodeRole::kOwned;
   NodeKey key;
   std::string_view id_text;
-  std::string_view properties;  // In ListFormat::kCheckpoint.
+  std::uint64_t property_byte_count = 0;
 };
 
 }  // namespace epochgraph::graph_internal

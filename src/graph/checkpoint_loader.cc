@@ -146,6 +146,8 @@ class CheckpointLoader::Implementation {
 
   void load_node(ByteReader& reader) {
     const auto node = read_item<CheckpointNode>(reader, "node");
+    ByteReader properties(reader.read_raw(node.property_byte_count));
+    require_valid(reader.is_ok(), "node");
     const Schema& schema = store_->catalog->schema;
     const LabelId label = node.key.label;
     require_valid(
@@ -160,7 +162,7 @@ class CheckpointLoader::Implementation {
     bool has_external_text = false;
     const std::vector<PropertyDefinition>& definitions = schema.get_label(label).properties;
     std::size_t min_index = 0;
-    for (ByteReader properties(node.properties); !properties.is_at_end();) {
+    while (!properties.is_at_end()) {
       const auto [property, value] = read_property<ListFormat::kCheckpoint>(properties);
       require_valid(properties.is_ok() && property.value >= min_index &&
                         property.value < definitions.size() &&

@@ -8,10 +8,14 @@
 #include "graph/edge_scanner.h"
 #include "graph/graph_hasher.h"
 #include "graph/partition_components.h"
+#include "graph/rope_buffer.h"
 
 namespace epochgraph {
 
 using namespace graph_internal;
+
+// The arena never moves such a string, and frees none that a retained epoch can see.
+static_assert(RopeBuffer::kMaxOwnedTextBytes >= kPageBytes);
 
 class CheckpointWriter::Implementation {
  public:
@@ -23,22 +27,20 @@ class CheckpointWriter::Implementation {
         walker_(store_, kNodeRoles),
         hasher_(Snapshot(store_, state_)) {}
 
-  bool is_done() const { return has_end_ && unsent_bytes_.empty(); }
+  bool is_done() const { return has_end_ && chunk_.get_size() == 0; }
 
   std::string write_chunk(WorkBudget budget) {
     get_retained_epoch(partition_, state_.epoch);
     GRAPH_CHECK(!is_done(), "checkpoint of epoch {} is complete", state_.epoch);
-    if (unsent_bytes_.empty()) {
+    if (chunk_.get_size() == 0) {
       write_items(budget);
-      if (chunk_.size() <= kMaxChunkBytes) return chunk_;
-      unsent_bytes_ = chunk_;
+      if (chunk_.get_size() <= kMaxChunkBytes) return chunk_.take_bytes(kMaxChunkBytes);
     }
     return take_part();
   }
 
  private:
   void write_items(WorkBudget budget) {
-    chunk_.clear();
     if (!std::exchange(has_header_, true)) write_header();
     // The hasher shares no position with the writer, so it also counts what the writer skips.
     WorkBudget hash_budget = has_all_nodes_ ? budget : budget / 2;
@@ -59,21 +61,17 @@ class CheckpointWriter::Implementation {
       write_tag(CheckpointTag::kEnd);
       has_end_ = true;
     }
-    if (chunk_.empty()) write_tag(CheckpointTag::kPadding);
+    if (chunk_.get_size() == 0) write_tag(CheckpointTag::kPadding);
   }
 
   // Returns a chunk with the next bytes of the oversized `chunk_`.
   std::string take_part() {
-    const std::string_view bytes = unsent_bytes_.substr(0, kMaxChunkBytes);
-    unsent_bytes_.remove_prefix(bytes.size());
+    const std::string bytes = chunk_.take_bytes(kMaxChunkBytes);
     record_work(compute_byte_cost(bytes.size()));
     std::string part;
     ByteWriter writer(part);
-    encode_value(writer, unsent_bytes_.empty() ? CheckpointTag::kLastPart : CheckpointTag::kPart);
+    encode_value(writer, chunk_.get_size() == 0 ? CheckpointTag::kLastPart : CheckpointTag::kPart);
     writer.write_string(bytes);
-    if (unsent_bytes_.empty()) {
-      for (std::string* buffer : {&chunk_, &properties_, &texts_}) std::string().swap(*buffer);
-    }
     return part;
   }
 
@@ -102,17 +100,21 @@ class CheckpointWriter::Implementation {
     encode_value(writer_, CheckpointDigestState{state_.digest.version, state_.digest.ends_window});
   }
 
-  std::string_view get_properties(NodeRole role, const NodeRecord& record, WorkBudget& budget) {
+  void collect_properties(NodeRole role, const NodeRecord& record, WorkBudget& budget) {
+    ByteWriter writer = properties_.get_writer();
     if (role == NodeRole::kOwned && record.undo.head < state_.end &&
         !record.may_have_external_text()) {
-      return record.get_properties();
+      return writer.write_raw(record.get_properties());
     }
-    properties_.clear();
-    ByteWriter writer(properties_);
     store_.visit_properties(role, record, state_, budget, [&](const PropertyUpdate& stored) {
-      write_property<ListFormat::kCheckpoint>(writer, stored);
+      if (write_property_head(writer, stored)) properties_.write_string(stored.value.text);
     });
-    return properties_;
+  }
+
+  // take_part charges the bytes beyond one chunk.
+  void charge_output(std::size_t old_size, WorkBudget& budget) const {
+    const std::size_t byte_count = std::min(chunk_.get_size() - old_size, kMaxChunkBytes);
+    charge_work(budget, static_cast<WorkBudget>(byte_count) / kBytesPerUnit);
   }
 
   // Returns false if the budget ran out first.
@@ -123,22 +125,25 @@ class CheckpointWriter::Implementation {
     if (role == NodeRole::kFragment && !std::ranges::binary_search(ready_fragments_, key))
       return true;
     if (!position_) {
-      const CheckpointNode node{role, key, record->get_id_text(),
-                                get_properties(role, *record, budget)};
-      if (role == NodeRole::kRemote && node.properties.empty()) return true;
+      collect_properties(role, *record, budget);
+      if (role == NodeRole::kRemote && properties_.get_size() == 0) return true;
       write_tag(CheckpointTag::kNode);
-      encode_value(writer_, node);
-      charge_work(budget, (std::ssize(node.id_text) + std::ssize(node.properties)) / kBytesPerUnit);
+      const std::size_t old_size = chunk_.get_size();
+      encode_value(writer_,
+                   CheckpointNode{role, key, record->get_id_text(), properties_.get_size()});
+      chunk_.splice_buffer(properties_);
+      charge_output(old_size, budget);
       position_.emplace();
       last_list_.reset();
     }
     while (position_->list_index < record->get_lists().size()) {
       const AdjacencyList& list = record->get_lists()[position_->list_index];
       const BlockSearchResult found = find_block(list.tree, position_->key, kMaxEdgeKey);
-      const std::size_t old_size = chunk_.size();
+      const std::size_t old_size = chunk_.get_size();
       const bool is_block_done =
           found.block == nullptr || write_block(*record, list.get_key(), found, budget);
-      charge_work(budget, 5 + static_cast<WorkBudget>(chunk_.size() - old_size) / kBytesPerUnit);
+      charge_work(budget, 5);
+      charge_output(old_size, budget);
       if (is_block_done) position_->advance_to(found.end_key);
       if (budget <= 0) return false;
     }
@@ -179,7 +184,7 @@ class CheckpointWriter::Implementation {
           if (rows_.get_row_count() == kMaxBlockRowCount) write_rows(list);
           add_row(edge.get_row());
           charge_work(budget, static_cast<WorkBudget>(column_count));
-          return texts_.size() < kMaxBlockTextBytes;
+          return texts_.get_size() < kMaxBlockTextBytes;
         });
     if (rows_.get_row_count() > 0) write_rows(list);
     return is_done;
@@ -191,7 +196,7 @@ class CheckpointWriter::Implementation {
     for (std::size_t column = 0; column < rows_.get_column_count(); ++column) {
       Cell cell = column == kInsertEpochColumn ? Cell{} : view.get_cell(column);
       if (!cell.is_null && view.layout->column_types[column] == ScalarType::kString) {
-        ByteWriter(texts_).write_string(get_cell_text(std::exchange(cell.value, 0)));
+        texts_.write_string(get_cell_text(std::exchange(cell.value, 0)));
       }
       rows_.set_cell(index, column, cell);
     }
@@ -201,10 +206,9 @@ class CheckpointWriter::Implementation {
     EdgeBlock* block = EdgeBlock::create_block(rows_, 0, rows_.get_row_count(), scratch_arena_);
     begin_block(list);
     block->write_block(block->get_row_count(), writer_);
-    writer_.write_raw(texts_);
+    chunk_.splice_buffer(texts_);
     EdgeBlock::free_block(block, scratch_arena_);
     rows_.reset_rows(rows_.get_column_count());
-    texts_.clear();
   }
 
   static constexpr WorkBudget kBytesPerUnit = 20;
@@ -222,11 +226,10 @@ class CheckpointWriter::Implementation {
   bool has_header_ = false;
   bool has_all_nodes_ = false;
   bool has_end_ = false;
-  std::string chunk_;
-  ByteWriter writer_{chunk_};
-  std::string_view unsent_bytes_;  // Of an oversized `chunk_`.
-  std::string properties_;
-  std::string texts_;
+  RopeBuffer chunk_;
+  ByteWriter writer_ = chunk_.get_writer();
+  RopeBuffer properties_;
+  RopeBuffer texts_;
   RowBuffer rows_;
   Arena scratch_arena_;
 };

@@ -22,11 +22,9 @@ inline std::string_view store_text(std::string_view text, Arena& arena) {
   return get_cell_text(encode_cell(Scalar::make_string(text), arena).value);
 }
 
-// In ListFormat::kStored, `text` is a result of store_text.
-template <ListFormat kFormat = ListFormat::kStored>
-void write_text(ByteWriter& writer, std::string_view text) {
-  if (kFormat == ListFormat::kCheckpoint || !is_external_text(text))
-    return writer.write_string(text);
+// `text` is a result of store_text.
+inline void write_text(ByteWriter& writer, std::string_view text) {
+  if (!is_external_text(text)) return writer.write_string(text);
   writer.write_varint(text.size());
   writer.write_fixed(reinterpret_cast<std::uintptr_t>(text.data()));
 }
@@ -39,16 +37,19 @@ inline std::string_view read_text(ByteReader& reader) {
   return {reinterpret_cast<const char*>(reader.read_fixed<std::uintptr_t>()), size};
 }
 
-template <ListFormat kFormat = ListFormat::kStored>
-void write_property(ByteWriter& writer, const PropertyUpdate& property) {
+// Writes all of `property` except for its string. Returns true if it has one.
+inline bool write_property_head(ByteWriter& writer, const PropertyUpdate& property) {
   const Scalar& value = property.value;
   writer.write_varint(std::uint64_t{property.property.value} << 3 |
                       static_cast<std::uint64_t>(value.type));
-  if (value.type == ScalarType::kString) {
-    write_text<kFormat>(writer, value.text);
-  } else if (!value.is_null()) {
-    writer.write_signed_varint(value.bits);
-  }
+  if (value.type == ScalarType::kString) return true;
+  if (!value.is_null()) writer.write_signed_varint(value.bits);
+  return false;
+}
+
+// In ListFormat::kStored.
+inline void write_property(ByteWriter& writer, const PropertyUpdate& property) {
+  if (write_property_head(writer, property)) write_text(writer, property.value.text);
 }
 
 template <ListFormat kFormat = ListFormat::kStored>

@@ -278,9 +278,18 @@ TEST_F(UpdateCostTest, CheckpointChunksAreBoundedByBytes) {
         make_text(std::string_view(large_text_).substr(0, id < 127 ? 50'000 : std::string::npos)));
   }
   const Epoch epoch = commit_epoch();
-  const std::vector<std::string> chunks = write_checkpoint(*partition_, epoch);
-  for (const std::string& chunk : chunks)
-    ASSERT_LE(chunk.size(), CheckpointWriter::kMaxChunkBytes + 8);
+  std::vector<std::string> chunks;
+  for (CheckpointWriter writer(*partition_, epoch); !writer.is_done();) {
+    ASSERT_LE(chunks.emplace_back(writer.write_chunk(10'000)).size(),
+              CheckpointWriter::kMaxChunkBytes + 8);
+    if (chunks.back().size() < CheckpointWriter::kMaxChunkBytes) continue;
+    // The writer is within one of these strings.
+    upsert_node(make_text("new"));
+    upsert_edge(127, make_text("new"));
+    commit_epoch();
+    partition_->advance_horizon(epoch);
+    finish_maintenance(*partition_);
+  }
   partition_ = *load_checkpoint(chunks);
   EXPECT_TRUE(find_node(epoch).get_property(kText).text == large_text_);
   EXPECT_TRUE(read_edge_text(epoch) == large_text_);

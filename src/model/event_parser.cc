@@ -217,8 +217,7 @@ void check_value_sizes(const Record& record, const Schema& schema) {
   }
 }
 
-void append_event(const EventFields& fields, const Schema& schema, ValueSizeCheck size_check,
-                  EventBatch& batch) {
+void append_event(const EventFields& fields, const Schema& schema, EventBatch& batch) {
   Record record;
   record.operation = parse_operation(fields.get_string(kOp));
   if (record.is_edge_operation()) {
@@ -235,7 +234,7 @@ void append_event(const EventFields& fields, const Schema& schema, ValueSizeChec
   }
   const std::size_t offset = batch.records.size();
   append_record(record, batch.records);
-  if (batch.records.size() - offset > kMinSizeLimit && size_check == ValueSizeCheck::kEnforce) {
+  if (batch.records.size() - offset > kMinSizeLimit) {
     check_value_sizes(record, schema);
   }
   ++batch.event_count;
@@ -253,8 +252,7 @@ void check_seq(const EventFields& fields, EventBatch& batch) {
 
 }  // namespace
 
-Result<EventBatch> parse_event_lines(std::string_view body, const Schema& schema,
-                                     ValueSizeCheck size_check) {
+Result<EventBatch> parse_event_lines(std::string_view body, const Schema& schema) {
   EventBatch batch;
   batch.records.reserve(body.size() / 3);
   DocumentParser parser;
@@ -270,7 +268,7 @@ Result<EventBatch> parse_event_lines(std::string_view body, const Schema& schema
           parser.parse_document(line, body.size() >= simdjson::SIMDJSON_PADDING), kEventFieldNames,
           "the event", kInvalid);
       check_seq(fields, batch);
-      append_event(fields, schema, size_check, batch);
+      append_event(fields, schema, batch);
     }
   } catch (const ErrorException& exception) {
     constexpr std::string_view kSpaces = " \t\r";
@@ -290,7 +288,7 @@ Result<EventBatch> parse_event_message(std::string_view message, const Schema& s
     const auto append_element = [&](element event) {
       const EventFields fields(event, kEventFieldNames, "the event", kInvalid);
       if (fields.has_field(kSeq)) throw_error(kInvalid, "an event of a source takes no \"seq\"");
-      append_event(fields, schema, ValueSizeCheck::kEnforce, batch);
+      append_event(fields, schema, batch);
     };
     DocumentParser parser;
     const element document = parser.parse_document(strip_byte_order_mark(message), false);

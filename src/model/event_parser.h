@@ -1,4 +1,4 @@
-// Validates JSON events against a schema and encodes them as records.
+// Validates JSON events against a schema and value_limits.h, and encodes them as records.
 // Threads: any; each thread keeps its own parser buffers.
 #pragma once
 
@@ -17,13 +17,8 @@ struct EventBatch {
   std::string records;  // A record sequence with one record per event, noop included.
 };
 
-// Whether the limits of value_limits.h apply. A restore skips them, because a backup may hold
-// values that were stored before there were limits.
-enum class ValueSizeCheck : std::uint8_t { kEnforce, kSkip };
-
 // Parses a JSON Lines request body. Fails with kInvalidEvent and the field "line".
-Result<EventBatch> parse_event_lines(std::string_view body, const Schema& schema,
-                                     ValueSizeCheck size_check = ValueSizeCheck::kEnforce);
+Result<EventBatch> parse_event_lines(std::string_view body, const Schema& schema);
 
 // Parses a message of a source: one event or an array of events, without seq.
 Result<EventBatch> parse_event_message(std::string_view message, const Schema& schema);

@@ -1,6 +1,7 @@
 // The binary form of one event. A gateway encodes an event once; the sequencers' log, the slices
 // and the replicas' WALs all carry these same bytes. The encoding is canonical, so equal events
 // have equal bytes, and it is self-describing, so decoding needs no schema.
+// A record has no version of its own: that of the log entry, WAL or backup file around it applies.
 //
 // A "record sequence" is a concatenation of length-prefixed records (ByteWriter::write_string).
 #pragma once
