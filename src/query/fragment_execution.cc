@@ -15,6 +15,8 @@ namespace {
 
 // The size of the reply is checked after this much work.
 constexpr WorkBudget kPageCheckInterval = 4096;
+// Decoding this many bytes of rows is about that much work.
+constexpr std::size_t kLoadedBytesPerStep = 16 << 10;
 // A sink takes about this many times the memory of its encoding.
 constexpr std::size_t kSinkExpansion = 4;
 
@@ -90,6 +92,7 @@ class FragmentExecution::Implementation final : public PipelineHost {
     decline_reason_.reset();
     reset_buffer(reply_);
     reset_buffer(sink_rows_);
+    if (!request_copy_.empty()) std::string().swap(request_copy_);
     if (!plan_) return;
     pipeline_.clear();
     subqueries_.clear();
@@ -109,7 +112,7 @@ class FragmentExecution::Implementation final : public PipelineHost {
   std::string_view get_reply() const { return reply_; }
 
  private:
-  enum class Phase : std::uint8_t { kRunning, kSelectingGroups, kEncoding };
+  enum class Phase : std::uint8_t { kLoading, kRunning, kSelectingGroups, kEncoding };
 
   void load_request(std::string_view request, const FragmentTarget& target,
                     const CatalogPtr& catalog) {
@@ -156,28 +159,42 @@ class FragmentExecution::Implementation final : public PipelineHost {
     }
     if (plan_->is_volatile) context_.functions.random_state = reader.read_fixed<std::uint64_t>();
     require_well_formed(reader.is_ok());
-    phase_ = Phase::kRunning;
+    phase_ = Phase::kLoading;
+    stage_ = &stage;
     sink_ = start_sink(stage);
     pipeline_.start(stage, sink_);
     pipeline_.forward_long_rows();
     if (next_stage_ != nullptr && stage.grouped_scan) start_group_selector(stage);
     reply_.push_back(static_cast<char>(ReplyKind::kRows));
-    std::size_t value_bytes = payload_bytes - reader.get_remaining().size();
-    while (!reader.is_at_end()) {
+    page_bytes_ = header.page_bytes;
+    value_bytes_ = payload_bytes - reader.get_remaining().size();
+    unloaded_rows_ = reader.get_remaining();
+    load_next_rows();
+    if (!unloaded_rows_.empty()) unloaded_rows_ = request_copy_.assign(unloaded_rows_);
+  }
+
+  void load_next_rows() {
+    ByteReader reader(unloaded_rows_);
+    const std::size_t end_size =
+        unloaded_rows_.size() -
+        std::min(unloaded_rows_.size(), context_.settings.scale_threshold(kLoadedBytesPerStep));
+    while (reader.get_remaining().size() > end_size) {
       const std::uint64_t number = reader.read_varint();
       const std::size_t remaining_bytes = reader.get_remaining().size();
       require_well_formed(number <= plan_->partition_groups.size());
       if (number < plan_->partition_groups.size()) {
-        load_row(stage, PartitionId(static_cast<std::uint32_t>(number)), reader.read_string());
+        load_row(*stage_, PartitionId(static_cast<std::uint32_t>(number)), reader.read_string());
       } else {
         decode_definition(reader, context_.shared_values.defined_values, context_);
-        value_bytes += remaining_bytes - reader.get_remaining().size();
+        value_bytes_ += remaining_bytes - reader.get_remaining().size();
       }
     }
+    unloaded_rows_ = reader.get_remaining();
+    if (!unloaded_rows_.empty()) return;
     // The request for the next page repeats the values, so a page is at least as large as they are.
-    page_bytes_ = std::min(
-        std::max<std::size_t>(header.page_bytes, context_.settings.scale_threshold(value_bytes)),
-        static_cast<std::size_t>(context_.settings.max_reply_bytes) / 4);
+    page_bytes_ = std::min(std::max(page_bytes_, context_.settings.scale_threshold(value_bytes_)),
+                           static_cast<std::size_t>(context_.settings.max_reply_bytes) / 4);
+    phase_ = Phase::kRunning;
   }
 
   void start_group_selector(const Stage& stage) {
@@ -221,6 +238,10 @@ class FragmentExecution::Implementation final : public PipelineHost {
 
   // Spends the context's budget, or completes the reply.
   void run_step() {
+    if (phase_ == Phase::kLoading) {
+      context_.charge_work(kPageCheckInterval);
+      return load_next_rows();
+    }
     if (phase_ == Phase::kRunning) {
       if (selects_groups_ ? group_selector_->run_rows(pipeline_, reply_) : pipeline_.run()) {
         // If no row has left this server, the groups are complete.
@@ -333,11 +354,15 @@ class FragmentExecution::Implementation final : public PipelineHost {
   GroupTable group_table_{context_};
   OutputCollector output_{context_};
   Sink* sink_ = nullptr;
+  const Stage* stage_ = nullptr;
   const Stage* next_stage_ = nullptr;  // Set if the request may run it.
   std::unique_ptr<GroupSelector> group_selector_;
   bool selects_groups_ = false;
   Phase phase_ = Phase::kRunning;
   std::size_t page_bytes_ = 0;
+  std::size_t value_bytes_ = 0;  // Of the global and shared values in the request.
+  std::string_view unloaded_rows_;
+  std::string request_copy_;  // Holds `unloaded_rows_` after start().
   WorkBudget slice_budget_ = 0;
   WorkBudget remaining_budget_ = 0;
   std::vector<PrefetchKey> batch_keys_;  // Of the batch whose first execution this is.

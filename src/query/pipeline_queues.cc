@@ -279,6 +279,7 @@ void Pipeline::defer_rows() {
     OperatorState& state = get_state(index);
     state.is_pending = false;
     const auto defer_row = [&] {
+      context_.charge_work(kRowCost);
       const OperatorCursor* cursor = state.cursor.is_started() ? &state.cursor : nullptr;
       host_.forward_row(Destination::make_partition(state.active_partition, true),
                         encoder_.encode_row(*stage_, index, cursor, frame_));
