@@ -3,7 +3,7 @@
 Version 0.1.0 saved only a topic's name and offsets. Pointed at another log, it reported `running` with no lag
 and applied 30 of 130 messages. A backfill re-created 400 of 1,000 deleted nodes, a compacted topic lost
 properties, and a topic of invalid messages looked healthy. Options were compared by reasoning and by reading
-librdkafka 2.15.1; the chosen ones are tested against Kafka 4.1.2. No speed was measured.
+librdkafka 2.15.1; the chosen ones are tested against Kafka 4.1.2.
 
 ## Is it the same log?
 
@@ -49,6 +49,10 @@ so a message that two samples have covered goes before all newer ones. A produce
 a millisecond, so tied deletes look ahead for upserts of their node. And batches of different partitions are
 accepted in any order, so the reader waits for acceptance between conflicting messages. Waiting at every delete
 would cost a commit for each of 50 deletes per second; it waits only if the node is among the last 200,000 named.
+
+In a backfill of 32 partitions, the reader thread used about twice the CPU time of 0.1.0's (three alternating
+runs on a busy machine, so no rates are recorded). The largest items in its profile are the table of named nodes
+and the scan of the partitions' heads. Neither was tuned.
 
 ## Compaction
 
