@@ -5,6 +5,7 @@
 // decreases.
 #pragma once
 
+#include <boost/container/devector.hpp>
 #include <cstdint>
 #include <deque>
 #include <map>
@@ -37,7 +38,8 @@ struct StreamChange {
 class EpochTimeline {
  public:
   // Ascending. Holds the last change at or below the horizon, and all later ones.
-  using StreamHistory = std::deque<StreamChange>;
+  // A std::deque would allocate 576 bytes for each idle stream.
+  using StreamHistory = boost::container::devector<StreamChange>;
   using StreamMap = std::map<std::string, StreamHistory, std::less<>>;
 
   // Closing counts as stalled when a committed epoch has waited this long.

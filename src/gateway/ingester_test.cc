@@ -133,6 +133,41 @@ TEST_F(IngesterTest, BoundsTheRequestsThatWaitForARefusal) {
             ErrorCode::kThrottled);
 }
 
+TEST_F(IngesterTest, SendsABatchOnceOverASlowLink) {
+  cluster.simulator.network.set_bandwidth(FakeCluster::kGateway, 10'000);
+  EXPECT_TRUE(ingest_events({"s", make_noops(1, 20'000)}));
+  EXPECT_GT(outcomes.back().elapsed, 4s);
+  cluster.run_for(10s);
+  EXPECT_THAT(cluster.batch_receivers, testing::SizeIs(1));
+}
+
+TEST(SaturatedLinkTest, EveryRequestIsAcknowledgedOrThrottled) {
+  std::deque<Outcome<StreamProgress>> outcomes(40);
+  FakeCluster cluster;
+  Gateway& gateway = cluster.start_gateway({});
+  cluster.commit_schema(
+      *parse_schema_json(R"({"nodes": {"A": {"id": "int", "props": {"s": "string"}}}})"));
+  cluster.run_for(200ms);
+  cluster.simulator.network.set_bandwidth(FakeCluster::kGateway, 100'000);
+  const std::string body =
+      R"({"seq": 1, "op": "upsert_node", "label": "A", "id": 1, "props": {"s": ")" +
+      std::string(50'000, 'x') + "\"}}";
+  int stream_count = 0;
+  for (Outcome<StreamProgress>& outcome : outcomes) {
+    gateway.ingest_events({std::to_string(++stream_count), body}, outcome.make_callback(cluster));
+  }
+  std::size_t acknowledged_count = 0;
+  for (Outcome<StreamProgress>& outcome : outcomes) {
+    if (const Result<StreamProgress>& result = outcome.wait_for_result(cluster)) {
+      ++acknowledged_count;
+    } else {
+      EXPECT_THAT(result.get_error().message, HasSubstr("is saturated"));
+    }
+  }
+  EXPECT_GE(acknowledged_count, 10U);
+  EXPECT_EQ(cluster.batch_receivers.size(), acknowledged_count);
+}
+
 TEST_F(IngesterTest, UsesASchemaThatTheFeedHasNotDeliveredYet) {
   cluster.is_feeding = false;
   cluster.commit_schema(*parse_schema_json(R"({"nodes": {"A": {"id": "int"}}})"));

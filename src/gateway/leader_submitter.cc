@@ -6,11 +6,12 @@
 namespace epochgraph {
 namespace {
 
-// Probes share the connection, so it must not queue much.
-constexpr std::size_t kMaxQueuedBytes = std::size_t{4} << 20;
+// What the transport has queued cannot be withdrawn, and on a slow link it would arrive expired.
+constexpr std::size_t kMaxQueuedBytes = std::size_t{256} << 10;
 constexpr Duration kBufferPollInterval = 1ms;
 constexpr Duration kFirstResendDelay = 2s;
 constexpr Duration kThrottledRetryDelay = 100ms;
+constexpr Duration kTransferTimePerByte = 20ns;  // 400 Mbit/s.
 // Counted for each submission in addition to its records.
 constexpr std::size_t kSubmissionOverheadBytes = 1024;
 constexpr std::size_t kMaxCommandCount = 4096;
@@ -61,7 +62,11 @@ void LeaderSubmitter::add_submission(Submission submission) {
       });
   pending_bytes_ += submission.records.size() + kSubmissionOverheadBytes;
   submissions_.emplace(id, std::move(submission));
-  unsent_ids_.insert(id);
+  queue_submission(id);
+}
+
+void LeaderSubmitter::queue_submission(std::uint64_t id) {
+  queue_times_.emplace(id, context_.loop.get_time());
   send_submissions();
 }
 
@@ -70,14 +75,22 @@ void LeaderSubmitter::send_submissions() {
   if (!leader) return;
   if (leader_generation_ != view_.get_leader_generation()) {
     leader_generation_ = view_.get_leader_generation();
-    for (const auto& [id, submission] : submissions_) unsent_ids_.insert(id);
+    for (const auto& [id, submission] : submissions_) queue_times_[id] = context_.loop.get_time();
   }
-  while (!unsent_ids_.empty() &&
+  while (!queue_times_.empty() &&
          context_.messenger.get_network().get_queued_bytes(*leader) < kMaxQueuedBytes) {
-    const std::uint64_t id = unsent_ids_.extract(unsent_ids_.begin()).value();
-    send_submission(id, submissions_.at(id));
+    const auto [id, queue_time] = *queue_times_.begin();
+    queue_times_.erase(queue_times_.begin());
+    Submission& submission = submissions_.at(id);
+    // Sending those with little time left would use the whole link for requests that time out.
+    const Duration wait_time = context_.loop.get_time() - queue_time;
+    if (wait_time > std::max(kBufferPollInterval, (submission.deadline - queue_time) / 2)) {
+      shed_submission(id, wait_time);
+    } else {
+      send_submission(id, submission);
+    }
   }
-  if (unsent_ids_.empty() || is_awaiting_buffer_space_) return;
+  if (queue_times_.empty() || is_awaiting_buffer_space_) return;
   is_awaiting_buffer_space_ = true;
   context_.loop.start_timer(kBufferPollInterval, [this] {
     is_awaiting_buffer_space_ = false;
@@ -85,11 +98,27 @@ void LeaderSubmitter::send_submissions() {
   });
 }
 
+void LeaderSubmitter::shed_submission(std::uint64_t id, Duration wait_time) {
+  context_.loop.defer_task([this, id, wait_time] {
+    if (!submissions_.contains(id)) return;
+    finish_submission(id, make_error(ErrorCode::kThrottled,
+                                     "the link from this gateway to the sequencer leader is "
+                                     "saturated; the request waited {} ms for it",
+                                     convert_to_milliseconds(wait_time)));
+  });
+}
+
 void LeaderSubmitter::send_submission(std::uint64_t id, Submission& submission) {
   if (auto* batch = std::get_if<SubmitBatch>(&submission.message)) {
     const MonotonicTime now = context_.loop.get_time();
     const Duration remaining_time = std::max(submission.deadline - now, Duration::zero());
-    batch->timeout = compute_reply_deadline(now, remaining_time) - now;
+    // The leader's timeout starts when the batch has arrived, and its refusal must not be late.
+    const std::size_t byte_count =
+        submission.records.size() +
+        context_.messenger.get_network().get_queued_bytes(*view_.get_leader());
+    const Duration transfer_time =
+        std::min(kTransferTimePerByte * static_cast<std::int64_t>(byte_count), remaining_time / 2);
+    batch->timeout = compute_reply_deadline(now, remaining_time) - now - transfer_time;
     batch->records = submission.records;
   }
   std::visit(
@@ -108,8 +137,7 @@ void LeaderSubmitter::schedule_resend(std::uint64_t id, Submission& submission, 
   context_.loop.cancel_timer(submission.resend_timer);
   submission.resend_timer = context_.loop.start_timer(delay, [this, id, &submission] {
     if (is_being_sent(submission)) return schedule_resend(id, submission, kFirstResendDelay);
-    unsent_ids_.insert(id);
-    send_submissions();
+    queue_submission(id);
   });
 }
 
@@ -151,7 +179,7 @@ void LeaderSubmitter::finish_submission(std::uint64_t id, Result<Acceptance> res
   auto node = submissions_.extract(id);
   GRAPH_CHECK(!node.empty(), "submission {} is finished twice", id);
   Submission& submission = node.mapped();
-  unsent_ids_.erase(id);
+  queue_times_.erase(id);
   pending_bytes_ -= submission.records.size() + kSubmissionOverheadBytes;
   if (std::holds_alternative<SubmitCommand>(submission.message)) --command_count_;
   GRAPH_CHECK(submissions_.empty() == (pending_bytes_ == 0), "{} submissions have {} bytes",

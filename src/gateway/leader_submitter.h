@@ -8,7 +8,6 @@
 #include <cstdint>
 #include <map>
 #include <optional>
-#include <set>
 #include <string>
 #include <variant>
 
@@ -55,7 +54,9 @@ class LeaderSubmitter {
   };
 
   void add_submission(Submission submission);
+  void queue_submission(std::uint64_t id);
   void send_submissions();
+  void shed_submission(std::uint64_t id, Duration wait_time);
   void send_submission(std::uint64_t id, Submission& submission);
   void schedule_resend(std::uint64_t id, Submission& submission, Duration delay);
   // True if the last copy may not have left the connection's queue yet.
@@ -66,8 +67,8 @@ class LeaderSubmitter {
   const ServerContext& context_;
   ClusterView& view_;
   std::uint64_t next_id_;
-  std::map<std::uint64_t, Submission> submissions_;  // By id, which is arrival order.
-  std::set<std::uint64_t> unsent_ids_;
+  std::map<std::uint64_t, Submission> submissions_;     // By id, which is arrival order.
+  std::map<std::uint64_t, MonotonicTime> queue_times_;  // Of those that wait to be sent, by id.
   std::uint64_t leader_generation_ = 0;
   bool is_awaiting_buffer_space_ = false;
   std::size_t pending_bytes_ = 0;

@@ -34,13 +34,6 @@ class RaftDriver {
   // has replaced the log meanwhile.
   void trim_log(raft::LogIndex index, std::shared_ptr<const ReplicatedState> state,
                 absl::AnyInvocable<void(std::size_t)> on_trimmed);
-  void trim_log(raft::LogIndex index, absl::AnyInvocable<std::string()> encode_state,
-                absl::AnyInvocable<void(std::size_t)> on_trimmed) {
-    trim_log(index,
-             std::make_shared<const ReplicatedState>(
-                 *decode_from_string<ReplicatedState>(encode_state())),
-             std::move(on_trimmed));
-  }
   // Makes the next trim_log call WriteAheadLog::retire_segments first.
   void retire_segments() { should_retire_segments_ = true; }
 

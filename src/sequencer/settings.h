@@ -64,21 +64,23 @@ struct SequencerSettings {
                   "After heavy ingestion stops for under a second, its backlog is admitted at this "
                   "share of the earlier rate, to protect query latency; 100 or less: no limit.");
     visitor.visit("min_backlog_bytes", min_backlog_bytes,
-                  "A partition whose backlog is smaller never throttles ingestion.");
+                  "A partition whose backlog is smaller may lag twice target_lag_ms.");
     visitor.visit("max_unclosed_bytes", max_unclosed_bytes,
                   "Ingestion stops when this much of the log waits for a stalled partition.");
     visitor.visit("max_held_bytes", max_held_bytes,
                   "Memory for early and throttled batches; further batches are refused.");
     visitor.visit("max_log_bytes", max_log_bytes,
-                  "Ingestion stops while the log on disk is this large.");
+                  "Limit of the log on disk. Ingestion stops only if a majority of a partition "
+                  "needs all of it.");
     visitor.visit("catch_up_log_bytes", catch_up_log_bytes,
-                  "Log size up to which old epochs are kept for replicas that are behind.");
+                  "Log size up to which old epochs are kept for replicas that are down.");
     visitor.visit("cache_bytes", cache_bytes,
                   "Memory for log entries, and the same again for their slices.");
     visitor.visit("segment_bytes", segment_bytes, "Size of one log file.");
     visitor.visit("snapshot_interval_ms", snapshot_interval_ms,
                   "Interval between the epochs at which the log can be trimmed.");
-    visitor.visit("max_stream_count", max_stream_count, "Maximum number of streams.");
+    visitor.visit("max_stream_count", max_stream_count,
+                  "Further streams are refused. Each takes up to 4.5 MB on a sequencer.");
     visitor.visit("max_metadata_bytes", max_metadata_bytes,
                   "Maximum size of source definitions and quarantined messages.");
     visitor.visit("max_split_node_count", max_split_node_count,
