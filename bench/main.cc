@@ -28,6 +28,7 @@ struct Arguments {
   std::string kafka_brokers;
   std::filesystem::path state_directory;
   Timeline graph;
+  LoadShard shard;
   RequestOptions requests;
   RunOptions run;
   std::uint64_t start_seq = 0;
@@ -80,14 +81,25 @@ ProducerOptions adapt_producer_options(const Arguments& arguments, ProducerOptio
   return options;
 }
 
+void validate_shard(const LoadShard& shard) {
+  if (shard.index >= shard.count) {
+    throw_error(ErrorCode::kInvalidRequest, "--shard-index {} is not below --shard-count {}",
+                shard.index, shard.count);
+  }
+}
+
 void load_graph(Arguments& arguments) {
+  validate_shard(arguments.shard);
   arguments.requests.stream += "-load";
+  if (arguments.shard.index > 0)
+    arguments.requests.stream += fmt::format("-{}", arguments.shard.index);
   const Target target = create_target(arguments, arguments.urls);
-  const GraphShape shape(arguments.graph.scale, arguments.graph.seed);
+  const GraphShape shape = arguments.graph.make_shape();
   const bool is_falkordb = arguments.urls.front().starts_with("redis://");
   GraphLoader loader(
       shape, arguments.graph,
-      is_falkordb ? make_falkordb_bulk_formatter(shape.get_size()) : select_formatter(arguments));
+      is_falkordb ? make_falkordb_bulk_formatter(shape.get_size()) : select_formatter(arguments),
+      arguments.shard);
   ProducerOptions options{
       .max_in_flight_count = 48, .min_stall_timeout = 12s, .max_stall_timeout = 12s};
   // Each bulk command rebuilds FalkorDB's matrices.
@@ -101,10 +113,15 @@ void load_graph(Arguments& arguments) {
              convert_to_seconds(get_monotonic_time() - start));
 }
 
-void write_graph_files(const Arguments& arguments) {
-  const GraphShape shape(arguments.graph.scale, arguments.graph.seed);
+void write_graph_files(Arguments& arguments) {
+  validate_shard(arguments.shard);
+  const TimestampMs load_end_time = arguments.shard.load_end_time.value_or(get_wall_time_ms());
+  arguments.shard.load_end_time = load_end_time;
+  const GraphShape shape = arguments.graph.make_shape();
   const std::vector<std::string> import_arguments =
-      write_csv_files(shape, get_wall_time_ms(), arguments.state_directory);
+      write_csv_files(shape, arguments.shard, arguments.state_directory);
+  arguments.graph.load_batches = {{shape.get_size().count_elements(), load_end_time}};
+  write_timeline(arguments.get_timeline_path(), arguments.graph);
   std::string json;
   JsonWriter writer(json);
   writer.begin_array();
@@ -151,7 +168,7 @@ void run_payments(const Arguments& arguments) {
                 "new cluster",
                 arguments.start_seq, timeline.get_stream_position());
   }
-  const GraphShape shape(timeline.scale, timeline.seed);
+  const GraphShape shape = timeline.make_shape();
   const double event_rate = arguments.run.event_rate;
   PaymentStream stream(shape, timeline,
                        {.hub_share = event_rate > 0 ? arguments.hub_rate / event_rate : 0,
@@ -238,17 +255,36 @@ void add_run_options(CLI::App& command, Arguments& arguments) {
   add_number("--probe-rate", run.probe_rate, "Queries per second with min_positions");
 }
 
+void add_graph_options(CLI::App& command, Arguments& arguments) {
+  Timeline& graph = arguments.graph;
+  command.add_option("--scale", graph.scale, "1 is 120 million edges")
+      ->check(CLI::Range(kMinScale, kMaxScale));
+  command.add_option("--seed", graph.seed, "Of the graph and the stream");
+  command.add_option_function<std::string>(
+      "--profile",
+      [&graph](const std::string& name) {
+        graph.profile.is_production = parse_profile(name).is_production;
+      },
+      "standard or production");
+  command
+      .add_option("--flagged-accounts", graph.profile.flagged_account_count,
+                  "Of the production profile")
+      ->check(CLI::Range(0, 1'000'000'000));
+  CLI::Option* end_time =
+      command.add_option("--load-end-time", arguments.shard.load_end_time,
+                         "Time of the newest edges, in milliseconds since 1970");
+  command.add_option("--shard-count", arguments.shard.count, "Processes that divide the graph")
+      ->needs(end_time);
+  command.add_option("--shard-index", arguments.shard.index, "This process's part, from 0");
+}
+
 void add_commands(CLI::App& application, Arguments& arguments) {
   CLI::App& load = add_command(application, "load", "Load the payments graph", arguments);
   add_connection_options(load, arguments);
   load.callback([&] { load_graph(arguments); });
   CLI::App& csv = add_command(application, "csv", "Write that graph as CSV files", arguments);
   csv.callback([&] { write_graph_files(arguments); });
-  for (CLI::App* command : {&load, &csv}) {
-    command->add_option("--scale", arguments.graph.scale, "1 is 120 million edges")
-        ->check(CLI::Range(kMinScale, kMaxScale));
-    command->add_option("--seed", arguments.graph.seed, "Of the graph and the stream");
-  }
+  for (CLI::App* command : {&load, &csv}) add_graph_options(*command, arguments);
 
   CLI::App& run = add_command(application, "run", "Run the payments workload", arguments);
   add_run_options(run, arguments);

@@ -8,10 +8,8 @@
 namespace epochgraph::bench {
 namespace {
 
-constexpr TimestampMs kSecond = 1000;
-constexpr TimestampMs kMinute = 60 * kSecond;
-constexpr TimestampMs kHour = 60 * kMinute;
-constexpr TimestampMs kTransferTtl = 30 * kMinute;
+constexpr TimestampMs kHour = 60 * kMinuteMs;
+constexpr TimestampMs kTransferTtl = 30 * kMinuteMs;
 
 using IndexSet = absl::flat_hash_set<std::uint32_t>;
 
@@ -24,17 +22,15 @@ void set_membership(List& list, std::uint32_t value, bool is_member) {
 
 }  // namespace
 
-OracleGraph::OracleGraph(const GraphSize& size, const QueryBounds& bounds)
-    : bounds_(bounds),
-      accounts_(size.account_count),
-      cards_(size.card_count),
-      devices_(size.device_count),
-      merchants_(size.merchant_count) {}
+OracleGraph::OracleGraph(const GraphSize& size, const QueryScope& scope)
+    : categories_(size.merchant_count), payments_(size, scope) {}
 
 void OracleGraph::apply_event(const Event& event) {
   switch (event.element) {
     case Element::kAccount:
-      if (event.at) accounts_[event.from].flagged_at = event.at;
+      if (event.at) flag_times_[event.from] = *event.at;
+      if (event.risk_score) risky_accounts_.erase(event.from);
+      if (event.risk_score > kRiskScoreDivisor / 100 * 99) risky_accounts_.insert(event.from);
       return;
     case Element::kCard:
       if (event.is_delete) delete_card(event.from);
@@ -43,6 +39,7 @@ void OracleGraph::apply_event(const Event& event) {
       if (event.is_delete) delete_device(event.from);
       return;
     case Element::kMerchant:
+      categories_[event.from] = get_attribute_text(event);
       return;
     case Element::kOwns:
       return set_membership(cards_[event.to].owners, event.from, !event.is_delete);
@@ -55,7 +52,7 @@ void OracleGraph::apply_event(const Event& event) {
       return accounts_[event.from].transfers.push_back(
           {event.to, event.amount.value(), event.at.value()});
     case Element::kPaid:
-      return apply_payment(event);
+      return payments_.apply_payment(event);
   }
 }
 
@@ -77,32 +74,12 @@ void OracleGraph::apply_card_usage(const Event& event) {
   }
 }
 
-void OracleGraph::apply_payment(const Event& event) {
-  if (event.is_delete) --merchants_[event.to].degree;
-  if (event.edge_id < first_payment_id_) return;
-  const std::size_t index = event.edge_id - first_payment_id_;
-  if (index < payments_.size()) {
-    if (event.is_delete) payments_[index].is_deleted = true;
-    if (event.declined) payments_[index].is_declined = *event.declined;
-    return;
-  }
-  GRAPH_CHECK(index == payments_.size(), "payment {} is out of order", event.edge_id);
-  ++merchants_[event.to].degree;
-  if (payments_.empty() && event.edge_id < bounds_.min_payment_id &&
-      event.at.value() <= bounds_.min_epoch_time - kMinute) {
-    ++first_payment_id_;
-    return;
-  }
-  payments_.push_back({event.at.value(), event.from, event.to, event.declined.value(), false});
-  cards_[event.from].recent_payments.push_back(index);
-  merchants_[event.to].recent_payments.push_back(index);
-}
-
 void OracleGraph::delete_card(std::uint32_t index) {
   for (const std::uint32_t device : IndexList(cards_[index].devices)) {
     apply_card_usage({Element::kCardUsed, true, index, device});
   }
-  cards_[index] = {.first_payment_index = payments_.size()};
+  cards_.erase(index);
+  payments_.delete_card(index);
 }
 
 void OracleGraph::delete_device(std::uint32_t index) {
@@ -112,24 +89,15 @@ void OracleGraph::delete_device(std::uint32_t index) {
   for (const std::uint32_t account : devices_[index].accounts) {
     set_membership(accounts_[account].devices, index, false);
   }
-  devices_[index] = {};
-}
-
-bool OracleGraph::is_live_payment(std::size_t index) const {
-  const Payment& payment = payments_[index];
-  return !payment.is_deleted && index >= cards_[payment.card].first_payment_index;
+  devices_.erase(index);
 }
 
 bool OracleGraph::is_recently_flagged(std::uint32_t account, TimestampMs now) const {
-  return accounts_[account].flagged_at > now - kHour;
+  const auto flag = flag_times_.find(account);
+  return flag != flag_times_.end() && flag->second > now - kHour;
 }
 
-void OracleGraph::drop_old_payments(std::vector<std::uint32_t>& indexes, TimestampMs cutoff) const {
-  std::erase_if(indexes, [&](std::uint32_t index) { return payments_[index].at <= cutoff; });
-}
-
-const OracleGraph::Device& OracleGraph::expand_device(std::uint32_t index,
-                                                      OracleAnswer& answer) const {
+const OracleGraph::Device& OracleGraph::expand_device(std::uint32_t index, OracleAnswer& answer) {
   const Device& device = devices_[index];
   answer.max_device_degree =
       std::max(answer.max_device_degree, device.cards.size() + device.accounts.size());
@@ -160,12 +128,23 @@ OracleAnswer OracleGraph::answer_query(const OracleQuery& query) {
     case CheckoutQuery::kRingMerchants:
       answer_ring_merchants(query, answer);
       break;
+    case CheckoutQuery::kMerchantVelocity:
+      answer_merchant_velocity(query, answer);
+      break;
+    case CheckoutQuery::kMerchantDistinctCards:
+      answer_merchant_distinct_cards(query, answer);
+      break;
+    case CheckoutQuery::kCardHistory:
+      answer_card_history(query, answer);
+      break;
+    case CheckoutQuery::kRiskyNeighbours:
+      answer_risky_neighbours(query, answer);
+      break;
   }
   return answer;
 }
 
-void OracleGraph::answer_shared_flagged_device(const OracleQuery& query,
-                                               OracleAnswer& answer) const {
+void OracleGraph::answer_shared_flagged_device(const OracleQuery& query, OracleAnswer& answer) {
   bool is_shared = false;
   for (const std::uint32_t device : cards_[query.card].devices) {
     for (const std::uint32_t account : expand_device(device, answer).accounts) {
@@ -176,13 +155,13 @@ void OracleGraph::answer_shared_flagged_device(const OracleQuery& query,
 }
 
 // Here and below, a pattern never uses one edge twice, so it cannot return along the same edge.
-void OracleGraph::answer_device_velocity(const OracleQuery& query, OracleAnswer& answer) const {
+void OracleGraph::answer_device_velocity(const OracleQuery& query, OracleAnswer& answer) {
   IndexSet other_cards;
   for (const std::uint32_t index : cards_[query.card].devices) {
     const Device& device = expand_device(index, answer);
     for (std::size_t offset = 0; offset < device.cards.size(); ++offset) {
       if (device.cards[offset] != query.card &&
-          device.card_times[offset] > query.epoch_time - kMinute) {
+          device.card_times[offset] > query.epoch_time - kMinuteMs) {
         other_cards.insert(device.cards[offset]);
       }
     }
@@ -190,16 +169,16 @@ void OracleGraph::answer_device_velocity(const OracleQuery& query, OracleAnswer&
   answer.rows = fmt::format("[[{}]]", other_cards.size());
 }
 
-void OracleGraph::answer_owner_outflow(const OracleQuery& query, OracleAnswer& answer) const {
+void OracleGraph::answer_owner_outflow(const OracleQuery& query, OracleAnswer& answer) {
   std::int64_t transfer_count = 0;
   std::int64_t total = 0;
   std::int64_t flagged_count = 0;
   for (const std::uint32_t owner : cards_[query.card].owners) {
     for (const Transfer& transfer : accounts_[owner].transfers) {
-      if (transfer.at <= query.epoch_time - 10 * kMinute) continue;
+      if (transfer.at <= query.epoch_time - 10 * kMinuteMs) continue;
       ++transfer_count;
       total += transfer.amount;
-      flagged_count += accounts_[transfer.recipient].flagged_at ? 1 : 0;
+      flagged_count += flag_times_.contains(transfer.recipient) ? 1 : 0;
     }
   }
   answer.rows = fmt::format("[[{},{},{}]]", transfer_count, total, flagged_count);
@@ -207,22 +186,16 @@ void OracleGraph::answer_owner_outflow(const OracleQuery& query, OracleAnswer& a
 
 void OracleGraph::answer_merchant_card_testing(const OracleQuery& query, OracleAnswer& answer) {
   IndexSet other_cards;
-  const std::size_t start_index = query.payment_id - first_payment_id_;
-  if (start_index < payments_.size() && is_live_payment(start_index) &&
-      payments_[start_index].card == query.card) {
-    Merchant& merchant = merchants_[payments_[start_index].merchant];
-    answer.merchant_degree = merchant.degree;
-    drop_old_payments(merchant.recent_payments, query.epoch_time - 5 * kSecond);
-    for (const std::uint32_t index : merchant.recent_payments) {
-      if (index != start_index && payments_[index].is_declined && is_live_payment(index)) {
-        other_cards.insert(payments_[index].card);
-      }
+  const OraclePayment* start = payments_.find_scored_payment(query.payment_id);
+  if (start != nullptr && start->card == query.card) {
+    for (const OraclePayment& payment : payments_.list_payments(query, start->merchant)) {
+      if (payment.id != start->id && payment.is_declined) other_cards.insert(payment.card);
     }
   }
   answer.rows = fmt::format("[[{}]]", other_cards.size());
 }
 
-void OracleGraph::answer_linked_accounts(const OracleQuery& query, OracleAnswer& answer) const {
+void OracleGraph::answer_linked_accounts(const OracleQuery& query, OracleAnswer& answer) {
   IndexSet linked_accounts;
   for (const std::uint32_t owner : cards_[query.card].owners) {
     for (const std::uint32_t device : accounts_[owner].devices) {
@@ -231,13 +204,12 @@ void OracleGraph::answer_linked_accounts(const OracleQuery& query, OracleAnswer&
       }
     }
   }
-  const auto flagged_count = std::ranges::count_if(linked_accounts, [&](std::uint32_t index) {
-    return accounts_[index].flagged_at.has_value();
-  });
+  const auto flagged_count = std::ranges::count_if(
+      linked_accounts, [&](std::uint32_t index) { return flag_times_.contains(index); });
   answer.rows = fmt::format("[[{},{}]]", linked_accounts.size(), flagged_count);
 }
 
-void OracleGraph::answer_mule_chain(const OracleQuery& query, OracleAnswer& answer) const {
+void OracleGraph::answer_mule_chain(const OracleQuery& query, OracleAnswer& answer) {
   IndexSet flagged_accounts;
   for (const std::uint32_t owner : cards_[query.card].owners) {
     for (const Transfer& first : accounts_[owner].transfers) {
@@ -258,9 +230,8 @@ void OracleGraph::answer_ring_merchants(const OracleQuery& query, OracleAnswer& 
   for (const std::uint32_t device : cards_[query.card].devices) {
     for (const std::uint32_t card : expand_device(device, answer).cards) {
       if (card == query.card) continue;
-      drop_old_payments(cards_[card].recent_payments, query.epoch_time - kMinute);
-      for (const std::uint32_t index : cards_[card].recent_payments) {
-        if (is_live_payment(index)) ++payment_counts[std::uint32_t{payments_[index].merchant}];
+      for (const OraclePayment& payment : payments_.list_payments(query, card)) {
+        ++payment_counts[payment.merchant];
       }
     }
   }
@@ -275,6 +246,57 @@ void OracleGraph::answer_ring_merchants(const OracleQuery& query, OracleAnswer& 
                                -ranking[rank].first);
   }
   answer.rows += "]";
+}
+
+void OracleGraph::answer_merchant_velocity(const OracleQuery& query, OracleAnswer& answer) {
+  std::int64_t payment_count = 0;
+  std::int64_t total = 0;
+  std::int64_t declined_count = 0;
+  for (const OraclePayment& payment : payments_.list_payments(query, query.merchant.value())) {
+    if (payment.at > query.epoch_time) continue;
+    ++payment_count;
+    total += payment.amount;
+    declined_count += payment.is_declined ? 1 : 0;
+  }
+  answer.rows = fmt::format("[[{},{},{}]]", payment_count, total, declined_count);
+}
+
+void OracleGraph::answer_merchant_distinct_cards(const OracleQuery& query, OracleAnswer& answer) {
+  IndexSet cards;
+  for (const OraclePayment& payment : payments_.list_payments(query, query.merchant.value())) {
+    cards.insert(payment.card);
+  }
+  answer.rows = fmt::format("[[{}]]", cards.size());
+}
+
+void OracleGraph::answer_card_history(const OracleQuery& query, OracleAnswer& answer) {
+  // A row starts with the payment's id, so it also serves as the second sort key.
+  std::vector<std::pair<TimestampMs, std::string>> ranking;
+  for (const OraclePayment& payment : payments_.list_payments(query, query.card)) {
+    if (get_detail_text(kStatusDetail, payment.status) == "refunded") continue;
+    ranking.emplace_back(-payment.at,
+                         fmt::format(R"(["{}","{}","{}","{}"])",
+                                     EdgeIdText(Element::kPaid, payment.id, true).get_text(),
+                                     format_timestamp(payment.at),
+                                     get_detail_text(kCurrencyDetail, payment.currency),
+                                     categories_[payment.merchant]));
+  }
+  std::ranges::sort(ranking);
+  answer.rows = "[";
+  for (std::size_t rank = 0; rank < std::min<std::size_t>(ranking.size(), 10); ++rank) {
+    answer.rows += (rank == 0 ? "" : ",") + ranking[rank].second;
+  }
+  answer.rows += "]";
+}
+
+void OracleGraph::answer_risky_neighbours(const OracleQuery& query, OracleAnswer& answer) {
+  IndexSet accounts;
+  for (const std::uint32_t device : cards_[query.card].devices) {
+    for (const std::uint32_t account : expand_device(device, answer).accounts) {
+      if (risky_accounts_.contains(account)) accounts.insert(account);
+    }
+  }
+  answer.rows = fmt::format("[[{}]]", accounts.size());
 }
 
 }  // namespace epochgraph::bench

@@ -4,40 +4,25 @@
 #pragma once
 
 #include <absl/container/inlined_vector.h>
+#include <absl/container/node_hash_map.h>
 
-#include <deque>
-#include <limits>
 #include <string>
 #include <vector>
 
-#include "bench/payments/query_mix.h"
+#include "bench/oracle/oracle_payments.h"
 
 namespace epochgraph::bench {
-
-struct OracleQuery {
-  CheckoutQuery kind = CheckoutQuery::kSharedFlaggedDevice;
-  std::uint32_t card = 0;
-  std::uint64_t payment_id = 0;
-  TimestampMs epoch_time = 0;
-};
 
 struct OracleAnswer {
   std::string rows;  // JSON without white space.
   // The largest degree among the nodes that the pattern expands, in the edge type that it follows.
   std::size_t max_device_degree = 0;
-  // Approximate: it includes the payments that a delete_node has removed.
-  std::int64_t merchant_degree = 0;
-};
-
-// Lower bounds over all queries to be answered. Older payments cannot matter and are not stored.
-struct QueryBounds {
-  TimestampMs min_epoch_time = 0;
-  std::uint64_t min_payment_id = std::numeric_limits<std::uint64_t>::max();
 };
 
 class OracleGraph {
  public:
-  OracleGraph(const GraphSize& size, const QueryBounds& bounds);
+  // `scope` outlives the graph, and covers every query to be answered.
+  OracleGraph(const GraphSize& size, const QueryScope& scope);
 
   // New payments arrive in the order of their ids.
   void apply_event(const Event& event);
@@ -52,58 +37,46 @@ class OracleGraph {
     TimestampMs at;
   };
   struct Account {
-    std::optional<TimestampMs> flagged_at;
     IndexList devices;
     std::vector<Transfer> transfers;
   };
   struct Card {
     IndexList owners;
     IndexList devices;
-    std::vector<std::uint32_t> recent_payments;  // Indexes into payments_.
-    std::size_t first_payment_index = 0;         // Earlier payments were deleted with the card.
   };
   struct Device {
     std::vector<std::uint32_t> accounts;
     std::vector<std::uint32_t> cards;
     std::vector<TimestampMs> card_times;  // Parallel to `cards`.
   };
-  struct Merchant {
-    std::vector<std::uint32_t> recent_payments;
-    std::int64_t degree = 0;
-  };
-  struct Payment {
-    TimestampMs at;
-    std::uint32_t card;
-    std::uint32_t merchant : 30;
-    bool is_declined : 1;
-    bool is_deleted : 1;
-  };
 
   void apply_card_usage(const Event& event);
-  void apply_payment(const Event& event);
   void delete_card(std::uint32_t index);
   void delete_device(std::uint32_t index);
 
-  bool is_live_payment(std::size_t index) const;
   bool is_recently_flagged(std::uint32_t account, TimestampMs now) const;
-  void drop_old_payments(std::vector<std::uint32_t>& indexes, TimestampMs cutoff) const;
-  const Device& expand_device(std::uint32_t index, OracleAnswer& answer) const;
+  const Device& expand_device(std::uint32_t index, OracleAnswer& answer);
 
-  void answer_shared_flagged_device(const OracleQuery& query, OracleAnswer& answer) const;
-  void answer_device_velocity(const OracleQuery& query, OracleAnswer& answer) const;
-  void answer_owner_outflow(const OracleQuery& query, OracleAnswer& answer) const;
+  void answer_shared_flagged_device(const OracleQuery& query, OracleAnswer& answer);
+  void answer_device_velocity(const OracleQuery& query, OracleAnswer& answer);
+  void answer_owner_outflow(const OracleQuery& query, OracleAnswer& answer);
   void answer_merchant_card_testing(const OracleQuery& query, OracleAnswer& answer);
-  void answer_linked_accounts(const OracleQuery& query, OracleAnswer& answer) const;
-  void answer_mule_chain(const OracleQuery& query, OracleAnswer& answer) const;
+  void answer_linked_accounts(const OracleQuery& query, OracleAnswer& answer);
+  void answer_mule_chain(const OracleQuery& query, OracleAnswer& answer);
   void answer_ring_merchants(const OracleQuery& query, OracleAnswer& answer);
+  void answer_merchant_velocity(const OracleQuery& query, OracleAnswer& answer);
+  void answer_merchant_distinct_cards(const OracleQuery& query, OracleAnswer& answer);
+  void answer_card_history(const OracleQuery& query, OracleAnswer& answer);
+  void answer_risky_neighbours(const OracleQuery& query, OracleAnswer& answer);
 
-  QueryBounds bounds_;
-  std::vector<Account> accounts_;
-  std::vector<Card> cards_;
-  std::vector<Device> devices_;
-  std::vector<Merchant> merchants_;
-  std::deque<Payment> payments_;  // By id, from first_payment_id_.
-  std::uint64_t first_payment_id_ = 1;
+  // A lookup inserts a node without edges, and invalidates no reference.
+  absl::node_hash_map<std::uint32_t, Account> accounts_;
+  absl::node_hash_map<std::uint32_t, Card> cards_;
+  absl::node_hash_map<std::uint32_t, Device> devices_;
+  absl::flat_hash_map<std::uint32_t, TimestampMs> flag_times_;  // By account.
+  absl::flat_hash_set<std::uint32_t> risky_accounts_;  // Those with a risk score above 0.99.
+  std::vector<std::string_view> categories_;           // By merchant.
+  OraclePayments payments_;
 };
 
 }  // namespace epochgraph::bench

@@ -12,7 +12,7 @@ using enum Element;
 
 constexpr TimestampMs kNow = 1'800'000'000'000;
 
-// Card 0 is the one that is scored. Account 0 owns it.
+// Card 0 is the one that is scored. Account 0 owns it. $merchant is merchant 3.
 class OracleGraphTest : public testing::Test {
  protected:
   OracleGraphTest() { graph_.apply_event({kOwns, false, 0, 0}); }
@@ -31,10 +31,11 @@ class OracleGraphTest : public testing::Test {
     graph_.apply_event({.element = kAccount, .from = account, .at = kNow - age});
   }
   std::string get_rows(CheckoutQuery kind, std::uint64_t payment_id = 0, TimestampMs delay = 0) {
-    return graph_.answer_query({kind, 0, payment_id, kNow + delay}).rows;
+    return graph_.answer_query({kind, 0, payment_id, kNow + delay, 3}).rows;
   }
 
-  OracleGraph graph_{GraphSize(kMinScale), {.min_epoch_time = kNow}};
+  QueryScope scope_{GraphSize(kMinScale)};
+  OracleGraph graph_{GraphSize(kMinScale), scope_};
   std::uint64_t payment_count_ = 0;
 };
 
@@ -118,25 +119,73 @@ TEST_F(OracleGraphTest, RingMerchantsReturnsTheTopFiveAndCountsEachPath) {
   EXPECT_EQ(get_rows(kRingMerchants), "[[10,2],[2,1],[3,1],[4,1],[5,1]]");
 }
 
-class SampleCheckerTest : public testing::Test {
+TEST_F(OracleGraphTest, MerchantVelocityExcludesFuturePaymentsAndFollowsChanges) {
+  add_payment(1, 3, -1, true);
+  add_payment(1, 3, 600'000, true);
+  add_payment(1, 3, 599'999, true);
+  add_payment(2, 3, 0, false);
+  graph_.apply_event({.element = kPaid, .from = 2, .to = 3, .edge_id = 4, .amount = 50});
+  EXPECT_EQ(get_rows(kMerchantVelocity), "[[2,51,1]]");
+  graph_.apply_event({kPaid, true, 2, 3, 4});
+  EXPECT_EQ(get_rows(kMerchantVelocity, 0, 1), "[[1,1,1]]");
+}
+
+TEST_F(OracleGraphTest, MerchantDistinctCardsIncludesFuturePayments) {
+  add_payment(1, 3, -1000, false);
+  add_payment(2, 3, 60'000, false);
+  add_payment(4, 3, 59'999, false);
+  add_payment(4, 3, 0, false);
+  EXPECT_EQ(get_rows(kMerchantDistinctCards), "[[2]]");
+}
+
+TEST_F(OracleGraphTest, CardHistoryOmitsRefundsAndStartsWithTheNewestPayment) {
+  graph_.apply_event({.element = kMerchant, .from = 3, .attribute = 1});
+  add_payment(0, 3, 1000, false);
+  add_payment(0, 3, 0, false);
+  Event refund = {kPaid, false, 0, 3, 3, kNow, 1, false};
+  refund.details = {0, 0, 0, 3, 0, 0};
+  graph_.apply_event(refund);
+  EXPECT_EQ(
+      get_rows(kCardHistory),
+      fmt::format(R"([["{0}","2027-01-15T08:00:00.000Z","{2}","fuel"],)"
+                  R"(["{1}","2027-01-15T07:59:59.000Z","{2}","fuel"]])",
+                  EdgeIdText(kPaid, 2, true).get_text(), EdgeIdText(kPaid, 1, true).get_text(),
+                  get_detail_text(kCurrencyDetail, 0)));
+}
+
+TEST_F(OracleGraphTest, RiskyNeighboursFollowsScoreChanges) {
+  add_usage(kCardUsed, 0, 5);
+  add_usage(kAccountUsed, 1, 5);
+  graph_.apply_event({.element = kAccount, .from = 1, .risk_score = 990'001});
+  EXPECT_EQ(get_rows(kRiskyNeighbours), "[[1]]");
+  graph_.apply_event({.element = kAccount, .from = 1, .risk_score = 990'000});
+  EXPECT_EQ(get_rows(kRiskyNeighbours), "[[0]]");
+}
+
+// The parameter is Profile::is_production.
+class SampleCheckerTest : public testing::TestWithParam<bool> {
  protected:
-  // Samples every template after each 1,000th event, with the right answers.
+  // Samples every template after each 1,000th event, with the answers of the whole graph.
   SampleCheckerTest() {
-    const GraphShape shape(timeline_.scale, timeline_.seed);
-    timeline_.load_batches = {
-        {shape.get_size().count_nodes() + shape.get_size().count_edges(), kNow}};
-    OracleGraph graph(shape.get_size(), {.min_payment_id = 1});
-    replay_load(timeline_, shape, [&](const Event& event, auto) { graph.apply_event(event); });
+    const GraphShape shape = timeline_.make_shape();
+    timeline_.load_batches = {{shape.get_size().count_elements(), kNow}};
+    const QueryScope scope(shape.get_size());
+    OracleGraph graph(shape.get_size(), scope);
+    replay_load(
+        timeline_, shape, [](const Event&) { return true; },
+        [&](const Event& event) { graph.apply_event(event); });
     EventGenerator generator(shape);
     replay_stream(timeline_, generator, [&](const Event& event, std::uint64_t seq) {
       graph.apply_event(event);
       if (seq % 1000 != 0) return;
       const std::uint64_t payment_id = generator.get_last_payment_id();
-      const std::uint32_t card = shape.get_payment_card(payment_id);
-      const std::string parameters = fmt::format(R"({{"card":"{}","payment":{}}})",
-                                                 NodeId(kCard, card).get_text(), payment_id);
-      for (std::size_t index = 0; index < get_checkout_templates().size(); ++index) {
-        const OracleQuery query = {CheckoutQuery(index), card, payment_id, kNow + 2000};
+      const Event payment = shape.make_payment(payment_id);
+      for (std::size_t index = 0; index < get_checkout_templates(timeline_.profile).size();
+           ++index) {
+        const OracleQuery query = {CheckoutQuery(index), payment.from, payment_id, kNow + 2000,
+                                   payment.to};
+        std::string parameters;
+        format_query_parameters(shape, query.kind, payment_id, parameters);
         samples_.push_back(
             {{index, parameters}, seq, query.epoch_time, graph.answer_query(query).rows});
       }
@@ -144,29 +193,32 @@ class SampleCheckerTest : public testing::Test {
   }
 
   Timeline timeline_ = {.scale = kMinScale,
+                        .profile = {GetParam(), 100},
                         .stream_batches = {{10'000, kNow}, {20'000, kNow + 1000}}};
   std::vector<Sample> samples_;
 };
 
-TEST_F(SampleCheckerTest, AcceptsRightAnswersInAnyOrder) {
+INSTANTIATE_TEST_SUITE_P(Profiles, SampleCheckerTest, testing::Bool());
+
+TEST_P(SampleCheckerTest, AcceptsRightAnswersInAnyOrder) {
   std::ranges::reverse(samples_);
   const CheckResult result = check_samples(timeline_, samples_);
   EXPECT_THAT(result.checked_counts, testing::Each(20));
   EXPECT_EQ(result.wrong_count, 0);
 }
 
-TEST_F(SampleCheckerTest, CatchesOneWrongAnswerOfEachTemplate) {
-  for (std::size_t index = 0; index < get_checkout_templates().size(); ++index) {
+TEST_P(SampleCheckerTest, CatchesOneWrongAnswerOfEachTemplate) {
+  for (std::size_t index = 0; index < get_checkout_templates(timeline_.profile).size(); ++index) {
     std::vector<Sample> samples = samples_;
-    samples[70 + index].rows = "[[-1]]";
+    samples[samples.size() / 2 + index].rows = "[[-1]]";
     const CheckResult result = check_samples(timeline_, samples);
     EXPECT_EQ(result.wrong_count, 1);
     EXPECT_THAT(result.first_mismatches.at(0),
-                testing::StartsWith(get_checkout_templates()[index].name));
+                testing::StartsWith(get_checkout_templates(timeline_.profile)[index].name));
   }
 }
 
-TEST_F(SampleCheckerTest, CatchesAnswersThatAreLabelledWithAnotherPositionOrTime) {
+TEST_P(SampleCheckerTest, CatchesAnswersThatAreLabelledWithAnotherPositionOrTime) {
   std::vector<Sample> samples = samples_;
   for (Sample& sample : samples) sample.position -= 1000;
   EXPECT_GT(check_samples(timeline_, samples).wrong_count, 20);

@@ -1,6 +1,5 @@
 #include "bench/oracle/sample_checker.h"
 
-#include <absl/container/flat_hash_map.h>
 #include <simdjson.h>
 
 #include <algorithm>
@@ -16,52 +15,71 @@ namespace {
 constexpr std::size_t kMaxMismatchCount = 10;
 constexpr std::int64_t kLargeDegree = 1000;
 
-std::vector<OracleQuery> parse_queries(const GraphSize& size, const std::vector<Sample>& samples) {
-  absl::flat_hash_map<std::string, std::uint32_t> card_indexes;
-  for (std::uint32_t index = 0; index < size.card_count; ++index) {
-    card_indexes.emplace(std::string(NodeId(Element::kCard, index).get_text()), index);
+// Returns nothing if a parameter is missing or names no element of `shape`.
+std::optional<OracleQuery> parse_query(const GraphShape& shape, const Sample& sample) {
+  using enum CheckoutQuery;
+  if (sample.query.template_index >= get_checkout_templates(shape.get_profile()).size()) {
+    return std::nullopt;
   }
-  simdjson::dom::parser parser;
+  OracleQuery query = {.kind = CheckoutQuery(sample.query.template_index),
+                       .epoch_time = sample.epoch_time};
+  thread_local simdjson::dom::parser parser;
+  const auto parameters = parser.parse(sample.query.parameters);
+  const auto get_parameter = [&]<typename Value>(std::string_view name, Value fallback) {
+    Value value = fallback;
+    return parameters[name].get(value) == simdjson::SUCCESS ? value : fallback;
+  };
+  if (query.kind == kMerchantVelocity || query.kind == kMerchantDistinctCards) {
+    const std::uint64_t merchant_id = get_parameter("merchant", std::uint64_t{0});
+    if (merchant_id == 0 || merchant_id > shape.get_size().merchant_count) return std::nullopt;
+    query.merchant = merchant_id - 1;
+    return query;
+  }
+  const std::optional<std::uint32_t> card =
+      parse_card_id(get_parameter("card", std::string_view()));
+  if (!card || *card >= shape.get_size().card_count) return std::nullopt;
+  query.card = *card;
+  if (query.kind == kMerchantCardTesting) {
+    query.payment_id =
+        shape.get_profile().is_production
+            ? parse_payment_uuid(get_parameter("payment", std::string_view())).value_or(0)
+            : get_parameter("payment", std::uint64_t{0});
+    if (query.payment_id == 0) return std::nullopt;
+    query.merchant = shape.make_payment(query.payment_id).to;
+  }
+  return query;
+}
+
+std::vector<OracleQuery> parse_queries(const GraphShape& shape,
+                                       const std::vector<Sample>& samples) {
   std::vector<OracleQuery> queries;
   for (const Sample& sample : samples) {
-    OracleQuery query = {.kind = CheckoutQuery(sample.query.template_index),
-                         .epoch_time = sample.epoch_time};
-    const auto parameters = parser.parse(sample.query.parameters);
-    std::string_view card;
-    if (sample.query.template_index >= get_checkout_templates().size() ||
-        parameters["card"].get(card) != simdjson::SUCCESS ||
-        !card_indexes.contains(std::string(card)) ||
-        (query.kind == CheckoutQuery::kMerchantCardTesting &&
-         parameters["payment"].get(query.payment_id) != simdjson::SUCCESS)) {
+    const std::optional<OracleQuery> query = parse_query(shape, sample);
+    if (!query) {
       throw_error(ErrorCode::kInvalidRequest, "template {} with parameters {} is no checkout query",
                   sample.query.template_index, sample.query.parameters);
     }
-    query.card = card_indexes.at(std::string(card));
-    queries.push_back(query);
+    queries.push_back(*query);
   }
   return queries;
 }
 
-QueryBounds compute_bounds(const std::vector<OracleQuery>& queries) {
-  QueryBounds bounds = {.min_epoch_time = kMaxTimestampMs};
-  for (const OracleQuery& query : queries) {
-    bounds.min_epoch_time = std::min(bounds.min_epoch_time, query.epoch_time);
-    if (query.payment_id > 0) {
-      bounds.min_payment_id = std::min(bounds.min_payment_id, query.payment_id);
-    }
-  }
-  return bounds;
+bool has_large_merchant(const GraphShape& shape, const OracleQuery& query) {
+  const auto payment_count = static_cast<double>(shape.get_size().payment_count);
+  return query.merchant &&
+         shape.get_merchant_payment_share(*query.merchant) * payment_count >= kLargeDegree;
 }
 
-void record_verdict(const Sample& sample, const OracleAnswer& expected, CheckResult& result) {
+void record_verdict(const Sample& sample, const OracleAnswer& expected, bool is_merchant_large,
+                    CheckResult& result) {
   ++result.checked_counts[sample.query.template_index];
   const bool has_large_device = expected.max_device_degree >= kLargeDegree;
   result.large_device_count += has_large_device ? 1 : 0;
-  result.large_node_count += has_large_device || expected.merchant_degree >= kLargeDegree ? 1 : 0;
+  result.large_node_count += has_large_device || is_merchant_large ? 1 : 0;
   if (sample.rows != expected.rows && result.wrong_count++ < kMaxMismatchCount) {
     result.first_mismatches.push_back(fmt::format(
         "{} {} at position {}, {}: received {}, expected {}",
-        get_checkout_templates()[sample.query.template_index].name, sample.query.parameters,
+        result.templates[sample.query.template_index].name, sample.query.parameters,
         sample.position, format_timestamp(sample.epoch_time), sample.rows, expected.rows));
   }
 }
@@ -69,15 +87,16 @@ void record_verdict(const Sample& sample, const OracleAnswer& expected, CheckRes
 }  // namespace
 
 CheckResult check_samples(const Timeline& timeline, std::vector<Sample> samples) {
-  CheckResult result = {.checked_counts =
-                            std::vector<std::uint64_t>(get_checkout_templates().size())};
+  CheckResult result = {.templates = get_checkout_templates(timeline.profile)};
+  result.checked_counts.resize(result.templates.size());
   if (samples.empty()) return result;
   std::ranges::sort(samples, {}, [](const Sample& sample) {
     return std::pair(sample.position, sample.epoch_time);
   });
-  const GraphShape shape(timeline.scale, timeline.seed);
-  const std::vector<OracleQuery> queries = parse_queries(shape.get_size(), samples);
-  OracleGraph graph(shape.get_size(), compute_bounds(queries));
+  const GraphShape shape = timeline.make_shape();
+  const std::vector<OracleQuery> queries = parse_queries(shape, samples);
+  const QueryScope scope(shape, timeline.get_stream_position(), queries);
+  OracleGraph graph(shape.get_size(), scope);
 
   std::size_t index = 0;
   TimestampMs latest_time = kMinTimestampMs;
@@ -88,19 +107,20 @@ CheckResult check_samples(const Timeline& timeline, std::vector<Sample> samples)
       record_verdict(samples[index],
                      is_ordered ? graph.answer_query(queries[index])
                                 : OracleAnswer{"an epoch_time after that of earlier positions"},
-                     result);
+                     has_large_merchant(shape, queries[index]), result);
     }
   };
-  replay_load(timeline, shape,
-              [&](const Event& event, std::uint64_t) { graph.apply_event(event); });
+  replay_load(
+      timeline, shape, [&](const Event& event) { return scope.includes_event(event); },
+      [&](const Event& event) { graph.apply_event(event); });
   check_position(0);
   EventGenerator generator(shape);
   replay_stream(timeline, generator, [&](const Event& event, std::uint64_t seq) {
-    graph.apply_event(event);
+    if (scope.includes_event(event)) graph.apply_event(event);
     check_position(seq);
   });
   for (; index < samples.size(); ++index) {
-    record_verdict(samples[index], {"a position that was sent"}, result);
+    record_verdict(samples[index], {"a position that was sent"}, false, result);
   }
   return result;
 }
@@ -119,8 +139,7 @@ std::string format_check_report(const CheckResult& result) {
       .write_float(static_cast<double>(result.large_device_count) / divisor);
   writer.write_key("checked_by_template").begin_object();
   for (std::size_t index = 0; index < result.checked_counts.size(); ++index) {
-    writer.write_key(get_checkout_templates()[index].name)
-        .write_unsigned(result.checked_counts[index]);
+    writer.write_key(result.templates[index].name).write_unsigned(result.checked_counts[index]);
   }
   writer.end_object().write_key("mismatches").begin_array();
   for (const std::string& mismatch : result.first_mismatches) writer.write_string(mismatch);

@@ -11,10 +11,12 @@
 namespace epochgraph::bench {
 
 struct CheckResult {
+  std::vector<QueryTemplate> templates;
   std::vector<std::uint64_t> checked_counts;  // By template.
   std::uint64_t wrong_count = 0;
   std::vector<std::string> first_mismatches;
-  // Samples that expand a node, or in particular a device, with 1,000 or more edges.
+  // Samples that expand a node, or in particular a device, with 1,000 or more edges. A merchant
+  // counts with its expected initial degree.
   std::uint64_t large_node_count = 0;
   std::uint64_t large_device_count = 0;
 };

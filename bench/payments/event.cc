@@ -27,6 +27,28 @@ constexpr std::array<std::string_view, kAttributeCount> kCategories = {
     "electronics", "games", "media",   "pharmacy", "gambling",   "transfer",
     "utilities",   "taxi",  "jewelry", "other"};
 
+constexpr std::string_view kHexDigits = "0123456789abcdef";
+// The digits "x" encode the edge, "r" are pseudo-random, and "v" has the variant bits.
+constexpr std::string_view kUuidPattern = "xxxxxxxx-xxxx-4rrr-vrrr-rrrrrrrrxxxx";
+constexpr int kUuidElementShift = 56;
+
+// The inverse of mix_bits.
+constexpr std::uint64_t unmix_bits(std::uint64_t value) {
+  value = (value ^ (value >> 31) ^ (value >> 62)) * 0x319642b2d24d8ec3;
+  value = (value ^ (value >> 27) ^ (value >> 54)) * 0x96de1b173f119089;
+  return value ^ (value >> 30) ^ (value >> 60);
+}
+static_assert(unmix_bits(mix_bits(kGoldenRatioBits)) == kGoldenRatioBits);
+
+// Decodes the digits of `text` that are "x" in `pattern`. The least significant is the first.
+std::uint64_t decode_id_bits(std::string_view text, std::string_view pattern) {
+  std::uint64_t bits = 0;
+  for (std::size_t index = std::min(text.size(), pattern.size()); index-- > 0;) {
+    if (pattern[index] == 'x') bits = bits << 4 | (kHexDigits.find(text[index]) & 15);
+  }
+  return unmix_bits(bits);
+}
+
 // Builds one line on the stack, which avoids std::string's capacity checks.
 class LineWriter {
  public:
@@ -42,11 +64,14 @@ class LineWriter {
     return *this;
   }
 
+  LineWriter& write_value(std::string_view text, bool is_string) {
+    return is_string ? write_text("\"").write_text(text).write_text("\"") : write_text(text);
+  }
+
   LineWriter& write_node(Element label, std::uint32_t index) {
     const NodeId id(label, index);
     write_text(R"("label":")").write_text(get_element_type(label).name).write_text(R"(","id":)");
-    return id.is_string() ? write_text("\"").write_text(id.get_text()).write_text("\"")
-                          : write_text(id.get_text());
+    return write_value(id.get_text(), id.is_string());
   }
 
   LineWriter& begin_property(std::string_view name) {
@@ -61,7 +86,7 @@ class LineWriter {
   }
 
  private:
-  std::array<char, 512> buffer_;  // The longest event has under 300 bytes.
+  std::array<char, 512> buffer_;  // The longest event has under 420 bytes.
   std::size_t size_ = 0;
   bool has_properties_ = false;
 };
@@ -76,7 +101,9 @@ void append_event_json(const Event& event, std::uint64_t seq, std::string& outpu
     line.write_text(R"(edge","type":")").write_text(type.name);
     line.write_text(R"(","from":{)").write_node(type.from, event.from);
     line.write_text(R"(},"to":{)").write_node(*type.to, event.to).write_text("}");
-    if (type.has_edge_id) line.write_text(R"(,"id":)").write_integer(event.edge_id);
+    if (type.has_edge_id) {
+      line.write_text(R"(,"id":)").write_value(EdgeIdText(event).get_text(), event.has_uuid);
+    }
   } else {
     line.write_text(R"(node",)").write_node(event.element, event.from);
   }
@@ -86,7 +113,14 @@ void append_event_json(const Event& event, std::uint64_t seq, std::string& outpu
     line.begin_property("declined").write_text(*event.declined ? "true" : "false");
   if (event.attribute) {
     line.begin_property(is_account ? "country" : "category");
-    line.write_text("\"").write_text(get_attribute_text(event)).write_text("\"");
+    line.write_value(get_attribute_text(event), true);
+  }
+  if (event.risk_score) {
+    line.begin_property("risk_score").write_text(format_risk_score(*event.risk_score));
+  }
+  for (std::size_t index = 0; event.details && index < kDetailNames.size(); ++index) {
+    line.begin_property(kDetailNames[index]);
+    line.write_value(get_detail_text(index, (*event.details)[index]), true);
   }
   output += line.finish_line();
 }
@@ -103,12 +137,49 @@ NodeId::NodeId(Element label, std::uint32_t index)
   std::uint64_t bits = mix_bits(((static_cast<std::uint64_t>(label) + 1) << 32) | index);
   if (is_string_) {
     characters_[size_++] = label == Element::kCard ? 'c' : 'd';
-    for (; size_ <= 16; bits >>= 4) characters_[size_++] = "0123456789abcdef"[bits & 15];
+    for (; size_ <= 16; bits >>= 4) characters_[size_++] = kHexDigits[bits & 15];
   } else {
     const std::int64_t id =
         label == Element::kMerchant ? index + 1 : static_cast<std::int64_t>(bits);
     size_ = std::to_chars(characters_.begin(), characters_.end(), id).ptr - characters_.begin();
   }
+}
+
+EdgeIdText::EdgeIdText(Element element, std::uint64_t edge_id, bool is_uuid) {
+  if (!is_uuid) {
+    size_ =
+        std::to_chars(characters_.begin(), characters_.end(), edge_id).ptr - characters_.begin();
+    return;
+  }
+  std::uint64_t id_bits =
+      mix_bits(static_cast<std::uint64_t>(element) << kUuidElementShift | edge_id);
+  std::uint64_t random_bits = mix_bits(id_bits);
+  size_ = kUuidPattern.size();
+#pragma GCC unroll 36
+  for (std::size_t index = 0; index < kUuidPattern.size(); ++index) {
+    const char symbol = kUuidPattern[index];
+    characters_[index] = symbol;
+    if (symbol == '-' || symbol == '4') continue;
+    std::uint64_t& bits = symbol == 'x' ? id_bits : random_bits;
+    characters_[index] = kHexDigits[symbol == 'v' ? 8 + (bits & 3) : bits & 15];
+    bits >>= 4;
+  }
+}
+
+std::optional<std::uint32_t> parse_card_id(std::string_view text) {
+  const auto index = static_cast<std::uint32_t>(decode_id_bits(text, "cxxxxxxxxxxxxxxxx"));
+  if (NodeId(Element::kCard, index).get_text() != text) return std::nullopt;
+  return index;
+}
+
+std::optional<std::uint64_t> parse_payment_uuid(std::string_view text) {
+  const std::uint64_t edge_id = decode_id_bits(text, kUuidPattern) % (1ULL << kUuidElementShift);
+  if (EdgeIdText(Element::kPaid, edge_id, true).get_text() != text) return std::nullopt;
+  return edge_id;
+}
+
+std::string format_risk_score(std::uint32_t risk_score) {
+  return "0." + std::to_string(kRiskScoreDivisor + risk_score).substr(1);
 }
 
 std::string_view get_attribute_text(const Event& event) {

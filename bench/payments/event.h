@@ -10,6 +10,7 @@
 #include <string_view>
 
 #include "base/time.h"
+#include "bench/payments/payment_details.h"
 
 namespace epochgraph::bench {
 
@@ -27,6 +28,7 @@ enum class Element : std::uint8_t {
 
 inline constexpr std::size_t kElementCount = 9;
 inline constexpr std::uint8_t kAttributeCount = 16;
+inline constexpr std::uint32_t kRiskScoreDivisor = 1'000'000;
 
 // An upsert or a delete. An upsert leaves the properties that are not set here unchanged.
 struct Event {
@@ -39,6 +41,10 @@ struct Event {
   std::optional<std::int32_t> amount;
   std::optional<bool> declined;
   std::optional<std::uint8_t> attribute;  // An account's `country`, or a merchant's `category`.
+  // Only the production profile sets the remaining fields.
+  std::optional<std::uint32_t> risk_score;  // Below kRiskScoreDivisor.
+  std::optional<PaymentDetails> details;
+  bool has_uuid = false;  // The edge's public id is a UUID that derives from `edge_id`.
 
   bool operator==(const Event&) const = default;
 };
@@ -65,8 +71,26 @@ class NodeId {
   bool is_string_;
 };
 
+// The public id of an edge whose type has ids, as text without quotes.
+class EdgeIdText {
+ public:
+  EdgeIdText(Element element, std::uint64_t edge_id, bool is_uuid);
+  explicit EdgeIdText(const Event& edge) : EdgeIdText(edge.element, edge.edge_id, edge.has_uuid) {}
+  std::string_view get_text() const { return {characters_.data(), size_}; }
+
+ private:
+  std::array<char, 36> characters_;
+  std::size_t size_ = 0;
+};
+
+// The inverses of NodeId and EdgeIdText. Each returns nothing for a text that those cannot produce.
+std::optional<std::uint32_t> parse_card_id(std::string_view text);
+std::optional<std::uint64_t> parse_payment_uuid(std::string_view text);
+
 // The text of `event.attribute`.
 std::string_view get_attribute_text(const Event& event);
+// Formats Event::risk_score as a decimal fraction.
+std::string format_risk_score(std::uint32_t risk_score);
 
 // Appends the request body for `events`, the first of which has `first_seq`.
 using BatchFormatter =

@@ -16,15 +16,24 @@ constexpr double kAttributeLimit = kUsageDeleteLimit + 0.0398;
 
 constexpr double kOldestDeleteShare = 0.8;
 constexpr double kDeclinedChangeShare = 0.25;
-// With the hub's share of uniform draws, this gives it 12,000 of the 32,500 changes per second.
-constexpr double kHubChangeShare = (12'000.0 / 32'500 - kHubPaymentShare) / (1 - kHubPaymentShare);
+// Of the 32,500 changes per second, the hub gets 12,000 and the trending merchant 6,000.
+constexpr double kHubChangeShare = 12'000.0 / 32'500;
+constexpr double kTrendingChangeShare = 6'000.0 / 32'500;
+// At the start of its period, the trending merchant may have no new payment yet.
+constexpr int kMaxTrendingDrawCount = 256;
 // A deleted card gets an owner again after this many events.
 constexpr std::uint64_t kCardReuseDelay = 250'000;
 // A prime above every slot count, so that a walk with this stride visits each slot once per cycle.
 constexpr std::uint64_t kUsageStride = 4'294'967'291;
 
 Event make_edge_key(const Event& edge, bool is_delete) {
-  return {edge.element, is_delete, edge.from, edge.to, edge.edge_id};
+  Event key = {edge.element, is_delete, edge.from, edge.to, edge.edge_id};
+  key.has_uuid = edge.has_uuid;
+  return key;
+}
+
+std::uint32_t encode_usage_version(std::uint64_t slot, std::uint32_t version) {
+  return version ^ (GraphShape::is_initial_usage(slot) ? 1 : 0);
 }
 
 }  // namespace
@@ -32,28 +41,32 @@ Event make_edge_key(const Event& edge, bool is_delete) {
 EventGenerator::EventGenerator(const GraphShape& shape)
     : shape_(shape),
       size_(shape.get_size()),
+      is_production_(shape.get_profile().is_production),
+      payment_ring_size_(2 * size_.payment_count),
       random_(shape.get_seed()),
       next_payment_id_(size_.payment_count + 1),
       next_transfer_id_(size_.transfer_count + 1),
-      payments_(2 * size_.payment_count),
+      payments_(payment_ring_size_),
       usage_versions_(size_.usage_slot_count),
       cards_(size_.card_count),
       devices_(size_.device_count),
-      attribute_shifts_(size_.account_count + size_.merchant_count) {
-  for (std::uint64_t slot = 0; slot < size_.usage_slot_count; ++slot) {
-    usage_versions_[slot] = GraphShape::is_initial_usage(slot) ? 1 : 0;
-  }
-}
+      attribute_shifts_(size_.account_count + size_.merchant_count),
+      risk_score_parities_(size_.account_count) {}
 
 Event EventGenerator::generate_event(TimestampMs time, double hub_share) {
+  return draw_event(is_production_ ? time + compute_time_offset(random_.draw_bits()) : time,
+                    hub_share);
+}
+
+Event EventGenerator::draw_event(TimestampMs time, double hub_share) {
   ++event_count_;
   if (hub_share > kRegularHubShare &&
       random_.draw_fraction() < (hub_share - kRegularHubShare) / (1 - kRegularHubShare)) {
-    return change_payment(true);
+    return change_payment(draw_live_payment(true));
   }
   const double kind = random_.draw_fraction();
   if (kind < kPaymentInsertOrDeleteLimit) return balance_payments(time);
-  if (kind < kPaymentChangeLimit) return change_payment(random_.draw_fraction() < kHubChangeShare);
+  if (kind < kPaymentChangeLimit) return change_payment(draw_payment_to_change());
   if (kind < kTransferLimit) {
     Event transfer = shape_.make_transfer(next_transfer_id_++);
     transfer.at = time;
@@ -66,21 +79,22 @@ Event EventGenerator::generate_event(TimestampMs time, double hub_share) {
             .from = static_cast<std::uint32_t>(random_.draw_below(size_.account_count)),
             .at = time};
   }
-  return kind < kAttributeLimit ? change_attribute() : delete_node();
+  if (kind >= kAttributeLimit) return delete_node();
+  return is_production_ && random_.draw_below(2) == 0 ? change_risk_score() : change_attribute();
 }
 
 Event EventGenerator::balance_payments(TimestampMs time) {
   if (!deleted_cards_.empty() && deleted_cards_.front().reuse_event_count <= event_count_) {
     const std::uint32_t card = deleted_cards_.front().card;
     deleted_cards_.pop_front();
-    cards_[card].is_awaiting_owner = false;
+    cards_.get_mutable_value(card).is_awaiting_owner = false;
     return shape_.make_ownership(card);
   }
   return payment_deficit_ > 0 ? insert_payment(time) : delete_payment();
 }
 
 Event EventGenerator::insert_payment(TimestampMs time) {
-  GRAPH_CHECK(next_payment_id_ - oldest_payment_id_ < payments_.size(),
+  GRAPH_CHECK(next_payment_id_ - oldest_payment_id_ < payment_ring_size_,
               "payment ids {} to {} exceed the ring", oldest_payment_id_, next_payment_id_);
   payment_deficit_ -= 1;
   get_payment_state(next_payment_id_) = {};
@@ -92,17 +106,19 @@ Event EventGenerator::insert_payment(TimestampMs time) {
 Event EventGenerator::delete_payment() {
   payment_deficit_ += 1;
   std::optional<Event> payment;
-  if (random_.draw_fraction() < kOldestDeleteShare) {
+  // Above scale 1, the other deletes remove fewer of the hub's payments than the stream inserts.
+  const double hub_delete_share = kHubPaymentShare - shape_.get_merchant_payment_share(0);
+  const double kind = random_.draw_fraction();
+  if (kind < kOldestDeleteShare) {
     while (!payment) payment = find_live_payment(oldest_payment_id_++);
   } else {
-    payment = draw_live_payment(false);
+    payment = draw_live_payment(kind >= 1 - hub_delete_share);
   }
   get_payment_state(payment->edge_id).is_deleted = true;
   return make_edge_key(*payment, true);
 }
 
-Event EventGenerator::change_payment(bool is_hub_required) {
-  const Event payment = draw_live_payment(is_hub_required);
+Event EventGenerator::change_payment(const Event& payment) {
   PaymentState& state = get_payment_state(payment.edge_id);
   Event change = make_edge_key(payment, false);
   if (random_.draw_fraction() < kDeclinedChangeShare) {
@@ -121,8 +137,10 @@ Event EventGenerator::upsert_usage(TimestampMs time) {
   const std::uint64_t slot = usage_cursor_;
   usage_cursor_ = (usage_cursor_ + kUsageStride) % size_.usage_slot_count;
   Event usage = shape_.make_usage(slot);
-  usage_versions_[slot] = compute_usage_version(usage);
-  devices_[usage.to].is_deleted = false;
+  usage_versions_.get_mutable_value(slot) =
+      encode_usage_version(slot, compute_usage_version(usage));
+  if (devices_.get_value(usage.to).is_deleted)
+    devices_.get_mutable_value(usage.to).is_deleted = false;
   usage.at = time;
   return usage;
 }
@@ -131,35 +149,47 @@ Event EventGenerator::delete_usage() {
   while (true) {
     const std::uint64_t slot = random_.draw_below(size_.usage_slot_count);
     const Event usage = shape_.make_usage(slot);
-    if (usage_versions_[slot] == compute_usage_version(usage)) {
-      usage_versions_[slot] = 0;
+    if (usage_versions_.get_value(slot) ==
+        encode_usage_version(slot, compute_usage_version(usage))) {
+      usage_versions_.get_mutable_value(slot) = encode_usage_version(slot, 0);
       return make_edge_key(usage, true);
     }
   }
 }
 
 Event EventGenerator::change_attribute() {
-  const auto index = static_cast<std::uint32_t>(random_.draw_below(attribute_shifts_.size()));
+  const auto index =
+      static_cast<std::uint32_t>(random_.draw_below(size_.account_count + size_.merchant_count));
   Event node = index < size_.account_count ? shape_.make_account(index)
                                            : shape_.make_merchant(index - size_.account_count);
-  std::uint8_t& shift = attribute_shifts_[index];
+  std::uint8_t& shift = attribute_shifts_.get_mutable_value(index);
   shift = (shift + 1 + random_.draw_below(kAttributeCount - 1)) % kAttributeCount;
   node.attribute = (*node.attribute + shift) % kAttributeCount;
+  node.risk_score.reset();
   return node;
+}
+
+// The parity alternates, so the new score differs from the current one.
+Event EventGenerator::change_risk_score() {
+  const auto account = static_cast<std::uint32_t>(random_.draw_below(size_.account_count));
+  const std::uint8_t parity = risk_score_parities_.get_mutable_value(account) ^= 1;
+  return {.element = Element::kAccount,
+          .from = account,
+          .risk_score = 2 * random_.draw_below(kRiskScoreDivisor / 2) + parity};
 }
 
 Event EventGenerator::delete_node() {
   while (true) {
     const auto index =
-        static_cast<std::uint32_t>(random_.draw_below(cards_.size() + devices_.size()));
-    if (index >= cards_.size()) {
-      DeviceState& device = devices_[index - cards_.size()];
+        static_cast<std::uint32_t>(random_.draw_below(size_.card_count + size_.device_count));
+    if (index >= size_.card_count) {
+      DeviceState& device = devices_.get_mutable_value(index - size_.card_count);
       if (device.is_deleted) continue;
       device.is_deleted = true;
       ++device.deletion_count;
       return {.element = Element::kDevice, .is_delete = true, .from = index - size_.card_count};
     }
-    CardState& card = cards_[index];
+    CardState& card = cards_.get_mutable_value(index);
     if (card.is_awaiting_owner) continue;
     const std::uint64_t id_count =
         next_payment_id_ - std::max<std::uint64_t>(card.first_payment_id, oldest_payment_id_);
@@ -175,13 +205,14 @@ Event EventGenerator::delete_node() {
 }
 
 EventGenerator::PaymentState& EventGenerator::get_payment_state(std::uint64_t edge_id) {
-  return payments_[edge_id % payments_.size()];
+  return payments_.get_mutable_value(edge_id % payment_ring_size_);
 }
 
 std::optional<Event> EventGenerator::find_live_payment(std::uint64_t edge_id) {
-  const PaymentState state = get_payment_state(edge_id);
+  const PaymentState state = payments_.get_value(edge_id % payment_ring_size_);
   const Event payment = shape_.make_payment(edge_id);
-  if (state.is_deleted || edge_id < cards_[payment.from].first_payment_id) return std::nullopt;
+  if (state.is_deleted || edge_id < cards_.get_value(payment.from).first_payment_id)
+    return std::nullopt;
   return payment;
 }
 
@@ -194,10 +225,32 @@ Event EventGenerator::draw_live_payment(bool is_hub_required) {
   }
 }
 
+Event EventGenerator::draw_trending_payment() {
+  const std::uint64_t first_id =
+      std::max(oldest_payment_id_, shape_.get_trend_start(next_payment_id_));
+  for (int count = 0; count < kMaxTrendingDrawCount && first_id < next_payment_id_; ++count) {
+    const std::uint64_t edge_id = first_id + random_.draw_below(next_payment_id_ - first_id);
+    if (!shape_.is_trending_payment(edge_id)) continue;
+    if (const std::optional<Event> payment = find_live_payment(edge_id)) return *payment;
+  }
+  return draw_live_payment(false);
+}
+
+Event EventGenerator::draw_payment_to_change() {
+  const double trending_share = is_production_ ? kTrendingChangeShare : 0;
+  const double kind = random_.draw_fraction();
+  if (kind >= 1 - trending_share) return draw_trending_payment();
+  // The hub also gets its share of the uniform draws.
+  const double hub_share = shape_.get_merchant_payment_share(0);
+  return draw_live_payment(kind <
+                           (kHubChangeShare - (1 - trending_share) * hub_share) / (1 - hub_share));
+}
+
 // Deletion counts only grow, so the sum changes whenever either endpoint is deleted.
 std::uint32_t EventGenerator::compute_usage_version(const Event& usage) const {
   const bool is_card = usage.element == Element::kCardUsed;
-  return 1U + devices_[usage.to].deletion_count + (is_card ? cards_[usage.from].deletion_count : 0);
+  return 1U + devices_.get_value(usage.to).deletion_count +
+         (is_card ? cards_.get_value(usage.from).deletion_count : 0);
 }
 
 }  // namespace epochgraph::bench

@@ -1,13 +1,13 @@
-// The seeded change stream that follows the initial graph. It keeps a few bytes per edge, enough
-// to keep the graph's size constant and to make sure that no event is a no-op.
+// The seeded change stream that follows the initial graph. It keeps a few bytes per element that it
+// has changed, enough to keep the graph's size constant and to make sure that no event is a no-op.
 // Threads: one thread.
 #pragma once
 
 #include <deque>
-#include <vector>
 
 #include "bench/driver/random.h"
 #include "bench/payments/graph_shape.h"
+#include "bench/payments/sparse_array.h"
 
 namespace epochgraph::bench {
 
@@ -45,22 +45,28 @@ class EventGenerator {
     std::uint64_t reuse_event_count;
   };
 
+  Event draw_event(TimestampMs time, double hub_share);
   Event balance_payments(TimestampMs time);
   Event insert_payment(TimestampMs time);
   Event delete_payment();
-  Event change_payment(bool is_hub_required);
+  Event change_payment(const Event& payment);
   Event upsert_usage(TimestampMs time);
   Event delete_usage();
   Event change_attribute();
+  Event change_risk_score();
   Event delete_node();
 
   PaymentState& get_payment_state(std::uint64_t edge_id);
   std::optional<Event> find_live_payment(std::uint64_t edge_id);
   Event draw_live_payment(bool is_hub_required);
+  Event draw_trending_payment();
+  Event draw_payment_to_change();
   std::uint32_t compute_usage_version(const Event& usage) const;
 
   const GraphShape& shape_;
   const GraphSize& size_;
+  const bool is_production_;
+  const std::uint64_t payment_ring_size_;
   Random random_;
   std::uint64_t event_count_ = 0;
   std::uint64_t oldest_payment_id_ = 1;
@@ -69,12 +75,14 @@ class EventGenerator {
   std::uint64_t usage_cursor_ = 0;
   // Payments to insert to regain the initial count. A deleted card counts with its expected degree.
   double payment_deficit_ = 0;
-  std::vector<PaymentState> payments_;  // A ring over the edge ids from oldest_payment_id_.
-  // A slot has an edge if its entry equals compute_usage_version(); 0 never does.
-  std::vector<std::uint32_t> usage_versions_;
-  std::vector<CardState> cards_;
-  std::vector<DeviceState> devices_;
-  std::vector<std::uint8_t> attribute_shifts_;  // Accounts, then merchants.
+  SparseArray<PaymentState> payments_;  // A ring over the edge ids from oldest_payment_id_.
+  // A slot has an edge if its version equals compute_usage_version(); 0 never does. An entry is the
+  // version XOR the initial version, which is 1 or 0.
+  SparseArray<std::uint32_t> usage_versions_;
+  SparseArray<CardState> cards_;
+  SparseArray<DeviceState> devices_;
+  SparseArray<std::uint8_t> attribute_shifts_;  // Accounts, then merchants.
+  SparseArray<std::uint8_t> risk_score_parities_;
   std::deque<DeletedCard> deleted_cards_;
 };
 

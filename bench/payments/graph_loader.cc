@@ -13,11 +13,18 @@ constexpr double kPriorSeconds = 0.05;
 
 }  // namespace
 
-GraphLoader::GraphLoader(const GraphShape& shape, Timeline& timeline, BatchFormatter format_batch)
+GraphLoader::GraphLoader(const GraphShape& shape, Timeline& timeline, BatchFormatter format_batch,
+                         const LoadShard& shard)
     : shape_(shape),
       timeline_(timeline),
       format_batch_(std::move(format_batch)),
-      event_count_(shape.get_size().count_nodes() + shape.get_size().count_edges()) {}
+      shard_(shard),
+      event_count_((shape.get_size().count_elements() + shard.count - 1 - shard.index) /
+                   shard.count) {
+  if (shard.load_end_time) {
+    timeline.load_batches.push_back({shape.get_size().count_elements(), *shard.load_end_time});
+  }
+}
 
 EventBatch GraphLoader::take_batch(std::uint64_t max_event_count) {
   if (started_seq_ == 0) report_time_ = start_time_ = get_monotonic_time();
@@ -43,12 +50,13 @@ void GraphLoader::start_batch(std::uint64_t max_event_count) {
                       (convert_to_seconds(get_monotonic_time() - start_time_) + kPriorSeconds);
   const double remaining_ms = 1000 * static_cast<double>(event_count_ - confirmed_seq_) / rate;
   const BatchRecord record = {.last_seq = std::min(started_seq_ + max_event_count, event_count_),
-                              .time = get_wall_time_ms() + static_cast<TimestampMs>(remaining_ms)};
-  timeline_.load_batches.push_back(record);
+                              .time = shard_.load_end_time.value_or(
+                                  get_wall_time_ms() + static_cast<TimestampMs>(remaining_ms))};
+  if (!shard_.load_end_time) timeline_.load_batches.push_back(record);
   batches_.push_back(std::async(std::launch::async, [this, record, first_index = started_seq_] {
     std::vector<Event> events;
     for (std::uint64_t index = first_index; index < record.last_seq; ++index) {
-      events.push_back(shape_.make_initial_event(index, record.time));
+      events.push_back(shape_.make_initial_event(index * shard_.count + shard_.index, record.time));
     }
     EventBatch batch = {.last_seq = record.last_seq};
     format_batch_(events, first_index + 1, batch.body);

@@ -13,10 +13,20 @@
 
 namespace epochgraph::bench {
 
+// One process's part of the initial graph: every `count`-th event, from number `index`.
+struct LoadShard {
+  std::uint64_t index = 0;
+  std::uint64_t count = 1;
+  // Replaces the prediction of the load's end. Required, and the same for all, if `count`
+  // exceeds 1.
+  std::optional<TimestampMs> load_end_time;
+};
+
 class GraphLoader final : public EventSource {
  public:
   // Appends to `timeline.load_batches`. `shape` and `timeline` outlive the loader.
-  GraphLoader(const GraphShape& shape, Timeline& timeline, BatchFormatter format_batch);
+  GraphLoader(const GraphShape& shape, Timeline& timeline, BatchFormatter format_batch,
+              const LoadShard& shard);
 
   std::uint64_t get_position() const override { return taken_seq_; }
   bool is_exhausted() const override { return taken_seq_ == event_count_; }
@@ -31,6 +41,7 @@ class GraphLoader final : public EventSource {
   const GraphShape& shape_;
   Timeline& timeline_;
   BatchFormatter format_batch_;
+  LoadShard shard_;
   std::uint64_t event_count_;
   std::uint64_t taken_seq_ = 0;
   std::uint64_t started_seq_ = 0;

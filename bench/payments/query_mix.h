@@ -1,4 +1,4 @@
-// The seven checkout queries, and their mix.
+// The checkout queries, and their mix.
 #pragma once
 
 #include <optional>
@@ -16,10 +16,20 @@ enum class CheckoutQuery : std::uint8_t {
   kLinkedAccounts,
   kMuleChain,
   kRingMerchants,
+  // Only in the production profile:
+  kMerchantVelocity,
+  kMerchantDistinctCards,
+  kCardHistory,
+  kRiskyNeighbours,
 };
 
-const std::vector<QueryTemplate>& get_checkout_templates();
+const std::vector<QueryTemplate>& get_checkout_templates(const Profile& profile = {});
 inline constexpr std::array<std::size_t, 7> kCheckoutPercentages = {35, 15, 10, 5, 20, 10, 5};
+std::span<const std::size_t> get_checkout_percentages(const Profile& profile);
+
+// Overwrites `parameters` with the JSON object with which `kind` scores the payment `payment_id`.
+void format_query_parameters(const GraphShape& shape, CheckoutQuery kind, std::uint64_t payment_id,
+                             std::string& parameters);
 
 enum class PaymentChoice : std::uint8_t {
   kRecentlyConfirmed,

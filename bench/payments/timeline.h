@@ -20,9 +20,11 @@ struct BatchRecord {
 struct Timeline {
   double scale = 1;
   std::uint64_t seed = 1;
+  Profile profile;
   std::vector<BatchRecord> load_batches;
   std::vector<BatchRecord> stream_batches;
 
+  GraphShape make_shape() const { return {scale, seed, profile}; }
   std::uint64_t get_stream_position() const {
     return stream_batches.empty() ? 0 : stream_batches.back().last_seq;
   }
@@ -34,7 +36,10 @@ Timeline read_timeline(const std::filesystem::path& path);
 
 using EventVisitor = absl::FunctionRef<void(const Event& event, std::uint64_t seq)>;
 
-void replay_load(const Timeline& timeline, const GraphShape& shape, EventVisitor visit_event);
+// Visits the events for which `is_selected` holds, in order. Calls `is_selected` on many threads.
+void replay_load(const Timeline& timeline, const GraphShape& shape,
+                 absl::FunctionRef<bool(const Event&)> is_selected,
+                 absl::FunctionRef<void(const Event&)> visit_event);
 // `generator` is new.
 void replay_stream(const Timeline& timeline, EventGenerator& generator, EventVisitor visit_event);
 

@@ -6,7 +6,7 @@ import json
 import sys
 import time
 
-from .cluster import Cluster, LocalCluster, create_directory, discard_cluster
+from .cluster import Cluster, LocalCluster, create_directory, discard_cluster, run_command
 from .cpu_pinning import list_client_cpus, pin_driver
 from .driver import get_connection_arguments, measure_run, run_driver
 from .faults import prepare_fault, wait_until_healthy
@@ -14,7 +14,7 @@ from .kafka_source import TOPIC_STREAM, open_brokers, start_source
 from .options import parse_options
 from .report_table import format_report
 from .resource_monitor import ResourceMonitor, read_cluster_usage, sum_resident_bytes
-from .system import PAYMENTS_SCHEMA, BenchmarkError
+from .system import PROFILE_SCHEMAS, BenchmarkError
 from .system import describe_hardware, log_progress, run_main
 
 STREAM = "payments"
@@ -69,7 +69,7 @@ class Benchmark:
                 "the cluster was loaded before; pass the --keep directory of that invocation, "
                 "or use an empty cluster"
             )
-        self.cluster.put_schema(options.schema or PAYMENTS_SCHEMA)
+        self.cluster.put_schema(options.schema or PROFILE_SCHEMAS[options.profile])
         self.graph = self.import_graph() if options.schema else self.generate_graph()
         partitions = self.cluster.get_status()["partitions"]
         self.graph.update(partitions=len(partitions), replicas=len(partitions[0]["replicas"]))
@@ -85,9 +85,15 @@ class Benchmark:
 
     def generate_graph(self):
         log_progress(f"Loading the payments graph at scale {self.options.scale:g}")
-        settings = {"scale": self.options.scale, "seed": self.options.seed}
+        settings = {
+            "scale": self.options.scale,
+            "seed": self.options.seed,
+            "profile": self.options.profile,
+        }
         arguments = ["load", "--state-dir", self.state_directory]
         arguments += [f"--{name}={value}" for name, value in settings.items()]
+        if self.options.flagged_accounts:
+            arguments += ["--flagged-accounts", self.options.flagged_accounts]
         arguments += get_connection_arguments(self.cluster)
         return settings | run_driver(arguments, self.options.driver_cpus)
 
@@ -216,6 +222,9 @@ class Benchmark:
         report = {
             "format_version": 1,
             "command": ["scripts/bench", *sys.argv[1:]],
+            "server_version": None
+            if self.options.url
+            else run_command([self.options.server, "--version"]).strip(),
             "hardware": describe_hardware(),
             "round_trip_ms": self.cluster.measure_round_trip_ms(),
             "process_counts": {role: roles.count(role) for role in sorted(set(roles))},
@@ -236,15 +245,22 @@ def open_state_directory(options):
 
 def open_cluster(options, directory):
     if options.url:
-        return Cluster([url.rstrip("/") for url in options.url], options.ca_file)
-    cluster = LocalCluster(directory / "cluster", options.cluster_cpus)
+        return Cluster(options.server, [url.rstrip("/") for url in options.url], options.ca_file)
+    cluster = LocalCluster(options.server, directory / "cluster", options.cluster_cpus)
     if cluster.is_created():
         cluster.start_nodes()
         return cluster
     log_progress(
         f"Starting {options.partitions} partitions x {options.replicas} replicas on "
-        f"{options.storage_nodes} storage nodes, with {options.gateways} gateways"
+        f"{options.storage_nodes} storage nodes"
     )
+    if not options.development_cluster:
+        arguments = ["--partitions", options.partitions, "--storage-nodes", options.storage_nodes]
+        arguments += ["--gateways", options.gateways] if options.gateways else []
+        cluster.generate_cluster(
+            options.storage_nodes, options.replicas, arguments + options.cluster_args
+        )
+        return cluster
     cluster.create_cluster(
         options.partitions,
         options.replicas,

@@ -2,8 +2,11 @@
 
 import collections
 import contextlib
+import ipaddress
+import itertools
 import json
 import os
+import re
 import shutil
 import socket
 import ssl
@@ -20,17 +23,22 @@ from .system import BUILD_DIRECTORY, SERVER_PROGRAM, BenchmarkError, find_free_p
 
 PORTS_PER_GATEWAY = 3
 MAX_SEQUENCER_COUNT = 7
+ZONE_COUNT = 3
+FIRST_HOST = ipaddress.IPv4Address("127.0.0.1")
+NODE_ADDRESS_PATTERN = re.compile(r'"(127[.\d]+):\d+"')
 
 
 class Cluster:
     """A running cluster, possibly on other machines. Its processes are not visible."""
 
-    def __init__(self, urls, ca_file=None):
+    def __init__(self, program, urls, ca_file=None):
+        self.program = program
         self.urls = urls
         self.ca_file = ca_file
+        self.tls_context = ssl.create_default_context(cafile=ca_file)
         self.opener = urllib.request.build_opener(
             urllib.request.ProxyHandler({}),
-            urllib.request.HTTPSHandler(context=ssl.create_default_context(cafile=ca_file)),
+            urllib.request.HTTPSHandler(context=self.tls_context),
         )
 
     def get_nodes(self):
@@ -66,7 +74,7 @@ class Cluster:
         )
 
     def import_files(self, node_files, edge_files):
-        command = [SERVER_PROGRAM, "import", "--url", self.urls[0]]
+        command = [self.program, "import", "--url", self.urls[0]]
         command += ["--ca-file", self.ca_file] if self.ca_file else []
         command += [word for value in node_files for word in ("--nodes", value)]
         command += [word for value in edge_files for word in ("--edges", value)]
@@ -94,8 +102,8 @@ class Cluster:
 class LocalCluster(Cluster):
     """A cluster of processes on this machine, managed with `epochgraph cluster`."""
 
-    def __init__(self, directory, cpu_list=None):
-        super().__init__([])
+    def __init__(self, program, directory, cpu_list=None):
+        super().__init__(program, [])
         self.directory = directory
         self.cpu_list = cpu_list
 
@@ -103,6 +111,7 @@ class LocalCluster(Cluster):
         return (self.directory / "cluster.json").exists()
 
     def create_cluster(self, partitions, replicas, storage_nodes, gateways, extra_arguments=()):
+        """Starts a development cluster, which has neither TLS nor tokens."""
         port_count = storage_nodes + PORTS_PER_GATEWAY * gateways + MAX_SEQUENCER_COUNT
         self.start_nodes(
             *("--partitions", partitions, "--replicas", replicas),
@@ -110,24 +119,60 @@ class LocalCluster(Cluster):
             *("--base-port", find_free_ports(port_count), *extra_arguments),
         )
 
+    def generate_cluster(self, host_count: int, replica_count: int, arguments: list) -> None:
+        """Starts the cluster that `config generate` plans for hosts with loopback addresses."""
+        zone_count = max(ZONE_COUNT, replica_count)
+        hosts = [f"{FIRST_HOST + index} zone-{index % zone_count}\n" for index in range(host_count)]
+        command = [self.program, "config", "generate", "--hosts", "/dev/stdin"]
+        command += ["--out", self.directory, "--replicas", replica_count, *arguments]
+        run_command(command, input="".join(hosts))
+        for path in list((self.directory / "nodes").iterdir()):
+            path.rename(self.directory / path.name)
+        # The network faults identify a node by its port, so no two hosts may use the same one.
+        config_path = self.directory / "cluster.toml"
+        config = config_path.read_text()
+        ports = itertools.count(find_free_ports(len(NODE_ADDRESS_PATTERN.findall(config))))
+        config_path.write_text(
+            NODE_ADDRESS_PATTERN.sub(lambda match: f'"{match[1]}:{next(ports)}"', config)
+        )
+        for node_id, roles, *_ in self.list_configured_nodes():
+            if "sequencer" in roles:
+                command = [self.program, "init", "--config", config_path, "--id", node_id]
+                run_command(command + ["--data-dir", self.directory / node_id])
+        self.start_nodes()
+
+    def list_configured_nodes(self) -> list[list[str]]:
+        """Returns the rows of `config nodes`, which start with the id, roles and address."""
+        command = [self.program, "config", "nodes", "--config", self.directory / "cluster.toml"]
+        return [line.split("\t") for line in run_command(command).splitlines()]
+
+    def export_credentials(self, client_directory: Path) -> None:
+        """Makes this process and its children use the token and CA of `config generate`."""
+        os.environ["EPOCHGRAPH_TOKEN"] = (client_directory / "admin.token").read_text().strip()
+        self.ca_file = os.environ["SSL_CERT_FILE"] = str(client_directory / "ca.crt")
+        self.tls_context.load_verify_locations(self.ca_file)
+
     def start_nodes(self, *arguments, **process_options):
-        command = [SERVER_PROGRAM, "cluster", "start", "--dir", self.directory, *arguments]
+        if (self.directory / "clients").exists():
+            self.export_credentials(self.directory / "clients")
+        command = [self.program, "cluster", "start", "--dir", self.directory, *arguments]
         run_command(pin_command(command, self.cpu_list), **process_options)
         self.urls = self.get_urls("http")
 
     def stop_nodes(self):
         if self.is_created():
-            run_command([SERVER_PROGRAM, "cluster", "stop", "--dir", self.directory])
+            run_command([self.program, "cluster", "stop", "--dir", self.directory])
 
     def get_nodes(self):
         return json.loads((self.directory / "cluster.json").read_text())["nodes"]
 
     def get_urls(self, protocol):
-        return [f"{protocol}://{node[protocol]}" for node in self.get_nodes() if protocol in node]
+        scheme = {"http": "https", "bolt": "bolt+s"}[protocol] if self.ca_file else protocol
+        return [f"{scheme}://{node[protocol]}" for node in self.get_nodes() if protocol in node]
 
 
 def discard_cluster(directory):
-    LocalCluster(directory / "cluster").stop_nodes()
+    LocalCluster(SERVER_PROGRAM, directory / "cluster").stop_nodes()
     shutil.rmtree(directory)
 
 

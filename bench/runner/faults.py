@@ -9,7 +9,7 @@ import time
 from pathlib import Path
 
 from .cluster import run_command
-from .system import BUILD_DIRECTORY, SERVER_PROGRAM, BenchmarkError, log_progress
+from .system import BUILD_DIRECTORY, BenchmarkError, log_progress
 
 FAULT_NAMES = [
     *(
@@ -57,9 +57,7 @@ def wait_until_healthy(cluster, timeout_seconds=RECOVERY_TIMEOUT_SECONDS, stop_e
 
 def list_peer_ports(cluster):
     """Returns the port on which each node, by id, accepts other nodes."""
-    command = [SERVER_PROGRAM, "config", "nodes", "--config", cluster.directory / "cluster.toml"]
-    rows = [line.split("\t") for line in run_command(command).splitlines()]
-    return {row[0]: int(row[2].rsplit(":", 1)[1]) for row in rows}
+    return {row[0]: int(row[2].rsplit(":", 1)[1]) for row in cluster.list_configured_nodes()}
 
 
 def get_sync_delay_path(cluster, node):

@@ -14,7 +14,7 @@ from .benchmark import Benchmark, open_cluster, open_state_directory
 from .cluster import LocalCluster, create_directory, run_command
 from .faults import wait_until_exited, wait_until_healthy
 from .options import parse_options, parse_positive_integer
-from .system import SERVER_PROGRAM, BenchmarkError, log_progress, run_main
+from .system import BenchmarkError, log_progress, run_main
 
 SCAN_QUERY = "MATCH (:Card)-[p:PAID]->(:Merchant) WHERE p.amount % 7 = 0 RETURN count(p)"
 # PAID has no TTL, so the result depends only on the stream's position.
@@ -29,7 +29,7 @@ def measure_seconds(operation, *arguments):
 
 
 def run_client(cluster, *arguments):
-    return run_command([SERVER_PROGRAM, *arguments, "--url", ",".join(cluster.urls)])
+    return run_command([cluster.program, *arguments, "--url", ",".join(cluster.urls)])
 
 
 def compute_checksum(cluster):
@@ -108,7 +108,7 @@ def measure_restore(operations, options, bench_options):
     """Times a backup of the idle cluster, its verification, and its restore into a new cluster."""
     log_progress("Backing up the idle cluster, and verifying the backup")
     directory = operations.backup_directory
-    verify_command = [SERVER_PROGRAM, "backup", "verify", directory]
+    verify_command = [bench_options.server, "backup", "verify", directory]
     figures = {
         "idle_backup_seconds": measure_seconds(operations.run_backup),
         "backup_mib": sum(path.stat().st_size for path in directory.iterdir()) / 2**20,
@@ -118,10 +118,10 @@ def measure_restore(operations, options, bench_options):
     partition_count, replica_count = options.restore_partitions, options.restore_replicas
     log_progress(f"Restoring into {partition_count} partitions x {replica_count} replicas")
     with create_directory(options.scratch_dir) as restore_directory:
-        cluster = LocalCluster(restore_directory / "cluster")
+        cluster = LocalCluster(bench_options.server, restore_directory / "cluster")
         storage_node_count = max(partition_count, replica_count)
         cluster.create_cluster(
-            partition_count, replica_count, storage_node_count, bench_options.gateways
+            partition_count, replica_count, storage_node_count, bench_options.gateways or 2
         )
         figures["restore_seconds"] = measure_seconds(
             run_client, cluster, "restore", "--from", directory

@@ -7,9 +7,10 @@ from pathlib import Path
 
 from .faults import FAULT_NAMES
 from .kafka_source import LOCAL_BROKERS, TOPIC
-from .system import get_core_count, get_memory_bytes
+from .system import PROFILE_SCHEMAS, SERVER_PROGRAM, get_core_count, get_memory_bytes
 
 QUERY_RATE_PER_GATEWAY = 5_000
+DEFAULT_STORAGE_NODE_COUNT = 6
 
 
 def parse_positive_integer(text):
@@ -25,9 +26,31 @@ def parse_rates(text):
     return rates
 
 
+def add_graph_options(group) -> None:
+    add = group.add_argument
+    add("--profile", choices=list(PROFILE_SCHEMAS), default="standard", help="(default: standard)")
+    add("--scale", type=float, default=0.1, help="1 is 120 million edges (default: 0.1)")
+    add(
+        "--flagged-accounts",
+        type=parse_positive_integer,
+        metavar="N",
+        help="of the production profile; fewer load faster (default: 1400000)",
+    )
+
+
+def add_server_option(group) -> None:
+    group.add_argument(
+        "--server",
+        type=lambda text: Path(text).resolve(),
+        default=SERVER_PROGRAM,
+        metavar="PROGRAM",
+        help="the epochgraph binary to measure (default: this build's)",
+    )
+
+
 def add_workload_options(group):
     add = group.add_argument
-    add("--scale", type=float, default=0.1, help="1 is 120 million edges (default: 0.1)")
+    add_graph_options(group)
     add("--seed", type=int, default=1, help="of the graph and the event stream")
     add("--seconds", type=parse_positive_integer, default=60, help="of each run (default: 60)")
     add(
@@ -82,22 +105,28 @@ def add_workload_options(group):
 
 def add_cluster_options(group):
     add = group.add_argument
-    add("--partitions", type=parse_positive_integer, default=8, help="(default: 8)")
+    add_server_option(group)
+    add("--partitions", type=parse_positive_integer, default=60, help="(default: 60)")
     add("--replicas", type=parse_positive_integer, default=3, help="(default: 3)")
-    add("--storage-nodes", type=parse_positive_integer, help="(default: one per replica)")
-    add("--gateways", type=parse_positive_integer, help="(default: by query rate and core count)")
+    add("--storage-nodes", type=parse_positive_integer, help="(default: 6, in three zones)")
+    add("--gateways", type=parse_positive_integer, help="(default: that of `config generate`)")
+    add(
+        "--development-cluster",
+        action="store_true",
+        help="use `cluster start`, without TLS or zones, instead of `config generate`",
+    )
     add(
         "--cluster-args",
         type=shlex.split,
         default=[],
         metavar="TEXT",
-        help="passed to `epochgraph cluster start`",
+        help="passed to `config generate` or `cluster start`",
     )
     add("--cluster-cpus", metavar="LIST", help="pin the cluster, as in 0-7")
     add(
         "--pin",
         action=argparse.BooleanOptionalAction,
-        help="the cluster's setting pin_threads (default: as `epochgraph cluster start` chooses)",
+        help="the cluster's setting pin_threads; needs --development-cluster",
     )
     add("--protocol", choices=["http", "bolt"], default="http", help="for the queries")
     add(
@@ -127,6 +156,7 @@ def get_demo_defaults():
     return {
         "scale": min(0.1, core_count / 200, round(get_memory_bytes() / 2**30 / 200, 3)),
         "seconds": 15,
+        "development_cluster": True,
         "partitions": max(2, min(8, core_count // 2)),
         "storage_nodes": max(3, min(12, core_count // 6 * 3)),
         "query_rate": [20_000 * load_share],
@@ -153,6 +183,8 @@ def parse_options(arguments=None):
         parser.error(f"--scale {options.scale} is not between 0.001 and 100")
     if options.url and (options.fault or options.pin or options.protocol != "http"):
         parser.error("--fault, --pin and --protocol need a local cluster, not --url")
+    if options.pin and not options.development_cluster:
+        parser.error("--pin needs --development-cluster")
     if options.kafka and (options.schema or "pause-partition" in options.fault):
         parser.error("--kafka excludes --schema and --fault pause-partition")
     if options.kafka == LOCAL_BROKERS and (options.url or options.keep):
@@ -170,9 +202,13 @@ def parse_options(arguments=None):
         and not {"queries": options.query_rate, "events": options.event_rate}[options.capacity][0]
     ):
         parser.error(f"--capacity {options.capacity} needs a positive starting rate")
-    options.storage_nodes = options.storage_nodes or options.partitions * options.replicas
-    needed_gateway_count = math.ceil(max(options.query_rate) / QUERY_RATE_PER_GATEWAY)
-    options.gateways = options.gateways or max(2, min(needed_gateway_count, get_core_count() // 3))
+    replica_count = options.partitions * options.replicas
+    options.storage_nodes = options.storage_nodes or min(
+        replica_count, max(DEFAULT_STORAGE_NODE_COUNT, options.replicas)
+    )
+    if options.development_cluster and not options.gateways:
+        needed_gateway_count = math.ceil(max(options.query_rate) / QUERY_RATE_PER_GATEWAY)
+        options.gateways = max(2, min(needed_gateway_count, get_core_count() // 3))
     if options.pin is not None:
         options.cluster_args += ["--set", f"pin_threads={str(options.pin).lower()}"]
     return options

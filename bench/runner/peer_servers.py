@@ -16,7 +16,7 @@ from pathlib import Path
 from typing import Callable
 
 from .cluster import LocalCluster, create_directory, run_command
-from .system import PAYMENTS_SCHEMA, REPOSITORY_ROOT, BenchmarkError
+from .system import PROFILE_SCHEMAS, REPOSITORY_ROOT, SERVER_PROGRAM, BenchmarkError
 from .system import find_free_ports, get_memory_bytes, log_progress, pin_command
 
 PEER_DIRECTORY = REPOSITORY_ROOT / "bench" / "peers"
@@ -201,9 +201,9 @@ def start_falkordb(cpu_list, core_count):
 
 
 @contextlib.contextmanager
-def start_epochgraph(options, schema_path=PAYMENTS_SCHEMA):
+def start_epochgraph(options, schema_path=PROFILE_SCHEMAS["standard"]):
     with create_directory() as directory:
-        cluster = LocalCluster(directory / "cluster", options.server_cpus)
+        cluster = LocalCluster(SERVER_PROGRAM, directory / "cluster", options.server_cpus)
         cluster.create_cluster(
             options.partitions, 1, options.storage_nodes, options.gateways, options.cluster_args
         )

@@ -11,7 +11,10 @@ REPOSITORY_ROOT = Path(__file__).resolve().parents[2]
 BUILD_DIRECTORY = REPOSITORY_ROOT / "build" / os.environ.get("PRESET", "release")
 SERVER_PROGRAM = BUILD_DIRECTORY / "epochgraph"
 DRIVER_PROGRAM = BUILD_DIRECTORY / "epochgraph-bench"
-PAYMENTS_SCHEMA = REPOSITORY_ROOT / "bench" / "payments" / "schema.json"
+PROFILE_SCHEMAS = {
+    "standard": REPOSITORY_ROOT / "bench" / "payments" / "schema.json",
+    "production": REPOSITORY_ROOT / "bench" / "payments" / "production_schema.json",
+}
 
 # Below Linux's ephemeral range, so that no outgoing connection takes a chosen port.
 PORT_RANGE = range(19000, 21000)
@@ -41,7 +44,7 @@ def is_port_free(port):
     with socket.socket() as probe:
         probe.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
         try:
-            probe.bind(("127.0.0.1", port))
+            probe.bind(("", port))  # Conflicts with a listener on any loopback address.
         except OSError:
             return False
     return True

@@ -9,7 +9,7 @@ import sys
 from runner.benchmark import Benchmark, open_cluster
 from runner.cluster import LocalCluster, create_directory
 from runner.options import parse_options
-from runner.system import SERVER_PROGRAM, run_main
+from runner.system import run_main
 
 # Only gateways use these, so the other nodes keep running when they change.
 GATEWAY_SETTINGS = {"batched_write_spacing_us", "max_batch_delay_us", "batch_utilization_percent"}
@@ -29,21 +29,19 @@ SECURITY_FILES = {
 class ConfigurableCluster(LocalCluster):
     """A local cluster that restarts with other settings, or with TLS and tokens."""
 
-    def __init__(self, directory, cpu_list):
+    def __init__(self, program, directory, cpu_list):
+        super().__init__(program, directory / "cluster", cpu_list)
         self.credentials = directory / "credentials"
         subprocess.run(
-            [SERVER_PROGRAM, "config", "generate", "--hosts", "/dev/stdin", "--replicas", "1"]
+            [self.program, "config", "generate", "--hosts", "/dev/stdin", "--replicas", "1"]
             + ["--out", self.credentials],
             input=b"127.0.0.1",
             capture_output=True,
             check=True,
         )
-        os.environ["EPOCHGRAPH_TOKEN"] = (
-            (self.credentials / "clients/admin.token").read_text().strip()
-        )
-        os.environ["SSL_CERT_FILE"] = str(self.credentials / "clients/ca.crt")
+        self.export_credentials(self.credentials / "clients")
+        self.ca_file = None
         self.variant = {}
-        super().__init__(directory / "cluster", cpu_list)
         self.initial_config = (self.directory / "cluster.toml").read_text()
         self.urls = self.get_urls("http")
 
@@ -54,7 +52,7 @@ class ConfigurableCluster(LocalCluster):
     def apply_variant(self, variant):
         changed_names = {name for name, _ in set(variant.items()) ^ set(self.variant.items())}
         self.variant = variant
-        command = [SERVER_PROGRAM, "cluster", "stop", "--dir", self.directory]
+        command = [self.program, "cluster", "stop", "--dir", self.directory]
         if changed_names <= GATEWAY_SETTINGS:
             command += ["--node", *(node["id"] for node in self.get_nodes() if "http" in node)]
         subprocess.run(command, stdout=subprocess.DEVNULL, check=True)
@@ -90,10 +88,10 @@ def main():
     )
     parser.add_argument("--repeats", type=int, default=3)
     own_options, sys.argv[1:] = parser.parse_known_args()
-    options = parse_options()
+    options = parse_options(["--development-cluster", *sys.argv[1:]])
     with create_directory() as directory:
         open_cluster(options, directory)
-        cluster = ConfigurableCluster(directory, options.cluster_cpus)
+        cluster = ConfigurableCluster(options.server, directory, options.cluster_cpus)
         benchmark = Benchmark(options, cluster, directory)
         benchmark.load_graph()
         for variant in own_options.variants * own_options.repeats:

@@ -8,7 +8,7 @@ from pathlib import Path
 from xml.etree import ElementTree
 
 ROOT = Path(__file__).resolve().parents[2]
-SMALL_CLUSTER = ["--partitions", "2", "--storage-nodes", "3", "--no-pin"]
+SMALL_CLUSTER = ["--partitions", "2", "--storage-nodes", "3"]
 SMALL_LOAD = ["--query-rate", "300", "--event-rate", "1000", "--driver-args=--timeout-ms 2000"]
 
 
@@ -38,6 +38,15 @@ def test_checks_answers_and_fails_over_when_a_gateway_is_killed(tmp_path):
 
     assert run_module("plots", tmp_path / "report.json", tmp_path / "plot.svg").returncode == 0
     assert len(ElementTree.parse(tmp_path / "plot.svg").findall(".//{*}polyline")) == 2
+
+
+def test_checks_all_templates_of_the_production_profile_over_bolt(tmp_path):
+    profile = ["--profile", "production", "--flagged-accounts", 1000, "--protocol", "bolt"]
+    report = run_benchmark(tmp_path, "--scale", 0.001, "--seconds", 3, *profile)
+    assert report["node_count"] == 4000 + 1000 - 14
+    assert report["wrong_answers"] == 0
+    assert len(report["checked_by_template"]) == 11
+    assert min(report["checked_by_template"].values()) > 0
 
 
 def test_runs_background_work_beside_checkout_and_restores_the_backup(tmp_path):

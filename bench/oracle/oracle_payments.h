@@ -1,0 +1,51 @@
+// The oracle's PAID edges. Each template has lists of its own, which hold only its time window.
+// Threads: one thread.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include "bench/oracle/query_scope.h"
+
+namespace epochgraph::bench {
+
+struct OraclePayment {
+  std::uint64_t id;
+  TimestampMs at;
+  std::uint32_t card;
+  std::uint32_t merchant;
+  std::int32_t amount;
+  std::uint8_t currency;
+  std::uint8_t status;
+  bool is_declined;
+  bool is_deleted;
+};
+
+class OraclePayments {
+ public:
+  // `scope` outlives this object.
+  OraclePayments(const GraphSize& size, const QueryScope& scope);
+
+  // An event with `at` is a new payment. New payments arrive in the order of their ids.
+  void apply_payment(const Event& event);
+  void delete_card(std::uint32_t card);
+
+  // Returns null if the payment does not exist.
+  const OraclePayment* find_scored_payment(std::uint64_t payment_id) const;
+  // The existing payments of `node` in the time window of `query`, valid until the next call.
+  // `query.epoch_time` never decreases from one call to the next.
+  std::span<const OraclePayment> list_payments(const OracleQuery& query, std::uint32_t node);
+
+ private:
+  bool is_live_payment(const OraclePayment& payment) const;
+
+  const QueryScope& scope_;
+  // By template and node. Each list is sorted by id.
+  absl::flat_hash_map<std::pair<CheckoutQuery, std::uint32_t>, std::vector<OraclePayment>> lists_;
+  absl::flat_hash_map<std::uint64_t, OraclePayment> scored_payments_;
+  std::uint64_t last_payment_id_ = 0;
+  // By card: its payments up to this id were deleted with it.
+  absl::flat_hash_map<std::uint32_t, std::uint64_t> last_deleted_ids_;
+  NodeSet deleted_cards_;  // The keys of last_deleted_ids_.
+};
+
+}  // namespace epochgraph::bench

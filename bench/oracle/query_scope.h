@@ -1,0 +1,84 @@
+// The part of the graph that a set of queries can read at any position. The oracle stores only that
+// part, so its memory grows with the number of samples instead of the graph's size.
+// Threads: immutable after construction.
+#pragma once
+
+#include <absl/container/flat_hash_set.h>
+
+#include <atomic>
+#include <span>
+#include <vector>
+
+#include "bench/payments/query_mix.h"
+
+namespace epochgraph::bench {
+
+inline constexpr TimestampMs kMinuteMs = 60'000;
+
+struct OracleQuery {
+  CheckoutQuery kind = CheckoutQuery::kSharedFlaggedDevice;
+  std::uint32_t card = 0;
+  std::uint64_t payment_id = 0;
+  TimestampMs epoch_time = 0;
+  std::optional<std::uint32_t> merchant;  // $merchant, or the merchant of $payment.
+};
+
+// A bitmap of node indexes. Threads: any thread.
+class NodeSet {
+ public:
+  explicit NodeSet(std::uint32_t node_count) : words_(node_count / 64 + 1) {}
+  void add_node(std::uint32_t node) {
+    words_[node / 64].fetch_or(1ULL << (node % 64), std::memory_order_relaxed);
+  }
+  bool has_node(std::uint32_t node) const {
+    return (words_[node / 64].load(std::memory_order_relaxed) >> (node % 64) & 1) != 0;
+  }
+
+ private:
+  std::vector<std::atomic<std::uint64_t>> words_;
+};
+
+// The payments that one template reads: those of `nodes` that are younger than `max_age`.
+struct PaymentScope {
+  std::uint32_t get_node(const Event& payment) const {
+    return is_by_card ? payment.from : payment.to;
+  }
+
+  bool is_by_card;
+  TimestampMs max_age;
+  NodeSet nodes;
+};
+
+// The templates that read lists of payments.
+inline constexpr std::array kPaymentQueries = {
+    CheckoutQuery::kMerchantCardTesting, CheckoutQuery::kRingMerchants,
+    CheckoutQuery::kMerchantVelocity, CheckoutQuery::kMerchantDistinctCards,
+    CheckoutQuery::kCardHistory};
+
+class QueryScope {
+ public:
+  // The whole graph.
+  explicit QueryScope(const GraphSize& size);
+  // Follows every edge that the load and `stream_event_count` events can create, on all cores.
+  QueryScope(const GraphShape& shape, std::uint64_t stream_event_count,
+             std::span<const OracleQuery> queries);
+
+  // `kind` is one of kPaymentQueries.
+  const PaymentScope& get_payment_scope(CheckoutQuery kind) const;
+  bool includes_payment(const PaymentScope& scope, const Event& payment) const;
+  bool is_scored_payment(const Event& payment) const;
+  bool includes_event(const Event& event) const;
+
+ private:
+  NodeSet& get_payment_nodes(CheckoutQuery kind);
+
+  bool is_whole_graph_ = true;
+  TimestampMs min_epoch_time_ = kMaxTimestampMs;
+  NodeSet scored_cards_;
+  NodeSet devices_;
+  NodeSet senders_;
+  absl::flat_hash_set<std::uint64_t> scored_payments_;
+  std::array<PaymentScope, kPaymentQueries.size()> payment_scopes_;
+};
+
+}  // namespace epochgraph::bench
