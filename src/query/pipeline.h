@@ -37,6 +37,7 @@ class Pipeline {
   // Until the next start(), a row with a long evaluation continues on the coordinator. Only for the
   // stage that the coordinator is running.
   void forward_long_rows() { forwards_long_rows_ = true; }
+  void replace_sink(Sink* sink) { sink_ = sink; }
   void clear();
 
   // Passes the frame's row to an operator, or to the sink. See Sink::count_rows for `row_count`.

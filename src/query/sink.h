@@ -87,6 +87,9 @@ class Sink {
   // If there is one, a row with the frame's arguments whose first sort key comes after this value
   // cannot change the result.
   virtual const Value* find_sort_bound(const Frame& /*frame*/) { return nullptr; }
+  // True if SortSink::keeps_ties holds so many rows that the next stage should reduce them now.
+  virtual bool has_excess_ties() const { return false; }
+
   // True if some number of rows per argument is enough.
   bool can_stop_early() const { return can_stop_early_; }
   // True if no further row with the frame's arguments can change the result.

@@ -151,6 +151,13 @@ const Value* SortBuffer::find_sort_bound(const Frame& frame) {
   return &rows_.get_row(heap.front())[is_correlated_ ? 1 : 0];
 }
 
+bool SortBuffer::has_excess_ties() const {
+  constexpr std::size_t kMaxTieCount = 64 << 10;
+  const std::size_t row_count = rows_.get_row_count() - evicted_rows_.size();
+  return keeps_ties_ && row_count > end_count_ &&
+         row_count - end_count_ > context_.settings.scale_threshold(kMaxTieCount);
+}
+
 bool SortBuffer::encode_partial(ByteWriter& writer) {
   if (!remove_evicted_rows()) return false;
   for (; encoded_count_ < rows_.get_row_count(); ++encoded_count_) {

@@ -25,6 +25,7 @@ class SortBuffer final : public Sink {
 
   void add_row(const Frame& frame) override;
   const Value* find_sort_bound(const Frame& frame) override;
+  bool has_excess_ties() const override;
   bool is_satisfied(const Frame& frame) override;
   std::size_t get_byte_count() const override { return rows_.get_byte_count(); }
   bool encode_partial(ByteWriter& writer) override;

@@ -23,6 +23,7 @@ SubplanRun::SubplanRun(ExecutionContext& context, RequestTable& requests)
       output_(context) {}
 
 void SubplanRun::clear() {
+  if (tie_run_) std::exchange(tie_run_, nullptr)->clear();
   for (const std::uint32_t subplan : used_memos_) {
     SubqueryMemo& memo = memos_[subplan];
     memo.arguments.reset();
@@ -60,6 +61,7 @@ void SubplanRun::start(std::uint32_t subplan_index, std::uint32_t round_count) {
   round_count_ = round_count;
   output_.start(*subplan_, arguments_.get_row_count());
   stage_position_ = 0;
+  end_position_ = subplan_->stages.size();
   is_finished_ = false;
   start_stage();
 }
@@ -123,6 +125,10 @@ void SubplanRun::load_arguments(std::size_t index) {
 
 ExecutionState SubplanRun::run() {
   while (!is_finished_) {
+    if (tie_run_) {
+      const ExecutionState state = continue_tie_run();
+      if (state != ExecutionState::kFinished) return state;
+    }
     if (running_child_count_ > 0) {
       const ExecutionState state = run_children();
       if (state != ExecutionState::kFinished) return state;
@@ -150,6 +156,9 @@ ExecutionState SubplanRun::run() {
     } else if (pipeline_.has_suspended_rows() && !exchange_.has_new_rows()) {
       start_children();
       continue;
+    } else if (exchange_.has_unsent_rows() && sink_->has_excess_ties()) {
+      start_tie_run();
+      continue;
     } else if (exchange_.has_unsent_rows()) {
       ++round_count_;
       exchange_.send_round(sink_->get_byte_count() == 0 && postponed_records_.is_empty() &&
@@ -165,7 +174,7 @@ ExecutionState SubplanRun::run() {
     GRAPH_CHECK(
         sink_->is_complete() || !(pipeline_.has_queued_rows() || pipeline_.has_suspended_rows()),
         "stage {} ends before all its rows have", subplan_->stages[stage_position_]);
-    is_finished_ = ++stage_position_ == subplan_->stages.size() || output_.is_complete();
+    is_finished_ = ++stage_position_ == end_position_ || output_.is_complete();
     if (!is_finished_) start_stage();
   }
   exchange_.clear();
@@ -318,6 +327,29 @@ std::optional<Value> SubplanRun::resolve_subquery(std::uint32_t subplan) {
     arguments.append_row(frame_, argument_slots);
   }
   return std::nullopt;
+}
+
+void SubplanRun::start_tie_run() {
+  tie_run_ = std::make_unique<SubplanRun>(context_, requests_);
+  tie_run_->frame_ = frame_;
+  tie_run_->subplan_ = subplan_;
+  tie_run_->round_count_ = round_count_;
+  tie_run_->stage_position_ = stage_position_ + 1;
+  tie_run_->end_position_ = stage_position_ + 2;
+  tie_run_->owned_sink_ = std::move(owned_sink_);
+  tie_run_->next_sink_ = std::move(next_sink_);
+  tie_run_->start_stage();
+  sink_ = start_sink(*stage_);
+  pipeline_.replace_sink(sink_);
+}
+
+ExecutionState SubplanRun::continue_tie_run() {
+  const ExecutionState state = tie_run_->run();
+  if (state != ExecutionState::kFinished) return state;
+  round_count_ = tie_run_->round_count_;
+  next_sink_ = std::move(tie_run_->owned_sink_);
+  std::exchange(tie_run_, nullptr)->clear();
+  return state;
 }
 
 void SubplanRun::start_children() {

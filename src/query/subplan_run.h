@@ -54,6 +54,9 @@ class SubplanRun final : private PipelineHost {
   void begin_postponed_records();
   void merge_records();
   bool is_row_obsolete(std::string_view row);
+  // Runs the next stage on the rows that this stage's sink has so far, and replaces that sink.
+  void start_tie_run();
+  ExecutionState continue_tie_run();
   void start_children();
   ExecutionState run_children();
 
@@ -72,9 +75,11 @@ class SubplanRun final : private PipelineHost {
   // A stage drains the previous sink while it fills its own. Sinks are not pooled: see RowBatch.
   std::unique_ptr<Sink> input_;  // Null if the input is the arguments.
   std::unique_ptr<Sink> owned_sink_;
-  std::unique_ptr<Sink> next_sink_;  // Of the next stage, if replies have had records for it.
+  std::unique_ptr<Sink> next_sink_;  // Of the next stage, if replies or `tie_run_` have filled it.
+  std::unique_ptr<SubplanRun> tie_run_;
   OutputCollector output_;
   std::size_t stage_position_ = 0;
+  std::size_t end_position_ = 0;
   const Stage* stage_ = nullptr;
   Sink* sink_ = nullptr;
   std::size_t grouped_argument_count_ = 0;

@@ -19,7 +19,7 @@ class RowOrderTest : public testing::Test {
              {.partition_count = 3,
               .work_budget = 1,
               .replicates_indexes = false,
-              .settings = {.threshold_shift = 12}},
+              .settings = {.threshold_shift = 16}},
              {.partition_count = 4,
               .replicates_indexes = false,
               .settings = {.disabled_rules = make_rule_set(PlannerRule::kIndexStart)}},
@@ -70,6 +70,22 @@ TEST_F(RowOrderTest, LimitedRowsAreASliceOfAllRows) {
           << text;
     }
   }
+}
+
+TEST(RowOrder, MemoryDoesNotGrowWithTheNumberOfTies) {
+  // The 30,000 tied rows would take about 1 MB.
+  TransferGraph graph(
+      {.partition_count = 3, .settings = {.max_memory_bytes = 300'000, .threshold_shift = 7}});
+  for (int id = 1; id <= 30'000; ++id) {
+    graph.add_account(id, 0, id * 7919 % 30'011);
+    graph.add_transfer(0, id);
+  }
+  graph.add_account(12'345, 0, -1);
+  graph.add_account(29'999, 0, -2);
+  graph.apply_changes();
+  EXPECT_THAT(
+      graph.query_rows("MATCH ({id: 0})-[s]->(b) RETURN b.region, b.id ORDER BY s.amount LIMIT 2"),
+      testing::ElementsAre("[-2,29999]", "[-1,12345]"));
 }
 
 TEST_F(RowOrderTest, LaterClausesSeeTheSameOrder) {
