@@ -1,1 +1,0 @@
-"""Compares the answers of two builds on the same random graph."""

@@ -1,0 +1,2 @@
+add_executable(query_driver neo4j/query_driver.cc)
+target_link_libraries(query_driver PRIVATE epochgraph_queries)

@@ -1,0 +1,1 @@
+"""Compares the results of random queries with those of Neo4j."""
