@@ -1,5 +1,4 @@
 // Writes, divides and searches the undo records of the blocks of one adjacency list.
-// Invariant: at most one record of a key with an old row follows the end of the applied epoch.
 #pragma once
 
 #include <absl/container/inlined_vector.h>

@@ -210,6 +210,30 @@ bool EdgeScanner::scan_block(const EdgeBlock& block, const EdgeKey& end_key, Edg
   return scan_rows(block, end_key, selection, position, budget, visitor);
 }
 
+[[gnu::always_inline]] inline bool EdgeScanner::visit_rows(const EdgeBlock& block,
+                                                           std::span<const std::uint8_t> indexes,
+                                                           std::span<const EdgeChange> changes,
+                                                           EdgeKey& position, WorkBudget& budget,
+                                                           EdgeVisitor visitor) const {
+  auto change = changes.begin();
+  EdgeRowView row{&layout_, scan_.list.neighbor_label, &block};
+  for (const std::uint8_t index : indexes) {
+    charge_work(budget, 1);
+    if (change != changes.end()) {
+      const EdgeKey key = block.get_key(index);
+      for (; change != changes.end() && change->key < key; ++change) {
+        if (!visit_old_row(*change, position, budget, visitor)) return false;
+      }
+      if (change != changes.end() && change->key == key) continue;
+    }
+    row.index = index;
+    if (!visit_row(row, position, budget, visitor)) return false;
+  }
+  return std::all_of(change, changes.end(), [&](const EdgeChange& remaining) {
+    return visit_old_row(remaining, position, budget, visitor);
+  });
+}
+
 bool EdgeScanner::scan_rows(const EdgeBlock& block, const EdgeKey& end_key, RowSelection& selection,
                             EdgeKey& position, WorkBudget& budget, EdgeVisitor visitor) {
   charge_work(budget, 5 + static_cast<WorkBudget>(selection.count) / 4);
@@ -227,47 +251,32 @@ bool EdgeScanner::scan_rows(const EdgeBlock& block, const EdgeKey& end_key, RowS
     block.prefetch_text(filter.column, selection);
     charge_work(budget, 2 * static_cast<WorkBudget>(selection.count));
   }
-  if (!is_unchanged) {
-    return visit_changed_block(block, end_key, selection.get_indexes(), position, budget, visitor);
-  }
-  if (scan_.batch != nullptr) {
+  if (is_unchanged && scan_.batch != nullptr) {
     append_to_batch(block, selection, budget);
     return true;
   }
-  EdgeRowView row{&layout_, scan_.list.neighbor_label, &block};
-  for (const std::uint8_t index : selection.get_indexes()) {
-    row.index = index;
-    if (!visit_row(row, position, budget, visitor)) return false;
-  }
-  return true;
+  return is_unchanged ? visit_rows(block, selection.get_indexes(), {}, position, budget, visitor)
+                      : visit_changed_block(block, end_key, selection.get_indexes(), position,
+                                            budget, visitor);
 }
 
 bool EdgeScanner::visit_changed_block(const EdgeBlock& block, const EdgeKey& end_key,
                                       std::span<const std::uint8_t> indexes, EdgeKey& position,
                                       WorkBudget& budget, EdgeVisitor visitor) const {
   const EdgeKey scan_end = std::min(end_key, end_);
-  EdgeRowView row{&layout_, scan_.list.neighbor_label, &block};
-  auto index = indexes.begin();
-  const auto visit_rows_below = [&](const EdgeKey& key) {
-    const bool is_last = key == scan_end;
-    for (; index != indexes.end() && (is_last || block.get_key(*index) < key); ++index) {
-      row.index = *index;
-      if (!visit_row(row, position, budget, visitor)) return false;
-    }
-    return true;
-  };
   EdgeChanges changes;
   do {
     EdgeKeyRange range{position, scan_end};
     collect_changes(store_.log, store_.edge_undo_index, list_id_, block.undo, state_.end, range,
                     budget, changes);
-    for (const EdgeChange& change : changes) {
-      if (!visit_rows_below(change.key) || !visit_old_row(change, position, budget, visitor))
-        return false;
-      if (index != indexes.end() && block.get_key(*index) == change.key) ++index;
-    }
-    if (!visit_rows_below(range.end)) return false;
+    const std::size_t count =
+        range.end == scan_end
+            ? indexes.size()
+            : std::ranges::lower_bound(indexes, block.find_lower_bound(range.end)) -
+                  indexes.begin();
+    if (!visit_rows(block, indexes.first(count), changes, position, budget, visitor)) return false;
     if (range.end == scan_end) return true;
+    indexes = indexes.subspan(count);
     position = range.end;
   } while (budget > 0);
   return false;
@@ -344,7 +353,6 @@ void EdgeScanner::append_to_batch(const EdgeBlock& block, RowSelection& selectio
 
 inline bool EdgeScanner::visit_row(const EdgeRowView& row, EdgeKey& position, WorkBudget& budget,
                                    EdgeVisitor visitor) const {
-  charge_work(budget, 1);
   if (!is_row_accepted(row, budget) || visitor(EdgeView(row))) return true;
   position = row.get_key().get_successor();
   return false;

@@ -82,6 +82,9 @@ class EdgeScanner {
   bool visit_changed_block(const EdgeBlock& block, const EdgeKey& end_key,
                            std::span<const std::uint8_t> indexes, EdgeKey& position,
                            WorkBudget& budget, EdgeVisitor visitor) const;
+  bool visit_rows(const EdgeBlock& block, std::span<const std::uint8_t> indexes,
+                  std::span<const EdgeChange> changes, EdgeKey& position, WorkBudget& budget,
+                  EdgeVisitor visitor) const;
   bool is_row_dead(const EdgeBlock& block, std::size_t index) const;
   // Tests what a block's cell filters cannot: strings, and the placement of a split node's edge.
   bool is_row_accepted(const EdgeRowView& row, WorkBudget& budget) const;

@@ -5,6 +5,12 @@
 #include "graph/edge_undo.h"
 
 namespace epochgraph::graph_internal {
+namespace {
+
+// For such a row, a redundant undo record is cheaper than a walk of the chain.
+constexpr std::size_t kMaxNarrowColumnCount = 16;
+
+}  // namespace
 
 EdgeWriter::RowLookup::RowLookup(Store& store, const NodeRecord& node, AdjacencyList& list,
                                  const EdgeKey& key)
@@ -130,7 +136,11 @@ UndoChain EdgeWriter::append_undo(UndoChain undo, const ListId& list, const Edge
   if (store_.is_new_edge_id(edge_type, key.id)) return undo;
   EdgeHistoryEditor history(store_.log, store_.edge_undo_index, list);
   // No reader can see a state between two updates of an edge in one epoch.
-  if (!old_row.empty() && history.has_record(undo, key, store_.epochs.back().end)) return undo;
+  const UndoPosition applied_end = store_.epochs.back().end;
+  if (undo.head >= applied_end && !old_row.empty()) {
+    const bool searches_chain = undo.is_indexed != 0 || old_row.size() > kMaxNarrowColumnCount;
+    if (history.has_record(undo, key, searches_chain ? applied_end : undo.head)) return undo;
+  }
   encode_edge_undo(key, old_row, death, store_.layouts[edge_type.value], undo_payload_);
   undo = history.append_record(undo, key, undo_payload_);
   if (!old_row.empty()) undo.has_old_rows = 1;
