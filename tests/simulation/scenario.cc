@@ -105,6 +105,8 @@ class Scenario {
     for (const ServerDescriptor& server : cluster_.get_topology().servers) {
       simulator_.network.set_bandwidth(server.id, 0);
     }
+    if (settings_.link_bytes_per_second > 0)
+      run_until([] { return false; }, 100ms);  // Queues drain.
     if (const std::optional<std::string> failure = workload_.verify_final_state()) {
       report_no_progress("after the faults, a fresh read failed at " + *failure);
     }
