@@ -111,8 +111,8 @@ TOKENS = {
         offsetSeconds""".split(),
     "duration_unit": "years months weeks days hours minutes seconds milliseconds".split(),
     "duration_field": """<duration_unit> <duration_unit> <duration_unit> quarters microseconds
-        nanoseconds quartersOfYear monthsOfYear monthsOfQuarter daysOfWeek minutesOfHour secondsOfMinute
-        millisecondsOfSecond microsecondsOfSecond nanosecondsOfSecond""".split(),
+        nanoseconds quartersOfYear monthsOfYear monthsOfQuarter daysOfWeek minutesOfHour
+        secondsOfMinute millisecondsOfSecond microsecondsOfSecond nanosecondsOfSecond""".split(),
     "function": """size isEmpty head last tail reverse keys properties abs sign ceil toUpper trim
         toString toInteger toFloat toBoolean isNaN char_length toStringList""".split(),
     # Expressions whose operands have any type, so that many are errors.
