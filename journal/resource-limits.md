@@ -1,6 +1,6 @@
 # Throttling on memory, disk space and slow partitions
 
-All figures are single runs on one 32-core machine with a load average of about 60.
+All figures are from single runs on one 32-core machine with a load average of about 60.
 
 ## Memory
 
@@ -54,12 +54,16 @@ That was expected to be the whole fix, but it was not:
 | Change | Greatest `age_ms` |
 | --- | --- |
 | Slow is not stalled | 5,909 |
-| Also, the minimum window is 1 s of the measured rate instead of a fixed 8 MiB | 1,870 |
+| Also, the minimum window is 1 s of the measured rate instead of a fixed 8 MiB | 1,870, 1,852, 1,603 |
+| Also, a rate sample of few advances ends with one, so that one slow epoch is no peak | 1,345 to 1,653 in six runs |
 
 8 MiB were 700,000 events with node deletes for 16 partitions, or five seconds. The fixed minimum existed
 so that a latency above `target_lag_ms` does not shrink the window to nothing; twice the target does that
 for latencies up to 1 s. The cost is a slow start: a burst on an idle cluster has one request or 256 KiB
 in flight for its first 250 ms. A new leader starts from the log's recent rate instead.
+
+Ending every sample with an advance gave 1,293 to 1,579 in six runs, but opened the window too slowly at a
+latency of 700 ms. Extending only the samples without any advance gave 1,497 to 2,048 in three.
 
 ## The log's length
 
@@ -69,7 +73,9 @@ bound the lease yields, because one slow replica must not stop ingestion.
 
 A long `retention_ms` stopped ingestion at `max_log_bytes`. Advancing the horizon early would have been
 the smallest fix, but it breaks the promise of `at_epoch`. Running replicas and gateways do not need the
-log for old epochs, so it is trimmed past the horizon instead.
+log for old epochs, so it is trimmed past the horizon instead. At first a short disk had the same
+effect. The simulation then found restarted gateways that answered `SNAPSHOT_EXPIRED` early under an
+ordinary retention, so a short disk now throttles.
 
 ## Timeouts
 

@@ -88,10 +88,11 @@ raft::LogIndex LogTrimmer::compute_retained_index(MonotonicTime now) {
       kMaxCatchUpRetentionFactor * settings_.retention_ms, settings_.erasure.get_interval() / 1ms);
   const raft::LogIndex catch_up_index = std::max(
       {history_.find_index(oldest_restart_epoch), find_budget_index(settings_.catch_up_log_bytes),
+       find_budget_index(compute_budget(50, 200)),
        history_.find_index_at_time(last.timestamp - max_catch_up_age_ms)});
-  const raft::LogIndex horizon_index = history_.find_index(history_.get_state().horizon);
-  return std::min(lease_index, std::max(std::min(horizon_index, catch_up_index),
-                                        find_budget_index(compute_budget(50, 200))));
+  const raft::LogIndex horizon_index = std::max(history_.find_index(history_.get_state().horizon),
+                                                find_budget_index(settings_.max_log_bytes / 2));
+  return std::min({lease_index, horizon_index, catch_up_index});
 }
 
 raft::LogIndex LogTrimmer::find_budget_index(std::uint64_t byte_count) const {

@@ -5,8 +5,8 @@
 // - what a replica needs that is making progress, such as a running copy;
 // - the epochs above the horizon;
 // - up to catch_up_log_bytes for any other replica.
-// It releases these, from the last to the first, before the log would throttle ingestion at
-// max_log_bytes or at the disk's reserve.
+// It releases these before the log would throttle ingestion at max_log_bytes, and those for
+// replicas also before it would reach the disk's reserve.
 // Ownership: the constructor's arguments outlive the trimmer.
 #pragma once
 

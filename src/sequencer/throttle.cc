@@ -8,6 +8,7 @@ namespace epochgraph {
 namespace {
 
 constexpr Duration kSampleInterval = 250ms;
+constexpr int kMinSmoothAdvanceCount = 16;
 constexpr std::uint64_t kMaxUncommittedBytes = std::uint64_t{32} << 20;
 // The window of an idle partition. The costliest events of this size take under a second.
 constexpr std::uint64_t kMinWindowBytes = std::uint64_t{256} << 10;
@@ -98,18 +99,24 @@ std::uint64_t Throttle::update_window(Window& window, const PartitionLoad& load,
   const std::uint64_t backlog_bytes = end_offset - load.durable_offset;
   const std::uint64_t repaid_bytes =
       (load.durable_offset - window.durable_offset) / kCatchUpDivisor;
+  const bool has_advanced = load.durable_offset > window.durable_offset;
   window.durable_offset = load.durable_offset;
   window.inherited_bytes -= std::min(window.inherited_bytes, repaid_bytes);
   window.inherited_bytes =
       load.is_stalled ? backlog_bytes : std::min(window.inherited_bytes, backlog_bytes);
 
   const std::chrono::duration<double> elapsed = now - window.sample_time;
-  if (load.is_stalled || elapsed >= kSampleInterval) {
+  // A sample of few advances ends with one, or the bytes of a slow epoch would count as a peak.
+  window.advance_count += has_advanced ? 1 : 0;
+  const bool can_end_sample =
+      has_advanced || backlog_bytes == 0 || window.advance_count >= kMinSmoothAdvanceCount;
+  if (load.is_stalled || (elapsed >= kSampleInterval && can_end_sample)) {
     if (!load.is_stalled) {
       const auto applied_bytes = static_cast<double>(load.durable_offset - window.sample_offset);
       window.bytes_per_second = (window.bytes_per_second + applied_bytes / elapsed.count()) / 2;
     }
     window.sample_time = now;
+    window.advance_count = 0;
     window.sample_offset = load.durable_offset;
   }
   const auto lag_bytes = static_cast<std::uint64_t>(

@@ -78,6 +78,7 @@ class Throttle {
     double bytes_per_second = 0;
     std::uint64_t durable_offset = 0;
     std::uint64_t inherited_bytes = 0;  // What remains of the backlog of a stall.
+    int advance_count = 0;              // Of durable_offset, since sample_time.
   };
 
   std::uint64_t update_window(Window& window, const PartitionLoad& load, std::uint64_t end_offset,
