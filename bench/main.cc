@@ -4,6 +4,7 @@
 #include <CLI/CLI.hpp>
 #include <csignal>
 #include <cstdlib>
+#include <iostream>
 
 #include "base/json_writer.h"
 #include "bench/driver/bolt_protocol.h"
@@ -38,7 +39,7 @@ struct Arguments {
   std::string template_name;
   std::filesystem::path event_file;
   std::filesystem::path query_file;
-  std::filesystem::path statement_file;  // Set only for a peer database.
+  std::vector<std::string> statement_files;  // Set only for a peer database.
 
   std::filesystem::path get_timeline_path() const { return state_directory / "timeline.txt"; }
   std::filesystem::path get_sample_path() const { return state_directory / "samples.jsonl"; }
@@ -51,6 +52,7 @@ ProtocolFactory select_protocol(std::string_view url, const Arguments& arguments
   if (url.starts_with("bolt")) return make_bolt_protocol_factory(arguments.requests);
   if (url.starts_with("postgresql://"))
     return make_postgresql_protocol_factory(arguments.start_seq);
+  if (url.starts_with("neo4j://")) return make_neo4j_protocol_factory(arguments.start_seq);
   if (url.starts_with("redis://")) return make_falkordb_protocol_factory(arguments.start_seq);
   throw_error(ErrorCode::kInvalidRequest, "URL '{}' has an unsupported scheme", url);
 }
@@ -65,15 +67,16 @@ Target create_target(const Arguments& arguments, const std::vector<std::string>&
 }
 
 BatchFormatter select_formatter(const Arguments& arguments) {
-  if (arguments.statement_file.empty()) return format_json_lines;
-  const StatementFile statements(arguments.statement_file);
+  if (arguments.statement_files.empty()) return format_json_lines;
+  const StatementFile statements(arguments.statement_files);
+  if (arguments.urls.front().starts_with("neo4j://")) return make_neo4j_formatter(statements);
   return arguments.urls.front().starts_with("redis://") ? make_falkordb_formatter(statements)
                                                         : make_postgresql_formatter(statements);
 }
 
 ProducerOptions adapt_producer_options(const Arguments& arguments, ProducerOptions options) {
   // A peer cannot order concurrent batches or skip a repeated one.
-  if (!arguments.statement_file.empty()) {
+  if (!arguments.statement_files.empty()) {
     options.max_in_flight_count = 1;
     options.min_stall_timeout = options.max_stall_timeout = options.reply_timeout =
         options.failure_timeout;
@@ -131,6 +134,11 @@ void write_graph_files(Arguments& arguments) {
              json);
 }
 
+void print_line(std::string_view line) {
+  fmt::print("{}\n", line);
+  std::fflush(stdout);
+}
+
 void run_sources(const Arguments& arguments, RunSources sources) {
   Target event_target = create_target(arguments, arguments.urls);
   if (!arguments.kafka_brokers.empty()) {
@@ -145,40 +153,51 @@ void run_sources(const Arguments& arguments, RunSources sources) {
   options.producer = adapt_producer_options(
       arguments, {.batch_interval = convert_to_duration(arguments.batch_interval_ms / 1000)});
   std::optional<TranslatedQueries> peer_queries;
-  if (!arguments.statement_file.empty() && sources.queries != nullptr) {
+  if (!arguments.statement_files.empty() && sources.queries != nullptr) {
     sources.queries =
-        &peer_queries.emplace(*sources.queries, StatementFile(arguments.statement_file));
+        &peer_queries.emplace(*sources.queries, StatementFile(arguments.statement_files));
     sources.probes = nullptr;
   }
-  const RunResult result =
-      run_load(event_target, query_target, options, sources, [](std::string_view phase) {
-        fmt::print("{}\n", phase);
-        std::fflush(stdout);
-      });
+  const RunResult result = run_load(event_target, query_target, options, sources, print_line);
   append_samples(arguments.get_sample_path(), result.queries.samples);
   append_samples(arguments.get_sample_path(), result.probes.samples);
-  fmt::print("{}\n", format_run_report(result));
+  print_line(format_run_report(result));
 }
 
-void run_payments(const Arguments& arguments) {
-  Timeline timeline = read_timeline(arguments.get_timeline_path());
-  if (timeline.get_stream_position() != arguments.start_seq) {
-    throw_error(ErrorCode::kSequenceConflict,
-                "--start-seq is {}, but the timeline ends at {}; after an interrupted run, load a "
-                "new cluster",
-                arguments.start_seq, timeline.get_stream_position());
-  }
-  const GraphShape shape = timeline.make_shape();
+StreamOptions make_stream_options(const Arguments& arguments) {
   const double event_rate = arguments.run.event_rate;
-  PaymentStream stream(shape, timeline,
-                       {.hub_share = event_rate > 0 ? arguments.hub_rate / event_rate : 0,
-                        .payment_delay = arguments.requests.waits_for_acceptance_only ? 2s : 0s,
-                        .format_batch = select_formatter(arguments)});
-  const QueryMix queries(shape, stream, PaymentChoice::kRecentlyConfirmed, arguments.template_name);
-  const QueryMix probes(shape, stream, PaymentChoice::kLastSent, arguments.template_name);
-  run_sources(arguments, {&stream, &queries, &probes});
-  write_timeline(arguments.get_timeline_path(), timeline);
+  return {.hub_share = event_rate > 0 ? arguments.hub_rate / event_rate : 0,
+          .payment_delay = arguments.requests.waits_for_acceptance_only ? 2s : 0s,
+          .format_batch = select_formatter(arguments)};
 }
+
+// The constructor replays the recorded stream, so successive runs share one object.
+class PaymentsWorkload {
+ public:
+  explicit PaymentsWorkload(const Arguments& arguments)
+      : timeline_(read_timeline(arguments.get_timeline_path())),
+        shape_(timeline_.make_shape()),
+        stream_(shape_, timeline_, make_stream_options(arguments)) {}
+
+  void perform_run(const Arguments& arguments) {
+    if (timeline_.get_stream_position() != arguments.start_seq) {
+      throw_error(ErrorCode::kSequenceConflict,
+                  "--start-seq is {}, but the timeline ends at {}; after an interrupted run, "
+                  "load a new cluster",
+                  arguments.start_seq, timeline_.get_stream_position());
+    }
+    const QueryMix queries(shape_, stream_, PaymentChoice::kRecentlyConfirmed,
+                           arguments.template_name);
+    const QueryMix probes(shape_, stream_, PaymentChoice::kLastSent, arguments.template_name);
+    run_sources(arguments, {&stream_, &queries, &probes});
+    write_timeline(arguments.get_timeline_path(), timeline_);
+  }
+
+ private:
+  Timeline timeline_;
+  const GraphShape shape_;
+  PaymentStream stream_;
+};
 
 void replay_files(const Arguments& arguments) {
   std::optional<EventFile> events;
@@ -213,8 +232,8 @@ void add_connection_options(CLI::App& command, Arguments& arguments) {
   command.add_option("--url", arguments.urls, "Gateways; the token is $EPOCHGRAPH_TOKEN")
       ->required();
   command.add_option("--ca-file", arguments.ca_file, "Certificate authority for TLS");
-  command.add_option("--statements", arguments.statement_file,
-                     "For a postgresql:// or redis:// URL");
+  command.add_option("--statements", arguments.statement_files,
+                     "For a postgresql://, neo4j:// or redis:// URL");
   command.add_option("--stream", arguments.requests.stream, "Name of the event stream");
 }
 
@@ -278,6 +297,19 @@ void add_graph_options(CLI::App& command, Arguments& arguments) {
   command.add_option("--shard-index", arguments.shard.index, "This process's part, from 0");
 }
 
+void run_steps(const Arguments& defaults) {
+  std::optional<PaymentsWorkload> workload;
+  for (std::string line; std::getline(std::cin, line);) {
+    Arguments arguments = defaults;
+    CLI::App parser;
+    add_run_options(parser, arguments);
+    parser.parse(line);
+    if (!workload) workload.emplace(arguments);
+    workload->perform_run(arguments);
+    print_line("finished");
+  }
+}
+
 void add_commands(CLI::App& application, Arguments& arguments) {
   CLI::App& load = add_command(application, "load", "Load the payments graph", arguments);
   add_connection_options(load, arguments);
@@ -292,7 +324,10 @@ void add_commands(CLI::App& application, Arguments& arguments) {
                  "Events/s for the largest merchant, if above 8%");
   run.add_option("--kafka-brokers", arguments.kafka_brokers,
                  "Send the events to Kafka; --stream is TOPIC/0");
-  run.callback([&] { run_payments(arguments); });
+  run.callback([&] { PaymentsWorkload(arguments).perform_run(arguments); });
+  add_command(application, "steps", "Perform one `run` for each line of options on standard input",
+              arguments)
+      .callback([&] { run_steps(arguments); });
 
   CLI::App& replay = add_command(application, "replay", "Run a workload from files", arguments);
   add_run_options(replay, arguments);

@@ -56,8 +56,10 @@ bool EventProducer::can_take_batch() const {
 }
 
 void EventProducer::take_batch(std::uint64_t event_count) {
-  if (pending_batches_.empty()) progress_time_ = get_monotonic_time();
+  const MonotonicTime now = get_monotonic_time();
+  if (pending_batches_.empty()) progress_time_ = now;
   EventBatch batch = source_.take_batch(event_count);
+  statistics_.busy_time += get_monotonic_time() - now;
   const std::uint64_t last_seq = batch.last_seq;
   pending_batches_[last_seq].batch = std::move(batch);
 }
@@ -74,6 +76,7 @@ void EventProducer::exchange_requests(MonotonicTime deadline) {
     pool_.add_request(*connection, {RequestKind::kEvents, last_seq});
     pool_.flush_connection(*connection);
   }
+  statistics_.busy_time += get_monotonic_time() - now;
   pool_.poll_replies(deadline);
 }
 

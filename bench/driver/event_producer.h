@@ -35,6 +35,7 @@ struct PositionObservation {
 struct ProducerStatistics {
   std::vector<PositionObservation> acknowledgements;  // In ascending order.
   std::map<std::string, std::uint64_t> retry_counts;  // By error code.
+  Duration busy_time{};  // Spent taking batches from the source and writing requests.
 };
 
 class EventProducer {

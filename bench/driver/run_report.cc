@@ -135,6 +135,9 @@ std::string format_run_report(const RunResult& result) {
   write_query_figures(writer, merge_templates(result.queries), schedule.second_count);
   writer.write_key("events_per_second")
       .write_float(compute_ratio(event_count, schedule.second_count));
+  writer.write_key("producer_busy_ratio")
+      .write_float(convert_to_seconds(result.producer.busy_time) /
+                   convert_to_seconds(schedule.stop - schedule.start));
   writer.write_key("final_seq").write_unsigned(result.final_seq);
   write_percentiles(writer, "staleness_", merge_histograms(staleness));
   write_percentiles(writer, "acknowledgement_", merge_histograms(acknowledgement));

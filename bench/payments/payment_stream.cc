@@ -15,6 +15,7 @@ PaymentStream::PaymentStream(const GraphShape& shape, Timeline& timeline, Stream
   replay_stream(timeline, generator_, [](const Event&, std::uint64_t) {});
   newest_payment_id_ = generator_.get_last_payment_id();
   expired_payment_id_ = newest_payment_id_ - kPeakPaymentsPerSecond;
+  prefetcher_.emplace(generator_, options_.hub_share);
 }
 
 EventBatch PaymentStream::take_batch(std::uint64_t max_event_count) {
@@ -25,8 +26,7 @@ EventBatch PaymentStream::take_batch(std::uint64_t max_event_count) {
   SentPayment last_payment;
   events_.clear();
   for (std::uint64_t seq = first_seq; seq <= record.last_seq; ++seq) {
-    const Event& event =
-        events_.emplace_back(generator_.generate_event(record.time, record.hub_share));
+    const Event& event = events_.emplace_back(prefetcher_->take_event(record.time));
     if (event.element == Element::kPaid && event.at) last_payment = {event.edge_id, seq};
   }
   EventBatch batch = {.last_seq = record.last_seq};

@@ -7,6 +7,7 @@
 #include <mutex>
 
 #include "bench/driver/workload.h"
+#include "bench/payments/event_prefetcher.h"
 #include "bench/payments/timeline.h"
 
 namespace epochgraph::bench {
@@ -48,6 +49,7 @@ class PaymentStream final : public EventSource {
   Timeline& timeline_;
   StreamOptions options_;
   EventGenerator generator_;
+  std::optional<EventPrefetcher> prefetcher_;
   std::vector<Event> events_;
   std::deque<SentPayment> unconfirmed_batches_;  // The last seq and payment id of each.
   std::deque<Confirmation> delayed_confirmations_;

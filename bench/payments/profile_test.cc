@@ -47,6 +47,16 @@ TEST(StandardProfileTest, KeepsTheMerchantDegreesAndHubRatesAtFullSize) {
   EXPECT_NEAR(hub_counts[2], 12'000, 800);
 }
 
+TEST(EventPrefetcherTest, ReturnsTheEventsOfTheGenerator) {
+  const GraphShape shape(kMinScale, 1, kProduction);
+  EventGenerator expected_generator(shape);
+  EventGenerator generator(shape);
+  EventPrefetcher prefetcher(generator, 0.5);
+  for (TimestampMs time = kStartTime; time < kStartTime + 100'000; ++time) {
+    ASSERT_EQ(prefetcher.take_event(time), expected_generator.generate_event(time, 0.5));
+  }
+}
+
 TEST(ProductionProfileTest, HasTheSameFlagCountAtEveryScale) {
   for (const double scale : {kMinScale, 1.0, kMaxScale}) {
     const GraphSize size(scale, kProduction);

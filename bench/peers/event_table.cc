@@ -12,10 +12,11 @@ constexpr std::array<std::string_view, kElementCount> kElementNames = {
     "account", "card", "device", "merchant", "owns", "card_used", "account_used", "sent", "paid"};
 
 std::string get_statement_name(const Event& event) {
-  return fmt::format("{} {}{}{}{}{}", event.is_delete ? "delete" : "upsert",
+  return fmt::format("{} {}{}{}{}{}{}{}", event.is_delete ? "delete" : "upsert",
                      kElementNames[static_cast<std::size_t>(event.element)], event.at ? " at" : "",
                      event.amount ? " amount" : "", event.declined ? " declined" : "",
-                     event.attribute ? " attribute" : "");
+                     event.attribute ? " attribute" : "", event.risk_score ? " risk_score" : "",
+                     event.details ? " details" : "");
 }
 
 void append_row(const Event& event, EventTable& table) {
@@ -30,12 +31,22 @@ void append_row(const Event& event, EventTable& table) {
   const ElementType& type = get_element_type(event.element);
   append_node("source", NodeId(type.from, event.from));
   if (type.to) append_node("target", NodeId(*type.to, event.to));
-  if (type.has_edge_id) append_cell("id", ColumnType::kInteger, std::to_string(event.edge_id));
+  if (type.has_edge_id) {
+    append_cell("id", event.has_uuid ? ColumnType::kUuid : ColumnType::kInteger,
+                EdgeIdText(event).get_text());
+  }
   if (event.at) append_cell("at", ColumnType::kInteger, std::to_string(*event.at));
   if (event.amount) append_cell("amount", ColumnType::kInteger, std::to_string(*event.amount));
   if (event.declined)
     append_cell("declined", ColumnType::kBool, *event.declined ? "true" : "false");
   if (event.attribute) append_cell("attribute", ColumnType::kString, get_attribute_text(event));
+  if (event.risk_score) {
+    append_cell("risk_score", ColumnType::kFloat, format_risk_score(*event.risk_score));
+  }
+  for (std::size_t index = 0; event.details && index < kDetailNames.size(); ++index) {
+    append_cell(kDetailNames[index], ColumnType::kString,
+                get_detail_text(index, (*event.details)[index]));
+  }
 }
 
 }  // namespace
@@ -62,6 +73,22 @@ std::vector<EventTable> group_events(std::span<const Event> events) {
     if (is_node_delete) close_tables();
   }
   return tables;
+}
+
+std::string format_json_rows(const EventTable& table) {
+  std::string text = "[";
+  for (std::size_t row = 0; row < table.columns[0].cells.size(); ++row) {
+    text += '[';
+    for (const EventColumn& column : table.columns) {
+      const std::string_view quote =
+          column.type == ColumnType::kString || column.type == ColumnType::kUuid ? "\"" : "";
+      text.append(quote).append(column.cells[row]).append(quote).push_back(',');
+    }
+    text.back() = ']';
+    text += ',';
+  }
+  text.back() = ']';
+  return text;
 }
 
 }  // namespace epochgraph::bench

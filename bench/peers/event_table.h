@@ -10,10 +10,10 @@
 
 namespace epochgraph::bench {
 
-enum class ColumnType : std::uint8_t { kInteger, kString, kBool };
+enum class ColumnType : std::uint8_t { kInteger, kString, kBool, kFloat, kUuid };
 
 struct EventColumn {
-  std::string_view name;  // source, target, id, at, amount, declined or attribute, in this order.
+  std::string_view name;  // source, target, id or a property, in the order of Event.
   ColumnType type = ColumnType::kInteger;
   std::vector<std::string> cells;  // They contain no character that needs escaping.
 };
@@ -25,5 +25,8 @@ struct EventTable {
 };
 
 std::vector<EventTable> group_events(std::span<const Event> events);
+
+// A list of rows, each a list of cells. It is valid as JSON and as Cypher.
+std::string format_json_rows(const EventTable& table);
 
 }  // namespace epochgraph::bench

@@ -81,10 +81,7 @@ class FalkordbProtocol final : public Protocol {
     } while (kind == RequestKind::kEvents && (value == "OK" || value == "QUEUED"));
     reply.rows = *value;
     reply.has_nonzero_value = reply.rows.find_first_of("t123456789") != std::string::npos;
-    reply.position = position_;
-    reply.epoch_time = requests_.front().time;
-    reply.acknowledged_seq = requests_.front().last_seq;
-    requests_.pop_front();
+    finish_peer_request(requests_, position_, reply);
     return input.size() - rest.size();
   }
 
@@ -92,22 +89,6 @@ class FalkordbProtocol final : public Protocol {
   std::uint64_t position_;
   std::deque<PeerRequest> requests_;
 };
-
-// A list of rows, each a list of cells.
-std::string format_table(const EventTable& table) {
-  std::string text = "[";
-  for (std::size_t row = 0; row < table.columns[0].cells.size(); ++row) {
-    text += '[';
-    for (const EventColumn& column : table.columns) {
-      const std::string_view quote = column.type == ColumnType::kString ? "\"" : "";
-      text.append(quote).append(column.cells[row]).append(quote).push_back(',');
-    }
-    text.back() = ']';
-    text += ',';
-  }
-  text.back() = ']';
-  return text;
-}
 
 }  // namespace
 
@@ -126,7 +107,7 @@ BatchFormatter make_falkordb_formatter(const StatementFile& statements) {
   return [statements](std::span<const Event> events, std::uint64_t, std::string& body) {
     for (const EventTable& table : group_events(events)) {
       append_redis_command({"GRAPH.QUERY", "payments",
-                            fmt::format("CYPHER rows={} {}", format_table(table),
+                            fmt::format("CYPHER rows={} {}", format_json_rows(table),
                                         statements.get_statement(table.statement_name))},
                            body);
     }

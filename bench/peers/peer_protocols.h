@@ -6,6 +6,8 @@
 // statements that group_events names, each with its table as $rows.
 #pragma once
 
+#include <deque>
+
 #include "bench/driver/protocol.h"
 #include "bench/payments/event.h"
 #include "bench/payments/graph_shape.h"
@@ -18,6 +20,19 @@ struct PeerRequest {
   TimestampMs time = 0;
   std::uint64_t last_seq = 0;
 };
+
+// Removes the oldest of `requests`, and labels `reply` from it.
+inline void finish_peer_request(std::deque<PeerRequest>& requests, std::uint64_t position,
+                                Reply& reply) {
+  reply.position = position;
+  reply.epoch_time = requests.front().time;
+  reply.acknowledged_seq = requests.front().last_seq;
+  requests.pop_front();
+}
+
+// Bolt 5.4, without authentication. Every query has at least one parameter.
+ProtocolFactory make_neo4j_protocol_factory(std::uint64_t position);
+BatchFormatter make_neo4j_formatter(const StatementFile& statements);
 
 // Version 3.0 of the frontend protocol, with prepared statements, as the trusted user "postgres".
 ProtocolFactory make_postgresql_protocol_factory(std::uint64_t position);

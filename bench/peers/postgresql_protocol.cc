@@ -47,7 +47,8 @@ void write_row(std::string_view body, JsonWriter& writer, Reply& reply) {
       writer.write_null();
     } else if (cell == "t" || cell == "f") {
       writer.write_bool(cell == "t");
-    } else if (!cell.empty() && cell.find_first_not_of("-.0123456789") == cell.npos) {
+    } else if (!cell.empty() && cell.find_first_not_of("-.0123456789") == cell.npos &&
+               cell.find('-', 1) == cell.npos) {
       writer.write_raw(cell);
     } else {
       writer.write_string(cell);
@@ -114,10 +115,7 @@ class PostgresqlProtocol final : public Protocol {
       }
       if (type == 'Z') {
         writer.end_array();
-        reply.position = position_;
-        reply.epoch_time = requests_.front().time;
-        reply.acknowledged_seq = requests_.front().last_seq;
-        requests_.pop_front();
+        finish_peer_request(requests_, position_, reply);
         return offset;
       }
     }
@@ -146,7 +144,8 @@ class PostgresqlProtocol final : public Protocol {
 };
 
 std::string format_table(const EventTable& table) {
-  constexpr std::array<std::string_view, 3> kTypeNames = {"bigint", "text", "bool"};
+  constexpr std::array<std::string_view, 5> kTypeNames = {"bigint", "text", "bool", "float8",
+                                                          "uuid"};
   std::vector<std::string> arrays;
   std::vector<std::string_view> names;
   for (const EventColumn& column : table.columns) {

@@ -1,12 +1,18 @@
 #include "bench/peers/statement_file.h"
 
+#include <fmt/format.h>
+
 #include <fstream>
 
 namespace epochgraph::bench {
 
-StatementFile::StatementFile(const std::filesystem::path& path) : path_(path) {
+StatementFile::StatementFile(const std::vector<std::string>& paths) : paths_(paths) {
+  for (const std::string& path : paths) read_statements(path);
+}
+
+void StatementFile::read_statements(const std::string& path) {
   std::ifstream file(path);
-  if (!file) throw_error(ErrorCode::kIoError, "cannot read statement file {}", path.string());
+  if (!file) throw_error(ErrorCode::kIoError, "cannot read statement file {}", path);
   constexpr std::string_view kMarker = " name: ";
   std::string name;
   for (std::string line; std::getline(file, line);) {
@@ -14,6 +20,7 @@ StatementFile::StatementFile(const std::filesystem::path& path) : path_(path) {
       statements_[name] += line + ' ';
     } else if (line.substr(2).starts_with(kMarker)) {
       name = line.substr(2 + kMarker.size());
+      statements_[name].clear();
     }
   }
 }
@@ -21,7 +28,8 @@ StatementFile::StatementFile(const std::filesystem::path& path) : path_(path) {
 const std::string& StatementFile::get_statement(const std::string& name) const {
   const auto position = statements_.find(name);
   if (position == statements_.end()) {
-    throw_error(ErrorCode::kNotFound, "{} has no statement named '{}'", path_.string(), name);
+    throw_error(ErrorCode::kNotFound, "no statement is named '{}' in {}", name,
+                fmt::to_string(fmt::join(paths_, ", ")));
   }
   return position->second;
 }

@@ -1,7 +1,6 @@
 // A peer database's statements. A comment line "-- name: NAME" or "// name: NAME" starts each.
 #pragma once
 
-#include <filesystem>
 #include <map>
 #include <string>
 
@@ -12,12 +11,15 @@ namespace epochgraph::bench {
 // Every method may throw ErrorException.
 class StatementFile {
  public:
-  explicit StatementFile(const std::filesystem::path& path);
+  // A statement replaces one with the same name in an earlier file.
+  explicit StatementFile(const std::vector<std::string>& paths);
   // Without comments and line breaks.
   const std::string& get_statement(const std::string& name) const;
 
  private:
-  std::filesystem::path path_;
+  void read_statements(const std::string& path);
+
+  std::vector<std::string> paths_;
   std::map<std::string, std::string> statements_;
 };
 

@@ -5,13 +5,14 @@ import itertools
 import json
 import sys
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 from .cluster import Cluster, LocalCluster, create_directory, discard_cluster, run_command
 from .cpu_pinning import list_client_cpus, pin_driver
 from .driver import get_connection_arguments, measure_run, run_driver
 from .faults import prepare_fault, wait_until_healthy
 from .kafka_source import TOPIC_STREAM, open_brokers, start_source
-from .options import parse_options
+from .options import get_graph_arguments, parse_options
 from .report_table import format_report
 from .resource_monitor import ResourceMonitor, read_cluster_usage, sum_resident_bytes
 from .system import PROFILE_SCHEMAS, BenchmarkError
@@ -24,12 +25,18 @@ BOLT_CONNECTION_COUNT = 128
 EVENTS_ONLY_SECONDS = 5
 CAPACITY_PRECISION = 1.07
 MAX_CAPACITY_RUN_COUNT = 12
+MAX_STALENESS_P99_MS = 200
 
 
-def is_sustained(run):
+def is_sustained(run, max_p99_ms):
     """Returns whether the offered load was served within the capacity criteria."""
     backlog_seconds = run["series"][-1]["backlog_events"] / max(1, run["event_rate"])
-    return (run["query_p99_ms"] or 0) <= 50 and run["error_ratio"] <= 1e-3 and backlog_seconds < 0.5
+    return (
+        (run["query_p99_ms"] or 0) <= max_p99_ms
+        and (run["staleness_p99_ms"] or 0) <= MAX_STALENESS_P99_MS
+        and run["error_ratio"] <= 1e-3
+        and backlog_seconds < 0.5
+    )
 
 
 def search_capacity(start_rate, run_at_rate):
@@ -91,11 +98,18 @@ class Benchmark:
             "profile": self.options.profile,
         }
         arguments = ["load", "--state-dir", self.state_directory]
-        arguments += [f"--{name}={value}" for name, value in settings.items()]
-        if self.options.flagged_accounts:
-            arguments += ["--flagged-accounts", self.options.flagged_accounts]
+        arguments += [*get_graph_arguments(self.options), "--seed", self.options.seed]
         arguments += get_connection_arguments(self.cluster)
-        return settings | run_driver(arguments, self.options.driver_cpus)
+        if (loader_count := self.options.loaders) == 1:
+            return settings | run_driver(arguments, self.options.driver_cpus)
+        arguments += ["--shard-count", loader_count, "--load-end-time", round(1000 * time.time())]
+
+        def load_shard(index: int) -> dict:
+            return run_driver([*arguments, "--shard-index", index], self.options.driver_cpus)
+
+        with ThreadPoolExecutor(loader_count) as executor:
+            reports = list(executor.map(load_shard, range(loader_count)))
+        return settings | max(reports, key=lambda report: report["load_seconds"])
 
     def import_graph(self):
         log_progress("Importing the CSV files")
@@ -177,7 +191,7 @@ class Benchmark:
         fault = (fault_name, options.fault_at, options.fault_seconds) if fault_name else None
         run = self.measure_run(arguments, options.seconds, fault)
         run.update(query_rate=query_rate, event_rate=event_rate)
-        run["is_sustained"] = is_sustained(run)
+        run["is_sustained"] = is_sustained(run, options.max_p99_ms)
         sizes = [
             self.compute_bytes_per_edge(entry.get("resident_bytes", {})) for entry in run["series"]
         ]

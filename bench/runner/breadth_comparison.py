@@ -100,7 +100,7 @@ def compare_size(customer_count, options):
             return [measure_query(server, query_path, name, options) for name in queries]
 
         with start_postgresql(
-            options.server_cpus, PEER_DIRECTORY / "postgresql_banking.sql", {}
+            options.server_cpus, [PEER_DIRECTORY / "postgresql_banking.sql"], {}
         ) as server:
             server.prepare_database("before load")
             for table in [*NODE_FILES.values(), *EDGE_FILES.values()]:

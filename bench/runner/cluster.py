@@ -149,13 +149,15 @@ class LocalCluster(Cluster):
     def export_credentials(self, client_directory: Path) -> None:
         """Makes this process and its children use the token and CA of `config generate`."""
         os.environ["EPOCHGRAPH_TOKEN"] = (client_directory / "admin.token").read_text().strip()
-        self.ca_file = os.environ["SSL_CERT_FILE"] = str(client_directory / "ca.crt")
+        self.ca_file = os.environ["EPOCHGRAPH_CA_FILE"] = str(client_directory / "ca.crt")
         self.tls_context.load_verify_locations(self.ca_file)
 
     def start_nodes(self, *arguments, **process_options):
         if (self.directory / "clients").exists():
             self.export_credentials(self.directory / "clients")
         command = [self.program, "cluster", "start", "--dir", self.directory, *arguments]
+        if self.ca_file:  # For the readiness probe; the command has no --ca-file.
+            command = ["env", f"SSL_CERT_FILE={self.ca_file}", *command]
         run_command(pin_command(command, self.cpu_list), **process_options)
         self.urls = self.get_urls("http")
 

@@ -2,11 +2,15 @@
 
 import collections
 import contextlib
+import itertools
 import json
 import re
+import shlex
 import statistics
 import subprocess
 import threading
+from pathlib import Path
+from typing import Callable, Iterator
 
 from .faults import FaultInjector
 from .resource_monitor import ResourceMonitor
@@ -35,6 +39,27 @@ def run_driver(arguments, cpu_list=None, handlers=None):
     if process.returncode != 0:
         raise BenchmarkError(f"{' '.join(command)} exited with status {process.returncode}")
     return json.loads(line)
+
+
+@contextlib.contextmanager
+def open_driver_steps(state_directory: Path, cpu_list: str) -> Iterator[Callable[[list], dict]]:
+    """Yields a function that performs a run with the given options, always in the same process."""
+    command = pin_command([DRIVER_PROGRAM, "steps", "--state-dir", state_directory], cpu_list)
+    with subprocess.Popen(
+        command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True
+    ) as process:
+
+        def run_step(arguments: list) -> dict:
+            print(shlex.join(map(str, arguments)), file=process.stdin, flush=True)
+            for previous_line, line in itertools.pairwise(process.stdout):
+                if line == "finished\n":
+                    return json.loads(previous_line)
+            raise BenchmarkError(f"{' '.join(command)} exited with status {process.wait()}")
+
+        try:
+            yield run_step
+        finally:
+            process.kill()
 
 
 def get_connection_arguments(cluster):

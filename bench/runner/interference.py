@@ -120,9 +120,8 @@ def measure_restore(operations, options, bench_options):
     with create_directory(options.scratch_dir) as restore_directory:
         cluster = LocalCluster(bench_options.server, restore_directory / "cluster")
         storage_node_count = max(partition_count, replica_count)
-        cluster.create_cluster(
-            partition_count, replica_count, storage_node_count, bench_options.gateways or 2
-        )
+        layout = ["--partitions", partition_count, "--storage-nodes", storage_node_count]
+        cluster.generate_cluster(storage_node_count, replica_count, layout)
         figures["restore_seconds"] = measure_seconds(
             run_client, cluster, "restore", "--from", directory
         )

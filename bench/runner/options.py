@@ -38,6 +38,24 @@ def add_graph_options(group) -> None:
     )
 
 
+def get_graph_arguments(options: argparse.Namespace) -> list:
+    """Returns the options of add_graph_options as arguments of `epochgraph-bench load`."""
+    arguments = ["--profile", options.profile, "--scale", options.scale]
+    return arguments + (
+        ["--flagged-accounts", options.flagged_accounts] if options.flagged_accounts else []
+    )
+
+
+def add_latency_limit_option(group) -> None:
+    group.add_argument(
+        "--max-p99-ms",
+        type=float,
+        default=10,
+        metavar="MS",
+        help="the query p99 up to which a rate counts as sustained (default: 10)",
+    )
+
+
 def add_server_option(group) -> None:
     group.add_argument(
         "--server",
@@ -52,6 +70,13 @@ def add_workload_options(group):
     add = group.add_argument
     add_graph_options(group)
     add("--seed", type=int, default=1, help="of the graph and the event stream")
+    add(
+        "--loaders",
+        type=parse_positive_integer,
+        default=1,
+        metavar="N",
+        help="driver processes that divide the load; with several, the data ages during it",
+    )
     add("--seconds", type=parse_positive_integer, default=60, help="of each run (default: 60)")
     add(
         "--query-rate",
@@ -75,6 +100,7 @@ def add_workload_options(group):
         choices=["queries", "events"],
         help="search for the highest sustained rate, starting from the given one",
     )
+    add_latency_limit_option(group)
     add("--fault", choices=FAULT_NAMES, nargs="+", default=[], help="one run for each fault")
     add("--fault-at", type=float, default=5, metavar="SECONDS", help="(default: 5)")
     add("--fault-seconds", type=float, default=10, help="until the restart or resume (default: 10)")
@@ -185,6 +211,8 @@ def parse_options(arguments=None):
         parser.error("--fault, --pin and --protocol need a local cluster, not --url")
     if options.pin and not options.development_cluster:
         parser.error("--pin needs --development-cluster")
+    if options.capacity and options.no_check:
+        parser.error("--capacity excludes --no-check")
     if options.kafka and (options.schema or "pause-partition" in options.fault):
         parser.error("--kafka excludes --schema and --fault pause-partition")
     if options.kafka == LOCAL_BROKERS and (options.url or options.keep):

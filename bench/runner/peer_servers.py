@@ -16,14 +16,15 @@ from pathlib import Path
 from typing import Callable
 
 from .cluster import LocalCluster, create_directory, run_command
-from .system import PROFILE_SCHEMAS, REPOSITORY_ROOT, SERVER_PROGRAM, BenchmarkError
+from .driver import get_connection_arguments
+from .system import REPOSITORY_ROOT, BenchmarkError
 from .system import find_free_ports, get_memory_bytes, log_progress, pin_command
 
 PEER_DIRECTORY = REPOSITORY_ROOT / "bench" / "peers"
 # Outside the checkout, which the unprivileged user that runs PostgreSQL may be unable to read.
 INSTALL_DIRECTORY = Path(f"/var/tmp/epochgraph-peers-{os.getuid()}")
 FALKORDB_PACKAGE = "@falkordblite/linux-x64@8.2.3-falkordb.4.16.3"
-START_TIMEOUT_SECONDS = 30
+START_TIMEOUT_SECONDS = 120
 POSTGRESQL_SETTINGS = {
     "listen_addresses": "127.0.0.1",
     "unix_socket_directories": "",
@@ -117,7 +118,7 @@ def run_server(command, directory, stop_signal, check_ready, **options):
 
 
 @contextlib.contextmanager
-def start_postgresql(cpu_list, statement_path, extra_settings):
+def start_postgresql(cpu_list, statement_paths, extra_settings):
     programs, _, _ = install_peers()
     # PostgreSQL refuses to run as root.
     user = {"user": "nobody"} if os.getuid() == 0 else {}
@@ -148,8 +149,10 @@ def start_postgresql(cpu_list, statement_path, extra_settings):
                 "postgresql",
                 run_sql("SHOW server_version"),
                 directory,
-                ["--url", f"postgresql://127.0.0.1:{port}", "--statements", statement_path],
-                lambda name: run_sql(read_statements(statement_path)[name]),
+                ["--url", f"postgresql://127.0.0.1:{port}", "--statements", *statement_paths],
+                lambda name: run_sql(
+                    "\n".join(read_statements(path)[name] for path in statement_paths)
+                ),
                 run_sql,
             )
 
@@ -201,11 +204,11 @@ def start_falkordb(cpu_list, core_count):
 
 
 @contextlib.contextmanager
-def start_epochgraph(options, schema_path=PROFILE_SCHEMAS["standard"]):
+def start_epochgraph(options, schema_path):
     with create_directory() as directory:
-        cluster = LocalCluster(SERVER_PROGRAM, directory / "cluster", options.server_cpus)
-        cluster.create_cluster(
-            options.partitions, 1, options.storage_nodes, options.gateways, options.cluster_args
-        )
+        cluster = LocalCluster(options.server, directory / "cluster", options.server_cpus)
+        cluster.generate_cluster(1, 1, ["--partitions", options.partitions, *options.cluster_args])
         cluster.put_schema(schema_path)
-        yield Server("epochgraph", "", directory, ["--url", *cluster.urls], lambda _: None, cluster)
+        yield Server(
+            "epochgraph", "", directory, get_connection_arguments(cluster), lambda _: None, cluster
+        )

@@ -85,7 +85,8 @@ def format_details(report):
         "Worst second": f"query p99 {get('worst_second_query_p99_ms')} ms, "
         f"staleness p99 {get('worst_second_staleness_p99_ms')} ms",
         "Event backlog": f"{report['series'][0]['backlog_events']:,} after the first second, "
-        f"{report['series'][-1]['backlog_events']:,} after the last",
+        f"{report['series'][-1]['backlog_events']:,} after the last; "
+        f"the producer was {format_percent(report['producer_busy_ratio'])} busy",
         "Work per query": f"{get('edges_per_query')} edges, {get('sub_requests_per_query')} "
         f"sub-requests, {get('rounds_per_query')} rounds",
         "Apply load": f"busiest partition over the median: {get('apply_load_ratio')}",

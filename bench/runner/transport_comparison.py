@@ -61,7 +61,7 @@ class ConfigurableCluster(LocalCluster):
         lines = [f'{key} = "{self.credentials}/nodes/{name}"\n' for key, name in files.items()]
         config = self.initial_config.replace("[security]\n", "[security]\n" + "".join(lines))
         (self.directory / "cluster.toml").write_text(config)
-        self.ca_file = os.environ["SSL_CERT_FILE"] if "certificate_file" in files else None
+        self.ca_file = os.environ["EPOCHGRAPH_CA_FILE"] if "certificate_file" in files else None
         self.start_nodes(*(f"--set={name}={variant[name]}" for name in variant if name != "tls"))
 
 

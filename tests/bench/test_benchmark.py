@@ -40,9 +40,9 @@ def test_checks_answers_and_fails_over_when_a_gateway_is_killed(tmp_path):
     assert len(ElementTree.parse(tmp_path / "plot.svg").findall(".//{*}polyline")) == 2
 
 
-def test_checks_all_templates_of_the_production_profile_over_bolt(tmp_path):
+def test_checks_all_templates_of_the_production_profile_over_bolt_after_a_sharded_load(tmp_path):
     profile = ["--profile", "production", "--flagged-accounts", 1000, "--protocol", "bolt"]
-    report = run_benchmark(tmp_path, "--scale", 0.001, "--seconds", 3, *profile)
+    report = run_benchmark(tmp_path, "--scale", 0.001, "--seconds", 3, "--loaders", 3, *profile)
     assert report["node_count"] == 4000 + 1000 - 14
     assert report["wrong_answers"] == 0
     assert len(report["checked_by_template"]) == 11
