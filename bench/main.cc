@@ -15,6 +15,7 @@
 #include "bench/oracle/sample_checker.h"
 #include "bench/payments/csv_files.h"
 #include "bench/payments/graph_loader.h"
+#include "bench/payments/profile_options.h"
 #include "bench/payments/query_mix.h"
 #include "bench/peers/peer_protocols.h"
 #include "io/file_descriptor.h"
@@ -279,16 +280,7 @@ void add_graph_options(CLI::App& command, Arguments& arguments) {
   command.add_option("--scale", graph.scale, "1 is 120 million edges")
       ->check(CLI::Range(kMinScale, kMaxScale));
   command.add_option("--seed", graph.seed, "Of the graph and the stream");
-  command.add_option_function<std::string>(
-      "--profile",
-      [&graph](const std::string& name) {
-        graph.profile.is_production = parse_profile(name).is_production;
-      },
-      "standard or production");
-  command
-      .add_option("--flagged-accounts", graph.profile.flagged_account_count,
-                  "Of the production profile")
-      ->check(CLI::Range(0, 1'000'000'000));
+  add_profile_options(command, graph.profile);
   CLI::Option* end_time =
       command.add_option("--load-end-time", arguments.shard.load_end_time,
                          "Time of the newest edges, in milliseconds since 1970");

@@ -14,6 +14,7 @@
 #include "bench/driver/latency_histogram.h"
 #include "bench/partition/read_benchmark.h"
 #include "bench/payments/event_generator.h"
+#include "bench/payments/profile_options.h"
 #include "graph/checkpoint.h"
 #include "model/event_parser.h"
 #include "model/schema_json.h"
@@ -31,7 +32,8 @@ constexpr std::uint64_t kRetainedEpochCount = 60 * kEpochsPerSecond;
 constexpr WorkBudget kStepBudget = 10'000;
 
 struct Options {
-  std::string schema_path = "bench/payments/schema.json";
+  std::string schema_path;  // Empty: that of the profile.
+  Profile profile;
   double scale = 1;
   std::uint32_t partition_count = 60;
   std::uint64_t second_count = 130;
@@ -72,7 +74,7 @@ class StepTimer {
 class PartitionBenchmark {
  public:
   explicit PartitionBenchmark(const Options& options)
-      : options_(options), shape_(options.scale, 1) {
+      : options_(options), shape_(options.scale, 1, options.profile) {
     std::stringstream schema_json;
     schema_json << std::ifstream(options.schema_path).rdbuf();
     Catalog catalog;
@@ -152,8 +154,7 @@ class PartitionBenchmark {
   }
 
   void load_graph() {
-    const std::uint64_t event_count =
-        shape_.get_size().count_nodes() + shape_.get_size().count_edges();
+    const std::uint64_t event_count = shape_.get_size().count_elements();
     apply_phase("load", (event_count + kLoadEventsPerEpoch - 1) / kLoadEventsPerEpoch, 0,
                 [&](std::uint64_t epoch_index) {
                   return [this, event_count, first = epoch_index * kLoadEventsPerEpoch] {
@@ -260,6 +261,7 @@ int main(int argument_count, char** arguments) {
   CLI::App app("Measures one partition of the payments graph.");
   app.option_defaults()->always_capture_default();
   app.add_option("--schema", options.schema_path, "The payments schema")->check(CLI::ExistingFile);
+  bench::add_profile_options(app, options.profile);
   app.add_option("--scale", options.scale, "Scale of the whole graph")
       ->check(CLI::Range(bench::kMinScale, bench::kMaxScale));
   app.add_option("--partitions", options.partition_count, "Partitions of the whole graph")
@@ -271,6 +273,7 @@ int main(int argument_count, char** arguments) {
   app.add_flag("--hub-owner", options.is_hub_owner, "Measure the partition that owns the hub");
   app.add_flag("--split-hub", options.is_hub_split, "Split the hub after the load");
   CLI11_PARSE(app, argument_count, arguments);
+  if (options.schema_path.empty()) options.schema_path = options.profile.get_schema_path();
   const Status status = catch_error([&] { bench::PartitionBenchmark(options).run_benchmark(); });
   if (!status) fmt::print(stderr, "{}\n", status.get_error().message);
   return status ? 0 : 1;

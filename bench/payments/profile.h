@@ -2,9 +2,6 @@
 #pragma once
 
 #include <cstdint>
-#include <string_view>
-
-#include "base/result.h"
 
 namespace epochgraph::bench {
 
@@ -18,14 +15,5 @@ struct Profile {
     return is_production ? "bench/payments/production_schema.json" : "bench/payments/schema.json";
   }
 };
-
-// Throws ErrorException for an unknown name.
-inline Profile parse_profile(std::string_view name) {
-  if (name != "standard" && name != "production") {
-    throw_error(ErrorCode::kInvalidRequest, "profile '{}' is neither standard nor production",
-                name);
-  }
-  return {.is_production = name == "production"};
-}
 
 }  // namespace epochgraph::bench

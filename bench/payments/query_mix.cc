@@ -3,6 +3,13 @@
 #include <fmt/format.h>
 
 namespace epochgraph::bench {
+namespace {
+
+constexpr std::array<std::size_t, 7> kStandardPercentages = {35, 15, 10, 5, 20, 10, 5};
+constexpr std::array<std::size_t, 11> kProductionPercentages = {25, 10, 10, 5, 15, 10,
+                                                                5,  5,  5,  5, 5};
+
+}  // namespace
 
 const std::vector<QueryTemplate>& get_checkout_templates(const Profile& profile) {
   static const std::vector<QueryTemplate> templates = {
@@ -52,15 +59,13 @@ const std::vector<QueryTemplate>& get_checkout_templates(const Profile& profile)
        "WHERE a.risk_score > 0.99 RETURN count(DISTINCT a) AS account_count"},
   };
   static const std::vector standard_templates(templates.begin(),
-                                              templates.begin() + kCheckoutPercentages.size());
+                                              templates.begin() + kStandardPercentages.size());
   return profile.is_production ? templates : standard_templates;
 }
 
 std::span<const std::size_t> get_checkout_percentages(const Profile& profile) {
-  static constexpr std::array<std::size_t, 11> kProductionPercentages = {25, 10, 10, 5, 15, 10,
-                                                                         5,  5,  5,  5, 5};
   if (profile.is_production) return kProductionPercentages;
-  return kCheckoutPercentages;
+  return kStandardPercentages;
 }
 
 void format_query_parameters(const GraphShape& shape, CheckoutQuery kind, std::uint64_t payment_id,

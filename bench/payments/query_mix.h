@@ -24,7 +24,6 @@ enum class CheckoutQuery : std::uint8_t {
 };
 
 const std::vector<QueryTemplate>& get_checkout_templates(const Profile& profile = {});
-inline constexpr std::array<std::size_t, 7> kCheckoutPercentages = {35, 15, 10, 5, 20, 10, 5};
 std::span<const std::size_t> get_checkout_percentages(const Profile& profile);
 
 // Overwrites `parameters` with the JSON object with which `kind` scores the payment `payment_id`.

@@ -9,6 +9,7 @@
 #include <sstream>
 
 #include "bench/payments/graph_shape.h"
+#include "bench/payments/profile_options.h"
 #include "bench/query/workloads.h"
 
 namespace epochgraph::bench {
@@ -24,7 +25,8 @@ Duration get_cpu_time() {
 }
 
 struct Options {
-  std::string schema_path = "bench/payments/schema.json";
+  std::string schema_path;  // Empty: that of the profile.
+  Profile profile;
   double scale = 0.1;
   InProcessOptions cluster{.partition_count = 60, .work_budget = 20'000};
   std::uint64_t query_count = 20'000;
@@ -62,7 +64,8 @@ class QueryBenchmark {
     schema_json << std::ifstream(options.schema_path).rdbuf();
     cluster_ = get_or_throw(InProcessCluster::create(schema_json.str(), options.cluster));
     groups_ = options.query_file.empty()
-                  ? load_payments(*cluster_, options.scale, options.splits_hub, options.query_count)
+                  ? load_payments(*cluster_, GraphShape(options.scale, 1, options.profile),
+                                  options.splits_hub, options.query_count)
                   : load_files(*cluster_, options.event_file, options.query_file);
     if (options.times_slices) {
       cluster_->slice_callback = [this] { finish_slice(totals_.longest_storage_slice); };
@@ -229,6 +232,7 @@ int main(int argument_count, char** arguments) {
   CLI::App app("Measures the checkout queries, or those of a file, on in-process partitions.");
   app.option_defaults()->always_capture_default();
   app.add_option("--schema", options.schema_path, "The schema")->check(CLI::ExistingFile);
+  bench::add_profile_options(app, options.profile);
   app.add_option("--scale", options.scale, "Scale of the graph")
       ->check(CLI::Range(bench::kMinScale, bench::kMaxScale));
   app.add_option("--partitions", options.cluster.partition_count, "Partition count")
@@ -255,6 +259,7 @@ int main(int argument_count, char** arguments) {
   app.add_flag("--explain", options.prints_plans, "Print the plans");
   app.add_flag("--split-hub", options.splits_hub, "Split the largest merchant");
   CLI11_PARSE(app, argument_count, arguments);
+  if (options.schema_path.empty()) options.schema_path = options.profile.get_schema_path();
   const Status status = catch_error([&] { bench::QueryBenchmark(options).run_benchmark(); });
   if (!status) fmt::print(stderr, "{}\n", status.get_error().message);
   return status ? 0 : 1;

@@ -15,7 +15,7 @@ constexpr std::uint64_t kEventsPerEpoch = 200'000;
 constexpr std::uint64_t kRecentPaymentDivisor = 1200;
 
 void load_graph(InProcessCluster& cluster, const GraphShape& shape) {
-  const std::uint64_t event_count = shape.get_size().count_nodes() + shape.get_size().count_edges();
+  const std::uint64_t event_count = shape.get_size().count_elements();
   for (std::uint64_t first = 0; first < event_count; first += kEventsPerEpoch) {
     std::vector<Event> events;
     for (auto index = first; index < std::min(first + kEventsPerEpoch, event_count); ++index) {
@@ -27,20 +27,20 @@ void load_graph(InProcessCluster& cluster, const GraphShape& shape) {
   }
 }
 
-Value draw_parameters(const GraphShape& shape, Random& random) {
+Value draw_parameters(const GraphShape& shape, CheckoutQuery kind, Random& random) {
   const std::uint64_t payment_count = shape.get_size().payment_count;
   const std::uint64_t payment =
       payment_count - random.draw_below(payment_count / kRecentPaymentDivisor);
-  const NodeId card(Element::kCard, shape.get_payment_card(payment));
-  return Value::make_map({{"card", Value::make_string(card.get_text())},
-                          {"payment", Value::make_int(static_cast<std::int64_t>(payment))}});
+  std::string parameters;
+  format_query_parameters(shape, kind, payment, parameters);
+  simdjson::dom::parser parser;
+  return get_or_throw(convert_json_to_value(parser.parse(parameters)));
 }
 
 }  // namespace
 
-std::vector<QueryGroup> load_payments(InProcessCluster& cluster, double scale, bool splits_hub,
-                                      std::size_t call_count) {
-  const GraphShape shape(scale, 1);
+std::vector<QueryGroup> load_payments(InProcessCluster& cluster, const GraphShape& shape,
+                                      bool splits_hub, std::size_t call_count) {
   load_graph(cluster, shape);
   if (splits_hub) {
     const CatalogPtr catalog = cluster.get_catalog();
@@ -51,14 +51,15 @@ std::vector<QueryGroup> load_payments(InProcessCluster& cluster, double scale, b
   Random random(1);
   std::vector<QueryGroup> groups;
   QueryGroup mix{"mix"};
-  for (const QueryTemplate& query : get_checkout_templates()) {
-    const std::size_t percentage = kCheckoutPercentages[groups.size()];
+  for (const QueryTemplate& query : get_checkout_templates(shape.get_profile())) {
+    const std::size_t percentage = get_checkout_percentages(shape.get_profile())[groups.size()];
+    const auto kind = static_cast<CheckoutQuery>(groups.size());
     QueryGroup& group = groups.emplace_back(query.name);
     while (group.calls.size() < call_count) {
-      group.calls.push_back({query.text, draw_parameters(shape, random)});
+      group.calls.push_back({query.text, draw_parameters(shape, kind, random)});
     }
     for (std::size_t index = 0; index < call_count * percentage / 100; ++index) {
-      mix.calls.push_back({query.text, draw_parameters(shape, random)});
+      mix.calls.push_back({query.text, draw_parameters(shape, kind, random)});
       std::swap(mix.calls.back(), mix.calls[random.draw_below(mix.calls.size())]);
     }
   }

@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "bench/payments/graph_shape.h"
 #include "tests/queries/in_process_cluster.h"
 
 namespace epochgraph::bench {
@@ -21,8 +22,8 @@ struct QueryGroup {
 };
 
 // Loads the payments graph. Returns `call_count` calls of each checkout template and of their mix.
-std::vector<QueryGroup> load_payments(InProcessCluster& cluster, double scale, bool splits_hub,
-                                      std::size_t call_count);
+std::vector<QueryGroup> load_payments(InProcessCluster& cluster, const GraphShape& shape,
+                                      bool splits_hub, std::size_t call_count);
 // Loads the files that `epochgraph-bench replay` reads. Returns the queries grouped by name.
 std::vector<QueryGroup> load_files(InProcessCluster& cluster,
                                    const std::filesystem::path& event_file,

@@ -1,0 +1,23 @@
+// The command-line options that select a Profile.
+#pragma once
+
+#include <CLI/CLI.hpp>
+
+#include "bench/payments/profile.h"
+
+namespace epochgraph::bench {
+
+// `profile` outlives `command`.
+inline void add_profile_options(CLI::App& command, Profile& profile) {
+  command
+      .add_option_function<std::string>(
+          "--profile",
+          [&profile](const std::string& name) { profile.is_production = name == "production"; },
+          "Of the payments workload")
+      ->check(CLI::IsMember({"standard", "production"}));
+  command
+      .add_option("--flagged-accounts", profile.flagged_account_count, "Of the production profile")
+      ->check(CLI::Range(0, 1'000'000'000));
+}
+
+}  // namespace epochgraph::bench
