@@ -5,10 +5,10 @@ target_link_libraries(epochgraph_unit_test_main PUBLIC GTest::gmock spdlog::spdl
 
 # add_module(<name> <dependency>...)
 #
-# Builds the current directory's .cc files as the static library epochgraph_<name>, and its
+# Builds the .cc files below the current directory as the static library epochgraph_<name>, and its
 # *_test.cc files as the executable <name>_test. main.cc is left to the caller.
 function(add_module name)
-  file(GLOB sources CONFIGURE_DEPENDS *.cc)
+  file(GLOB_RECURSE sources CONFIGURE_DEPENDS *.cc)
   set(test_sources ${sources})
   list(FILTER test_sources INCLUDE REGEX "_test\\.cc$")
   list(FILTER sources EXCLUDE REGEX "(_test|/main)\\.cc$")

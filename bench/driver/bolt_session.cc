@@ -6,7 +6,7 @@
 
 #include "api/bolt/metadata.h"
 #include "api/bolt/value_writer.h"
-#include "cypher/value_json.h"
+#include "cypher/value/value_json.h"
 
 namespace epochgraph::bench {
 namespace {

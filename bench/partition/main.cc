@@ -15,7 +15,7 @@
 #include "bench/partition/read_benchmark.h"
 #include "bench/payments/event_generator.h"
 #include "bench/payments/profile_options.h"
-#include "graph/checkpoint.h"
+#include "graph/checkpoint/checkpoint.h"
 #include "model/event_parser.h"
 #include "model/schema_json.h"
 #include "model/slicer.h"

@@ -5,7 +5,7 @@
 #include <fstream>
 
 #include "bench/payments/query_mix.h"
-#include "cypher/value_json.h"
+#include "cypher/value/value_json.h"
 
 namespace epochgraph::bench {
 namespace {

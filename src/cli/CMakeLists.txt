@@ -1,12 +1,6 @@
-find_package(CLI11 REQUIRED)
-find_package(tomlplusplus REQUIRED)
-find_package(ZLIB REQUIRED)
 pkg_check_modules(edit REQUIRED IMPORTED_TARGET libedit)
-pkg_check_modules(lz4 REQUIRED IMPORTED_TARGET liblz4)
 
-add_module(cli epochgraph_http epochgraph_bolt epochgraph_gateway epochgraph_sequencer epochgraph_storage
-           CLI11::CLI11 tomlplusplus::tomlplusplus simdjson::simdjson ZLIB::ZLIB PkgConfig::edit
-           PkgConfig::lz4)
+add_module(cli epochgraph_server epochgraph_tools PkgConfig::edit)
 
 add_executable(epochgraph main.cc)
 target_link_libraries(epochgraph PRIVATE epochgraph_cli)

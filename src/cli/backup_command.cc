@@ -3,14 +3,14 @@
 
 #include "api/http/http_server.h"
 #include "base/codec.h"
-#include "cli/backup_contents.h"
-#include "cli/backup_snapshot.h"
-#include "cli/backup_sources.h"
 #include "cli/commands.h"
-#include "cli/event_sender.h"
-#include "cli/json_document.h"
-#include "cli/parallel_tasks.h"
-#include "cli/progress_bar.h"
+#include "tools/backup/backup_contents.h"
+#include "tools/backup/backup_snapshot.h"
+#include "tools/backup/backup_sources.h"
+#include "tools/event_sender.h"
+#include "tools/json_document.h"
+#include "tools/parallel_tasks.h"
+#include "tools/progress_bar.h"
 
 namespace epochgraph {
 namespace {

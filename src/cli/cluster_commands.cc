@@ -2,14 +2,14 @@
 #include <set>
 #include <thread>
 
-#include "cli/api_client.h"
-#include "cli/cluster_layout.h"
 #include "cli/commands.h"
-#include "cli/json_document.h"
-#include "cli/local_cluster.h"
-#include "gateway/restore_state.h"
+#include "config/cluster_layout.h"
+#include "gateway/view/restore_state.h"
 #include "io/posix_file_system.h"
 #include "io/thread_scheduling.h"
+#include "tools/api_client.h"
+#include "tools/cluster/local_cluster.h"
+#include "tools/json_document.h"
 
 namespace epochgraph {
 namespace {

@@ -6,10 +6,10 @@
 
 #include "base/text.h"
 #include "cli/commands.h"
-#include "cli/host_list.h"
-#include "cli/input_file.h"
 #include "cli/text_table.h"
+#include "config/host_list.h"
 #include "io/certificate.h"
+#include "io/input_file.h"
 #include "io/posix_file_system.h"
 #include "io/socket_address.h"
 #include "rpc/access_control.h"

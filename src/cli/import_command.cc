@@ -5,11 +5,11 @@
 
 #include "base/text.h"
 #include "cli/commands.h"
-#include "cli/event_sender.h"
-#include "cli/import_files.h"
-#include "cli/import_streams.h"
-#include "cli/progress_bar.h"
 #include "model/schema_json.h"
+#include "tools/event_sender.h"
+#include "tools/import/import_files.h"
+#include "tools/import/import_streams.h"
+#include "tools/progress_bar.h"
 
 namespace epochgraph {
 namespace {

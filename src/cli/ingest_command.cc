@@ -2,9 +2,9 @@
 #include <unistd.h>
 
 #include "cli/commands.h"
-#include "cli/event_sender.h"
-#include "cli/input_file.h"
 #include "io/file_descriptor.h"
+#include "io/input_file.h"
+#include "tools/event_sender.h"
 
 namespace epochgraph {
 namespace {

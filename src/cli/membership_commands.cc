@@ -3,11 +3,11 @@
 #include <fmt/format.h>
 
 #include "cli/commands.h"
-#include "cli/local_cluster.h"
-#include "cli/membership_client.h"
 #include "cli/text_table.h"
 #include "io/socket_address.h"
 #include "rpc/server_descriptor.h"
+#include "tools/cluster/local_cluster.h"
+#include "tools/cluster/membership_client.h"
 
 namespace epochgraph {
 namespace {

@@ -5,9 +5,9 @@
 #include <csignal>
 
 #include "cli/commands.h"
-#include "cli/data_directory.h"
-#include "cli/node_process.h"
+#include "config/data_directory.h"
 #include "io/file_descriptor.h"
+#include "server/node_process.h"
 
 namespace epochgraph {
 namespace {

@@ -1,7 +1,7 @@
 // `query` and `shell`.
 #include "cli/commands.h"
-#include "cli/input_file.h"
 #include "cli/shell.h"
+#include "io/input_file.h"
 
 namespace epochgraph {
 namespace {

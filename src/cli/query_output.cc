@@ -4,10 +4,10 @@
 
 #include <algorithm>
 
-#include "cli/api_client.h"
-#include "cli/json_document.h"
 #include "cli/text_table.h"
-#include "gateway/epoch_choice.h"
+#include "gateway/view/epoch_choice.h"
+#include "tools/api_client.h"
+#include "tools/json_document.h"
 
 namespace epochgraph {
 namespace {

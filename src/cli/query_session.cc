@@ -2,8 +2,8 @@
 
 #include "base/json_writer.h"
 #include "base/text.h"
-#include "cli/csv_parser.h"
-#include "cli/json_document.h"
+#include "tools/import/csv_parser.h"
+#include "tools/json_document.h"
 
 namespace epochgraph {
 namespace {

@@ -6,8 +6,8 @@
 #include <string>
 #include <vector>
 
-#include "cli/api_client.h"
 #include "cli/query_output.h"
+#include "tools/api_client.h"
 
 namespace epochgraph {
 

@@ -5,13 +5,13 @@
 #include <atomic>
 
 #include "base/codec.h"
-#include "cli/backup_contents.h"
-#include "cli/backup_snapshot.h"
 #include "cli/commands.h"
-#include "cli/event_sender.h"
-#include "cli/json_document.h"
-#include "cli/progress_bar.h"
 #include "rpc/stream_state_messages.h"
+#include "tools/backup/backup_contents.h"
+#include "tools/backup/backup_snapshot.h"
+#include "tools/event_sender.h"
+#include "tools/json_document.h"
+#include "tools/progress_bar.h"
 
 namespace epochgraph {
 namespace {

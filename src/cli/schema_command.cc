@@ -1,7 +1,7 @@
 // `schema`: prints the cluster's schema, or applies one from a file.
-#include "cli/api_client.h"
 #include "cli/commands.h"
-#include "cli/input_file.h"
+#include "io/input_file.h"
+#include "tools/api_client.h"
 
 namespace epochgraph {
 namespace {

@@ -6,11 +6,11 @@
 #include <iostream>
 
 #include "base/text.h"
-#include "cli/csv_parser.h"
 #include "cli/line_editor.h"
 #include "cli/statement_splitter.h"
 #include "cli/text_table.h"
 #include "model/schema_json.h"
+#include "tools/import/csv_parser.h"
 
 namespace epochgraph {
 namespace {

@@ -1,8 +1,8 @@
 // `source`: creates, shows and deletes Kafka sources, and reads their quarantine.
-#include "cli/api_client.h"
 #include "cli/commands.h"
-#include "cli/input_file.h"
-#include "cli/json_document.h"
+#include "io/input_file.h"
+#include "tools/api_client.h"
+#include "tools/json_document.h"
 
 namespace epochgraph {
 namespace {

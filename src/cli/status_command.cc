@@ -1,10 +1,10 @@
 // `status`: the cause of any fault first, then the sequencers, the replicas and the streams.
 #include <fmt/format.h>
 
-#include "cli/api_client.h"
 #include "cli/commands.h"
-#include "cli/json_document.h"
 #include "cli/text_table.h"
+#include "tools/api_client.h"
+#include "tools/json_document.h"
 
 namespace epochgraph {
 namespace {

@@ -1,5 +1,5 @@
-// What a storage node stores, apart from the items of a checkpoint (graph/checkpoint_format.h).
-// docs/formats.md says how to change a stored struct.
+// What a storage node stores, apart from the items of a checkpoint
+// (graph/checkpoint/checkpoint_format.h). docs/formats.md says how to change a stored struct.
 // Ownership: views point into the decoded bytes, or into the value that was converted.
 #pragma once
 

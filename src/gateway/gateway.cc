@@ -1,15 +1,15 @@
 #include "gateway/gateway.h"
 
 #include "gateway/deadline.h"
-#include "gateway/ingester.h"
-#include "gateway/link_monitor.h"
-#include "gateway/partition_exporter.h"
-#include "gateway/query_coordinator.h"
-#include "gateway/restore_state.h"
-#include "gateway/sequencer_discovery.h"
-#include "gateway/status_summary.h"
-#include "gateway/storage_connector.h"
-#include "gateway/stream_state_reader.h"
+#include "gateway/ingest/ingester.h"
+#include "gateway/ingest/stream_state_reader.h"
+#include "gateway/query/partition_exporter.h"
+#include "gateway/query/query_coordinator.h"
+#include "gateway/status/link_monitor.h"
+#include "gateway/status/status_summary.h"
+#include "gateway/status/storage_connector.h"
+#include "gateway/view/restore_state.h"
+#include "gateway/view/sequencer_discovery.h"
 
 namespace epochgraph {
 

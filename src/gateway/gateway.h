@@ -14,10 +14,10 @@
 #include <vector>
 
 #include "base/metrics.h"
-#include "gateway/cluster_status.h"
 #include "gateway/gateway_settings.h"
-#include "gateway/ingest_types.h"
-#include "gateway/query_types.h"
+#include "gateway/ingest/ingest_types.h"
+#include "gateway/query/query_types.h"
+#include "gateway/status/cluster_status.h"
 #include "rpc/gateway_messages.h"
 #include "rpc/read_messages.h"
 #include "rpc/server_context.h"

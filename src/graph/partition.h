@@ -15,7 +15,7 @@
 #include "base/ids.h"
 #include "base/result.h"
 #include "base/time.h"
-#include "graph/memory_region.h"
+#include "graph/memory/memory_region.h"
 #include "graph/scan.h"
 #include "graph/snapshot.h"
 #include "model/catalog.h"

@@ -1,12 +1,12 @@
 // The private parts of a Partition.
 #pragma once
 
-#include "graph/applier.h"
-#include "graph/builder.h"
-#include "graph/compactor.h"
+#include "graph/apply/applier.h"
+#include "graph/maintenance/builder.h"
+#include "graph/maintenance/compactor.h"
+#include "graph/maintenance/sweeper.h"
 #include "graph/partition.h"
 #include "graph/store.h"
-#include "graph/sweeper.h"
 
 namespace epochgraph {
 

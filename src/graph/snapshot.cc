@@ -3,9 +3,9 @@
 #include <bit>
 #include <vector>
 
-#include "graph/edge_scanner.h"
-#include "graph/node_prefilter.h"
-#include "graph/prefetcher.h"
+#include "graph/adjacency/edge_scanner.h"
+#include "graph/apply/prefetcher.h"
+#include "graph/nodes/node_prefilter.h"
 #include "graph/store.h"
 
 namespace epochgraph {

@@ -12,17 +12,17 @@
 #include <utility>
 #include <vector>
 
-#include "graph/arena.h"
-#include "graph/edge_history.h"
-#include "graph/edge_id_history.h"
-#include "graph/edge_row.h"
-#include "graph/node_history.h"
-#include "graph/node_table.h"
-#include "graph/property_index.h"
-#include "graph/record_digest.h"
-#include "graph/sketch_cache.h"
-#include "graph/tombstone_set.h"
-#include "graph/undo_log.h"
+#include "graph/adjacency/edge_history.h"
+#include "graph/adjacency/edge_id_history.h"
+#include "graph/adjacency/edge_row.h"
+#include "graph/adjacency/sketch_cache.h"
+#include "graph/apply/record_digest.h"
+#include "graph/memory/arena.h"
+#include "graph/memory/undo_log.h"
+#include "graph/nodes/node_history.h"
+#include "graph/nodes/node_table.h"
+#include "graph/nodes/property_index.h"
+#include "graph/nodes/tombstone_set.h"
 #include "model/catalog.h"
 
 namespace epochgraph::graph_internal {

@@ -11,8 +11,8 @@
 #include <tuple>
 #include <vector>
 
-#include "graph/checkpoint.h"
-#include "graph/graph_hasher.h"
+#include "graph/checkpoint/checkpoint.h"
+#include "graph/maintenance/graph_hasher.h"
 #include "graph/partition.h"
 #include "model/record.h"
 #include "model/schema_json.h"

@@ -1,1 +1,3 @@
-add_module(io epochgraph_base OpenSSL::SSL OpenSSL::Crypto)
+find_package(ZLIB REQUIRED)
+
+add_module(io epochgraph_base ZLIB::ZLIB OpenSSL::SSL OpenSSL::Crypto)

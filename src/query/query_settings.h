@@ -7,7 +7,7 @@
 #include "base/result.h"
 #include "base/settings.h"
 #include "cypher/limits.h"
-#include "query/planner_rules.h"
+#include "query/optimizer/planner_rules.h"
 
 namespace epochgraph {
 

@@ -24,7 +24,7 @@ struct ServerReport {
   // Of the process and of all its roles. The gateway adds the label "node".
   MetricSamples metrics;
   std::vector<ReplicaProgress> replicas;  // For the status while no sequencer knows them.
-  bool is_link_faulty = false;            // See gateway/link_monitor.h.
+  bool is_link_faulty = false;            // See gateway/status/link_monitor.h.
 };
 
 }  // namespace epochgraph

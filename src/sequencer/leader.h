@@ -10,15 +10,15 @@
 
 #include "raft/member.h"
 #include "rpc/server_context.h"
-#include "sequencer/batch_queue.h"
+#include "sequencer/admission/batch_queue.h"
+#include "sequencer/admission/catch_up_pacer.h"
+#include "sequencer/admission/throttle.h"
 #include "sequencer/catalog_tuner.h"
-#include "sequencer/catch_up_pacer.h"
-#include "sequencer/digest_comparer.h"
-#include "sequencer/epoch_pacer.h"
+#include "sequencer/feed/digest_comparer.h"
+#include "sequencer/log/epoch_pacer.h"
+#include "sequencer/membership/peer_exchange.h"
+#include "sequencer/membership/version_poll.h"
 #include "sequencer/metrics.h"
-#include "sequencer/peer_exchange.h"
-#include "sequencer/throttle.h"
-#include "sequencer/version_poll.h"
 
 namespace epochgraph {
 

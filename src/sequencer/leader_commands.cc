@@ -5,10 +5,10 @@
 #include <limits>
 
 #include "base/text.h"
-#include "sequencer/batch_checks.h"
+#include "sequencer/admission/batch_checks.h"
 #include "sequencer/leader.h"
-#include "sequencer/membership.h"
-#include "sequencer/replica_mover.h"
+#include "sequencer/membership/membership.h"
+#include "sequencer/membership/replica_mover.h"
 
 namespace epochgraph {
 namespace {

@@ -6,13 +6,13 @@
 #include <optional>
 
 #include "base/metrics.h"
-#include "sequencer/gateway_feed.h"
-#include "sequencer/headroom_exchange.h"
+#include "sequencer/admission/headroom_exchange.h"
+#include "sequencer/admission/stream_state_pager.h"
+#include "sequencer/feed/gateway_feed.h"
+#include "sequencer/feed/slice_feed.h"
 #include "sequencer/leader.h"
-#include "sequencer/log_trimmer.h"
-#include "sequencer/raft_driver.h"
-#include "sequencer/slice_feed.h"
-#include "sequencer/stream_state_pager.h"
+#include "sequencer/log/log_trimmer.h"
+#include "sequencer/log/raft_driver.h"
 
 namespace epochgraph {
 

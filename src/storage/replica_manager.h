@@ -8,8 +8,8 @@
 #include <memory>
 #include <set>
 
-#include "storage/log_follower.h"
-#include "storage/replica_copier.h"
+#include "storage/log/log_follower.h"
+#include "storage/recovery/replica_copier.h"
 
 namespace epochgraph::storage {
 

@@ -7,7 +7,7 @@
 #include <set>
 #include <vector>
 
-#include "storage/bulk_load_detector.h"
+#include "storage/log/bulk_load_detector.h"
 #include "storage/replica.h"
 #include "storage/storage_context.h"
 

@@ -5,15 +5,15 @@
 #include <optional>
 
 #include "rpc/resource_sampler.h"
-#include "storage/checkpointer.h"
-#include "storage/digest_producer.h"
-#include "storage/disk_recovery.h"
-#include "storage/epoch_leases.h"
-#include "storage/progress_reporter.h"
-#include "storage/read_service.h"
+#include "storage/log/digest_producer.h"
+#include "storage/log/progress_reporter.h"
+#include "storage/log/sequencer_discovery.h"
+#include "storage/reads/epoch_leases.h"
+#include "storage/reads/read_service.h"
+#include "storage/recovery/checkpointer.h"
+#include "storage/recovery/disk_recovery.h"
+#include "storage/recovery/transfer_source.h"
 #include "storage/replica_manager.h"
-#include "storage/sequencer_discovery.h"
-#include "storage/transfer_source.h"
 
 namespace epochgraph {
 

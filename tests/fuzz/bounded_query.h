@@ -3,7 +3,7 @@
 
 #include <absl/functional/function_ref.h>
 
-#include "query/query_execution.h"
+#include "query/coordinator/query_execution.h"
 #include "tests/fuzz/fuzz_support.h"
 
 namespace epochgraph {

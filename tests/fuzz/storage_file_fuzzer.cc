@@ -1,5 +1,5 @@
 // Damaged logs, chunk files and checkpoints. A reader returns an error or what was written.
-#include "graph/checkpoint.h"
+#include "graph/checkpoint/checkpoint.h"
 #include "model/event_parser.h"
 #include "model/slicer.h"
 #include "simulator/simulated_disk.h"

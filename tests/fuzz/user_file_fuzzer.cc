@@ -1,11 +1,11 @@
 // CSV and configuration files. Rows that the import accepts must be valid events.
 #include <simdjson.h>
 
-#include "cli/cluster_config.h"
-#include "cli/csv_event_mapping.h"
+#include "config/cluster_config.h"
 #include "model/event_parser.h"
 #include "model/schema_json.h"
 #include "tests/fuzz/fuzz_support.h"
+#include "tools/import/csv_event_mapping.h"
 
 using namespace epochgraph;
 

@@ -6,7 +6,7 @@
 #include <deque>
 
 #include "base/hash.h"
-#include "cypher/value_json.h"
+#include "cypher/value/value_json.h"
 #include "model/event_parser.h"
 #include "model/schema_json.h"
 #include "model/slicer.h"

@@ -9,8 +9,8 @@
 #include <vector>
 
 #include "graph/partition.h"
-#include "query/fragment_execution.h"
-#include "query/query_execution.h"
+#include "query/coordinator/query_execution.h"
+#include "query/subrequest/fragment_execution.h"
 
 namespace epochgraph {
 

@@ -1,7 +1,7 @@
 #include <gmock/gmock.h>
 
-#include "query/plan.h"
-#include "query/planner.h"
+#include "query/plan/plan.h"
+#include "query/planner/planner.h"
 #include "tests/queries/transfer_graph.h"
 
 namespace epochgraph {

@@ -8,8 +8,8 @@
 #include <string>
 #include <vector>
 
-#include "gateway/ingest_types.h"
-#include "gateway/query_types.h"
+#include "gateway/ingest/ingest_types.h"
+#include "gateway/query/query_types.h"
 #include "tests/simulation/probe_queries.h"
 
 namespace epochgraph::simulation {

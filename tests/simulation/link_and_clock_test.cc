@@ -1,7 +1,7 @@
 // Single faults of links and of a gateway's clock, on the production roles with default settings.
 #include <gmock/gmock.h>
 
-#include "gateway/cluster_view.h"
+#include "gateway/view/cluster_view.h"
 #include "model/schema_json.h"
 #include "tests/simulation/simulated_cluster.h"
 

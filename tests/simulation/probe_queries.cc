@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "query/plan_compiler.h"
+#include "query/plan/plan_compiler.h"
 
 namespace epochgraph::simulation {
 namespace {

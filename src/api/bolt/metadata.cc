@@ -7,9 +7,9 @@
 #include <charconv>
 
 #include "base/text.h"
-#include "cypher/unicode.h"
+#include "cypher/value/unicode.h"
 #include "gateway/deadline.h"
-#include "gateway/query_options.h"
+#include "gateway/query/query_options.h"
 
 namespace epochgraph::bolt {
 namespace {

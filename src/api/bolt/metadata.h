@@ -5,7 +5,7 @@
 #include <string>
 #include <string_view>
 
-#include "gateway/query_types.h"
+#include "gateway/query/query_types.h"
 
 namespace epochgraph::bolt {
 

@@ -7,7 +7,7 @@
 #include <vector>
 
 #include "base/result.h"
-#include "cypher/value.h"
+#include "cypher/value/value.h"
 
 namespace epochgraph::bolt {
 

@@ -4,7 +4,7 @@
 #include <string_view>
 
 #include "api/bolt/packstream.h"
-#include "gateway/cluster_status.h"
+#include "gateway/status/cluster_status.h"
 #include "model/catalog.h"
 
 namespace epochgraph::bolt {

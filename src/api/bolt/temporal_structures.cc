@@ -1,7 +1,7 @@
 #include "api/bolt/temporal_structures.h"
 
-#include "cypher/datetime.h"
-#include "cypher/duration.h"
+#include "cypher/value/datetime.h"
+#include "cypher/value/duration.h"
 
 namespace epochgraph::bolt {
 namespace {

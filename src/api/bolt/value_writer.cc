@@ -3,8 +3,8 @@
 #include <xxhash.h>
 
 #include "api/bolt/temporal_structures.h"
-#include "cypher/functions.h"
-#include "cypher/value_json.h"
+#include "cypher/functions/functions.h"
+#include "cypher/value/value_json.h"
 
 namespace epochgraph::bolt {
 namespace {

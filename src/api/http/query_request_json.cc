@@ -1,7 +1,7 @@
 #include "api/http/query_request_json.h"
 
-#include "cypher/value_json.h"
-#include "gateway/query_options.h"
+#include "cypher/value/value_json.h"
+#include "gateway/query/query_options.h"
 #include "model/json_fields.h"
 
 namespace epochgraph {

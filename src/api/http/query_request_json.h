@@ -4,7 +4,7 @@
 #include <memory>
 #include <string>
 
-#include "gateway/query_types.h"
+#include "gateway/query/query_types.h"
 
 namespace simdjson::dom {
 class parser;

@@ -1,7 +1,7 @@
 #include "api/http/query_response_json.h"
 
 #include "api/http/http_message.h"
-#include "cypher/value_json.h"
+#include "cypher/value/value_json.h"
 
 namespace epochgraph {
 namespace {

@@ -5,7 +5,7 @@
 #include <string>
 
 #include "base/json_writer.h"
-#include "gateway/query_types.h"
+#include "gateway/query/query_types.h"
 
 namespace epochgraph {
 

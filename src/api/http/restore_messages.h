@@ -7,7 +7,7 @@
 #include <string_view>
 #include <vector>
 
-#include "gateway/restore_state.h"
+#include "gateway/view/restore_state.h"
 
 namespace epochgraph {
 

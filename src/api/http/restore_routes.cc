@@ -5,7 +5,7 @@
 #include "api/http/routes.h"
 #include "api/kafka/source_records.h"
 #include "base/text.h"
-#include "gateway/leader_submitter.h"
+#include "gateway/ingest/leader_submitter.h"
 #include "model/record_validation.h"
 #include "model/schema_json.h"
 

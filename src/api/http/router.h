@@ -13,7 +13,7 @@
 
 #include "api/http/http_server.h"
 #include "gateway/deadline.h"
-#include "gateway/query_types.h"
+#include "gateway/query/query_types.h"
 #include "rpc/access_control.h"
 
 namespace epochgraph {

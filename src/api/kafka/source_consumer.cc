@@ -4,7 +4,7 @@
 
 #include "api/kafka/source_secrets.h"
 #include "api/kafka/topic_reader.h"
-#include "gateway/leader_submitter.h"
+#include "gateway/ingest/leader_submitter.h"
 
 namespace epochgraph {
 namespace {

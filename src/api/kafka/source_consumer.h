@@ -11,8 +11,8 @@
 #include "api/kafka/source_keyring.h"
 #include "api/kafka/source_settings.h"
 #include "api/kafka/thread_group.h"
-#include "gateway/cluster_view.h"
 #include "gateway/gateway.h"
+#include "gateway/view/cluster_view.h"
 #include "io/epoll_event_loop.h"
 
 namespace epochgraph {

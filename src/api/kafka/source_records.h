@@ -9,8 +9,8 @@
 #include <vector>
 
 #include "api/kafka/source_definition.h"
-#include "gateway/epoch_timeline.h"
-#include "gateway/source_watermark.h"
+#include "gateway/view/epoch_timeline.h"
+#include "gateway/view/source_watermark.h"
 
 namespace epochgraph {
 

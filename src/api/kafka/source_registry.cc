@@ -4,7 +4,7 @@
 #include "api/kafka/kafka_client.h"
 #include "api/kafka/source_secrets.h"
 #include "base/text.h"
-#include "gateway/restore_state.h"
+#include "gateway/view/restore_state.h"
 
 namespace epochgraph {
 namespace {

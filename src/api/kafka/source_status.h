@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "api/kafka/source_records.h"
-#include "gateway/cluster_view.h"
+#include "gateway/view/cluster_view.h"
 
 namespace epochgraph {
 

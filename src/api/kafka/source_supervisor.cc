@@ -5,7 +5,7 @@
 #include "api/kafka/source_secrets.h"
 #include "api/kafka/source_status.h"
 #include "base/metric_writer.h"
-#include "gateway/leader_submitter.h"
+#include "gateway/ingest/leader_submitter.h"
 
 namespace epochgraph {
 namespace {

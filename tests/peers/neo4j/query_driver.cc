@@ -11,7 +11,7 @@
 #include <iostream>
 
 #include "base/json_writer.h"
-#include "cypher/value_json.h"
+#include "cypher/value/value_json.h"
 #include "tests/queries/in_process_cluster.h"
 
 namespace epochgraph {

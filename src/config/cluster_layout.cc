@@ -1,0 +1,228 @@
+#include "config/cluster_layout.h"
+
+#include <fmt/format.h>
+#include <sodium.h>
+
+#include <CLI/CLI.hpp>
+#include <algorithm>
+#include <map>
+#include <set>
+#include <tuple>
+
+#include "io/socket_address.h"
+
+namespace epochgraph {
+namespace {
+
+constexpr std::uint32_t kMaxPartitionCount = 4096;
+constexpr std::uint32_t kMaxReplicaCount = 7;
+constexpr std::uint32_t kMaxSequencerCount = 9;
+constexpr std::uint32_t kMaxGatewayCount = 1024;
+constexpr std::size_t kClusterIdBytes = 8;
+constexpr std::uint32_t kMinPartitionsForFiveSequencers = 20;
+constexpr std::uint32_t kPartitionsPerGateway = 2;
+
+// Adds nodes one at a time, each on the host whose failure domain has the fewest nodes of that
+// role.
+class NodeAllocator {
+ public:
+  explicit NodeAllocator(const std::vector<HostDescriptor>& hosts)
+      : hosts_(hosts), node_indexes_(hosts.size()) {}
+
+  void add_nodes(std::uint32_t count, bool ServerDescriptor::* role,
+                 bool HostDescriptor::* is_allowed) {
+    std::map<std::string, int> domain_counts;
+    std::vector<int> host_counts(hosts_.size());
+    const auto rank_host = [&](std::size_t index) {
+      // Sequencers need distinct domains; the other roles need evenly loaded hosts.
+      const int domain_count = domain_counts[hosts_[index].failure_domain];
+      return std::tuple(!(hosts_[index].*is_allowed),
+                        role == &ServerDescriptor::is_sequencer ? domain_count : 0,
+                        host_counts[index], domain_count, node_indexes_[index].size());
+    };
+    for (std::uint32_t added_count = 0; added_count < count; ++added_count) {
+      std::size_t host_index = 0;
+      for (std::size_t index = 1; index < hosts_.size(); ++index) {
+        if (rank_host(index) < rank_host(host_index)) host_index = index;
+      }
+      const HostDescriptor& host = hosts_[host_index];
+      ServerDescriptor& server = servers_.emplace_back();
+      server.id = ServerId(static_cast<std::uint32_t>(servers_.size()));
+      server.name = fmt::format("n{}", server.id);
+      server.*role = true;
+      server.failure_domain = host.failure_domain.empty() ? server.name : host.failure_domain;
+      if (!(host.*is_allowed)) {
+        throw_error(ErrorCode::kInvalidRequest, "no host has the role {}",
+                    get_role_names(server)[0]);
+      }
+      ++domain_counts[host.failure_domain];
+      ++host_counts[host_index];
+      node_indexes_[host_index].push_back(servers_.size() - 1);
+    }
+  }
+
+  // Storage nodes were added host by host in turn, so the first ones are spread evenly.
+  void add_gateway_role_to_storage_nodes(std::uint32_t count) {
+    std::vector<std::size_t> node_indexes;
+    for (std::size_t host_index = 0; host_index < hosts_.size(); ++host_index) {
+      if (!hosts_[host_index].runs_gateways) continue;
+      std::ranges::copy_if(node_indexes_[host_index], std::back_inserter(node_indexes),
+                           [&](std::size_t index) { return servers_[index].is_storage; });
+    }
+    if (node_indexes.size() < count) {
+      throw_error(ErrorCode::kInvalidRequest,
+                  "--colocate-gateways needs a storage node for each of {} gateways, but hosts "
+                  "with the role gateway have {}",
+                  count, node_indexes.size());
+    }
+    std::ranges::sort(node_indexes);
+    node_indexes.resize(count);
+    for (const std::size_t index : node_indexes) servers_[index].is_gateway = true;
+  }
+
+  std::vector<ServerDescriptor> assign_ports(std::uint16_t base_port) {
+    for (std::size_t host_index = 0; host_index < hosts_.size(); ++host_index) {
+      std::uint32_t port = base_port;
+      for (const auto field : {&ServerDescriptor::http_address, &ServerDescriptor::bolt_address,
+                               &ServerDescriptor::address}) {
+        for (const std::size_t node_index : node_indexes_[host_index]) {
+          ServerDescriptor& server = servers_[node_index];
+          if (!server.is_gateway && field != &ServerDescriptor::address) continue;
+          if (port > UINT16_MAX) {
+            throw_error(ErrorCode::kInvalidRequest, "--base-port {} leaves too few ports",
+                        base_port);
+          }
+          server.*field =
+              format_address({hosts_[host_index].name, static_cast<std::uint16_t>(port++)});
+        }
+      }
+    }
+    return servers_;
+  }
+
+ private:
+  const std::vector<HostDescriptor>& hosts_;
+  std::vector<std::vector<std::size_t>> node_indexes_;  // Of each host.
+  std::vector<ServerDescriptor> servers_;
+};
+
+std::uint32_t get_count_or(std::uint32_t count, std::uint32_t default_count) {
+  return count != 0 ? count : default_count;
+}
+
+}  // namespace
+
+void add_layout_options(CLI::App& command, LayoutOptions& options) {
+  const auto add_count = [&](const char* name, auto& count, std::uint32_t limit, const char* help) {
+    command.add_option(name, count, help)
+        ->check(CLI::Range(1U, limit).description(""))
+        ->type_name("N");
+  };
+  add_count("--partitions", options.partition_count, kMaxPartitionCount, "Partitions (default 4)");
+  add_count("--replicas", options.replica_count, kMaxReplicaCount,
+            "Replicas of each partition (default 3)");
+  add_count("--storage-nodes", options.storage_node_count, kMaxPartitionCount * kMaxReplicaCount,
+            "Storage processes (default: one per replica)");
+  add_count("--sequencers", options.sequencer_count, kMaxSequencerCount,
+            "Sequencers (default 3; 5 from 20 partitions up)");
+  add_count("--gateways", options.gateway_count, kMaxGatewayCount,
+            "Gateways (default: by partitions and cores, at least 2)");
+  command.add_flag("--colocate-gateways", options.are_gateways_colocated,
+                   "Runs each gateway in the process of a storage node");
+  add_count("--base-port", options.base_port, UINT16_MAX,
+            "First of the consecutive ports, and the first gateway's HTTP port (default 7474)");
+  command
+      .add_option("--set", options.setting_assignments,
+                  "A setting; `epochgraph config settings` lists them")
+      ->type_name("NAME=VALUE");
+}
+
+Result<ClusterConfig> plan_cluster(const LayoutOptions& options,
+                                   const std::vector<HostDescriptor>& hosts,
+                                   std::uint32_t max_default_gateway_count) {
+  return catch_error([&] {
+    ClusterConfig config;
+    config.cluster_id = generate_random_hex(kClusterIdBytes);
+    randombytes_buf(config.id_hash_key.data(), config.id_hash_key.size());
+    get_or_throw(parse_setting_assignments(options.setting_assignments, config.settings));
+
+    const std::uint32_t sequencer_count =
+        options.partition_count >= kMinPartitionsForFiveSequencers ? 5 : 3;
+    const std::uint32_t gateway_count =
+        get_count_or(options.gateway_count,
+                     std::max(2U, std::min(options.partition_count / kPartitionsPerGateway,
+                                           max_default_gateway_count)));
+    NodeAllocator allocator(hosts);
+    allocator.add_nodes(get_count_or(options.sequencer_count, sequencer_count),
+                        &ServerDescriptor::is_sequencer, &HostDescriptor::runs_sequencers);
+    if (!options.are_gateways_colocated) {
+      allocator.add_nodes(gateway_count, &ServerDescriptor::is_gateway,
+                          &HostDescriptor::runs_gateways);
+    }
+    allocator.add_nodes(
+        get_count_or(options.storage_node_count, options.partition_count * options.replica_count),
+        &ServerDescriptor::is_storage, &HostDescriptor::runs_storage);
+    if (options.are_gateways_colocated) allocator.add_gateway_role_to_storage_nodes(gateway_count);
+    const std::vector<ServerDescriptor> servers = allocator.assign_ports(options.base_port);
+    config.partitions =
+        get_or_throw(place_replicas(servers, options.partition_count, options.replica_count));
+    for (const ServerDescriptor& server : servers) config.nodes.push_back({server});
+    return config;
+  });
+}
+
+Result<std::vector<PartitionPlacement>> place_replicas(const std::vector<ServerDescriptor>& servers,
+                                                       std::uint32_t partition_count,
+                                                       std::uint32_t replica_count) {
+  struct Domain {
+    int server_count = 0;
+    int replica_count = 0;
+    std::int64_t last_partition = -1;
+  };
+  struct Candidate {
+    ServerId id;
+    Domain* domain = nullptr;
+    int replica_count = 0;
+  };
+  std::map<std::string, Domain> domains;
+  std::vector<Candidate> candidates;
+  for (const ServerDescriptor& server : servers) {
+    if (!server.is_storage) continue;
+    ++candidates.emplace_back(Candidate{server.id, &domains[server.failure_domain]})
+          .domain->server_count;
+  }
+  if (domains.size() < replica_count) {
+    return make_error(
+        ErrorCode::kInvalidRequest,
+        "{} replicas need {} storage nodes in different failure domains, but there are {}",
+        replica_count, replica_count, domains.size());
+  }
+
+  // Ties go to the first server. With uniform domains, partitions therefore share whole replica
+  // sets, so a traversal crosses few servers and few failure combinations lose a majority.
+  std::vector<PartitionPlacement> partitions(partition_count);
+  for (std::uint32_t partition = 0; partition < partition_count; ++partition) {
+    const auto rank_candidate = [&](const Candidate& candidate) {
+      const Domain& domain = *candidate.domain;
+      return std::tuple(domain.last_partition == partition, candidate.replica_count,
+                        static_cast<double>(domain.replica_count) / domain.server_count,
+                        -domain.server_count);
+    };
+    for (std::uint32_t replica = 0; replica < replica_count; ++replica) {
+      Candidate& chosen = *std::ranges::min_element(candidates, {}, rank_candidate);
+      ++chosen.replica_count;
+      ++chosen.domain->replica_count;
+      chosen.domain->last_partition = partition;
+      partitions[partition].replicas.push_back(chosen.id);
+    }
+  }
+  return partitions;
+}
+
+std::string generate_random_hex(std::size_t byte_count) {
+  std::vector<std::uint8_t> bytes(byte_count);
+  randombytes_buf(bytes.data(), bytes.size());
+  return fmt::format("{:02x}", fmt::join(bytes, ""));
+}
+
+}  // namespace epochgraph

@@ -1,0 +1,59 @@
+// Chooses the nodes, ports and replica placement of a new cluster.
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <vector>
+
+#include "config/cluster_config.h"
+
+namespace CLI {
+class App;
+}
+
+namespace epochgraph {
+
+inline constexpr std::uint16_t kDefaultBasePort = 7474;
+
+struct HostDescriptor {
+  std::string name;
+  // Empty makes each node on the host a failure domain of its own, as in a local cluster.
+  std::string failure_domain;
+  // The roles that the host may run.
+  bool runs_sequencers = true;
+  bool runs_gateways = true;
+  bool runs_storage = true;
+};
+
+// A count of 0 selects the default.
+struct LayoutOptions {
+  std::uint32_t partition_count = 4;
+  std::uint32_t replica_count = 3;
+  std::uint32_t storage_node_count = 0;  // One per replica.
+  std::uint32_t sequencer_count = 0;     // 3, or 5 from 20 partitions up.
+  std::uint32_t gateway_count = 0;       // One per 2 partitions up to a limit, at least 2.
+  // Balances a few cores between the two roles; see journal/query-cpu-cost.md. Off because the
+  // failure of a storage node then reaches clients, and their queries delay its apply work.
+  bool are_gateways_colocated = false;
+  std::uint16_t base_port = kDefaultBasePort;
+  std::vector<std::string> setting_assignments;
+};
+
+void add_layout_options(CLI::App& command, LayoutOptions& options);
+
+// Returns a configuration with a fresh id and hash key and without credentials. Nodes are spread
+// evenly over the failure domains and their hosts. Each host uses consecutive ports from the base
+// port: its gateways' HTTP ports, their Bolt ports, then one port per node.
+Result<ClusterConfig> plan_cluster(const LayoutOptions& options,
+                                   const std::vector<HostDescriptor>& hosts,
+                                   std::uint32_t max_default_gateway_count);
+
+// Gives each partition the least loaded storage servers in distinct failure domains.
+Result<std::vector<PartitionPlacement>> place_replicas(const std::vector<ServerDescriptor>& servers,
+                                                       std::uint32_t partition_count,
+                                                       std::uint32_t replica_count);
+
+// `byte_count` bytes from the system's secure generator, in hexadecimal.
+std::string generate_random_hex(std::size_t byte_count);
+
+}  // namespace epochgraph

@@ -1,0 +1,118 @@
+#include "config/data_directory.h"
+
+#include <fcntl.h>
+
+#include <sstream>
+#include <thread>
+
+#include "base/text.h"
+#include "io/posix_file_system.h"
+#include "sequencer/sequencer.h"
+
+namespace epochgraph {
+namespace {
+
+constexpr int kDirectoryVersion = 1;
+constexpr std::string_view kIdentityMagic = "epochgraph-data-directory";
+// A killed process keeps its lock until the kernel has freed its memory.
+constexpr Duration kLockTimeout = 5s;
+
+std::string get_lock_path(const std::string& directory) { return directory + "/lock"; }
+
+Result<FileDescriptor> lock_directory(const std::string& directory) {
+  const std::string path = get_lock_path(directory);
+  FileDescriptor file(open(path.c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0640));
+  if (!file.is_open()) return make_system_error("open", path);
+  const auto deadline = std::chrono::steady_clock::now() + kLockTimeout;
+  struct flock lock{.l_type = F_WRLCK};
+  while (fcntl(file.get_number(), F_SETLK, &lock) != 0) {
+    if (errno != EAGAIN && errno != EACCES) return make_system_error("lock", path);
+    if (std::chrono::steady_clock::now() > deadline) {
+      return make_error(ErrorCode::kUnavailable, "the data directory {} is in use by process {}",
+                        directory, find_data_directory_owner(directory).value_or(0));
+    }
+    std::this_thread::sleep_for(10ms);
+  }
+  return file;
+}
+
+Status check_identity(const std::string& directory, const ClusterConfig& config,
+                      const NodeConfig& node) {
+  const std::string path = directory + "/identity";
+  const std::string expected_fingerprint = config.compute_fingerprint();
+  const Result<std::string> text = read_whole_file(path);
+  if (!text && text.get_error().code == ErrorCode::kNotFound) {
+    return replace_whole_file(path,
+                              fmt::format("{} {}\n{}\n{} {}\n", kIdentityMagic, kDirectoryVersion,
+                                          expected_fingerprint, node.server.name, node.server.id));
+  }
+  RETURN_IF_ERROR(text);
+  std::istringstream fields(*text);
+  std::string magic;
+  int version = 0;
+  if (fields >> magic >> version && magic == kIdentityMagic && version != kDirectoryVersion) {
+    return make_error(ErrorCode::kDataLoss,
+                      "{} has format version {}, and this release reads version {}", directory,
+                      version, kDirectoryVersion);
+  }
+  std::string fingerprint;
+  std::string name;
+  ServerId id;
+  if (!(fields >> fingerprint >> name >> id.value) || magic != kIdentityMagic) {
+    return make_error(ErrorCode::kDataLoss,
+                      "{} is corrupt; remove it if the directory is known to belong to node {}",
+                      path, node.server.name);
+  }
+  if (!fingerprint.starts_with(config.cluster_id + "/") || name != node.server.name ||
+      id != node.server.id) {
+    return make_error(
+        ErrorCode::kInvalidRequest,
+        "{} belongs to node {} (number {}) of cluster {}, not to node {} (number {}) of cluster {}",
+        directory, quote_text(name), id, quote_text(fingerprint.substr(0, fingerprint.find('/'))),
+        quote_text(node.server.name), node.server.id, quote_text(config.cluster_id));
+  }
+  if (fingerprint != expected_fingerprint) {
+    return make_error(
+        ErrorCode::kInvalidRequest,
+        "{} was created with another id_hash_key, placement or set of initial nodes; these "
+        "never change, and a node that is added later needs `initial = false`",
+        directory);
+  }
+  return {};
+}
+
+}  // namespace
+
+Result<FileDescriptor> open_data_directory(const std::string& directory,
+                                           const ClusterConfig& config, const NodeConfig& node) {
+  RETURN_IF_ERROR(PosixFileSystem().create_directories(directory));
+  Result<FileDescriptor> lock = lock_directory(directory);
+  RETURN_IF_ERROR(lock);
+  RETURN_IF_ERROR(check_identity(directory, config, node));
+  return lock;
+}
+
+std::optional<pid_t> find_data_directory_owner(const std::string& directory) {
+  const FileDescriptor file(open(get_lock_path(directory).c_str(), O_RDONLY | O_CLOEXEC));
+  struct flock lock{.l_type = F_WRLCK};
+  if (!file.is_open() || fcntl(file.get_number(), F_GETLK, &lock) != 0 || lock.l_type == F_UNLCK ||
+      lock.l_pid <= 0) {
+    return std::nullopt;
+  }
+  return lock.l_pid;
+}
+
+Status format_data_directory(const std::string& directory, const ClusterConfig& config,
+                             const NodeConfig& node) {
+  if (!node.is_initial) {
+    return make_error(ErrorCode::kInvalidRequest,
+                      "node {} joins a running cluster, so it starts with an empty directory",
+                      node.server.name);
+  }
+  const Result<FileDescriptor> lock = open_data_directory(directory, config, node);
+  RETURN_IF_ERROR(lock);
+  PosixFileSystem file_system;
+  return node.server.is_sequencer ? format_sequencer_directory(file_system, directory) : Status();
+}
+
+}  // namespace epochgraph

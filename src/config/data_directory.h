@@ -1,0 +1,27 @@
+// A node's data directory: its exclusive lock and its record of whose data it holds.
+#pragma once
+
+#include <sys/types.h>
+
+#include <optional>
+#include <string>
+
+#include "config/cluster_config.h"
+#include "io/file_descriptor.h"
+
+namespace epochgraph {
+
+// Creates `directory` if needed, locks it, and refuses it if it belongs to another node or cluster
+// or has a newer format. The lock lasts until the descriptor is closed.
+Result<FileDescriptor> open_data_directory(const std::string& directory,
+                                           const ClusterConfig& config, const NodeConfig& node);
+
+// The process that has `directory` open. Must not be called by that process, which would lose the
+// lock.
+std::optional<pid_t> find_data_directory_owner(const std::string& directory);
+
+// Part of cluster creation: prepares the directory of an initial node before its first start.
+Status format_data_directory(const std::string& directory, const ClusterConfig& config,
+                             const NodeConfig& node);
+
+}  // namespace epochgraph

@@ -1,0 +1,156 @@
+#include "config/node_settings.h"
+
+#include <absl/strings/numbers.h>
+#include <spdlog/common.h>
+
+#include <algorithm>
+#include <set>
+
+#include "base/json_writer.h"
+#include "base/text.h"
+
+namespace epochgraph {
+namespace {
+
+// About 31 years, so that a sum of a few durations fits 64 bits of nanoseconds.
+constexpr std::int64_t kMaxDurationSetting = 1'000'000'000'000;
+
+// Calls `function(group, name, field, description)` for each field of `settings`.
+template <typename Function>
+void for_each_setting(NodeSettings& settings, Function function) {
+  struct Visitor final : SettingVisitor {
+    explicit Visitor(Function& target) : function(target) {}
+    void visit(std::string_view name, std::int64_t& value, std::string_view text) override {
+      function(group, name, value, text);
+    }
+    void visit(std::string_view name, bool& value, std::string_view text) override {
+      function(group, name, value, text);
+    }
+    void visit(std::string_view name, std::string& value, std::string_view text) override {
+      function(group, name, value, text);
+    }
+    Function& function;
+    std::string_view group;
+  } visitor(function);
+  const auto visit_group = [&](std::string_view group, auto& group_settings) {
+    visitor.group = group;
+    group_settings.visit_settings(visitor);
+  };
+  visit_group("Process", settings.process);
+  visit_group("Network", settings.network);
+  visit_group("HTTP", settings.http);
+  visit_group("Bolt", settings.bolt);
+  visit_group("Gateway", settings.gateway);
+  visit_group("Kafka", settings.sources);
+  visit_group("Sequencer", settings.sequencer);
+  visit_group("Storage", settings.storage);
+}
+
+Result<SettingValue> find_default_value(const std::string& name) {
+  for (const SettingDescription& setting : list_settings()) {
+    if (setting.name == name) return setting.default_value;
+  }
+  return make_error(ErrorCode::kInvalidRequest,
+                    "unknown setting {}; `epochgraph config settings` lists them",
+                    quote_text(name));
+}
+
+Status validate_setting(const std::string& name, const SettingValue& value) {
+  const Result<SettingValue> default_value = find_default_value(name);
+  RETURN_IF_ERROR(default_value);
+  const std::int64_t* number = std::get_if<std::int64_t>(&value);
+  if (value.index() != default_value->index() || (number != nullptr && *number < 0)) {
+    constexpr std::array kTypeNames{"a non-negative integer", "true or false", "a string"};
+    return make_error(ErrorCode::kInvalidRequest, "setting {} must be {}, not {}", name,
+                      kTypeNames[default_value->index()], format_setting_value(value));
+  }
+  if (number != nullptr && *number > kMaxDurationSetting &&
+      (name.ends_with("_ms") || name.ends_with("_us"))) {
+    return make_error(ErrorCode::kInvalidRequest, "setting {} must be at most {}", name,
+                      kMaxDurationSetting);
+  }
+  return {};
+}
+
+}  // namespace
+
+void ProcessSettings::visit_settings(SettingVisitor& visitor) {
+  visitor.visit("log_level", log_level, "One of trace, debug, info, warn, error and critical.");
+  visitor.visit(
+      "compute_threads", compute_threads,
+      "Maximum number of threads for CPU work off the event loop, such as parsing events.");
+  visitor.visit("pin_threads", pin_threads,
+                "The nodes of a host divide its CPUs, leaving a tenth to clients, and under load "
+                "exchange reads by polling shared memory. `cluster start` sets it if there are at "
+                "least 16 CPUs and as many partitions.");
+  visitor.visit("time_slice_us", time_slice_us,
+                "Scheduler time slice that the event loop requests (Linux 6.12 or later), so that "
+                "it waits less for a shared core. 0 keeps the kernel's default.");
+  visitor.visit("shutdown_delay_ms", shutdown_delay_ms,
+                "After SIGTERM a gateway fails /readyz but accepts connections for this long. "
+                "It should cover the load balancer's health checks.");
+  visitor.visit("shutdown_timeout_ms", shutdown_timeout_ms,
+                "Longest wait for running requests and Bolt transactions after that delay.");
+}
+
+std::vector<SettingDescription> list_settings() {
+  std::vector<SettingDescription> descriptions;
+  std::set<std::string, std::less<>> names;
+  NodeSettings defaults;
+  for_each_setting(defaults, [&](auto group, auto name, const auto& value, auto description) {
+    if (!names.emplace(name).second) return;
+    descriptions.push_back(
+        {std::string(group), std::string(name), value, std::string(description)});
+  });
+  return descriptions;
+}
+
+Result<NodeSettings> resolve_settings(const SettingValues& values) {
+  for (const auto& [name, value] : values) RETURN_IF_ERROR(validate_setting(name, value));
+  NodeSettings settings;
+  for_each_setting(settings, [&]<typename T>(auto, auto name, T& field, auto) {
+    const auto entry = values.find(std::string(name));
+    if (entry != values.end()) field = std::get<T>(entry->second);
+  });
+  if (spdlog::level::from_str(settings.process.log_level) == spdlog::level::off) {
+    return make_error(ErrorCode::kInvalidRequest,
+                      "setting log_level must be trace, debug, info, warn, error or critical");
+  }
+  if (settings.process.compute_threads == 0) {
+    return make_error(ErrorCode::kInvalidRequest, "setting compute_threads must be at least 1");
+  }
+  RETURN_IF_ERROR(settings.gateway.query.validate_settings());
+  return settings;
+}
+
+Status parse_setting_assignments(const std::vector<std::string>& assignments,
+                                 SettingValues& values) {
+  for (const std::string& assignment : assignments) {
+    const std::size_t name_size = assignment.find('=');
+    if (name_size == std::string::npos) {
+      return make_error(ErrorCode::kInvalidRequest, "--set takes NAME=VALUE, not {}",
+                        quote_text(assignment));
+    }
+    const std::string name = assignment.substr(0, name_size);
+    const std::string text = assignment.substr(name_size + 1);
+    const Result<SettingValue> default_value = find_default_value(name);
+    RETURN_IF_ERROR(default_value);
+    SettingValue& value = values[name] = text;
+    if (std::holds_alternative<std::string>(*default_value)) continue;
+    if (std::int64_t number = 0; absl::SimpleAtoi(text, &number)) value = number;
+    if (text == "true" || text == "false") value = text == "true";
+  }
+  RETURN_IF_ERROR(resolve_settings(values));
+  return {};
+}
+
+std::string format_setting_value(const SettingValue& value) {
+  std::string text;
+  JsonWriter writer(text);
+  if (const auto* number = std::get_if<std::int64_t>(&value)) writer.write_integer(*number);
+  if (const auto* flag = std::get_if<bool>(&value)) writer.write_bool(*flag);
+  if (const auto* string = std::get_if<std::string>(&value)) writer.write_string(*string);
+  return text;
+}
+
+}  // namespace epochgraph

@@ -1,0 +1,342 @@
+// Expressions: their variables, parameters, functions and static types.
+#include <algorithm>
+#include <cmath>
+#include <limits>
+
+#include "base/text.h"
+#include "cypher/binder/query_binder.h"
+#include "cypher/binder/static_typing.h"
+#include "cypher/functions/function_tables.h"
+
+namespace epochgraph {
+namespace {
+
+using enum ValueType;
+
+bool is_literal(const Expression& expression) {
+  return expression.kind == ExpressionKind::kLiteral;
+}
+
+std::string describe_unknown_function(std::string_view name) {
+  return fmt::format("the function {} is unknown or unsupported{}", quote_text(name),
+                     name == "id" ? "; use the property id, or elementId()" : "");
+}
+
+}  // namespace
+
+Expression make_literal_expression(Value value) {
+  return {.type = get_literal_type(value), .literal = std::move(value)};
+}
+
+Expression make_call_expression(std::string_view name, std::vector<Expression> arguments) {
+  const FunctionDefinition* function = find_function(name);
+  return {.kind = ExpressionKind::kFunction,
+          .type = infer_function_type(*function, arguments),
+          .operands = std::move(arguments),
+          .function = function};
+}
+
+Expression QueryBinder::bind_expression(const ExpressionSyntax& syntax) {
+  if (const auto variable = find_substitution(syntax)) return make_variable_expression(*variable);
+  Expression expression = bind_operation(syntax);
+  // A member has its own source, whatever else its map or list contains.
+  const bool is_member = syntax.kind == SyntaxKind::kProperty || syntax.name == kSubscriptFunction;
+  for (const Expression& operand : expression.operands) {
+    if (!is_member && expression.type.source.empty()) expression.type.source = operand.type.source;
+  }
+  return expression;
+}
+
+Expression QueryBinder::bind_operation(const ExpressionSyntax& syntax) {
+  switch (syntax.kind) {
+    case SyntaxKind::kLiteral:
+      return make_literal_expression(syntax.literal);
+    case SyntaxKind::kParameter:
+      return bind_parameter(syntax);
+    case SyntaxKind::kVariable:
+      return bind_variable(syntax);
+    case SyntaxKind::kProperty:
+      return make_property(bind_expression(syntax.operands[0]), syntax.name, syntax.offset);
+    case SyntaxKind::kLabelTest:
+      return bind_label_test(syntax);
+    case SyntaxKind::kList:
+    case SyntaxKind::kMap:
+      return bind_collection(syntax);
+    case SyntaxKind::kMapProjection:
+      return bind_map_projection(syntax);
+    case SyntaxKind::kUnary:
+      return bind_unary(syntax);
+    case SyntaxKind::kBinary:
+      return bind_binary(syntax);
+    case SyntaxKind::kComparisonChain:
+      return bind_comparison_chain(syntax);
+    case SyntaxKind::kAnd:
+    case SyntaxKind::kOr:
+      return bind_connective(syntax);
+    case SyntaxKind::kCase:
+    case SyntaxKind::kSimpleCase:
+      return bind_case(syntax);
+    case SyntaxKind::kFunction:
+      return bind_call(syntax);
+    case SyntaxKind::kListComprehension:
+    case SyntaxKind::kQuantifier:
+    case SyntaxKind::kReduce:
+      return bind_iteration(syntax);
+    case SyntaxKind::kPatternPredicate:
+      fail_at(
+          syntax.offset,
+          "a pattern is only allowed as a condition; use EXISTS {}, COUNT {} or a comprehension");
+    default:
+      return bind_subquery(syntax);
+  }
+}
+
+Expression QueryBinder::bind_typed(const ExpressionSyntax& syntax, TypeSet expected_types,
+                                   std::string_view description) {
+  Expression expression = bind_expression(syntax);
+  if (is_static_error(expression.type, expected_types)) {
+    fail_at(syntax.offset,
+            fmt::format("type error: {} must be {}, but is {}", description,
+                        expected_types.format_names(), expression.type.types.format_names()));
+  }
+  return expression;
+}
+
+Expression QueryBinder::bind_condition(const ExpressionSyntax& syntax) {
+  if (syntax.kind != SyntaxKind::kPatternPredicate) return bind_typed(syntax, kBool, "a condition");
+  const auto check_declared = [&](const ElementSyntax& element) {
+    if (!element.variable || scope_.contains(*element.variable)) return;
+    fail_at(element.offset,
+            fmt::format("the variable {} is not defined; only EXISTS {{}} may introduce one here",
+                        quote_text(*element.variable)));
+  };
+  const PathSyntax& path = std::get<MatchSyntax>(syntax.subquery->branches[0].clauses[0]).paths[0];
+  std::ranges::for_each(path.nodes, check_declared);
+  std::ranges::for_each(path.edges, check_declared, &EdgeSyntax::element);
+  return bind_subquery(syntax);
+}
+
+Expression QueryBinder::bind_variable(const ExpressionSyntax& syntax) {
+  if (const auto variable = use_variable(syntax.name, syntax.offset)) {
+    return make_variable_expression(*variable);
+  }
+  if (syntax.name == "NaN") return make_literal_expression(Value::make_float(std::nan("")));
+  if (syntax.name == "Infinity" || syntax.name == "Inf") {
+    return make_literal_expression(Value::make_float(std::numeric_limits<double>::infinity()));
+  }
+  fail_at(syntax.offset, fmt::format("the variable {} is not defined", quote_text(syntax.name)));
+}
+
+Expression QueryBinder::bind_parameter(const ExpressionSyntax& syntax) {
+  const auto [entry, is_new] =
+      parameter_indexes_.try_emplace(syntax.name, parameter_indexes_.size());
+  if (is_new) query_.parameter_names.push_back(syntax.name);
+  return {.kind = ExpressionKind::kParameter, .parameter_index = entry->second};
+}
+
+Expression QueryBinder::bind_collection(const ExpressionSyntax& syntax) {
+  std::vector<Expression> operands;
+  operands.reserve(syntax.operands.size());
+  for (const ExpressionSyntax& operand : syntax.operands)
+    operands.push_back(bind_expression(operand));
+  const bool is_map = syntax.kind == SyntaxKind::kMap;
+  StaticType type = is_map ? infer_map_type(syntax.names, operands) : infer_list_type(operands);
+  if (!std::ranges::all_of(operands, is_literal)) {
+    return {.kind = is_map ? ExpressionKind::kMap : ExpressionKind::kList,
+            .type = std::move(type),
+            .operands = std::move(operands),
+            .keys = syntax.names};
+  }
+  if (is_map) {
+    std::vector<MapEntry> entries;
+    for (const Expression& operand : operands) {
+      entries.push_back({syntax.names[entries.size()], operand.literal});
+    }
+    return {.type = std::move(type), .literal = Value::make_map(std::move(entries))};
+  }
+  std::vector<Value> elements;
+  for (const Expression& operand : operands) elements.push_back(operand.literal);
+  return {.type = std::move(type), .literal = Value::make_list(std::move(elements))};
+}
+
+Expression QueryBinder::bind_map_projection(const ExpressionSyntax& syntax) {
+  Expression subject =
+      bind_typed(syntax.operands[0], kNode | kEdge | kMap, "the subject of a map projection");
+  Expression entries = bind_collection(syntax.operands[1]);
+  if (syntax.has_star) {
+    Expression properties = make_call_expression("properties", make_operands(std::move(subject)));
+    properties.type = get_properties_type(properties.operands[0].type, schema_);
+    return make_call_expression(kMergeMapsFunction,
+                                make_operands(std::move(properties), std::move(entries)));
+  }
+  Expression is_null{.kind = ExpressionKind::kUnary,
+                     .type = {.types = kBool},
+                     .operands = make_operands(std::move(subject)),
+                     .unary_operator = UnaryOperator::kIsNull};
+  return {.kind = ExpressionKind::kCase,
+          .type = entries.type,
+          .operands =
+              make_operands(std::move(is_null), make_literal_expression({}), std::move(entries))};
+}
+
+Expression QueryBinder::bind_unary(const ExpressionSyntax& syntax) {
+  Expression operation{.kind = ExpressionKind::kUnary,
+                       .type = {.types = kBool},
+                       .unary_operator = syntax.unary_operator};
+  const ExpressionSyntax& operand = syntax.operands[0];
+  if (syntax.unary_operator == UnaryOperator::kNot) {
+    operation.operands.push_back(bind_condition(operand));
+  } else if (syntax.unary_operator == UnaryOperator::kIsNull ||
+             syntax.unary_operator == UnaryOperator::kIsNotNull) {
+    operation.operands.push_back(bind_expression(operand));
+  } else {
+    operation.operands.push_back(bind_typed(operand, kNumberType | kDuration, "a sign's operand"));
+    operation.type = operation.operands[0].type;
+  }
+  return operation;
+}
+
+Expression QueryBinder::bind_binary(const ExpressionSyntax& syntax) {
+  const auto bind_operand = syntax.operators[0] == BinaryOperator::kXor
+                                ? &QueryBinder::bind_condition
+                                : &QueryBinder::bind_expression;
+  Expression left = (this->*bind_operand)(syntax.operands[0]);
+  return make_binary(syntax.operators[0], std::move(left),
+                     (this->*bind_operand)(syntax.operands[1]), syntax.offset);
+}
+
+Expression QueryBinder::bind_connective(const ExpressionSyntax& syntax) {
+  Expression operation{
+      .kind = syntax.kind == SyntaxKind::kAnd ? ExpressionKind::kAnd : ExpressionKind::kOr,
+      .type = {.types = kBool}};
+  for (const ExpressionSyntax& operand : syntax.operands) {
+    operation.operands.push_back(bind_condition(operand));
+  }
+  return operation;
+}
+
+Expression QueryBinder::bind_case(const ExpressionSyntax& syntax) {
+  const bool has_subject = syntax.kind == SyntaxKind::kSimpleCase;
+  Expression expression{.kind = has_subject ? ExpressionKind::kSimpleCase : ExpressionKind::kCase,
+                        .type = make_empty_type()};
+  std::vector<Expression>& operands = expression.operands;
+  const auto bind_result = [&] {
+    operands.push_back(bind_expression(syntax.operands[operands.size()]));
+    expression.type = unite_types(expression.type, operands.back().type);
+  };
+  if (has_subject) operands.push_back(bind_expression(syntax.operands[0]));
+  while (operands.size() + 1 < syntax.operands.size()) {
+    const ExpressionSyntax& test = syntax.operands[operands.size()];
+    operands.push_back(has_subject ? bind_expression(test) : bind_condition(test));
+    bind_result();
+  }
+  bind_result();
+  if (has_subject) check_simple_case(expression, syntax.offset);
+  return expression;
+}
+
+Expression QueryBinder::bind_call(const ExpressionSyntax& syntax) {
+  if (const auto aggregate = find_aggregate_function(syntax.name)) {
+    return bind_aggregate(syntax, *aggregate);
+  }
+  const FunctionDefinition* function = find_function(syntax.name);
+  if (function == nullptr) fail_at(syntax.offset, describe_unknown_function(syntax.name));
+  if (syntax.is_distinct || syntax.has_star) {
+    fail_at(syntax.offset, fmt::format("{}() accepts neither DISTINCT nor *", function->name));
+  }
+  const std::size_t max_count = function->parameter_types.size();
+  const std::size_t min_count = max_count - function->optional_parameter_count;
+  const std::size_t count = syntax.operands.size();
+  if (count < min_count || (count > max_count && !function->is_variadic)) {
+    fail_at(syntax.offset, fmt::format("{}() takes {} {} argument(s), but got {}", function->name,
+                                       count < min_count ? "at least" : "at most",
+                                       count < min_count ? min_count : max_count, count));
+  }
+  std::vector<Expression> arguments;
+  for (std::size_t index = 0; index < count; ++index) {
+    arguments.push_back(bind_typed(syntax.operands[index], function->get_parameter_type(index),
+                                   fmt::format("argument {} of {}()", index + 1, function->name)));
+  }
+  // node['name'] is node.name, with its checks against the schema.
+  if (function->name == kSubscriptFunction && is_graph_element(arguments[0].type.types) &&
+      is_literal(arguments[1]) && arguments[1].literal.is_string()) {
+    return make_property(std::move(arguments[0]), std::string(arguments[1].literal.get_string()),
+                         syntax.offset);
+  }
+  if (function->name == kSubscriptFunction && is_static_error(arguments[1].type, kInt | kString)) {
+    fail_at(syntax.offset,
+            fmt::format("type error: a subscript must be STRING or INTEGER, but is {}",
+                        arguments[1].type.types.format_names()));
+  }
+  if (function->name == "nullIf")
+    check_comparison(BinaryOperator::kEqual, arguments[0], arguments[1], syntax.offset);
+  volatile_call_count_ += function->is_volatile ? 1 : 0;
+  Expression call = make_call_expression(function->name, std::move(arguments));
+  if (function->name == "properties") {
+    call.type = get_properties_type(call.operands[0].type, schema_);
+  } else if (function->name == kSubscriptFunction &&
+             is_graph_element(call.operands[0].type.types)) {
+    call.type = get_any_property_type(call.operands[0].type, schema_);
+  } else if (count == 0 && function->result_type != kFloat) {  // All but pi(), e() and rand().
+    call.type.source = "the epoch";
+  }
+  fold_temporal_call(call, syntax.offset);
+  return call;
+}
+
+// Parses the constant of duration('PT1H') or datetime('...') once per plan. An evaluation error is
+// left to run time, where the call may never be reached.
+void QueryBinder::fold_temporal_call(Expression& call, std::uint32_t offset) const {
+  const std::string_view name = call.function->name;
+  if ((name != "duration" && name != "datetime") || call.operands.empty()) return;
+  if (!is_literal(call.operands[0])) return;
+  const Value& argument = call.operands[0].literal;
+  const bool may_read_epoch_time =
+      name == "datetime" && argument.is_map() && argument.get_entries().size() == 1;
+  if (may_read_epoch_time) return;
+  Result<Value> result =
+      catch_error([&] { return call_function(*call.function, std::span(&argument, 1), {}); });
+  if (result) {
+    call = make_literal_expression(*std::move(result));
+  } else if (result.get_error().code == ErrorCode::kInvalidQuery) {
+    fail_at(offset, result.get_error().message);
+  }
+}
+
+Expression QueryBinder::bind_iteration(const ExpressionSyntax& syntax) {
+  Expression iteration{.quantifier = syntax.quantifier};
+  std::vector<Expression>& operands = iteration.operands;
+  operands.push_back(bind_typed(syntax.operands[0], kList, "the operand of IN"));
+  if (syntax.kind == SyntaxKind::kReduce) operands.push_back(bind_expression(syntax.operands[1]));
+
+  std::vector<std::pair<std::string_view, Scope::node_type>> shadowed_entries;
+  const auto declare_local = [&](std::string_view name, StaticType type) {
+    shadowed_entries.emplace_back(name, scope_.extract(name));
+    return declare_variable(name, std::move(type), syntax.offset);
+  };
+  const bool saved_allows_aggregate = std::exchange(allows_aggregate_, false);
+  iteration.variable = declare_local(syntax.name, get_element_type(operands[0].type));
+  if (syntax.kind == SyntaxKind::kReduce) {
+    iteration.kind = ExpressionKind::kReduce;
+    iteration.accumulator = declare_local(syntax.names[0], {});
+    operands.push_back(bind_expression(syntax.operands[2]));
+    iteration.type = infer_reduce_type(iteration);
+  } else if (syntax.kind == SyntaxKind::kQuantifier) {
+    iteration.kind = ExpressionKind::kQuantifier;
+    operands.push_back(bind_condition(syntax.operands[1]));
+    iteration.type = {.types = kBool};
+  } else {
+    iteration.kind = ExpressionKind::kListComprehension;
+    operands.push_back(bind_condition(syntax.operands[1]));
+    operands.push_back(bind_expression(syntax.operands[2]));
+    iteration.type = make_list_type(operands[2].type);
+  }
+  allows_aggregate_ = saved_allows_aggregate;
+  for (; !shadowed_entries.empty(); shadowed_entries.pop_back()) {
+    scope_.erase(shadowed_entries.back().first);
+    scope_.insert(std::move(shadowed_entries.back().second));
+  }
+  return iteration;
+}
+
+}  // namespace epochgraph

@@ -1,0 +1,190 @@
+// Turns a QuerySyntax into a BoundQuery. Internal to this module.
+//
+// Variable ids are allocated in increasing order, so "declared outside this construct" is "below
+// the id that was next when it began". Every use of a variable is appended to `references_`; the
+// part of that log which a construct wrote gives the variables that it reads.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <deque>
+#include <map>
+#include <string>
+
+#include "cypher/binder/bound_query.h"
+#include "cypher/syntax/syntax.h"
+
+namespace epochgraph {
+
+inline constexpr std::size_t kMaxVariableCount = 4096;
+// Bounds the time spent copying scopes: the names in scope, summed over projections and subqueries.
+inline constexpr std::size_t kMaxScopeEntryCount = 100'000;
+
+// The StaticType::source of what derives from no particular property.
+inline constexpr std::string_view kGraphSource = "the graph";
+
+// Failures are thrown as ErrorException. Single use.
+class QueryBinder {
+ public:
+  // `text` and `schema` outlive the binder.
+  QueryBinder(std::string_view text, const Schema& schema) : text_(text), schema_(schema) {}
+
+  BoundQuery bind_statement(const QuerySyntax& syntax);
+
+ private:
+  // The names point into the syntax tree.
+  using Scope = std::map<std::string_view, VariableId>;
+
+  struct Reference {
+    std::string_view name;  // Empty for a use that the binder introduced.
+    VariableId variable;
+    std::uint32_t offset = 0;
+  };
+
+  struct Column {
+    std::string_view name;
+    VariableId variable;
+  };
+
+  // What the binder knows of a variable besides its VariableInfo.
+  struct VariableNotes {
+    // With the labels or edge types as written, before inference narrowed them.
+    std::optional<StaticType> written_type;
+    // Set if the variable is an alias of a parameter.
+    std::optional<std::uint32_t> parameter_index;
+  };
+
+  // An expression that a projection has computed. After aggregation or DISTINCT, an expression of
+  // the same shape reads `variable` instead, unless one of its names now means something else.
+  struct Substitution {
+    VariableId variable;
+    std::vector<Reference> references;
+    // Only a variable's property or an aggregate may stand beside an aggregate.
+    bool is_allowed_beside_aggregate = false;
+  };
+  using Substitutions = absl::flat_hash_map<std::uint32_t, Substitution>;  // By shape_id.
+
+  // The state of binding one WITH or RETURN.
+  struct ProjectionState {
+    AggregateClause aggregation;
+    Substitutions substitutions;
+    // Withheld from `references_` until the grouping keys have been checked.
+    std::vector<Reference> argument_references;
+    bool is_beside_aggregate = false;
+  };
+
+  // binder.cc
+  // A WITH at the start of a branch may import the variables of `importable`.
+  UnionQuery bind_union(const QuerySyntax& syntax, const Scope& importable,
+                        std::vector<std::string>& column_names);
+  SingleQuery bind_branch(const BranchSyntax& syntax, const Scope& importable,
+                          std::vector<Column>& columns);
+  UnwindClause bind_unwind(const UnwindSyntax& syntax);
+  // All clauses of the subquery see the variables of `visible`.
+  Subquery bind_subquery_body(const QuerySyntax& syntax, Scope visible, const Scope& importable,
+                              std::vector<std::string>& column_names);
+  Expression bind_subquery(const ExpressionSyntax& syntax);
+  VariableId add_variable(std::string_view name, StaticType type, std::uint32_t offset);
+  VariableId get_next_variable() const;
+  void count_scope_entries(std::uint32_t offset);
+  VariableId declare_variable(std::string_view name, StaticType type, std::uint32_t offset);
+  std::optional<VariableId> use_variable(std::string_view name, std::uint32_t offset);
+  Expression make_variable_expression(VariableId variable) const;
+  [[noreturn]] void fail_at(std::uint32_t offset, std::string_view message) const;
+
+  // call_binder.cc
+  void bind_call_clause(const CallSyntax& syntax, std::vector<Clause>& clauses);
+  void import_variables(const BranchSyntax& syntax, const Scope& importable);
+  void pack_columns(SingleQuery& branch, std::uint32_t offset);
+
+  // pattern_binder.cc
+  MatchClause bind_match(const MatchSyntax& syntax);
+  PathPattern declare_path(const PathSyntax& syntax, VariableId first_variable, MatchClause& match);
+  NodePattern declare_node(const ElementSyntax& syntax, VariableId first_variable);
+  EdgePattern declare_edge(const EdgeSyntax& syntax, MatchClause& match);
+  void check_shortest_path(const PathSyntax& syntax, const PathPattern& path) const;
+  void record_inferred_types(const MatchClause& match);
+  void bind_element_predicates(const ElementSyntax& syntax, VariableId variable,
+                               std::vector<Expression>& predicates);
+  void bind_length_predicates(const ElementSyntax& syntax, EdgePattern& edge,
+                              VariableId first_variable, std::vector<Expression>& predicates);
+  void append_conjuncts(const ExpressionSyntax& syntax, std::vector<Expression>& conjuncts);
+
+  // projection_binder.cc
+  std::vector<Column> bind_projection(const ProjectionSyntax& syntax, std::vector<Clause>& clauses);
+  VariableId bind_item(const ItemSyntax& item, ProjectClause& project);
+  void bind_aggregated_items(const ProjectionSyntax& syntax, std::span<Column> item_columns,
+                             ProjectionState& state, std::vector<Clause>& clauses);
+  Expression bind_aggregate(const ExpressionSyntax& syntax, AggregateFunction function);
+  void bind_modifiers(const ProjectionSyntax& syntax, std::vector<Clause>& clauses);
+  std::optional<Expression> bind_row_count(const std::optional<ExpressionSyntax>& syntax,
+                                           std::string_view clause_name);
+  void add_substitution(ProjectionState& state, const ExpressionSyntax& syntax, VariableId variable,
+                        std::size_t first_reference);
+  std::optional<VariableId> find_substitution(const ExpressionSyntax& syntax);
+
+  // expression_binder.cc
+  Expression bind_expression(const ExpressionSyntax& syntax);
+  Expression bind_operation(const ExpressionSyntax& syntax);
+  Expression bind_typed(const ExpressionSyntax& syntax, TypeSet expected_types,
+                        std::string_view description);
+  Expression bind_condition(const ExpressionSyntax& syntax);
+  Expression bind_variable(const ExpressionSyntax& syntax);
+  Expression bind_parameter(const ExpressionSyntax& syntax);
+  Expression bind_collection(const ExpressionSyntax& syntax);
+  Expression bind_map_projection(const ExpressionSyntax& syntax);
+  Expression bind_unary(const ExpressionSyntax& syntax);
+  Expression bind_binary(const ExpressionSyntax& syntax);
+  Expression bind_connective(const ExpressionSyntax& syntax);
+  Expression bind_case(const ExpressionSyntax& syntax);
+  Expression bind_call(const ExpressionSyntax& syntax);
+  Expression bind_iteration(const ExpressionSyntax& syntax);
+  void fold_temporal_call(Expression& call, std::uint32_t offset) const;
+
+  // schema_binder.cc
+  std::vector<LabelId> resolve_labels(const std::optional<ExpressionSyntax>& syntax) const;
+  std::vector<EdgeTypeId> resolve_edge_types(const std::optional<ExpressionSyntax>& syntax) const;
+  void check_label_names(const ExpressionSyntax& syntax, TypeSet subject_types) const;
+  Expression bind_label_test(const ExpressionSyntax& syntax);
+  Expression make_property(Expression subject, const std::string& name, std::uint32_t offset) const;
+
+  // comparison_binder.cc
+  Expression make_binary(BinaryOperator binary_operator, Expression left, Expression right,
+                         std::uint32_t offset);
+  Expression bind_comparison_chain(const ExpressionSyntax& syntax);
+  void check_simple_case(Expression& expression, std::uint32_t offset);
+  // Returns false if only the values of both operands together can show a type error.
+  bool check_comparison(BinaryOperator comparison, Expression& left, Expression& right,
+                        std::uint32_t offset);
+  void check_compared_value(const StaticType& stored, const std::string& description,
+                            Expression& other, std::uint32_t offset);
+
+  std::string_view text_;
+  const Schema& schema_;
+  BoundQuery query_;
+  std::vector<VariableNotes> notes_;  // Indexed by VariableId.
+  std::vector<Reference> references_;
+  absl::flat_hash_map<std::string_view, std::uint32_t> parameter_indexes_;
+  std::deque<std::string> call_column_names_;  // Scopes also point into these.
+  Scope scope_;
+  Scope outer_scope_;  // What the current subquery imports; visible in all its clauses.
+  ProjectionState* projection_ = nullptr;  // Set while substitutions apply.
+  bool allows_aggregate_ = false;
+  bool has_pattern_ = false;  // Aggregates and subqueries after a pattern derive from the graph.
+  std::size_t volatile_call_count_ = 0;
+  std::size_t subquery_count_ = 0;
+  std::size_t scope_entry_count_ = 0;
+};
+
+Expression make_literal_expression(Value value);
+// `name` is that of an existing function.
+Expression make_call_expression(std::string_view name, std::vector<Expression> arguments);
+
+template <typename... Operands>
+std::vector<Expression> make_operands(Operands... operands) {
+  std::vector<Expression> list;
+  (list.push_back(std::move(operands)), ...);
+  return list;
+}
+
+}  // namespace epochgraph

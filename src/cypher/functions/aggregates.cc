@@ -1,0 +1,340 @@
+#include "cypher/functions/aggregates.h"
+
+#include <absl/container/flat_hash_set.h>
+
+#include <algorithm>
+#include <array>
+#include <cmath>
+
+#include "base/codec.h"
+#include "cypher/functions/exact_sum.h"
+#include "cypher/functions/rational.h"
+#include "cypher/value/comparison.h"
+#include "cypher/value/duration.h"
+#include "cypher/value/unicode.h"
+
+namespace epochgraph {
+namespace {
+
+using enum AggregateFunction;
+
+constexpr auto kFunctionNames =
+    std::to_array<std::string_view>({"count", "count", "sum", "avg", "min", "max", "collect",
+                                     "stDev", "stDevP", "percentileCont", "percentileDisc"});
+// Up to this many distinct values are searched linearly, without a hash table.
+constexpr std::size_t kMaxUnindexedCount = 8;
+constexpr std::size_t kDurationComponentCount = 4;
+
+bool is_percentile(AggregateFunction function) {
+  return function == kPercentileCont || function == kPercentileDisc;
+}
+
+bool is_statistic(AggregateFunction function) {
+  return is_percentile(function) || function == kStDev || function == kStDevP;
+}
+
+[[noreturn]] void throw_argument_error(AggregateFunction function, const Value& value) {
+  throw_error(ErrorCode::kEvaluationError, "type error: {}() cannot aggregate {}",
+              get_function_name(function), get_type_name(value.get_type()));
+}
+
+void check_percentile(const Value& percentile) {
+  if (!percentile.is_number() || !(percentile.get_number() >= 0 && percentile.get_number() <= 1)) {
+    throw_error(ErrorCode::kEvaluationError, "a percentile must be a number from 0.0 to 1.0");
+  }
+}
+
+// Equivalent numbers are ordered by type, so that a result does not depend on arrival order.
+bool is_ordered_before(const Value& left, const Value& right) {
+  const int order = compare_for_ordering(left, right);
+  return order != 0 ? order < 0 : left.get_type() < right.get_type();
+}
+
+bool is_finite(const Value& number) { return std::isfinite(number.get_number()); }
+
+Rational convert_to_rational(const Value& number) {
+  return number.is_int() ? Rational(number.get_int()) : Rational::from_float(number.get_float());
+}
+
+Value compute_deviation(std::span<const Value> values, bool is_sample) {
+  if (values.empty()) return {};
+  if (values.size() == 1) return Value::make_float(0);
+  Rational sum;
+  Rational square_sum;
+  for (const Value& value : values) {
+    if (!is_finite(value)) return Value::make_float(std::nan(""));
+    const Rational number = convert_to_rational(value);
+    sum = std::move(sum) + number;
+    square_sum = std::move(square_sum) + number * number;
+  }
+  const __int128 count = std::ssize(values);
+  const Rational variance =
+      (square_sum * count - sum * sum) / (count * (is_sample ? count - 1 : count));
+  return Value::make_float(variance.compute_square_root());
+}
+
+Value compute_percentile(std::vector<Value> values, double percentile, bool is_continuous) {
+  if (values.empty()) return {};
+  const auto select_value = [&](double rank) {
+    const auto position = values.begin() + static_cast<std::ptrdiff_t>(rank);
+    std::ranges::nth_element(values, position, is_ordered_before);
+    return *position;
+  };
+  const auto scale = static_cast<double>(values.size() - (is_continuous ? 1 : 0));
+  // The product is inexact (0.07 * 100 is above 7), so the quotient decides on which side it is.
+  const double nearest_rank = std::round(percentile * scale);
+  const double nearest_percentile = scale == 0 ? percentile : nearest_rank / scale;
+  const double upper_rank = nearest_rank + (nearest_percentile < percentile ? 1 : 0);
+  if (!is_continuous) return select_value(std::max(upper_rank - 1, 0.0));
+  const Value upper = select_value(upper_rank);
+  if (nearest_percentile == percentile) return Value::make_float(upper.get_number());
+  const Value lower = select_value(upper_rank - 1);
+  if (!is_finite(lower) || !is_finite(upper))
+    return Value::make_float(lower.get_number() + upper.get_number());
+  const Rational lower_weight =
+      Rational::from_float(upper_rank) -
+      Rational::from_shortest_decimal(percentile) * Rational::from_float(scale);
+  return Value::make_float(
+      (convert_to_rational(lower) * lower_weight + convert_to_rational(upper) * (1 - lower_weight))
+          .to_float());
+}
+
+}  // namespace
+
+struct AggregateState::Sum {
+  ExactSum numbers;
+  std::vector<ExactSum> duration_components;  // Empty, or one per field of DurationValue.
+  std::int64_t duration_count = 0;
+
+  void add_duration(const DurationValue& duration) {
+    duration_components.resize(kDurationComponentCount);
+    duration_components[0].add_integer(duration.months);
+    duration_components[1].add_integer(duration.days);
+    duration_components[2].add_integer(duration.seconds);
+    duration_components[3].add_integer(duration.nanoseconds);
+    ++duration_count;
+  }
+
+  void merge_sum(const Sum& other) {
+    numbers.merge_sum(other.numbers);
+    duration_components.resize(
+        std::max(duration_components.size(), other.duration_components.size()));
+    for (std::size_t index = 0; index < other.duration_components.size(); ++index) {
+      duration_components[index].merge_sum(other.duration_components[index]);
+    }
+    duration_count += other.duration_count;
+  }
+
+  Value get_result(AggregateFunction function, std::int64_t count) const {
+    if (duration_count > 0) {
+      if (duration_count != count) {
+        throw_error(ErrorCode::kEvaluationError, "type error: {}() mixes numbers and durations",
+                    get_function_name(function));
+      }
+      const auto get_total = [&](int index) {
+        return duration_components[index].get_wide_integer();
+      };
+      const __int128 nanos = get_total(2) * kNanosPerSecond + get_total(3);
+      return Value::make_duration(
+          function == kSum ? make_duration_value(get_total(0), get_total(1), nanos)
+                           : compute_mean_duration(get_total(0), get_total(1), nanos, count));
+    }
+    if (function == kAvg) return Value::make_float(numbers.get_float(count));
+    return numbers.has_float() ? Value::make_float(numbers.get_float())
+                               : Value::make_int(numbers.get_integer());
+  }
+};
+
+struct AggregateState::Collection {
+  std::vector<Value> values;  // In arrival order.
+  absl::flat_hash_set<Value, ValueHash, ValueEquivalence> index;
+  std::size_t byte_size = 0;
+
+  // The caller appends `value` if it is new.
+  bool register_value(const Value& value) {
+    if (values.size() < kMaxUnindexedCount) {
+      return std::ranges::none_of(values,
+                                  [&](const Value& kept) { return are_equivalent(kept, value); });
+    }
+    if (index.empty()) index.insert(values.begin(), values.end());
+    return index.insert(value).second;
+  }
+};
+
+std::optional<AggregateFunction> find_aggregate_function(std::string_view name) {
+  for (auto index = static_cast<std::size_t>(kCount); index < kFunctionNames.size(); ++index) {
+    if (are_equal_ignoring_case(name, kFunctionNames[index])) {
+      return static_cast<AggregateFunction>(index);
+    }
+  }
+  return std::nullopt;
+}
+
+std::string_view get_function_name(AggregateFunction function) {
+  return kFunctionNames[static_cast<std::size_t>(function)];
+}
+
+AggregateState::AggregateState(AggregateFunction function, bool is_distinct)
+    : function_(function),
+      is_distinct_(is_distinct && function != kMin && function != kMax && function != kCountRows) {}
+AggregateState::AggregateState(AggregateState&&) noexcept = default;
+AggregateState& AggregateState::operator=(AggregateState&&) noexcept = default;
+AggregateState::~AggregateState() = default;
+
+bool AggregateState::keeps_values() const {
+  return is_distinct_ || function_ == kCollect || is_statistic(function_);
+}
+
+void AggregateState::keep_value(const Value& value) {
+  if (is_statistic(function_) && !value.is_number()) throw_argument_error(function_, value);
+  if (!collection_) {
+    collection_ = std::make_unique<Collection>();
+    collection_->values.reserve(kMaxUnindexedCount);
+  }
+  if (is_distinct_ && !collection_->register_value(value)) return;
+  collection_->values.push_back(value);
+  collection_->byte_size += value.get_byte_size();
+}
+
+AggregateState::Sum& AggregateState::ensure_sum() {
+  if (!sum_) sum_ = std::make_unique<Sum>();
+  return *sum_;
+}
+
+void AggregateState::add_integer(std::int64_t addend) {
+  if (std::int64_t total = 0; !__builtin_add_overflow(integer_sum_, addend, &total)) {
+    integer_sum_ = total;
+  } else {
+    ensure_sum().numbers.add_integer(addend);
+  }
+}
+
+void AggregateState::fold_value(const Value& value) {
+  ++count_;
+  if (function_ == kMin || function_ == kMax) {
+    if (operand_.is_null() || is_ordered_before(value, operand_) == (function_ == kMin)) {
+      operand_ = value;
+    }
+  } else if (function_ == kSum || function_ == kAvg) {
+    if (value.is_int()) {
+      add_integer(value.get_int());
+    } else if (value.is_float()) {
+      ensure_sum().numbers.add_float(value.get_float());
+    } else if (value.is_duration()) {
+      ensure_sum().add_duration(value.get_duration());
+    } else {
+      throw_argument_error(function_, value);
+    }
+  }
+}
+
+void AggregateState::add_value(const Value& value, const Value& percentile) {
+  if (value.is_null() && function_ != kCountRows) return;
+  if (is_percentile(function_)) {
+    check_percentile(percentile);
+    // If the percentile differs between rows, the smallest is used, whatever their order.
+    if (operand_.is_null() || is_ordered_before(percentile, operand_)) operand_ = percentile;
+  }
+  keeps_values() ? keep_value(value) : fold_value(value);
+}
+
+void AggregateState::add_scalars(ScalarType type, std::span<const std::int64_t> values) {
+  if (values.empty()) return;
+  const bool is_sum = !is_distinct_ && (function_ == kSum || function_ == kAvg);
+  if (function_ == kMin || function_ == kMax) {
+    const auto find_extreme = [&](auto get_key) {
+      return function_ == kMin ? std::ranges::min(values, {}, get_key)
+                               : std::ranges::max(values, {}, get_key);
+    };
+    const std::int64_t extreme =
+        type == ScalarType::kFloat
+            ? find_extreme([](std::int64_t bits) { return std::bit_cast<double>(bits); })
+            : find_extreme(std::identity());
+    add_value(Value::from_scalar({type, extreme, {}}));
+  } else if (function_ == kCount && !is_distinct_) {
+    count_ += std::ssize(values);
+  } else if (is_sum && type == ScalarType::kInt) {
+    count_ += std::ssize(values);
+    for (const std::int64_t value : values) add_integer(value);
+  } else if (is_sum && type == ScalarType::kFloat) {
+    count_ += std::ssize(values);
+    ensure_sum().numbers.add_floats(values);
+  } else {
+    for (const std::int64_t bits : values) add_value(Value::from_scalar({type, bits, {}}));
+  }
+}
+
+Value AggregateState::get_result() const {
+  if (function_ == kMin || function_ == kMax) return operand_;
+  if (!keeps_values()) {
+    if (function_ == kCount || function_ == kCountRows) return Value::make_int(count_);
+    if (function_ == kSum && !sum_) return Value::make_int(integer_sum_);
+    if (count_ <= 0) return {};
+    Sum total = sum_ ? *sum_ : Sum();
+    total.numbers.add_integer(integer_sum_);
+    return total.get_result(function_, count_);
+  }
+  const std::vector<Value> no_values;
+  const std::vector<Value>& values = collection_ ? collection_->values : no_values;
+  if (function_ == kCount) return Value::make_int(std::ssize(values));
+  if (function_ == kCollect) return Value::make_list(values);
+  if (is_percentile(function_)) {
+    return compute_percentile(values, operand_.get_number(), function_ == kPercentileCont);
+  }
+  if (is_statistic(function_)) return compute_deviation(values, function_ == kStDev);
+  AggregateState total(function_, false);
+  for (const Value& value : values) total.fold_value(value);
+  return total.get_result();
+}
+
+void AggregateState::encode(ByteWriter& writer) const {
+  if (function_ == kMin || function_ == kMax || is_percentile(function_)) operand_.encode(writer);
+  if (keeps_values()) {
+    collection_ ? encode_value(writer, collection_->values) : writer.write_varint(0);
+  } else if (function_ != kMin && function_ != kMax) {
+    writer.write_varint(count_);
+    if (function_ != kSum && function_ != kAvg) return;
+    writer.write_signed_varint(integer_sum_);
+    encode_value(writer, sum_ != nullptr);
+    if (sum_) encode_value(writer, *sum_);
+  }
+}
+
+void AggregateState::merge_encoded(ByteReader& reader) {
+  Value operand;
+  if (function_ == kMin || function_ == kMax || is_percentile(function_)) operand.decode(reader);
+  if (function_ == kMin || function_ == kMax) return add_value(operand);
+  const std::uint64_t count = reader.read_varint();
+  if (keeps_values()) {
+    for (std::uint64_t index = 0; index < count && reader.is_ok(); ++index) {
+      Value value;
+      value.decode(reader);
+      add_value(value, operand);
+    }
+    return;
+  }
+  if (__builtin_add_overflow(count_, count, &count_)) reader.mark_failed();
+  if (function_ != kSum && function_ != kAvg) return;
+  add_integer(reader.read_signed_varint());
+  bool has_sum = false;
+  decode_value(reader, has_sum);
+  if (!has_sum) return;
+  Sum sum;
+  decode_value(reader, sum);
+  if (count == 0 || static_cast<std::uint64_t>(sum.duration_count) > count ||
+      sum.duration_components.size() != (sum.duration_count > 0 ? kDurationComponentCount : 0)) {
+    reader.mark_failed();
+  }
+  if (reader.is_ok()) ensure_sum().merge_sum(sum);
+}
+
+std::size_t AggregateState::measure_heap() const {
+  std::size_t byte_size = sum_ ? sizeof(Sum) : 0;
+  if (collection_) {
+    byte_size += sizeof(Collection) + collection_->byte_size +
+                 collection_->index.capacity() * (sizeof(Value) + 1);
+  }
+  return byte_size;
+}
+
+}  // namespace epochgraph

@@ -1,0 +1,94 @@
+// Aggregate functions, as partial states that servers encode, send and merge.
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <optional>
+#include <string_view>
+
+#include "base/bytes.h"
+#include "cypher/value/value.h"
+
+namespace epochgraph {
+
+enum class AggregateFunction : std::uint8_t {
+  kCountRows,  // count(*)
+  kCount,
+  kSum,
+  kAvg,
+  kMin,
+  kMax,
+  kCollect,
+  kStDev,
+  kStDevP,
+  kPercentileCont,
+  kPercentileDisc,
+};
+
+// Case-insensitive. "count" gives kCount.
+std::optional<AggregateFunction> find_aggregate_function(std::string_view name);
+std::string_view get_function_name(AggregateFunction function);
+
+// The state of one aggregate for one group. Counts, min, max and sums of integers allocate
+// nothing. The result does not depend on the order of add_value and merge_encoded calls, except for
+// the order of collect(), which is the order of those calls. Errors are thrown as by an operator.
+class AggregateState {
+ public:
+  AggregateState(AggregateFunction function, bool is_distinct);
+  AggregateState(AggregateState&&) noexcept;
+  AggregateState& operator=(AggregateState&&) noexcept;
+  ~AggregateState();
+
+  // Ignores null, except for kCountRows. `percentile` is the second argument, where there is one.
+  void add_value(const Value& value, const Value& percentile = {});
+  // Adds `row_count` rows to a kCountRows, or non-null values to a kCount that is not distinct.
+  void add_rows(std::int64_t row_count) { count_ += row_count; }
+  // Does what add_value does, if that only adds an integer to a sum. Returns false otherwise.
+  bool try_add_integer(const Value& value) {
+    std::int64_t total = 0;
+    if ((function_ != AggregateFunction::kSum && function_ != AggregateFunction::kAvg) ||
+        is_distinct_ || !value.is_int() ||
+        __builtin_add_overflow(integer_sum_, value.get_int(), &total)) {
+      return false;
+    }
+    integer_sum_ = total;
+    ++count_;
+    return true;
+  }
+  // As add_value for each of the non-null values of `type` with these Scalar::bits. None is NaN.
+  void add_scalars(ScalarType type, std::span<const std::int64_t> values);
+  Value get_result() const;
+  // The result of a kMin or a kMax.
+  const Value& get_extreme() const { return operand_; }
+
+  void encode(ByteWriter& writer) const;
+  // Merges a state that `encode` wrote, of the same function and distinctness. Malformed input
+  // marks `reader` as failed.
+  void merge_encoded(ByteReader& reader);
+
+  // Approximate memory use. O(1).
+  std::size_t get_byte_size() const {
+    return sizeof(*this) + operand_.get_byte_size() + (sum_ || collection_ ? measure_heap() : 0);
+  }
+
+ private:
+  struct Sum;
+  struct Collection;
+
+  std::size_t measure_heap() const;
+  bool keeps_values() const;
+  void keep_value(const Value& value);
+  void fold_value(const Value& value);
+  void add_integer(std::int64_t addend);
+  Sum& ensure_sum();
+
+  AggregateFunction function_;
+  bool is_distinct_;
+  std::int64_t count_ = 0;
+  std::int64_t integer_sum_ = 0;
+  Value operand_;             // The minimum, the maximum, or the percentile.
+  std::unique_ptr<Sum> sum_;  // The addends that `integer_sum_` cannot hold.
+  std::unique_ptr<Collection> collection_;
+};
+
+}  // namespace epochgraph

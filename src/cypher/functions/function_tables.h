@@ -1,0 +1,31 @@
+// The definitions of the scalar functions, by topic. Internal to this module.
+#pragma once
+
+#include <vector>
+
+#include "cypher/functions/functions.h"
+
+namespace epochgraph {
+
+using FunctionArguments = std::span<const Value>;
+
+std::vector<FunctionDefinition> list_collection_functions();
+std::vector<FunctionDefinition> list_conversion_functions();
+std::vector<FunctionDefinition> list_graph_functions();
+std::vector<FunctionDefinition> list_math_functions();
+std::vector<FunctionDefinition> list_string_functions();
+std::vector<FunctionDefinition> list_temporal_functions();
+
+// The functions that stand for syntax other than a call. A query cannot name them.
+inline constexpr std::string_view kSubscriptFunction = "<subscript>";  // (subject, index or key)
+inline constexpr std::string_view kSliceFunction = "<slice>";          // (list, start, end)
+inline constexpr std::string_view kMergeMapsFunction = "<merge>";      // (map, overriding map)
+inline constexpr std::string_view kConcatenateFunction = "<concatenate>";  // a || b
+// (value, BinaryOperator, value, ...): a < b <= c, with each operand evaluated once.
+inline constexpr std::string_view kComparisonChainFunction = "<chain>";
+// Added to an operator of the chain whose operands must pass check_comparable_operands.
+inline constexpr std::int64_t kCheckedComparisonBit = 0x100;
+// (value, bits of ComparableTypes, description): the value, if check_comparable_value accepts it.
+inline constexpr std::string_view kCheckComparableFunction = "<check>";
+
+}  // namespace epochgraph

@@ -1,0 +1,272 @@
+#include "gateway/ingest/ingester.h"
+
+#include <simdjson.h>
+
+#include <algorithm>
+
+#include "gateway/deadline.h"
+#include "gateway/view/restore_state.h"
+#include "model/event_parser.h"
+#include "model/record_summary.h"
+
+namespace epochgraph {
+namespace {
+
+// Parsing this much takes about as long as a hand-over to a worker thread.
+constexpr std::size_t kMaxInlineParseBytes = 8 << 10;
+constexpr Duration kMaxRefusalDelay = 250ms;
+constexpr Duration kQueryActivityTimeout = 1s;
+constexpr std::size_t kMaxStreamErrorCount = 1024;
+// The reserve for deletes is this fraction of max_ingest_bytes, in addition to it.
+constexpr std::int64_t kReserveDivisor = 4;
+
+Status validate_stream_name(std::string_view name) {
+  const auto is_control = [](unsigned char byte) { return byte < 0x20 || byte == 0x7f; };
+  if (name.empty() || name.size() > kMaxStreamNameBytes || std::ranges::any_of(name, is_control) ||
+      !simdjson::validate_utf8(name)) {
+    return make_error(ErrorCode::kInvalidRequest,
+                      "a stream name must be 1 to {} bytes of UTF-8 without control characters",
+                      kMaxStreamNameBytes);
+  }
+  return {};
+}
+
+bool has_upsert(const Result<EventBatch>& batch) {
+  return batch && summarize_records(batch->records).last_upsert_number > 0;
+}
+
+// Spares an overloaded gateway the parsing of most bodies that may not use the reserve.
+bool starts_with_upsert(std::string_view body, const Schema& schema) {
+  const std::string_view start = body.substr(0, kMaxInlineParseBytes);
+  std::string first_line(start.substr(0, start.find('\n')));
+  return has_upsert(parse_event_lines(first_line, schema));
+}
+
+}  // namespace
+
+// While a worker parses, it owns `request.body`, `catalog` and `batch`.
+struct Ingester::Job {
+  IngestRequest request;
+  StreamCallback callback;  // Empty once called.
+  MonotonicTime start_time;
+  MonotonicTime deadline;
+  TimerId parse_timer;
+  CatalogPtr catalog;
+  bool is_catalog_confirmed = false;
+  Result<EventBatch> batch = EventBatch();
+  // Not 0 if the request arrived beyond max_ingest_bytes, so it must have no upsert.
+  std::size_t reserved_bytes = 0;
+  std::uint64_t last_seq = 0;
+  std::uint64_t skipped_count = 0;
+};
+
+void Ingester::ingest_events(IngestRequest request, StreamCallback callback) {
+  if (const Status status = validate_stream_name(request.stream); !status) {
+    return callback(status.get_error());
+  }
+  if (const Status status = check_restore_allows_ingestion(view_.get_timeline(), request.stream);
+      !status) {
+    return callback(status.get_error());
+  }
+  if (const auto stream = parse_source_stream(request.stream);
+      stream && view_.get_timeline().get_metadata().find_value(make_lease_key(stream->source))) {
+    return callback(make_error(ErrorCode::kInvalidRequest, "stream {} belongs to source {}",
+                               request.stream, stream->source));
+  }
+  if (job_count_ >= kMaxJobCount) {
+    return callback(make_error(ErrorCode::kThrottled,
+                               "{} ingestion requests already wait in this gateway", job_count_));
+  }
+  ++job_count_;
+  const MonotonicTime now = loop_.get_time();
+  const MonotonicTime deadline = compute_reply_deadline(now, request.timeout);
+  const auto job =
+      std::make_shared<Job>(Job{std::move(request), std::move(callback), now, deadline});
+  const std::size_t pending_bytes = get_pending_bytes();
+  if (pending_bytes > 0 &&
+      std::cmp_greater(pending_bytes + job->request.body.size(), settings_.max_ingest_bytes)) {
+    if (std::cmp_greater(reserved_bytes_, settings_.max_ingest_bytes / kReserveDivisor) ||
+        starts_with_upsert(job->request.body, view_.get_timeline().get_newest_catalog()->schema)) {
+      return refuse_job(job);
+    }
+    job->reserved_bytes = job->request.body.size();
+    reserved_bytes_ += job->reserved_bytes;
+  }
+  body_bytes_ += job->request.body.size();
+  parse_body(job);
+}
+
+// The delay keeps a producer that retries at once from spinning. The body is not kept for it.
+void Ingester::refuse_job(const JobPtr& job) {
+  std::string().swap(job->request.body);
+  job->batch = EventBatch();
+  reserved_bytes_ -= std::exchange(job->reserved_bytes, 0);
+  Error error =
+      make_error(ErrorCode::kThrottled,
+                 "{} bytes of events already wait in this gateway; max_ingest_bytes is {}",
+                 get_pending_bytes(), settings_.max_ingest_bytes);
+  if (const std::string_view reason = submitter_.get_throttle_message(); !reason.empty()) {
+    error.message += fmt::format("; {}", reason);
+  }
+  loop_.start_timer(
+      std::min(kMaxRefusalDelay, std::max(job->deadline - loop_.get_time(), Duration()) / 2),
+      [this, job, error = std::move(error)] { finish_job(*job, error); });
+}
+
+void Ingester::parse_body(const JobPtr& job) {
+  job->catalog = view_.get_timeline().get_newest_catalog();
+  auto parse_events = [job] {
+    job->batch = parse_event_lines(job->request.body, job->catalog->schema);
+  };
+  if (job->request.body.size() <= kMaxInlineParseBytes) {
+    parse_events();
+    return handle_parsed_body(job);
+  }
+  job->parse_timer = loop_.start_timer(job->deadline - loop_.get_time(), [this, job] {
+    finish_job(*job, make_error(ErrorCode::kThrottled,
+                                "the timeout elapsed before this gateway had parsed the events"));
+  });
+  loop_.run_on_worker(select_parse_queue(*job), std::move(parse_events), [this, job] {
+    loop_.cancel_timer(job->parse_timer);
+    job->callback ? handle_parsed_body(job) : release_body(*job);
+  });
+}
+
+// A backlog of small requests is a bulk load too, unless queries need the CPUs of the loops.
+WorkerQueue Ingester::select_parse_queue(const Job& job) {
+  const MonotonicTime now = loop_.get_time();
+  if (std::exchange(observed_query_count_, metrics_.query_count) != metrics_.query_count) {
+    query_activity_end_ = now + kQueryActivityTimeout;
+  }
+  return select_event_queue(now < query_activity_end_ ? job.request.body.size() : body_bytes_);
+}
+
+void Ingester::handle_parsed_body(const JobPtr& job) {
+  if (!job->batch && !job->is_catalog_confirmed) return retry_with_newest_schema(job);
+  release_body(*job);
+  if (!job->batch) return finish_job(*job, job->batch.get_error());
+  if (job->reserved_bytes > 0 && has_upsert(job->batch)) return refuse_job(job);
+  EventBatch& batch = *job->batch;
+  if (batch.event_count == 0) {
+    return fetch_stream_progress(
+        job->request.stream, job->deadline,
+        [this, job](Result<StreamProgress> progress) { finish_job(*job, std::move(progress)); });
+  }
+  if (batch.records.size() > kMaxBatchBytes) {
+    return finish_job(*job, make_error(ErrorCode::kRequestTooLarge,
+                                       "the events take {} bytes when encoded; the limit is {}",
+                                       batch.records.size(), kMaxBatchBytes));
+  }
+  job->last_seq = batch.first_seq + batch.event_count - 1;
+  GRAPH_CHECK(batch.first_seq > 0 && job->last_seq >= batch.first_seq,
+              "the parser accepted {} events from seq {}", batch.event_count, batch.first_seq);
+  submitter_.submit_batch({.stream = job->request.stream,
+                           .previous_position = batch.first_seq - 1,
+                           .last_position = job->last_seq},
+                          std::move(batch.records), job->deadline,
+                          [this, job](Result<Acceptance> acceptance) {
+                            if (!acceptance) return finish_job(*job, acceptance.get_error());
+                            handle_acceptance(job, *acceptance);
+                          });
+}
+
+// Another gateway may have acknowledged a schema that this one has not received yet.
+void Ingester::retry_with_newest_schema(const JobPtr& job) {
+  job->is_catalog_confirmed = true;
+  waiters_.wait_until_synchronized(job->deadline, [this, job](const Status& status) {
+    if (!status) {
+      release_body(*job);
+      Error error = status.get_error();
+      error.message += "; under the last known schema, " + job->batch.get_error().message;
+      return finish_job(*job, std::move(error));
+    }
+    const bool is_current =
+        job->catalog->schema == view_.get_timeline().get_newest_catalog()->schema;
+    is_current ? handle_parsed_body(job) : parse_body(job);
+  });
+}
+
+void Ingester::release_body(Job& job) {
+  GRAPH_CHECK(job.request.body.size() <= body_bytes_, "a body has {} of the {} counted bytes",
+              job.request.body.size(), body_bytes_);
+  body_bytes_ -= job.request.body.size();
+  std::string().swap(job.request.body);
+}
+
+void Ingester::handle_acceptance(const JobPtr& job, const Acceptance& acceptance) {
+  GRAPH_CHECK(
+      acceptance.position >= job->last_seq && acceptance.skipped_count <= job->batch->event_count,
+      "{} events up to seq {} were accepted at position {}, with {} skipped",
+      job->batch->event_count, job->last_seq, acceptance.position, acceptance.skipped_count);
+  metrics_.submitted_event_count += job->batch->event_count;
+  job->skipped_count = acceptance.skipped_count;
+  const std::string& stream = job->request.stream;
+  if (job->request.wait == IngestWait::kAccepted) {
+    StreamProgress progress = get_stream_progress(stream);
+    progress.accepted_seq = std::max(progress.accepted_seq, acceptance.position);
+    return finish_job(*job, progress);
+  }
+  // The events of a replay may be in an epoch that is already saved.
+  const std::optional<Epoch> known_epoch =
+      view_.get_timeline().find_epoch_with_position(stream, job->last_seq);
+  waiters_.wait_until_saved(known_epoch.value_or(acceptance.epoch), job->deadline,
+                            [this, job](const Status& status) {
+                              if (!status) return finish_job(*job, status.get_error());
+                              finish_job(*job, get_stream_progress(job->request.stream));
+                            });
+}
+
+void Ingester::finish_job(Job& job, Result<StreamProgress> result) {
+  GRAPH_CHECK(job.callback && job_count_ > 0, "a request of stream '{}' is answered twice",
+              job.request.stream);
+  --job_count_;
+  reserved_bytes_ -= std::exchange(job.reserved_bytes, 0);
+  GRAPH_CHECK(job_count_ > 0 || reserved_bytes_ == 0, "{} bytes are reserved without a request",
+              reserved_bytes_);
+  metrics_.ingest_latency.record_duration(loop_.get_time() - job.start_time);
+  if (result) {
+    const bool is_saved = result->acknowledged_seq >= job.last_seq;
+    GRAPH_CHECK(result->accepted_seq >= std::max(job.last_seq, result->acknowledged_seq) &&
+                    (is_saved || job.request.wait == IngestWait::kAccepted),
+                "the reply to a request up to seq {} has accepted_seq {} and acknowledged_seq {}",
+                job.last_seq, result->accepted_seq, result->acknowledged_seq);
+    result->skipped_count = job.skipped_count;
+  } else {
+    const Error& error = result.get_error();
+    ++metrics_.ingest_error_counts[get_error_name(error.code)];
+    if (stream_errors_.size() >= kMaxStreamErrorCount) stream_errors_.erase(stream_errors_.begin());
+    stream_errors_[job.request.stream] = fmt::format(
+        "{} {}: {}",
+        format_timestamp(std::clamp(loop_.get_wall_time(), kMinTimestampMs, kMaxTimestampMs)),
+        get_error_name(error.code), error.message);
+  }
+  std::exchange(job.callback, nullptr)(std::move(result));
+}
+
+StreamProgress Ingester::get_stream_progress(std::string_view stream) const {
+  const EpochTimeline& timeline = view_.get_timeline();
+  return {.accepted_seq = timeline.get_position(stream, timeline.get_newest_epoch()),
+          .acknowledged_seq = timeline.get_position(stream, timeline.get_saved_epoch()),
+          .epoch = timeline.get_saved_epoch()};
+}
+
+void Ingester::fetch_stream_progress(std::string stream, MonotonicTime deadline,
+                                     StreamCallback callback) {
+  if (const Status status = validate_stream_name(stream); !status) {
+    return callback(status.get_error());
+  }
+  waiters_.wait_until_synchronized(
+      deadline, [this, stream = std::move(stream), deadline,
+                 callback = std::move(callback)](const Status& status) mutable {
+        if (!status) return callback(status.get_error());
+        // A query may already have read the stream's last epoch as closed.
+        const Epoch epoch = *view_.get_timeline().find_epoch_with_position(
+            stream, get_stream_progress(stream).accepted_seq);
+        waiters_.wait_until_saved_or_stalled(
+            epoch, deadline,
+            [this, stream = std::move(stream), callback = std::move(callback)](
+                const Status&) mutable { callback(get_stream_progress(stream)); });
+      });
+}
+
+}  // namespace epochgraph

@@ -1,0 +1,70 @@
+// Carries an ingestion request from its JSON body to its acknowledgement.
+// Threads: the event loop's; large bodies are parsed on compute workers.
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <memory>
+#include <string>
+
+#include "gateway/gateway_metrics.h"
+#include "gateway/ingest/ingest_types.h"
+#include "gateway/ingest/leader_submitter.h"
+#include "gateway/view/view_waiters.h"
+
+namespace epochgraph {
+
+class Ingester {
+ public:
+  using StreamErrors = std::map<std::string, std::string, std::less<>>;
+
+  // Further requests are refused with kThrottled.
+  static constexpr std::size_t kMaxJobCount = 65'536;
+
+  Ingester(EventLoop& loop, const GatewaySettings& settings, const ClusterView& view,
+           ViewWaiters& waiters, LeaderSubmitter& submitter, GatewayMetrics& metrics)
+      : loop_(loop),
+        settings_(settings),
+        view_(view),
+        waiters_(waiters),
+        submitter_(submitter),
+        metrics_(metrics) {}
+
+  void ingest_events(IngestRequest request, StreamCallback callback);
+  void fetch_stream_progress(std::string stream, MonotonicTime deadline, StreamCallback callback);
+
+  // Of request bodies and batches that the sequencers have not accepted yet.
+  std::size_t get_pending_bytes() const { return body_bytes_ + submitter_.get_pending_bytes(); }
+  // The last failure of a request through this gateway, by stream.
+  const StreamErrors& get_stream_errors() const { return stream_errors_; }
+
+ private:
+  struct Job;
+  using JobPtr = std::shared_ptr<Job>;
+
+  void refuse_job(const JobPtr& job);
+  void parse_body(const JobPtr& job);
+  WorkerQueue select_parse_queue(const Job& job);
+  void handle_parsed_body(const JobPtr& job);
+  void retry_with_newest_schema(const JobPtr& job);
+  void release_body(Job& job);
+  void handle_acceptance(const JobPtr& job, const Acceptance& acceptance);
+  void finish_job(Job& job, Result<StreamProgress> result);
+  StreamProgress get_stream_progress(std::string_view stream) const;
+
+  EventLoop& loop_;
+  const GatewaySettings& settings_;
+  const ClusterView& view_;
+  ViewWaiters& waiters_;
+  LeaderSubmitter& submitter_;
+  GatewayMetrics& metrics_;
+  std::size_t body_bytes_ = 0;
+  // Of requests without upserts that arrived while others filled max_ingest_bytes.
+  std::size_t reserved_bytes_ = 0;
+  std::size_t job_count_ = 0;  // Requests that have no reply yet.
+  std::uint64_t observed_query_count_ = 0;
+  MonotonicTime query_activity_end_;
+  StreamErrors stream_errors_;
+};
+
+}  // namespace epochgraph

@@ -1,0 +1,192 @@
+#include "gateway/ingest/leader_submitter.h"
+
+#include "gateway/deadline.h"
+#include "gateway/view/view_waiters.h"
+
+namespace epochgraph {
+namespace {
+
+// What the transport has queued cannot be withdrawn, and on a slow link it would arrive expired.
+constexpr std::size_t kMaxQueuedBytes = std::size_t{256} << 10;
+constexpr Duration kBufferPollInterval = 1ms;
+constexpr Duration kFirstResendDelay = 2s;
+constexpr Duration kThrottledRetryDelay = 100ms;
+constexpr Duration kTransferTimePerByte = 20ns;  // 400 Mbit/s.
+// Counted for each submission in addition to its records.
+constexpr std::size_t kSubmissionOverheadBytes = 1024;
+constexpr std::size_t kMaxCommandCount = 4096;
+constexpr Duration kThrottleReportTime = 15s;
+
+}  // namespace
+
+LeaderSubmitter::LeaderSubmitter(const ServerContext& context, ClusterView& view)
+    : context_(context), view_(view), next_id_(context.loop.generate_random() >> 1) {
+  view_.add_listener([this] { send_submissions(); });
+}
+
+void LeaderSubmitter::start() {
+  context_.messenger.register_handler<SubmitReply>(
+      [this](ServerId sender, SubmitReply&& reply) { handle_reply(sender, std::move(reply)); });
+}
+
+void LeaderSubmitter::submit_batch(SubmitBatch batch, std::string records, MonotonicTime deadline,
+                                   AcceptanceCallback callback) {
+  add_submission({std::move(batch), std::move(records), deadline, std::move(callback)});
+}
+
+void LeaderSubmitter::submit_command(Command command, MonotonicTime deadline,
+                                     AcceptanceCallback callback) {
+  if (command_count_ >= kMaxCommandCount) {
+    return context_.loop.defer_task([callback = std::move(callback)]() mutable {
+      callback(make_error(ErrorCode::kThrottled, "{} commands already wait in this gateway",
+                          kMaxCommandCount));
+    });
+  }
+  ++command_count_;
+  add_submission({SubmitCommand{0, std::move(command)}, {}, deadline, std::move(callback)});
+}
+
+std::string_view LeaderSubmitter::get_throttle_message() const {
+  if (context_.loop.get_time() - throttle_time_ > kThrottleReportTime) return {};
+  return throttle_message_;
+}
+
+void LeaderSubmitter::add_submission(Submission submission) {
+  const std::uint64_t id = next_id_++;
+  submission.deadline_timer =
+      context_.loop.start_timer(submission.deadline - context_.loop.get_time(), [this, id] {
+        const std::optional<Error>& throttle_error = submissions_.at(id).throttle_error;
+        finish_submission(id, throttle_error && view_.is_leader_responsive()
+                                  ? *throttle_error
+                                  : make_timeout_error(view_, "the sequencers to accept it"));
+      });
+  pending_bytes_ += submission.records.size() + kSubmissionOverheadBytes;
+  submissions_.emplace(id, std::move(submission));
+  queue_submission(id);
+}
+
+void LeaderSubmitter::queue_submission(std::uint64_t id) {
+  queue_times_.emplace(id, context_.loop.get_time());
+  send_submissions();
+}
+
+void LeaderSubmitter::send_submissions() {
+  const std::optional<ServerId> leader = view_.get_leader();
+  if (!leader) return;
+  if (leader_generation_ != view_.get_leader_generation()) {
+    leader_generation_ = view_.get_leader_generation();
+    for (const auto& [id, submission] : submissions_) queue_times_[id] = context_.loop.get_time();
+  }
+  while (!queue_times_.empty() &&
+         context_.messenger.get_network().get_queued_bytes(*leader) < kMaxQueuedBytes) {
+    const auto [id, queue_time] = *queue_times_.begin();
+    queue_times_.erase(queue_times_.begin());
+    Submission& submission = submissions_.at(id);
+    // Sending those with little time left would use the whole link for requests that time out.
+    const Duration wait_time = context_.loop.get_time() - queue_time;
+    if (wait_time > std::max(kBufferPollInterval, (submission.deadline - queue_time) / 2)) {
+      shed_submission(id, wait_time);
+    } else {
+      send_submission(id, submission);
+    }
+  }
+  if (queue_times_.empty() || is_awaiting_buffer_space_) return;
+  is_awaiting_buffer_space_ = true;
+  context_.loop.start_timer(kBufferPollInterval, [this] {
+    is_awaiting_buffer_space_ = false;
+    send_submissions();
+  });
+}
+
+void LeaderSubmitter::shed_submission(std::uint64_t id, Duration wait_time) {
+  context_.loop.defer_task([this, id, wait_time] {
+    if (!submissions_.contains(id)) return;
+    finish_submission(id, make_error(ErrorCode::kThrottled,
+                                     "the link from this gateway to the sequencer leader is "
+                                     "saturated; the request waited {} ms for it",
+                                     convert_to_milliseconds(wait_time)));
+  });
+}
+
+void LeaderSubmitter::send_submission(std::uint64_t id, Submission& submission) {
+  if (auto* batch = std::get_if<SubmitBatch>(&submission.message)) {
+    const MonotonicTime now = context_.loop.get_time();
+    const Duration remaining_time = std::max(submission.deadline - now, Duration::zero());
+    // The leader's timeout starts when the batch has arrived, and its refusal must not be late.
+    const std::size_t byte_count =
+        submission.records.size() +
+        context_.messenger.get_network().get_queued_bytes(*view_.get_leader());
+    const Duration transfer_time =
+        std::min(kTransferTimePerByte * static_cast<std::int64_t>(byte_count), remaining_time / 2);
+    batch->timeout = compute_reply_deadline(now, remaining_time) - now - transfer_time;
+    batch->records = submission.records;
+  }
+  std::visit(
+      [&](auto& message) {
+        message.request_id = id;
+        context_.messenger.send_message(*view_.get_leader(), message);
+      },
+      submission.message);
+  sent_bytes_ += submission.records.size();
+  submission.send_end_offset = sent_bytes_;
+  if (submission.send_count > 0) ++resend_count_;
+  schedule_resend(id, submission, kFirstResendDelay * std::min(++submission.send_count, 4));
+}
+
+void LeaderSubmitter::schedule_resend(std::uint64_t id, Submission& submission, Duration delay) {
+  context_.loop.cancel_timer(submission.resend_timer);
+  submission.resend_timer = context_.loop.start_timer(delay, [this, id, &submission] {
+    if (is_being_sent(submission)) return schedule_resend(id, submission, kFirstResendDelay);
+    queue_submission(id);
+  });
+}
+
+bool LeaderSubmitter::is_being_sent(const Submission& submission) const {
+  const std::optional<ServerId> leader = view_.get_leader();
+  return leader && submission.send_end_offset &&
+         context_.messenger.get_network().get_queued_bytes(*leader) >
+             sent_bytes_ - *submission.send_end_offset;
+}
+
+void LeaderSubmitter::handle_reply(ServerId sender, SubmitReply reply) {
+  const auto entry = submissions_.find(reply.request_id);
+  if (entry == submissions_.end()) return;
+  auto& [id, submission] = *entry;
+  submission.send_end_offset.reset();
+  if (reply.outcome == SubmitOutcome::kAccepted) {
+    return finish_submission(id, Acceptance{reply.epoch, reply.position, reply.skipped_count});
+  }
+  if (reply.outcome != SubmitOutcome::kRefused || !reply.error) {
+    // A late refusal may concern a copy that was sent to an earlier term of the same leader.
+    if (view_.get_leader() == sender) schedule_resend(id, submission, kThrottledRetryDelay);
+    view_.handle_leader_refusal(sender, reply.hint);
+    return send_submissions();
+  }
+  if (reply.error->code == ErrorCode::kThrottled) {
+    throttle_message_ = reply.error->message;
+    throttle_time_ = context_.loop.get_time();
+  }
+  const bool has_time_to_retry =
+      context_.loop.get_time() + 3 * kThrottledRetryDelay < submission.deadline;
+  if (reply.error->code != ErrorCode::kThrottled || !has_time_to_retry) {
+    return finish_submission(id, *std::move(reply.error));
+  }
+  submission.throttle_error = std::move(reply.error);
+  schedule_resend(id, submission, kThrottledRetryDelay);
+}
+
+void LeaderSubmitter::finish_submission(std::uint64_t id, Result<Acceptance> result) {
+  auto node = submissions_.extract(id);
+  GRAPH_CHECK(!node.empty(), "submission {} is finished twice", id);
+  Submission& submission = node.mapped();
+  queue_times_.erase(id);
+  pending_bytes_ -= submission.records.size() + kSubmissionOverheadBytes;
+  if (std::holds_alternative<SubmitCommand>(submission.message)) --command_count_;
+  GRAPH_CHECK(submissions_.empty() == (pending_bytes_ == 0), "{} submissions have {} bytes",
+              submissions_.size(), pending_bytes_);
+  context_.loop.cancel_timer(submission.deadline_timer);
+  context_.loop.cancel_timer(submission.resend_timer);
+  submission.callback(std::move(result));
+}
+
+}  // namespace epochgraph

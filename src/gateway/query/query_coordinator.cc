@@ -1,0 +1,563 @@
+#include "gateway/query/query_coordinator.h"
+
+#include <algorithm>
+
+#include "gateway/deadline.h"
+#include "gateway/query/age_cross_check.h"
+#include "gateway/view/restore_state.h"
+#include "gateway/view/view_waiters.h"
+
+namespace epochgraph {
+namespace {
+
+// A request is refused on arrival while the queue's delay exceeds this fraction of its timeout.
+constexpr int kQueueDelayDivisor = 8;
+// Passes over the waiting requests are spaced by this much for each, to bound their share of CPU.
+constexpr Duration kPassSpacingPerRequest = 1us;
+// A query with a staleness bound waits this fraction of its timeout for a silent partition.
+constexpr int kSilenceDivisor = 3;
+constexpr Duration kMinSilence = 50ms;
+constexpr Duration kMinExpiryInterval = 1ms;
+// Also the longest that the query of a disconnected client keeps running.
+constexpr Duration kMaxExpiryInterval = 1s;
+// In a full iteration a batch queues this many statements. The whole batch would delay the queries
+// of other clients.
+constexpr std::size_t kMaxQueuedStatementsPerTask = 16;
+constexpr std::size_t kMaxRetainedTextBytes = 2048;
+constexpr std::size_t kMaxRetainedStatementCount = 4;
+
+std::size_t compute_input_bytes(const QueryRequest& input) {
+  std::size_t byte_count = 0;
+  for (const Statement& statement : input.statements) {
+    byte_count += statement.text.size() + statement.parameters.get_byte_size();
+  }
+  for (const StreamSeq& position : input.options.min_positions) {
+    byte_count += sizeof(position) + position.stream.size();
+  }
+  return byte_count;
+}
+
+bool exceeds_max_staleness(const QueryOptions& options, std::int64_t age_ms) {
+  return options.max_staleness && age_ms > *options.max_staleness / 1ms;
+}
+
+}  // namespace
+
+QueryCoordinator::QueryCoordinator(EventLoop& loop, const GatewaySettings& settings,
+                                   ClusterView& view, ReadDispatcher& dispatcher,
+                                   ConcurrencyLimit& concurrency_limit, GatewayMetrics& metrics)
+    : loop_(loop),
+      settings_(settings),
+      view_(view),
+      dispatcher_(dispatcher),
+      metrics_(metrics),
+      plan_cache_(settings.query),
+      runner_(loop, settings, dispatcher, concurrency_limit, metrics,
+              [this](std::uint64_t id, std::size_t index, Result<StatementResult> result) {
+                handle_statement_result(id, index, std::move(result));
+              }) {
+  view_.add_listener([this] { retry_waiting_requests(); });
+}
+
+Status QueryCoordinator::check_request(const QueryRequest& input, std::size_t input_bytes,
+                                       MonotonicTime now) const {
+  const QueryOptions& options = input.options;
+  if (options.at_epoch &&
+      (options.min_epoch || options.max_staleness || !options.min_positions.empty())) {
+    return make_error(
+        ErrorCode::kInvalidRequest,
+        "at_epoch cannot be combined with min_epoch, min_positions or max_staleness_ms");
+  }
+  if (std::ssize(input.statements) > settings_.max_statements_per_request) {
+    return make_error(ErrorCode::kLimitExceeded,
+                      "the request has {} queries; max_statements_per_request is {}",
+                      input.statements.size(), settings_.max_statements_per_request);
+  }
+  if (const Duration delay = runner_.get_queue_delay(now);
+      delay > options.timeout / kQueueDelayDivisor) {
+    return make_error(ErrorCode::kThrottled, "overloaded: queries wait {} ms to start",
+                      convert_to_milliseconds(delay));
+  }
+  if (pending_statement_count_ >= settings_.max_pending_queries ||
+      (pending_bytes_ > 0 &&
+       std::cmp_greater(pending_bytes_ + input_bytes, settings_.max_pending_query_bytes))) {
+    return make_error(ErrorCode::kThrottled,
+                      "overloaded: {} queries of {} bytes are pending (max_pending_queries, "
+                      "max_pending_query_bytes)",
+                      pending_statement_count_, pending_bytes_);
+  }
+  return {};
+}
+
+bool QueryCoordinator::refuse_before_parsing(const Session& session) {
+  const Duration timeout = session.get_last_timeout();
+  if (runner_.get_queued_count() == 0 || timeout == 0s ||
+      runner_.get_queue_delay(loop_.get_time()) <= timeout / kQueueDelayDivisor) {
+    return false;
+  }
+  ++metrics_.query_count;
+  ++metrics_.query_error_counts[get_error_name(ErrorCode::kThrottled)];
+  return true;
+}
+
+void QueryCoordinator::execute_queries(QueryRequest& input, QueryCallback& callback) {
+  if (input.session) input.session->set_last_timeout(input.options.timeout);
+  const MonotonicTime now = loop_.get_time();
+  const std::size_t input_bytes = compute_input_bytes(input);
+  if (const Status status = check_request(input, input_bytes, now); !status) {
+    metrics_.query_count += input.statements.size();
+    metrics_.query_error_counts[get_error_name(status.get_error().code)] += input.statements.size();
+    return callback(status.get_error());
+  }
+  const auto [id, request] = requests_.acquire_slot();
+  request.response.deadline =
+      compute_reply_deadline(input.arrival_time.value_or(now), input.options.timeout);
+  request.options = std::move(input.options);
+  request.session = std::move(input.session);
+  request.callback = std::move(callback);
+  request.is_label_always_reported = input.is_label_always_reported;
+  // Not `arrival_time`, which the caller may have read before this process was paused.
+  request.receive_time = now;
+  request.input_bytes = input_bytes;
+  request.statement_count = input.statements.size();
+  request.statements.resize(std::max(request.statements.size(), request.statement_count));
+  for (std::size_t index = 0; index < request.statement_count; ++index) {
+    request.statements[index].text.assign(input.statements[index].text);
+    request.statements[index].parameters = std::move(input.statements[index].parameters);
+  }
+  pending_statement_count_ += std::max<std::int64_t>(std::ssize(input.statements), 1);
+  pending_bytes_ += input_bytes;
+  schedule_expiry(request.response.deadline, now);
+
+  const bool is_held_back = request.is_ordered() && request.session->has_waiting_requests();
+  if (!is_held_back && try_start_request(id, request, now)) return;
+  request.is_waiting = true;
+  if (request.is_ordered()) request.session->begin_waiting();
+  waiting_ids_.push_back(id);
+}
+
+bool QueryCoordinator::try_start_request(std::uint64_t id, Request& request, MonotonicTime now) {
+  if (request.compiling_count > 0) return false;
+  const EpochTimeline& timeline = view_.get_timeline();
+  const Epoch session_epoch = request.is_ordered() ? request.session->get_min_epoch() : Epoch();
+  EpochChoice choice = choose_epoch({request.options, session_epoch, request.receive_time},
+                                    timeline, view_.get_freshness(), now);
+  if (choice.outcome == EpochOutcome::kChosen) {
+    choice.age_ms =
+        cross_check_age(request, choice.age_ms, choice.entry->timestamp).value_or(choice.age_ms);
+    if (exceeds_max_staleness(request.options, choice.age_ms)) {
+      choice.outcome = EpochOutcome::kAwaitingFreshness;
+    }
+  }
+  if (choice.outcome == EpochOutcome::kChosen) {
+    compile_statements(id, request, choice.entry->catalog);
+    if (request.compiling_count > 0 || needs_newer_catalog(request)) return false;
+    start_statements(id, request, choice, now);
+    return true;
+  }
+  request.outcome = choice.outcome;
+  if (choice.outcome == EpochOutcome::kRefusedByRestore) {
+    abort_request(id, request, check_restore_allows_query(timeline, request.options).get_error());
+    return true;
+  }
+  const std::optional<Epoch> at_epoch = request.options.at_epoch;
+  if (choice.outcome == EpochOutcome::kExpired) {
+    abort_request(id, request,
+                  make_error(ErrorCode::kSnapshotExpired,
+                             "epoch {} is not retained; the next readable epoch is {}", *at_epoch,
+                             timeline.find_entry_from(*at_epoch)->epoch));
+    return true;
+  }
+  const bool is_unknown_epoch = at_epoch && choice.outcome == EpochOutcome::kAwaitingCommit;
+  if (view_.is_synchronized_since(request.receive_time)) {
+    if (!is_unknown_epoch) return false;
+    abort_request(
+        id, request,
+        make_error(ErrorCode::kInvalidRequest, "at_epoch {} does not exist; the newest epoch is {}",
+                   *at_epoch, timeline.get_newest_epoch()));
+    return true;
+  }
+  if (!request.is_waiting &&
+      (is_unknown_epoch || choice.outcome == EpochOutcome::kAwaitingFreshness)) {
+    view_.request_probe();
+  }
+  return false;
+}
+
+void QueryCoordinator::compile_statements(std::uint64_t id, Request& request,
+                                          const CatalogPtr& catalog) {
+  QueryResponse& response = request.response;
+  if (response.label.catalog == catalog) return;
+  response.label.catalog = catalog;
+  response.results.clear();
+  request.has_invalid_statement = false;
+  std::size_t compiled_bytes = 0;
+  for (std::size_t index = 0; index < request.statement_count; ++index) {
+    PendingStatement& statement = request.statements[index];
+    response.results.emplace_back(StatementResult());
+    statement.plan = plan_cache_.find_plan(statement.text, catalog->version);
+    if (statement.plan) continue;
+    compiled_bytes += statement.text.size();
+    // A text above the limit is refused without being read.
+    if ((compiled_bytes <= kMaxInlineCompileBytes &&
+         !runner_.is_iteration_full(loop_.get_time())) ||
+        std::cmp_greater(statement.text.size(), settings_.query.max_query_bytes)) {
+      store_compilation(request, index, compiler_.compile_inline(statement.text, catalog));
+      continue;
+    }
+    ++request.compiling_count;
+    compiler_.compile_on_worker(statement.text, catalog, response.deadline,
+                                [this, id, index](const Compilation& compilation) {
+                                  handle_compilation(id, index, compilation);
+                                });
+  }
+}
+
+void QueryCoordinator::store_compilation(Request& request, std::size_t index,
+                                         const Compilation& compilation) {
+  if (compilation.plan) {
+    request.statements[index].plan = *compilation.plan;
+    return;
+  }
+  request.response.results[index] = compilation.plan.get_error();
+  if (compilation.may_need_newer_schema && !std::exchange(request.has_invalid_statement, true)) {
+    view_.request_probe();
+  }
+}
+
+void QueryCoordinator::handle_compilation(std::uint64_t id, std::size_t index,
+                                          const Compilation& compilation) {
+  Request* request = requests_.find_object(id);
+  if (request == nullptr) return;
+  GRAPH_CHECK(request->compiling_count > 0, "request {} awaits no compilation", id);
+  store_compilation(*request, index, compilation);
+  if (--request->compiling_count == 0) retry_waiting_requests();
+}
+
+// Another gateway may have acknowledged a schema under which the statement is valid.
+bool QueryCoordinator::needs_newer_catalog(const Request& request) {
+  if (!request.has_invalid_statement || request.options.at_epoch) return false;
+  if (!view_.is_synchronized_since(request.receive_time)) return true;
+  // Also while closing is stalled: the schema's epoch is final, so the error would be temporary.
+  return view_.get_timeline().get_newest_catalog()->schema !=
+         request.response.label.catalog->schema;
+}
+
+void QueryCoordinator::start_statements(std::uint64_t id, Request& request,
+                                        const EpochChoice& choice, MonotonicTime now) {
+  const Epoch epoch = choice.entry->epoch;
+  const QueryOptions& options = request.options;
+  GRAPH_CHECK(
+      epoch >= options.min_epoch.value_or(epoch) && epoch == options.at_epoch.value_or(epoch),
+      "epoch {} violates min_epoch or at_epoch", epoch);
+  GRAPH_CHECK(epoch >= view_.get_timeline().get_horizon(), "epoch {} is below the horizon", epoch);
+  GRAPH_CHECK(!choice.is_closed || epoch <= view_.get_timeline().get_closed_epoch(),
+              "epoch {} is labelled as closed, but is not", epoch);
+  GRAPH_CHECK(choice.age_ms >= 0, "epoch {} has age_ms {}", epoch, choice.age_ms);
+  end_waiting(request);
+  request.outcome = EpochOutcome::kChosen;
+  if (request.is_ordered()) request.session->begin_request(choice.entry->epoch);
+  SnapshotLabel& label = request.response.label;
+  label.epoch = choice.entry->epoch;
+  label.epoch_time = choice.entry->timestamp;
+  label.age_ms = choice.age_ms;
+  label.is_closed = choice.is_closed;
+  if (!choice.is_closed) ++metrics_.unclosed_query_count;
+  if (request.options.include_positions) {
+    label.positions = view_.get_timeline().list_positions(label.epoch);
+  }
+  // The extra count keeps the request alive until its last statement has started.
+  request.unfinished_count = 1;
+  continue_statements(id, request, 0, !runner_.is_iteration_full(now), now);
+}
+
+void QueryCoordinator::continue_statements(std::uint64_t id, Request& request, std::size_t index,
+                                           bool may_run_now, MonotonicTime now) {
+  const SnapshotLabel& label = request.response.label;
+  const QuerySnapshot snapshot{label.epoch, label.epoch_time, label.age_ms};
+  // A client that sets a staleness bound is on a hot path. Waiting out its timeout on a silent
+  // partition would also delay the replies behind this one.
+  const Duration max_silence =
+      request.options.max_staleness
+          ? std::max<Duration>(request.options.timeout / kSilenceDivisor, kMinSilence)
+          : Duration::max();
+  for (const std::size_t first_index = index; index < request.statement_count; ++index) {
+    if (may_run_now ? index > first_index && loop_.get_time() - now >= kMaxStartDuration
+                    : index - first_index == kMaxQueuedStatementsPerTask) {
+      return loop_.post_background_task([this, id, index] {
+        Request* current = requests_.find_object(id);
+        if (current != nullptr) continue_statements(id, *current, index, true, loop_.get_time());
+      });
+    }
+    PendingStatement& statement = request.statements[index];
+    if (!statement.plan) continue;
+    const std::size_t count = ++request.unfinished_count;
+    statement.started_plan = statement.plan;
+    const std::uint64_t run_id =
+        runner_.start_statement({id, index, std::move(statement.plan), statement.parameters,
+                                 snapshot, request.response.deadline, max_silence},
+                                may_run_now, now);
+    if (request.unfinished_count == count) statement.run_id = run_id;
+  }
+  if (--request.unfinished_count == 0) complete_statements(id, request);
+}
+
+void QueryCoordinator::end_waiting(Request& request) {
+  if (std::exchange(request.is_waiting, false) && request.is_ordered()) {
+    request.session->end_waiting();
+  }
+}
+
+void QueryCoordinator::retry_waiting_requests() {
+  if (waiting_ids_.empty()) return;
+  const MonotonicTime now = loop_.get_time();
+  if (now < next_pass_time_) return;
+  ++pass_number_;
+  std::size_t kept_count = 0;
+  // A callback may submit further requests, which appends to waiting_ids_.
+  for (std::size_t index = 0; index < waiting_ids_.size(); ++index) {
+    const std::uint64_t id = waiting_ids_[index];
+    Request* request = requests_.find_object(id);
+    if (request == nullptr) continue;
+    const bool is_held_back =
+        request->is_ordered() && request->session->is_blocked_in(pass_number_);
+    if (!is_held_back && try_start_request(id, *request, loop_.get_time())) continue;
+    if (request->is_ordered()) request->session->mark_blocked_in(pass_number_);
+    waiting_ids_[kept_count++] = id;
+  }
+  waiting_ids_.resize(kept_count);
+  next_pass_time_ = now + kPassSpacingPerRequest * (std::ssize(waiting_ids_) - 1000);
+}
+
+void QueryCoordinator::handle_statement_result(std::uint64_t id, std::size_t index,
+                                               Result<StatementResult> result) {
+  Request* const found = requests_.find_object(id);
+  GRAPH_CHECK(found != nullptr && found->unfinished_count > 0 && index < found->statement_count,
+              "request {} does not await statement {}", id, index);
+  Request& request = *found;
+  request.statements[index].run_id = 0;
+  if (!result && result.get_error().code == ErrorCode::kSnapshotExpired &&
+      !request.options.at_epoch) {
+    // The client did not ask for this epoch, so a retry, perhaps elsewhere, can succeed.
+    result = Error{ErrorCode::kUnavailable, result.get_error().message, {}};
+  }
+  if (result && request.statement_count > 1) {
+    std::size_t byte_count = request.result_bytes;
+    for (const Value& value : result->values) byte_count += value.get_byte_size();
+    if (std::cmp_greater(byte_count, settings_.query.max_result_bytes)) {
+      result = make_error(ErrorCode::kLimitExceeded,
+                          "the results of this request exceed max_result_bytes ({})",
+                          settings_.query.max_result_bytes);
+    } else {
+      request.result_bytes = byte_count;
+    }
+  }
+  request.response.results[index] = std::move(result);
+  if (--request.unfinished_count == 0) complete_statements(id, request);
+}
+
+std::optional<std::int64_t> QueryCoordinator::cross_check_age(const Request& request,
+                                                              std::int64_t age_ms,
+                                                              TimestampMs epoch_time) const {
+  const EpochTimeline& timeline = view_.get_timeline();
+  const Duration elapsed = std::max(loop_.get_iteration_time() - request.receive_time, Duration());
+  return find_corrected_age_ms(
+      age_ms, elapsed, epoch_time,
+      std::max(dispatcher_.get_newest_applied_time(), timeline.get_closed_entry().timestamp));
+}
+
+void QueryCoordinator::complete_statements(std::uint64_t id, Request& request) {
+  SnapshotLabel& label = request.response.label;
+  const std::optional<std::int64_t> age_ms =
+      cross_check_age(request, label.age_ms, label.epoch_time);
+  if (!age_ms || std::exchange(request.is_age_corrected, true)) {
+    return finish_request(id, request, nullptr);
+  }
+  label.age_ms = *age_ms;
+  if (exceeds_max_staleness(request.options, *age_ms)) {
+    const Error error = make_error(
+        ErrorCode::kStaleSnapshot,
+        "epoch {} is up to {} ms older than the replicas' newest; max_staleness_ms is {}",
+        label.epoch, *age_ms, *request.options.max_staleness / 1ms);
+    return finish_request(id, request, &error);
+  }
+  // The statements run again, because they may have read epochgraph.age_ms().
+  for (PendingStatement& statement : request.statements) statement.plan = statement.started_plan;
+  request.result_bytes = 0;
+  request.unfinished_count = 1;
+  continue_statements(id, request, 0, false, loop_.get_time());
+}
+
+void QueryCoordinator::schedule_expiry(MonotonicTime time, MonotonicTime now) {
+  if (time >= expiry_time_) return;
+  expiry_time_ = std::min(time, now + kMaxExpiryInterval);
+  loop_.cancel_timer(expiry_timer_);
+  expiry_timer_ = loop_.start_timer(expiry_time_ - now, [this] { expire_requests(); });
+}
+
+void QueryCoordinator::expire_requests() {
+  const MonotonicTime now = loop_.get_time();
+  expiry_time_ = MonotonicTime::max();
+  MonotonicTime earliest_deadline = MonotonicTime::max();
+  requests_.visit_objects([&](std::uint64_t id, Request& request) {
+    // Early by less than one interval, so that no deadline passes between two calls.
+    if (request.response.deadline < now + kMinExpiryInterval) {
+      abort_request(id, request, std::nullopt);
+    } else if (request.session && request.session->is_closed()) {
+      abort_request(id, request, make_error(ErrorCode::kCancelled, "the client disconnected"));
+    } else {
+      earliest_deadline = std::min(earliest_deadline, request.response.deadline);
+    }
+  });
+  schedule_expiry(earliest_deadline, now);
+  retry_waiting_requests();
+}
+
+Error QueryCoordinator::describe_wait_timeout(const Request& request) const {
+  const QueryOptions& options = request.options;
+  const EpochTimeline& timeline = view_.get_timeline();
+  if (request.compiling_count > 0) {
+    return make_error(ErrorCode::kDeadlineExceeded,
+                      "the timeout elapsed while the query was being compiled");
+  }
+  for (const Result<StatementResult>& result : request.response.results) {
+    if (result || !request.has_invalid_statement) continue;
+    Error error = make_timeout_error(view_, "the newest schema");
+    error.message += "; under the last known schema: " + result.get_error().message;
+    return error;
+  }
+  switch (request.outcome) {
+    case EpochOutcome::kAwaitingFreshness: {
+      std::string problem = view_.describe_problem();
+      if (const auto& oldest = timeline.get_closed_entry().oldest_watermark;
+          oldest && problem.empty()) {
+        problem = fmt::format("source {} lags or is down", oldest->source);
+      }
+      return make_error(ErrorCode::kStaleSnapshot, "no epoch is within max_staleness_ms ({}){}{}",
+                        *options.max_staleness / 1ms, problem.empty() ? "" : ": ", problem);
+    }
+    case EpochOutcome::kAwaitingCommit:
+      return make_timeout_error(
+          view_, fmt::format("epoch {} (the newest is {})",
+                             options.at_epoch.value_or(options.min_epoch.value_or(Epoch())),
+                             timeline.get_newest_epoch()));
+    case EpochOutcome::kAwaitingPositions:
+      return make_timeout_error(view_, "the events of min_positions to be accepted");
+    case EpochOutcome::kAwaitingClose:
+      return make_timeout_error(view_, "the required epoch to close");
+    default:
+      return make_timeout_error(view_, view_.is_leader_responsive()
+                                           ? "an earlier query on this connection"
+                                           : "the first contact with the sequencers");
+  }
+}
+
+void QueryCoordinator::abort_request(std::uint64_t id, Request& request,
+                                     const std::optional<Error>& error) {
+  if (request.outcome != EpochOutcome::kChosen) {
+    const Error request_error = error ? *error : describe_wait_timeout(request);
+    return finish_request(id, request, &request_error);
+  }
+  for (std::size_t index = 0; index < request.statement_count; ++index) {
+    const std::uint64_t run_id = std::exchange(request.statements[index].run_id, 0);
+    if (request.statements[index].plan) {
+      request.response.results[index] = error.value_or(
+          make_error(ErrorCode::kDeadlineExceeded,
+                     "the timeout elapsed before this query of the request started"));
+    }
+    if (run_id == 0) continue;
+    request.response.results[index] = error ? *error : runner_.describe_timeout(run_id);
+    runner_.cancel_statement(run_id);
+  }
+  finish_request(id, request, nullptr);
+}
+
+void QueryCoordinator::finish_request(std::uint64_t id, Request& request, const Error* error) {
+  end_waiting(request);
+  bool is_label_reported = request.is_label_always_reported || request.statement_count == 0;
+  for (std::size_t index = 0; index < request.statement_count; ++index) {
+    if (error == nullptr && request.response.results[index]) {
+      is_label_reported = true;
+    } else {
+      const Error& cause = error != nullptr ? *error : request.response.results[index].get_error();
+      ++metrics_.query_error_counts[get_error_name(cause.code)];
+    }
+  }
+  if (request.outcome == EpochOutcome::kChosen && request.is_ordered()) {
+    request.session->end_request(request.response.label.epoch, is_label_reported);
+  }
+  const MonotonicTime now = loop_.get_time();
+  const Duration elapsed = now - request.receive_time;
+  metrics_.query_count += request.statement_count;
+  metrics_.query_latency.record_duration(elapsed);
+  if (elapsed >= std::chrono::milliseconds(settings_.slow_query_ms) &&
+      request.statement_count > 0) {
+    ++metrics_.slow_query_count;
+    slow_query_log_.log_query(request.statements[0].text, elapsed, request.response, error, now);
+  }
+
+  pending_statement_count_ -=
+      static_cast<std::int64_t>(std::max<std::size_t>(request.statement_count, 1));
+  GRAPH_CHECK(pending_statement_count_ >= 0 && pending_bytes_ >= request.input_bytes,
+              "request {} releases more than is pending", id);
+  pending_bytes_ -= request.input_bytes;
+  request.statements.resize(std::min(request.statements.size(), kMaxRetainedStatementCount));
+  for (PendingStatement& statement : request.statements) {
+    if (statement.text.capacity() > kMaxRetainedTextBytes) std::string().swap(statement.text);
+    statement.parameters = {};
+    statement.plan = nullptr;
+    statement.started_plan = nullptr;
+  }
+  request.session = nullptr;
+  request.options = {};
+  request.outcome = EpochOutcome::kAwaitingContact;
+  request.result_bytes = 0;
+  request.compiling_count = 0;
+  request.is_age_corrected = false;
+  QueryCallback callback = std::move(request.callback);
+  QueryResponse response = std::move(request.response);
+  request.response.results.clear();
+  requests_.release_slot(id);
+  error != nullptr ? callback(*error) : callback(std::move(response));
+}
+
+std::vector<RunningQuery> QueryCoordinator::list_queries() const {
+  constexpr std::size_t kMaxListedCount = 1000;
+  const MonotonicTime now = loop_.get_time();
+  std::vector<std::pair<MonotonicTime, std::uint64_t>> oldest;
+  requests_.visit_objects([&](std::uint64_t id, const Request& request) {
+    if (request.statement_count > 0) oldest.emplace_back(request.receive_time, id);
+  });
+  std::ranges::sort(oldest);
+  oldest.resize(std::min(oldest.size(), kMaxListedCount));
+  std::vector<RunningQuery> queries;
+  for (const auto& [receive_time, id] : oldest) {
+    const Request& request = *requests_.find_object(id);
+    const auto statements = std::span(request.statements).first(request.statement_count);
+    const auto running = std::ranges::find_if(statements, &PendingStatement::run_id);
+    const PendingStatement& statement = running == statements.end() ? statements[0] : *running;
+    queries.push_back({id, abbreviate_query(statement.text), std::nullopt, now - receive_time,
+                       runner_.is_low_priority(statement.run_id)});
+    if (request.outcome == EpochOutcome::kChosen)
+      queries.back().epoch = request.response.label.epoch;
+  }
+  return queries;
+}
+
+bool QueryCoordinator::cancel_query(std::uint64_t id) {
+  Request* request = requests_.find_object(id);
+  if (request == nullptr) return false;
+  abort_request(id, *request, make_error(ErrorCode::kCancelled, "an operator cancelled the query"));
+  return true;
+}
+
+void QueryCoordinator::write_metrics(MetricWriter& writer) const {
+  writer.add_gauge("queries_pending", "Queries that are waiting or executing.",
+                   pending_statement_count_);
+  writer.add_gauge("queries_queued", "Queries that wait for a concurrency slot.",
+                   runner_.get_queued_count());
+  writer.add_counter("query_compilations_total", "Misses of the gateway's plan cache.",
+                     plan_cache_.get_compile_count());
+}
+
+}  // namespace epochgraph

@@ -1,0 +1,112 @@
+// Carries a query request from its arrival to its reply: admission, epoch choice in session order,
+// compilation, and the deadline. StatementRunner executes its statements.
+// Threads: the event loop's.
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <vector>
+
+#include "gateway/query/session.h"
+#include "gateway/query/slow_query_log.h"
+#include "gateway/query/statement_runner.h"
+#include "gateway/view/epoch_choice.h"
+#include "query/plan/plan_compiler.h"
+
+namespace epochgraph {
+
+class QueryCoordinator {
+ public:
+  QueryCoordinator(EventLoop& loop, const GatewaySettings& settings, ClusterView& view,
+                   ReadDispatcher& dispatcher, ConcurrencyLimit& concurrency_limit,
+                   GatewayMetrics& metrics);
+
+  bool refuse_before_parsing(const Session& session);
+  void execute_queries(QueryRequest& input, QueryCallback& callback);
+  std::vector<RunningQuery> list_queries() const;
+  bool cancel_query(std::uint64_t id);
+  void write_metrics(MetricWriter& writer) const;
+
+ private:
+  struct PendingStatement {
+    std::string text;
+    Value parameters;
+    QueryPlanPtr plan;  // From its compilation until it starts.
+    QueryPlanPtr started_plan;
+    std::uint64_t run_id = 0;  // Not 0 while the runner has the statement.
+  };
+
+  struct Request {
+    QueryOptions options;
+    SessionPtr session;
+    QueryCallback callback;
+    // The first `statement_count` are in use; the others keep their buffers.
+    std::vector<PendingStatement> statements;
+    std::size_t statement_count = 0;
+    std::size_t input_bytes = 0;
+    bool is_label_always_reported = false;
+    MonotonicTime receive_time;
+    QueryResponse response;
+    // kChosen once the statements run; until then, what the request waits for.
+    EpochOutcome outcome = EpochOutcome::kAwaitingContact;
+    bool is_waiting = false;
+    bool is_age_corrected = false;
+    bool has_invalid_statement = false;  // Under response.label.catalog.
+    std::size_t compiling_count = 0;     // Statements that a worker compiles under that catalog.
+    std::size_t unfinished_count = 0;
+    std::size_t result_bytes = 0;
+
+    bool is_ordered() const { return session && !options.at_epoch; }
+  };
+
+  Status check_request(const QueryRequest& input, std::size_t input_bytes, MonotonicTime now) const;
+  // Starts or fails the request and returns true, or returns false if it must wait.
+  bool try_start_request(std::uint64_t id, Request& request, MonotonicTime now);
+  void compile_statements(std::uint64_t id, Request& request, const CatalogPtr& catalog);
+  void store_compilation(Request& request, std::size_t index, const Compilation& compilation);
+  void handle_compilation(std::uint64_t id, std::size_t index, const Compilation& compilation);
+  bool needs_newer_catalog(const Request& request);
+  void start_statements(std::uint64_t id, Request& request, const EpochChoice& choice,
+                        MonotonicTime now);
+  // Starts statements from `index` on, and leaves the rest to a background task if that takes long.
+  // Unless `may_run_now`, it only queues them.
+  void continue_statements(std::uint64_t id, Request& request, std::size_t index, bool may_run_now,
+                           MonotonicTime now);
+  void end_waiting(Request& request);
+  void retry_waiting_requests();
+  void handle_statement_result(std::uint64_t id, std::size_t index, Result<StatementResult> result);
+  // Replies, unless the age that the statements used has turned out to be too small.
+  void complete_statements(std::uint64_t id, Request& request);
+  std::optional<std::int64_t> cross_check_age(const Request& request, std::int64_t age_ms,
+                                              TimestampMs epoch_time) const;
+
+  void schedule_expiry(MonotonicTime time, MonotonicTime now);
+  void expire_requests();
+  Error describe_wait_timeout(const Request& request) const;
+  // Ends the unfinished statements with `error`, or if it is absent each with its own timeout.
+  void abort_request(std::uint64_t id, Request& request, const std::optional<Error>& error);
+  void finish_request(std::uint64_t id, Request& request, const Error* error);
+
+  EventLoop& loop_;
+  const GatewaySettings& settings_;
+  ClusterView& view_;
+  const ReadDispatcher& dispatcher_;
+  GatewayMetrics& metrics_;
+  PlanCache plan_cache_;
+  PlanCompiler compiler_{loop_, plan_cache_};
+  StatementRunner runner_;
+  SlowQueryLog slow_query_log_;
+  SlotPool<Request> requests_;
+  std::int64_t pending_statement_count_ = 0;
+  std::size_t pending_bytes_ = 0;
+
+  std::vector<std::uint64_t> waiting_ids_;  // In arrival order; may include ended requests.
+  std::uint64_t pass_number_ = 0;
+  MonotonicTime next_pass_time_;
+
+  // One timer serves all deadlines.
+  TimerId expiry_timer_;
+  MonotonicTime expiry_time_ = MonotonicTime::max();
+};
+
+}  // namespace epochgraph

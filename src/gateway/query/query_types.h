@@ -1,0 +1,94 @@
+// Queries and their results, independent of the client's protocol.
+#pragma once
+
+#include <absl/container/inlined_vector.h>
+#include <absl/functional/any_invocable.h>
+
+#include <cstdint>
+#include <memory>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/ids.h"
+#include "base/result.h"
+#include "base/time.h"
+#include "cypher/value/value.h"
+#include "model/catalog.h"
+#include "query/coordinator/query_execution.h"
+
+namespace epochgraph {
+
+struct StreamSeq {
+  std::string stream;
+  std::uint64_t seq = 0;
+  bool operator==(const StreamSeq&) const = default;
+};
+
+// One client connection. Its queries get non-decreasing epochs in the order of the calls of
+// Gateway::execute_queries, also while several are in flight.
+class Session;
+using SessionPtr = std::shared_ptr<Session>;
+
+// The options of docs/http-api.md.
+struct QueryOptions {
+  Duration timeout = 5s;
+  std::optional<Epoch> min_epoch;
+  std::vector<StreamSeq> min_positions;
+  std::optional<Duration> max_staleness;
+  std::optional<Epoch> at_epoch;
+  bool include_positions = false;
+};
+
+struct Statement {
+  // Valid only during the call of Gateway::execute_queries.
+  std::string_view text;
+  Value parameters;  // A map, or null for none.
+};
+
+struct QueryRequest {
+  // All read one epoch. With no statement the request only resolves an epoch, which a
+  // transaction then passes as `at_epoch`.
+  absl::InlinedVector<Statement, 1> statements;
+  QueryOptions options;
+  SessionPtr session;  // Null for a request that is ordered with no other.
+  // Whether the client sees the label even if every statement fails. Only an epoch that the
+  // client sees binds its session.
+  bool is_label_always_reported = false;
+  // When the request reached this process; the timeout counts from here. Default: now.
+  std::optional<MonotonicTime> arrival_time;
+};
+
+struct SnapshotLabel {
+  Epoch epoch;
+  TimestampMs epoch_time = 0;
+  std::int64_t age_ms = 0;
+  bool is_closed = true;
+  std::vector<StreamSeq> positions;  // Sorted by stream; only with `include_positions`.
+  CatalogPtr catalog;                // Names the labels, types and properties of the values.
+};
+
+struct StatementResult : QueryResult {
+  QueryPlanPtr plan;  // Owns `columns`.
+};
+
+struct QueryResponse {
+  SnapshotLabel label;
+  // One for each statement.
+  absl::InlinedVector<Result<StatementResult>, 1> results;
+  MonotonicTime deadline;  // For a caller that takes long to encode the results.
+};
+
+// Fails if no epoch could be chosen. A statement's own error is in QueryResponse::results.
+using QueryCallback = absl::AnyInvocable<void(Result<QueryResponse>)>;
+
+struct RunningQuery {
+  std::uint64_t id = 0;
+  std::string text;
+  std::optional<Epoch> epoch;  // Absent while the query waits for its epoch.
+  Duration elapsed{};
+  bool is_low_priority = false;
+};
+
+}  // namespace epochgraph

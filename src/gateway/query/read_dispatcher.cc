@@ -1,0 +1,400 @@
+#include "gateway/query/read_dispatcher.h"
+
+#include <algorithm>
+
+#include "rpc/status_messages.h"
+
+namespace epochgraph {
+namespace {
+
+constexpr Duration kCheckInterval = 1ms;
+// An unanswered request may have been lost, so it is eventually sent to the same server again.
+constexpr Duration kResendDelay = 500ms;
+// Added for reads of expensive queries, whose requests may be large.
+constexpr Duration kBackgroundHedgeDelay = 50ms;
+constexpr Duration kRetryDelayStep = 2ms;
+constexpr Duration kMaxRetryDelay = 50ms;
+// A read that has waited this many hedge delays is hedged without a token.
+constexpr int kUnbudgetedDelayFactor = 8;
+// A server that runs a long read is pinged, and given up on after this much silence.
+constexpr Duration kPingInterval = 25ms;
+constexpr Duration kLongReadSilenceLimit = 200ms;
+constexpr std::size_t kMaxRetainedPayloadBytes = 4096;
+// A server for which this much is queued gets no further reads.
+constexpr std::size_t kMaxQueuedBytes = std::size_t{64} << 20;
+
+std::size_t find_gateway_index(const ServerContext& context) {
+  return static_cast<std::size_t>(std::ranges::count_if(
+      context.initial_catalog->topology.servers, [&](const ServerDescriptor& server) {
+        return server.is_gateway && server.id < context.server_id;
+      }));
+}
+
+template <typename Attempts>
+auto* find_attempt(Attempts& attempts, ServerId server) {
+  const auto attempt = std::ranges::find_if(
+      attempts, [&](const auto& candidate) { return candidate.server == server; });
+  return attempt == attempts.end() ? nullptr : &*attempt;
+}
+
+}  // namespace
+
+ReadDispatcher::ReadDispatcher(const ServerContext& context, const GatewaySettings& settings,
+                               ClusterView& view, GatewayMetrics& metrics)
+    : context_(context),
+      view_(view),
+
+      metrics_(metrics),
+      selector_(settings.spread_reads ? find_gateway_index(context) : 0),
+      hedge_policy_(settings),
+      reads_(context.loop.generate_random()) {
+  view.add_listener([this] { apply_view(); });
+}
+
+void ReadDispatcher::start() {
+  Messenger& messenger = context_.messenger;
+  messenger.register_handler<ReadReply>(
+      [this](ServerId sender, ReadReply&& reply) { handle_reply(sender, reply); });
+  messenger.register_handler<ReadDeferred>([this](ServerId sender, ReadDeferred&& message) {
+    handle_deferral(sender, message.request_id);
+  });
+  messenger.register_handler<ReadHeld>(
+      [this](ServerId sender, ReadHeld&& message) { handle_hold(sender, message.request_id); });
+  messenger.register_connection_loss_handler(
+      [this](ServerId peer) { handle_connection_loss(peer); });
+}
+
+void ReadDispatcher::apply_view() {
+  const EpochTimeline& timeline = view_.get_timeline();
+  if (std::exchange(closed_epoch_, timeline.get_closed_epoch()) != timeline.get_closed_epoch()) {
+    silent_partitions_.clear();
+  }
+  if (placement_catalog_ != timeline.get_newest_catalog()) {
+    placement_catalog_ = timeline.get_newest_catalog();
+    selector_.set_placement(placement_catalog_->topology.partitions);
+  }
+  if (impaired_replicas_ != timeline.get_health().impaired_replicas) {
+    impaired_replicas_ = timeline.get_health().impaired_replicas;
+    selector_.set_impaired_replicas(impaired_replicas_);
+  }
+}
+
+Status ReadDispatcher::check_partition(const ReadParameters& parameters, MonotonicTime now) {
+  const PartitionId partition = parameters.partition;
+  if (view_.get_timeline().is_partition_stalled_below(partition, parameters.epoch)) {
+    return make_error(ErrorCode::kUnavailable,
+                      "the query needs partition {}, which is stalled before epoch {}", partition,
+                      parameters.epoch);
+  }
+  if (silent_partitions_.empty()) return {};
+  const auto entry = silent_partitions_.find(partition);
+  if (entry == silent_partitions_.end()) return {};
+  const MonotonicTime start_time = entry->second;
+  if (selector_.select_replica(partition, [&](ServerId server) {
+        return servers_[server].activity_time > start_time ||
+               is_receiving_reply(server, start_time);
+      })) {
+    silent_partitions_.erase(entry);
+    return {};
+  }
+  if (now - start_time < parameters.max_silence) return {};
+  return make_error(ErrorCode::kUnavailable,
+                    "the query needs partition {}, whose replicas have been silent for {} ms",
+                    partition, (now - start_time) / 1ms);
+}
+
+Result<std::uint64_t> ReadDispatcher::start_read(const ReadParameters& parameters,
+                                                 std::string& payload, MonotonicTime now) {
+  if (const Status status = check_partition(parameters, now); !status) {
+    send_trial(parameters, payload, ServerId(), now);
+    return status.get_error();
+  }
+  const auto [read_id, read] = reads_.acquire_slot();
+  GRAPH_CHECK(parameters.listener != nullptr, "a read of partition {} has no listener",
+              parameters.partition);
+  GRAPH_CHECK(read.attempts.empty(), "read {} inherits {} attempts", read_id, read.attempts.size());
+  read.parameters = parameters;
+  read.payload.swap(payload);
+  payload.clear();
+  ++metrics_.read_count;
+  if (send_attempt(read_id, read, now)) {
+    send_trial(parameters, read.payload, read.attempts[0].server, now);
+  }
+  watched_ids_.push_back(read_id);
+  schedule_check(now);
+  return read_id;
+}
+
+void ReadDispatcher::send_trial(const ReadParameters& parameters, std::string_view payload,
+                                ServerId excluded_server, MonotonicTime now) {
+  if (parameters.priority != ReadPriority::kInteractive) return;
+  const std::uint64_t trial_id = reads_.generate_unused_id();
+  if (const auto server =
+          selector_.begin_trial(parameters.partition, excluded_server, trial_id, now)) {
+    send_request(*server, trial_id, parameters, payload, now);
+  }
+}
+
+bool ReadDispatcher::send_attempt(std::uint64_t read_id, Read& read, MonotonicTime now) {
+  const std::optional<ServerId> server =
+      selector_.select_replica(read.parameters.partition, [&](ServerId candidate) {
+        const Attempt* attempt = find_attempt(read.attempts, candidate);
+        return (attempt == nullptr || (attempt->retry_time <= now &&
+                                       !is_receiving_reply(candidate, now - kResendDelay))) &&
+               (read.payload.size() <= kMaxRetainedPayloadBytes ||
+                context_.messenger.get_network().get_queued_bytes(candidate) < kMaxQueuedBytes);
+      });
+  if (!server) return false;
+  Attempt* attempt = find_attempt(read.attempts, *server);
+  if (attempt == nullptr) attempt = &read.attempts.emplace_back();
+  *attempt = {*server, AttemptState::kSent, now, MonotonicTime::max()};
+  ++read.send_count;
+  send_request(*server, read_id, read.parameters, read.payload, now);
+  return true;
+}
+
+void ReadDispatcher::send_request(ServerId server, std::uint64_t request_id,
+                                  const ReadParameters& parameters, std::string_view payload,
+                                  MonotonicTime now) {
+  context_.messenger.send_message(
+      server,
+      ReadRequest{.request_id = request_id,
+                  .partition = parameters.partition,
+                  .epoch = parameters.epoch,
+                  .is_epoch_closed = parameters.epoch <= view_.get_timeline().get_closed_epoch(),
+                  .timeout = std::chrono::ceil<std::chrono::microseconds>(
+                      std::max<Duration>(parameters.deadline - now, 1us)),
+                  .priority = parameters.priority,
+                  .kind = parameters.kind,
+                  .payload = payload});
+}
+
+void ReadDispatcher::handle_reply(ServerId sender, ReadReply& reply) {
+  const MonotonicTime now = context_.loop.get_time();
+  record_activity(sender, now);
+  newest_applied_time_ = std::max(newest_applied_time_, reply.applied_time);
+  Read* read = reads_.find_object(reply.request_id);
+  if (read == nullptr) {
+    if (SlotPool<Read>::is_unused_id(reply.request_id) && reply.status == ReadStatus::kOk) {
+      selector_.complete_trial(sender, reply.request_id, hedge_policy_.get_delay(), now);
+    }
+    return;
+  }
+  Attempt* attempt = find_attempt(read->attempts, sender);
+  if (attempt == nullptr) return;
+  attempt->is_declined = reply.status == ReadStatus::kDeclined;
+  if (reply.error &&
+      (reply.status == ReadStatus::kQueryError ||
+       std::cmp_greater_equal(std::ranges::count_if(read->attempts, &Attempt::is_declined),
+                              selector_.get_replica_count(read->parameters.partition)))) {
+    attempt->state = AttemptState::kRefused;
+    return fail_read(reply.request_id, *read, *std::move(reply.error));
+  }
+  if (reply.status != ReadStatus::kOk) {
+    return handle_refusal(reply.request_id, *read, *attempt, reply.status, now);
+  }
+  if (attempt->state != AttemptState::kDeferred && !read->is_stalled &&
+      read->parameters.priority == ReadPriority::kInteractive) {
+    hedge_policy_.record_latency(now - attempt->send_time);
+  }
+  *attempt = read->attempts.back();
+  read->attempts.pop_back();
+  const ReadParameters parameters = read->parameters;
+  release_read(reply.request_id, *read);
+  parameters.listener->handle_read_reply(parameters, reply.payload, now);
+}
+
+void ReadDispatcher::handle_refusal(std::uint64_t read_id, Read& read, Attempt& attempt,
+                                    ReadStatus status, MonotonicTime now) {
+  const PartitionId partition = read.parameters.partition;
+  ++metrics_.refused_read_count;
+  attempt.retry_time = now + std::min(kRetryDelayStep * read.send_count, kMaxRetryDelay);
+  attempt.state = AttemptState::kRefused;
+  // A replica may hold an epoch below the horizon for a backup although another does not.
+  const bool is_final = read.parameters.kind == ReadKind::kQuery ||
+                        read.attempts.size() >= selector_.get_replica_count(partition);
+  if (status == ReadStatus::kExpired && is_final) {
+    return fail_read(
+        read_id, read,
+        make_error(ErrorCode::kSnapshotExpired, "partition {} no longer retains epoch {}",
+                   partition, read.parameters.epoch));
+  }
+  // These say more about the read than about the replica.
+  if (status != ReadStatus::kExpired && status != ReadStatus::kTimedOut &&
+      status != ReadStatus::kOverloaded) {
+    selector_.avoid_replica(partition, attempt.server, now);
+  }
+  check_read(read_id, read, now);
+}
+
+void ReadDispatcher::handle_deferral(ServerId sender, std::uint64_t read_id) {
+  record_activity(sender, context_.loop.get_time());
+  Read* read = reads_.find_object(read_id);
+  if (Attempt* attempt = read == nullptr ? nullptr : find_attempt(read->attempts, sender)) {
+    attempt->state = AttemptState::kDeferred;
+    attempt->retry_time = MonotonicTime::max();
+    read->is_stalled = false;
+  } else {
+    // A trial read, or one that has ended: nobody needs the rest of its work.
+    context_.messenger.send_message(sender, ReadCancel{read_id});
+  }
+}
+
+void ReadDispatcher::handle_hold(ServerId sender, std::uint64_t read_id) {
+  const MonotonicTime now = context_.loop.get_time();
+  record_activity(sender, now);
+  Read* read = reads_.find_object(read_id);
+  Attempt* attempt = read == nullptr ? nullptr : find_attempt(read->attempts, sender);
+  // One hedge is enough: a majority has the epoch.
+  if (attempt == nullptr || attempt->state != AttemptState::kSent || read->send_count > 1) return;
+  if (hedge_policy_.take_token() && send_attempt(read_id, *read, now)) ++metrics_.hedged_read_count;
+}
+
+void ReadDispatcher::handle_connection_loss(ServerId peer) {
+  const MonotonicTime now = context_.loop.get_time();
+  selector_.avoid_server(peer, now);
+  // check_read may start reads, which appends to watched_ids_.
+  for (std::size_t index = 0, count = watched_ids_.size(); index < count; ++index) {
+    Read* read = reads_.find_object(watched_ids_[index]);
+    if (Attempt* attempt = read == nullptr ? nullptr : find_attempt(read->attempts, peer)) {
+      attempt->state = AttemptState::kRefused;
+      attempt->retry_time = now + std::min(kRetryDelayStep * read->send_count, kMaxRetryDelay);
+      check_read(watched_ids_[index], *read, now);
+    }
+  }
+}
+
+void ReadDispatcher::schedule_check(MonotonicTime now) {
+  if (is_check_scheduled_) return;
+  is_check_scheduled_ = true;
+  next_check_time_ = now + kCheckInterval;
+  context_.loop.start_timer(kCheckInterval, [this] { check_reads(); });
+}
+
+// One timer serves all reads: nearly all have ended by the time it fires.
+void ReadDispatcher::check_reads() {
+  is_check_scheduled_ = false;
+  poll_time_ = next_check_time_;
+  const MonotonicTime now = context_.loop.get_time();
+  loop_delay_ = now - next_check_time_;
+  for (std::size_t index = 0, count = watched_ids_.size(); index < count; ++index) {
+    const std::uint64_t read_id = watched_ids_[index];
+    if (Read* read = reads_.find_object(read_id)) check_read(read_id, *read, now);
+  }
+  std::erase_if(watched_ids_, [&](std::uint64_t id) { return reads_.find_object(id) == nullptr; });
+  if (!watched_ids_.empty()) schedule_check(now);
+}
+
+void ReadDispatcher::check_read(std::uint64_t read_id, Read& read, MonotonicTime now) {
+  bool is_answer_expected = false;
+  std::optional<MonotonicTime> overdue_send_time;
+  for (Attempt& attempt : read.attempts) {
+    is_answer_expected |= check_attempt(read, attempt, now);
+    if (attempt.state == AttemptState::kOverdue) {
+      overdue_send_time =
+          std::max(attempt.send_time, overdue_send_time.value_or(attempt.send_time));
+    }
+  }
+  if (is_answer_expected || now >= read.parameters.deadline) return;
+  if (const Status status = check_partition(read.parameters, now); !status) {
+    return fail_read(read_id, read, status.get_error());
+  }
+  const bool has_untried_replica =
+      read.attempts.size() < selector_.get_replica_count(read.parameters.partition);
+  const bool needs_token =
+      has_untried_replica && overdue_send_time &&
+      now - *overdue_send_time < kUnbudgetedDelayFactor * hedge_policy_.get_delay();
+  if (needs_token && !hedge_policy_.take_token()) return;
+  if (send_attempt(read_id, read, now)) {
+    ++(overdue_send_time ? metrics_.hedged_read_count : metrics_.retried_read_count);
+  }
+  if (has_untried_replica) return;
+  // Replicas that are merely overloaded keep answering other reads.
+  const bool is_stalled = std::ranges::all_of(read.attempts, [&](const Attempt& attempt) {
+    return attempt.state != AttemptState::kOverdue ||
+           (now - servers_[attempt.server].activity_time > kPingInterval &&
+            !is_receiving_reply(attempt.server, now - kPingInterval));
+  });
+  if (!is_stalled) return;
+  const MonotonicTime send_time =
+      std::ranges::min(read.attempts, {}, &Attempt::send_time).send_time;
+  silent_partitions_.try_emplace(read.parameters.partition, send_time);
+  if (!std::exchange(read.is_stalled, true))
+    read.parameters.listener->handle_read_stall(ReadParameters(read.parameters));
+}
+
+bool ReadDispatcher::check_attempt(const Read& read, Attempt& attempt, MonotonicTime now) {
+  const bool is_deferred = attempt.state == AttemptState::kDeferred;
+  if (attempt.state != AttemptState::kSent && !is_deferred) return false;
+  const bool is_background = read.parameters.priority == ReadPriority::kBackground;
+  const Duration hedge_delay =
+      hedge_policy_.get_delay() + (is_background ? kBackgroundHedgeDelay : 0ms);
+  // Time during which this process was busy or descheduled says nothing about the replica.
+  if (!attempt.watch_time) attempt.watch_time = now;
+  if (poll_time_ - *attempt.watch_time < hedge_delay) return true;
+
+  Server& server = servers_[attempt.server];
+  // A large reply on a slow link is not repeated while it arrives, but a short read is hedged.
+  if ((is_background || is_deferred) &&
+      is_receiving_reply(attempt.server, poll_time_ - hedge_delay)) {
+    return true;
+  }
+  const Duration silence = poll_time_ - std::max(server.activity_time, *attempt.watch_time);
+  if (is_deferred && silence < kLongReadSilenceLimit + hedge_delay) {
+    if (silence >= kPingInterval && now - server.ping_time >= kPingInterval) {
+      server.ping_time = now;
+      context_.messenger.send_message(attempt.server, ServerReportRequest{});
+    }
+    return true;
+  }
+  attempt.state = AttemptState::kOverdue;
+  attempt.retry_time = now + std::max(kResendDelay, kUnbudgetedDelayFactor * hedge_delay);
+  if (silence >= hedge_delay) {
+    avoid_silent_server(attempt.server, now);
+  } else {
+    selector_.avoid_replica(read.parameters.partition, attempt.server, now);
+  }
+  return false;
+}
+
+bool ReadDispatcher::is_receiving_reply(ServerId server, MonotonicTime since) const {
+  return context_.messenger.is_receiving<ReadReply>(server, since);
+}
+
+void ReadDispatcher::avoid_silent_server(ServerId server, MonotonicTime now) {
+  // One check usually finds many overdue reads of the same server.
+  if (std::exchange(servers_[server].avoidance_time, now) != now) {
+    selector_.avoid_server(server, now);
+  }
+}
+
+void ReadDispatcher::fail_read(std::uint64_t read_id, Read& read, Error error) {
+  const ReadParameters parameters = read.parameters;
+  release_read(read_id, read);
+  parameters.listener->handle_read_failure(parameters, std::move(error));
+}
+
+void ReadDispatcher::cancel_read(std::uint64_t read_id) {
+  if (Read* read = reads_.find_object(read_id)) release_read(read_id, *read);
+}
+
+std::optional<PartitionId> ReadDispatcher::find_stalled_partition(std::uint64_t read_id) const {
+  const Read* read = reads_.find_object(read_id);
+  if (read == nullptr || !read->is_stalled) return std::nullopt;
+  return read->parameters.partition;
+}
+
+void ReadDispatcher::release_read(std::uint64_t read_id, Read& read) {
+  for (const Attempt& attempt : read.attempts) {
+    if (attempt.state == AttemptState::kDeferred) {
+      context_.messenger.send_message(attempt.server, ReadCancel{read_id});
+    }
+  }
+  read.attempts.clear();
+  read.send_count = 0;
+  read.is_stalled = false;
+  if (read.payload.capacity() > kMaxRetainedPayloadBytes) std::string().swap(read.payload);
+  reads_.release_slot(read_id);
+}
+
+}  // namespace epochgraph

@@ -1,0 +1,151 @@
+// Delivers each sub-request to a replica of its partition, with retries and hedges, always at the
+// same epoch. It has no deadlines of its own: the owner cancels a read that it no longer needs.
+// Threads: the event loop's.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/inlined_vector.h>
+
+#include <cstdint>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "gateway/gateway_metrics.h"
+#include "gateway/query/load_control.h"
+#include "gateway/query/replica_selector.h"
+#include "gateway/query/slot_pool.h"
+#include "gateway/view/cluster_view.h"
+#include "rpc/read_messages.h"
+
+namespace epochgraph {
+
+class ReadListener;
+
+struct ReadParameters {
+  ReadListener* listener = nullptr;
+  std::uint64_t owner_id = 0;
+  std::uint32_t sub_request_id = 0;
+  PartitionId partition;
+  Epoch epoch;
+  ReadPriority priority = ReadPriority::kInteractive;
+  ReadKind kind = ReadKind::kQuery;
+  MonotonicTime deadline;
+  // The read fails once every replica of the partition has been silent for this long.
+  Duration max_silence = Duration::max();
+};
+
+// Never called from inside a call of the dispatcher's public functions.
+class ReadListener {
+ public:
+  virtual ~ReadListener() = default;
+  virtual void handle_read_reply(const ReadParameters& read, std::string_view payload,
+                                 MonotonicTime now) = 0;
+  virtual void handle_read_failure(const ReadParameters& read, Error error) = 0;
+  // No replica answers at present. The read continues.
+  virtual void handle_read_stall(const ReadParameters& read) = 0;
+};
+
+class ReadDispatcher {
+ public:
+  ReadDispatcher(const ServerContext& context, const GatewaySettings& settings, ClusterView& view,
+                 GatewayMetrics& metrics);
+
+  void start();
+
+  // May take `payload`, leaving another buffer in its place. Returns the read's id. Fails at once
+  // if the partition is known to be stalled below the epoch, or silent for `max_silence`.
+  Result<std::uint64_t> start_read(const ReadParameters& parameters, std::string& payload,
+                                   MonotonicTime now);
+  // Does nothing if the read has ended.
+  void cancel_read(std::uint64_t read_id);
+  // The read's partition, if it is outstanding and no replica answers.
+  std::optional<PartitionId> find_stalled_partition(std::uint64_t read_id) const;
+
+  // Any message shows that a server is alive.
+  void record_activity(ServerId server, MonotonicTime now) { servers_[server].activity_time = now; }
+  std::size_t get_avoided_replica_count() const { return selector_.get_avoided_count(); }
+  // The newest epoch timestamp that a replica has reported.
+  TimestampMs get_newest_applied_time() const { return newest_applied_time_; }
+  // How late the last periodic check ran.
+  Duration get_loop_delay() const { return loop_delay_; }
+  Duration get_hedge_delay() const { return hedge_policy_.get_delay(); }
+
+ private:
+  enum class AttemptState : std::uint8_t {
+    kSent,
+    kDeferred,  // Runs in the background of the replica, so its latency means nothing.
+    kOverdue,   // Unanswered, and no longer counted on.
+    kRefused,
+  };
+  struct Attempt {
+    ServerId server;
+    AttemptState state = AttemptState::kSent;
+    MonotonicTime send_time;
+    MonotonicTime retry_time;  // From when this server may be asked again.
+    // The first check after `send_time`. Until then the request may be in the output buffer.
+    std::optional<MonotonicTime> watch_time;
+    bool is_declined = false;
+  };
+  struct Read {
+    ReadParameters parameters;
+    std::string payload;
+    absl::InlinedVector<Attempt, 3> attempts;  // At most one per server.
+    int send_count = 0;
+    bool is_stalled = false;
+  };
+  struct Server {
+    MonotonicTime activity_time;
+    MonotonicTime ping_time;
+    MonotonicTime avoidance_time;
+  };
+
+  void apply_view();
+  Status check_partition(const ReadParameters& parameters, MonotonicTime now);
+  // Returns false if no replica may be asked at present.
+  bool send_attempt(std::uint64_t read_id, Read& read, MonotonicTime now);
+  void send_request(ServerId server, std::uint64_t request_id, const ReadParameters& parameters,
+                    std::string_view payload, MonotonicTime now);
+  void send_trial(const ReadParameters& parameters, std::string_view payload,
+                  ServerId excluded_server, MonotonicTime now);
+  void handle_reply(ServerId sender, ReadReply& reply);
+  void handle_refusal(std::uint64_t read_id, Read& read, Attempt& attempt, ReadStatus status,
+                      MonotonicTime now);
+  void handle_deferral(ServerId sender, std::uint64_t read_id);
+  void handle_hold(ServerId sender, std::uint64_t read_id);
+  void handle_connection_loss(ServerId peer);
+  void schedule_check(MonotonicTime now);
+  void check_reads();
+  void check_read(std::uint64_t read_id, Read& read, MonotonicTime now);
+  // Returns whether the attempt is still expected to be answered soon.
+  bool check_attempt(const Read& read, Attempt& attempt, MonotonicTime now);
+  bool is_receiving_reply(ServerId server, MonotonicTime since) const;
+  void avoid_silent_server(ServerId server, MonotonicTime now);
+  void fail_read(std::uint64_t read_id, Read& read, Error error);
+  void release_read(std::uint64_t read_id, Read& read);
+
+  const ServerContext& context_;
+  const ClusterView& view_;
+
+  GatewayMetrics& metrics_;
+
+  ReplicaSelector selector_;
+  CatalogPtr placement_catalog_;
+  std::vector<ImpairedReplica> impaired_replicas_;
+  HedgePolicy hedge_policy_;
+  SlotPool<Read> reads_;
+  // The ids of all outstanding reads, and of those that ended since the last check.
+  std::vector<std::uint64_t> watched_ids_;
+  bool is_check_scheduled_ = false;
+  MonotonicTime next_check_time_;
+  // Every reply that arrived before this time has been read: timers run after I/O.
+  MonotonicTime poll_time_;
+  Duration loop_delay_{};
+  absl::flat_hash_map<ServerId, Server> servers_;
+  // Since when no replica of a partition has answered. An epoch that closes disproves them all.
+  absl::flat_hash_map<PartitionId, MonotonicTime> silent_partitions_;
+  Epoch closed_epoch_;
+  TimestampMs newest_applied_time_ = 0;
+};
+
+}  // namespace epochgraph

@@ -1,0 +1,196 @@
+#include "gateway/query/read_dispatcher.h"
+
+#include <gmock/gmock.h>
+
+#include "gateway/fake_cluster.h"
+
+namespace epochgraph {
+namespace {
+
+constexpr auto kReplicas = FakeCluster::kReplicas;
+
+class ReadDispatcherTest : public testing::Test, public ReadListener {
+ protected:
+  ReadDispatcherTest() {
+    dispatcher.start();
+    context.messenger.register_handler<ServerReport>([this](ServerId sender, ServerReport&&) {
+      dispatcher.record_activity(sender, context.loop.get_time());
+    });
+    view.start();
+    cluster.run_for(100ms);
+  }
+
+  Result<std::uint64_t> start_read(Epoch epoch = Epoch(3)) {
+    std::string payload = "rows";
+    const MonotonicTime now = context.loop.get_time();
+    return dispatcher.start_read({.listener = this, .epoch = epoch, .deadline = now + 10s}, payload,
+                                 now);
+  }
+  void run_reads(int count, Duration interval = 1ms) {
+    for (int index = 0; index < count; ++index) {
+      ASSERT_TRUE(start_read());
+      cluster.run_for(interval);
+    }
+  }
+  std::size_t get_read_count(std::size_t replica_index) {
+    return cluster.replicas[kReplicas[replica_index]].read_epochs.size();
+  }
+
+  void handle_read_reply(const ReadParameters& read, std::string_view payload,
+                         MonotonicTime now) override {
+    EXPECT_EQ(payload, "rows");
+    ++reply_count;
+    max_latency = std::max(max_latency, now - (read.deadline - 10s));
+  }
+  void handle_read_failure(const ReadParameters&, Error error) override {
+    failures.push_back(error.code);
+  }
+  void handle_read_stall(const ReadParameters&) override { ++stall_count; }
+
+  FakeCluster cluster;
+  ServerContext& context = cluster.get_gateway_context();
+  GatewaySettings settings;
+  GatewayMetrics metrics;
+  ClusterView view{context, settings};
+
+  ReadDispatcher dispatcher{context, settings, view, metrics};
+  int reply_count = 0;
+  int stall_count = 0;
+  Duration max_latency{};
+  std::vector<ErrorCode> failures;
+};
+
+TEST_F(ReadDispatcherTest, StaysOnOneHealthyReplica) {
+  run_reads(200);
+  EXPECT_EQ(get_read_count(0), 200);
+  EXPECT_EQ(get_read_count(1) + get_read_count(2), 0);
+}
+
+TEST_F(ReadDispatcherTest, HedgesAroundAPausedReplicaAndReturnsToIt) {
+  cluster.get_loop(kReplicas[0]).pause_tasks();
+  run_reads(1000);
+  cluster.run_for(10ms);
+  EXPECT_EQ(reply_count, 1000);
+  EXPECT_LT(max_latency, 10ms);
+  EXPECT_LT(metrics.hedged_read_count, 10);
+  EXPECT_THAT(cluster.replicas[kReplicas[1]].read_epochs, testing::Each(Epoch(3)));
+
+  cluster.get_loop(kReplicas[0]).resume_tasks();
+  run_reads(300);
+  const std::size_t substitute_count = get_read_count(1);
+  run_reads(100);
+  EXPECT_EQ(get_read_count(1), substitute_count);
+}
+
+TEST_F(ReadDispatcherTest, DeclinedReadFailsOnlyIfEveryReplicaDeclines) {
+  const FakeCluster::ReplicaBehavior declining{ReadStatus::kDeclined,
+                                               make_error(ErrorCode::kUnavailable, "declined")};
+  cluster.replicas[kReplicas[0]] = cluster.replicas[kReplicas[1]] = declining;
+  run_reads(1, 20ms);
+  EXPECT_EQ(reply_count, 1);
+  cluster.replicas[kReplicas[2]] = declining;
+  run_reads(1, 20ms);
+  EXPECT_THAT(failures, testing::ElementsAre(ErrorCode::kUnavailable));
+}
+
+TEST_F(ReadDispatcherTest, AvoidsASlowReplica) {
+  cluster.replicas[kReplicas[0]].delay = 30ms;
+  run_reads(1000);
+  EXPECT_LT(max_latency, 10ms);
+  EXPECT_LT(get_read_count(0), 25);
+}
+
+TEST_F(ReadDispatcherTest, HedgesAHeldReadAtOnceAndKeepsItsReplica) {
+  cluster.replicas[kReplicas[0]] = {.delay = 4ms, .holds_reads = true};
+  run_reads(20, 10ms);
+  EXPECT_EQ(reply_count, 20);
+  EXPECT_LT(max_latency, 4ms);
+  EXPECT_EQ(get_read_count(0), 20);
+}
+
+TEST(ReplicaSelectorTest, SurvivorsShareTheLoadOfAFailedReplica) {
+  std::map<ServerId, int> gateway_counts;
+  for (std::size_t gateway_index = 0; gateway_index < 6; ++gateway_index) {
+    ReplicaSelector selector(gateway_index);
+    selector.set_placement({{.replicas = {kReplicas.begin(), kReplicas.end()}}});
+    selector.avoid_server(kReplicas[0], MonotonicTime());
+    ++gateway_counts[*selector.select_replica(PartitionId(0), [](ServerId) { return true; })];
+  }
+  EXPECT_EQ(gateway_counts, (std::map<ServerId, int>{{kReplicas[1], 3}, {kReplicas[2], 3}}));
+}
+
+TEST_F(ReadDispatcherTest, RetriesAtOnceAfterAConnectionLossOrARefusal) {
+  cluster.replicas[kReplicas[1]].status = ReadStatus::kNotYetApplied;
+  ASSERT_TRUE(start_read());
+  cluster.simulator.get_server(kReplicas[0]).kill_process();
+  cluster.run_for(4ms);
+  EXPECT_EQ(reply_count, 1);
+  EXPECT_EQ(metrics.hedged_read_count, 0);
+}
+
+TEST_F(ReadDispatcherTest, HedgingFadesWhenEveryReplicaIsSlow) {
+  for (const ServerId server : kReplicas) cluster.replicas[server].delay = 20ms;
+  run_reads(20'000, 100us);
+  cluster.run_for(100ms);
+  EXPECT_EQ(reply_count, 20'000);
+  EXPECT_LT(get_read_count(0) + get_read_count(1) + get_read_count(2), 21'500);
+}
+
+TEST_F(ReadDispatcherTest, LongReadIsHedgedOnlyIfItsServerFallsSilent) {
+  cluster.replicas[kReplicas[0]] = {.delay = 5s, .defers_reads = true};
+  ASSERT_TRUE(start_read());
+  cluster.run_for(2s);
+  EXPECT_EQ(get_read_count(1), 0);
+  cluster.get_loop(kReplicas[0]).pause_tasks();
+  cluster.run_for(300ms);
+  EXPECT_EQ(reply_count, 1);
+}
+
+TEST_F(ReadDispatcherTest, CancellationReachesTheServerOfALongRead) {
+  cluster.replicas[kReplicas[0]] = {.delay = 1s, .defers_reads = true};
+  const Result<std::uint64_t> read_id = start_read();
+  cluster.run_for(10ms);
+  dispatcher.cancel_read(*read_id);
+  cluster.run_for(2s);
+  EXPECT_EQ(cluster.replicas[kReplicas[0]].cancel_count, 1);
+  EXPECT_EQ(reply_count, 0);
+}
+
+TEST_F(ReadDispatcherTest, WaitsForAPausedPartitionAndReportsTheStall) {
+  for (const ServerId server : kReplicas) cluster.get_loop(server).pause_tasks();
+  const Result<std::uint64_t> read_id = start_read();
+  cluster.run_for(100ms);
+  EXPECT_EQ(stall_count, 1);
+  EXPECT_EQ(dispatcher.find_stalled_partition(*read_id), PartitionId(0));
+  cluster.get_loop(kReplicas[2]).resume_tasks();
+  cluster.run_for(5ms);
+  EXPECT_EQ(reply_count, 1);
+}
+
+TEST_F(ReadDispatcherTest, FailsAtOnceAboveTheEpochOfAStalledPartition) {
+  cluster.is_closing = false;
+  cluster.health.stalled_partitions = {{PartitionId(0), cluster.closed_epoch}};
+  cluster.run_for(100ms);
+  EXPECT_TRUE(start_read(cluster.closed_epoch));
+  EXPECT_EQ(start_read(cluster.closed_epoch + 1).get_error().code, ErrorCode::kUnavailable);
+}
+
+TEST_F(ReadDispatcherTest, ResendsAfterEveryRequestWasLost) {
+  cluster.simulator.network.message_filter = [](ServerId, ServerId, MessageType type, auto) {
+    return type != ReadRequest::kType;
+  };
+  ASSERT_TRUE(start_read());
+  cluster.run_for(100ms);
+  cluster.simulator.network.message_filter = nullptr;
+  cluster.run_for(1s);
+  EXPECT_EQ(reply_count, 1);
+}
+
+TEST_F(ReadDispatcherTest, ReportsAnExpiredEpoch) {
+  cluster.replicas[kReplicas[0]].status = ReadStatus::kExpired;
+  run_reads(1, 10ms);
+  EXPECT_THAT(failures, testing::ElementsAre(ErrorCode::kSnapshotExpired));
+}
+
+}  // namespace
+}  // namespace epochgraph

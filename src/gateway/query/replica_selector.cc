@@ -1,0 +1,107 @@
+#include "gateway/query/replica_selector.h"
+
+#include <algorithm>
+#include <tuple>
+
+namespace epochgraph {
+namespace {
+
+constexpr Duration kTrialInterval = 100ms;
+
+}  // namespace
+
+void ReplicaSelector::set_placement(const std::vector<PartitionPlacement>& partitions) {
+  partitions_.resize(partitions.size());
+  avoided_count_ = 0;
+  for (std::size_t index = 0; index < partitions.size(); ++index) {
+    const std::vector<ServerId>& servers = partitions[index].replicas;
+    const auto previous_replicas = std::exchange(partitions_[index], {});
+    for (std::size_t offset = 0; offset < servers.size(); ++offset) {
+      const bool is_reversed = gateway_index_ / servers.size() % 2 == 1;
+      const std::size_t distance = is_reversed ? servers.size() - offset : offset;
+      const ServerId server = servers[(gateway_index_ + distance) % servers.size()];
+      const auto previous = std::ranges::find(previous_replicas, server, &Replica::server);
+      partitions_[index].push_back(previous == previous_replicas.end() ? Replica{server}
+                                                                       : *previous);
+      if (partitions_[index].back().is_avoided) ++avoided_count_;
+    }
+  }
+}
+
+void ReplicaSelector::set_impaired_replicas(std::span<const ImpairedReplica> replicas) {
+  for (auto& partition : partitions_) {
+    for (Replica& replica : partition) replica.is_impaired = false;
+  }
+  for (const ImpairedReplica& impaired : replicas) {
+    if (impaired.partition.value >= partitions_.size()) continue;
+    for (Replica& replica : partitions_[impaired.partition.value]) {
+      if (replica.server == impaired.server) replica.is_impaired = true;
+    }
+  }
+}
+
+std::optional<ServerId> ReplicaSelector::select_replica(
+    PartitionId partition, absl::FunctionRef<bool(ServerId)> is_eligible) const {
+  const auto get_rank = [](const Replica& replica) {
+    return std::tuple(replica.is_impaired, replica.is_avoided, replica.failure_time);
+  };
+  const Replica* best = nullptr;
+  for (const Replica& replica : partitions_[partition.value]) {
+    if (!is_eligible(replica.server)) continue;
+    if (!replica.is_avoided && !replica.is_impaired) return replica.server;
+    if (best == nullptr || get_rank(replica) < get_rank(*best)) best = &replica;
+  }
+  return best == nullptr ? std::nullopt : std::optional(best->server);
+}
+
+void ReplicaSelector::mark_avoided(Replica& replica, MonotonicTime now) {
+  if (!replica.is_avoided) {
+    ++avoided_count_;
+    replica.trial_time = now;
+    replica.trial_request_id = 0;
+  }
+  replica.is_avoided = true;
+  replica.failure_time = now;
+}
+
+void ReplicaSelector::avoid_replica(PartitionId partition, ServerId server, MonotonicTime now) {
+  for (Replica& replica : partitions_[partition.value]) {
+    if (replica.server == server) mark_avoided(replica, now);
+  }
+}
+
+void ReplicaSelector::avoid_server(ServerId server, MonotonicTime now) {
+  for (std::uint32_t index = 0; index < partitions_.size(); ++index) {
+    avoid_replica(PartitionId(index), server, now);
+  }
+}
+
+std::optional<ServerId> ReplicaSelector::begin_trial(PartitionId partition,
+                                                     ServerId excluded_server,
+                                                     std::uint64_t request_id, MonotonicTime now) {
+  for (Replica& replica : partitions_[partition.value]) {
+    if (!replica.is_avoided || replica.is_impaired || replica.server == excluded_server) continue;
+    if (now - replica.trial_time >= kTrialInterval) {
+      replica.trial_time = now;
+      replica.trial_request_id = request_id;
+      return replica.server;
+    }
+  }
+  return std::nullopt;
+}
+
+void ReplicaSelector::complete_trial(ServerId server, std::uint64_t request_id,
+                                     Duration max_latency, MonotonicTime now) {
+  for (Replicas& replicas : partitions_) {
+    for (Replica& replica : replicas) {
+      if (replica.server != server || replica.trial_request_id != request_id) continue;
+      if (replica.is_avoided && now - replica.trial_time <= max_latency) {
+        replica.is_avoided = false;
+        --avoided_count_;
+      }
+      return;
+    }
+  }
+}
+
+}  // namespace epochgraph

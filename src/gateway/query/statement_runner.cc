@@ -1,0 +1,335 @@
+#include "gateway/query/statement_runner.h"
+
+#include "gateway/deadline.h"
+#include "query/plan/plan.h"
+
+namespace epochgraph {
+namespace {
+
+// Work units of one slice: about 400 and 75 microseconds.
+constexpr WorkBudget kInteractiveBudget = 40'000;
+constexpr WorkBudget kLowPriorityBudget = 7500;
+// The time of one iteration for slices in I/O handlers, and for those that had to wait.
+constexpr Duration kFullIterationDuration = 3ms;
+constexpr Duration kMaxReadySliceDuration = 2ms;
+constexpr std::size_t kMaxIdleExecutionCount = 2048;
+constexpr std::size_t kMaxRetainedReadIdCount = 256;
+
+}  // namespace
+
+StatementRunner::StatementRunner(EventLoop& loop, const GatewaySettings& settings,
+                                 ReadDispatcher& dispatcher, ConcurrencyLimit& concurrency_limit,
+                                 GatewayMetrics& metrics, CompletionHandler handler)
+    : loop_(loop),
+      settings_(settings),
+      dispatcher_(dispatcher),
+      concurrency_limit_(concurrency_limit),
+      metrics_(metrics),
+      handler_(std::move(handler)) {}
+
+Duration StatementRunner::get_queue_delay(MonotonicTime now) const {
+  if (queue_.empty()) return {};
+  const Run* oldest = runs_.find_object(queue_.front());
+  // The oldest statement's wait alone would admit a whole burst before it starts to grow.
+  return std::max(oldest == nullptr ? Duration::zero() : now - oldest->queue_time,
+                  concurrency_limit_.estimate_wait(get_queued_count()));
+}
+
+bool StatementRunner::is_iteration_full(MonotonicTime now) const {
+  return now - loop_.get_iteration_time() >= kFullIterationDuration;
+}
+
+std::uint64_t StatementRunner::start_statement(StatementTask task, bool may_run_now,
+                                               MonotonicTime now) {
+  const auto [id, run] = runs_.acquire_slot();
+  run.task = std::move(task);
+  run.queue_time = now;
+  run.phase = Phase::kQueued;
+  ++phase_counts_[static_cast<int>(Phase::kQueued)];
+  const bool has_free_slot = get_interactive_count() < concurrency_limit_.get_limit();
+  if (may_run_now && has_free_slot && queue_.empty()) {
+    begin_execution(id, run, now);
+  } else {
+    queue_.push_back(id);
+    has_free_slot ? schedule_admission() : concurrency_limit_.record_saturation();
+  }
+  return id;
+}
+
+void StatementRunner::begin_execution(std::uint64_t id, Run& run, MonotonicTime now) {
+  set_phase(run, Phase::kInteractive);
+  run.start_time = now;
+  if (idle_executions_.empty()) {
+    run.execution = std::make_unique<QueryExecution>(settings_.query, ExecutionThread::kEventLoop);
+  } else {
+    run.execution = std::move(idle_executions_.back());
+    idle_executions_.pop_back();
+  }
+  if (run.task.plan->is_volatile) run.task.snapshot.random_seed = loop_.generate_random();
+  run.execution->start(run.task.plan, run.task.parameters, run.task.snapshot);
+  continue_execution(id, run, now);
+}
+
+void StatementRunner::continue_execution(std::uint64_t id, Run& run, MonotonicTime now) {
+  if (run.phase == Phase::kLowQueued || run.is_slice_posted) return;
+  if (run.phase == Phase::kLowRunning) return post_slice(id, run);
+  if (run.execution->is_expensive()) return demote_run(id, run);
+  run_slice(id, run, now);
+}
+
+void StatementRunner::run_slice(std::uint64_t id, Run& run, MonotonicTime now) {
+  QueryExecution& execution = *run.execution;
+  const ExecutionState state =
+      execution.run(run.phase == Phase::kLowRunning ? kLowPriorityBudget : kInteractiveBudget);
+  if (state == ExecutionState::kFailed && execution.needs_worker()) return move_to_worker(id, run);
+  if (handle_slice_end(id, run, execution, state, run.task.plan, now) &&
+      state == ExecutionState::kRunnable) {
+    post_slice(id, run);
+  }
+}
+
+void StatementRunner::move_to_worker(std::uint64_t id, Run& run) {
+  cancel_reads(run);
+  // The next slice, once the statement has a low-priority slot, fails in the same way.
+  if (run.phase != Phase::kLowRunning) return demote_run(id, run);
+  ++metrics_.worker_query_count;
+  run.worker = std::make_unique<WorkerExecution>(
+      loop_, settings_.query, run.task.plan, run.task.parameters, run.task.snapshot,
+      [this, id](QueryExecution& execution, ExecutionState state, const QueryPlanPtr& plan) {
+        handle_slice_end(id, get_run(id), execution, state, plan, loop_.get_time());
+      });
+}
+
+bool StatementRunner::handle_slice_end(std::uint64_t id, Run& run, QueryExecution& execution,
+                                       ExecutionState state, const QueryPlanPtr& plan,
+                                       MonotonicTime now) {
+  if (state == ExecutionState::kFailed) {
+    finish_run(id, run, execution.get_error());
+    return false;
+  }
+  if (state == ExecutionState::kFinished) {
+    record_execution(run, now);
+    finish_run(id, run, StatementResult{std::move(execution.get_result()), plan});
+    return false;
+  }
+  const bool is_expensive = execution.is_expensive() || run.worker;
+  ReadParameters read{
+      .listener = this,
+      .owner_id = id,
+      .epoch = run.task.snapshot.epoch,
+      .priority = is_expensive ? ReadPriority::kBackground : ReadPriority::kInteractive,
+      .deadline = run.task.deadline,
+      .max_silence = run.task.max_silence};
+  for (SubRequest& request : execution.get_new_requests()) {
+    read.sub_request_id = request.id;
+    read.partition = request.partition;
+    const Result<std::uint64_t> read_id = dispatcher_.start_read(read, request.bytes, now);
+    if (!read_id) {
+      finish_run(id, run, read_id.get_error());
+      return false;
+    }
+    run.read_ids.push_back(*read_id);
+  }
+  return true;
+}
+
+void StatementRunner::post_slice(std::uint64_t id, Run& run) {
+  GRAPH_CHECK(run.execution && !run.worker, "statement {} has no execution on the event loop", id);
+  run.is_slice_posted = true;
+  loop_.post_background_task([this, id] {
+    Run* current = runs_.find_object(id);
+    if (current == nullptr) return;
+    current->is_slice_posted = false;
+    const MonotonicTime now = loop_.get_time();
+    current->phase == Phase::kLowRunning ? run_slice(id, *current, now)
+                                         : continue_execution(id, *current, now);
+  });
+}
+
+void StatementRunner::run_ready_slices() {
+  const MonotonicTime start_time = loop_.get_time();
+  MonotonicTime now = start_time;
+  for (; !ready_runs_.empty() && now - start_time < kMaxReadySliceDuration;
+       now = loop_.get_time()) {
+    const std::uint64_t id = ready_runs_.front().id;
+    ready_runs_.pop_front();
+    if (Run* run = runs_.find_object(id)) {
+      run->is_slice_posted = false;
+      continue_execution(id, *run, now);
+    }
+  }
+  if (!ready_runs_.empty()) loop_.start_timer({}, [this] { run_ready_slices(); });
+}
+
+void StatementRunner::demote_run(std::uint64_t id, Run& run) {
+  ++metrics_.low_priority_query_count;
+  // Ids of statements that timed out accumulate while every low-priority slot is taken.
+  if (std::ssize(low_priority_queue_) > 2 * get_count(Phase::kLowQueued) + 64) {
+    std::erase_if(low_priority_queue_,
+                  [&](std::uint64_t queued_id) { return runs_.find_object(queued_id) == nullptr; });
+  }
+  set_phase(run, Phase::kLowQueued);
+  low_priority_queue_.push_back(id);
+  schedule_admission();
+}
+
+void StatementRunner::handle_read_reply(const ReadParameters& read, std::string_view payload,
+                                        MonotonicTime now) {
+  Run& run = get_run(read.owner_id);
+  if (run.worker) return run.worker->add_reply(read.sub_request_id, payload);
+  if (!run.execution->add_reply(read.sub_request_id, payload) || run.is_slice_posted) return;
+  if (!is_iteration_full(now) || run.phase >= Phase::kLowQueued) {
+    return continue_execution(read.owner_id, run, now);
+  }
+  run.is_slice_posted = true;
+  if (ready_runs_.empty()) loop_.defer_task([this] { run_ready_slices(); });
+  ready_runs_.push_back({read.owner_id, now});
+}
+
+void StatementRunner::handle_read_failure(const ReadParameters& read, Error error) {
+  finish_run(read.owner_id, get_run(read.owner_id), std::move(error));
+}
+
+void StatementRunner::handle_read_stall(const ReadParameters& read) {
+  Run& run = get_run(read.owner_id);
+  if (run.phase != Phase::kInteractive) return;
+  set_phase(run, Phase::kStalled);
+  schedule_admission();
+}
+
+void StatementRunner::finish_run(std::uint64_t id, Run& run, Result<StatementResult> result) {
+  const std::uint64_t request_id = run.task.request_id;
+  const std::size_t statement_index = run.task.statement_index;
+  release_run(id, run);
+  handler_(request_id, statement_index, std::move(result));
+}
+
+void StatementRunner::cancel_statement(std::uint64_t id) {
+  Run* run = runs_.find_object(id);
+  if (run == nullptr) return;
+  record_execution(*run, loop_.get_time());
+  release_run(id, *run);
+}
+
+void StatementRunner::record_execution(const Run& run, MonotonicTime now) {
+  if (run.phase != Phase::kInteractive) return;
+  concurrency_limit_.record_execution(now - run.start_time, run.task.deadline - run.queue_time,
+                                      now);
+}
+
+void StatementRunner::cancel_reads(Run& run) {
+  for (const std::uint64_t read_id : run.read_ids) dispatcher_.cancel_read(read_id);
+  run.read_ids.clear();
+}
+
+void StatementRunner::release_run(std::uint64_t id, Run& run) {
+  cancel_reads(run);
+  run.worker = nullptr;
+  if (run.read_ids.capacity() > kMaxRetainedReadIdCount) run.read_ids.shrink_to_fit();
+  if (run.execution) {
+    metrics_.round_count += run.execution->get_counters().round_count;
+    metrics_.edge_count += run.execution->get_counters().edge_count;
+    run.execution->clear();
+    recycle_execution(std::move(run.execution));
+  }
+  run.task = {};
+  run.is_slice_posted = false;
+  --phase_counts_[static_cast<int>(run.phase)];
+  runs_.release_slot(id);
+  schedule_admission();
+}
+
+void StatementRunner::recycle_execution(std::unique_ptr<QueryExecution> execution) {
+  if (!execution->free_garbage(kLowPriorityBudget)) {
+    loop_.post_background_task([this, execution = std::move(execution)]() mutable {
+      recycle_execution(std::move(execution));
+    });
+  } else if (idle_executions_.size() < kMaxIdleExecutionCount) {
+    idle_executions_.push_back(std::move(execution));
+  }
+}
+
+StatementRunner::Run& StatementRunner::get_run(std::uint64_t id) {
+  Run* run = runs_.find_object(id);
+  GRAPH_CHECK(run != nullptr, "statement {} has ended, but its reads or its worker have not", id);
+  return *run;
+}
+
+void StatementRunner::set_phase(Run& run, Phase phase) {
+  GRAPH_CHECK(phase > run.phase && get_count(run.phase) > 0,
+              "a statement moves from phase {} to {}", static_cast<int>(run.phase),
+              static_cast<int>(phase));
+  --phase_counts_[static_cast<int>(run.phase)];
+  ++phase_counts_[static_cast<int>(phase)];
+  run.phase = phase;
+}
+
+void StatementRunner::schedule_admission() {
+  if (is_admission_scheduled_ || (queue_.empty() && low_priority_queue_.empty())) return;
+  is_admission_scheduled_ = true;
+  loop_.defer_task([this] { admit_queued_runs(); });
+}
+
+void StatementRunner::admit_queued_runs() {
+  const MonotonicTime now = loop_.get_time();
+  // Iterations are bounded, so the rest of the loop's backlog is in ready_runs_.
+  concurrency_limit_.record_loop_delay(
+      dispatcher_.get_loop_delay() +
+      (ready_runs_.empty() ? Duration() : now - ready_runs_.front().ready_time));
+  while (!queue_.empty() && loop_.get_time() - now < kMaxStartDuration) {
+    const std::uint64_t id = queue_.front();
+    Run* run = runs_.find_object(id);
+    // A statement that has spent half its time in the queue would probably only waste work.
+    const bool is_late = run != nullptr && now - run->queue_time > run->task.deadline - now;
+    if (run != nullptr && !is_late && get_interactive_count() >= concurrency_limit_.get_limit()) {
+      concurrency_limit_.record_saturation();
+      break;
+    }
+    queue_.pop_front();
+    if (run == nullptr) continue;
+    is_late ? finish_run(id, *run, describe_timeout(id)) : begin_execution(id, *run, now);
+  }
+  while (!low_priority_queue_.empty() &&
+         get_count(Phase::kLowRunning) < settings_.max_low_priority_queries) {
+    const std::uint64_t id = low_priority_queue_.front();
+    low_priority_queue_.pop_front();
+    if (Run* run = runs_.find_object(id)) {
+      set_phase(*run, Phase::kLowRunning);
+      post_slice(id, *run);
+    }
+  }
+  is_admission_scheduled_ =
+      !queue_.empty() && get_interactive_count() < concurrency_limit_.get_limit();
+  if (is_admission_scheduled_) loop_.post_background_task([this] { admit_queued_runs(); });
+}
+
+Error StatementRunner::describe_timeout(std::uint64_t id) const {
+  const Run& run = *runs_.find_object(id);
+  if (run.phase == Phase::kQueued) {
+    return make_error(ErrorCode::kThrottled, "overloaded: the query waited {} ms to start",
+                      convert_to_milliseconds(loop_.get_time() - run.queue_time));
+  }
+  for (const std::uint64_t read_id : run.read_ids) {
+    if (const std::optional<PartitionId> partition = dispatcher_.find_stalled_partition(read_id)) {
+      return make_error(ErrorCode::kUnavailable,
+                        "no replica of partition {} answered at epoch {} within the timeout",
+                        *partition, run.task.snapshot.epoch);
+    }
+  }
+  if (run.phase == Phase::kLowQueued) {
+    return make_error(ErrorCode::kDeadlineExceeded,
+                      "the timeout elapsed while the query waited for one of {} other expensive "
+                      "queries to end (max_low_priority_queries)",
+                      get_count(Phase::kLowRunning));
+  }
+  return make_error(ErrorCode::kDeadlineExceeded,
+                    "the query did not finish within its timeout, after reading {} edges",
+                    run.execution->get_counters().edge_count);
+}
+
+bool StatementRunner::is_low_priority(std::uint64_t id) const {
+  const Run* run = runs_.find_object(id);
+  return run != nullptr && run->phase >= Phase::kLowQueued;
+}
+
+}  // namespace epochgraph

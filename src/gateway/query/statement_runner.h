@@ -1,0 +1,135 @@
+// Executes compiled statements at a given epoch: admission, priorities and the exchange of
+// sub-requests. A statement is in one of five phases:
+//
+//   kQueued ──▶ kInteractive ──▶ kStalled       (no replica answers; it gives up its slot)
+//      │             │              │
+//      └─────────────┴──────────────┴──▶ kLowQueued ──▶ kLowRunning     (it is expensive)
+//
+// A statement with a long evaluation is expensive too, and starts again on a worker thread.
+//
+// A slice runs in the handler of the request or reply that enables it, unless the loop's iteration
+// is full. It then waits in a queue that is served for a bounded time in each iteration, so that
+// deadline timers and replies stay on time at any load.
+//
+// Threads: the event loop's.
+#pragma once
+
+#include <absl/functional/any_invocable.h>
+
+#include <array>
+#include <cstdint>
+#include <deque>
+#include <memory>
+#include <vector>
+
+#include "gateway/query/query_types.h"
+#include "gateway/query/read_dispatcher.h"
+#include "gateway/query/worker_execution.h"
+#include "query/coordinator/query_execution.h"
+
+namespace epochgraph {
+
+// The statements of one request, or of the queue, start for this long without a poll in between.
+inline constexpr Duration kMaxStartDuration = 1ms;
+
+struct StatementTask {
+  std::uint64_t request_id = 0;
+  std::size_t statement_index = 0;
+  QueryPlanPtr plan;
+  Value parameters;
+  QuerySnapshot snapshot;
+  MonotonicTime deadline;
+  Duration max_silence = Duration::max();  // See ReadParameters.
+};
+
+class StatementRunner final : private ReadListener {
+ public:
+  // May be called from inside start_statement.
+  using CompletionHandler = absl::AnyInvocable<void(
+      std::uint64_t request_id, std::size_t statement_index, Result<StatementResult> result)>;
+
+  StatementRunner(EventLoop& loop, const GatewaySettings& settings, ReadDispatcher& dispatcher,
+                  ConcurrencyLimit& concurrency_limit, GatewayMetrics& metrics,
+                  CompletionHandler handler);
+
+  // How long a new statement would wait for a slot.
+  Duration get_queue_delay(MonotonicTime now) const;
+
+  // Whether this iteration of the loop has lasted so long that I/O handlers only queue their work.
+  bool is_iteration_full(MonotonicTime now) const;
+
+  // Returns an id that is valid until the completion or the cancellation. The caller enforces
+  // the deadline. Unless `may_run_now`, the statement is queued even if a slot is free.
+  std::uint64_t start_statement(StatementTask task, bool may_run_now, MonotonicTime now);
+  // The completion handler is not called. Does nothing if the statement has ended.
+  void cancel_statement(std::uint64_t id);
+  // The error of a running statement whose deadline has passed.
+  Error describe_timeout(std::uint64_t id) const;
+  bool is_low_priority(std::uint64_t id) const;
+
+  std::int64_t get_interactive_count() const { return get_count(Phase::kInteractive); }
+  std::int64_t get_queued_count() const { return get_count(Phase::kQueued); }
+
+ private:
+  enum class Phase : std::uint8_t { kQueued, kInteractive, kStalled, kLowQueued, kLowRunning };
+
+  struct Run {
+    StatementTask task;
+    MonotonicTime queue_time;
+    MonotonicTime start_time;
+    Phase phase = Phase::kQueued;
+    std::unique_ptr<QueryExecution> execution;  // Null while queued.
+    std::vector<std::uint64_t> read_ids;        // May include reads that have ended.
+    bool is_slice_posted = false;
+    std::unique_ptr<WorkerExecution> worker;  // Replaces `execution` if that needs a worker.
+  };
+
+  struct ReadyRun {
+    std::uint64_t id = 0;
+    MonotonicTime ready_time;
+  };
+
+  void handle_read_reply(const ReadParameters& read, std::string_view payload,
+                         MonotonicTime now) override;
+  void handle_read_failure(const ReadParameters& read, Error error) override;
+  void handle_read_stall(const ReadParameters& read) override;
+
+  void begin_execution(std::uint64_t id, Run& run, MonotonicTime now);
+  // Runs a slice now, later, or once the statement has a low-priority slot.
+  void continue_execution(std::uint64_t id, Run& run, MonotonicTime now);
+  void run_slice(std::uint64_t id, Run& run, MonotonicTime now);
+  // Returns true if the statement has not ended. `plan` is the one that `execution` runs.
+  bool handle_slice_end(std::uint64_t id, Run& run, QueryExecution& execution, ExecutionState state,
+                        const QueryPlanPtr& plan, MonotonicTime now);
+  void move_to_worker(std::uint64_t id, Run& run);
+  void cancel_reads(Run& run);
+  void post_slice(std::uint64_t id, Run& run);
+  void run_ready_slices();
+  void demote_run(std::uint64_t id, Run& run);
+  void finish_run(std::uint64_t id, Run& run, Result<StatementResult> result);
+  void record_execution(const Run& run, MonotonicTime now);
+  void release_run(std::uint64_t id, Run& run);
+  void recycle_execution(std::unique_ptr<QueryExecution> execution);
+  Run& get_run(std::uint64_t id);
+  void set_phase(Run& run, Phase phase);
+  void schedule_admission();
+  void admit_queued_runs();
+  std::int64_t get_count(Phase phase) const { return phase_counts_[static_cast<int>(phase)]; }
+
+  EventLoop& loop_;
+  const GatewaySettings& settings_;
+  ReadDispatcher& dispatcher_;
+  ConcurrencyLimit& concurrency_limit_;
+  GatewayMetrics& metrics_;
+  CompletionHandler handler_;
+  SlotPool<Run> runs_;
+  std::vector<std::unique_ptr<QueryExecution>> idle_executions_;
+  std::array<std::int64_t, 5> phase_counts_{};  // Indexed by Phase.
+  // All three may hold the ids of statements that have ended.
+  std::deque<ReadyRun> ready_runs_;  // Their replies arrived in a full iteration.
+  std::deque<std::uint64_t> queue_;
+  std::deque<std::uint64_t> low_priority_queue_;
+  bool is_admission_scheduled_ = false;
+};
+
+}  // namespace epochgraph

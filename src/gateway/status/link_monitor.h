@@ -1,0 +1,53 @@
+// Decides whether this gateway's own link is faulty, so that its clients are better served
+// elsewhere. That takes packet loss on most of its connections, and other gateways without it:
+// a fault of one peer or of the whole network must not remove every gateway from a load balancer.
+// Threads: the event loop's.
+#pragma once
+
+#include <map>
+
+#include "gateway/view/cluster_view.h"
+
+namespace epochgraph {
+
+struct LinkStateRequest {
+  static constexpr MessageType kType = 13;
+};
+
+struct LinkStateReply {
+  static constexpr MessageType kType = 14;
+  bool is_lossy = false;
+};
+
+class LinkMonitor {
+ public:
+  LinkMonitor(const ServerContext& context, ClusterView& view);
+
+  bool is_link_faulty() const { return context_.loop.get_time() < fault_end_time_; }
+  // `handler` runs about once a second while the link is faulty.
+  void set_fault_handler(Task handler) { fault_handler_ = std::move(handler); }
+
+ private:
+  struct PeerState {
+    bool is_lossy = false;
+    MonotonicTime receive_time;
+  };
+
+  void check_link();
+  bool is_lossy() const;
+  bool are_other_gateways_healthy(MonotonicTime now) const;
+  void request_peer_states();
+
+  const ServerContext& context_;
+  const ClusterView& view_;
+  Task fault_handler_;
+  PacketLoss loss_;
+  std::map<ServerId, PeerState> peers_;
+  MonotonicTime next_sample_time_;
+  MonotonicTime next_request_time_;
+  MonotonicTime suspicion_end_time_;
+  MonotonicTime next_handler_time_;
+  MonotonicTime fault_end_time_;
+};
+
+}  // namespace epochgraph

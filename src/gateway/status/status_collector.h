@@ -1,0 +1,67 @@
+// Gathers the status and the metrics of the cluster's servers. Concurrent callers share one
+// round, and a server that missed the previous round is not waited for.
+// Threads: the event loop's.
+#pragma once
+
+#include <absl/functional/any_invocable.h>
+
+#include <cstdint>
+#include <map>
+#include <memory>
+#include <optional>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "gateway/view/cluster_view.h"
+#include "rpc/status_messages.h"
+
+namespace epochgraph {
+
+struct ClusterReports {
+  std::map<ServerId, ServerReport> servers;  // Those that answered in this round.
+  // The answer of the leader, or else of the member that has committed most.
+  std::optional<ClusterStatusReply> sequencer_status;
+  // The last known version of each server.
+  std::map<ServerId, std::string> versions;
+};
+
+class StatusCollector {
+ public:
+  using Callback = absl::AnyInvocable<void(std::shared_ptr<const ClusterReports>)>;
+  enum class Content : std::uint8_t { kStatus, kLocalMetrics, kClusterMetrics };
+
+  // `record_activity` is called with the sender of each report.
+  StatusCollector(const ServerContext& context, const ClusterView& view,
+                  absl::AnyInvocable<void(ServerId)> record_activity);
+
+  void start();
+  void gather_reports(Content content, Callback callback);
+
+ private:
+  struct Round {
+    std::uint64_t id = 0;
+    TimerId timer;
+    std::set<ServerId> unanswered_servers;
+    std::set<ServerId> awaited_servers;
+    std::set<ServerId> awaited_sequencers;
+    ClusterReports reports;
+    std::vector<Callback> callbacks;
+  };
+
+  void handle_report(ServerId sender, ServerReport report);
+  void handle_sequencer_status(ServerId sender, ClusterStatusReply status);
+  void handle_connection_loss(ServerId peer);
+  void finish_complete_rounds();
+  void finish_round(Content content);
+
+  const ServerContext& context_;
+  const ClusterView& view_;
+  absl::AnyInvocable<void(ServerId)> record_activity_;
+  std::uint64_t next_round_id_;
+  std::map<Content, Round> rounds_;
+  std::set<ServerId> silent_servers_;
+  std::map<ServerId, std::string> versions_;
+};
+
+}  // namespace epochgraph

@@ -1,0 +1,315 @@
+#include "gateway/status/status_summary.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <set>
+
+#include "gateway/deadline.h"
+#include "gateway/view/epoch_choice.h"
+#include "gateway/view/restore_state.h"
+#include "rpc/server_descriptor.h"
+
+namespace epochgraph {
+namespace {
+
+constexpr std::size_t kMaxListedNameCount = 10;
+// In the status, and in the metrics, where each stream has four series.
+constexpr std::size_t kMaxListedStreamCount = 1000;
+
+std::string get_state_name(ReplicaState state) {
+  if (state == ReplicaState::kServing) return "serving";
+  return state == ReplicaState::kRecovering ? "recovering" : "down";
+}
+
+std::string join_names(std::vector<std::string> names) {
+  if (names.size() > kMaxListedNameCount) {
+    names[kMaxListedNameCount] = fmt::format("and {} more", names.size() - kMaxListedNameCount);
+    names.resize(kMaxListedNameCount + 1);
+  }
+  return fmt::format("{}", fmt::join(names, ", "));
+}
+
+StreamSummary summarize_stream(const std::string& name, const EpochTimeline::StreamHistory& history,
+                               const EpochTimeline& timeline, MonotonicTime now) {
+  const Epoch saved_epoch = timeline.get_saved_epoch();
+  StreamSummary stream{name, history.back().position, get_position_at(history, saved_epoch)};
+  const auto unsaved = std::ranges::upper_bound(history, saved_epoch, {}, &StreamChange::epoch);
+  if (unsaved != history.end())
+    stream.lag_ms = convert_to_milliseconds(now - unsaved->receive_time);
+  stream.idle_ms = convert_to_milliseconds(now - history.back().receive_time);
+  return stream;
+}
+
+// Without `prefix`, the most recently advanced streams. Those with an error are always included.
+std::vector<StreamSummary> summarize_streams(const EpochTimeline& timeline,
+                                             const Ingester::StreamErrors& errors,
+                                             std::string_view prefix, MonotonicTime now) {
+  const EpochTimeline::StreamMap& histories = timeline.get_streams();
+  std::set<std::string_view> names;
+  if (prefix.empty()) {
+    for (const auto* entry : timeline.list_recent_streams(kMaxListedStreamCount)) {
+      names.insert(entry->first);
+    }
+  } else {
+    for (auto entry = histories.lower_bound(prefix);
+         entry != histories.end() && entry->first.starts_with(prefix) &&
+         names.size() < kMaxListedStreamCount;
+         ++entry) {
+      names.insert(entry->first);
+    }
+  }
+  for (const auto& [name, error] : errors) {
+    if (name.starts_with(prefix)) names.insert(name);
+  }
+  std::vector<StreamSummary> streams;
+  for (const std::string_view name : names) {
+    if (name.starts_with(kRestoreStreamPrefix)) continue;
+    const auto entry = histories.find(name);
+    streams.push_back(entry == histories.end()
+                          ? StreamSummary{std::string(name)}
+                          : summarize_stream(entry->first, entry->second, timeline, now));
+    if (const auto error = errors.find(streams.back().name); error != errors.end()) {
+      streams.back().last_error = error->second;
+    }
+  }
+  return streams;
+}
+
+// Builds the parts of the summary that describe servers.
+class ServerSummarizer {
+ public:
+  ServerSummarizer(const ClusterView& view, const ClusterReports& reports, ClusterSummary& summary)
+      : view_(view), reports_(reports), summary_(summary) {}
+
+  void add_servers() {
+    add_sequencers();
+    add_partitions();
+    for (const ServerDescriptor& server : view_.get_topology().servers) {
+      NodeSummary& node = summary_.nodes.emplace_back(NodeSummary{server.name});
+      for (const std::string_view role : get_role_names(server)) node.roles.emplace_back(role);
+      if (const auto report = reports_.servers.find(server.id);
+          report != reports_.servers.end() && report->second.is_link_faulty) {
+        summary_.problems.push_back(
+            fmt::format("the network link of {} loses packets", server.name));
+        worst_states_[server.id] = ReplicaState::kRecovering;
+      }
+      const auto state = worst_states_.find(server.id);
+      node.state = get_state_name(state != worst_states_.end()           ? state->second
+                                  : reports_.servers.contains(server.id) ? ReplicaState::kServing
+                                                                         : ReplicaState::kDown);
+      const auto version = reports_.versions.find(server.id);
+      if (version != reports_.versions.end()) node.version = version->second;
+    }
+  }
+
+ private:
+  // The sequencers take a while to notice a failure, and this gateway has just asked the server.
+  // But the connection to a server that has never answered may still be opening.
+  std::string resolve_state(ServerId server, ReplicaState reported_state) {
+    ReplicaState state = reported_state;
+    if (reports_.servers.contains(server)) {
+      state = std::min(state, ReplicaState::kRecovering);
+    } else if (reports_.versions.contains(server) || !reports_.sequencer_status) {
+      state = ReplicaState::kDown;
+    }
+    ReplicaState& worst_state = worst_states_.try_emplace(server, state).first->second;
+    worst_state = std::max(worst_state, state);
+    return get_state_name(state);
+  }
+
+  void add_sequencers() {
+    std::map<ServerId, SequencerStatus> statuses;
+    if (reports_.sequencer_status) {
+      for (const SequencerStatus& member : reports_.sequencer_status->sequencers) {
+        statuses[member.server] = member;
+      }
+    }
+    for (const ServerId member : view_.get_topology().get_sequencers()) {
+      const SequencerStatus& status = statuses[member];
+      summary_.sequencers.push_back({view_.get_server_name(member),
+                                     resolve_state(member, status.state), status.clock.skew_ms,
+                                     status.clock.recent_step_ms});
+    }
+  }
+
+  void add_partitions() {
+    std::map<std::pair<PartitionId, ServerId>, ReplicaProgress> progress_by_replica;
+    if (reports_.sequencer_status) {
+      for (const ReplicaStatus& replica : reports_.sequencer_status->replicas) {
+        progress_by_replica[{replica.progress.partition, replica.server}] = replica.progress;
+      }
+    }
+    // Without a leader, what the sequencers know is absent or old. With one, a replica that it does
+    // not hear is cut off from the log, although the replica may not have noticed.
+    for (const auto& [server, report] : reports_.servers) {
+      for (const ReplicaProgress& own_progress : report.replicas) {
+        ReplicaProgress& progress = progress_by_replica[{own_progress.partition, server}];
+        if (!reports_.sequencer_status || !view_.is_leader_responsive()) progress = own_progress;
+        if (progress.state != ReplicaState::kDown) continue;
+        progress.applied_epoch = own_progress.applied_epoch;
+        progress.durable_epoch = own_progress.durable_epoch;
+      }
+    }
+    for (const PartitionPlacement& placement : view_.get_topology().partitions) {
+      const PartitionId id(static_cast<std::uint32_t>(summary_.partitions.size()));
+      PartitionSummary& partition = summary_.partitions.emplace_back(PartitionSummary{id});
+      for (const auto* servers : {&placement.replicas, &placement.learners}) {
+        for (const ServerId server : *servers) {
+          const ReplicaProgress& progress = progress_by_replica[{id, server}];
+          partition.replicas.push_back(
+              {view_.get_server_name(server), resolve_state(server, progress.state),
+               progress.applied_epoch, progress.durable_epoch, servers == &placement.learners});
+        }
+      }
+    }
+  }
+
+  const ClusterView& view_;
+  const ClusterReports& reports_;
+  ClusterSummary& summary_;
+  std::map<ServerId, ReplicaState> worst_states_;
+};
+
+std::string describe_replicas(const PartitionSummary& partition) {
+  std::vector<std::string> descriptions;
+  for (const ReplicaSummary& replica : partition.replicas) {
+    descriptions.push_back(
+        fmt::format("{} {} at epoch {}", replica.node, replica.state, replica.durable_epoch));
+  }
+  return join_names(std::move(descriptions));
+}
+
+std::string describe_sequencers(const ClusterSummary& summary) {
+  std::vector<std::string> descriptions;
+  for (const SequencerSummary& member : summary.sequencers) {
+    descriptions.push_back(fmt::format("{} {}", member.node, member.state));
+  }
+  return join_names(std::move(descriptions));
+}
+
+// Each cause precedes its effects, so the first entry names the nodes at fault in every phase of
+// a failure: before the sequencers notice it, and after closing has stalled.
+void list_problems(const ClusterView& view, ClusterSummary& summary) {
+  std::vector<std::string>& problems = summary.problems;
+  if (const Status restore = check_restore_is_complete(view.get_timeline()); !restore) {
+    problems.push_back(restore.get_error().message);
+  }
+  const std::string symptom = view.describe_problem();
+  const bool has_leader = !summary.leader.empty();
+  if (!has_leader) problems.push_back(symptom + ": " + describe_sequencers(summary));
+  if (const auto id = summary.blocking_partition; id && id->value < summary.partitions.size()) {
+    problems.push_back(fmt::format("partition {} blocks closing: {}", *id,
+                                   describe_replicas(summary.partitions[id->value])));
+  }
+  for (const std::string_view state : {"down", "recovering"}) {
+    std::vector<std::string> names;
+    for (const NodeSummary& node : summary.nodes) {
+      if (node.state != state) continue;
+      names.push_back(fmt::format("{} ({})", node.node, fmt::join(node.roles, ", ")));
+    }
+    if (!names.empty()) problems.push_back(fmt::format("{}: {}", state, join_names(names)));
+  }
+  if (has_leader && !symptom.empty()) problems.push_back(symptom);
+  if (!summary.throttle_reason.empty()) {
+    problems.push_back("ingestion is throttled: " + summary.throttle_reason);
+  }
+}
+
+// The age that a query without options would be told.
+std::optional<std::int64_t> find_closed_age_ms(const ClusterView& view, MonotonicTime now) {
+  const EpochChoice choice =
+      choose_epoch({QueryOptions(), Epoch(), now}, view.get_timeline(), view.get_freshness(), now);
+  return choice.outcome == EpochOutcome::kChosen ? std::optional(choice.age_ms) : std::nullopt;
+}
+
+}  // namespace
+
+ClusterSummary summarize_cluster(const ClusterView& view, const ClusterReports& reports,
+                                 const Ingester::StreamErrors& stream_errors,
+                                 std::string_view stream_prefix, MonotonicTime now) {
+  const EpochTimeline& timeline = view.get_timeline();
+  ClusterSummary summary{.closed_epoch = timeline.get_closed_epoch(),
+                         .committed_epoch = timeline.get_newest_epoch(),
+                         .oldest_readable_epoch = timeline.get_horizon(),
+                         .age_ms = find_closed_age_ms(view, now),
+                         .streams = summarize_streams(timeline, stream_errors, stream_prefix, now),
+                         .stream_count = timeline.get_streams().size(),
+                         .cluster_version = timeline.get_newest_catalog()->cluster_version};
+  if (view.is_leader_responsive()) summary.leader = view.get_server_name(*view.get_leader());
+  if (reports.sequencer_status) {
+    summary.blocking_partition = reports.sequencer_status->blocking_partition;
+    summary.throttle_reason = reports.sequencer_status->throttle_reason;
+  }
+  ServerSummarizer(view, reports, summary).add_servers();
+  list_problems(view, summary);
+  if (reports.sequencer_status) {
+    std::ranges::copy(reports.sequencer_status->clock_problems,
+                      std::back_inserter(summary.problems));
+  }
+  return summary;
+}
+
+MetricSamples merge_metrics(const Topology& topology, const ClusterReports& reports,
+                            bool is_local_only) {
+  MetricSamples samples;
+  for (const ServerDescriptor& server : topology.servers) {
+    const auto report = reports.servers.find(server.id);
+    const bool is_up = report != reports.servers.end();
+    if (is_local_only && !is_up) continue;
+    const std::size_t first_index = samples.size();
+    MetricWriter writer(samples);
+    writer.add_gauge("node_up", "Whether the node answered the request for its metrics.", is_up);
+    if (is_up) {
+      writer.add_gauge("build_info", "Always 1; the label is the node's version.", 1,
+                       {{"version", report->second.version}});
+      samples.insert(samples.end(), report->second.metrics.begin(), report->second.metrics.end());
+    }
+    for (MetricSample& sample : std::span(samples).subspan(first_index)) {
+      sample.labels["node"] = server.name;
+    }
+  }
+  return samples;
+}
+
+void write_view_metrics(const ClusterView& view, MonotonicTime now, MetricWriter& writer) {
+  const EpochTimeline& timeline = view.get_timeline();
+  writer.add_gauge("gateway_closed_epoch", "The newest closed epoch that the gateway knows.",
+                   timeline.get_closed_epoch().value);
+  writer.add_gauge("gateway_committed_epoch", "The newest committed epoch that the gateway knows.",
+                   timeline.get_newest_epoch().value);
+  const std::optional<std::int64_t> age_ms = find_closed_age_ms(view, now);
+  writer.add_gauge(
+      "closed_epoch_age_seconds", "Upper bound on the age of the closed epoch.",
+      age_ms ? static_cast<double>(*age_ms) / 1000 : std::numeric_limits<double>::infinity());
+  writer.add_gauge("leader_reachable", "Whether a sequencer leader confirms the gateway's probes.",
+                   view.is_leader_responsive());
+  for (const StalledPartition& stalled : timeline.get_health().stalled_partitions) {
+    writer.add_gauge("partition_stalled", "Present while the partition blocks closing.", 1,
+                     {{"partition", std::to_string(stalled.partition.value)}});
+  }
+  for (const ImpairedReplica& replica : timeline.get_health().impaired_replicas) {
+    writer.add_gauge(
+        "replica_impaired", "Present while a replica is down, recovering or lagging.", 1,
+        {{"partition", std::to_string(replica.partition.value)},
+         {"replica", view.get_server_name(replica.server)},
+         {"state",
+          replica.state == ReplicaState::kServing ? "lagging" : get_state_name(replica.state)}});
+  }
+  for (const auto* entry : timeline.list_recent_streams(kMaxListedStreamCount)) {
+    const auto& [name, history] = *entry;
+    if (name.starts_with(kRestoreStreamPrefix)) continue;
+    const StreamSummary stream = summarize_stream(name, history, timeline, now);
+    const MetricLabels labels = {{"stream", name}};
+    writer.add_gauge("stream_accepted_position", "The stream's last accepted seq or offset.",
+                     stream.accepted_seq, labels);
+    writer.add_gauge("stream_acknowledged_position", "The stream's position at the closed epoch.",
+                     stream.acknowledged_seq, labels);
+    writer.add_gauge("stream_lag_seconds", "How long the oldest unacknowledged event has waited.",
+                     static_cast<double>(stream.lag_ms) / 1000, labels);
+    writer.add_gauge("stream_idle_seconds", "Time since the stream's last accepted event.",
+                     static_cast<double>(stream.idle_ms) / 1000, labels);
+  }
+}
+
+}  // namespace epochgraph

@@ -1,0 +1,23 @@
+// Derives the public status and the cluster-wide metrics from a gateway's view and the reports.
+#pragma once
+
+#include "base/metric_writer.h"
+#include "gateway/ingest/ingester.h"
+#include "gateway/status/cluster_status.h"
+#include "gateway/status/status_collector.h"
+#include "gateway/view/cluster_view.h"
+
+namespace epochgraph {
+
+ClusterSummary summarize_cluster(const ClusterView& view, const ClusterReports& reports,
+                                 const Ingester::StreamErrors& stream_errors,
+                                 std::string_view stream_prefix, MonotonicTime now);
+
+// The samples of `reports`, each with the label "node", and whether each server answered.
+MetricSamples merge_metrics(const Topology& topology, const ClusterReports& reports,
+                            bool is_local_only);
+
+// Epochs, streams and replicas, as this gateway sees them.
+void write_view_metrics(const ClusterView& view, MonotonicTime now, MetricWriter& writer);
+
+}  // namespace epochgraph

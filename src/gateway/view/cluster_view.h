@@ -1,0 +1,101 @@
+// Follows the sequencer group: who leads it, the feed of epochs, and how fresh that feed is.
+// Threads: the event loop's.
+#pragma once
+
+#include <absl/functional/any_invocable.h>
+
+#include <cstdint>
+#include <deque>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "gateway/gateway_settings.h"
+#include "gateway/view/epoch_timeline.h"
+#include "gateway/view/freshness_tracker.h"
+#include "rpc/gateway_messages.h"
+#include "rpc/server_context.h"
+
+namespace epochgraph {
+
+class ClusterView {
+ public:
+  ClusterView(const ServerContext& context, const GatewaySettings& settings);
+
+  void start();
+
+  // `listener` runs after each change of the timeline, the freshness or the leader, and at least
+  // once per probe interval. Add listeners before start().
+  void add_listener(Task listener) { listeners_.push_back(std::move(listener)); }
+
+  const EpochTimeline& get_timeline() const { return timeline_; }
+  const FreshnessTracker& get_freshness() const { return freshness_; }
+  const Topology& get_topology() const { return timeline_.get_newest_catalog()->topology; }
+  // The newest catalog, with the addresses of the configuration file.
+  const CatalogPtr& get_configured_catalog() const { return configured_catalog_; }
+  std::string get_server_name(ServerId server) const;
+
+  std::optional<ServerId> get_leader() const { return leader_; }
+  // Increases whenever requests sent to the leader may have been lost.
+  std::uint64_t get_leader_generation() const { return leader_generation_; }
+  // Whether a leader has recently proved that it has a quorum.
+  bool is_leader_responsive() const;
+  // `sender` has said that it is not the leader.
+  void handle_leader_refusal(ServerId sender, const LeaderHint& hint);
+
+  // Sends a probe as soon as the previous one is answered, ahead of the interval.
+  void request_probe();
+  // Also tries the sequencers of `topology`, which is newer than the timeline.
+  void probe_sequencers(const Topology& topology);
+  // Whether the timeline holds every epoch that was committed before `time`. Call request_probe
+  // after reading `time`, and ask again from a listener.
+  bool is_synchronized_since(MonotonicTime time) const;
+
+  // Why epochs do not advance, for error messages and the status; empty if they do.
+  std::string describe_problem() const;
+
+ private:
+  struct Probe {
+    std::uint64_t id = 0;
+    MonotonicTime send_time;
+  };
+
+  void run_tick();
+  void send_probe();
+  void publish_addresses(const Topology& topology);
+  void adopt_newest_catalog();
+  void subscribe_to_feed(ServerId member);
+  void subscribe_to_next_member();
+  void set_leader(ServerId leader, std::uint64_t term);
+  void apply_hint(const LeaderHint& hint);
+  void handle_feed_update(FeedUpdate update);
+  void handle_probe_reply(ServerId sender, const FreshnessReply& reply);
+  void handle_connection_loss(ServerId peer);
+  void notify_listeners();
+
+  const ServerContext& context_;
+  const GatewaySettings& settings_;
+  EpochTimeline timeline_;
+  CatalogPtr configured_catalog_;
+  FreshnessTracker freshness_;
+  std::vector<Task> listeners_;
+
+  std::optional<ServerId> leader_;
+  std::uint64_t leader_term_ = 0;  // The highest term whose leader is known.
+  std::uint64_t leader_generation_ = 0;
+  std::optional<MonotonicTime> last_confirmation_time_;
+
+  std::uint64_t next_probe_id_;
+  std::deque<Probe> pending_probes_;  // Ascending.
+  bool is_probe_requested_ = false;
+  // Confirmations of epochs that the feed has not delivered yet, ascending.
+  std::deque<Confirmation> undelivered_confirmations_;
+  std::optional<MonotonicTime> synchronized_time_;
+
+  std::optional<ServerId> feed_member_;
+  bool is_feed_connected_ = false;
+  std::uint64_t subscription_id_ = 0;
+  MonotonicTime feed_progress_time_;
+};
+
+}  // namespace epochgraph

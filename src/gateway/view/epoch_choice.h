@@ -1,0 +1,48 @@
+// The rule that selects a query's epoch. A pure function of the options and the gateway's view.
+#pragma once
+
+#include <cstdint>
+
+#include "gateway/query/query_types.h"
+#include "gateway/view/epoch_timeline.h"
+#include "gateway/view/freshness_tracker.h"
+
+namespace epochgraph {
+
+// The age of an epoch older than the gateway's first probe: 31 years. Epoch timestamps would give
+// a smaller number, but one wrong clock can hold them back (journal/freshness.md).
+inline constexpr std::int64_t kUnknownAgeMs = 1'000'000'000'000;
+
+enum class EpochOutcome : std::uint8_t {
+  kChosen,
+  kExpired,           // `at_epoch` is below the horizon.
+  kRefusedByRestore,  // check_restore_allows_query has the error.
+  // The others name what the query waits for.
+  kAwaitingContact,    // The first confirmed probe, and the feed up to its epoch.
+  kAwaitingCommit,     // An epoch newer than any that the gateway knows.
+  kAwaitingPositions,  // The events of `min_positions`.
+  kAwaitingClose,      // A committed epoch that is not closed yet.
+  kAwaitingFreshness,  // An epoch within `max_staleness`.
+};
+
+struct EpochChoice {
+  EpochOutcome outcome = EpochOutcome::kAwaitingContact;
+  // The remaining fields are set with kChosen.
+  const TimelineEntry* entry = nullptr;
+  std::int64_t age_ms = 0;
+  bool is_closed = false;
+};
+
+struct EpochConstraints {
+  const QueryOptions& options;
+  Epoch session_epoch;
+  // A clock reading taken after the request was read from its connection.
+  MonotonicTime receive_time;
+};
+
+// Chooses the closed epoch where that satisfies the constraints. It chooses an unclosed one only
+// while closing is stalled, and then the oldest that will do, which a slow partition may have.
+EpochChoice choose_epoch(const EpochConstraints& constraints, const EpochTimeline& timeline,
+                         const FreshnessTracker& freshness, MonotonicTime now);
+
+}  // namespace epochgraph

@@ -1,0 +1,134 @@
+#include "gateway/view/epoch_timeline.h"
+
+#include <absl/container/flat_hash_set.h>
+
+#include <algorithm>
+#include <ranges>
+
+#include "base/defect.h"
+
+namespace epochgraph {
+namespace {
+
+constexpr std::size_t kScannedChangesPerStream = 8;
+
+}  // namespace
+
+std::uint64_t get_position_at(const EpochTimeline::StreamHistory& history, Epoch epoch) {
+  if (history.back().epoch <= epoch) return history.back().position;
+  const auto next = std::ranges::upper_bound(history, epoch, {}, &StreamChange::epoch);
+  return next == history.begin() ? 0 : std::prev(next)->position;
+}
+
+bool EpochTimeline::apply_update(FeedUpdate update, MonotonicTime now) {
+  if (update.base && (!has_history() || update.base->epoch > get_newest_epoch())) {
+    entries_.clear();
+    streams_.clear();
+    metadata_ = {};
+    changes_.clear();
+    closed_index_ = 0;
+    append_epoch(*update.base, now);
+  }
+  if (!has_history() || update.previous_epoch > get_newest_epoch()) return false;
+  for (EpochSummary& summary : update.epochs) {
+    if (summary.epoch > get_newest_epoch()) append_epoch(summary, now);
+  }
+  advance_closed_epoch(update.closed_epoch);
+  const bool is_close_saved = is_defect_injected(Defect::kAcknowledgeUnrecordedClose);
+  saved_epoch_ = std::max(saved_epoch_, is_close_saved ? update.closed_epoch : update.saved_epoch);
+  advance_horizon(update.horizon);
+  if (update.health) health_ = *std::move(update.health);
+  return true;
+}
+
+void EpochTimeline::append_epoch(EpochSummary& summary, MonotonicTime now) {
+  if (summary.catalog) newest_catalog_ = std::make_shared<Catalog>(*std::move(summary.catalog));
+  auto oldest_watermark = has_history() ? entries_.back().oldest_watermark : nullptr;
+  for (MetadataUpdate& update : summary.metadata) metadata_.apply_update(std::move(update));
+  if (!summary.metadata.empty()) oldest_watermark = find_oldest_watermark(metadata_);
+  entries_.push_back(
+      {summary.epoch, summary.timestamp, newest_catalog_, now, std::move(oldest_watermark)});
+  for (StreamPosition& position : summary.positions) {
+    // A base is sorted, so the hint saves its searches.
+    const auto stream = streams_.try_emplace(streams_.end(), std::move(position.stream));
+    changes_.emplace_back(summary.epoch, stream);
+    stream->second.push_back({summary.epoch, position.position, now});
+  }
+}
+
+void EpochTimeline::advance_closed_epoch(Epoch epoch) {
+  while (closed_index_ + 1 < entries_.size() && entries_[closed_index_ + 1].epoch <= epoch) {
+    ++closed_index_;
+  }
+}
+
+void EpochTimeline::advance_horizon(Epoch horizon) {
+  for (; closed_index_ > 0 && entries_.front().epoch < horizon; --closed_index_) {
+    entries_.pop_front();
+  }
+  for (; !changes_.empty() && changes_.front().first <= get_horizon(); changes_.pop_front()) {
+    const auto& [epoch, stream] = changes_.front();
+    if (stream->second.front().epoch < epoch) stream->second.pop_front();
+  }
+}
+
+const TimelineEntry* EpochTimeline::find_entry_from(Epoch epoch) const {
+  if (!has_history() || epoch > get_newest_epoch()) return nullptr;
+  if (epoch == get_closed_epoch()) return &get_closed_entry();
+  return &*std::ranges::lower_bound(entries_, epoch, {}, &TimelineEntry::epoch);
+}
+
+bool EpochTimeline::is_closing_stalled(MonotonicTime now) const {
+  if (closed_index_ + 1 >= entries_.size()) return false;
+  return !health_.stalled_partitions.empty() ||
+         now - entries_[closed_index_ + 1].receive_time >= kStallThreshold;
+}
+
+bool EpochTimeline::is_partition_stalled_below(PartitionId partition, Epoch epoch) const {
+  if (epoch <= get_closed_epoch()) return false;
+  return std::ranges::any_of(health_.stalled_partitions, [&](const StalledPartition& stalled) {
+    return stalled.partition == partition && stalled.newest_durable_epoch < epoch;
+  });
+}
+
+std::uint64_t EpochTimeline::get_position(std::string_view stream, Epoch epoch) const {
+  const auto entry = streams_.find(stream);
+  return entry == streams_.end() ? 0 : get_position_at(entry->second, epoch);
+}
+
+std::vector<StreamSeq> EpochTimeline::list_positions(Epoch epoch) const {
+  std::vector<StreamSeq> positions;
+  for (const auto& [stream, history] : streams_) {
+    const std::uint64_t position = get_position_at(history, epoch);
+    if (position != 0 && !stream.starts_with(kRestoreStreamPrefix))
+      positions.push_back({stream, position});
+  }
+  return positions;
+}
+
+std::vector<const EpochTimeline::StreamMap::value_type*> EpochTimeline::list_recent_streams(
+    std::size_t max_count) const {
+  absl::flat_hash_set<const StreamMap::value_type*> selected;
+  if (streams_.size() <= max_count) {
+    for (const auto& stream : streams_) selected.insert(&stream);
+  } else {
+    for (const auto& [epoch, stream] :
+         changes_ | std::views::reverse | std::views::take(max_count * kScannedChangesPerStream)) {
+      selected.insert(&*stream);
+      if (selected.size() == max_count) break;
+    }
+  }
+  std::vector streams(selected.begin(), selected.end());
+  std::ranges::sort(streams, {}, &StreamMap::value_type::first);
+  return streams;
+}
+
+std::optional<Epoch> EpochTimeline::find_epoch_with_position(std::string_view stream,
+                                                             std::uint64_t position) const {
+  if (position == 0) return Epoch();
+  const auto entry = streams_.find(stream);
+  if (entry == streams_.end() || entry->second.back().position < position) return std::nullopt;
+  return std::ranges::lower_bound(entry->second, position, {}, &StreamChange::position)->epoch;
+}
+
+}  // namespace epochgraph

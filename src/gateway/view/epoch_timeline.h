@@ -1,0 +1,106 @@
+// What a gateway knows about the committed epochs from the horizon on: their timestamps, catalogs
+// and stream positions, and the newest metadata.
+//
+// Invariant: once has_history(), horizon <= saved epoch <= closed epoch <= newest epoch, and none
+// decreases.
+#pragma once
+
+#include <boost/container/devector.hpp>
+#include <cstdint>
+#include <deque>
+#include <map>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "gateway/query/query_types.h"
+#include "gateway/view/source_watermark.h"
+#include "rpc/gateway_messages.h"
+
+namespace epochgraph {
+
+struct TimelineEntry {
+  Epoch epoch;
+  TimestampMs timestamp = 0;
+  CatalogPtr catalog;
+  MonotonicTime receive_time;
+  // Of the sources that count toward age_ms; nullptr if there is none.
+  std::shared_ptr<const OldestWatermark> oldest_watermark;
+};
+
+struct StreamChange {
+  Epoch epoch;
+  std::uint64_t position = 0;
+  MonotonicTime receive_time;
+};
+
+class EpochTimeline {
+ public:
+  // Ascending. Holds the last change at or below the horizon, and all later ones.
+  // A std::deque would allocate 576 bytes for each idle stream.
+  using StreamHistory = boost::container::devector<StreamChange>;
+  using StreamMap = std::map<std::string, StreamHistory, std::less<>>;
+
+  // Closing counts as stalled when a committed epoch has waited this long.
+  static constexpr Duration kStallThreshold = 250ms;
+
+  explicit EpochTimeline(CatalogPtr initial_catalog)
+      : newest_catalog_(std::move(initial_catalog)) {}
+
+  // Returns false, and changes nothing, if `update` does not continue the known history.
+  bool apply_update(FeedUpdate update, MonotonicTime now);
+  // `epoch` may be newer than the history.
+  void advance_closed_epoch(Epoch epoch);
+
+  bool has_history() const { return !entries_.empty(); }
+  // Each is 0 without history.
+  Epoch get_horizon() const { return has_history() ? entries_.front().epoch : Epoch(); }
+  // The newest epoch that the log records as closed. Only it may be acknowledged.
+  Epoch get_saved_epoch() const { return std::max(saved_epoch_, get_horizon()); }
+  Epoch get_closed_epoch() const { return has_history() ? get_closed_entry().epoch : Epoch(); }
+  Epoch get_newest_epoch() const { return has_history() ? entries_.back().epoch : Epoch(); }
+  const CatalogPtr& get_newest_catalog() const { return newest_catalog_; }
+
+  // Entries are valid until the next update.
+  const TimelineEntry& get_closed_entry() const { return entries_[closed_index_]; }
+  // The oldest entry at or after `epoch`, or nullptr.
+  const TimelineEntry* find_entry_from(Epoch epoch) const;
+
+  bool is_closing_stalled(MonotonicTime now) const;
+  const ClusterHealth& get_health() const { return health_; }
+  // Whether the sequencers report that no replica of `partition` has durably applied `epoch`.
+  bool is_partition_stalled_below(PartitionId partition, Epoch epoch) const;
+
+  // `epoch` is at least the horizon. A stream without events has the position 0.
+  std::uint64_t get_position(std::string_view stream, Epoch epoch) const;
+  std::vector<StreamSeq> list_positions(Epoch epoch) const;
+  // The oldest known epoch that includes `position`; it may be below the horizon.
+  std::optional<Epoch> find_epoch_with_position(std::string_view stream,
+                                                std::uint64_t position) const;
+  const StreamMap& get_streams() const { return streams_; }
+  // All streams if there are at most `max_count`; otherwise up to that many of those that advanced
+  // last. Sorted by name. The work does not depend on the number of streams.
+  std::vector<const StreamMap::value_type*> list_recent_streams(std::size_t max_count) const;
+  // At the newest epoch.
+  const MetadataTable& get_metadata() const { return metadata_; }
+
+ private:
+  void append_epoch(EpochSummary& summary, MonotonicTime now);
+  void advance_horizon(Epoch horizon);
+
+  std::deque<TimelineEntry> entries_;
+  std::size_t closed_index_ = 0;
+  Epoch saved_epoch_;
+  CatalogPtr newest_catalog_;
+  StreamMap streams_;
+  MetadataTable metadata_;
+  // The epoch and the stream of each change after the horizon, in epoch order.
+  std::deque<std::pair<Epoch, StreamMap::iterator>> changes_;
+  ClusterHealth health_;
+};
+
+// The position in `history` at `epoch`.
+std::uint64_t get_position_at(const EpochTimeline::StreamHistory& history, Epoch epoch);
+
+}  // namespace epochgraph

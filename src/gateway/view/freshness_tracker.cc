@@ -1,0 +1,75 @@
+#include "gateway/view/freshness_tracker.h"
+
+#include <algorithm>
+
+#include "base/check.h"
+#include "gateway/deadline.h"
+
+namespace epochgraph {
+namespace {
+
+constexpr Duration kOldConfirmationInterval = 2s;
+constexpr std::size_t kMaxOldConfirmations = 50'000;
+
+// The margin of 0.1% is twice the largest rate at which Linux slews a clock.
+std::int64_t compute_elapsed_ms(MonotonicTime start_time, MonotonicTime now) {
+  const Duration elapsed = std::max(now - start_time, Duration::zero());
+  return convert_to_milliseconds(elapsed + elapsed / 1000);
+}
+
+}  // namespace
+
+void FreshnessTracker::add_confirmation(const Confirmation& confirmation) {
+  if (!confirmations_.empty() && confirmations_.back().probe_time >= confirmation.probe_time) {
+    return;
+  }
+  while (!confirmations_.empty() &&
+         confirmations_.back().committed_epoch >= confirmation.committed_epoch) {
+    confirmations_.pop_back();
+  }
+  confirmations_.push_back(confirmation);
+}
+
+void FreshnessTracker::discard_before(Epoch horizon) {
+  while (confirmations_.size() > 1 && confirmations_[1].committed_epoch <= horizon) {
+    const Confirmation& oldest = confirmations_.front();
+    GRAPH_CHECK(oldest.probe_time < confirmations_[1].probe_time &&
+                    oldest.committed_epoch < confirmations_[1].committed_epoch,
+                "the confirmation of epoch {} is out of order", oldest.committed_epoch);
+    if (old_confirmations_.empty() ||
+        oldest.probe_time - old_confirmations_.back().probe_time >= kOldConfirmationInterval) {
+      if (old_confirmations_.size() == kMaxOldConfirmations) old_confirmations_.pop_front();
+      old_confirmations_.push_back(oldest);
+    }
+    confirmations_.pop_front();
+  }
+}
+
+std::optional<std::int64_t> FreshnessTracker::compute_age_ms(Epoch epoch, MonotonicTime now) const {
+  // The closed epoch, which nearly every query reads, is within the last few confirmations.
+  constexpr std::ptrdiff_t kRecentCount = 4;
+  auto first = confirmations_.begin();
+  if (std::ssize(confirmations_) > kRecentCount &&
+      (confirmations_.end() - kRecentCount)->committed_epoch <= epoch) {
+    first = confirmations_.end() - kRecentCount;
+  }
+  const auto next = std::ranges::upper_bound(first, confirmations_.end(), epoch, {},
+                                             &Confirmation::committed_epoch);
+  if (next != confirmations_.begin()) return compute_elapsed_ms(std::prev(next)->probe_time, now);
+  const auto old_next =
+      std::ranges::upper_bound(old_confirmations_, epoch, {}, &Confirmation::committed_epoch);
+  if (old_next == old_confirmations_.begin()) return std::nullopt;
+  return compute_elapsed_ms(std::prev(old_next)->probe_time, now);
+}
+
+std::optional<Epoch> FreshnessTracker::find_oldest_epoch_within(std::int64_t max_age_ms,
+                                                                MonotonicTime now) const {
+  const auto oldest =
+      std::ranges::partition_point(confirmations_, [&](const Confirmation& confirmation) {
+        return compute_elapsed_ms(confirmation.probe_time, now) > max_age_ms;
+      });
+  if (oldest == confirmations_.end()) return std::nullopt;
+  return oldest->committed_epoch;
+}
+
+}  // namespace epochgraph

@@ -1,0 +1,465 @@
+#include "graph/adjacency/edge_block.h"
+
+#include <bit>
+#include <new>
+
+namespace epochgraph::graph_internal {
+namespace {
+
+using Uint128 = __uint128_t;
+
+// Sets bits in a field that is zero.
+void set_bits(char* row, std::size_t bit_offset, std::uint64_t bits) {
+  std::uint64_t word = 0;
+  std::memcpy(&word, row + bit_offset / 8, sizeof(word));
+  word |= bits << (bit_offset % 8);
+  std::memcpy(row + bit_offset / 8, &word, sizeof(word));
+}
+
+// A longer field may not fit into one unaligned word.
+constexpr std::size_t kMaxUnalignedWidth = 56;
+// The base of a single value holds its leading bits; this many others mean that it is as wide.
+constexpr std::size_t kMaxSingleValueWidth = 24;
+
+CellRange compute_cell_range(const RowBuffer::Column& cells, std::size_t begin, std::size_t end,
+                             bool has_nulls) {
+  CellRange range;
+  if (has_nulls) {
+    for (std::size_t index = begin; index < end; ++index)
+      range.include_cell({cells.values[index], cells.null_flags[index]});
+  } else {
+    for (std::size_t index = begin; index < end; ++index)
+      range.include_cell(Cell::make_value(cells.values[index]));
+  }
+  return range;
+}
+
+}  // namespace
+
+template <typename Visitor>
+[[gnu::always_inline]] inline void EdgeBlock::visit_descriptors(Visitor visitor) const {
+  const Column* descriptor = get_descriptors();
+  const std::size_t column_count = column_count_;
+  if (has_ids_ != 0) visitor(kEdgeIdColumn, *descriptor++);
+  if (neighbor_size_ == 0) visitor(kNeighborLowColumn, *descriptor++);
+  for (std::size_t column = has_insert_epochs() ? kInsertEpochColumn : kLeadingColumnCount;
+       column < column_count; ++column) {
+    visitor(column, *descriptor++);
+  }
+}
+
+void RowBuffer::insert_rows(std::size_t index, std::size_t count) {
+  for (std::size_t column = 0; column < column_count_ && index < row_count_; ++column) {
+    Column& cells = columns_[column];
+    std::copy_backward(&cells.values[index], &cells.values[row_count_],
+                       cells.values.data() + row_count_ + count);
+    std::copy_backward(&cells.null_flags[index], &cells.null_flags[row_count_],
+                       cells.null_flags.data() + row_count_ + count);
+  }
+  row_count_ += count;
+}
+
+void EdgeBlock::Column::set_base(std::int64_t value) {
+  const int bit_count =
+      static_cast<int>(std::bit_width(static_cast<std::uint64_t>(value < 0 ? ~value : value)));
+  base_exponent = std::max(bit_count - 32, 0) / 2;
+  base_mantissa = value >> (2 * base_exponent);
+}
+
+EdgeBlock::Column EdgeBlock::Column::make_column(const CellRange& range, bool has_nulls) {
+  Column descriptor{};
+  descriptor.null_mode = range.is_empty() ? kAllNulls : has_nulls ? kSomeNulls : kNoNulls;
+  if (range.is_empty()) return descriptor;
+  descriptor.set_base(range.min);
+  descriptor.width = std::bit_width(static_cast<std::uint64_t>(range.max) - descriptor.get_base());
+  return descriptor;
+}
+
+void EdgeBlock::Column::lower_base(std::int64_t max_value) {
+  const std::uint64_t unused_count =
+      get_mask() - (static_cast<std::uint64_t>(max_value) - get_base());
+  Column lowered = *this;
+  lowered.set_base(static_cast<std::int64_t>(get_base() - unused_count / 8));
+  if (get_base() - lowered.get_base() <= unused_count) *this = lowered;
+}
+
+std::size_t EdgeBlock::assign_offsets(std::span<Column> descriptors) const {
+  std::size_t bit_count = std::size_t{8} * neighbor_size_;
+  for (Column& descriptor : descriptors) {
+    if (descriptor.null_mode == kAllNulls) continue;
+    bit_count += descriptor.null_mode == kSomeNulls ? 1 : 0;
+    if (bit_count % 8 + descriptor.width > 64) bit_count += 8 - bit_count % 8;
+    descriptor.bit_offset = bit_count;
+    bit_count += descriptor.width;
+  }
+  return (bit_count + 7) / 8;
+}
+
+// Each bit halves how often a growing value makes the block be encoded again.
+std::size_t EdgeBlock::distribute_padding(std::span<Column> descriptors) const {
+  const std::size_t row_size = assign_offsets(descriptors);
+  if (descriptors.empty()) return row_size;
+  const auto can_grow = [&](std::size_t index) {
+    return (neighbor_size_ != 0 || index != has_ids_) && descriptors[index].width > 1 &&
+           descriptors[index].width < kMaxUnalignedWidth;
+  };
+  const Column& last = descriptors.back();
+  std::size_t padding_bit_count = 8 * row_size - (last.bit_offset + last.width);
+  // Widening moves the later fields, which must not need another alignment.
+  std::size_t first_index = 0;
+  for (std::size_t index = 0; index < descriptors.size(); ++index) {
+    if (descriptors[index].width > kMaxUnalignedWidth) first_index = index;
+  }
+  for (std::size_t old_count = 0;
+       std::exchange(old_count, padding_bit_count) != padding_bit_count;) {
+    for (std::size_t index = first_index; index < descriptors.size(); ++index) {
+      if (padding_bit_count == 0 || !can_grow(index)) continue;
+      ++descriptors[index].width;
+      --padding_bit_count;
+    }
+  }
+  return assign_offsets(descriptors);
+}
+
+EdgeBlock* EdgeBlock::create_block(const RowBuffer& rows, std::size_t begin, std::size_t end,
+                                   Arena& arena) {
+  const std::size_t row_count = end - begin;
+  const auto has_flag = [&](std::size_t column, int flag) {
+    return std::memchr(&rows.get_column(column).null_flags[begin], flag, row_count) != nullptr;
+  };
+  const auto has_nonzero_value = [&](std::size_t column) {
+    return std::ranges::any_of(std::span(rows.get_column(column).values).subspan(begin, row_count),
+                               [](std::int64_t value) { return value != 0; });
+  };
+  absl::InlinedVector<Column, 16> descriptors;
+  absl::InlinedVector<std::int64_t, 16> max_values;
+  const auto add_descriptor = [&](std::size_t column) {
+    const bool has_nulls = column >= kInsertEpochColumn && has_flag(column, 1);
+    const CellRange range = compute_cell_range(rows.get_column(column), begin, end, has_nulls);
+    descriptors.push_back(Column::make_column(range, has_nulls));
+    max_values.push_back(range.max);
+  };
+
+  EdgeBlock header;
+  header.row_count_ = static_cast<std::uint8_t>(row_count);
+  header.column_count_ = static_cast<std::uint16_t>(rows.get_column_count());
+  while (header.column_count_ > kLeadingColumnCount && !has_flag(header.column_count_ - 1, 0)) {
+    --header.column_count_;
+  }
+  header.has_ids_ = has_nonzero_value(kEdgeIdColumn) ? 1 : 0;
+  if (header.has_ids_ != 0) add_descriptor(kEdgeIdColumn);
+  if (has_nonzero_value(kNeighborHighColumn)) {
+    header.neighbor_size_ = kHashedNeighborSize;
+  } else {
+    add_descriptor(kNeighborLowColumn);
+    if (descriptors.back().width > (row_count == 1 ? kMaxSingleValueWidth : kMaxUnalignedWidth)) {
+      header.neighbor_size_ = kWideNeighborSize;
+      descriptors.pop_back();
+      max_values.pop_back();
+    }
+  }
+  header.has_insert_epochs_ = has_flag(kInsertEpochColumn, 0) ? 1 : 0;
+  if (header.has_insert_epochs()) add_descriptor(kInsertEpochColumn);
+  for (std::size_t column = kLeadingColumnCount; column < header.column_count_; ++column) {
+    add_descriptor(column);
+  }
+  header.omitted_descriptor_count_ = static_cast<std::uint8_t>(header.count_omitted_descriptors());
+  header.row_size_ = static_cast<std::uint16_t>(header.distribute_padding(descriptors));
+  for (std::size_t index = 0; index < descriptors.size(); ++index) {
+    if (descriptors[index].width > 0) descriptors[index].lower_base(max_values[index]);
+  }
+
+  auto* block = new (arena.allocate_bytes(header.get_size())) EdgeBlock(header);
+  std::ranges::copy(descriptors, reinterpret_cast<Column*>(block + 1));
+  block->encode_rows(rows, begin);
+  return block;
+}
+
+// Column by column, so that no load has to wait for the preceding, overlapping store.
+void EdgeBlock::encode_rows(const RowBuffer& rows, std::size_t begin) {
+  const std::size_t end = begin + row_count_;
+  const std::size_t row_size = row_size_;
+  const std::size_t neighbor_size = neighbor_size_;
+  char* const first_row = get_row_address(0);
+  std::memset(first_row, 0, row_count_ * row_size);
+  const auto& low_values = rows.get_column(kNeighborLowColumn).values;
+  const auto& high_values = rows.get_column(kNeighborHighColumn).values;
+  for (std::size_t index = begin; neighbor_size != 0 && index < end; ++index) {
+    write_neighbor(first_row + (index - begin) * row_size, neighbor_size, low_values[index],
+                   high_values[index]);
+  }
+  visit_descriptors([&](std::size_t column, const Column descriptor) {
+    if (descriptor.width == 0 && descriptor.null_mode != kSomeNulls) return;
+    const RowBuffer::Column& cells = rows.get_column(column);
+    char* row = first_row;
+    if (descriptor.null_mode == kNoNulls) {
+      for (std::size_t index = begin; index < end; ++index, row += row_size)
+        descriptor.write_cell(row, Cell::make_value(cells.values[index]));
+    } else {
+      for (std::size_t index = begin; index < end; ++index, row += row_size)
+        descriptor.write_cell(row, {cells.values[index], cells.null_flags[index]});
+    }
+  });
+}
+
+inline void EdgeBlock::write_neighbor(char* row, std::size_t size, std::int64_t low,
+                                      std::int64_t high) {
+  std::memcpy(row, &low, kWideNeighborSize);
+  if (size == kHashedNeighborSize)
+    std::memcpy(row + kWideNeighborSize, &high, kHashedNeighborSize - kWideNeighborSize);
+}
+
+inline bool EdgeBlock::Column::can_encode(const Cell& cell) const {
+  if (cell.is_null) return null_mode != kNoNulls;
+  return null_mode != kAllNulls &&
+         static_cast<std::uint64_t>(cell.value) - get_base() <= get_mask();
+}
+
+inline void EdgeBlock::Column::write_cell(char* row, const Cell& cell) const {
+  if (!cell.is_null) {
+    set_bits(row, bit_offset, static_cast<std::uint64_t>(cell.value) - get_base());
+  } else if (null_mode == kSomeNulls) {
+    set_bits(row, bit_offset - 1, 1);
+  }
+}
+
+EdgeBlock* EdgeBlock::insert_row(EdgeBlock* block, std::size_t index, RowSpan row, Arena& arena) {
+  const std::size_t size = block->get_size();
+  if (block->spare_row_count_ > 0) {
+    --block->spare_row_count_;
+  } else {
+    block = static_cast<EdgeBlock*>(arena.resize_bytes(block, size, size + block->row_size_));
+  }
+  std::memmove(block->get_row_address(index + 1), block->get_row_address(index),
+               (block->row_count_ - index) * block->row_size_);
+  ++block->row_count_;
+  block->encode_row(index, row);
+  return block;
+}
+
+EdgeBlock* EdgeBlock::erase_rows(EdgeBlock* block, std::span<const std::uint8_t> indexes,
+                                 Arena& arena) {
+  for (std::size_t erased = 0; erased < indexes.size(); ++erased) {
+    const std::size_t begin = indexes[erased] + 1;
+    const std::size_t end = erased + 1 < indexes.size() ? indexes[erased + 1] : block->row_count_;
+    std::memmove(block->get_row_address(begin - erased - 1), block->get_row_address(begin),
+                 (end - begin) * block->row_size_);
+  }
+  block->row_count_ -= static_cast<std::uint8_t>(indexes.size());
+  block->spare_row_count_ += static_cast<std::uint8_t>(indexes.size());
+  const bool is_sparse = block->spare_row_count_ > 2 + block->row_count_ / 4;
+  return is_sparse ? release_spare_rows(block, arena) : block;
+}
+
+EdgeBlock* EdgeBlock::release_spare_rows(EdgeBlock* block, Arena& arena) {
+  if (block->spare_row_count_ == 0) return block;
+  const std::size_t allocated_size = block->get_allocated_size();
+  block->spare_row_count_ = 0;
+  return static_cast<EdgeBlock*>(arena.resize_bytes(block, allocated_size, block->get_size()));
+}
+
+EdgeBlock* EdgeBlock::compact_block(EdgeBlock* block, Arena& arena) {
+  block = release_spare_rows(block, arena);
+  return static_cast<EdgeBlock*>(arena.compact_bytes(block, block->get_size()));
+}
+
+void EdgeBlock::write_block(std::size_t row_count, ByteWriter& writer) const {
+  EdgeBlock header = *this;
+  header.row_count_ = static_cast<std::uint8_t>(row_count);
+  header.spare_row_count_ = 0;
+  writer.write_varint(header.get_size() - sizeof(undo));
+  writer.write_raw(
+      {reinterpret_cast<const char*>(&header) + sizeof(undo), sizeof(header) - sizeof(undo)});
+  writer.write_raw({reinterpret_cast<const char*>(this + 1), header.get_size() - sizeof(header)});
+}
+
+EdgeBlock* EdgeBlock::read_block(ByteReader& reader, Arena& arena) {
+  const std::string_view bytes = reader.read_string();
+  const std::size_t size = sizeof(undo) + bytes.size();
+  if (size < sizeof(EdgeBlock)) return nullptr;
+  auto* block = new (arena.allocate_bytes(size)) EdgeBlock;
+  bytes.copy(reinterpret_cast<char*>(block) + sizeof(undo), bytes.size());
+  if (block->has_valid_header() && block->get_size() == size && block->has_valid_descriptors() &&
+      block->has_increasing_keys()) {
+    return block;
+  }
+  arena.free_bytes(block, size);
+  return nullptr;
+}
+
+bool EdgeBlock::has_valid_header() const {
+  return row_count_ > 0 && row_count_ <= kMaxBlockRowCount && spare_row_count_ == 0 &&
+         column_count_ >= kLeadingColumnCount && !has_insert_epochs() &&
+         (neighbor_size_ == 0 || neighbor_size_ == kWideNeighborSize ||
+          neighbor_size_ == kHashedNeighborSize) &&
+         omitted_descriptor_count_ == count_omitted_descriptors();
+}
+
+bool EdgeBlock::has_valid_descriptors() const {
+  std::size_t bit_count = std::size_t{8} * neighbor_size_;
+  bool is_valid = true;
+  visit_descriptors([&](std::size_t column, const Column descriptor) {
+    is_valid &= descriptor.null_mode <= (column < kLeadingColumnCount ? kNoNulls : kAllNulls);
+    if (descriptor.null_mode == kAllNulls) {
+      is_valid &= descriptor.bit_offset == 0 && descriptor.width == 0;
+      return;
+    }
+    bit_count += descriptor.null_mode == kSomeNulls ? 1 : 0;
+    is_valid &=
+        descriptor.bit_offset >= bit_count && descriptor.bit_offset % 8 + descriptor.width <= 64;
+    bit_count = descriptor.bit_offset + descriptor.width;
+  });
+  return is_valid && (bit_count + 7) / 8 == row_size_;
+}
+
+bool EdgeBlock::has_increasing_keys() const {
+  const Column id_column = get_column(kEdgeIdColumn);
+  std::int64_t previous_id = kMinCell;
+  const char* row = get_row_address(0);
+  for (std::size_t index = 0; index < row_count_; ++index, row += row_size_) {
+    const std::int64_t id = id_column.read_value(row);
+    if (id <= previous_id && index > 0 && get_key(index) <= get_key(index - 1)) return false;
+    previous_id = id;
+  }
+  return true;
+}
+
+void EdgeBlock::decode_row(std::size_t index, std::span<Cell> row) const {
+  const EdgeKey key = get_key(index);
+  row[kEdgeIdColumn] = Cell::make_value(key.id);
+  row[kNeighborLowColumn] = Cell::make_value(key.neighbor_low);
+  row[kNeighborHighColumn] = Cell::make_value(key.neighbor_high);
+  for (std::size_t column = kInsertEpochColumn; column < row.size(); ++column)
+    row[column] = get_cell(index, column);
+}
+
+void EdgeBlock::append_rows_to(RowBuffer& rows) const {
+  const std::size_t first_index = rows.get_row_count();
+  rows.insert_rows(first_index, row_count_);
+  const std::size_t row_count = row_count_;
+  const std::size_t row_size = row_size_;
+  for (std::size_t column = 0; column < rows.get_column_count(); ++column) {
+    const Column descriptor = get_column(column);
+    RowBuffer::Column& cells = rows.get_column(column);
+    const char* row = get_row_address(0);
+    if (descriptor.width == 0) {
+      std::fill_n(&cells.values[first_index], row_count, descriptor.get_base());
+    } else {
+      for (std::size_t index = 0; index < row_count; ++index)
+        cells.values[first_index + index] = descriptor.read_value(row + index * row_size);
+    }
+    bool* null_flags = &cells.null_flags[first_index];
+    std::fill_n(null_flags, row_count, descriptor.null_mode == kAllNulls);
+    for (std::size_t index = 0; descriptor.null_mode == kSomeNulls && index < row_count; ++index)
+      null_flags[index] = descriptor.is_null(row + index * row_size);
+  }
+}
+
+std::size_t EdgeBlock::find_lower_bound(const EdgeKey& key) const {
+  if (row_count_ == 0 || get_key(row_count_ - 1) < key) return row_count_;
+  const Column id_column = get_column(kEdgeIdColumn);
+  const Column low_column = get_column(kNeighborLowColumn);
+  const char* first_row = get_row_address(0);
+  const std::size_t row_size = row_size_;
+  std::size_t index = count_preceding_keys(row_count_, key, [&](std::size_t probe) {
+    const char* row = first_row + probe * row_size;
+    return std::pair(id_column.read_value(row), low_column.read_value(row));
+  });
+  while (get_key(index) < key) ++index;
+  return index;
+}
+
+void EdgeBlock::filter_rows(const CellFilter& filter, RowSelection& selection) const {
+  const Column descriptor = get_column(filter.column);
+  const auto min = static_cast<std::uint64_t>(filter.range.min);
+  const std::uint64_t span = static_cast<std::uint64_t>(filter.range.max) - min;
+  const bool has_nulls = descriptor.null_mode != kNoNulls;
+  const std::uint64_t base_offset = descriptor.get_base() - min;
+  const bool accepts_all_codes = base_offset <= span && descriptor.get_mask() <= span - base_offset;
+  if (accepts_all_codes && (!has_nulls || filter.accepts_null)) return;
+  const char* first_row = get_row_address(0);
+  const std::size_t row_size = row_size_;
+  const char* first_field = first_row + descriptor.bit_offset / 8;
+  const std::uint64_t shift = descriptor.bit_offset % 8;
+  const std::uint64_t mask = descriptor.get_mask();
+  const auto is_in_range = [=](std::size_t index) {
+    std::uint64_t word = 0;
+    std::memcpy(&word, first_field + index * row_size, sizeof(word));
+    return (word >> shift & mask) + base_offset <= span;
+  };
+  if (!has_nulls) return selection.keep_rows(is_in_range);
+  selection.keep_rows([=, accepts_null = filter.accepts_null](std::size_t index) {
+    return descriptor.is_null(first_row + index * row_size) ? accepts_null : is_in_range(index);
+  });
+}
+
+std::size_t EdgeBlock::read_values(std::size_t column, const RowSelection& selection,
+                                   std::span<std::int64_t, kMaxBlockRowCount> values) const {
+  const Column descriptor = get_column(column);
+  const char* first_row = get_row_address(0);
+  const std::size_t row_size = row_size_;
+  std::size_t count = 0;
+  for (const std::uint8_t index : selection.get_indexes()) {
+    const char* row = first_row + index * row_size;
+    values[count] = descriptor.read_value(row);
+    count += descriptor.is_null(row) ? 0 : 1;
+  }
+  return count;
+}
+
+CellRange EdgeBlock::compute_range(std::size_t column) const {
+  CellRange range;
+  const Column descriptor = get_column(column);
+  const char* row = get_row_address(0);
+  for (std::size_t index = 0; index < row_count_; ++index, row += row_size_) {
+    range.include_cell({descriptor.read_value(row), descriptor.is_null(row)});
+  }
+  return range;
+}
+
+bool EdgeBlock::fills_last_size_class(std::size_t max_row_count) const {
+  if (row_count_ < max_row_count - max_row_count / 8) return false;
+  const std::size_t next_capacity = Arena::get_capacity(get_size() + row_size_);
+  return next_capacity > Arena::get_capacity(get_size()) &&
+         next_capacity >= get_rows_offset() + (max_row_count + 1) * row_size_;
+}
+
+bool EdgeBlock::can_encode(RowSpan row) const {
+  bool is_encodable =
+      (has_ids_ != 0 || row[kEdgeIdColumn].value == 0) &&
+      (neighbor_size_ == kHashedNeighborSize || row[kNeighborHighColumn].value == 0) &&
+      (has_insert_epochs() || row[kInsertEpochColumn].is_null);
+  visit_descriptors([&](std::size_t column, const Column descriptor) {
+    is_encodable &= descriptor.can_encode(row[column]);
+  });
+  return is_encodable && std::ranges::all_of(row.subspan(column_count_), &Cell::is_null);
+}
+
+void EdgeBlock::encode_row(std::size_t index, RowSpan row) {
+  // Fields are collected in a register. Setting them in memory one by one would make each load
+  // wait for the preceding, overlapping store.
+  char* address = get_row_address(index);
+  const std::size_t row_size = row_size_;
+  std::size_t stored_size = neighbor_size_;
+  if (stored_size != 0) {
+    write_neighbor(address, stored_size, row[kNeighborLowColumn].value,
+                   row[kNeighborHighColumn].value);
+  }
+  Uint128 pending_bits = 0;
+  visit_descriptors([&](std::size_t column, const Column descriptor) {
+    if (descriptor.null_mode == kAllNulls) return;
+    const Cell& cell = row[column];
+    const std::size_t bit_offset = descriptor.bit_offset - (cell.is_null ? 1 : 0);
+    for (; bit_offset >= 8 * stored_size + 64; stored_size += 8, pending_bits >>= 64) {
+      std::memcpy(address + stored_size, &pending_bits, 8);
+    }
+    const std::uint64_t code =
+        cell.is_null ? 1 : static_cast<std::uint64_t>(cell.value) - descriptor.get_base();
+    pending_bits |= Uint128{code} << (bit_offset - 8 * stored_size);
+  });
+  // A last field that is null may leave more than the pending bits unwritten.
+  const std::array<Uint128, 2> tail{pending_bits, 0};
+  std::memcpy(address + stored_size, tail.data(), row_size - stored_size);
+}
+
+}  // namespace epochgraph::graph_internal

@@ -1,0 +1,95 @@
+#include "graph/adjacency/edge_block.h"
+
+#include <gtest/gtest.h>
+
+namespace epochgraph::graph_internal {
+namespace {
+
+constexpr std::size_t kValueColumn = kLeadingColumnCount;
+constexpr std::size_t kHeaderBytes = 16;
+constexpr std::size_t kDescriptorBytes = 8;
+constexpr std::int64_t kWideLow = 0x7123'4567'89ab'cdef;
+
+EdgeRow make_row(const EdgeKey& key, Cell insert_epoch = {}, Cell value = {}) {
+  EdgeRow row;
+  reset_row(key, kValueColumn + 1, row);
+  row[kInsertEpochColumn] = insert_epoch;
+  row[kValueColumn] = value;
+  return row;
+}
+
+class EdgeBlockTest : public testing::Test {
+ protected:
+  EdgeBlock* create_block(const std::vector<EdgeRow>& rows) {
+    RowBuffer buffer;
+    buffer.reset_rows(kValueColumn + 1);
+    for (const EdgeRow& row : rows) buffer.insert_row(buffer.get_row_count(), row);
+    EdgeBlock* block = EdgeBlock::create_block(buffer, 0, rows.size(), arena_);
+    expect_rows(*block, rows);
+    return block;
+  }
+
+  static void expect_rows(const EdgeBlock& block, const std::vector<EdgeRow>& expected_rows) {
+    ASSERT_EQ(block.get_row_count(), expected_rows.size());
+    for (std::size_t index = 0; index < expected_rows.size(); ++index) {
+      const EdgeRow& expected = expected_rows[index];
+      EXPECT_EQ(block.get_key(index), get_row_key(expected));
+      EXPECT_EQ(block.find_lower_bound(get_row_key(expected)), index);
+      for (std::size_t column = 0; column < expected.size(); ++column) {
+        const Cell cell = block.get_cell(index, column);
+        EXPECT_EQ(cell.is_null, expected[column].is_null) << index << ", " << column;
+        EXPECT_EQ(cell.value, expected[column].value) << index << ", " << column;
+      }
+    }
+  }
+
+  Arena arena_;
+};
+
+TEST_F(EdgeBlockTest, OmitsDescriptorsOfWideNeighborsAndAbsentIds) {
+  EXPECT_EQ(create_block({make_row({0, kWideLow, 0xffff'ffff})})->get_size(), kHeaderBytes + 12);
+  EXPECT_EQ(create_block({make_row({0, -kWideLow, 0}), make_row({0, kWideLow, 0})})->get_size(),
+            kHeaderBytes + 8 + 8);
+  EXPECT_EQ(create_block({make_row({0, 1000, 0}), make_row({0, 1200, 0})})->get_size(),
+            kHeaderBytes + kDescriptorBytes + 2);
+}
+
+TEST_F(EdgeBlockTest, StoresEveryCombinationOfLeadingColumns) {
+  for (unsigned flags = 0; flags < 32; ++flags) {
+    SCOPED_TRACE(flags);
+    const auto select_value = [&](unsigned bit, std::int64_t value) {
+      return (flags >> bit & 1) != 0 ? Cell::make_value(value) : Cell{};
+    };
+    std::vector<EdgeRow> rows;
+    for (std::int64_t index = -1; index <= 1; ++index) {
+      const EdgeKey key{select_value(0, 100 * index).value,
+                        index + select_value(1, kWideLow * index).value,
+                        select_value(2, 7 - index).value};
+      rows.push_back(make_row(key, select_value(3, 50 + index), select_value(4, kWideLow * index)));
+    }
+    EdgeBlock* block = create_block({rows[0], rows[2]});
+    ASSERT_TRUE(block->can_encode(rows[1]));
+    block = EdgeBlock::insert_row(block, 1, rows[1], arena_);
+    expect_rows(*block, rows);
+
+    std::string bytes;
+    ByteWriter writer(bytes);
+    block->write_block(rows.size(), writer);
+    ByteReader reader(bytes);
+    const EdgeBlock* copy = EdgeBlock::read_block(reader, arena_);
+    ASSERT_EQ(copy == nullptr, block->has_insert_epochs());
+    if (copy != nullptr) expect_rows(*copy, rows);
+  }
+}
+
+TEST_F(EdgeBlockTest, RefusesRowThatNeedsOmittedColumn) {
+  const EdgeBlock* block = create_block({make_row({0, kWideLow, 0})});
+  EXPECT_TRUE(block->can_encode(make_row({0, 5, 0})));
+  EXPECT_FALSE(block->can_encode(make_row({1, 5, 0})));
+  EXPECT_FALSE(block->can_encode(make_row({0, 5, 1})));
+  EXPECT_FALSE(block->can_encode(make_row({0, 5, 0}, Cell::make_value(0))));
+  EXPECT_FALSE(block->can_encode(make_row({0, 5, 0}, {}, Cell::make_value(0))));
+}
+
+}  // namespace
+}  // namespace epochgraph::graph_internal

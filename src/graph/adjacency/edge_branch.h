@@ -1,0 +1,126 @@
+// An inner node of an EdgeTree: its children, and a summary of the values below each.
+#pragma once
+
+#include <algorithm>
+#include <cstdint>
+#include <memory_resource>
+#include <span>
+#include <vector>
+
+#include "graph/adjacency/edge_tree.h"
+
+namespace epochgraph::graph_internal {
+
+inline constexpr std::size_t kMaxChildCount = 32;
+
+struct EdgeBranch {
+  struct Child {
+    EdgeKey first_key;  // Meaningless for the first child.
+    EdgeTree tree;
+  };
+
+  static constexpr std::size_t kNullTrackedColumnCount = 16;
+
+  explicit EdgeBranch(Arena& arena) : children(&arena), ranges(&arena) {}
+
+  std::size_t find_child(const EdgeKey& key) const {
+    const std::size_t last_index = children.size() - 1;
+    if (last_index == 0 || children[last_index].first_key <= key) return last_index;
+    std::size_t index = count_preceding_keys(last_index, key, [&](std::size_t probe) {
+      const EdgeKey& first_key = children[probe + 1].first_key;
+      return std::pair(first_key.id, first_key.neighbor_low);
+    });
+    while (children[index + 1].first_key <= key) ++index;
+    return index;
+  }
+
+  // The ranges of the non-null cells of the columns from kLeadingColumnCount.
+  std::span<CellRange> get_ranges(std::size_t index) {
+    return {ranges.data() + index * range_count, range_count};
+  }
+
+  bool can_match(std::size_t index, std::span<const CellFilter> filters) const {
+    return std::ranges::all_of(filters, [&](const CellFilter& filter) {
+      return filter.column < kLeadingColumnCount ||
+             (filter.accepts_null && may_have_nulls(filter.column)) ||
+             get_range(index, filter.column).intersects(filter.range);
+    });
+  }
+
+  CellRange get_range(std::size_t index, std::size_t column) const {
+    const std::size_t offset = column - kLeadingColumnCount;
+    return offset < range_count ? ranges[index * range_count + offset] : CellRange{};
+  }
+
+  bool may_have_nulls(std::size_t column) const {
+    const std::size_t offset = column - kLeadingColumnCount;
+    return offset >= kNullTrackedColumnCount || (non_null_columns >> offset & 1) == 0;
+  }
+  // `has_nulls(column)` describes new rows of `column_count` columns.
+  template <typename Predicate>
+  void include_nulls(std::size_t column_count, Predicate has_nulls) {
+    const std::size_t count = std::min(column_count - kLeadingColumnCount, kNullTrackedColumnCount);
+    unsigned non_null_bits = 0;
+    for (std::size_t offset = 0; offset < count; ++offset) {
+      non_null_bits |= (has_nulls(kLeadingColumnCount + offset) ? 0U : 1U) << offset;
+    }
+    non_null_columns &= non_null_bits;
+  }
+
+  void reserve_ranges(std::size_t count) {
+    if (count <= range_count) return;
+    std::pmr::vector<CellRange> widened(children.size() * count, ranges.get_allocator());
+    for (std::size_t index = 0; index < children.size(); ++index) {
+      std::ranges::copy(get_ranges(index), widened.data() + index * count);
+    }
+    ranges = std::move(widened);
+    range_count = static_cast<std::uint16_t>(count);
+  }
+
+  void include_row(std::size_t index, RowSpan row) {
+    reserve_ranges(row.size() - kLeadingColumnCount);
+    include_nulls(row.size(), [&](std::size_t column) { return row[column].is_null; });
+    for (std::size_t column = kLeadingColumnCount; column < row.size(); ++column) {
+      get_ranges(index)[column - kLeadingColumnCount].include_cell(row[column]);
+    }
+  }
+
+  void include_ranges(std::size_t index, std::span<const CellRange> other) {
+    reserve_ranges(other.size());
+    for (std::size_t offset = 0; offset < other.size(); ++offset) {
+      get_ranges(index)[offset].include_range(other[offset]);
+    }
+  }
+
+  void insert_child(std::size_t index, const Child& child) {
+    unchanged_children &= (std::uint64_t{1} << index) - 1;
+    // Children are added rarely, so the vectors grow without spare capacity.
+    children.reserve(children.size() + 1);
+    ranges.reserve(ranges.size() + range_count);
+    children.insert(children.begin() + static_cast<std::ptrdiff_t>(index), child);
+    ranges.insert(ranges.begin() + static_cast<std::ptrdiff_t>(index * range_count), range_count,
+                  CellRange{});
+  }
+
+  void erase_children(std::size_t begin, std::size_t end) {
+    unchanged_children &= (std::uint64_t{1} << begin) - 1;
+    children.erase(children.begin() + static_cast<std::ptrdiff_t>(begin),
+                   children.begin() + static_cast<std::ptrdiff_t>(end));
+    ranges.erase(ranges.begin() + static_cast<std::ptrdiff_t>(begin * range_count),
+                 ranges.begin() + static_cast<std::ptrdiff_t>(end * range_count));
+  }
+
+  void mark_changed(std::size_t index) { unchanged_children &= ~(std::uint32_t{1} << index); }
+
+  std::pmr::vector<Child> children;  // At least two.
+  std::pmr::vector<CellRange> ranges;
+  std::uint16_t range_count = 0;  // Per child.
+  // One bit per column from kLeadingColumnCount: set only if no row below, old or current, is null.
+  std::uint16_t non_null_columns = 0xffff;
+  // One bit per child: set only if it has not changed since SketchCache last saw this branch at
+  // this address.
+  mutable std::uint32_t unchanged_children = 0;
+};
+static_assert(sizeof(EdgeBranch) <= EdgeTree::kBranchBytes);
+
+}  // namespace epochgraph::graph_internal

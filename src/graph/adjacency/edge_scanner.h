@@ -1,0 +1,114 @@
+// Reconstructs the rows of one adjacency list at one epoch. A row is visible if it is the latest
+// state and has not changed since, or is the oldest undo record after the epoch; and if it has no
+// later insert epoch, it has not expired, its neighbor had not been deleted, and a split had not
+// moved it to another partition.
+#pragma once
+
+#include <absl/container/inlined_vector.h>
+
+#include "graph/adjacency/edge_branch.h"
+#include "graph/snapshot.h"
+#include "graph/store.h"
+
+namespace epochgraph::graph_internal {
+
+// A row of `block`, or `cells` if `block` is null.
+struct EdgeRowView {
+  Cell get_cell(std::size_t column) const {
+    return block != nullptr ? block->get_cell(index, column) : get_row_cell(cells, column);
+  }
+  Scalar get_value(std::size_t column) const {
+    return decode_cell(get_cell(column), layout->column_types[column]);
+  }
+  EdgeKey get_key() const { return block != nullptr ? block->get_key(index) : get_row_key(cells); }
+
+  const RowLayout* layout = nullptr;
+  LabelId neighbor_label;
+  const EdgeBlock* block = nullptr;
+  std::size_t index = 0;
+  RowSpan cells;
+};
+
+// Ownership: the arguments of the constructor outlive the scanner.
+class EdgeScanner {
+ public:
+  EdgeScanner(const Store& store, const EpochState& state, const NodeRecord& record,
+              const EdgeScan& scan);
+
+  // Visits rows from `position` and advances it; to kMaxEdgeKey if the scan is complete.
+  void scan_tree(EdgeTree tree, EdgeKey& position, WorkBudget& budget, EdgeVisitor visitor);
+  // Visits the rows of `block`, whose keys end at `end_key`, from `position`. If the visitor or the
+  // budget stops the scan, it returns false and advances `position`.
+  bool scan_block(const EdgeBlock& block, const EdgeKey& end_key, EdgeKey& position,
+                  WorkBudget& budget, EdgeVisitor visitor);
+  EdgeKey find_tail_key(EdgeTree tree, bool is_long) const {
+    return graph_internal::find_tail_key(tree, end_, filters_, is_long ? kMaxChildCount : 2);
+  }
+  // The index of the first row of `block` that is above the scan's keys or the epoch's edge ids.
+  std::size_t find_end_index(const EdgeBlock& block) const;
+  // True if `block` has no strings, starts at or after `position`, and, expiry aside, its rows
+  // before find_end_index are exactly the epoch's.
+  bool can_read_whole_block(const EdgeBlock& block, const EdgeKey& position) const;
+
+ private:
+  struct TextFilter {
+    std::size_t column;
+    const ValueRange* range;
+  };
+  // Of some consecutive children of a branch, those that might have matching rows.
+  struct SketchedBlocks {
+    struct Match {
+      RowMask rows;
+      std::size_t child_index;
+    };
+    std::array<Match, kMaxChildCount> matches;
+    std::size_t count = 0;
+    std::size_t end_index = 0;  // Of the consecutive children.
+  };
+
+  // Tests `first` and its next siblings. Returns false if a plain scan of them is better.
+  bool match_sketches(const BlockSearchResult& first, SketchedBlocks& blocks,
+                      WorkBudget& budget) const;
+  // Returns false if the visitor or the budget stops the scan.
+  bool scan_sketched_blocks(const BlockSearchResult& first, const SketchedBlocks& blocks,
+                            EdgeKey& position, WorkBudget& budget, EdgeVisitor visitor);
+  // As scan_block. `selection` has every current row from `position` that might match.
+  bool scan_rows(const EdgeBlock& block, const EdgeKey& end_key, RowSelection& selection,
+                 EdgeKey& position, WorkBudget& budget, EdgeVisitor visitor);
+  void add_filter(std::size_t column, const ValueRange& range, bool accepts_null = false);
+  void add_key_filters();
+  // Merges the current rows `indexes` of a block that has changed since the epoch with its old
+  // rows.
+  bool visit_changed_block(const EdgeBlock& block, const EdgeKey& end_key,
+                           std::span<const std::uint8_t> indexes, EdgeKey& position,
+                           WorkBudget& budget, EdgeVisitor visitor) const;
+  bool visit_rows(const EdgeBlock& block, std::span<const std::uint8_t> indexes,
+                  std::span<const EdgeChange> changes, EdgeKey& position, WorkBudget& budget,
+                  EdgeVisitor visitor) const;
+  bool is_row_dead(const EdgeBlock& block, std::size_t index) const;
+  // Tests what a block's cell filters cannot: strings, and the placement of a split node's edge.
+  bool is_row_accepted(const EdgeRowView& row, WorkBudget& budget) const;
+  bool must_read_rows() const {
+    return !filters_.empty() || scan_.batch == nullptr || !scan_.batch->columns.empty();
+  }
+  // The block has not changed since the epoch, and `selection` has passed the cell filters.
+  void append_to_batch(const EdgeBlock& block, RowSelection& selection, WorkBudget& budget) const;
+  bool visit_old_row(const EdgeChange& change, EdgeKey& position, WorkBudget& budget,
+                     EdgeVisitor visitor) const;
+  bool visit_row(const EdgeRowView& row, EdgeKey& position, WorkBudget& budget,
+                 EdgeVisitor visitor) const;
+
+  const Store& store_;
+  const EpochState& state_;
+  const EdgeScan& scan_;
+  const ListId list_id_;
+  const RowLayout& layout_;
+  const bool is_split_;
+  const bool has_tombstones_;
+  EdgeKey begin_ = kMinEdgeKey;
+  EdgeKey end_ = kMaxEdgeKey;
+  absl::InlinedVector<CellFilter, 6> filters_;
+  absl::InlinedVector<TextFilter, 2> text_filters_;
+};
+
+}  // namespace epochgraph::graph_internal

@@ -1,0 +1,309 @@
+#include "graph/adjacency/edge_tree.h"
+
+#include <algorithm>
+#include <array>
+
+#include "graph/adjacency/edge_branch.h"
+#include "graph/adjacency/edge_history.h"
+#include "graph/adjacency/edge_undo.h"
+
+namespace epochgraph::graph_internal {
+
+namespace {
+
+// Bounds the cost of an update if rows are wide.
+constexpr std::size_t kMaxBlockCellCount = 16 * kMaxBlockRowCount;
+
+std::size_t get_max_row_count(std::size_t column_count) {
+  return std::clamp<std::size_t>(kMaxBlockCellCount / column_count, 8, kMaxBlockRowCount);
+}
+
+EdgeBranch* create_branch(Arena& arena) {
+  return std::pmr::polymorphic_allocator<>(&arena).new_object<EdgeBranch>(arena);
+}
+
+bool is_indexed_block(EdgeTree tree) {
+  return !tree.is_branch() && tree.get_block()->undo.is_indexed != 0;
+}
+
+}  // namespace
+
+BlockSearchResult find_block(EdgeTree tree, const EdgeKey& begin, const EdgeKey& end,
+                             std::span<const CellFilter> filters) {
+  if (!tree.is_branch()) return {tree.get_block()};
+  const EdgeBranch& branch = *tree.get_branch();
+  for (std::size_t index = branch.find_child(begin);; ++index) {
+    const bool is_last = index + 1 == branch.children.size();
+    const EdgeKey& end_key = is_last ? kMaxEdgeKey : branch.children[index + 1].first_key;
+    if (branch.can_match(index, filters)) {
+      BlockSearchResult result = find_block(branch.children[index].tree, begin, end, filters);
+      result.end_key = std::min(result.end_key, end_key);
+      if (index > 0 && result.begin_key == &kMinEdgeKey)
+        result.begin_key = &branch.children[index].first_key;
+      if (result.parent == nullptr) {
+        result.parent = &branch;
+        result.child_index = index;
+      } else {
+        result.parent_end_key = std::min(result.parent_end_key, end_key);
+      }
+      if (result.successor.is_null() && end_key < end && branch.can_match(index + 1, filters)) {
+        result.successor = branch.children[index + 1].tree;
+      }
+      if (result.block != nullptr) return result;
+    }
+    if (end_key >= end) return {};
+  }
+}
+
+EdgeKey find_tail_key(EdgeTree tree, const EdgeKey& end, std::span<const CellFilter> filters,
+                      std::size_t block_count) {
+  EdgeKey key = kMinEdgeKey;
+  while (tree.is_branch()) {
+    const EdgeBranch& branch = *tree.get_branch();
+    std::size_t index = branch.find_child(end);
+    while (index > 0 && !branch.can_match(index, filters)) --index;
+    tree = branch.children[index].tree;
+    if (!tree.is_branch()) index -= std::min(index, block_count - 1);
+    if (index > 0) key = branch.children[index].first_key;
+  }
+  return key;
+}
+
+void evacuate_branches(EdgeTree& root, const EdgeKey& key, Arena& arena) {
+  const auto evacuate_vector = [&]<typename Vector>(Vector& vector) {
+    if (arena.must_move(vector.data(), vector.capacity() * sizeof(vector[0])))
+      vector = Vector(vector, &arena);
+  };
+  std::pmr::polymorphic_allocator<> allocator(&arena);
+  for (EdgeTree* slot = &root; slot->is_branch();) {
+    EdgeBranch* branch = slot->get_branch();
+    if (arena.must_move(branch, sizeof(EdgeBranch))) {
+      allocator.delete_object(
+          std::exchange(branch, allocator.new_object<EdgeBranch>(std::move(*branch))));
+      branch->unchanged_children = 0;
+      *slot = EdgeTree(branch);
+    }
+    evacuate_vector(branch->children);
+    evacuate_vector(branch->ranges);
+    slot = &branch->children[branch->find_child(key)].tree;
+  }
+}
+
+void prefetch_children(const EdgeBranch& branch) {
+  prefetch_bytes(branch.children.data(), branch.children.size() * sizeof(EdgeBranch::Child));
+}
+
+EdgeTree prefetch_child(EdgeBranch& branch, const EdgeKey& key) {
+  const std::size_t index = branch.find_child(key);
+  __builtin_prefetch(branch.get_ranges(index).data());
+  return branch.children[index].tree;
+}
+
+EdgeTreeEditor::EdgeTreeEditor(EdgeTree& root, const EdgeKey& key, Arena& arena, UndoLog& log)
+    : root_(root), arena_(arena), log_(log), slot_(&root) {
+  while (slot_->is_branch()) {
+    EdgeBranch* branch = slot_->get_branch();
+    const std::size_t index = branch->find_child(key);
+    path_.push_back({branch, index});
+    branch->mark_changed(index);
+    slot_ = &branch->children[index].tree;
+  }
+}
+
+EdgeKey EdgeTreeEditor::get_end_key() const {
+  for (auto step = path_.rbegin(); step != path_.rend(); ++step) {
+    const auto& children = step->branch->children;
+    if (step->index + 1 < children.size()) return children[step->index + 1].first_key;
+  }
+  return kMaxEdgeKey;
+}
+
+EdgeKey EdgeTreeEditor::get_begin_key() const {
+  for (auto step = path_.rbegin(); step != path_.rend(); ++step) {
+    if (step->index > 0) return step->branch->children[step->index].first_key;
+  }
+  return kMinEdgeKey;
+}
+
+EdgeTree& EdgeTreeEditor::get_slot(std::size_t depth) {
+  return depth == 0 ? root_ : path_[depth - 1].branch->children[path_[depth - 1].index].tree;
+}
+
+void EdgeTreeEditor::write_row(const RowWrite& write, RowSpan row, UndoChain undo,
+                               EdgeHistoryEditor& history, RowBuffer& scratch) {
+  column_count_ = row.size();
+  const auto [index, is_insert, is_above_undo_keys] = write;
+  EdgeBlock* block = get_block();
+  const std::size_t row_count =
+      (block != nullptr ? block->get_row_count() : 0) + (is_insert ? 1 : 0);
+  const std::size_t max_row_count = get_max_row_count(row.size());
+  // Keys that arrive in increasing order leave full blocks behind.
+  const bool is_append =
+      is_insert && block != nullptr && index + 1 == row_count &&
+      (row_count > max_row_count || block->fills_last_size_class(max_row_count)) &&
+      get_end_key() == kMaxEdgeKey;
+  const bool is_overfull = is_append || (is_insert && row_count > max_row_count);
+  if (is_append && is_above_undo_keys) {
+    scratch.reset_rows(row.size());
+    scratch.insert_row(0, row);
+    return append_block(EdgeBlock::create_block(scratch, 0, 1, arena_));
+  }
+  for (const Step& step : path_) step.branch->include_row(step.index, row);
+  if (block != nullptr && !is_overfull && block->can_encode(row)) {
+    if (is_insert) {
+      block = EdgeBlock::insert_row(block, index, row, arena_);
+    } else {
+      block->encode_row(index, row);
+    }
+  } else {
+    scratch.reset_rows(row.size());
+    if (block != nullptr) {
+      block->append_rows_to(scratch);
+      EdgeBlock::free_block(block, arena_);
+    }
+    is_insert ? scratch.insert_row(index, row) : scratch.set_row(index, row);
+    if (is_overfull) {
+      const bool has_undo_record = row[kInsertEpochColumn].is_null;
+      const std::size_t split_index = is_append ? index : row_count / 2;
+      return split_block(
+          scratch, split_index,
+          history.split_chain(undo, {get_begin_key(), get_end_key()}, scratch.get_key(split_index),
+                              is_append && has_undo_record));
+    }
+    block = EdgeBlock::create_block(scratch, 0, row_count, arena_);
+  }
+  block->undo = undo;
+  replace_block(block);
+}
+
+void EdgeTreeEditor::split_block(const RowBuffer& rows, std::size_t split_index,
+                                 const std::array<UndoChain, 2>& chains) {
+  const std::array blocks{EdgeBlock::create_block(rows, 0, split_index, arena_),
+                          EdgeBlock::create_block(rows, split_index, rows.get_row_count(), arena_)};
+  blocks[0]->undo = chains[0];
+  blocks[1]->undo = chains[1];
+  replace_block(blocks[0]);
+  insert_sibling(path_.size(), rows.get_key(split_index), EdgeTree(blocks[1]));
+}
+
+void EdgeTreeEditor::append_block(EdgeBlock* block) {
+  if (root_.is_null()) return replace_block(block);
+  insert_sibling(path_.size(), block->get_key(0), EdgeTree(block), false);
+}
+
+// Inserts `sibling` after the tree at `depth` of the path, and computes its ranges; also those of
+// that tree if it has changed or had no parent.
+void EdgeTreeEditor::insert_sibling(std::size_t depth, const EdgeKey& first_key, EdgeTree sibling,
+                                    bool is_tree_changed) {
+  Step parent{nullptr, 0};
+  if (depth == 0) {
+    parent.branch = create_branch(arena_);
+    parent.branch->insert_child(0, {kMinEdgeKey, root_});
+    root_ = EdgeTree(parent.branch);
+  } else {
+    parent = path_[depth - 1];
+  }
+  EdgeBranch& branch = *parent.branch;
+  branch.insert_child(parent.index + 1, {first_key, sibling});
+  if (is_indexed_block(branch.children[parent.index].tree) || is_indexed_block(sibling)) {
+    inherit_ranges(branch, parent.index, depth > 0);
+  }
+  if (is_tree_changed || depth == 0) compute_ranges(branch, parent.index);
+  compute_ranges(branch, parent.index + 1);
+  for (std::size_t level = 0; level + 1 < depth; ++level) {
+    path_[level].branch->include_ranges(path_[level].index, branch.get_ranges(parent.index + 1));
+    path_[level].branch->non_null_columns &= branch.non_null_columns;
+  }
+  if (branch.children.size() < kMaxChildCount) return;
+
+  EdgeBranch& upper_half = *create_branch(arena_);
+  upper_half.non_null_columns = branch.non_null_columns;
+  constexpr std::size_t kSplitIndex = kMaxChildCount / 2;
+  for (std::size_t index = kSplitIndex; index < kMaxChildCount; ++index) {
+    upper_half.insert_child(index - kSplitIndex, branch.children[index]);
+    upper_half.include_ranges(index - kSplitIndex, branch.get_ranges(index));
+  }
+  branch.erase_children(kSplitIndex, kMaxChildCount);
+  branch.children.shrink_to_fit();
+  branch.ranges.shrink_to_fit();
+  insert_sibling(depth - 1, upper_half.children[0].first_key, EdgeTree(&upper_half));
+}
+
+// An indexed block has too many old rows to read, so child `index` and its new successor start with
+// the ranges of the block that they come from, or with unbounded ones if that block had none.
+void EdgeTreeEditor::inherit_ranges(EdgeBranch& branch, std::size_t index, bool has_ranges) const {
+  if (!has_ranges) {
+    branch.reserve_ranges(column_count_ - kLeadingColumnCount);
+    std::ranges::fill(branch.get_ranges(index), CellRange{kMinCell, kMaxCell});
+    branch.non_null_columns = 0;
+  }
+  branch.include_ranges(index + 1, branch.get_ranges(index));
+}
+
+void EdgeTreeEditor::compute_ranges(EdgeBranch& branch, std::size_t index) {
+  const EdgeTree tree = branch.children[index].tree;
+  if (!is_indexed_block(tree)) std::ranges::fill(branch.get_ranges(index), CellRange{});
+  if (tree.is_branch()) {
+    EdgeBranch& child = *tree.get_branch();
+    branch.non_null_columns &= child.non_null_columns;
+    for (std::size_t child_index = 0; child_index < child.children.size(); ++child_index) {
+      branch.include_ranges(index, child.get_ranges(child_index));
+    }
+    return;
+  }
+  const EdgeBlock& block = *tree.get_block();
+  branch.reserve_ranges(block.get_column_count() - kLeadingColumnCount);
+  branch.include_nulls(block.get_column_count(),
+                       [&](std::size_t column) { return block.may_have_nulls(column); });
+  for (std::size_t column = kLeadingColumnCount; column < block.get_column_count(); ++column) {
+    branch.get_ranges(index)[column - kLeadingColumnCount].include_range(
+        block.compute_range(column));
+  }
+  if (block.undo.has_old_rows == 0 || block.undo.is_indexed != 0) return;
+  EdgeRow row;
+  UndoPosition death = kNever;
+  for (UndoPosition position = block.undo.head; position >= log_.get_start();
+       position = log_.get_previous(position)) {
+    if (EdgeUndoReader(log_, position).read_old_row(row, death)) branch.include_row(index, row);
+  }
+}
+
+void EdgeTreeEditor::remove_block() {
+  EdgeBlock::free_block(get_block(), arena_);
+  if (path_.empty()) {
+    root_ = EdgeTree();
+    return;
+  }
+  const auto [branch, index] = path_.back();
+  branch->erase_children(index, index + 1);
+  if (branch->children.size() > 1) return;
+  get_slot(path_.size() - 1) = branch->children[0].tree;
+  std::pmr::polymorphic_allocator<>(&arena_).delete_object(branch);
+}
+
+void EdgeTreeEditor::merge_block(RowBuffer& scratch) {
+  if (path_.empty() || path_.back().index == 0) return;
+  const auto [branch, index] = path_.back();
+  EdgeTree& predecessor = branch->children[index - 1].tree;
+  if (predecessor.is_branch()) return;
+  EdgeBlock* first = predecessor.get_block();
+  const EdgeBlock* second = get_block();
+  const std::size_t column_count = std::max(first->get_column_count(), second->get_column_count());
+  const std::size_t row_count = first->get_row_count() + second->get_row_count();
+  if (row_count > get_max_row_count(column_count) * 3 / 4) return;
+  const bool has_first_chain = first->undo.head >= log_.get_start();
+  if (has_first_chain && second->undo.head >= log_.get_start()) return;
+  const UndoChain undo = has_first_chain ? first->undo : second->undo;
+
+  scratch.reset_rows(column_count);
+  first->append_rows_to(scratch);
+  second->append_rows_to(scratch);
+  EdgeBlock::free_block(first, arena_);
+  predecessor = EdgeTree(EdgeBlock::create_block(scratch, 0, row_count, arena_));
+  predecessor.get_block()->undo = undo;
+  branch->mark_changed(index - 1);
+  branch->include_ranges(index - 1, branch->get_ranges(index));
+  remove_block();
+}
+
+}  // namespace epochgraph::graph_internal

@@ -1,0 +1,133 @@
+// An adjacency list is one EdgeBlock, or a B+ tree whose leaves are blocks. Each branch knows the
+// range of every column of each child, so a scan skips the subtrees that cannot match.
+// Invariants: a block's undo chain has the records of exactly the keys that lead to the block. A
+// range covers the child's rows and the old rows in its undo chains. A block changes only through
+// an EdgeTreeEditor, with no read since the editor's construction; see SketchCache.
+#pragma once
+
+#include <absl/container/inlined_vector.h>
+
+#include <array>
+#include <cstdint>
+#include <memory_resource>
+#include <span>
+#include <vector>
+
+#include "graph/adjacency/edge_block.h"
+
+namespace epochgraph::graph_internal {
+
+struct EdgeBranch;
+class EdgeHistoryEditor;
+
+// A tagged pointer: null, a block or a branch. The top bits of a block's pointer hold its size at
+// the pointer's creation, so that all of it is prefetched without waiting for its header.
+class EdgeTree {
+ public:
+  EdgeTree() = default;
+  explicit EdgeTree(EdgeBlock* block)
+      : bits_(reinterpret_cast<std::uintptr_t>(block) |
+              std::min(block->get_size(), kMaxPrefetchBytes) << kSizeShift) {}
+  explicit EdgeTree(EdgeBranch* branch) : bits_(reinterpret_cast<std::uintptr_t>(branch) | 1) {}
+
+  bool is_null() const { return bits_ == 0; }
+  bool is_branch() const { return (bits_ & 1) != 0; }
+  EdgeBlock* get_block() const { return reinterpret_cast<EdgeBlock*>(bits_ & kAddressMask); }
+  EdgeBranch* get_branch() const { return reinterpret_cast<EdgeBranch*>(bits_ - 1); }
+  const void* get_address() const { return reinterpret_cast<const void*>(bits_ & kAddressMask); }
+  // Prefetches a branch's header, or up to `max_size` bytes of a block. Reads neither.
+  void prefetch_root(std::size_t max_size = kMaxPrefetchBytes) const {
+    prefetch_bytes(get_address(),
+                   is_branch() ? kBranchBytes : std::min(bits_ >> kSizeShift, max_size));
+  }
+
+  static constexpr std::size_t kBranchBytes = 72;
+
+ private:
+  static constexpr int kSizeShift = 48;
+  static constexpr std::uintptr_t kAddressMask = (std::uintptr_t{1} << kSizeShift) - 1;
+  static constexpr std::size_t kMaxPrefetchBytes = 4096;
+
+  std::uintptr_t bits_ = 0;
+};
+
+struct BlockSearchResult {
+  const EdgeBlock* block = nullptr;
+  EdgeKey end_key = kMaxEdgeKey;  // Where the next block's keys begin.
+  EdgeTree successor;             // The next sibling, if the search would go on to it.
+  const EdgeBranch* parent = nullptr;
+  std::size_t child_index = 0;
+  EdgeKey parent_end_key = kMaxEdgeKey;
+  const EdgeKey* begin_key = &kMinEdgeKey;  // Where the block's keys begin.
+};
+
+// Finds the first block for keys in [begin, end) that might have rows that pass `filters`.
+BlockSearchResult find_block(EdgeTree tree, const EdgeKey& begin, const EdgeKey& end,
+                             std::span<const CellFilter> filters = {});
+
+// Where at most `block_count` last blocks up to `end` that might have rows that pass `filters`
+// begin, or kMinEdgeKey.
+EdgeKey find_tail_key(EdgeTree tree, const EdgeKey& end, std::span<const CellFilter> filters,
+                      std::size_t block_count);
+
+// Moves the branches on the path to `key` that Arena::must_move selects.
+void evacuate_branches(EdgeTree& root, const EdgeKey& key, Arena& arena);
+
+void prefetch_children(const EdgeBranch& branch);
+// Returns the child to which `key` leads, and prefetches its ranges.
+EdgeTree prefetch_child(EdgeBranch& branch, const EdgeKey& key);
+
+struct RowWrite {
+  std::size_t index = 0;
+  bool is_insert = false;  // Otherwise the row at `index` is overwritten.
+  // No undo record has the row's key or a greater one; see EdgeIdHistory.
+  bool is_above_undo_keys = false;
+};
+
+// Updates the block to which one key leads. Any update invalidates the editor, except
+// replace_block; a null tree has no block and supports only write_row and append_block.
+class EdgeTreeEditor {
+ public:
+  EdgeTreeEditor(EdgeTree& root, const EdgeKey& key, Arena& arena, UndoLog& log);
+
+  EdgeBlock* get_block() const { return slot_->get_block(); }
+  // Where the next block's keys begin.
+  EdgeKey get_end_key() const;
+
+  // `block` has the same rows or fewer.
+  void replace_block(EdgeBlock* block) { *slot_ = EdgeTree(block); }
+  // Writes `row` and sets the block's undo chain.
+  void write_row(const RowWrite& write, RowSpan row, UndoChain undo, EdgeHistoryEditor& history,
+                 RowBuffer& scratch);
+  // `block` has no undo chain, and its keys are above all others, those of undo records included.
+  // Requires the last block's editor.
+  void append_block(EdgeBlock* block);
+  // Removes the block from the tree and frees it.
+  void remove_block();
+  // Absorbs the block into its predecessor if both are small and at most one has an undo chain.
+  void merge_block(RowBuffer& scratch);
+
+ private:
+  struct Step {
+    EdgeBranch* branch;
+    std::size_t index;
+  };
+
+  EdgeKey get_begin_key() const;
+  void split_block(const RowBuffer& rows, std::size_t split_index,
+                   const std::array<UndoChain, 2>& chains);
+  void insert_sibling(std::size_t depth, const EdgeKey& first_key, EdgeTree sibling,
+                      bool is_tree_changed = true);
+  EdgeTree& get_slot(std::size_t depth);
+  void inherit_ranges(EdgeBranch& branch, std::size_t index, bool has_ranges) const;
+  void compute_ranges(EdgeBranch& branch, std::size_t index);
+
+  EdgeTree& root_;
+  Arena& arena_;
+  UndoLog& log_;
+  absl::InlinedVector<Step, 6> path_;
+  EdgeTree* slot_;
+  std::size_t column_count_ = 0;  // Of the row that write_row was given.
+};
+
+}  // namespace epochgraph::graph_internal

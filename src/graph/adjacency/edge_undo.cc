@@ -1,0 +1,78 @@
+#include "graph/adjacency/edge_undo.h"
+
+namespace epochgraph::graph_internal {
+namespace {
+
+constexpr std::uint8_t kHasRow = 1;
+constexpr std::uint8_t kHasDeath = 2;
+constexpr std::uint8_t kHasNeighborHigh = 4;
+constexpr std::uint8_t kHasWideNeighborLow = 8;
+
+enum CellTag : std::uint8_t { kEndTag, kNullTag, kCellTag, kTextTag };
+
+}  // namespace
+
+void encode_edge_undo(const EdgeKey& key, RowSpan old_row, UndoPosition death,
+                      const RowLayout& layout, std::string& payload) {
+  payload.clear();
+  ByteWriter writer(payload);
+  const bool is_wide = key.neighbor_low >> 32 != 0;
+  writer.write_byte((old_row.empty() ? 0 : kHasRow) | (death == kNever ? 0 : kHasDeath) |
+                    (key.neighbor_high == 0 ? 0 : kHasNeighborHigh) |
+                    (is_wide ? kHasWideNeighborLow : 0));
+  writer.write_signed_varint(key.id);
+  if (is_wide) {
+    writer.write_fixed(key.neighbor_low);
+  } else {
+    writer.write_fixed(static_cast<std::uint32_t>(key.neighbor_low));
+  }
+  if (key.neighbor_high != 0) writer.write_fixed(static_cast<std::uint32_t>(key.neighbor_high));
+  if (old_row.empty()) return;
+  if (death != kNever) writer.write_fixed(death);
+  for (std::size_t column = kInsertEpochColumn; column < old_row.size(); ++column) {
+    const Cell& cell = old_row[column];
+    if (cell.is_null) {
+      writer.write_byte(kNullTag);
+    } else if (layout.column_types[column] == ScalarType::kString &&
+               get_cell_text(cell.value).size() <= kMaxUndoTextBytes) {
+      const std::string_view text = get_cell_text(cell.value);
+      writer.write_byte(kTextTag);
+      writer.write_fixed(static_cast<std::uint32_t>(text.size()));
+      writer.write_raw(text);
+    } else {
+      writer.write_byte(kCellTag);
+      writer.write_signed_varint(cell.value);
+    }
+  }
+  writer.write_byte(kEndTag);
+}
+
+EdgeUndoReader::EdgeUndoReader(const UndoLog& log, UndoPosition position)
+    : reader_(log.get_payload(position)), flags_(reader_.read_byte()) {
+  key_.id = reader_.read_signed_varint();
+  key_.neighbor_low = (flags_ & kHasWideNeighborLow) != 0 ? reader_.read_fixed<std::int64_t>()
+                                                          : reader_.read_fixed<std::uint32_t>();
+  if ((flags_ & kHasNeighborHigh) != 0) key_.neighbor_high = reader_.read_fixed<std::uint32_t>();
+}
+
+bool EdgeUndoReader::has_old_row() const { return (flags_ & kHasRow) != 0; }
+
+bool EdgeUndoReader::read_old_row(EdgeRow& row, UndoPosition& death) {
+  if (!has_old_row()) return false;
+  death = (flags_ & kHasDeath) != 0 ? reader_.read_fixed<UndoPosition>() : kNever;
+  reset_row(key_, kInsertEpochColumn, row);
+  for (std::uint8_t tag = reader_.read_byte(); tag != kEndTag; tag = reader_.read_byte()) {
+    if (tag == kNullTag) {
+      row.emplace_back();
+    } else if (tag == kCellTag) {
+      row.push_back(Cell::make_value(reader_.read_signed_varint()));
+    } else {
+      const char* address = reader_.get_remaining().data();
+      row.push_back(Cell::make_value(reinterpret_cast<std::int64_t>(address)));
+      reader_.read_raw(reader_.read_fixed<std::uint32_t>());
+    }
+  }
+  return true;
+}
+
+}  // namespace epochgraph::graph_internal

@@ -1,0 +1,36 @@
+// The undo record of one edge update: the edge's key and its state before the update.
+#pragma once
+
+#include <string>
+
+#include "base/bytes.h"
+#include "graph/adjacency/edge_row.h"
+#include "graph/memory/undo_log.h"
+
+namespace epochgraph::graph_internal {
+
+// A record holds the cell of a longer string, which must stay allocated while the record is
+// retained.
+inline constexpr std::size_t kMaxUndoTextBytes = 16;
+
+// Replaces `payload` with a record. `old_row` is empty if the edge did not exist. `death` is the
+// position of the tombstone that had already deleted `old_row`, or kNever.
+void encode_edge_undo(const EdgeKey& key, RowSpan old_row, UndoPosition death,
+                      const RowLayout& layout, std::string& payload);
+
+class EdgeUndoReader {
+ public:
+  EdgeUndoReader(const UndoLog& log, UndoPosition position);
+
+  const EdgeKey& get_key() const { return key_; }
+  bool has_old_row() const;
+  // Returns false if the edge did not exist. The text cells of `row` are borrowed.
+  bool read_old_row(EdgeRow& row, UndoPosition& death);
+
+ private:
+  ByteReader reader_;
+  std::uint8_t flags_;
+  EdgeKey key_;
+};
+
+}  // namespace epochgraph::graph_internal

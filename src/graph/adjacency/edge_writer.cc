@@ -1,0 +1,171 @@
+#include "graph/adjacency/edge_writer.h"
+
+#include <algorithm>
+
+#include "graph/adjacency/edge_undo.h"
+
+namespace epochgraph::graph_internal {
+namespace {
+
+// For such a row, a redundant undo record is cheaper than a walk of the chain.
+constexpr std::size_t kMaxNarrowColumnCount = 16;
+
+}  // namespace
+
+EdgeWriter::RowLookup::RowLookup(Store& store, const NodeRecord& node, AdjacencyList& list,
+                                 const EdgeKey& key)
+    : list_id(node, list.get_key()),
+      layout(store.layouts[list.get_key().edge_type.value]),
+      editor(list.tree, key, store.arena, store.log) {
+  const EdgeBlock* block = editor.get_block();
+  if (block == nullptr) return;
+  index = block->find_lower_bound(key);
+  if (index == block->get_row_count() || block->get_key(index) != key) return;
+  row.resize(layout.get_column_count());
+  block->decode_row(index, row);
+  if (store.tombstones.has_label(list_id.key.neighbor_label)) {
+    death = store.tombstones.find_death(list_id, *block, index);
+  }
+}
+
+bool EdgeWriter::RowLookup::is_live(TimestampMs timestamp) const {
+  if (row.empty() || death != kNever) return false;
+  if (!layout.ttl) return true;
+  const CellFilter filter = layout.make_ttl_filter(timestamp);
+  return filter.accepts_cell(row[filter.column]);
+}
+
+bool EdgeWriter::merge_row(const NodeRecord& node, AdjacencyList& list, const EdgeKey& key,
+                           const Record& record, TimestampMs timestamp) {
+  RowLookup lookup(store_, node, list, key);
+  const RowLayout& layout = lookup.layout;
+  const bool is_live = lookup.is_live(timestamp);
+  if (is_live) {
+    merged_row_ = lookup.row;
+  } else {
+    reset_row(key, layout.get_column_count(), merged_row_);
+    if (layout.id_type == ScalarType::kString) {
+      merged_row_[kEdgeIdTextColumn] = encode_cell(record.edge_id, store_.arena);
+    }
+  }
+  for (const PropertyUpdate& update : record.properties) {
+    merged_row_[layout.get_column(update.property)] = encode_cell(update.value, store_.arena);
+  }
+  write_row(list, lookup, merged_row_);
+  return is_live;
+}
+
+void EdgeWriter::write_row(AdjacencyList& list, RowLookup& lookup, std::span<Cell> row) {
+  const RowLayout& layout = lookup.layout;
+  const EdgeBlock* block = lookup.editor.get_block();
+  const EdgeTypeId edge_type = lookup.list_id.key.edge_type;
+  const EdgeKey key = get_row_key(row);
+  store_.record_edge_id(edge_type, key.id);
+  const bool is_insert = lookup.row.empty();
+  const bool is_new_id = store_.is_new_edge_id(edge_type, key.id);
+  UndoChain undo = block != nullptr ? block->undo : UndoChain{};
+  // An insert epoch takes a tenth of the space of an undo record, but every row of the block pays
+  // for the column. So only a new list gets it, until the sweep finds no recent insert in a block.
+  if (is_insert && !is_new_id && (block == nullptr || block->has_insert_epochs())) {
+    row[kInsertEpochColumn] =
+        Cell::make_value(static_cast<std::int64_t>(store_.epochs.back().epoch.value + 1));
+  } else {
+    row[kInsertEpochColumn] = get_row_cell(lookup.row, kInsertEpochColumn);
+    if (!is_new_id) undo = append_undo(undo, lookup.list_id, key, lookup.row, lookup.death);
+  }
+  store_.tombstones.record_write(lookup.list_id, key, store_.log.get_end());
+  EdgeHistoryEditor history(store_.log, store_.edge_undo_index, lookup.list_id);
+  lookup.editor.write_row({lookup.index, is_insert, is_new_id}, row, undo, history, scratch_rows_);
+  if (is_insert) {
+    ++list.row_count;
+    ++store_.row_count;
+  } else {
+    for (const std::size_t column : layout.text_columns) {
+      if (lookup.row[column].value != row[column].value) release_text(lookup.row[column], undo);
+    }
+  }
+  if (layout.ttl) {
+    const Cell& cell = row[layout.get_column(layout.ttl->property)];
+    if (!cell.is_null) store_.record_expiry(layout, cell.value);
+  }
+}
+
+bool EdgeWriter::delete_row(const NodeRecord& node, AdjacencyList& list, const EdgeKey& key,
+                            TimestampMs timestamp) {
+  RowLookup lookup(store_, node, list, key);
+  if (lookup.row.empty()) return false;
+  EdgeBlock& block = *lookup.editor.get_block();
+  block.undo = append_undo(block.undo, lookup.list_id, key, lookup.row, lookup.death);
+  const auto index = static_cast<std::uint8_t>(lookup.index);
+  erase_rows(list, lookup.editor, {&index, 1});
+  return lookup.is_live(timestamp);
+}
+
+void EdgeWriter::mirror_row(const NodeKey& node, const AdjacencyKey& list, RowSpan row) {
+  const EdgeKey source_key = get_row_key(row);
+  const NodeKey hub = source_key.get_neighbor(list.neighbor_label);
+  NodeRecord* fragment = store_.find_live_node(NodeRole::kFragment, hub);
+  if (fragment == nullptr) fragment = store_.create_node(NodeRole::kFragment, hub, {});
+  AdjacencyList& target =
+      store_.ensure_list(NodeRole::kFragment, fragment, get_opposite_list(node, list));
+  const EdgeKey key = EdgeKey::make_key(source_key.id, node);
+  RowLookup lookup(store_, *fragment, target, key);
+  EdgeRow copy;
+  reset_row(key, row.size(), copy);
+  std::copy(row.begin() + kLeadingColumnCount, row.end(), copy.begin() + kLeadingColumnCount);
+  for (const std::size_t column : lookup.layout.text_columns) {
+    const bool is_shared = get_row_cell(lookup.row, column).value == row[column].value;
+    if (!is_shared) copy[column] = share_text_cell(row[column], store_.arena);
+  }
+  write_row(target, lookup, copy);
+}
+
+void EdgeWriter::delete_mirrored_row(const NodeKey& node, const AdjacencyKey& list,
+                                     const EdgeKey& key) {
+  NodeRecord* fragment =
+      store_.find_live_node(NodeRole::kFragment, key.get_neighbor(list.neighbor_label));
+  if (fragment == nullptr) return;
+  if (AdjacencyList* target = fragment->find_list(get_opposite_list(node, list))) {
+    delete_row(*fragment, *target, EdgeKey::make_key(key.id, node), 0);
+  }
+}
+
+UndoChain EdgeWriter::append_undo(UndoChain undo, const ListId& list, const EdgeKey& key,
+                                  RowSpan old_row, UndoPosition death) {
+  const EdgeTypeId edge_type = list.key.edge_type;
+  if (store_.is_new_edge_id(edge_type, key.id)) return undo;
+  EdgeHistoryEditor history(store_.log, store_.edge_undo_index, list);
+  // No reader can see a state between two updates of an edge in one epoch.
+  const UndoPosition applied_end = store_.epochs.back().end;
+  if (undo.head >= applied_end && !old_row.empty()) {
+    const bool searches_chain = undo.is_indexed != 0 || old_row.size() > kMaxNarrowColumnCount;
+    if (history.has_record(undo, key, searches_chain ? applied_end : undo.head)) return undo;
+  }
+  encode_edge_undo(key, old_row, death, store_.layouts[edge_type.value], undo_payload_);
+  undo = history.append_record(undo, key, undo_payload_);
+  if (!old_row.empty()) undo.has_old_rows = 1;
+  return undo;
+}
+
+void EdgeWriter::release_text(const Cell& cell, UndoChain undo) {
+  if (cell.is_null) return;
+  if (undo.head >= store_.log.get_start() && get_cell_text(cell.value).size() > kMaxUndoTextBytes) {
+    store_.retire_text(cell);
+  } else {
+    free_text_cell(cell, store_.arena);
+  }
+}
+
+void EdgeWriter::erase_rows(AdjacencyList& list, EdgeTreeEditor& editor,
+                            std::span<const std::uint8_t> indexes) {
+  EdgeBlock* block = editor.get_block();
+  for (const std::size_t column : store_.layouts[list.get_key().edge_type.value].text_columns) {
+    for (const std::uint8_t index : indexes)
+      release_text(block->get_cell(index, column), block->undo);
+  }
+  editor.replace_block(EdgeBlock::erase_rows(block, indexes, store_.arena));
+  list.row_count -= indexes.size();
+  store_.row_count -= indexes.size();
+}
+
+}  // namespace epochgraph::graph_internal

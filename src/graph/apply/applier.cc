@@ -1,0 +1,229 @@
+#include "graph/apply/applier.h"
+
+#include <xxhash.h>
+
+#include "base/defect.h"
+
+namespace epochgraph::graph_internal {
+namespace {
+
+constexpr WorkBudget kRecordCost = 50;
+// An update decodes and encodes the numbers and inline strings of its whole node or row.
+constexpr std::size_t kPropertyListBytesPerUnit = 8;
+constexpr std::uint64_t kMinCountedRowCount = 4096;
+constexpr int kSampleBits = 4;
+
+}  // namespace
+
+void Applier::begin_epoch(Epoch epoch, TimestampMs timestamp, CatalogPtr catalog,
+                          std::string_view records) {
+  const EpochState& applied = store_.epochs.back();
+  GRAPH_CHECK(!next_, "epoch {} begins before epoch {} is applied", epoch, next_->epoch);
+  GRAPH_CHECK(epoch > applied.epoch && timestamp >= applied.timestamp,
+              "epoch {} with timestamp {} follows epoch {} with timestamp {}", epoch, timestamp,
+              applied.epoch, applied.timestamp);
+  const bool has_new_catalog = catalog != nullptr && catalog != store_.catalog;
+  if (has_new_catalog) {
+    store_.adopt_catalog(std::move(catalog));
+    store_.request_sweep();
+  }
+  next_ = EpochState{epoch, timestamp, store_.catalog,
+                     applied.digest.start_next_epoch(applied.timestamp, timestamp)};
+  records_ = ByteReader(records);
+}
+
+bool Applier::apply_step(WorkBudget budget) {
+  if (!next_) return true;
+  // The partitions of one thread share it, so that it stays in the cache.
+  thread_local std::array<DecodedRecord, kWindowSize> window_storage;
+  const std::span window(window_storage);
+  budget_ = std::max<WorkBudget>(budget, 1);
+  const std::uint64_t old_row_count = store_.row_count;
+  std::size_t decoded_count = 0;
+  std::size_t applied_count = 0;
+  do {
+    for (std::size_t index = applied_count; index < decoded_count; ++index) {
+      advance_prefetches(window[index % kWindowSize]);
+    }
+    const std::size_t decoded_end =
+        std::min(decoded_count + kGroupSize, applied_count + kWindowSize);
+    while (decoded_count < decoded_end && budget_ > 0 && !records_.is_at_end()) {
+      decode_next_record(window[decoded_count++ % kWindowSize]);
+    }
+    const std::size_t applied_end = std::min(applied_count + kGroupSize, decoded_count);
+    while (applied_count < applied_end && window[applied_count % kWindowSize].is_prefetched) {
+      apply_record(window[applied_count++ % kWindowSize]);
+    }
+  } while (applied_count < decoded_count || (budget_ > 0 && !records_.is_at_end()));
+  record_count_ += applied_count;
+  growth_ += static_cast<std::int64_t>(store_.row_count - old_row_count);
+  if (!records_.is_at_end()) return false;
+  if (applied_count > 0) store_.request_sweep();
+  next_->end = store_.log.get_end();
+  store_.epochs.push_back(*std::exchange(next_, std::nullopt));
+  return true;
+}
+
+void Applier::decode_next_record(DecodedRecord& decoded) {
+  const Record& record = decoded.record;
+  const std::string_view bytes = records_.read_string();
+  charge_work(budget_, kRecordCost + 2 * compute_byte_cost(bytes.size()));  // Copied and hashed.
+  GRAPH_CHECK(decode_record(bytes, decoded.record), "malformed record in epoch {}", next_->epoch);
+  decoded.half_count = 0;
+  decoded.is_prefetched = false;
+  decoded.targets.clear();
+  const auto add_target = [&](const PrefetchTarget& target) {
+    advance_prefetch(decoded.targets.emplace_back(target));
+  };
+  if (record.operation == Operation::kNoop) return;
+  const Catalog& catalog = *store_.catalog;
+  const NodeKey from = decoded.node = catalog.make_key(record.node.label, record.node.id);
+  if (!record.is_edge_operation()) {
+    add_target({&store_.get_table(NodeRole::kOwned, from.label), from});
+    return;
+  }
+  const NodeKey to = catalog.make_key(record.target.label, record.target.id);
+  const std::int64_t edge_id = encode_edge_id(record.edge_id, catalog);
+  const auto add_half = [&](const NodeKey& node, EdgeDirection direction, const NodeKey& neighbor) {
+    if (!store_.is_owner(node)) return;
+    if (!catalog.split_nodes.empty() && !store_.is_placed_here(catalog, node, neighbor)) return;
+    const HalfEdge& half =
+        decoded.halves[decoded.half_count++] = {node,
+                                                neighbor,
+                                                {record.edge_type, direction, neighbor.label},
+                                                EdgeKey::make_key(edge_id, neighbor),
+                                                store_.fragment_ready_positions.contains(neighbor)};
+    store_.tombstones.prefetch_filter(neighbor);
+    add_target({&store_.get_table(NodeRole::kOwned, node.label), node, half.list, half.key});
+    if (!half.is_mirrored) return;
+    add_target({&store_.get_table(NodeRole::kFragment, neighbor.label), neighbor,
+                get_opposite_list(node, half.list), EdgeKey::make_key(edge_id, node)});
+  };
+  add_half(from, EdgeDirection::kOutgoing, to);
+  add_half(to, EdgeDirection::kIncoming, from);
+}
+
+void Applier::advance_prefetches(DecodedRecord& decoded) {
+  if (std::exchange(decoded.is_prefetched, true)) return;
+  for (PrefetchTarget& target : decoded.targets) {
+    if (target.stage == PrefetchTarget::Stage::kDone) continue;
+    advance_prefetch(target);
+    decoded.is_prefetched = false;
+  }
+}
+
+void Applier::apply_record(const DecodedRecord& decoded) {
+  const Record& record = decoded.record;
+  if (record.operation == Operation::kDeleteNode) {
+    add_to_digest(decoded.node.get_hash() +
+                  (store_.find_live_node(NodeRole::kOwned, decoded.node) != nullptr ? 1 : 0));
+    node_writer_.delete_node(decoded.node);
+    node_activities_.erase(decoded.node);
+  } else if (record.operation == Operation::kUpsertNode && store_.is_owner(decoded.node)) {
+    upsert_owned_node(record, decoded.node);
+  } else if (record.operation == Operation::kUpsertNode) {
+    upsert_remote_node(record, decoded.node);
+  }
+  for (const HalfEdge& half : std::span(decoded.halves).first(decoded.half_count)) {
+    add_to_digest(half.node.get_hash() + AdjacencyList::pack_key(half.list));
+    if (record.operation == Operation::kUpsertEdge) {
+      upsert_half(record, half);
+    } else if (half.list.direction == EdgeDirection::kOutgoing ||
+               !is_defect_injected(Defect::kSkipReverseEdgeDelete)) {
+      delete_half(half);
+    }
+  }
+}
+
+NodeRecord* Applier::ensure_owned_node(const NodeKey& key, const Scalar& id) {
+  if (NodeRecord* node = store_.find_live_node(NodeRole::kOwned, key)) return node;
+  add_to_digest(key.get_hash());
+  ++growth_;
+  return store_.create_node(NodeRole::kOwned, key, id.text);
+}
+
+void Applier::upsert_owned_node(const Record& record, const NodeKey& key) {
+  NodeRecord* node = ensure_owned_node(key, record.node.id);
+  if (record.properties.empty()) return;
+  node_writer_.merge_properties(NodeRole::kOwned, node, record.properties);
+  const std::size_t stored_size = node->get_properties().size();
+  charge_work(budget_, static_cast<WorkBudget>(stored_size / kPropertyListBytesPerUnit));
+  add_to_digest(key.get_hash());
+  add_to_digest(record.properties);
+}
+
+void Applier::upsert_remote_node(const Record& record, const NodeKey& key) {
+  NodeRecord* node = store_.find_live_node(NodeRole::kRemote, key);
+  for (const PropertyUpdate& update : record.properties) {
+    if (node == nullptr && !update.value.is_null())
+      node = store_.create_node(NodeRole::kRemote, key, {});
+  }
+  add_to_digest(key.get_hash());
+  add_to_digest(record.properties);
+  if (node != nullptr) node_writer_.merge_properties(NodeRole::kRemote, node, record.properties);
+}
+
+void Applier::upsert_half(const Record& record, const HalfEdge& half) {
+  const bool is_outgoing = half.list.direction == EdgeDirection::kOutgoing;
+  NodeRecord* node = ensure_owned_node(half.node, is_outgoing ? record.node.id : record.target.id);
+  AdjacencyList& list = store_.ensure_list(NodeRole::kOwned, node, half.list);
+  add_to_digest(edge_writer_.merge_row(*node, list, half.key, record, next_->timestamp) ? 1 : 0);
+  count_update(*node, list);
+  const RowSpan row = edge_writer_.get_merged_row();
+  const RowLayout& layout = store_.layouts[record.edge_type.value];
+  for (std::size_t column = 0; column < row.size(); ++column) {
+    if (row[column].is_null || column == kInsertEpochColumn) continue;
+    const bool is_text = layout.column_types[column] == ScalarType::kString;
+    add_to_digest((is_text ? 0 : static_cast<std::uint64_t>(row[column].value)) + column);
+  }
+  if (!layout.text_columns.empty()) add_to_digest(record.properties);
+  charge_work(budget_, static_cast<WorkBudget>(row.size() - kLeadingColumnCount));
+  if (half.is_mirrored) edge_writer_.mirror_row(half.node, half.list, row);
+}
+
+void Applier::delete_half(const HalfEdge& half) {
+  NodeRecord* node = store_.find_live_node(NodeRole::kOwned, half.node);
+  AdjacencyList* list = node != nullptr ? node->find_list(half.list) : nullptr;
+  if (list == nullptr) return;
+  if (edge_writer_.delete_row(*node, *list, half.key, next_->timestamp)) {
+    add_to_digest(half.neighbor.get_hash() + static_cast<std::uint64_t>(half.key.id));
+  }
+  count_update(*node, *list);
+  if (half.is_mirrored) edge_writer_.delete_mirrored_row(half.node, half.list, half.key);
+}
+
+void Applier::count_update(const NodeRecord& node, const AdjacencyList& list) {
+  const bool is_sampled = list.row_count < kMinCountedRowCount;
+  if (is_sampled && next_->digest.value >> (64 - kSampleBits) != 0) return;  // It is pseudo-random.
+  const std::uint64_t weight = is_sampled ? 1 << kSampleBits : 1;
+  NodeActivity& activity = node_activities_[node.key];
+  activity.update_count += weight;
+  total_update_count_ += weight;
+  activity.degree = 0;
+  for (const AdjacencyList& counted : node.get_lists()) activity.degree += counted.row_count;
+}
+
+std::vector<HubCandidate> Applier::take_hub_candidates() {
+  const auto total_count = static_cast<double>(std::exchange(total_update_count_, 0));
+  std::vector<HubCandidate> candidates;
+  candidates.reserve(node_activities_.size());
+  for (const auto& [key, activity] : std::exchange(node_activities_, {})) {
+    if (store_.catalog->find_split_node(key) != nullptr) continue;
+    candidates.push_back({key, activity.degree, activity.update_count,
+                          static_cast<double>(activity.update_count) / total_count});
+  }
+  return candidates;
+}
+
+void Applier::add_to_digest(std::uint64_t value) { next_->digest.add_value(value); }
+
+void Applier::add_to_digest(std::span<const PropertyUpdate> updates) {
+  for (const auto& [property, value] : updates) {
+    add_to_digest(std::uint64_t{property.value} << 3 | static_cast<std::uint64_t>(value.type));
+    add_to_digest(value.type == ScalarType::kString
+                      ? XXH3_64bits(value.text.data(), value.text.size())
+                      : static_cast<std::uint64_t>(value.bits));
+  }
+}
+
+}  // namespace epochgraph::graph_internal

@@ -1,0 +1,90 @@
+// Applies epochs: decodes the records, and decides from the catalog which parts of each one this
+// partition stores. The digest covers each record and what it found in the owned nodes, which is
+// logical state. It excludes fragments, whose contents depend on the progress of their build, and
+// stored strings, so that a record costs no more than its own size.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/inlined_vector.h>
+
+#include <array>
+#include <optional>
+#include <string_view>
+#include <utility>
+#include <vector>
+
+#include "graph/adjacency/edge_writer.h"
+#include "graph/apply/prefetcher.h"
+#include "graph/nodes/node_writer.h"
+#include "graph/partition.h"
+#include "graph/store.h"
+
+namespace epochgraph::graph_internal {
+
+class Applier {
+ public:
+  explicit Applier(Store& store) : store_(store), edge_writer_(store), node_writer_(store) {}
+
+  void begin_epoch(Epoch epoch, TimestampMs timestamp, CatalogPtr catalog,
+                   std::string_view records);
+  bool apply_step(WorkBudget budget);
+
+  std::uint64_t get_record_count() const { return record_count_; }
+  // See Partition::take_hub_candidates.
+  std::vector<HubCandidate> take_hub_candidates();
+  // See Partition::take_growth.
+  std::int64_t take_growth() { return std::exchange(growth_, 0); }
+
+ private:
+  // Each round of a step decodes one group of records, advances the prefetches of the decoded
+  // ones, and applies up to one group, so cache misses overlap with the work on earlier records.
+  static constexpr std::size_t kGroupSize = 4;
+  static constexpr std::size_t kWindowSize = 32;
+
+  // The half of an edge that is listed under the owned node `node`.
+  struct HalfEdge {
+    NodeKey node;
+    NodeKey neighbor;
+    AdjacencyKey list;
+    EdgeKey key;
+    bool is_mirrored = false;  // The neighbor has a fragment here.
+  };
+  struct NodeActivity {
+    std::uint64_t update_count = 0;
+    std::uint64_t degree = 0;  // At the last counted update, when the record was in the CPU cache.
+  };
+  struct DecodedRecord {
+    Record record;
+    NodeKey node;
+    std::size_t half_count = 0;
+    std::array<HalfEdge, 2> halves;
+    bool is_prefetched = false;
+    absl::InlinedVector<PrefetchTarget, 2> targets;
+  };
+
+  void decode_next_record(DecodedRecord& decoded);
+  static void advance_prefetches(DecodedRecord& decoded);
+  void apply_record(const DecodedRecord& decoded);
+  void upsert_owned_node(const Record& record, const NodeKey& key);
+  void upsert_remote_node(const Record& record, const NodeKey& key);
+  void upsert_half(const Record& record, const HalfEdge& half);
+  void delete_half(const HalfEdge& half);
+  NodeRecord* ensure_owned_node(const NodeKey& key, const Scalar& id);
+  void count_update(const NodeRecord& node, const AdjacencyList& list);
+  void add_to_digest(std::uint64_t value);
+  void add_to_digest(std::span<const PropertyUpdate> updates);
+
+  Store& store_;
+  EdgeWriter edge_writer_;
+  NodeWriter node_writer_;
+  std::optional<EpochState> next_;  // The epoch that is being applied.
+  ByteReader records_{{}};
+  WorkBudget budget_ = 0;  // Of the running step.
+  std::uint64_t record_count_ = 0;
+  std::int64_t growth_ = 0;
+  // The half-edge updates of the live owned nodes, and of all; sampled for short lists.
+  absl::flat_hash_map<NodeKey, NodeActivity> node_activities_;
+  std::uint64_t total_update_count_ = 0;
+};
+
+}  // namespace epochgraph::graph_internal

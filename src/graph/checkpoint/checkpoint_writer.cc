@@ -1,0 +1,248 @@
+#include <algorithm>
+#include <optional>
+
+#include "base/codec.h"
+#include "base/defect.h"
+#include "graph/adjacency/edge_scanner.h"
+#include "graph/checkpoint/checkpoint.h"
+#include "graph/checkpoint/checkpoint_format.h"
+#include "graph/maintenance/graph_hasher.h"
+#include "graph/memory/rope_buffer.h"
+#include "graph/partition_components.h"
+
+namespace epochgraph {
+
+using namespace graph_internal;
+
+// The arena never moves such a string, and frees none that a retained epoch can see.
+static_assert(RopeBuffer::kMaxOwnedTextBytes >= kPageBytes);
+
+class CheckpointWriter::Implementation {
+ public:
+  Implementation(const Partition& partition, Epoch epoch)
+      : partition_(partition),
+        store_(partition.components_->store),
+        state_(*std::ranges::lower_bound(store_.epochs, get_retained_epoch(partition, epoch), {},
+                                         &EpochState::epoch)),
+        walker_(store_, kNodeRoles),
+        hasher_(Snapshot(store_, state_)) {}
+
+  bool is_done() const { return has_end_ && chunk_.get_size() == 0; }
+
+  std::string write_chunk(WorkBudget budget) {
+    get_retained_epoch(partition_, state_.epoch);
+    GRAPH_CHECK(!is_done(), "checkpoint of epoch {} is complete", state_.epoch);
+    if (chunk_.get_size() == 0) {
+      write_items(budget);
+      if (chunk_.get_size() <= kMaxChunkBytes) return chunk_.take_bytes(kMaxChunkBytes);
+    }
+    return take_part();
+  }
+
+ private:
+  void write_items(WorkBudget budget) {
+    if (!std::exchange(has_header_, true)) write_header();
+    // The hasher shares no position with the writer, so it also counts what the writer skips.
+    WorkBudget hash_budget = has_all_nodes_ ? budget : budget / 2;
+    budget -= hash_budget;
+    const bool has_hash = hasher_.run_step(hash_budget);
+    if (has_hash) budget += hash_budget;
+    do {
+      const NodeWalker::Item* item = walker_.peek_item(budget);
+      has_all_nodes_ = item == nullptr;
+      if (item != nullptr && write_node(item->role, item->key, budget)) {
+        walker_.pop_item();
+        position_.reset();
+      }
+    } while (!has_all_nodes_ && budget > 0);
+    if (has_all_nodes_ && has_hash) {
+      write_tag(CheckpointTag::kGraphHash);
+      encode_value(writer_, CheckpointGraphHash{GraphHasher::kVersion, hasher_.get_hash()});
+      write_tag(CheckpointTag::kEnd);
+      has_end_ = true;
+    }
+    if (chunk_.get_size() == 0) write_tag(CheckpointTag::kPadding);
+  }
+
+  // Returns a chunk with the next bytes of the oversized `chunk_`.
+  std::string take_part() {
+    const std::string bytes = chunk_.take_bytes(kMaxChunkBytes);
+    record_work(compute_byte_cost(bytes.size()));
+    std::string part;
+    ByteWriter writer(part);
+    encode_value(writer, chunk_.get_size() == 0 ? CheckpointTag::kLastPart : CheckpointTag::kPart);
+    writer.write_string(bytes);
+    return part;
+  }
+
+  static Epoch get_retained_epoch(const Partition& partition, Epoch epoch) {
+    return partition.get_snapshot(epoch)->get_epoch();
+  }
+
+  void write_tag(CheckpointTag tag) { encode_value(writer_, tag); }
+
+  bool is_fragment_included(const NodeKey& key) const {
+    return state_.catalog->find_split_node(key) != nullptr &&
+           store_.is_fragment_ready(key, state_.end);
+  }
+
+  void write_header() {
+    CheckpointHeader header{store_.id, state_.epoch, state_.timestamp, state_.digest.value,
+                            *state_.catalog};
+    for (const auto& [key, ready_position] : store_.fragment_ready_positions) {
+      if (is_fragment_included(key)) ready_fragments_.push_back(key);
+    }
+    header.ready_fragments = ready_fragments_;
+    write_tag(CheckpointTag::kHeader);
+    encode_value(writer_, kCheckpointVersion);
+    encode_value(writer_, header);
+    write_tag(CheckpointTag::kDigestState);
+    encode_value(writer_, CheckpointDigestState{state_.digest.version, state_.digest.ends_window});
+  }
+
+  void collect_properties(NodeRole role, const NodeRecord& record, WorkBudget& budget) {
+    ByteWriter writer = properties_.get_writer();
+    if (role == NodeRole::kOwned && record.undo.head < state_.end &&
+        !record.may_have_external_text()) {
+      return writer.write_raw(record.get_properties());
+    }
+    store_.visit_properties(role, record, state_, budget, [&](const PropertyUpdate& stored) {
+      if (write_property_head(writer, stored)) properties_.write_string(stored.value.text);
+    });
+  }
+
+  // take_part charges the bytes beyond one chunk.
+  void charge_output(std::size_t old_size, WorkBudget& budget) const {
+    const std::size_t byte_count = std::min(chunk_.get_size() - old_size, kMaxChunkBytes);
+    charge_work(budget, static_cast<WorkBudget>(byte_count) / kBytesPerUnit);
+  }
+
+  // Returns false if the budget ran out first.
+  bool write_node(NodeRole role, const NodeKey& key, WorkBudget& budget) {
+    charge_work(budget, 10);
+    const NodeRecord* record = store_.find_node(role, key, state_);
+    if (record == nullptr) return true;
+    if (role == NodeRole::kFragment && !std::ranges::binary_search(ready_fragments_, key))
+      return true;
+    if (!position_) {
+      collect_properties(role, *record, budget);
+      if (role == NodeRole::kRemote && properties_.get_size() == 0) return true;
+      write_tag(CheckpointTag::kNode);
+      const std::size_t old_size = chunk_.get_size();
+      encode_value(writer_,
+                   CheckpointNode{role, key, record->get_id_text(), properties_.get_size()});
+      chunk_.splice_buffer(properties_);
+      charge_output(old_size, budget);
+      position_.emplace();
+      last_list_.reset();
+    }
+    while (position_->list_index < record->get_lists().size()) {
+      const AdjacencyList& list = record->get_lists()[position_->list_index];
+      const BlockSearchResult found = find_block(list.tree, position_->key, kMaxEdgeKey);
+      const std::size_t old_size = chunk_.get_size();
+      const bool is_block_done =
+          found.block == nullptr || write_block(*record, list.get_key(), found, budget);
+      charge_work(budget, 5);
+      charge_output(old_size, budget);
+      if (is_block_done) position_->advance_to(found.end_key);
+      if (budget <= 0) return false;
+    }
+    return true;
+  }
+
+  void begin_block(const AdjacencyKey& list) {
+    if (std::exchange(last_list_, list) != list) {
+      write_tag(CheckpointTag::kList);
+      encode_value(writer_, list);
+    }
+    write_tag(CheckpointTag::kBlock);
+  }
+
+  // Returns false if it wrote only the rows before the advanced position_->key.
+  bool write_block(const NodeRecord& record, const AdjacencyKey& list,
+                   const BlockSearchResult& found, WorkBudget& budget) {
+    const EdgeBlock& block = *found.block;
+    const Schema& schema = state_.catalog->schema;
+    const EdgeScan scan{record.key, list};
+    EdgeScanner scanner(store_, state_, record, scan);
+    const RowLayout& layout = store_.layouts[list.edge_type.value];
+    if (list.edge_type.value >= schema.edge_types.size()) return true;
+    const std::size_t column_count =
+        layout.first_property_column + schema.get_edge_type(list.edge_type).properties.size();
+    if (block.get_column_count() <= column_count &&
+        scanner.can_read_whole_block(block, position_->key)) {
+      std::size_t row_count = scanner.find_end_index(block);
+      if (row_count > 0 && is_defect_injected(Defect::kOmitCheckpointEdge)) --row_count;
+      if (row_count == 0) return true;
+      begin_block(list);
+      block.write_block(row_count, writer_);
+      return true;
+    }
+    rows_.reset_rows(column_count);
+    const bool is_done =
+        scanner.scan_block(block, found.end_key, position_->key, budget, [&](const EdgeView& edge) {
+          if (rows_.get_row_count() == kMaxBlockRowCount) write_rows(list);
+          add_row(edge.get_row());
+          charge_work(budget, static_cast<WorkBudget>(column_count));
+          return texts_.get_size() < kMaxBlockTextBytes;
+        });
+    if (rows_.get_row_count() > 0) write_rows(list);
+    return is_done;
+  }
+
+  void add_row(const EdgeRowView& view) {
+    const std::size_t index = rows_.get_row_count();
+    rows_.insert_rows(index, 1);
+    for (std::size_t column = 0; column < rows_.get_column_count(); ++column) {
+      Cell cell = column == kInsertEpochColumn ? Cell{} : view.get_cell(column);
+      if (!cell.is_null && view.layout->column_types[column] == ScalarType::kString) {
+        texts_.write_string(get_cell_text(std::exchange(cell.value, 0)));
+      }
+      rows_.set_cell(index, column, cell);
+    }
+  }
+
+  void write_rows(const AdjacencyKey& list) {
+    EdgeBlock* block = EdgeBlock::create_block(rows_, 0, rows_.get_row_count(), scratch_arena_);
+    begin_block(list);
+    block->write_block(block->get_row_count(), writer_);
+    chunk_.splice_buffer(texts_);
+    EdgeBlock::free_block(block, scratch_arena_);
+    rows_.reset_rows(rows_.get_column_count());
+  }
+
+  static constexpr WorkBudget kBytesPerUnit = 20;
+  // A block is divided after the row with which its strings reach this size.
+  static constexpr std::size_t kMaxBlockTextBytes = 128 << 10;
+
+  const Partition& partition_;
+  const Store& store_;
+  const EpochState state_;
+  NodeWalker walker_;
+  GraphHasher hasher_;
+  std::vector<NodeKey> ready_fragments_;  // Sorted.
+  std::optional<ListPosition> position_;  // Present once the current node's item is written.
+  std::optional<AdjacencyKey> last_list_;
+  bool has_header_ = false;
+  bool has_all_nodes_ = false;
+  bool has_end_ = false;
+  RopeBuffer chunk_;
+  ByteWriter writer_ = chunk_.get_writer();
+  RopeBuffer properties_;
+  RopeBuffer texts_;
+  RowBuffer rows_;
+  Arena scratch_arena_;
+};
+
+CheckpointWriter::CheckpointWriter(const Partition& partition, Epoch epoch)
+    : implementation_(std::make_unique<Implementation>(partition, epoch)) {}
+
+CheckpointWriter::~CheckpointWriter() = default;
+
+bool CheckpointWriter::is_done() const { return implementation_->is_done(); }
+
+std::string CheckpointWriter::write_chunk(WorkBudget budget) {
+  return implementation_->write_chunk(budget);
+}
+
+}  // namespace epochgraph

@@ -1,0 +1,41 @@
+// Builds new indexes and the fragments of split nodes from the existing owned nodes, in one pass.
+// Apply maintains both from the epoch that declares them, so the pass only has to copy the latest
+// state, and the result is complete for the epochs after the pass.
+#pragma once
+
+#include <optional>
+#include <utility>
+#include <vector>
+
+#include "graph/adjacency/edge_writer.h"
+#include "graph/store.h"
+
+namespace epochgraph::graph_internal {
+
+class Builder {
+ public:
+  explicit Builder(Store& store) : store_(store), edge_writer_(store) {}
+
+  bool has_work() const;
+  // Requires has_work().
+  void run_step(WorkBudget& budget);
+
+ private:
+  void begin_pass();
+  void finish_pass();
+  bool is_pass_obsolete() const;
+  // Returns false if the budget ran out first.
+  bool copy_node(const NodeRecord& record, WorkBudget& budget);
+  void copy_block(const NodeRecord& record, const AdjacencyKey& list, const EdgeBlock& block,
+                  const NodeKey& hub, WorkBudget& budget);
+
+  Store& store_;
+  EdgeWriter edge_writer_;
+  std::optional<NodeWalker> walker_;  // Present during a pass.
+  std::vector<std::pair<LabelId, PropertyId>> indexes_;
+  std::vector<SplitNode> hubs_;
+  UndoPosition incarnation_ = kNever;  // The created_position of the node that is being copied.
+  ListPosition position_;
+};
+
+}  // namespace epochgraph::graph_internal

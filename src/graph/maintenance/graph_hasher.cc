@@ -1,0 +1,189 @@
+#include "graph/maintenance/graph_hasher.h"
+
+#include <xxhash.h>
+
+#include <optional>
+
+#include "base/hash.h"
+#include "graph/adjacency/edge_scanner.h"
+
+namespace epochgraph {
+
+using namespace graph_internal;
+
+namespace {
+
+// An element's hash is mix_bits of the sum of these terms over its non-null fields.
+std::uint64_t hash_field(std::uint64_t field, std::uint64_t bits) {
+  const __uint128_t product =
+      __uint128_t{bits + (field + 1) * kGoldenRatioBits} * 0xbf58476d1ce4e5b9;
+  return static_cast<std::uint64_t>(product) ^ static_cast<std::uint64_t>(product >> 64);
+}
+
+std::uint64_t hash_text(std::string_view text, WorkBudget& budget) {
+  charge_work(budget, 1 + compute_byte_cost(text.size()));
+  return XXH3_64bits(text.data(), text.size());
+}
+
+std::uint64_t hash_key(const NodeKey& key) { return mix_bits(key.get_hash() + key.high); }
+
+// With the round's bits reversed, consecutive rounds start in different halves of every range.
+NodeHashRange get_first_shard(std::uint64_t round) {
+  std::uint64_t first = 0;
+  for (int bit = 0; bit < GraphSample::kShardBits; ++bit) first |= (round >> bit & 1) << (63 - bit);
+  return {first, first | ~std::uint64_t{0} >> GraphSample::kShardBits};
+}
+
+}  // namespace
+
+class GraphHasher::Implementation {
+ public:
+  Implementation(const Snapshot& snapshot, NodeHashRange range, std::uint64_t min_element_count)
+      : store_(*snapshot.store_),
+        state_(*snapshot.state_),
+        min_element_count_(min_element_count),
+        range_(range),
+        walker_(store_, kNodeRoles, range) {}
+
+  std::uint64_t get_hash() const { return hash_; }
+
+  bool run_step(WorkBudget& budget) {
+    do {
+      const NodeWalker::Item* item = walker_.peek_item(budget);
+      if (item == nullptr) {
+        if (!double_range()) return true;
+      } else if (hash_node(item->role, item->key, budget)) {
+        walker_.pop_item();
+        position_.reset();
+      }
+    } while (budget > 0);
+    return false;
+  }
+
+ private:
+  // Returns false if the sample is complete.
+  bool double_range() {
+    const std::uint64_t size = range_.last - range_.first + 1;  // 0 for all hashes.
+    if (size == 0 || element_count_ >= min_element_count_) return false;
+    walker_ = NodeWalker(store_, kNodeRoles, {range_.first ^ size, range_.last ^ size});
+    range_ = {range_.first & ~size, range_.last | size};
+    return true;
+  }
+
+  void add_element(std::uint64_t field_sum) {
+    hash_ += mix_bits(field_sum);
+    ++element_count_;
+  }
+
+  // Returns false if the budget ran out first.
+  bool hash_node(NodeRole role, const NodeKey& key, WorkBudget& budget) {
+    charge_work(budget, 10);
+    const NodeRecord* record = store_.find_node(role, key, state_);
+    if (record == nullptr) return true;
+    if (role == NodeRole::kFragment &&
+        !(state_.catalog->is_split(key) && store_.is_fragment_ready(key, state_.end))) {
+      return true;
+    }
+    if (!position_) {
+      position_.emplace();
+      if (role != NodeRole::kFragment) hash_properties(role, *record, budget);
+    }
+    while (position_->list_index < record->get_lists().size()) {
+      hash_block(*record, record->get_lists()[position_->list_index], budget);
+      if (budget <= 0) return false;
+    }
+    return true;
+  }
+
+  void hash_properties(NodeRole role, const NodeRecord& record, WorkBudget& budget) {
+    // The record of a remote node may outlive its last replicated property.
+    bool is_element = role == NodeRole::kOwned;
+    std::uint64_t sum = hash_key(record.key) + hash_text(record.get_id_text(), budget);
+    store_.visit_properties(role, record, state_, budget, [&](const PropertyUpdate& stored) {
+      const Scalar& value = stored.value;
+      sum += hash_field(stored.property.value, value.type == ScalarType::kString
+                                                   ? hash_text(value.text, budget)
+                                                   : static_cast<std::uint64_t>(value.bits));
+      is_element = true;
+    });
+    if (is_element) add_element(sum);
+  }
+
+  // Hashes rows of the block at `position_`, and advances it.
+  void hash_block(const NodeRecord& record, const AdjacencyList& list, WorkBudget& budget) {
+    charge_work(budget, 5);
+    const BlockSearchResult found = find_block(list.tree, position_->key, kMaxEdgeKey);
+    if (found.block == nullptr) return position_->advance_to(found.end_key);
+    const EdgeScan scan{record.key, list.get_key()};
+    EdgeScanner scanner(store_, state_, record, scan);
+    const RowLayout& layout = store_.layouts[scan.list.edge_type.value];
+    const std::uint64_t list_hash = mix_bits(hash_key(record.key) + list.packed_key);
+    const auto hash_edge = [&](const EdgeView& edge) {
+      add_element(list_hash + sum_row_fields(edge.get_row(), budget));
+      // Only strings make the cost of a block unbounded.
+      return budget > 0 || layout.text_columns.empty();
+    };
+    if (scanner.can_read_whole_block(*found.block, position_->key)) {
+      hash_current_rows(*found.block, scanner.find_end_index(*found.block), layout, list_hash,
+                        budget);
+    } else if (!scanner.scan_block(*found.block, found.end_key, position_->key, budget,
+                                   hash_edge)) {
+      return;
+    }
+    position_->advance_to(found.end_key);
+  }
+
+  static std::uint64_t sum_row_fields(const EdgeRowView& row, WorkBudget& budget) {
+    const std::vector<ScalarType>& types = row.layout->column_types;
+    charge_work(budget, std::ssize(types) / 2);
+    std::uint64_t sum = 0;
+    for (std::size_t column = 0; column < types.size(); ++column) {
+      const Cell cell = row.get_cell(column);
+      if (cell.is_null || column == kInsertEpochColumn) continue;
+      sum += hash_field(column, types[column] == ScalarType::kString
+                                    ? hash_text(get_cell_text(cell.value), budget)
+                                    : static_cast<std::uint64_t>(cell.value));
+    }
+    return sum;
+  }
+
+  // Equals sum_row_fields for each unexpired one of the first `row_count` rows, column by column.
+  void hash_current_rows(const EdgeBlock& block, std::size_t row_count, const RowLayout& layout,
+                         std::uint64_t list_hash, WorkBudget& budget) {
+    charge_work(budget, static_cast<WorkBudget>(row_count * block.get_column_count()) / 8);
+    std::array<std::uint64_t, kMaxBlockRowCount> sums;
+    std::fill_n(sums.begin(), row_count, list_hash);
+    for (std::size_t column = 0; column < block.get_column_count(); ++column) {
+      block.visit_values(column, row_count, [&](std::size_t index, std::int64_t value) {
+        sums[index] += hash_field(column, static_cast<std::uint64_t>(value));
+      });
+    }
+    RowSelection selection(0, row_count);
+    if (layout.ttl) block.filter_rows(layout.make_ttl_filter(state_.timestamp), selection);
+    for (const std::uint8_t index : selection.get_indexes()) add_element(sums[index]);
+  }
+
+  const Store& store_;
+  const EpochState state_;
+  const std::uint64_t min_element_count_;
+  NodeHashRange range_;  // Includes that of `walker_`.
+  NodeWalker walker_;
+  std::optional<ListPosition> position_;  // Present once the current node's properties are hashed.
+  std::uint64_t hash_ = 0;
+  std::uint64_t element_count_ = 0;
+};
+
+GraphHasher::GraphHasher(const Snapshot& snapshot)
+    : implementation_(std::make_unique<Implementation>(snapshot, NodeHashRange(), 0)) {}
+
+GraphHasher::GraphHasher(const Snapshot& snapshot, const GraphSample& sample)
+    : implementation_(std::make_unique<Implementation>(snapshot, get_first_shard(sample.round),
+                                                       sample.min_element_count)) {}
+
+GraphHasher::~GraphHasher() = default;
+
+bool GraphHasher::run_step(WorkBudget& budget) { return implementation_->run_step(budget); }
+
+std::uint64_t GraphHasher::get_hash() const { return implementation_->get_hash(); }
+
+}  // namespace epochgraph

@@ -1,0 +1,227 @@
+#include "graph/maintenance/sweeper.h"
+
+#include <algorithm>
+
+#include "base/defect.h"
+
+namespace epochgraph::graph_internal {
+
+namespace {
+
+constexpr TimestampMs kMaxSweepDurationMs = 30'000;
+constexpr TimestampMs kEvacuationSpeedup = 4;
+constexpr std::uint64_t kRowsPerNode = 64;  // The cost of a node and its block headers.
+
+}  // namespace
+
+bool Sweeper::has_work() const {
+  if (walker_) return !is_ahead_of_schedule();
+  if (is_releasing_slabs_) return true;
+  const EpochState& horizon = store_.epochs.front();
+  if (store_.first_sweep_request < horizon.end) return true;
+  return store_.earliest_expiry <= horizon.timestamp &&
+         (!start_epoch_ || horizon.epoch > *start_epoch_);
+}
+
+bool Sweeper::is_ahead_of_schedule() const {
+  const TimestampMs elapsed_ms = store_.epochs.back().timestamp - start_timestamp_;
+  return elapsed_ms < planned_duration_ms_ && store_.epochs.front().epoch < *start_epoch_ &&
+         finished_work_ * static_cast<std::uint64_t>(planned_duration_ms_) >
+             planned_work_ * static_cast<std::uint64_t>(elapsed_ms);
+}
+
+void Sweeper::begin_sweep() {
+  start_timestamp_ = store_.epochs.back().timestamp;
+  const TimestampMs half_retention_ms =
+      start_timestamp_ - store_.epochs[store_.epochs.size() / 2].timestamp;
+  planned_duration_ms_ = std::min(half_retention_ms / 2, kMaxSweepDurationMs);
+  planned_work_ = store_.row_count + kRowsPerNode * store_.count_nodes(kNodeRoles);
+  finished_work_ = 0;
+  walker_.emplace(store_, kNodeRoles);
+  start_epoch_ = store_.epochs.back().epoch;
+  // Changes that the horizon has not passed need another sweep.
+  const bool is_retained = store_.last_sweep_request >= store_.log.get_start();
+  store_.first_sweep_request = is_retained ? store_.last_sweep_request : kNever;
+  store_.earliest_expiry = kMaxCell;
+  store_.tombstones.begin_sweep();
+}
+
+void Sweeper::run_step(WorkBudget& budget) {
+  if (!walker_ && !is_releasing_slabs_) begin_sweep();
+  while (walker_ && budget > 0) {
+    const NodeWalker::Item* item = walker_->peek_item(budget);
+    if (item == nullptr) {
+      finish_sweep();
+    } else if (sweep_node(item->role, item->key, budget)) {
+      walker_->pop_item();
+      finished_work_ += kRowsPerNode;
+      incarnation_ = unswept_end_ = kNever;
+    }
+  }
+  if (!is_releasing_slabs_) return;
+  is_releasing_slabs_ = !store_.arena.release_empty_slabs(get_reserve_bytes(), budget);
+}
+
+void Sweeper::finish_sweep() {
+  walker_.reset();
+  store_.tombstones.finish_sweep();
+  if (store_.arena.is_evacuating()) {
+    store_.arena.end_evacuation();
+  } else if (store_.arena.begin_evacuation(get_reserve_bytes())) {
+    begin_sweep();
+    planned_duration_ms_ /= kEvacuationSpeedup;
+    return;
+  }
+  is_releasing_slabs_ = true;
+}
+
+// A partition that is being written would soon need its empty slabs again.
+std::size_t Sweeper::get_reserve_bytes() const {
+  const bool is_idle = store_.first_sweep_request == kNever;
+  return store_.arena.get_used_bytes() / (is_idle ? 1024 : 16);
+}
+
+bool Sweeper::sweep_node(NodeRole role, const NodeKey& key, WorkBudget& budget) {
+  NodeTable& table = store_.get_table(role, key.label);
+  if (store_.arena.is_evacuating()) table.compact_segment(key);
+  NodeRecord* newest = table.find_record(key);
+  for (NodeRecord* record = table.find_created_before(*newest, unswept_end_); record != nullptr;) {
+    charge_work(budget, 5);
+    if (std::exchange(incarnation_, record->created_position) != record->created_position) {
+      unswept_end_ = incarnation_ + 1;
+      is_incarnation_expired_ = is_expired(*record);
+      position_ = {};
+    }
+    if (!sweep_lists(*record, budget)) return false;
+    unswept_end_ = incarnation_;
+    NodeRecord* older = table.find_superseded_record(key, unswept_end_);
+    if (is_incarnation_expired_) {
+      const bool is_erased = table.erase_incarnation(*record);
+      if (is_erased && role == NodeRole::kRemote) store_.remote_nodes.remove_key(key.low);
+      NodeRecord::free_record(record, store_.arena);
+    }
+    record = older;
+    if (record != nullptr && budget <= 0) return false;
+  }
+  if (NodeRecord* record = store_.find_live_node(role, key)) {
+    if (role == NodeRole::kRemote) purge_demoted_properties(record);
+    table.replace_record(record, NodeRecord::compact_record(record, store_.arena));
+  }
+  return true;
+}
+
+bool Sweeper::sweep_lists(NodeRecord& record, WorkBudget& budget) {
+  const std::span<AdjacencyList> lists = record.get_lists();
+  while (position_.list_index < lists.size()) {
+    sweep_block(record, lists[position_.list_index], budget);
+    if (budget <= 0) return false;
+  }
+  return true;
+}
+
+void Sweeper::sweep_block(const NodeRecord& record, AdjacencyList& list, WorkBudget& budget) {
+  if (list.tree.is_null()) return position_.advance_to(kMaxEdgeKey);
+  if (store_.arena.is_evacuating()) evacuate_branches(list.tree, position_.key, store_.arena);
+  EdgeTreeEditor editor(list.tree, position_.key, store_.arena, store_.log);
+  position_.advance_to(editor.get_end_key());
+  finished_work_ += editor.get_block()->get_row_count();
+  charge_work(budget, 15 + static_cast<WorkBudget>(editor.get_block()->get_row_count()) / 3);
+  if (is_incarnation_expired_) {
+    edge_writer_.erase_rows(list, editor,
+                            RowSelection(0, editor.get_block()->get_row_count()).get_indexes());
+    return editor.remove_block();
+  }
+  purge_rows(record, list, editor);
+  if (is_defect_injected(Defect::kSweepLiveEdge) && editor.get_block()->get_row_count() > 0) {
+    edge_writer_.erase_rows(list, editor, RowSelection(0, 1).get_indexes());
+  }
+  EdgeBlock* block = editor.get_block();
+  if (block->get_row_count() == 0 && block->undo.head < store_.log.get_start()) {
+    return editor.remove_block();
+  }
+  if (block->has_insert_epochs()) block = purge_insert_epochs(block, budget);
+  editor.replace_block(EdgeBlock::compact_block(block, store_.arena));
+  editor.merge_block(scratch_rows_);
+}
+
+void Sweeper::purge_rows(const NodeRecord& record, AdjacencyList& list, EdgeTreeEditor& editor) {
+  const EpochState& horizon = store_.epochs.front();
+  const ListId list_id(record, list.get_key());
+  const LabelId label = list_id.key.neighbor_label;
+  const RowLayout& layout = store_.layouts[list.get_key().edge_type.value];
+  const bool has_tombstones = store_.tombstones.has_label(label);
+  const bool is_fragment = !store_.is_owner(record.key);
+  const bool is_split = is_fragment || horizon.catalog->is_split(record.key);
+  if (!has_tombstones && !is_split && !layout.ttl) return;
+
+  EdgeBlock& block = *editor.get_block();
+  const CellFilter ttl_filter =
+      layout.ttl ? layout.make_ttl_filter(horizon.timestamp) : CellFilter{};
+  const auto is_garbage = [&](std::size_t index) {
+    if (layout.ttl) {
+      const Cell cell = block.get_cell(index, ttl_filter.column);
+      if (!ttl_filter.accepts_cell(cell)) return true;
+      if (!cell.is_null) store_.record_expiry(layout, cell.value);
+    }
+    if (is_split) {
+      // A fragment's row belongs here as long as the other half of its edge does.
+      const NodeKey neighbor = block.get_key(index).get_neighbor(label);
+      const auto [owned, other] =
+          is_fragment ? std::pair(neighbor, record.key) : std::pair(record.key, neighbor);
+      if (!store_.is_placed_here(*horizon.catalog, owned, other)) return true;
+    }
+    const UndoPosition death =
+        has_tombstones ? store_.tombstones.find_death(list_id, block, index) : kNever;
+    if (death != kNever && death >= horizon.end) {
+      EdgeRow row(layout.get_column_count());
+      block.decode_row(index, row);
+      block.undo = edge_writer_.append_undo(block.undo, list_id, get_row_key(row), row, death);
+      store_.request_sweep();
+    }
+    return death != kNever;
+  };
+  RowSelection garbage(0, 0);
+  for (std::size_t index = 0; index < block.get_row_count(); ++index) {
+    if (is_garbage(index)) garbage.indexes[garbage.count++] = static_cast<std::uint8_t>(index);
+  }
+  if (garbage.count > 0) edge_writer_.erase_rows(list, editor, garbage.get_indexes());
+}
+
+// Returns a block without the column if every retained epoch sees all rows; otherwise `block`.
+EdgeBlock* Sweeper::purge_insert_epochs(EdgeBlock* block, WorkBudget& budget) {
+  const std::size_t row_count = block->get_row_count();
+  const CellRange visible = make_insert_filter(store_.epochs.front().epoch).range;
+  if (row_count == 0 || block->compute_range(kInsertEpochColumn).max > visible.max) return block;
+  charge_work(budget, 15 + static_cast<WorkBudget>(row_count * block->get_column_count()) / 4);
+  scratch_rows_.reset_rows(block->get_column_count());
+  block->append_rows_to(scratch_rows_);
+  scratch_rows_.get_column(kInsertEpochColumn).null_flags.fill(true);
+  const UndoChain undo = block->undo;
+  EdgeBlock::free_block(block, store_.arena);
+  block = EdgeBlock::create_block(scratch_rows_, 0, row_count, store_.arena);
+  block->undo = undo;
+  return block;
+}
+
+// Clears the properties that no retained epoch replicates, and deletes a node without properties.
+void Sweeper::purge_demoted_properties(NodeRecord*& record) {
+  const Catalog& horizon_catalog = *store_.epochs.front().catalog;
+  const LabelId label = record->key.label;
+  std::vector<PropertyUpdate> demoted;
+  for (ByteReader reader(record->get_properties()); !reader.is_at_end();) {
+    const PropertyId property = read_property(reader).property;
+    // A property that the horizon's schema does not declare may be replicated in between.
+    const Schema& schema = horizon_catalog.schema;
+    const bool is_declared = label.value < schema.labels.size() &&
+                             property.value < schema.get_label(label).properties.size();
+    if (is_declared && !horizon_catalog.is_replicated(label, property))
+      demoted.push_back({property, {}});
+  }
+  if (!demoted.empty()) node_writer_.merge_properties(NodeRole::kRemote, record, demoted);
+  if (record->get_properties().empty()) {
+    store_.end_incarnation(NodeRole::kRemote, record, store_.log.advance_clock());
+    store_.request_sweep();
+  }
+}
+
+}  // namespace epochgraph::graph_internal

@@ -1,0 +1,58 @@
+#include "graph/memory/undo_log.h"
+
+#include <algorithm>
+#include <cstring>
+#include <utility>
+
+#include "base/check.h"
+
+namespace epochgraph::graph_internal {
+
+UndoPosition UndoLog::allocate_bytes(std::size_t size) {
+  const UndoPosition mapped_end = (first_chunk_index_ + chunks_.size()) * kChunkBytes;
+  if (end_ + size > mapped_end) {
+    GRAPH_CHECK(size <= kChunkBytes && mapped_end >> kUndoPositionBits == 0,
+                "undo record of {} bytes at position {}", size, mapped_end);
+    end_ = mapped_end;
+    chunks_.push_back(spare_chunk_ != nullptr
+                          ? std::move(spare_chunk_)
+                          : std::move(allocate_pages(1, kChunkBytes, kPageBytes)[0]));
+  }
+  return std::exchange(end_, end_ + size);
+}
+
+UndoPosition UndoLog::append_record(UndoPosition previous, std::string_view payload) {
+  const UndoPosition position = allocate_bytes(kLinkBytes + payload.size());
+  set_previous(position, previous);
+  char* address = get_address(position);
+  std::memcpy(address + kLinkBytes, payload.data(), payload.size());
+  __builtin_prefetch(address + 512, 1);
+  return position;
+}
+
+UndoPosition UndoLog::get_previous(UndoPosition position) const {
+  std::uint64_t distance = 0;
+  std::memcpy(&distance, get_address(position), kLinkBytes);
+  return distance == 0 ? kBeforeAll : position - distance;
+}
+
+void UndoLog::set_previous(UndoPosition position, UndoPosition previous) {
+  const std::uint64_t distance = previous < start_ ? 0 : position - previous;
+  GRAPH_CHECK(distance >> (8 * kLinkBytes) == 0, "undo log retains {} bytes", distance);
+  std::memcpy(get_address(position), &distance, kLinkBytes);
+}
+
+void UndoLog::advance_start(UndoPosition position) { start_ = std::max(start_, position); }
+
+void UndoLog::free_expired_chunks(WorkBudget& budget) {
+  for (; budget > 0 && has_expired_chunks(); ++first_chunk_index_) {
+    if (spare_chunk_ == nullptr) {
+      spare_chunk_ = std::move(chunks_.front());
+    } else {
+      charge_work(budget, 2000);
+    }
+    chunks_.pop_front();
+  }
+}
+
+}  // namespace epochgraph::graph_internal

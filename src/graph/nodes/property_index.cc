@@ -1,0 +1,121 @@
+#include "graph/nodes/property_index.h"
+
+#include <xxhash.h>
+
+#include <limits>
+
+#include "graph/memory/cell.h"
+
+namespace epochgraph::graph_internal {
+namespace {
+
+std::int64_t encode_text_prefix(std::string_view text) {
+  std::uint64_t prefix = 0;
+  text.copy(reinterpret_cast<char*>(&prefix), sizeof(prefix));
+  return static_cast<std::int64_t>(__builtin_bswap64(prefix)) ^ kMinCell;
+}
+
+std::uint32_t hash_text(std::string_view text) {
+  return static_cast<std::uint32_t>(XXH3_64bits(text.data(), text.size()));
+}
+
+}  // namespace
+
+IndexKey IndexKey::make_key(const Scalar& value, const NodeKey& node) {
+  if (value.type != ScalarType::kString) return {encode_number(value), 0, node.high, node.low};
+  return {encode_text_prefix(value.text), hash_text(value.text), node.high, node.low};
+}
+
+std::pair<IndexKey, IndexKey> IndexKey::make_bounds(const ValueRange& range) {
+  constexpr std::uint32_t kMaxWord = std::numeric_limits<std::uint32_t>::max();
+  IndexKey first{kMinCell, 0, 0, 0};
+  IndexKey last{kMaxCell, kMaxWord, kMaxWord, std::numeric_limits<std::uint64_t>::max()};
+  if (range.lower.type != ScalarType::kString && range.upper.type != ScalarType::kString) {
+    const CellRange cells = make_cell_range(range);
+    first.order = cells.min;
+    last.order = cells.max;
+    return {first, last};
+  }
+  if (!range.lower.is_null()) first.order = encode_text_prefix(range.lower.text);
+  if (!range.upper.is_null()) last.order = encode_text_prefix(range.upper.text);
+  if (range.lower == range.upper) first.text_hash = last.text_hash = hash_text(range.lower.text);
+  return {first, last};
+}
+
+std::pair<PropertyIndex::Entries::iterator, bool> PropertyIndex::ensure_entry(const IndexKey& key) {
+  const auto result = entries_.try_emplace(key);
+  if (result.second) nodes_.add_key(key.node_low);
+  return result;
+}
+
+void PropertyIndex::erase_entry(Entries::iterator entry) {
+  nodes_.remove_key(entry->first.node_low);
+  entries_.erase(entry);
+}
+
+void PropertyIndex::add_value(const Scalar& value, const NodeKey& node, UndoPosition position) {
+  if (value.is_null()) return;
+  const auto [entry, is_new] = ensure_entry(IndexKey::make_key(value, node));
+  entry->second = {.position = is_new ? position : kBeforeAll};
+}
+
+void PropertyIndex::retire_value(const Scalar& value, const NodeKey& node, UndoPosition position,
+                                 UndoPosition applied_end) {
+  if (value.is_null()) return;
+  const IndexKey key = IndexKey::make_key(value, node);
+  const auto entry = ensure_entry(key).first;
+  if (entry->second.is_retired == 0 && entry->second.position >= applied_end)
+    return erase_entry(entry);
+  entry->second = {.position = position, .is_retired = 1};
+  retired_.emplace_back(key, position);
+}
+
+std::size_t PropertyIndex::read_keys(const ValueRange& range,
+                                     const std::optional<IndexKey>& last_key, bool is_descending,
+                                     std::span<IndexKey> keys) const {
+  const auto [lowest, highest] = IndexKey::make_bounds(range);
+  const auto copy_keys = [&, &lowest = lowest, &highest = highest](auto entry, auto end) {
+    std::size_t count = 0;
+    for (; count < keys.size() && entry != end && lowest <= entry->first && entry->first <= highest;
+         ++entry) {
+      keys[count++] = entry->first;
+    }
+    return count;
+  };
+  if (is_descending) {
+    return copy_keys(std::reverse_iterator(last_key ? entries_.lower_bound(*last_key)
+                                                    : entries_.upper_bound(highest)),
+                     entries_.rend());
+  }
+  return copy_keys(last_key ? entries_.upper_bound(*last_key) : entries_.lower_bound(lowest),
+                   entries_.end());
+}
+
+bool PropertyIndex::has_entries(const ValueRange& range, std::size_t count) const {
+  const auto [lowest, highest] = IndexKey::make_bounds(range);
+  for (auto entry = entries_.lower_bound(lowest);
+       count > 0 && entry != entries_.end() && entry->first <= highest; ++entry) {
+    --count;
+  }
+  return count == 0;
+}
+
+std::size_t PropertyIndex::estimate_bytes() const {
+  // The nodes of a B-tree are about three quarters full.
+  return (entries_.size() * 4 / 3 + retired_.size()) * sizeof(Entries::value_type) +
+         nodes_.get_byte_size();
+}
+
+void PropertyIndex::erase_expired_entries(UndoPosition horizon, WorkBudget& budget) {
+  while (budget > 0 && has_expired_entries(horizon)) {
+    charge_work(budget, 50);
+    const auto found = entries_.find(retired_.front().first);
+    if (found != entries_.end() && found->second.is_retired != 0 &&
+        found->second.position == retired_.front().second) {
+      erase_entry(found);
+    }
+    retired_.pop_front();
+  }
+}
+
+}  // namespace epochgraph::graph_internal

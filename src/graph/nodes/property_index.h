@@ -1,0 +1,74 @@
+// An ordered index of one property of the owned nodes of one label. It has an entry for every
+// value that a retained epoch can see, so a reader checks each entry against the node.
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include <cstdint>
+#include <deque>
+#include <utility>
+
+#include "graph/memory/undo_log.h"
+#include "graph/nodes/node_filter.h"
+#include "graph/scan.h"
+
+namespace epochgraph::graph_internal {
+
+struct IndexKey {
+  std::int64_t order = 0;  // A number's cell, or a string's first 8 bytes.
+  std::uint32_t text_hash = 0;
+  std::uint32_t node_high = 0;
+  std::uint64_t node_low = 0;
+
+  // `value` is not null.
+  static IndexKey make_key(const Scalar& value, const NodeKey& node);
+  // The first and the last key that a value in `range` can have.
+  static std::pair<IndexKey, IndexKey> make_bounds(const ValueRange& range);
+  auto operator<=>(const IndexKey&) const = default;
+};
+
+class PropertyIndex {
+ public:
+  // `position` is that of the update, or kBeforeAll for a value that the node already had.
+  void add_value(const Scalar& value, const NodeKey& node, UndoPosition position = kBeforeAll);
+  // Erases the entry at once if it was added after `applied_end`, the end of the applied epoch.
+  void retire_value(const Scalar& value, const NodeKey& node, UndoPosition position,
+                    UndoPosition applied_end);
+
+  // Fills `keys` with the next keys after `last_key` that a value in `range` can have. Returns
+  // their number, which is less than keys.size() only at the end.
+  std::size_t read_keys(const ValueRange& range, const std::optional<IndexKey>& last_key,
+                        bool is_descending, std::span<IndexKey> keys) const;
+  // True if there are at least `count` keys that a value in `range` can have.
+  bool has_entries(const ValueRange& range, std::size_t count) const;
+  // False only if `node` has no entry. Most nodes of a sparse index are rejected in one cached
+  // read.
+  bool may_contain_node(const NodeKey& node) const { return nodes_.may_contain_key(node.low); }
+  std::size_t estimate_bytes() const;
+
+  bool has_expired_entries(UndoPosition horizon) const {
+    return !retired_.empty() && retired_.front().second < horizon;
+  }
+  void erase_expired_entries(UndoPosition horizon, WorkBudget& budget);
+
+  // The index is complete for the epochs that end after this position.
+  UndoPosition ready_position = kNever;
+
+ private:
+  struct Lifetime {
+    // If `is_retired`, where the value was replaced. Otherwise no earlier position has the value.
+    UndoPosition position : 63 = kBeforeAll;
+    std::uint64_t is_retired : 1 = 0;
+  };
+  using Entries = absl::btree_map<IndexKey, Lifetime>;
+
+  // Returns the entry, and true if it is new.
+  std::pair<Entries::iterator, bool> ensure_entry(const IndexKey& key);
+  void erase_entry(Entries::iterator entry);
+
+  Entries entries_;
+  NodeFilter nodes_;  // Of `entries_`.
+  std::deque<std::pair<IndexKey, UndoPosition>> retired_;
+};
+
+}  // namespace epochgraph::graph_internal

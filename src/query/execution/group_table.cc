@@ -1,0 +1,221 @@
+#include "query/execution/group_table.h"
+
+#include <algorithm>
+
+#include "base/hash.h"
+#include "cypher/value/comparison.h"
+#include "query/subrequest/wire_format.h"
+
+namespace epochgraph {
+
+void KeyedRows::reset(std::size_t width) {
+  rows_.reset(width);
+  index_.reset();
+  memory_.release_all();
+}
+
+std::pair<std::uint32_t, bool> KeyedRows::find_or_add(const Frame& frame,
+                                                      std::span<const Slot> slots,
+                                                      std::size_t key_count) {
+  std::pair<std::uint32_t, bool> result{0, rows_.get_row_count() == 0};
+  if (key_count > 0) {
+    std::uint64_t hash = 0;
+    for (const Slot slot : slots.first(key_count)) {
+      hash = hash * kGoldenRatioBits + hash_value(frame[slot]);
+    }
+    result = index_.find_or_add(hash, [&](std::uint32_t index) {
+      const std::span<const Value> row = rows_.get_row(index);
+      for (std::size_t column = 0; column < key_count; ++column) {
+        if (!are_equivalent(row[column], frame[slots[column]])) return false;
+      }
+      return true;
+    });
+  }
+  if (result.second) {
+    rows_.append_row(frame, slots);
+    memory_.add_bytes(HashIndex::kBytesPerEntry);
+  }
+  return result;
+}
+
+bool GroupTable::reduces_rows(const GroupSink& sink) {
+  return !std::ranges::all_of(sink.aggregates, &AggregateColumn::is_distinct);
+}
+
+void GroupTable::start(const GroupSink& sink, Slot argument_index) {
+  clear();
+  sink_ = &sink;
+  if (argument_index != kNoSlot) slots_.push_back(argument_index);
+  slots_.insert(slots_.end(), sink.keys.begin(), sink.keys.end());
+  key_count_ = slots_.size();
+  slots_.insert(slots_.end(), sink.carried.begin(), sink.carried.end());
+  if (sink.ordinal != kNoSlot) slots_.push_back(sink.ordinal);
+  groups_.reset(slots_.size());
+  states_.reset(context_, sink.aggregates.size());
+}
+
+void GroupTable::clear() {
+  slots_.clear();
+  groups_.reset();
+  states_.reset(context_, 0);
+  if (const std::unique_ptr<CountedValues> values = std::move(counted_values_)) {
+    values->rows.reset();
+    values->index.reset();
+  }
+  memory_.release_all();
+  drained_count_ = 0;
+}
+
+std::size_t GroupTable::find_or_add_group(const Frame& frame) {
+  if (key_count_ == 0 && states_.get_row_count() > 0) return 0;
+  const auto [group, is_new] = groups_.find_or_add(frame, slots_, key_count_);
+  if (is_new) {
+    GRAPH_CHECK(group == states_.get_row_count() && drained_count_ == 0,
+                "group {} joins a table of {} groups, of which {} are drained", group,
+                states_.get_row_count(), drained_count_);
+    std::vector<AggregateState>& states = states_.begin_row();
+    for (const AggregateColumn& column : sink_->aggregates) {
+      states.emplace_back(column.function, column.is_distinct && !is_counted_here(column));
+    }
+    memory_.add_bytes(sink_->aggregates.size() * sizeof(AggregateState));
+  } else if (sink_->ordinal != kNoSlot) {
+    const Value& ordinal = frame[sink_->ordinal];
+    const Value& least = groups_.get_rows().get_row(group).back();
+    if (ordinal.is_int() && least.is_int() && ordinal.get_int() < least.get_int()) {
+      groups_.get_rows().replace_value(group, slots_.size() - 1, ordinal);
+    }
+  }
+  return group;
+}
+
+void GroupTable::reserve_rows(std::size_t row_count) {
+  if (key_count_ > 0) {
+    groups_.reserve_rows(row_count);
+    states_.reserve_rows(row_count);
+  }
+  if (std::ranges::any_of(sink_->aggregates,
+                          [&](const AggregateColumn& column) { return is_counted_here(column); })) {
+    CountedValues& values = ensure_counted_values();
+    values.rows.reserve_rows(row_count);
+    values.index.reserve_entries(row_count);
+  }
+}
+
+GroupTable::CountedValues& GroupTable::ensure_counted_values() {
+  if (!counted_values_) {
+    counted_values_ = std::make_unique<CountedValues>(context_);
+    counted_values_->rows.reset(2);
+  }
+  return *counted_values_;
+}
+
+void GroupTable::count_distinct_value(std::size_t group, std::size_t column, const Value& value) {
+  RowBuffer& rows = ensure_counted_values().rows;
+  const auto state = static_cast<std::int64_t>(group * states_.get_width() + column);
+  const auto is_equal = [&](std::uint32_t entry) {
+    const std::span<const Value> row = rows.get_row(entry);
+    return row[0].get_int() == state && are_equivalent(row[1], value);
+  };
+  const std::uint64_t hash = hash_value(value) + state * kGoldenRatioBits;
+  if (!counted_values_->index.find_or_add(hash, is_equal).second) return;
+  rows.append_row({}, {}, Value::make_int(state), value);
+  memory_.add_bytes(HashIndex::kBytesPerEntry);
+  states_.get_row(group)[column].add_rows(1);
+}
+
+template <typename Update>
+void GroupTable::update_state(AggregateState& state, Update update) {
+  const std::size_t previous_size = state.get_byte_size();
+  update();
+  const std::size_t size = state.get_byte_size();
+  if (size <= previous_size) return;
+  memory_.add_bytes(size - previous_size);
+  // The result of collect() or of a percentile is computed in one step.
+  context_.functions.check_loop_time(size);
+}
+
+void GroupTable::add_row(const Frame& frame) {
+  const std::size_t group = find_or_add_group(frame);
+  const std::span<AggregateState> states = states_.get_row(group);
+  for (std::size_t index = 0; index < states.size(); ++index) {
+    const AggregateColumn& column = sink_->aggregates[index];
+    AggregateState& state = states[index];
+    if (column.argument == kNoSlot) {
+      state.add_rows(1);
+    } else if (const Value& argument = frame[column.argument]; argument.is_null()) {
+      // Every aggregate ignores null.
+    } else if (column.function == AggregateFunction::kCount && !column.is_distinct) {
+      state.add_rows(1);
+    } else if (is_counted_here(column)) {
+      count_distinct_value(group, index, argument);
+    } else if (!state.try_add_integer(argument)) {
+      update_state(state, [&] {
+        state.add_value(argument,
+                        column.percentile == kNoSlot ? Value() : frame[column.percentile]);
+      });
+    }
+  }
+}
+
+void GroupTable::count_rows(const Frame& frame, std::uint64_t row_count) {
+  const AggregateColumn* column = sink_->aggregates.data();
+  for (AggregateState& state : states_.get_row(find_or_add_group(frame))) {
+    const Slot argument = column++->argument;
+    const std::vector<Slot>& batch_slots = context_.edge_batch_slots;
+    if (const auto slot = std::ranges::find(batch_slots, argument); slot != batch_slots.end()) {
+      const EdgeBatch::Column& values = context_.edge_batch.columns[slot - batch_slots.begin()];
+      update_state(state, [&] { state.add_scalars(values.type, values.values); });
+    } else if (argument == kNoSlot || !frame[argument].is_null()) {
+      state.add_rows(static_cast<std::int64_t>(row_count));
+    }
+  }
+}
+
+bool GroupTable::encode_partial(ByteWriter& writer) {
+  for (; drained_count_ < states_.get_row_count(); ++drained_count_) {
+    if (context_.budget <= 0) return false;
+    context_.charge_work(kRowCost);
+    begin_record(writer);
+    for (const Value& value : groups_.get_rows().get_row(drained_count_)) {
+      encode_row_value(writer, value, context_);
+    }
+    for (const AggregateState& state : states_.get_row(drained_count_)) {
+      context_.charge_bytes(state.get_byte_size() - sizeof(state));
+      state.encode(writer);
+    }
+  }
+  return true;
+}
+
+void GroupTable::merge_record(ByteReader& reader, Frame& frame) {
+  decode_slots(reader, context_, slots_, frame);
+  const std::size_t group = find_or_add_group(frame);
+  const std::span<AggregateState> states = states_.get_row(group);
+  for (std::size_t index = 0; index < states.size(); ++index) {
+    if (!is_counted_here(sink_->aggregates[index])) {
+      update_state(states[index], [&] { states[index].merge_encoded(reader); });
+      continue;
+    }
+    Value value;
+    for (std::uint64_t count = reader.read_varint(); count > 0 && reader.is_ok(); --count) {
+      value.decode(reader);
+      count_distinct_value(group, index, value);
+    }
+  }
+}
+
+DrainState GroupTable::drain_row(Frame& frame) {
+  if (drained_count_ == groups_.get_rows().get_row_count()) return DrainState::kDone;
+  groups_.get_rows().load_row(drained_count_, slots_, frame);
+  const AggregateColumn* column = sink_->aggregates.data();
+  for (const AggregateState& state : states_.get_row(drained_count_++)) {
+    Value& result = frame[column++->result];
+    context_.charge_bytes(state.get_byte_size() - sizeof(state));
+    result = state.get_result();
+    // It may stem from a reply.
+    if (!result.is_number()) require_declared_elements(result, context_.get_schema());
+  }
+  return DrainState::kRow;
+}
+
+}  // namespace epochgraph

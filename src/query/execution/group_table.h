@@ -1,0 +1,99 @@
+// Aggregation and DISTINCT. Groups drain in the order of their first rows.
+#pragma once
+
+#include <absl/container/inlined_vector.h>
+
+#include <cstdint>
+#include <vector>
+
+#include "cypher/functions/aggregates.h"
+#include "query/execution/hash_index.h"
+#include "query/execution/row_buffer.h"
+#include "query/execution/sink.h"
+
+namespace epochgraph {
+
+// A set of rows whose first values are the key.
+class KeyedRows {
+ public:
+  explicit KeyedRows(ExecutionContext& context)
+      : rows_(context), index_(context), memory_(context) {}
+
+  void reset(std::size_t width = 0);
+  void reserve_rows(std::size_t row_count) {
+    rows_.reserve_rows(row_count);
+    index_.reserve_entries(row_count);
+  }
+  // Returns the index of the row whose first `key_count` values are equivalent to those of `slots`,
+  // adding it if there is none, and whether it is new.
+  std::pair<std::uint32_t, bool> find_or_add(const Frame& frame, std::span<const Slot> slots,
+                                             std::size_t key_count);
+  RowBuffer& get_rows() { return rows_; }
+  const RowBuffer& get_rows() const { return rows_; }
+
+ private:
+  RowBuffer rows_;
+  HashIndex index_;
+  MemoryAccount memory_;
+};
+
+class GroupTable final : public Sink {
+ public:
+  explicit GroupTable(ExecutionContext& context)
+      : context_(context), groups_(context), memory_(context) {}
+
+  // True if partial aggregates are smaller than the distinct rows.
+  static bool reduces_rows(const GroupSink& sink);
+
+  void start(const GroupSink& sink, Slot argument_index);
+  void clear() override;
+  // Returns the index of the frame's group, which exists afterwards even if it gets no row.
+  std::size_t find_or_add_group(const Frame& frame);
+
+  std::size_t get_group_count() const { return states_.get_row_count(); }
+
+  void reserve_rows(std::size_t row_count) override;
+  void add_row(const Frame& frame) override;
+  // The minimum or maximum so far, in a stage with a PushedSortKey.
+  const Value* find_sort_bound(const Frame& /*frame*/) override {
+    return get_group_count() > 0 ? &states_.get_row(0)[0].get_extreme() : nullptr;
+  }
+  void count_rows(const Frame& frame, std::uint64_t row_count) override;
+  std::size_t get_byte_count() const override {
+    return groups_.get_rows().get_byte_count() + memory_.get_byte_count();
+  }
+  bool encode_partial(ByteWriter& writer) override;
+  void merge_record(ByteReader& reader, Frame& frame) override;
+  DrainState drain_row(Frame& frame) override;
+
+ private:
+  struct CountedValues {
+    explicit CountedValues(ExecutionContext& context) : rows(context), index(context) {}
+
+    RowBuffer rows;  // The number of the state, and the value.
+    HashIndex index;
+  };
+
+  // On the coordinator, the values of all count(DISTINCT) states are in one table that grows in
+  // short steps, and a state only counts them. A storage server must send each group's values.
+  bool is_counted_here(const AggregateColumn& column) const {
+    return column.is_distinct && column.function == AggregateFunction::kCount &&
+           context_.partitions == nullptr;
+  }
+  CountedValues& ensure_counted_values();
+  void count_distinct_value(std::size_t group, std::size_t column, const Value& value);
+  template <typename Update>
+  void update_state(AggregateState& state, Update update);
+
+  ExecutionContext& context_;
+  const GroupSink* sink_ = nullptr;
+  absl::InlinedVector<Slot, 6> slots_;  // The keys, the carried slots, and last the ordinal.
+  std::size_t key_count_ = 0;
+  KeyedRows groups_;
+  SegmentedRows<AggregateState> states_;
+  std::unique_ptr<CountedValues> counted_values_;
+  MemoryAccount memory_;
+  std::size_t drained_count_ = 0;
+};
+
+}  // namespace epochgraph

@@ -1,0 +1,271 @@
+// The path of one row through the operators. pipeline_queues.cc runs the queued rows.
+#include "query/execution/pipeline.h"
+
+#include <algorithm>
+#include <limits>
+
+#include "base/codec.h"
+#include "query/subrequest/local_partitions.h"
+
+namespace epochgraph {
+namespace {
+
+constexpr std::uint32_t kRowEnded = std::numeric_limits<std::uint32_t>::max();
+constexpr std::size_t kLargeValueBytes = 64 << 10;
+// Optional deduplication stops once fewer than one in kMinDuplicateRatio rows has been a duplicate,
+// judged after kDeduplicationSample rows.
+constexpr std::uint32_t kDeduplicationSample = 512;
+constexpr std::uint32_t kMinDuplicateRatio = 16;
+// The coordinator drops the duplicates among the first rows of a reply at no higher cost.
+constexpr std::uint32_t kMinDeduplicatedRows = 32;
+
+}  // namespace
+
+Pipeline::Pipeline(ExecutionContext& context, Frame& frame, PipelineHost& host)
+    : context_(context),
+      frame_(frame),
+      host_(host),
+      evaluator_(context, frame, host),
+      reader_(context, frame, evaluator_),
+      seen_rows_(context) {}
+
+void Pipeline::start(const Stage& stage, Sink* sink) {
+  GRAPH_CHECK(stage.row_slots.size() == stage.operators.size() + 1,
+              "a stage of subplan {} has not been analyzed", stage.subplan);
+  clear();
+  stage_ = &stage;
+  sink_ = sink;
+  forwards_long_rows_ = false;
+  while (states_.size() <= stage.get_sink_index()) {
+    states_.emplace_back(context_);
+    state_numbers_.push_back(kNoState);
+  }
+}
+
+void Pipeline::clear() {
+  for (OperatorState& state : std::span(states_).first(used_state_count_)) {
+    state_numbers_[state.operator_index] = kNoState;
+    state.is_pending = false;
+    for (RowBuffer* rows : {&state.queue, &state.suspended_rows, &state.active_row}) {
+      if (rows->is_used()) rows->reset();
+    }
+    state.dequeued_count = state.prefetched_count = 0;
+    state.forwarded_count = state.tested_count = state.duplicate_count = 0;
+    state.unwound_list = {};
+  }
+  used_state_count_ = 0;
+  pending_indexes_.clear();
+  stalled_state_ = nullptr;
+  suspended_row_count_ = 0;
+  evaluator_.reset();
+  reader_.reset();
+  seen_rows_.reset();
+  encoder_.reset();
+}
+
+void Pipeline::push_row(std::uint32_t index, std::uint64_t row_count) {
+  context_.charge_work(kRowCost);
+  const std::uint32_t sink_index = stage_->get_sink_index();
+  GRAPH_CHECK(index <= sink_index, "operator {} is beyond the sink {}", index, sink_index);
+  while (index < sink_index) {
+    index = std::visit([&](const auto& action) { return apply_operator(action, index); },
+                       stage_->operators[index].action);
+  }
+  if (index == kRowEnded) return;
+  if (sink_ != nullptr) {
+    row_count == 1 ? sink_->add_row(frame_) : sink_->count_rows(frame_, row_count);
+  } else if (const std::string_view row = encoder_.encode_sink_row(*stage_, frame_);
+             !is_duplicate(index, stage_->sink_deduplication, row)) {
+    host_.forward_row({Destination::kSink}, row);
+  }
+}
+
+std::uint32_t Pipeline::apply_operator(const FilterOperator& filter, std::uint32_t index) {
+  if (const std::optional<bool> is_true = evaluator_.try_comparison(filter.predicate)) {
+    return *is_true ? index + 1 : kRowEnded;
+  }
+  const std::uint64_t miss_count = evaluator_.get_miss_count();
+  Value truth;
+  if (!evaluate_in_operator(filter.predicate, index, truth) ||
+      evaluator_.get_miss_count() != miss_count) {
+    return suspend_row(index);
+  }
+  if (truth.is_bool()) return truth.get_bool() ? index + 1 : kRowEnded;
+  return convert_to_truth(truth) == true ? index + 1 : kRowEnded;
+}
+
+std::uint32_t Pipeline::apply_operator(const AssignOperator& assign, std::uint32_t index) {
+  const std::uint64_t miss_count = evaluator_.get_miss_count();
+  for (const SlotAssignment& assignment : assign.assignments) {
+    Value& value = frame_[assignment.slot];
+    if (!evaluator_.try_simple_value(assignment.expression, value) &&
+        !evaluate_in_operator(assignment.expression, index, value,
+                              {assign.assignments.data(), &assignment})) {
+      return suspend_row(index);
+    }
+    if (value.get_byte_size() > kLargeValueBytes) {
+      std::size_t frame_bytes = 0;
+      for (const Value& slot_value : frame_) frame_bytes += slot_value.get_byte_size();
+      context_.check_memory(frame_bytes);
+    }
+  }
+  return evaluator_.get_miss_count() != miss_count ? suspend_row(index) : index + 1;
+}
+
+std::uint32_t Pipeline::apply_operator(const NumberOperator& number, std::uint32_t index) {
+  frame_[number.slot] = Value::make_int(next_ordinal_++);
+  return index + 1;
+}
+
+std::uint32_t Pipeline::apply_operator(const JumpOperator& jump, std::uint32_t index) {
+  if (jump.condition) {
+    std::optional<bool> is_true = evaluator_.try_comparison(*jump.condition);
+    if (!is_true) is_true = convert_to_truth(evaluator_.evaluate_root(*jump.condition));
+    if (is_true != true) return index + 1;
+  }
+  if (!jump.copies_row) return jump.target;
+  push_row(jump.target);
+  return index + 1;
+}
+
+std::uint32_t Pipeline::apply_operator(const UnwindOperator& /*unwind*/, std::uint32_t index) {
+  return enqueue_row(
+      index, context_.partitions != nullptr ? context_.partitions->get_target() : PartitionId());
+}
+
+std::uint32_t Pipeline::apply_operator(const ScanNodesOperator& scan, std::uint32_t index) {
+  return scan.labels.empty() ? kRowEnded : broadcast_row(index);
+}
+
+std::uint32_t Pipeline::apply_operator(const LoadNodeOperator& load, std::uint32_t index) {
+  const Value& node = frame_[load.node];
+  const auto* access =
+      node.is_node() ? find_label_access(load, node.get_node_key().label) : nullptr;
+  if (access == nullptr) {
+    for (const FieldLoad& field : load.loads) frame_[field.slot] = {};
+    return load.verifies_existence ? kRowEnded : index + 1;
+  }
+  const Snapshot* snapshot = nullptr;
+  if (access->location == DataLocation::kAnyPartition && context_.partitions != nullptr) {
+    // Every partition has a copy. Reading the same one in all sub-requests keeps it in the cache.
+    const PartitionId target = context_.partitions->get_target();
+    snapshot = context_.partitions->find_snapshot(context_.plan->partition_groups[target.value]);
+    if (snapshot == nullptr) snapshot = context_.partitions->find_snapshot(target);
+  } else if (access->location != DataLocation::kNowhere &&
+             !reader_.is_visiting(node.get_node_key())) {
+    return route_row(index, context_.plan->catalog->get_owner(node.get_node_key()));
+  }
+  return reader_.load_node(load, *access, snapshot) ? index + 1 : kRowEnded;
+}
+
+std::uint32_t Pipeline::apply_operator(const ExpandOperator& expand, std::uint32_t index) {
+  if (!frame_[expand.source].is_node()) return kRowEnded;
+  const NodeKey key = frame_[expand.source].get_node_key();
+  if (std::ranges::find(expand.lists, key.label, &AdjacencyAccess::source_label) ==
+      expand.lists.end()) {
+    return kRowEnded;
+  }
+  const Catalog& catalog = *context_.plan->catalog;
+  if (!catalog.split_nodes.empty() && catalog.is_split(key)) return broadcast_row(index);
+  return route_row(index, catalog.get_owner(key));
+}
+
+std::uint32_t Pipeline::apply_operator(const DegreeOperator& degree, std::uint32_t index) {
+  if (!frame_[degree.source].is_node()) return kRowEnded;
+  const NodeKey key = frame_[degree.source].get_node_key();
+  const Catalog& catalog = *context_.plan->catalog;
+  if (catalog.split_nodes.empty() || !catalog.is_split(key))
+    return route_row(index, catalog.get_owner(key));
+  frame_[degree.degree] = Value::make_int(std::numeric_limits<std::int64_t>::max());
+  return index + 1;
+}
+
+bool Pipeline::can_restart_operator(std::uint32_t index,
+                                    std::span<const SlotAssignment> assigned) const {
+  // A forwarded row has no count, and needs the values with which it reached the operator.
+  const auto counts_edges = [](const Operator& entry) {
+    const auto* expand = std::get_if<ExpandOperator>(&entry.action);
+    return expand != nullptr && expand->counts_edges;
+  };
+  const auto overwrites_input = [&](const SlotAssignment& assignment) {
+    return std::ranges::count(stage_->row_slots[index], assignment.slot) > 0;
+  };
+  return std::ranges::none_of(assigned, overwrites_input) &&
+         std::ranges::none_of(std::span(stage_->operators).first(index), counts_edges);
+}
+
+std::uint32_t Pipeline::suspend_row(std::uint32_t index) {
+  if (context_.partitions != nullptr) return forward_row(index, {Destination::kCoordinator});
+  if (evaluator_.take_yield()) return enqueue_row(index, PartitionId());
+  RowBuffer& rows = get_state(index).suspended_rows;
+  if (!rows.is_used()) rows.reset(stage_->row_slots[index].size() + 2);
+  rows.append_row(frame_, stage_->row_slots[index], Value::make_int(0), Value());
+  ++suspended_row_count_;
+  return kRowEnded;
+}
+
+std::uint32_t Pipeline::route_row(std::uint32_t index, PartitionId partition) {
+  const Deduplication deduplication = stage_->operators[index].deduplication;
+  if (context_.partitions == nullptr || deduplication == Deduplication::kRequired ||
+      context_.partitions->find_snapshot(partition) == nullptr) {
+    return forward_row(index, Destination::make_partition(partition));
+  }
+  if (is_duplicate(index, deduplication)) return kRowEnded;
+  const auto* expand = std::get_if<ExpandOperator>(&stage_->operators[index].action);
+  if (expand == nullptr || expand->is_in_loop ||
+      !reader_.can_expand_now(frame_[expand->source].get_node_key())) {
+    return enqueue_row(index, partition);
+  }
+  OperatorCursor cursor;
+  return run_expand(index, partition, cursor) ? kRowEnded : enqueue_row(index, partition, &cursor);
+}
+
+std::uint32_t Pipeline::broadcast_row(std::uint32_t index) {
+  if (context_.plan->catalog->get_partition_count() == 1) return route_row(index, PartitionId(0));
+  return forward_row(index, {Destination::kAllPartitions});
+}
+
+std::uint32_t Pipeline::forward_row(std::uint32_t index, Destination destination) {
+  const std::string_view row = encoder_.encode_row(*stage_, index, nullptr, frame_);
+  // The coordinator's exchange deduplicates the rows of all servers.
+  if (context_.partitions == nullptr ||
+      !is_duplicate(index, stage_->operators[index].deduplication, row)) {
+    host_.forward_row(destination, row);
+  }
+  return kRowEnded;
+}
+
+bool Pipeline::is_duplicate(std::uint32_t index, Deduplication deduplication,
+                            std::string_view forwarded_row) {
+  if (deduplication == Deduplication::kNone) return false;
+  OperatorState& state = get_state(index);
+  if (!forwarded_row.empty() &&
+      ++state.forwarded_count <= context_.settings.scale_threshold(kMinDeduplicatedRows))
+    return false;
+  if (state.tested_count >= context_.settings.scale_threshold(kDeduplicationSample) &&
+      state.duplicate_count < state.tested_count / kMinDuplicateRatio) {
+    return false;
+  }
+  const std::string_view row =
+      !forwarded_row.empty() ? forwarded_row : encoder_.encode_key(*stage_, index, frame_);
+  const bool is_new = seen_rows_.find_or_add(row).second;
+  ++state.tested_count;
+  state.duplicate_count += is_new ? 0 : 1;
+  return !is_new;
+}
+
+std::uint32_t Pipeline::enqueue_row(std::uint32_t index, PartitionId partition,
+                                    const OperatorCursor* cursor) {
+  OperatorState& state = get_state(index);
+  RowBuffer& queue = state.queue;
+  const std::vector<Slot>& slots = stage_->row_slots[index];
+  if (!queue.is_used()) queue.reset(slots.size() + 2);
+  if (!state.is_pending) mark_pending(state);
+
+  queue.append_row(frame_, slots, Value::make_int(partition.value),
+                   cursor != nullptr ? Value::make_string(encode_to_string(*cursor)) : Value());
+  ++enqueued_count_;
+  return kRowEnded;
+}
+
+}  // namespace epochgraph

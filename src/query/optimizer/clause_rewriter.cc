@@ -1,0 +1,149 @@
+#include "query/optimizer/clause_rewriter.h"
+
+#include <algorithm>
+#include <set>
+
+#include "query/planner/query_analysis.h"
+
+namespace epochgraph {
+namespace {
+
+// These keep the rewriting linear in the length of the query.
+constexpr std::size_t kMaxPassedClauses = 16;
+constexpr std::size_t kMaxMergedNodes = 16;
+
+// Matches `variable.name` `comparison` `constant`, for any variable.
+std::optional<PropertyComparison> match_constant_comparison(const Expression& predicate) {
+  const std::vector<Slot> variables = list_free_variables(predicate);
+  return variables.size() == 1 ? match_comparison(predicate, variables[0]) : std::nullopt;
+}
+
+void convert_alternatives_to_list(Expression& predicate) {
+  if (predicate.kind != ExpressionKind::kOr) return;
+  const Expression* property = nullptr;
+  Expression list{.kind = ExpressionKind::kList, .type = {.types = ValueType::kList}};
+  for (const Expression& operand : predicate.operands) {
+    const std::optional<PropertyComparison> test = match_constant_comparison(operand);
+    if (!test || operand.kind != ExpressionKind::kBinary ||
+        test->comparison != BinaryOperator::kEqual)
+      return;
+    const Expression& side = operand.operands[test->bound == operand.operands.data() ? 1 : 0];
+    if (property == nullptr) property = &side;
+    if (match_property_access(*property) != test->variable || property->name != test->name) return;
+    list.operands.push_back(*test->bound);
+  }
+  Expression membership{.kind = ExpressionKind::kBinary,
+                        .type = predicate.type,
+                        .operands = {*property, std::move(list)},
+                        .binary_operator = BinaryOperator::kIn};
+  predicate = std::move(membership);
+}
+
+// The predicates that remove rows: not those of an OPTIONAL MATCH.
+std::vector<Expression>* find_filter_predicates(Clause& clause) {
+  if (auto* filter = std::get_if<FilterClause>(&clause)) return &filter->predicates;
+  auto* match = std::get_if<MatchClause>(&clause);
+  return match != nullptr && !match->is_optional ? &match->predicates : nullptr;
+}
+
+bool binds_element(const MatchClause& match, Slot variable) {
+  const auto is_new = [&](const auto& element) {
+    return !element.is_bound && element.variable.value == variable;
+  };
+  return std::ranges::any_of(match.paths, [&](const PathPattern& path) {
+    return std::ranges::any_of(path.nodes, is_new) || std::ranges::any_of(path.edges, is_new);
+  });
+}
+
+// Returns true if `predicate`, which would follow the `earlier` clauses, is now part of one of
+// them.
+bool try_move_predicate(const Expression& predicate, std::span<Clause> earlier) {
+  const std::optional<PropertyComparison> test = match_constant_comparison(predicate);
+  if (!test) return false;
+  for (std::size_t count = 1; count <= std::min(earlier.size(), kMaxPassedClauses); ++count) {
+    Clause& clause = earlier[earlier.size() - count];
+    if (std::holds_alternative<SliceClause>(clause)) return false;
+    auto* match = std::get_if<MatchClause>(&clause);
+    if (match == nullptr || !binds_element(*match, test->variable)) continue;
+    if (!match->is_optional) match->predicates.push_back(predicate);
+    return !match->is_optional;
+  }
+  return false;
+}
+
+// True if the clause's meaning does not depend on which of its variables are bound first.
+bool is_mergeable(const MatchClause& match) {
+  std::size_t node_count = 0;
+  for (const PathPattern& path : match.paths) {
+    node_count += path.nodes.size();
+    if (path.selector != PathSelector::kAll) return false;
+    for (const EdgePattern& edge : path.edges) {
+      if (edge.is_bound) return false;
+      if (!edge.variable_length) continue;
+      for (const Expression& predicate : edge.variable_length->edge_predicates) {
+        if (list_free_variables(predicate).size() > 1) return false;
+      }
+    }
+  }
+  return !match.is_optional && node_count <= kMaxMergedNodes &&
+         std::ranges::none_of(match.predicates, is_volatile);
+}
+
+bool try_merge_matches(MatchClause& first, MatchClause second) {
+  if (!is_mergeable(first) || !is_mergeable(second) || has_key_or_bound_node(first)) return false;
+  // A predicate other than a comparison may fail for the rows that the first clause rejects.
+  for (const Expression& predicate : second.predicates) {
+    if (!match_constant_comparison(predicate)) return false;
+  }
+  bool shares_node = false;
+  for (PathPattern& path : second.paths) {
+    path.clause_number = first.paths.back().clause_number + 1;
+    for (NodePattern& node : path.nodes) {
+      for (PathPattern& first_path : first.paths) {
+        for (NodePattern& first_node : first_path.nodes) {
+          if (first_node.variable != node.variable) continue;
+          std::erase_if(first_node.labels, [&](LabelId label) {
+            return !std::ranges::binary_search(node.labels, label);
+          });
+          node = first_node;
+          shares_node = true;
+        }
+      }
+    }
+  }
+  if (!shares_node) return false;
+  std::ranges::move(second.paths, std::back_inserter(first.paths));
+  std::ranges::move(second.predicates, std::back_inserter(first.predicates));
+  return true;
+}
+
+}  // namespace
+
+std::vector<Clause> rewrite_clauses(const PlannerRuleSet& disabled_rules,
+                                    std::vector<Clause> clauses) {
+  const auto is_enabled = [&](PlannerRule rule) { return !contains_rule(disabled_rules, rule); };
+  std::vector<Clause> rewritten;
+  for (Clause& clause : clauses) {
+    auto* match = std::get_if<MatchClause>(&clause);
+    std::vector<Expression>* predicates = find_filter_predicates(clause);
+    if ((match != nullptr || predicates != nullptr) && is_enabled(PlannerRule::kOrToIn)) {
+      std::ranges::for_each(match != nullptr ? match->predicates : *predicates,
+                            convert_alternatives_to_list);
+    }
+    if (predicates != nullptr && is_enabled(PlannerRule::kPredicateMove)) {
+      std::erase_if(*predicates, [&](const Expression& predicate) {
+        return try_move_predicate(predicate, rewritten);
+      });
+      if (match == nullptr && predicates->empty()) continue;
+    }
+    auto* previous = rewritten.empty() ? nullptr : std::get_if<MatchClause>(&rewritten.back());
+    if (match != nullptr && previous != nullptr && is_enabled(PlannerRule::kMatchMerge) &&
+        try_merge_matches(*previous, *match)) {
+      continue;
+    }
+    rewritten.push_back(std::move(clause));
+  }
+  return rewritten;
+}
+
+}  // namespace epochgraph

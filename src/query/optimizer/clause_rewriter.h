@@ -1,0 +1,18 @@
+// Rewrites a query's clauses so that equivalent spellings get the same, cheapest plan.
+#pragma once
+
+#include <vector>
+
+#include "cypher/binder/bound_query.h"
+#include "query/optimizer/planner_rules.h"
+
+namespace epochgraph {
+
+// - `a.x = 1 OR a.x = 2` becomes `a.x IN [1, 2]`.
+// - A comparison of a property with a constant moves to the MATCH that binds the variable.
+// - A MATCH without a key or a bound node absorbs the next MATCH, which may offer a better start.
+// The rows are the same, but an error may be raised for fewer or for other rows.
+std::vector<Clause> rewrite_clauses(const PlannerRuleSet& disabled_rules,
+                                    std::vector<Clause> clauses);
+
+}  // namespace epochgraph

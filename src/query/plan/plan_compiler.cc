@@ -1,0 +1,78 @@
+#include "query/plan/plan_compiler.h"
+
+#include "cypher/binder/binder.h"
+#include "query/planner/planner.h"
+
+namespace epochgraph {
+namespace {
+
+// Short texts share a hand-over to the worker.
+constexpr std::size_t kBytesPerTask = 32 << 10;
+
+Compilation describe_result(Result<QueryPlanPtr> plan, std::string_view text,
+                            const QuerySettings& settings) {
+  const bool may_need_newer_schema = !plan && plan.get_error().code == ErrorCode::kInvalidQuery &&
+                                     check_query_syntax(text, settings.get_syntax_limits()).is_ok();
+  return {std::move(plan), may_need_newer_schema};
+}
+
+}  // namespace
+
+Compilation PlanCompiler::compile_inline(std::string_view text, const CatalogPtr& catalog) {
+  return describe_result(cache_.get_plan(text, catalog), text, cache_.get_settings());
+}
+
+void PlanCompiler::compile_on_worker(std::string_view text, const CatalogPtr& catalog,
+                                     MonotonicTime deadline, Callback callback) {
+  if (const auto found = jobs_.find(std::pair(text, catalog->version)); found != jobs_.end()) {
+    found->second->deadline = std::max(found->second->deadline, deadline);
+    found->second->callbacks.push_back(std::move(callback));
+    return;
+  }
+  Job& job = *queue_.emplace_back(std::make_unique<Job>(Job{std::string(text), catalog, deadline}));
+  job.callbacks.push_back(std::move(callback));
+  jobs_[{job.text, catalog->version}] = &job;
+  if (!is_busy_) start_jobs();
+}
+
+void PlanCompiler::start_jobs() {
+  is_busy_ = !queue_.empty();
+  if (!is_busy_) return;
+  const auto jobs = std::make_shared<JobList>();
+  for (std::size_t byte_count = 0; !queue_.empty() && byte_count < kBytesPerTask;
+       queue_.pop_front()) {
+    Job& job = *jobs->emplace_back(std::move(queue_.front()));
+    job.is_expired = loop_.get_time() >= job.deadline;
+    if (job.is_expired) {
+      job.result.plan = make_error(ErrorCode::kDeadlineExceeded,
+                                   "the timeout elapsed while other long queries were compiled");
+      // A request that joined from now on would share a timeout that is not its own.
+      jobs_.erase(std::pair(std::string_view(job.text), job.catalog->version));
+    } else {
+      byte_count += job.text.size();
+    }
+  }
+  loop_.run_on_worker(
+      WorkerQueue::kQuery,
+      [jobs, settings = cache_.get_settings()] {
+        for (const std::unique_ptr<Job>& job : *jobs) {
+          if (job->is_expired) continue;
+          job->result =
+              describe_result(compile_plan(job->text, job->catalog, settings), job->text, settings);
+        }
+      },
+      [this, jobs] { finish_jobs(*jobs); });
+}
+
+void PlanCompiler::finish_jobs(const JobList& jobs) {
+  start_jobs();
+  for (const std::unique_ptr<Job>& job : jobs) {
+    if (!job->is_expired) {
+      jobs_.erase(std::pair(std::string_view(job->text), job->catalog->version));
+      cache_.record_compilation(job->result.plan);
+    }
+    for (Callback& callback : job->callbacks) callback(job->result);
+  }
+}
+
+}  // namespace epochgraph

@@ -1,0 +1,62 @@
+// Compiles long query texts on a worker thread, so that the event loop keeps its deadlines, and
+// adds the plans to a cache. It uses one worker at a time, and requests for one text share the
+// result. Threads: the event loop's. Ownership: the constructor's arguments outlive the compiler.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <deque>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "io/event_loop.h"
+#include "query/plan/plan_cache.h"
+
+namespace epochgraph {
+
+// Compiling this much text takes about a millisecond at most (journal/deadlines.md).
+inline constexpr std::size_t kMaxInlineCompileBytes = 2048;
+
+struct Compilation {
+  Result<QueryPlanPtr> plan = QueryPlanPtr();
+  // The plan failed with kInvalidQuery although the syntax is valid; another schema may accept it.
+  bool may_need_newer_schema = false;
+};
+
+class PlanCompiler {
+ public:
+  using Callback = absl::AnyInvocable<void(const Compilation&)>;
+
+  PlanCompiler(EventLoop& loop, PlanCache& cache) : loop_(loop), cache_(cache) {}
+
+  Compilation compile_inline(std::string_view text, const CatalogPtr& catalog);
+  // `callback` runs in a later task. It gets kDeadlineExceeded if the compilation could not start
+  // before `deadline`.
+  void compile_on_worker(std::string_view text, const CatalogPtr& catalog, MonotonicTime deadline,
+                         Callback callback);
+
+ private:
+  // While a worker compiles, it owns `result` and reads `text` and `catalog`.
+  struct Job {
+    std::string text;
+    CatalogPtr catalog;
+    MonotonicTime deadline;  // The latest of any callback.
+    std::vector<Callback> callbacks;
+    bool is_expired = false;
+    Compilation result;
+  };
+
+  using JobList = std::vector<std::unique_ptr<Job>>;
+
+  void start_jobs();
+  void finish_jobs(const JobList& jobs);
+
+  EventLoop& loop_;
+  PlanCache& cache_;
+  std::deque<std::unique_ptr<Job>> queue_;
+  bool is_busy_ = false;
+  absl::flat_hash_map<std::pair<std::string_view, Epoch>, Job*> jobs_;
+};
+
+}  // namespace epochgraph

@@ -1,0 +1,197 @@
+// The loop enumerates paths:
+//
+//          node = source, depth = 0, edges = []
+//   head:  copy the row to exit if depth >= min_length
+//          keep it if depth < max_length, expand it, update the three slots, and jump to head
+//   exit:  bind the target
+//
+// If only reachability matters, the rows carry no edges and equal rows are dropped, which makes the
+// loop a breadth-first search: wherever a walk leads, a path without repeated edges leads too. The
+// exception is an undirected walk back to the source, which must not reuse its first edge. Rows
+// that carry their first edge would visit every node once per edge of the source, so that search is
+// a subquery of its own, which ends at the first cycle.
+#include "query/planner/loop_planner.h"
+
+#include "query/planner/expression_planner.h"
+#include "query/planner/step_planner.h"
+
+namespace epochgraph {
+namespace {
+
+PlanExpression compare_slots(Slot left, BinaryOperator comparison, Slot right) {
+  return make_binary(make_slot_reference(left), comparison, make_slot_reference(right));
+}
+
+class LoopPlanner {
+ public:
+  LoopPlanner(PlanBuilder& builder, const Traversal& traversal, const PlanExpression& min_length,
+              const std::optional<PlanExpression>& max_length)
+      : builder_(builder),
+        traversal_(traversal),
+        min_length_(min_length),
+        max_length_(max_length) {}
+
+  void plan_loop() {
+    StepPlanner step(builder_, traversal_);
+    step.add_node_filters(source_);
+    builder_.save_order();
+    AssignOperator update = add_initialization(step.get_operator());
+    if (traversal_.is_target_bound && max_length_) {
+      // The last step looks only for the target.
+      step.get_operator().required_neighbor = make_operation(
+          Opcode::kCase, make_binary(get_next_depth(), BinaryOperator::kEqual, *max_length_),
+          make_slot_reference(target_), make_literal({}));
+    }
+
+    const FieldSources sources = builder_.get_state().sources;
+    const std::uint32_t head = builder_.get_next_index();
+    const bool exits_after_deduplication =
+        traversal_.needs_only_reachability && !traversal_.is_target_bound;
+    const std::vector<OperatorReference> exits =
+        exits_after_deduplication ? add_late_exits() : add_early_exit();
+    const OperatorReference expansion = step.add_step(node_, next_node_, edge_);
+    const bool deduplicates = traversal_.needs_only_reachability && !exits_after_deduplication;
+    builder_.set_deduplication(expansion,
+                               deduplicates ? Deduplication::kRequired : Deduplication::kNone);
+    if (traversal_.last_step_sources != kNoSlot) add_last_step_filter();
+    step.add_node_filters(next_node_);
+    builder_.add_operator(std::move(update));
+    for (const Expression& predicate : traversal_.window_predicates) {
+      builder_.add_filter(compile_expression(builder_, predicate));
+    }
+    builder_.add_operator(JumpOperator{head});
+    for (const OperatorReference& jump : exits) {
+      builder_.get_action<JumpOperator>(jump).target = builder_.get_next_index();
+    }
+    builder_.get_state().sources = sources;
+    builder_.get_state().location = kNoSlot;
+    bind_target();
+  }
+
+ private:
+  PlanExpression get_next_depth() const {
+    return make_binary(make_slot_reference(depth_), BinaryOperator::kAdd, make_int_literal(1));
+  }
+  PlanExpression compare_depth(BinaryOperator comparison, const PlanExpression& length) const {
+    return make_binary(make_slot_reference(depth_), comparison, length);
+  }
+  bool may_reuse_first_edge() const {
+    return traversal_.needs_only_reachability && traversal_.may_return_to_source &&
+           traversal_.link->edge->direction == PatternDirection::kBoth;
+  }
+
+  // Returns the operator that updates the loop's slots after a step.
+  AssignOperator add_initialization(ExpandOperator& expand) {
+    const bool counts_depth = max_length_ || !traversal_.needs_only_reachability;
+    AssignOperator initialization{
+        {{node_, make_slot_reference(source_)}, {depth_, make_int_literal(0)}}};
+    AssignOperator update{{{node_, make_slot_reference(next_node_)},
+                           {depth_, counts_depth ? get_next_depth() : make_int_literal(1)}},
+                          true};
+    const Slot edges = traversal_.link->get_variable();
+    const auto keep_edges = [&](Value initial_value, PlanExpression next_value) {
+      initialization.assignments.push_back({edges, make_literal(std::move(initial_value))});
+      update.assignments.push_back({edges, std::move(next_value)});
+      expand.excluded_values.push_back(edges);
+    };
+    if (!traversal_.needs_only_reachability) {
+      PlanExpression appended = make_operation(Opcode::kAppendEdge, make_slot_reference(edges),
+                                               make_slot_reference(edge_));
+      appended.is_reversed = traversal_.is_reversed;
+      keep_edges(Value::make_list({}), std::move(appended));
+    } else if (may_reuse_first_edge() && source_ == target_) {
+      keep_edges({}, make_function_call("coalesce", make_slot_reference(edges),
+                                        make_slot_reference(edge_)));
+    }
+    expand.is_in_loop = true;
+    builder_.add_operator(std::move(initialization));
+    return update;
+  }
+
+  OperatorReference add_exit_copy() {
+    return builder_.add_operator(
+        JumpOperator{0, compare_depth(BinaryOperator::kGreaterOrEqual, min_length_), true});
+  }
+
+  std::vector<OperatorReference> add_early_exit() {
+    const OperatorReference copy = add_exit_copy();
+    if (max_length_) builder_.add_filter(compare_depth(BinaryOperator::kLess, *max_length_));
+    return {copy};
+  }
+
+  // A node that will be expanded leaves the loop once, at its owner, instead of once per edge.
+  std::vector<OperatorReference> add_late_exits() {
+    std::vector<OperatorReference> exits;
+    if (max_length_) {
+      builder_.add_filter(make_binary(min_length_, BinaryOperator::kLessOrEqual, *max_length_));
+      exits.push_back(builder_.add_operator(
+          JumpOperator{0, compare_depth(BinaryOperator::kEqual, *max_length_)}));
+    }
+    builder_.visit_owner(node_, true);
+    builder_.set_deduplication(*builder_.get_state().sources.owner_loads[node_].begin(),
+                               Deduplication::kRequired);
+    exits.push_back(add_exit_copy());
+    return exits;
+  }
+
+  // A path with one step left ends here unless that step can reach the target.
+  void add_last_step_filter() {
+    builder_.add_filter(make_operation(
+        Opcode::kOr,
+        make_binary(make_binary(get_next_depth(), BinaryOperator::kAdd, make_int_literal(1)),
+                    BinaryOperator::kNotEqual, *max_length_),
+
+        compare_slots(next_node_, BinaryOperator::kEqual, target_),
+        test_neighbor_list(next_node_, traversal_.last_step_sources)));
+  }
+
+  void bind_target() {
+    if (traversal_.is_target_bound) {
+      builder_.add_filter(compare_slots(node_, BinaryOperator::kEqual, target_));
+    } else {
+      builder_.add_assignments({{target_, make_slot_reference(node_)}});
+      add_label_filter(builder_, traversal_.get_target());
+    }
+    if (may_reuse_first_edge() && source_ != target_) {
+      builder_.add_filter(
+          make_operation(Opcode::kOr, compare_slots(target_, BinaryOperator::kNotEqual, source_),
+                         plan_cycle_subquery(builder_, traversal_, min_length_, max_length_)));
+    }
+  }
+
+  PlanBuilder& builder_;
+  const Traversal& traversal_;
+  const PlanExpression& min_length_;
+  const std::optional<PlanExpression>& max_length_;
+  const Slot source_ = traversal_.get_source().variable.value;
+  const Slot target_ = traversal_.get_target().variable.value;
+  const Slot edge_ = traversal_.link->edge->variable_length->edge_variable.value;
+  const Slot node_ = builder_.add_slot("node");
+  const Slot next_node_ = builder_.add_slot("next");
+  const Slot depth_ = builder_.add_slot("depth");
+};
+
+}  // namespace
+
+void plan_loop(PlanBuilder& builder, const Traversal& traversal, const PlanExpression& min_length,
+               const std::optional<PlanExpression>& max_length) {
+  LoopPlanner(builder, traversal, min_length, max_length).plan_loop();
+}
+
+PlanExpression plan_cycle_subquery(PlanBuilder& builder, const Traversal& traversal,
+                                   const PlanExpression& min_length,
+                                   const std::optional<PlanExpression>& max_length) {
+  const Link link{traversal.link->path, traversal.link->edge, &traversal.get_source(),
+                  &traversal.get_source()};
+  Traversal cycle = traversal;
+  cycle.link = &link;
+  cycle.last_step_sources = kNoSlot;
+  cycle.is_target_bound = cycle.may_return_to_source = true;
+  const SubplanScope scope = builder.begin_correlated_subplan(SubplanResult::kExists);
+  builder.begin_branch(scope);
+  LoopPlanner(builder, cycle, min_length, max_length).plan_loop();
+  builder.finish_stage(OutputSink{});
+  return builder.end_subplan(scope);
+}
+
+}  // namespace epochgraph

@@ -1,0 +1,156 @@
+#include "query/planner/match_progress.h"
+
+#include <algorithm>
+
+#include "query/optimizer/window_predicate.h"
+
+namespace epochgraph {
+namespace {
+
+bool is_variable(const Expression& expression, VariableId variable) {
+  return expression.kind == ExpressionKind::kVariable && expression.variable == variable;
+}
+
+// True for `function_name`(path variable).
+bool is_path_function(const Expression& list, const PathPattern& path,
+                      std::string_view function_name) {
+  return list.kind == ExpressionKind::kFunction && list.function == find_function(function_name) &&
+         path.path_variable && is_variable(list.operands[0], *path.path_variable);
+}
+
+void add_conjuncts(const ElementPredicate& entry, std::vector<ElementPredicate>& predicates) {
+  if (entry.is_negated || entry.predicate->kind != ExpressionKind::kAnd) {
+    return predicates.push_back(entry);
+  }
+  for (const Expression& operand : entry.predicate->operands) {
+    add_conjuncts({entry.variable, &operand}, predicates);
+  }
+}
+
+}  // namespace
+
+bool MatchProgress::is_ready(const PendingPredicate& predicate, Slot except) const {
+  return std::ranges::all_of(
+      predicate.variables, [&](Slot variable) { return variable == except || is_bound(variable); });
+}
+
+std::vector<std::pair<const Expression*, PropertyComparison>> MatchProgress::list_comparisons(
+    Slot variable) const {
+  std::vector<std::pair<const Expression*, PropertyComparison>> comparisons;
+  for (const PendingPredicate& predicate : predicates) {
+    if (!std::ranges::binary_search(predicate.variables, variable) ||
+        !is_ready(predicate, variable)) {
+      continue;
+    }
+    if (auto comparison = match_comparison(*predicate.expression, variable)) {
+      comparisons.emplace_back(predicate.expression, std::move(*comparison));
+    }
+  }
+  return comparisons;
+}
+
+void MatchProgress::verify_read_nodes(PlanBuilder& builder, const Expression& predicate) {
+  if (unverified_nodes.empty() || is_plain_comparison(predicate)) return;
+  for (const Slot variable : list_free_variables(predicate)) verify_node(builder, variable);
+}
+
+void MatchProgress::verify_node(PlanBuilder& builder, Slot node) {
+  if (unverified_nodes.erase(node) > 0) builder.visit_owner(node, true);
+}
+
+void MatchProgress::remove_predicate(const Expression* expression) {
+  std::erase_if(predicates, [&](const PendingPredicate& predicate) {
+    return predicate.expression == expression;
+  });
+}
+
+std::uint32_t MatchProgress::push_down_predicates(Traversal& traversal,
+                                                  const PlannerRuleSet& disabled_rules) {
+  const Link& link = *traversal.link;
+  if (!link.edge->variable_length) {
+    for (const auto& [expression, comparison] : list_comparisons(link.get_variable())) {
+      traversal.edge_predicates.push_back({link.get_variable(), expression});
+      remove_predicate(expression);
+    }
+    return 0;
+  }
+  const VariableLength& length = *link.edge->variable_length;
+  for (const Expression& predicate : length.edge_predicates) {
+    traversal.edge_predicates.push_back({length.edge_variable.value, &predicate});
+  }
+  for (const PendingPredicate& pending : predicates) {
+    std::optional<Expression> test =
+        link.is_shortest_path() || contains_rule(disabled_rules, PlannerRule::kWindowPushdown)
+            ? std::nullopt
+            : match_window_predicate(*pending.expression, link);
+    if (test && is_ready({&*test, list_free_variables(*test)}, link.get_variable())) {
+      traversal.window_predicates.push_back(std::move(*test));
+    }
+  }
+  if (contains_rule(disabled_rules, PlannerRule::kQuantifierPushdown)) return 0;
+  std::uint32_t removed_count = 0;
+  std::erase_if(predicates, [&](const PendingPredicate& pending) {
+    const Expression& test = *pending.expression;
+    if (test.kind != ExpressionKind::kQuantifier || is_volatile(test) ||
+        (test.quantifier != Quantifier::kAll && test.quantifier != Quantifier::kNone)) {
+      return false;
+    }
+    const Expression& list = test.operands[0];
+    const bool is_own_list = is_variable(list, link.edge->variable);
+    const bool tests_nodes = is_path_function(list, *link.path, "nodes");
+    if ((!is_own_list && !tests_nodes && !is_path_function(list, *link.path, "relationships")) ||
+        !is_ready({&test, list_free_variables(test.operands[1])})) {
+      return false;
+    }
+    add_conjuncts({test.variable.value, &test.operands[1], test.quantifier == Quantifier::kNone},
+                  tests_nodes ? traversal.node_predicates : traversal.edge_predicates);
+    // For a path of several links the predicate prunes this one, and is tested again at the end.
+    const bool is_complete = is_own_list || link.path->edges.size() == 1;
+    removed_count += is_complete ? 1 : 0;
+    return is_complete;
+  });
+  return removed_count;
+}
+
+Traversal MatchProgress::make_traversal(const Link& link, bool is_reversed) const {
+  return {.link = &link,
+          .is_reversed = is_reversed,
+          .is_target_bound = is_bound(is_reversed ? *link.left : *link.right)};
+}
+
+std::vector<const NodePattern*> MatchProgress::list_reached_nodes(
+    const Traversal& traversal) const {
+  std::vector<const NodePattern*> reached;
+  const auto add_node = [&](const NodePattern& node) {
+    if (!is_bound(node) &&
+        std::ranges::find(reached, node.variable, &NodePattern::variable) == reached.end()) {
+      reached.push_back(&node);
+    }
+  };
+  add_node(traversal.get_target());
+  for (std::size_t index = 0; index < reached.size(); ++index) {
+    for (const Link* link : pending_links) {
+      if (link->is_shortest_path()) continue;
+      if (link->left->variable == reached[index]->variable) add_node(*link->right);
+      if (link->right->variable == reached[index]->variable) add_node(*link->left);
+    }
+  }
+  return reached;
+}
+
+std::optional<Traversal> MatchProgress::find_opposite_traversal(const Traversal& traversal) const {
+  if (traversal.is_target_bound) return make_traversal(*traversal.link, !traversal.is_reversed);
+  for (const NodePattern* node : list_reached_nodes(traversal)) {
+    for (const Link* link : pending_links) {
+      if (link == traversal.link || link->is_shortest_path()) continue;
+      for (const bool is_reversed : {false, true}) {
+        const Traversal inward = make_traversal(*link, is_reversed);
+        if (inward.get_target().variable == node->variable && is_bound(inward.get_source()))
+          return inward;
+      }
+    }
+  }
+  return std::nullopt;
+}
+
+}  // namespace epochgraph

@@ -1,0 +1,78 @@
+#include "query/planner/planner.h"
+
+#include <algorithm>
+#include <map>
+
+#include "cypher/binder/binder.h"
+#include "query/optimizer/liveness.h"
+#include "query/optimizer/sink_pushdown.h"
+#include "query/plan/plan_hash.h"
+#include "query/planner/clause_planner.h"
+#include "query/planner/plan_builder.h"
+#include "query/subrequest/shared_values.h"
+
+namespace epochgraph {
+namespace {
+
+std::vector<PartitionId> group_partitions(const Topology& topology) {
+  std::map<std::vector<ServerId>, PartitionId> first_partitions;
+  std::vector<PartitionId> groups;
+  for (PartitionId id; id.value < topology.partitions.size(); ++id) {
+    std::vector<ServerId> replicas = topology.partitions[id.value].replicas;
+    std::ranges::sort(replicas);
+    groups.push_back(first_partitions.try_emplace(std::move(replicas), id).first->second);
+  }
+  return groups;
+}
+
+void plan_node_loading(PlanBuilder& builder) {
+  const Slot node = builder.add_slot("node");
+  const SubplanScope scope = builder.begin_correlated_subplan(SubplanResult::kValues);
+  builder.begin_branch(scope);
+  builder.finish_stage(OutputSink{{builder.load_whole_node(node)}});
+  builder.end_subplan(scope);
+}
+
+// The syntax trees dominate, at roughly one node per four characters of text.
+std::size_t estimate_byte_size(const QueryPlan& plan) {
+  std::size_t byte_count = sizeof(QueryPlan) + plan.text.size() * sizeof(Expression) / 4 +
+                           plan.catalog->topology.servers.size() * sizeof(ServerDescriptor);
+  for (const Stage& stage : plan.stages) {
+    for (const Operator& entry : stage.operators) {
+      const auto* expand = std::get_if<ExpandOperator>(&entry.action);
+      byte_count +=
+          sizeof(Operator) + (expand ? expand->lists.size() * sizeof(AdjacencyAccess) : 0);
+    }
+    for (const auto& slots : stage.row_slots) byte_count += slots.size() * sizeof(Slot);
+    for (const auto& slots : stage.global_slots) byte_count += slots.size() * sizeof(Slot);
+  }
+  return byte_count;
+}
+
+}  // namespace
+
+Result<QueryPlanPtr> compile_plan(std::string_view query_text, const CatalogPtr& catalog,
+                                  const QuerySettings& settings) {
+  const ValueLimitScope limit_scope(settings.get_value_limits());
+  return catch_error([&]() -> QueryPlanPtr {
+    auto plan = std::make_shared<QueryPlan>();
+    plan->query =
+        get_or_throw(bind_query(query_text, catalog->schema, settings.get_syntax_limits()));
+    plan->text = query_text;
+    plan->fingerprint = compute_digest(query_text);
+    plan->catalog = catalog;
+    plan->partition_groups = group_partitions(catalog->topology);
+
+    PlanBuilder builder(*plan, settings);
+    const SubplanScope main_scope = builder.begin_subplan(SubplanResult::kRows, {});
+    plan_node_loading(builder);
+    plan_union(builder, main_scope, plan->query.query);
+    analyze_liveness(*plan);
+    push_down_sinks(*plan, settings.disabled_rules);
+    plan->plan_hash = compute_plan_hash(*plan);
+    plan->byte_size = estimate_byte_size(*plan);
+    return plan;
+  });
+}
+
+}  // namespace epochgraph

@@ -1,0 +1,96 @@
+#include "query/planner/step_planner.h"
+
+#include <algorithm>
+
+#include "query/planner/expression_planner.h"
+#include "query/planner/query_analysis.h"
+
+namespace epochgraph {
+
+using Kind = FieldAccess::Kind;
+
+StepPlanner::StepPlanner(PlanBuilder& builder, const Traversal& traversal)
+    : builder_(builder), traversal_(traversal) {
+  expand_.is_reversed = traversal.is_reversed;
+  expand_.is_undirected = traversal.link->edge->direction == PatternDirection::kBoth;
+  expand_.lists = list_adjacencies(builder.get_schema(), traversal);
+  for (const ElementPredicate& entry : traversal.edge_predicates) {
+    const std::optional<PropertyComparison> comparison =
+        entry.is_negated ? std::nullopt : match_comparison(*entry.predicate, entry.variable);
+    if (comparison && comparison->comparison != BinaryOperator::kIn &&
+        builder.is_enabled(PlannerRule::kEdgeRangePushdown)) {
+      PlanExpression bound = compile_expression(builder, *comparison->bound);
+      expand_.ranges.push_back({comparison->name, comparison->comparison,
+                                has_iteration(bound)
+                                    ? make_slot_reference(builder.store_in_slot(std::move(bound)))
+                                    : builder.make_immediate(std::move(bound))});
+    } else {
+      edge_filters_.push_back(entry);
+    }
+  }
+  expand_.has_global_ranges = std::ranges::all_of(expand_.ranges, [&](const RangePredicate& range) {
+    const Opcode opcode = range.bound.opcode;
+    return opcode == Opcode::kLiteral ||
+           (opcode == Opcode::kSlot && builder.is_global(range.bound.slot));
+  });
+  for (const Link* link : traversal.overlapping_links) exclude_link(*link);
+}
+
+OperatorReference StepPlanner::add_step(Slot source, Slot target, Slot edge) {
+  expand_.source = source;
+  expand_.target = target;
+  expand_.loads = {{edge, traversal_.get_edge_kind()}};
+  std::set<Slot> edge_variables{edge};
+  for (const ElementPredicate& entry : edge_filters_) {
+    if (edge_variables.insert(entry.variable).second) {
+      expand_.loads.push_back({entry.variable, Kind::kElement});
+    }
+  }
+  const OperatorReference reference = builder_.add_remote_operator(expand_);
+  RowState& state = builder_.get_state();
+  for (const Slot variable : edge_variables) state.sources.expansions[variable] = {reference};
+  state.may_have_duplicates |= !state.is_single_row || has_edge_ids(*traversal_.link) ||
+                               expand_.lists.size() > 1 || expand_.is_in_loop;
+  state.is_single_row = false;
+  state.location = source;
+  for (const ElementPredicate& entry : edge_filters_) add_element_filter(entry);
+  return reference;
+}
+
+void StepPlanner::add_node_filters(Slot node) {
+  for (const ElementPredicate& entry : traversal_.node_predicates) {
+    const FieldSources sources = builder_.get_state().sources;
+    builder_.add_operator(AssignOperator{{{entry.variable, make_slot_reference(node)}}});
+    add_element_filter(entry);
+    builder_.get_state().sources = sources;  // The variable is reassigned for other nodes.
+  }
+}
+
+bool StepPlanner::has_edge_ids(const Link& link) const {
+  return std::ranges::any_of(link.edge->edge_types, [&](EdgeTypeId type) {
+    return builder_.get_schema().get_edge_type(type).id_type != ScalarType::kNull;
+  });
+}
+
+void StepPlanner::exclude_link(const Link& link) {
+  const EdgePattern& edge = *link.edge;
+  const Slot variable = link.get_variable();
+  if (edge.variable_length || edge.is_bound) return expand_.excluded_values.push_back(variable);
+  EdgeIdentity identity{link.left->variable.value, link.right->variable.value};
+  if (has_edge_ids(link)) identity.id = builder_.load_edge_field(variable, Kind::kProperty, "id");
+  if (edge.edge_types.size() == 1 && edge.direction != PatternDirection::kBoth) {
+    identity.fixed_orientation =
+        encode_orientation(edge.edge_types[0], edge.direction == PatternDirection::kOutgoing);
+  } else {
+    identity.orientation = builder_.load_edge_field(variable, Kind::kOrientation);
+  }
+  expand_.excluded_edges.push_back(identity);
+}
+
+void StepPlanner::add_element_filter(const ElementPredicate& entry) {
+  PlanExpression predicate = compile_expression(builder_, *entry.predicate);
+  builder_.add_filter(entry.is_negated ? make_unary(UnaryOperator::kNot, std::move(predicate))
+                                       : std::move(predicate));
+}
+
+}  // namespace epochgraph

@@ -1,0 +1,31 @@
+// One step along the edges of a link: an ExpandOperator and the filters on what it finds.
+#pragma once
+
+#include <vector>
+
+#include "query/coordinator/traversal.h"
+
+namespace epochgraph {
+
+class StepPlanner {
+ public:
+  // Compiles the range bounds, which may add operators, so a loop starts afterwards.
+  StepPlanner(PlanBuilder& builder, const Traversal& traversal);
+
+  ExpandOperator& get_operator() { return expand_; }
+  // Binds `edge` to each edge from `source`, and `target` to its other end.
+  OperatorReference add_step(Slot source, Slot target, Slot edge);
+  void add_node_filters(Slot node);
+
+ private:
+  bool has_edge_ids(const Link& link) const;
+  void exclude_link(const Link& link);
+  void add_element_filter(const ElementPredicate& entry);
+
+  PlanBuilder& builder_;
+  const Traversal& traversal_;
+  ExpandOperator expand_;
+  std::vector<ElementPredicate> edge_filters_;
+};
+
+}  // namespace epochgraph

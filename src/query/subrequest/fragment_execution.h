@@ -1,0 +1,86 @@
+// The storage server's side of one sub-request: runs its rows as far down the plan as the locally
+// hosted partitions allow. It does no I/O.
+//
+// Evaluation errors, exceeded limits and malformed requests travel in the
+// reply's bytes, and so does a plan cache miss, which QueryExecution answers with a new sub-request
+// that carries the query text.
+//
+// Threads: one, that of the partitions. An object can run one sub-request after another and then
+// reuses its buffers, so callers should keep a pool of them.
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <span>
+#include <string_view>
+
+#include "base/ids.h"
+#include "base/time.h"
+#include "base/work_budget.h"
+#include "model/catalog.h"
+#include "query/plan/plan_cache.h"
+#include "query/query_settings.h"
+
+namespace epochgraph {
+
+class Partition;
+
+class PartitionProvider {
+ public:
+  virtual ~PartitionProvider() = default;
+  // Returns the hosted partition `id` if it may serve reads at `epoch`, otherwise nullptr.
+  virtual const Partition* find_partition(PartitionId id, Epoch epoch) = 0;
+};
+
+struct FragmentTarget {
+  PartitionId partition;  // The caller has checked that find_partition returns it.
+  Epoch epoch;
+  TimestampMs epoch_time = 0;
+};
+
+// The query text in a sub-request; empty if it carries none, or is malformed.
+std::string_view find_query_text(std::string_view request);
+// The hash of its query text; arbitrary if the sub-request is malformed.
+PlanFingerprint find_plan_fingerprint(std::string_view request);
+
+// The reason to decline a sub-request whose text failed to compile with `cause`.
+Error make_compilation_decline(const Error& cause);
+
+class FragmentExecution {
+ public:
+  // The arguments outlive this object.
+  FragmentExecution(const QuerySettings& settings, PlanCache& plan_cache,
+                    PartitionProvider& partitions);
+  ~FragmentExecution();
+
+  // `catalog` is that of target.epoch. `request` stays valid until the first run() returns.
+  // Discards the previous sub-request.
+  void start(std::string_view request, const FragmentTarget& target, const CatalogPtr& catalog);
+  // Performs about `work_budget` units of work, and returns true
+  // once the reply is complete. Between calls, partitions may apply epochs and compact. The caller
+  // pins target.epoch in all hosted partitions, and abandons the sub-request (clear) if it drops
+  // or replaces any of them.
+  bool run(WorkBudget work_budget);
+  // Does what run() does for each of `executions`, which are at most kMaxBatchSize. They take
+  // turns, so that their cache misses overlap: most sub-requests have too few rows to overlap their
+  // own.
+  static constexpr std::size_t kMaxBatchSize = 8;
+  static void run_batch(std::span<FragmentExecution* const> executions, WorkBudget work_budget);
+  // True if the reply is complete.
+  bool is_done() const;
+  // The work of the last run(), in the units of its budget, which it may exceed.
+  WorkBudget get_slice_work() const;
+  // After run() returned true. Null unless this replica cannot serve the sub-request although
+  // another may: it lacks an index or the fragment of a split node, or compiles another plan.
+  const Error* find_decline_reason() const;
+  // After run() returned true. Valid until start() or clear().
+  std::string_view get_reply() const;
+  // Releases the plan, the rows and large buffers.
+  void clear();
+
+ private:
+  class Implementation;
+  std::unique_ptr<Implementation> implementation_;
+};
+
+}  // namespace epochgraph

@@ -1,0 +1,391 @@
+#include "query/subrequest/graph_reader.h"
+
+#include <absl/cleanup/cleanup.h>
+
+#include <algorithm>
+
+#include "query/execution/graph_values.h"
+#include "query/subrequest/edge_batch.h"
+#include "query/subrequest/scan_prefilter.h"
+#include "query/subrequest/value_ranges.h"
+
+namespace epochgraph {
+namespace {
+
+using Kind = FieldAccess::Kind;
+
+constexpr WorkBudget kSeekCost = 20;
+// A scan with a PushedSortKey pauses after this many rows, to resume with a tighter bound.
+constexpr int kRowsPerSortBound = 32;
+
+// Values that grow with the edge id, such as times, would each replace the bound of a descending
+// sort. So until there is a bound, the list is read from its end, in parts of increasing size.
+void restrict_to_tail(const Snapshot& snapshot, bool has_sort_bound, OperatorCursor& cursor,
+                      EdgeScan& scan) {
+  constexpr int kSmallPartCount = 4;
+  constexpr int kMaxPartCount = 36;
+  if (cursor.end_id) {
+    scan.edge_id.upper = Scalar::make_int(*cursor.end_id);
+    scan.edge_id.includes_upper = false;
+  }
+  if (cursor.scan.state == ScanCursor::State::kStart && !cursor.tail_id &&
+      cursor.part_index < (has_sort_bound ? 1 : kMaxPartCount)) {
+    cursor.tail_id = snapshot.find_tail_id(scan, cursor.part_index >= kSmallPartCount);
+  }
+  if (cursor.tail_id) {
+    narrow_to_sort_bound(scan.edge_id, ScalarType::kInt, true, Value::make_int(*cursor.tail_id));
+  }
+}
+
+Value read_scalar_field(const EdgeView& edge, const FieldAccess& field) {
+  return Value::from_scalar(field.kind == Kind::kId ? edge.get_id()
+                                                    : edge.get_property(field.property));
+}
+
+template <typename View>
+std::vector<Value> read_properties(const View& element, std::size_t property_count) {
+  std::vector<Value> properties;
+  properties.reserve(property_count);
+  for (PropertyId id; id.value < property_count; ++id) {
+    properties.push_back(Value::from_scalar(element.get_property(id)));
+  }
+  return properties;
+}
+
+}  // namespace
+
+const LoadNodeOperator::LabelAccess* find_label_access(const LoadNodeOperator& load,
+                                                       LabelId label) {
+  const auto position =
+      std::ranges::lower_bound(load.labels, label, {}, &LoadNodeOperator::LabelAccess::label);
+  return position != load.labels.end() && position->label == label ? &*position : nullptr;
+}
+
+void GraphReader::evaluate_bounds(const std::vector<RangePredicate>& ranges,
+                                  std::vector<Value>& bounds) {
+  bounds.resize(ranges.size());
+  for (std::size_t index = 0; index < ranges.size(); ++index) {
+    bounds[index] = evaluator_.evaluate_root(ranges[index].bound);
+  }
+}
+
+void GraphReader::apply_sort_bound(const PushedSortKey& key, const AdjacencyAccess& list,
+                                   const Value& bound, ValueRange& id_range) {
+  const FieldAccess& field = list.load_fields[key.load];
+  if (field.kind == Kind::kProperty) {
+    add_sort_bound(filters_, field.property, field.type, key.is_descending, bound);
+  } else if (field.kind == Kind::kId) {
+    narrow_to_sort_bound(id_range, field.type, key.is_descending, bound);
+  }
+}
+
+// Returns false if no edge of the list can satisfy the operator's ranges.
+bool GraphReader::prepare_filters(const ExpandOperator& expand, const AdjacencyAccess& list) {
+  if (prepared_list_ == &list) return true;
+  prepared_list_ = nullptr;
+  evaluate_bounds(expand.ranges, bounds_);
+  edge_id_range_ = {};
+  filters_.clear();
+  residual_ranges_.clear();
+  for (std::size_t index = 0; index < expand.ranges.size(); ++index) {
+    const FieldAccess& field = list.range_fields[index];
+    if (field.kind == Kind::kAbsent) return false;
+    ValueRange& range = field.kind == Kind::kProperty ? find_or_add_range(filters_, field.property)
+                                                      : edge_id_range_;
+    const BinaryOperator comparison = expand.ranges[index].comparison;
+    const Narrowing narrowing = narrow_range(range, field.type, comparison, bounds_[index]);
+    if (narrowing == Narrowing::kEmpty) return false;
+    if (narrowing == Narrowing::kInexact) {
+      residual_ranges_.push_back({&field, comparison, &bounds_[index]});
+    }
+  }
+  if (expand.has_global_ranges && !expand.sort_key) prepared_list_ = &list;
+  return true;
+}
+
+// Reduces the row's earlier edges to those that are in the scanned list: usually none or one.
+void GraphReader::prepare_exclusions(const ExpandOperator& expand, const EdgeScan& scan) {
+  excluded_edges_.clear();
+  const bool is_outgoing = scan.list.direction == EdgeDirection::kOutgoing;
+  const auto exclude_edge = [&](std::int64_t type, const Value& from, const Value& to,
+                                const Value& id) {
+    if (type != scan.list.edge_type.value || !from.is_node() || !to.is_node()) return;
+    if ((is_outgoing ? from : to).get_node_key() != scan.node) return;
+    excluded_edges_.push_back({(is_outgoing ? to : from).get_node_key(), id});
+  };
+  for (const EdgeIdentity& edge : expand.excluded_edges) {
+    const std::int64_t orientation =
+        edge.orientation == kNoSlot ? edge.fixed_orientation : frame_[edge.orientation].get_int();
+    const bool points_right = orientation % 2 == 1;
+    exclude_edge(orientation / 2, frame_[points_right ? edge.left : edge.right],
+                 frame_[points_right ? edge.right : edge.left],
+                 edge.id == kNoSlot ? Value() : frame_[edge.id]);
+  }
+  for (const Slot slot : expand.excluded_values) {
+    const Value& edges = frame_[slot];
+    for (const Value& edge : edges.is_list() ? edges.get_elements() : std::span(&edges, 1)) {
+      if (!edge.is_edge()) continue;
+      const EdgeData& data = edge.get_edge();
+      exclude_edge(data.type.value, data.from, data.to, data.id);
+    }
+  }
+}
+
+bool GraphReader::is_rejected(const EdgeView& edge, const NodeKey& neighbor) const {
+  for (const ExcludedEdge& excluded : excluded_edges_) {
+    if (excluded.neighbor == neighbor &&
+        are_equivalent(excluded.id, Value::from_scalar(edge.get_id()))) {
+      return true;
+    }
+  }
+  for (const ResidualRange& range : residual_ranges_) {
+    const Value value = read_scalar_field(edge, *range.field);
+    if (convert_to_truth(apply_operator(range.comparison, value, *range.bound)) != true) {
+      return true;
+    }
+  }
+  return false;
+}
+
+Value GraphReader::read_edge_field(const ExpandOperator& expand, const EdgeScan& scan,
+                                   const EdgeView& edge, const FieldAccess& field) const {
+  if (field.kind == Kind::kProperty || field.kind == Kind::kId) {
+    return read_scalar_field(edge, field);
+  }
+  if (field.kind == Kind::kAbsent) return {};
+  const EdgeTypeId type = scan.list.edge_type;
+  const bool is_outgoing = scan.list.direction == EdgeDirection::kOutgoing;
+  if (field.kind == Kind::kOrientation) {
+    return Value::make_int(encode_orientation(type, is_outgoing != expand.is_reversed));
+  }
+  EdgeData data{type,
+                Value::make_node(scan.node),
+                Value::make_node(edge.get_neighbor()),
+                Value::from_scalar(edge.get_id()),
+                {}};
+  if (!is_outgoing) std::swap(data.from, data.to);
+  if (field.kind == Kind::kElement) {
+    data.properties =
+        read_properties(edge, context_.get_schema().get_edge_type(type).properties.size());
+  }
+  return Value::make_edge(std::move(data));
+}
+
+// Returns true if the list is exhausted.
+bool GraphReader::scan_list(const ExpandOperator& expand, const AdjacencyAccess& list,
+                            EdgeScan& scan, const Snapshot& snapshot, ScanCursor& cursor,
+                            RowVisitor visitor) {
+  const bool skips_self_loop =
+      expand.is_undirected && list.key.direction == EdgeDirection::kIncoming;
+  const bool may_reject = skips_self_loop || !excluded_edges_.empty() || !residual_ranges_.empty();
+  if (expand.counts_edges) start_edge_batch(expand, list, context_);
+  scan.batch = expand.counts_edges && !may_reject ? &context_.edge_batch : nullptr;
+  std::uint64_t visited_count = 0;
+  int row_count = 0;
+  bool is_suspended = false;
+  const WorkBudget initial_budget = std::max<WorkBudget>(context_.budget, 1);
+  WorkBudget budget = initial_budget;
+  snapshot.scan_edges(scan, cursor, budget, [&](const EdgeView& edge) {
+    ++context_.edge_count;
+    const NodeKey neighbor = edge.get_neighbor();
+    if (may_reject && ((skips_self_loop && neighbor == scan.node) || is_rejected(edge, neighbor))) {
+      return true;
+    }
+    if (expand.counts_edges) {
+      append_batch_values(edge, context_.edge_batch);
+      return ++visited_count > 0;
+    }
+    if (!expand.is_target_bound) frame_[expand.target] = Value::make_node(neighbor);
+    for (std::size_t index = 0; index < expand.loads.size(); ++index) {
+      Value& value = frame_[expand.loads[index].slot];
+      value = read_edge_field(expand, scan, edge, list.load_fields[index]);
+      charge_copy(value);
+    }
+    is_suspended =
+        !visitor(1) ||
+        (expand.sort_key && ++row_count == context_.settings.scale_threshold(kRowsPerSortBound));
+    return !is_suspended;
+  });
+  context_.deduct_recorded_work(initial_budget - budget);
+  context_.charge_work(kSeekCost);
+  if (expand.counts_edges) {
+    context_.edge_count += context_.edge_batch.edge_count;
+    if (const std::uint64_t count = context_.edge_batch.edge_count + visited_count; count > 0) {
+      load_batch_row(expand, list, context_.edge_batch, frame_);
+      visitor(count);
+    }
+  }
+  return !is_suspended && cursor.is_done();
+}
+
+bool GraphReader::expand_edges(const ExpandOperator& expand, const Snapshot& snapshot,
+                               OperatorCursor& cursor, const Value& sort_bound,
+                               RowVisitor visitor) {
+  GRAPH_CHECK(!is_expanding_, "an expansion of slot {} interrupts another", expand.source);
+  is_expanding_ = true;
+  const absl::Cleanup end_expansion = [&] { is_expanding_ = false; };
+  EdgeScan& scan = edge_scan_;
+  scan.node = frame_[expand.source].get_node_key();
+  scan.neighbor.reset();
+  if (expand.is_target_bound) {
+    if (!frame_[expand.target].is_node()) return true;
+    scan.neighbor = frame_[expand.target].get_node_key();
+  }
+  if (expand.required_neighbor) {
+    const Value neighbor = evaluator_.evaluate_root(*expand.required_neighbor);
+    if (neighbor.is_node()) scan.neighbor = neighbor.get_node_key();
+  }
+  for (; cursor.index < expand.lists.size(); cursor.restart_at(cursor.index + 1)) {
+    const AdjacencyAccess& list = expand.lists[cursor.index];
+    if (list.source_label != scan.node.label) continue;
+    if (scan.neighbor && scan.neighbor->label != list.key.neighbor_label) continue;
+    scan.list = list.key;
+    if (!prepare_filters(expand, list)) continue;
+    scan.edge_id = edge_id_range_;
+    if (expand.sort_key) apply_sort_bound(*expand.sort_key, list, sort_bound, scan.edge_id);
+    scan.filters = filters_;
+    prepare_exclusions(expand, scan);
+    if (!context_.expanded_list) context_.expanded_list = list.key;
+    if (expand.sort_key && expand.sort_key->is_descending) {
+      restrict_to_tail(snapshot, !sort_bound.is_null(), cursor, scan);
+    }
+    if (!scan_list(expand, list, scan, snapshot, cursor.scan, visitor)) return false;
+    if (cursor.tail_id) {
+      cursor = {cursor.index,
+                {},
+                std::nullopt,
+                cursor.tail_id,
+                static_cast<std::uint8_t>(cursor.part_index + 1)};
+      return false;
+    }
+  }
+  return true;
+}
+
+// Returns nullopt if no node of `label` can satisfy the operator's ranges.
+std::optional<PropertyFilter> GraphReader::prepare_index_filter(const ScanNodesOperator& scan,
+                                                                LabelId label) {
+  const auto& properties = context_.get_schema().get_label(label).properties;
+  const std::optional<PropertyId> property = find_property(properties, *scan.index_property);
+  if (!property) return std::nullopt;
+  PropertyFilter filter{*property, {}};
+  for (std::size_t index = 0; index < scan.ranges.size(); ++index) {
+    if (narrow_range(filter.range, properties[property->value].type, scan.ranges[index].comparison,
+                     index_bounds_[index], index_prefix_end_) == Narrowing::kEmpty) {
+      return std::nullopt;
+    }
+  }
+  return filter;
+}
+
+bool GraphReader::scan_nodes(const ScanNodesOperator& scan, const Snapshot& snapshot,
+                             OperatorCursor& cursor, const Value& sort_bound, RowVisitor visitor) {
+  const absl::Cleanup forget_node = [&] { visited_node_ = nullptr; };
+  bool is_suspended = false;
+  int row_count = 0;
+  // An index yields the best rows first, so its first bound is final.
+  const int rows_per_bound = context_.settings.scale_threshold(
+      scan.index_property && sort_bound.is_null() ? kRowsPerSortBound / 3 : kRowsPerSortBound);
+  const auto visit_node = [&](const NodeView& node) {
+    ++context_.node_count;
+    frame_[scan.node] = Value::make_node(node.get_key());
+    visited_node_ = &node;
+    is_suspended = !visitor(1) || (scan.sort_key && ++row_count == rows_per_bound);
+    prefetched_list_ = std::exchange(context_.expanded_list, std::nullopt);
+    return !is_suspended;
+  };
+  evaluate_bounds(scan.ranges, index_bounds_);
+  for (; cursor.index < scan.labels.size(); ++cursor.index, cursor.scan = {}) {
+    if (cursor.scan.is_done()) continue;
+    const LabelId label = scan.labels[cursor.index];
+    const WorkBudget initial_budget = std::max<WorkBudget>(context_.budget, 1);
+    WorkBudget budget = initial_budget;
+    if (!scan.index_property) {
+      const PreparedPrefilter prefilter(scan, context_.get_schema(), label, frame_, sort_bound);
+      snapshot.scan_nodes(label, cursor.scan, budget, visit_node, &prefetched_list_,
+                          prefilter.get_filter());
+    } else if (std::optional<PropertyFilter> filter = prepare_index_filter(scan, label)) {
+      if (!snapshot.can_scan_index(label, filter->property, cursor.scan)) {
+        throw_error(ErrorCode::kUnavailable,
+                    "this replica has not built the index of {} at epoch {}", *scan.index_property,
+                    snapshot.get_epoch());
+      }
+      IndexOrder order = IndexOrder::kAny;
+      if (scan.sort_key) {
+        const bool is_descending = scan.sort_key->is_descending;
+        order = is_descending ? IndexOrder::kDescending : IndexOrder::kAscending;
+        const ScalarType type =
+            context_.get_schema().get_label(label).properties[filter->property.value].type;
+        narrow_to_sort_bound(filter->range, type, is_descending, sort_bound);
+      }
+      snapshot.scan_index(label, *filter, cursor.scan, budget, visit_node, order);
+    } else {
+      continue;
+    }
+    context_.deduct_recorded_work(initial_budget - budget);
+    context_.charge_work(kSeekCost);
+    if (is_suspended || !cursor.scan.is_done()) return false;
+  }
+  return true;
+}
+
+Value GraphReader::read_whole_node(const NodeView& node) const {
+  const LabelDefinition& label = context_.get_schema().get_label(node.get_key().label);
+  return Value::make_node(NodeData{node.get_key(), Value::from_scalar(node.get_id()),
+                                   read_properties(node, label.properties.size())});
+}
+
+bool GraphReader::load_node(const LoadNodeOperator& load,
+                            const LoadNodeOperator::LabelAccess& access, const Snapshot* snapshot) {
+  const NodeKey key = frame_[load.node].get_node_key();
+  const WorkBudget initial_work = thread_charged_work;  // The store records its undo walks.
+  const absl::Cleanup deduct_work = [&] {
+    context_.deduct_recorded_work(thread_charged_work - initial_work);
+  };
+  NodeView node;
+  if (is_visiting(key)) {
+    node = *visited_node_;
+  } else if (access.location == DataLocation::kOwner) {
+    ++context_.node_count;
+    record_work(kSeekCost);
+    node = snapshot->find_node(key);
+    if (!node) return false;
+  }
+  for (std::size_t index = 0; index < load.loads.size(); ++index) {
+    const FieldAccess& field = access.fields[index];
+    Value& value = frame_[load.loads[index].slot];
+    switch (field.kind) {
+      case Kind::kIdFromKey:
+        value = get_int_id(frame_[load.node]);
+        break;
+      case Kind::kId:
+        value = Value::from_scalar(node.get_id());
+        break;
+      case Kind::kProperty:
+      case Kind::kReplicatedProperty:
+        value = Value::from_scalar(node ? node.get_property(field.property)
+                                        : snapshot->get_replicated_property(key, field.property));
+        break;
+      case Kind::kElement:
+        value = read_whole_node(node);
+        break;
+      default:
+        value = {};
+    }
+    record_work(compute_byte_cost(value.get_byte_size()));
+  }
+  return true;
+}
+
+void GraphReader::estimate_degree(const DegreeOperator& degree, const Snapshot& snapshot) {
+  const NodeKey key = frame_[degree.source].get_node_key();
+  std::uint64_t edge_count = 0;
+  for (const AdjacencyAccess& list : degree.lists) {
+    if (list.source_label == key.label) edge_count += snapshot.estimate_degree(key, list.key);
+  }
+  estimated_node_ = key;
+  context_.charge_work(kSeekCost);
+  frame_[degree.degree] = Value::make_int(static_cast<std::int64_t>(edge_count));
+}
+
+}  // namespace epochgraph

@@ -1,0 +1,102 @@
+// The operators that read a partition: each loads its results into the frame.
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include <vector>
+
+#include "graph/snapshot.h"
+#include "query/execution/evaluator.h"
+#include "query/subrequest/wire_format.h"
+
+namespace epochgraph {
+
+// Returns nullptr if the operator does not expect `label`.
+const LoadNodeOperator::LabelAccess* find_label_access(const LoadNodeOperator& load, LabelId label);
+
+class GraphReader {
+ public:
+  // Called for the row in the frame, which stands for `row_count` rows: more than one only with
+  // ExpandOperator::counts_edges. Returns false to suspend the scan.
+  using RowVisitor = absl::FunctionRef<bool(std::uint64_t row_count)>;
+
+  // The arguments outlive this object.
+  GraphReader(ExecutionContext& context, Frame& frame, Evaluator& evaluator)
+      : context_(context), frame_(frame), evaluator_(evaluator) {}
+
+  // Call before the plan or a global slot changes.
+  void reset() {
+    prepared_list_ = nullptr;
+    for (EdgeBatch::Column& column : context_.edge_batch.columns) reset_buffer(column.values);
+  }
+
+  // These return true once the input row is exhausted, and otherwise leave `cursor` to resume from.
+  // `sort_bound` is Sink::find_sort_bound, or null.
+  bool expand_edges(const ExpandOperator& expand, const Snapshot& snapshot, OperatorCursor& cursor,
+                    const Value& sort_bound, RowVisitor visitor);
+  bool scan_nodes(const ScanNodesOperator& scan, const Snapshot& snapshot, OperatorCursor& cursor,
+                  const Value& sort_bound, RowVisitor visitor);
+
+  // `snapshot` satisfies access.location. Returns false if the node does not exist.
+  bool load_node(const LoadNodeOperator& load, const LoadNodeOperator::LabelAccess& access,
+                 const Snapshot* snapshot);
+  // True while a scan is visiting the node `key`, which load_node then reads without a lookup.
+  bool is_visiting(const NodeKey& key) const {
+    return visited_node_ != nullptr && visited_node_->get_key() == key;
+  }
+  // True if `key` is the node that a scan or estimate_degree has just read, and if no other
+  // expansion is under way. Queueing its expansion would then overlap no cache miss.
+  bool can_expand_now(const NodeKey& key) const {
+    return !is_expanding_ && (is_visiting(key) || estimated_node_ == key);
+  }
+  void estimate_degree(const DegreeOperator& degree, const Snapshot& snapshot);
+
+ private:
+  struct ExcludedEdge {
+    NodeKey neighbor;
+    Value id;
+  };
+  // A range predicate whose bound has another numeric type than the property.
+  struct ResidualRange {
+    const FieldAccess* field;
+    BinaryOperator comparison;
+    const Value* bound;
+  };
+
+  void charge_copy(const Value& value) {
+    if (value.get_byte_size() > sizeof(Value)) context_.charge_bytes(value.get_byte_size());
+  }
+  void evaluate_bounds(const std::vector<RangePredicate>& ranges, std::vector<Value>& bounds);
+  void apply_sort_bound(const PushedSortKey& key, const AdjacencyAccess& list, const Value& bound,
+                        ValueRange& id_range);
+  bool scan_list(const ExpandOperator& expand, const AdjacencyAccess& list, EdgeScan& scan,
+                 const Snapshot& snapshot, ScanCursor& cursor, RowVisitor visitor);
+  bool prepare_filters(const ExpandOperator& expand, const AdjacencyAccess& list);
+  void prepare_exclusions(const ExpandOperator& expand, const EdgeScan& scan);
+  bool is_rejected(const EdgeView& edge, const NodeKey& neighbor) const;
+  Value read_edge_field(const ExpandOperator& expand, const EdgeScan& scan, const EdgeView& edge,
+                        const FieldAccess& field) const;
+  Value read_whole_node(const NodeView& node) const;
+  std::optional<PropertyFilter> prepare_index_filter(const ScanNodesOperator& scan, LabelId label);
+
+  ExecutionContext& context_;
+  Frame& frame_;
+  Evaluator& evaluator_;
+  const NodeView* visited_node_ = nullptr;
+  std::optional<NodeKey> estimated_node_;
+  bool is_expanding_ = false;
+  // ExecutionContext::expanded_list of the node before the visited one.
+  std::optional<AdjacencyKey> prefetched_list_;
+  std::vector<Value> index_bounds_;
+  Value index_prefix_end_;
+  // Of the current expansion. The filters' text points into `bounds_`.
+  const AdjacencyAccess* prepared_list_ = nullptr;  // Set if they also serve its next rows.
+  EdgeScan edge_scan_;  // Initializing a new one would cost as much as a short scan.
+  std::vector<Value> bounds_;
+  ValueRange edge_id_range_;
+  std::vector<PropertyFilter> filters_;
+  std::vector<ResidualRange> residual_ranges_;
+  std::vector<ExcludedEdge> excluded_edges_;
+};
+
+}  // namespace epochgraph

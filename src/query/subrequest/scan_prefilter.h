@@ -1,0 +1,40 @@
+// Lets a label scan skip the nodes that the next operators would drop: those that fail a comparison
+// with a constant or the sort bound, and those without an edge that the next expansion could match.
+// The operators stay in the plan, so a prefilter only has to be conservative.
+#pragma once
+
+#include <deque>
+#include <vector>
+
+#include "query/plan/plan.h"
+
+namespace epochgraph {
+
+// Sets ScanNodesOperator::prefilter of the stage's label scans.
+void plan_scan_prefilters(const QueryPlan& plan, Stage& stage);
+
+// The prefilter of one label, for the constants in one frame.
+class PreparedPrefilter {
+ public:
+  // `sort_bound` is Sink::find_sort_bound, or null.
+  PreparedPrefilter(const ScanNodesOperator& scan, const Schema& schema, LabelId label,
+                    const Frame& frame, const Value& sort_bound);
+  PreparedPrefilter(const PreparedPrefilter&) = delete;
+  PreparedPrefilter& operator=(const PreparedPrefilter&) = delete;
+
+  // Null if it would skip no node.
+  const NodePrefilter* get_filter() const {
+    return filter_.properties.empty() && filter_.lists.empty() ? nullptr : &filter_;
+  }
+
+ private:
+  void add_list(const ScanNodesOperator& scan, const AdjacencyAccess& access,
+                const Value& sort_bound);
+  void add_range(const RangePredicate& predicate, ScalarType type, ValueRange& range);
+
+  const Frame& frame_;
+  std::deque<Value> bounds_;  // The filter's text points into these.
+  NodePrefilter filter_;
+};
+
+}  // namespace epochgraph

@@ -1,0 +1,101 @@
+#include "sequencer/admission/batch_checks.h"
+
+#include <algorithm>
+#include <map>
+
+#include "model/record.h"
+
+namespace epochgraph {
+namespace {
+
+constexpr std::uint64_t kBatchOverheadBytes = 1024;
+// A WAL record has at most 4 GiB, and a server may gain replicas before it receives the epoch.
+constexpr std::int64_t kMaxBroadcastBytes = std::int64_t{1} << 30;
+
+std::uint64_t count_broadcast_bytes(std::string_view records, const Catalog& catalog) {
+  std::uint64_t byte_count = 0;
+  Record record;
+  const auto is_replicated = [&](const PropertyUpdate& update) {
+    return catalog.is_replicated(record.node.label, update.property);
+  };
+  for (ByteReader reader(records); !reader.is_at_end();) {
+    const std::string_view bytes = reader.read_string();
+    const auto operation = static_cast<Operation>(ByteReader(bytes).read_byte());
+    if (operation == Operation::kDeleteNode ||
+        (operation == Operation::kUpsertNode && !catalog.replicated_properties.empty() &&
+         decode_record(bytes, record) && std::ranges::any_of(record.properties, is_replicated))) {
+      byte_count += bytes.size() + 1;
+    }
+  }
+  return byte_count;
+}
+
+}  // namespace
+
+std::uint64_t get_held_size(const SubmitBatch& batch) {
+  std::uint64_t byte_count = kBatchOverheadBytes + batch.records.size();
+  for (const MetadataUpdate& update : batch.metadata) {
+    byte_count += update.key.size() + (update.value ? update.value->size() : 0);
+  }
+  return byte_count;
+}
+
+Status validate_batch(const SubmitBatch& batch, const RecordSummary& summary) {
+  if (batch.stream.empty() || batch.stream.size() > kMaxStreamNameBytes) {
+    return make_error(ErrorCode::kInvalidRequest, "a stream name has 1 to {} bytes, not {}",
+                      kMaxStreamNameBytes, batch.stream.size());
+  }
+  if (const auto size = get_held_size(batch); size > kMaxBatchBytes) {
+    return make_error(ErrorCode::kRequestTooLarge, "the batch has {} bytes; the limit is {}", size,
+                      kMaxBatchBytes);
+  }
+  const bool has_valid_positions =
+      batch.kind == StreamKind::kSequence
+          ? batch.last_position >= batch.previous_position &&
+                batch.last_position - batch.previous_position == summary.record_count
+          : batch.kind == StreamKind::kOffset && batch.last_position > batch.previous_position;
+  if (!summary.is_well_formed || !has_valid_positions) {
+    return make_error(ErrorCode::kInvalidRequest,
+                      "malformed batch of {} records from position {} to {}", summary.record_count,
+                      batch.previous_position, batch.last_position);
+  }
+  return {};
+}
+
+Status check_metadata_size(const std::vector<MetadataUpdate>& updates, const ReplicatedState& state,
+                           const SequencerSettings& settings) {
+  std::uint64_t added_bytes = 0;
+  for (const MetadataUpdate& update : updates) {
+    if (update.value) added_bytes += update.key.size() + update.value->size();
+  }
+  if (added_bytes > 0 &&
+      std::cmp_greater(state.metadata_bytes + added_bytes, settings.max_metadata_bytes)) {
+    return make_error(ErrorCode::kLimitExceeded,
+                      "the metadata would exceed max_metadata_bytes ({})",
+                      settings.max_metadata_bytes);
+  }
+  return {};
+}
+
+Status check_broadcast_size(std::string_view records, const Catalog& catalog,
+                            const SequencerSettings& settings) {
+  const std::int64_t limit = std::min(settings.max_broadcast_bytes, kMaxBroadcastBytes);
+  if (std::cmp_less_equal(records.size() * catalog.get_partition_count(), limit)) return {};
+  std::map<ServerId, std::uint64_t> replica_counts;
+  std::uint64_t max_replica_count = 0;
+  for (const PartitionPlacement& placement : catalog.topology.partitions) {
+    for (const ServerId server : placement.replicas) {
+      max_replica_count = std::max(max_replica_count, ++replica_counts[server]);
+    }
+  }
+  if (std::cmp_less_equal(records.size() * max_replica_count, limit)) return {};
+  const std::uint64_t byte_count = count_broadcast_bytes(records, catalog);
+  if (std::cmp_less_equal(byte_count * max_replica_count, limit)) return {};
+  return make_error(ErrorCode::kRequestTooLarge,
+                    "{} bytes of node deletes and updates of replicated indexes, for each of {} "
+                    "replicas on one storage server, exceed max_broadcast_bytes ({}); send fewer "
+                    "events per request",
+                    byte_count, max_replica_count, limit);
+}
+
+}  // namespace epochgraph

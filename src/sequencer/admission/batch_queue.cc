@@ -1,0 +1,303 @@
+#include "sequencer/admission/batch_queue.h"
+
+#include <algorithm>
+
+#include "base/defect.h"
+#include "sequencer/admission/batch_checks.h"
+
+namespace epochgraph {
+namespace {
+
+constexpr Duration kMaxHoldTime = 10min;
+// For this long after a refusal for overload, a missing predecessor may be the refused batch.
+constexpr Duration kThrottleMemory = 15s;
+// The reserve is this fraction of max_held_bytes, in addition to it.
+constexpr std::int64_t kReserveDivisor = 4;
+
+std::string format_reason(const std::string& reason) { return reason.empty() ? "" : ": " + reason; }
+
+}  // namespace
+
+AddressedReply make_refusal(const RequestOrigin& origin, Error error, std::uint64_t position) {
+  return {origin.gateway,
+          {.request_id = origin.request_id,
+           .outcome = SubmitOutcome::kRefused,
+           .position = position,
+           .error = std::move(error)}};
+}
+
+void BatchQueue::add_batch(ServerId gateway, SubmitBatch batch, MonotonicTime now) {
+  const RequestOrigin origin{gateway, batch.request_id};
+  const BatchKey key{batch.previous_position, origin};
+  const auto known = streams_.find(batch.stream);
+  if (known != streams_.end() && known->second.batches.contains(key)) return;
+
+  const RecordSummary summary = summarize_records(batch.records);
+  std::uint64_t last_upsert_position = 0;
+  if (summary.last_upsert_number > 0) {
+    last_upsert_position = batch.kind == StreamKind::kSequence
+                               ? batch.previous_position + summary.last_upsert_number
+                               : batch.last_position;
+  }
+  const std::uint64_t position = get_position(batch.stream);
+  const bool may_use_reserve = last_upsert_position <= position;
+  Status status = validate_batch(batch, summary);
+  if (status) status = check_held_bytes(batch.previous_position > position, may_use_reserve, now);
+  if (status) status = check_broadcast_size(batch.records, *state_.catalog, settings_);
+  if (!status) return replies_.push_back(make_refusal(origin, status.get_error()));
+
+  const MonotonicTime deadline = now + std::clamp(batch.timeout, Duration(), kMaxHoldTime);
+  const std::uint64_t byte_count = get_held_size(batch);
+  const bool uses_reserve = std::cmp_greater_equal(held_bytes_, settings_.max_held_bytes);
+  (uses_reserve ? reserve_bytes_ : held_bytes_) += byte_count;
+  deadlines_.emplace(deadline, batch.stream, key);
+  unchecked_streams_.insert(batch.stream);
+  streams_[batch.stream].batches[key] = {
+      {origin, batch.stream, batch.kind, batch.last_position, std::string(batch.records),
+       std::move(batch.metadata), std::move(batch.condition)},
+      deadline,
+      last_upsert_position,
+      byte_count,
+      uses_reserve};
+}
+
+Status BatchQueue::check_held_bytes(bool is_early, bool may_use_reserve, MonotonicTime now) {
+  // Early batches leave half of the memory to the predecessors for which they wait.
+  if (std::cmp_less(held_bytes_, settings_.max_held_bytes / (is_early ? 2 : 1))) return {};
+  if (may_use_reserve && !is_early &&
+      std::cmp_less(reserve_bytes_, settings_.max_held_bytes / kReserveDivisor)) {
+    return {};
+  }
+  last_throttle_time_ = now;
+  last_refusal_reason_ = throttle_reason_;
+  return make_error(ErrorCode::kThrottled,
+                    "{} bytes of batches wait at the sequencer (max_held_bytes is {}){}",
+                    get_held_bytes(), settings_.max_held_bytes, format_reason(throttle_reason_));
+}
+
+std::uint64_t BatchQueue::get_position(const std::string& name) const {
+  const auto stream = streams_.find(name);
+  return std::max(state_.get_stream(name).get_position(),
+                  stream == streams_.end() ? 0 : stream->second.admitted_position);
+}
+
+void BatchQueue::check_batches() {
+  for (const std::string& name : std::exchange(unchecked_streams_, {})) {
+    if (const auto stream = streams_.find(name); stream != streams_.end()) check_stream(stream);
+  }
+}
+
+void BatchQueue::check_stream(StreamMap::iterator stream) {
+  auto& [name, entry] = *stream;
+  const bool is_admissible = answer_replayed_batches(stream).has_value();
+  if (entry.is_queued) return;
+  // Its next batch may have changed.
+  blocked_streams_.erase(entry.block_number);
+  if (is_admissible) {
+    entry.is_queued = true;
+    admissible_streams_.push_back(name);
+  } else if (entry.batches.empty() &&
+             entry.admitted_position <= state_.get_stream(name).get_position()) {
+    streams_.erase(stream);
+  }
+}
+
+std::optional<BatchQueue::BatchKey> BatchQueue::answer_replayed_batches(
+    StreamMap::iterator stream) {
+  const std::uint64_t committed_position = state_.get_stream(stream->first).get_position();
+  const std::uint64_t position = get_position(stream->first);
+  auto& batches = stream->second.batches;
+  for (auto next = batches.begin(); next != batches.end() && next->first.first <= position;) {
+    const BatchKey key = next->first;
+    const AdmittedBatch& batch = (next++)->second.batch;
+    const auto& [previous_position, origin] = key;
+    const bool has_new_events = batch.last_position > position;
+    const bool is_exact_successor = previous_position == position && has_new_events;
+    if (!is_exact_successor && committed_position < std::min(batch.last_position, position)) {
+      // It waits for a commit, but the stream's exact successor does not wait with it.
+      if (previous_position < position) next = batches.lower_bound({position, {}});
+      continue;
+    }
+    if (std::optional<Error> error = find_refusal(batch, previous_position)) {
+      replies_.push_back(make_refusal(origin, std::move(*error), committed_position));
+    } else if (has_new_events || is_defect_injected(Defect::kApplyRepeatedBatch)) {
+      return key;
+    } else {
+      replies_.push_back({origin.gateway,
+                          {origin.request_id, SubmitOutcome::kAccepted, state_.position.epoch,
+                           committed_position}});
+      replies_.back().reply.skipped_count = batch.last_position - previous_position;
+    }
+    remove_batch(stream, key);
+  }
+  return std::nullopt;
+}
+
+std::optional<Error> BatchQueue::find_refusal(const AdmittedBatch& batch,
+                                              std::uint64_t previous_position) {
+  RETURN_IF_ERROR(metadata_.check_condition(batch.condition));
+  const StreamState& committed = state_.get_stream(batch.stream);
+  const std::uint64_t position = get_position(batch.stream);
+  if (batch.kind == StreamKind::kOffset && previous_position != position) {
+    return make_error(ErrorCode::kSequenceConflict, "stream '{}' is at position {}, not {}",
+                      batch.stream, committed.get_position(), previous_position);
+  }
+  if (const auto seq = committed.find_conflict(previous_position + 1, batch.records)) {
+    Error error = make_error(ErrorCode::kSequenceConflict,
+                             "the event with seq {} differs from the one that stream '{}' accepted",
+                             *seq, batch.stream);
+    error.fields.push_back({"seq", static_cast<std::int64_t>(*seq)});
+    return error;
+  }
+  if (position == 0 && !batch.stream.starts_with(kRestoreStreamPrefix) &&
+      std::cmp_greater_equal(state_.streams.get_size() + new_stream_count_,
+                             settings_.max_stream_count)) {
+    return make_error(ErrorCode::kLimitExceeded, "stream '{}' would exceed max_stream_count ({})",
+                      batch.stream, settings_.max_stream_count);
+  }
+  const Status status = check_metadata_size(batch.metadata, state_, settings_);
+  return status ? std::nullopt : std::optional(status.get_error());
+}
+
+std::optional<AdmittedBatch> BatchQueue::admit_batch(std::uint64_t growth_bytes) {
+  while (!admissible_streams_.empty()) {
+    const auto stream = streams_.find(admissible_streams_.front());
+    GRAPH_CHECK(stream != streams_.end() && stream->second.is_queued,
+                "stream '{}' is admissible but not marked as queued", admissible_streams_.front());
+    admissible_streams_.pop_front();
+    Stream& entry = stream->second;
+    entry.is_queued = false;
+    std::optional<AdmittedBatch> batch;
+    if (const std::optional<BatchKey> key = answer_replayed_batches(stream)) {
+      const HeldBatch& held = entry.batches.at(*key);
+      if (held.last_upsert_position > get_position(stream->first) &&
+          held.batch.records.size() >= growth_bytes) {
+        if (entry.block_number == 0) entry.block_number = ++last_block_number_;
+        blocked_streams_[entry.block_number] = {stream, held.batch.records.size()};
+        continue;
+      }
+      entry.block_number = 0;
+      batch = take_new_events(stream, *key);
+    }
+    check_stream(stream);
+    if (batch) return batch;
+  }
+  return std::nullopt;
+}
+
+void BatchQueue::unblock_streams(std::uint64_t growth_bytes) {
+  std::erase_if(blocked_streams_, [&](const auto& numbered) {
+    const auto& [stream, byte_count] = numbered.second;
+    GRAPH_CHECK(!stream->second.is_queued, "stream '{}' is blocked and queued", stream->first);
+    if (byte_count >= growth_bytes) return false;
+    stream->second.is_queued = true;
+    admissible_streams_.push_back(stream->first);
+    return true;
+  });
+}
+
+AdmittedBatch BatchQueue::take_new_events(StreamMap::iterator stream, const BatchKey& key) {
+  const std::uint64_t position = get_position(stream->first);
+  AdmittedBatch batch = remove_batch(stream, key);
+  if (!is_defect_injected(Defect::kApplyRepeatedBatch)) {
+    GRAPH_CHECK(key.first <= position && position < batch.last_position,
+                "the batch from position {} to {} does not continue stream '{}' at {}", key.first,
+                batch.last_position, stream->first, position);
+    batch.skipped_count = position - key.first;
+    GRAPH_CHECK(
+        batch.skipped_count == 0 || (batch.kind == StreamKind::kSequence &&
+                                     state_.get_stream(stream->first).get_position() == position),
+        "{} events of stream '{}' are skipped without a comparison", batch.skipped_count,
+        stream->first);
+    ByteReader reader(batch.records);
+    for (std::uint64_t seq = key.first; seq < position; ++seq) reader.read_string();
+    batch.records.erase(0, batch.records.size() - reader.get_remaining().size());
+  }
+  batch.last_position = std::max(batch.last_position, position);
+  advance_stream(stream, batch.last_position);
+  return batch;
+}
+
+bool BatchQueue::admit_jump(const std::string& stream, std::uint64_t position) {
+  if (position <= get_position(stream)) return false;
+  advance_stream(streams_.try_emplace(stream).first, position);
+  return true;
+}
+
+void BatchQueue::advance_stream(StreamMap::iterator stream, std::uint64_t position) {
+  GRAPH_CHECK(position >= get_position(stream->first), "stream '{}' moves back from {} to {}",
+              stream->first, get_position(stream->first), position);
+  if (get_position(stream->first) == 0 && position > 0) {
+    stream->second.is_new = true;
+    ++new_stream_count_;
+  }
+  stream->second.admitted_position = position;
+}
+
+void BatchQueue::handle_commit(const std::string& stream) {
+  const auto found = streams_.find(stream);
+  if (found == streams_.end()) return;
+  if (std::exchange(found->second.is_new, false)) {
+    GRAPH_CHECK(new_stream_count_ > 0, "the new stream '{}' was not counted", stream);
+    --new_stream_count_;
+  }
+  unchecked_streams_.insert(stream);
+}
+
+void BatchQueue::expire_batches(std::string_view limit_reason, std::string_view growth_reason,
+                                MonotonicTime now) {
+  while (!deadlines_.empty() && std::get<0>(*deadlines_.begin()) <= now) {
+    const auto [deadline, name, key] = *deadlines_.begin();
+    const auto stream = streams_.find(name);
+    GRAPH_CHECK(stream != streams_.end(), "stream '{}' has a deadline but no batch", name);
+    const std::uint64_t position = get_position(name);
+    const bool is_blocked = blocked_streams_.contains(stream->second.block_number);
+    const bool is_early = key.first > position;
+    Error error;
+    if (stream->second.is_queued || is_blocked) {
+      last_throttle_time_ = now;
+      last_refusal_reason_ = is_blocked ? growth_reason : limit_reason;
+      error = make_error(ErrorCode::kThrottled, "ingestion is throttled: {}", last_refusal_reason_);
+    } else if (is_early && last_throttle_time_ && now - *last_throttle_time_ < kThrottleMemory) {
+      error = make_error(ErrorCode::kThrottled,
+                         "ingestion is throttled, and stream '{}' has not received seq {}{}", name,
+                         position + 1, format_reason(last_refusal_reason_));
+    } else if (is_early) {
+      error = make_error(ErrorCode::kSequenceGap,
+                         "stream '{}' expects seq {}, but the request starts at seq {}", name,
+                         position + 1, key.first + 1);
+      error.fields.push_back({"expected_seq", static_cast<std::int64_t>(position + 1)});
+    } else {
+      error = make_error(ErrorCode::kUnavailable,
+                         "earlier events of stream '{}' are not yet committed", name);
+    }
+    replies_.push_back(
+        make_refusal(key.second, std::move(error), state_.get_stream(name).get_position()));
+    remove_batch(stream, key);
+    unchecked_streams_.insert(name);
+  }
+}
+
+AdmittedBatch BatchQueue::remove_batch(StreamMap::iterator stream, const BatchKey& key) {
+  const auto found = stream->second.batches.find(key);
+  GRAPH_CHECK(found != stream->second.batches.end(), "stream '{}' holds no batch after position {}",
+              stream->first, key.first);
+  HeldBatch held = std::move(found->second);
+  const bool had_deadline = deadlines_.erase({held.deadline, stream->first, key}) == 1;
+  GRAPH_CHECK(had_deadline, "a batch of stream '{}' has no deadline", stream->first);
+  stream->second.batches.erase(found);
+  (held.uses_reserve ? reserve_bytes_ : held_bytes_) -= held.byte_count;
+  GRAPH_CHECK(deadlines_.empty() == (held_bytes_ == 0 && reserve_bytes_ == 0),
+              "{} batches are held, with {} bytes and {} of the reserve", deadlines_.size(),
+              held_bytes_, reserve_bytes_);
+  return std::move(held.batch);
+}
+
+std::vector<RequestOrigin> BatchQueue::list_held_requests() const {
+  std::vector<RequestOrigin> origins;
+  origins.reserve(deadlines_.size());
+  for (const auto& [deadline, stream, key] : deadlines_) origins.push_back(key.second);
+  return origins;
+}
+
+}  // namespace epochgraph

@@ -1,0 +1,133 @@
+// The leader's exactly-once admission of batches: it holds those that are early or throttled,
+// drops the events that a stream already has, and refuses replays that differ.
+//
+// Only positions are tracked ahead of the committed state. A batch that overlaps uncommitted events
+// waits for their commit, so every comparison and every refusal rests on committed events.
+//
+// A stream whose next batch adds more data than the throttle allows is blocked. Other streams pass
+// it, and batches that add no data have a reserve of memory, so deletes continue in a full cluster.
+// Ownership: `state`, `settings` and `metadata` outlive the queue.
+#pragma once
+
+#include <deque>
+#include <map>
+#include <optional>
+#include <set>
+#include <string>
+#include <tuple>
+#include <vector>
+
+#include "sequencer/admission/pending_metadata.h"
+#include "sequencer/log/replicated_state.h"
+#include "sequencer/settings.h"
+
+namespace epochgraph {
+
+struct RequestOrigin {
+  ServerId gateway;
+  std::uint64_t request_id = 0;
+  auto operator<=>(const RequestOrigin&) const = default;
+};
+
+struct AddressedReply {
+  ServerId gateway;
+  SubmitReply reply;
+};
+
+AddressedReply make_refusal(const RequestOrigin& origin, Error error, std::uint64_t position = 0);
+
+struct AdmittedBatch {
+  RequestOrigin origin;
+  std::string stream;
+  StreamKind kind = StreamKind::kSequence;
+  std::uint64_t last_position = 0;
+  std::string records;
+  std::vector<MetadataUpdate> metadata;
+  std::optional<MetadataCondition> condition;
+  std::string restored_state;
+  std::uint64_t skipped_count = 0;  // Leading events that were removed from `records`.
+};
+
+class BatchQueue {
+ public:
+  BatchQueue(const ReplicatedState& state, const SequencerSettings& settings,
+             const PendingMetadata& metadata)
+      : state_(state), settings_(settings), metadata_(metadata) {}
+
+  void add_batch(ServerId gateway, SubmitBatch batch, MonotonicTime now);
+  // Answers replays and conflicts. This call and the next require that `state` includes every
+  // entry of earlier terms.
+  void check_batches();
+  // Returns the next batch with new events, taking the streams in turn. It must enter the log.
+  // A batch with a new upsert must be smaller than `growth_bytes`, or its stream is blocked.
+  std::optional<AdmittedBatch> admit_batch(std::uint64_t growth_bytes);
+  // Queues the blocked streams whose next batch is smaller than `growth_bytes`, oldest first.
+  void unblock_streams(std::uint64_t growth_bytes);
+  // Returns false if `stream` is at or past `position`; otherwise the jump must enter the log.
+  bool admit_jump(const std::string& stream, std::uint64_t position);
+  // Call after `state` has advanced in `stream`.
+  void handle_commit(const std::string& stream);
+  // Refuses the batches whose timeout has elapsed; those of blocked streams with `growth_reason`.
+  void expire_batches(std::string_view limit_reason, std::string_view growth_reason,
+                      MonotonicTime now);
+  // Why batches wait now, for the refusals of a full queue. May be empty.
+  void set_throttle_reason(std::string reason) { throttle_reason_ = std::move(reason); }
+
+  std::vector<AddressedReply> take_replies() { return std::exchange(replies_, {}); }
+  std::vector<RequestOrigin> list_held_requests() const;
+  bool has_admissible_batch() const { return !admissible_streams_.empty(); }
+  bool has_blocked_stream() const { return !blocked_streams_.empty(); }
+  std::uint64_t get_held_bytes() const { return held_bytes_ + reserve_bytes_; }
+
+ private:
+  using BatchKey = std::pair<std::uint64_t, RequestOrigin>;  // Starts with previous_position.
+  struct HeldBatch {
+    AdmittedBatch batch;
+    MonotonicTime deadline;
+    std::uint64_t last_upsert_position = 0;  // The batch adds data while its stream is before it.
+    std::uint64_t byte_count = 0;
+    bool uses_reserve = false;
+  };
+  struct Stream {
+    std::map<BatchKey, HeldBatch> batches;
+    std::uint64_t admitted_position = 0;  // Ahead of `state` while batches are uncommitted.
+    bool is_queued = false;               // In admissible_streams_.
+    bool is_new = false;                  // Counted in new_stream_count_.
+    std::uint64_t block_number = 0;       // Its key in blocked_streams_, until a batch is admitted.
+  };
+  using StreamMap = std::map<std::string, Stream>;
+  struct BlockedStream {
+    StreamMap::iterator stream;
+    std::uint64_t byte_count = 0;  // Of its next batch.
+  };
+
+  Status check_held_bytes(bool is_early, bool may_use_reserve, MonotonicTime now);
+  std::uint64_t get_position(const std::string& name) const;
+  // Answers the stream's leading batches that have no new events. Returns the next batch that can
+  // be admitted.
+  std::optional<BatchKey> answer_replayed_batches(StreamMap::iterator stream);
+  std::optional<Error> find_refusal(const AdmittedBatch& batch, std::uint64_t previous_position);
+  void check_stream(StreamMap::iterator stream);
+  AdmittedBatch take_new_events(StreamMap::iterator stream, const BatchKey& key);
+  void advance_stream(StreamMap::iterator stream, std::uint64_t position);
+  AdmittedBatch remove_batch(StreamMap::iterator stream, const BatchKey& key);
+
+  const ReplicatedState& state_;
+  const SequencerSettings& settings_;
+  const PendingMetadata& metadata_;
+  StreamMap streams_;
+  std::set<std::string> unchecked_streams_;
+  std::deque<std::string> admissible_streams_;
+  std::map<std::uint64_t, BlockedStream> blocked_streams_;
+  std::uint64_t last_block_number_ = 0;
+  std::set<std::tuple<MonotonicTime, std::string, BatchKey>> deadlines_;
+  std::uint64_t held_bytes_ = 0;
+  std::uint64_t reserve_bytes_ = 0;
+  std::size_t new_stream_count_ = 0;
+  std::optional<MonotonicTime> last_throttle_time_;
+  std::string last_refusal_reason_;  // At last_throttle_time_.
+  std::string throttle_reason_;
+  std::vector<AddressedReply> replies_;
+};
+
+}  // namespace epochgraph

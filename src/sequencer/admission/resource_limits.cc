@@ -1,0 +1,86 @@
+#include "sequencer/admission/resource_limits.h"
+
+#include <absl/container/inlined_vector.h>
+
+#include <algorithm>
+
+namespace epochgraph {
+namespace {
+
+struct ServerHeadroom {
+  ServerId server;
+  std::uint64_t base_offset = 0;
+  ResourceHeadroom resources;
+};
+
+// The live replicas of a partition, or the live sequencers.
+using ServerGroup = absl::InlinedVector<ServerHeadroom, 5>;
+
+// Lowers `limit` to the offset that `required_count` servers of `group` can take, or all of them if
+// there are fewer.
+void lower_limit(ServerGroup& group, std::size_t required_count,
+                 Headroom ResourceHeadroom::* resource, std::uint64_t Headroom::* log_bytes,
+                 const Topology& topology, IngestLimit& limit) {
+  if (group.empty()) return;
+  const auto get_end_offset = [&](const ServerHeadroom& server) {
+    return server.base_offset + std::min(server.resources.*resource.*log_bytes, kUnlimitedLogBytes);
+  };
+  std::ranges::sort(group, std::greater<>(), get_end_offset);
+  const ServerHeadroom& limiting = group[std::min(required_count, group.size()) - 1];
+  if (get_end_offset(limiting) >= limit.end_offset) return;
+  const ServerDescriptor* server = topology.find_server(limiting.server);
+  GRAPH_CHECK(server != nullptr, "server {} is not in the topology", limiting.server);
+  limit = {.end_offset = get_end_offset(limiting),
+           .reason = ThrottleReason::kResource,
+           .server_name = server->name,
+           .headroom = limiting.resources.*resource};
+}
+
+void lower_limits(ServerGroup& group, std::size_t majority_count, std::size_t memory_required_count,
+                  const Topology& topology, IngestLimits& limits) {
+  lower_limit(group, memory_required_count, &ResourceHeadroom::memory, &Headroom::growth_log_bytes,
+              topology, limits.growth);
+  lower_limit(group, majority_count, &ResourceHeadroom::disk, &Headroom::growth_log_bytes, topology,
+              limits.growth);
+  for (const auto resource : {&ResourceHeadroom::memory, &ResourceHeadroom::disk}) {
+    lower_limit(group, majority_count, resource, &Headroom::total_log_bytes, topology,
+                limits.any_batch);
+  }
+}
+
+}  // namespace
+
+void apply_resource_limits(const EpochHistory& history, const ProgressTable& progress,
+                           MonotonicTime now, IngestLimits& limits) {
+  const Topology& topology = history.get_catalog().topology;
+  for (PartitionId partition; partition.value < topology.partitions.size(); ++partition) {
+    const std::vector<ServerId>& replicas = topology.partitions[partition.value].replicas;
+    ServerGroup group;
+    for (const ServerId server : replicas) {
+      const RecordedHeadroom* headroom = progress.find_storage_headroom(server);
+      if (headroom == nullptr) continue;
+      if (headroom->is_current(now)) {
+        group.push_back({server, headroom->base_offset, headroom->resources});
+      } else if (progress.is_stalled(partition, now)) {
+        // The replica must be able to take the backlog when it returns.
+        group.push_back({server,
+                         history.get_record(progress.get_durable_index(partition)).end_offset,
+                         headroom->resources});
+      }
+    }
+    lower_limits(group, replicas.size() / 2 + 1, replicas.size(), topology, limits);
+  }
+
+  const std::vector<ServerId> members = topology.get_sequencers();
+  ServerGroup group;
+  for (const ServerId member : members) {
+    const RecordedHeadroom* headroom = progress.find_member_headroom(member);
+    if (headroom != nullptr && headroom->is_current(now)) {
+      group.push_back({member, headroom->base_offset, headroom->resources});
+    }
+  }
+  const std::size_t majority_count = members.size() / 2 + 1;
+  lower_limits(group, majority_count, majority_count, topology, limits);
+}
+
+}  // namespace epochgraph

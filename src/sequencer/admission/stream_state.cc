@@ -1,0 +1,104 @@
+#include "sequencer/admission/stream_state.h"
+
+#include <xxhash.h>
+
+#include <algorithm>
+
+#include "base/check.h"
+
+namespace epochgraph {
+namespace {
+
+using format::kEventSampleInterval;
+
+EventHash hash_record(std::string_view record) {
+  return static_cast<EventHash>(XXH3_64bits(record.data(), record.size()));
+}
+
+}  // namespace
+
+std::optional<EventHash> HashWindow::find_hash(std::uint64_t age) const {
+  if (age >= get_size()) return std::nullopt;
+  const std::size_t index = get_size() - 1 - age;
+  return age < tail_.size() ? tail_[index % kBlockSize]
+                            : (*blocks_[index / kBlockSize])[index % kBlockSize];
+}
+
+std::vector<EventHash> HashWindow::list_hashes() const {
+  std::vector<EventHash> hashes;
+  hashes.reserve(get_size());
+  for (const auto& block : blocks_) hashes.insert(hashes.end(), block->begin(), block->end());
+  hashes.insert(hashes.end(), tail_.begin(), tail_.end());
+  return hashes;
+}
+
+void HashWindow::append_hash(EventHash hash) {
+  tail_.push_back(hash);
+  if (tail_.size() < kBlockSize) return;
+  auto block = std::make_shared<Block>();
+  std::ranges::copy(tail_, block->begin());
+  tail_.clear();
+  if (blocks_.size() * kBlockSize >= min_count_) blocks_.erase(blocks_.begin());
+  blocks_.push_back(std::move(block));
+}
+
+void HashWindow::clear_hashes() {
+  blocks_.clear();
+  tail_.clear();
+}
+
+void StreamState::append_records(std::string_view records) {
+  ByteReader reader(records);
+  while (!reader.is_at_end()) {
+    const EventHash hash = hash_record(reader.read_string());
+    if (++position_ == 1) first_hash_ = hash;
+    recent_hashes_.append_hash(hash);
+    if (position_ % kEventSampleInterval == 0) sampled_hashes_.append_hash(hash);
+  }
+  GRAPH_CHECK(reader.is_ok(), "the record with seq {} is truncated", position_);
+}
+
+void StreamState::jump_to(std::uint64_t position) {
+  position_ = position;
+  recent_hashes_.clear_hashes();
+  sampled_hashes_.clear_hashes();
+}
+
+std::optional<EventHash> StreamState::find_hash(std::uint64_t seq) const {
+  if (seq == 1) return first_hash_;
+  if (const auto hash = recent_hashes_.find_hash(position_ - seq)) return hash;
+  if (seq % kEventSampleInterval != 0) return std::nullopt;
+  return sampled_hashes_.find_hash((position_ - seq) / kEventSampleInterval);
+}
+
+std::optional<std::uint64_t> StreamState::find_conflict(std::uint64_t first_seq,
+                                                        std::string_view records) const {
+  ByteReader reader(records);
+  for (std::uint64_t seq = first_seq; seq <= position_ && !reader.is_at_end(); ++seq) {
+    const std::string_view record = reader.read_string();
+    const std::optional<EventHash> accepted_hash = find_hash(seq);
+    if (accepted_hash && *accepted_hash != hash_record(record)) return seq;
+  }
+  return std::nullopt;
+}
+
+void StreamState::encode(ByteWriter& writer) const {
+  GRAPH_CHECK(recent_hashes_.get_size() <= position_ &&
+                  sampled_hashes_.get_size() <= position_ / kEventSampleInterval,
+              "a stream at position {} has {} recent and {} sampled hashes", position_,
+              recent_hashes_.get_size(), sampled_hashes_.get_size());
+  format::StoredStreamState{position_, first_hash_, recent_hashes_.list_hashes(),
+                            sampled_hashes_.list_hashes()}
+      .encode(writer);
+}
+
+void StreamState::decode(ByteReader& reader) {
+  format::StoredStreamState stored;
+  stored.decode(reader);
+  position_ = stored.position;
+  first_hash_ = stored.first_hash;
+  for (const EventHash hash : stored.recent_hashes) recent_hashes_.append_hash(hash);
+  for (const EventHash hash : stored.sampled_hashes) sampled_hashes_.append_hash(hash);
+}
+
+}  // namespace epochgraph

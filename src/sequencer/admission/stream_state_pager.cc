@@ -1,0 +1,43 @@
+#include "sequencer/admission/stream_state_pager.h"
+
+#include "base/codec.h"
+
+namespace epochgraph {
+namespace {
+
+// Bounds the memory that abandoned backups hold.
+constexpr std::size_t kMaxHeldStateCount = 2;
+
+}  // namespace
+
+std::optional<StreamStatePage> StreamStatePager::read_page(const ReplicatedState& current,
+                                                           const StreamStateCursor& cursor) {
+  const auto held = held_states_.find(cursor.epoch);
+  if (cursor.last_stream ? held == held_states_.end() : current.position.epoch < cursor.epoch) {
+    return std::nullopt;
+  }
+  const ReplicatedState& state = cursor.last_stream ? held->second : current;
+  StreamStatePage page{state.position.epoch, state.timestamp};
+  if (!cursor.last_stream) page.schema = state.catalog->schema;
+
+  // Appending a zero byte gives the smallest greater name.
+  const std::string first_name = cursor.last_stream ? *cursor.last_stream + '\0' : "";
+  std::size_t byte_count = 0;
+  page.is_last = state.streams.visit_entries_from(
+      first_name, [&](const std::string& name, const StreamState& stream) {
+        if (byte_count >= kStreamStatePageBytes) return false;
+        page.streams.push_back({name, stream.get_position(), encode_to_string(stream)});
+        byte_count += name.size() + page.streams.back().state.size();
+        return true;
+      });
+
+  if (cursor.last_stream && page.is_last) {
+    held_states_.erase(held);
+  } else if (!cursor.last_stream && !page.is_last) {
+    held_states_.try_emplace(page.epoch, current);
+    if (held_states_.size() > kMaxHeldStateCount) held_states_.erase(held_states_.begin());
+  }
+  return page;
+}
+
+}  // namespace epochgraph

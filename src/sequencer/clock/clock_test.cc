@@ -1,0 +1,174 @@
+// Epoch time while the wall clocks of all sequencers step.
+#include <gmock/gmock.h>
+
+#include <span>
+
+#include "format/sequencer_files.h"
+#include "sequencer/clock/clock_filter.h"
+#include "sequencer/test_cluster.h"
+#include "wal/chunk_file.h"
+
+namespace epochgraph {
+namespace {
+
+using testing::Each;
+using testing::HasSubstr;
+using testing::IsEmpty;
+using testing::SizeIs;
+
+constexpr Duration kWeek = std::chrono::days(7);
+constexpr Duration kYear = std::chrono::days(365);
+constexpr std::array kMembers{ServerId(1), ServerId(2), ServerId(3)};
+constexpr const char* kClockPath = "/data/sequencer/clock";
+
+class ClockTest : public testing::Test {
+ protected:
+  ClockTest() { cluster.wait_for_leader(); }
+
+  void set_offset(Duration offset) {
+    for (const ServerId id : kMembers) {
+      cluster.simulator.get_server(id).conditions.wall_clock_offset = offset;
+    }
+  }
+  TimestampMs get_true_time() {
+    return SimulatedLoop::kStartWallTime + cluster.simulator.scheduler.get_elapsed_time() / 1ms;
+  }
+  void expect_epoch_time(Duration expected_offset, Duration max_lag = 100ms) {
+    const TimestampMs lag_ms =
+        get_true_time() + expected_offset / 1ms - cluster.get_storage().timestamp;
+    EXPECT_THAT(lag_ms, testing::AllOf(testing::Ge(0), testing::Le(max_lag / 1ms)));
+  }
+  void restart_sequencers(std::span<const ServerId> ids = kMembers, Duration downtime = {}) {
+    for (const ServerId id : ids) cluster.cut_power(id);
+    cluster.run_for(downtime);
+    for (const ServerId id : ids) EXPECT_TRUE(cluster.start_sequencer(id));
+    cluster.wait_for_leader();
+    cluster.run_for(2s);
+  }
+  void write_clock_file_of_earlier_boot(ServerId id) {
+    EXPECT_TRUE(write_checked_file(
+        cluster.simulator.get_server(id).disk, kClockPath, {"EGSEQCLK"},
+        encode_to_string(format::StoredClockFile{"earlier", 0, get_true_time()})));
+  }
+
+  TestCluster cluster;
+};
+
+TEST_F(ClockTest, BriefStepChangesNothingAndIsReported) {
+  for (const Duration offset : {Duration(5s), Duration(-1min), Duration(1h), -kWeek, kYear}) {
+    set_offset(offset);
+    cluster.run_for(3s);
+    expect_epoch_time(0s);
+    ClusterStatusReply status = cluster.fetch_status();
+    EXPECT_THAT(status.clock_problems, SizeIs(3));
+    EXPECT_THAT(status.clock_problems, Each(HasSubstr(offset > 0s ? "ahead" : "behind")));
+    EXPECT_LT(std::abs(status.sequencers[0].clock.skew_ms - offset / 1ms), 10);
+    set_offset(0s);
+    cluster.run_for(1s);
+    expect_epoch_time(0s);
+    status = cluster.fetch_status();
+    EXPECT_THAT(status.clock_problems, IsEmpty());
+    EXPECT_LE(std::abs(status.sequencers[0].clock.recent_step_ms - offset / 1ms), 1);
+  }
+}
+
+TEST_F(ClockTest, RepeatedStepsDoNotAddUp) {
+  for (int count = 0; count < 10; ++count) {
+    set_offset(count % 2 == 0 ? 3s : 0s);
+    cluster.run_for(count % 2 == 0 ? 2s : 100ms);
+  }
+  expect_epoch_time(0s);
+}
+
+TEST_F(ClockTest, ElectionAndRestartDuringStepChangeNothing) {
+  set_offset(kWeek);
+  restart_sequencers(std::array{cluster.wait_for_leader()}, 2s);
+  expect_epoch_time(0s);
+  restart_sequencers(kMembers, 40s);
+  expect_epoch_time(0s);
+}
+
+// A virtual machine that was paused with its clocks frozen sees such a step.
+TEST_F(ClockTest, PersistentStepIsAdoptedAndSurvivesRestart) {
+  set_offset(1h);
+  cluster.run_for(29s);
+  expect_epoch_time(0s);
+  cluster.run_for(2s);
+  expect_epoch_time(1h);
+  restart_sequencers();
+  expect_epoch_time(1h);
+}
+
+TEST_F(ClockTest, OperatorConfirmsStepWithTheTime) {
+  set_offset(kYear);
+  cluster.run_for(1s);
+  EXPECT_EQ(get_error_code(cluster.submit_command(ConfirmTime{get_true_time()})),
+            ErrorCode::kInvalidRequest);
+  expect_epoch_time(0s);
+  EXPECT_EQ(get_error_code(cluster.submit_command(ConfirmTime{get_true_time() + kYear / 1ms})),
+            std::nullopt);
+  cluster.run_for(1s);
+  expect_epoch_time(kYear);
+  EXPECT_THAT(cluster.fetch_status().clock_problems, IsEmpty());
+}
+
+TEST_F(ClockTest, DowntimeAcrossRebootIsTrustedUpToALimit) {
+  for (const Duration offset : {kWeek, kWeek + kYear}) {
+    for (const ServerId id : kMembers) write_clock_file_of_earlier_boot(id);
+    set_offset(offset);
+    restart_sequencers();
+    // While the step is pending, the time of the restart itself is unknown.
+    expect_epoch_time(kWeek, offset == kWeek ? 100ms : 2s);
+  }
+}
+
+TEST_F(ClockTest, DirectoryWithoutClockFileTrustsTheWallClock) {
+  for (const ServerId id : kMembers) {
+    SimulatedDisk& disk = cluster.simulator.get_server(id).disk;
+    ASSERT_TRUE(disk.remove_file(kClockPath) && disk.sync_directory("/data/sequencer"));
+  }
+  set_offset(kYear);
+  restart_sequencers();
+  expect_epoch_time(kYear);
+}
+
+TEST_F(ClockTest, MembersThatRebootDuringStepTakeTheTimeOfTheGroup) {
+  set_offset(kWeek);
+  for (const ServerId id : kMembers) {
+    write_clock_file_of_earlier_boot(id);
+    restart_sequencers(std::array{id});
+  }
+  expect_epoch_time(0s, 200ms);
+}
+
+TEST_F(ClockTest, EpochTimeAheadOfTheClocksRunsAtHalfSpeedAndRecovers) {
+  set_offset(-kYear);
+  cluster.run_for(31s);
+  const TimestampMs start_time = cluster.get_storage().timestamp;
+  cluster.run_for(4s);
+  EXPECT_LT(std::abs(cluster.get_storage().timestamp - start_time - 2000), 100);
+  EXPECT_THAT(cluster.fetch_status().clock_problems, testing::Contains(HasSubstr("behind")));
+  set_offset(0s);
+  cluster.run_for(8s);
+  expect_epoch_time(0s);
+}
+
+TEST(ClockFilterTest, FollowsDriftButNotARunawayClock) {
+  for (const auto& [speed_percent, expected_offset_ms] :
+       {std::pair(110, 1000), {90, -1000}, {1000, 0}}) {
+    ClockFilter filter;
+    for (std::int64_t uptime_ms = 0; uptime_ms <= 10'000; uptime_ms += 10) {
+      filter.record_reading({uptime_ms, uptime_ms * speed_percent / 100},
+                            uptime_ms + filter.get_offset_ms());
+    }
+    EXPECT_LE(std::abs(filter.get_offset_ms() - expected_offset_ms), 2) << speed_percent;
+  }
+}
+
+TEST(ClockFilterTest, OnlyLargeStepsForwardWaitLonger) {
+  EXPECT_EQ(compute_step_delay_ms(kYear / 1ms) * 1ms / 1min, 26);
+  EXPECT_EQ(compute_step_delay_ms(-kYear / 1ms) * 1ms, 30s);
+}
+
+}  // namespace
+}  // namespace epochgraph

@@ -1,0 +1,42 @@
+// Connects a ClockFilter to the host's clocks and to a file, which carries the filter's offset
+// across restarts of the process. The file is advisory: without it, the wall clock is trusted.
+// Threads: the event loop's. Ownership: `context` outlives the clock.
+#pragma once
+
+#include <string>
+
+#include "format/sequencer_files.h"
+#include "rpc/server_context.h"
+#include "sequencer/clock/clock_filter.h"
+
+namespace epochgraph {
+
+class MemberClock {
+ public:
+  // Blocks on the disk.
+  explicit MemberClock(const ServerContext& context);
+
+  // Call it often. `epoch_time` is that of the last committed epoch.
+  void update_offset(TimestampMs epoch_time);
+  // Call it on joining the group. A member that started with an unverified wall clock that is
+  // ahead of `epoch_time` treats the difference as a step.
+  void join_group(TimestampMs epoch_time);
+
+  TimestampMs get_filtered_time() const;
+  TimestampMs get_wall_time() const;
+  std::int64_t get_recent_step_ms() const { return filter_.get_recent_step_ms(); }
+
+ private:
+  std::int64_t get_uptime_ms() const { return context_.loop.get_boot_time().uptime / 1ms; }
+  // Returns the task that writes the file.
+  Task prepare_write();
+
+  const ServerContext& context_;
+  const std::string path_;
+  ClockFilter filter_;
+  bool is_verified_ = false;
+  format::StoredClockFile stored_;
+  bool is_writing_ = false;
+};
+
+}  // namespace epochgraph

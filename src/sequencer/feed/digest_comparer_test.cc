@@ -1,0 +1,48 @@
+#include "sequencer/feed/digest_comparer.h"
+
+#include <gtest/gtest.h>
+
+namespace epochgraph {
+namespace {
+
+// Server i + 1 reports digests[i]. Returns the numbers of the servers that must stop.
+std::vector<std::uint64_t> find_diverged_servers(const std::vector<ReplicaDigest>& digests) {
+  PartitionPlacement placement;
+  for (ServerId server(1); server.value <= digests.size(); ++server)
+    placement.replicas.push_back(server);
+  DigestComparer comparer;
+  std::vector<std::uint64_t> servers;
+  for (const ServerId server : placement.replicas) {
+    for (const DivergedReplica& diverged :
+         comparer.record_digest(server, digests[server.value - 1], placement)) {
+      EXPECT_EQ(diverged.digest, digests[diverged.server.value - 1]);
+      servers.push_back(diverged.server.value);
+    }
+  }
+  return servers;
+}
+
+ReplicaDigest make_digest(std::uint64_t value, DigestKind kind = DigestKind::kGraph,
+                          std::uint32_t version = 1) {
+  return {PartitionId(), Epoch(1), value, kind, version};
+}
+
+TEST(DigestComparerTest, StopsOnlyTheMinority) {
+  EXPECT_EQ(find_diverged_servers({make_digest(8), make_digest(7), make_digest(7)}),
+            std::vector<std::uint64_t>{1});
+}
+
+TEST(DigestComparerTest, StopsNoReplicaWithoutMajority) {
+  EXPECT_TRUE(find_diverged_servers({make_digest(7), make_digest(8)}).empty());
+  EXPECT_TRUE(find_diverged_servers({make_digest(7), make_digest(8), make_digest(9)}).empty());
+}
+
+TEST(DigestComparerTest, ComparesOnlyEqualKindsAndVersions) {
+  for (const ReplicaDigest& other :
+       {make_digest(8, DigestKind::kRecords), make_digest(8, DigestKind::kGraph, 2)}) {
+    EXPECT_TRUE(find_diverged_servers({make_digest(7), make_digest(7), other}).empty());
+  }
+}
+
+}  // namespace
+}  // namespace epochgraph

@@ -1,0 +1,98 @@
+#include "sequencer/feed/gateway_feed.h"
+
+#include <algorithm>
+
+namespace epochgraph {
+namespace {
+
+constexpr Duration kHeartbeatInterval = 90ms;
+constexpr std::size_t kMaxQueuedBytes = std::size_t{4} << 20;
+// Of epochs and stream positions in one update.
+constexpr std::size_t kMaxItemCount = 50'000;
+constexpr Duration kBaseLifetime = 2s;
+
+}  // namespace
+
+void GatewayFeed::add_subscription(ServerId gateway, const FeedSubscribe& request) {
+  subscriptions_[gateway] = {.id = request.subscription_id,
+                             .epoch = request.after,
+                             .next_heartbeat_time = context_.loop.get_time()};
+}
+
+void GatewayFeed::set_health(ClusterHealth health) {
+  if (health == health_) return;
+  health_ = std::move(health);
+  ++health_version_;
+}
+
+void GatewayFeed::send_updates(Epoch closed_epoch, const LeaderHint& hint) {
+  const MonotonicTime now = context_.loop.get_time();
+  if (base_ && (now >= base_expiry_time_ || base_->epoch < history_.get_first_epoch()))
+    base_.reset();
+  bool has_sent_base = false;
+  for (auto& [gateway, subscription] : subscriptions_) {
+    if (subscription.epoch > history_.get_last_epoch()) continue;
+    const bool is_due = subscription.epoch != history_.get_last_epoch() ||
+                        subscription.closed_epoch != closed_epoch ||
+                        subscription.health_version != health_version_ ||
+                        now >= subscription.next_heartbeat_time;
+    if (!is_due || context_.messenger.get_network().get_queued_bytes(gateway) >= kMaxQueuedBytes) {
+      continue;
+    }
+    if (needs_base(subscription)) {
+      if (!base_) prepare_base();
+      // Encoding one base for each gateway in the same iteration could delay heartbeats.
+      if (!base_ || std::exchange(has_sent_base, true)) continue;
+    }
+    send_update(gateway, subscription, closed_epoch, hint);
+    subscription.next_heartbeat_time = now + kHeartbeatInterval;
+  }
+}
+
+bool GatewayFeed::needs_base(const Subscription& subscription) const {
+  return subscription.epoch < std::max(history_.get_state().horizon, history_.get_first_epoch());
+}
+
+void GatewayFeed::prepare_base() {
+  if (std::exchange(is_preparing_base_, true)) return;
+  const auto summary = std::make_shared<EpochSummary>();
+  context_.loop.run_on_worker(
+      WorkerQueue::kCompute,
+      [summary, state = history_.capture_state(history_.find_index(history_.get_state().horizon))] {
+        *summary = state.summarize_state();
+      },
+      [this, summary] {
+        is_preparing_base_ = false;
+        base_ = std::move(*summary);
+        base_expiry_time_ = context_.loop.get_time() + kBaseLifetime;
+        on_ready_();
+      });
+}
+
+void GatewayFeed::send_update(ServerId gateway, Subscription& subscription, Epoch closed_epoch,
+                              const LeaderHint& hint) {
+  const Epoch horizon = history_.get_state().horizon;
+  FeedUpdate update{.subscription_id = subscription.id, .hint = hint};
+  // The update borrows the base.
+  if (needs_base(subscription)) update.base = std::move(base_);
+  raft::LogIndex index =
+      history_.find_index(update.base ? update.base->epoch : *subscription.epoch);
+  update.previous_epoch = history_.get_record(index).position.epoch;
+  for (std::size_t item_count = 0;
+       index < history_.get_last_index() && item_count < kMaxItemCount;) {
+    update.epochs.push_back(history_.summarize_epoch(++index));
+    item_count += 1 + update.epochs.back().positions.size();
+  }
+  const Epoch last_epoch = history_.get_record(index).position.epoch;
+  update.closed_epoch = std::min(closed_epoch, last_epoch);
+  update.saved_epoch = std::min(history_.get_state().closed_epoch, last_epoch);
+  update.horizon = std::min(horizon, last_epoch);
+  if (subscription.health_version != health_version_) update.health = health_;
+  context_.messenger.send_message(gateway, update);
+  if (update.base) base_ = std::move(update.base);
+  subscription.epoch = last_epoch;
+  subscription.closed_epoch = update.closed_epoch;
+  subscription.health_version = health_version_;
+}
+
+}  // namespace epochgraph

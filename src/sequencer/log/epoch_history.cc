@@ -1,0 +1,161 @@
+#include "sequencer/log/epoch_history.h"
+
+#include <algorithm>
+
+#include "base/codec.h"
+
+namespace epochgraph {
+namespace {
+
+constexpr std::size_t kMaxTrimPointCount = 32;
+
+std::vector<StreamPosition> list_positions(const std::map<std::string_view, std::uint64_t>& map) {
+  std::vector<StreamPosition> positions;
+  positions.reserve(map.size());
+  for (const auto& [stream, position] : map) positions.push_back({std::string(stream), position});
+  return positions;
+}
+
+}  // namespace
+
+EpochSummary StateAtEpoch::summarize_state() const {
+  std::map<std::string_view, std::uint64_t> positions;
+  std::map<std::string_view, std::string_view> metadata;
+  base->streams.visit_entries([&](const std::string& name, const StreamState& stream) {
+    positions.emplace_hint(positions.end(), name, stream.get_position());
+  });
+  base->metadata.visit_entries([&](const std::string& key, const raft::SharedBytes& value) {
+    metadata.emplace_hint(metadata.end(), key, value.get_view());
+  });
+  for (const auto& [stream, position] : changes.positions) positions[stream] = position;
+  for (const MetadataUpdate& update : changes.metadata) {
+    metadata.erase(update.key);
+    if (update.value) metadata[update.key] = *update.value;
+  }
+  EpochSummary summary{changes.epoch, changes.timestamp, list_positions(positions),
+                       changes.catalog};
+  for (const auto& [key, value] : metadata) {
+    summary.metadata.push_back({std::string(key), std::string(value)});
+  }
+  return summary;
+}
+
+void EpochHistory::reset_to(raft::LogIndex index, ReplicatedState state, MonotonicTime now) {
+  GRAPH_CHECK(
+      records_.empty() || (index > get_last_index() && state.position.epoch > get_last_epoch()),
+      "the snapshot of epoch {} at index {} is not after epoch {} at index {}",
+      state.position.epoch, index, get_last_epoch(), get_last_index());
+  state_ = std::move(state);
+  base_ = {index, std::make_shared<const ReplicatedState>(state_)};
+  const std::uint64_t end_offset = records_.empty() ? 0 : records_.back().end_offset;
+  records_ = {EpochRecord{.position = state_.position,
+                          .timestamp = state_.timestamp,
+                          .catalog = state_.catalog,
+                          .end_offset = end_offset,
+                          .commit_time = now}};
+  trim_points_.clear();
+}
+
+Status EpochHistory::apply_entry(std::string_view payload, MonotonicTime now) {
+  Result<EpochEntry> entry = decode_from_string<EpochEntry>(payload);
+  RETURN_IF_ERROR(entry);
+  const TimestampMs previous_timestamp = state_.timestamp;
+  state_.apply_entry(*entry, payload);
+
+  std::map<std::string_view, std::uint64_t> positions;
+  bool has_records = false;
+  for (const LoggedBatch& batch : entry->batches) {
+    positions[batch.stream] = batch.last_position;
+    has_records = has_records || !batch.records.empty();
+  }
+  records_.push_back({state_.position, state_.timestamp, state_.catalog, has_records,
+                      list_positions(positions), std::move(entry->metadata),
+                      records_.back().end_offset + payload.size(), now});
+  if (previous_timestamp / trim_interval_ms_ != state_.timestamp / trim_interval_ms_) {
+    add_trim_point();
+  }
+  return {};
+}
+
+void EpochHistory::add_trim_point() {
+  if (trim_points_.size() == kMaxTrimPointCount) {
+    // Dropping the point with the closest neighbors keeps the rest evenly spread.
+    const auto get_span = [&](std::size_t middle) {
+      return trim_points_[middle + 1].state->timestamp - trim_points_[middle - 1].state->timestamp;
+    };
+    std::size_t dropped = 1;
+    for (std::size_t middle = 2; middle + 1 < trim_points_.size(); ++middle) {
+      if (get_span(middle) < get_span(dropped)) dropped = middle;
+    }
+    trim_points_.erase(trim_points_.begin() + static_cast<std::ptrdiff_t>(dropped));
+  }
+  trim_points_.push_back({get_last_index(), std::make_shared<const ReplicatedState>(state_)});
+}
+
+const EpochRecord& EpochHistory::get_record(raft::LogIndex index) const {
+  GRAPH_CHECK(index >= get_first_index() && index <= get_last_index(),
+              "index {} is outside [{}, {}]", index, get_first_index(), get_last_index());
+  return records_[index - base_.index];
+}
+
+raft::LogIndex EpochHistory::find_index(Epoch epoch) const {
+  const auto next =
+      std::ranges::upper_bound(records_.begin() + 1, records_.end(), epoch, {},
+                               [](const EpochRecord& record) { return record.position.epoch; });
+  return base_.index + static_cast<raft::LogIndex>(next - records_.begin()) - 1;
+}
+
+raft::LogIndex EpochHistory::find_index_at_time(TimestampMs timestamp) const {
+  const auto next = std::ranges::upper_bound(records_.begin() + 1, records_.end(), timestamp, {},
+                                             &EpochRecord::timestamp);
+  return base_.index + static_cast<raft::LogIndex>(next - records_.begin()) - 1;
+}
+
+Epoch EpochHistory::find_epoch_at_time(TimestampMs timestamp) const {
+  if (timestamp >= records_.front().timestamp) {
+    return get_record(find_index_at_time(timestamp)).position.epoch;
+  }
+  const auto next = trimmed_epochs_.upper_bound(timestamp);
+  return next == trimmed_epochs_.begin() ? Epoch() : std::prev(next)->second;
+}
+
+EpochSummary EpochHistory::summarize_epoch(raft::LogIndex index) const {
+  const EpochRecord& record = get_record(index);
+  EpochSummary summary{record.position.epoch, record.timestamp, record.positions, std::nullopt,
+                       record.metadata};
+  if (record.catalog != get_record(index - 1).catalog) summary.catalog = *record.catalog;
+  return summary;
+}
+
+StateAtEpoch EpochHistory::capture_state(raft::LogIndex index) const {
+  const TrimPoint point = find_trim_point(index).value_or(base_);
+  const EpochRecord& last = get_record(index);
+  EpochSummary changes{last.position.epoch, last.timestamp, {}, *last.catalog};
+  for (raft::LogIndex next = point.index + 1; next <= index; ++next) {
+    std::ranges::copy(get_record(next).positions, std::back_inserter(changes.positions));
+    std::ranges::copy(get_record(next).metadata, std::back_inserter(changes.metadata));
+  }
+  return {point.state, std::move(changes)};
+}
+
+std::optional<TrimPoint> EpochHistory::find_trim_point(raft::LogIndex max_index) const {
+  const auto next = std::ranges::upper_bound(trim_points_, max_index, {}, &TrimPoint::index);
+  if (next == trim_points_.begin()) return std::nullopt;
+  return *std::prev(next);
+}
+
+void EpochHistory::trim_to(const TrimPoint& point) {
+  GRAPH_CHECK(get_record(point.index).position == point.state->position,
+              "the trim point at index {} has the state of epoch {}", point.index,
+              point.state->position.epoch);
+  trimmed_epochs_.emplace(records_.front().timestamp, records_.front().position.epoch);
+  while (!trimmed_epochs_.empty() && trimmed_epochs_.begin()->second <= state_.horizon) {
+    trimmed_epochs_.erase(trimmed_epochs_.begin());
+  }
+  records_.erase(records_.begin(),
+                 records_.begin() + static_cast<std::ptrdiff_t>(point.index - base_.index));
+  base_ = point;
+  std::erase_if(trim_points_, [&](const TrimPoint& other) { return other.index <= point.index; });
+}
+
+}  // namespace epochgraph

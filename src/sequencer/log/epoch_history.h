@@ -1,0 +1,84 @@
+// The committed epochs that the log still holds: the state after the last one, a small record for
+// each, and copies of the state at the points to which the log can be trimmed.
+// Invariant: the first record is the log's base. It may be after the horizon.
+#pragma once
+
+#include <deque>
+#include <map>
+#include <memory>
+#include <optional>
+
+#include "sequencer/log/replicated_state.h"
+
+namespace epochgraph {
+
+struct EpochRecord {
+  EpochPosition position;
+  TimestampMs timestamp = 0;
+  CatalogPtr catalog;
+  bool has_records = false;
+  std::vector<StreamPosition> positions;
+  std::vector<MetadataUpdate> metadata;
+  // Local to this member: the cumulative size of entries, and when it learned of the commit.
+  std::uint64_t end_offset = 0;
+  MonotonicTime commit_time;
+};
+
+struct TrimPoint {
+  raft::LogIndex index = 0;
+  std::shared_ptr<const ReplicatedState> state;
+};
+
+// The state at one epoch, as an earlier state and the changes since. It may be read on any thread.
+struct StateAtEpoch {
+  std::shared_ptr<const ReplicatedState> base;
+  EpochSummary changes;  // In log order, with the catalog.
+
+  // All positions and metadata, and the catalog. Takes time in proportion to all streams.
+  EpochSummary summarize_state() const;
+};
+
+class EpochHistory {
+ public:
+  // Trim points are about `trim_interval_ms` apart in epoch time.
+  explicit EpochHistory(TimestampMs trim_interval_ms) : trim_interval_ms_(trim_interval_ms) {}
+
+  void reset_to(raft::LogIndex index, ReplicatedState state, MonotonicTime now);
+  // Applies the entry after get_last_index(). Fails if `payload` is malformed.
+  Status apply_entry(std::string_view payload, MonotonicTime now);
+
+  const ReplicatedState& get_state() const { return state_; }
+  const Catalog& get_catalog() const { return *state_.catalog; }
+  Epoch get_first_epoch() const { return records_.front().position.epoch; }
+  Epoch get_last_epoch() const { return state_.position.epoch; }
+  raft::LogIndex get_first_index() const { return base_.index; }
+  raft::LogIndex get_last_index() const { return base_.index + records_.size() - 1; }
+  const EpochRecord& get_record(raft::LogIndex index) const;
+  const EpochRecord& get_last_record() const { return records_.back(); }
+  // Both return the last record at or before the argument, or the first record if there is none.
+  raft::LogIndex find_index(Epoch epoch) const;
+  raft::LogIndex find_index_at_time(TimestampMs timestamp) const;
+  // An epoch at or before `timestamp`, or 0. It is the last such epoch unless that was trimmed.
+  Epoch find_epoch_at_time(TimestampMs timestamp) const;
+
+  // What the epoch at `index`, which is after the first, changes.
+  EpochSummary summarize_epoch(raft::LogIndex index) const;
+  StateAtEpoch capture_state(raft::LogIndex index) const;
+
+  // The last trim point after the first record and at or before `max_index`.
+  std::optional<TrimPoint> find_trim_point(raft::LogIndex max_index) const;
+  void trim_to(const TrimPoint& point);
+
+ private:
+  void add_trim_point();
+
+  const TimestampMs trim_interval_ms_;
+  ReplicatedState state_;
+  TrimPoint base_;
+  std::deque<EpochRecord> records_;
+  std::deque<TrimPoint> trim_points_;
+  // Former first records that are above the horizon.
+  std::map<TimestampMs, Epoch> trimmed_epochs_;
+};
+
+}  // namespace epochgraph

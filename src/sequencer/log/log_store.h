@@ -1,0 +1,73 @@
+// The files of one sequencer: Raft's hard state, the newest snapshot, and the log after it.
+//
+// Threads: every call blocks on the disk. After load_state, write_changes is called from
+// WorkerQueue::kLog and everything else from WorkerQueue::kBulk.
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "io/file_system.h"
+#include "raft/member.h"
+#include "sequencer/log/replicated_state.h"
+#include "wal/chunk_file.h"
+#include "wal/write_ahead_log.h"
+
+namespace epochgraph {
+
+struct LoadedState {
+  raft::StoredState raft_state;
+  raft::SharedBytes snapshot_state;  // No value if the log starts at index 1.
+  // Set if the log or the snapshot is corrupt. The log is then returned as empty, and its files
+  // stay untouched until a leader replaces them.
+  std::optional<Error> corruption;
+};
+
+class LogStore {
+ public:
+  LogStore(FileSystem& file_system, const std::string& data_directory, WalOptions wal_options = {});
+
+  // See format_sequencer_directory and trust_sequencer_directory.
+  Status format_directory();
+  Status trust_directory();
+
+  // Keeps up to `cache_bytes` of payloads in the returned log.
+  Result<LoadedState> load_state(const std::vector<ServerId>& initial_voters,
+                                 std::uint64_t cache_bytes);
+  Status write_changes(const raft::DiskWrite& write);
+
+  // Both fail with kNotFound if the log has been trimmed or replaced meanwhile.
+  Result<std::vector<raft::Entry>> read_entries(raft::LogIndex first_index, std::size_t max_bytes);
+  Result<raft::Snapshot> read_snapshot(raft::LogIndex index);
+  // Stores `state` as the snapshot of `prefix`, then releases the entries that it covers. Returns
+  // the snapshot's size.
+  Result<std::size_t> trim_log(const raft::LogPrefix& prefix, const ReplicatedState& state);
+  // See WriteAheadLog::retire_segments.
+  Status retire_segments() { return wal_->retire_segments(); }
+
+ private:
+  struct StateFile {
+    raft::HardState hard_state;
+    bool is_trusted = false;
+  };
+
+  Result<StateFile> read_state_file();
+  Status write_state_file(const StateFile& state);
+  Status load_log(LoadedState& loaded, std::uint64_t cache_bytes);
+  Status open_wal();
+  Status discard_corrupt_files();
+  Result<std::vector<raft::LogIndex>> list_snapshots();
+  // The caller may append further parts of the state before it commits the file.
+  Result<std::unique_ptr<ChunkFileWriter>> start_snapshot(const raft::Snapshot& snapshot);
+  Status remove_snapshots_before(raft::LogIndex index);
+  std::string get_snapshot_path(raft::LogIndex index) const;
+
+  FileSystem& file_system_;
+  const std::string directory_;
+  const WalOptions wal_options_;
+  std::unique_ptr<WriteAheadLog> wal_;  // Null while corrupt files remain.
+};
+
+}  // namespace epochgraph

@@ -1,0 +1,106 @@
+#include "sequencer/log/log_trimmer.h"
+
+#include <algorithm>
+#include <ranges>
+#include <utility>
+
+namespace epochgraph {
+namespace {
+
+// Bounds the history's memory on an idle cluster with a replica that stays down.
+constexpr std::int64_t kMaxCatchUpRetentionFactor = 10;
+constexpr raft::LogIndex kMaxUntrimmedEntryCount = 10'000;
+// Outlasts a copy's change of peer, an election and a short pause.
+constexpr Duration kLeaseDuration = 15s;
+
+}  // namespace
+
+void LogTrimmer::trim_log(MonotonicTime now) {
+  // A delayed report of a replica's previous incarnation is soon replaced, so an epoch counts only
+  // if two successive calls see it.
+  const Epoch restart_epoch = progress_.compute_common_epoch(&ReplicaProgress::restart_epoch, now);
+  const Epoch safe_epoch =
+      std::min({history_.get_state().closed_epoch, restart_epoch, previous_restart_epoch_});
+  previous_restart_epoch_ = restart_epoch;
+  if (driver_.is_trimming()) return;
+
+  const std::optional<TrimPoint> point = history_.find_trim_point(
+      std::min({history_.find_index(safe_epoch), compute_retained_index(now),
+                driver_.get_member().get_durable_index()}));
+  if (!point) return;
+  const raft::LogIndex first_index = history_.get_first_index();
+  const std::uint64_t released_bytes =
+      history_.get_record(point->index).end_offset - history_.get_record(first_index).end_offset;
+  const Duration erasure_interval = settings_.erasure.get_interval();
+  if (released_bytes < snapshot_bytes_ && point->index - first_index < kMaxUntrimmedEntryCount &&
+      now - trim_time_ < erasure_interval / 4) {
+    return;
+  }
+  trim_time_ = now;
+  if (now >= next_retirement_time_.value_or(now)) {
+    next_retirement_time_ = now + erasure_interval;
+    driver_.retire_segments();
+  }
+  driver_.trim_log(point->index, point->state, [this, point = *point](std::size_t snapshot_bytes) {
+    snapshot_bytes_ = snapshot_bytes;
+    history_.trim_to(point);
+  });
+}
+
+Epoch LogTrimmer::renew_leases(MonotonicTime now) {
+  progress_.visit_replicas(now, [&](ServerId server, const ReplicaProgress& replica) {
+    if (replica.is_progressing && replica.state != ReplicaState::kDown) {
+      leases_[{replica.partition, server}] = {std::max(replica.restart_epoch, replica.copied_epoch),
+                                              now + kLeaseDuration};
+    }
+  });
+  std::erase_if(leases_, [&](const auto& entry) { return entry.second.expiry_time <= now; });
+  Epoch oldest_epoch = history_.get_last_epoch();
+  for (const auto& [replica, lease] : leases_) oldest_epoch = std::min(oldest_epoch, lease.epoch);
+  return oldest_epoch;
+}
+
+raft::LogIndex LogTrimmer::compute_retained_index(MonotonicTime now) {
+  const EpochRecord& last = history_.get_last_record();
+  // The rest of max_log_bytes is for the growth until the next trim point.
+  const auto compute_budget = [&](std::uint64_t max_log_percent, std::uint64_t reserve_percent) {
+    const std::uint64_t max_bytes =
+        static_cast<std::uint64_t>(settings_.max_log_bytes) / 100 * max_log_percent;
+    const std::optional<DiskSpace>& disk = progress_.get_local_disk();
+    if (!disk) return max_bytes;
+    const std::uint64_t usable_bytes = last.end_offset -
+                                       history_.get_record(history_.get_first_index()).end_offset +
+                                       disk->available_bytes;
+    const std::uint64_t free_bytes =
+        std::min(usable_bytes, disk->get_reserve_bytes() * reserve_percent / 100);
+    // Inside the reserve the log hardly grows, and trimming a small one would free nothing useful.
+    const std::uint64_t min_bytes = std::min(disk->available_bytes, disk->get_reserve_bytes()) / 4;
+    return std::min(max_bytes, std::max(min_bytes, usable_bytes - free_bytes));
+  };
+  const raft::LogIndex lease_index =
+      std::max(history_.find_index(renew_leases(now)), find_budget_index(compute_budget(75, 125)));
+
+  Epoch oldest_restart_epoch = history_.get_last_epoch();
+  progress_.visit_replicas(now, [&](ServerId /*server*/, const ReplicaProgress& replica) {
+    oldest_restart_epoch = std::min(oldest_restart_epoch, replica.restart_epoch);
+  });
+  const TimestampMs max_catch_up_age_ms = std::min(
+      kMaxCatchUpRetentionFactor * settings_.retention_ms, settings_.erasure.get_interval() / 1ms);
+  const raft::LogIndex catch_up_index = std::max(
+      {history_.find_index(oldest_restart_epoch), find_budget_index(settings_.catch_up_log_bytes),
+       find_budget_index(compute_budget(50, 200)),
+       history_.find_index_at_time(last.timestamp - max_catch_up_age_ms)});
+  const raft::LogIndex horizon_index = std::max(history_.find_index(history_.get_state().horizon),
+                                                find_budget_index(settings_.max_log_bytes / 2));
+  return std::min({lease_index, horizon_index, catch_up_index});
+}
+
+raft::LogIndex LogTrimmer::find_budget_index(std::uint64_t byte_count) const {
+  const std::uint64_t end_offset = history_.get_last_record().end_offset;
+  const auto indexes = std::views::iota(history_.get_first_index(), history_.get_last_index() + 1);
+  return *std::ranges::partition_point(indexes, [&](raft::LogIndex index) {
+    return end_offset - history_.get_record(index).end_offset > byte_count;
+  });
+}
+
+}  // namespace epochgraph

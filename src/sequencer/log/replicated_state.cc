@@ -1,0 +1,140 @@
+#include "sequencer/log/replicated_state.h"
+
+#include <xxhash.h>
+
+#include "base/defect.h"
+#include "format/convert_fields.h"
+#include "format/sequencer_files.h"
+
+namespace epochgraph {
+namespace {
+
+constexpr std::size_t kPartBytes = std::size_t{1} << 20;
+
+void apply_catalog(const Catalog& catalog, bool is_first_entry, ReplicatedState& state) {
+  GRAPH_CHECK(catalog.version == state.position.epoch, "epoch {} has the catalog of epoch {}",
+              state.position.epoch, catalog.version);
+  // The first entry replaces the catalog that the configuration file gave this member.
+  if (!is_first_entry) {
+    GRAPH_CHECK(catalog.cluster_version >= state.catalog->cluster_version,
+                "epoch {} lowers the cluster version from {} to {}", catalog.version,
+                state.catalog->cluster_version, catalog.cluster_version);
+    GRAPH_CHECK(catalog.id_hash_key == state.catalog->id_hash_key &&
+                    catalog.get_partition_count() == state.catalog->get_partition_count(),
+                "epoch {} changes the partitioning", catalog.version);
+  }
+  state.catalog = std::make_shared<const Catalog>(catalog);
+}
+
+void apply_metadata_update(const MetadataUpdate& update, ReplicatedState& state) {
+  if (const raft::SharedBytes* old_value = state.metadata.find_value(update.key)) {
+    const std::uint64_t byte_count = update.key.size() + old_value->get_size();
+    GRAPH_CHECK(byte_count <= state.metadata_bytes, "key '{}' has {} of {} metadata bytes",
+                update.key, byte_count, state.metadata_bytes);
+    state.metadata_bytes -= byte_count;
+  }
+  if (!update.value) return state.metadata.erase_key(update.key);
+  state.metadata_bytes += update.key.size() + update.value->size();
+  state.metadata.edit_value(update.key) = raft::SharedBytes(*update.value);
+}
+
+void apply_batch(const LoggedBatch& batch, StreamState& stream) {
+  const bool may_repeat = is_defect_injected(Defect::kApplyRepeatedBatch);
+  GRAPH_CHECK(batch.last_position > stream.get_position() || may_repeat,
+              "a batch moves stream '{}' from position {} to {}", batch.stream,
+              stream.get_position(), batch.last_position);
+  if (batch.kind == StreamKind::kSequence && !may_repeat) {
+    stream.append_records(batch.records);
+  } else if (batch.restored_state.empty()) {
+    stream.jump_to(batch.last_position);
+  } else {
+    // The leader has validated it.
+    stream = *decode_from_string<StreamState>(batch.restored_state);
+  }
+  GRAPH_CHECK(stream.get_position() == batch.last_position,
+              "stream '{}' is at position {} after a batch that ends at {}", batch.stream,
+              stream.get_position(), batch.last_position);
+}
+
+}  // namespace
+
+void ReplicatedState::apply_entry(const EpochEntry& entry, std::string_view payload) {
+  GRAPH_CHECK(entry.epoch > position.epoch && entry.timestamp > timestamp,
+              "epoch {} at {} ms does not follow epoch {} at {} ms", entry.epoch, entry.timestamp,
+              position.epoch, timestamp);
+  GRAPH_CHECK(std::max(entry.horizon, entry.closed_epoch) <= position.epoch,
+              "the entry after epoch {} has the closed epoch {} and the horizon {}", position.epoch,
+              entry.closed_epoch, entry.horizon);
+  const bool is_first_entry = position.epoch == Epoch();
+  position = {entry.epoch,
+              XXH3_64bits_withSeed(payload.data(), payload.size(), position.chain_hash)};
+  timestamp = entry.timestamp;
+  closed_epoch = std::max(closed_epoch, entry.closed_epoch);
+  horizon = std::max(horizon, entry.horizon);
+  if (entry.catalog) apply_catalog(*entry.catalog, is_first_entry, *this);
+  for (const MetadataUpdate& update : entry.metadata) apply_metadata_update(update, *this);
+  for (const LoggedBatch& batch : entry.batches) {
+    apply_batch(batch, streams.edit_value(batch.stream));
+  }
+}
+
+const StreamState& ReplicatedState::get_stream(std::string_view name) const {
+  static const StreamState kNewStream;
+  const StreamState* stream = streams.find_value(name);
+  return stream == nullptr ? kNewStream : *stream;
+}
+
+Status ReplicatedState::encode_in_parts(
+    absl::FunctionRef<Status(std::string_view)> write_part) const {
+  std::string part;
+  ByteWriter writer(part);
+  format::write_format_version(writer, format::select_replicated_format(catalog->cluster_version));
+  encode_value(writer, format::StoredStateHeader{
+                           format::convert_fields<format::StoredCatalog>(*catalog), position.epoch,
+                           position.chain_hash, timestamp, closed_epoch, horizon});
+  writer.write_varint(streams.get_size());
+  Status status;
+  streams.visit_entries_from("", [&](const std::string& name, const StreamState& stream) {
+    encode_values(writer, name, stream);
+    if (part.size() < kPartBytes) return true;
+    status = write_part(part);
+    part.clear();
+    return status.is_ok();
+  });
+  RETURN_IF_ERROR(status);
+  format::StoredMetadata stored_metadata{.byte_count = metadata_bytes};
+  metadata.visit_entries([&](const std::string& key, const raft::SharedBytes& value) {
+    stored_metadata.entries.emplace_back(key, value.get_view());
+  });
+  encode_value(writer, stored_metadata);
+  return write_part(part);
+}
+
+void ReplicatedState::encode(ByteWriter& writer) const {
+  std::ignore = encode_in_parts([&](std::string_view part) {
+    writer.write_raw(part);
+    return Status();
+  });
+}
+
+void ReplicatedState::decode(ByteReader& reader) {
+  format::read_format_version(reader, format::kNewestReplicatedFormat);
+  format::StoredStateHeader header;
+  decode_value(reader, header);
+  *this = {{header.epoch, header.chain_hash},
+           header.timestamp_ms,
+           header.closed_epoch,
+           header.horizon,
+           std::make_shared<const Catalog>(format::convert_fields<Catalog>(header.catalog))};
+  for (std::uint64_t count = reader.read_varint(); count > 0 && reader.is_ok(); --count) {
+    streams.edit_value(reader.read_string()).decode(reader);
+  }
+  format::StoredMetadata stored_metadata;
+  decode_value(reader, stored_metadata);
+  for (const auto& [key, value] : stored_metadata.entries) {
+    metadata.edit_value(key) = raft::SharedBytes(std::string(value));
+  }
+  metadata_bytes = stored_metadata.byte_count;
+}
+
+}  // namespace epochgraph

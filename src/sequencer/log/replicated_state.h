@@ -1,0 +1,38 @@
+// The sequencers' state machine: a pure function of the log up to one epoch. Its encoding is the
+// snapshot. A copy shares all large parts, and may be read on another thread.
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include <string>
+#include <string_view>
+
+#include "raft/messages.h"
+#include "sequencer/admission/stream_state.h"
+#include "sequencer/log/copy_on_write_map.h"
+#include "sequencer/log/epoch_entry.h"
+
+namespace epochgraph {
+
+struct ReplicatedState {
+  EpochPosition position;
+  TimestampMs timestamp = 0;
+  Epoch closed_epoch;
+  Epoch horizon;
+  CatalogPtr catalog;
+  CopyOnWriteMap<StreamState> streams;
+  CopyOnWriteMap<raft::SharedBytes> metadata;
+  std::uint64_t metadata_bytes = 0;
+
+  // `entry` is the decoded `payload`.
+  void apply_entry(const EpochEntry& entry, std::string_view payload);
+  // An unknown stream is at position 0.
+  const StreamState& get_stream(std::string_view name) const;
+
+  // Passes the encoding to `write_part` in parts of about 1 MiB, until that fails.
+  Status encode_in_parts(absl::FunctionRef<Status(std::string_view)> write_part) const;
+  void encode(ByteWriter& writer) const;
+  void decode(ByteReader& reader);
+};
+
+}  // namespace epochgraph

@@ -1,0 +1,128 @@
+// Golden bytes of log entries, catalogs and snapshots. If a test fails, stored data can no longer
+// be read: add a format version (docs/formats.md) and leave these bytes as they are.
+#include <absl/strings/escaping.h>
+#include <gmock/gmock.h>
+
+#include "base/codec.h"
+#include "sequencer/log/replicated_state.h"
+
+namespace epochgraph {
+namespace {
+
+// Written by release 0.1.0.
+constexpr std::array<std::string_view, 2> kVersion1Entries = {
+    "07d00f00000107010203000000000000000000000000000201026e31010001016101680162017a0002000001"
+    "010000000001010101010201010101014c040101660201010145010100010201620300017405000101d00f04"
+    "5054315301030401050000000000000006000000070003040000",
+    "09a01f07050002036b6579010576616c75650772656d6f76656400020173000205017802797a00017401ac02"
+    "0000"};
+constexpr std::string_view kVersion1Snapshot =
+    "07010203000000000000000000000000000201026e31010001016101680162017a0002000001010000000001"
+    "010101010201010101014c040101660201010145010100010201620300017405000101d00f04505431530103"
+    "04010500000000000000060000000700030409de8cdeb299fec6ce6ea01f07050201730201919acb85080211"
+    "cdb280a93195e50174ac02000001036b65790576616c756508";
+constexpr std::string_view kVersion2Snapshot =
+    "80000280000207010203000000000000000000000000000201026e31010001016101680162017a0002000001"
+    "010000000001010101010201010101014c040101660201010145010100010201620300017405000101d00f04"
+    "5054315301030401050000000000000006000000070003040209aed1a7b598e1b3aa73a01f07050201738000"
+    "020201919acb85080211cdb280a93195e5000174800002ac0200000001036b65790576616c756508";
+
+// Neighboring fields of one type have different values, so that swapping them changes the bytes.
+Catalog make_catalog(ClusterVersion cluster_version) {
+  Catalog catalog{
+      .version = Epoch(7), .id_hash_key = {1, 2, 3}, .cluster_version = cluster_version};
+  catalog.topology = {
+      .servers = {{.id = ServerId(1),
+                   .name = "n1",
+                   .is_sequencer = true,
+                   .is_storage = true,
+                   .address = "a",
+                   .http_address = "h",
+                   .bolt_address = "b",
+                   .failure_domain = "z"},
+                  {.id = ServerId(2), .is_gateway = true, .is_storage = true, .is_draining = true}},
+      .partitions = {{.replicas = {ServerId(1)},
+                      .learners = {ServerId(2)},
+                      .leaving_replica = ServerId(1)}},
+      .is_rebalancing = true};
+  catalog.schema.labels = {{"L", ScalarType::kString, {{"f", ScalarType::kFloat, true}}}};
+  catalog.schema.edge_types = {
+      {.name = "E",
+       .id_type = ScalarType::kInt,
+       .endpoints = {{.from = LabelId(0), .to = LabelId(1)}},
+       .properties = {{"b", ScalarType::kBool}, {"t", ScalarType::kTimestamp}},
+       .ttl = TtlDefinition{PropertyId(1), 1000, "PT1S"}}};
+  catalog.replicated_properties = {{LabelId(3), PropertyId(4)}};
+  catalog.split_nodes = {
+      {.key = {5, 6, LabelId(7)}, .prepare_epoch = Epoch(3), .cutover_epoch = Epoch(4)}};
+  return catalog;
+}
+
+std::vector<EpochEntry> make_entries(ClusterVersion cluster_version) {
+  return {{.epoch = Epoch(7), .timestamp = 1000, .catalog = make_catalog(cluster_version)},
+          {.epoch = Epoch(9),
+           .timestamp = 2000,
+           .closed_epoch = Epoch(7),
+           .horizon = Epoch(5),
+           .metadata = {{"key", "value"}, {"removed", std::nullopt}},
+           .batches = {{.stream = "s", .last_position = 2, .records = "\x01x\x02yz"},
+                       {.stream = "t", .kind = StreamKind::kOffset, .last_position = 300}}}};
+}
+
+std::string parse_hex(std::string_view hex) { return absl::HexStringToBytes(std::string(hex)); }
+
+std::string encode_entry(const EpochEntry& entry, ClusterVersion cluster_version) {
+  std::string bytes;
+  ByteWriter writer(bytes);
+  entry.encode(writer, cluster_version);
+  return bytes;
+}
+
+TEST(StoredFormatTest, ClusterVersion1WritesTheEntriesOfTheFirstRelease) {
+  const std::vector<EpochEntry> entries = make_entries(1);
+  for (std::size_t index = 0; index < entries.size(); ++index) {
+    EXPECT_EQ(absl::BytesToHexString(encode_entry(entries[index], 1)), kVersion1Entries.at(index));
+  }
+}
+
+TEST(StoredFormatTest, Version1LogReplaysToTheVersion1SnapshotWithItsChainHash) {
+  ReplicatedState replayed;
+  for (const std::string_view hex : kVersion1Entries) {
+    const std::string payload = parse_hex(hex);
+    replayed.apply_entry(*decode_from_string<EpochEntry>(payload), payload);
+  }
+  const auto loaded = decode_from_string<ReplicatedState>(parse_hex(kVersion1Snapshot));
+  EXPECT_EQ(loaded->position, replayed.position);
+  EXPECT_EQ(*loaded->catalog, make_catalog(1));
+  EXPECT_EQ(loaded->get_stream("s").find_conflict(1, "\x01x\x02yy"), 2U);
+  EXPECT_EQ(encode_to_string(*loaded), encode_to_string(replayed));
+}
+
+// The snapshot's chain hash covers the bytes of the entries.
+TEST(StoredFormatTest, Version2BytesAreUnchanged) {
+  ReplicatedState state;
+  for (const EpochEntry& entry : make_entries(2)) state.apply_entry(entry, encode_entry(entry, 2));
+  const std::string bytes = encode_to_string(state);
+  EXPECT_EQ(absl::BytesToHexString(bytes), kVersion2Snapshot);
+  EXPECT_EQ(encode_to_string(*decode_from_string<ReplicatedState>(bytes)), bytes);
+}
+
+template <typename T>
+void expect_newer_format_error(const std::string& bytes) {
+  const Result<T> decoded = decode_from_string<T>(bytes);
+  ASSERT_FALSE(decoded);
+  EXPECT_EQ(decoded.get_error().code, ErrorCode::kIoError);
+  EXPECT_THAT(decoded.get_error().message, testing::HasSubstr("version 99, which is newer"));
+}
+
+TEST(StoredFormatTest, NewerVersionIsRefusedAndNotReportedAsCorrupt) {
+  const std::string bytes = parse_hex("800063") + "unknown fields";
+  expect_newer_format_error<EpochEntry>(bytes);
+  expect_newer_format_error<ReplicatedState>(bytes);
+  expect_newer_format_error<Catalog>(bytes);
+  expect_newer_format_error<StreamState>(bytes);
+  expect_newer_format_error<EpochEntry>(encode_entry(make_entries(99).front(), 2));
+}
+
+}  // namespace
+}  // namespace epochgraph

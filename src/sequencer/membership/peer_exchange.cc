@@ -1,0 +1,115 @@
+#include "sequencer/membership/peer_exchange.h"
+
+#include <algorithm>
+#include <functional>
+#include <set>
+#include <utility>
+
+namespace epochgraph {
+namespace {
+
+constexpr Duration kMaxUpdateInterval = 100ms;
+// Reports are gathered for this long per server of the cluster: about 1 ms with 180 servers.
+constexpr Duration kGatherTimePerServer = 5us;
+constexpr Duration kPeerTimeout = 1s;
+constexpr std::size_t kMaxQueuedBytes = std::size_t{64} << 20;
+
+}  // namespace
+
+void PeerExchange::handle_report(StorageReport report) {
+  if (progress_.record_report(report, context_.loop.get_time())) {
+    unsent_reports_.push_back(std::move(report));
+  }
+}
+
+void PeerExchange::handle_update(ServerId sender, PeerUpdate update) {
+  const MonotonicTime now = context_.loop.get_time();
+  const auto state = update.is_recovering ? ReplicaState::kRecovering : ReplicaState::kServing;
+  if (!peers_.contains(sender) && find_server(sender) == nullptr && !update.address.empty()) {
+    context_.messenger.get_network().set_peer_address(sender, update.address);
+  }
+  peers_[sender] = {update.clock, now, {sender, state, update.committed_epoch}};
+  progress_.record_closed_epoch(update.closed_epoch);
+  for (StorageReport& report : update.reports) progress_.record_report(std::move(report), now);
+}
+
+MonotonicTime PeerExchange::send_updates(const std::vector<ServerId>& members, bool is_recovering) {
+  const MonotonicTime now = context_.loop.get_time();
+  const Duration gather_time =
+      kGatherTimePerServer * static_cast<int>(history_.get_catalog().topology.servers.size());
+  if (send_time_) {
+    const MonotonicTime due_time =
+        *send_time_ + (unsent_reports_.empty() ? kMaxUpdateInterval : gather_time);
+    if (now < due_time) return due_time;
+  }
+  send_time_ = now;
+  std::set<ServerId> receivers(members.begin(), members.end());
+  for (const auto& [id, peer] : peers_) {
+    if (now - peer.receive_time < kPeerTimeout) receivers.insert(id);
+  }
+  const ServerDescriptor* self = find_server(context_.server_id);
+  const PeerUpdate update{self != nullptr ? self->address : "",
+                          *estimate_clock(context_.server_id),
+                          is_recovering,
+                          history_.get_last_epoch(),
+                          progress_.get_closed_epoch(),
+                          std::exchange(unsent_reports_, {})};
+  for (const ServerId peer : receivers) {
+    if (peer != context_.server_id &&
+        context_.messenger.get_network().get_queued_bytes(peer) < kMaxQueuedBytes) {
+      context_.messenger.send_message(peer, update);
+    }
+  }
+  return now + kMaxUpdateInterval;
+}
+
+std::optional<PeerClock> PeerExchange::estimate_clock(ServerId member) const {
+  if (member == context_.server_id) {
+    return PeerClock{clock_.get_filtered_time(), clock_.get_wall_time(),
+                     clock_.get_recent_step_ms()};
+  }
+  const auto found = peers_.find(member);
+  if (found == peers_.end()) return std::nullopt;
+  // Extrapolating a silent member's clock keeps time moving when another clock is behind.
+  const std::int64_t elapsed_ms = (context_.loop.get_time() - found->second.receive_time) / 1ms;
+  PeerClock clock = found->second.clock;
+  for (TimestampMs* time : {&clock.filtered_time, &clock.wall_time}) {
+    *time = std::clamp(*time, kMinTimestampMs, kMaxTimestampMs - elapsed_ms) + elapsed_ms;
+  }
+  return clock;
+}
+
+ClockStatus PeerExchange::get_clock_status(ServerId member, TimestampMs epoch_time) const {
+  if (member != context_.server_id && get_peer_status(member).state == ReplicaState::kDown)
+    return {};
+  const PeerClock clock = *estimate_clock(member);
+  return {clock.wall_time - epoch_time, clock.recent_step_ms};
+}
+
+std::optional<TimestampMs> PeerExchange::compute_majority_time(
+    const std::vector<ServerId>& voters, TimestampMs PeerClock::* time) const {
+  std::vector<TimestampMs> times;
+  for (const ServerId voter : voters) {
+    if (const std::optional<PeerClock> clock = estimate_clock(voter)) times.push_back(*clock.*time);
+  }
+  if (times.size() <= voters.size() / 2) return std::nullopt;
+  std::ranges::sort(times, std::greater<>());
+  return times[voters.size() / 2];
+}
+
+const ServerDescriptor* PeerExchange::find_server(ServerId id) const {
+  const ServerDescriptor* configured = context_.initial_catalog->topology.find_server(id);
+  return configured != nullptr ? configured : history_.get_catalog().topology.find_server(id);
+}
+
+SequencerStatus PeerExchange::get_peer_status(ServerId peer) const {
+  const auto found = peers_.find(peer);
+  if (found == peers_.end()) return {.server = peer};
+  SequencerStatus status = found->second.status;
+  if (context_.loop.get_time() - found->second.receive_time >= kPeerTimeout) {
+    status.state = ReplicaState::kDown;
+  }
+  return status;
+}
+
+}  // namespace epochgraph

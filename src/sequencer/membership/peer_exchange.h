@@ -1,0 +1,78 @@
+// What members tell each other outside Raft: their clocks, their state and their subscribers'
+// reports. All-to-all exchange lets each member close epochs without a hop through the leader.
+// Ownership: the constructor's arguments outlive the object.
+#pragma once
+
+#include <map>
+#include <optional>
+#include <vector>
+
+#include "rpc/server_context.h"
+#include "sequencer/clock/member_clock.h"
+#include "sequencer/feed/progress_table.h"
+
+namespace epochgraph {
+
+struct PeerClock {
+  TimestampMs filtered_time = 0;  // See ClockFilter.
+  TimestampMs wall_time = 0;
+  std::int64_t recent_step_ms = 0;
+};
+
+struct PeerUpdate {
+  static constexpr MessageType kType = 30;
+  // For a receiver whose log does not yet name the sender. Empty if the sender's does not either.
+  std::string address;
+  PeerClock clock;
+  bool is_recovering = false;
+  Epoch committed_epoch;
+  Epoch closed_epoch;
+  std::vector<StorageReport> reports;
+};
+
+struct ForwardedStatistics {
+  static constexpr MessageType kType = 31;
+  ServerId server;
+  ReplicaStatistics statistics;
+};
+
+class PeerExchange {
+ public:
+  PeerExchange(const ServerContext& context, const EpochHistory& history, ProgressTable& progress,
+               const MemberClock& clock)
+      : context_(context), history_(history), progress_(progress), clock_(clock) {}
+
+  // A report from a storage server itself.
+  void handle_report(StorageReport report);
+  void handle_update(ServerId sender, PeerUpdate update);
+  // Sends an update, if one is due, to `members` and to every other member that sends updates, so
+  // that a leader gets the clocks of followers that do not know it yet. Returns the next due time.
+  MonotonicTime send_updates(const std::vector<ServerId>& members, bool is_recovering);
+
+  // The latest time that a majority of the clocks of `voters` has reached, if so many are known.
+  std::optional<TimestampMs> compute_majority_time(const std::vector<ServerId>& voters,
+                                                   TimestampMs PeerClock::* time) const;
+  // `epoch_time` is the time that a new epoch would have. All zero for a member that is down.
+  ClockStatus get_clock_status(ServerId member, TimestampMs epoch_time) const;
+  SequencerStatus get_peer_status(ServerId peer) const;
+
+ private:
+  struct Peer {
+    PeerClock clock;
+    MonotonicTime receive_time;
+    SequencerStatus status;
+  };
+
+  std::optional<PeerClock> estimate_clock(ServerId member) const;
+  const ServerDescriptor* find_server(ServerId id) const;
+
+  const ServerContext& context_;
+  const EpochHistory& history_;
+  ProgressTable& progress_;
+  const MemberClock& clock_;
+  std::map<ServerId, Peer> peers_;
+  std::vector<StorageReport> unsent_reports_;
+  std::optional<MonotonicTime> send_time_;
+};
+
+}  // namespace epochgraph

@@ -1,0 +1,190 @@
+#include "sequencer/membership/replica_mover.h"
+
+#include <absl/functional/function_ref.h>
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <map>
+#include <set>
+#include <utility>
+
+namespace epochgraph {
+namespace {
+
+// A learner may restart without losing its move.
+constexpr Duration kLearnerTimeout = 15s;
+
+// The replicas of each server, as they will be after the running moves.
+class LoadTable {
+ public:
+  explicit LoadTable(const Topology& topology) : topology_(topology) {
+    for (const PartitionPlacement& placement : topology.partitions) {
+      for (const ServerId replica : placement.replicas) ++replica_counts_[replica];
+      for (const ServerId learner : placement.learners) ++replica_counts_[learner];
+      if (placement.leaving_replica) --replica_counts_[*placement.leaving_replica];
+    }
+  }
+
+  int get_replica_count(ServerId server) const {
+    const auto found = replica_counts_.find(server);
+    return found == replica_counts_.end() ? 0 : found->second;
+  }
+  int get_max_replica_count() const {
+    int max_count = 0;
+    for (const auto& [server, count] : replica_counts_) max_count = std::max(max_count, count);
+    return max_count;
+  }
+  void record_move(ServerId source, ServerId target) {
+    --replica_counts_[source];
+    ++replica_counts_[target];
+  }
+
+  // The least loaded server that can replace `source` without sharing a failure domain with more
+  // of the partition's replicas than `source` does.
+  std::optional<ServerId> choose_target(const PartitionPlacement& placement, ServerId source,
+                                        absl::FunctionRef<bool(ServerId)> is_available) const {
+    const auto count_neighbors = [&](const ServerDescriptor& server) {
+      return std::ranges::count_if(placement.replicas, [&](ServerId replica) {
+        return replica != source && !server.failure_domain.empty() &&
+               topology_.find_server(replica)->failure_domain == server.failure_domain;
+      });
+    };
+    const auto max_neighbor_count = count_neighbors(*topology_.find_server(source));
+    std::optional<ServerId> target;
+    for (const ServerDescriptor& server : topology_.servers) {
+      if (server.is_storage && !server.is_draining &&
+          (!target || get_replica_count(server.id) < get_replica_count(*target)) &&
+          std::ranges::count(placement.replicas, server.id) == 0 && is_available(server.id) &&
+          count_neighbors(server) <= max_neighbor_count) {
+        target = server.id;
+      }
+    }
+    return target;
+  }
+
+ private:
+  const Topology& topology_;
+  std::map<ServerId, int> replica_counts_;
+};
+
+class MovePlanner {
+ public:
+  MovePlanner(Topology& topology, const ProgressTable& progress, const SequencerSettings& settings,
+              MonotonicTime now)
+      : topology_(topology), progress_(progress), settings_(settings), now_(now) {}
+
+  void finish_moves() {
+    for (PartitionId partition; partition.value < topology_.partitions.size(); ++partition) {
+      PartitionPlacement& placement = topology_.partitions[partition.value];
+      if (!placement.leaving_replica) continue;
+      const ServerId learner = placement.learners.front();
+      if (progress_.is_caught_up(partition, learner, now_)) {
+        spdlog::info("partition {} has moved from {} to {}", partition,
+                     get_name(*placement.leaving_replica), get_name(learner));
+        std::ranges::replace(placement.replicas, *placement.leaving_replica, learner);
+      } else if (progress_.get_silence(learner, now_) >= kLearnerTimeout ||
+                 topology_.find_server(learner)->is_draining) {
+        spdlog::warn("cancelling the move of partition {} to {}", partition, get_name(learner));
+      } else {
+        busy_targets_.insert(learner);
+        continue;
+      }
+      placement.learners.clear();
+      placement.leaving_replica.reset();
+    }
+  }
+
+  void start_moves() {
+    LoadTable loads(topology_);
+    // A spare is a server that would host no more replicas than another server already does.
+    const int capacity = loads.get_max_replica_count();
+    const Duration rebuild_delay = std::chrono::milliseconds(settings_.rebuild_delay_ms);
+    start_moves_up_to(loads, [&](ServerId source) {
+      if (is_live(source)) return 0;
+      if (topology_.find_server(source)->is_draining) return kUnlimited;
+      const bool is_lost =
+          settings_.rebuild_delay_ms > 0 && progress_.get_silence(source, now_) >= rebuild_delay;
+      return is_lost ? capacity : 0;
+    });
+    start_moves_up_to(loads, [&](ServerId source) {
+      return topology_.find_server(source)->is_draining ? kUnlimited : 0;
+    });
+    if (!topology_.is_rebalancing) return;
+    // Taking from the fullest servers first avoids moving a replica twice.
+    for (int count = loads.get_max_replica_count(); count > 1 && busy_targets_.empty(); --count) {
+      start_moves_up_to(loads, [&](ServerId source) {
+        return loads.get_replica_count(source) == count ? count - 1 : 0;
+      });
+    }
+    topology_.is_rebalancing = !busy_targets_.empty();
+  }
+
+ private:
+  static constexpr int kUnlimited = std::numeric_limits<int>::max();
+
+  // `get_target_limit` returns how many replicas the target of a move from a server may then have.
+  void start_moves_up_to(LoadTable& loads, absl::FunctionRef<int(ServerId)> get_target_limit) {
+    for (PartitionId partition; partition.value < topology_.partitions.size(); ++partition) {
+      if (std::cmp_greater_equal(busy_targets_.size(), settings_.max_concurrent_moves)) return;
+      PartitionPlacement& placement = topology_.partitions[partition.value];
+      for (const ServerId source : placement.replicas) {
+        const int limit = get_target_limit(source);
+        if (limit == 0 || !placement.learners.empty() || !has_serving_replica(partition)) continue;
+        const std::optional<ServerId> target = loads.choose_target(
+            placement, source, [&](ServerId server) { return is_live(server); });
+        // Waiting for the least loaded server keeps the result balanced.
+        if (!target || loads.get_replica_count(*target) >= limit ||
+            !busy_targets_.insert(*target).second) {
+          continue;
+        }
+        spdlog::info("moving partition {} from {} to {}", partition, get_name(source),
+                     get_name(*target));
+        loads.record_move(source, *target);
+        placement.learners = {*target};
+        placement.leaving_replica = source;
+      }
+    }
+  }
+
+  bool is_live(ServerId server) const { return progress_.is_reporting(server, now_); }
+  bool has_serving_replica(PartitionId partition) const {
+    return std::ranges::any_of(topology_.partitions[partition.value].replicas, [&](ServerId id) {
+      return progress_.get_replica(partition, id, now_).state == ReplicaState::kServing;
+    });
+  }
+  const std::string& get_name(ServerId server) const { return topology_.find_server(server)->name; }
+
+  Topology& topology_;
+  const ProgressTable& progress_;
+  const SequencerSettings& settings_;
+  const MonotonicTime now_;
+  std::set<ServerId> busy_targets_;  // Each copies one replica at a time.
+};
+
+}  // namespace
+
+std::optional<Topology> plan_moves(const Topology& current, const ProgressTable& progress,
+                                   const SequencerSettings& settings, MonotonicTime now) {
+  Topology topology = current;
+  MovePlanner planner(topology, progress, settings, now);
+  planner.finish_moves();
+  planner.start_moves();
+  if (topology == current) return std::nullopt;
+  return topology;
+}
+
+std::optional<PartitionId> find_immovable_partition(const Topology& topology) {
+  const LoadTable loads(topology);
+  for (PartitionId partition; partition.value < topology.partitions.size(); ++partition) {
+    PartitionPlacement placement = topology.partitions[partition.value];
+    for (ServerId& replica : placement.replicas) {
+      if (!topology.find_server(replica)->is_draining) continue;
+      const auto target = loads.choose_target(placement, replica, [](ServerId) { return true; });
+      if (!target) return partition;
+      replica = *target;
+    }
+  }
+  return std::nullopt;
+}
+
+}  // namespace epochgraph

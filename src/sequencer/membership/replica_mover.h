@@ -1,0 +1,23 @@
+// Moves whole replicas between storage servers: off draining and lost servers, and for balance.
+//
+// A move adds a learner to the partition. Once the learner has caught up, one epoch swaps it with
+// the leaving replica, so a partition never has fewer replicas. All state is in the topology, and
+// a new leader continues the moves of its predecessor.
+#pragma once
+
+#include <optional>
+
+#include "model/catalog.h"
+#include "sequencer/feed/progress_table.h"
+#include "sequencer/settings.h"
+
+namespace epochgraph {
+
+// Completes, cancels and starts moves. Returns the new topology if it differs from `current`.
+std::optional<Topology> plan_moves(const Topology& current, const ProgressTable& progress,
+                                   const SequencerSettings& settings, MonotonicTime now);
+
+// A partition with a replica on a draining server that no other server could take.
+std::optional<PartitionId> find_immovable_partition(const Topology& topology);
+
+}  // namespace epochgraph

@@ -1,0 +1,1 @@
+add_module(server epochgraph_config)

@@ -1,0 +1,44 @@
+#include "server/process_metrics.h"
+
+#include <algorithm>
+#include <ctime>
+
+#include "io/linux_memory_monitor.h"
+#include "io/posix_file_system.h"
+#include "rpc/resource_sampler.h"
+
+namespace epochgraph {
+
+void collect_process_metrics(const std::string& data_directory, MetricSamples& samples) {
+  const auto add_gauge = [&](const char* name, const char* help, std::uint64_t value) {
+    samples.push_back({name, help, MetricType::kGauge, static_cast<double>(value)});
+  };
+  samples.push_back({"process_cpu_seconds_total", "User and system CPU time of the process.",
+                     MetricType::kCounter, static_cast<double>(std::clock()) / CLOCKS_PER_SEC});
+
+  static const LinuxMemoryMonitor memory_monitor;
+  const MemoryUsage memory = memory_monitor.read_usage();
+  add_gauge("process_resident_memory_bytes", "Resident memory of the process.",
+            memory.resident_bytes);
+  const auto host = std::ranges::find(memory.limits, ResourceKind::kHostMemory, &MemoryLimit::kind);
+  if (host != memory.limits.end()) {
+    add_gauge("machine_memory_bytes", "Physical memory of the node's machine.", host->limit_bytes);
+  }
+  if (!memory.limits.empty()) {
+    const Headroom tightest = compute_headroom({memory}, {}).memory;
+    add_gauge("memory_limit_bytes",
+              "The tightest of the host's, the cgroup's and the process's memory limits.",
+              tightest.limit_bytes);
+    add_gauge("memory_available_bytes", "What all processes under that limit have left.",
+              tightest.available_bytes);
+    add_gauge("memory_reserve_bytes", "Available memory at which ingestion is throttled.",
+              tightest.reserve_bytes);
+  }
+  if (const std::optional<DiskSpace> disk = PosixFileSystem().read_disk_space(data_directory)) {
+    add_gauge("disk_available_bytes", "Free space on the data directory's file system.",
+              disk->available_bytes);
+    add_gauge("disk_size_bytes", "Size of the data directory's file system.", disk->size_bytes);
+  }
+}
+
+}  // namespace epochgraph

@@ -1,0 +1,55 @@
+// Applies a queue of epochs to a fixed group of replicas, one bounded slice per loop iteration.
+// Threads: the event loop's.
+// Invariants: a replica is in at most one applier. It applies the cutover of a split node only once
+// it has built its fragment, so it can answer every read of every epoch that it retains.
+#pragma once
+
+#include <deque>
+#include <vector>
+
+#include "storage/log/logged_epoch.h"
+#include "storage/replica_set.h"
+#include "storage/scheduling.h"
+#include "storage/storage_events.h"
+
+namespace epochgraph::storage {
+
+class EpochApplier {
+ public:
+  // `on_applied` runs after each slice that completed an epoch, and must not destroy the applier.
+  EpochApplier(StorageContext& context, ReplicaSet& replica_set, StorageEvents& events,
+               std::vector<ReplicaPtr> replicas, Task on_applied);
+
+  // The epoch is applied to the replicas that it lists and whose position precedes it directly.
+  void enqueue_epoch(PendingEpoch epoch);
+  // Runs one slice now, and the rest in later iterations.
+  void apply_queued_epochs();
+
+  bool is_idle() const { return queue_.empty(); }
+  const std::vector<ReplicaPtr>& get_replicas() const { return replicas_; }
+  // The last epoch that left the queue.
+  Epoch get_completed_epoch() const { return completed_epoch_; }
+
+ private:
+  WorkBudget compute_slice_budget() const;
+  // Returns false if `budget` ran out first.
+  bool apply_to_replica(const PendingEpoch& pending, Replica& replica, WorkBudget& budget);
+
+  StorageContext& context_;
+  ReplicaSet& replica_set_;
+  StorageEvents& events_;
+  std::vector<ReplicaPtr> replicas_;
+  Task on_applied_;
+  std::deque<PendingEpoch> queue_;
+  Epoch completed_epoch_;
+  // The state of the epoch at the front of the queue.
+  std::size_t replica_index_ = 0;
+  bool has_begun_epoch_ = false;
+  TimestampMs previous_timestamp_ = 0;  // Of the replica at replica_index_.
+  CatalogPtr new_catalog_;
+  // A timer rather than a background task: apply must not wait behind scans and checkpoints.
+  MonotonicTime slice_end_time_;
+  OwnedTimer continuation_timer_;
+};
+
+}  // namespace epochgraph::storage

@@ -1,0 +1,142 @@
+#include "storage/log/progress_reporter.h"
+
+#include <algorithm>
+
+namespace epochgraph::storage {
+namespace {
+
+// Above the idle epoch interval, so that an idle server sends only one report per epoch.
+constexpr Duration kReportInterval = kMaxReportInterval - 10ms;
+constexpr std::size_t kRecentDigestsPerReplica = 64;
+constexpr std::size_t kMaxHubCandidates = 8;
+// A split is permanent, so a short burst of updates must not cause one.
+constexpr int kMinBusyIntervalCount = 5;
+// Of its partition's updates. During an import, merely popular nodes exceed the rate too.
+constexpr double kMinHubUpdateShare = 1.0 / 6;
+
+bool has_urgent_change(const ProgressReport& report, const ProgressReport& sent_report) {
+  const auto is_same_replica = [](const ReplicaProgress& left, const ReplicaProgress& right) {
+    return left.partition == right.partition && left.state == right.state &&
+           left.durable_epoch == right.durable_epoch;
+  };
+  const auto is_same_subscription = [](const SubscriptionProgress& left,
+                                       const SubscriptionProgress& right) {
+    return left.subscription_id == right.subscription_id &&
+           left.consumed_epoch == right.consumed_epoch;
+  };
+  return !std::ranges::equal(report.replicas, sent_report.replicas, is_same_replica) ||
+         !std::ranges::equal(report.subscriptions, sent_report.subscriptions, is_same_subscription);
+}
+
+}  // namespace
+
+ProgressReporter::ProgressReporter(StorageContext& context, const HostingCatalog& hosting,
+                                   const ReplicaSet& replica_set,
+                                   SubscriptionSource append_subscriptions)
+    : context_(context),
+      hosting_(hosting),
+      replica_set_(replica_set),
+      append_subscriptions_(std::move(append_subscriptions)),
+      report_{.incarnation = context.loop.generate_random()},
+      report_timer_(context.loop,
+                    [this] {
+                      build_report();
+                      send_report();
+                    }),
+      last_statistics_time_(context.loop.get_time()) {}
+
+void ProgressReporter::report_changes() {
+  build_report();
+  if (!report_timer_.is_running() || has_urgent_change(report_, sent_report_)) send_report();
+}
+
+void ProgressReporter::build_report() {
+  report_.replicas.clear();
+  report_.subscriptions.clear();
+  members_.clear();
+  append_replicas(report_.replicas);
+  append_subscriptions_(report_, members_);
+}
+
+void ProgressReporter::append_replicas(std::vector<ReplicaProgress>& replicas) const {
+  for (const auto& [partition, replica] : replica_set_.get_replicas()) {
+    replicas.push_back(replica->get_progress());
+  }
+  for (const PartitionId partition : hosting_.get_hosted_partitions()) {
+    if (replica_set_.find_replica(partition) == nullptr) replicas.push_back({partition});
+  }
+}
+
+void ProgressReporter::send_report() {
+  if (members_.empty()) {
+    const std::vector<ServerId>& sequencers = hosting_.get_sequencers();
+    members_.push_back(sequencers[fallback_member_index_++ % sequencers.size()]);
+  }
+  ++report_.report_number;
+  for (const ServerId member : members_) context_.messenger.send_message(member, report_);
+  report_.headroom.reset();
+  sent_report_ = report_;
+  report_timer_.restart_timer(kReportInterval);
+}
+
+void ProgressReporter::record_digest(const ReplicaDigest& digest) {
+  digests_.push_back(digest);
+  recent_digests_.push_back(digest);
+  while (recent_digests_.size() > kRecentDigestsPerReplica * replica_set_.get_replicas().size()) {
+    recent_digests_.pop_front();
+  }
+}
+
+bool ProgressReporter::has_reported_digest(const ReplicaDigest& digest) const {
+  return std::ranges::find(recent_digests_, digest) != recent_digests_.end();
+}
+
+void ProgressReporter::send_statistics() {
+  const MonotonicTime now = context_.loop.get_time();
+  ReplicaStatistics statistics{
+      .digests = std::exchange(digests_, {}),
+      .hub_candidates = select_hub_candidates(now - std::exchange(last_statistics_time_, now))};
+  if (members_.empty() || (statistics.digests.empty() && statistics.hub_candidates.empty())) return;
+  // All replicas hold about the same replicated values, so one of them stands for the server.
+  for (const auto& [partition, replica] : replica_set_.get_replicas()) {
+    if (!replica->is_serving()) continue;
+    for (const auto& [property, size] : replica->get_partition().get_replicated_property_sizes()) {
+      statistics.replicated_property_sizes.push_back({property, size});
+    }
+    break;
+  }
+  context_.messenger.send_message(members_.front(), statistics);
+}
+
+std::vector<NodeKey> ProgressReporter::select_hub_candidates(Duration elapsed_time) {
+  const double min_update_count =
+      static_cast<double>(context_.settings.hub_split_updates_per_second) *
+      std::chrono::duration<double>(elapsed_time).count();
+  std::map<NodeKey, int> previous_counts = std::exchange(busy_interval_counts_, {});
+  std::vector<HubCandidate> hubs;
+  for (const auto& [partition, replica] : replica_set_.get_replicas()) {
+    for (const HubCandidate& candidate : replica->get_partition().take_hub_candidates()) {
+      // A replica that is catching up applies faster than events arrive.
+      if (!replica->is_serving()) continue;
+      int busy_interval_count = 0;
+      if (static_cast<double>(candidate.update_count) >= min_update_count &&
+          candidate.update_share >= kMinHubUpdateShare) {
+        busy_interval_count = previous_counts[candidate.key] + 1;
+        busy_interval_counts_[candidate.key] = busy_interval_count;
+      }
+      if (busy_interval_count >= kMinBusyIntervalCount ||
+          candidate.degree >= static_cast<std::uint64_t>(context_.settings.hub_split_degree)) {
+        hubs.push_back(candidate);
+      }
+    }
+  }
+  std::ranges::sort(hubs, [](const HubCandidate& left, const HubCandidate& right) {
+    return std::tie(right.update_count, left.key) < std::tie(left.update_count, right.key);
+  });
+  hubs.resize(std::min(hubs.size(), kMaxHubCandidates));
+  std::vector<NodeKey> keys;
+  for (const HubCandidate& hub : hubs) keys.push_back(hub.key);
+  return keys;
+}
+
+}  // namespace epochgraph::storage

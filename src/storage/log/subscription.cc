@@ -1,0 +1,272 @@
+#include "storage/log/subscription.h"
+
+#include <algorithm>
+
+namespace epochgraph::storage {
+namespace {
+
+// Bounds the apply queue, and the size of a catch-up write that a live epoch can wait behind.
+constexpr std::uint64_t kWindowBytes = std::uint64_t{4} << 20;
+constexpr Duration kMinTrialInterval = 100ms;
+constexpr Duration kPreferredMemberRetryInterval = 10s;
+
+}  // namespace
+
+Subscription::Subscription(const SubscriptionDependencies& dependencies,
+                           std::vector<ReplicaPtr> replicas, EpochPosition after, ServerId member)
+    : dependencies_(dependencies),
+      context_(dependencies.context),
+      applier_(context_, dependencies.replica_set, dependencies.events, std::move(replicas),
+               [this] { handle_applied(); }),
+      position_(after),
+      consumed_epoch_(after.epoch),
+      last_trial_member_(member),
+      last_trial_time_(context_.loop.get_time()),
+      last_activity_time_(last_trial_time_),
+      timer_(context_.loop, [this] { handle_timer(); }) {
+  for (const ReplicaPtr& replica : get_replicas()) partitions_.push_back(replica->get_id());
+  std::ranges::sort(partitions_);
+  link_ = open_link(member);
+  timer_.start_if_idle(kSubscriptionTimeout);
+}
+
+Subscription::MemberLink Subscription::open_link(ServerId member) {
+  MemberLink link{member, context_.loop.generate_random(), context_.loop.get_time()};
+  context_.messenger.send_message(member, Subscribe{link.id, position_, partitions_, kWindowBytes});
+  return link;
+}
+
+void Subscription::close_link(const MemberLink& link) {
+  context_.messenger.send_message(link.member, Unsubscribe{link.id});
+}
+
+void Subscription::reopen_link() {
+  close_link(link_);
+  link_ = open_link(link_.member);
+}
+
+void Subscription::close_subscription() {
+  if (std::exchange(is_closed_, true)) return;
+  timer_.cancel_timer();
+  close_link(link_);
+  if (trial_link_) close_link(*trial_link_);
+}
+
+ServerId Subscription::get_next_member(ServerId member) const {
+  const std::vector<ServerId>& members = dependencies_.hosting.get_sequencers();
+  const auto next = std::ranges::upper_bound(members, member);
+  return next == members.end() ? members.front() : *next;
+}
+
+void Subscription::switch_to_next_member() {
+  ++failed_member_count_;
+  if (oldest_refused_position_ &&
+      failed_member_count_ >= dependencies_.hosting.get_sequencers().size()) {
+    oldest_log_position_ = oldest_refused_position_;
+    close_subscription();
+    dependencies_.events.handle_progress();
+    return;
+  }
+  ++context_.metrics.sequencer_switch_count;
+  close_link(link_);
+  if (trial_link_) close_link(*std::exchange(trial_link_, std::nullopt));
+  link_ = open_link(get_next_member(link_.member));
+  last_activity_time_ = link_.start_time;
+  dependencies_.events.handle_progress();
+}
+
+void Subscription::handle_connection_loss(ServerId peer) {
+  if (is_closed_) return;
+  if (trial_link_ && trial_link_->member == peer) trial_link_.reset();
+  // After a round of failures, the timer paces further attempts.
+  if (peer == link_.member &&
+      failed_member_count_ < dependencies_.hosting.get_sequencers().size()) {
+    switch_to_next_member();
+  }
+}
+
+void Subscription::handle_refusal(const SubscriptionRefusal& refusal) {
+  if (is_closed_ || refusal.subscription_id != link_.id) return;
+  if (refusal.failure == SubscriptionFailure::kForked) {
+    context_.stop_on_divergence(
+        fmt::format("the log of sequencer {} has no epoch {} with chain hash {:016x}", link_.member,
+                    position_.epoch, position_.chain_hash));
+    return;
+  }
+  dependencies_.events.handle_catalog(std::make_shared<const Catalog>(refusal.catalog));
+  if (!oldest_refused_position_) failed_member_count_ = 0;
+  if (!oldest_refused_position_ ||
+      refusal.oldest_position.epoch < oldest_refused_position_->epoch) {
+    oldest_refused_position_ = refusal.oldest_position;
+  }
+  switch_to_next_member();
+}
+
+void Subscription::start_trial(ServerId member) {
+  trial_link_ = open_link(member);
+  last_trial_member_ = member;
+  last_trial_time_ = trial_link_->start_time;
+}
+
+void Subscription::suspect_member() {
+  if (is_closed_ || trial_link_ || !unconsumed_epochs_.empty()) return;
+  // A trial cannot take over an epoch that arrives in parts.
+  if (link_.partial_epoch.part_count > 0) return;
+  if (context_.loop.get_time() - last_trial_time_ < kMinTrialInterval) return;
+  ServerId member = get_next_member(last_trial_member_);
+  if (member == link_.member) member = get_next_member(member);
+  if (member != link_.member) start_trial(member);
+}
+
+bool Subscription::is_receiving(const MemberLink& link) const {
+  return context_.messenger.is_receiving<EpochDelivery>(
+      link.member, context_.loop.get_time() - kSubscriptionTimeout);
+}
+
+void Subscription::handle_pending(const DeliveryPending& pending) {
+  if (pending.subscription_id == link_.id) last_activity_time_ = context_.loop.get_time();
+  if (trial_link_ && pending.subscription_id == trial_link_->id)
+    trial_link_->start_time = context_.loop.get_time();
+}
+
+void Subscription::handle_timer() {
+  const MonotonicTime now = context_.loop.get_time();
+  // The member may be waiting for this server to open the window.
+  if (!unconsumed_epochs_.empty() || is_receiving(link_)) last_activity_time_ = now;
+  if (now - last_activity_time_ >= kSubscriptionTimeout) {
+    switch_to_next_member();
+    if (is_closed_) return;
+  } else if (trial_link_) {
+    if (now - trial_link_->start_time >= kSubscriptionTimeout && !is_receiving(*trial_link_)) {
+      close_link(*std::exchange(trial_link_, std::nullopt));
+    }
+  } else if (const ServerId preferred = dependencies_.hosting.get_preferred_sequencer();
+             is_caught_up_ && link_.member != preferred &&
+             now - last_trial_time_ >= kPreferredMemberRetryInterval) {
+    start_trial(preferred);
+  }
+  timer_.start_if_idle(last_activity_time_ + kSubscriptionTimeout - now);
+}
+
+void Subscription::handle_part(const SlicePart& part) {
+  if (is_closed_ || part.subscription_id != link_.id || part.epoch <= position_.epoch) return;
+  PartialEpoch& partial = link_.partial_epoch;
+  if (part.part_index != partial.part_count ||
+      (part.part_index > 0 && part.epoch != partial.epoch)) {
+    return reopen_link();
+  }
+  // A switch of members would discard the parts.
+  if (trial_link_) close_link(*std::exchange(trial_link_, std::nullopt));
+  last_activity_time_ = last_trial_time_ = context_.loop.get_time();
+  failed_member_count_ = 0;
+  partial.epoch = part.epoch;
+  ++partial.part_count;
+  ++context_.metrics.slice_part_count;
+  if (partial.slices.empty() || partial.slices.back().first != part.partition) {
+    partial.slices.emplace_back(part.partition, std::string());
+  }
+  partial.slices.back().second += part.records;
+}
+
+void Subscription::handle_delivery(EpochDelivery& delivery) {
+  if (is_closed_) return;
+  if (trial_link_ && delivery.subscription_id == trial_link_->id) {
+    if (delivery.epochs.empty() || delivery.epochs.back().position.epoch < position_.epoch) return;
+    ++context_.metrics.sequencer_switch_count;
+    close_link(link_);
+    link_ = *std::exchange(trial_link_, std::nullopt);
+    last_activity_time_ = context_.loop.get_time();
+  }
+  if (delivery.subscription_id != link_.id) return;
+
+  dependencies_.replica_set.record_cluster_epochs(delivery.closed_epoch, delivery.horizon);
+  member_closed_epoch_ = delivery.closed_epoch;
+  bool needs_sync = false;
+  for (DeliveredEpoch& epoch : delivery.epochs) {
+    if (epoch.position.epoch <= position_.epoch) continue;
+    const PartialEpoch partial = std::exchange(link_.partial_epoch, {});
+    const bool lacks_parts = delivery.part_count != partial.part_count ||
+                             (partial.part_count > 0 && partial.epoch != epoch.position.epoch);
+    if (epoch.previous.epoch > position_.epoch || lacks_parts) {
+      reopen_link();
+      break;
+    }
+    for (const auto& [partition, records] : partial.slices)
+      epoch.slices.push_back({partition, records});
+    if (!accept_epoch(std::move(epoch))) return;
+    needs_sync = needs_sync || unconsumed_epochs_.back().required_position != WalPosition();
+    last_activity_time_ = context_.loop.get_time();
+    failed_member_count_ = 0;
+    oldest_refused_position_.reset();
+  }
+  if (needs_sync) dependencies_.wal.request_sync();
+  applier_.apply_queued_epochs();
+}
+
+bool Subscription::accept_epoch(DeliveredEpoch epoch) {
+  // A replica that is ahead of the subscription is checked when the subscription reaches it.
+  const auto contradicts_epoch = [&](const EpochPosition& position) {
+    return position.epoch >= epoch.previous.epoch && position.epoch < epoch.position.epoch &&
+           position != epoch.previous;
+  };
+  const bool is_forked = epoch.previous != position_ ||
+                         std::ranges::any_of(get_replicas(), [&](const ReplicaPtr& replica) {
+                           return contradicts_epoch(replica->get_position());
+                         });
+  if (is_forked) {
+    context_.stop_on_divergence(
+        fmt::format("epoch {} from sequencer {} does not continue the hash chain of this server",
+                    epoch.position.epoch, link_.member));
+    return false;
+  }
+  position_ = epoch.position;
+  const bool has_changes = !partitions_.empty() && (!epoch.slices.empty() || epoch.catalog);
+  std::string bytes =
+      encode_logged_epoch({partitions_, dependencies_.replica_set.get_horizon(), std::move(epoch)});
+  const WalPosition wal_position =
+      partitions_.empty() ? WalPosition() : dependencies_.wal.append_record(bytes);
+  // Empty epochs too must not queue without bound behind a blocked disk.
+  const bool needs_sync = has_changes || dependencies_.wal.get_unsynced_bytes() > kWindowBytes;
+  unconsumed_epochs_.push_back({position_.epoch, needs_sync ? wal_position : WalPosition()});
+  applier_.enqueue_epoch(*decode_logged_epoch(std::move(bytes), wal_position));
+  return true;
+}
+
+void Subscription::handle_applied() {
+  is_caught_up_ = applier_.get_completed_epoch() >= member_closed_epoch_;
+  for (const ReplicaPtr& replica : get_replicas()) {
+    // The sync may have finished before the apply.
+    replica->record_wal_sync(dependencies_.wal.get_synced_position());
+    if (replica->get_applied_epoch() >= member_closed_epoch_) replica->mark_serving();
+  }
+  update_consumed_epoch();
+  dependencies_.events.handle_progress();
+}
+
+void Subscription::update_consumed_epoch() {
+  while (!unconsumed_epochs_.empty() &&
+         unconsumed_epochs_.front().epoch <= applier_.get_completed_epoch() &&
+         unconsumed_epochs_.front().required_position <= dependencies_.wal.get_synced_position()) {
+    consumed_epoch_ = unconsumed_epochs_.front().epoch;
+    unconsumed_epochs_.pop_front();
+    last_activity_time_ = context_.loop.get_time();
+  }
+}
+
+void Subscription::append_progress(ProgressReport& report, std::vector<ServerId>& members) const {
+  if (is_closed_) return;
+  const auto append_link = [&](const MemberLink& link) {
+    report.subscriptions.push_back({link.id, consumed_epoch_});
+    if (std::ranges::find(members, link.member) == members.end()) members.push_back(link.member);
+  };
+  const bool is_progressing =
+      (failed_member_count_ <= 1 || is_receiving(link_)) && !dependencies_.wal.is_blocked();
+  for (ReplicaProgress& replica : report.replicas) {
+    if (std::ranges::binary_search(partitions_, replica.partition))
+      replica.is_progressing = is_progressing;
+  }
+  append_link(link_);
+  if (trial_link_) append_link(*trial_link_);
+}
+
+}  // namespace epochgraph::storage

@@ -1,0 +1,120 @@
+// Follows the log for a fixed group of replicas: receives epochs from one sequencer, checks the
+// hash chain, and passes each epoch to the WAL and to an applier at the same time.
+// It moves to the next member when its member fails. It moves for any other reason, such as a
+// member that lags or the return of the preferred one, only after a trial subscription has shown
+// that the other member is not behind.
+// Threads: the event loop's.
+#pragma once
+
+#include <deque>
+#include <optional>
+#include <string>
+#include <utility>
+#include <vector>
+
+#include "storage/hosting_catalog.h"
+#include "storage/log/epoch_applier.h"
+#include "storage/log/wal_appender.h"
+
+namespace epochgraph::storage {
+
+struct SubscriptionDependencies {
+  StorageContext& context;
+  const HostingCatalog& hosting;
+  ReplicaSet& replica_set;
+  WalAppender& wal;
+  StorageEvents& events;
+};
+
+class Subscription {
+ public:
+  // Subscribes at `member` from `after`, which no replica precedes. `replicas` may be empty, to
+  // follow only the catalog.
+  Subscription(const SubscriptionDependencies& dependencies, std::vector<ReplicaPtr> replicas,
+               EpochPosition after, ServerId member);
+
+  // These ignore the messages of other subscriptions.
+  void handle_delivery(EpochDelivery& delivery);
+  void handle_part(const SlicePart& part);
+  void handle_pending(const DeliveryPending& pending);
+  void handle_refusal(const SubscriptionRefusal& refusal);
+  void handle_connection_loss(ServerId peer);
+  // Tries another member if this subscription has nothing to do although a newer epoch exists.
+  void suspect_member();
+
+  // Accepts no more epochs. The replicas may join another subscription once is_finished().
+  void close_subscription();
+  bool is_closed() const { return is_closed_; }
+  bool is_finished() const { return is_closed_ && applier_.is_idle(); }
+  // Set, and the subscription is closed, if no member's log reaches back to get_position().
+  const std::optional<EpochPosition>& get_oldest_log_position() const {
+    return oldest_log_position_;
+  }
+
+  bool is_caught_up() const { return is_caught_up_; }
+  const std::vector<ReplicaPtr>& get_replicas() const { return applier_.get_replicas(); }
+  // Of the last epoch received.
+  EpochPosition get_position() const { return position_; }
+  ServerId get_member() const { return link_.member; }
+  // Releases flow control for what is applied and synced. Called after each WAL sync.
+  void update_consumed_epoch();
+  // Adds this subscription to `report`, and its members to `members`.
+  void append_progress(ProgressReport& report, std::vector<ServerId>& members) const;
+
+ private:
+  // The SliceParts of one epoch that have arrived so far.
+  struct PartialEpoch {
+    Epoch epoch;
+    std::uint32_t part_count = 0;
+    std::vector<std::pair<PartitionId, std::string>> slices;
+  };
+  struct MemberLink {
+    ServerId member;
+    std::uint64_t id = 0;
+    MonotonicTime start_time;  // Or that of its last DeliveryPending.
+    PartialEpoch partial_epoch;
+  };
+  struct UnconsumedEpoch {
+    Epoch epoch;
+    WalPosition required_position;  // Must be synced first; zero for an empty epoch.
+  };
+
+  MemberLink open_link(ServerId member);
+  void close_link(const MemberLink& link);
+  // Subscribes again at the same member, after a lost message.
+  void reopen_link();
+  ServerId get_next_member(ServerId member) const;
+  void switch_to_next_member();
+  void start_trial(ServerId member);
+  // True if bytes of an incomplete message have arrived from the link's member within the timeout.
+  bool is_receiving(const MemberLink& link) const;
+  void handle_timer();
+  // Returns false if it stopped the server.
+  bool accept_epoch(DeliveredEpoch epoch);
+  void handle_applied();
+
+  SubscriptionDependencies dependencies_;
+  StorageContext& context_;
+  std::vector<PartitionId> partitions_;
+  EpochApplier applier_;
+  EpochPosition position_;
+  Epoch consumed_epoch_;
+  std::deque<UnconsumedEpoch> unconsumed_epochs_;
+  Epoch member_closed_epoch_;
+
+  MemberLink link_;
+  std::optional<MemberLink> trial_link_;
+  ServerId last_trial_member_;
+  MonotonicTime last_trial_time_;
+  MonotonicTime last_activity_time_;
+  // Both count from the last accepted epoch.
+  std::size_t failed_member_count_ = 0;
+  std::optional<EpochPosition> oldest_refused_position_;
+
+  std::optional<EpochPosition> oldest_log_position_;
+  bool is_caught_up_ = false;
+  bool is_closed_ = false;
+  OwnedTimer timer_;
+};
+
+}  // namespace epochgraph::storage

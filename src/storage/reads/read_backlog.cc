@@ -1,0 +1,52 @@
+#include "storage/reads/read_backlog.h"
+
+namespace epochgraph::storage {
+
+bool ReadBacklog::try_push_read(const AcceptedRead& read) {
+  const std::string_view payload = read.request.payload;
+  const PlanFingerprint key = find_plan_fingerprint(payload);
+  auto entry = queues_.find(key);
+  const bool is_new = entry == queues_.end();
+  if (read_count_ + (is_new ? 0 : entry->second.reads.size()) >= kMaxReadCount ||
+      payload_bytes_ + (is_new ? 0 : entry->second.payload_bytes) >= kMaxPayloadBytes) {
+    return false;
+  }
+  if (is_new) {
+    entry = queues_.try_emplace(key).first;
+    turns_.push_back(key);
+  }
+  entry->second.reads.push_back({read, std::string(payload)});
+  entry->second.payload_bytes += payload.size();
+  ++read_count_;
+  payload_bytes_ += payload.size();
+  return true;
+}
+
+StoredRead ReadBacklog::pop_read() {
+  auto entry = queues_.find(turns_.front());
+  while (entry->second.turn_used_work >= turn_work_) {
+    entry->second.turn_used_work -= turn_work_;
+    turns_.pop_front();
+    turns_.push_back(entry->first);
+    entry = queues_.find(turns_.front());
+  }
+  Queue& queue = entry->second;
+  StoredRead stored = std::move(queue.reads.front());
+  queue.reads.pop_front();
+  queue.payload_bytes -= stored.payload.size();
+  --read_count_;
+  payload_bytes_ -= stored.payload.size();
+  if (queue.reads.empty()) {
+    queues_.erase(entry);
+    turns_.pop_front();
+  }
+  return stored;
+}
+
+void ReadBacklog::charge_work(const AcceptedRead& read, WorkBudget work) {
+  if (is_empty()) return;
+  const auto entry = queues_.find(find_plan_fingerprint(read.request.payload));
+  if (entry != queues_.end()) entry->second.turn_used_work += work;
+}
+
+}  // namespace epochgraph::storage

@@ -1,0 +1,90 @@
+#include "storage/reads/read_execution.h"
+
+#include <absl/container/inlined_vector.h>
+
+namespace epochgraph::storage {
+
+ReadStatus check_readable(const Replica& replica, Epoch epoch, bool is_epoch_closed) {
+  if (epoch > (is_epoch_closed ? replica.get_applied_epoch() : replica.get_durable_epoch())) {
+    return ReadStatus::kNotYetApplied;
+  }
+  return epoch < replica.get_oldest_epoch() ? ReadStatus::kExpired : ReadStatus::kOk;
+}
+
+Status ReadExecution::begin_read(const AcceptedRead& read, const Snapshot& snapshot) {
+  GRAPH_CHECK(pins_.empty() && !exporter_, "read {} reuses an execution that was not cleared",
+              read.request.request_id);
+  read_ = read;
+  target_ = {read.request.partition, snapshot.get_epoch(), snapshot.get_timestamp()};
+  catalog_ = snapshot.get_catalog();
+  slice_count_ = 0;
+  if (read.request.kind == ReadKind::kExport) {
+    Result<PartitionExporter> exporter =
+        PartitionExporter::start_page(snapshot, read.request.payload);
+    RETURN_IF_ERROR(exporter);
+    exporter_ = std::make_unique<PartitionExporter>(*std::move(exporter));
+  }
+  return {};
+}
+
+void ReadExecution::detach_read() {
+  if (slice_count_ == 0) {
+    owned_payload_ = read_.request.payload;
+    read_.request.payload = owned_payload_;
+  }
+  for (const auto& [partition, replica] : replica_set_.get_replicas()) {
+    if (check_readable(*replica, target_.epoch, read_.request.is_epoch_closed) == ReadStatus::kOk) {
+      pins_.emplace_back(replica, target_.epoch);
+    }
+  }
+}
+
+bool ReadExecution::run_slice(WorkBudget work_budget) {
+  ++slice_count_;
+  slice_work_ = work_budget;
+  if (exporter_) {
+    if (!exporter_->run_slice(work_budget)) return false;
+    export_page_ = exporter_->encode_page();
+    return true;
+  }
+  if (slice_count_ == 1) start_fragment();
+  const bool is_complete = fragment_.run(work_budget);
+  slice_work_ = fragment_.get_slice_work();
+  return is_complete;
+}
+
+void ReadExecution::run_first_slices(std::span<const std::unique_ptr<ReadExecution>> executions,
+                                     WorkBudget work_budget) {
+  absl::InlinedVector<FragmentExecution*, FragmentExecution::kMaxBatchSize> fragments;
+  for (const auto& execution : executions) fragments.push_back(&execution->fragment_);
+  FragmentExecution::run_batch(fragments, work_budget);
+  for (const auto& execution : executions) {
+    execution->slice_count_ = 1;
+    execution->slice_work_ = execution->fragment_.get_slice_work();
+  }
+}
+
+void ReadExecution::clear_read() {
+  fragment_.clear();
+  exporter_.reset();
+  pins_.clear();
+  for (std::string* buffer : {&owned_payload_, &export_page_}) {
+    if (!buffer->empty()) std::string().swap(*buffer);
+  }
+}
+
+const Partition* ReadExecution::find_partition(PartitionId id, Epoch epoch) {
+  if (pins_.empty()) {
+    const Replica* replica = replica_set_.find_replica(id);
+    const bool is_readable =
+        replica != nullptr &&
+        check_readable(*replica, epoch, read_.request.is_epoch_closed) == ReadStatus::kOk;
+    return is_readable ? &replica->get_partition() : nullptr;
+  }
+  for (const EpochPin& pin : pins_) {
+    if (pin.get_replica().get_id() == id) return &pin.get_replica().get_partition();
+  }
+  return nullptr;
+}
+
+}  // namespace epochgraph::storage

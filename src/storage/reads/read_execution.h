@@ -1,0 +1,72 @@
+// One sub-request in execution, together with the replicas that it may read.
+// Threads: the event loop's.
+#pragma once
+
+#include <memory>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "query/subrequest/fragment_execution.h"
+#include "rpc/read_messages.h"
+#include "storage/reads/partition_exporter.h"
+#include "storage/replica_set.h"
+
+namespace epochgraph::storage {
+
+// A ReadRequest with the server's own bookkeeping.
+struct AcceptedRead {
+  ServerId sender;
+  ReadRequest request;
+  MonotonicTime deadline;
+};
+
+// Returns kOk if `replica` may answer a read of `epoch`; otherwise kNotYetApplied or kExpired.
+ReadStatus check_readable(const Replica& replica, Epoch epoch, bool is_epoch_closed);
+
+class ReadExecution final : private PartitionProvider {
+ public:
+  ReadExecution(const QuerySettings& settings, PlanCache& plan_cache, const ReplicaSet& replica_set)
+      : replica_set_(replica_set), fragment_(settings, plan_cache, *this) {}
+
+  // `snapshot` is that of the read's partition and epoch. The payload must stay valid until the
+  // first run_slice returns, or until detach_read. Fails as PartitionExporter::start_page does.
+  Status begin_read(const AcceptedRead& read, const Snapshot& snapshot);
+  // Prepares for slices in later iterations: pins the epoch in every readable replica.
+  void detach_read();
+  // Returns true once get_reply() is complete.
+  bool run_slice(WorkBudget work_budget);
+  // For a query, the first slice in two steps: start_fragment, then run_first_slices for several
+  // reads together, before anything else runs on the event loop.
+  void start_fragment() { fragment_.start(read_.request.payload, target_, catalog_); }
+  static void run_first_slices(std::span<const std::unique_ptr<ReadExecution>> executions,
+                               WorkBudget work_budget);
+  bool is_fragment_done() const { return fragment_.is_done(); }
+  void clear_read();
+
+  const AcceptedRead& get_read() const { return read_; }
+  std::string_view get_reply() const { return exporter_ ? export_page_ : fragment_.get_reply(); }
+  const Error* find_decline_reason() const { return fragment_.find_decline_reason(); }
+  std::size_t get_payload_bytes() const { return read_.request.payload.size(); }
+  std::int64_t get_slice_count() const { return slice_count_; }
+  // The work of the last slice, in the units of its budget.
+  WorkBudget get_slice_work() const { return slice_work_; }
+
+ private:
+  const Partition* find_partition(PartitionId id, Epoch epoch) override;
+
+  const ReplicaSet& replica_set_;
+  AcceptedRead read_;
+  FragmentTarget target_;
+  CatalogPtr catalog_;
+  std::string owned_payload_;
+  std::int64_t slice_count_ = 0;
+  WorkBudget slice_work_ = 0;
+  std::vector<EpochPin> pins_;  // Outlive the scans in fragment_.
+  FragmentExecution fragment_;
+  // Used instead of fragment_ for ReadKind::kExport.
+  std::unique_ptr<PartitionExporter> exporter_;
+  std::string export_page_;
+};
+
+}  // namespace epochgraph::storage

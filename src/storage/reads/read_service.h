@@ -1,0 +1,110 @@
+// Executes the gateways' sub-requests. A read runs its first slice at once. A longer one continues
+// with one slice per loop iteration, and a still longer one as a background task, so a scan delays
+// a short read by at most one slice. While short reads arrive, the background pauses between
+// slices: a process that never sleeps would make its machine's other processes wait for a core.
+// The first slices of one iteration share a work budget. Further reads wait in a ReadBacklog, so
+// that apply and progress reports run every few milliseconds at any rate of reads.
+// Small reads that arrive in one iteration start in batches, whose cache misses overlap.
+// Threads: the event loop's.
+#pragma once
+
+#include <absl/container/flat_hash_set.h>
+#include <absl/functional/any_invocable.h>
+
+#include <array>
+#include <deque>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "query/plan/plan_compiler.h"
+#include "storage/hosting_catalog.h"
+#include "storage/reads/read_backlog.h"
+#include "storage/reads/read_execution.h"
+#include "storage/scheduling.h"
+
+namespace epochgraph::storage {
+
+class ReadService {
+ public:
+  // `on_lagging` receives a partition for whose next epochs a read has waited in vain.
+  ReadService(StorageContext& context, const HostingCatalog& hosting, const ReplicaSet& replica_set,
+              absl::AnyInvocable<void(PartitionId)> on_lagging);
+
+  void handle_request(ServerId sender, const ReadRequest& request);
+  void handle_cancel(ServerId sender, const ReadCancel& cancel);
+  // Runs the held reads whose epoch has become readable, and refuses those held for too long.
+  void retry_held_reads();
+  // Abandons queued reads whose deadline has passed.
+  void expire_queued_reads();
+  std::size_t get_queued_read_count() const {
+    return backlog_.get_read_count() + short_reads_.size() + long_reads_.size();
+  }
+
+ private:
+  using ExecutionPtr = std::unique_ptr<ReadExecution>;
+  struct HeldRead : StoredRead {
+    MonotonicTime release_time;
+  };
+
+  WorkBudget get_iteration_budget() const;
+  void admit_arrivals();
+  // Starts the read, or adds it to the backlog. Returns false, without a reply, if it should wait
+  // for its epoch.
+  bool try_admit_read(const AcceptedRead& read, bool joins_batch = false);
+  void run_backlog();
+  // Both return their work.
+  WorkBudget start_backlogged_reads(WorkBudget budget);
+  WorkBudget run_batch();
+  bool is_epoch_pending(const ReadRequest& request) const;
+  // Runs the first slice, or refuses the read. Returns the work. Requires !is_epoch_pending().
+  // If `joins_batch`, the caller runs that slice, with the others of `batch_`.
+  WorkBudget start_read(AcceptedRead read, bool joins_batch = false);
+  // Returns true if the read carries a long text without a plan. It then starts after the
+  // compilation.
+  bool wait_for_plan(const AcceptedRead& read, const CatalogPtr& catalog);
+  void hold_read(const AcceptedRead& read);
+  void queue_execution(ExecutionPtr execution);
+  void schedule_slices();
+  void run_long_slice();
+  // Returns the work of the slice.
+  WorkBudget run_next_slice(std::deque<ExecutionPtr>& queue);
+  void remove_cancelled_reads();
+  void finish_execution(ExecutionPtr execution, ReadStatus status);
+  bool is_connection_full(ServerId gateway) const;
+  void send_error(const AcceptedRead& read, ReadStatus status, const Error& error);
+  void send_reply(const AcceptedRead& read, ReadStatus status, std::string_view payload = {});
+
+  StorageContext& context_;
+  const HostingCatalog& hosting_;
+  const ReplicaSet& replica_set_;
+  absl::AnyInvocable<void(PartitionId)> on_lagging_;
+  PlanCache plan_cache_;
+  PlanCompiler compiler_{context_.loop, plan_cache_};
+  std::vector<ExecutionPtr> idle_executions_;
+
+  std::array<StoredRead, FragmentExecution::kMaxBatchSize> arrivals_;
+  std::size_t arrival_count_ = 0;
+  std::vector<ExecutionPtr> batch_;  // Empty between tasks.
+  bool is_admission_scheduled_ = false;
+
+  // The work of the reads that have started on arrival in this iteration.
+  WorkBudget iteration_work_ = 0;
+  ReadBacklog backlog_;
+  OwnedTimer backlog_timer_;
+  // Removed together, in one pass over the queues.
+  absl::flat_hash_set<std::pair<ServerId, std::uint64_t>> cancelled_reads_;
+
+  std::deque<HeldRead> held_reads_;
+  std::size_t held_bytes_ = 0;  // Also of the reads that wait for a plan.
+  OwnedTimer hold_timer_;
+
+  std::deque<ExecutionPtr> short_reads_;
+  std::deque<ExecutionPtr> long_reads_;
+  OwnedTimer short_slice_timer_;
+  bool is_long_slice_posted_ = false;
+  OwnedTimer long_pause_timer_;
+  MonotonicTime last_interactive_read_time_;
+};
+
+}  // namespace epochgraph::storage

@@ -1,0 +1,82 @@
+// Checkpoint files, named <partition>-<epoch>. Each is a chunk file of one CheckpointHeader and
+// then of batches. A batch is a sequence of length-prefixed CheckpointWriter chunks; a copy from a
+// peer transfers the same batches.
+// Threads: every call blocks on the disk; one thread at a time for each object.
+#pragma once
+
+#include <map>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "graph/checkpoint/checkpoint.h"
+#include "rpc/log_messages.h"
+#include "wal/chunk_file.h"
+
+namespace epochgraph::storage {
+
+struct CheckpointHeader {
+  PartitionId partition;
+  EpochPosition position;
+};
+
+Status load_checkpoint_batch(CheckpointLoader& loader, std::string_view batch);
+// Fails with kDataLoss if the loaded partition is not the one that `header` describes.
+Result<std::unique_ptr<Partition>> finish_checkpoint(CheckpointLoader& loader,
+                                                     const CheckpointHeader& header);
+
+class CheckpointFileWriter {
+ public:
+  // Does no I/O.
+  CheckpointFileWriter(FileSystem& file_system, std::string directory, CheckpointHeader header);
+
+  Status append_batch(std::string_view batch);
+  // Makes the file the partition's only checkpoint. Requires at least one batch.
+  Status commit_checkpoint();
+  // Removes the incomplete file.
+  Status abandon_checkpoint();
+
+ private:
+  FileSystem& file_system_;
+  std::string directory_;
+  CheckpointHeader header_;
+  std::string name_;
+  std::unique_ptr<ChunkFileWriter> file_;
+};
+
+class CheckpointFileReader {
+ public:
+  static constexpr std::size_t kStepBytes = std::size_t{8} << 20;
+
+  struct Step {
+    std::vector<std::string> batches;
+    std::uint64_t unread_bytes = 0;
+    bool is_last = false;
+  };
+
+  // Does no I/O.
+  CheckpointFileReader(FileSystem& file_system, std::string path)
+      : file_system_(file_system), path_(std::move(path)) {}
+
+  // Reads and verifies the next batches, of about kStepBytes together.
+  Result<Step> read_step();
+  // Constant after the first successful read_step.
+  const CheckpointHeader& get_header() const { return header_; }
+
+ private:
+  Status read_header();
+
+  FileSystem& file_system_;
+  std::string path_;
+  std::unique_ptr<ChunkFileReader> file_;
+  CheckpointHeader header_;
+};
+
+// Returns the path of each partition's newest checkpoint, and removes all other files.
+Result<std::map<PartitionId, std::string>> collect_checkpoints(FileSystem& file_system,
+                                                               const std::string& directory);
+// Removes the files of `partition`, except the one named `kept_name`.
+Status remove_checkpoints(FileSystem& file_system, const std::string& directory,
+                          PartitionId partition, std::string_view kept_name = {});
+
+}  // namespace epochgraph::storage

@@ -1,0 +1,120 @@
+#include "storage/recovery/checkpoint_load.h"
+
+#include <algorithm>
+#include <deque>
+#include <iterator>
+#include <utility>
+#include <vector>
+
+#include "storage/scheduling.h"
+
+namespace epochgraph::storage {
+namespace {
+
+constexpr std::size_t kMaxQueuedStepCount = 2;
+constexpr std::size_t kMaxRegionTaskCount = 3;
+constexpr std::size_t kMaxRegionsPerTask = 16;
+constexpr std::size_t kMaxSpareRegionCount = 2 * kMaxRegionTaskCount * kMaxRegionsPerTask;
+
+// Ownership: its pending tasks keep it alive. `reader_` and `loader_` belong to their tasks.
+class CheckpointLoad : public std::enable_shared_from_this<CheckpointLoad> {
+ public:
+  CheckpointLoad(StorageContext& context, std::string path, CheckpointLoadHandler handler)
+      : loop_(context.loop),
+        reader_(context.file_system, std::move(path)),
+        handler_(std::move(handler)) {}
+
+  void start_tasks() {
+    if (!handler_) return;
+    if (!is_loading_ && !steps_.empty()) load_step();
+    if (!is_reading_ && !has_read_last_step_ && steps_.size() < kMaxQueuedStepCount) read_step();
+    const std::size_t target_count =
+        std::min<std::size_t>(kMaxSpareRegionCount, unread_bytes_ / MemoryRegion::kBytes);
+    const std::size_t task_size = std::min(kMaxRegionsPerTask, (target_count + 3) / 4);
+    while (task_size > 0 && region_task_count_ < kMaxRegionTaskCount &&
+           regions_.size() + loader_region_count_ + (region_task_count_ + 1) * task_size <=
+               target_count) {
+      create_regions(task_size);
+    }
+  }
+
+ private:
+  void read_step() {
+    is_reading_ = true;
+    run_for_result(
+        loop_, WorkerQueue::kBulk,
+        [self = shared_from_this()] { return self->reader_.read_step(); },
+        [self = shared_from_this()](Result<CheckpointFileReader::Step> step) {
+          if (!step) return self->finish_load(step.get_error());
+          self->is_reading_ = false;
+          self->has_read_last_step_ = step->is_last;
+          self->unread_bytes_ = step->unread_bytes;
+          self->steps_.push_back(*std::move(step));
+          self->start_tasks();
+        });
+  }
+
+  void create_regions(std::size_t count) {
+    ++region_task_count_;
+    run_for_result(
+        loop_, WorkerQueue::kUnpinned,
+        [count] { return MemoryRegion::create_resident_regions(count); },
+        [self = shared_from_this()](std::vector<MemoryRegion> regions) {
+          --self->region_task_count_;
+          std::ranges::move(regions, std::back_inserter(self->regions_));
+          self->start_tasks();
+        });
+  }
+
+  void load_step() {
+    is_loading_ = true;
+    for (MemoryRegion& region : std::exchange(regions_, {})) loader_.add_region(std::move(region));
+    // The step takes about its own size from them.
+    const std::size_t used_count = CheckpointFileReader::kStepBytes / MemoryRegion::kBytes;
+    loader_region_count_ = std::max(loader_.get_spare_region_count(), used_count) - used_count;
+    CheckpointFileReader::Step step = std::move(steps_.front());
+    steps_.pop_front();
+    run_for_result(
+        loop_, WorkerQueue::kUnpinned,
+        [self = shared_from_this(),
+         step = std::move(step)]() -> Result<std::unique_ptr<Partition>> {
+          for (const std::string& batch : step.batches) {
+            RETURN_IF_ERROR(load_checkpoint_batch(self->loader_, batch));
+          }
+          if (!step.is_last) return std::unique_ptr<Partition>();
+          return finish_checkpoint(self->loader_, self->reader_.get_header());
+        },
+        [self = shared_from_this()](Result<std::unique_ptr<Partition>> partition) {
+          self->is_loading_ = false;
+          if (!partition) return self->finish_load(partition.get_error());
+          if (*partition == nullptr) return self->start_tasks();
+          self->finish_load(LoadedCheckpoint{self->reader_.get_header(), *std::move(partition)});
+        });
+  }
+
+  void finish_load(Result<LoadedCheckpoint> result) {
+    if (handler_) std::exchange(handler_, nullptr)(std::move(result));
+  }
+
+  EventLoop& loop_;
+  CheckpointFileReader reader_;
+  CheckpointLoader loader_;
+  CheckpointLoadHandler handler_;  // Empty once called.
+  std::deque<CheckpointFileReader::Step> steps_;
+  std::vector<MemoryRegion> regions_;
+  std::uint64_t unread_bytes_ = 0;
+  std::size_t region_task_count_ = 0;
+  std::size_t loader_region_count_ = 0;  // Those that the running step is expected to leave.
+  bool is_reading_ = false;
+  bool is_loading_ = false;
+  bool has_read_last_step_ = false;
+};
+
+}  // namespace
+
+void start_checkpoint_load(StorageContext& context, std::string path,
+                           CheckpointLoadHandler handler) {
+  std::make_shared<CheckpointLoad>(context, std::move(path), std::move(handler))->start_tasks();
+}
+
+}  // namespace epochgraph::storage

@@ -1,0 +1,254 @@
+#include "storage/recovery/checkpointer.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+namespace epochgraph::storage {
+namespace {
+
+// After a burst such as an import, a checkpoint waits until the horizon has passed most of it.
+// An earlier one would soon have to be written again.
+constexpr std::uint64_t kMinReleasableBytesPerRetainedByte = 2;
+// All servers reach their thresholds together after a burst, and they may share a disk. So a round
+// is spread over the time in which this rate would write one of its checkpoints.
+constexpr std::uint64_t kSpreadBytesPerMillisecond = 512;
+constexpr Duration kMaxSpread = 120s;
+constexpr Duration kMinSpacing = 1s;
+constexpr Duration kRetryDelay = 10s;
+// A checkpoint holds back the horizon, so it must outpace the WAL to keep memory and disk bounded.
+constexpr std::uint64_t kMinBytesPerWalByte = 4;
+constexpr Duration kPauseCheckInterval = 50ms;
+constexpr Duration kMaxPause = 2s;
+// On a nearly full disk, a round must free this part of the graph's size and of the reserve.
+constexpr std::uint64_t kMinFreedDivisor = 16;
+
+std::uint64_t draw_threshold_percent(EventLoop& loop) { return 100 + loop.generate_random() % 50; }
+
+// A checkpoint leaves this much to the WAL, so that epochs go on closing.
+std::uint64_t get_min_free_bytes(const DiskSpace& disk) { return disk.get_reserve_bytes() / 8; }
+
+// Early enough that a round normally ends before the throttle stops ingestion.
+bool is_near_reserve(const DiskSpace& disk, std::uint64_t checkpoint_bytes) {
+  return disk.available_bytes < 2 * disk.get_reserve_bytes() + checkpoint_bytes;
+}
+
+Status check_disk_space(FileSystem& file_system, const std::string& directory,
+                        std::uint64_t byte_count) {
+  const std::optional<DiskSpace> disk = file_system.read_disk_space(directory);
+  if (!disk || disk->available_bytes >= byte_count + get_min_free_bytes(*disk)) return {};
+  return make_error(ErrorCode::kIoError, "{} has only {} bytes of free disk space", directory,
+                    disk->available_bytes);
+}
+
+}  // namespace
+
+Checkpointer::Checkpointer(StorageContext& context, const ReplicaSet& replica_set, WalAppender& wal)
+    : context_(context),
+      replica_set_(replica_set),
+      wal_(wal),
+      rate_limiter_(context.settings.checkpoint_bytes_per_second),
+      threshold_percent_(draw_threshold_percent(context.loop)),
+      earliest_start_time_(context.loop.get_time()),
+      next_retirement_time_(context.loop.get_time()),
+      pause_timer_(context.loop, [this] { continue_after_pause(); }) {}
+
+std::uint64_t Checkpointer::compute_graph_bytes() const {
+  std::uint64_t graph_bytes = 0;
+  for (const auto& [partition, replica] : replica_set_.get_replicas()) {
+    graph_bytes += replica->get_partition().get_statistics().graph_used_bytes;
+  }
+  return graph_bytes;
+}
+
+// The replicas are replayed in parallel.
+std::uint64_t Checkpointer::get_max_wal_bytes() const {
+  return static_cast<std::uint64_t>(context_.settings.checkpoint_max_wal_bytes) *
+         replica_set_.get_replicas().size();
+}
+
+// The other half of the maximum is for the random factor and the WAL's growth during the round.
+std::uint64_t Checkpointer::get_wal_threshold_bytes() const {
+  const StorageSettings& settings = context_.settings;
+  const std::uint64_t proportional_bytes = std::max(
+      compute_graph_bytes() * static_cast<std::uint64_t>(settings.checkpoint_wal_percent) / 100,
+      static_cast<std::uint64_t>(settings.checkpoint_min_wal_bytes));
+  return std::min(proportional_bytes, get_max_wal_bytes() / 2) * threshold_percent_ / 100;
+}
+
+Checkpointer::WalSizes Checkpointer::compute_wal_sizes() const {
+  const std::uint64_t end_offset = wal_.get_end_position().byte_offset;
+  std::uint64_t needed_offset = end_offset;
+  std::uint64_t horizon_offset = end_offset;
+  for (const auto& [partition, replica] : replica_set_.get_replicas()) {
+    const RetainedEpoch& horizon = replica->find_retained_epoch(replica_set_.get_horizon());
+    needed_offset = std::min(needed_offset, replica->get_checkpoint().wal_position.byte_offset);
+    horizon_offset = std::min(horizon_offset, horizon.wal_position.byte_offset);
+  }
+  return {horizon_offset - std::min(needed_offset, horizon_offset), end_offset - horizon_offset};
+}
+
+bool Checkpointer::is_disk_short(const WalSizes& sizes) const {
+  const std::optional<DiskSpace>& disk = context_.disk_space;
+  if (!disk || !is_near_reserve(*disk, replica_set_.estimate_checkpoint_bytes())) return false;
+  // Deletes free the space of a checkpoint only through the next one.
+  std::uint64_t freed_bytes = sizes.releasable_bytes;
+  for (const auto& [partition, replica] : replica_set_.get_replicas()) {
+    freed_bytes += replica->get_checkpoint_graph_bytes() -
+                   std::min(replica->get_checkpoint_graph_bytes(), replica->get_graph_bytes());
+  }
+  return freed_bytes >=
+         std::max(disk->get_reserve_bytes(), compute_graph_bytes()) / kMinFreedDivisor;
+}
+
+// Epoch timestamps make the age independent of restarts.
+bool Checkpointer::has_expired_checkpoint() const {
+  const Duration max_age = context_.settings.erasure.get_interval() / 150 * threshold_percent_;
+  return std::ranges::any_of(replica_set_.get_replicas(), [&](const auto& entry) {
+    return entry.second->get_checkpoint_age_ms(replica_set_.get_horizon()) >= max_age / 1ms;
+  });
+}
+
+void Checkpointer::check_wal_size() {
+  if (const MonotonicTime now = context_.loop.get_time(); now >= next_retirement_time_) {
+    next_retirement_time_ = now + context_.settings.erasure.get_interval();
+    wal_.retire_segments();
+  }
+  // Removes the spare segments.
+  if (context_.disk_space && is_near_reserve(*context_.disk_space, 0)) trim_wal();
+  const WalSizes sizes = compute_wal_sizes();
+  const bool needs_space = is_disk_short(sizes);
+  is_overdue_ = needs_space || sizes.releasable_bytes > get_max_wal_bytes();
+  rate_limiter_.set_suspended(is_overdue_);
+  if (producer_) return;
+  const bool is_waiting = context_.loop.get_time() < earliest_start_time_;
+  if (!remaining_partitions_.empty()) {
+    if (is_overdue_ || !is_waiting) start_next_checkpoint();
+    return;
+  }
+  const bool is_wal_large =
+      sizes.releasable_bytes > get_wal_threshold_bytes() &&
+      sizes.releasable_bytes >= kMinReleasableBytesPerRetainedByte * sizes.retained_bytes;
+  if (!is_waiting && (is_wal_large || needs_space || has_expired_checkpoint())) start_round();
+}
+
+void Checkpointer::start_round() {
+  threshold_percent_ = draw_threshold_percent(context_.loop);
+  for (const auto& [partition, replica] : replica_set_.get_replicas()) {
+    remaining_partitions_.push_back(partition);
+  }
+  const std::size_t replica_count = remaining_partitions_.size();
+  const std::chrono::milliseconds spread(compute_graph_bytes() / replica_count /
+                                         kSpreadBytesPerMillisecond);
+  checkpoint_spacing_ = std::min<Duration>(spread, kMaxSpread) / replica_count;
+  schedule_next_checkpoint(checkpoint_spacing_ * (context_.loop.generate_random() % 1000) / 1000);
+}
+
+void Checkpointer::schedule_next_checkpoint(Duration delay) {
+  if (is_overdue_ || delay < kMinSpacing || remaining_partitions_.empty()) {
+    return start_next_checkpoint();
+  }
+  earliest_start_time_ = context_.loop.get_time() + delay;
+}
+
+void Checkpointer::start_next_checkpoint() {
+  earliest_start_time_ = context_.loop.get_time();
+  while (!remaining_partitions_.empty()) {
+    const auto entry = replica_set_.get_replicas().find(remaining_partitions_.front());
+    remaining_partitions_.pop_front();
+    if (entry == replica_set_.get_replicas().end()) continue;
+    const ReplicaPtr& replica = entry->second;
+    epoch_ = replica->find_retained_epoch(replica_set_.get_horizon());
+    const Epoch epoch = epoch_.position.epoch;
+    if (epoch <= replica->get_checkpoint().position.epoch) continue;
+
+    producer_ =
+        std::make_unique<BatchProducer>(context_.loop, rate_limiter_, EpochPin(replica, epoch),
+                                        make_checkpoint_slice_writer(*replica, epoch));
+    file_ = std::make_shared<CheckpointFileWriter>(
+        context_.file_system, context_.get_checkpoint_directory(),
+        CheckpointHeader{replica->get_id(), epoch_.position});
+    written_bytes_ = 0;
+    start_wal_position_ = wal_.get_end_position();
+    write_next_batch();
+    return;
+  }
+  trim_wal();
+}
+
+void Checkpointer::write_next_batch() {
+  producer_->produce_batch([this](std::string batch, bool is_last) {
+    if (producer_->get_replica().is_dropped()) {
+      abandon_checkpoint();
+      start_next_checkpoint();
+      return;
+    }
+    context_.metrics.checkpoint_written_bytes += batch.size();
+    written_bytes_ += batch.size();
+    run_for_result(
+        context_.loop, WorkerQueue::kBulk,
+        [file = file_, batch = std::move(batch), is_last, &file_system = context_.file_system,
+         directory = context_.directory]() -> Status {
+          RETURN_IF_ERROR(check_disk_space(file_system, directory, batch.size()));
+          RETURN_IF_ERROR(file->append_batch(batch));
+          return is_last ? file->commit_checkpoint() : Status();
+        },
+        [this, is_last, start_time = context_.loop.get_time()](Status status) {
+          handle_written(status, is_last, context_.loop.get_time() - start_time);
+        });
+  });
+}
+
+void Checkpointer::continue_after_pause() {
+  const Duration remaining_time = pause_end_time_ - context_.loop.get_time();
+  const std::uint64_t wal_growth_bytes =
+      wal_.get_end_position().byte_offset - start_wal_position_.byte_offset;
+  if (is_overdue_ || remaining_time <= Duration() ||
+      written_bytes_ < kMinBytesPerWalByte * wal_growth_bytes) {
+    write_next_batch();
+  } else {
+    pause_timer_.start_if_idle(std::min(remaining_time, kPauseCheckInterval));
+  }
+}
+
+void Checkpointer::handle_written(const Status& status, bool is_last, Duration write_time) {
+  Replica& replica = producer_->get_replica();
+  if (!status) {
+    // The previous checkpoint and the WAL are intact, so the replica goes on.
+    spdlog::error("checkpoint of partition {} failed and will be retried: {}", replica.get_id(),
+                  status.get_error().message);
+    ++context_.metrics.checkpoint_failure_count;
+    earliest_start_time_ = context_.loop.get_time() + kRetryDelay;
+    remaining_partitions_.clear();
+    abandon_checkpoint();
+  } else if (!is_last) {
+    const std::int64_t percent = context_.settings.checkpoint_disk_percent;
+    pause_end_time_ =
+        context_.loop.get_time() + std::min(write_time * (100 - percent) / percent, kMaxPause);
+    continue_after_pause();
+  } else {
+    ++context_.metrics.checkpoint_count;
+    replica.record_checkpoint(epoch_);
+    producer_.reset();
+    file_.reset();
+    schedule_next_checkpoint(earliest_start_time_ + checkpoint_spacing_ - context_.loop.get_time());
+  }
+}
+
+void Checkpointer::abandon_checkpoint() {
+  producer_.reset();
+  // The next start removes the file if this fails.
+  context_.loop.run_on_worker(
+      WorkerQueue::kBulk, [file = std::move(file_)] { (void)file->abandon_checkpoint(); }, [] {});
+}
+
+void Checkpointer::trim_wal() {
+  WalPosition needed_position = wal_.get_synced_position();
+  for (const auto& [partition, replica] : replica_set_.get_replicas()) {
+    needed_position = std::min(needed_position, replica->get_checkpoint().wal_position);
+  }
+  // The WAL grows by about the threshold until the next trim.
+  wal_.trim_to(needed_position, get_wal_threshold_bytes());
+}
+
+}  // namespace epochgraph::storage

@@ -1,0 +1,72 @@
+// Writes checkpoints at the horizon, one replica at a time, and trims the WAL behind them. The
+// epochs above the horizon stay in the WAL, so they are readable again after a restart.
+// A round of checkpoints is spread over time. Each one pauses in proportion to the time that its
+// writes take, so it backs off when the disk is busy, also because of other processes; but not
+// while it lags behind the WAL's growth. Once the WAL exceeds checkpoint_max_wal_bytes, the round
+// is overdue and runs without any delay. That also holds while the disk is nearly full.
+// A round also starts once a checkpoint is so old that deleted data in it must be erased.
+// Threads: the event loop's.
+#pragma once
+
+#include <deque>
+#include <memory>
+
+#include "storage/log/wal_appender.h"
+#include "storage/recovery/batch_producer.h"
+#include "storage/recovery/checkpoint_file.h"
+#include "storage/replica_set.h"
+
+namespace epochgraph::storage {
+
+class Checkpointer {
+ public:
+  Checkpointer(StorageContext& context, const ReplicaSet& replica_set, WalAppender& wal);
+
+  // Starts a round of checkpoints if it would release enough of the WAL. Called periodically.
+  void check_wal_size();
+
+ private:
+  struct WalSizes {
+    std::uint64_t releasable_bytes = 0;  // Below the horizon.
+    std::uint64_t retained_bytes = 0;
+  };
+
+  WalSizes compute_wal_sizes() const;
+  std::uint64_t compute_graph_bytes() const;
+  std::uint64_t get_max_wal_bytes() const;
+  std::uint64_t get_wal_threshold_bytes() const;
+  // True if a round would free space that the throttle needs.
+  bool is_disk_short(const WalSizes& sizes) const;
+  bool has_expired_checkpoint() const;
+  void start_round();
+  // Starts it in a later check_wal_size if `delay` is at least the period of those calls.
+  void schedule_next_checkpoint(Duration delay);
+  void start_next_checkpoint();
+  void write_next_batch();
+  void handle_written(const Status& status, bool is_last, Duration write_time);
+  void continue_after_pause();
+  void abandon_checkpoint();
+  void trim_wal();
+
+  StorageContext& context_;
+  const ReplicaSet& replica_set_;
+  WalAppender& wal_;
+  RateLimiter rate_limiter_;
+  // From 100 to 149, drawn for each round, so that servers do not write at the same time.
+  std::uint64_t threshold_percent_;
+  MonotonicTime earliest_start_time_;
+  MonotonicTime next_retirement_time_;
+  std::deque<PartitionId> remaining_partitions_;
+  Duration checkpoint_spacing_{};
+  bool is_overdue_ = false;
+  // The checkpoint in progress.
+  RetainedEpoch epoch_;
+  std::unique_ptr<BatchProducer> producer_;
+  std::shared_ptr<CheckpointFileWriter> file_;
+  std::uint64_t written_bytes_ = 0;
+  WalPosition start_wal_position_;
+  MonotonicTime pause_end_time_;
+  OwnedTimer pause_timer_;
+};
+
+}  // namespace epochgraph::storage

@@ -1,0 +1,67 @@
+// Restarts the replicas from the server's own disk: loads the checkpoints, then replays the WAL,
+// both on workers and for all partitions in parallel. A corrupt file is treated as missing, which
+// leaves an older state for the log or a peer to repair. If a partition has no peer, corruption
+// stops the server instead.
+// Threads: the event loop's.
+#pragma once
+
+#include <absl/functional/any_invocable.h>
+
+#include <memory>
+#include <vector>
+
+#include "storage/hosting_catalog.h"
+#include "storage/recovery/checkpoint_load.h"
+#include "storage/replica_set.h"
+#include "storage/storage_events.h"
+#include "wal/write_ahead_log.h"
+
+namespace epochgraph::storage {
+
+class DiskRecovery {
+ public:
+  // Receives the open WAL and its end. Must not destroy this object.
+  using Completion = absl::AnyInvocable<void(std::shared_ptr<WriteAheadLog>, WalPosition)>;
+
+  DiskRecovery(StorageContext& context, HostingCatalog& hosting, ReplicaSet& replica_set,
+               StorageEvents& events, Completion completion);
+
+  // Blocks briefly on the disk and continues on the loop. At completion, every partition that was
+  // hosted at the start has a replica in the ReplicaSet.
+  Status start_recovery();
+
+ private:
+  struct ReplayedEpochs;
+
+  // Succeeds if `error` is corruption that peers can repair for all of `partitions`.
+  Status tolerate_corruption(const Error& error, const std::vector<PartitionId>& partitions);
+  void open_wal();
+  void handle_wal_error(const Error& error);
+  void load_checkpoints();
+  void handle_checkpoint(PartitionId partition, Result<LoadedCheckpoint> loaded);
+  void finish_load();
+  void read_final_horizon();
+  void read_wal_records();
+  void replay_records(std::vector<std::string> records);
+  void start_replay_tasks(PartitionId partition,
+                          const std::shared_ptr<const ReplayedEpochs>& epochs);
+  void finish_replay_task();
+  void continue_replay();
+
+  StorageContext& context_;
+  HostingCatalog& hosting_;
+  ReplicaSet& replica_set_;
+  StorageEvents& events_;
+  Completion completion_;
+  std::vector<PartitionId> partitions_;
+  std::map<PartitionId, std::string> checkpoint_paths_;
+  // Workers use them, so they join the ReplicaSet only after the replay.
+  std::map<PartitionId, ReplicaPtr> replicas_;
+  // Present for a replica that has grown in the replay, which may go on growing.
+  std::map<PartitionId, std::vector<MemoryRegion>> spare_regions_;
+  std::size_t pending_task_count_ = 0;
+  std::shared_ptr<WriteAheadLog> log_;
+  WalPosition position_;
+};
+
+}  // namespace epochgraph::storage

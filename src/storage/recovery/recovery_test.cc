@@ -1,0 +1,268 @@
+#include <gmock/gmock.h>
+
+#include "model/export_format.h"
+#include "rpc/transfer_messages.h"
+#include "storage/recovery/checkpoint_file.h"
+#include "storage/storage_test_fixture.h"
+
+namespace epochgraph::storage {
+namespace {
+
+class RecoveryTest : public StorageTest {
+ protected:
+  SimulatedServer& get_machine() { return simulator_.get_server(kServer); }
+
+  // Changes one byte of the first file whose path contains `path_part`.
+  void corrupt_file(std::string_view path_part) {
+    SimulatedDisk::Image image = get_machine().disk.take_image();
+    const auto file = std::ranges::find_if(image.files, [&](const auto& entry) {
+      return entry.first.find(path_part) != std::string::npos;
+    });
+    ASSERT_NE(file, image.files.end());
+    file->second.at(100) ^= 1;
+    get_machine().disk.restore_image(image);
+  }
+
+  void change_placement(PartitionPlacement placement) {
+    Catalog catalog = log_.catalog;
+    catalog.topology.partitions[0] = std::move(placement);
+    log_.append_epoch({}, std::move(catalog));
+  }
+
+  std::size_t count_files(ServerId server, std::string_view path_part) {
+    return std::ranges::count_if(
+        simulator_.get_server(server).disk.take_image().files,
+        [&](const auto& entry) { return entry.first.find(path_part) != std::string::npos; });
+  }
+};
+
+TEST_F(RecoveryTest, BoundsWalAndKeepsRetainedEpochsAcrossRestart) {
+  start_cluster(1);
+  run_workload(600);
+  EXPECT_GT(get_metric(kServer, "storage_checkpoints_total"), 4);
+  EXPECT_LT(get_metric(kServer, "storage_wal_bytes"),
+            get_metric(kServer, "storage_wal_written_bytes_total") / 2);
+  EXPECT_EQ(count_files(kServer, "/checkpoints/"), kPartitionCount);
+
+  log_.trimmed_epoch = log_.get_last_epoch();
+  get_machine().cut_power();
+  start_server(kServer);
+  simulator_.scheduler.run_for(1s);
+  for (Epoch epoch = log_.horizon; epoch <= log_.get_last_epoch(); ++epoch) {
+    EXPECT_EQ(probe_epoch(kServer, epoch), ReadStatus::kOk) << "epoch " << epoch.value;
+  }
+  run_workload(1);
+  expect_correct_state(kServer);
+}
+
+TEST_F(RecoveryTest, DefersCheckpointsUntilHorizonPassesMostOfBurst) {
+  start_cluster(1);
+  log_.closed_epoch = append_edges(0);
+  // The horizon trails by 4 s, so it passes the burst in several checks of the WAL's size.
+  for (int count = 0; count < 240; ++count) {
+    log_.closed_epoch = append_edges(count < 80 ? 40 : 0);
+    simulator_.scheduler.run_for(50ms);
+    if (count >= 80) log_.horizon = log_.closed_epoch - 80;
+    if (count == 120) {
+      EXPECT_EQ(get_metric(kServer, "storage_checkpoints_total"), 0);
+    }
+  }
+  EXPECT_GE(get_metric(kServer, "storage_checkpoints_total"), kPartitionCount);
+  EXPECT_LE(get_metric(kServer, "storage_checkpoints_total"), 2 * kPartitionCount);
+}
+
+TEST_F(RecoveryTest, OverdueCheckpointIgnoresRateLimit) {
+  settings_.checkpoint_bytes_per_second = 1;
+  settings_.checkpoint_max_wal_bytes = 16 << 10;
+  start_cluster(1);
+  run_workload(100, 100);
+  run_workload(100, 0);
+  EXPECT_GE(get_metric(kServer, "storage_checkpoints_total"), kPartitionCount);
+  EXPECT_LT(get_metric(kServer, "storage_wal_bytes"), 64 << 10);
+}
+
+TEST_F(RecoveryTest, RestartsFromCheckpointOfSeveralStepsAndRegions) {
+  settings_.wal_segment_bytes = 1 << 20;
+  settings_.checkpoint_max_wal_bytes = 1 << 20;
+  start_cluster(1);
+  run_workload(32, 20'000);
+  run_workload(200, 1);
+  ASSERT_LT(get_metric(kServer, "storage_wal_bytes"), 4 << 20);
+  std::size_t max_file_bytes = 0;
+  for (const auto& [path, bytes] : get_machine().disk.take_image().files) {
+    if (path.find("/checkpoints/") == std::string::npos) continue;
+    max_file_bytes = std::max(max_file_bytes, bytes.size());
+  }
+  ASSERT_GT(max_file_bytes, CheckpointFileReader::kStepBytes + 2 * MemoryRegion::kBytes);
+  // The partitions grow by several regions during the replay of these epochs.
+  run_workload(18, 30'000);
+  ASSERT_TRUE(wait_until_durable(kServer));
+  log_.trimmed_epoch = log_.horizon;
+  get_machine().cut_power();
+  start_server(kServer);
+  run_workload(1);
+  expect_correct_state(kServer);
+  EXPECT_EQ(get_metric(kServer, "replica_half_edges"), 2 * edge_count_);
+}
+
+TEST_F(RecoveryTest, RestartsFromReportedRestartEpochAfterAnyPowerLoss) {
+  start_cluster(1);
+  for (int crash_count = 0; crash_count < 100; ++crash_count) {
+    get_machine().disk.fail_after(simulator_.random.draw_index(150));
+    run_workload(40, crash_count % 5 == 0 ? 0 : 5);
+    Epoch restart_epoch = log_.get_last_epoch();
+    for (const ReplicaProgress& replica : log_.reports[kServer].replicas) {
+      restart_epoch = std::min(restart_epoch, replica.restart_epoch);
+    }
+    if (!log_.reports[kServer].replicas.empty()) {
+      log_.trimmed_epoch = std::max(log_.trimmed_epoch, restart_epoch);
+    }
+    get_machine().cut_power();
+    get_machine().disk.clear_failure();
+    start_server(kServer);
+    ASSERT_TRUE(start_status_);
+    run_workload(1);
+    ASSERT_TRUE(wait_until_durable(kServer)) << crash_count << get_stop_reason(kServer);
+  }
+  expect_correct_state(kServer);
+}
+
+TEST_F(RecoveryTest, CopiesFromPeerAfterEmptyOrOldDisk) {
+  start_cluster();
+  run_workload(100);
+  const SimulatedDisk::Image old_image = get_machine().disk.take_image();
+  for (const SimulatedDisk::Image& image : {old_image, SimulatedDisk::Image()}) {
+    run_workload(100);
+    log_.trimmed_epoch = log_.horizon;
+    get_machine().cut_power();
+    get_machine().disk.restore_image(image);
+    start_server(kServer);
+    EXPECT_EQ(probe_epoch(kServer, log_.get_last_epoch()), ReadStatus::kRecovering);
+    run_workload(10);
+    EXPECT_EQ(get_metric(kServer, "storage_replica_copies_total"), kPartitionCount);
+    EXPECT_EQ(probe_epoch(kServer, log_.horizon), ReadStatus::kOk);
+    expect_correct_state(kServer);
+  }
+  EXPECT_EQ(log_.reports[kServer].subscriptions.size(), 1U);
+}
+
+TEST_F(RecoveryTest, CopiesDespiteDeadPeerAndLostMessages) {
+  settings_.transfer_bytes_per_second = 20'000;
+  start_cluster();
+  run_workload(100, 200);
+  log_.trimmed_epoch = log_.horizon;
+  simulator_.get_server(kReplicas[1]).cut_power();
+  get_machine().cut_power();
+  get_machine().disk.restore_image({});
+  simulator_.network.conditions.loss_probability = 0.2;
+  start_server(kServer);
+  run_workload(1200, 1);
+  simulator_.network.conditions = {};
+  run_workload(20);
+  expect_correct_state(kServer);
+}
+
+TEST_F(RecoveryTest, RepairsCorruptCheckpointWhileOtherPartitionContinues) {
+  start_cluster();
+  run_workload(200);
+  log_.trimmed_epoch = log_.horizon;
+  get_machine().cut_power();
+  corrupt_file("/checkpoints/");
+  simulator_.network.message_filter = [](ServerId, ServerId, MessageType type, std::string_view) {
+    return type != TransferBatch::kType;
+  };
+  start_server(kServer);
+  run_workload(20);
+  const std::vector<ReplicaProgress> replicas = log_.reports[kServer].replicas;
+  EXPECT_EQ(replicas.at(0).state, ReplicaState::kRecovering);
+  EXPECT_EQ(replicas.at(1).durable_epoch, log_.get_last_epoch());
+
+  simulator_.network.message_filter = nullptr;
+  run_workload(100);
+  EXPECT_EQ(get_metric(kServer, "storage_corrupt_files_total"), 1);
+  EXPECT_EQ(get_metric(kServer, "storage_replica_copies_total"), 1);
+  expect_correct_state(kServer);
+}
+
+TEST_F(RecoveryTest, RepairsCorruptWal) {
+  start_cluster();
+  run_workload(200);
+  log_.trimmed_epoch = log_.horizon;
+  get_machine().cut_power();
+  corrupt_file(".wal");
+  start_server(kServer);
+  run_workload(20);
+  EXPECT_EQ(get_metric(kServer, "storage_corrupt_files_total"), 1);
+  expect_correct_state(kServer);
+}
+
+TEST_F(RecoveryTest, KeepsCorruptFilesOfOnlyReplica) {
+  start_cluster(1);
+  run_workload(200);
+  get_machine().cut_power();
+  corrupt_file(".wal");
+  const SimulatedDisk::Image image = get_machine().disk.take_image();
+  start_server(kServer);
+  simulator_.scheduler.run_for(1s);
+  EXPECT_THAT(get_stop_reason(kServer), testing::HasSubstr("no other replica"));
+  EXPECT_EQ(get_machine().disk.take_image().files, image.files);
+}
+
+TEST_F(RecoveryTest, BuildsFragmentBeforeApplyingCutover) {
+  start_cluster(1);
+  run_workload(5, 5000);
+  Catalog catalog = log_.catalog;
+  const NodeKey hub = catalog.make_key(LabelId(0), Scalar::make_int(0));
+  catalog.split_nodes = {{hub, log_.get_last_epoch() + 1, Epoch()}};
+  log_.append_epoch({}, catalog);
+  catalog.split_nodes[0].cutover_epoch = log_.get_last_epoch() + 1;
+  const Epoch cutover_epoch = log_.append_epoch({}, catalog);
+
+  for (const bool is_replayed : {false, true}) {
+    if (is_replayed) {
+      get_machine().cut_power();
+      start_server(kServer);
+    }
+    run_workload(1);
+    ASSERT_TRUE(wait_until_durable(kServer));
+    std::uint64_t edge_count = 0;
+    for (PartitionId partition; partition.value < kPartitionCount; ++partition) {
+      const ReceivedReply reply = wait_for_reply(
+          send_read(kServer, {.partition = partition,
+                              .epoch = cutover_epoch,
+                              .kind = ReadKind::kExport,
+                              .payload = encode_to_string(ExportRequest{ExportSection::kEdges})}));
+      edge_count += decode_from_string<ExportPage>(reply.payload)->entry_count;
+    }
+    EXPECT_EQ(edge_count, 25'000U);
+  }
+}
+
+TEST_F(RecoveryTest, MovesReplicaToSpareServer) {
+  start_cluster();
+  run_workload(200);
+  log_.trimmed_epoch = log_.horizon;
+  change_placement({.replicas = {kReplicas.begin(), kReplicas.end()}, .learners = {kSpare}});
+  run_workload(20);
+  expect_correct_state(kSpare);
+
+  const Epoch epoch_before_move = log_.get_last_epoch();
+  change_placement({.replicas = {kSpare, kReplicas[1], kReplicas[2]}});
+  run_workload(15);
+  EXPECT_EQ(probe_epoch(kServer, epoch_before_move), ReadStatus::kOk);
+  run_workload(40);
+  EXPECT_EQ(probe_epoch(kServer, log_.get_last_epoch()), ReadStatus::kNotHosted);
+  EXPECT_EQ(count_files(kServer, "/checkpoints/"), 1U);
+
+  for (const ServerId server : {kServer, kSpare}) {
+    simulator_.get_server(server).cut_power();
+    start_server(server);
+    run_workload(10);
+    expect_correct_state(server);
+    EXPECT_EQ(log_.reports[server].replicas.size(), 1U);
+    EXPECT_EQ(get_metric(server, "storage_replica_copies_total"), 0);
+  }
+}
+
+}  // namespace
+}  // namespace epochgraph::storage

@@ -1,0 +1,92 @@
+#include "storage/recovery/transfer_source.h"
+
+#include <xxhash.h>
+
+#include <algorithm>
+
+namespace epochgraph::storage {
+namespace {
+
+// Each session may buffer a batch and delays garbage collection.
+constexpr std::size_t kMaxSessionsPerReplica = 8;
+
+}  // namespace
+
+TransferSource::TransferSource(StorageContext& context, const ReplicaSet& replica_set)
+    : context_(context),
+      replica_set_(replica_set),
+      rate_limiter_(context.settings.transfer_bytes_per_second) {}
+
+TransferSource::Session* TransferSource::start_session(ServerId sender,
+                                                       const TransferRequest& request) {
+  const auto entry = replica_set_.get_replicas().find(request.partition);
+  if (request.batch_number != 0 || entry == replica_set_.get_replicas().end() ||
+      sessions_.size() >= kMaxSessionsPerReplica * replica_set_.get_replicas().size()) {
+    return nullptr;
+  }
+  const ReplicaPtr& replica = entry->second;
+  const Epoch preferred_epoch = request.kind == TransferKind::kCheckpointAtHorizon
+                                    ? replica_set_.get_horizon()
+                                    : replica_set_.get_closed_epoch();
+  const EpochPosition position =
+      replica->find_retained_epoch(std::max(preferred_epoch, request.min_epoch)).position;
+  if (position.epoch < request.min_epoch) return nullptr;
+
+  Session& session = sessions_[request.transfer_id];
+  session.receiver = sender;
+  session.position = position;
+  session.producer = std::make_unique<BatchProducer>(
+      context_.loop, rate_limiter_, EpochPin(replica, position.epoch),
+      make_checkpoint_slice_writer(*replica, position.epoch));
+  return &session;
+}
+
+void TransferSource::handle_request(ServerId sender, const TransferRequest& request) {
+  const auto entry = sessions_.find(request.transfer_id);
+  Session* session = entry != sessions_.end() ? &entry->second : start_session(sender, request);
+  if (session == nullptr) {
+    context_.messenger.send_message(sender, TransferRefusal{request.transfer_id});
+    return;
+  }
+  session->last_request_time = context_.loop.get_time();
+  if (session->producer && session->producer->is_producing()) {
+    context_.messenger.send_message(sender, TransferPending{request.transfer_id});
+  } else if (session->produced_count > 0 && request.batch_number == session->produced_count - 1) {
+    // On a slow link the batch may still be on its way.
+    if (request.is_receiving || context_.messenger.get_network().get_queued_bytes(sender) >
+                                    session->last_batch.size() / 2) {
+      context_.messenger.send_message(sender, TransferPending{request.transfer_id});
+    } else {
+      send_last_batch(request.transfer_id, *session);
+    }
+  } else if (request.batch_number == session->produced_count && session->producer) {
+    session->producer->produce_batch(
+        [this, session, transfer_id = request.transfer_id](std::string batch, bool is_last) {
+          ++session->produced_count;
+          session->last_batch = std::move(batch);
+          if (is_last) session->producer.reset();
+          send_last_batch(transfer_id, *session);
+        });
+  }
+}
+
+void TransferSource::send_last_batch(std::uint64_t transfer_id, const Session& session) {
+  const std::string& bytes = session.last_batch;
+  context_.metrics.transfer_sent_bytes += bytes.size();
+  context_.messenger.send_message(session.receiver,
+                                  TransferBatch{.transfer_id = transfer_id,
+                                                .batch_number = session.produced_count - 1,
+                                                .position = session.position,
+                                                .is_last = session.producer == nullptr,
+                                                .checksum = XXH3_64bits(bytes.data(), bytes.size()),
+                                                .bytes = bytes});
+}
+
+void TransferSource::expire_sessions() {
+  const MonotonicTime now = context_.loop.get_time();
+  std::erase_if(sessions_, [&](const auto& entry) {
+    return now - entry.second.last_request_time >= kTransferLease;
+  });
+}
+
+}  // namespace epochgraph::storage

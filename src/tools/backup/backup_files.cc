@@ -1,0 +1,180 @@
+#include "tools/backup/backup_files.h"
+
+#include <fmt/format.h>
+#include <lz4.h>
+#include <xxhash.h>
+
+#include "base/codec.h"
+#include "base/json_writer.h"
+#include "base/text.h"
+
+namespace epochgraph {
+namespace {
+
+constexpr FileFormat kManifestFormat{"EGBACKUP", 1};
+constexpr FileFormat kDataFormat{"EGEXPORT", 1};
+constexpr std::string_view kManifestName = "manifest";
+
+std::string get_manifest_path(const std::string& directory) {
+  return fmt::format("{}/{}", directory, kManifestName);
+}
+
+std::string get_data_path(const std::string& directory, const BackupFileSummary& file) {
+  return fmt::format("{}/partition-{:05}.{}", directory, file.partition,
+                     file.section == ExportSection::kNodes ? "nodes" : "edges");
+}
+
+bool is_unfinished_backup_file(std::string_view name) {
+  const bool is_temporary = name.ends_with(kTemporaryFileSuffix);
+  if (is_temporary) name.remove_suffix(kTemporaryFileSuffix.size());
+  if (name == kManifestName) return is_temporary;
+  return name.starts_with("partition-") && (name.ends_with(".nodes") || name.ends_with(".edges"));
+}
+
+void add_to_summary(const StoredPage& page, std::string_view chunk, BackupFileSummary& summary) {
+  summary.entry_count += page.entry_count;
+  summary.byte_count += chunk.size();
+  summary.content_hash = XXH3_64bits_withSeed(chunk.data(), chunk.size(), summary.content_hash);
+}
+
+}  // namespace
+
+void ManifestExtension::encode(ByteWriter& writer) const {
+  if (gaps.empty() && continued_entry_counts == ManifestExtension().continued_entry_counts) return;
+  encode_value(writer, gaps);
+  encode_value(writer, continued_entry_counts);
+}
+
+void ManifestExtension::decode(ByteReader& reader) {
+  if (reader.is_at_end()) return;
+  decode_value(reader, gaps);
+  decode_value(reader, continued_entry_counts);
+}
+
+std::uint64_t BackupManifest::count_entries(ExportSection section) const {
+  std::uint64_t count = 0;
+  for (const BackupFileSummary& file : files)
+    count += file.section == section ? file.entry_count : 0;
+  return count;
+}
+
+std::uint64_t BackupManifest::count_entries() const {
+  return count_entries(ExportSection::kNodes) + count_entries(ExportSection::kEdges);
+}
+
+std::string BackupManifest::format_summary() const {
+  std::uint64_t byte_count = 0;
+  for (const BackupFileSummary& file : files) byte_count += file.byte_count;
+  return fmt::format("epoch {} ({}), {} nodes, {} edges, {:.1f} MiB", epoch, epoch_time,
+                     count_entries(ExportSection::kNodes) - extension.continued_entry_counts[0],
+                     count_entries(ExportSection::kEdges) - extension.continued_entry_counts[1],
+                     static_cast<double>(byte_count) / (1 << 20));
+}
+
+std::string BackupManifest::format_positions() const {
+  std::string text;
+  for (const auto& [stream, position, state] : streams) {
+    text += "  ";
+    JsonWriter(text).write_string(stream);
+    text += fmt::format(": {}\n", position);
+  }
+  return text;
+}
+
+std::string BackupManifest::format_sources() const {
+  if (sources.empty()) return {};
+  std::string text =
+      "Kafka sources, to resume with `epochgraph source put NAME FILE` after a restore. Replace "
+      "each \"<redacted>\":\n";
+  for (const auto& [name, definition_json] : sources) {
+    text += fmt::format("  {} {}\n", name, definition_json);
+  }
+  return text;
+}
+
+void prepare_backup_directory(const std::string& directory) {
+  PosixFileSystem file_system;
+  get_or_throw(file_system.create_directories(directory));
+  const std::vector<std::string> names = get_or_throw(file_system.list_directory(directory));
+  for (const std::string& name : names) {
+    if (is_unfinished_backup_file(name)) continue;
+    throw_error(ErrorCode::kInvalidRequest, "{} already contains {}; choose an empty directory",
+                directory, name == kManifestName ? "a backup" : quote_text(name));
+  }
+  for (const std::string& name : names) {
+    get_or_throw(file_system.remove_file(fmt::format("{}/{}", directory, name)));
+  }
+}
+
+void write_backup_manifest(const std::string& directory, const BackupManifest& manifest) {
+  PosixFileSystem file_system;
+  get_or_throw(write_checked_file(file_system, get_manifest_path(directory), kManifestFormat,
+                                  encode_to_string(manifest)));
+}
+
+BackupManifest read_backup_manifest(const std::string& directory) {
+  PosixFileSystem file_system;
+  const Result<std::string> bytes =
+      read_checked_file(file_system, get_manifest_path(directory), kManifestFormat);
+  if (!bytes && bytes.get_error().code == ErrorCode::kNotFound) {
+    throw_error(ErrorCode::kNotFound, "{} has no manifest: it is no backup, or an unfinished one",
+                directory);
+  }
+  return get_or_throw(decode_from_string<BackupManifest>(get_or_throw(bytes)));
+}
+
+std::string StoredPage::decompress_entries() const {
+  if (entry_bytes <= kMaxMessageBytes && compressed_entries.size() <= LZ4_MAX_INPUT_SIZE) {
+    std::string entries(entry_bytes, '\0');
+    const int size = static_cast<int>(entry_bytes);
+    if (LZ4_decompress_safe(compressed_entries.data(), entries.data(),
+                            static_cast<int>(compressed_entries.size()), size) == size) {
+      return entries;
+    }
+  }
+  throw_error(ErrorCode::kDataLoss, "a page does not decompress to {} bytes", entry_bytes);
+}
+
+BackupFileWriter::BackupFileWriter(const std::string& directory, ExportSection section,
+                                   PartitionId partition)
+    : summary_{section, partition},
+      file_(get_or_throw(ChunkFileWriter::create_file(
+          file_system_, get_data_path(directory, summary_), kDataFormat))) {}
+
+void BackupFileWriter::append_page(const ExportPage& page) {
+  if (page.entry_count == 0) return;
+  const int size = static_cast<int>(page.entries.size());
+  StoredPage stored{page.entry_count, page.entries.size(),
+                    std::string(LZ4_compressBound(size), '\0')};
+  std::string& compressed = stored.compressed_entries;
+  compressed.resize(LZ4_compress_default(page.entries.data(), compressed.data(), size,
+                                         static_cast<int>(compressed.size())));
+  const std::string chunk = encode_to_string(stored);
+  add_to_summary(stored, chunk, summary_);
+  get_or_throw(file_->append_chunk(chunk));
+}
+
+BackupFileSummary BackupFileWriter::commit_file() {
+  get_or_throw(file_->commit_file());
+  return summary_;
+}
+
+BackupFileReader::BackupFileReader(const std::string& directory,
+                                   const BackupFileSummary& expected_summary)
+    : path_(get_data_path(directory, expected_summary)),
+      expected_summary_(expected_summary),
+      summary_{expected_summary.section, expected_summary.partition},
+      file_(get_or_throw(ChunkFileReader::open_file(file_system_, path_, kDataFormat))) {}
+
+std::optional<StoredPage> BackupFileReader::read_page() {
+  const std::optional<std::string> chunk = get_or_throw(file_->read_chunk());
+  if (!chunk) {
+    if (summary_ == expected_summary_) return std::nullopt;
+    throw_error(ErrorCode::kDataLoss, "{}: the contents differ from those in the manifest", path_);
+  }
+  StoredPage page = get_or_throw(decode_from_string<StoredPage>(*chunk));
+  add_to_summary(page, *chunk, summary_);
+  return page;
+}
+
+}  // namespace epochgraph

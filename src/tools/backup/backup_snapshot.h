@@ -1,0 +1,41 @@
+// Chooses the epoch of a backup and keeps it readable. Errors are thrown as ErrorException.
+#pragma once
+
+#include <condition_variable>
+#include <mutex>
+#include <set>
+#include <thread>
+
+#include "tools/api_client.h"
+#include "tools/backup/backup_files.h"
+
+namespace epochgraph {
+
+RestoreStatus fetch_restore_status(ApiClient& client, Duration retry_duration);
+
+// Returns the epoch that is newest now, once it is closed, with its schema and the states of its
+// streams, and no files. Fails during a restore.
+BackupManifest fetch_closed_snapshot(ApiClient& client, Duration retry_duration);
+
+// Renews a lease on `epoch` from a thread of its own, for as long as it exists.
+class BackupLease {
+ public:
+  BackupLease(const ClientOptions& options, Epoch epoch, std::uint32_t partition_count);
+  ~BackupLease();
+
+  // Lets the partition collect its garbage again. Threads: any.
+  void release_partition(PartitionId partition);
+
+ private:
+  Status send_lease();
+
+  ApiClient client_;
+  const std::uint64_t lease_id_;
+  const Epoch epoch_;
+  std::mutex mutex_;
+  std::condition_variable_any stop_condition_;
+  std::set<PartitionId> partitions_;  // Guarded by mutex_.
+  std::jthread renewal_thread_;
+};
+
+}  // namespace epochgraph

@@ -1,0 +1,90 @@
+#include "tools/cluster/membership_client.h"
+
+#include <thread>
+
+#include "rpc/server_descriptor.h"
+#include "tools/json_document.h"
+
+namespace epochgraph {
+namespace {
+
+constexpr Duration kRetryDuration = 30s;
+// A sequencer can be removed once its replacement has copied the log.
+constexpr Duration kRemovalDuration = 10min;
+constexpr Duration kPollInterval = 200ms;
+
+std::vector<std::uint64_t> read_numbers(simdjson::dom::array elements) {
+  std::vector<std::uint64_t> numbers;
+  for (const JsonElement element : elements) numbers.push_back(element.get_uint64().value());
+  return numbers;
+}
+
+std::string get_node_path(const std::string& name) {
+  get_or_throw(validate_id("node id", name));
+  return "/v1/nodes/" + name;
+}
+
+}  // namespace
+
+std::string MembershipClient::send_request(const ApiRequest& request) {
+  return get_or_throw(client_.send_with_retries(request, kRetryDuration));
+}
+
+Membership MembershipClient::fetch_membership() {
+  const JsonDocument document(send_request({"GET", "/v1/nodes"}));
+  Membership membership{.is_rebalancing = document["rebalancing"].get_bool().value()};
+  for (const JsonElement node : get_array(document["nodes"])) {
+    std::vector<std::string> roles;
+    for (const JsonElement role : get_array(node["roles"])) {
+      roles.emplace_back(role.get_string().value());
+    }
+    membership.nodes.push_back(
+        {get_text(node["id"]), roles, get_text(node["address"]), get_text(node["failure_domain"]),
+         node["draining"].get_bool().value(), read_numbers(get_array(node["partitions"])),
+         read_numbers(get_array(node["incoming_partitions"]))});
+  }
+  return membership;
+}
+
+void MembershipClient::add_node(const ServerDescriptor& server) {
+  std::string body;
+  JsonWriter writer(body);
+  write_server_fields(writer.begin_object(), server);
+  writer.end_object();
+  send_request({"PUT", get_node_path(server.name), body});
+  fmt::print("Added {}.\n", server.name);
+}
+
+void MembershipClient::drain_node(const std::string& name, bool should_wait) {
+  send_request({"POST", get_node_path(name) + "/drain"});
+  for (std::size_t printed_count = 0; should_wait; std::this_thread::sleep_for(kPollInterval)) {
+    const std::vector<NodeListing> nodes = fetch_membership().nodes;
+    const auto node = std::ranges::find(nodes, name, &NodeListing::name);
+    if (node == nodes.end() || node->partitions.empty()) break;
+    if (!node->is_draining)
+      throw_error(ErrorCode::kUnavailable, "the drain of {} was cancelled", name);
+    if (std::exchange(printed_count, node->partitions.size()) != node->partitions.size()) {
+      fmt::print(stderr, "Replicas left on {}: {}\n", name, printed_count);
+    }
+  }
+  fmt::print("{} {}.\n", should_wait ? "Drained" : "Draining", name);
+}
+
+void MembershipClient::rebalance_replicas(bool should_wait) {
+  send_request({"POST", "/v1/rebalance"});
+  while (should_wait && fetch_membership().is_rebalancing) {
+    std::this_thread::sleep_for(kPollInterval);
+  }
+  fmt::print("{}.\n", should_wait ? "Rebalanced" : "Rebalancing");
+}
+
+void MembershipClient::remove_node(const std::string& name) {
+  drain_node(name, true);
+  const Result<std::string> reply =
+      client_.send_with_retries({"DELETE", get_node_path(name)}, kRemovalDuration);
+  // An attempt whose reply was lost may have removed it.
+  if (!reply && reply.get_error().code != ErrorCode::kNotFound) get_or_throw(reply);
+  fmt::print("Removed {}.\n", name);
+}
+
+}  // namespace epochgraph

@@ -1,0 +1,64 @@
+// Sends JSON Lines to one stream, repeating requests until their outcome is known.
+// Threads: one at a time. Several senders may feed one stream concurrently.
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include <atomic>
+#include <cstdint>
+#include <string>
+
+#include "model/scalar.h"
+#include "tools/api_client.h"
+
+namespace epochgraph {
+
+struct Acknowledgement {
+  std::uint64_t acknowledged_seq = 0;
+  std::uint64_t epoch = 0;
+};
+
+class EventSender {
+ public:
+  // A request fails after retrying for `retry_duration`.
+  EventSender(const ClientOptions& options, std::size_t sender_index, std::string_view stream,
+              Duration retry_duration);
+
+  // Returns once the sequencers have accepted all of `lines`, in as many requests as the gateway's
+  // size limit requires. An error's field "line" counts from the start of `lines`.
+  Status send_lines(std::string_view lines);
+  // send_lines within send_after_predecessors.
+  Status send_block(std::string_view lines, std::atomic<bool>& has_failed);
+  // Replays `last_line`, the stream's last accepted event, which returns when it is acknowledged.
+  Result<Acknowledgement> wait_for_acknowledgement(std::string_view last_line);
+  // The events of send_lines that the stream already had, also from a request that was repeated.
+  std::uint64_t get_skipped_count() const { return skipped_count_; }
+
+ private:
+  ApiClient client_;
+  std::string target_;
+  Duration retry_duration_;
+  std::size_t max_request_bytes_;
+  std::uint64_t skipped_count_ = 0;
+};
+
+// For the concurrent senders of one stream, which share `has_failed`: repeats `send_block` while
+// another sender is still retrying an earlier block.
+Status send_after_predecessors(Duration retry_duration, std::atomic<bool>& has_failed,
+                               absl::FunctionRef<Status()> send_block);
+
+// Appends `value` as an event writes it.
+void append_json_value(const Scalar& value, std::string& json);
+
+// Adds --retry-seconds.
+void add_retry_option(CLI::App& command, std::uint32_t& retry_seconds);
+
+// Adds --threads. `meaning` says what each thread does, as in "Requests in flight".
+void add_thread_option(CLI::App& command, std::size_t& thread_count, std::string_view meaning);
+// The default number of concurrent senders of a bulk load: the core count, within bounds.
+std::size_t get_default_sender_count();
+
+// The last line that is not blank; empty if there is none.
+std::string_view find_last_line(std::string_view lines);
+
+}  // namespace epochgraph

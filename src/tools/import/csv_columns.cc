@@ -1,0 +1,161 @@
+#include "tools/import/csv_columns.h"
+
+#include <absl/strings/ascii.h>
+
+#include <algorithm>
+#include <array>
+#include <filesystem>
+#include <map>
+#include <utility>
+
+namespace epochgraph {
+namespace {
+
+// The suffixes of neo4j-admin's headers that the schema's type replaces.
+constexpr auto kNeo4jTypes =
+    std::to_array<std::string_view>({"int", "long", "short", "byte", "float", "double", "boolean",
+                                     "char", "string", "date", "datetime", "localdatetime"});
+
+class ColumnMatcher {
+ public:
+  ColumnMatcher(const ImportSource& source, std::span<const PropertyDefinition> targets,
+                std::span<const ColumnRule> rules)
+      : scopes_{source.name + ':', source.path + ':',
+                std::filesystem::path(source.path).filename().string() + ':'},
+        targets_(targets),
+        rules_(rules) {}
+
+  std::vector<CsvColumn> match_header(const std::vector<CsvCell>& header) {
+    for (const CsvCell& cell : header) {
+      CsvColumn& column = columns_.emplace_back(CsvColumn{std::string(trim_spaces(cell.text))});
+      read_header_name(column);
+      column.selecting_rules = select_rules(column.header, columns_.size());
+    }
+    // The columns of one name share their rules.
+    std::map<std::vector<std::size_t>, std::vector<CsvColumn*>> groups;
+    for (CsvColumn& column : columns_) {
+      if (!column.selecting_rules.empty()) groups[column.selecting_rules].push_back(&column);
+    }
+    for (const auto& [rule_indexes, columns] : groups) apply_rules(rule_indexes, columns);
+    return std::move(columns_);
+  }
+
+ private:
+  // The target with exactly `name`, or else the only one with a similar name, or else empty.
+  std::string find_target(std::string_view name) const {
+    if (std::ranges::count(targets_, name, &PropertyDefinition::name) > 0) return std::string(name);
+    const auto is_similar = [&](const PropertyDefinition& target) {
+      return are_names_similar(target.name, name);
+    };
+    if (std::ranges::count_if(targets_, is_similar) != 1) return {};
+    return std::ranges::find_if(targets_, is_similar)->name;
+  }
+
+  void read_header_name(CsvColumn& column) const {
+    column.name = find_target(column.header);
+    const std::size_t colon_index = column.header.find(':');
+    if (!column.name.empty() || colon_index == std::string::npos) return;
+
+    const std::string property = find_target(column.header.substr(0, colon_index));
+    std::string suffix = absl::AsciiStrToLower(column.header.substr(colon_index + 1));
+    if (suffix.ends_with(')')) suffix.erase(std::min(suffix.find('('), suffix.size()));
+    if (suffix == "id") {
+      column.name = find_target("id");
+      column.second_name = property;
+    } else if (suffix == "start_id" || suffix == "end_id") {
+      column.name = find_target(suffix == "start_id" ? "from" : "to");
+    } else if (std::ranges::count(kNeo4jTypes, suffix) > 0) {
+      column.name = property;
+    }
+    column.has_source_name = suffix == "label" || suffix == "type";
+    column.is_skipped = suffix == "ignore" || column.has_source_name;
+  }
+
+  // Only the most specific rules count: a scope before none, then a position, an exact name and a
+  // similar name. Of rules with equal targets, only the first counts.
+  std::vector<std::size_t> select_rules(std::string_view header, std::size_t position) const {
+    std::vector<std::size_t> indexes;
+    int best_rank = 1;
+    for (std::size_t index = 0; index < rules_.size(); ++index) {
+      const int rank = rank_selector(rules_[index].selector, header, position);
+      if (rank < best_rank) continue;
+      if (rank > std::exchange(best_rank, rank)) indexes.clear();
+      const auto get_target = [&](std::size_t other) { return rules_[other].target; };
+      if (std::ranges::count(indexes, get_target(index), get_target) == 0) indexes.push_back(index);
+    }
+    return indexes;
+  }
+
+  // 0 if `selector` does not select the column.
+  int rank_selector(std::string_view selector, std::string_view header,
+                    std::size_t position) const {
+    constexpr int kPositionRank = 3;
+    const auto rank_name = [&](std::string_view name) {
+      if (name == fmt::format("#{}", position)) return kPositionRank;
+      return name == header ? 2 : static_cast<int>(are_names_similar(name, header));
+    };
+    for (const std::string& scope : scopes_) {
+      const int rank = selector.starts_with(scope) ? rank_name(selector.substr(scope.size())) : 0;
+      if (rank > 0) return kPositionRank + rank;
+    }
+    return rank_name(selector);
+  }
+
+  bool is_named_without_rule(std::string_view target) const {
+    return std::ranges::any_of(columns_, [&](const CsvColumn& column) {
+      return column.selecting_rules.empty() && column.name == target;
+    });
+  }
+
+  // A rule whose target this file lacks, or already has, is meant for another file. The remaining
+  // rules apply to `columns` in order.
+  void apply_rules(std::vector<std::size_t> rule_indexes,
+                   const std::vector<CsvColumn*>& columns) const {
+    std::erase_if(rule_indexes, [&](std::size_t index) {
+      const std::string target = find_target(rules_[index].target);
+      return !rules_[index].target.empty() && (target.empty() || is_named_without_rule(target));
+    });
+    if (rule_indexes.empty()) return;
+    for (std::size_t index = 0; index < columns.size(); ++index) {
+      CsvColumn& column = *columns[index];
+      column.applied_rule = rule_indexes[std::min(index, rule_indexes.size() - 1)];
+      const std::string& target = rules_[*column.applied_rule].target;
+      column.name = target.empty() ? "" : find_target(target);
+      column.second_name.clear();
+      column.is_skipped = target.empty();
+      column.has_source_name = false;
+      column.has_conflicting_rules = rule_indexes.size() > columns.size();
+    }
+  }
+
+  const std::array<std::string, 3> scopes_;
+  const std::span<const PropertyDefinition> targets_;
+  const std::span<const ColumnRule> rules_;
+  std::vector<CsvColumn> columns_;
+};
+
+}  // namespace
+
+std::vector<CsvColumn> match_columns(const std::vector<CsvCell>& header, const ImportSource& source,
+                                     std::span<const PropertyDefinition> targets,
+                                     std::span<const ColumnRule> rules) {
+  return ColumnMatcher(source, targets, rules).match_header(header);
+}
+
+bool are_names_similar(std::string_view left, std::string_view right) {
+  const auto skip_separators = [](std::string_view& name) {
+    while (!name.empty() && (absl::ascii_isspace(name[0]) || name[0] == '_' || name[0] == '-')) {
+      name.remove_prefix(1);
+    }
+  };
+  while (true) {
+    skip_separators(left);
+    skip_separators(right);
+    if (left.empty() || right.empty()) return left.empty() && right.empty();
+    if (absl::ascii_tolower(left[0]) != absl::ascii_tolower(right[0])) return false;
+    left.remove_prefix(1);
+    right.remove_prefix(1);
+  }
+}
+
+}  // namespace epochgraph

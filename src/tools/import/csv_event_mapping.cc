@@ -1,0 +1,223 @@
+#include "tools/import/csv_event_mapping.h"
+
+#include <absl/strings/str_split.h>
+#include <fmt/format.h>
+#include <simdjson.h>
+#include <xxhash.h>
+
+#include <algorithm>
+
+#include "base/json_writer.h"
+#include "base/text.h"
+#include "model/value_limits.h"
+#include "tools/event_sender.h"
+#include "tools/import/csv_suspect_text.h"
+
+namespace epochgraph {
+namespace {
+
+constexpr ErrorCode kInvalid = ErrorCode::kInvalidRequest;
+
+std::string format_json_string(std::string_view text) {
+  std::string json;
+  JsonWriter(json).write_string(text);
+  return json;
+}
+
+// Neo4j separates a node's labels with semicolons.
+bool contains_name(std::string_view names, const std::string& name) {
+  const std::vector<std::string> parts = absl::StrSplit(std::string(trim_spaces(names)), ';');
+  return std::ranges::count(parts, name) > 0;
+}
+
+}  // namespace
+
+CsvEventMapping::CsvEventMapping(const ImportSource& source, const Schema& schema,
+                                 const CsvOptions& options, std::string_view file_start)
+    : options_(options), header_(source, schema, options, file_start) {
+  plan_event_fields();
+}
+
+void CsvEventMapping::plan_event_fields() {
+  const ImportSource& source = header_.get_source();
+  std::string prefix =
+      fmt::format(source.is_edge_file() ? fmt::runtime(R"(,"op":"upsert_edge","type":{})")
+                                        : fmt::runtime(R"(,"op":"upsert_node","label":{})"),
+                  format_json_string(source.name));
+  bool has_properties = false;
+  std::size_t string_count = 0;
+  for (std::size_t index = 0; index < header_.get_targets().size(); ++index) {
+    const PropertyDefinition& target = header_.get_targets()[index];
+    const std::optional<std::size_t> column_index = header_.find_column(target.name);
+    const bool is_key = index < header_.get_key_count();
+    const bool is_endpoint = is_key && target.name != "id";
+    const std::size_t max_text_bytes = is_key ? kMaxIdBytes : get_max_string_bytes(string_count);
+    if (!is_key && target.type == ScalarType::kString) ++string_count;
+    if (!column_index && !is_key) continue;
+    prefix += !is_key && !std::exchange(has_properties, true) ? R"(,"props":{)" : ",";
+    prefix += format_json_string(target.name) + ":";
+    if (is_endpoint) {
+      prefix += R"({"label":)" +
+                format_json_string(index == 0 ? source.from_label : source.to_label) + R"(,"id":)";
+    }
+    fields_.push_back({std::exchange(prefix, is_endpoint ? "}" : ""), column_index, target.type,
+                       is_key, max_text_bytes});
+    if (column_index)
+      fields_.back().format = select_value_format(header_.get_columns()[*column_index]);
+  }
+  event_suffix_ = prefix + (has_properties ? "}}\n" : "}\n");
+}
+
+CsvValueFormat CsvEventMapping::select_value_format(const CsvColumn& column) const {
+  std::vector<TimestampFormat> formats;
+  for (const ColumnTimestampFormat& entry : options_.column_formats) {
+    if (entry.is_for_column(column)) formats.push_back(entry.format);
+  }
+  CsvValueFormat value_format = options_.value_format;
+  if (!formats.empty()) value_format.timestamps.formats = std::move(formats);
+  return value_format;
+}
+
+bool CsvEventMapping::has_row_numbers() const {
+  return std::ranges::any_of(fields_, [](const EventField& field) { return !field.column_index; });
+}
+
+std::uint64_t CsvEventMapping::convert_block(const CsvBlock& block, std::uint64_t first_seq,
+                                             std::int64_t first_row_number,
+                                             std::string& events) const {
+  const bool is_valid_utf8 = simdjson::validate_utf8(block.text);
+  CsvParser parser(block.text, header_.get_dialect());
+  std::vector<CsvCell> cells;
+  std::uint64_t row_count = 0;
+  while (!parser.is_at_end()) {
+    const std::size_t record_offset = parser.get_offset();
+    const auto fail_record = [&](std::size_t column_index, std::string_view message) {
+      const std::string_view earlier_text = std::string_view(block.text).substr(0, record_offset);
+      header_.throw_at(block.first_line + count_line_breaks(earlier_text), column_index, message);
+    };
+    if (const Status status = parser.parse_record(cells); !status)
+      fail_record(cells.size(), status.get_error().message);
+    std::size_t column_index = 0;
+    const Result<bool> is_data = is_data_row(cells, column_index);
+    if (!is_data) fail_record(column_index, is_data.get_error().message);
+    if (!*is_data) continue;
+    for (std::size_t index = 0; !is_valid_utf8 && index < cells.size(); ++index) {
+      if (simdjson::validate_utf8(cells[index].text)) continue;
+      fail_record(index, "the text is not UTF-8; pass the file's --encoding, such as windows-1252");
+    }
+    events += R"({"seq":)";
+    JsonWriter(events).write_unsigned(first_seq + row_count);
+    const Status status = append_event(
+        cells, first_row_number + static_cast<std::int64_t>(row_count), events, column_index);
+    if (!status) fail_record(column_index, status.get_error().message);
+    ++row_count;
+  }
+  return row_count;
+}
+
+// Quotes mark text only where the file's writer had no other reason for them.
+bool CsvEventMapping::is_literal_text(const CsvCell& cell) const {
+  return options_.is_text_literal ||
+         (cell.is_quoted && !header_.is_quoted() &&
+          cell.text.find(header_.get_dialect().delimiter) == std::string_view::npos);
+}
+
+Result<bool> CsvEventMapping::is_data_row(const std::vector<CsvCell>& cells,
+                                          std::size_t& column_index) const {
+  if (is_empty_record(cells)) return false;
+  const HeaderMatch match = header_.compare_with_row(cells);
+  if (match == HeaderMatch::kRepeated) return false;
+  if (match == HeaderMatch::kDifferent && !options_.is_text_literal) {
+    return make_error(kInvalid,
+                      "the row looks like a header with other columns; import each file by itself, "
+                      "or pass --literal-text if the row is data");
+  }
+  if (match == HeaderMatch::kAmbiguous && !is_literal_text(cells.front())) {
+    return make_error(
+        kInvalid, "the row repeats the header; remove it, or pass --literal-text if it is data");
+  }
+  const std::optional<std::size_t> label_index = find_summary_label(cells);
+  if (!label_index || options_.summary_rows == SummaryRowPolicy::kLoad) return true;
+  if (options_.summary_rows == SummaryRowPolicy::kSkip) return false;
+  column_index = *label_index;
+  return make_value_error(cells[*label_index].text,
+                          "may label a row of totals; pass --summary-rows skip, or --summary-rows "
+                          "load if the row is data");
+}
+
+Status CsvEventMapping::check_cells(const std::vector<CsvCell>& cells,
+                                    std::size_t& column_index) const {
+  const std::vector<CsvColumn>& columns = header_.get_columns();
+  for (column_index = 0; column_index < std::min(cells.size(), columns.size()); ++column_index) {
+    const CsvColumn& column = columns[column_index];
+    const CsvCell& cell = cells[column_index];
+    if (!column.name.empty() || is_blank_cell(cell)) continue;
+    if (!column.is_skipped) {
+      return make_error(kInvalid,
+                        "the column has a value but no name; skip unnamed columns with --column =");
+    }
+    const std::string& source_name = header_.get_source().name;
+    if (column.has_source_name && !contains_name(cell.text, source_name)) {
+      return make_error(kInvalid,
+                        "{} is not {}; split the file, or skip the column with --column {}=",
+                        quote_text(cell.text), source_name, column.header);
+    }
+  }
+  for (; column_index < std::max(cells.size(), columns.size()); ++column_index) {
+    const bool is_unused = column_index < cells.size() ? is_blank_cell(cells[column_index])
+                                                       : columns[column_index].header.empty() &&
+                                                             columns[column_index].name.empty();
+    if (is_unused) continue;
+    return make_error(kInvalid, "the row has {} cells, but the header has {}", cells.size(),
+                      columns.size());
+  }
+  return {};
+}
+
+Status CsvEventMapping::append_event(const std::vector<CsvCell>& cells, std::int64_t row_number,
+                                     std::string& events, std::size_t& column_index) const {
+  RETURN_IF_ERROR(check_cells(cells, column_index));
+  for (const EventField& field : fields_) {
+    events += field.prefix;
+    if (!field.column_index) {
+      JsonWriter writer(events);
+      field.type == ScalarType::kInt ? writer.write_integer(row_number)
+                                     : writer.write_string(std::to_string(row_number));
+      continue;
+    }
+    column_index = *field.column_index;
+    const Result<Scalar> value = parse_field(field, cells[column_index]);
+    RETURN_IF_ERROR(value);
+    append_json_value(*value, events);
+  }
+  events += event_suffix_;
+  return {};
+}
+
+Result<Scalar> CsvEventMapping::parse_field(const EventField& field, CsvCell cell) const {
+  if (header_.is_space_padded() && !cell.is_quoted) cell.text = trim_spaces(cell.text);
+  Result<Scalar> value = parse_csv_value(cell, field.type, field.format);
+  RETURN_IF_ERROR(value);
+  if (field.is_key && value->is_null()) return make_error(kInvalid, "an id must not be empty");
+  if (value->type != ScalarType::kString) return value;
+  if (value->text.size() > field.max_text_bytes) {
+    return make_error(kInvalid, "the text has {} bytes; the limit is {}", value->text.size(),
+                      field.max_text_bytes);
+  }
+  if (!is_literal_text(cell)) {
+    RETURN_IF_ERROR(field.is_key ? check_id_text(cell.text) : check_property_text(cell.text));
+  }
+  return value;
+}
+
+std::uint32_t hash_numbered_event(std::string_view line) {
+  // Only the row number follows an endpoint, and a string cannot hold these unescaped quotes.
+  constexpr std::string_view kNumberPrefix = R"(},"id":)";
+  line.remove_prefix(line.find(','));
+  const std::string_view endpoints = line.substr(0, line.find(kNumberPrefix));
+  const std::string_view properties =
+      line.substr(line.find_first_of(",}", endpoints.size() + kNumberPrefix.size()));
+  return XXH32(properties.data(), properties.size(), XXH32(endpoints.data(), endpoints.size(), 0));
+}
+
+}  // namespace epochgraph

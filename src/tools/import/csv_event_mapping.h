@@ -1,0 +1,66 @@
+// Turns the rows of a CSV file into events.
+// Failures throw an ErrorException that names the file, the line and the column.
+// Threads: a mapping is immutable, so blocks can be converted concurrently.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "tools/import/csv_header.h"
+
+namespace epochgraph {
+
+// Whole records of a file, after its header.
+struct CsvBlock {
+  std::string text;
+  std::uint64_t first_line = 1;
+};
+
+class CsvEventMapping {
+ public:
+  // `file_start` is the beginning of the file's text. `schema` and `options` outlive the mapping.
+  CsvEventMapping(const ImportSource& source, const Schema& schema, const CsvOptions& options,
+                  std::string_view file_start);
+
+  const CsvHeader& get_header() const { return header_; }
+  // Whether the edges' ids are row numbers.
+  bool has_row_numbers() const;
+
+  // Appends one JSON line per data row to `events`, and returns their number. The first one has
+  // `first_seq`, and the id `first_row_number` if rows are numbered.
+  std::uint64_t convert_block(const CsvBlock& block, std::uint64_t first_seq,
+                              std::int64_t first_row_number, std::string& events) const;
+
+ private:
+  // One value of an event, and the JSON text before it.
+  struct EventField {
+    std::string prefix;
+    std::optional<std::size_t> column_index;  // Absent for the row number.
+    ScalarType type = ScalarType::kNull;
+    bool is_key = false;
+    std::size_t max_text_bytes = 0;
+    CsvValueFormat format;
+  };
+
+  void plan_event_fields();
+  CsvValueFormat select_value_format(const CsvColumn& column) const;
+  bool is_literal_text(const CsvCell& cell) const;
+  // On failure, these three set `column_index`.
+  Result<bool> is_data_row(const std::vector<CsvCell>& cells, std::size_t& column_index) const;
+  Status check_cells(const std::vector<CsvCell>& cells, std::size_t& column_index) const;
+  Status append_event(const std::vector<CsvCell>& cells, std::int64_t row_number,
+                      std::string& events, std::size_t& column_index) const;
+  Result<Scalar> parse_field(const EventField& field, CsvCell cell) const;
+
+  const CsvOptions& options_;
+  const CsvHeader header_;
+  std::vector<EventField> fields_;
+  std::string event_suffix_;
+};
+
+// The hash of an event of convert_block with a row number, without that number and its seq.
+std::uint32_t hash_numbered_event(std::string_view line);
+
+}  // namespace epochgraph

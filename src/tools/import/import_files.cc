@@ -1,0 +1,273 @@
+#include "tools/import/import_files.h"
+
+#include <xxhash.h>
+
+#include <filesystem>
+#include <map>
+#include <mutex>
+#include <thread>
+
+#include "base/text.h"
+#include "io/input_file.h"
+#include "tools/event_sender.h"
+#include "tools/progress_bar.h"
+
+namespace epochgraph {
+namespace {
+
+// Part of the fingerprint: an import that was interrupted under another block size starts over.
+constexpr std::size_t kBlockBytes = 1 << 20;
+constexpr std::size_t kMaxRecordBytes = 16 << 20;
+
+std::uint64_t hash_bytes(std::string_view bytes) { return XXH3_64bits(bytes.data(), bytes.size()); }
+
+// In a directory of part files, names such as _SUCCESS and .part-0.crc hold no rows.
+std::vector<std::string> list_data_files(const std::string& path) {
+  if (!std::filesystem::is_directory(path)) return {path};
+  std::vector<std::string> paths;
+  for (const std::filesystem::directory_entry& entry : std::filesystem::directory_iterator(path)) {
+    if (entry.path().filename().string().find_first_of("._") != 0) paths.push_back(entry.path());
+  }
+  if (paths.empty()) throw_error(ErrorCode::kInvalidRequest, "{} has no data files", path);
+  std::ranges::sort(paths);
+  return paths;
+}
+
+// An option that has no effect on any file is probably misspelled.
+void check_column_options(const CsvOptions& options, const std::deque<CsvEventMapping>& mappings) {
+  const auto has_column = [&](const auto& predicate) {
+    return std::ranges::any_of(mappings, [&](const CsvEventMapping& mapping) {
+      return std::ranges::any_of(mapping.get_header().get_columns(), predicate);
+    });
+  };
+  for (std::size_t index = 0; index < options.column_rules.size(); ++index) {
+    const ColumnRule& rule = options.column_rules[index];
+    if (has_column([&](const CsvColumn& column) { return column.applied_rule == index; })) continue;
+    if (has_column([&](const CsvColumn& column) {
+          return std::ranges::count(column.selecting_rules, index) > 0;
+        })) {
+      throw_error(ErrorCode::kInvalidRequest,
+                  "--column: no file with the column {} lacks a key or property {}",
+                  quote_text(rule.selector), quote_text(rule.target));
+    }
+    fmt::print(stderr, "note: --column: no file has the column {}\n", quote_text(rule.selector));
+  }
+  for (const ColumnTimestampFormat& entry : options.column_formats) {
+    if (has_column([&](const CsvColumn& column) { return entry.is_for_column(column); })) continue;
+    throw_error(ErrorCode::kInvalidRequest, "--timestamp-format: no file has the column {}",
+                quote_text(entry.column));
+  }
+}
+
+}  // namespace
+
+struct ImportFiles::BlockTask {
+  std::size_t index = 0;
+  std::size_t file_index = 0;
+  std::uint64_t stored_bytes = 0;
+  CsvBlock block;
+};
+
+// Cuts the files into blocks of whole records, in order.
+class ImportFiles::BlockReader {
+ public:
+  explicit BlockReader(const ImportFiles& files) : files_(files) {}
+
+  std::size_t get_next_index() const { return next_index_; }
+
+  std::optional<BlockTask> read_block() {
+    if (file_index_ == files_.sources_.size()) return std::nullopt;
+    const CsvHeader& header = files_.mappings_[file_index_].get_header();
+    const std::uint64_t old_offset = file_ ? file_->get_offset() : 0;
+    if (!file_) {
+      file_.emplace(files_.sources_[file_index_].path, files_.options_.encoding)
+          .read_text(kBlockBytes, text_);
+      line_ = 1 + count_line_breaks(text_.substr(0, header.get_size()));
+      text_.erase(0, header.get_size());
+    }
+    bool has_more = true;
+    std::size_t size = 0;
+    while (has_more && (size = find_last_record_end(text_, header.get_dialect())) == 0) {
+      if (text_.size() > kMaxRecordBytes) {
+        throw_error(ErrorCode::kInvalidRequest,
+                    "{}: line {}: the row exceeds {} bytes; a closing quote may be missing",
+                    file_->get_path(), line_, kMaxRecordBytes);
+      }
+      has_more = file_->read_text(kBlockBytes, text_);
+    }
+    BlockTask task{next_index_++,
+                   file_index_,
+                   file_->get_offset() - old_offset,
+                   {std::exchange(text_, {}), line_}};
+    if (has_more) {
+      text_ = task.block.text.substr(size);
+      task.block.text.resize(size);
+      line_ += count_line_breaks(task.block.text);
+    } else {
+      file_.reset();
+      ++file_index_;
+    }
+    return task;
+  }
+
+ private:
+  const ImportFiles& files_;
+  std::size_t file_index_ = 0;
+  std::size_t next_index_ = 0;
+  std::optional<InputFile> file_;
+  std::string text_;  // Read, but not yet in a block.
+  std::uint64_t line_ = 1;
+};
+
+ImportFiles::ImportFiles(const std::vector<ImportSource>& sources, const Schema& schema,
+                         const CsvOptions& options, std::size_t thread_count)
+    : options_(options), thread_count_(thread_count) {
+  for (const ImportSource& source : sources) {
+    for (const std::string& path : list_data_files(source.path)) {
+      add_file({path, source.name, source.from_label, source.to_label}, schema);
+    }
+  }
+  if (sources_.empty()) {
+    throw_error(ErrorCode::kInvalidRequest, "{}: line 1: expected a header row",
+                sources.at(0).path);
+  }
+  check_column_options(options, mappings_);
+}
+
+void ImportFiles::add_file(const ImportSource& source, const Schema& schema) {
+  if (std::filesystem::exists(source.path) && !std::filesystem::is_regular_file(source.path)) {
+    throw_error(ErrorCode::kInvalidRequest,
+                "{} is not a regular file; an import reads each file twice", source.path);
+  }
+  std::string file_start;
+  InputFile file(source.path, options_.encoding);
+  file.read_text(kBlockBytes, file_start);
+  if (std::string rest; find_last_line(file_start).empty() && !file.read_text(1, rest)) {
+    fmt::print(stderr, "note: {} is empty\n", source.path);
+    return;
+  }
+  sources_.push_back(source);
+  const CsvHeader& header =
+      mappings_.emplace_back(source, schema, options_, file_start).get_header();
+  if (header.get_skipped_record_count() > 0) {
+    fmt::print(stderr, "note: {}: skipping {} rows above the header\n", source.path,
+               header.get_skipped_record_count());
+  }
+}
+
+void ImportFiles::process_blocks(
+    absl::FunctionRef<void(const BlockTask&, std::size_t)> process) const {
+  std::mutex mutex;
+  BlockReader reader(*this);
+  std::map<std::size_t, std::exception_ptr> failures;  // By block index.
+  const auto run_thread = [&](std::size_t thread_index) {
+    std::size_t block_index = 0;
+    std::unique_lock lock(mutex, std::defer_lock);
+    try {
+      while (true) {
+        lock.lock();
+        block_index = reader.get_next_index();
+        const std::optional<BlockTask> task = failures.empty() ? reader.read_block() : std::nullopt;
+        if (!task) return;
+        lock.unlock();
+        process(*task, thread_index);
+      }
+    } catch (const std::exception&) {
+      if (!lock.owns_lock()) lock.lock();
+      failures.emplace(block_index, std::current_exception());
+    }
+  };
+  {
+    std::vector<std::jthread> threads;
+    for (std::size_t index = 0; index < thread_count_; ++index)
+      threads.emplace_back(run_thread, index);
+  }
+  if (!failures.empty()) std::rethrow_exception(failures.begin()->second);
+}
+
+void ImportFiles::validate_rows() {
+  std::uint64_t total_bytes = 0;
+  for (const ImportSource& source : sources_)
+    total_bytes += std::filesystem::file_size(source.path);
+  ProgressBar progress("Validating", total_bytes);
+  std::mutex mutex;
+  std::vector<std::string> buffers(thread_count_);
+  process_blocks([&](const BlockTask& task, std::size_t thread_index) {
+    std::string& events = buffers[thread_index];
+    events.clear();
+    BlockSummary summary{task.file_index};
+    const CsvEventMapping& mapping = mappings_[task.file_index];
+    summary.row_count = mapping.convert_block(task.block, 1, 1, events);
+    if (summary.row_count > 0 && mapping.has_row_numbers()) {
+      summary.outer_row_hashes = {hash_numbered_event(events.substr(0, events.find('\n'))),
+                                  hash_numbered_event(find_last_line(events))};
+    }
+    summary.text_hash = hash_bytes(task.block.text);
+    summary.event_hash = hash_bytes(events);
+    progress.add_progress(task.stored_bytes, summary.row_count);
+    const std::lock_guard lock(mutex);
+    blocks_.resize(std::max(blocks_.size(), task.index + 1));
+    blocks_[task.index] = summary;
+  });
+
+  // Row numbers continue across the files of one edge type.
+  std::map<std::pair<bool, std::string>, std::int64_t> row_counts;
+  for (BlockSummary& block : blocks_) {
+    const ImportSource& source = sources_[block.file_index];
+    std::int64_t& earlier_row_count = row_counts[{source.is_edge_file(), source.name}];
+    block.row_offset = earlier_row_count;
+    block.first_seq = row_count_ + 1;
+    earlier_row_count += static_cast<std::int64_t>(block.row_count);
+    row_count_ += block.row_count;
+  }
+}
+
+NumberedRows ImportFiles::describe_numbered_rows() const {
+  NumberedRows rows;
+  std::optional<std::size_t> previous_file_index;
+  for (const BlockSummary& block : blocks_) {
+    if (block.row_count == 0 || !mappings_[block.file_index].has_row_numbers()) continue;
+    rows.number_count =
+        std::max(rows.number_count, block.row_offset + static_cast<std::int64_t>(block.row_count));
+    rows.content_hash = XXH3_64bits_withSeed(&block.event_hash, sizeof(block.event_hash),
+                                             rows.content_hash + block.row_offset);
+    if (std::exchange(previous_file_index, block.file_index) != block.file_index) {
+      const ImportSource& source = sources_[block.file_index];
+      const auto type_hash = static_cast<std::uint32_t>(hash_bytes(source.name));
+      if (std::ranges::count(rows.type_hashes, type_hash) == 0)
+        rows.type_hashes.push_back(type_hash);
+      rows.sampled_rows.push_back({block.outer_row_hashes[0], source.path + ": the first row"});
+      rows.sampled_rows.push_back({0, source.path + ": the last row"});
+    }
+    // Inverted, so that a first row is compared only with first rows.
+    rows.sampled_rows.back().hash = ~block.outer_row_hashes[1];
+  }
+  return rows;
+}
+
+std::string ImportFiles::compute_fingerprint() const {
+  std::vector<std::uint64_t> hashes{static_cast<std::uint64_t>(first_row_number_)};
+  for (const BlockSummary& block : blocks_) hashes.push_back(block.event_hash);
+  return fmt::format("{:016x}", XXH3_64bits(hashes.data(), hashes.size() * sizeof(std::uint64_t)));
+}
+
+void ImportFiles::produce_events(std::uint64_t first_seq,
+                                 absl::FunctionRef<void(const ImportedEvents&)> consumer) const {
+  std::vector<std::string> buffers(thread_count_);
+  process_blocks([&](const BlockTask& task, std::size_t thread_index) {
+    if (task.index >= blocks_.size() || blocks_[task.index].file_index != task.file_index ||
+        blocks_[task.index].text_hash != hash_bytes(task.block.text)) {
+      throw_error(ErrorCode::kInvalidRequest, "{} changed after it was validated",
+                  sources_[task.file_index].path);
+    }
+    const BlockSummary& block = blocks_[task.index];
+    if (block.row_count == 0 || block.first_seq + block.row_count <= first_seq) return;
+    std::string& events = buffers[thread_index];
+    events.clear();
+    mappings_[task.file_index].convert_block(task.block, block.first_seq,
+                                             first_row_number_ + block.row_offset, events);
+    consumer({thread_index, events, block.first_seq + block.row_count - 1, block.row_count});
+  });
+}
+
+}  // namespace epochgraph

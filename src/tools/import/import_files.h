@@ -1,0 +1,83 @@
+// The CSV files of one import, read twice in the same blocks: to validate, count and fingerprint
+// them, then to produce their events. Both passes run on several threads, and throw the
+// ErrorException of the earliest block that fails.
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include <array>
+#include <cstdint>
+#include <deque>
+#include <string>
+#include <vector>
+
+#include "tools/import/csv_event_mapping.h"
+
+namespace epochgraph {
+
+struct ImportedEvents {
+  std::size_t thread_index = 0;
+  std::string_view lines;
+  std::uint64_t last_seq = 0;
+  std::uint64_t event_count = 0;
+};
+
+// The rows whose ids are row numbers.
+struct NumberedRows {
+  struct SampledRow {
+    std::uint32_t hash = 0;
+    std::string location;  // Such as "a.csv: the first row".
+  };
+  std::int64_t number_count = 0;  // Of the edge type with the most rows.
+  std::uint64_t content_hash = 0;
+  std::vector<std::uint32_t> type_hashes;
+  std::vector<SampledRow> sampled_rows;  // The first and last row of each file.
+};
+
+class ImportFiles {
+ public:
+  // Checks every file's header. A directory stands for its files, and an empty file is skipped.
+  // `schema` and `options` outlive this object.
+  ImportFiles(const std::vector<ImportSource>& sources, const Schema& schema,
+              const CsvOptions& options, std::size_t thread_count);
+
+  void validate_rows();
+
+  // The methods below require validate_rows.
+  std::uint64_t get_row_count() const { return row_count_; }
+  NumberedRows describe_numbered_rows() const;
+  void set_first_row_number(std::int64_t number) { first_row_number_ = number; }
+  // Equal for two imports exactly if they produce the same events from the same blocks.
+  std::string compute_fingerprint() const;
+  // Calls `consumer` concurrently for each block with an event at or after `first_seq`. Calls
+  // begin in seq order.
+  void produce_events(std::uint64_t first_seq,
+                      absl::FunctionRef<void(const ImportedEvents&)> consumer) const;
+
+ private:
+  struct BlockSummary {
+    std::size_t file_index = 0;
+    std::uint64_t row_count = 0;
+    std::uint64_t text_hash = 0;
+    std::uint64_t event_hash = 0;
+    std::uint64_t first_seq = 0;
+    std::int64_t row_offset = 0;  // The earlier rows of the same label or edge type.
+    std::array<std::uint32_t, 2> outer_row_hashes{};  // Of the first and last row, if numbered.
+  };
+  struct BlockTask;
+  class BlockReader;
+
+  void add_file(const ImportSource& source, const Schema& schema);
+  void process_blocks(
+      absl::FunctionRef<void(const BlockTask&, std::size_t thread_index)> process) const;
+
+  std::vector<ImportSource> sources_;
+  const CsvOptions& options_;
+  std::int64_t first_row_number_ = 1;
+  const std::size_t thread_count_;
+  std::deque<CsvEventMapping> mappings_;  // Of each source.
+  std::vector<BlockSummary> blocks_;
+  std::uint64_t row_count_ = 0;
+};
+
+}  // namespace epochgraph

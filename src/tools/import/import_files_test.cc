@@ -1,0 +1,251 @@
+#include "tools/import/import_files.h"
+
+#include <gmock/gmock.h>
+
+#include <filesystem>
+#include <mutex>
+
+#include "io/temporary_directory.h"
+#include "model/event_parser.h"
+#include "model/schema_json.h"
+
+namespace epochgraph {
+namespace {
+
+using testing::HasSubstr;
+
+class ImportFilesTest : public testing::Test {
+ protected:
+  // Returns the events, which the gateway's parser must accept, or the error's message.
+  std::string convert_files(const std::vector<ImportSource>& sources) {
+    const Result<std::string> result = catch_error([&] {
+      ImportFiles files(sources, schema_, options_, 3);
+      files.validate_rows();
+      fingerprint_ = files.compute_fingerprint();
+      std::mutex mutex;
+      std::map<std::uint64_t, std::string> blocks;
+      files.produce_events(1, [&](const ImportedEvents& events) {
+        const std::lock_guard lock(mutex);
+        blocks[events.last_seq] = events.lines;
+      });
+      std::string events;
+      for (const auto& [last_seq, lines] : blocks) events += lines;
+      EXPECT_EQ(parse_event_lines(events, schema_)->event_count, files.get_row_count());
+      return events;
+    });
+    return result ? *result : result.get_error().message;
+  }
+  std::string convert_nodes(std::string_view text) {
+    return convert_files({{directory_.write_file("a.csv", text), "Card"}});
+  }
+  std::string convert_edges(std::string_view text) {
+    return convert_files({{directory_.write_file("e.csv", text), "LINK", "Card", "Card"}});
+  }
+
+  const Schema schema_ = *parse_schema_json(R"({
+      "nodes": {"Card": {"id": "string", "props": {"full_name": "string", "limit": "int"}}},
+      "edges": {"LINK": {"endpoints": [["Card", "Card"]]},
+                "SENT": {"endpoints": [["Card", "Card"]], "id": "int", "props": {"at": "timestamp"},
+                         "ttl": {"property": "at", "duration": "P1D"}}}})");
+  const TemporaryDirectory directory_;
+  CsvOptions options_;
+  std::string fingerprint_;
+};
+
+TEST_F(ImportFilesTest, SavedVariantsGiveTheEventsOfTheCleanFile) {
+  const std::string expected = convert_nodes("id,full_name,limit\na,\"x, y\",1\nb,\"\",\n");
+  EXPECT_EQ(
+      expected,
+      R"({"seq":1,"op":"upsert_node","label":"Card","id":"a","props":{"full_name":"x, y","limit":1}})"
+      "\n"
+      R"({"seq":2,"op":"upsert_node","label":"Card","id":"b","props":{"full_name":"","limit":null}})"
+      "\n");
+  std::string utf16 = "\xff\xfe";
+  for (const char character : std::string("id\tfull_name\tlimit\r\na\tx, y\t1\r\nb\t\"\"\t"))
+    utf16 += {character, '\0'};
+  for (const std::string& text : std::vector<std::string>{
+           "\xef\xbb\xbfid,full_name,limit\r\na,\"x, y\",1\r\nb,\"\",",
+           "ID;Full Name;LIMIT\ra;x, y;1\r\r;;\rb;\"\";\r",
+           "sep=;\r\nid;fullName;limit\r\na;x, y;1\r\nb;\"\";\r\n",
+           "\n\nCards of 2027,,\n,,\nid,full_name,limit,,\na,\"x, y\",1,,\nb,\"\",\n",
+           "limit | id | full_name\n1 | a | x, y\n | b | \"\"\n",
+           "\"id\";\"full_name\";\"limit\"\n\"a\";\"x, y\";\"1\"\n\"b\";\"\";\"\"\n", utf16}) {
+    EXPECT_EQ(convert_nodes(text), expected) << text;
+  }
+}
+
+TEST_F(ImportFilesTest, SpacesAreDataUnlessTheHeaderIsPadded) {
+  EXPECT_THAT(convert_nodes("id,full_name\na, x \n"), HasSubstr(R"("full_name":" x ")"));
+  EXPECT_THAT(convert_nodes("id, full_name\na, x \n"), HasSubstr(R"("full_name":"x")"));
+}
+
+TEST_F(ImportFilesTest, ErrorsNameTheFileLineAndColumn) {
+  const std::vector<std::pair<std::string, const char*>> cases{
+      {"", "a.csv: line 1: expected a header row"},
+      {"a;1\nb;2\n", R"(line 1: the header ("a", "1") lacks the column "id")"},
+      {"\nid,colour\n", R"(line 2, column 2 "colour": Card has no such property)"},
+      {"BZh91AY&SY", "a.csv is in the bzip2 format"},
+      {"id,ID\n", R"(line 1, column 2 "ID": an earlier column is also "id")"},
+      {"id,limit\n\"a\nb\",1\n\nc,x\n", R"(line 5, column 2 "limit": "x" is not an int)"},
+      {"id,limit\n,1\n", R"(line 2, column 1 "id": an id must not be empty)"},
+      {"id,limit\na\n", "line 2, column 2 \"limit\": the row has 1 cells"},
+      {"id,limit\na,1,2\n", "line 2, column 3: the row has 3 cells"},
+      {",id\n0,a\n", "line 2, column 1 \"\": the column has a value but no name"},
+      {"id,full_name\na,\"x\nb,y\n",
+       "line 2, column 2 \"full_name\": the opening quote is never closed"},
+      {"id,full_name\na,Jos\xe9\n", "line 2, column 2 \"full_name\": the text is not UTF-8"},
+      {std::string("\x1f\x8b\x08\0\0\0\0\0\0\3\x4b", 11), "a.csv: unexpected end of file"}};
+  for (const auto& [text, expected_message] : cases)
+    EXPECT_THAT(convert_nodes(text), HasSubstr(expected_message));
+}
+
+TEST_F(ImportFilesTest, SummaryRowsAreRefusedUnlessSkippedOrLoaded) {
+  const std::string rows = "id,full_name,limit\na,x,1\nTotal,fuel,2\ntotal-7,,3\n";
+  const std::string expected = convert_nodes(rows);
+  EXPECT_EQ(std::ranges::count(expected, '\n'), 3);
+  for (const char* summary : {"Total,,6", "\"GRAND TOTAL:\",\"\",\"6\"\n\n", " Summe ,,",
+                              "Subtotal,3,6.0\nTotal,3,\"1,006\"", ",Total,6", "(3 rows)"}) {
+    options_.summary_rows = SummaryRowPolicy::kRefuse;
+    EXPECT_THAT(convert_nodes(rows + summary),
+                testing::ContainsRegex("line 5, column .* may label a row of totals"));
+    options_.summary_rows = SummaryRowPolicy::kSkip;
+    EXPECT_EQ(convert_nodes(rows + summary), expected);
+  }
+  options_.summary_rows = SummaryRowPolicy::kLoad;
+  EXPECT_THAT(convert_nodes(rows + "Total,,6"),
+              HasSubstr(R"("id":"Total","props":{"full_name":null,"limit":6})"));
+}
+
+TEST_F(ImportFilesTest, RenamesSkipsAndConvertsEncodings) {
+  options_ = {.encoding = "windows-1252",
+              .column_rules = {{"Card No", "id"}, {"note", ""}, {"", ""}}};
+  EXPECT_THAT(convert_nodes(",card no,note\n0,Jos\xe9,x\n"), HasSubstr("\"id\":\"Jos\xc3\xa9\"}"));
+  options_.column_rules = {{"note", "remark"}};
+  EXPECT_THAT(convert_nodes("id,note\n"), HasSubstr("renames it to \"remark\", but Card has only"));
+}
+
+TEST_F(ImportFilesTest, MissingAndRoundedIdsAreRefusedUnlessLiteral) {
+  for (const std::string id : {"\\N", "NULL", "null", "None", "nan", "NA", "#N/A", " ",
+                               "4.11111E+15", "4.1e15", "4E+15", "12345.0"}) {
+    for (const std::string& text : {"from,to\na," + id, "\"from\",\"to\"\n\"a\",\"" + id + '"'}) {
+      options_.is_text_literal = false;
+      EXPECT_THAT(convert_edges(text), HasSubstr(R"(e.csv: line 2, column 2 "to")")) << text;
+      const std::string expected = convert_edges("from,to\na,\"" + id + '"');
+      EXPECT_THAT(expected, HasSubstr("upsert_edge"));
+      options_.is_text_literal = true;
+      EXPECT_EQ(convert_edges(text), expected);
+    }
+  }
+  options_.is_text_literal = false;
+  EXPECT_THAT(convert_nodes("id\n\"4,11E+15\""), HasSubstr("converted to a float"));
+  EXPECT_THAT(convert_edges("\"from\",\"to\"\n\"a\",\"\""), HasSubstr("missing id"));
+  for (const std::string id : {"4e15", "800E12345", "1.5", "10.0.0.0", "Nan", "nullable"}) {
+    EXPECT_THAT(convert_nodes("id\n" + id), HasSubstr("\"id\":\"" + id));
+  }
+  EXPECT_THAT(convert_nodes("id,full_name\na,NULL"), HasSubstr(R"("full_name":"NULL")"));
+  EXPECT_THAT(convert_nodes("id,full_name\na,\\N"), HasSubstr("--null"));
+  options_.value_format.null_texts = {"\\N"};
+  EXPECT_THAT(convert_nodes("id,full_name\na,\\N"), HasSubstr(R"("full_name":null)"));
+}
+
+TEST_F(ImportFilesTest, TextAboveTheLimitOfEventsFailsValidation) {
+  EXPECT_THAT(convert_nodes("id\n" + std::string((1 << 20) + 1, 'x')),
+              HasSubstr(R"(line 2, column 1 "id": the text has 1048577 bytes)"));
+}
+
+TEST_F(ImportFilesTest, ConcatenatedFilesGiveTheEventsOfTheirParts) {
+  const std::string expected = convert_edges("from,to\na,b\nfrom,c\n");
+  EXPECT_EQ(std::ranges::count(expected, '\n'), 2);
+  for (const std::string header : {"from,to", "From, To,", "\xef\xbb\xbf\"from\",\"to\""}) {
+    EXPECT_EQ(convert_edges("from,to\na,b\n" + header + "\r\nfrom,c\n"), expected) << header;
+  }
+  EXPECT_THAT(convert_edges("from,to\na,b\nto,from\nc,d\n"),
+              HasSubstr("line 3, column 1 \"from\": the row looks like a header"));
+  EXPECT_THAT(convert_nodes("id\na\nid\n"), HasSubstr("repeats the header"));
+  EXPECT_THAT(convert_nodes("id\na\n\"id\"\n"), HasSubstr(R"("id":"id")"));
+}
+
+TEST_F(ImportFilesTest, ReadsSparkOutput) {
+  const std::string expected =
+      convert_nodes("id,full_name\na,\"5\"\" \\, \"\"x\"\"\"\nb,\"\"\nc,d\\e\n");
+  std::filesystem::create_directory(directory_.get_path("parts"));
+  directory_.write_file("parts/_SUCCESS", "{}");
+  directory_.write_file("parts/.part-0.csv.crc", "crc");
+  directory_.write_file("parts/part-0.csv", "");
+  directory_.write_file("parts/part-1.csv", "id,full_name\na,\"5\\\" \\\\, \\\"x\\\"\"\nb,\"\"\n");
+  const std::filesystem::path path =
+      directory_.write_file("parts/part-2.csv", "id,full_name\nc,d\\e");
+  EXPECT_EQ(convert_files({{path.parent_path(), "Card"}}), expected);
+
+  EXPECT_THAT(convert_nodes("id,full_name\na,\"C:\\\"\nb,\"D:\\\"\n"), HasSubstr(R"("C:\\"})"));
+  options_.has_backslash_escapes = true;
+  EXPECT_THAT(convert_nodes("id,full_name\na,\"C:\\\\\"\n"), HasSubstr(R"("C:\\"})"));
+}
+
+TEST_F(ImportFilesTest, ReadsNeo4jHeaders) {
+  EXPECT_EQ(convert_nodes("fullName:ID(Card),limit:int,:LABEL,x:IGNORE\na,1,Old;Card,y\n"),
+            convert_nodes("id,full_name,limit\na,a,1\n"));
+  EXPECT_EQ(convert_edges(":END_ID(Card),:START_ID,:TYPE\nb,a,LINK\n"),
+            convert_edges("from,to\na,b\n"));
+  EXPECT_THAT(convert_edges(":START_ID,:END_ID,:TYPE\na,b,SENT\n"),
+              HasSubstr(R"(line 2, column 3 ":TYPE": "SENT" is not LINK)"));
+  EXPECT_THAT(convert_nodes("id:ID,full_name:string[]\n"), HasSubstr("no such property"));
+}
+
+TEST_F(ImportFilesTest, ColumnRulesSelectByOrderPositionAndScope) {
+  const std::vector<ImportSource> sources{
+      {directory_.write_file("n.csv", "id\na\n"), "Card"},
+      {directory_.write_file("m.csv", "id,full_name\nb,x\n"), "Card"},
+      {directory_.write_file("l.csv", "from,to\na,b\n"), "LINK", "Card", "Card"}};
+  const std::string expected = convert_files(sources);
+  directory_.write_file("n.csv", "full_name\na\n");
+  directory_.write_file("l.csv", "full_name,full_name\na,b\n");
+  for (const std::vector<ColumnRule>& rules : std::vector<std::vector<ColumnRule>>{
+           {{"full_name", "from"}, {"full_name", "id"}, {"full_name", "to"}},
+           {{"LINK:#2", "to"}, {"LINK:#1", "from"}, {"n.csv:Full Name", "id"}}}) {
+    options_.column_rules = rules;
+    EXPECT_EQ(convert_files(sources), expected);
+  }
+  options_.column_rules = {{"x", "limit"}, {"x", "full_name"}};
+  EXPECT_THAT(convert_nodes("id,x\na,1\n"), HasSubstr("several --column options"));
+  options_.column_rules = {{"limit", "limti"}};
+  EXPECT_THAT(convert_nodes("id,limit\na,1\n"), HasSubstr(R"(key or property "limti")"));
+}
+
+TEST_F(ImportFilesTest, NumbersRowsAcrossFilesOfOneType) {
+  const ImportSource source{directory_.write_file("e.csv", "to,from,at\nb,a,\n"), "SENT", "Card",
+                            "Card"};
+  EXPECT_THAT(convert_files({source}), HasSubstr("--number-rows"));
+  options_.numbers_rows = true;
+  EXPECT_THAT(
+      convert_files({source, source}),
+      HasSubstr(R"({"seq":2,"op":"upsert_edge","type":"SENT","from":{"label":"Card","id":"a"},)"
+                R"("to":{"label":"Card","id":"b"},"id":2,"props":{"at":null}})"));
+  directory_.write_file("e.csv", "from,to\n");
+  EXPECT_THAT(convert_files({source}), HasSubstr("ttl of SENT"));
+}
+
+TEST_F(ImportFilesTest, BlocksKeepLineNumbersAndTheEarliestErrorIsReported) {
+  std::string text = "id,full_name,limit\r\n";
+  constexpr int kRowCount = 150'000;
+  for (int row = 0; row < kRowCount; ++row)
+    text += fmt::format("card-{0},\"a\r\n\"\"b\"\"\",{0}\r\n", row);
+  EXPECT_EQ(std::ranges::count(convert_nodes(text), '\n'), kRowCount);
+  const std::string first_fingerprint = fingerprint_;
+  convert_nodes(text + "x,,\r\n");
+  EXPECT_NE(fingerprint_, first_fingerprint);
+  EXPECT_THAT(convert_nodes(text + "x,,bad\r\n" + text),
+              HasSubstr(fmt::format("line {}, column 3", 2 * kRowCount + 2)));
+}
+
+TEST_F(ImportFilesTest, DetectsAFileThatChangedAfterValidation) {
+  ImportFiles files({{directory_.write_file("a.csv", "id\na\n"), "Card"}}, schema_, options_, 1);
+  files.validate_rows();
+  directory_.write_file("a.csv", "id\nb\n");
+  const Status status =
+      catch_error([&] { files.produce_events(1, [](const ImportedEvents&) { FAIL(); }); });
+  EXPECT_THAT(status.get_error().message, HasSubstr("changed after it was validated"));
+}
+
+}  // namespace
+}  // namespace epochgraph
