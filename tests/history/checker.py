@@ -8,6 +8,7 @@ import multiprocessing
 import os
 from typing import Optional
 
+from history.growth import DELETE_STREAM, is_throttled_for
 from history.index import (
     RESTART_FAULTS,
     History,
@@ -18,7 +19,7 @@ from history.index import (
     parse_time_ms,
 )
 from history.reference import ReferenceGraph, are_rows_equal, parse_node
-from history.timing import check_timing
+from history.timing import check_timing, select_within
 from history.workload import KAFKA_STREAMS, REGISTER, RETENTION_MS
 
 RETRYABLE_CODES = {"UNAVAILABLE", "STALE_SNAPSHOT", "DEADLINE_EXCEEDED", "THROTTLED"}
@@ -121,6 +122,9 @@ def check_ingestion(history: History, report: Report) -> None:
             expected_status = 202 if record["wait"] == "accepted" else 200
             is_complete = seq >= record["last"] and record["status"] == expected_status
             report.check("acknowledgement", is_complete, record)
+            known_seq = min(record["last"], history.accepted[stream].get(record["start"]))
+            last_skipped_seq = record["first"] - 1 + reply.get("skipped_count", 0)
+            report.check("skipped_count", known_seq <= last_skipped_seq <= record["last"], record)
         if "accepted_seq" in reply:
             lower_bound = max(
                 history.accepted[stream].get(record["start"]), reply["acknowledged_seq"]
@@ -139,7 +143,10 @@ def check_ingestion(history: History, report: Report) -> None:
 
 
 def check_quarantine(history: History, report: Report) -> None:
-    """At the end, the quarantine holds each invalid Kafka message once, and no other message."""
+    """At the end, the quarantine holds each invalid Kafka message once, and no other message.
+
+    The status lists it as a problem until it is cleared.
+    """
     (record,) = history.select("quarantine")
     expected = [
         [partition, offset]
@@ -148,7 +155,33 @@ def check_quarantine(history: History, report: Report) -> None:
         if not events
     ]
     report.check("quarantine", sorted(record["messages"]) == expected, expected, record)
+    is_reported = "quarantine" in str(record["problems"])
+    report.check("quarantine_problem", is_reported == bool(expected), record["problems"])
+    problems = record["problems_after_clearing"]
+    report.check("quarantine_problem", "quarantine" not in str(problems), problems)
     report.counts["quarantined messages"] = len(expected)
+
+
+def check_resource_limits(history: History, report: Report) -> None:
+    """At a limit no node exits, upserts are throttled with the reason, and the rest continues."""
+    for record in history.select("survival"):
+        report.check("survives_limit", not record["exited_ids"], record)
+    for fault in history.select("fault"):
+        if fault["fault"] != "resource_limit":
+            continue
+        requests = select_within(history.select("ingest"), fault, 0)
+        throttled = [record for record in requests if is_throttled_for(record, fault["resource"])]
+        if not report.check("throttle_reason", bool(throttled), fault):
+            continue
+        delay_s = throttled[0]["end"] - fault["start"]
+        deletes = [record for record in requests if record["stream"] == DELETE_STREAM]
+        report.check("deletes_at_limit", any(item["status"] == 200 for item in deletes), fault)
+        has_new_epoch = any(
+            read["reply"]["closed"]
+            and parse_time_ms(read["reply"]) > history.convert_to_wall_ms(throttled[0]["end"])
+            for read in select_within(history.reads, fault, delay_s)
+        )
+        report.check("reads_at_limit", has_new_epoch, fault)
 
 
 def check_sessions(history: History, report: Report) -> None:
@@ -264,6 +297,7 @@ def check_history(records: list[dict], slack_ms: Optional[float] = None) -> Repo
     check_rows_in_parallel(history, report)
     check_tokens(history, report)
     check_quarantine(history, report)
+    check_resource_limits(history, report)
     check_minorities(history, report)
     check_restarted_gateways(history, report)
     if slack_ms is not None:

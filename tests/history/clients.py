@@ -8,11 +8,14 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
+from harness.client import format_events
 from history import workload
 from history.recorder import Connection, Recorder
 
 PIPELINE_DEPTH = 4
 INGEST_TIMEOUT_MS = 1000
+# Any range of this many different events conflicts, however old it is.
+FINGERPRINT_INTERVAL = 1000
 OVERLOAD_DURATION_S = 8
 OVERLOAD_CONNECTION_COUNT = 24
 
@@ -46,14 +49,16 @@ class RecordedClient:
 
     def post_events(self, set_index: int, first: int, last: int, wait: str, defect=None) -> dict:
         """`defect` is "conflict", "invalid" or "token" for a request that must be refused."""
-        if self.name == "bulk":
+        if self.name == "bulk" and defect:
+            body = format_events((last - first + 1) * [{"op": "noop"}], first)
+        elif self.name == "bulk":
             body = workload.format_bulk_events(first, last)
         else:
             events = self.events[first - 1 : last]
             if defect:
                 label = "Undeclared" if defect == "invalid" else "Item"
                 events[-1] = {"op": "upsert_node", "label": label, "id": "x", "props": {"mark": 1}}
-            body = "".join(json.dumps({"seq": n, **e}) + "\n" for n, e in enumerate(events, first))
+            body = format_events(events, first)
         record = {"kind": "ingest", "stream": self.name, "first": first, "last": last}
         record.update(wait=wait, defect=defect, timeout_ms=INGEST_TIMEOUT_MS)
         if defect == "token":
@@ -88,6 +93,9 @@ class RecordedClient:
                     if accepted_seq and self.generator.random() < 0.05:
                         seq = self.generator.choice([1, max(1, accepted_seq - 300), accepted_seq])
                         self.post_events(0, seq, seq, wait, "conflict")
+                elif accepted_seq >= FINGERPRINT_INTERVAL and self.generator.random() < 0.05:
+                    seq = self.generator.randint(FINGERPRINT_INTERVAL, accepted_seq)
+                    self.post_events(0, seq - FINGERPRINT_INTERVAL + 1, seq, wait, "conflict")
                 self.generator.shuffle(requests)
                 records = list(pool.map(lambda request: self.post_events(*request), requests))
                 if self.generator.random() < 0.1:

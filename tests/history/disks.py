@@ -13,7 +13,6 @@ from pathlib import Path
 from typing import Optional
 
 DISK_BYTES = 4 << 30
-FREE_BYTES_OF_FULL_DISK = 65536
 LOOP_DEVICE_MAJOR = 7
 EXT4_IOC_SHUTDOWN = 0x8004587D
 EXT4_GOING_FLAGS_NOLOGFLUSH = 2
@@ -32,11 +31,15 @@ class MemoryDisk:
     def unmount(self) -> None:
         run_program("umount", "--lazy", self.directory)
 
-    def set_full(self, is_full: bool) -> None:
-        full_size = shutil.disk_usage(self.directory).used + FREE_BYTES_OF_FULL_DISK
-        options = f"remount,size={full_size if is_full else DISK_BYTES}"
+    def limit_free_space(self, free_bytes: int) -> None:
+        size = max(
+            PAGE_BYTES, shutil.disk_usage(self.directory).used + free_bytes
+        )  # 0 is no limit.
         # Fails if the usage has just grown.
-        subprocess.run(["mount", "-o", options, self.directory], capture_output=True)
+        subprocess.run(["mount", "-o", f"remount,size={size}", self.directory], capture_output=True)
+
+    def remove_limit(self) -> None:
+        run_program("mount", "-o", f"remount,size={DISK_BYTES}", self.directory)
 
 
 class Ext4Disk:
@@ -59,14 +62,15 @@ class Ext4Disk:
         run_program("umount", "--lazy", self.directory)
         self.image_path.unlink()
 
-    def set_full(self, is_full: bool) -> None:
+    def limit_free_space(self, free_bytes: int) -> None:
         path = self.directory / "filler"
-        if is_full:
-            size = shutil.disk_usage(self.directory).free - FREE_BYTES_OF_FULL_DISK
-            # Fills what is left, and fails, if the usage has just grown.
-            subprocess.run(["fallocate", "-l", str(size), path], capture_output=True)
-        else:
-            path.unlink(missing_ok=True)
+        size = shutil.disk_usage(self.directory).free - free_bytes
+        size += path.stat().st_size if path.exists() else 0
+        # Fills what is left, and fails, if the usage has just grown.
+        subprocess.run(["fallocate", "-l", str(size), path], capture_output=True)
+
+    def remove_limit(self) -> None:
+        (self.directory / "filler").unlink(missing_ok=True)
 
     def shut_down(self) -> None:
         """Discards the page cache and the uncommitted journal. Every later operation fails."""

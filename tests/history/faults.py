@@ -8,6 +8,7 @@ import contextlib
 import json
 import os
 import random
+import resource
 import shutil
 import signal
 import subprocess
@@ -20,18 +21,12 @@ from harness.cluster import BINARY, is_process_running, run_command
 from history.clocks import NodeClocks
 from history.credentials import SecurableCluster, replace_file
 from history.disks import clear_directory, corrupt_file
+from history.links import add_table, apply_action, limit_rate
 from history.recorder import Recorder
 
 FIRST_GROUP_ID = 40000
 BOOT_TIME_SPACING_S = 100_000
-
-
-def run_nft(rules: str) -> None:
-    subprocess.run(["nft", "-f", "-"], input=rules, text=True, check=True)
-
-
-def add_table(name: str, hook: str, rules: str) -> None:
-    run_nft(f"table ip {name} {{ chain main {{ type filter hook {hook} priority 0;\n{rules}}}\n}}")
+FREE_BYTES_OF_FULL_DISK = 65536
 
 
 def parse_number(node_id: str) -> int:
@@ -101,9 +96,12 @@ class FaultInjector:
         """Keeps a later power loss from undoing a change that this class made to the files."""
         subprocess.run(["sync", "--file-system", self.get_paths(node_id)[0]], check=True)
 
+    def build_group_options(self, node_id: str) -> dict:
+        return {"group": get_group_id(node_id)} if self.is_isolated else {}
+
     def start_node(self, node_id: str) -> None:
         command = [BINARY, "cluster", "start", "--dir", self.cluster.directory, "--node", node_id]
-        options = {"group": get_group_id(node_id)} if self.is_isolated else {}
+        options = self.build_group_options(node_id)
         if self.clocks:
             options["env"] = self.clocks.build_environment(node_id)
         if self.clocks and self.is_isolated:  # Monotonic clocks differ too, as on separate hosts.
@@ -229,33 +227,87 @@ class FaultInjector:
                 self.start_node(node_id)
         self.restart_nodes(absent_ids, duration_s)
 
-    def cut_off_nodes(self, node_ids: list[str], duration_s: float) -> None:
-        """Drops the packets between these nodes and the others. Clients reach all of them."""
+    def match_packets(self, node_ids: list[str]) -> list[str]:
+        """Returns nftables matches for the packets between these nodes and the other nodes."""
         other_ids = [node_id for node_id in self.nodes if node_id not in node_ids]
-        rules = ""
+        matches = []
         for initiators, acceptors in ((node_ids, other_ids), (other_ids, node_ids)):
             marks = ", ".join(str(get_group_id(node_id)) for node_id in initiators)
             ports = ", ".join(self.ports[node_id] for node_id in acceptors)
             for field in ("dport", "sport"):
-                rules += f"ct mark {{ {marks} }} tcp {field} {{ {ports} }} drop\n"
-        add_table(f"cut_{node_ids[0]}", "input", rules)
-        self.hold_state("cut_off", node_ids, duration_s)
-        run_nft(f"delete table ip cut_{node_ids[0]}")
+                matches.append(f"ct mark {{ {marks} }} tcp {field} {{ {ports} }}")
+        return matches
+
+    def cut_off_nodes(self, node_ids: list[str], duration_s: float) -> None:
+        """Drops the packets between these nodes and the others. Clients reach all of them."""
+        with apply_action(f"cut_{node_ids[0]}", "input", self.match_packets(node_ids), "drop"):
+            self.hold_state("cut_off", node_ids, duration_s)
+
+    def drop_packets(self, node_ids: list[str], duration_s: float, percent: int = 10) -> None:
+        action = f"numgen random mod 100 < {percent} drop"
+        with apply_action(f"loss_{node_ids[0]}", "input", self.match_packets(node_ids), action):
+            self.hold_state("packet_loss", node_ids, duration_s, percent=percent)
+
+    def limit_link(self, node_ids: list[str], duration_s: float, rate_mbit: int) -> None:
+        with limit_rate(self.match_packets(node_ids), rate_mbit):
+            self.hold_state("slow_link", node_ids, duration_s, rate_mbit=rate_mbit)
+
+    def record_survival(self, fault: str, node_ids: list[str]) -> None:
+        exited_ids = [node_id for node_id in node_ids if not self.is_running(node_id)]
+        record = {"kind": "survival", "fault": fault, "exited_ids": exited_ids}
+        self.recorder.write_record({**record, "start": time.monotonic()})
+
+    def set_address_space_limit(self, node_id: str, soft_limit: int | str) -> None:
+        # prlimit needs the group id of the target process.
+        command = [
+            "prlimit",
+            f"--pid={self.cluster.get_node(node_id)['pid']}",
+            f"--as={soft_limit}:",
+        ]
+        subprocess.run(command, check=True, **self.build_group_options(node_id))
+
+    @contextlib.contextmanager
+    def limit_memory(self, node_ids: list[str], free_bytes: int):
+        """Lets each process map `free_bytes` more."""
+        for node_id in node_ids:
+            statm_path = Path(f"/proc/{self.cluster.get_node(node_id)['pid']}/statm")
+            mapped_bytes = int(statm_path.read_text().split()[0]) * resource.getpagesize()
+            self.set_address_space_limit(node_id, mapped_bytes + free_bytes)
+        yield
+        self.record_survival("memory_limit", node_ids)
+        for node_id in filter(self.is_running, node_ids):
+            self.set_address_space_limit(node_id, "unlimited")
+
+    @contextlib.contextmanager
+    def limit_disks(self, node_ids: list[str], free_bytes: int):
+        for node_id in node_ids:
+            self.disks[node_id].limit_free_space(free_bytes)
+        yield
+        self.record_survival("disk_limit", node_ids)
+        for node_id in node_ids:
+            self.disks[node_id].remove_limit()
 
     def fill_disks(self, node_ids: list[str], duration_s: float) -> None:
-        for node_id in node_ids:
-            self.disks[node_id].set_full(True)
-        self.hold_state("full_disk", node_ids, duration_s)
-        for node_id in node_ids:
-            self.disks[node_id].set_full(False)
-            self.kill_node(node_id)
-            self.start_node(node_id)
+        """Like another program, keeps taking the space that the nodes free."""
+        with self.limit_disks(node_ids, FREE_BYTES_OF_FULL_DISK):
+            with self.record_fault("full_disk", node_ids):
+                deadline = time.monotonic() + duration_s
+                while time.monotonic() < deadline:
+                    time.sleep(0.1)
+                    for node_id in node_ids:
+                        self.disks[node_id].limit_free_space(0)
+
+    def fill_disks_and_restart(self, node_ids: list[str], duration_s: float) -> None:
+        self.fill_disks(node_ids, duration_s)
+        self.restart_nodes(node_ids, 0)
 
     def inject_fault(self, fault: str, node_id: str, duration_s: float, seed: int) -> None:
         functions = {
             "pause": self.pause_nodes,
             "cut_off": self.cut_off_nodes,
+            "packet_loss": self.drop_packets,
             "full_disk": self.fill_disks,
+            "full_disk_and_kill": self.fill_disks_and_restart,
             "failing_disk": self.fail_disks,
             "power_loss": self.cut_power,
         }

@@ -24,6 +24,9 @@ from history.disks import DISK_TYPES, Ext4Disk
 from history.faults import FaultInjector
 from history.recorder import Connection, Recorder, load_history
 from history.scenarios import SCENARIOS, ScenarioRunner
+from peers.kafka.brokers import KafkaCluster
+
+Kafka = MockKafka | KafkaCluster
 
 DRIVER_PYTHON = REPOSITORY / "build/python-driver/bin/python"
 UNSHARE = ["unshare", "--net", "--mount"]
@@ -51,6 +54,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--file-system", choices=DISK_TYPES, default="tmpfs", help="of each node")
     parser.add_argument("--separate-clocks", action="store_true", help="for wrong_clocks")
     parser.add_argument("--tls", action="store_true", help="on every link, with tokens")
+    parser.add_argument("--real-kafka", action="store_true", help="Apache Kafka, not the mock")
     parser.add_argument("--readers", type=int, default=4)
     parser.add_argument("--bulk-request-size", type=int, default=500)
     parser.add_argument("--client-delay-ms", type=float, default=10)
@@ -64,7 +68,7 @@ def parse_arguments() -> argparse.Namespace:
     return arguments
 
 
-def produce_messages(kafka: MockKafka, recorder: Recorder, seed: int) -> None:
+def produce_messages(kafka: Kafka, recorder: Recorder, seed: int) -> None:
     generator, offsets = random.Random(seed), [0] * len(workload.KAFKA_STREAMS)
     while not recorder.is_stopped():
         partition = generator.randrange(len(offsets))
@@ -84,7 +88,7 @@ def produce_messages(kafka: MockKafka, recorder: Recorder, seed: int) -> None:
 
 
 @contextlib.contextmanager
-def run_clients(arguments: argparse.Namespace, recorder: Recorder, kafka: MockKafka):
+def run_clients(arguments: argparse.Namespace, recorder: Recorder, kafka: Kafka):
     clients = [("run_producer", name) for name in [*workload.HTTP_STREAMS, "bulk"]]
     clients += [("run_reader", f"reader{index}") for index in range(arguments.readers)]
     clients += [("run_schema_growth", "growth")]
@@ -126,7 +130,10 @@ def record_quarantine(recorder: Recorder, client: Client) -> None:
         page = client.send_request("GET", path).get_success_body()
         messages += [[message["partition"], message["offset"]] for message in page["messages"]]
         cursor = page["next"]
-    recorder.write_record({"kind": "quarantine", "messages": messages, "start": time.monotonic()})
+    record = {"kind": "quarantine", "messages": messages, "start": time.monotonic()}
+    record["problems"] = client.get_status()["problems"]
+    client.send_request("DELETE", "/v1/sources/topic/quarantine").get_success_body()
+    recorder.write_record({**record, "problems_after_clearing": client.get_status()["problems"]})
 
 
 def select_scenarios(arguments: argparse.Namespace, injector: FaultInjector) -> list[str]:
@@ -135,7 +142,10 @@ def select_scenarios(arguments: argparse.Namespace, injector: FaultInjector) -> 
         "wrong_clocks": not injector.clocks and "--separate-clocks",
         "token_rotation": not arguments.tls and "--tls",
         "secret_rotation": not arguments.tls and "--tls",
+        "broker_restart": not arguments.real_kafka and "--real-kafka",
     }
+    for name in ("disk_limit", "full_disks", "slow_links", "packet_loss"):
+        missing_options[name] = not injector.is_isolated and "root"
     for name in ("paused_partition", "replace_storage", "replace_gateway", "rebalance"):
         missing_options[name] = arguments.colocate_gateways and "separate gateways"
     scenarios = arguments.scenarios.split(",")
@@ -186,7 +196,8 @@ def record_history(arguments: argparse.Namespace, directory: Path, is_isolated: 
     directory.mkdir(parents=True)
     recorder = Recorder(directory)
     with contextlib.ExitStack() as stack:
-        kafka = stack.enter_context(MockKafka())
+        kafka = KafkaCluster(directory.parent / "kafka") if arguments.real_kafka else MockKafka()
+        stack.enter_context(kafka)
         kafka.create_topic("topic", len(workload.KAFKA_STREAMS))
         injector = start_cluster(arguments, recorder, is_isolated, stack)
         cluster, client = injector.cluster, injector.cluster.create_client()
@@ -202,7 +213,7 @@ def record_history(arguments: argparse.Namespace, directory: Path, is_isolated: 
         }
         recorder.write_record({"kind": "config", "start": 0, **config})
         scenarios = select_scenarios(arguments, injector)
-        runner = ScenarioRunner(injector, arguments.seed, config, scenarios)
+        runner = ScenarioRunner(injector, kafka, arguments.seed, config, scenarios)
         with run_clients(arguments, recorder, kafka):
             deadline = time.monotonic() + arguments.seconds
             record_healthy_interval(injector)

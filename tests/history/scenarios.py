@@ -7,6 +7,7 @@ running.
 import contextlib
 import json
 import random
+import signal
 import subprocess
 import sys
 import time
@@ -14,15 +15,19 @@ from concurrent.futures import ThreadPoolExecutor
 
 from harness.client import wait_until
 from harness.cluster import REPOSITORY
+from harness.kafka_source import wait_until_fresh
 from history.clients import OVERLOAD_DURATION_S
 from history.credentials import replace_file
 from history.disks import Ext4Disk
 from history.faults import FaultInjector
+from history.growth import GrowthClient
 
 SCENARIOS = ["overlap", "paused_partition", "minority", "overlap", "restart_all"] + 3 * ["overlap"]
 SCENARIOS += ["rolling_restart", "restart_without_partition", "query_overload", "healthy"]
 SCENARIOS += ["corruption", "wrong_clocks", "power_loss", "token_rotation", "secret_rotation"]
 SCENARIOS += ["replace_storage", "replace_sequencer", "replace_gateway", "rebalance"]
+SCENARIOS += ["memory_limit", "disk_limit", "full_disks", "slow_links", "packet_loss"]
+SCENARIOS += ["brief_clock_steps", "broker_restart"]
 OVERLOAD_CLIENT_COUNT = 4
 CLOCK_OFFSETS_S = [-315_000_000, -172_800, -3, 3, 172_800, 315_000_000]
 # A gateway rereads the token file every second.
@@ -32,11 +37,14 @@ TOKEN_RELOAD_S = 2
 class ScenarioRunner:
     """`client_config` is the part of the clients' config.json that never changes."""
 
-    def __init__(self, injector: FaultInjector, seed: int, client_config: dict, scenarios: list):
+    def __init__(
+        self, injector: FaultInjector, kafka, seed: int, client_config: dict, scenarios: list
+    ):
         self.injector, self.cluster = injector, injector.cluster
         self.generator, self.client_config = random.Random(seed), client_config
         self.loss_faults = ["old_disk", "no_disk"] + ("corruption" in scenarios) * ["corrupt_disk"]
         self.revoked_tokens = []
+        self.kafka, self.growth_client = kafka, GrowthClient(injector.recorder)
         self.record_membership()
 
     def run_scenario(self, scenario: str) -> None:
@@ -69,7 +77,9 @@ class ScenarioRunner:
 
     def list_transient_faults(self) -> list[str]:
         """Returns the faults that lose nothing which a node has synced."""
-        names = ["kill", "pause"] + self.injector.is_isolated * ["cut_off", "full_disk"]
+        names = ["kill", "pause"]
+        if self.injector.is_isolated:
+            names += ["cut_off", "packet_loss", "full_disk", "full_disk_and_kill"]
         return names + (self.injector.disk_type is Ext4Disk) * ["power_loss", "failing_disk"]
 
     def inject_faults(self, faults: dict[str, str]) -> None:
@@ -172,6 +182,63 @@ class ScenarioRunner:
                 self.cluster.wait_until_healthy()
             for node_id in node_ids:
                 injector.clocks.set_offset(node_id, 0)
+
+    def run_brief_clock_steps(self) -> None:
+        """Steps all clocks for less than the 30 s after which a sequencer may adopt a step."""
+        injector = self.injector
+        for offset_s in (31_536_000, 3600, -172_800):
+            leader_id = self.cluster.get_leader_id()
+            killed_ids = self.generator.choice([[leader_id], injector.list_ids("sequencer")])
+            with injector.record_fault("wrong_clock", list(injector.nodes), offset_s=offset_s):
+                for node_id in injector.nodes:
+                    injector.clocks.set_offset(node_id, offset_s)
+                injector.hold_state("none", [], 3.5)
+                injector.restart_nodes(killed_ids, 0.2)
+                time.sleep(2)
+                for node_id in injector.nodes:
+                    injector.clocks.set_offset(node_id, 0)
+            self.cluster.wait_until_healthy()
+
+    def grow_to_limit(self, resource_name: str, node_ids: list[str]) -> None:
+        with self.injector.record_fault("resource_limit", node_ids, resource=resource_name):
+            self.growth_client.grow_until_throttled(resource_name)
+            time.sleep(3)
+            self.growth_client.delete_added_nodes()
+
+    def run_memory_limit(self) -> None:
+        node_ids = self.generator.choice(self.fetch_placement())
+        with self.injector.limit_memory(node_ids, 320 << 20):
+            self.grow_to_limit("memory", node_ids)
+
+    def run_disk_limit(self) -> None:
+        node_ids = self.injector.list_ids("sequencer") + self.injector.list_ids("storage")
+        with self.injector.limit_disks(node_ids, 96 << 20):
+            self.grow_to_limit("disk", node_ids)
+
+    def run_full_disks(self) -> None:
+        """Of all sequencers; of all storage nodes. The nodes must recover without a restart."""
+        for role in ("sequencer", "storage"):
+            self.injector.fill_disks(self.injector.list_ids(role), 5)
+            self.cluster.wait_until_healthy()
+
+    def choose_one_node_per_role(self) -> list[str]:
+        return [self.cluster.get_leader_id(), *map(self.choose_node, ("gateway", "storage"))]
+
+    def run_slow_links(self) -> None:
+        for node_id in self.choose_one_node_per_role():
+            self.injector.limit_link([node_id], 5, self.generator.choice([2, 5, 20]))
+
+    def run_packet_loss(self) -> None:
+        for node_id in self.choose_one_node_per_role():
+            self.injector.drop_packets([node_id], 5, self.generator.choice([10, 30]))
+
+    def run_broker_restart(self) -> None:
+        """Broker 2 leads a partition at first. Broker 1 is the only controller."""
+        with self.injector.record_fault("broker_restart", []):
+            self.kafka.stop_broker(2, self.generator.choice([signal.SIGKILL, signal.SIGTERM]))
+            self.run_overlap()
+            self.kafka.start_brokers([2])
+            wait_until_fresh(self.cluster.create_client())
 
     def run_power_loss(self) -> None:
         """Of all nodes; of all sequencers; of all storage nodes."""

@@ -111,6 +111,23 @@ def quarantine_a_valid_message(history: History) -> None:
     history.select("quarantine")[0]["messages"].append([0, 0])
 
 
+def report_a_cleared_quarantine(history: History) -> None:
+    history.select("quarantine")[0]["problems_after_clearing"] = ["1 quarantined message"]
+
+
+def overstate_the_skipped_count(history: History) -> None:
+    find_acknowledgement(history)["reply"]["skipped_count"] = 1_000_000
+
+
+def exit_at_a_full_disk(history: History) -> None:
+    history.records.append({"kind": "survival", "fault": "disk_limit", "exited_ids": ["n1"]})
+
+
+def omit_the_throttle_reason(history: History) -> None:
+    limit = {"kind": "fault", "fault": "resource_limit", "resource": "memory", "nodes": []}
+    history.records.append({**limit, "start": 1, "end": history.reads[-1]["end"]})
+
+
 check_generous_deadlines = functools.partial(check_deadlines, slack_ms=20_000)
 FALSIFICATIONS = [
     (hide_one_half_of_an_edge, checker.check_rows, "rows"),
@@ -133,6 +150,10 @@ FALSIFICATIONS = [
     (use_a_fast_clock, checker.check_labels, "epoch_time_not_ahead"),
     (answer_without_a_token, checker.check_tokens, "token"),
     (quarantine_a_valid_message, checker.check_quarantine, "quarantine"),
+    (report_a_cleared_quarantine, checker.check_quarantine, "quarantine_problem"),
+    (overstate_the_skipped_count, checker.check_ingestion, "skipped_count"),
+    (exit_at_a_full_disk, checker.check_resource_limits, "survives_limit"),
+    (omit_the_throttle_reason, checker.check_resource_limits, "throttle_reason"),
 ]
 
 

@@ -24,6 +24,7 @@ BASE_SCHEMA = {
         "Item": {"id": "string", "props": {"rank": "int", "mark": "int"}, "index": ["mark"]},
         "Hub": {"id": "int", "props": {"writer": "string", "position": "int"}},
         "Cell": {"id": "int"},
+        "Padding": {"id": "int", "props": {"text": "string"}},
     },
     "edges": {
         "LINK": {"endpoints": [["Item", "Item"], ["Item", "Hub"]], "props": {"weight": "int"}},
