@@ -186,9 +186,9 @@ class ScenarioRunner:
     def run_brief_clock_steps(self) -> None:
         """Steps all clocks for less than the 30 s after which a sequencer may adopt a step."""
         injector = self.injector
-        for offset_s in (31_536_000, 3600, -172_800):
+        for offset_s, is_leader_only in ((31_536_000, False), (3600, True), (-172_800, False)):
             leader_id = self.cluster.get_leader_id()
-            killed_ids = self.generator.choice([[leader_id], injector.list_ids("sequencer")])
+            killed_ids = [leader_id] if is_leader_only else injector.list_ids("sequencer")
             with injector.record_fault("wrong_clock", list(injector.nodes), offset_s=offset_s):
                 for node_id in injector.nodes:
                     injector.clocks.set_offset(node_id, offset_s)
