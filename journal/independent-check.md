@@ -357,3 +357,84 @@ delivery in parts, and the new benchmark test, passed 6 times on 2 CPUs; `test_p
 - Clocks that run at different rates, faults of Kafka brokers, backups under faults, and certificate renewal.
 - A Bolt statement's lateness is a lower bound, because it excludes the time in which the client waited for a CPU.
 - No history ran on several machines, or under a sanitizer.
+
+## Fourth round
+
+A model that had written none of the server checked the corrections to version 0.1.0, on a build of
+`5dbd38b`. The 32-core machine had a load average of 25 to 80.
+
+### New promises and their checks
+
+The earlier promises and checks are unchanged.
+
+| Promise | Scenario | Check |
+| --- | --- | --- |
+| A full disk stops no node, and the node recovers without a restart | `full_disks`, `overlap`; the filler now also takes the space that a node frees | `survives_limit`, and the wait for a healthy cluster |
+| At a memory or disk limit, upserts get `THROTTLED` with the reason; deletes, reads and closing continue | `memory_limit`, `disk_limit` | `throttle_reason`, `deletes_at_limit`, `reads_at_limit` |
+| A slow or lossy link costs only time | `slow_links` (2 to 20 Mbit/s), `packet_loss` (10 or 30%) | All earlier checks |
+| A brief step of all clocks has no effect, also across restarts | `brief_clock_steps` | `epoch_time_not_ahead`, `epoch_time_not_behind`, `rows` |
+| Any 1,000 different events conflict, however old | Every scenario | `refusal` |
+| A reply counts its skipped events | Every scenario | `skipped_count` |
+| Quarantined messages are a status problem until they are cleared | Every scenario | `quarantine_problem` |
+| Each Kafka message is applied once across broker failures | `broker_restart` with `--real-kafka` | `rows`, `nothing_dropped`, `age_ms` |
+
+### Histories
+
+Seven runs with `--skip-timing` had 25 million events, 148,400 HTTP replies and 13,205 Bolt transactions
+with an epoch, and 200 faults and operations. They had no violation. The checks included 300,971 of rows,
+1,260,291 of `age_ms`, 355,456 of skipped counts, 17,035 of minorities, 26 of survival and 6 of throttle reasons.
+
+The four longest were then checked with timing too. That showed the clock fault below, and one Bolt reply
+that was 160 ms late. Load is the likely cause of the latter; only a run on an idle machine can confirm that.
+
+```sh
+scripts/build && scripts/install-clients
+scripts/install-maven-packages tests/peers/kafka/pom.xml build/kafka
+cd tests && output=$(mktemp -d)
+run_history() {
+  /usr/bin/python3 -m history.run --output-directory "$output/$1" --seconds 290 --seed "$@" >"$output/$1.txt" 2>&1
+  echo "$output/$1.txt: exit status $?"
+}
+run_history 11 --separate-clocks --scenarios overlap,paused_partition,minority,restart_all,wrong_clocks,brief_clock_steps,restart_without_partition,overlap &
+run_history 12 --scenarios memory_limit,disk_limit,full_disks,overlap,rolling_restart,query_overload &
+run_history 13 --real-kafka --tls --scenarios slow_links,packet_loss,broker_restart,token_rotation,replace_gateway,overlap &
+run_history 14 --file-system ext4 --sequencers 5 --scenarios power_loss,corruption,replace_storage,replace_sequencer,rebalance,overlap &
+wait
+```
+
+The four runs used these commands with `--seconds 150`, and took up to 194 s.
+
+### The known faults, with other inputs
+
+About 300 queries, files and procedures went through HTTP, the command line, the Python driver, Chromium and
+Apache Kafka. These deviated:
+
+| Input | Result at `5dbd38b` |
+| --- | --- |
+| 100 connections pipeline 1,000 `GET /metrics` each and never read | The gateway exceeds 6 GB. Unread query results keep it below 340 MB. |
+| A retention of one hour, `max_log_bytes` of 64 to 256 MiB, and 4 MB requests without pauses | Ingestion stops and had not resumed after 50 s. By reading, no trim point precedes the budget's index. |
+| All sequencers restart while their clocks are two days behind | Epoch time falls up to 8.4 s behind, and recovers 13 s after the clocks do. |
+| A Bolt transaction with a timeout of 50 ms and `max_staleness_ms` reads a paused partition | The driver retries for 30 s, because the immediate `UNAVAILABLE` is transient. |
+| The same `PUT` after a halt at the tenth of 14 invalid messages; a topic of 5 invalid messages | The source runs and counts as fresh. |
+| An unclean election between a backup and its restore | The restored source skips 90 messages. |
+| A compacted topic with a transactional producer, across the upgrade | The source halts at a commit marker, although nothing was compacted. |
+| `startNode(r).id = '1'`; `a[$key] > '1'` on integers | No rows instead of a type error |
+| `""` as the id in several edge rows | They share one node. |
+| Spark part files, of which only one has `\"` | The others keep `\\` as two characters. |
+| 600 idle HTTP or Bolt connections to a gateway with 256 descriptors | It closes new HTTP connections. |
+
+Nine of the ten reproduction scripts passed. The one for sustained overload, which pins CPUs, measured an
+`age_ms` of 2,766 against its limit of 2,000, and 1,441 in a second run.
+
+Of 221 client and cluster tests of version 0.1.0, 207 pass on this build, the examples included. Eight expect a
+transient Bolt error for a timeout, three send `Host: h`, one expects a quarantined tombstone, one intercepts
+the restore's former route, and one compares the settings page. Running Kafka sources, backups with sources,
+and values of 55 and 70 MB from 0.1.0 survived the upgrade and a restore, except for the compacted topic above.
+
+### Not covered by the fourth round
+
+- cgroup and host memory limits, and memory limits of sequencers; only `RLIMIT_AS` of storage nodes was lowered.
+- A replica that declines a read, other than by chance in the histories.
+- Damage to a running replica's graph. A checkpoint with a changed value and valid checksums was detected at load.
+- A frozen gateway that cannot reach the sequencers afterwards. With them, it answered from a new epoch.
+- Slow links at production load on separate machines, and 100,000 streams.
