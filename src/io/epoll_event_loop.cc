@@ -64,7 +64,10 @@ BootTime EpollEventLoop::get_boot_time() const {
   static const std::string kBootId = [] {
     std::string boot_id;
     std::ifstream("/proc/sys/kernel/random/boot_id") >> boot_id;
-    return boot_id;
+    if (boot_id.empty()) return boot_id;
+    // A time namespace shifts the uptime.
+    std::ifstream offsets("/proc/self/timens_offsets");
+    return boot_id.append(std::istreambuf_iterator<char>(offsets), {});
   }();
   return {kBootId, read_clock(CLOCK_BOOTTIME)};
 }
@@ -84,7 +87,7 @@ void EpollEventLoop::run_on_worker(WorkerQueue queue, Task work, Task completion
   pool->submit_task([this, work = std::move(work), completion = std::move(completion)]() mutable {
     work();
     // The captures of `work` are destroyed on the loop's thread, as in the simulator.
-    post_from_any_thread([work = std::move(work), completion = std::move(completion)]() mutable {
+    post_task([work = std::move(work), completion = std::move(completion)]() mutable {
       if (completion) completion();
     });
   });
@@ -131,7 +134,7 @@ void EpollEventLoop::request_stop() {
   wake_loop();
 }
 
-void EpollEventLoop::post_from_any_thread(Task task) {
+void EpollEventLoop::post_task(Task task) {
   {
     const std::lock_guard lock(posted_mutex_);
     posted_tasks_.push_back(std::move(task));
@@ -175,13 +178,13 @@ void EpollEventLoop::run_iteration(MonotonicTime latest_wake_time) {
     if (is_pinned_ && has_pending_work()) sched_yield();
     wait_for_events(latest_wake_time);
   }
+  run_posted_tasks();
   for (int index = 0; index < event_count_ && !failure_reason_; ++index) {
     if (DescriptorWatcher* watcher = find_watcher(events_[index].data.fd)) {
       watcher->handle_events(events_[index].events);
     }
   }
   for (PolledInput* input : polled_inputs_) input->deliver_input(iteration_time_, poll_duration);
-  run_posted_tasks();
   run_due_timers();
   event_count_ = 0;
   run_deferred_tasks();

@@ -43,7 +43,7 @@ class PolledInput {
   virtual void deliver_input(MonotonicTime now, Duration poll_duration) = 0;
 };
 
-// Threads: the loop's, except post_from_any_thread and request_stop.
+// Threads: the loop's, except post_task and request_stop.
 class EpollEventLoop final : public EventLoop {
  public:
   // Worker threads start on first use; WorkerQueue::kCompute grows to `compute_thread_count`.
@@ -71,7 +71,8 @@ class EpollEventLoop final : public EventLoop {
   void discard_pending_tasks();
   // Also safe in a signal handler.
   void request_stop();
-  void post_from_any_thread(Task task);
+  void post_task(Task task) override;
+  void post_from_any_thread(Task task) { post_task(std::move(task)); }
 
   // Starts watching `descriptor`, or changes its `events`.
   void watch_descriptor(int descriptor, std::uint32_t events, DescriptorWatcher& watcher);

@@ -37,11 +37,12 @@ struct BootTime {
   Duration uptime{};
 };
 
-// Threads: every call and every task is on the loop's thread, except the `work` of run_on_worker.
+// Threads: every call and every task is on the loop's thread, except post_task and the `work` of
+// run_on_worker.
 // Lifetime: pending tasks are destroyed without running when the loop stops, before the objects
 // that they refer to.
-// One iteration runs: I/O handlers, due timers, deferred tasks, the network flush, then one
-// background task, or more for up to an eighth of the time that those took.
+// One iteration runs: posted tasks, I/O handlers, due timers, deferred tasks, the network flush,
+// then one background task, or more for up to an eighth of the time that those took.
 class EventLoop {
  public:
   virtual ~EventLoop() = default;
@@ -61,6 +62,9 @@ class EventLoop {
 
   // Runs `task` at the end of this iteration, before the network flush.
   virtual void defer_task(Task task) = 0;
+  // Runs `task` in a later iteration, unless the loop has stopped. May be called from any thread;
+  // tasks run in the order of the calls.
+  virtual void post_task(Task task) = 0;
   // Runs `task` at low priority; first in first out. A task does a bounded number of
   // work units, about 200 microseconds' worth, and posts its continuation. Simulated time does
   // not advance inside a task, so the bound must not depend on the clock alone.

@@ -28,6 +28,14 @@ TimerId SimulatedLoop::start_timer(Duration delay, Task task) {
   return timer;
 }
 
+void SimulatedLoop::post_task(Task task) {
+  // The long delays are those of a descheduled thread.
+  const Duration delay = random_.draw_duration(1us, random_.draw_bool(0.02) ? 3ms : 100us);
+  const Duration now = scheduler_.get_elapsed_time();
+  last_post_time_ = std::max(last_post_time_, now + delay);
+  start_timer(last_post_time_ - now, std::move(task));
+}
+
 void SimulatedLoop::post_background_task(Task task) {
   background_tasks_.push_back(std::move(task));
   if (background_tasks_.size() == 1) start_next_background_task();

@@ -46,6 +46,7 @@ class SimulatedLoop final : public EventLoop {
   TimerId start_timer(Duration delay, Task task) override;
   void cancel_timer(TimerId timer) override { tasks_.erase(timer); }
   void defer_task(Task task) override { start_timer(0ns, std::move(task)); }
+  void post_task(Task task) override;
   void post_background_task(Task task) override;
   void run_on_worker(WorkerQueue queue, Task work, Task completion) override;
   void stop_with_failure(std::string_view reason) override;
@@ -82,6 +83,7 @@ class SimulatedLoop final : public EventLoop {
   std::map<TimerId, Task> tasks_;
   std::deque<Task> background_tasks_;
   std::array<std::deque<WorkerTask>, 2> disk_tasks_;  // Indexed by WorkerQueue.
+  Duration last_post_time_{};                         // When the newest task of post_task runs.
   WorkBudget max_task_work_ = 0;
   bool is_paused_ = false;
   std::deque<TimerId> overdue_timers_;
