@@ -42,15 +42,25 @@ struct PropertyFilter {
   bool accepts_null = false;  // Not for a string, and not in an index scan.
 };
 
+// The number and the exact sum of some non-null values. Timestamps have no sum.
+struct ValueTotal {
+  std::uint64_t count = 0;
+  __int128 integer_sum = 0;         // Of ints, or the number of true values.
+  std::vector<double> float_terms;  // Finite. Their exact sum is that of the floats; none for 0.
+};
+
 // Some edges of one list, as their number and the non-null values of some properties.
 struct EdgeBatch {
   struct Column {
     PropertyId property;
     ScalarType type = ScalarType::kNull;  // Not kString.
     std::vector<std::int64_t> values;     // As Scalar::bits.
+    ValueTotal total;                     // Of further values, which are not in `values`.
   };
   std::uint64_t edge_count = 0;
   std::vector<Column> columns;
+  // The caller needs only the count and the sum of each column, so the scan may use Column::total.
+  bool accepts_totals = false;
 };
 
 // A list is ordered by (edge id, neighbor). So an edge id equality or an int edge id range is a
@@ -64,6 +74,8 @@ struct EdgeScan {
   std::span<const PropertyFilter> filters;  // A conjunction, evaluated exactly.
   // If set, the scan may add the matching edges of a whole block to it, instead of visiting them.
   EdgeBatch* batch = nullptr;
+  // Reads the blocks from the last to the first. The filters may be narrowed between calls.
+  bool is_descending = false;
 };
 
 // Nodes that a label scan may skip: it can still visit some of them.

@@ -206,6 +206,24 @@ void Snapshot::scan_edges(const EdgeScan& scan, ScanCursor& cursor, WorkBudget& 
             std::bit_cast<CursorWords>(position)};
 }
 
+std::optional<std::uint64_t> Snapshot::count_neighbors(const EdgeScan& scan,
+                                                       std::size_t max_edge_count,
+                                                       WorkBudget& budget) const {
+  EdgeScan unbatched = scan;
+  unbatched.batch = nullptr;
+  std::vector<NodeKey> neighbors;
+  ScanCursor cursor;
+  WorkBudget remaining = kUnlimitedWork;
+  scan_edges(unbatched, cursor, remaining, [&](const EdgeView& edge) {
+    neighbors.push_back(edge.get_neighbor());
+    return neighbors.size() <= max_edge_count;
+  });
+  budget -= kUnlimitedWork - remaining;
+  if (neighbors.size() > max_edge_count) return std::nullopt;
+  std::ranges::sort(neighbors);
+  return std::ranges::unique(neighbors).begin() - neighbors.begin();
+}
+
 std::optional<std::int64_t> Snapshot::find_tail_id(const EdgeScan& scan, bool is_long) const {
   const NodeRecord* record =
       store_->find_node(get_edge_role(*store_, scan.node), scan.node, *state_);

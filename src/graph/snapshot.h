@@ -118,6 +118,12 @@ class Snapshot {
   void scan_edges(const EdgeScan& scan, ScanCursor& cursor, WorkBudget& budget,
                   EdgeVisitor visitor) const;
 
+  // The number of distinct neighbors of the edges that scan_edges would visit. It cannot be
+  // suspended, so it may overdraw `budget`, and returns nullopt if more than `max_edge_count` edges
+  // match. The fragments of a split node have disjoint neighbors. Ignores scan.batch.
+  std::optional<std::uint64_t> count_neighbors(const EdgeScan& scan, std::size_t max_edge_count,
+                                               WorkBudget& budget) const;
+
   // For a long list with int edge ids, an id from which the last few hundred edges that might match
   // the scan's filters begin. It is a few thousand if `is_long`. It differs between replicas.
   std::optional<std::int64_t> find_tail_id(const EdgeScan& scan, bool is_long) const;
