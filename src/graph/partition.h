@@ -1,8 +1,9 @@
 // The in-memory, multi-version store of one partition. It reads no clock and does no I/O, and
 // all long work runs in steps with a WorkBudget.
-// Threads: one at a time.
-// Invariant: a Snapshot of an epoch from the horizon to the applied epoch is a pure function of
-// the epochs up to it. Steps of apply, maintenance, checkpoints and scans interleave freely.
+// Threads: one writer at a time. If other threads read, the writer holds get_latch() for each
+// non-const call but the take_ functions, and readers hold it for each const call and Snapshot
+// read. Invariant: a Snapshot of an epoch from the horizon to the applied epoch is a pure function
+// of the epochs up to it. Steps of apply, maintenance, checkpoints and scans interleave freely.
 #pragma once
 
 #include <cstdint>
@@ -14,6 +15,7 @@
 
 #include "base/ids.h"
 #include "base/result.h"
+#include "base/shared_latch.h"
 #include "base/time.h"
 #include "graph/memory/memory_region.h"
 #include "graph/scan.h"
@@ -51,6 +53,8 @@ class Partition {
   Partition(const Partition&) = delete;
   Partition& operator=(const Partition&) = delete;
 
+  SharedLatch& get_latch() const { return *latch_; }
+  // Needs no latch.
   PartitionId get_id() const;
   // The last completely applied epoch.
   Epoch get_applied_epoch() const;
@@ -104,6 +108,7 @@ class Partition {
   struct Components;
 
   std::unique_ptr<Components> components_;
+  std::unique_ptr<SharedLatch> latch_ = std::make_unique<SharedLatch>();
 };
 
 }  // namespace epochgraph

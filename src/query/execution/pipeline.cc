@@ -207,7 +207,7 @@ std::uint32_t Pipeline::suspend_row(std::uint32_t index) {
 std::uint32_t Pipeline::route_row(std::uint32_t index, PartitionId partition) {
   const Deduplication deduplication = stage_->operators[index].deduplication;
   if (context_.partitions == nullptr || deduplication == Deduplication::kRequired ||
-      context_.partitions->find_snapshot(partition) == nullptr) {
+      !context_.partitions->has_snapshot(partition)) {
     return forward_row(index, Destination::make_partition(partition));
   }
   if (is_duplicate(index, deduplication)) return kRowEnded;

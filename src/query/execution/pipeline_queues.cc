@@ -96,10 +96,12 @@ bool Pipeline::run(std::uint32_t first_index) {
         stalled_state_ = &state;
         return false;
       }
+      const ReadLatchScope prefetch_latch_scope;
       prefetch_keys_.clear();
       append_prefetch_keys(state, prefetch_keys_);
       if (prefetch_keys_.size() > 1) Snapshot::prefetch_keys(prefetch_keys_);
     }
+    const ReadLatchScope row_latch_scope;
     context_.charge_work(kRowCost);
     if (state.active_row.get_row_count() > 0) {
       state.active_row.load_row(0, stage_->row_slots[index], frame_);

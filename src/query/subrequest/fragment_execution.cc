@@ -54,6 +54,7 @@ class FragmentExecution::Implementation final : public PipelineHost {
     clear();
     const ValueLimitScope limit_scope(context_.settings.get_value_limits());
     try {
+      const ReadLatchScope latch_scope;
       load_request(request, target, catalog);
     } catch (const ErrorException& exception) {
       fail_request(exception.get_error());
@@ -72,6 +73,7 @@ class FragmentExecution::Implementation final : public PipelineHost {
       const WorkBudget step_budget = std::min(remaining_budget_, kPageCheckInterval);
       context_.begin_slice(step_budget);
       try {
+        const ReadLatchScope latch_scope;
         run_step();
       } catch (const ErrorException& exception) {
         fail_request(exception.get_error());
@@ -142,7 +144,7 @@ class FragmentExecution::Implementation final : public PipelineHost {
     require_well_formed(header.first_operator < stage.get_sink_index() && !stage.row_slots.empty());
 
     partitions_.start(target, catalog->get_partition_count());
-    if (partitions_.find_snapshot(target.partition) == nullptr) {
+    if (!partitions_.has_snapshot(target.partition)) {
       throw_error(ErrorCode::kUnavailable, "this replica of partition {} does not have epoch {}",
                   target.partition, target.epoch);
     }
@@ -206,7 +208,7 @@ class FragmentExecution::Implementation final : public PipelineHost {
   }
 
   void load_row(const Stage& stage, PartitionId partition, std::string_view row) {
-    if (partitions_.find_snapshot(partition) != nullptr) {
+    if (partitions_.has_snapshot(partition)) {
       const DecodedRow decoded = decode_row(context_, stage, row, frame_);
       if (selects_groups_ && decoded.operator_index != stage.grouped_scan) {
         group_selector_->mark_batch_incomplete();
@@ -399,8 +401,11 @@ void FragmentExecution::run_batch(std::span<FragmentExecution* const> executions
   std::vector<PrefetchKey>& keys = running.front()->get_batch_keys();
   while (!running.empty()) {
     keys.clear();
-    for (Implementation* execution : running) execution->take_prefetch_keys(keys);
-    if (keys.size() > 1) Snapshot::prefetch_keys(keys);
+    {
+      const ReadLatchScope latch_scope;
+      for (Implementation* execution : running) execution->take_prefetch_keys(keys);
+      if (keys.size() > 1) Snapshot::prefetch_keys(keys);
+    }
     std::size_t running_count = 0;
     for (Implementation* execution : running) {
       if (execution->continue_run()) running[running_count++] = execution;

@@ -5,8 +5,9 @@
 // reply's bytes, and so does a plan cache miss, which QueryExecution answers with a new sub-request
 // that carries the query text.
 //
-// Threads: one, that of the partitions. An object can run one sub-request after another and then
-// reuses its buffers, so callers should keep a pool of them.
+// Threads: one. It latches the partitions that it reads, and holds no latch between calls.
+// An object can run one sub-request after another and then reuses its buffers, so callers should
+// keep a pool of them.
 #pragma once
 
 #include <cstdint>
@@ -57,7 +58,7 @@ class FragmentExecution {
   // Discards the previous sub-request.
   void start(std::string_view request, const FragmentTarget& target, const CatalogPtr& catalog);
   // Performs about `work_budget` units of work, and returns true
-  // once the reply is complete. Between calls, partitions may apply epochs and compact. The caller
+  // once the reply is complete. Meanwhile, partitions may apply epochs and compact. The caller
   // pins target.epoch in all hosted partitions, and abandons the sub-request (clear) if it drops
   // or replaces any of them.
   bool run(WorkBudget work_budget);

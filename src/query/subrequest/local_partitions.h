@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "base/check.h"
+#include "base/shared_latch.h"
 #include "graph/snapshot.h"
 #include "query/subrequest/fragment_execution.h"
 
@@ -18,14 +19,18 @@ class LocalPartitions {
 
   // The partition that the sub-request is addressed to.
   PartitionId get_target() const { return target_.partition; }
-  // Returns nullptr unless this server has `partition` at the query's epoch.
+  // True if this server has `partition` at the query's epoch.
+  bool has_snapshot(PartitionId partition) { return get_entry(partition).snapshot.has_value(); }
+  // Returns nullptr unless has_snapshot(partition). Holds the partition's latch, so the snapshot
+  // may be read until the innermost ReadLatchScope ends.
   const Snapshot* find_snapshot(PartitionId partition) {
-    Entry& entry = entries_[partition.value];
-    if (entry.generation != generation_) entry = {generation_, open_snapshot(partition)};
-    return entry.snapshot ? &*entry.snapshot : nullptr;
+    const Entry& entry = get_entry(partition);
+    if (!entry.snapshot) return nullptr;
+    entry.latch->hold_shared();
+    return &*entry.snapshot;
   }
 
-  // For a partition that find_snapshot has returned.
+  // Like find_snapshot. Requires has_snapshot(partition).
   const Snapshot& get_snapshot(PartitionId partition) {
     const Snapshot* snapshot = find_snapshot(partition);
     GRAPH_CHECK(snapshot != nullptr, "a row was queued for partition {}, which lacks epoch {}",
@@ -37,9 +42,15 @@ class LocalPartitions {
   struct Entry {
     std::uint64_t generation = 0;
     std::optional<Snapshot> snapshot;
+    SharedLatch* latch = nullptr;
   };
 
-  std::optional<Snapshot> open_snapshot(PartitionId id) const;
+  const Entry& get_entry(PartitionId partition) {
+    Entry& entry = entries_[partition.value];
+    if (entry.generation != generation_) entry = open_snapshot(partition);
+    return entry;
+  }
+  Entry open_snapshot(PartitionId id) const;
 
   PartitionProvider& provider_;
   FragmentTarget target_;

@@ -1,0 +1,90 @@
+#include "base/shared_latch.h"
+
+#include <gtest/gtest.h>
+
+#include <future>
+#include <thread>
+#include <vector>
+
+namespace epochgraph {
+namespace {
+
+bool try_write_on_other_thread(SharedLatch& latch) {
+  return std::async(std::launch::async,
+                    [&] { return std::unique_lock(latch, std::try_to_lock).owns_lock(); })
+      .get();
+}
+
+TEST(SharedLatchTest, IsHeldUntilTheScopeOfItsFirstAcquisitionEnds) {
+  SharedLatch outer_latch;
+  SharedLatch inner_latch;
+  {
+    const ReadLatchScope outer_scope;
+    outer_latch.hold_shared();
+    {
+      const ReadLatchScope inner_scope;
+      outer_latch.hold_shared();
+      inner_latch.hold_shared();
+      EXPECT_FALSE(try_write_on_other_thread(inner_latch));
+    }
+    EXPECT_TRUE(try_write_on_other_thread(inner_latch));
+    EXPECT_FALSE(try_write_on_other_thread(outer_latch));
+  }
+  EXPECT_TRUE(try_write_on_other_thread(outer_latch));
+}
+
+TEST(SharedLatchTest, AdmitsReadersWhileTheWriterWaitsForASlowReader) {
+  SharedLatch latch;
+  std::atomic<bool> has_written = false;
+  std::jthread writer;
+  const ReadLatchScope slow_scope;
+  latch.hold_shared();
+  writer = std::jthread([&] {
+    const std::lock_guard lock(latch);
+    has_written = true;
+  });
+  std::jthread([&] {
+    for (int count = 0; count < 100; ++count) {
+      std::this_thread::sleep_for(50us);
+      const ReadLatchScope scope;
+      latch.hold_shared();
+    }
+  }).join();
+  EXPECT_FALSE(has_written);
+}
+
+// Every thread runs until all have reached their count, so starvation or a deadlock is a timeout.
+TEST(SharedLatchTest, ExcludesWritersFromReadersThatNestInOppositeOrders) {
+  struct Counters {
+    SharedLatch latch;
+    std::array<std::uint64_t, 32> values{};
+  };
+  std::array<Counters, 2> counters;
+  constexpr int kThreadCount = 6;
+  std::atomic<int> finished_count = 0;
+  const auto repeat_action = [&](auto action) {
+    for (int count = 1; finished_count < kThreadCount; ++count) {
+      action();
+      if (count == 300) ++finished_count;
+    }
+  };
+  std::vector<std::jthread> threads;
+  for (Counters& written : counters) {
+    threads.emplace_back(repeat_action, [&written] {
+      const std::lock_guard lock(written.latch);
+      for (std::uint64_t& value : written.values) ++value;
+    });
+  }
+  while (threads.size() < kThreadCount) {
+    threads.emplace_back(repeat_action, [&, first = threads.size() % 2] {
+      const ReadLatchScope scope;
+      for (Counters* read : {&counters[first], &counters[1 - first]}) {
+        read->latch.hold_shared();
+        EXPECT_EQ(read->values.front(), read->values.back());
+      }
+    });
+  }
+}
+
+}  // namespace
+}  // namespace epochgraph
