@@ -94,6 +94,18 @@ def test_timeout_while_awaiting_freshness_is_not_transient(start_cluster):
     wait_until(is_timeout_reported, "a stale snapshot")
 
 
+def test_immediate_failure_within_a_short_timeout_is_not_transient(start_cluster):
+    cluster = start_cluster(partitions=1, replicas=1)
+    client = cluster.create_client()
+    client.put_schema({"nodes": {"A": {"id": "int"}}})
+    cluster.signal_nodes([cluster.get_nodes("storage")[0]["id"]], signal.SIGKILL)
+    wait_until(lambda: client.get_status()["blocking_partition"] == 0, "stalled partition")
+    extra = {"tx_timeout": 900, "tx_metadata": {"max_staleness_ms": 100}}
+    with BoltConnection(cluster) as connection:
+        reply = connection.send_request(RUN, "MATCH (a:A {id: 1}) RETURN a", {}, extra)
+    assert b"ClientError.Transaction.TransactionTimedOut" in reply
+
+
 def test_server_stops_reading_from_a_client_that_never_reads(cluster):
     requests = pack_message(RUN, "RETURN $text", {"text": "x" * 60_000}, {})
     requests += pack_message(PULL, {"n": -1})

@@ -167,6 +167,21 @@ def test_halts_if_every_message_is_invalid(
     assert source.client.fetch_rows("MATCH (s:Store) RETURN count(s)") == [[expected_count]]
 
 
+@pytest.mark.parametrize("valid_count, tolerated_count", [(0, 2), (1, 9)])
+def test_repeated_put_keeps_the_count_of_invalid_messages(
+    kafka, start_source_cluster, valid_count, tolerated_count
+):
+    _, source = start_source_cluster()
+    kafka.produce_messages("orders", 0, make_people(range(valid_count)) + [b"?"] * tolerated_count)
+    source.put_definition()
+    source.wait_for_offsets([valid_count + tolerated_count])
+    kafka.produce_messages("orders", 0, [b"?"])
+    for _ in range(2):
+        status = source.wait_for_state("halted", "too many invalid messages")
+        assert status["quarantined_count"] == tolerated_count
+        source.put_definition()
+
+
 def test_halts_once_most_messages_of_one_partition_are_invalid(kafka, start_source_cluster):
     _, source = start_source_cluster(2)
     kafka.produce_messages("orders", 0, make_people(range(1000)))

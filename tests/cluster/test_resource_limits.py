@@ -121,3 +121,18 @@ def test_removed_values_leave_all_files(start_cluster) -> None:
         return any(text in path.read_bytes() for path in paths)
 
     wait_until(lambda: is_in_any_file(b"retained") and not is_in_any_file(b"removed:"), "erasure")
+
+
+def test_long_retention_does_not_stop_a_burst_above_max_log_bytes(start_cluster):
+    settings = {
+        "retention_ms": 3_600_000,
+        "snapshot_interval_ms": 600_000,
+        "max_log_bytes": 16 << 20,
+        "max_unclosed_bytes": 4 << 20,
+        "catch_up_log_bytes": 4 << 20,
+    }
+    client = start_cluster(partitions=1, replicas=1, settings=settings).create_client()
+    client.put_schema({"nodes": {"A": {"id": "int", "props": {"text": "string"}}}})
+    event = {"op": "upsert_node", "label": "A", "id": 1, "props": {"text": "x" * 2**20}}
+    for seq in range(1, 25):
+        assert client.post_events("burst", [event], seq, timeout_ms=50_000).status == 200

@@ -238,9 +238,11 @@ void Session::handle_query_response(Result<QueryResponse> response) {
     const Error& error = response ? response->results[0].get_error() : response.get_error();
     // A retry would overrun the client's timeout, whatever the query was waiting for.
     const std::optional<Duration> timeout = transaction_->options.query.timeout;
-    const bool has_timed_out =
-        is_retryable(error.code) && timeout &&
-        services_.gateway.get_loop().get_time() - transaction_->query_start_time >= *timeout / 2;
+    constexpr Duration kDriverRetryDelay = 1s;
+    const Duration elapsed =
+        services_.gateway.get_loop().get_time() - transaction_->query_start_time;
+    const bool has_timed_out = is_retryable(error.code) && timeout &&
+                               (elapsed >= *timeout / 2 || elapsed + kDriverRetryDelay >= *timeout);
     return send_failure(error, has_timed_out);
   }
   const std::int64_t query_id = transaction_->query_count++;

@@ -24,6 +24,13 @@ bool is_independent_of_dns(std::string_view authority) {
          host.ends_with(".localhost") || inet_pton(AF_INET, host.c_str(), &address) == 1;
 }
 
+// Hand-written clients send a placeholder such as "Host: x". No public site has a name without a
+// dot, and a browser that reaches such a name on a local network sends User-Agent.
+bool is_placeholder_host(std::string_view host, const HttpRequest& request) {
+  return host.find('.') == std::string_view::npos && !request.find_header("user-agent") &&
+         !request.find_header("origin");
+}
+
 // A proxy may replace Host. A page cannot set Sec-Fetch-Site, and can send X-Forwarded-Host to
 // another origin only after a preflight request, which no route answers.
 bool is_own_origin(std::string_view origin, const HttpRequest& request) {
@@ -43,7 +50,8 @@ bool is_own_origin(std::string_view origin, const HttpRequest& request) {
 Status check_host_and_origin(const HttpRequest& request) {
   // A load balancer's health check has an arbitrary Host, and its reply holds no data.
   if (request.path == "/readyz") return {};
-  if (const auto host = request.find_header("host"); host && !is_independent_of_dns(*host)) {
+  if (const auto host = request.find_header("host");
+      host && !is_independent_of_dns(*host) && !is_placeholder_host(*host, request)) {
     return make_error(ErrorCode::kForbidden,
                       "the Host header is {}, but a gateway without tokens accepts only localhost "
                       "or an IP address; use one of those, or configure tokens",

@@ -32,6 +32,7 @@ void write_source(JsonWriter& writer, const SourceContext& context, const Source
                                       : source.binding.identity;
   write_optional_text(writer.write_key("cluster_id"), identity.cluster_id);
   write_optional_text(writer.write_key("topic_id"), identity.topic_id);
+  writer.write_key("anchors").write_string(export_anchors(view.get_timeline(), source.name));
   writer.write_key("state").write_string(status.state);
   write_optional_text(writer.write_key("error"), status.error);
   writer.write_key("node").write_string(view.get_server_name(source.lease.gateway));

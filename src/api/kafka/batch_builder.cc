@@ -9,11 +9,23 @@ namespace {
 constexpr std::size_t kMaxQuarantinedValueBytes = std::size_t{1} << 20;
 constexpr std::size_t kMaxDeferredBytes = std::size_t{1} << 20;
 constexpr std::size_t kTrailingInvalidLimit = 10;
+constexpr std::size_t kOnlyInvalidLimit = 3;
 constexpr std::size_t kExcessInvalidLimit = 100;
 
 }  // namespace
 
+BatchBuilder::BatchBuilder(const SourceState& source, std::vector<PartitionCursor>& cursors)
+    : source_(source), cursors_(cursors), partitions_(cursors.size()) {
+  for (std::size_t index = 0; index < cursors.size(); ++index) {
+    const std::size_t count = cursors[index].trailing_invalid_count;
+    partitions_[index].counts.consecutive_count = count;
+    topic_counts_.consecutive_count += count;
+    if (std::cmp_greater(cursors[index].position, count)) has_only_invalid_messages_ = false;
+  }
+}
+
 void BatchBuilder::add_valid_message(const TopicEntry& entry, const EventBatch& events) {
+  has_only_invalid_messages_ = false;
   for (InvalidCounts* counts : {&partitions_[entry.partition].counts, &topic_counts_}) {
     counts->consecutive_count = 0;
     if (counts->excess_count > 0) --counts->excess_count;
@@ -24,6 +36,7 @@ void BatchBuilder::add_valid_message(const TopicEntry& entry, const EventBatch& 
 }
 
 void BatchBuilder::add_tombstone(const TopicEntry& entry) {
+  has_only_invalid_messages_ = false;
   ++advance_partition(entry.partition, entry.next_offset, entry.anchor).tombstone_count;
 }
 
@@ -34,7 +47,8 @@ Status BatchBuilder::add_invalid_message(const TopicEntry& entry, const std::str
   if (source_.definition.halts_on_invalid) return Error{kHaltCode, description};
   Partition& partition = partitions_[entry.partition];
   for (InvalidCounts* counts : {&partition.counts, &topic_counts_}) {
-    if (counts->consecutive_count++ == 0) counts->first_description = description;
+    if (counts->consecutive_count++ == 0 || counts->first_description.empty())
+      counts->first_description = description;
     ++counts->excess_count;
   }
   RETURN_IF_ERROR(
@@ -57,9 +71,12 @@ Status BatchBuilder::add_invalid_message(const TopicEntry& entry, const std::str
 }
 
 Status BatchBuilder::add_end_of_partition(const TopicEntry& entry) {
-  if (partitions_[entry.partition].counts.consecutive_count > 0) {
-    RETURN_IF_ERROR(check_invalid_count(entry.partition, &InvalidCounts::consecutive_count,
-                                        kTrailingInvalidLimit));
+  // Messages that an earlier session quarantined have no description, and alone cause no halt.
+  const InvalidCounts& counts = partitions_[entry.partition].counts;
+  if (counts.consecutive_count > 0 && !counts.first_description.empty()) {
+    RETURN_IF_ERROR(check_invalid_count(
+        entry.partition, &InvalidCounts::consecutive_count,
+        has_only_invalid_messages_ ? kOnlyInvalidLimit : kTrailingInvalidLimit));
   }
   quarantine_deferred_messages(entry.partition);
   const PartitionCursor& cursor = cursors_[entry.partition];

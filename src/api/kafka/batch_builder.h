@@ -16,8 +16,7 @@ namespace epochgraph {
 class BatchBuilder {
  public:
   // Advances `cursors`, which has an element for each partition. Both arguments outlive it.
-  BatchBuilder(const SourceState& source, std::vector<PartitionCursor>& cursors)
-      : source_(source), cursors_(cursors), partitions_(cursors.size()) {}
+  BatchBuilder(const SourceState& source, std::vector<PartitionCursor>& cursors);
 
   void add_valid_message(const TopicEntry& entry, const EventBatch& events);
   void add_tombstone(const TopicEntry& entry);
@@ -50,6 +49,7 @@ class BatchBuilder {
   std::vector<PartitionCursor>& cursors_;
   std::vector<Partition> partitions_;
   InvalidCounts topic_counts_;
+  bool has_only_invalid_messages_ = true;  // Since the start of the topic.
   std::map<std::size_t, PartitionBatch> batches_;
 };
 

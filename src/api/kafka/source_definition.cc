@@ -27,12 +27,13 @@ enum Field : std::uint8_t {
   kProperties,
   kAllowCompaction,
   kClusterId,
-  kTopicId
+  kTopicId,
+  kAnchors
 };
-using DefinitionFields = JsonFields<9>;
+using DefinitionFields = JsonFields<10>;
 constexpr DefinitionFields::Names kFieldNames = {
-    "brokers",          "topic",      "start",   "on_invalid", "counts_toward_age", "properties",
-    "allow_compaction", "cluster_id", "topic_id"};
+    "brokers",          "topic",      "start",    "on_invalid", "counts_toward_age", "properties",
+    "allow_compaction", "cluster_id", "topic_id", "anchors"};
 
 // The error does not repeat `text`, since a broker list may have been given a password.
 Status validate_characters(std::string_view description, std::string_view text,
@@ -127,6 +128,7 @@ SourceDefinition parse_fields(const DefinitionFields& fields) {
   }
   definition.expected_identity = {parse_optional_id(fields, kClusterId),
                                   parse_optional_id(fields, kTopicId)};
+  definition.saved_anchors = parse_optional_id(fields, kAnchors);
   return definition;
 }
 

@@ -41,6 +41,7 @@ struct SourceDefinition {
   // As given, or that of the topic in which `start_offsets` were resolved.
   TopicIdentity expected_identity;
   std::map<std::string, std::string> encrypted_secrets;  // One ciphertext for each key id.
+  std::string saved_anchors;  // From export_anchors. Only a restore applies them.
 
   bool operator==(const SourceDefinition&) const = default;
 };

@@ -1,5 +1,7 @@
 #include "api/kafka/source_records.h"
 
+#include <absl/strings/escaping.h>
+
 #include <algorithm>
 
 #include "base/text.h"
@@ -26,6 +28,23 @@ Status read_record(const EpochTimeline& timeline, const std::string& key, Record
   RETURN_IF_ERROR(decoded);
   record = *std::move(decoded);
   return {};
+}
+
+using Anchors = std::vector<std::optional<PartitionAnchor>>;
+
+// An offset between two quarantined messages may be a transaction marker.
+std::size_t count_trailing_invalid_messages(const EpochTimeline& timeline, std::string_view name,
+                                            std::int64_t partition, std::int64_t last_offset) {
+  const auto is_quarantined = [&](std::int64_t offset) {
+    return timeline.get_metadata()
+        .find_value(make_quarantine_key(name, partition, offset))
+        .has_value();
+  };
+  std::size_t count = 0;
+  for (std::int64_t offset = last_offset; is_quarantined(offset); ++count) {
+    offset -= is_quarantined(offset - 1) ? 1 : 2;
+  }
+  return count;
 }
 
 }  // namespace
@@ -97,10 +116,22 @@ Result<std::vector<MetadataUpdate>> make_restored_source_updates(const std::stri
   RETURN_IF_ERROR(validate_source_name(name));
   const Result<SourceDefinition> definition = parse_source_definition(definition_json);
   RETURN_IF_ERROR(definition);
-  return make_put_updates(
+  std::vector<MetadataUpdate> updates = make_put_updates(
       {name,
        *definition,
        {.halt_cause = "restored from a backup; `epochgraph source put` resumes it"}});
+  if (definition->saved_anchors.empty()) return updates;
+  std::string bytes;
+  absl::Base64Unescape(definition->saved_anchors, &bytes);
+  Result<Anchors> anchors = decode_source_record<Anchors>(bytes);
+  RETURN_IF_ERROR(anchors);
+  for (std::size_t partition = 0; partition < anchors->size(); ++partition) {
+    std::optional<PartitionAnchor>& anchor = (*anchors)[partition];
+    if (!anchor) continue;
+    anchor->is_last = false;
+    updates.push_back({make_anchor_key(name, partition), encode_source_record(*anchor)});
+  }
+  return updates;
 }
 
 std::vector<std::string> list_source_names(const EpochTimeline& timeline) {
@@ -132,10 +163,21 @@ Result<std::vector<PartitionCursor>> read_cursors(const EpochTimeline& timeline,
   for (const std::int64_t position : read_positions(timeline, name, timeline.get_newest_epoch())) {
     const std::string key = make_anchor_key(name, cursors.size());
     cursors.push_back({position});
-    if (timeline.get_metadata().find_value(key))
-      RETURN_IF_ERROR(read_record(timeline, key, cursors.back().anchor.emplace()));
+    if (!timeline.get_metadata().find_value(key)) continue;
+    PartitionAnchor& anchor = cursors.back().anchor.emplace();
+    RETURN_IF_ERROR(read_record(timeline, key, anchor));
+    cursors.back().trailing_invalid_count =
+        count_trailing_invalid_messages(timeline, name, std::ssize(cursors) - 1, anchor.offset);
   }
   return cursors;
+}
+
+std::string export_anchors(const EpochTimeline& timeline, std::string_view name) {
+  Anchors anchors;
+  if (const auto cursors = read_cursors(timeline, name)) {
+    for (const PartitionCursor& cursor : *cursors) anchors.push_back(cursor.anchor);
+  }
+  return absl::Base64Escape(encode_source_record(anchors));
 }
 
 std::int64_t count_quarantined_messages(const EpochTimeline& timeline, std::string_view name) {

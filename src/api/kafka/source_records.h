@@ -48,6 +48,7 @@ struct PartitionAnchor {
   std::int64_t offset = 0;
   std::int32_t leader_epoch = -1;
   std::uint64_t fingerprint = 0;  // Of the timestamp and the value.
+  bool is_last = true;            // False in a backup, whose position may be a few messages later.
 };
 
 // A partition's log was found not to lead to `offset`, whatever it holds by now.
@@ -69,10 +70,12 @@ struct TopicBinding {
   bool operator==(const TopicBinding&) const = default;
 };
 
-// The saved state of one topic partition. Version 0.1.0 and backups have no anchors.
+// The saved state of one topic partition. Version 0.1.0 has no anchors.
 struct PartitionCursor {
   std::int64_t position = 0;
   std::optional<PartitionAnchor> anchor;
+  // The quarantined messages directly before `position`, when it was read.
+  std::size_t trailing_invalid_count = 0;
 };
 
 struct SourceState {
@@ -115,6 +118,8 @@ std::vector<std::string> list_source_names(const EpochTimeline& timeline);
 Result<SourceState> read_source(const EpochTimeline& timeline, const std::string& name);
 Result<std::vector<PartitionCursor>> read_cursors(const EpochTimeline& timeline,
                                                   std::string_view name);
+// The source's anchors as text, for the field `anchors` of a backup's definition.
+std::string export_anchors(const EpochTimeline& timeline, std::string_view name);
 std::int64_t count_quarantined_messages(const EpochTimeline& timeline, std::string_view name);
 // Holds while the lease of source `name` stays as it is, or stays absent.
 MetadataCondition make_lease_condition(const EpochTimeline& timeline, std::string_view name);

@@ -105,7 +105,8 @@ Result<PartitionOffsets> TopicSession::start_partitions(
     const std::int64_t offset = start_offsets.emplace_back(get_start_offset(cursors, index));
     std::optional<PartitionAnchor> anchor;
     if (index < cursors.size() && cursors[index].position == offset) anchor = cursors[index].anchor;
-    if (anchor && anchor->offset < (*earliest_offsets)[index]) anchor.reset();
+    if (anchor && (anchor->offset < (*earliest_offsets)[index] || anchor->offset >= offset))
+      anchor.reset();
     partitions_.push_back({offset, anchor});
     RETURN_IF_ERROR(fetch_client_->start_next_partition(anchor ? anchor->offset : offset));
     if (anchor)
@@ -146,7 +147,7 @@ Result<bool> TopicSession::verify_entry(const TopicEntry& entry) {
   return true;
 }
 
-// Between the anchor and the position, the source has read no other message.
+// Between its last anchor and the position, the source has read no other message.
 Status TopicSession::verify_repeated_entry(const TopicEntry& entry) {
   const std::optional<PartitionAnchor>& anchor = partitions_[entry.partition].anchor;
   if (!anchor) return {};
@@ -157,6 +158,7 @@ Status TopicSession::verify_repeated_entry(const TopicEntry& entry) {
     return fetch_client_->seek_partition(entry.partition, anchor->offset + 1, anchor->leader_epoch);
   }
   if (is_at_anchor && entry.anchor.fingerprint == anchor->fingerprint) return {};
+  if (!is_at_anchor && !anchor->is_last) return {};
   return record_divergence(
       entry.partition, fmt::format("the message at offset {} is not the one that the source read",
                                    entry.anchor.offset));

@@ -88,6 +88,13 @@ TEST_F(ClockTest, ElectionAndRestartDuringStepChangeNothing) {
   expect_epoch_time(0s);
 }
 
+TEST_F(ClockTest, RestartDuringBackwardStepChangesNothing) {
+  set_offset(-kWeek);
+  restart_sequencers(kMembers, 2s);
+  cluster.run_for(10s);
+  expect_epoch_time(0s);
+}
+
 // A virtual machine that was paused with its clocks frozen sees such a step.
 TEST_F(ClockTest, PersistentStepIsAdoptedAndSurvivesRestart) {
   set_offset(1h);

@@ -26,8 +26,7 @@ MemberClock::MemberClock(const ServerContext& context)
     is_verified_ =
         !stored->boot_id.empty() && stored->boot_id == context.loop.get_boot_time().boot_id;
     if (is_verified_) {
-      // The file never moves the time forward, since a time namespace can shift the uptime.
-      time = std::min(time, uptime_ms + stored->offset_ms);
+      time = uptime_ms + stored->offset_ms;
     } else if (time - stored->time_ms > kMaxTrustedDowntimeMs) {
       time = stored->time_ms;
     }

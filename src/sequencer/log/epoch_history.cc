@@ -71,7 +71,9 @@ Status EpochHistory::apply_entry(std::string_view payload, MonotonicTime now) {
   records_.push_back({state_.position, state_.timestamp, state_.catalog, has_records,
                       list_positions(positions), std::move(entry->metadata),
                       records_.back().end_offset + payload.size(), now});
-  if (previous_timestamp / trim_interval_ms_ != state_.timestamp / trim_interval_ms_) {
+  const std::uint64_t end_offset = records_.back().end_offset;
+  if (previous_timestamp / trim_interval_ms_ != state_.timestamp / trim_interval_ms_ ||
+      (end_offset - payload.size()) / trim_interval_bytes_ != end_offset / trim_interval_bytes_) {
     add_trim_point();
   }
   return {};
@@ -81,7 +83,8 @@ void EpochHistory::add_trim_point() {
   if (trim_points_.size() == kMaxTrimPointCount) {
     // Dropping the point with the closest neighbors keeps the rest evenly spread.
     const auto get_span = [&](std::size_t middle) {
-      return trim_points_[middle + 1].state->timestamp - trim_points_[middle - 1].state->timestamp;
+      return get_record(trim_points_[middle + 1].index).end_offset -
+             get_record(trim_points_[middle - 1].index).end_offset;
     };
     std::size_t dropped = 1;
     for (std::size_t middle = 2; middle + 1 < trim_points_.size(); ++middle) {

@@ -41,7 +41,9 @@ struct StateAtEpoch {
 class EpochHistory {
  public:
   // Trim points are about `trim_interval_ms` apart in epoch time.
-  explicit EpochHistory(TimestampMs trim_interval_ms) : trim_interval_ms_(trim_interval_ms) {}
+  // A trim point follows each interval of epoch time, and each of log bytes.
+  EpochHistory(TimestampMs trim_interval_ms, std::uint64_t trim_interval_bytes)
+      : trim_interval_ms_(trim_interval_ms), trim_interval_bytes_(trim_interval_bytes) {}
 
   void reset_to(raft::LogIndex index, ReplicatedState state, MonotonicTime now);
   // Applies the entry after get_last_index(). Fails if `payload` is malformed.
@@ -73,6 +75,7 @@ class EpochHistory {
   void add_trim_point();
 
   const TimestampMs trim_interval_ms_;
+  const std::uint64_t trim_interval_bytes_;
   ReplicatedState state_;
   TrimPoint base_;
   std::deque<EpochRecord> records_;

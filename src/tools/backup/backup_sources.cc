@@ -25,7 +25,7 @@ std::string format_definition(JsonElement source) {
   std::string json;
   JsonWriter writer(json);
   writer.begin_object();
-  for (const char* key : {"brokers", "topic", "cluster_id", "topic_id", "on_invalid",
+  for (const char* key : {"brokers", "topic", "cluster_id", "topic_id", "anchors", "on_invalid",
                           "counts_toward_age", "allow_compaction", "properties"}) {
     writer.write_key(key).write_raw(simdjson::minify(source[key].value()));
   }

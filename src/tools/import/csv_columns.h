@@ -17,6 +17,7 @@ struct ImportSource {
   std::string name;        // The label or the edge type.
   std::string from_label;  // Empty for nodes.
   std::string to_label;
+  bool has_backslash_escapes = false;  // Another part file of its directory has shown that.
 
   bool is_edge_file() const { return !from_label.empty(); }
 };

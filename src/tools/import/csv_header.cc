@@ -48,7 +48,7 @@ CsvHeader::CsvHeader(ImportSource source, const Schema& schema, const CsvOptions
   check_columns(line);
   first_key_header_ = columns_[*find_column(targets_.front().name)].header;
   dialect_.has_backslash_escapes =
-      options.has_backslash_escapes ||
+      options.has_backslash_escapes || source_.has_backslash_escapes ||
       needs_backslash_escapes(file_start.substr(size_), dialect_.delimiter);
 }
 

@@ -122,16 +122,30 @@ class ImportFiles::BlockReader {
 ImportFiles::ImportFiles(const std::vector<ImportSource>& sources, const Schema& schema,
                          const CsvOptions& options, std::size_t thread_count)
     : options_(options), thread_count_(thread_count) {
-  for (const ImportSource& source : sources) {
-    for (const std::string& path : list_data_files(source.path)) {
-      add_file({path, source.name, source.from_label, source.to_label}, schema);
-    }
-  }
+  for (const ImportSource& source : sources) add_source(source, schema);
   if (sources_.empty()) {
     throw_error(ErrorCode::kInvalidRequest, "{}: line 1: expected a header row",
                 sources.at(0).path);
   }
   check_column_options(options, mappings_);
+}
+
+void ImportFiles::add_source(ImportSource source, const Schema& schema) {
+  const std::size_t first_index = sources_.size();
+  for (const std::string& path : list_data_files(source.path)) {
+    ImportSource part = source;
+    part.path = path;
+    add_file(part, schema);
+    if (source.has_backslash_escapes || path == source.path || sources_.size() == first_index ||
+        !mappings_.back().get_header().get_dialect().has_backslash_escapes) {
+      continue;
+    }
+    // One program wrote all parts, also those that are valid in both dialects.
+    sources_.resize(first_index);
+    while (mappings_.size() > first_index) mappings_.pop_back();
+    source.has_backslash_escapes = true;
+    return add_source(std::move(source), schema);
+  }
 }
 
 void ImportFiles::add_file(const ImportSource& source, const Schema& schema) {

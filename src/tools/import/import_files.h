@@ -67,6 +67,7 @@ class ImportFiles {
   struct BlockTask;
   class BlockReader;
 
+  void add_source(ImportSource source, const Schema& schema);
   void add_file(const ImportSource& source, const Schema& schema);
   void process_blocks(
       absl::FunctionRef<void(const BlockTask&, std::size_t thread_index)> process) const;

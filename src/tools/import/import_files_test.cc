@@ -176,6 +176,8 @@ TEST_F(ImportFilesTest, ReadsSparkOutput) {
   const std::filesystem::path path =
       directory_.write_file("parts/part-2.csv", "id,full_name\nc,d\\e");
   EXPECT_EQ(convert_files({{path.parent_path(), "Card"}}), expected);
+  directory_.write_file("parts/part-0.csv", "id,full_name\nz,\"x,\\\\y\"\n");
+  EXPECT_THAT(convert_files({{path.parent_path(), "Card"}}), HasSubstr(R"("x,\\y")"));
 
   EXPECT_THAT(convert_nodes("id,full_name\na,\"C:\\\"\nb,\"D:\\\"\n"), HasSubstr(R"("C:\\"})"));
   options_.has_backslash_escapes = true;

@@ -277,7 +277,7 @@ def test_other_cluster_halts_also_after_a_restore(
     assert fetch_person_ids(source.client) == list(range(101))
 
 
-def test_unclean_election_halts(kafka, source, topic):
+def test_unclean_election_halts(kafka, cluster, source, topic, start_cluster, tmp_path):
     """One source runs throughout. Another returns once the log has grown past its position."""
     kafka.create_topic(topic, config={"unclean.leader.election.enable": True}, broker_ids=[2, 3])
     kafka.produce_messages(topic, 0, make_people(range(10)))
@@ -288,6 +288,7 @@ def test_unclean_election_halts(kafka, source, topic):
     for reader in (source, live):
         reader.put_definition(topic=topic)
         reader.wait_for_offsets([100])
+    run_command("backup", "--url", cluster.get_url(), "--to", tmp_path / "backup")
     source.delete_definition()
     kafka.stop_broker(2)
     kafka.start_brokers([3])
@@ -299,6 +300,12 @@ def test_unclean_election_halts(kafka, source, topic):
     source.put_definition()
     assert_halt_persists(source, "truncated")
     assert fetch_person_ids(source.client) == list(range(100))
+
+    target = start_cluster(partitions=1, replicas=1)
+    run_command("restore", "--url", target.get_url(), "--from", tmp_path / "backup")
+    restored = Source(target.create_client(), topic, kafka.brokers)
+    restored.put_definition()
+    restored.wait_for_state("halted", "truncated")
 
 
 def test_broker_restarts_lose_nothing(kafka, source, topic):
