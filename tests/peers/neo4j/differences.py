@@ -33,6 +33,9 @@ def join_spellings(epochgraph_text: str, neo4j_text: str) -> str:
 def select_spelling(text: str, for_neo4j: bool) -> str:
     while "«" in text:
         text = SPELLINGS.sub(r"\2" if for_neo4j else r"\1", text)
+    if for_neo4j and "CASE" in text and " {." in text:
+        # Neo4j's default runtime returns wrong values for a map projection inside CASE.
+        return "CYPHER runtime=legacy " + text
     return text
 
 
@@ -59,6 +62,20 @@ def spell_match(clause: str, new_names: list[str]) -> str:
         r"AND all(e IN relationships(\g<path>) WHERE e <> \g<other>)"
     )
     return join_spellings(clause, f"{neo4j_text} RETURN {', '.join(new_names)} }}")
+
+
+def spell_optional_match(clause: str, new_names: list[str], is_first: bool) -> str:
+    """Neo4j runs the equivalent OPTIONAL CALL where its OPTIONAL MATCH has one of these defects:
+
+    - A predicate with a COUNT {} of 0 drops the row.
+    - A path of one bound node is not null when the match fails.
+    - After a first clause that matches nothing, a sort key such as coalesce(n.x, 1) is null.
+    """
+    has_defect = is_first or re.search(r"COUNT {|path\d+ = \([^()]*\)(?![-<])", clause)
+    if not has_defect or not new_names or not clause.startswith("MATCH"):
+        return "OPTIONAL " + clause
+    suffix = join_spellings("", f" RETURN {', '.join(new_names)} }}")
+    return "OPTIONAL " + join_spellings("", "CALL (*) { ") + clause + suffix
 
 
 @dataclass(frozen=True)
@@ -126,9 +143,9 @@ DIFFERENCES = [
     ),
     # Numbers and maps.
     Difference(
-        "the literal -0.0 is negative, and either zero may be the minimum or maximum of both",
-        query=r"^RETURN .*-0\.0",
-        are_equivalent=lambda first, second: first.replace("-", "") == second.replace("-", ""),
+        "the negation of 0.0 is -0.0, and either zero may be the minimum or maximum of both",
+        query=r"^RETURN .*(-0\.0|\(-\D)",
+        are_equivalent=lambda *texts: len({text.replace("-0.0", "0.0") for text in texts}) == 1,
     ),
     Difference(
         "toInteger() of NaN is not 0", query=r"^RETURN .*toInteger\w*\(+(sqrt\(+-|.* [/%] )"
@@ -144,7 +161,8 @@ DIFFERENCES = [
     ),
     Difference(
         "round() and toInteger() do not clamp a float to the range of integers",
-        query=r"^RETURN .*(round|toInteger\w*)\(.*(e\+?(19|21|308)|9.223372036854776e)",
+        query=r"^RETURN .*(round|toInteger\w*)\(.*(e\+?(19|21|308|400)|9.223372036854776e)"
+        r"|^RETURN .*toInteger\w*\((ceil|floor|round|toFloat)\D*9223372036854775807",
     ),
     Difference(
         "a float divided by the integer 0 is infinite or NaN; in Neo4j only if both are literals",
@@ -162,7 +180,16 @@ DIFFERENCES = [
         "the text of a number may have spaces around it, but not Java's suffixes d and f",
         query=r"""^RETURN .*to(Float|Integer)\w*\(+["'](1[df ]| 1)["']""",
     ),
+    Difference(
+        "a whole float in a parameter counts as an integer",
+        neo4j="toBoolean.*got: Double",
+        query=r"toBoolean\(-?\d+\.0\)",
+    ),
     # Time.
+    Difference(
+        "epochSeconds before 1970 rounds down; in Neo4j toward zero",
+        query=r"^RETURN .*(1900-02-28|1969-12-31|epochMillis: \(?-).*\.epochSeconds",
+    ),
     Difference(
         "toString() omits zero seconds and writes three fractional digits, as the TCK requires",
         query="toString",
@@ -189,12 +216,22 @@ DIFFERENCES = [
         epochgraph=NULL,
     ),
     Difference(
-        "`+` appends a temporal value to a string",
+        "`+` appends a boolean or a temporal value to a string",
         query=r"^RETURN .* \+ ",
-        neo4j="Type mismatch.*(String.* but was (DateTime|Duration)|Duration.* but was String)",
+        neo4j="Type mismatch.*(String.* but was (Boolean|DateTime|Duration)|List<T> but was String)",
     ),
+    Difference("a map key may be empty", neo4j="'' is not a valid token name"),
     Difference("two times of day are 0 days and 0 months apart", neo4j="Unsupported unit"),
     # Defects of Neo4j.
+    Difference("an empty separator does not divide a surrogate pair", neo4j=r"\\ud83d(?!\\ude00)"),
+    Difference(
+        "a bound edge matches (n)-[r]->(n) only if it is a loop",
+        query=r"\[(r\d+)\b.* { \((n\d+)[^()]*\)-\[\1]->\(\2\) }",
+    ),
+    Difference(
+        "in a correlated subquery, a WITH that only aggregates returns a row for empty input",
+        query=r"COUNT { MATCH .* WHERE \(NOT true\) WITH collect\(",
+    ),
     Difference(
         "range() with a step that leads away from its end is empty; Neo4j may return the start",
         query=r"^RETURN .*range\(\(?-?\d+\)?, \(?-?\d+\)?, \(?(-?[235]|12|30)",

@@ -189,7 +189,10 @@ class PatternGenerator(ExpressionGenerator):
         row_count = max(scope.row_count, clause_input.row_count)
         new_names = [variable.name for variable in scope.variables[len(clause_input.variables) :]]
         text = differences.spell_match(f"MATCH {text}", new_names)
-        return "OPTIONAL " * is_optional + text, replace(scope, row_count=row_count)
+        if is_optional:
+            is_first = not clause_input.variables and not clause_input.outer_variables
+            text = differences.spell_optional_match(text, new_names, is_first)
+        return text, replace(scope, row_count=row_count)
 
 
 def check_row_count(scope: Scope) -> None:
