@@ -13,6 +13,16 @@ Replica::Replica(std::unique_ptr<Partition> partition, const RetainedEpoch& star
               start.position.epoch);
   record_checkpoint(start);
   collected_memory_bytes_ = count_collectable_bytes();
+  readable_.oldest_epoch = get_oldest_epoch();
+}
+
+void Replica::publish_progress() {
+  // An unchanged value stays in the readers' caches.
+  const auto publish_epoch = [](std::atomic<Epoch>& published, Epoch epoch) {
+    if (published.load() != epoch) published = epoch;
+  };
+  publish_epoch(readable_.applied_epoch, get_applied_epoch());
+  publish_epoch(readable_.durable_epoch, get_durable_epoch());
 }
 
 Epoch Replica::get_durable_epoch() const {
@@ -50,7 +60,7 @@ Epoch Replica::get_prepared_epoch() const {
 
 ReplicaProgress Replica::get_progress() const {
   return {.partition = get_id(),
-          .state = is_serving_ ? ReplicaState::kServing : ReplicaState::kRecovering,
+          .state = is_serving() ? ReplicaState::kServing : ReplicaState::kRecovering,
           .applied_epoch = get_applied_epoch(),
           .durable_epoch = get_durable_epoch(),
           .restart_epoch = restart_epoch_,
@@ -70,6 +80,7 @@ void Replica::record_applied_epoch(const RetainedEpoch& epoch, bool has_changes)
   if (has_changes) unsynced_changes_.push_back({get_applied_epoch(), epoch.wal_position});
   unsynced_epochs_.push_back(epoch);
   history_.push_back(epoch);
+  publish_progress();
 }
 
 void Replica::record_wal_sync(WalPosition synced_position) {
@@ -80,6 +91,7 @@ void Replica::record_wal_sync(WalPosition synced_position) {
   while (!unsynced_changes_.empty() && unsynced_changes_.front().wal_position <= synced_position) {
     unsynced_changes_.pop_front();
   }
+  publish_progress();
 }
 
 void Replica::record_checkpoint(const RetainedEpoch& epoch) {
@@ -87,6 +99,7 @@ void Replica::record_checkpoint(const RetainedEpoch& epoch) {
   checkpoint_graph_bytes_ = get_graph_bytes();
   checkpoint_timestamp_ = find_timestamp(epoch.position.epoch);
   restart_epoch_ = std::max(restart_epoch_, epoch.position.epoch);
+  publish_progress();
 }
 
 std::uint64_t Replica::count_collectable_bytes() const {
@@ -111,6 +124,7 @@ void Replica::advance_horizon(Epoch horizon) {
   if (!pinned_epochs_.empty()) horizon = std::min(horizon, *pinned_epochs_.begin());
   if (history_.size() < 2 || history_[1].position.epoch > horizon) return;
   while (history_.size() > 1 && history_[1].position.epoch <= horizon) history_.pop_front();
+  readable_.oldest_epoch = get_oldest_epoch();
   partition_->advance_horizon(get_oldest_epoch());
 }
 

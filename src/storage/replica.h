@@ -1,8 +1,9 @@
 // One hosted partition: its graph, its position in the log and how much of it is on the disk.
-// Threads: the event loop's.
+// Threads: one writer at a time. Readers use only get_id, get_partition and get_readable_epochs.
 // Invariant: checkpoint epoch <= restart epoch <= durable epoch <= applied epoch.
 #pragma once
 
+#include <atomic>
 #include <compare>
 #include <cstdint>
 #include <deque>
@@ -26,6 +27,15 @@ struct RetainedEpoch {
   WalPosition wal_position;  // The replica's later epochs are after it.
 };
 
+// Copies of a Replica's values for other threads. The partition has an epoch before it appears
+// here.
+struct ReadableEpochs {
+  std::atomic<Epoch> oldest_epoch;
+  std::atomic<Epoch> durable_epoch;
+  std::atomic<Epoch> applied_epoch;
+  std::atomic<bool> is_serving = false;
+};
+
 class Replica {
  public:
   // `partition` is at `start.position`, which is epoch 0 or a checkpoint on the disk.
@@ -33,6 +43,7 @@ class Replica {
 
   PartitionId get_id() const { return partition_->get_id(); }
   Partition& get_partition() const { return *partition_; }
+  const ReadableEpochs& get_readable_epochs() const { return readable_; }
   const EpochPosition& get_position() const { return history_.back().position; }
   Epoch get_applied_epoch() const { return get_position().epoch; }
   Epoch get_oldest_epoch() const { return history_.front().position.epoch; }
@@ -55,7 +66,7 @@ class Replica {
   // All WAL records before `synced_position` are durable.
   void record_wal_sync(WalPosition synced_position);
   void record_checkpoint(const RetainedEpoch& epoch);
-  // Releases the epochs that are below `horizon` and below every pin.
+  // Releases the epochs that are below `horizon` and below every EpochPin. Needs the write latch.
   void advance_horizon(Epoch horizon);
   // True from the time that memory has grown by an eighth since maintenance was last idle until it
   // is idle again. A replay must then run maintenance before it applies more, or it
@@ -63,8 +74,10 @@ class Replica {
   bool is_collection_overdue();
 
   // True once the replica has caught up with the closed epoch.
-  bool is_serving() const { return is_serving_; }
-  void mark_serving() { is_serving_ = true; }
+  bool is_serving() const { return readable_.is_serving; }
+  void mark_serving() {
+    if (!is_serving()) readable_.is_serving = true;
+  }
   // A dropped replica is no longer in the ReplicaSet. It stays readable through its pins.
   bool is_dropped() const { return is_dropped_; }
   void mark_dropped() { is_dropped_ = true; }
@@ -77,12 +90,14 @@ class Replica {
     WalPosition wal_position;
   };
 
+  void publish_progress();
   Epoch get_prepared_epoch() const;
   std::uint64_t count_collectable_bytes() const;
   // Of find_retained_epoch(epoch).
   TimestampMs find_timestamp(Epoch epoch) const;
 
   std::unique_ptr<Partition> partition_;
+  ReadableEpochs readable_;
   std::deque<RetainedEpoch> history_;  // Never empty.
   std::deque<RetainedEpoch> unsynced_epochs_;
   std::deque<UnsyncedChange> unsynced_changes_;
@@ -93,13 +108,12 @@ class Replica {
   std::multiset<Epoch> pinned_epochs_;
   std::uint64_t collected_memory_bytes_ = 0;
   bool is_collection_overdue_ = false;
-  bool is_serving_ = false;
   bool is_dropped_ = false;
 };
 
 using ReplicaPtr = std::shared_ptr<Replica>;
 
-// Keeps a replica alive and one of its retained epochs readable.
+// Keeps a replica alive and one of its retained epochs readable. Only for the main loop.
 class EpochPin {
  public:
   EpochPin(ReplicaPtr replica, Epoch epoch)

@@ -2,12 +2,15 @@
 
 #include <algorithm>
 
+#include "storage/parallel_steps.h"
 #include "storage/scheduling.h"
 
 namespace epochgraph::storage {
 namespace {
 
-constexpr WorkBudget kMaintenanceBudget = 4'000;
+// Readers of the partition wait for one step.
+constexpr WorkBudget kMaintenanceStepBudget = 2'000;
+constexpr WorkBudget kMaintenanceRoundBudget = 4'000;
 
 }  // namespace
 
@@ -19,6 +22,7 @@ Replica* ReplicaSet::find_replica(PartitionId partition) const {
 void ReplicaSet::insert_replica(const ReplicaPtr& replica) {
   drop_replica(replica->get_id());
   replicas_[replica->get_id()] = replica;
+  shared_.publish_replica(replica->get_id(), replica);
 }
 
 ReplicaPtr ReplicaSet::create_empty_replica(PartitionId partition, WalPosition wal_position) const {
@@ -36,6 +40,8 @@ void ReplicaSet::drop_replica(PartitionId partition) {
   auto entry = replicas_.extract(partition);
   if (!entry) return;
   entry.mapped()->mark_dropped();
+  shared_.publish_replica(partition, nullptr);
+  std::erase(maintenance_queue_, entry.mapped());
   dropped_replicas_.push_back(std::move(entry.mapped()));
 }
 
@@ -48,30 +54,29 @@ void ReplicaSet::destroy_dropped_replicas() {
   std::erase(dropped_replicas_, nullptr);
 }
 
-void ReplicaSet::record_cluster_epochs(Epoch closed_epoch, Epoch horizon) {
-  closed_epoch_ = std::max(closed_epoch_, closed_epoch);
-  horizon_ = std::max(horizon_, horizon);
+void ReplicaSet::advance_horizon(Replica& replica) const {
+  if (get_horizon() <= replica.get_oldest_epoch()) return;
+  replica.advance_horizon(std::min(get_horizon(), shared_.get_min_pinned_epoch()));
 }
 
-void ReplicaSet::record_applied_epoch(const AppliedEpochSample& sample) {
-  bulk_load_.record_epoch(sample, context_.loop.get_time());
-  context_.loop.set_pinning_suspended(bulk_load_.is_overloaded());
-}
-
-void ReplicaSet::maintain_replica(Replica& replica) {
-  replica.advance_horizon(horizon_);
-  if (replica.get_partition().has_maintenance_work()) post_maintenance_step();
-  if (replica.get_partition().needs_region()) supply_region(replica.get_id());
+void ReplicaSet::maintain_replica(const ReplicaPtr& replica) {
+  if (replica->is_dropped()) return;
+  if (std::ranges::find(maintenance_queue_, replica) == maintenance_queue_.end() &&
+      replica->get_partition().has_maintenance_work()) {
+    maintenance_queue_.push_back(replica);
+    post_maintenance_round();
+  }
+  if (replica->get_partition().needs_region()) supply_region(replica->get_id());
 }
 
 void ReplicaSet::supply_region(PartitionId partition) {
   if (!partitions_awaiting_region_.insert(partition).second) return;
-  run_for_result(context_.loop,
-                 bulk_load_.is_loading() ? WorkerQueue::kUnpinned : WorkerQueue::kCompute,
-                 &MemoryRegion::create_resident_region, [this, partition](MemoryRegion region) {
+  run_for_result(context_.loop, WorkerQueue::kCompute, &MemoryRegion::create_resident_region,
+                 [this, partition](MemoryRegion region) {
                    partitions_awaiting_region_.erase(partition);
                    const Replica* replica = find_replica(partition);
                    if (replica == nullptr || !replica->get_partition().needs_region()) return;
+                   const std::lock_guard lock(replica->get_partition().get_latch());
                    replica->get_partition().add_region(std::move(region));
                  });
 }
@@ -80,26 +85,34 @@ void ReplicaSet::record_wal_sync(WalPosition synced_position) {
   for (const auto& [partition, replica] : replicas_) replica->record_wal_sync(synced_position);
 }
 
-void ReplicaSet::post_maintenance_step() {
-  if (std::exchange(is_maintenance_posted_, true)) return;
+void ReplicaSet::post_maintenance_round() {
+  if (maintenance_queue_.empty() || std::exchange(is_maintenance_posted_, true)) return;
   context_.loop.post_background_task([this] {
     is_maintenance_posted_ = false;
-    run_maintenance_step();
+    run_maintenance_round();
   });
 }
 
-void ReplicaSet::run_maintenance_step() {
-  const auto has_work = [](const auto& entry) {
-    return entry.second->get_partition().has_maintenance_work();
-  };
-  auto entry =
-      std::find_if(replicas_.upper_bound(last_maintained_partition_), replicas_.end(), has_work);
-  if (entry == replicas_.end()) entry = std::ranges::find_if(replicas_, has_work);
-  if (entry == replicas_.end()) return;
-  last_maintained_partition_ = entry->first;
-  entry->second->get_partition().run_maintenance_step(kMaintenanceBudget);
-  if (entry->second->get_partition().needs_region()) supply_region(entry->first);
-  if (std::ranges::any_of(replicas_, has_work)) post_maintenance_step();
+void ReplicaSet::run_maintenance_round() {
+  const std::size_t helper_count = std::exchange(maintenance_helper_count_, 0);
+  WorkBudget budget = helper_count > 0 ? kParallelRoundBudget : kMaintenanceRoundBudget;
+  std::atomic<bool> has_progressed = false;
+  std::size_t started_count = run_parallel_steps(
+      context_.loop, maintenance_queue_.size(), helper_count, budget, [&](std::size_t index) {
+        Partition& partition = maintenance_queue_[index]->get_partition();
+        const std::unique_lock lock(partition.get_latch(), std::try_to_lock);
+        if (!lock) return false;
+        has_progressed = true;
+        partition.run_maintenance_step(kMaintenanceStepBudget);
+        return partition.has_maintenance_work();
+      });
+  for (; started_count > 0; --started_count) {
+    const ReplicaPtr replica = std::move(maintenance_queue_.front());
+    maintenance_queue_.erase(maintenance_queue_.begin());
+    // If readers block every latch, the next epoch queues the replicas again.
+    if (has_progressed) maintain_replica(replica);
+  }
+  post_maintenance_round();
 }
 
 std::uint64_t ReplicaSet::estimate_checkpoint_bytes() const {

@@ -7,15 +7,18 @@
 #include <set>
 #include <vector>
 
-#include "storage/log/bulk_load_detector.h"
 #include "storage/replica.h"
+#include "storage/shared_replicas.h"
 #include "storage/storage_context.h"
 
 namespace epochgraph::storage {
 
 class ReplicaSet {
  public:
-  explicit ReplicaSet(StorageContext& context) : context_(context) {}
+  explicit ReplicaSet(StorageContext& context, SharedReplicas::LaggingHandler on_lagging = {})
+      : context_(context), shared_(context.loop, std::move(on_lagging)) {}
+
+  SharedReplicas& get_shared() { return shared_; }
 
   const std::map<PartitionId, ReplicaPtr>& get_replicas() const { return replicas_; }
   // Returns nullptr if the partition has no state here.
@@ -30,14 +33,21 @@ class ReplicaSet {
   void destroy_dropped_replicas();
 
   // The newest values that any sequencer has sent.
-  Epoch get_closed_epoch() const { return closed_epoch_; }
-  Epoch get_horizon() const { return horizon_; }
-  void record_cluster_epochs(Epoch closed_epoch, Epoch horizon);
+  Epoch get_closed_epoch() const { return shared_.get_closed_epoch(); }
+  Epoch get_horizon() const { return shared_.get_horizon(); }
+  void record_cluster_epochs(Epoch closed_epoch, Epoch horizon) {
+    shared_.record_cluster_epochs(closed_epoch, horizon);
+  }
 
-  // During a bulk load, lets this server use more CPUs than pin_threads gives it.
-  void record_applied_epoch(const AppliedEpochSample& sample);
-  // Advances the replica's horizon, starts maintenance if it has work, and supplies its memory.
-  void maintain_replica(Replica& replica);
+  // Releases the replica's epochs below the cluster's horizon that no reader pins. Any thread that
+  // holds the replica's write latch may call it.
+  void advance_horizon(Replica& replica) const;
+  // Starts the replica's maintenance if it has work, and supplies its memory.
+  void maintain_replica(const ReplicaPtr& replica);
+  // Lets the next round of maintenance use as many threads as apply has, so that it keeps up.
+  void request_maintenance_helpers(std::size_t helper_count) {
+    maintenance_helper_count_ = std::max(maintenance_helper_count_, helper_count);
+  }
   void record_wal_sync(WalPosition synced_position);
 
   // The size of the largest checkpoint that a replica would write now.
@@ -46,18 +56,17 @@ class ReplicaSet {
 
  private:
   void supply_region(PartitionId partition);
-  void post_maintenance_step();
-  void run_maintenance_step();
+  void post_maintenance_round();
+  void run_maintenance_round();
 
   StorageContext& context_;
   std::map<PartitionId, ReplicaPtr> replicas_;
   std::vector<ReplicaPtr> dropped_replicas_;
   std::set<PartitionId> partitions_awaiting_region_;
-  BulkLoadDetector bulk_load_;
-  Epoch closed_epoch_;
-  Epoch horizon_;
+  std::vector<ReplicaPtr> maintenance_queue_;  // Each takes its turn at the front.
+  std::size_t maintenance_helper_count_ = 0;
   bool is_maintenance_posted_ = false;
-  PartitionId last_maintained_partition_;
+  SharedReplicas shared_;
 };
 
 }  // namespace epochgraph::storage

@@ -16,37 +16,48 @@ std::string describe_divergence(std::string_view reason, const std::string& dire
                      reason, directory);
 }
 
+template <typename Number>
+void append_counter(MetricSamples& samples, std::string_view name, const char* help, Number value) {
+  samples.push_back({fmt::format("storage_{}_total", name), help, MetricType::kCounter,
+                     static_cast<double>(value)});
+}
+
 }  // namespace
 
+void ReadMetrics::append_samples(MetricSamples& samples) const {
+  append_counter(samples, "reads", "Sub-requests received.", read_count);
+  append_counter(samples, "held_reads", "Sub-requests that waited for their epoch.",
+                 held_read_count);
+  append_counter(samples, "backlogged_reads",
+                 "Sub-requests that waited because the node was saturated.", backlogged_read_count);
+  append_counter(samples, "background_reads",
+                 "Sub-requests that needed more than one slice of work.", background_read_count);
+  append_counter(samples, "refused_reads", "Sub-requests refused or timed out.",
+                 refused_read_count);
+}
+
 void StorageMetrics::append_samples(MetricSamples& samples) const {
-  const auto append_counter = [&](std::string_view name, const char* help, auto value) {
-    samples.push_back({fmt::format("storage_{}_total", name), help, MetricType::kCounter,
-                       static_cast<double>(value)});
-  };
-  append_counter("applied_epochs", "Epochs applied, over all replicas.", applied_epoch_count);
-  append_counter("wal_written_bytes", "Bytes of WAL records written.", wal_written_bytes);
-  append_counter("wal_syncs", "WAL group syncs.", wal_sync_count);
-  append_counter("wal_sync_seconds", "Time from the start to the end of WAL group syncs.",
+  append_counter(samples, "applied_epochs", "Epochs applied, over all replicas.",
+                 applied_epoch_count);
+  append_counter(samples, "parallel_apply_rounds", "Slices of apply that used several threads.",
+                 parallel_apply_round_count);
+  append_counter(samples, "wal_written_bytes", "Bytes of WAL records written.", wal_written_bytes);
+  append_counter(samples, "wal_syncs", "WAL group syncs.", wal_sync_count);
+  append_counter(samples, "wal_sync_seconds", "Time from the start to the end of WAL group syncs.",
                  std::chrono::duration<double>(wal_sync_time).count());
-  append_counter("sequencer_switches", "Moves of a subscription to another sequencer.",
+  append_counter(samples, "sequencer_switches", "Moves of a subscription to another sequencer.",
                  sequencer_switch_count);
-  append_counter("slice_parts", "Parts received of epochs above max_delivery_bytes.",
+  append_counter(samples, "slice_parts", "Parts received of epochs above max_delivery_bytes.",
                  slice_part_count);
-  append_counter("reads", "Sub-requests received.", read_count);
-  append_counter("held_reads", "Sub-requests that waited for their epoch.", held_read_count);
-  append_counter("backlogged_reads", "Sub-requests that waited because the node was saturated.",
-                 backlogged_read_count);
-  append_counter("background_reads", "Sub-requests that needed more than one slice of work.",
-                 background_read_count);
-  append_counter("refused_reads", "Sub-requests refused or timed out.", refused_read_count);
-  append_counter("checkpoints", "Checkpoints written.", checkpoint_count);
-  append_counter("checkpoint_failures", "Checkpoints abandoned after an I/O error.",
+  append_counter(samples, "checkpoints", "Checkpoints written.", checkpoint_count);
+  append_counter(samples, "checkpoint_failures", "Checkpoints abandoned after an I/O error.",
                  checkpoint_failure_count);
-  append_counter("checkpoint_written_bytes", "Bytes of checkpoints written.",
+  append_counter(samples, "checkpoint_written_bytes", "Bytes of checkpoints written.",
                  checkpoint_written_bytes);
-  append_counter("corrupt_files", "Corrupt files found at start-up.", corrupt_file_count);
-  append_counter("replica_copies", "Replicas rebuilt from a peer.", completed_copy_count);
-  append_counter("transfer_sent_bytes", "Bytes sent to recovering replicas.", transfer_sent_bytes);
+  append_counter(samples, "corrupt_files", "Corrupt files found at start-up.", corrupt_file_count);
+  append_counter(samples, "replica_copies", "Replicas rebuilt from a peer.", completed_copy_count);
+  append_counter(samples, "transfer_sent_bytes", "Bytes sent to recovering replicas.",
+                 transfer_sent_bytes);
 }
 
 void StorageContext::stop_on_divergence(std::string_view reason) const {

@@ -13,22 +13,29 @@ namespace epochgraph::storage {
 
 struct StorageMetrics {
   std::uint64_t applied_epoch_count = 0;
+  std::uint64_t parallel_apply_round_count = 0;
   std::uint64_t wal_written_bytes = 0;
   std::uint64_t wal_sync_count = 0;
   Duration wal_sync_time{};
   std::uint64_t sequencer_switch_count = 0;
   std::uint64_t slice_part_count = 0;
-  std::uint64_t read_count = 0;
-  std::uint64_t held_read_count = 0;
-  std::uint64_t backlogged_read_count = 0;
-  std::uint64_t background_read_count = 0;
-  std::uint64_t refused_read_count = 0;
   std::uint64_t checkpoint_count = 0;
   std::uint64_t checkpoint_failure_count = 0;
   std::uint64_t checkpoint_written_bytes = 0;
   std::uint64_t corrupt_file_count = 0;
   std::uint64_t completed_copy_count = 0;
   std::uint64_t transfer_sent_bytes = 0;
+
+  void append_samples(MetricSamples& samples) const;
+};
+
+// Of one StorageReader.
+struct ReadMetrics {
+  std::uint64_t read_count = 0;
+  std::uint64_t held_read_count = 0;
+  std::uint64_t backlogged_read_count = 0;
+  std::uint64_t background_read_count = 0;
+  std::uint64_t refused_read_count = 0;
 
   void append_samples(MetricSamples& samples) const;
 };

@@ -9,11 +9,11 @@
 #include "storage/log/progress_reporter.h"
 #include "storage/log/sequencer_discovery.h"
 #include "storage/reads/epoch_leases.h"
-#include "storage/reads/read_service.h"
 #include "storage/recovery/checkpointer.h"
 #include "storage/recovery/disk_recovery.h"
 #include "storage/recovery/transfer_source.h"
 #include "storage/replica_manager.h"
+#include "storage/storage_reader.h"
 
 namespace epochgraph {
 
@@ -26,16 +26,15 @@ class StorageServer::Components final : private StorageEvents {
       : context_(server, settings),
         hosting_(context_),
         discovery_(context_, hosting_, *this),
-        replica_set_(context_),
+        replica_set_(context_,
+                     [this](PartitionId partition) {
+                       if (manager_) manager_->get_follower().suspect_member(partition);
+                     }),
         reporter_(context_, hosting_, replica_set_,
                   [this](ProgressReport& report, std::vector<ServerId>& members) {
                     if (manager_) return manager_->append_progress(report, members);
                     for (ReplicaProgress& replica : report.replicas) replica.is_progressing = true;
                   }),
-        reads_(context_, hosting_, replica_set_,
-               [this](PartitionId partition) {
-                 if (manager_) manager_->get_follower().suspect_member(partition);
-               }),
         leases_(context_.loop, replica_set_),
         transfer_source_(context_, replica_set_),
         recovery_(context_, hosting_, replica_set_, *this,
@@ -57,6 +56,7 @@ class StorageServer::Components final : private StorageEvents {
     }
     maintain_ballast(context_.file_system, context_.directory);
     RETURN_IF_ERROR(recovery_.start_recovery());
+    get_shared_replicas().publish_hosted_partitions(hosting_.get_hosted_partitions());
     sampler_.start_sampling();
     register_read_handlers();
     register_log_handlers();
@@ -73,8 +73,7 @@ class StorageServer::Components final : private StorageEvents {
                        MetricType::kGauge, static_cast<double>(wal_ ? wal_->get_byte_count() : 0)});
     samples.push_back({"storage_epoch_leases", "Backups that hold back garbage collection.",
                        MetricType::kGauge, static_cast<double>(leases_.get_lease_count())});
-    samples.push_back({"storage_queued_reads", "Sub-requests in the backlog, and long ones.",
-                       MetricType::kGauge, static_cast<double>(reads_.get_queued_read_count())});
+    if (reader_) reader_->collect_metrics(samples);
   }
 
   std::vector<ReplicaProgress> list_replica_progress() const {
@@ -83,14 +82,13 @@ class StorageServer::Components final : private StorageEvents {
     return replicas;
   }
 
+  SharedReplicas& get_shared_replicas() { return replica_set_.get_shared(); }
+
  private:
   static constexpr Duration kPeriodicInterval = 1s;
 
   void register_read_handlers() {
-    context_.messenger.register_handler<ReadRequest>(
-        [this](ServerId sender, ReadRequest&& request) { reads_.handle_request(sender, request); });
-    context_.messenger.register_handler<ReadCancel>(
-        [this](ServerId sender, ReadCancel&& cancel) { reads_.handle_cancel(sender, cancel); });
+    reader_.emplace(context_, context_.settings, get_shared_replicas());
     context_.messenger.register_handler<EpochLease>(
         [this](ServerId, EpochLease&& lease) { leases_.handle_lease(lease); });
   }
@@ -167,7 +165,6 @@ class StorageServer::Components final : private StorageEvents {
 
   void run_periodic_tasks() {
     periodic_timer_.start_if_idle(kPeriodicInterval);
-    reads_.expire_queued_reads();
     leases_.expire_leases();
     transfer_source_.expire_sessions();
     replica_set_.destroy_dropped_replicas();
@@ -188,6 +185,7 @@ class StorageServer::Components final : private StorageEvents {
 
   void handle_catalog(const CatalogPtr& catalog) override {
     if (!hosting_.adopt_catalog(*catalog)) return;
+    get_shared_replicas().publish_hosted_partitions(hosting_.get_hosted_partitions());
     context_.loop.defer_task([this] {
       if (manager_) manager_->reconcile_replicas();
     });
@@ -201,7 +199,7 @@ class StorageServer::Components final : private StorageEvents {
       if (manager_) manager_->get_follower().regroup_subscriptions();
       is_progress_deferred_ = false;
       reporter_.report_changes();
-      reads_.retry_held_reads();
+      get_shared_replicas().notify_readers();
     });
   }
 
@@ -212,7 +210,7 @@ class StorageServer::Components final : private StorageEvents {
   ProgressReporter reporter_;
   DigestProducer digests_{context_.loop, replica_set_,
                           [this](const ReplicaDigest& digest) { reporter_.record_digest(digest); }};
-  ReadService reads_;
+  std::optional<StorageReader> reader_;  // For the reads that arrive on the main loop.
   EpochLeases leases_;
   TransferSource transfer_source_;
   DiskRecovery recovery_;
@@ -235,6 +233,8 @@ Status StorageServer::start() { return components_->start_role(); }
 std::vector<ReplicaProgress> StorageServer::list_replica_progress() const {
   return components_->list_replica_progress();
 }
+
+SharedReplicas& StorageServer::get_shared_replicas() { return components_->get_shared_replicas(); }
 
 void StorageServer::collect_metrics(MetricSamples& samples) const {
   components_->collect_metrics(samples);

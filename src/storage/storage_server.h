@@ -12,6 +12,9 @@
 #include "storage/storage_settings.h"
 
 namespace epochgraph {
+namespace storage {
+class SharedReplicas;
+}  // namespace storage
 
 class StorageServer {
  public:
@@ -23,6 +26,8 @@ class StorageServer {
   void collect_metrics(MetricSamples& samples) const;
   // What a ProgressReport would hold now.
   std::vector<ReplicaProgress> list_replica_progress() const;
+  // For the StorageReaders of other threads.
+  storage::SharedReplicas& get_shared_replicas();
 
  private:
   class Components;

@@ -2,13 +2,20 @@
 
 #include <algorithm>
 
+#include "storage/parallel_steps.h"
+
 namespace epochgraph::storage {
 namespace {
 
 // 60 records, which take about 0.1 ms with cold caches.
 constexpr WorkBudget kSliceBudget = 3'000;
 constexpr Duration kSliceDuration = 100us;
-constexpr WorkBudget kEpochCost = 50;
+// Readers of the partition wait for one step.
+constexpr WorkBudget kStepBudget = 2'000;
+constexpr Duration kLatchRetryDelay = 50us;
+// A helper thread is woken for each this many bytes of records, about 0.4 ms of work.
+constexpr std::size_t kBytesPerHelper = 12 << 10;
+constexpr std::size_t kMaxHelperCount = 15;
 // An epoch that has waited n times this long may be applied in slices of n times kSliceBudget.
 constexpr Duration kWaitPerSliceStep = 10ms;
 constexpr std::int64_t kMaxSliceFactor = 64;
@@ -41,60 +48,93 @@ WorkBudget EpochApplier::compute_slice_budget() const {
 void EpochApplier::apply_queued_epochs() {
   if (continuation_timer_.is_running() || queue_.empty()) return;
   bool has_applied = false;
-  for (WorkBudget budget = compute_slice_budget(); budget > 0 && !queue_.empty();) {
-    const PendingEpoch& pending = queue_.front();
-    const DeliveredEpoch& epoch = pending.record.epoch;
-    if (epoch.catalog && !new_catalog_) {
-      new_catalog_ = std::make_shared<const Catalog>(*epoch.catalog);
-      events_.handle_catalog(new_catalog_);
-    }
-    if (replica_index_ < replicas_.size()) {
-      if (!apply_to_replica(pending, *replicas_[replica_index_], budget)) break;
-      ++replica_index_;
-    }
-    if (replica_index_ < replicas_.size()) continue;
-    completed_epoch_ = epoch.position.epoch;
-    replica_index_ = 0;
-    new_catalog_ = nullptr;
+  WorkBudget budget = compute_slice_budget();
+  while (budget > 0 && !queue_.empty()) {
+    if (tasks_.empty()) create_tasks();
+    run_tasks(budget);
+    if (!tasks_.empty()) break;
+    completed_epoch_ = queue_.front().record.epoch.position.epoch;
     queue_.pop_front();
     has_applied = true;
   }
   slice_end_time_ = context_.loop.get_time();
-  if (!queue_.empty()) continuation_timer_.start_if_idle({});
+  // With budget left, the remaining tasks wait for readers.
+  if (!queue_.empty())
+    continuation_timer_.start_if_idle(budget > 0 ? kLatchRetryDelay : Duration());
   if (has_applied) on_applied_();
 }
 
-bool EpochApplier::apply_to_replica(const PendingEpoch& pending, Replica& replica,
-                                    WorkBudget& budget) {
-  const DeliveredEpoch& epoch = pending.record.epoch;
-  const std::string_view records = pending.record.find_slice(replica.get_id());
-  if (!has_begun_epoch_) {
-    charge_work(budget, kEpochCost);
-    if (replica.is_dropped() || !pending.record.is_next_epoch_of(replica)) return true;
-    if (new_catalog_ && replica.lacks_fragment(*new_catalog_)) {
-      replica.get_partition().run_maintenance_step(kSliceBudget);
-      return false;
-    }
-    previous_timestamp_ = replica.get_partition().get_latest_snapshot().get_timestamp();
-    replica.get_partition().begin_epoch(epoch.position.epoch, epoch.timestamp, new_catalog_,
-                                        records);
-    has_begun_epoch_ = true;
+void EpochApplier::create_tasks() {
+  const LoggedEpoch& record = queue_.front().record;
+  new_catalog_ = nullptr;
+  if (record.epoch.catalog) {
+    new_catalog_ = std::make_shared<const Catalog>(*record.epoch.catalog);
+    events_.handle_catalog(new_catalog_);
   }
-  const WorkBudget previous_work = thread_charged_work;
-  if (!replica.get_partition().apply_step(std::max(budget, kEpochCost))) return false;
-  has_begun_epoch_ = false;
-  budget -= thread_charged_work - previous_work;
+  for (const ReplicaPtr& replica : replicas_) {
+    if (replica->is_dropped() || !record.is_next_epoch_of(*replica)) continue;
+    tasks_.push_back({&replica, record.find_slice(replica->get_id())});
+  }
+}
 
-  ++context_.metrics.applied_epoch_count;
+std::size_t EpochApplier::compute_helper_count() const {
+  std::size_t total_bytes = 0;
+  std::size_t max_bytes = 0;
+  for (const ReplicaTask& task : tasks_) {
+    total_bytes += task.records.size();
+    max_bytes = std::max(max_bytes, task.records.size());
+  }
+  // Queued epochs show that one thread does not keep up.
+  const std::size_t bytes_per_helper = kBytesPerHelper / std::min<std::size_t>(queue_.size(), 3);
+  return std::min((total_bytes - max_bytes) / bytes_per_helper, kMaxHelperCount);
+}
+
+void EpochApplier::run_tasks(WorkBudget& budget) {
+  const std::size_t helper_count = compute_helper_count();
+  if (helper_count > 0) {
+    ++context_.metrics.parallel_apply_round_count;
+    budget = std::max(budget, kParallelRoundBudget);
+    replica_set_.request_maintenance_helpers(helper_count);
+    // The longest task determines the epoch's latency, so it starts first.
+    std::ranges::stable_sort(tasks_, std::greater(),
+                             [](const ReplicaTask& task) { return task.records.size(); });
+  }
+  const std::size_t started_count =
+      run_parallel_steps(context_.loop, tasks_.size(), helper_count, budget,
+                         [this](std::size_t index) { return run_task_step(tasks_[index]); });
+  for (const ReplicaTask& task : std::span(tasks_).first(started_count)) {
+    replica_set_.maintain_replica(*task.replica);
+  }
+  std::erase_if(tasks_, [&](const ReplicaTask& task) {
+    if (task.state != ReplicaTask::State::kDone) return false;
+    ++context_.metrics.applied_epoch_count;
+    if (queue_.front().record.epoch.is_digest_epoch) events_.handle_digest_epoch(**task.replica);
+    return true;
+  });
+  if (helper_count > 0 && tasks_.empty()) budget = 0;  // One parallel round per iteration.
+}
+
+bool EpochApplier::run_task_step(ReplicaTask& task) const {
+  const PendingEpoch& pending = queue_.front();
+  const DeliveredEpoch& epoch = pending.record.epoch;
+  Replica& replica = **task.replica;
+  Partition& partition = replica.get_partition();
+  const std::unique_lock lock(partition.get_latch(), std::try_to_lock);
+  if (!lock) return false;
+  if (task.state == ReplicaTask::State::kWaiting) {
+    if (new_catalog_ && replica.lacks_fragment(*new_catalog_)) {
+      partition.run_maintenance_step(kStepBudget);
+      return true;
+    }
+    partition.begin_epoch(epoch.position.epoch, epoch.timestamp, new_catalog_, task.records);
+    task.state = ReplicaTask::State::kApplying;
+  }
+  if (!partition.apply_step(kStepBudget)) return true;
   replica.record_applied_epoch({epoch.position, pending.wal_position},
-                               !records.empty() || new_catalog_ != nullptr);
-  if (epoch.is_digest_epoch) events_.handle_digest_epoch(replica);
-  replica_set_.record_cluster_epochs(Epoch(), pending.record.horizon);
-  replica_set_.record_applied_epoch({replica.get_partition().take_growth(),
-                                     epoch.timestamp - previous_timestamp_,
-                                     context_.loop.get_time() - pending.enqueue_time});
-  replica_set_.maintain_replica(replica);
-  return true;
+                               !task.records.empty() || new_catalog_ != nullptr);
+  replica_set_.advance_horizon(replica);
+  task.state = ReplicaTask::State::kDone;
+  return false;
 }
 
 }  // namespace epochgraph::storage

@@ -1,4 +1,5 @@
 // Applies a queue of epochs to a fixed group of replicas, one bounded slice per loop iteration.
+// A large epoch is applied to several replicas in parallel.
 // Threads: the event loop's.
 // Invariants: a replica is in at most one applier. It applies the cutover of a split node only once
 // it has built its fragment, so it can answer every read of every epoch that it retains.
@@ -31,9 +32,21 @@ class EpochApplier {
   Epoch get_completed_epoch() const { return completed_epoch_; }
 
  private:
+  // The application of the first queued epoch to one replica.
+  struct ReplicaTask {
+    enum class State : std::uint8_t { kWaiting, kApplying, kDone };
+    const ReplicaPtr* replica = nullptr;  // In replicas_.
+    std::string_view records;
+    State state = State::kWaiting;
+  };
+
   WorkBudget compute_slice_budget() const;
-  // Returns false if `budget` ran out first.
-  bool apply_to_replica(const PendingEpoch& pending, Replica& replica, WorkBudget& budget);
+  std::size_t compute_helper_count() const;
+  void create_tasks();
+  // Runs tasks_ and removes those that are done.
+  void run_tasks(WorkBudget& budget);
+  // An ItemStep, which may run on a helper thread.
+  bool run_task_step(ReplicaTask& task) const;
 
   StorageContext& context_;
   ReplicaSet& replica_set_;
@@ -43,9 +56,7 @@ class EpochApplier {
   std::deque<PendingEpoch> queue_;
   Epoch completed_epoch_;
   // The state of the epoch at the front of the queue.
-  std::size_t replica_index_ = 0;
-  bool has_begun_epoch_ = false;
-  TimestampMs previous_timestamp_ = 0;  // Of the replica at replica_index_.
+  std::vector<ReplicaTask> tasks_;  // Empty before its start.
   CatalogPtr new_catalog_;
   // A timer rather than a background task: apply must not wait behind scans and checkpoints.
   MonotonicTime slice_end_time_;

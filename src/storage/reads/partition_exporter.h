@@ -1,5 +1,5 @@
 // Produces one page of model/export_format.h, in slices.
-// Threads: the partition's. The caller pins the snapshot's epoch.
+// Threads: one. The caller pins the snapshot's epoch, and latches the partition for run_slice.
 #pragma once
 
 #include <optional>

@@ -5,14 +5,16 @@
 namespace epochgraph::storage {
 
 ReadStatus check_readable(const Replica& replica, Epoch epoch, bool is_epoch_closed) {
-  if (epoch > (is_epoch_closed ? replica.get_applied_epoch() : replica.get_durable_epoch())) {
+  const ReadableEpochs& readable = replica.get_readable_epochs();
+  if (epoch > (is_epoch_closed ? readable.applied_epoch : readable.durable_epoch).load()) {
     return ReadStatus::kNotYetApplied;
   }
-  return epoch < replica.get_oldest_epoch() ? ReadStatus::kExpired : ReadStatus::kOk;
+  return epoch < readable.oldest_epoch.load() ? ReadStatus::kExpired : ReadStatus::kOk;
 }
 
-Status ReadExecution::begin_read(const AcceptedRead& read, const Snapshot& snapshot) {
-  GRAPH_CHECK(pins_.empty() && !exporter_, "read {} reuses an execution that was not cleared",
+Status ReadExecution::begin_read(const AcceptedRead& read, ReaderPin pin,
+                                 const Snapshot& snapshot) {
+  GRAPH_CHECK(!pin_ && !exporter_, "read {} reuses an execution that was not cleared",
               read.request.request_id);
   read_ = read;
   target_ = {read.request.partition, snapshot.get_epoch(), snapshot.get_timestamp()};
@@ -24,6 +26,7 @@ Status ReadExecution::begin_read(const AcceptedRead& read, const Snapshot& snaps
     RETURN_IF_ERROR(exporter);
     exporter_ = std::make_unique<PartitionExporter>(*std::move(exporter));
   }
+  pin_.emplace(std::move(pin));
   return {};
 }
 
@@ -32,18 +35,13 @@ void ReadExecution::detach_read() {
     owned_payload_ = read_.request.payload;
     read_.request.payload = owned_payload_;
   }
-  for (const auto& [partition, replica] : replica_set_.get_replicas()) {
-    if (check_readable(*replica, target_.epoch, read_.request.is_epoch_closed) == ReadStatus::kOk) {
-      pins_.emplace_back(replica, target_.epoch);
-    }
-  }
 }
 
 bool ReadExecution::run_slice(WorkBudget work_budget) {
   ++slice_count_;
   slice_work_ = work_budget;
   if (exporter_) {
-    if (!exporter_->run_slice(work_budget)) return false;
+    if (!run_export_slice(work_budget)) return false;
     export_page_ = exporter_->encode_page();
     return true;
   }
@@ -51,6 +49,12 @@ bool ReadExecution::run_slice(WorkBudget work_budget) {
   const bool is_complete = fragment_.run(work_budget);
   slice_work_ = fragment_.get_slice_work();
   return is_complete;
+}
+
+bool ReadExecution::run_export_slice(WorkBudget work_budget) {
+  const ReadLatchScope latch_scope;
+  pin_->get_directory().find_replica(target_.partition)->get_partition().get_latch().hold_shared();
+  return exporter_->run_slice(work_budget);
 }
 
 void ReadExecution::run_first_slices(std::span<const std::unique_ptr<ReadExecution>> executions,
@@ -67,24 +71,18 @@ void ReadExecution::run_first_slices(std::span<const std::unique_ptr<ReadExecuti
 void ReadExecution::clear_read() {
   fragment_.clear();
   exporter_.reset();
-  pins_.clear();
+  pin_.reset();
   for (std::string* buffer : {&owned_payload_, &export_page_}) {
     if (!buffer->empty()) std::string().swap(*buffer);
   }
 }
 
 const Partition* ReadExecution::find_partition(PartitionId id, Epoch epoch) {
-  if (pins_.empty()) {
-    const Replica* replica = replica_set_.find_replica(id);
-    const bool is_readable =
-        replica != nullptr &&
-        check_readable(*replica, epoch, read_.request.is_epoch_closed) == ReadStatus::kOk;
-    return is_readable ? &replica->get_partition() : nullptr;
-  }
-  for (const EpochPin& pin : pins_) {
-    if (pin.get_replica().get_id() == id) return &pin.get_replica().get_partition();
-  }
-  return nullptr;
+  const Replica* replica = pin_->get_directory().find_replica(id);
+  const bool is_readable =
+      replica != nullptr &&
+      check_readable(*replica, epoch, read_.request.is_epoch_closed) == ReadStatus::kOk;
+  return is_readable ? &replica->get_partition() : nullptr;
 }
 
 }  // namespace epochgraph::storage

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <memory>
+#include <optional>
 #include <span>
 #include <string>
 #include <vector>
@@ -10,7 +11,7 @@
 #include "query/subrequest/fragment_execution.h"
 #include "rpc/read_messages.h"
 #include "storage/reads/partition_exporter.h"
-#include "storage/replica_set.h"
+#include "storage/reads/replica_view.h"
 
 namespace epochgraph::storage {
 
@@ -26,13 +27,13 @@ ReadStatus check_readable(const Replica& replica, Epoch epoch, bool is_epoch_clo
 
 class ReadExecution final : private PartitionProvider {
  public:
-  ReadExecution(const QuerySettings& settings, PlanCache& plan_cache, const ReplicaSet& replica_set)
-      : replica_set_(replica_set), fragment_(settings, plan_cache, *this) {}
+  ReadExecution(const QuerySettings& settings, PlanCache& plan_cache)
+      : fragment_(settings, plan_cache, *this) {}
 
   // `snapshot` is that of the read's partition and epoch. The payload must stay valid until the
   // first run_slice returns, or until detach_read. Fails as PartitionExporter::start_page does.
-  Status begin_read(const AcceptedRead& read, const Snapshot& snapshot);
-  // Prepares for slices in later iterations: pins the epoch in every readable replica.
+  Status begin_read(const AcceptedRead& read, ReaderPin pin, const Snapshot& snapshot);
+  // Prepares for slices in later iterations.
   void detach_read();
   // Returns true once get_reply() is complete.
   bool run_slice(WorkBudget work_budget);
@@ -54,15 +55,15 @@ class ReadExecution final : private PartitionProvider {
 
  private:
   const Partition* find_partition(PartitionId id, Epoch epoch) override;
+  bool run_export_slice(WorkBudget work_budget);
 
-  const ReplicaSet& replica_set_;
   AcceptedRead read_;
   FragmentTarget target_;
   CatalogPtr catalog_;
   std::string owned_payload_;
   std::int64_t slice_count_ = 0;
   WorkBudget slice_work_ = 0;
-  std::vector<EpochPin> pins_;  // Outlive the scans in fragment_.
+  std::optional<ReaderPin> pin_;  // Outlives the scans in fragment_.
   FragmentExecution fragment_;
   // Used instead of fragment_ for ReadKind::kExport.
   std::unique_ptr<PartitionExporter> exporter_;

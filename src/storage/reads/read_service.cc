@@ -1,5 +1,7 @@
 #include "storage/reads/read_service.h"
 
+#include <absl/container/btree_set.h>
+
 #include <algorithm>
 
 #include "base/defect.h"
@@ -21,6 +23,7 @@ constexpr std::int64_t kMaxShortSliceCount = 32;
 // Only the first reads of a queue take turns, which bounds the memory of partial results.
 constexpr std::size_t kMaxInterleavedReads = 4;
 constexpr Duration kInteractiveLoadTimeout = 100ms;
+constexpr Duration kPeriodicInterval = 1s;
 constexpr Duration kMaxBackgroundPause = 20ms;
 constexpr std::size_t kMaxIdleExecutions = 16;
 // A larger read has enough rows to overlap its own cache misses.
@@ -39,10 +42,11 @@ bool can_join_batch(const ReadRequest& request) {
          request.payload.size() <= kMaxBatchedPayloadBytes;
 }
 
-TimestampMs find_applied_time(const Replica& replica) {
-  const Result<Snapshot> snapshot =
-      replica.get_partition().get_snapshot(replica.get_applied_epoch());
-  return snapshot ? snapshot->get_timestamp() : 0;
+// The caller has pinned `epoch`, which keeps the snapshot's timestamp and catalog valid.
+Result<Snapshot> open_snapshot(const Partition& partition, Epoch epoch) {
+  const ReadLatchScope latch_scope;
+  partition.get_latch().hold_shared();
+  return partition.get_snapshot(epoch);
 }
 
 std::size_t sum_payload_bytes(const std::deque<std::unique_ptr<ReadExecution>>& queue) {
@@ -53,22 +57,31 @@ std::size_t sum_payload_bytes(const std::deque<std::unique_ptr<ReadExecution>>& 
 
 }  // namespace
 
-ReadService::ReadService(StorageContext& context, const HostingCatalog& hosting,
-                         const ReplicaSet& replica_set,
-                         absl::AnyInvocable<void(PartitionId)> on_lagging)
-    : context_(context),
-      hosting_(hosting),
-      replica_set_(replica_set),
-      on_lagging_(std::move(on_lagging)),
-      plan_cache_(context.settings.query),
+ReadService::ReadService(ServerContext context, const StorageSettings& settings,
+                         SharedReplicas& replicas)
+    : context_(std::move(context)),
+      settings_(settings),
+      replicas_(replicas, context_.loop, [this] { retry_held_reads(); }),
+      plan_cache_(settings.query),
       backlog_(kSliceBudget),
-      backlog_timer_(context.loop, [this] { run_backlog(); }),
-      hold_timer_(context.loop, [this] { retry_held_reads(); }),
-      short_slice_timer_(context.loop, [this] { run_next_slice(short_reads_); }),
-      long_pause_timer_(context.loop, [this] { schedule_slices(); }) {}
+      backlog_timer_(context_.loop, [this] { run_backlog(); }),
+      hold_timer_(context_.loop, [this] { retry_held_reads(); }),
+      short_slice_timer_(context_.loop, [this] { run_next_slice(short_reads_); }),
+      long_pause_timer_(context_.loop, [this] { schedule_slices(); }),
+      periodic_timer_(context_.loop, [this] { run_periodic_tasks(); }) {
+  periodic_timer_.start_if_idle(kPeriodicInterval);
+}
+
+void ReadService::append_samples(MetricSamples& samples) const {
+  metrics_.append_samples(samples);
+  const std::size_t queued_count =
+      backlog_.get_read_count() + short_reads_.size() + long_reads_.size();
+  samples.push_back({"storage_queued_reads", "Sub-requests in the backlog, and long ones.",
+                     MetricType::kGauge, static_cast<double>(queued_count)});
+}
 
 void ReadService::handle_request(ServerId sender, const ReadRequest& request) {
-  ++context_.metrics.read_count;
+  ++metrics_.read_count;
   const MonotonicTime now = context_.loop.get_time();
   if (request.priority == ReadPriority::kInteractive) last_interactive_read_time_ = now;
   const AcceptedRead read{sender, request, now + std::clamp(request.timeout, 0us, kMaxTimeout)};
@@ -111,7 +124,7 @@ WorkBudget ReadService::run_batch() {
 }
 
 WorkBudget ReadService::get_iteration_budget() const {
-  return std::min(context_.settings.read_work_per_iteration, kUnlimitedWork / kRowCost) * kRowCost;
+  return std::min(settings_.read_work_per_iteration, kUnlimitedWork / kRowCost) * kRowCost;
 }
 
 bool ReadService::try_admit_read(const AcceptedRead& read, bool joins_batch) {
@@ -120,7 +133,7 @@ bool ReadService::try_admit_read(const AcceptedRead& read, bool joins_batch) {
     if (iteration_work_ == 0) context_.loop.defer_task([this] { iteration_work_ = 0; });
     iteration_work_ += start_read(read, joins_batch);
   } else if (backlog_.try_push_read(read)) {
-    ++context_.metrics.backlogged_read_count;
+    ++metrics_.backlogged_read_count;
     backlog_timer_.start_if_idle({});
   } else {
     send_reply(read, ReadStatus::kOverloaded);
@@ -165,44 +178,41 @@ WorkBudget ReadService::start_backlogged_reads(WorkBudget budget) {
   return total_work + run_batch();
 }
 
-bool ReadService::is_epoch_pending(const ReadRequest& request) const {
-  const Replica* replica = replica_set_.find_replica(request.partition);
-  const bool is_closed =
-      request.is_epoch_closed || request.epoch <= replica_set_.get_closed_epoch();
+bool ReadService::is_epoch_pending(const ReadRequest& request) {
+  const Replica* replica = replicas_.get_directory().find_replica(request.partition);
+  const bool is_closed = request.is_epoch_closed || request.epoch <= replicas_.get_closed_epoch();
   return replica != nullptr &&
          check_readable(*replica, request.epoch, is_closed) == ReadStatus::kNotYetApplied &&
-         replica->is_serving();
+         replica->get_readable_epochs().is_serving;
 }
 
 WorkBudget ReadService::start_read(AcceptedRead read, bool joins_batch) {
-  if (is_connection_full(read.sender)) {
-    send_reply(read, ReadStatus::kOverloaded);
+  const auto refuse_read = [&](ReadStatus status) {
+    send_reply(read, status);
     return kRefusalCost;
-  }
+  };
+  if (is_connection_full(read.sender)) return refuse_read(ReadStatus::kOverloaded);
   ReadRequest& request = read.request;
-  const Replica* replica = replica_set_.find_replica(request.partition);
+  ReaderPin pin(replicas_, request.epoch);
+  const Replica* replica = pin.get_directory().find_replica(request.partition);
   if (replica == nullptr) {
-    const bool is_hosted = hosting_.is_hosted(request.partition);
-    send_reply(read, is_hosted ? ReadStatus::kRecovering : ReadStatus::kNotHosted);
-    return kRefusalCost;
+    const bool is_hosted =
+        std::ranges::count(pin.get_directory().hosted_partitions, request.partition) > 0;
+    return refuse_read(is_hosted ? ReadStatus::kRecovering : ReadStatus::kNotHosted);
   }
-  if (request.epoch <= replica_set_.get_closed_epoch()) request.is_epoch_closed = true;
-  const ReadStatus status = check_readable(*replica, request.epoch, request.is_epoch_closed);
-  if (status != ReadStatus::kOk) {
+  if (request.epoch <= replicas_.get_closed_epoch()) request.is_epoch_closed = true;
+  if (check_readable(*replica, request.epoch, request.is_epoch_closed) != ReadStatus::kOk) {
     // A replica that was copied recently lacks epochs that the cluster still retains.
-    const bool is_expired = request.epoch < replica_set_.get_horizon();
-    send_reply(read, is_expired ? ReadStatus::kExpired : ReadStatus::kRecovering);
-    return kRefusalCost;
+    const bool is_expired = request.epoch < replicas_.get_horizon();
+    return refuse_read(is_expired ? ReadStatus::kExpired : ReadStatus::kRecovering);
   }
   if (is_defect_injected(Defect::kReadHopAtLatestEpoch)) {
-    request.epoch = replica->get_applied_epoch();
+    request.epoch = replica->get_readable_epochs().applied_epoch;
     request.is_epoch_closed = true;
   }
-  const Result<Snapshot> snapshot = replica->get_partition().get_snapshot(request.epoch);
-  if (!snapshot) {  // The number is in a gap between two epochs.
-    send_reply(read, ReadStatus::kExpired);
-    return kRefusalCost;
-  }
+  const Result<Snapshot> snapshot = open_snapshot(replica->get_partition(), request.epoch);
+  // The epoch has just been released, or its number is in a gap between two epochs.
+  if (!snapshot) return refuse_read(ReadStatus::kExpired);
   WorkBudget work =
       kReadCost + static_cast<WorkBudget>(request.payload.size() / kPayloadBytesPerRow) * kRowCost;
   record_work(work);
@@ -212,12 +222,11 @@ WorkBudget ReadService::start_read(AcceptedRead read, bool joins_batch) {
   }
 
   if (idle_executions_.empty()) {
-    idle_executions_.push_back(
-        std::make_unique<ReadExecution>(context_.settings.query, plan_cache_, replica_set_));
+    idle_executions_.push_back(std::make_unique<ReadExecution>(settings_.query, plan_cache_));
   }
   ExecutionPtr execution = std::move(idle_executions_.back());
   idle_executions_.pop_back();
-  if (const Status started = execution->begin_read(read, *snapshot); !started) {
+  if (const Status started = execution->begin_read(read, std::move(pin), *snapshot); !started) {
     send_error(read, ReadStatus::kQueryError, started.get_error());
     return work;
   }
@@ -271,32 +280,38 @@ void ReadService::hold_read(const AcceptedRead& read) {
     send_reply(read, ReadStatus::kNotYetApplied);
     return;
   }
-  ++context_.metrics.held_read_count;
+  ++metrics_.held_read_count;
   if (read.request.is_epoch_closed && read.request.priority == ReadPriority::kInteractive) {
     context_.messenger.send_message(read.sender, ReadHeld{read.request.request_id});
   }
-  const Duration hold_time = std::chrono::milliseconds(context_.settings.read_hold_ms);
+  const Duration hold_time = std::chrono::milliseconds(settings_.read_hold_ms);
   held_bytes_ += read.request.payload.size();
   held_reads_.push_back(
       {{read, std::string(read.request.payload)}, context_.loop.get_time() + hold_time});
   hold_timer_.start_if_idle(hold_time);
+  replicas_.request_notification();
+  // Another thread may have applied the epoch since the caller's test.
+  if (!is_epoch_pending(read.request)) hold_timer_.restart_timer({});
 }
 
 void ReadService::retry_held_reads() {
   if (held_reads_.empty()) return;
   const MonotonicTime now = context_.loop.get_time();
   record_work(std::ssize(held_reads_));
+  replicas_.request_notification();
+  absl::btree_set<PartitionId> lagging_partitions;
   std::erase_if(held_reads_, [&](HeldRead& held) {
     if (now >= held.read.deadline) {
       send_reply(held.read, ReadStatus::kTimedOut);
     } else if (!try_admit_read(held.bind_payload())) {
       if (now < held.release_time) return false;
       send_reply(held.read, ReadStatus::kNotYetApplied);
-      on_lagging_(held.read.request.partition);
+      lagging_partitions.insert(held.read.request.partition);
     }
     held_bytes_ -= held.payload.size();
     return true;
   });
+  for (const PartitionId partition : lagging_partitions) replicas_.report_lagging(partition);
   if (held_reads_.empty()) {
     hold_timer_.cancel_timer();
   } else {
@@ -309,7 +324,7 @@ void ReadService::queue_execution(ExecutionPtr execution) {
   const AcceptedRead& read = execution->get_read();
   std::deque<ExecutionPtr>& queue =
       read.request.priority == ReadPriority::kInteractive ? short_reads_ : long_reads_;
-  const auto queue_limit = static_cast<std::size_t>(context_.settings.max_background_reads);
+  const auto queue_limit = static_cast<std::size_t>(settings_.max_background_reads);
   // Small payloads need no sum: queue_limit bounds their total to kMaxQueuedBytes too.
   if (queue.size() >= queue_limit ||
       (execution->get_payload_bytes() > kMaxQueuedBytes / queue_limit &&
@@ -317,7 +332,7 @@ void ReadService::queue_execution(ExecutionPtr execution) {
     finish_execution(std::move(execution), ReadStatus::kOverloaded);
     return;
   }
-  ++context_.metrics.background_read_count;
+  ++metrics_.background_read_count;
   context_.messenger.send_message(read.sender, ReadDeferred{read.request.request_id});
   execution->detach_read();
   queue.push_back(std::move(execution));
@@ -335,7 +350,7 @@ void ReadService::run_long_slice() {
   const MonotonicTime start_time = context_.loop.get_time();
   run_next_slice(long_reads_);
   is_long_slice_posted_ = false;
-  const std::int64_t percent = context_.settings.background_read_cpu_percent;
+  const std::int64_t percent = settings_.background_read_cpu_percent;
   if (percent < 100 && start_time < last_interactive_read_time_ + kInteractiveLoadTimeout) {
     // Elapsed time includes preemption, so the pauses grow on a busy machine.
     const Duration slice_time = context_.loop.get_time() - start_time;
@@ -360,7 +375,7 @@ WorkBudget ReadService::run_next_slice(std::deque<ExecutionPtr>& queue) {
   if (is_complete) {
     finish_execution(std::move(execution), ReadStatus::kOk);
   } else if (&queue == &short_reads_ && execution->get_slice_count() >= kMaxShortSliceCount) {
-    if (std::cmp_less(long_reads_.size(), context_.settings.max_background_reads)) {
+    if (std::cmp_less(long_reads_.size(), settings_.max_background_reads)) {
       long_reads_.push_back(std::move(execution));
     } else {
       finish_execution(std::move(execution), ReadStatus::kOverloaded);
@@ -395,7 +410,9 @@ void ReadService::remove_cancelled_reads() {
   });
 }
 
-void ReadService::expire_queued_reads() {
+void ReadService::run_periodic_tasks() {
+  periodic_timer_.start_if_idle(kPeriodicInterval);
+  replicas_.refresh_directory();
   const MonotonicTime now = context_.loop.get_time();
   for (std::deque<ExecutionPtr>* queue : {&short_reads_, &long_reads_}) {
     for (ExecutionPtr& execution : *queue) {
@@ -427,27 +444,37 @@ bool ReadService::is_connection_full(ServerId gateway) const {
 }
 
 void ReadService::send_error(const AcceptedRead& read, ReadStatus status, const Error& error) {
-  if (status == ReadStatus::kDeclined) ++context_.metrics.refused_read_count;
+  if (status == ReadStatus::kDeclined) ++metrics_.refused_read_count;
   context_.messenger.send_message(read.sender, ReadReply{.request_id = read.request.request_id,
                                                          .status = status,
                                                          .applied_epoch = read.request.epoch,
                                                          .error = error});
 }
 
+ReadService::AppliedEpoch ReadService::find_applied_epoch(PartitionId partition) {
+  const Replica* replica = replicas_.get_directory().find_replica(partition);
+  if (replica == nullptr) return {};
+  if (replica->get_readable_epochs().applied_epoch.load() != last_applied_.epoch) {
+    const ReadLatchScope latch_scope;
+    replica->get_partition().get_latch().hold_shared();
+    const Snapshot snapshot = replica->get_partition().get_latest_snapshot();
+    last_applied_ = {snapshot.get_epoch(), snapshot.get_timestamp()};
+  }
+  return last_applied_;
+}
+
 void ReadService::send_reply(const AcceptedRead& read, ReadStatus status,
                              std::string_view payload) {
   if (status != ReadStatus::kOk) {
-    ++context_.metrics.refused_read_count;
+    ++metrics_.refused_read_count;
     record_work(kRefusalCost);
   }
-  const Replica* replica = replica_set_.find_replica(read.request.partition);
-  context_.messenger.send_message(
-      read.sender,
-      ReadReply{.request_id = read.request.request_id,
-                .status = status,
-                .applied_epoch = replica != nullptr ? replica->get_applied_epoch() : Epoch(),
-                .applied_time = replica != nullptr ? find_applied_time(*replica) : 0,
-                .payload = payload});
+  const AppliedEpoch applied = find_applied_epoch(read.request.partition);
+  context_.messenger.send_message(read.sender, ReadReply{.request_id = read.request.request_id,
+                                                         .status = status,
+                                                         .applied_epoch = applied.epoch,
+                                                         .applied_time = applied.timestamp,
+                                                         .payload = payload});
 }
 
 }  // namespace epochgraph::storage

@@ -9,7 +9,6 @@
 #pragma once
 
 #include <absl/container/flat_hash_set.h>
-#include <absl/functional/any_invocable.h>
 
 #include <array>
 #include <deque>
@@ -18,28 +17,20 @@
 #include <vector>
 
 #include "query/plan/plan_compiler.h"
-#include "storage/hosting_catalog.h"
 #include "storage/reads/read_backlog.h"
 #include "storage/reads/read_execution.h"
 #include "storage/scheduling.h"
+#include "storage/storage_context.h"
 
 namespace epochgraph::storage {
 
 class ReadService {
  public:
-  // `on_lagging` receives a partition for whose next epochs a read has waited in vain.
-  ReadService(StorageContext& context, const HostingCatalog& hosting, const ReplicaSet& replica_set,
-              absl::AnyInvocable<void(PartitionId)> on_lagging);
+  ReadService(ServerContext context, const StorageSettings& settings, SharedReplicas& replicas);
 
   void handle_request(ServerId sender, const ReadRequest& request);
   void handle_cancel(ServerId sender, const ReadCancel& cancel);
-  // Runs the held reads whose epoch has become readable, and refuses those held for too long.
-  void retry_held_reads();
-  // Abandons queued reads whose deadline has passed.
-  void expire_queued_reads();
-  std::size_t get_queued_read_count() const {
-    return backlog_.get_read_count() + short_reads_.size() + long_reads_.size();
-  }
+  void append_samples(MetricSamples& samples) const;
 
  private:
   using ExecutionPtr = std::unique_ptr<ReadExecution>;
@@ -47,6 +38,12 @@ class ReadService {
     MonotonicTime release_time;
   };
 
+  struct AppliedEpoch {
+    Epoch epoch;
+    TimestampMs timestamp = 0;
+  };
+
+  AppliedEpoch find_applied_epoch(PartitionId partition);
   WorkBudget get_iteration_budget() const;
   void admit_arrivals();
   // Starts the read, or adds it to the backlog. Returns false, without a reply, if it should wait
@@ -56,7 +53,7 @@ class ReadService {
   // Both return their work.
   WorkBudget start_backlogged_reads(WorkBudget budget);
   WorkBudget run_batch();
-  bool is_epoch_pending(const ReadRequest& request) const;
+  bool is_epoch_pending(const ReadRequest& request);
   // Runs the first slice, or refuses the read. Returns the work. Requires !is_epoch_pending().
   // If `joins_batch`, the caller runs that slice, with the others of `batch_`.
   WorkBudget start_read(AcceptedRead read, bool joins_batch = false);
@@ -64,6 +61,10 @@ class ReadService {
   // compilation.
   bool wait_for_plan(const AcceptedRead& read, const CatalogPtr& catalog);
   void hold_read(const AcceptedRead& read);
+  // Runs the held reads whose epoch has become readable, and refuses those held for too long.
+  void retry_held_reads();
+  // Abandons queued reads whose deadline has passed, and releases dropped replicas.
+  void run_periodic_tasks();
   void queue_execution(ExecutionPtr execution);
   void schedule_slices();
   void run_long_slice();
@@ -75,10 +76,11 @@ class ReadService {
   void send_error(const AcceptedRead& read, ReadStatus status, const Error& error);
   void send_reply(const AcceptedRead& read, ReadStatus status, std::string_view payload = {});
 
-  StorageContext& context_;
-  const HostingCatalog& hosting_;
-  const ReplicaSet& replica_set_;
-  absl::AnyInvocable<void(PartitionId)> on_lagging_;
+  ServerContext context_;
+  StorageSettings settings_;
+  ReadMetrics metrics_;
+  ReplicaView replicas_;
+  AppliedEpoch last_applied_;  // Caches find_applied_epoch.
   PlanCache plan_cache_;
   PlanCompiler compiler_{context_.loop, plan_cache_};
   std::vector<ExecutionPtr> idle_executions_;
@@ -105,6 +107,7 @@ class ReadService {
   bool is_long_slice_posted_ = false;
   OwnedTimer long_pause_timer_;
   MonotonicTime last_interactive_read_time_;
+  OwnedTimer periodic_timer_;
 };
 
 }  // namespace epochgraph::storage

@@ -57,7 +57,7 @@ class CheckpointLoad : public std::enable_shared_from_this<CheckpointLoad> {
   void create_regions(std::size_t count) {
     ++region_task_count_;
     run_for_result(
-        loop_, WorkerQueue::kUnpinned,
+        loop_, WorkerQueue::kCompute,
         [count] { return MemoryRegion::create_resident_regions(count); },
         [self = shared_from_this()](std::vector<MemoryRegion> regions) {
           --self->region_task_count_;
@@ -75,7 +75,7 @@ class CheckpointLoad : public std::enable_shared_from_this<CheckpointLoad> {
     CheckpointFileReader::Step step = std::move(steps_.front());
     steps_.pop_front();
     run_for_result(
-        loop_, WorkerQueue::kUnpinned,
+        loop_, WorkerQueue::kCompute,
         [self = shared_from_this(),
          step = std::move(step)]() -> Result<std::unique_ptr<Partition>> {
           for (const std::string& batch : step.batches) {

@@ -186,8 +186,9 @@ void DiskRecovery::read_final_horizon() {
 void DiskRecovery::continue_replay() {
   if (position_.next_index < log_->get_next_index()) return read_wal_records();
   for (const auto& [partition, replica] : std::exchange(replicas_, {})) {
+    replica_set_.advance_horizon(*replica);
     replica_set_.insert_replica(replica);
-    replica_set_.maintain_replica(*replica);
+    replica_set_.maintain_replica(replica);
   }
   spare_regions_.clear();
   events_.handle_progress();
@@ -245,7 +246,7 @@ void DiskRecovery::start_replay_tasks(PartitionId partition,
     if (regions->size() < 2 * kSpareRegionCount) {
       ++pending_task_count_;
       run_for_result(
-          context_.loop, WorkerQueue::kUnpinned,
+          context_.loop, WorkerQueue::kCompute,
           [] { return MemoryRegion::create_resident_regions(kSpareRegionCount); },
           [this, keep_regions](std::vector<MemoryRegion> new_regions) {
             keep_regions(new_regions);
@@ -255,7 +256,7 @@ void DiskRecovery::start_replay_tasks(PartitionId partition,
   }
   ++pending_task_count_;
   run_for_result(
-      context_.loop, WorkerQueue::kUnpinned,
+      context_.loop, WorkerQueue::kCompute,
       [epochs, regions, replica = replicas_.at(partition)] {
         return epochs->apply_epochs(*replica, *regions);
       },
