@@ -34,9 +34,11 @@ struct StaticType {
   TypeSet types = kAnyType;
   // If the value is a list, the types of its elements.
   TypeSet element_types = kAnyType;
-  // If the value or a list element is a node or an edge, what it may be. Sorted; nullopt is any.
+  // If the value or a list element is a node or an edge, what it may be; if it is a path, what its
+  // nodes and edges may be. Sorted; nullopt is any.
   std::optional<std::vector<LabelId>> labels;
   std::optional<std::vector<EdgeTypeId>> edge_types;
+  std::optional<std::vector<LabelId>> endpoint_labels;  // Of the edge's two nodes.
   // Follows from a property's declared type, or from `element` or `members`. As in Neo4j, such a
   // value causes a type error only at run time, and only where it is not null.
   bool defers_errors = false;

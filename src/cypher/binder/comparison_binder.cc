@@ -68,8 +68,48 @@ bool may_fail_check(StaticType other, const ComparableTypes& comparable) {
   return false;
 }
 
+Value encode_types(const ComparableTypes& comparable) {
+  return Value::make_int(std::bit_cast<std::int64_t>(comparable));
+}
+
+// `types` gives a result of encode_types.
+void wrap_in_check(Expression& value, Expression types, std::string_view description) {
+  StaticType type = value.type;
+  value =
+      make_call_expression(kCheckComparableFunction,
+                           make_operands(std::move(value), std::move(types),
+                                         make_literal_expression(Value::make_string(description))));
+  value.type = std::move(type);
+}
+
 bool is_duration_with_months(const Expression& expression) {
   return expression.literal.is_duration() && expression.literal.get_duration().months != 0;
+}
+
+// If `stored` is subject[key], makes `other` check itself against the types of the key's value. A
+// check of both values would not do, since labels may declare the key with different types.
+void add_keyed_check(const Expression& stored, Expression& other, const Schema& schema) {
+  if (stored.function == nullptr || stored.function->name != kSubscriptFunction ||
+      !is_graph_element(stored.operands[0].type.types)) {
+    return;
+  }
+  const Expression& key = stored.operands[1];
+  const ExpressionKind key_kind =
+      (key.kind == ExpressionKind::kProperty ? key.operands[0] : key).kind;
+  if (key_kind > ExpressionKind::kVariable || !key.type.source.empty() ||
+      !other.type.source.empty())
+    return;
+  std::vector<MapEntry> entries;
+  for (const auto& [name, types] : list_key_types(stored.operands[0].type, schema))
+    entries.push_back({name, encode_types(make_comparable_types({.types = types}))});
+  Expression declared_types = make_call_expression(
+      kSubscriptFunction,
+      make_operands(make_literal_expression(Value::make_map(std::move(entries))), key));
+  wrap_in_check(other,
+                make_call_expression("coalesce", make_operands(std::move(declared_types),
+                                                               make_literal_expression(encode_types(
+                                                                   make_comparable_types({}))))),
+                "the property that the key names");
 }
 
 }  // namespace
@@ -169,6 +209,7 @@ bool QueryBinder::check_comparison(BinaryOperator comparison, Expression& left, 
     }
     if (!is_in || &operand == &right) {
       check_compared_value(stored, description, other, offset);
+      if (!is_in) add_keyed_check(operand, other, schema_);
     } else if (other.kind == ExpressionKind::kList) {
       for (Expression& element : other.operands)
         check_compared_value(stored, description, element, offset);
@@ -201,14 +242,7 @@ void QueryBinder::check_compared_value(const StaticType& stored, const std::stri
   if (parameter_index) {
     query_.parameter_checks.push_back({*parameter_index, comparable, description});
   } else if (may_fail_check(other.type, comparable)) {
-    StaticType type = other.type;
-    other = make_call_expression(
-        kCheckComparableFunction,
-        make_operands(
-            std::move(other),
-            make_literal_expression(Value::make_int(std::bit_cast<std::int64_t>(comparable))),
-            make_literal_expression(Value::make_string(description))));
-    other.type = std::move(type);
+    wrap_in_check(other, make_literal_expression(encode_types(comparable)), description);
   }
 }
 

@@ -274,9 +274,10 @@ Expression QueryBinder::bind_call(const ExpressionSyntax& syntax) {
   Expression call = make_call_expression(function->name, std::move(arguments));
   if (function->name == "properties") {
     call.type = get_properties_type(call.operands[0].type, schema_);
-  } else if (function->name == kSubscriptFunction &&
-             is_graph_element(call.operands[0].type.types)) {
-    call.type = get_any_property_type(call.operands[0].type, schema_);
+  } else if (function->name == kSubscriptFunction) {
+    call.type = infer_keyed_type(call, schema_);
+  } else if (function->name == "startNode" || function->name == "endNode") {
+    call.type = infer_endpoint_type(call.operands[0].type, function->name == "startNode", schema_);
   } else if (count == 0 && function->result_type != kFloat) {  // All but pi(), e() and rand().
     call.type.source = "the epoch";
   }

@@ -166,9 +166,17 @@ void QueryBinder::record_inferred_types(const MatchClause& match) {
     for (const NodePattern& node : path.nodes) {
       if (!node.is_bound) query_.variables[node.variable.value].type.labels = node.labels;
     }
-    for (const EdgePattern& edge : path.edges) {
-      if (!edge.is_bound) query_.variables[edge.variable.value].type.edge_types = edge.edge_types;
+    for (std::size_t index = 0; index < path.edges.size(); ++index) {
+      const EdgePattern& edge = path.edges[index];
+      if (edge.is_bound) continue;
+      StaticType& type = query_.variables[edge.variable.value].type;
+      type.edge_types = edge.edge_types;
+      if (edge.variable_length) continue;
+      std::ranges::set_union(path.nodes[index].labels, path.nodes[index + 1].labels,
+                             std::back_inserter(type.endpoint_labels.emplace()));
     }
+    if (path.path_variable)
+      query_.variables[path.path_variable->value].type = infer_path_type(path, schema_);
   }
 }
 

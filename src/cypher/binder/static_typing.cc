@@ -1,7 +1,9 @@
 #include "cypher/binder/static_typing.h"
 
 #include <algorithm>
+#include <bit>
 #include <numeric>
+#include <set>
 
 #include "cypher/functions/function_tables.h"
 
@@ -29,8 +31,11 @@ std::optional<std::vector<Id>> unite_ids(const std::optional<std::vector<Id>>& l
 StaticType normalize_type(StaticType type) {
   if (!type.types.intersects(kList)) type.element_types = {};
   const TypeSet reachable_types = type.types | type.element_types;
-  if (!reachable_types.intersects(kNode)) type.labels.emplace();
-  if (!reachable_types.intersects(kEdge)) type.edge_types.emplace();
+  if (!reachable_types.intersects(kNode | kPath)) type.labels.emplace();
+  if (!reachable_types.intersects(kEdge | kPath)) {
+    type.edge_types.emplace();
+    type.endpoint_labels.emplace();
+  }
   return type;
 }
 
@@ -108,20 +113,10 @@ StaticType get_concatenated_type(const StaticType& operand) {
 
 MemberTypes list_property_types(const StaticType& subject, const Schema& schema) {
   MemberTypes members;
-  visit_owners(subject, schema, [&](const auto& owner) {
-    const auto add_member = [&](const std::string& name, ScalarType type) {
-      StaticType& member =
-          members
-              .try_emplace(name,
-                           StaticType{.types = {}, .defers_errors = true, .source = subject.source})
-              .first->second;
-      member.types = member.types | convert_scalar_type(type);
-    };
-    add_member("id", owner.id_type);
-    for (const PropertyDefinition& property : owner.properties) {
-      if (members.size() <= kMaxNestedTypeCount) add_member(property.name, property.type);
-    }
-  });
+  for (const auto& [name, types] : list_key_types(subject, schema)) {
+    if (members.size() > kMaxNestedTypeCount) break;
+    members[name] = {.types = types, .defers_errors = true, .source = subject.source};
+  }
   return members;
 }
 
@@ -184,6 +179,7 @@ StaticType unite_types(const StaticType& left, const StaticType& right) {
                   .element_types = first.element_types | second.element_types,
                   .labels = unite_ids(first.labels, second.labels),
                   .edge_types = unite_ids(first.edge_types, second.edge_types),
+                  .endpoint_labels = unite_ids(first.endpoint_labels, second.endpoint_labels),
                   .defers_errors = first.defers_errors || second.defers_errors,
                   .is_id = first.is_id && second.is_id,
                   .source = first.source.empty() ? second.source : first.source};
@@ -217,6 +213,7 @@ StaticType make_list_type(const StaticType& element) {
   if (element.types.intersects(kList)) return list;
   list.labels = element.labels;
   list.edge_types = element.edge_types;
+  list.endpoint_labels = element.endpoint_labels;
   return list;
 }
 
@@ -230,6 +227,7 @@ StaticType get_element_type(const StaticType& list) {
   if (element.types.intersects(kList)) return element;
   element.labels = list.labels;
   element.edge_types = list.edge_types;
+  element.endpoint_labels = list.endpoint_labels;
   return element;
 }
 
@@ -258,14 +256,73 @@ StaticType get_properties_type(const StaticType& subject, const Schema& schema) 
   return map;
 }
 
-StaticType get_any_property_type(const StaticType& subject, const Schema& schema) {
-  TypeSet types;
-  visit_owners(subject, schema, [&](const auto& owner) {
-    types = types | convert_scalar_type(owner.id_type);
-    for (const PropertyDefinition& property : owner.properties)
-      types = types | convert_scalar_type(property.type);
-  });
-  return {.types = types, .defers_errors = true, .source = subject.source};
+std::map<std::string, TypeSet> list_key_types(const StaticType& subject, const Schema& schema) {
+  std::map<std::string, TypeSet> key_types;
+  const auto add_types = [&](const std::string& key, TypeSet types) {
+    key_types[key] = key_types[key] | types;
+  };
+  if (is_graph_element(subject.types)) {
+    visit_owners(subject, schema, [&](const auto& owner) {
+      add_types("id", convert_scalar_type(owner.id_type));
+      for (const PropertyDefinition& property : owner.properties)
+        add_types(property.name, convert_scalar_type(property.type));
+    });
+  } else if (subject.types == kMap && subject.members) {
+    for (const auto& [key, member] : *subject.members) add_types(key, member.types);
+  }
+  return key_types;
+}
+
+StaticType infer_keyed_type(const Expression& subscript, const Schema& schema) {
+  const StaticType& subject = subscript.operands[0].type;
+  const Expression& key = subscript.operands[1];
+  TypeSet any_types;
+  bool has_ambiguous_key = false;
+  for (const auto& [name, types] : list_key_types(subject, schema)) {
+    any_types = any_types | types;
+    has_ambiguous_key |= types != kNumberType && std::popcount(types.get_bits()) > 1;
+  }
+  if (any_types.is_empty() || key.kind == ExpressionKind::kLiteral) return subscript.type;
+  // The key selects one type, which is known only at run time. A key that derives from stored data,
+  // as in keys(n), ranges over properties of any types.
+  if (!has_ambiguous_key && key.type.source.empty() && std::popcount(any_types.get_bits()) > 1)
+    return {.source = subject.source};
+  if (!is_graph_element(subject.types) && !key.type.source.empty()) return subscript.type;
+  StaticType type = subscript.type;
+  type.types = any_types;
+  type.defers_errors = true;
+  type.source = subject.source;
+  return type;
+}
+
+StaticType infer_endpoint_type(const StaticType& edge, bool is_start, const Schema& schema) {
+  std::set<LabelId> labels;
+  for (EdgeTypeId type; type.value < schema.edge_types.size(); ++type) {
+    if (edge.edge_types && !std::ranges::binary_search(*edge.edge_types, type)) continue;
+    for (const auto& [from, to] : schema.get_edge_type(type).endpoints) {
+      if (!edge.endpoint_labels || (std::ranges::binary_search(*edge.endpoint_labels, from) &&
+                                    std::ranges::binary_search(*edge.endpoint_labels, to))) {
+        labels.insert(is_start ? from : to);
+      }
+    }
+  }
+  return {.types = kNode, .labels = std::vector(labels.begin(), labels.end())};
+}
+
+StaticType infer_path_type(const PathPattern& path, const Schema& schema) {
+  std::set<LabelId> labels;
+  std::set<EdgeTypeId> edge_types;
+  for (const NodePattern& node : path.nodes) labels.insert(node.labels.begin(), node.labels.end());
+  for (const EdgePattern& edge : path.edges) {
+    edge_types.insert(edge.edge_types.begin(), edge.edge_types.end());
+    if (!edge.variable_length) continue;
+    for (const EdgeTypeId type : edge.edge_types) {
+      for (const auto& [from, to] : schema.get_edge_type(type).endpoints) labels.insert({from, to});
+    }
+  }
+  return {.types = kPath,
+          .labels = std::vector(labels.begin(), labels.end()),
+          .edge_types = std::vector(edge_types.begin(), edge_types.end())};
 }
 
 std::optional<StaticType> infer_operator_type(BinaryOperator binary_operator,
@@ -315,8 +372,12 @@ StaticType infer_function_type(const FunctionDefinition& function,
                              return unite_types(type, argument.type);
                            });
   }
-  if (name == "nodes") return make_list_type({.types = kNode});
-  if (name == "relationships") return make_list_type({.types = kEdge});
+  if (name == "nodes") return make_list_type({.types = kNode, .labels = arguments[0].type.labels});
+  if (name == "relationships") {
+    return make_list_type({.types = kEdge,
+                           .edge_types = arguments[0].type.edge_types,
+                           .endpoint_labels = arguments[0].type.labels});
+  }
   if (name == "range" || name == "toIntegerList") return make_list_type({.types = kInt});
   if (name == "toFloatList") return make_list_type({.types = kFloat});
   if (name == "toBooleanList") return make_list_type({.types = kBool});

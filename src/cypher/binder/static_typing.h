@@ -34,9 +34,15 @@ inline bool is_graph_element(TypeSet types) {
 
 // The types that the labels and edge types of `subject` declare for a property; empty if none does.
 TypeSet get_declared_types(const StaticType& subject, std::string_view name, const Schema& schema);
-// The types of properties(subject), and of subject[key] for a node or an edge.
+// The type of properties(subject).
 StaticType get_properties_type(const StaticType& subject, const Schema& schema);
-StaticType get_any_property_type(const StaticType& subject, const Schema& schema);
+// The types per key of a node, an edge or a map. Empty if the keys are unknown.
+std::map<std::string, TypeSet> list_key_types(const StaticType& subject, const Schema& schema);
+// Refines the type of `subscript`, which is subject[key], by the schema.
+StaticType infer_keyed_type(const Expression& subscript, const Schema& schema);
+// The type of startNode(edge) or endNode(edge).
+StaticType infer_endpoint_type(const StaticType& edge, bool is_start, const Schema& schema);
+StaticType infer_path_type(const PathPattern& path, const Schema& schema);
 
 // Returns nullopt if the operand types are a static error.
 std::optional<StaticType> infer_operator_type(BinaryOperator binary_operator,
