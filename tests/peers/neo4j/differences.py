@@ -1,8 +1,9 @@
 """Every accepted difference between epochgraph and Neo4j 5.26.
 
 In the data model, `id` is a property, so Neo4j gets it as one. Nodes and edges sort differently, so
-queries sort them by their properties. Features that epochgraph refuses as unsupported are not
-generated. Every other difference is below, in one of two forms:
+queries sort them by their properties. Queries avoid the features that epochgraph refuses as
+unsupported, comparisons that it refuses as typing errors, and comparisons of one instant in two
+time zones, which are equal only in epochgraph. Every other difference has one of two forms:
 
 - A pair of spellings. Neo4j runs an expression that means what epochgraph documents, and the
   results are still compared.
@@ -218,7 +219,7 @@ DIFFERENCES = [
     Difference(
         "`+` appends a boolean or a temporal value to a string",
         query=r"^RETURN .* \+ ",
-        neo4j="Type mismatch.*(String.* but was (Boolean|DateTime|Duration)|List<T> but was String)",
+        neo4j="String.* but was (Boolean|DateTime|Duration)|List<T> but was String",
     ),
     Difference("a map key may be empty", neo4j="'' is not a valid token name"),
     Difference("two times of day are 0 days and 0 months apart", neo4j="Unsupported unit"),
