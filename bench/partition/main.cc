@@ -97,8 +97,13 @@ class PartitionBenchmark {
     if (options_.second_count > 0) apply_stream();
     const Epoch epoch = partition_->get_applied_epoch();
     run_read_benchmark(*partition_, epoch, shape_, "reads at the latest epoch");
-    if (options_.second_count > 0)
+    if (options_.second_count > 0) {
+      for (const TimestampMs age_ms : {60, 2000}) {
+        fmt::print("reads at an epoch that is {} ms old\n", age_ms);
+        run_hub_benchmark(*partition_->get_snapshot(epoch - age_ms / kEpochIntervalMs));
+      }
       run_read_benchmark(*partition_, partition_->get_horizon(), shape_, "reads at the horizon");
+    }
     restart_from_checkpoint();
   }
 

@@ -20,7 +20,6 @@ struct ReadCase {
   EdgeDirection direction;
   TimestampMs window_ms = 0;  // 0 reads all edges.
   bool is_prefetched = false;
-  bool is_hub = false;
 };
 
 std::vector<NodeKey> choose_nodes(const Catalog& catalog, PartitionId partition, Element label,
@@ -50,13 +49,9 @@ void run_case(const ReadCase& read, const Snapshot& snapshot, PartitionId partit
   if (read.window_ms > 0) {
     const Scalar start = Scalar::make_timestamp(snapshot.get_timestamp() - read.window_ms);
     filters.push_back({*find_property(properties, "at"), {start, {}, false}});
-    if (read.is_hub)
-      filters.push_back({*find_property(properties, "declined"),
-                         ValueRange::make_equal(Scalar::make_bool(true))});
   }
   const std::vector<NodeKey> keys =
-      read.is_hub ? std::vector(read.window_ms > 0 ? 200 : 1, make_payments_key(catalog, label, 0))
-                  : choose_nodes(catalog, partition, label, shape.get_size(), random);
+      choose_nodes(catalog, partition, label, shape.get_size(), random);
 
   std::uint64_t edge_count = 0;
   std::uint64_t checksum = 0;
@@ -123,11 +118,10 @@ void run_read_benchmark(const Partition& partition, Epoch epoch, const GraphShap
            ReadCase{"card's last minute", Element::kPaid, kOutgoing, 60'000},
            ReadCase{"card's last minute, prefetched", Element::kPaid, kOutgoing, 60'000, true},
            ReadCase{"account's transfers, prefetched", Element::kSent, kOutgoing, 0, true},
-           ReadCase{"hub's declined in 5 s", Element::kPaid, kIncoming, 5'000, false, true},
-           ReadCase{"hub's payments", Element::kPaid, kIncoming, 0, false, true},
        }) {
     run_case(read, snapshot, partition.get_id(), shape, random);
   }
+  run_hub_benchmark(snapshot);
   scan_accounts(snapshot);
 }
 

@@ -14,4 +14,7 @@ NodeKey make_payments_key(const Catalog& catalog, Element label, std::uint32_t i
 void run_read_benchmark(const Partition& partition, Epoch epoch, const GraphShape& shape,
                         std::string_view title);
 
+// Prints one line per kind of read of the largest merchant's payments.
+void run_hub_benchmark(const Snapshot& snapshot);
+
 }  // namespace epochgraph::bench

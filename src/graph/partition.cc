@@ -67,7 +67,6 @@ void Partition::advance_horizon(Epoch epoch) {
   Store& store = components_->store;
   while (store.epochs.size() > 1 && store.epochs.front().epoch < epoch) store.epochs.pop_front();
   store.log.advance_start(store.epochs.front().end);
-  store.sketches.drop_unused_sketches(store.epochs.back().timestamp);
 }
 
 bool Partition::has_maintenance_work() const {
@@ -135,7 +134,6 @@ PartitionStatistics Partition::get_statistics() const {
       .version_bytes = store.log.get_reserved_bytes() + store.node_history.index.estimate_bytes() +
                        store.edge_undo_index.estimate_bytes() +
                        store.retired_texts.size() * sizeof(RetiredText),
-      .index_bytes = store.sketches.get_byte_count(),
   };
   for (const auto& [target, index] : store.indexes)
     statistics.index_bytes += index.estimate_bytes();

@@ -33,7 +33,7 @@ struct PartitionStatistics {
   std::uint64_t graph_bytes = 0;           // Reserved for nodes and edges, free space included.
   std::uint64_t graph_used_bytes = 0;
   std::uint64_t version_bytes = 0;
-  std::uint64_t index_bytes = 0;  // Includes the sketches of long lists.
+  std::uint64_t index_bytes = 0;
 };
 
 // An unsplit node that this partition owns, and its edge updates since the previous

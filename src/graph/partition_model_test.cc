@@ -76,7 +76,8 @@ class ModelCheck {
       : partition_count_(1 + seed % 3),
         workload_(seed, partition_count_),
         coverage_(coverage),
-        min_retained_epoch_count_(seed % 4 == 0 ? 60 : 0) {
+        min_retained_epoch_count_(seed % 4 == 0 ? 60 : 0),
+        maintenance_period_(seed % 5 == 2 ? 20 : 1) {
     const auto catalog = std::make_shared<const Catalog>(workload_.get_catalog());
     log_.push_back({Epoch(), 0, catalog, {}, std::make_shared<ReferenceGraph>()});
     replicas_.resize(2 * partition_count_);
@@ -135,7 +136,8 @@ class ModelCheck {
     if (choice < 25) {
       run_apply_step(replica);
     } else if (choice < 45) {
-      replica.partition->run_maintenance_step(choose_budget());
+      if (workload_.choose_one_in(maintenance_period_))
+        replica.partition->run_maintenance_step(choose_budget());
     } else if (choice < 50) {
       advance_horizon(replica);
     } else if (choice < 85) {
@@ -323,6 +325,7 @@ class ModelCheck {
       filters.push_back({property, workload_.choose_range(type.properties[property.value].type)});
     }
     scan.filters = filters;
+    scan.is_descending = workload_.choose_one_in(3);
     return scan;
   }
 
@@ -412,6 +415,7 @@ class ModelCheck {
   RandomWorkload workload_;
   Coverage& coverage_;
   const std::size_t min_retained_epoch_count_;  // With many, undo chains become indexed.
+  const std::size_t maintenance_period_;        // If it is long, reads meet pending maintenance.
   std::deque<LoggedEpoch> log_;
   std::vector<Replica> replicas_;
   std::string failure_;

@@ -74,7 +74,7 @@ struct EdgeScan {
   std::span<const PropertyFilter> filters;  // A conjunction, evaluated exactly.
   // If set, the scan may add the matching edges of a whole block to it, instead of visiting them.
   EdgeBatch* batch = nullptr;
-  // Reads the blocks from the last to the first. The filters may be narrowed between calls.
+  // Visits the edges from the last to the first. The filters may be narrowed between calls.
   bool is_descending = false;
 };
 

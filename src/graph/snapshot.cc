@@ -196,13 +196,13 @@ void Snapshot::scan_edges(const EdgeScan& scan, ScanCursor& cursor, WorkBudget& 
                 "fragment of partition {} is not ready at epoch {}", store_->id, state_->epoch);
     record = store_->find_node(role, scan.node, *state_);
   }
-  EdgeKey position = kMaxEdgeKey;
-  if (const AdjacencyList* list = record != nullptr ? record->find_list(scan.list) : nullptr) {
-    const bool is_start = cursor.state == ScanCursor::State::kStart;
-    position = is_start ? kMinEdgeKey : std::bit_cast<EdgeKey>(cursor.position);
-    EdgeScanner(*store_, *state_, *record, scan).scan_tree(list->tree, position, budget, visitor);
-  }
-  cursor = {position == kMaxEdgeKey ? ScanCursor::State::kDone : ScanCursor::State::kInTable,
+  EdgeKey position = scan.is_descending ? kMaxEdgeKey : kMinEdgeKey;
+  if (cursor.state != ScanCursor::State::kStart) position = std::bit_cast<EdgeKey>(cursor.position);
+  const AdjacencyList* list = record != nullptr ? record->find_list(scan.list) : nullptr;
+  const bool is_done =
+      list == nullptr ||
+      EdgeScanner(*store_, *state_, *record, scan).scan_tree(list->tree, position, budget, visitor);
+  cursor = {is_done ? ScanCursor::State::kDone : ScanCursor::State::kInTable,
             std::bit_cast<CursorWords>(position)};
 }
 

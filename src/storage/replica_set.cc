@@ -144,8 +144,7 @@ void ReplicaSet::append_samples(MetricSamples& samples) const {
     append_sample("graph_used_bytes", "Memory used by nodes and edges.",
                   statistics.graph_used_bytes);
     append_sample("version_bytes", "Memory of old versions.", statistics.version_bytes);
-    append_sample("index_bytes", "Memory of indexes and of the sketches of long lists.",
-                  statistics.index_bytes);
+    append_sample("index_bytes", "Memory of property indexes.", statistics.index_bytes);
     append_sample("applied_records_total", "Records applied.", statistics.applied_record_count,
                   MetricType::kCounter);
   }

@@ -39,7 +39,7 @@ Event generate_posting(Random& random, std::int64_t ledger) {
 }  // namespace
 
 std::string make_schema_json() {
-  // With this many properties a block holds 8 edges, so that a ledger's lists have sketches.
+  // With this many properties a block holds 8 edges, so that a ledger's lists are deep trees.
   std::string padding;
   for (int index = 0; index < 250; ++index) padding += fmt::format(R"(, "unused{}": "int")", index);
   return R"({

@@ -93,7 +93,6 @@ struct EdgeBranch {
   }
 
   void insert_child(std::size_t index, const Child& child) {
-    unchanged_children &= (std::uint64_t{1} << index) - 1;
     // Children are added rarely, so the vectors grow without spare capacity.
     children.reserve(children.size() + 1);
     ranges.reserve(ranges.size() + range_count);
@@ -103,23 +102,17 @@ struct EdgeBranch {
   }
 
   void erase_children(std::size_t begin, std::size_t end) {
-    unchanged_children &= (std::uint64_t{1} << begin) - 1;
     children.erase(children.begin() + static_cast<std::ptrdiff_t>(begin),
                    children.begin() + static_cast<std::ptrdiff_t>(end));
     ranges.erase(ranges.begin() + static_cast<std::ptrdiff_t>(begin * range_count),
                  ranges.begin() + static_cast<std::ptrdiff_t>(end * range_count));
   }
 
-  void mark_changed(std::size_t index) { unchanged_children &= ~(std::uint32_t{1} << index); }
-
   std::pmr::vector<Child> children;  // At least two.
   std::pmr::vector<CellRange> ranges;
   std::uint16_t range_count = 0;  // Per child.
   // One bit per column from kLeadingColumnCount: set only if no row below, old or current, is null.
   std::uint16_t non_null_columns = 0xffff;
-  // One bit per child: set only if it has not changed since SketchCache last saw this branch at
-  // this address.
-  mutable std::uint32_t unchanged_children = 0;
 };
 static_assert(sizeof(EdgeBranch) <= EdgeTree::kBranchBytes);
 

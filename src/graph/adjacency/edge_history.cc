@@ -33,12 +33,36 @@ void collect_indexed_changes(const EdgeUndoIndex& index, const ListId& list, Und
   }
 }
 
+void collect_last_indexed_changes(const EdgeUndoIndex& index, const ListId& list,
+                                  UndoPosition since, EdgeKeyRange& range, WorkBudget& budget,
+                                  EdgeChanges& changes) {
+  const auto& entries = index.get_entries();
+  const auto first = entries.lower_bound({{list, range.begin}});
+  EdgeRowId row{list, range.end};
+  for (int lookup_count = 0;; lookup_count += 2) {
+    const auto end = entries.lower_bound({row});
+    if (end == first) break;
+    if (lookup_count == kMaxLookupsPerStep) {
+      range.begin = row.key;
+      break;
+    }
+    charge_work(budget, 2 * kUndoLookupCost);
+    row = std::prev(end)->key;
+    if (const auto entry = entries.lower_bound({row, since}); entry != end)
+      changes.push_back({row.key, entry->position});
+  }
+  std::ranges::reverse(changes);
+}
+
 }  // namespace
 
 void collect_changes(const UndoLog& log, const EdgeUndoIndex& index, const ListId& list,
-                     UndoChain chain, UndoPosition since, EdgeKeyRange& range, WorkBudget& budget,
-                     EdgeChanges& changes) {
+                     UndoChain chain, UndoPosition since, EdgeKeyRange& range, bool is_descending,
+                     WorkBudget& budget, EdgeChanges& changes) {
   changes.clear();
+  if (chain.head < since) return;
+  if (chain.is_indexed != 0 && is_descending)
+    return collect_last_indexed_changes(index, list, since, range, budget, changes);
   if (chain.is_indexed != 0)
     return collect_indexed_changes(index, list, since, range, budget, changes);
   for (UndoPosition position = chain.head; position >= since;

@@ -35,10 +35,11 @@ struct EdgeKeyRange {
 };
 
 // Sets `changes` to those from the position `since` of the keys in `range`, in key order. `chain`
-// is that of the block of those keys. Lowers range.end if there are too many for one step.
+// is that of the block of those keys. If there are too many for one step, it lowers range.end, or
+// raises range.begin if `is_descending`.
 void collect_changes(const UndoLog& log, const EdgeUndoIndex& index, const ListId& list,
-                     UndoChain chain, UndoPosition since, EdgeKeyRange& range, WorkBudget& budget,
-                     EdgeChanges& changes);
+                     UndoChain chain, UndoPosition since, EdgeKeyRange& range, bool is_descending,
+                     WorkBudget& budget, EdgeChanges& changes);
 
 class EdgeHistoryEditor {
  public:

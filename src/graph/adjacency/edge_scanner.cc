@@ -8,40 +8,6 @@
 namespace epochgraph::graph_internal {
 namespace {
 
-// Sketches pay off if they serve this many blocks of a branch, and reject three rows in four.
-constexpr std::size_t kMinSketchedBlockCount = 6;
-constexpr double kMaxSketchedSelectivity = 0.25;
-constexpr std::size_t kBlockHeaderBytes = 96;
-
-// The share of `values` that `range` covers.
-double estimate_selectivity(const CellRange& range, const CellRange& values) {
-  const auto measure = [](std::int64_t min, std::int64_t max) {
-    return static_cast<double>(static_cast<std::uint64_t>(max) - static_cast<std::uint64_t>(min)) +
-           1;
-  };
-  if (!range.intersects(values)) return 0;
-  return measure(std::max(range.min, values.min), std::min(range.max, values.max)) /
-         measure(values.min, values.max);
-}
-
-// The filter that probably rejects most rows of a child, or null if none rejects enough.
-const CellFilter* choose_sketched_filter(const EdgeBranch& branch, std::size_t index,
-                                         std::span<const CellFilter> filters) {
-  const CellFilter* best = nullptr;
-  double best_selectivity = kMaxSketchedSelectivity;
-  for (const CellFilter& filter : filters) {
-    if (filter.column == kNeighborLowColumn) return &filter;
-    if (filter.column < kLeadingColumnCount) continue;
-    const CellRange values = branch.get_range(index, filter.column);
-    const double selectivity = estimate_selectivity(filter.range, values);
-    if (!values.is_empty() && selectivity <= best_selectivity) {
-      best = &filter;
-      best_selectivity = selectivity;
-    }
-  }
-  return best;
-}
-
 std::size_t find_begin_index(const EdgeBlock& block, const EdgeKey& position) {
   const bool is_before_block =
       position == kMinEdgeKey || block.get_row_count() == 0 || position <= block.get_key(0);
@@ -112,102 +78,20 @@ void EdgeScanner::add_key_filters() {
   }
 }
 
-void EdgeScanner::scan_tree(EdgeTree tree, EdgeKey& position, WorkBudget& budget,
-                            EdgeVisitor visitor) {
+bool EdgeScanner::scan_ascending(EdgeTree tree, EdgeKey& position, WorkBudget& budget,
+                                 EdgeVisitor visitor) {
   position = std::max(position, begin_);
   const bool reads_rows = must_read_rows() || has_tombstones_;
-  const EdgeBranch* unsketched_branch = nullptr;
   while (position < end_) {
     const BlockSearchResult found = find_block(tree, position, end_, filters_);
     if (found.block == nullptr) break;
     position = std::max(position, *found.begin_key);
-    if (found.parent != unsketched_branch && !filters_.empty()) {
-      if (SketchedBlocks blocks; match_sketches(found, blocks, budget)) {
-        if (!scan_sketched_blocks(found, blocks, position, budget, visitor)) return;
-        continue;
-      }
-      unsketched_branch = found.parent;
-    }
-    // Adjacent blocks have about the same size.
-    if (!found.successor.is_null()) {
-      prefetch_bytes(found.successor.get_address(), reads_rows ? found.block->get_size() : 1);
-    }
-    if (!scan_block(*found.block, found.end_key, position, budget, visitor)) return;
+    if (!found.successor.is_null()) found.successor.prefetch_root(reads_rows ? SIZE_MAX : 1);
+    if (!scan_block(*found.block, found.end_key, position, budget, visitor)) return false;
     position = found.end_key;
-    if (budget <= 0 && position < end_) return;
-  }
-  position = kMaxEdgeKey;
-}
-
-bool EdgeScanner::match_sketches(const BlockSearchResult& first, SketchedBlocks& blocks,
-                                 WorkBudget& budget) const {
-  const EdgeBranch& branch = *first.parent;
-  const auto& children = branch.children;
-  std::array<std::uint8_t, kMaxChildCount> candidates;
-  std::size_t candidate_count = 0;
-  std::size_t index = first.child_index;
-  do {
-    candidates[candidate_count] = static_cast<std::uint8_t>(index);
-    candidate_count += branch.can_match(index, filters_) ? 1 : 0;
-  } while (++index < children.size() && !children[index].tree.is_branch() &&
-           children[index].first_key < end_);
-  if (candidate_count < kMinSketchedBlockCount) return false;
-  const CellFilter* filter =
-      choose_sketched_filter(branch, candidates[candidate_count / 2], filters_);
-  if (filter == nullptr) return false;
-  BranchSketch* sketches = store_.sketches.find_or_add_sketch(
-      branch, filter->column, store_.epochs.back().timestamp, store_.row_count);
-  if (sketches == nullptr) return false;
-
-  for (const std::uint8_t child : std::span(candidates).first(candidate_count)) {
-    const EdgeBlock& block = *children[child].tree.get_block();
-    const BlockSketch& sketch = sketches->get_block_sketch(child, block, budget);
-    const RowMask rows = sketch.match_rows(*filter);
-    if (rows == 0 && sketch.get_undo_head() < state_.end) continue;
-    prefetch_bytes(&block, kBlockHeaderBytes);
-    blocks.matches[blocks.count++] = {rows, child};
-  }
-  blocks.end_index = index;
-  return true;
-}
-
-bool EdgeScanner::scan_sketched_blocks(const BlockSearchResult& first, const SketchedBlocks& blocks,
-                                       EdgeKey& position, WorkBudget& budget, EdgeVisitor visitor) {
-  const auto& children = first.parent->children;
-  const auto get_begin_key = [&](std::size_t index) -> const EdgeKey& {
-    return index < children.size() ? children[index].first_key : first.parent_end_key;
-  };
-  const auto matches = std::span(blocks.matches).first(blocks.count);
-  for (const SketchedBlocks::Match& match : matches) {
-    const EdgeBlock& block = *children[match.child_index].tree.get_block();
-    visit_set_bits(match.rows, [&](std::size_t index) { block.prefetch_row(index); });
-  }
-  for (const SketchedBlocks::Match& match : matches) {
-    const EdgeBlock& block = *children[match.child_index].tree.get_block();
-    const EdgeKey& end_key = get_begin_key(match.child_index + 1);
-    const std::size_t begin =
-        match.child_index == first.child_index ? find_begin_index(block, position) : 0;
-    const std::size_t end = end_key <= end_ ? kMaxBlockRowCount : find_end_index(block);
-    if (match.child_index != first.child_index) position = get_begin_key(match.child_index);
-    RowSelection selection(0, 0);
-    visit_set_bits(match.rows, [&](std::size_t index) {
-      selection.indexes[selection.count] = static_cast<std::uint8_t>(index);
-      selection.count += begin <= index && index < end ? 1 : 0;
-    });
-    if (!scan_rows(block, end_key, selection, position, budget, visitor)) return false;
-    position = end_key;
     if (budget <= 0 && position < end_) return false;
   }
-  position = get_begin_key(blocks.end_index);
-  return budget > 0 || position >= end_;
-}
-
-bool EdgeScanner::scan_block(const EdgeBlock& block, const EdgeKey& end_key, EdgeKey& position,
-                             WorkBudget& budget, EdgeVisitor visitor) {
-  if (position >= end_) return true;
-  if (must_read_rows()) prefetch_bytes(&block, block.get_size());
-  RowSelection selection(find_begin_index(block, position), find_end_index(block));
-  return scan_rows(block, end_key, selection, position, budget, visitor);
+  return true;
 }
 
 [[gnu::always_inline]] inline bool EdgeScanner::visit_rows(const EdgeBlock& block,
@@ -221,7 +105,9 @@ bool EdgeScanner::scan_block(const EdgeBlock& block, const EdgeKey& end_key, Edg
     charge_work(budget, 1);
     if (change != changes.end()) {
       const EdgeKey key = block.get_key(index);
-      for (; change != changes.end() && change->key < key; ++change) {
+      for (;
+           change != changes.end() && (scan_.is_descending ? change->key > key : change->key < key);
+           ++change) {
         if (!visit_old_row(*change, position, budget, visitor)) return false;
       }
       if (change != changes.end() && change->key == key) continue;
@@ -234,8 +120,8 @@ bool EdgeScanner::scan_block(const EdgeBlock& block, const EdgeKey& end_key, Edg
   });
 }
 
-bool EdgeScanner::scan_rows(const EdgeBlock& block, const EdgeKey& end_key, RowSelection& selection,
-                            EdgeKey& position, WorkBudget& budget, EdgeVisitor visitor) {
+inline void EdgeScanner::filter_rows(const EdgeBlock& block, RowSelection& selection,
+                                     WorkBudget& budget) const {
   charge_work(budget, 5 + static_cast<WorkBudget>(selection.count) / 4);
   for (const CellFilter& filter : filters_) {
     if (selection.count > 0) block.filter_rows(filter, selection);
@@ -245,6 +131,37 @@ bool EdgeScanner::scan_rows(const EdgeBlock& block, const EdgeKey& end_key, RowS
     // In a loop of its own, the reads of the tombstone filter overlap.
     selection.keep_rows([&](std::size_t index) { return !is_row_dead(block, index); });
   }
+}
+
+bool EdgeScanner::scan_descending(EdgeTree tree, EdgeKey& position, WorkBudget& budget,
+                                  EdgeVisitor visitor) {
+  position = std::min(position, end_);
+  EdgeChanges changes;
+  while (position > begin_) {
+    const BlockSearchResult found = find_last_block(tree, begin_, position, filters_);
+    if (found.block == nullptr) break;
+    const EdgeBlock& block = *found.block;
+    EdgeKeyRange range{std::max(begin_, *found.begin_key), std::min(position, found.end_key)};
+    collect_changes(store_.log, store_.edge_undo_index, list_id_, block.undo, state_.end, range,
+                    true, budget, changes);
+    RowSelection selection(find_begin_index(block, range.begin), block.find_lower_bound(range.end));
+    filter_rows(block, selection, budget);
+    std::ranges::reverse(std::span(selection.indexes).first(selection.count));
+    std::ranges::reverse(changes);
+    if (!visit_rows(block, selection.get_indexes(), changes, position, budget, visitor))
+      return false;
+    position = range.begin;
+    if (budget <= 0 && position > begin_) return false;
+  }
+  return true;
+}
+
+bool EdgeScanner::scan_block(const EdgeBlock& block, const EdgeKey& end_key, EdgeKey& position,
+                             WorkBudget& budget, EdgeVisitor visitor) {
+  if (position >= end_) return true;
+  if (must_read_rows()) prefetch_bytes(&block, block.get_size());
+  RowSelection selection(find_begin_index(block, position), find_end_index(block));
+  filter_rows(block, selection, budget);
   const bool is_unchanged = block.undo.head < state_.end;
   if (is_unchanged && selection.count == 0) return true;
   for (const TextFilter& filter : text_filters_) {
@@ -268,7 +185,7 @@ bool EdgeScanner::visit_changed_block(const EdgeBlock& block, const EdgeKey& end
   do {
     EdgeKeyRange range{position, scan_end};
     collect_changes(store_.log, store_.edge_undo_index, list_id_, block.undo, state_.end, range,
-                    budget, changes);
+                    false, budget, changes);
     const std::size_t count =
         range.end == scan_end
             ? indexes.size()
@@ -354,7 +271,7 @@ void EdgeScanner::append_to_batch(const EdgeBlock& block, RowSelection& selectio
 inline bool EdgeScanner::visit_row(const EdgeRowView& row, EdgeKey& position, WorkBudget& budget,
                                    EdgeVisitor visitor) const {
   if (!is_row_accepted(row, budget) || visitor(EdgeView(row))) return true;
-  position = row.get_key().get_successor();
+  position = scan_.is_descending ? row.get_key() : row.get_key().get_successor();
   return false;
 }
 

@@ -35,8 +35,12 @@ class EdgeScanner {
   EdgeScanner(const Store& store, const EpochState& state, const NodeRecord& record,
               const EdgeScan& scan);
 
-  // Visits rows from `position` and advances it; to kMaxEdgeKey if the scan is complete.
-  void scan_tree(EdgeTree tree, EdgeKey& position, WorkBudget& budget, EdgeVisitor visitor);
+  // Visits the rows from `position`, or those below it if the scan is descending, and advances it.
+  // Returns true if the scan is complete.
+  bool scan_tree(EdgeTree tree, EdgeKey& position, WorkBudget& budget, EdgeVisitor visitor) {
+    return scan_.is_descending ? scan_descending(tree, position, budget, visitor)
+                               : scan_ascending(tree, position, budget, visitor);
+  }
   // Visits the rows of `block`, whose keys end at `end_key`, from `position`. If the visitor or the
   // budget stops the scan, it returns false and advances `position`.
   bool scan_block(const EdgeBlock& block, const EdgeKey& end_key, EdgeKey& position,
@@ -55,26 +59,11 @@ class EdgeScanner {
     std::size_t column;
     const ValueRange* range;
   };
-  // Of some consecutive children of a branch, those that might have matching rows.
-  struct SketchedBlocks {
-    struct Match {
-      RowMask rows;
-      std::size_t child_index;
-    };
-    std::array<Match, kMaxChildCount> matches;
-    std::size_t count = 0;
-    std::size_t end_index = 0;  // Of the consecutive children.
-  };
 
-  // Tests `first` and its next siblings. Returns false if a plain scan of them is better.
-  bool match_sketches(const BlockSearchResult& first, SketchedBlocks& blocks,
-                      WorkBudget& budget) const;
-  // Returns false if the visitor or the budget stops the scan.
-  bool scan_sketched_blocks(const BlockSearchResult& first, const SketchedBlocks& blocks,
-                            EdgeKey& position, WorkBudget& budget, EdgeVisitor visitor);
-  // As scan_block. `selection` has every current row from `position` that might match.
-  bool scan_rows(const EdgeBlock& block, const EdgeKey& end_key, RowSelection& selection,
-                 EdgeKey& position, WorkBudget& budget, EdgeVisitor visitor);
+  bool scan_ascending(EdgeTree tree, EdgeKey& position, WorkBudget& budget, EdgeVisitor visitor);
+  bool scan_descending(EdgeTree tree, EdgeKey& position, WorkBudget& budget, EdgeVisitor visitor);
+  // Applies the cell filters, insert epochs and tombstones to current rows.
+  void filter_rows(const EdgeBlock& block, RowSelection& selection, WorkBudget& budget) const;
   void add_filter(std::size_t column, const ValueRange& range, bool accepts_null = false);
   void add_key_filters();
   // Merges the current rows `indexes` of a block that has changed since the epoch with its old
@@ -82,6 +71,7 @@ class EdgeScanner {
   bool visit_changed_block(const EdgeBlock& block, const EdgeKey& end_key,
                            std::span<const std::uint8_t> indexes, EdgeKey& position,
                            WorkBudget& budget, EdgeVisitor visitor) const;
+  // `indexes` and `changes` are in the order of the scan.
   bool visit_rows(const EdgeBlock& block, std::span<const std::uint8_t> indexes,
                   std::span<const EdgeChange> changes, EdgeKey& position, WorkBudget& budget,
                   EdgeVisitor visitor) const;

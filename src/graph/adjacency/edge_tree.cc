@@ -40,18 +40,29 @@ BlockSearchResult find_block(EdgeTree tree, const EdgeKey& begin, const EdgeKey&
       result.end_key = std::min(result.end_key, end_key);
       if (index > 0 && result.begin_key == &kMinEdgeKey)
         result.begin_key = &branch.children[index].first_key;
-      if (result.parent == nullptr) {
-        result.parent = &branch;
-        result.child_index = index;
-      } else {
-        result.parent_end_key = std::min(result.parent_end_key, end_key);
-      }
       if (result.successor.is_null() && end_key < end && branch.can_match(index + 1, filters)) {
         result.successor = branch.children[index + 1].tree;
       }
       if (result.block != nullptr) return result;
     }
     if (end_key >= end) return {};
+  }
+}
+
+BlockSearchResult find_last_block(EdgeTree tree, const EdgeKey& begin, const EdgeKey& end,
+                                  std::span<const CellFilter> filters) {
+  if (!tree.is_branch()) return {tree.get_block()};
+  const EdgeBranch& branch = *tree.get_branch();
+  for (std::size_t index = branch.find_child(end);; --index) {
+    const EdgeKey& begin_key = index == 0 ? kMinEdgeKey : branch.children[index].first_key;
+    if (begin_key < end && branch.can_match(index, filters)) {
+      BlockSearchResult result = find_last_block(branch.children[index].tree, begin, end, filters);
+      if (result.begin_key == &kMinEdgeKey) result.begin_key = &begin_key;
+      if (index + 1 < branch.children.size())
+        result.end_key = std::min(result.end_key, branch.children[index + 1].first_key);
+      if (result.block != nullptr) return result;
+    }
+    if (begin_key <= begin) return {};
   }
 }
 
@@ -80,7 +91,6 @@ void evacuate_branches(EdgeTree& root, const EdgeKey& key, Arena& arena) {
     if (arena.must_move(branch, sizeof(EdgeBranch))) {
       allocator.delete_object(
           std::exchange(branch, allocator.new_object<EdgeBranch>(std::move(*branch))));
-      branch->unchanged_children = 0;
       *slot = EdgeTree(branch);
     }
     evacuate_vector(branch->children);
@@ -105,7 +115,6 @@ EdgeTreeEditor::EdgeTreeEditor(EdgeTree& root, const EdgeKey& key, Arena& arena,
     EdgeBranch* branch = slot_->get_branch();
     const std::size_t index = branch->find_child(key);
     path_.push_back({branch, index});
-    branch->mark_changed(index);
     slot_ = &branch->children[index].tree;
   }
 }
@@ -301,7 +310,6 @@ void EdgeTreeEditor::merge_block(RowBuffer& scratch) {
   EdgeBlock::free_block(first, arena_);
   predecessor = EdgeTree(EdgeBlock::create_block(scratch, 0, row_count, arena_));
   predecessor.get_block()->undo = undo;
-  branch->mark_changed(index - 1);
   branch->include_ranges(index - 1, branch->get_ranges(index));
   remove_block();
 }

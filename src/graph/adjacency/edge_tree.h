@@ -1,8 +1,7 @@
 // An adjacency list is one EdgeBlock, or a B+ tree whose leaves are blocks. Each branch knows the
 // range of every column of each child, so a scan skips the subtrees that cannot match.
 // Invariants: a block's undo chain has the records of exactly the keys that lead to the block. A
-// range covers the child's rows and the old rows in its undo chains. A block changes only through
-// an EdgeTreeEditor, with no read since the editor's construction; see SketchCache.
+// range covers the child's rows and the old rows in its undo chains.
 #pragma once
 
 #include <absl/container/inlined_vector.h>
@@ -46,24 +45,25 @@ class EdgeTree {
  private:
   static constexpr int kSizeShift = 48;
   static constexpr std::uintptr_t kAddressMask = (std::uintptr_t{1} << kSizeShift) - 1;
-  static constexpr std::size_t kMaxPrefetchBytes = 4096;
+  static constexpr std::size_t kMaxPrefetchBytes = 6144;
 
   std::uintptr_t bits_ = 0;
 };
 
 struct BlockSearchResult {
   const EdgeBlock* block = nullptr;
-  EdgeKey end_key = kMaxEdgeKey;  // Where the next block's keys begin.
-  EdgeTree successor;             // The next sibling, if the search would go on to it.
-  const EdgeBranch* parent = nullptr;
-  std::size_t child_index = 0;
-  EdgeKey parent_end_key = kMaxEdgeKey;
+  EdgeKey end_key = kMaxEdgeKey;            // Where the next block's keys begin.
+  EdgeTree successor;                       // The next sibling, if the search would go on to it.
   const EdgeKey* begin_key = &kMinEdgeKey;  // Where the block's keys begin.
 };
 
 // Finds the first block for keys in [begin, end) that might have rows that pass `filters`.
 BlockSearchResult find_block(EdgeTree tree, const EdgeKey& begin, const EdgeKey& end,
                              std::span<const CellFilter> filters = {});
+
+// Finds the last such block. BlockSearchResult::successor is not set.
+BlockSearchResult find_last_block(EdgeTree tree, const EdgeKey& begin, const EdgeKey& end,
+                                  std::span<const CellFilter> filters);
 
 // Where at most `block_count` last blocks up to `end` that might have rows that pass `filters`
 // begin, or kMinEdgeKey.
