@@ -2,7 +2,8 @@
 // Threads: the partition's.
 // Ownership: a Snapshot is a cheap value, valid until the horizon passes its epoch. A NodeView and
 // the text of every returned Scalar are valid until the next non-const call on the Partition. An
-// EdgeView is valid during the visitor's call. Visitors may start other reads.
+// EdgeView and the text of its id are valid during the visitor's call. Visitors may start other
+// reads.
 #pragma once
 
 #include <absl/functional/function_ref.h>

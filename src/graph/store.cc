@@ -21,6 +21,11 @@ void Store::adopt_catalog(CatalogPtr next) {
   catalog = std::move(next);
   const Schema& schema = catalog->schema;
   layouts = {schema.edge_types.begin(), schema.edge_types.end()};
+  for (std::size_t type = 0; type < layouts.size(); ++type) {
+    if (type == text_coders.size()) text_coders.emplace_back(arena, log);
+    text_coders[type].configure_columns(layouts[type].get_column_count(), catalog->id_hash_key);
+    layouts[type].text_coder = &text_coders[type];
+  }
   edge_ids.resize(layouts.size());
   for (std::vector<NodeTable>& role_tables : tables) {
     role_tables.resize(schema.labels.size(), NodeTable(arena, catalog->id_hash_key));

@@ -121,6 +121,7 @@ struct Store {
   std::deque<EpochState> epochs;        // From the horizon to the applied epoch.
   CatalogPtr catalog;                   // Of the epoch that is being applied, if there is one.
   std::vector<RowLayout> layouts;       // Indexed by EdgeTypeId.
+  std::deque<TextCoder> text_coders;    // Indexed by EdgeTypeId.
   std::vector<EdgeIdHistory> edge_ids;  // Indexed by EdgeTypeId.
   std::array<std::vector<NodeTable>, kNodeRoles.size()> tables;  // Indexed by NodeRole and LabelId.
   std::map<std::pair<LabelId, PropertyId>, PropertyIndex> indexes;

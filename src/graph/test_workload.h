@@ -93,6 +93,8 @@ class RandomWorkload {
         return Scalar::make_timestamp(timestamp_ + 10 * small - 20);
       default:
         if (choose_one_in(3000)) return make_text(std::string(300'000, 'x'));
+        // These values go out of use, so their dictionary codes are reused.
+        if (choose_one_in(4)) return make_text(fmt::format("time {}", timestamp_ / 8 - small));
         // Around kMaxUndoTextBytes and kMaxCopiedTextBytes.
         if (choose_one_in(4)) {
           return make_text(std::string(choose_from<std::size_t>({16, 17, 256, 257}),
@@ -148,6 +150,12 @@ class RandomWorkload {
 
   Scalar make_id(ScalarType type, std::size_t number) {
     if (type == ScalarType::kNull) return {};
+    if (type == ScalarType::kString && number % 3 == 0) {
+      // Some of these UUIDs are not canonical, or have the fourth group that cannot be packed.
+      constexpr std::array kGroups{"8000", "bfff", "0000", "e5a7", "A000"};
+      return make_text(fmt::format("{:08x}-0000-4000-{}-{:012x}", number,
+                                   kGroups[number % kGroups.size()], number / 30));
+    }
     if (type == ScalarType::kString)
       return make_text(number == 1 ? "" : fmt::format("id-{:0{}}", number, number == 2 ? 300 : 1));
     if (number == 1 || number == 2)

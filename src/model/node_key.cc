@@ -2,6 +2,7 @@
 
 #include <sodium/crypto_shorthash_siphash24.h>
 
+#include <bit>
 #include <cstring>
 
 #include "base/bytes.h"
@@ -18,6 +19,13 @@ NodeKey make_node_key(LabelId label, const Scalar& id, const IdHashKey& hash_key
   std::memcpy(&key.low, hash.data(), sizeof(key.low));
   std::memcpy(&key.high, hash.data() + sizeof(key.low), sizeof(key.high));
   return key;
+}
+
+std::uint64_t hash_word(std::uint64_t word, const IdHashKey& hash_key) {
+  const auto input = std::bit_cast<std::array<unsigned char, sizeof(word)>>(word);
+  std::array<unsigned char, crypto_shorthash_siphash24_BYTES> hash;
+  crypto_shorthash_siphash24(hash.data(), input.data(), input.size(), hash_key.data());
+  return std::bit_cast<std::uint64_t>(hash);
 }
 
 }  // namespace epochgraph

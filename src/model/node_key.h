@@ -50,6 +50,8 @@ static_assert(sizeof(NodeKey) == 16);
 
 // `id` is an int or a string.
 NodeKey make_node_key(LabelId label, const Scalar& id, const IdHashKey& hash_key);
+// A keyed hash of 8 bytes. Stored keys depend on the result, so it must never change.
+std::uint64_t hash_word(std::uint64_t word, const IdHashKey& hash_key);
 
 // Partitions own equal, consecutive ranges of the hash space.
 inline PartitionId get_owner_partition(const NodeKey& key, std::uint32_t partition_count) {

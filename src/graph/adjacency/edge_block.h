@@ -171,7 +171,8 @@ class EdgeBlock {
   // Prefetches the strings of the selected rows.
   void prefetch_text(std::size_t column, const RowSelection& selection) const {
     for (const std::uint8_t index : selection.get_indexes()) {
-      prefetch_bytes(reinterpret_cast<const void*>(get_cell(index, column).value), 1);
+      const std::int64_t value = get_cell(index, column).value;
+      if (is_text_address(value)) prefetch_bytes(reinterpret_cast<const void*>(value), 1);
     }
   }
   void prefetch_row(std::size_t index) const { prefetch_bytes(get_row_address(index), row_size_); }

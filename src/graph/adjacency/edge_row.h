@@ -11,6 +11,7 @@
 #include <vector>
 
 #include "graph/memory/cell.h"
+#include "graph/memory/text_coder.h"
 #include "model/catalog.h"
 
 namespace epochgraph::graph_internal {
@@ -78,7 +79,7 @@ inline void reset_row(const EdgeKey& key, std::size_t column_count, EdgeRow& row
 // edges of one pair of nodes could collide.
 inline std::int64_t encode_edge_id(const Scalar& id, const Catalog& catalog) {
   if (id.type != ScalarType::kString) return id.bits;
-  return static_cast<std::int64_t>(catalog.make_key(LabelId(), id).low);
+  return compute_key_id(id.text, catalog.id_hash_key);
 }
 
 struct CellFilter {
@@ -114,6 +115,7 @@ struct RowLayout {
   std::size_t first_property_column = 0;
   std::vector<ScalarType> column_types;
   std::vector<std::size_t> text_columns;
+  TextCoder* text_coder = nullptr;  // Owned and set by the Store.
 };
 
 inline RowLayout::RowLayout(const EdgeTypeDefinition& definition)

@@ -14,6 +14,17 @@ std::size_t find_begin_index(const EdgeBlock& block, const EdgeKey& position) {
   return is_before_block ? 0 : block.find_lower_bound(position);
 }
 
+bool has_text_addresses(const EdgeBlock& block, const RowLayout& layout) {
+  if (!layout.text_coder->may_have_addresses()) return false;
+  return std::ranges::any_of(layout.text_columns, [&](std::size_t column) {
+    bool has_address = false;
+    block.visit_values(column, block.get_row_count(), [&](std::size_t, std::int64_t value) {
+      has_address |= is_text_address(value);
+    });
+    return has_address;
+  });
+}
+
 }  // namespace
 
 EdgeScanner::EdgeScanner(const Store& store, const EpochState& state, const NodeRecord& record,
@@ -38,11 +49,17 @@ EdgeScanner::EdgeScanner(const Store& store, const EpochState& state, const Node
 }
 
 void EdgeScanner::add_filter(std::size_t column, const ValueRange& range, bool accepts_null) {
-  if (layout_.column_types[column] == ScalarType::kString) {
+  std::optional<CellRange> cells;
+  if (layout_.column_types[column] != ScalarType::kString) {
+    cells = make_cell_range(range);
+  } else if (column >= layout_.first_property_column) {
+    cells = layout_.text_coder->find_code_range(column, range);
+  }
+  if (!cells) {
     text_filters_.push_back({column, &range});
     return;
   }
-  filters_.push_back({column, make_cell_range(range), accepts_null});
+  filters_.push_back({column, *cells, accepts_null});
   if (filters_.back().range.is_empty()) end_ = kMinEdgeKey;
 }
 
@@ -207,7 +224,8 @@ std::size_t EdgeScanner::find_end_index(const EdgeBlock& block) const {
 }
 
 bool EdgeScanner::can_read_whole_block(const EdgeBlock& block, const EdgeKey& position) const {
-  if (!layout_.text_columns.empty() || block.get_row_count() == 0 || block.get_key(0) < position)
+  if (block.get_row_count() == 0 || block.get_key(0) < position ||
+      has_text_addresses(block, layout_))
     return false;
   if (is_split_ || block.undo.head >= state_.end || block.has_insert_epochs()) return false;
   for (std::size_t index = 0; has_tombstones_ && index < block.get_row_count(); ++index) {

@@ -18,7 +18,12 @@ struct EdgeRowView {
     return block != nullptr ? block->get_cell(index, column) : get_row_cell(cells, column);
   }
   Scalar get_value(std::size_t column) const {
-    return decode_cell(get_cell(column), layout->column_types[column]);
+    const Cell cell = get_cell(column);
+    const ScalarType type = layout->column_types[column];
+    if (type != ScalarType::kString) return decode_cell(cell, type);
+    if (column >= layout->first_property_column)
+      return layout->text_coder->decode_text(column, cell);
+    return layout->text_coder->decode_id(get_cell(kEdgeIdColumn).value, cell, id_text);
   }
   EdgeKey get_key() const { return block != nullptr ? block->get_key(index) : get_row_key(cells); }
 
@@ -27,6 +32,7 @@ struct EdgeRowView {
   const EdgeBlock* block = nullptr;
   std::size_t index = 0;
   RowSpan cells;
+  mutable UuidText id_text{};  // Of the last id that get_value returned.
 };
 
 // Ownership: the arguments of the constructor outlive the scanner.
@@ -50,8 +56,8 @@ class EdgeScanner {
   }
   // The index of the first row of `block` that is above the scan's keys or the epoch's edge ids.
   std::size_t find_end_index(const EdgeBlock& block) const;
-  // True if `block` has no strings, starts at or after `position`, and, expiry aside, its rows
-  // before find_end_index are exactly the epoch's.
+  // True if `block` has no text addresses, starts at or after `position`, and, expiry aside, its
+  // rows before find_end_index are exactly the epoch's.
   bool can_read_whole_block(const EdgeBlock& block, const EdgeKey& position) const;
 
  private:

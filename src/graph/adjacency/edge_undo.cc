@@ -33,7 +33,7 @@ void encode_edge_undo(const EdgeKey& key, RowSpan old_row, UndoPosition death,
     const Cell& cell = old_row[column];
     if (cell.is_null) {
       writer.write_byte(kNullTag);
-    } else if (layout.column_types[column] == ScalarType::kString &&
+    } else if (layout.column_types[column] == ScalarType::kString && is_text_address(cell.value) &&
                get_cell_text(cell.value).size() <= kMaxUndoTextBytes) {
       const std::string_view text = get_cell_text(cell.value);
       writer.write_byte(kTextTag);

@@ -45,11 +45,13 @@ bool EdgeWriter::merge_row(const NodeRecord& node, AdjacencyList& list, const Ed
   } else {
     reset_row(key, layout.get_column_count(), merged_row_);
     if (layout.id_type == ScalarType::kString) {
-      merged_row_[kEdgeIdTextColumn] = encode_cell(record.edge_id, store_.arena);
+      merged_row_[kEdgeIdTextColumn] = layout.text_coder->encode_id(record.edge_id.text);
     }
   }
   for (const PropertyUpdate& update : record.properties) {
-    merged_row_[layout.get_column(update.property)] = encode_cell(update.value, store_.arena);
+    const std::size_t column = layout.get_column(update.property);
+    merged_row_[column] =
+        layout.text_coder->encode_property(column, update.value, get_row_cell(lookup.row, column));
   }
   write_row(list, lookup, merged_row_);
   return is_live;
@@ -81,7 +83,8 @@ void EdgeWriter::write_row(AdjacencyList& list, RowLookup& lookup, std::span<Cel
     ++store_.row_count;
   } else {
     for (const std::size_t column : layout.text_columns) {
-      if (lookup.row[column].value != row[column].value) release_text(lookup.row[column], undo);
+      if (lookup.row[column].value != row[column].value)
+        release_text(layout, column, lookup.row[column], undo);
     }
   }
   if (layout.ttl) {
@@ -115,7 +118,7 @@ void EdgeWriter::mirror_row(const NodeKey& node, const AdjacencyKey& list, RowSp
   std::copy(row.begin() + kLeadingColumnCount, row.end(), copy.begin() + kLeadingColumnCount);
   for (const std::size_t column : lookup.layout.text_columns) {
     const bool is_shared = get_row_cell(lookup.row, column).value == row[column].value;
-    if (!is_shared) copy[column] = share_text_cell(row[column], store_.arena);
+    if (!is_shared) copy[column] = lookup.layout.text_coder->share_text(column, row[column]);
   }
   write_row(target, lookup, copy);
 }
@@ -147,21 +150,24 @@ UndoChain EdgeWriter::append_undo(UndoChain undo, const ListId& list, const Edge
   return undo;
 }
 
-void EdgeWriter::release_text(const Cell& cell, UndoChain undo) {
+void EdgeWriter::release_text(const RowLayout& layout, std::size_t column, const Cell& cell,
+                              UndoChain undo) {
   if (cell.is_null) return;
-  if (undo.head >= store_.log.get_start() && get_cell_text(cell.value).size() > kMaxUndoTextBytes) {
+  if (undo.head >= store_.log.get_start() && is_text_address(cell.value) &&
+      get_cell_text(cell.value).size() > kMaxUndoTextBytes) {
     store_.retire_text(cell);
   } else {
-    free_text_cell(cell, store_.arena);
+    layout.text_coder->release_text(column, cell);
   }
 }
 
 void EdgeWriter::erase_rows(AdjacencyList& list, EdgeTreeEditor& editor,
                             std::span<const std::uint8_t> indexes) {
   EdgeBlock* block = editor.get_block();
-  for (const std::size_t column : store_.layouts[list.get_key().edge_type.value].text_columns) {
+  const RowLayout& layout = store_.layouts[list.get_key().edge_type.value];
+  for (const std::size_t column : layout.text_columns) {
     for (const std::uint8_t index : indexes)
-      release_text(block->get_cell(index, column), block->undo);
+      release_text(layout, column, block->get_cell(index, column), block->undo);
   }
   editor.replace_block(EdgeBlock::erase_rows(block, indexes, store_.arena));
   list.row_count -= indexes.size();

@@ -58,7 +58,7 @@ class EdgeWriter {
   // Sets the insert epoch of `row`, and stores it.
   void write_row(AdjacencyList& list, RowLookup& lookup, std::span<Cell> row);
   // Frees a text cell that a row of the block with the chain `undo` no longer has.
-  void release_text(const Cell& cell, UndoChain undo);
+  void release_text(const RowLayout& layout, std::size_t column, const Cell& cell, UndoChain undo);
 
   Store& store_;
   EdgeRow merged_row_;

@@ -6,12 +6,14 @@
 #include <vector>
 
 #include "base/ids.h"
+#include "base/result.h"
 #include "graph/store.h"
 #include "model/catalog.h"
 
 namespace epochgraph::graph_internal {
 
-// Version 1 has no items from kDigestState on, and its digests have RecordDigest version 1.
+// Version 1 has no items from kDigestState on, and its digests have RecordDigest version 1. All its
+// text cells are 0, and the key id of a UUID is the hash of its text.
 inline constexpr std::uint32_t kOldestCheckpointVersion = 1;
 inline constexpr std::uint32_t kCheckpointVersion = 2;
 
@@ -19,8 +21,8 @@ enum class CheckpointTag : std::uint8_t {
   kHeader = 1,  // kCheckpointVersion and a CheckpointHeader. The first item.
   kNode,        // A CheckpointNode and its property list in ListFormat::kCheckpoint.
   kList,        // An AdjacencyKey of the last node.
-  // The next EdgeBlock of the last list, with 0 in its text cells, and then the strings of those
-  // cells, row by row. It may contain expired rows.
+  // The next EdgeBlock of the last list, with 0 for each text address, and then the strings of
+  // those cells, row by row. It may contain expired rows.
   kBlock,
   kPadding,  // Keeps a chunk from being empty.
   kEnd,
@@ -29,6 +31,8 @@ enum class CheckpointTag : std::uint8_t {
   // A string. Those of consecutive kPart items and one kLastPart together are an oversized chunk.
   kPart,
   kLastPart,
+  // A CheckpointDictionary and StringDictionary::write_entries. Precedes the nodes.
+  kDictionary,
 };
 
 struct CheckpointHeader {
@@ -52,11 +56,22 @@ struct CheckpointGraphHash {
   std::uint64_t hash = 0;
 };
 
+struct CheckpointDictionary {
+  EdgeTypeId edge_type;
+  PropertyId property;
+};
+
 struct CheckpointNode {
   NodeRole role = NodeRole::kOwned;
   NodeKey key;
   std::string_view id_text;
   std::uint64_t property_byte_count = 0;
 };
+
+// Throws kDataLoss unless `condition` holds for the `item` that is being loaded.
+inline void require_valid(bool condition, std::string_view item) {
+  if (!condition)
+    throw_error(ErrorCode::kDataLoss, "checkpoint has a malformed or misplaced {}", item);
+}
 
 }  // namespace epochgraph::graph_internal

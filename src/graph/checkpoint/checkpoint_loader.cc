@@ -4,6 +4,7 @@
 #include "base/codec.h"
 #include "graph/checkpoint/checkpoint.h"
 #include "graph/checkpoint/checkpoint_format.h"
+#include "graph/checkpoint/list_loader.h"
 #include "graph/maintenance/graph_hasher.h"
 #include "graph/partition_components.h"
 
@@ -12,11 +13,6 @@ namespace epochgraph {
 using namespace graph_internal;
 
 namespace {
-
-void require_valid(bool condition, std::string_view item) {
-  if (!condition)
-    throw_error(ErrorCode::kDataLoss, "checkpoint has a malformed or misplaced {}", item);
-}
 
 template <typename T>
 T read_item(ByteReader& reader, std::string_view item) {
@@ -75,7 +71,10 @@ class CheckpointLoader::Implementation {
           load_list(reader);
           break;
         case CheckpointTag::kBlock:
-          load_block(reader);
+          list_loader_->load_block(reader);
+          break;
+        case CheckpointTag::kDictionary:
+          load_dictionary(reader);
           break;
         case CheckpointTag::kDigestState:
           load_digest_state(reader);
@@ -136,6 +135,7 @@ class CheckpointLoader::Implementation {
     const auto catalog = std::make_shared<const Catalog>(std::move(header.catalog));
     partition_ = std::make_unique<Partition>(header.partition, catalog);
     store_ = &partition_->components_->store;
+    list_loader_.emplace(*store_, version);
     store_->epochs.back() = {
         header.epoch, header.timestamp, catalog, {.value = header.digest, .version = 1}};
     for (const NodeKey& key : header.ready_fragments) {
@@ -156,7 +156,7 @@ class CheckpointLoader::Implementation {
             store_->find_live_node(node.role, node.key) == nullptr,
         "node");
     role_ = node.role;
-    list_ = nullptr;
+    list_loader_->end_list();
     properties_.clear();
     ByteWriter writer(properties_);
     bool has_external_text = false;
@@ -189,51 +189,25 @@ class CheckpointLoader::Implementation {
                       key.neighbor_label.value < store_->catalog->schema.labels.size() &&
                       record_->find_list(key) == nullptr,
                   "list");
-    list_ = &store_->ensure_list(role_, record_, key);
-    last_key_ = kMinEdgeKey;
+    AdjacencyList& list = store_->ensure_list(role_, record_, key);
+    list_loader_->begin_list(*record_, list);
   }
 
-  void load_block(ByteReader& reader) {
-    require_valid(list_ != nullptr, "block");
-    const RowLayout& layout = store_->layouts[list_->get_key().edge_type.value];
-    EdgeBlock* block = EdgeBlock::read_block(reader, store_->arena);
-    require_valid(block != nullptr && block->get_column_count() <= layout.get_column_count() &&
-                      block->get_key(0) > last_key_,
-                  "block");
-    last_key_ = block->get_key(block->get_row_count() - 1);
-    store_->record_edge_id(list_->get_key().edge_type, last_key_.id);
-    if (!layout.text_columns.empty()) block = load_texts(reader, layout, block);
-    if (layout.ttl)
-      store_->record_expiry(layout,
-                            block->compute_range(layout.get_column(layout.ttl->property)).min);
-    list_->row_count += block->get_row_count();
-    store_->row_count += block->get_row_count();
-    EdgeTreeEditor(list_->tree, kMaxEdgeKey, store_->arena, store_->log).append_block(block);
-  }
-
-  // Replaces `block` with one whose text cells point to copies of the strings.
-  EdgeBlock* load_texts(ByteReader& reader, const RowLayout& layout, EdgeBlock* block) {
-    rows_.reset_rows(layout.get_column_count());
-    block->append_rows_to(rows_);
-    EdgeBlock::free_block(block, store_->arena);
-    for (std::size_t index = 0; index < rows_.get_row_count(); ++index) {
-      for (const std::size_t column : layout.text_columns) {
-        if (rows_.get_column(column).null_flags[index]) continue;
-        rows_.set_cell(index, column,
-                       encode_cell(Scalar::make_string(reader.read_string()), store_->arena));
-      }
-    }
-    require_valid(reader.is_ok(), "string");
-    return EdgeBlock::create_block(rows_, 0, rows_.get_row_count(), store_->arena);
+  void load_dictionary(ByteReader& reader) {
+    const auto item = read_item<CheckpointDictionary>(reader, "dictionary");
+    require_valid(item.edge_type.value < store_->layouts.size(), "dictionary");
+    const RowLayout& layout = store_->layouts[item.edge_type.value];
+    const std::size_t column = layout.get_column(item.property);
+    require_valid(column < layout.get_column_count() &&
+                      layout.text_coder->get_dictionary(column).read_entries(reader),
+                  "dictionary");
   }
 
   std::unique_ptr<Partition> partition_;
   Store* store_ = nullptr;
   NodeRole role_ = NodeRole::kOwned;
   NodeRecord* record_ = nullptr;
-  AdjacencyList* list_ = nullptr;
-  EdgeKey last_key_;
-  RowBuffer rows_;
+  std::optional<ListLoader> list_loader_;
   std::string properties_;
   std::string parts_;
   CheckpointGraphHash graph_hash_;

@@ -25,7 +25,8 @@ class CheckpointWriter::Implementation {
         state_(*std::ranges::lower_bound(store_.epochs, get_retained_epoch(partition, epoch), {},
                                          &EpochState::epoch)),
         walker_(store_, kNodeRoles),
-        hasher_(Snapshot(store_, state_)) {}
+        hasher_(Snapshot(store_, state_)),
+        pending_dictionaries_(list_dictionaries(state_.catalog->schema)) {}
 
   bool is_done() const { return has_end_ && chunk_.get_size() == 0; }
 
@@ -42,6 +43,10 @@ class CheckpointWriter::Implementation {
  private:
   void write_items(WorkBudget budget) {
     if (!std::exchange(has_header_, true)) write_header();
+    while (!pending_dictionaries_.empty()) {
+      write_next_dictionary(budget);
+      if (budget <= 0) return;
+    }
     // The hasher shares no position with the writer, so it also counts what the writer skips.
     WorkBudget hash_budget = has_all_nodes_ ? budget : budget / 2;
     budget -= hash_budget;
@@ -98,6 +103,30 @@ class CheckpointWriter::Implementation {
     encode_value(writer_, header);
     write_tag(CheckpointTag::kDigestState);
     encode_value(writer_, CheckpointDigestState{state_.digest.version, state_.digest.ends_window});
+  }
+
+  static std::vector<CheckpointDictionary> list_dictionaries(const Schema& schema) {
+    std::vector<CheckpointDictionary> dictionaries;
+    for (EdgeTypeId type; type.value < schema.edge_types.size(); ++type) {
+      const std::vector<PropertyDefinition>& properties = schema.get_edge_type(type).properties;
+      for (PropertyId property; property.value < properties.size(); ++property) {
+        if (properties[property.value].type == ScalarType::kString)
+          dictionaries.push_back({type, property});
+      }
+    }
+    return dictionaries;
+  }
+
+  void write_next_dictionary(WorkBudget& budget) {
+    const CheckpointDictionary item = pending_dictionaries_.back();
+    pending_dictionaries_.pop_back();
+    const RowLayout& layout = store_.layouts[item.edge_type.value];
+    const std::size_t old_size = chunk_.get_size();
+    write_tag(CheckpointTag::kDictionary);
+    encode_value(writer_, item);
+    layout.text_coder->get_dictionary(layout.get_column(item.property)).write_entries(writer_);
+    charge_work(budget, 5);
+    charge_output(old_size, budget);
   }
 
   void collect_properties(NodeRole role, const NodeRecord& record, WorkBudget& budget) {
@@ -195,7 +224,8 @@ class CheckpointWriter::Implementation {
     rows_.insert_rows(index, 1);
     for (std::size_t column = 0; column < rows_.get_column_count(); ++column) {
       Cell cell = column == kInsertEpochColumn ? Cell{} : view.get_cell(column);
-      if (!cell.is_null && view.layout->column_types[column] == ScalarType::kString) {
+      if (!cell.is_null && view.layout->column_types[column] == ScalarType::kString &&
+          is_text_address(cell.value)) {
         texts_.write_string(get_cell_text(std::exchange(cell.value, 0)));
       }
       rows_.set_cell(index, column, cell);
@@ -220,6 +250,7 @@ class CheckpointWriter::Implementation {
   const EpochState state_;
   NodeWalker walker_;
   GraphHasher hasher_;
+  std::vector<CheckpointDictionary> pending_dictionaries_;
   std::vector<NodeKey> ready_fragments_;  // Sorted.
   std::optional<ListPosition> position_;  // Present once the current node's item is written.
   std::optional<AdjacencyKey> last_list_;

@@ -1,7 +1,5 @@
 #include "graph/maintenance/graph_hasher.h"
 
-#include <xxhash.h>
-
 #include <optional>
 
 #include "base/hash.h"
@@ -22,7 +20,7 @@ std::uint64_t hash_field(std::uint64_t field, std::uint64_t bits) {
 
 std::uint64_t hash_text(std::string_view text, WorkBudget& budget) {
   charge_work(budget, 1 + compute_byte_cost(text.size()));
-  return XXH3_64bits(text.data(), text.size());
+  return hash_string(text);
 }
 
 std::uint64_t hash_key(const NodeKey& key) { return mix_bits(key.get_hash() + key.high); }
@@ -141,7 +139,7 @@ class GraphHasher::Implementation {
       const Cell cell = row.get_cell(column);
       if (cell.is_null || column == kInsertEpochColumn) continue;
       sum += hash_field(column, types[column] == ScalarType::kString
-                                    ? hash_text(get_cell_text(cell.value), budget)
+                                    ? row.layout->text_coder->hash_text(column, cell.value, budget)
                                     : static_cast<std::uint64_t>(cell.value));
     }
     return sum;
@@ -154,6 +152,12 @@ class GraphHasher::Implementation {
     std::array<std::uint64_t, kMaxBlockRowCount> sums;
     std::fill_n(sums.begin(), row_count, list_hash);
     for (std::size_t column = 0; column < block.get_column_count(); ++column) {
+      if (layout.column_types[column] == ScalarType::kString) {
+        block.visit_values(column, row_count, [&](std::size_t index, std::int64_t value) {
+          sums[index] += hash_field(column, layout.text_coder->hash_text(column, value, budget));
+        });
+        continue;
+      }
       block.visit_values(column, row_count, [&](std::size_t index, std::int64_t value) {
         sums[index] += hash_field(column, static_cast<std::uint64_t>(value));
       });

@@ -1,5 +1,6 @@
 // The 64-bit form in which edge blocks and indexes hold values. Integer order equals value order,
-// except for a string, whose cell is the address of its 32-bit length and its bytes.
+// except for a string, whose cell is the address of its 32-bit length and its bytes. Edges
+// have two more kinds of text cell; see text_coder.h.
 #pragma once
 
 #include <algorithm>

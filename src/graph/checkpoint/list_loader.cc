@@ -1,0 +1,101 @@
+#include "graph/checkpoint/list_loader.h"
+
+#include "graph/checkpoint/checkpoint_format.h"
+
+namespace epochgraph::graph_internal {
+namespace {
+
+Scalar read_text(ByteReader& reader) {
+  const std::string_view text = reader.read_string();
+  require_valid(reader.is_ok(), "string");
+  return Scalar::make_string(text);
+}
+
+}  // namespace
+
+void ListLoader::begin_list(const NodeRecord& node, AdjacencyList& list) {
+  node_ = &node;
+  list_ = &list;
+  last_key_ = kMinEdgeKey;
+}
+
+void ListLoader::load_block(ByteReader& reader) {
+  require_valid(list_ != nullptr, "block");
+  const RowLayout& layout = store_.layouts[list_->get_key().edge_type.value];
+  EdgeBlock* block = EdgeBlock::read_block(reader, store_.arena);
+  require_valid(block != nullptr && block->get_column_count() <= layout.get_column_count() &&
+                    block->get_key(0) > last_key_,
+                "block");
+  last_key_ = block->get_key(block->get_row_count() - 1);
+  if (checkpoint_version_ == 1 && layout.id_type == ScalarType::kString) {
+    migrate_rows(reader, layout, *block);
+    return EdgeBlock::free_block(block, store_.arena);
+  }
+  store_.record_edge_id(list_->get_key().edge_type, last_key_.id);
+  if (adopt_text_cells(layout, *block)) block = load_texts(reader, layout, block);
+  if (layout.ttl) {
+    store_.record_expiry(layout, block->compute_range(layout.get_column(layout.ttl->property)).min);
+  }
+  list_->row_count += block->get_row_count();
+  store_.row_count += block->get_row_count();
+  EdgeTreeEditor(list_->tree, kMaxEdgeKey, store_.arena, store_.log).append_block(block);
+}
+
+bool ListLoader::adopt_text_cells(const RowLayout& layout, const EdgeBlock& block) const {
+  bool has_strings = false;
+  for (const std::size_t column : layout.text_columns) {
+    StringDictionary& dictionary = layout.text_coder->get_dictionary(column);
+    const bool is_id = column < layout.first_property_column;
+    block.visit_values(column, block.get_row_count(), [&](std::size_t, std::int64_t value) {
+      if (value == 0) {
+        has_strings = true;
+        return;
+      }
+      require_valid(
+          checkpoint_version_ > 1 && (is_id ? is_uuid_half(value) : dictionary.has_code(value)),
+          "text cell");
+      if (!is_id) dictionary.add_reference(value);
+    });
+  }
+  return has_strings;
+}
+
+EdgeBlock* ListLoader::load_texts(ByteReader& reader, const RowLayout& layout, EdgeBlock* block) {
+  rows_.reset_rows(layout.get_column_count());
+  block->append_rows_to(rows_);
+  EdgeBlock::free_block(block, store_.arena);
+  for (std::size_t index = 0; index < rows_.get_row_count(); ++index) {
+    for (const std::size_t column : layout.text_columns) {
+      const RowBuffer::Column& cells = rows_.get_column(column);
+      if (cells.null_flags[index] || cells.values[index] != 0) continue;
+      const Scalar value = read_text(reader);
+      rows_.set_cell(index, column,
+                     column < layout.first_property_column
+                         ? layout.text_coder->encode_id(value.text)
+                         : layout.text_coder->encode_property(column, value, {}));
+    }
+  }
+  return EdgeBlock::create_block(rows_, 0, rows_.get_row_count(), store_.arena);
+}
+
+void ListLoader::migrate_rows(ByteReader& reader, const RowLayout& layout, const EdgeBlock& block) {
+  Record record;
+  for (std::size_t index = 0; index < block.get_row_count(); ++index) {
+    require_valid(!block.get_cell(index, kEdgeIdTextColumn).is_null, "edge id");
+    record.edge_id = read_text(reader);
+    record.properties.clear();
+    for (PropertyId property; layout.get_column(property) < block.get_column_count(); ++property) {
+      const Cell cell = block.get_cell(index, layout.get_column(property));
+      if (cell.is_null) continue;
+      const ScalarType type = layout.column_types[layout.get_column(property)];
+      record.properties.push_back(
+          {property, type == ScalarType::kString ? read_text(reader) : decode_cell(cell, type)});
+    }
+    const NodeKey neighbor = block.get_key(index).get_neighbor(list_->get_key().neighbor_label);
+    const EdgeKey key =
+        EdgeKey::make_key(encode_edge_id(record.edge_id, *store_.catalog), neighbor);
+    edge_writer_.merge_row(*node_, *list_, key, record, store_.epochs.back().timestamp);
+  }
+}
+
+}  // namespace epochgraph::graph_internal

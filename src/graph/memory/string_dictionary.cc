@@ -1,0 +1,108 @@
+#include "graph/memory/string_dictionary.h"
+
+#define XXH_INLINE_ALL
+#include <xxhash.h>
+
+#include <algorithm>
+#include <bit>
+
+namespace epochgraph::graph_internal {
+namespace {
+
+// Bounds the cost of a new string if every entry is in use.
+constexpr std::size_t kReuseProbeCount = 4;
+constexpr std::size_t kMinBucketsPerEntry = 4;
+
+}  // namespace
+
+std::uint64_t hash_string(std::string_view text) { return XXH3_64bits(text.data(), text.size()); }
+
+StringDictionary::Code StringDictionary::find_code(std::string_view text,
+                                                   std::uint64_t hash) const {
+  if (buckets_.empty()) return kNoCode;
+  Code code = buckets_[hash & (buckets_.size() - 1)];
+  while (code != kNoCode && (get_hash(code) != hash || get_text(code) != text))
+    code = entries_[code - 1].next_code;
+  return code;
+}
+
+StringDictionary::Code StringDictionary::find_or_add_code(std::string_view text) {
+  if (text.size() > kMaxTextBytes) return kNoCode;
+  const std::uint64_t hash = hash_string(text);
+  if (const Code code = find_code(text, hash); code != kNoCode) return code;
+  const Code code = allocate_code();
+  if (code == kNoCode) {
+    has_overflowed_ = true;
+  } else {
+    assign_text(code, text, hash);
+  }
+  return code;
+}
+
+StringDictionary::Code StringDictionary::allocate_code() {
+  for (std::size_t count = std::min(kReuseProbeCount, entries_.size()); count > 0; --count) {
+    if (reuse_index_ == entries_.size()) reuse_index_ = 0;
+    const Entry& entry = entries_[reuse_index_++];
+    if (!is_reusable(entry)) continue;
+    const auto code = static_cast<Code>(reuse_index_);
+    if (entry.has_text) unlink_entry(code);
+    return code;
+  }
+  if (std::ssize(entries_) == kMaxCode) return kNoCode;
+  entries_.emplace_back();
+  return std::ssize(entries_);
+}
+
+void StringDictionary::assign_text(Code code, std::string_view text, std::uint64_t hash) {
+  if (buckets_.size() < kMinBucketsPerEntry * entries_.size()) {
+    buckets_.assign(std::bit_ceil(kMinBucketsPerEntry * entries_.size()), kNoCode);
+    for (Code linked = 1; linked <= std::ssize(entries_); ++linked) {
+      if (has_code(linked)) link_entry(linked);
+    }
+  }
+  entries_[code - 1] = {
+      .text = std::string(text), .hash = hash, .release_position = log_->get_end()};
+  link_entry(code);
+}
+
+void StringDictionary::link_entry(Code code) {
+  Entry& entry = entries_[code - 1];
+  std::uint16_t& first_code = buckets_[entry.hash & (buckets_.size() - 1)];
+  entry.next_code = first_code;
+  entry.has_text = true;
+  first_code = static_cast<std::uint16_t>(code);
+}
+
+void StringDictionary::unlink_entry(Code code) {
+  Entry& entry = entries_[code - 1];
+  std::uint16_t* link = &buckets_[entry.hash & (buckets_.size() - 1)];
+  while (*link != code) link = &entries_[*link - 1].next_code;
+  *link = entry.next_code;
+  entry.has_text = false;
+}
+
+// Pairs of a code and its string, in increasing order, and then kNoCode.
+void StringDictionary::write_entries(ByteWriter& writer) const {
+  for (Code code = 1; code <= std::ssize(entries_); ++code) {
+    if (is_reusable(entries_[code - 1])) continue;
+    writer.write_varint(code);
+    writer.write_string(get_text(code));
+  }
+  writer.write_varint(kNoCode);
+}
+
+bool StringDictionary::read_entries(ByteReader& reader) {
+  if (!entries_.empty()) return false;
+  for (std::uint64_t code = reader.read_varint(); code != kNoCode; code = reader.read_varint()) {
+    const std::string_view text = reader.read_string();
+    if (!reader.is_ok() || code <= entries_.size() || code > kMaxCode ||
+        text.size() > kMaxTextBytes || find_code(text) != kNoCode) {
+      return false;
+    }
+    entries_.resize(code);
+    assign_text(static_cast<Code>(code), text, hash_string(text));
+  }
+  return reader.is_ok();
+}
+
+}  // namespace epochgraph::graph_internal

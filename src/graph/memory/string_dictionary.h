@@ -1,0 +1,86 @@
+// Assigns small integer codes to the short strings of one edge property. It counts the rows that
+// have each code. Undo records are not counted: instead, a code keeps its string until the horizon
+// has passed the release of its last reference. So one code means one string in all retained
+// epochs. Codes differ between replicas. Threads: the const functions change nothing.
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/bytes.h"
+#include "base/check.h"
+#include "graph/memory/undo_log.h"
+
+namespace epochgraph::graph_internal {
+
+std::uint64_t hash_string(std::string_view text);
+
+class StringDictionary {
+ public:
+  using Code = std::int64_t;
+  static constexpr Code kNoCode = 0;
+  static constexpr Code kMaxCode = 4095;
+  static constexpr std::size_t kMaxTextBytes = 256;
+
+  // Ownership: `log` outlives the dictionary.
+  explicit StringDictionary(const UndoLog& log) : log_(&log) {}
+
+  Code find_code(std::string_view text) const { return find_code(text, hash_string(text)); }
+  // Adds no reference. Returns kNoCode if `text` is too long or no code is available.
+  Code find_or_add_code(std::string_view text);
+  // True if find_or_add_code cannot have returned kNoCode for `text`.
+  bool is_always_coded(std::string_view text) const {
+    return !has_overflowed_ && text.size() <= kMaxTextBytes;
+  }
+  bool has_code(Code code) const {
+    return code > kNoCode && code <= std::ssize(entries_) && entries_[code - 1].has_text;
+  }
+  // Valid until the next non-const call.
+  std::string_view get_text(Code code) const { return entries_[code - 1].text; }
+  // Equals hash_string(get_text(code)).
+  std::uint64_t get_hash(Code code) const { return entries_[code - 1].hash; }
+
+  void add_reference(Code code) { ++entries_[code - 1].reference_count; }
+  void release_reference(Code code) {
+    Entry& entry = entries_[code - 1];
+    GRAPH_CHECK(entry.reference_count > 0, "dictionary code {} has no reference", code);
+    --entry.reference_count;
+    entry.release_position = log_->get_end();
+  }
+
+  // The checkpoint format: the strings that a retained epoch may see, with their codes.
+  void write_entries(ByteWriter& writer) const;
+  // Returns false if the bytes are malformed or the dictionary is not empty. The entries have no
+  // references, and keep their codes at least until the horizon advances.
+  bool read_entries(ByteReader& reader);
+
+ private:
+  struct alignas(64) Entry {
+    std::string text;
+    std::uint64_t hash = 0;
+    std::uint64_t reference_count = 0;
+    UndoPosition release_position = kBeforeAll;
+    std::uint16_t next_code = kNoCode;  // In the same bucket.
+    bool has_text = false;
+  };
+
+  bool is_reusable(const Entry& entry) const {
+    return entry.reference_count == 0 && entry.release_position < log_->get_start();
+  }
+  Code find_code(std::string_view text, std::uint64_t hash) const;
+  // Returns a code without a string, or kNoCode.
+  Code allocate_code();
+  void assign_text(Code code, std::string_view text, std::uint64_t hash);
+  void link_entry(Code code);
+  void unlink_entry(Code code);
+
+  const UndoLog* log_;
+  std::vector<Entry> entries_;          // Indexed by code - 1.
+  std::vector<std::uint16_t> buckets_;  // The first code of each; their number is a power of two.
+  std::size_t reuse_index_ = 0;         // Where the cyclic search for a reusable entry continues.
+  bool has_overflowed_ = false;
+};
+
+}  // namespace epochgraph::graph_internal
