@@ -23,6 +23,11 @@ Types describe the keys of maps and the positions of short lists, because
 `collect({at: r.at, amount: r.amount})` is how scorers carry rows. Repeating `WITH {a: m, b: m} AS m`
 would double such a type in each clause, so a type with more than 64 nested types loses that detail.
 
+Edges and paths carry the labels of their nodes, so `startNode(r).id` and `nodes(p)` are typed although
+other labels have other id types. `a[$key]` counts as a stored side that depends on a parameter. Where
+the possible labels declare one name with different types, the other operand is instead checked against
+the types that the key names.
+
 One of the 1,751 expressible TCK scenarios outside the temporal directory conflicts with the rule: it
 compares an integer property with a string.
 
