@@ -57,7 +57,6 @@ def test_largest_strings_survive_rebuild_backup_and_restore(start_cluster, tmp_p
     for name, text in NODE_PROPS.items():
         client.append_events([upsert_node(NODE, **{name: text})])
     client.append_events([upsert_edge("CITES", NODE, ("Document", "other"), at=None, **EDGE_PROPS)])
-    assert_values_are_readable(client)
 
     rebuilt_node, *peers = source.get_nodes("storage")
 
@@ -72,6 +71,7 @@ def test_largest_strings_survive_rebuild_backup_and_restore(start_cluster, tmp_p
     wait_until(rebuild_from_peer, "copy from a peer")
     run_command("backup", "--url", source.get_url(), "--to", tmp_path / "backup")
     source.signal_nodes([peer["id"] for peer in peers], signal.SIGKILL)
+    # Closing has stopped, so the reads may outlast retention_ms.
     assert_values_are_readable(client)
     source.stop_nodes()
 

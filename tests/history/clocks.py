@@ -26,7 +26,13 @@ class NodeClocks:
     def build_environment(self, node_id: str) -> dict:
         libraries = f"{os.environ.get('LD_PRELOAD', '')} {self.library_path}"
         offset_path = self.get_offset_path(node_id)
-        return {**os.environ, "LD_PRELOAD": libraries, "CLOCK_OFFSET_PATH": str(offset_path)}
+        asan_options = os.environ.get("ASAN_OPTIONS", "") + ":verify_asan_link_order=0"
+        return {
+            **os.environ,
+            "ASAN_OPTIONS": asan_options,
+            "LD_PRELOAD": libraries,
+            "CLOCK_OFFSET_PATH": str(offset_path),
+        }
 
     def set_offset(self, node_id: str, offset_s: int) -> None:
         """Steps the node's wall clock, at once if it is running."""
