@@ -149,7 +149,9 @@ DIFFERENCES = [
         are_equivalent=lambda *texts: len({text.replace("-0.0", "0.0") for text in texts}) == 1,
     ),
     Difference(
-        "toInteger() of NaN is not 0", query=r"^RETURN .*toInteger\w*\(+(sqrt\(+-|.* [/%] )"
+        "toInteger() of NaN is not 0",
+        query=r"^RETURN .*toInteger\w*\(+(sqrt\(+-|.* [/%] )",
+        epochgraph="null|EVALUATION_ERROR",
     ),
     Difference(
         "`<` between maps is null; openCypher leaves their order unspecified",
