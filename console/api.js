@@ -26,6 +26,11 @@ function storeToken(token) {
   getElement("forget-token").hidden = false;
 }
 
+export function containsToken(text) {
+  const token = sessionStorage.getItem(TOKEN_KEY);
+  return token !== null && text.includes(token);
+}
+
 export function initializeTokenEntry() {
   getElement("forget-token").hidden = !sessionStorage.getItem(TOKEN_KEY);
   getElement("forget-token").addEventListener("click", () => {
@@ -80,7 +85,15 @@ export async function fetchJson(path) {
 }
 
 /** Numbers in the reply are exact; see parseExactJson. */
-export async function postQuery(request, signal) {
+async function postJson(path, request, signal) {
   const body = JSON.stringify(request);
-  return parseExactJson(await sendRequest("v1/query", { method: "POST", body, signal }));
+  return parseExactJson(await sendRequest(path, { method: "POST", body, signal }));
+}
+
+export function postQuery(request, signal) {
+  return postJson("v1/query", request, signal);
+}
+
+export function postQueries(request, signal) {
+  return postJson("v1/queries", request, signal);
 }

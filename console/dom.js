@@ -22,6 +22,12 @@ export function createElement(tag, attributes = {}, ...children) {
   return setAttributes(element, attributes);
 }
 
+export function createButton(attributes, onClick, ...children) {
+  const button = createElement("button", { type: "button", ...attributes }, ...children);
+  button.addEventListener("click", onClick);
+  return button;
+}
+
 export function createSvgElement(tag, attributes = {}, ...children) {
   const element = document.createElementNS(SVG_NAMESPACE, tag);
   for (const child of children)

@@ -8,18 +8,21 @@ const REPULSION = 16000;
 const STIFFNESS = 0.12;
 // Stronger vertically, because the view is wider than it is high.
 const GRAVITY = { x: 0.006, y: 0.02 };
+// The minimum distance from an inserted node to the earlier nodes, and to those inserted with it.
+const EARLIER_NODE_CLEARANCE = 100;
+const INSERTED_NODE_CLEARANCE = 56;
+// Larger horizontally, for the same reason as GRAVITY.
+const SEARCH_STEP = { x: 13, y: 9 };
 const GOLDEN_ANGLE = Math.PI * (3 - Math.sqrt(5));
 
-function moveNode({ position, isPinned }, deltaX, deltaY) {
-  if (isPinned) return;
+function moveNode({ position }, deltaX, deltaY) {
   position.x += deltaX;
   position.y += deltaY;
 }
 
-/** Gives each new node a distinct position, next to a neighbor that has one if possible. */
+/** Gives each node a distinct position, next to a neighbor that has one if possible. */
 function assignInitialPositions(nodes, neighborsByNode) {
   nodes.forEach((node, index) => {
-    if (node.position) return;
     const neighbor = neighborsByNode.get(node).find((candidate) => candidate.position);
     const center = neighbor?.position ?? { x: 0, y: 0 };
     const radius = neighbor ? EDGE_LENGTH : (EDGE_LENGTH / 2) * Math.sqrt(index);
@@ -31,9 +34,19 @@ function assignInitialPositions(nodes, neighborsByNode) {
   });
 }
 
-/** Returns a map from each node that is connected to `start` to its distance in edges. */
-function computeHopCounts(start, neighborsByNode) {
-  const hopCounts = new Map([[start, 0]]);
+/** Returns a map from each node to the list of its neighbors in either direction. */
+export function groupNeighbors(nodes, edges) {
+  const neighborsByNode = new Map(nodes.map((node) => [node, []]));
+  for (const { source, target } of edges) {
+    neighborsByNode.get(source).push(target);
+    neighborsByNode.get(target).push(source);
+  }
+  return neighborsByNode;
+}
+
+/** Returns a map from each node that is connected to `startNodes` to its distance in edges. */
+export function computeHopCounts(startNodes, neighborsByNode) {
+  const hopCounts = new Map(startNodes.map((node) => [node, 0]));
   for (const [node, hopCount] of hopCounts) {
     for (const neighbor of neighborsByNode.get(node)) {
       if (!hopCounts.has(neighbor)) hopCounts.set(neighbor, hopCount + 1);
@@ -45,7 +58,7 @@ function computeHopCounts(start, neighborsByNode) {
 /** Moves each pair of nodes toward a distance that is proportional to its hop count. */
 function minimizeStress(nodes, neighborsByNode) {
   const pairs = nodes.flatMap((first, index) => {
-    const hopCounts = computeHopCounts(first, neighborsByNode);
+    const hopCounts = computeHopCounts([first], neighborsByNode);
     return nodes
       .slice(0, index)
       .map((second) => ({ first, second, hopCount: hopCounts.get(second) }));
@@ -82,12 +95,7 @@ const getRepulsion = (distance) => REPULSION / (distance * distance);
 const getSpringForce = (distance) => STIFFNESS * (EDGE_LENGTH - distance);
 
 function simulateForces(nodes, edges) {
-  const bodies = nodes.map(({ position, isPinned }) => ({
-    position,
-    isPinned,
-    forceX: 0,
-    forceY: 0,
-  }));
+  const bodies = nodes.map(({ position }) => ({ position, forceX: 0, forceY: 0 }));
   const bodyByNode = new Map(nodes.map((node, index) => [node, bodies[index]]));
   for (let iteration = 0; iteration < FORCE_ITERATION_COUNT; ++iteration) {
     bodies.forEach((body, index) => {
@@ -106,13 +114,35 @@ function simulateForces(nodes, edges) {
   }
 }
 
-/** Sets `position` on each node. A node with `isPinned` keeps its position. */
-export function computeLayout(nodes, edges) {
-  const neighborsByNode = new Map(nodes.map((node) => [node, []]));
-  for (const { source, target } of edges) {
-    neighborsByNode.get(source).push(target);
-    neighborsByNode.get(target).push(source);
+function isClearOf(positions, { x, y }, clearance) {
+  return positions.every((other) => (other.x - x) ** 2 + (other.y - y) ** 2 >= clearance ** 2);
+}
+
+/** Gives each node without a position the first free one on a spiral around a neighbor. */
+function insertNodes(nodes, neighborsByNode) {
+  const earlierPositions = nodes.flatMap((node) => node.position ?? []);
+  const insertedPositions = [];
+  for (const node of nodes.filter(({ position }) => !position)) {
+    const neighbor = neighborsByNode.get(node).find((candidate) => candidate.position);
+    const center = neighbor?.position ?? earlierPositions[0];
+    for (let index = 0; !node.position; ++index) {
+      const point = {
+        x: center.x + SEARCH_STEP.x * Math.sqrt(index) * Math.cos(index * GOLDEN_ANGLE),
+        y: center.y + SEARCH_STEP.y * Math.sqrt(index) * Math.sin(index * GOLDEN_ANGLE),
+      };
+      const isFree =
+        isClearOf(earlierPositions, point, EARLIER_NODE_CLEARANCE) &&
+        isClearOf(insertedPositions, point, INSERTED_NODE_CLEARANCE);
+      if (isFree) node.position = point;
+    }
+    insertedPositions.push(node.position);
   }
+}
+
+/** Sets `position` on each node that lacks one. The other nodes do not move. */
+export function computeLayout(nodes, edges) {
+  const neighborsByNode = groupNeighbors(nodes, edges);
+  if (nodes.some((node) => node.position)) return insertNodes(nodes, neighborsByNode);
   assignInitialPositions(nodes, neighborsByNode);
   minimizeStress(nodes, neighborsByNode);
   simulateForces(nodes, edges);

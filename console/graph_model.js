@@ -1,57 +1,141 @@
-// The nodes and edges of one result and of its expansions.
-// Invariant: all of them were read at `epoch`.
+// The nodes and edges of one query and of its expansions. Does no I/O; see graph_loader.js.
+// Invariant: each element was read at `epoch`, or has `isDeleted` and does not exist at `epoch`.
 
-import { postQuery } from "./api.js";
-import { isEdge, isMap, isNode, quoteName } from "./values.js";
+import { getEdgeKey, getNodeKey, GraphEdge, GraphNode } from "./graph_elements.js";
+import { computeHopCounts, groupNeighbors } from "./graph_layout.js";
+import { isEdge, isMap, isNode } from "./values.js";
 
 export const MAX_NODE_COUNT = 300;
 export const MAX_EDGE_COUNT = 1000;
-const EXPANSION_EDGE_COUNT = 25;
+export const EXPANSION_EDGE_COUNT = 25;
 
-function getNodeKey({ label, id }) {
-  return JSON.stringify([label, id]);
+function deleteValues(map, shouldDelete) {
+  for (const [key, value] of map) if (shouldDelete(value)) map.delete(key);
 }
 
 export class GraphModel {
-  /** By key. `props` is absent on a node that is known only as an endpoint. */
+  /** GraphNode by key. */
   nodes = new Map();
-  /** By key. `source` and `target` are values of `nodes`. */
+  /** GraphEdge by key. */
   edges = new Map();
   /** Whether an element was omitted because of MAX_NODE_COUNT or MAX_EDGE_COUNT. */
   isTruncated = false;
+  #isResultTruncated = false;
+  /** The epoch before the first move since the marks were cleared. Absent without a move. */
+  baselineEpoch;
+  /** The epoch of the query's last run, which the table shows. */
+  resultEpoch;
 
-  constructor({ epoch, rows }) {
+  constructor(reply) {
+    this.#setEpoch(reply);
+    this.resultEpoch = reply.epoch;
+    this.#addResult(reply.rows);
+  }
+
+  listElements() {
+    return [...this.edges.values(), ...this.nodes.values()];
+  }
+
+  /** `rows` has those of the model's elements that exist at the epoch of `reply`. */
+  moveToEpoch(reply, rows) {
+    this.baselineEpoch ??= this.epoch;
+    this.#setEpoch(reply);
+    for (const element of this.listElements()) element.isDeleted = true;
+    for (const node of this.nodes.values()) node.degrees = undefined;
+    this.#addRows(rows);
+  }
+
+  /** Adds the rows of another run of the query, and marks the differences from the earlier runs. */
+  mergeResult(rows) {
+    const previousElements = new Set(this.listElements().filter((element) => element.isFromQuery));
+    for (const element of previousElements) element.isUnmatched = true;
+    for (const element of this.#addResult(rows)) element.isAdded ||= !previousElements.has(element);
+  }
+
+  /** Adds up to EXPANSION_EDGE_COUNT of the [edge, neighbor] `rows` that the model lacks. */
+  addExpansion(node, rows, { isAdded }) {
+    const previousElements = new Set(this.listElements());
+    const newRows = rows.filter(([edge]) => !this.edges.has(getEdgeKey(edge)));
+    for (const element of this.#addRows(newRows.slice(0, EXPANSION_EDGE_COUNT))) {
+      if (!previousElements.has(element)) element.isAdded = isAdded;
+      if (element instanceof GraphEdge) element.expandedNode = node;
+    }
+  }
+
+  isExpanded(node) {
+    return [...this.edges.values()].some((edge) => edge.expandedNode === node);
+  }
+
+  collapseNode(node) {
+    this.#removeElements((element) => element.expandedNode === node);
+  }
+
+  /** Makes the current state the baseline, and removes deleted and unmatched elements. */
+  clearMarks() {
+    this.baselineEpoch = undefined;
+    for (const node of this.nodes.values()) {
+      if (this.isExpanded(node) && !node.isDeleted) node.isRetained = true;
+      if (node.isUnmatched) node.isFromQuery = false;
+    }
+    this.#removeElements(
+      (element) => element.isDeleted || (element instanceof GraphEdge && element.isUnmatched),
+    );
+    for (const element of this.listElements()) element.resetBaseline();
+    const connectedNodes = this.#findConnectedNodes((node) => node.isFromQuery);
+    for (const node of connectedNodes.keys()) node.isRetained = false;
+  }
+
+  #setEpoch({ epoch, epoch_time }) {
     this.epoch = epoch;
-    this.#addValue(rows);
+    this.epochTime = epoch_time;
   }
 
-  /** Adds up to EXPANSION_EDGE_COUNT more edges of `node` per call, and sets `node.hasMoreEdges`. */
-  async expandNode(node) {
-    const edgeLimit = (node.edgeLimit ?? 0) + EXPANSION_EDGE_COUNT;
-    const { rows } = await postQuery({
-      query: `MATCH (n:${quoteName(node.label)} {id: $id})-[r]-(m) RETURN n, r, m LIMIT $limit`,
-      params: { id: node.id, limit: edgeLimit + 1 },
-      at_epoch: this.epoch,
-    });
-    // LIMIT without ORDER BY may select other rows than in the previous call.
-    const newRows = rows.filter(([, edge]) => !this.edges.has(GraphModel.#getEdgeKey(edge)));
-    this.#addValue(rows[0]?.[0]);
-    this.#addValue(newRows.slice(0, EXPANSION_EDGE_COUNT));
-    node.edgeLimit = Math.min(edgeLimit, MAX_EDGE_COUNT);
-    node.hasMoreEdges = rows.length > edgeLimit || newRows.length > EXPANSION_EDGE_COUNT;
+  #findConnectedNodes(isStart) {
+    const nodes = [...this.nodes.values()];
+    return computeHopCounts(nodes.filter(isStart), groupNeighbors(nodes, this.edges.values()));
   }
 
-  static #getEdgeKey({ type, from, to, id }) {
-    return JSON.stringify([type, getNodeKey(from), getNodeKey(to), id]);
+  /** Also removes whatever loses its connection to the query's nodes and the retained ones. */
+  #removeElements(shouldRemove) {
+    deleteValues(this.edges, shouldRemove);
+    deleteValues(this.nodes, shouldRemove);
+    const connectedNodes = this.#findConnectedNodes((node) => node.isFromQuery || node.isRetained);
+    deleteValues(this.nodes, (node) => !connectedNodes.has(node));
+    deleteValues(this.edges, (edge) => !connectedNodes.has(edge.source));
+    this.isTruncated = this.#isResultTruncated;
+    this.#updateShownCounts();
   }
 
-  #addValue(value) {
+  #updateShownCounts() {
+    for (const node of this.nodes.values()) node.shownCounts.clear();
+    for (const edge of this.edges.values()) if (!edge.isDeleted) edge.incrementShownCounts();
+  }
+
+  #addResult(rows) {
+    this.isTruncated = false;
+    const elements = this.#addRows(rows);
+    this.#isResultTruncated = this.isTruncated;
+    for (const element of elements)
+      Object.assign(element, { isFromQuery: true, isUnmatched: false, expandedNode: undefined });
+    return elements;
+  }
+
+  /** Returns the set of elements that were added or updated. */
+  #addRows(rows) {
+    const elements = new Set();
+    this.#addValue(rows, elements);
+    this.#updateShownCounts();
+    return elements;
+  }
+
+  #addValue(value, elements) {
     if (isNode(value)) {
-      if (this.#hasCapacityFor([value])) this.#addNode(value);
+      if (this.#hasCapacityFor([value])) elements.add(this.#addNode(value));
     } else if (isEdge(value)) {
-      this.#addEdge(value);
+      const edge = this.#addEdge(value);
+      if (edge) elements.add(edge).add(edge.source).add(edge.target);
     } else if (Array.isArray(value) || isMap(value)) {
-      for (const element of Object.values(value)) this.#addValue(element);
+      for (const member of Object.values(value)) this.#addValue(member, elements);
     }
   }
 
@@ -64,21 +148,18 @@ export class GraphModel {
     return hasCapacity;
   }
 
-  #addNode({ label, id, props }) {
-    const key = getNodeKey({ label, id });
-    if (!this.nodes.has(key)) this.nodes.set(key, { label, id });
-    const node = this.nodes.get(key);
-    node.props ??= props;
-    return node;
+  #addNode(value) {
+    const key = getNodeKey(value);
+    if (!this.nodes.has(key)) this.nodes.set(key, new GraphNode(value));
+    this.nodes.get(key).setProperties(value.props);
+    return this.nodes.get(key);
   }
 
-  #addEdge(edge) {
-    const key = GraphModel.#getEdgeKey(edge);
-    if (this.edges.has(key) || !this.#hasCapacityFor([edge.from, edge.to], 1)) return;
-    this.edges.set(key, {
-      ...edge,
-      source: this.#addNode(edge.from),
-      target: this.#addNode(edge.to),
-    });
+  #addEdge(value) {
+    const key = getEdgeKey(value);
+    if (!this.edges.has(key) && this.#hasCapacityFor([value.from, value.to], 1))
+      this.edges.set(key, new GraphEdge(value, this.#addNode(value.from), this.#addNode(value.to)));
+    this.edges.get(key)?.setProperties(value.props);
+    return this.edges.get(key);
   }
 }

@@ -13,14 +13,26 @@ export function createNodeShape(node) {
   return createSvgElement(
     "g",
     {
-      class: `node ${getColorClass(node.label)} ${node.hasMoreEdges ? "partial" : ""}`,
+      class: `node ${getColorClass(node.label)}`,
       role: "button",
       tabindex: 0,
       "aria-label": `${node.label} ${caption}`,
     },
-    createSvgElement("circle", { r: NODE_RADIUS }),
-    createSvgElement("text", { y: NODE_RADIUS + 14 }, truncateText(caption, MAX_CAPTION_LENGTH)),
+    createSvgElement("title", {}, `${node.label} ${caption}`),
+    createSvgElement("circle", { class: "change-ring", r: NODE_RADIUS + 2.5 }),
+    createSvgElement("circle", { class: "disc", r: NODE_RADIUS }),
+    createSvgElement(
+      "text",
+      { class: "caption", y: NODE_RADIUS + 16 },
+      truncateText(caption, MAX_CAPTION_LENGTH),
+    ),
+    createSvgElement("text", { class: "degree", y: NODE_RADIUS + 28 }),
   );
+}
+
+export function updateDegreeCaption(shape, node) {
+  const isRelevant = node.degrees && (node.isExpandable() || node.getDegreeDelta() !== 0);
+  shape.lastChild.textContent = isRelevant ? node.formatDegree() : "";
 }
 
 export function positionNodeShape(shape, { position }) {
@@ -29,7 +41,8 @@ export function positionNodeShape(shape, { position }) {
 
 export function createEdgeShape(edge) {
   const caption = createSvgElement("text", { dy: 3 }, truncateText(edge.type, MAX_CAPTION_LENGTH));
-  return createSvgElement("g", { class: "edge" }, createSvgElement("path"), caption);
+  const paths = ["hit-area", "line"].map((name) => createSvgElement("path", { class: name }));
+  return createSvgElement("g", { class: "edge" }, ...paths, caption);
 }
 
 /** Sets `curvature` on each edge, so that edges between the same two nodes do not overlap. */
@@ -48,7 +61,7 @@ export function assignCurvatures(nodes, edges) {
 
 function getBoundaryPoint(center, toward) {
   const angle = Math.atan2(toward.y - center.y, toward.x - center.x);
-  const radius = NODE_RADIUS + 2;
+  const radius = NODE_RADIUS + 4;
   return `${center.x + radius * Math.cos(angle)} ${center.y + radius * Math.sin(angle)}`;
 }
 
@@ -80,6 +93,6 @@ export function positionEdgeShape(shape, { source, target, curvature }) {
     source === target
       ? getLoopGeometry(source.position, curvature)
       : getCurveGeometry(source.position, target.position, curvature);
-  setAttributes(shape.firstChild, { d: path });
+  for (const element of shape.querySelectorAll("path")) setAttributes(element, { d: path });
   setAttributes(shape.lastChild, { transform });
 }

@@ -1,8 +1,9 @@
-// Draws a GraphModel, and handles selection and expansion.
+// Draws a GraphModel, and handles selection, expansion and the move to a newer epoch.
 
-import { isolateText } from "./bidi.js";
-import { createDefinitions, createElement, getElement } from "./dom.js";
+import { createElement, getElement } from "./dom.js";
+import { CHANGE_CAPTIONS, GraphNode } from "./graph_elements.js";
 import { computeLayout } from "./graph_layout.js";
+import { expandNode, loadDegrees, moveToLatestEpoch } from "./graph_loader.js";
 import { MAX_EDGE_COUNT, MAX_NODE_COUNT } from "./graph_model.js";
 import {
   assignCurvatures,
@@ -10,11 +11,13 @@ import {
   createNodeShape,
   positionEdgeShape,
   positionNodeShape,
+  updateDegreeCaption,
 } from "./graph_shapes.js";
 import { GraphViewport } from "./graph_viewport.js";
+import { showInspector } from "./inspector_view.js";
 import { hideError, showError } from "./query_editor.js";
 import { createLabelCaption } from "./schema_view.js";
-import { formatCount, formatPlainValue, formatValue, listProperties } from "./values.js";
+import { formatCount, formatValue } from "./values.js";
 
 export class GraphView {
   #viewport = new GraphViewport(getElement("graph"), getElement("graph-content"));
@@ -22,20 +25,76 @@ export class GraphView {
   #selection = null;
   /** The SVG element of each node and edge of #model. */
   #shapes = new Map();
+  #transformByModel = new WeakMap();
+  #lastUpdateByModel = new WeakMap();
 
   constructor() {
-    getElement("fit-graph").addEventListener("click", () => this.#viewport.fitContent());
-    new ResizeObserver(() => this.#viewport.fitContent()).observe(getElement("graph"));
-    getElement("graph").addEventListener("click", (event) => {
-      if (event.target === event.currentTarget) this.#selectElement(null);
-    });
+    const clickHandlers = {
+      "fit-graph": () => this.#viewport.fitContent(),
+      "arrange-graph": () => this.#arrangeGraph(),
+      "refresh-graph": () => this.#runAction(moveToLatestEpoch),
+      "clear-marks": () => this.#runAction((model) => model.clearMarks()),
+    };
+    for (const [id, handler] of Object.entries(clickHandlers))
+      getElement(id).addEventListener("click", handler);
+    this.#viewport.onBackgroundClick = () => this.#selectElement(null);
   }
 
-  /** A null `model` discards the replies of pending expansions. */
+  /** Requires a visible view, unless `model` is null. Restores the model's last pan and zoom. */
   setModel(model) {
+    if (model === this.#model) return;
+    if (this.#model) this.#transformByModel.set(this.#model, this.#viewport.getTransform());
     this.#model = model;
-    this.#selection = null;
-    if (model) this.#drawGraph();
+    this.#selectElement(null);
+    this.#showBusyState();
+    if (!model) return;
+    this.#drawGraph();
+    const transform = this.#transformByModel.get(model);
+    if (transform) this.#viewport.setTransform(transform);
+    else this.#viewport.fitContent();
+  }
+
+  /** Calls `modifyModel(model)` after the earlier updates of `model`, then reads missing degrees. */
+  async updateModel(model, modifyModel = () => {}) {
+    const update = this.#runUpdate(model, modifyModel, this.#lastUpdateByModel.get(model));
+    this.#lastUpdateByModel.set(model, update);
+    this.#showBusyState();
+    await update;
+    if (this.#lastUpdateByModel.get(model) === update) this.#lastUpdateByModel.delete(model);
+    this.#showBusyState();
+  }
+
+  async #runUpdate(model, modifyModel, previousUpdate) {
+    await previousUpdate;
+    const steps = [
+      [modifyModel, "the graph was not updated"],
+      [loadDegrees, "the graph lacks edge counts"],
+    ];
+    for (const [runStep, failureText] of steps) {
+      try {
+        await runStep(model);
+      } catch ({ code, name, message }) {
+        if (model === this.#model) showError({ code, name, message: `${failureText}: ${message}` });
+        return;
+      } finally {
+        if (model === this.#model) this.#drawGraph();
+      }
+    }
+  }
+
+  #runAction(modifyModel) {
+    hideError();
+    this.updateModel(this.#model, modifyModel);
+  }
+
+  #showBusyState() {
+    getElement("graph-view").setAttribute("aria-busy", this.#lastUpdateByModel.has(this.#model));
+  }
+
+  #arrangeGraph() {
+    for (const node of this.#model.nodes.values()) node.position = undefined;
+    this.#drawGraph();
+    this.#viewport.fitContent();
   }
 
   #drawGraph() {
@@ -43,89 +102,125 @@ export class GraphView {
     const edges = [...this.#model.edges.values()];
     if (nodes.some((node) => !node.position)) computeLayout(nodes, edges);
     assignCurvatures(nodes, edges);
-    const hadFocus = getElement("graph").contains(document.activeElement);
-    this.#shapes = new Map([
-      ...edges.map((edge) => [edge, this.#createEdge(edge)]),
-      ...nodes.map((node) => [node, this.#createNode(node)]),
-    ]);
-    getElement("graph-content").replaceChildren(...this.#shapes.values());
-    if (hadFocus) this.#shapes.get(this.#selection)?.focus({ preventScroll: true });
+    this.#updateShapes();
+    this.#positionShapes();
     const labels = [...new Set(nodes.map((node) => node.label))];
     getElement("legend").replaceChildren(...labels.sort().map(createLabelCaption));
-    this.#positionShapes();
-    this.#selectElement(this.#selection);
-    this.#viewport.fitContent();
+    this.#selectElement(this.#shapes.has(this.#selection) ? this.#selection : null);
+    this.#showSummary();
+    this.#showChanges();
   }
 
-  #createEdge(edge) {
+  /** Existing shapes are reused, so that a reply does not interrupt a drag or a double click. */
+  #updateShapes() {
+    const elements = new Set(this.#model.listElements());
+    for (const [element, shape] of this.#shapes) {
+      if (elements.has(element)) continue;
+      shape.remove();
+      this.#shapes.delete(element);
+    }
+    for (const element of elements) {
+      const isNode = element instanceof GraphNode;
+      if (!this.#shapes.has(element))
+        this.#shapes.set(element, isNode ? this.#appendNode(element) : this.#appendEdge(element));
+      const [shape, change] = [this.#shapes.get(element), element.getChange()];
+      for (const name of Object.keys(CHANGE_CAPTIONS))
+        shape.classList.toggle(name, name === change);
+      if (isNode) updateDegreeCaption(shape, element);
+    }
+  }
+
+  #appendEdge(edge) {
     const shape = createEdgeShape(edge);
     this.#viewport.addDragHandler(
       shape,
       () => {},
       () => this.#selectElement(edge),
     );
-    return shape;
+    return getElement("graph-edges").appendChild(shape);
   }
 
-  #createNode(node) {
+  #appendNode(node) {
     const shape = createNodeShape(node);
     const moveNode = (deltaX, deltaY) => {
       node.position = { x: node.position.x + deltaX, y: node.position.y + deltaY };
-      node.isPinned = true;
       this.#positionShapes();
     };
-    this.#viewport.addDragHandler(shape, moveNode, () => this.#expandNode(node));
-    shape.addEventListener("keydown", (event) => event.key === "Enter" && this.#expandNode(node));
-    return shape;
+    this.#viewport.addDragHandler(shape, moveNode, () => this.#selectElement(node));
+    shape.addEventListener("dblclick", () => this.#expandNode(node));
+    shape.addEventListener("keydown", (event) => {
+      if (![" ", "Enter", "Backspace"].includes(event.key)) return;
+      event.preventDefault();
+      this.#selectElement(node);
+      if (event.key === "Enter") this.#expandNode(node);
+      if (event.key === "Backspace") this.#collapseNode(node);
+    });
+    return getElement("graph-nodes").appendChild(shape);
   }
 
   #positionShapes() {
-    for (const node of this.#model.nodes.values()) positionNodeShape(this.#shapes.get(node), node);
-    for (const edge of this.#model.edges.values()) positionEdgeShape(this.#shapes.get(edge), edge);
+    for (const [element, shape] of this.#shapes) {
+      if (element instanceof GraphNode) positionNodeShape(shape, element);
+      else positionEdgeShape(shape, element);
+    }
   }
 
-  async #expandNode(node) {
-    const model = this.#model;
-    this.#selectElement(node);
-    if (node.isExpanding || node.hasMoreEdges === false) return;
-    node.isExpanding = true;
-    try {
-      await model.expandNode(node);
-      if (model !== this.#model) return;
-      hideError();
-      this.#drawGraph();
-    } catch (error) {
-      if (model !== this.#model) return;
-      const advice = error.code === "SNAPSHOT_EXPIRED" ? ". Run the query again." : "";
-      showError({ code: error.code ?? error.name, message: error.message + advice });
-    } finally {
-      node.isExpanding = false;
-    }
+  #expandNode(node, pattern) {
+    this.#runAction((model) => expandNode(model, node, pattern));
+  }
+
+  #collapseNode(node) {
+    this.#runAction((model) => model.collapseNode(node));
   }
 
   #selectElement(selection) {
     this.#selection = selection;
-    for (const [element, shape] of this.#shapes)
+    for (const [element, shape] of this.#shapes) {
       shape.classList.toggle("selected", element === selection);
-    getElement("graph-message").textContent = this.#describeGraph();
-    if (!selection) return getElement("inspector").replaceChildren();
-    const properties = listProperties(selection).map(([name, value]) => [
-      name,
-      isolateText(formatPlainValue(value)),
-    ]);
-    getElement("inspector").replaceChildren(
-      createElement("strong", {}, selection.type ?? createLabelCaption(selection.label)),
-      createElement("dl", {}, ...createDefinitions(properties)),
-    );
+      shape.classList.toggle("incident", [element.source, element.target].includes(selection));
+    }
+    showInspector(selection, {
+      isExpanded: this.#model?.isExpanded(selection),
+      onExpand: (pattern) => this.#expandNode(selection, pattern),
+      onCollapse: () => this.#collapseNode(selection),
+    });
   }
 
-  #describeGraph() {
-    const { nodes, edges, epoch, isTruncated } = this.#model;
-    const counts = `${formatCount(nodes.size, "node")} and ${formatCount(edges.size, "edge")}`;
-    let hint = "Click a node to expand it.";
-    if (this.#selection?.hasMoreEdges) hint = "This node has more edges; click it again.";
+  #showSummary() {
+    const { nodes, edges, epoch, epochTime, resultEpoch, isTruncated } = this.#model;
+    const formatExisting = (elements, noun) =>
+      formatCount([...elements.values()].filter((element) => !element.isDeleted).length, noun);
+    const counts = `${formatExisting(nodes, "node")} and ${formatExisting(edges, "edge")}`;
+    const notes = [];
+    if (formatValue(resultEpoch) !== formatValue(epoch))
+      notes.push(`The table is at epoch ${formatValue(resultEpoch)}.`);
     if (isTruncated)
-      hint = `Incomplete: the view holds ${MAX_NODE_COUNT} nodes and ${MAX_EDGE_COUNT} edges.`;
-    return `${counts} at epoch ${formatValue(epoch)}. ${hint}`;
+      notes.push(`Incomplete: the view holds ${MAX_NODE_COUNT} nodes and ${MAX_EDGE_COUNT} edges.`);
+    const hint = notes.join(" ") || "Double-click a node to expand it.";
+    const message = getElement("graph-message");
+    message.textContent = `${counts} at epoch ${formatValue(epoch)}. ${hint}`;
+    message.title = `Epoch time: ${epochTime}`;
+  }
+
+  #showChanges() {
+    const { epoch, baselineEpoch } = this.#model;
+    const elementsByChange = Map.groupBy(this.#model.listElements(), (element) =>
+      element.getChange(),
+    );
+    const badges = Object.entries(CHANGE_CAPTIONS)
+      .filter(([change]) => elementsByChange.has(change))
+      .map(([change, caption]) =>
+        createElement(
+          "span",
+          { class: `badge ${change}` },
+          `${elementsByChange.get(change).length} ${caption}`,
+        ),
+      );
+    getElement("graph-changes").hidden = !baselineEpoch;
+    if (!baselineEpoch) return;
+    getElement("change-summary").replaceChildren(
+      `The graph moved from epoch ${formatValue(baselineEpoch)} to ${formatValue(epoch)}: `,
+      ...(badges.length > 0 ? badges : ["no changes"]),
+    );
   }
 }

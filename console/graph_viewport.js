@@ -1,24 +1,36 @@
 // Panning, zooming and dragging in an SVG element.
 
 const FIT_MARGIN = 55;
-const MAX_FIT_SCALE = 1.25;
+const MAX_FIT_SCALE = 1.1;
 const SCALE_RANGE = [0.05, 4];
 const DRAG_THRESHOLD_PIXELS = 4;
 
 export class GraphViewport {
   #offset = { x: 0, y: 0 };
   #scale = 1;
+  onBackgroundClick = () => {};
 
   /** `content` is the group in `svg` that is transformed. */
   constructor(svg, content) {
     this.svg = svg;
     this.content = content;
     svg.addEventListener("wheel", (event) => this.#handleWheel(event), { passive: false });
-    this.addDragHandler(svg, (deltaX, deltaY) => {
+    const panContent = (deltaX, deltaY) => {
       this.#offset.x += deltaX * this.#scale;
       this.#offset.y += deltaY * this.#scale;
       this.#applyTransform();
-    });
+    };
+    this.addDragHandler(svg, panContent, () => this.onBackgroundClick());
+  }
+
+  getTransform() {
+    return { ...this.#offset, scale: this.#scale };
+  }
+
+  setTransform({ x, y, scale }) {
+    this.#offset = { x, y };
+    this.#scale = scale;
+    this.#applyTransform();
   }
 
   /** `onDrag` receives each movement in graph coordinates; `onClick` a press without one. */

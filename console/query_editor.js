@@ -3,7 +3,10 @@
 import { ApiError } from "./api.js";
 import { createElement, getElement } from "./dom.js";
 import { isMap, parseExactJson } from "./values.js";
+import { loadValue, storeValue } from "./web_storage.js";
 
+const DRAFT_KEY = "epochgraph-draft";
+const DRAFT_FIELDS = ["query", "parameters", "timeout"];
 const EXCERPT_CONTEXT_LENGTH = 60;
 
 function parseParameters(text) {
@@ -19,11 +22,19 @@ function parseParameters(text) {
   }
 }
 
+function readDraft() {
+  return Object.fromEntries(DRAFT_FIELDS.map((id) => [id, getElement(id).value]));
+}
+
+/** Restores this tab's draft. `onSubmit` receives the text of each of DRAFT_FIELDS. */
 export function initializeEditor(onSubmit) {
+  const draft = loadValue("sessionStorage", DRAFT_KEY);
+  if (draft) for (const id of DRAFT_FIELDS) getElement(id).value = draft[id];
   const form = getElement("query-form");
+  form.addEventListener("input", () => storeValue("sessionStorage", DRAFT_KEY, readDraft()));
   form.addEventListener("submit", (event) => {
     event.preventDefault();
-    onSubmit();
+    onSubmit(readDraft());
   });
   form.addEventListener("keydown", (event) => {
     if (event.key !== "Enter" || !(event.ctrlKey || event.metaKey)) return;
@@ -32,18 +43,24 @@ export function initializeEditor(onSubmit) {
   });
 }
 
-export function submitQuery(query) {
-  getElement("query").value = query;
-  getElement("query-form").requestSubmit();
+export function setDraft({ query, parameters }) {
+  for (const [id, text] of Object.entries({ parameters, query })) {
+    getElement(id).focus();
+    getElement(id).select();
+    // Unlike an assignment to `value`, this can be undone with Ctrl+Z.
+    document.execCommand("insertText", false, text);
+  }
+}
+
+/** Returns undefined, which selects the gateway's default, if the field is invalid. */
+export function readTimeoutMs() {
+  const input = getElement("timeout");
+  return input.validity.valid ? input.valueAsNumber : undefined;
 }
 
 /** Returns the body of POST /v1/query, or throws an ApiError. */
-export function readRequest() {
-  return {
-    query: getElement("query").value,
-    params: parseParameters(getElement("parameters").value),
-    timeout_ms: getElement("timeout").valueAsNumber,
-  };
+export function createRequest({ query, parameters }) {
+  return { query, params: parseParameters(parameters), timeout_ms: readTimeoutMs() };
 }
 
 /** `line` and `column` start at 1, and `column` counts code points. */

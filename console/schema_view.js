@@ -1,7 +1,6 @@
 // The list of labels and edge types, and the color of each label.
 
-import { createDefinitions, createElement, getElement } from "./dom.js";
-import { submitQuery } from "./query_editor.js";
+import { createButton, createDefinitions, createElement, getElement } from "./dom.js";
 import { quoteName } from "./values.js";
 
 const COLOR_COUNT = 8;
@@ -17,14 +16,14 @@ export function createLabelCaption(label) {
   return createElement("span", { class: `label-caption ${getColorClass(label)}` }, label);
 }
 
-function createEntry(caption, query, { id, props = {} }) {
-  const button = createElement("button", { type: "button", title: query }, caption);
-  button.addEventListener("click", () => submitQuery(query));
+function createEntry(caption, query, { id, props = {}, endpoints = [] }, runQuery) {
+  const button = createButton({ title: query }, () => runQuery(query), caption);
   const properties = Object.entries(id ? { id, ...props } : props);
   return createElement(
     "div",
     { class: "schema-entry" },
     button,
+    ...endpoints.map(([from, to]) => createElement("div", { class: "endpoints" }, from, " → ", to)),
     createElement("dl", {}, ...createDefinitions(properties)),
   );
 }
@@ -34,7 +33,8 @@ function showEntries(id, entries) {
   getElement(id).replaceChildren(...(entries.length > 0 ? entries : [placeholder]));
 }
 
-export function showSchema(schema) {
+/** A click on an entry calls `runQuery` with the text of a query for a sample. */
+export function showSchema(schema, runQuery) {
   // Rebuilding an unchanged list would remove the keyboard focus.
   if (displayedSchemaText === JSON.stringify(schema)) return;
   displayedSchemaText = JSON.stringify(schema);
@@ -45,6 +45,7 @@ export function showSchema(schema) {
         createLabelCaption(label),
         `MATCH (n:${quoteName(label)}) RETURN n LIMIT 25`,
         definition,
+        runQuery,
       ),
     ),
   );
@@ -55,6 +56,7 @@ export function showSchema(schema) {
         type,
         `MATCH (a)-[r:${quoteName(type)}]->(b) RETURN a, r, b LIMIT 25`,
         definition,
+        runQuery,
       ),
     ),
   );

@@ -45,7 +45,3 @@ export function showTable({ columns, rows, profile }) {
     view.append(createElement("pre", { id: "profile" }, lines.join("\n")));
   }
 }
-
-export function clearTable() {
-  getElement("table-view").replaceChildren();
-}

@@ -12,6 +12,11 @@ export function parseExactJson(text) {
   );
 }
 
+/** For counts and durations, where rounding beyond 2^53 is harmless. */
+export function convertToNumber({ rawJSON }) {
+  return Number(rawJSON);
+}
+
 export function isMap(value) {
   return (
     typeof value === "object" && value !== null && !Array.isArray(value) && !JSON.isRawJSON(value)

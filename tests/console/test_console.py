@@ -1,90 +1,15 @@
-"""The web console, in a browser and against real clusters.
-
-With CONSOLE_SCREENSHOTS=DIR, each test saves its last screen there.
-"""
+"""The web console, in a browser and against real clusters."""
 
 import json
-import os
 import re
 import signal
 
 import pytest
 from selenium.common.exceptions import JavascriptException
-from selenium.webdriver import ActionChains, Keys
+from selenium.webdriver import Keys
 
 from harness.client import wait_until
-from harness.console_page import ConsolePage, start_browser
-from harness.events import delete_edge, upsert_edge, upsert_node
-from harness.payments import SCHEMA
-
-MARKUP = "<img src=x onerror=document.title=1><b>bold</b>"
-MAX_INTEGER = 2**63 - 1
-HUB_DEGREE = 3000
-
-
-def create_events() -> list[dict]:
-    events = [upsert_node(("Account", 17), flagged_at="2027-01-06T09:30:00Z", country="NL")]
-    for device, cards, accounts in [
-        ("d-1", [9, 12, 31], [17, 204]),
-        ("d-2", [9, 40, 44], [88]),
-        ("d-3", [9, 57], [311, 342]),
-    ]:
-        users = [("Card", f"c-{card}") for card in cards] + [("Account", key) for key in accounts]
-        events += [upsert_edge("USED", user, ("Device", device)) for user in users]
-    events += [upsert_edge("USED", ("Account", 17), ("Device", f"d-{key}")) for key in (7, 8, 9)]
-    events += [
-        upsert_edge("PAID", ("Card", f"c-{card}"), ("Merchant", merchant), index, at=None)
-        for index, (card, merchant) in enumerate([(9, 4), (9, 4), (9, 61), (12, 4), (57, 61)])
-    ]
-    events += [
-        upsert_edge("USED", ("Card", f"h-{index}"), ("Device", "hub"))
-        for index in range(HUB_DEGREE)
-    ]
-    return events + [
-        upsert_edge("USED", ("Account", MAX_INTEGER), ("Device", "exact")),
-        upsert_edge("USED", ("Account", MAX_INTEGER - 1), ("Device", "adjacent")),
-        upsert_node(("Account", 666), country=MARKUP),
-        upsert_edge("USED", ("Account", 666), ("Device", MARKUP)),
-    ]
-
-
-def load_graph(cluster):
-    client = cluster.create_client()
-    client.put_schema(SCHEMA)
-    epoch = client.append_events(create_events(), stream="payments")["epoch"]
-    client.fetch_rows("RETURN 1", min_epoch=epoch)
-    return cluster
-
-
-@pytest.fixture(scope="module")
-def browser():
-    with start_browser() as instance:
-        yield instance
-
-
-@pytest.fixture(scope="module")
-def cluster(start_module_cluster):
-    return load_graph(start_module_cluster(storage_nodes=3))
-
-
-@pytest.fixture
-def open_page(browser, request):
-    pages = []
-
-    def open_url(url: str) -> ConsolePage:
-        pages.append(ConsolePage(browser, url))
-        return pages[-1]
-
-    yield open_url
-    if directory := os.environ.get("CONSOLE_SCREENSHOTS"):
-        browser.save_screenshot(f"{directory}/{request.node.originalname}.png")
-    browser.get("about:blank")
-    assert [error for page in pages for error in page.take_script_errors()] == []
-
-
-@pytest.fixture
-def page(cluster, open_page):
-    return open_page(cluster.get_url())
+from harness.console_graph import MARKUP, MAX_INTEGER
 
 
 def test_loads_only_from_the_gateway_under_a_strict_policy(cluster, page):
@@ -173,7 +98,7 @@ def test_keyboard_runs_a_profile(page):
     assert page.get_texts("td") == ["3"]
 
 
-def test_error_points_at_the_column_and_replaces_the_result(page):
+def test_error_points_at_the_column_and_keeps_the_result(page):
     page.run_query("RETURN 1")
     prefix = "WITH 1 AS x\nMATCH (c:Card {id: '\U0001f4b3'}) RETURN "
     page.run_query(prefix + "missing")
@@ -181,7 +106,8 @@ def test_error_points_at_the_column_and_replaces_the_result(page):
     assert page.get_texts("#error mark") == ["m"]
     caret_offset = page.find_element("#query").get_property("selectionStart")
     assert caret_offset == len(prefix.encode("utf-16-le")) // 2
-    assert page.get_texts("td") == []
+    assert page.get_texts("td") == ["1"]
+    assert page.get_texts("#result-query") == ["RETURN 1"]
 
 
 @pytest.mark.parametrize("parameters", ["{card: 1}", "[1]", "7"])
@@ -192,93 +118,18 @@ def test_invalid_parameters_are_reported(page, parameters):
 
 def test_values_are_rendered_as_text(page):
     page.run_query(f"MATCH (a:Account {{id: 666}})-[r]->(d) RETURN a, r, d, d.id AS `{MARKUP}`")
-    assert MARKUP[:19] + "…" in page.get_texts(".node text")
+    assert MARKUP[:19] + "…" in page.get_node_ids()
     page.click_node("Account", 666)
     assert MARKUP in page.get_texts("#inspector dd")
     page.find_element("#show-table").click()
     assert page.get_texts("th")[-1] == page.get_texts("td")[-1] == MARKUP
-    find_markup = "return document.querySelectorAll('main img, main b').length"
+    find_markup = "return document.querySelectorAll(':is(main, aside, dialog) :is(img, b)').length"
     assert page.browser.execute_script(find_markup) == 0
     page.run_query(f"RETURN `{MARKUP}`")
     page.wait_for_text("#error pre", MARKUP)
+    page.click_element("#show-history")
+    page.wait_for_text(".history-entry", MARKUP)
     assert page.browser.execute_script(find_markup) == 0
-
-
-def test_graph_shows_paths_and_expands_a_node(page):
-    page.run_query(
-        "MATCH path = (:Card {id: $card})-[:USED|PAID]->()<-[:USED|PAID]-(other)\nRETURN path",
-        '{"card": "c-9"}',
-    )
-    page.wait_for_text("#graph-message", "16 nodes and 18 edges")
-    page.click_node("Account", 17)
-    page.wait_for_text("#graph-message", "19 nodes and 21 edges")
-    assert {"d-7", "d-8", "d-9"} <= set(page.get_texts(".node text"))
-    assert "NL" in page.get_texts("#inspector dd")
-    page.wait_for_text("#health", "Healthy")
-
-
-def test_dragging_moves_a_node_without_expanding_it(page):
-    page.run_query("MATCH (a:Account {id: 17}) RETURN a")
-    circle = page.find_element(".node circle")
-    initial_x = circle.rect["x"]
-    ActionChains(page.browser).drag_and_drop_by_offset(circle, 80, 0).perform()
-    assert circle.rect["x"] == pytest.approx(initial_x + 80, abs=2)
-    assert page.get_texts("#inspector dd") == []
-
-
-def test_expansion_keeps_a_64_bit_id(page):
-    page.run_query(f"MATCH (a:Account {{id: {MAX_INTEGER}}}) RETURN a")
-    page.click_node("Account", MAX_INTEGER)
-    page.wait_for_text("#graph-message", "2 nodes")
-    assert page.get_texts(".node text") == [str(MAX_INTEGER), "exact"]
-
-
-def test_expansion_reads_the_epoch_of_the_result(cluster, page):
-    client = cluster.create_client()
-    card = ("Card", "changing")
-    epoch = client.append_events([upsert_edge("USED", card, ("Device", "old"))])["epoch"]
-    client.fetch_rows("RETURN 1", min_epoch=epoch)
-    page.run_query("MATCH (c:Card {id: 'changing'}) RETURN c")
-    client.append_events(
-        [delete_edge("USED", card, ("Device", "old")), upsert_edge("USED", card, ("Device", "new"))]
-    )
-    page.click_node(*card)
-    page.wait_for_text("#graph-message", "2 nodes")
-    assert page.get_texts(".node text") == ["changing", "old"]
-
-
-def test_expansion_of_a_hub_is_bounded(page):
-    page.run_query("MATCH (d:Device {id: 'hub'}) RETURN d")
-    for expected_count in (25, 50):
-        page.click_node("Device", "hub")
-        page.wait_for_text("#graph-message", f" {expected_count} edges")
-        page.wait_for_text("#graph-message", "has more edges")
-        assert len(page.get_texts(".edge")) == expected_count
-
-
-def test_large_graph_is_marked_incomplete(page):
-    page.run_query("MATCH (c)-[r]->(d:Device {id: 'hub'}) RETURN c, r, d")
-    page.wait_for_text("#result-label", f"{HUB_DEGREE:,} rows")
-    page.wait_for_text("#graph-message", "Incomplete")
-    assert len(page.get_texts(".node")) == 300
-
-
-def test_schema_entry_runs_a_query(page):
-    page.wait_for_text("#schema-types", "PAID")
-    page.find_element("#schema-types button[title*=PAID]").click()
-    page.wait_for_text("#graph-message", "5 nodes and 5 edges")
-
-
-def test_expansion_of_an_expired_epoch_is_reported(start_cluster, open_page):
-    cluster = load_graph(start_cluster(partitions=1, settings={"retention_ms": 1000}))
-    page = open_page(cluster.get_url())
-    page.run_query("MATCH (a:Account {id: 17}) RETURN a")
-    epoch = int(re.search(r"epoch (\d+)", page.get_texts("#result-label")[0])[1])
-    client = cluster.create_client()
-    wait_until(lambda: client.post_query("RETURN 1", at_epoch=epoch).status == 410, "expiry")
-    page.click_node("Account", 17)
-    page.wait_for_text("#error", "Run the query again")
-    assert page.get_texts(".node text") == ["17"]
 
 
 def test_lag_view_follows_a_fault(start_cluster, open_page):
@@ -320,5 +171,8 @@ def test_token_is_requested_where_required(start_cluster, open_page):
     page.browser.refresh()
     page.run_query("RETURN 42")
     assert page.get_texts("td") == ["42"]
+    page.run_query("RETURN $pasted", json.dumps({"pasted": token}))
+    persisted_text = page.browser.execute_script("return JSON.stringify(localStorage)")
+    assert "RETURN 42" in persisted_text and token not in persisted_text
     page.find_element("#forget-token").click()
     page.wait_for_text("#token-message", "requires a token")

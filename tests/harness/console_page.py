@@ -1,9 +1,12 @@
 """The web console in headless Chromium."""
 
 import os
+import re
 import shutil
+from pathlib import Path
 
 from selenium import webdriver
+from selenium.webdriver import ActionChains
 from selenium.webdriver.chrome.service import Service
 from selenium.webdriver.common.by import By
 
@@ -68,11 +71,47 @@ class ConsolePage:
     def run_query(self, query: str, parameters: str = "") -> None:
         self.set_value("#query", query)
         self.set_value("#parameters", parameters)
-        self.find_element("#run").click()
-        wait_until(lambda: self.get_texts("#result[aria-busy=false]"), "query result")
+        self.click_element("#run")
+
+    def wait_until_idle(self) -> None:
+        wait_until(lambda: not self.get_texts("[aria-busy=true]"), "completion of the requests")
+
+    def click_element(self, selector: str) -> None:
+        self.find_element(selector).click()
+        self.wait_until_idle()
+
+    def find_node(self, label: str, node_id):
+        return self.find_element(f'.node[aria-label="{label} {node_id}"] .disc')
 
     def click_node(self, label: str, node_id) -> None:
-        self.find_element(f'.node[aria-label="{label} {node_id}"] circle').click()
+        self.find_node(label, node_id).click()
+
+    def expand_node(self, label: str, node_id) -> None:
+        ActionChains(self.browser, duration=0).double_click(
+            self.find_node(label, node_id)
+        ).perform()
+        self.wait_until_idle()
+
+    def get_node_ids(self, selector: str = ".node") -> set[str]:
+        return set(self.get_texts(f"{selector} .caption"))
+
+    def get_transforms(self) -> dict[str, str]:
+        """The position of each node, and the pan and zoom of the view."""
+        return self.browser.execute_script(
+            """return Object.fromEntries([...document.querySelectorAll(".node, #graph-content")]
+                 .map((shape) => [shape.ariaLabel ?? "view", shape.getAttribute("transform")]))"""
+        )
+
+    def get_epoch(self, selector: str) -> int:
+        return int(re.search(r"epoch (\d+)", self.get_texts(selector)[0])[1])
+
+    def download_file(self, button_selector: str, expected_path: Path) -> bytes:
+        behavior = {"behavior": "allow", "downloadPath": str(expected_path.parent)}
+        self.browser.execute_cdp_cmd("Browser.setDownloadBehavior", behavior)
+        self.click_element(button_selector)
+        return wait_until(
+            lambda: expected_path.exists() and expected_path.read_bytes(), f"file {expected_path}"
+        )
 
     def enter_token(self, token: str) -> None:
         self.find_element("#token").send_keys(token + "\n")
