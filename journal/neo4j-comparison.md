@@ -46,7 +46,7 @@ Wrong guesses:
 
 ## Results
 
-The first 23,000 queries found these faults, which are fixed: `stDev` of no values was 0; `1 || 5` was
+The first 30,000 queries found these faults, which are fixed: `stDev` of no values was 0; `1 || 5` was
 6; `trim` removed no-break spaces; `toLower('İ')` lost its dot; `toInteger('1e400')` was null;
 `round(-0.0, 2)` was negative; and `duration.between` had mixed signs going back from a month's end.
 
@@ -58,10 +58,10 @@ Seeds 0 to 5,319 at commit 133c516:
 | Distinct texts, counted on each of 19 machines and summed | 51,082 |
 | Graph queries: with rows; empty; error in Neo4j; too slow or too large there | 592,926; 248,179; 6,204; 3,891 |
 | Queries without a graph: a value; an error in Neo4j | 159,777; 22,072 |
-| Executions, of which 26,007 over HTTP | 3,685,044 |
+| Executions, of which 26,007 over HTTP | 3,684,694 |
 | Agreed | 3,639,837 |
 | No answer from Neo4j to compare with | 22,655 |
-| A listed difference | 21,810 |
+| A listed difference | 21,460 |
 | Disagreed | 742 |
 
 None of the 742 was a wrong answer of epochgraph. 290 were queries without a graph, whose
