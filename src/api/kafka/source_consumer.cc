@@ -32,7 +32,7 @@ SourceConsumer::~SourceConsumer() {
 
 void SourceConsumer::start_threads(ThreadGroup& threads) {
   auto post_event = [&loop = context_.loop, self = weak_from_this()](ReaderEvent event) {
-    loop.post_from_any_thread([self, event = std::move(event)]() mutable {
+    loop.post_task([self, event = std::move(event)]() mutable {
       const std::shared_ptr<SourceConsumer> consumer = self.lock();
       if (consumer)
         std::visit([&](auto& value) { consumer->handle_event(std::move(value)); }, event);

@@ -71,7 +71,7 @@ void SourceRegistry::look_up_topic(std::shared_ptr<Change> change, SourceDefinit
   lookup_threads_.start_thread([=, this, change = std::move(change)]() mutable {
     Status status = fetch_topic_state(definition, needs_end_offsets, timeout, lookup);
     if (status) status = encrypt_secrets(context_.keyring, definition);
-    context_.loop.post_from_any_thread([=, this, change = std::move(change)] {
+    context_.loop.post_task([=, this, change = std::move(change)] {
       if (!status) return change->callback(status.get_error());
       change->build_updates = [=, this, name = change->name] {
         return build_put_updates(name, definition, lookup);
