@@ -35,7 +35,15 @@ class CheckpointWriter {
 
 class CheckpointLoader {
  public:
+  struct Options {
+    // Above 1, the loader starts up to this many threads, as the checkpoint grows. They build and
+    // hash the graph, and an error in a chunk may be reported for a later one.
+    std::size_t thread_count = 1;
+    std::size_t min_run_bytes = std::size_t{4} << 20;
+  };
+
   CheckpointLoader();
+  explicit CheckpointLoader(const Options& options);
   ~CheckpointLoader();
 
   // Takes the writer's chunks one by one, in order. Fails with kDataLoss if `chunk` is malformed,

@@ -1,10 +1,12 @@
 // A checkpoint is a sequence of items, each a tag and its fields. No item spans two chunks.
+// From version 2, only node items (kNode, kList and kBlock) follow a node item in its chunk.
 #pragma once
 
 #include <cstdint>
 #include <string_view>
 #include <vector>
 
+#include "base/codec.h"
 #include "base/ids.h"
 #include "base/result.h"
 #include "graph/store.h"
@@ -72,6 +74,15 @@ struct CheckpointNode {
 inline void require_valid(bool condition, std::string_view item) {
   if (!condition)
     throw_error(ErrorCode::kDataLoss, "checkpoint has a malformed or misplaced {}", item);
+}
+
+template <typename T>
+T read_item(ByteReader& reader, std::string_view item) {
+  T value{};
+  decode_value(reader, value);
+  get_or_throw(check_format_supported(reader));
+  require_valid(reader.is_ok(), item);
+  return value;
 }
 
 }  // namespace epochgraph::graph_internal

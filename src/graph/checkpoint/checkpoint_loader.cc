@@ -1,10 +1,11 @@
 #include <algorithm>
-#include <optional>
+#include <atomic>
+#include <thread>
 
 #include "base/codec.h"
 #include "graph/checkpoint/checkpoint.h"
 #include "graph/checkpoint/checkpoint_format.h"
-#include "graph/checkpoint/list_loader.h"
+#include "graph/checkpoint/parallel_node_loader.h"
 #include "graph/maintenance/graph_hasher.h"
 #include "graph/partition_components.h"
 
@@ -13,15 +14,6 @@ namespace epochgraph {
 using namespace graph_internal;
 
 namespace {
-
-template <typename T>
-T read_item(ByteReader& reader, std::string_view item) {
-  T value{};
-  decode_value(reader, value);
-  get_or_throw(check_format_supported(reader));
-  require_valid(reader.is_ok(), item);
-  return value;
-}
 
 // Checks what the store indexes with.
 bool is_catalog_usable(const Catalog& catalog, PartitionId partition) {
@@ -45,12 +37,41 @@ bool is_catalog_usable(const Catalog& catalog, PartitionId partition) {
          std::ranges::is_sorted(catalog.split_nodes, {}, &SplitNode::key);
 }
 
+std::uint64_t finish_hash(GraphHasher&& hasher) {
+  WorkBudget budget = kUnlimitedWork;
+  hasher.run_step(budget);
+  return hasher.get_hash();
+}
+
+// The hash of a graph is the sum of those of its shards.
+std::uint64_t compute_graph_hash(const Snapshot& snapshot, std::size_t thread_count) {
+  if (thread_count <= 1) return finish_hash(GraphHasher(snapshot));
+  std::atomic<std::uint64_t> next_round = 0;
+  std::atomic<std::uint64_t> hash = 0;
+  const auto hash_shards = [&] {
+    for (std::uint64_t round = next_round++; round < GraphSample::kShardCount; round = next_round++)
+      hash += finish_hash(GraphHasher(snapshot, {.round = round}));
+  };
+  std::vector<std::jthread> threads(thread_count);
+  for (std::jthread& thread : threads) thread = std::jthread(hash_shards);
+  threads.clear();
+  return hash;
+}
+
 }  // namespace
 
 class CheckpointLoader::Implementation {
  public:
+  Implementation(const Options& options, std::vector<MemoryRegion>& regions)
+      : options_(options), regions_(regions) {}
+
   void load_chunk(std::string_view chunk, bool is_joined = false) {
+    if (node_loader_ && partition_->needs_region() && !regions_.empty()) {
+      partition_->add_region(std::move(regions_.back()));
+      regions_.pop_back();
+    }
     for (ByteReader reader(chunk); !reader.is_at_end();) {
+      const std::string_view items = reader.get_remaining();
       const auto tag = read_item<CheckpointTag>(reader, "tag");
       require_valid(!is_complete_, "tag");
       if (!is_joined && (tag == CheckpointTag::kPart || tag == CheckpointTag::kLastPart)) {
@@ -65,13 +86,9 @@ class CheckpointLoader::Implementation {
           load_header(reader);
           break;
         case CheckpointTag::kNode:
-          load_node(reader);
-          break;
         case CheckpointTag::kList:
-          load_list(reader);
-          break;
         case CheckpointTag::kBlock:
-          list_loader_->load_block(reader);
+          load_node_item(tag, items, reader);
           break;
         case CheckpointTag::kDictionary:
           load_dictionary(reader);
@@ -85,16 +102,15 @@ class CheckpointLoader::Implementation {
         case CheckpointTag::kPadding:
           break;
         case CheckpointTag::kEnd:
+          finish_nodes();
           is_complete_ = true;
           break;
         default:
           require_valid(false, "tag");
       }
     }
+    if (node_loader_) node_loader_->insert_nodes(*store_);
   }
-
-  // Null before the first chunk.
-  Partition* get_partition() const { return partition_.get(); }
 
   std::unique_ptr<Partition> finish_loading() {
     if (!is_complete_ || partition_ == nullptr)
@@ -106,14 +122,14 @@ class CheckpointLoader::Implementation {
 
  private:
   void verify_graph_hash() const {
-    GraphHasher hasher(partition_->get_latest_snapshot());
-    WorkBudget budget = kUnlimitedWork;
-    hasher.run_step(budget);
-    if (hasher.get_hash() == graph_hash_.hash) return;
+    const std::uint64_t hash =
+        compute_graph_hash(partition_->get_latest_snapshot(),
+                           parallel_loader_ ? parallel_loader_->get_thread_count() : 1);
+    if (hash == graph_hash_.hash) return;
     throw_error(ErrorCode::kDataLoss,
                 "checkpoint of partition {} at epoch {} loads as a graph with the hash {:016x}, "
                 "but was written from one with {:016x}",
-                store_->id, partition_->get_applied_epoch(), hasher.get_hash(), graph_hash_.hash);
+                store_->id, partition_->get_applied_epoch(), hash, graph_hash_.hash);
   }
 
   void load_digest_state(ByteReader& reader) {
@@ -135,7 +151,12 @@ class CheckpointLoader::Implementation {
     const auto catalog = std::make_shared<const Catalog>(std::move(header.catalog));
     partition_ = std::make_unique<Partition>(header.partition, catalog);
     store_ = &partition_->components_->store;
-    list_loader_.emplace(*store_, version);
+    // The strings of version 1 need new dictionary codes, which only one thread can assign.
+    if (options_.thread_count > 1 && version == kCheckpointVersion) {
+      parallel_loader_ = std::make_unique<ParallelNodeLoader>(*store_, options_, regions_);
+    } else {
+      node_loader_ = std::make_unique<NodeLoader>(*store_, version);
+    }
     store_->epochs.back() = {
         header.epoch, header.timestamp, catalog, {.value = header.digest, .version = 1}};
     for (const NodeKey& key : header.ready_fragments) {
@@ -144,58 +165,23 @@ class CheckpointLoader::Implementation {
     }
   }
 
-  void load_node(ByteReader& reader) {
-    const auto node = read_item<CheckpointNode>(reader, "node");
-    ByteReader properties(reader.read_raw(node.property_byte_count));
-    require_valid(reader.is_ok(), "node");
-    const Schema& schema = store_->catalog->schema;
-    const LabelId label = node.key.label;
-    require_valid(
-        node.role <= NodeRole::kFragment && label.value < schema.labels.size() &&
-            (node.key.high == 0 || schema.get_label(label).id_type == ScalarType::kString) &&
-            store_->find_live_node(node.role, node.key) == nullptr,
-        "node");
-    role_ = node.role;
-    list_loader_->end_list();
-    properties_.clear();
-    ByteWriter writer(properties_);
-    bool has_external_text = false;
-    const std::vector<PropertyDefinition>& definitions = schema.get_label(label).properties;
-    std::size_t min_index = 0;
-    while (!properties.is_at_end()) {
-      const auto [property, value] = read_property<ListFormat::kCheckpoint>(properties);
-      require_valid(properties.is_ok() && property.value >= min_index &&
-                        property.value < definitions.size() &&
-                        value.type == definitions[property.value].type,
-                    "node property");
-      min_index = property.value + 1;
-      write_property(writer,
-                     {property, {value.type, value.bits, store_text(value.text, store_->arena)}});
-      has_external_text |= is_external_text(value.text);
-      if (role_ == NodeRole::kRemote) store_->count_remote_value(label, {property, {}}, value);
-      if (role_ == NodeRole::kOwned && definitions[property.value].is_indexed) {
-        store_->indexes.at({label, property}).add_value(value, node.key);
-      }
-    }
-    const NodeRecord* created = record_ = store_->create_node(role_, node.key, node.id_text);
-    record_ = NodeRecord::set_properties(record_, properties_, has_external_text, store_->arena);
-    store_->get_table(role_, label).replace_record(created, record_);
+  // `items` is the rest of the chunk, from the `tag` that `reader` has just read.
+  void load_node_item(CheckpointTag tag, std::string_view items, ByteReader& reader) {
+    has_nodes_ = true;
+    if (node_loader_) return node_loader_->load_item(tag, reader);
+    parallel_loader_->add_items(items);
+    reader.read_raw(reader.get_remaining().size());
   }
 
-  void load_list(ByteReader& reader) {
-    const auto key = read_item<AdjacencyKey>(reader, "list");
-    require_valid(record_ != nullptr && key.edge_type.value < store_->layouts.size() &&
-                      key.direction <= EdgeDirection::kIncoming &&
-                      key.neighbor_label.value < store_->catalog->schema.labels.size() &&
-                      record_->find_list(key) == nullptr,
-                  "list");
-    AdjacencyList& list = store_->ensure_list(role_, record_, key);
-    list_loader_->begin_list(*record_, list);
+  void finish_nodes() {
+    if (parallel_loader_) return parallel_loader_->finish_loading();
+    node_loader_->end_node();
+    node_loader_->insert_nodes(*store_);
   }
 
   void load_dictionary(ByteReader& reader) {
     const auto item = read_item<CheckpointDictionary>(reader, "dictionary");
-    require_valid(item.edge_type.value < store_->layouts.size(), "dictionary");
+    require_valid(!has_nodes_ && item.edge_type.value < store_->layouts.size(), "dictionary");
     const RowLayout& layout = store_->layouts[item.edge_type.value];
     const std::size_t column = layout.get_column(item.property);
     require_valid(column < layout.get_column_count() &&
@@ -203,27 +189,27 @@ class CheckpointLoader::Implementation {
                   "dictionary");
   }
 
+  const Options options_;
+  std::vector<MemoryRegion>& regions_;
   std::unique_ptr<Partition> partition_;
   Store* store_ = nullptr;
-  NodeRole role_ = NodeRole::kOwned;
-  NodeRecord* record_ = nullptr;
-  std::optional<ListLoader> list_loader_;
-  std::string properties_;
+  // Exactly one of these two follows the header.
+  std::unique_ptr<NodeLoader> node_loader_;
+  std::unique_ptr<ParallelNodeLoader> parallel_loader_;
   std::string parts_;
   CheckpointGraphHash graph_hash_;
+  bool has_nodes_ = false;
   bool is_complete_ = false;
 };
 
-CheckpointLoader::CheckpointLoader() : implementation_(std::make_unique<Implementation>()) {}
+CheckpointLoader::CheckpointLoader() : CheckpointLoader(Options()) {}
+
+CheckpointLoader::CheckpointLoader(const Options& options)
+    : implementation_(std::make_unique<Implementation>(options, regions_)) {}
 
 CheckpointLoader::~CheckpointLoader() = default;
 
 Status CheckpointLoader::load_chunk(std::string_view chunk) {
-  if (Partition* partition = implementation_->get_partition();
-      partition != nullptr && partition->needs_region() && !regions_.empty()) {
-    partition->add_region(std::move(regions_.back()));
-    regions_.pop_back();
-  }
   return catch_error([&] { implementation_->load_chunk(chunk); });
 }
 

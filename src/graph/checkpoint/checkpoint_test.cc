@@ -1,13 +1,22 @@
-// Damaged checkpoints. partition_model_test.cc covers the contents of intact ones.
+// Damaged checkpoints and parallel loads. partition_model_test.cc covers the contents of intact
+// ones.
 #include "graph/checkpoint/checkpoint.h"
 
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
 #include "graph/test_workload.h"
+#include "model/slicer.h"
 
 namespace epochgraph::graph_test {
 namespace {
+
+std::vector<std::string> write_small_chunks(const Partition& partition) {
+  std::vector<std::string> chunks;
+  for (CheckpointWriter writer(partition, partition.get_applied_epoch()); !writer.is_done();)
+    chunks.push_back(writer.write_chunk(20));
+  return chunks;
+}
 
 std::vector<std::string> write_random_checkpoint() {
   RandomWorkload workload(1, 1);
@@ -15,10 +24,40 @@ std::vector<std::string> write_random_checkpoint() {
   std::string records;
   for (int index = 0; index < 300; ++index) append_record(workload.make_record(), records);
   partition.apply_epoch(Epoch(1), workload.get_timestamp(), nullptr, records);
-  std::vector<std::string> chunks;
-  for (CheckpointWriter writer(partition, Epoch(1)); !writer.is_done();)
-    chunks.push_back(writer.write_chunk(20));
-  return chunks;
+  return write_small_chunks(partition);
+}
+
+Result<std::unique_ptr<Partition>> load_in_parallel(const std::vector<std::string>& chunks) {
+  CheckpointLoader loader({.thread_count = 3, .min_run_bytes = 200});
+  for (const std::string& chunk : chunks) RETURN_IF_ERROR(loader.load_chunk(chunk));
+  return loader.finish_loading();
+}
+
+// One replica restarts every few epochs, and must stay equal to one that never does.
+TEST(CheckpointTest, ParallelLoadYieldsEquivalentPartition) {
+  for (std::uint64_t seed = 0; seed < 6; ++seed) {
+    RandomWorkload workload(seed, 2);
+    auto catalog = std::make_shared<const Catalog>(workload.get_catalog());
+    Partition expected(PartitionId(), catalog);
+    auto restarted = std::make_unique<Partition>(PartitionId(), catalog);
+    for (Epoch epoch(1); epoch.value <= 12; ++epoch) {
+      workload.begin_epoch(epoch);
+      catalog = std::make_shared<const Catalog>(workload.get_catalog());
+      std::string records;
+      for (int index = 0; index < 1500; ++index) append_record(workload.make_record(), records);
+      const std::string slice = slice_records(std::array{std::string_view(records)}, *catalog)[0];
+      const auto apply_slice = [&](Partition& partition) {
+        finish_maintenance(partition);
+        partition.apply_epoch(epoch, workload.get_timestamp(), catalog, slice);
+        const std::uint64_t old_hash = finish_hash(GraphHasher(*partition.get_snapshot(epoch - 1)));
+        partition.advance_horizon(epoch);
+        return std::pair(old_hash, finish_hash(GraphHasher(partition.get_latest_snapshot())));
+      };
+      ASSERT_EQ(apply_slice(*restarted), apply_slice(expected)) << "seed " << seed;
+      if (epoch.value % 3 != 0) continue;
+      restarted = get_or_throw(load_in_parallel(write_small_chunks(*restarted)));
+    }
+  }
 }
 
 TEST(CheckpointTest, RefusesMissingAndRepeatedChunks) {
@@ -48,7 +87,8 @@ TEST(CheckpointTest, DamagedBytesFailOrYieldUsablePartition) {
     std::vector<std::string> damaged = chunks;
     std::string& chunk = damaged[random() % damaged.size()];
     chunk[random() % chunk.size()] ^= static_cast<char>(1 << random() % 8);
-    const Result<std::unique_ptr<Partition>> loaded = load_checkpoint(damaged);
+    const Result<std::unique_ptr<Partition>> loaded =
+        round % 8 == 0 ? load_in_parallel(damaged) : load_checkpoint(damaged);
     if (loaded) {
       EXPECT_FALSE(write_checkpoint(**loaded, (*loaded)->get_applied_epoch()).empty());
     } else {

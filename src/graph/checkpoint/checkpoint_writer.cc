@@ -60,7 +60,7 @@ class CheckpointWriter::Implementation {
         position_.reset();
       }
     } while (!has_all_nodes_ && budget > 0);
-    if (has_all_nodes_ && has_hash) {
+    if (has_all_nodes_ && has_hash && chunk_.get_size() == 0) {
       write_tag(CheckpointTag::kGraphHash);
       encode_value(writer_, CheckpointGraphHash{GraphHasher::kVersion, hasher_.get_hash()});
       write_tag(CheckpointTag::kEnd);

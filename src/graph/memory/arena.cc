@@ -111,6 +111,7 @@ void Arena::add_region(MemoryRegion region, absl::btree_set<char*>& slabs) {
 }
 
 void Arena::add_slab(SizeClass& size_class, std::size_t object_size) {
+  GRAPH_CHECK(owner_ == this, "allocation of {} bytes from an absorbed arena", object_size);
   if (regions_.size() < kSmallPageRegionCount && unused_slabs_.empty()) {
     add_region(MemoryRegion::create_lazy_region(), unused_slabs_);
   } else if (empty_slabs_.empty() && unused_slabs_.empty()) {
@@ -276,6 +277,28 @@ bool Arena::release_empty_slabs(std::size_t reserve_bytes, WorkBudget& budget) {
   }
   evacuated_slabs_ = std::vector<char*>();
   return true;
+}
+
+void Arena::absorb_arena(std::shared_ptr<Arena> other) {
+  for (MemoryRegion& region : std::exchange(other->regions_, {})) {
+    for (std::size_t index = 0; index < kSlabsPerRegion; ++index) {
+      Slab& slab = get_slab(region.get_address() + index * kSlabBytes);
+      if (slab.object_count == 0) continue;
+      slab.size_class = &size_classes_[slab.size_class - other->size_classes_.data()];
+      slab.size_class->capacity += slab.capacity;
+      slab.size_class->object_count += slab.object_count;
+      if (slab.object_count < slab.capacity) link_slab(*slab.size_class, slab);
+    }
+    regions_.push_back(std::move(region));
+  }
+  empty_slabs_.merge(other->empty_slabs_);
+  unused_slabs_.merge(other->unused_slabs_);
+  large_allocations_.merge(other->large_allocations_);
+  large_bytes_ += other->large_bytes_;
+  used_bytes_ += other->used_bytes_;
+  other->size_classes_ = {};
+  other->owner_ = this;
+  absorbed_arenas_.push_back(std::move(other));
 }
 
 std::size_t Arena::get_fragmented_bytes() const {

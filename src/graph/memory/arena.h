@@ -10,6 +10,7 @@
 #include <array>
 #include <cstddef>
 #include <cstdint>
+#include <memory>
 #include <memory_resource>
 #include <vector>
 
@@ -62,6 +63,10 @@ class Arena final : public std::pmr::memory_resource {
   bool needs_region() const;
   void add_resident_region(MemoryRegion region) { add_region(std::move(region), empty_slabs_); }
 
+  // Takes over the memory and the allocations of `other`. That stays valid only as the memory
+  // resource of its containers, which it forwards to this arena. Neither is evacuating.
+  void absorb_arena(std::shared_ptr<Arena> other);
+
   std::size_t get_used_bytes() const { return used_bytes_; }
   std::size_t get_reserved_bytes() const;
   // The free space of the slabs that hold objects.
@@ -76,11 +81,14 @@ class Arena final : public std::pmr::memory_resource {
   };
   static constexpr std::size_t kSizeClassCount = 96;
 
-  void* do_allocate(std::size_t size, std::size_t) override { return allocate_bytes(size); }
+  void* do_allocate(std::size_t size, std::size_t) override { return owner_->allocate_bytes(size); }
   void do_deallocate(void* address, std::size_t size, std::size_t) override {
-    free_bytes(address, size);
+    owner_->free_bytes(address, size);
   }
-  bool do_is_equal(const memory_resource& other) const noexcept override { return this == &other; }
+  bool do_is_equal(const memory_resource& other) const noexcept override {
+    const auto* arena = dynamic_cast<const Arena*>(&other);
+    return arena != nullptr && arena->owner_ == owner_;
+  }
 
   static Slab& get_slab(void* address);
   static void link_slab(SizeClass& size_class, Slab& slab);
@@ -101,6 +109,8 @@ class Arena final : public std::pmr::memory_resource {
   std::vector<char*> evacuated_slabs_;  // In decreasing order; kept until they are released.
   std::size_t large_bytes_ = 0;
   std::size_t used_bytes_ = 0;
+  Arena* owner_ = this;  // Or the arena that has absorbed this one.
+  std::vector<std::shared_ptr<Arena>> absorbed_arenas_;
 };
 
 }  // namespace epochgraph::graph_internal

@@ -30,7 +30,7 @@ StringDictionary::Code StringDictionary::find_or_add_code(std::string_view text)
   if (text.size() > kMaxTextBytes) return kNoCode;
   const std::uint64_t hash = hash_string(text);
   if (const Code code = find_code(text, hash); code != kNoCode) return code;
-  const Code code = allocate_code();
+  const Code code = is_frozen_ ? kNoCode : allocate_code();
   if (code == kNoCode) {
     has_overflowed_ = true;
   } else {
@@ -103,6 +103,12 @@ bool StringDictionary::read_entries(ByteReader& reader) {
     assign_text(static_cast<Code>(code), text, hash_string(text));
   }
   return reader.is_ok();
+}
+
+void StringDictionary::merge_references(const StringDictionary& frozen_copy) {
+  for (std::size_t index = 0; index < entries_.size(); ++index)
+    entries_[index].reference_count += frozen_copy.entries_[index].reference_count;
+  has_overflowed_ |= frozen_copy.has_overflowed_;
 }
 
 }  // namespace epochgraph::graph_internal

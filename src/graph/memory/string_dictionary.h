@@ -55,6 +55,9 @@ class StringDictionary {
   // Returns false if the bytes are malformed or the dictionary is not empty. The entries have no
   // references, and keep their codes at least until the horizon advances.
   bool read_entries(ByteReader& reader);
+  // Keeps a copy from assigning codes, so that the original can merge its references.
+  void freeze_codes() { is_frozen_ = true; }
+  void merge_references(const StringDictionary& frozen_copy);
 
  private:
   struct alignas(64) Entry {
@@ -81,6 +84,7 @@ class StringDictionary {
   std::vector<std::uint16_t> buckets_;  // The first code of each; their number is a power of two.
   std::size_t reuse_index_ = 0;         // Where the cyclic search for a reusable entry continues.
   bool has_overflowed_ = false;
+  bool is_frozen_ = false;
 };
 
 }  // namespace epochgraph::graph_internal

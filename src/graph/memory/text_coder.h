@@ -74,6 +74,11 @@ class TextCoder {
   StringDictionary& get_dictionary(std::size_t column) { return dictionaries_[column]; }
   const StringDictionary& get_dictionary(std::size_t column) const { return dictionaries_[column]; }
 
+  // For a parallel load: this coder counts references to the codes of `original`, which has no
+  // references yet, and assigns no others. Then `original` merges them.
+  void copy_codes(const TextCoder& original);
+  void merge_references(const TextCoder& copy);
+
  private:
   Cell encode_text(std::size_t column, std::string_view text, const Cell& replaced);
   Cell allocate_text(std::string_view text);

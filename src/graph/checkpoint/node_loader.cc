@@ -1,0 +1,91 @@
+#include "graph/checkpoint/node_loader.h"
+
+namespace epochgraph::graph_internal {
+namespace {
+
+void insert_node(NodeRole role, NodeRecord& record, Store& store) {
+  const LabelId label = record.key.label;
+  NodeTable& table = store.get_table(role, label);
+  require_valid(table.find_record(record.key) == nullptr, "node");
+  record.created_position = store.log.advance_clock();
+  table.insert_record(&record);
+  if (role == NodeRole::kRemote) store.remote_nodes.add_key(record.key.low);
+  const auto& definitions = store.catalog->schema.get_label(label).properties;
+  for (ByteReader reader(record.get_properties()); !reader.is_at_end();) {
+    const auto [property, value] = read_property(reader);
+    if (role == NodeRole::kRemote) store.count_remote_value(label, {property, {}}, value);
+    if (role == NodeRole::kOwned && definitions[property.value].is_indexed) {
+      store.indexes.at({label, property}).add_value(value, record.key);
+    }
+  }
+}
+
+}  // namespace
+
+void NodeLoader::load_item(CheckpointTag tag, ByteReader& reader) {
+  if (tag == CheckpointTag::kNode) return load_node(reader);
+  if (tag == CheckpointTag::kList) return load_list(reader);
+  require_valid(tag == CheckpointTag::kBlock, "tag");
+  list_loader_.load_block(reader);
+}
+
+void NodeLoader::end_node() {
+  list_loader_.end_list();
+  if (last_node_.record != nullptr) complete_nodes_.push_back(std::exchange(last_node_, {}));
+}
+
+void NodeLoader::insert_nodes(Store& target) {
+  constexpr std::size_t kPrefetchDistance = 8;
+  for (std::size_t index = 0; index < complete_nodes_.size(); ++index) {
+    if (index + kPrefetchDistance < complete_nodes_.size())
+      prefetch_bytes(complete_nodes_[index + kPrefetchDistance].record, 3 * sizeof(NodeRecord));
+    insert_node(complete_nodes_[index].role, *complete_nodes_[index].record, target);
+  }
+  complete_nodes_.clear();
+}
+
+void NodeLoader::load_node(ByteReader& reader) {
+  end_node();
+  const auto node = read_item<CheckpointNode>(reader, "node");
+  ByteReader properties(reader.read_raw(node.property_byte_count));
+  const Schema& schema = store_.catalog->schema;
+  const LabelId label = node.key.label;
+  require_valid(reader.is_ok() && node.role <= NodeRole::kFragment &&
+                    label.value < schema.labels.size() &&
+                    (node.key.high == 0 || schema.get_label(label).id_type == ScalarType::kString),
+                "node");
+  properties_.clear();
+  ByteWriter writer(properties_);
+  bool has_external_text = false;
+  const std::vector<PropertyDefinition>& definitions = schema.get_label(label).properties;
+  std::size_t min_index = 0;
+  while (!properties.is_at_end()) {
+    const auto [property, value] = read_property<ListFormat::kCheckpoint>(properties);
+    require_valid(properties.is_ok() && property.value >= min_index &&
+                      property.value < definitions.size() &&
+                      value.type == definitions[property.value].type,
+                  "node property");
+    min_index = property.value + 1;
+    write_property(writer,
+                   {property, {value.type, value.bits, store_text(value.text, store_.arena)}});
+    has_external_text |= is_external_text(value.text);
+  }
+  NodeRecord* record = NodeRecord::create_record(node.key, node.id_text, store_.arena);
+  last_node_ = {node.role,
+                NodeRecord::set_properties(record, properties_, has_external_text, store_.arena)};
+}
+
+void NodeLoader::load_list(ByteReader& reader) {
+  const auto key = read_item<AdjacencyKey>(reader, "list");
+  NodeRecord*& record = last_node_.record;
+  require_valid(record != nullptr && key.edge_type.value < store_.layouts.size() &&
+                    key.direction <= EdgeDirection::kIncoming &&
+                    key.neighbor_label.value < store_.catalog->schema.labels.size() &&
+                    record->find_list(key) == nullptr,
+                "list");
+  list_loader_.end_list();
+  record = NodeRecord::add_list(record, key, store_.arena);
+  list_loader_.begin_list(*record, record->get_lists().back());
+}
+
+}  // namespace epochgraph::graph_internal

@@ -1,0 +1,42 @@
+// Builds nodes and their lists from the kNode, kList and kBlock items of a checkpoint. Throws
+// kDataLoss if one is malformed.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "graph/checkpoint/checkpoint_format.h"
+#include "graph/checkpoint/list_loader.h"
+
+namespace epochgraph::graph_internal {
+
+class NodeLoader {
+ public:
+  // The nodes are allocated in the arena of `store`, which also counts their rows.
+  NodeLoader(Store& store, std::uint32_t checkpoint_version)
+      : store_(store), list_loader_(store, checkpoint_version) {}
+
+  // `reader` is after `tag`.
+  void load_item(CheckpointTag tag, ByteReader& reader);
+  // Completes the last node.
+  void end_node();
+  // Moves the complete nodes into the tables and indexes of `target`.
+  void insert_nodes(Store& target);
+
+ private:
+  struct LoadedNode {
+    NodeRole role = NodeRole::kOwned;
+    NodeRecord* record = nullptr;
+  };
+
+  void load_node(ByteReader& reader);
+  void load_list(ByteReader& reader);
+
+  Store& store_;
+  ListLoader list_loader_;
+  LoadedNode last_node_;
+  std::vector<LoadedNode> complete_nodes_;
+  std::string properties_;
+};
+
+}  // namespace epochgraph::graph_internal
