@@ -37,6 +37,7 @@ struct Options {
   double scale = 1;
   std::uint32_t partition_count = 60;
   std::uint64_t second_count = 130;
+  std::size_t load_thread_count = 1;
   bool is_hub_owner = false;
   bool is_hub_split = false;
   double hub_share = 0;
@@ -222,7 +223,7 @@ class PartitionBenchmark {
     write_timer.print_summary("write", half_edge_count, "half-edge");
     partition_.reset();
     StepTimer load_timer;
-    CheckpointLoader loader;
+    CheckpointLoader loader({.thread_count = options_.load_thread_count});
     for (; !chunks.empty(); chunks.pop_front())
       load_timer.time_step([&] { get_or_throw(loader.load_chunk(chunks.front())); });
     StepTimer verify_timer;
@@ -275,6 +276,7 @@ int main(int argument_count, char** arguments) {
   app.add_option("--hub-share", options.hub_share,
                  "Minimum share of the events that update the hub")
       ->check(CLI::Range(0.0, 1.0));
+  app.add_option("--load-threads", options.load_thread_count, "Threads that load the checkpoint");
   app.add_flag("--hub-owner", options.is_hub_owner, "Measure the partition that owns the hub");
   app.add_flag("--split-hub", options.is_hub_split, "Split the hub after the load");
   CLI11_PARSE(app, argument_count, arguments);

@@ -47,26 +47,34 @@ class CheckpointWriter::Implementation {
       write_next_dictionary(budget);
       if (budget <= 0) return;
     }
-    // The hasher shares no position with the writer, so it also counts what the writer skips.
-    WorkBudget hash_budget = has_all_nodes_ ? budget : budget / 2;
-    budget -= hash_budget;
-    const bool has_hash = hasher_.run_step(hash_budget);
-    if (has_hash) budget += hash_budget;
     do {
-      const NodeWalker::Item* item = walker_.peek_item(budget);
-      has_all_nodes_ = item == nullptr;
-      if (item != nullptr && write_node(item->role, item->key, budget)) {
-        walker_.pop_item();
-        position_.reset();
+      // The hasher shares no position with the writer, so it also counts what the writer skips.
+      // It stays only a few nodes ahead, so that the writer finds their blocks in the CPU cache.
+      if (!has_hash_ && (has_all_nodes_ || hasher_.get_node_count() <= node_count_)) {
+        WorkBudget hash_budget = std::min(budget, kMaxHashStepWork);
+        budget -= hash_budget;
+        has_hash_ = hasher_.run_step(hash_budget);
+        budget += hash_budget;
+      } else {
+        write_next_node(budget);
       }
-    } while (!has_all_nodes_ && budget > 0);
-    if (has_all_nodes_ && has_hash && chunk_.get_size() == 0) {
+    } while (!(has_all_nodes_ && has_hash_) && budget > 0);
+    if (has_all_nodes_ && has_hash_ && chunk_.get_size() == 0) {
       write_tag(CheckpointTag::kGraphHash);
       encode_value(writer_, CheckpointGraphHash{GraphHasher::kVersion, hasher_.get_hash()});
       write_tag(CheckpointTag::kEnd);
       has_end_ = true;
     }
     if (chunk_.get_size() == 0) write_tag(CheckpointTag::kPadding);
+  }
+
+  void write_next_node(WorkBudget& budget) {
+    const NodeWalker::Item* item = walker_.peek_item(budget);
+    has_all_nodes_ = item == nullptr;
+    if (has_all_nodes_ || !write_node(item->role, item->key, budget)) return;
+    walker_.pop_item();
+    position_.reset();
+    ++node_count_;
   }
 
   // Returns a chunk with the next bytes of the oversized `chunk_`.
@@ -190,6 +198,7 @@ class CheckpointWriter::Implementation {
   // Returns false if it wrote only the rows before the advanced position_->key.
   bool write_block(const NodeRecord& record, const AdjacencyKey& list,
                    const BlockSearchResult& found, WorkBudget& budget) {
+    found.successor.prefetch_root();
     const EdgeBlock& block = *found.block;
     const Schema& schema = state_.catalog->schema;
     const EdgeScan scan{record.key, list};
@@ -242,6 +251,7 @@ class CheckpointWriter::Implementation {
   }
 
   static constexpr WorkBudget kBytesPerUnit = 20;
+  static constexpr WorkBudget kMaxHashStepWork = 1000;
   // A block is divided after the row with which its strings reach this size.
   static constexpr std::size_t kMaxBlockTextBytes = 128 << 10;
 
@@ -254,7 +264,9 @@ class CheckpointWriter::Implementation {
   std::vector<NodeKey> ready_fragments_;  // Sorted.
   std::optional<ListPosition> position_;  // Present once the current node's item is written.
   std::optional<AdjacencyKey> last_list_;
+  std::uint64_t node_count_ = 0;
   bool has_header_ = false;
+  bool has_hash_ = false;
   bool has_all_nodes_ = false;
   bool has_end_ = false;
   RopeBuffer chunk_;

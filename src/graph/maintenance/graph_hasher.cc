@@ -44,6 +44,7 @@ class GraphHasher::Implementation {
         walker_(store_, kNodeRoles, range) {}
 
   std::uint64_t get_hash() const { return hash_; }
+  std::uint64_t get_node_count() const { return node_count_; }
 
   bool run_step(WorkBudget& budget) {
     do {
@@ -53,6 +54,7 @@ class GraphHasher::Implementation {
       } else if (hash_node(item->role, item->key, budget)) {
         walker_.pop_item();
         position_.reset();
+        ++node_count_;
       }
     } while (budget > 0);
     return false;
@@ -112,6 +114,7 @@ class GraphHasher::Implementation {
     charge_work(budget, 5);
     const BlockSearchResult found = find_block(list.tree, position_->key, kMaxEdgeKey);
     if (found.block == nullptr) return position_->advance_to(found.end_key);
+    found.successor.prefetch_root();
     const EdgeScan scan{record.key, list.get_key()};
     EdgeScanner scanner(store_, state_, record, scan);
     const RowLayout& layout = store_.layouts[scan.list.edge_type.value];
@@ -175,6 +178,7 @@ class GraphHasher::Implementation {
   std::optional<ListPosition> position_;  // Present once the current node's properties are hashed.
   std::uint64_t hash_ = 0;
   std::uint64_t element_count_ = 0;
+  std::uint64_t node_count_ = 0;
 };
 
 GraphHasher::GraphHasher(const Snapshot& snapshot)
@@ -189,5 +193,7 @@ GraphHasher::~GraphHasher() = default;
 bool GraphHasher::run_step(WorkBudget& budget) { return implementation_->run_step(budget); }
 
 std::uint64_t GraphHasher::get_hash() const { return implementation_->get_hash(); }
+
+std::uint64_t GraphHasher::get_node_count() const { return implementation_->get_node_count(); }
 
 }  // namespace epochgraph

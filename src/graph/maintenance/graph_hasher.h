@@ -37,6 +37,8 @@ class GraphHasher {
   // Returns true once the hash is complete.
   bool run_step(WorkBudget& budget);
   std::uint64_t get_hash() const;
+  // The number of node records that it has finished.
+  std::uint64_t get_node_count() const;
 
  private:
   class Implementation;
