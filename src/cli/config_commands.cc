@@ -17,9 +17,6 @@
 namespace epochgraph {
 namespace {
 
-// The core counts of the hosts are unknown.
-constexpr std::uint32_t kPartitionsPerDeployedGateway = 8;
-
 constexpr std::size_t kSecretBytes = 32;
 constexpr mode_t kSecretPermissions = 0600;
 constexpr int kCertificateValidityDays = 3650;
@@ -102,8 +99,7 @@ void generate_config(const GenerateOptions& options) {
   if (!hosts)
     throw_error(ErrorCode::kInvalidRequest, "{}: {}", options.hosts_path,
                 hosts.get_error().message);
-  ClusterConfig config = get_or_throw(plan_cluster(
-      options.layout, *hosts, options.layout.partition_count / kPartitionsPerDeployedGateway));
+  ClusterConfig config = get_or_throw(plan_deployment(options.layout, *hosts));
   std::map<std::string, std::string> files = generate_credentials(options, config);
   get_or_throw(validate_config(config));
   files["nodes/cluster.toml"] = format_config(config);

@@ -100,6 +100,23 @@ TEST(ClusterLayoutTest, ColocatesGatewaysOnHostsThatAllowThem) {
   EXPECT_THAT(plan_cluster(options, hosts, 8).get_error().message, HasSubstr("each of 5 gateways"));
 }
 
+TEST(ClusterLayoutTest, DeploymentHasOneServerPerHostAndFewReplicaSets) {
+  for (const auto& [host_count, expected_set_count] : {std::pair(12, 4), std::pair(13, 8)}) {
+    std::string text = "edge z0 gateway\n";
+    for (int index = 0; index < host_count; ++index)
+      text += fmt::format("h{} z{}\n", index, index % 3);
+    const ClusterConfig config =
+        get_or_throw(plan_deployment({.partition_count = 60}, *parse_host_list(text)));
+    EXPECT_EQ(config.nodes.size(), 5 + host_count + 1);
+    for (const NodeConfig& node : config.nodes)
+      EXPECT_NE(node.server.is_gateway, node.server.is_sequencer);
+    std::set<std::vector<ServerId>> replica_sets;
+    for (const PartitionPlacement& partition : config.partitions)
+      replica_sets.insert(partition.replicas);
+    EXPECT_EQ(replica_sets.size(), expected_set_count);
+  }
+}
+
 TEST(ClusterLayoutTest, PackedPlacementIsBalanced) {
   for (std::uint32_t node_count = 3; node_count <= 40; ++node_count) {
     const ClusterConfig config =

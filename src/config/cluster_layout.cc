@@ -46,18 +46,28 @@ class NodeAllocator {
         if (rank_host(index) < rank_host(host_index)) host_index = index;
       }
       const HostDescriptor& host = hosts_[host_index];
-      ServerDescriptor& server = servers_.emplace_back();
-      server.id = ServerId(static_cast<std::uint32_t>(servers_.size()));
-      server.name = fmt::format("n{}", server.id);
-      server.*role = true;
-      server.failure_domain = host.failure_domain.empty() ? server.name : host.failure_domain;
+      const ServerDescriptor& server = add_node(host_index, role);
       if (!(host.*is_allowed)) {
         throw_error(ErrorCode::kInvalidRequest, "no host has the role {}",
                     get_role_names(server)[0]);
       }
       ++domain_counts[host.failure_domain];
       ++host_counts[host_index];
-      node_indexes_[host_index].push_back(servers_.size() - 1);
+    }
+  }
+
+  // The gateway is in the host's first storage node, if it has one.
+  void add_gateway_to_each_host() {
+    for (std::size_t host_index = 0; host_index < hosts_.size(); ++host_index) {
+      if (!hosts_[host_index].runs_gateways) continue;
+      const std::vector<std::size_t>& node_indexes = node_indexes_[host_index];
+      const auto storage_index = std::ranges::find_if(
+          node_indexes, [&](std::size_t index) { return servers_[index].is_storage; });
+      if (storage_index == node_indexes.end()) {
+        add_node(host_index, &ServerDescriptor::is_gateway);
+      } else {
+        servers_[*storage_index].is_gateway = true;
+      }
     }
   }
 
@@ -101,6 +111,17 @@ class NodeAllocator {
   }
 
  private:
+  ServerDescriptor& add_node(std::size_t host_index, bool ServerDescriptor::* role) {
+    const HostDescriptor& host = hosts_[host_index];
+    node_indexes_[host_index].push_back(servers_.size());
+    ServerDescriptor& server = servers_.emplace_back();
+    server.id = ServerId(static_cast<std::uint32_t>(servers_.size()));
+    server.name = fmt::format("n{}", server.id);
+    server.*role = true;
+    server.failure_domain = host.failure_domain.empty() ? server.name : host.failure_domain;
+    return server;
+  }
+
   const std::vector<HostDescriptor>& hosts_;
   std::vector<std::vector<std::size_t>> node_indexes_;  // Of each host.
   std::vector<ServerDescriptor> servers_;
@@ -108,6 +129,28 @@ class NodeAllocator {
 
 std::uint32_t get_count_or(std::uint32_t count, std::uint32_t default_count) {
   return count != 0 ? count : default_count;
+}
+
+// If every partition has a replica in every failure domain, each server of a domain gets a range of
+// partitions. There are then fewer replica sets than servers, also if the domains differ in size.
+void align_replica_sets(const std::vector<ServerDescriptor>& servers,
+                        std::vector<PartitionPlacement>& partitions) {
+  std::map<std::string, std::vector<ServerId>> domain_replicas;
+  for (PartitionPlacement& partition : partitions) {
+    for (const ServerId id : std::exchange(partition.replicas, {})) {
+      domain_replicas[std::ranges::find(servers, id, &ServerDescriptor::id)->failure_domain]
+          .push_back(id);
+    }
+  }
+  std::set<std::vector<ServerId>> columns;
+  for (auto& [domain, replicas] : domain_replicas) {
+    std::ranges::sort(replicas);
+    columns.insert(std::move(replicas));
+  }
+  for (const std::vector<ServerId>& column : columns) {
+    for (std::size_t index = 0; index < partitions.size(); ++index)
+      partitions[index].replicas.push_back(column.at(index));
+  }
 }
 
 }  // namespace
@@ -122,11 +165,11 @@ void add_layout_options(CLI::App& command, LayoutOptions& options) {
   add_count("--replicas", options.replica_count, kMaxReplicaCount,
             "Replicas of each partition (default 3)");
   add_count("--storage-nodes", options.storage_node_count, kMaxPartitionCount * kMaxReplicaCount,
-            "Storage processes (default: one per replica)");
+            "Storage processes (default: one per host; locally one per replica)");
   add_count("--sequencers", options.sequencer_count, kMaxSequencerCount,
             "Sequencers (default 3; 5 from 20 partitions up)");
   add_count("--gateways", options.gateway_count, kMaxGatewayCount,
-            "Gateways (default: by partitions and cores, at least 2)");
+            "Gateways (default: one per host; locally by partitions and cores, at least 2)");
   command.add_flag("--colocate-gateways", options.are_gateways_colocated,
                    "Runs each gateway in the process of a storage node");
   add_count("--base-port", options.base_port, UINT16_MAX,
@@ -155,20 +198,36 @@ Result<ClusterConfig> plan_cluster(const LayoutOptions& options,
     NodeAllocator allocator(hosts);
     allocator.add_nodes(get_count_or(options.sequencer_count, sequencer_count),
                         &ServerDescriptor::is_sequencer, &HostDescriptor::runs_sequencers);
-    if (!options.are_gateways_colocated) {
+    if (!options.are_gateways_colocated && !options.has_gateway_per_host) {
       allocator.add_nodes(gateway_count, &ServerDescriptor::is_gateway,
                           &HostDescriptor::runs_gateways);
     }
     allocator.add_nodes(
         get_count_or(options.storage_node_count, options.partition_count * options.replica_count),
         &ServerDescriptor::is_storage, &HostDescriptor::runs_storage);
-    if (options.are_gateways_colocated) allocator.add_gateway_role_to_storage_nodes(gateway_count);
+    if (options.has_gateway_per_host) {
+      allocator.add_gateway_to_each_host();
+    } else if (options.are_gateways_colocated) {
+      allocator.add_gateway_role_to_storage_nodes(gateway_count);
+    }
     const std::vector<ServerDescriptor> servers = allocator.assign_ports(options.base_port);
     config.partitions =
         get_or_throw(place_replicas(servers, options.partition_count, options.replica_count));
     for (const ServerDescriptor& server : servers) config.nodes.push_back({server});
     return config;
   });
+}
+
+Result<ClusterConfig> plan_deployment(LayoutOptions options,
+                                      const std::vector<HostDescriptor>& hosts) {
+  const auto storage_host_count =
+      static_cast<std::uint32_t>(std::ranges::count_if(hosts, &HostDescriptor::runs_storage));
+  options.storage_node_count =
+      get_count_or(options.storage_node_count,
+                   std::min(storage_host_count, options.partition_count * options.replica_count));
+  options.has_gateway_per_host =
+      options.gateway_count == 0 && std::ranges::any_of(hosts, &HostDescriptor::runs_gateways);
+  return plan_cluster(options, hosts, 0);
 }
 
 Result<std::vector<PartitionPlacement>> place_replicas(const std::vector<ServerDescriptor>& servers,
@@ -216,6 +275,7 @@ Result<std::vector<PartitionPlacement>> place_replicas(const std::vector<ServerD
       partitions[partition].replicas.push_back(chosen.id);
     }
   }
+  if (domains.size() == replica_count) align_replica_sets(servers, partitions);
   return partitions;
 }
 

@@ -32,9 +32,10 @@ struct LayoutOptions {
   std::uint32_t storage_node_count = 0;  // One per replica.
   std::uint32_t sequencer_count = 0;     // 3, or 5 from 20 partitions up.
   std::uint32_t gateway_count = 0;       // One per 2 partitions up to a limit, at least 2.
-  // Balances a few cores between the two roles; see journal/query-cpu-cost.md. Off because the
-  // failure of a storage node then reaches clients, and their queries delay its apply work.
+  // With an explicit `gateway_count`, and in a local cluster, gateways are otherwise processes of
+  // their own.
   bool are_gateways_colocated = false;
+  bool has_gateway_per_host = false;  // Replaces the other options for gateways.
   std::uint16_t base_port = kDefaultBasePort;
   std::vector<std::string> setting_assignments;
 };
@@ -47,6 +48,11 @@ void add_layout_options(CLI::App& command, LayoutOptions& options);
 Result<ClusterConfig> plan_cluster(const LayoutOptions& options,
                                    const std::vector<HostDescriptor>& hosts,
                                    std::uint32_t max_default_gateway_count);
+
+// Like plan_cluster, but by default each host runs one server with the gateway and storage roles.
+// Sequencers are processes of their own.
+Result<ClusterConfig> plan_deployment(LayoutOptions options,
+                                      const std::vector<HostDescriptor>& hosts);
 
 // Gives each partition the least loaded storage servers in distinct failure domains.
 Result<std::vector<PartitionPlacement>> place_replicas(const std::vector<ServerDescriptor>& servers,

@@ -45,7 +45,7 @@ ReadDispatcher::ReadDispatcher(const ServerContext& context, const GatewaySettin
       view_(view),
 
       metrics_(metrics),
-      selector_(settings.spread_reads ? find_gateway_index(context) : 0),
+      selector_(context.server_id, settings.spread_reads ? find_gateway_index(context) : 0),
       hedge_policy_(settings),
       reads_(context.loop.generate_random()) {
   view.add_listener([this] { apply_view(); });
@@ -71,7 +71,7 @@ void ReadDispatcher::apply_view() {
   }
   if (placement_catalog_ != timeline.get_newest_catalog()) {
     placement_catalog_ = timeline.get_newest_catalog();
-    selector_.set_placement(placement_catalog_->topology.partitions);
+    selector_.set_placement(placement_catalog_->topology);
   }
   if (impaired_replicas_ != timeline.get_health().impaired_replicas) {
     impaired_replicas_ = timeline.get_health().impaired_replicas;

@@ -108,11 +108,25 @@ TEST_F(ReadDispatcherTest, HedgesAHeldReadAtOnceAndKeepsItsReplica) {
   EXPECT_EQ(get_read_count(0), 20);
 }
 
+TEST(ReplicaSelectorTest, PrefersItsOwnServerAndThenItsFailureDomain) {
+  Topology topology{.partitions = {{{ServerId(1), ServerId(2), ServerId(3)}}}};
+  for (const char* domain : {"a", "b", "c", "c"}) {
+    const ServerId id(static_cast<std::uint32_t>(topology.servers.size()) + 1);
+    topology.servers.push_back({.id = id, .failure_domain = domain});
+  }
+  for (const auto& [own_server, expected_server] : {std::pair(2U, 2U), std::pair(4U, 3U)}) {
+    ReplicaSelector selector(ServerId(own_server), 0);
+    selector.set_placement(topology);
+    EXPECT_EQ(selector.select_replica(PartitionId(), [](ServerId) { return true; }),
+              ServerId(expected_server));
+  }
+}
+
 TEST(ReplicaSelectorTest, SurvivorsShareTheLoadOfAFailedReplica) {
   std::map<ServerId, int> gateway_counts;
   for (std::size_t gateway_index = 0; gateway_index < 6; ++gateway_index) {
-    ReplicaSelector selector(gateway_index);
-    selector.set_placement({{.replicas = {kReplicas.begin(), kReplicas.end()}}});
+    ReplicaSelector selector(ServerId(), gateway_index);
+    selector.set_placement({.partitions = {{.replicas = {kReplicas.begin(), kReplicas.end()}}}});
     selector.avoid_server(kReplicas[0], MonotonicTime());
     ++gateway_counts[*selector.select_replica(PartitionId(0), [](ServerId) { return true; })];
   }

@@ -10,7 +10,16 @@ constexpr Duration kTrialInterval = 100ms;
 
 }  // namespace
 
-void ReplicaSelector::set_placement(const std::vector<PartitionPlacement>& partitions) {
+void ReplicaSelector::set_placement(const Topology& topology) {
+  const std::vector<PartitionPlacement>& partitions = topology.partitions;
+  const ServerDescriptor* own_descriptor = topology.find_server(own_server_);
+  const auto get_distance = [&](const Replica& replica) {
+    if (replica.server == own_server_) return 0;
+    const ServerDescriptor* server = topology.find_server(replica.server);
+    const bool is_in_own_domain = own_descriptor != nullptr && server != nullptr &&
+                                  server->failure_domain == own_descriptor->failure_domain;
+    return is_in_own_domain ? 1 : 2;
+  };
   partitions_.resize(partitions.size());
   avoided_count_ = 0;
   for (std::size_t index = 0; index < partitions.size(); ++index) {
@@ -25,6 +34,7 @@ void ReplicaSelector::set_placement(const std::vector<PartitionPlacement>& parti
                                                                        : *previous);
       if (partitions_[index].back().is_avoided) ++avoided_count_;
     }
+    std::ranges::stable_sort(partitions_[index], {}, get_distance);
   }
 }
 

@@ -19,12 +19,14 @@ namespace epochgraph {
 
 class ReplicaSelector {
  public:
-  // Gateways with consecutive values of `gateway_index` prefer different replicas. Those that
+  // The replica of `own_server` is preferred, then one in its failure domain. Among the others,
+  // gateways with consecutive values of `gateway_index` prefer different replicas. Those that
   // prefer the same one have different substitutes, so that the survivors share the load of a
   // failure.
-  explicit ReplicaSelector(std::size_t gateway_index) : gateway_index_(gateway_index) {}
+  ReplicaSelector(ServerId own_server, std::size_t gateway_index)
+      : own_server_(own_server), gateway_index_(gateway_index) {}
 
-  void set_placement(const std::vector<PartitionPlacement>& partitions);
+  void set_placement(const Topology& topology);
   void set_impaired_replicas(std::span<const ImpairedReplica> replicas);
 
   std::size_t get_replica_count(PartitionId partition) const {
@@ -59,6 +61,7 @@ class ReplicaSelector {
 
   void mark_avoided(Replica& replica, MonotonicTime now);
 
+  const ServerId own_server_;
   const std::size_t gateway_index_;
   // The replicas of each partition, the preferred one first.
   std::vector<Replicas> partitions_;
