@@ -18,7 +18,7 @@ using Clock = std::chrono::steady_clock;
 using NodeList = std::vector<const NodeConfig*>;
 
 constexpr std::uint32_t kCpusPerGateway = 3;
-constexpr std::uint32_t kMinCpusForDefaultPinning = 16;
+constexpr std::uint32_t kMinUnspreadNodeCount = 16;
 constexpr Duration kPollInterval = 20ms;
 constexpr Duration kRequestTimeout = 3s;
 // Once queries are answered, replicas that are still recovering delay the command this long at
@@ -33,30 +33,14 @@ struct ClusterOptions {
   const CLI::App* command = nullptr;
 };
 
-// In a container with a CPU quota, polling would use up the quota.
-bool has_cpu_quota() {
-  // The files of cgroup versions 2 and 1 begin with a number if there is a quota.
-  return std::ranges::any_of(
-      std::array{"/sys/fs/cgroup/cpu.max", "/sys/fs/cgroup/cpu/cpu.cfs_quota_us"},
-      [](const char* path) {
-        const Result<std::string> text = read_whole_file(path);
-        return text && !text->empty() && std::isdigit(text->front()) != 0;
-      });
-}
-
 ClusterConfig plan_local_cluster(const LayoutOptions& layout) {
-  const auto cpu_count = static_cast<std::uint32_t>(list_thread_cpus().size());
+  const auto cpu_count = static_cast<std::uint32_t>(count_available_cpus());
   ClusterConfig config =
       get_or_throw(plan_cluster(layout, {{"127.0.0.1"}}, cpu_count / kCpusPerGateway));
-  if (cpu_count < kMinCpusForDefaultPinning || layout.partition_count < cpu_count ||
-      has_cpu_quota()) {
-    return config;
-  }
-  config.settings.try_emplace("pin_threads", true);
   const auto storage_node_count = std::ranges::count_if(
       config.nodes, [](const NodeConfig& node) { return node.server.is_storage; });
   // One replica of each partition is then enough to use every CPU.
-  if (storage_node_count / layout.replica_count >= cpu_count) {
+  if (storage_node_count / layout.replica_count >= std::max(cpu_count, kMinUnspreadNodeCount)) {
     config.settings.try_emplace("spread_reads", false);
   }
   return config;

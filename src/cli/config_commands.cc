@@ -147,7 +147,10 @@ void print_settings() {
                  group.empty() ? "" : "\n", setting.group);
       group = setting.group;
     }
-    fmt::print("| `{}` | {} | {}{} |\n", setting.name, format_setting_value(setting.default_value),
+    fmt::print("| `{}` | {} | {}{} |\n", setting.name,
+               setting.default_value == SettingValue(kAutomaticSetting)
+                   ? "automatic"
+                   : format_setting_value(setting.default_value),
                setting.description, setting.description.ends_with('.') ? "" : ".");
   }
 }

@@ -15,6 +15,13 @@ namespace {
 // About 31 years, so that a sum of a few durations fits 64 bits of nanoseconds.
 constexpr std::int64_t kMaxDurationSetting = 1'000'000'000'000;
 
+// Settings of earlier releases, with their defaults. They are accepted and have no effect.
+const SettingValues& get_retired_settings() {
+  static const SettingValues kSettings{{"pin_threads", false},
+                                       {"polling_min_reads_per_second", std::int64_t{2000}}};
+  return kSettings;
+}
+
 // Calls `function(group, name, field, description)` for each field of `settings`.
 template <typename Function>
 void for_each_setting(NodeSettings& settings, Function function) {
@@ -47,6 +54,7 @@ void for_each_setting(NodeSettings& settings, Function function) {
 }
 
 Result<SettingValue> find_default_value(const std::string& name) {
+  if (get_retired_settings().contains(name)) return get_retired_settings().at(name);
   for (const SettingDescription& setting : list_settings()) {
     if (setting.name == name) return setting.default_value;
   }
@@ -76,13 +84,12 @@ Status validate_setting(const std::string& name, const SettingValue& value) {
 
 void ProcessSettings::visit_settings(SettingVisitor& visitor) {
   visitor.visit("log_level", log_level, "One of trace, debug, info, warn, error and critical.");
-  visitor.visit(
-      "compute_threads", compute_threads,
-      "Maximum number of threads for CPU work off the event loop, such as parsing events.");
-  visitor.visit("pin_threads", pin_threads,
-                "The nodes of a host divide its CPUs, leaving a tenth to clients, and under load "
-                "exchange reads by polling shared memory. `cluster start` sets it if there are at "
-                "least 16 CPUs and as many partitions.");
+  visitor.visit("worker_threads", worker_threads,
+                "Event loops for queries and reads, besides the main loop. By default three "
+                "quarters of this server's share of the host's CPUs, or 0 below 3 CPUs.");
+  visitor.visit("compute_threads", compute_threads,
+                "Threads that parse and apply events. By default this server's share of the "
+                "host's CPUs, and at least 4.");
   visitor.visit("time_slice_us", time_slice_us,
                 "Scheduler time slice that the event loop requests (Linux 6.12 or later), so that "
                 "it waits less for a shared core. 0 keeps the kernel's default.");
@@ -118,6 +125,10 @@ Result<NodeSettings> resolve_settings(const SettingValues& values) {
   }
   if (settings.process.compute_threads == 0) {
     return make_error(ErrorCode::kInvalidRequest, "setting compute_threads must be at least 1");
+  }
+  if (settings.process.worker_threads > kMaxWorkerCount) {
+    return make_error(ErrorCode::kInvalidRequest, "setting worker_threads must be at most {}",
+                      kMaxWorkerCount);
   }
   RETURN_IF_ERROR(settings.gateway.query.validate_settings());
   return settings;

@@ -19,16 +19,17 @@ namespace epochgraph {
 using SettingValue = std::variant<std::int64_t, bool, std::string>;
 using SettingValues = std::map<std::string, SettingValue>;
 
+// The default of a setting that follows the host. A configuration cannot contain it.
+inline constexpr std::int64_t kAutomaticSetting = -1;
+inline constexpr std::int64_t kMaxWorkerCount = 64;
+
 struct ProcessSettings {
   std::string log_level = "info";
-  std::int64_t compute_threads = 4;
+  std::int64_t worker_threads = kAutomaticSetting;
+  std::int64_t compute_threads = kAutomaticSetting;
   std::int64_t time_slice_us = 200;
   std::int64_t shutdown_delay_ms = 1000;
   std::int64_t shutdown_timeout_ms = 10'000;
-  // Cuts the query latency of a cluster on one host several times. Off, because it assumes that the
-  // host runs nothing else. `cluster start` turns it on for a cluster with a partition for every
-  // CPU (journal/shared-memory-reads.md).
-  bool pin_threads = false;
 
   void visit_settings(SettingVisitor& visitor);
 };

@@ -10,6 +10,7 @@
 #include "gateway/status/storage_connector.h"
 #include "gateway/view/restore_state.h"
 #include "gateway/view/sequencer_discovery.h"
+#include "io/loop_visit.h"
 
 namespace epochgraph {
 
@@ -18,8 +19,11 @@ namespace epochgraph {
 struct Gateway::Components {
   const ServerContext context;
   const GatewaySettings settings;
+  Gateway* const primary;  // Null in the primary.
+  std::vector<Gateway*> workers;
+  SharedCounter connecting_worker_count;
   GatewayMetrics metrics{};
-  ClusterView view{context, settings};
+  ClusterView view{context, settings, primary != nullptr ? &primary->components_->view : nullptr};
   ConcurrencyLimit concurrency_limit{settings};
   ReadDispatcher dispatcher{context, settings, view, metrics};
   QueryCoordinator coordinator{context.loop, settings,          view,
@@ -34,21 +38,51 @@ struct Gateway::Components {
                               dispatcher.record_activity(server, context.loop.get_time());
                               connector.finish_attempt(server);
                             }};
-  LinkMonitor link_monitor{context, view};
-  SequencerDiscovery discovery{context, view};
+  // Only the primary has these two.
+  std::optional<LinkMonitor> link_monitor;
+  std::optional<SequencerDiscovery> discovery;
   bool is_stopping = false;
   absl::AnyInvocable<void(std::vector<std::string>&)> problem_reporter;
 
-  Components(const ServerContext& server_context, const GatewaySettings& gateway_settings)
-      : context(server_context), settings(gateway_settings) {}
+  Components(const ServerContext& server_context, const GatewaySettings& gateway_settings,
+             Gateway* primary_gateway)
+      : context(server_context), settings(gateway_settings), primary(primary_gateway) {}
+
+  // Calls `visitor` with this gateway's coordinator and with each worker's, on its loop.
+  template <typename Visitor>
+  void visit_coordinators(const Visitor& visitor, Task completion) {
+    visitor(coordinator);
+    if (workers.empty()) return completion();
+    visit_on_loops(
+        context.loop, std::span(workers),
+        [visitor](Gateway& worker) { visitor(worker.components_->coordinator); },
+        std::move(completion));
+  }
 
   MonotonicTime compute_deadline(Duration timeout) const {
     return compute_reply_deadline(context.loop.get_time(), timeout);
   }
 };
 
-Gateway::Gateway(const ServerContext& context, const GatewaySettings& settings)
-    : components_(std::make_unique<Components>(context, settings)) {}
+Gateway::Gateway(const ServerContext& context, const GatewaySettings& settings, Gateway* primary)
+    : components_(std::make_unique<Components>(context, settings, primary)) {
+  Components& parts = *components_;
+  if (primary == nullptr) {
+    parts.link_monitor.emplace(parts.context, parts.view);
+    parts.discovery.emplace(parts.context, parts.view);
+    return;
+  }
+  Components& primary_parts = *primary->components_;
+  primary_parts.workers.push_back(this);
+  parts.coordinator.share_limits_with(primary_parts.coordinator);
+  SharedCounter& connecting_count = parts.connecting_worker_count;
+  connecting_count.share_total_with(primary_parts.connecting_worker_count);
+  connecting_count.add_amount(1);
+  parts.view.add_listener([&parts, &connecting_count] {
+    if (parts.connector.is_finished())
+      connecting_count.add_amount(-connecting_count.get_own_amount());
+  });
+}
 
 Gateway::~Gateway() = default;
 
@@ -73,9 +107,9 @@ void Gateway::collect_metrics(MetricSamples& samples) const {
   MetricWriter writer(samples);
   parts.metrics.write_metrics(writer);
   parts.coordinator.write_metrics(writer);
-  write_view_metrics(parts.view, get_loop().get_time(), writer);
+  if (parts.primary == nullptr) write_view_metrics(parts.view, get_loop().get_time(), writer);
   writer.add_gauge("query_concurrency_limit", "Queries that may execute at once.",
-                   parts.concurrency_limit.get_limit());
+                   parts.workers.empty() ? parts.concurrency_limit.get_limit() : 0);
   writer.add_gauge("query_hedge_delay_seconds", "Wait before a read is hedged.",
                    std::chrono::duration<double>(parts.dispatcher.get_hedge_delay()).count());
   writer.add_gauge("query_avoided_replicas", "Replicas that recently failed a read or were slow.",
@@ -136,11 +170,27 @@ void Gateway::execute_queries(QueryRequest request, QueryCallback callback) {
   components_->coordinator.execute_queries(request, callback);
 }
 
-std::vector<RunningQuery> Gateway::list_queries() const {
-  return components_->coordinator.list_queries();
+void Gateway::list_queries(absl::AnyInvocable<void(std::vector<RunningQuery>)> callback) {
+  const auto queries = std::make_shared<std::vector<RunningQuery>>();
+  components_->visit_coordinators(
+      [queries](const QueryCoordinator& coordinator) {
+        std::ranges::move(coordinator.list_queries(), std::back_inserter(*queries));
+      },
+      [queries, callback = std::move(callback)]() mutable {
+        std::ranges::stable_sort(*queries, std::greater(), &RunningQuery::elapsed);
+        queries->resize(std::min(queries->size(), kMaxListedQueryCount));
+        callback(std::move(*queries));
+      });
 }
 
-bool Gateway::cancel_query(std::uint64_t id) { return components_->coordinator.cancel_query(id); }
+void Gateway::cancel_query(std::uint64_t id, absl::AnyInvocable<void(bool)> callback) {
+  const auto is_found = std::make_shared<bool>(false);
+  components_->visit_coordinators(
+      [id, is_found](QueryCoordinator& coordinator) {
+        *is_found = *is_found || coordinator.cancel_query(id);
+      },
+      [is_found, callback = std::move(callback)]() mutable { callback(*is_found); });
+}
 
 void Gateway::export_partition(PartitionId partition, Epoch epoch, std::string cursor,
                                Duration timeout,
@@ -163,6 +213,18 @@ void Gateway::lease_epoch(const EpochLease& lease) {
 
 void Gateway::fetch_status(absl::AnyInvocable<void(ClusterSummary)> callback,
                            std::string stream_prefix) {
+  if (Gateway* primary = components_->primary) {
+    auto return_summary = [&loop = get_loop(),
+                           callback = std::move(callback)](ClusterSummary summary) mutable {
+      loop.post_task([callback = std::move(callback), summary = std::move(summary)]() mutable {
+        callback(std::move(summary));
+      });
+    };
+    return primary->get_loop().post_task([primary, return_summary = std::move(return_summary),
+                                          stream_prefix = std::move(stream_prefix)]() mutable {
+      primary->fetch_status(std::move(return_summary), std::move(stream_prefix));
+    });
+  }
   components_->collector.gather_reports(
       StatusCollector::Content::kStatus,
       [this, stream_prefix = std::move(stream_prefix),
@@ -213,7 +275,8 @@ Status Gateway::check_readiness() const {
     return make_error(ErrorCode::kUnavailable, "this gateway has not yet seen an epoch close");
   }
   RETURN_IF_ERROR(check_restore_is_complete(timeline));
-  if (!components_->connector.is_finished()) {
+  if (!components_->connector.is_finished() ||
+      components_->connecting_worker_count.get_total() > 0) {
     return make_error(ErrorCode::kUnavailable, "this gateway is connecting to the storage nodes");
   }
   const Epoch epoch =
@@ -227,10 +290,10 @@ Status Gateway::check_readiness() const {
 
 void Gateway::mark_stopping() { components_->is_stopping = true; }
 
-bool Gateway::is_link_faulty() const { return components_->link_monitor.is_link_faulty(); }
+bool Gateway::is_link_faulty() const { return components_->link_monitor->is_link_faulty(); }
 
 void Gateway::set_link_fault_handler(Task handler) {
-  components_->link_monitor.set_fault_handler(std::move(handler));
+  components_->link_monitor->set_fault_handler(std::move(handler));
 }
 
 CatalogPtr Gateway::get_catalog() const { return components_->view.get_configured_catalog(); }

@@ -1,6 +1,10 @@
 // The gateway role: ingestion, query coordination and cluster status, behind a callback interface
 // that every client protocol shares. It keeps no durable state.
 //
+// A process has one primary gateway, on its main loop. Each worker has a further one, which serves
+// only execute_queries, refuse_before_parsing, fetch_status and get_catalog, and shares the
+// primary's view of the cluster and its limits.
+//
 // Threads: the event loop's.
 // Callbacks: each is called exactly once, before the request's timeout, possibly from inside the
 // call that received it. Pending callbacks are destroyed uncalled with the gateway.
@@ -30,7 +34,9 @@ class LeaderSubmitter;
 
 class Gateway {
  public:
-  Gateway(const ServerContext& context, const GatewaySettings& settings);
+  // A worker's gateway is constructed before the loop of `primary` runs.
+  Gateway(const ServerContext& context, const GatewaySettings& settings,
+          Gateway* primary = nullptr);
   ~Gateway();
   Gateway(const Gateway&) = delete;
   Gateway& operator=(const Gateway&) = delete;
@@ -59,9 +65,10 @@ class Gateway {
   // is that of the last one. The caller then refuses it, which saves the cost of parsing it.
   bool refuse_before_parsing(const Session& session);
   void execute_queries(QueryRequest request, QueryCallback callback);
-  std::vector<RunningQuery> list_queries() const;
-  // Ends the request with kCancelled. Returns false if no such request is running.
-  bool cancel_query(std::uint64_t id);
+  // Both include the workers' requests. The oldest is listed first.
+  void list_queries(absl::AnyInvocable<void(std::vector<RunningQuery>)> callback);
+  // Ends the request with kCancelled. Reports false if no such request is running.
+  void cancel_query(std::uint64_t id, absl::AnyInvocable<void(bool)> callback);
 
   // One page of a backup, in model/export_format.h. `epoch` is closed, and retained or leased.
   void export_partition(PartitionId partition, Epoch epoch, std::string cursor, Duration timeout,

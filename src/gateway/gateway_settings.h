@@ -36,7 +36,7 @@ struct GatewaySettings {
     visitor.visit("max_concurrent_queries", max_concurrent_queries,
                   "Upper bound of the adaptive number of queries that execute at once.");
     visitor.visit("max_low_priority_queries", max_low_priority_queries,
-                  "Expensive queries that execute at once; the others wait.");
+                  "Expensive queries that execute at once, but at least one for each worker.");
     visitor.visit("max_pending_queries", max_pending_queries,
                   "Queries that may be waiting or executing; further requests get 429.");
     visitor.visit("max_pending_query_bytes", max_pending_query_bytes,

@@ -1,12 +1,10 @@
 #include "io/epoll_event_loop.h"
 
-#include <sched.h>
 #include <spdlog/spdlog.h>
 #include <sys/eventfd.h>
 
 #include <ctime>
 
-#include "io/thread_scheduling.h"
 #include "io/worker_pool.h"
 
 #include <fstream>
@@ -46,8 +44,8 @@ EpollEventLoop::EpollEventLoop(std::size_t compute_thread_count)
                     std::make_unique<WorkerPool>("compute", compute_thread_count,
                                                  WorkerPool::Scheduling::kBatch),
                     std::make_unique<WorkerPool>("query", 2, WorkerPool::Scheduling::kBatch),
-                    std::make_unique<WorkerPool>("unpinned", compute_thread_count,
-                                                 WorkerPool::Scheduling::kUnpinned)},
+                    std::make_unique<WorkerPool>("large-input", compute_thread_count,
+                                                 WorkerPool::Scheduling::kBatch)},
       iteration_time_(get_time()),
       random_generator_(generate_seed()) {
   // Edge-triggered, so that the counter never has to be read.
@@ -121,11 +119,12 @@ void EpollEventLoop::discard_pending_tasks() {
   for (std::unique_ptr<WorkerPool>& pool : worker_pools_) pool.reset();
   // The destructor of a task may cancel or schedule other tasks.
   while (timers_.get_next_deadline() != MonotonicTime::max() || !deferred_tasks_.empty() ||
-         !background_tasks_.empty() || !posted_tasks_.empty()) {
+         !background_tasks_.empty() || has_posted_tasks_) {
     while (timers_.get_next_deadline() != MonotonicTime::max()) timers_.pop_task();
     std::exchange(deferred_tasks_, {});
     std::exchange(background_tasks_, {});
-    std::exchange(posted_tasks_, {});
+    std::vector<Task> posted_tasks;
+    take_posted_tasks(posted_tasks);
   }
 }
 
@@ -171,20 +170,13 @@ DescriptorWatcher* EpollEventLoop::find_watcher(int descriptor) const {
 
 void EpollEventLoop::run_iteration(MonotonicTime latest_wake_time) {
   ++iteration_count_;
-  Duration poll_duration{};
-  if (std::ranges::any_of(polled_inputs_, &PolledInput::is_polling)) {
-    poll_duration = yield_and_poll();
-  } else {
-    if (is_pinned_ && has_pending_work()) sched_yield();
-    wait_for_events(latest_wake_time);
-  }
+  wait_for_events(latest_wake_time);
   run_posted_tasks();
   for (int index = 0; index < event_count_ && !failure_reason_; ++index) {
     if (DescriptorWatcher* watcher = find_watcher(events_[index].data.fd)) {
       watcher->handle_events(events_[index].events);
     }
   }
-  for (PolledInput* input : polled_inputs_) input->deliver_input(iteration_time_, poll_duration);
   run_due_timers();
   event_count_ = 0;
   run_deferred_tasks();
@@ -202,39 +194,6 @@ void EpollEventLoop::run_background_tasks() {
     task();
     if (get_time() - start_time >= share) return;
   }
-}
-
-void EpollEventLoop::pin_to_cpu(int cpu, std::vector<int> suspended_cpus) {
-  confine_thread({&cpu, 1});
-  is_pinned_ = true;
-  pinned_cpu_ = cpu;
-  suspended_cpus_ = std::move(suspended_cpus);
-}
-
-void EpollEventLoop::set_pinning_suspended(bool is_suspended) {
-  if (suspended_cpus_.empty() || is_pinned_ != is_suspended) return;
-  is_pinned_ = !is_suspended;
-  confine_thread(is_pinned_ ? std::span(&pinned_cpu_, 1) : std::span(suspended_cpus_));
-}
-
-void EpollEventLoop::confine_unpinned_workers(std::vector<int> cpus) {
-  worker_pools_[static_cast<std::size_t>(WorkerQueue::kUnpinned)]->set_unpinned_cpus(
-      std::move(cpus));
-}
-
-bool EpollEventLoop::has_pending_work() const {
-  return !background_tasks_.empty() || timers_.get_next_deadline() <= get_time();
-}
-
-Duration EpollEventLoop::yield_and_poll() {
-  const MonotonicTime start_time = get_time();
-  record_iteration(iteration_time_, start_time);
-  sched_yield();
-  event_count_ =
-      std::max(0, epoll_wait(epoll_descriptor_.get_number(), events_.data(), kMaxEventsPerPoll, 0));
-  iteration_time_ = get_time();
-  idle_time_ += iteration_time_ - start_time;
-  return iteration_time_ - start_time;
 }
 
 void EpollEventLoop::wait_for_events(MonotonicTime latest_wake_time) {
@@ -275,13 +234,15 @@ void EpollEventLoop::record_iteration(MonotonicTime start_time, MonotonicTime en
   spdlog::warn("an iteration of the event loop took {} ms", (end_time - start_time) / 1ms);
 }
 
+void EpollEventLoop::take_posted_tasks(std::vector<Task>& tasks) {
+  const std::lock_guard lock(posted_mutex_);
+  has_posted_tasks_ = false;
+  tasks.swap(posted_tasks_);
+}
+
 void EpollEventLoop::run_posted_tasks() {
   if (!has_posted_tasks_) return;
-  {
-    const std::lock_guard lock(posted_mutex_);
-    has_posted_tasks_ = false;
-    running_tasks_.swap(posted_tasks_);
-  }
+  take_posted_tasks(running_tasks_);
   for (Task& task : running_tasks_) {
     if (!failure_reason_) task();
   }

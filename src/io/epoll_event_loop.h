@@ -32,17 +32,6 @@ class DescriptorWatcher {
   virtual void flush_output() {}
 };
 
-// Input that cannot wake the loop, such as shared memory.
-class PolledInput {
- public:
-  virtual ~PolledInput() = default;
-  // While this holds the loop never sleeps. It yields its core before each iteration instead.
-  virtual bool is_polling() const = 0;
-  // Called in every iteration, after the descriptors' handlers. `poll_duration` is how long the
-  // yield before it took, and zero if the loop was not polling.
-  virtual void deliver_input(MonotonicTime now, Duration poll_duration) = 0;
-};
-
 // Threads: the loop's, except post_task and request_stop.
 class EpollEventLoop final : public EventLoop {
  public:
@@ -80,18 +69,6 @@ class EpollEventLoop final : public EventLoop {
   // Calls the watcher's flush_output in this iteration's flush phase.
   void request_flush(int descriptor) { flush_requests_.push_back(descriptor); }
 
-  // Confines the calling thread, which runs the loop, to `cpu`. It then yields between the slices
-  // of long work, because a loop that polls on the same CPU cannot preempt it.
-  // `suspended_cpus` are its CPUs while pinning is suspended; if empty, it stays pinned.
-  void pin_to_cpu(int cpu, std::vector<int> suspended_cpus = {});
-  void set_pinning_suspended(bool is_suspended) override;
-  // Sets the CPUs of WorkerQueue::kUnpinned. Call it before that queue's first task.
-  void confine_unpinned_workers(std::vector<int> cpus);
-  bool is_pinned() const { return is_pinned_; }
-  // `input` is removed before it is destroyed.
-  void add_polled_input(PolledInput& input) { polled_inputs_.push_back(&input); }
-  void remove_polled_input(PolledInput& input) { std::erase(polled_inputs_, &input); }
-
   // True after stop_with_failure: a watcher then stops dispatching its buffered input.
   bool has_failed() const { return failure_reason_.has_value(); }
   // The total time spent waiting for events.
@@ -103,11 +80,10 @@ class EpollEventLoop final : public EventLoop {
   static constexpr std::size_t kMaxEventsPerPoll = 1024;
 
   void run_iteration(MonotonicTime latest_wake_time);
-  bool has_pending_work() const;
-  // Both set event_count_ and iteration_time_. The first returns the time that it took.
-  Duration yield_and_poll();
+  // Sets event_count_ and iteration_time_.
   void wait_for_events(MonotonicTime latest_wake_time);
   void record_iteration(MonotonicTime start_time, MonotonicTime end_time);
+  void take_posted_tasks(std::vector<Task>& tasks);
   void run_posted_tasks();
   void run_due_timers();
   void run_deferred_tasks();
@@ -121,7 +97,6 @@ class EpollEventLoop final : public EventLoop {
   std::array<epoll_event, kMaxEventsPerPoll> events_{};
   int event_count_ = 0;
   std::vector<DescriptorWatcher*> watchers_;  // Indexed by descriptor.
-  std::vector<PolledInput*> polled_inputs_;
   std::vector<int> flush_requests_;
   TimerQueue timers_;
   std::vector<Task> deferred_tasks_;
@@ -136,9 +111,6 @@ class EpollEventLoop final : public EventLoop {
   std::atomic<bool> is_stop_requested_ = false;
 
   std::optional<std::string> failure_reason_;
-  bool is_pinned_ = false;
-  int pinned_cpu_ = 0;
-  std::vector<int> suspended_cpus_;
   bool has_precise_poll_ = true;
   // Set while overdue timers wait for input that accumulated during a stall of the process.
   std::optional<MonotonicTime> catch_up_deadline_;

@@ -6,7 +6,6 @@
 
 #include <cstring>
 
-#include "io/descriptor_limit.h"
 #include "io/socket_address.h"
 #include "io/tls.h"
 
@@ -22,7 +21,6 @@ constexpr std::size_t kMaxProducedBytes = 1 << 20;
 constexpr std::size_t kMaxRetainedBytes = 2 << 20;
 constexpr Duration kCloseTimeout = 30s;
 constexpr Duration kAcceptRetryDelay = 100ms;
-constexpr Duration kLogInterval = 10s;
 constexpr int kMaxAcceptsPerIteration = 64;
 
 void set_socket_option(const FileDescriptor& socket, int level, int name, int value) {
@@ -70,15 +68,41 @@ Error make_socket_error() {
 }  // namespace
 
 Stream::Stream(EpollEventLoop& loop, FileDescriptor socket, std::unique_ptr<TlsSession> tls)
-    : loop_(loop), socket_(std::move(socket)), tls_(std::move(tls)), read_size_(kMinReadBytes) {
-  loop_.watch_descriptor(get_descriptor(), watched_events_, *this);
+    : loop_(&loop), socket_(std::move(socket)), tls_(std::move(tls)), read_size_(kMinReadBytes) {
+  loop_->watch_descriptor(get_descriptor(), watched_events_, *this);
 }
 
 Stream::~Stream() {
   if (destruction_flag_ != nullptr) *destruction_flag_ = true;
-  loop_.cancel_timer(resume_timer_);
-  loop_.cancel_timer(close_timer_);
-  loop_.remove_watcher(get_descriptor());
+  if (loop_ != nullptr) stop_watching();
+}
+
+void Stream::stop_watching() {
+  loop_->cancel_timer(std::exchange(resume_timer_, {}));
+  loop_->cancel_timer(std::exchange(close_timer_, {}));
+  loop_->remove_watcher(get_descriptor());
+}
+
+std::unique_ptr<Stream> Stream::adopt_socket(EpollEventLoop& loop, FileDescriptor socket,
+                                             const TlsContext* tls) {
+  return std::make_unique<Stream>(loop, std::move(socket),
+                                  tls != nullptr ? tls->create_server_session() : nullptr);
+}
+
+void Stream::detach_from_loop() {
+  GRAPH_CHECK(state_ == State::kOpen, "a stream in state {} is detached", static_cast<int>(state_));
+  stop_watching();
+  loop_ = nullptr;
+  handler_ = nullptr;
+  is_flush_requested_ = false;
+  is_reading_paused_ = true;
+}
+
+void Stream::attach_to_loop(EpollEventLoop& loop) {
+  loop_ = &loop;
+  loop_->watch_descriptor(get_descriptor(), watched_events_, *this);
+  set_reading_paused(false);
+  request_flush();
 }
 
 Result<std::unique_ptr<Stream>> Stream::connect_to(EpollEventLoop& loop,
@@ -100,9 +124,9 @@ void Stream::set_reading_paused(bool is_paused) {
   if (is_paused == is_reading_paused_ || state_ != State::kOpen) return;
   is_reading_paused_ = is_paused;
   update_watched_events();
-  loop_.cancel_timer(resume_timer_);
+  loop_->cancel_timer(resume_timer_);
   if (!is_paused && (!get_input().empty() || has_input_ended_)) {
-    resume_timer_ = loop_.start_timer(Duration(), [this] { deliver_input(); });
+    resume_timer_ = loop_->start_timer(Duration(), [this] { deliver_input(); });
   }
 }
 
@@ -114,10 +138,11 @@ void Stream::close_after_flush() {
   if (state_ != State::kOpen) return;
   state_ = State::kFlushingBeforeClose;
   is_reading_paused_ = false;
-  loop_.cancel_timer(resume_timer_);
+  loop_->cancel_timer(resume_timer_);
   update_watched_events();
   request_flush();
-  close_timer_ = loop_.start_timer(kCloseTimeout, [this] { close_now("timed out while closing"); });
+  close_timer_ =
+      loop_->start_timer(kCloseTimeout, [this] { close_now("timed out while closing"); });
 }
 
 std::string Stream::get_peer_address() const {
@@ -125,8 +150,6 @@ std::string Stream::get_peer_address() const {
   getpeername(get_descriptor(), address.get_pointer(), &address.size);
   return format_address(address);
 }
-
-std::string Stream::get_local_address() const { return format_address(get_bound_address(socket_)); }
 
 void Stream::handle_events(std::uint32_t events) {
   if ((events & EPOLLOUT) != 0) request_flush();
@@ -285,31 +308,28 @@ void Stream::update_watched_events() {
   if (is_write_blocked_) events |= EPOLLOUT;
   if (events == watched_events_) return;
   watched_events_ = events;
-  loop_.watch_descriptor(get_descriptor(), events, *this);
+  loop_->watch_descriptor(get_descriptor(), events, *this);
 }
 
 void Stream::close_now(std::string_view reason) {
   state_ = State::kClosed;
-  loop_.cancel_timer(resume_timer_);
-  loop_.cancel_timer(close_timer_);
-  loop_.remove_watcher(get_descriptor());
+  stop_watching();
   socket_ = FileDescriptor();
   handler_->handle_close(reason);
 }
 
 Result<std::unique_ptr<Listener>> Listener::listen_on(EpollEventLoop& loop,
-                                                      const std::string& address, TlsContextPtr tls,
+                                                      const std::string& address,
                                                       AcceptHandler handler) {
   const Result<SocketAddress> resolved = resolve_address(address);
   RETURN_IF_ERROR(resolved);
   FileDescriptor socket = create_listening_socket(*resolved);
   if (!socket.is_open()) return make_system_error("listen on", address);
-  return std::make_unique<Listener>(loop, std::move(socket), std::move(tls), std::move(handler));
+  return std::make_unique<Listener>(loop, std::move(socket), std::move(handler));
 }
 
-Listener::Listener(EpollEventLoop& loop, FileDescriptor socket, TlsContextPtr tls,
-                   AcceptHandler handler)
-    : loop_(loop), socket_(std::move(socket)), tls_(std::move(tls)), handler_(std::move(handler)) {
+Listener::Listener(EpollEventLoop& loop, FileDescriptor socket, AcceptHandler handler)
+    : loop_(loop), socket_(std::move(socket)), handler_(std::move(handler)) {
   loop_.watch_descriptor(socket_.get_number(), EPOLLIN, *this);
 }
 
@@ -324,18 +344,8 @@ void Listener::handle_events(std::uint32_t /*events*/) {
   for (int count = 0; count < kMaxAcceptsPerIteration; ++count) {
     FileDescriptor socket(
         accept4(socket_.get_number(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC));
-    if (!may_use_reserved_descriptors_ &&
-        std::cmp_greater_equal(socket.get_number(), get_client_descriptor_limit())) {
-      if (loop_.get_iteration_time() < next_log_time_) continue;
-      next_log_time_ = loop_.get_iteration_time() + kLogInterval;
-      spdlog::warn(
-          "refusing connections on {}: too few of the {} file descriptors (ulimit -n) are free",
-          get_address(), get_descriptor_limit());
-      continue;
-    }
     if (socket.is_open()) {
-      handler_(std::make_unique<Stream>(loop_, std::move(socket),
-                                        tls_ ? tls_->create_server_session() : nullptr));
+      handler_(std::move(socket));
       continue;
     }
     if (errno == EMFILE || errno == ENFILE || errno == ENOBUFS || errno == ENOMEM) {

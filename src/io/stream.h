@@ -55,6 +55,15 @@ class Stream final : private DescriptorWatcher {
                                                     const SocketAddress& address,
                                                     const TlsContext* tls, const std::string& host);
 
+  // The server's side of an accepted connection. `tls` is null for plain text.
+  static std::unique_ptr<Stream> adopt_socket(EpollEventLoop& loop, FileDescriptor socket,
+                                              const TlsContext* tls);
+
+  // These move an open stream to another loop, with its buffered input and output. In between, it
+  // may pass to another thread, and only be destroyed. Afterwards its reading is not paused.
+  void detach_from_loop();
+  void attach_to_loop(EpollEventLoop& loop);
+
   // Must be called before the loop continues.
   void set_handler(StreamHandler& handler) { handler_ = &handler; }
 
@@ -83,7 +92,6 @@ class Stream final : private DescriptorWatcher {
   void close_after_flush();
 
   std::string get_peer_address() const;
-  std::string get_local_address() const;
   int get_descriptor() const { return socket_.get_number(); }
 
  private:
@@ -92,7 +100,7 @@ class Stream final : private DescriptorWatcher {
   void handle_events(std::uint32_t events) override;
   void flush_output() override;
   void request_flush() {
-    if (!is_flush_requested_) loop_.request_flush(get_descriptor());
+    if (!is_flush_requested_) loop_->request_flush(get_descriptor());
     is_flush_requested_ = true;
   }
   void read_input();
@@ -103,9 +111,10 @@ class Stream final : private DescriptorWatcher {
   void reserve_input(std::size_t size);
   Status write_output();
   void update_watched_events();
+  void stop_watching();
   void close_now(std::string_view reason);
 
-  EpollEventLoop& loop_;
+  EpollEventLoop* loop_;  // Null while the stream is detached.
   FileDescriptor socket_;
   std::unique_ptr<TlsSession> tls_;
   StreamHandler* handler_ = nullptr;
@@ -132,32 +141,25 @@ class Stream final : private DescriptorWatcher {
 
 class Listener final : private DescriptorWatcher {
  public:
-  using AcceptHandler = absl::AnyInvocable<void(std::unique_ptr<Stream>)>;
+  using AcceptHandler = absl::AnyInvocable<void(FileDescriptor socket)>;
 
-  // `address` is "host:port"; port 0 picks a free one. `tls` is null for plain text.
+  // `address` is "host:port"; port 0 picks a free one.
   static Result<std::unique_ptr<Listener>> listen_on(EpollEventLoop& loop,
                                                      const std::string& address,
-                                                     std::shared_ptr<const TlsContext> tls,
                                                      AcceptHandler handler);
-  Listener(EpollEventLoop& loop, FileDescriptor socket, std::shared_ptr<const TlsContext> tls,
-           AcceptHandler handler);
+  Listener(EpollEventLoop& loop, FileDescriptor socket, AcceptHandler handler);
   ~Listener() override;
 
   // The bound "host:port".
   std::string get_address() const;
-  // By default a connection is closed at once if it exceeds get_client_descriptor_limit().
-  void allow_reserved_descriptors() { may_use_reserved_descriptors_ = true; }
 
  private:
   void handle_events(std::uint32_t events) override;
 
   EpollEventLoop& loop_;
   FileDescriptor socket_;
-  std::shared_ptr<const TlsContext> tls_;
   AcceptHandler handler_;
   TimerId retry_timer_;
-  bool may_use_reserved_descriptors_ = false;
-  MonotonicTime next_log_time_;
 };
 
 }  // namespace epochgraph

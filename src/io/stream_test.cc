@@ -46,9 +46,10 @@ class StreamFixture : public testing::Test {
   void connect_endpoints(const TlsContextPtr& server_tls, TlsContextPtr client_tls,
                          const std::string& host = "127.0.0.1") {
     client_tls_ = std::move(client_tls);
-    listener_ = get_or_throw(Listener::listen_on(
-        loop_, "127.0.0.1:0", server_tls,
-        [this](std::unique_ptr<Stream> stream) { server_.attach_stream(std::move(stream)); }));
+    listener_ = get_or_throw(
+        Listener::listen_on(loop_, "127.0.0.1:0", [this, server_tls](FileDescriptor socket) {
+          server_.attach_stream(Stream::adopt_socket(loop_, std::move(socket), server_tls.get()));
+        }));
     client_.attach_stream(get_or_throw(Stream::connect_to(
         loop_, *resolve_address(listener_->get_address()), client_tls_.get(), host)));
   }

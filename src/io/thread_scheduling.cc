@@ -1,11 +1,13 @@
 #include "io/thread_scheduling.h"
 
-#include <pthread.h>
 #include <sched.h>
 #include <sys/syscall.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <cstdint>
+#include <ctime>
+#include <fstream>
 
 namespace epochgraph {
 namespace {
@@ -33,40 +35,30 @@ void set_scheduling(std::uint32_t policy, Duration time_slice) {
   syscall(SYS_sched_setattr, 0, &attributes, 0);
 }
 
-cpu_set_t make_cpu_set(std::span<const int> cpus) {
-  cpu_set_t cpu_set{};
-  for (const int cpu : cpus) CPU_SET(cpu, &cpu_set);
-  return cpu_set;
-}
-
 }  // namespace
 
 void request_time_slice(Duration time_slice) { set_scheduling(SCHED_OTHER, time_slice); }
 
 void request_batch_scheduling() { set_scheduling(SCHED_BATCH, Duration()); }
 
-std::vector<int> list_thread_cpus() {
+std::size_t count_available_cpus() {
   cpu_set_t cpu_set{};
   sched_getaffinity(0, sizeof(cpu_set), &cpu_set);
-  std::vector<int> cpus;
-  for (int cpu = 0; cpu < CPU_SETSIZE; ++cpu) {
-    if (CPU_ISSET(cpu, &cpu_set)) cpus.push_back(cpu);
-  }
-  return cpus;
+  const std::int64_t cpu_count = std::max(CPU_COUNT(&cpu_set), 1);
+  std::int64_t quota_us = 0;
+  std::int64_t period_us = 0;
+  // The files of cgroup versions 2 and 1. Without a quota they hold "max" and -1.
+  std::ifstream("/sys/fs/cgroup/cpu.max") >> quota_us >> period_us;
+  std::ifstream("/sys/fs/cgroup/cpu/cpu.cfs_quota_us") >> quota_us;
+  std::ifstream("/sys/fs/cgroup/cpu/cpu.cfs_period_us") >> period_us;
+  if (quota_us <= 0 || period_us <= 0) return cpu_count;
+  return std::clamp<std::int64_t>(quota_us / period_us, 1, cpu_count);
 }
 
-void confine_thread(std::span<const int> cpus) {
-  const cpu_set_t cpu_set = make_cpu_set(cpus);
-  sched_setaffinity(0, sizeof(cpu_set), &cpu_set);
-}
-
-void confine_new_threads(std::span<const int> cpus) {
-  const cpu_set_t cpu_set = make_cpu_set(cpus);
-  pthread_attr_t attributes;
-  pthread_getattr_default_np(&attributes);
-  pthread_attr_setaffinity_np(&attributes, sizeof(cpu_set), &cpu_set);
-  pthread_setattr_default_np(&attributes);
-  pthread_attr_destroy(&attributes);
+Duration get_thread_cpu_time() {
+  timespec time{};
+  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
+  return std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec);
 }
 
 }  // namespace epochgraph

@@ -3,8 +3,7 @@
 // ignores a hint (time slices need Linux 6.12) only costs latency. See journal/cpu-scheduling.md.
 #pragma once
 
-#include <span>
-#include <vector>
+#include <cstddef>
 
 #include "base/time.h"
 
@@ -17,10 +16,9 @@ void request_time_slice(Duration time_slice);
 // The calling thread gets the default slice, and never preempts another thread when it wakes.
 void request_batch_scheduling();
 
-// The CPUs on which the calling thread may run, in ascending order.
-std::vector<int> list_thread_cpus();
-void confine_thread(std::span<const int> cpus);
-// Applies to all threads that the process starts later, those of libraries included.
-void confine_new_threads(std::span<const int> cpus);
+// The CPUs on which the calling thread may run, or its cgroup's CPU quota if that is smaller.
+std::size_t count_available_cpus();
+// The CPU time that the calling thread has used.
+Duration get_thread_cpu_time();
 
 }  // namespace epochgraph

@@ -7,8 +7,6 @@
 
 #include <thread>
 
-#include "io/epoll_event_loop.h"
-
 namespace epochgraph {
 namespace {
 
@@ -33,33 +31,6 @@ TEST(ThreadSchedulingTest, KeepsAPolicyThatTheOperatorChose) {
     request_batch_scheduling();
     EXPECT_EQ(sched_getscheduler(0), SCHED_IDLE);
   }).join();
-}
-
-TEST(ThreadSchedulingTest, LoopLeavesItsCpuOnlyWhilePinningIsSuspended) {
-  std::thread([] {
-    const std::vector<int> cpus = list_thread_cpus();
-    EpollEventLoop loop(1);
-    loop.set_pinning_suspended(false);
-    EXPECT_FALSE(loop.is_pinned());
-    loop.pin_to_cpu(cpus.back(), cpus);
-    for (const bool is_suspended : {false, true, true, false}) {
-      loop.set_pinning_suspended(is_suspended);
-      EXPECT_EQ(loop.is_pinned(), !is_suspended);
-      EXPECT_EQ(list_thread_cpus(), is_suspended ? cpus : std::vector{cpus.back()});
-    }
-  }).join();
-}
-
-TEST(ThreadSchedulingTest, UnpinnedWorkersUseTheirOwnCpus) {
-  const std::vector<int> expected_cpus{list_thread_cpus().back()};
-  EpollEventLoop loop(1);
-  loop.confine_unpinned_workers(expected_cpus);
-  std::vector<int> cpus;
-  bool is_done = false;
-  loop.run_on_worker(
-      WorkerQueue::kUnpinned, [&] { cpus = list_thread_cpus(); }, [&] { is_done = true; });
-  ASSERT_TRUE(loop.run_until([&] { return is_done; }, 60s));
-  EXPECT_EQ(cpus, expected_cpus);
 }
 
 }  // namespace

@@ -9,8 +9,7 @@ namespace epochgraph {
 WorkerPool::WorkerPool(std::string thread_name, std::size_t max_thread_count, Scheduling scheduling)
     : thread_name_(std::move(thread_name)),
       max_thread_count_(max_thread_count),
-      scheduling_(scheduling),
-      unpinned_cpus_(list_thread_cpus()) {}
+      scheduling_(scheduling) {}
 
 WorkerPool::~WorkerPool() {
   {
@@ -26,17 +25,15 @@ void WorkerPool::submit_task(Task task) {
     const std::lock_guard lock(mutex_);
     tasks_.push_back(std::move(task));
     if (tasks_.size() > idle_thread_count_ && threads_.size() < max_thread_count_) {
-      threads_.emplace_back([this, cpus = list_thread_cpus()] { run_tasks(cpus); });
+      threads_.emplace_back([this] { run_tasks(); });
     }
   }
   condition_.notify_one();
 }
 
-void WorkerPool::run_tasks(std::span<const int> submitter_cpus) {
+void WorkerPool::run_tasks() {
   pthread_setname_np(pthread_self(), thread_name_.c_str());
   if (scheduling_ != Scheduling::kInherited) request_batch_scheduling();
-  if (scheduling_ == Scheduling::kInherited) confine_thread(submitter_cpus);
-  if (scheduling_ == Scheduling::kUnpinned) confine_thread(unpinned_cpus_);
   std::unique_lock lock(mutex_);
   while (true) {
     ++idle_thread_count_;

@@ -6,7 +6,6 @@
 #include <cstdint>
 #include <deque>
 #include <mutex>
-#include <span>
 #include <string>
 #include <thread>
 #include <vector>
@@ -18,26 +17,22 @@ namespace epochgraph {
 class WorkerPool {
  public:
   enum class Scheduling : std::uint8_t {
-    kInherited,  // The CPUs and the time slice of the submitting thread.
+    kInherited,  // The time slice of the submitting thread.
     kBatch,      // See request_batch_scheduling.
-    kUnpinned,   // kBatch, by default on the CPUs that the pool's creator had at the creation.
   };
 
   WorkerPool(std::string thread_name, std::size_t max_thread_count, Scheduling scheduling);
   // Waits for running tasks and destroys the queued ones.
   ~WorkerPool();
 
-  // Replaces the CPUs of kUnpinned. Call it before the first task.
-  void set_unpinned_cpus(std::vector<int> cpus) { unpinned_cpus_ = std::move(cpus); }
   void submit_task(Task task);
 
  private:
-  void run_tasks(std::span<const int> submitter_cpus);
+  void run_tasks();
 
   const std::string thread_name_;
   const std::size_t max_thread_count_;
   const Scheduling scheduling_;
-  std::vector<int> unpinned_cpus_;
   std::mutex mutex_;  // Guards the members below.
   std::condition_variable condition_;
   std::deque<Task> tasks_;

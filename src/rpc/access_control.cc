@@ -5,6 +5,8 @@
 #include <absl/strings/str_split.h>
 #include <sodium.h>
 
+#include <mutex>
+
 #include "base/bytes.h"
 #include "base/text.h"
 
@@ -58,6 +60,7 @@ Status AccessControl::load_tokens(std::string_view file_contents) {
                         line_number, kMinTokenBytes);
     }
   }
+  const std::lock_guard lock(mutex_);
   grants_ = std::move(grants);
   is_enabled_ = true;
   return {};
@@ -69,6 +72,7 @@ Status AccessControl::authorize_token(std::string_view token, AccessRole require
   // Comparing digests reveals nothing about a token through timing.
   const TokenDigest digest = compute_digest(token);
   bool is_known = false;
+  const std::shared_lock lock(mutex_);
   for (const Grant& grant : grants_) {
     if (grant.digest != digest) continue;
     is_known = true;

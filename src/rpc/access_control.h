@@ -1,10 +1,12 @@
 // Client tokens and their roles, for every client protocol.
-// Threads: the event loop's.
+// Threads: any.
 #pragma once
 
 #include <array>
+#include <atomic>
 #include <cstdint>
 #include <optional>
+#include <shared_mutex>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -37,8 +39,9 @@ class AccessControl {
     AccessRole role = AccessRole::kRead;
   };
 
-  bool is_enabled_ = false;
-  std::vector<Grant> grants_;
+  std::atomic<bool> is_enabled_ = false;
+  mutable std::shared_mutex mutex_;
+  std::vector<Grant> grants_;  // Guarded by mutex_.
 };
 
 // "read", "ingest" or "admin".

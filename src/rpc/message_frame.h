@@ -11,7 +11,6 @@ namespace epochgraph {
 
 inline constexpr MessageType kHandshakeMessageType = 0;
 inline constexpr MessageType kFragmentMessageType = 0xfffe;
-inline constexpr MessageType kRingOfferMessageType = 0xffff;
 inline constexpr std::size_t kFrameHeaderBytes = sizeof(std::uint32_t) + sizeof(MessageType);
 
 struct MessageFrame {

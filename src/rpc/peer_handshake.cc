@@ -10,7 +10,7 @@ namespace {
 
 constexpr std::string_view kMagic = "epochgraph";
 
-// The same in every version, except that version 1 lacks `oldest_version`.
+// The same in every version, except that version 1 ends after `nonce`.
 struct Hello {
   std::string_view magic;
   ClusterVersion newest_version = 0;
@@ -19,6 +19,7 @@ struct Hello {
   ServerId receiver;
   std::string_view nonce;
   ClusterVersion oldest_version = 0;
+  std::uint32_t worker_number = 0;
 };
 
 }  // namespace
@@ -74,6 +75,7 @@ Status PeerHandshake::handle_hello(std::string_view message) {
                       hello.sender, hello.receiver, identity_.server_id);
   }
   peer_hello_ = message;
+  peer_worker_number_ = hello.worker_number;
   if (!is_initiator_) output_.push_back(compute_proof(identity_.cluster_secret, false));
   return {};
 }
@@ -87,7 +89,8 @@ void PeerHandshake::send_hello() {
                                       identity_.server_id,
                                       peer_,
                                       {nonce.data(), nonce.size()},
-                                      identity_.wire_versions.oldest});
+                                      identity_.wire_versions.oldest,
+                                      identity_.worker_number});
   output_.push_back(own_hello_);
 }
 

@@ -29,6 +29,7 @@ struct ServerIdentity {
   std::string cluster_secret;  // Empty on loopback.
   std::optional<std::string> alternate_secret;
   VersionRange wire_versions = kWireVersions;
+  std::uint32_t worker_number = 0;  // From 1; 0 is the main loop.
 };
 
 class PeerHandshake {
@@ -43,6 +44,7 @@ class PeerHandshake {
   bool is_complete() const { return is_complete_; }
   // Authenticated only once the handshake is complete.
   ServerId get_peer() const { return peer_; }
+  std::uint32_t get_peer_worker_number() const { return peer_worker_number_; }
 
  private:
   Status handle_hello(std::string_view message);
@@ -53,6 +55,7 @@ class PeerHandshake {
   const ServerIdentity& identity_;
   const bool is_initiator_;
   ServerId peer_;
+  std::uint32_t peer_worker_number_ = 0;
   std::string own_hello_;
   std::string peer_hello_;
   std::vector<std::string> output_;

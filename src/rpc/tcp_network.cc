@@ -7,6 +7,7 @@
 #include "io/tcp_probe.h"
 #include "rpc/message_frame.h"
 #include "rpc/packet_loss_meter.h"
+#include "rpc/peer_alias.h"
 
 namespace epochgraph {
 namespace {
@@ -41,24 +42,13 @@ void NetworkSettings::visit_settings(SettingVisitor& visitor) {
                 "busier than this.");
   visitor.visit("peer_queue_limit_bytes", peer_queue_limit_bytes,
                 "Unsent bytes to one node above which its connection is dropped.");
-  visitor.visit("polling_min_reads_per_second", polling_min_reads_per_second,
-                "With pin_threads: rate of sub-requests or replies from nodes on the same host "
-                "from which a node "
-                "polls shared memory for them instead of sleeping. It then uses its core's idle "
-                "time. 0 never polls.");
 }
 
 struct TcpNetwork::Connection final : StreamHandler {
-  Connection(TcpNetwork& owner, std::unique_ptr<Stream> new_stream, Peer* known_peer)
-      : network(owner),
-        stream(std::move(new_stream)),
-        peer(known_peer),
-        handshake(std::in_place, owner.identity_,
-                  peer != nullptr ? std::optional(peer->id) : std::nullopt),
-        state_time(owner.loop_.get_time()) {
+  Connection(TcpNetwork& owner, std::unique_ptr<Stream> new_stream)
+      : network(owner), stream(std::move(new_stream)), state_time(owner.loop_.get_time()) {
     stream->set_handler(*this);
     stream->limit_kernel_queue(kMaxUnfragmentedBytes);
-    send_handshake_output();
   }
 
   void handle_input() override { network.read_frames(*this); }
@@ -101,10 +91,9 @@ struct TcpNetwork::Connection final : StreamHandler {
 
   TcpNetwork& network;
   std::unique_ptr<Stream> stream;
-  Peer* peer;                              // Null during the handshake of an inbound connection.
+  Peer* peer = nullptr;                    // Null during the handshake of an inbound connection.
   std::optional<PeerHandshake> handshake;  // Empty once the connection is established.
   MonotonicTime state_time;                // When it was opened, then when it was established.
-  std::unique_ptr<LocalTransport::Channel> channel;  // Null unless the peer is on this host.
   FragmentWriter fragment_writer;
   FragmentReader fragment_reader;
   PacketLossMeter loss_meter;
@@ -119,22 +108,19 @@ TcpNetwork::TcpNetwork(EpollEventLoop& loop, ServerIdentity identity,
       identity_(std::move(identity)),
       settings_(settings),
       tls_(std::move(tls)),
-      local_transport_(
-          loop, settings.polling_min_reads_per_second,
-          [this](ServerId sender, const MessageFrame& frame) { deliver_frame(sender, frame); }),
+      connection_router_(
+          [this](WorkerConnection connection) { adopt_connection(std::move(connection)); }),
       pacer_(settings.batched_write_spacing_us * 1us, settings.max_batch_delay_us * 1us,
              settings.batch_utilization_percent) {}
 
 TcpNetwork::~TcpNetwork() = default;
 
 Status TcpNetwork::listen_on(const std::string& address) {
-  const auto accept_stream = [this](std::unique_ptr<Stream> stream) {
-    accept_connection(std::move(stream));
-  };
-  auto listener = Listener::listen_on(loop_, address, tls_, accept_stream);
+  auto listener = Listener::listen_on(loop_, address, [this](FileDescriptor socket) {
+    accept_connection(Stream::adopt_socket(loop_, std::move(socket), tls_.get()));
+  });
   RETURN_IF_ERROR(listener);
   listener_ = *std::move(listener);
-  listener_->allow_reserved_descriptors();
   return {};
 }
 
@@ -156,7 +142,7 @@ void TcpNetwork::set_peer_address(ServerId peer_id, const std::string& address) 
 void TcpNetwork::send_message(ServerId peer_id, MessageType type, MessageChannel channel,
                               absl::FunctionRef<void(ByteWriter&)> write_payload) {
   Peer& peer = get_peer(peer_id);
-  if (peer.is_overflowing) return;
+  if (peer.is_overflowing || (is_alias(peer_id) && peer.sender == nullptr)) return;
   ++sent_message_count_;
   Connection* const sender = peer.sender;
   const bool is_own = peer_id == identity_.server_id;
@@ -171,10 +157,6 @@ void TcpNetwork::send_message(ServerId peer_id, MessageType type, MessageChannel
   } else if (sender == nullptr) {
     peer.pending_frames.take_frame(channel, output, frame_offset);
     schedule_connect(peer);
-  } else if (sender->channel && is_unordered(type) &&
-             sender->channel->try_send_frame(std::string_view(output).substr(frame_offset))) {
-    ++shared_memory_message_count_;
-    return output.resize(frame_offset);
   } else {
     if (sender->stream->get_queued_bytes() > kMaxUnfragmentedBytes ||
         sender->fragment_writer.has_backlog(channel)) {
@@ -185,10 +167,6 @@ void TcpNetwork::send_message(ServerId peer_id, MessageType type, MessageChannel
   if (std::cmp_greater(count_queued_bytes(peer), settings_.peer_queue_limit_bytes)) {
     drop_queued_messages(peer, type);
   }
-}
-
-bool TcpNetwork::is_unordered(MessageType type) const {
-  return std::ranges::find(unordered_types_, type) != unordered_types_.end();
 }
 
 void TcpNetwork::schedule_write(Peer& peer, MessageType type) {
@@ -319,11 +297,19 @@ void TcpNetwork::connect_peer(Peer& peer, const Result<SocketAddress>& address) 
   if (!address) return report_loss(peer, address.get_error().message);
   auto stream = Stream::connect_to(loop_, *address, tls_.get(), "");
   if (!stream) return report_loss(peer, stream.get_error().message);
-  peer.outbound = &add_connection(*std::move(stream), &peer);
+  peer.outbound = &start_handshake(*std::move(stream), &peer);
 }
 
-TcpNetwork::Connection& TcpNetwork::add_connection(std::unique_ptr<Stream> stream, Peer* peer) {
-  auto connection = std::make_unique<Connection>(*this, std::move(stream), peer);
+TcpNetwork::Connection& TcpNetwork::start_handshake(std::unique_ptr<Stream> stream, Peer* peer) {
+  Connection& connection = add_connection(std::move(stream));
+  connection.peer = peer;
+  connection.handshake.emplace(identity_, peer != nullptr ? std::optional(peer->id) : std::nullopt);
+  connection.send_handshake_output();
+  return connection;
+}
+
+TcpNetwork::Connection& TcpNetwork::add_connection(std::unique_ptr<Stream> stream) {
+  auto connection = std::make_unique<Connection>(*this, std::move(stream));
   Connection* const key = connection.get();
   connections_[key] = std::move(connection);
   schedule_connection_check();
@@ -337,7 +323,7 @@ void TcpNetwork::accept_connection(std::unique_ptr<Stream> stream) {
     fail_connection(*unauthenticated_connections_.front(),
                     "too many connections have not completed their handshake");
   }
-  unauthenticated_connections_.push_back(&add_connection(std::move(stream), nullptr));
+  unauthenticated_connections_.push_back(&start_handshake(std::move(stream), nullptr));
 }
 
 void TcpNetwork::read_frames(Connection& connection) {
@@ -360,7 +346,10 @@ void TcpNetwork::read_frames(Connection& connection) {
       const Status status = connection.handshake->handle_message(frame.payload);
       connection.send_handshake_output();
       if (!status) return connection.refuse_peer(status.get_error());
-      if (connection.handshake->is_complete()) establish_connection(connection);
+      if (!connection.handshake->is_complete()) continue;
+      if (connection.peer == nullptr && connection.handshake->get_peer_worker_number() != 0)
+        return route_worker_connection(connection);
+      establish_connection(connection, get_peer(connection.handshake->get_peer()));
       continue;
     }
     if (frame.type == kFragmentMessageType) {
@@ -370,20 +359,33 @@ void TcpNetwork::read_frames(Connection& connection) {
       if (!status) return fail_connection(connection, status.get_error().message);
       continue;
     }
-    if (connection.channel && frame.type == kRingOfferMessageType) {
-      connection.channel->handle_offer(frame.payload);
-      continue;
-    }
-    if (connection.channel && is_unordered(frame.type)) connection.channel->record_socket_message();
     deliver_frame(connection.peer->id, frame);
   }
 }
 
-void TcpNetwork::establish_connection(Connection& connection) {
-  Peer& peer = get_peer(connection.handshake->get_peer());
+void TcpNetwork::route_worker_connection(Connection& connection) {
+  connection.stream->detach_from_loop();
+  // Deferred, because a method of the stream is on the call stack.
+  loop_.defer_task([this, routed = WorkerConnection{connection.handshake->get_peer(),
+                                                    connection.handshake->get_peer_worker_number(),
+                                                    std::move(connection.stream)}]() mutable {
+    connection_router_(std::move(routed));
+  });
+  remove_connection(connection);
+}
+
+void TcpNetwork::adopt_connection(WorkerConnection connection) {
+  const ServerId unused_alias = kFirstAliasId + static_cast<std::uint32_t>(aliases_.size());
+  const ServerId alias =
+      aliases_.try_emplace({connection.server, connection.worker_number}, unused_alias)
+          .first->second;
+  connection.stream->attach_to_loop(loop_);
+  establish_connection(add_connection(std::move(connection.stream)), get_peer(alias));
+}
+
+void TcpNetwork::establish_connection(Connection& connection, Peer& peer) {
   connection.handshake.reset();
   connection.state_time = loop_.get_time();
-  connection.channel = local_transport_.create_channel(peer.id, *connection.stream);
   pacer_.record_round_trip(get_min_round_trip_time(connection.stream->get_descriptor()));
   bool has_replaced_connection = false;
   if (connection.peer == nullptr) {
@@ -440,8 +442,10 @@ void TcpNetwork::fail_connection(Connection& connection, std::string_view reason
 void TcpNetwork::report_loss(Peer& peer, std::string_view reason) {
   ++connection_loss_count_;
   peer.pending_frames = {};
-  log_failure(peer.next_log_time,
-              fmt::format("no connection to server {} at {}: {}", peer.id, peer.address, reason));
+  if (!is_alias(peer.id)) {
+    log_failure(peer.next_log_time,
+                fmt::format("no connection to server {} at {}: {}", peer.id, peer.address, reason));
+  }
   if (handler_ != nullptr) handler_->handle_connection_loss(peer.id);
 }
 
@@ -476,8 +480,6 @@ void TcpNetwork::collect_metrics(MetricSamples& samples) const {
     samples.push_back({name, help, MetricType::kCounter, static_cast<double>(value), {}});
   };
   add_counter("peer_sent_messages_total", "Messages sent to nodes.", sent_message_count_);
-  add_counter("peer_shared_memory_messages_total", "Those sent through shared memory.",
-              shared_memory_message_count_);
   add_counter("peer_received_messages_total", "Messages received from nodes.",
               received_message_count_);
   add_counter("peer_received_bytes_total", "Bytes received from other nodes.",

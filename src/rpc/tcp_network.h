@@ -1,6 +1,7 @@
 // The production Network: framed messages over one TCP connection per pair of servers. (Two, if
 // both connect at the same moment; each side then keeps sending on one of them.)
-// Under load, reads between servers on one host go through a LocalTransport instead.
+// Each worker has a TcpNetwork of its own, whose connections carry its requests and their replies.
+// Their receiver sees an alias as the sender: see kFirstAliasId.
 // Threads: the loop's.
 #pragma once
 
@@ -16,7 +17,6 @@
 #include "io/stream.h"
 #include "io/tls.h"
 #include "rpc/channel_multiplexer.h"
-#include "rpc/local_transport.h"
 #include "rpc/peer_handshake.h"
 #include "rpc/write_pacer.h"
 
@@ -25,13 +25,19 @@ namespace epochgraph {
 struct NetworkSettings {
   std::int64_t peer_connect_timeout_ms = 400;
   std::int64_t peer_queue_limit_bytes = std::int64_t{512} << 20;
-  std::int64_t polling_min_reads_per_second = 2000;
 
   std::int64_t batched_write_spacing_us = 50;
   std::int64_t max_batch_delay_us = 1000;
   std::int64_t batch_utilization_percent = 50;
 
   void visit_settings(SettingVisitor& visitor);
+};
+
+// An authenticated inbound connection from a worker of another server.
+struct WorkerConnection {
+  ServerId server;
+  std::uint32_t worker_number = 0;
+  std::unique_ptr<Stream> stream;  // Detached.
 };
 
 class TcpNetwork final : public Network {
@@ -49,8 +55,11 @@ class TcpNetwork final : public Network {
   void set_configured_address(ServerId peer, const std::string& address);
   // Under load, messages of `type` wait for the WritePacer, or for another message to their peer.
   void set_batched_type(MessageType type) { batched_type_ = type; }
-  // Messages of `type` may use shared memory, and so overtake earlier ones.
-  void add_unordered_type(MessageType type) { unordered_types_.push_back(type); }
+  // `router` passes each such connection to adopt_connection of some network. Default: this one.
+  void set_connection_router(absl::AnyInvocable<void(WorkerConnection)> router) {
+    connection_router_ = std::move(router);
+  }
+  void adopt_connection(WorkerConnection connection);
   void collect_metrics(MetricSamples& samples) const;
 
   void set_handler(NetworkHandler* handler) override { handler_ = handler; }
@@ -82,7 +91,6 @@ class TcpNetwork final : public Network {
 
   Peer& get_peer(ServerId id);
   std::size_t count_queued_bytes(const Peer& peer) const;
-  bool is_unordered(MessageType type) const;
   void schedule_write(Peer& peer, MessageType type);
   void drop_queued_messages(Peer& peer, MessageType type);
   void add_to_batch(Peer& peer);
@@ -93,9 +101,12 @@ class TcpNetwork final : public Network {
   void schedule_connect(Peer& peer);
   void resolve_peer(Peer& peer);
   void connect_peer(Peer& peer, const Result<SocketAddress>& address);
-  Connection& add_connection(std::unique_ptr<Stream> stream, Peer* peer);
+  Connection& add_connection(std::unique_ptr<Stream> stream);
+  // `peer` is null for an inbound connection.
+  Connection& start_handshake(std::unique_ptr<Stream> stream, Peer* peer);
   void read_frames(Connection& connection);
-  void establish_connection(Connection& connection);
+  void route_worker_connection(Connection& connection);
+  void establish_connection(Connection& connection, Peer& peer);
   void remove_connection(Connection& connection);
   void fail_connection(Connection& connection, std::string_view reason);
   void report_loss(Peer& peer, std::string_view reason);
@@ -109,8 +120,9 @@ class TcpNetwork final : public Network {
   const TlsContextPtr tls_;
   NetworkHandler* handler_ = nullptr;
   std::unique_ptr<Listener> listener_;
-  LocalTransport local_transport_;
-  std::vector<MessageType> unordered_types_;
+  absl::AnyInvocable<void(WorkerConnection)> connection_router_;
+  // By server and worker number.
+  absl::flat_hash_map<std::pair<ServerId, std::uint32_t>, ServerId> aliases_;
   absl::node_hash_map<ServerId, Peer> peers_;  // Never erased: tasks refer to the entries.
   absl::flat_hash_map<Connection*, std::unique_ptr<Connection>> connections_;
   std::list<Connection*> unauthenticated_connections_;  // Inbound, the oldest first.
@@ -122,7 +134,6 @@ class TcpNetwork final : public Network {
   MonotonicTime next_refusal_log_time_;
 
   std::uint64_t sent_message_count_ = 0;
-  std::uint64_t shared_memory_message_count_ = 0;
   std::uint64_t received_message_count_ = 0;
   std::uint64_t received_byte_count_ = 0;
   std::uint64_t read_count_ = 0;

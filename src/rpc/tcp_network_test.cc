@@ -2,10 +2,7 @@
 
 #include <gmock/gmock.h>
 
-#include <thread>
-
-#include "io/shared_ring.h"
-#include "io/thread_scheduling.h"
+#include "rpc/peer_alias.h"
 
 namespace epochgraph {
 namespace {
@@ -52,10 +49,12 @@ struct TestServer final : NetworkHandler {
 class TcpNetworkTest : public testing::TestWithParam<bool> {
  protected:
   std::unique_ptr<TestServer> start_server(EpollEventLoop& loop, std::uint32_t number,
-                                           const std::string& address = "127.0.0.1:0") {
-    return std::make_unique<TestServer>(loop,
-                                        ServerIdentity{ServerId(number), cluster_id_, secret_},
-                                        settings_, address, GetParam());
+                                           const std::string& address = "127.0.0.1:0",
+                                           std::uint32_t worker_number = 0) {
+    return std::make_unique<TestServer>(
+        loop,
+        ServerIdentity{ServerId(number), cluster_id_, secret_, {}, kWireVersions, worker_number},
+        settings_, address, GetParam());
   }
   bool wait_until(absl::AnyInvocable<bool()> condition) {
     return loop_.run_until(std::move(condition), 30s);
@@ -142,35 +141,28 @@ TEST_P(TcpNetworkTest, BatchedMessagesArriveInOrderWithoutOtherTraffic) {
   }
 }
 
-TEST_P(TcpNetworkTest, PinnedLoopsExchangeEveryUnorderedMessageOnceThroughSharedMemory) {
-  // The transport would only log why it stays on TCP, for example without /proc/PID/fd.
-  const RingReader ring = get_or_throw(RingReader::create_ring(1));
-  const Result<RingWriter> writer = RingWriter::attach_to(ring.get_locator());
-  ASSERT_TRUE(writer) << writer.get_error().message;
-  // A thread of its own keeps the affinity from other tests.
-  std::jthread([&] {
-    loop_.pin_to_cpu(list_thread_cpus().at(0));
-    settings_.polling_min_reads_per_second = 1;
-    const auto receiver = start_server(loop_, 3);
-    receiver->network.add_unordered_type(kType);
-    first_->network.add_unordered_type(kType);
-    first_->learn_address(*receiver);
-    const auto deadline = std::chrono::steady_clock::now() + 30s;
-    while (first_->get_metric("peer_shared_memory_messages_total") < 10) {
-      ASSERT_TRUE(std::chrono::steady_clock::now() < deadline) << "the messages stay on TCP";
-      std::vector<std::string> expected_messages;
-      // One message is too large for the ring, and together they overfill it.
-      for (const std::size_t size : {0, 10, 70'000, 30'000, 30'000, 30'000}) {
-        const std::string text = std::to_string(expected_messages.size()) + std::string(size, 'x');
-        first_->send_text(receiver->id, text);
-        expected_messages.push_back("1:" + text);
-      }
-      ASSERT_TRUE(
-          wait_until([&] { return receiver->messages.size() >= expected_messages.size(); }));
-      std::ranges::sort(receiver->messages);
-      ASSERT_TRUE(std::exchange(receiver->messages, {}) == expected_messages);
+TEST_P(TcpNetworkTest, WorkerConnectionMovesToAnotherLoopWithItsFirstMessages) {
+  EpollEventLoop reader_loop;
+  const auto reader = start_server(reader_loop, 1);
+  first_->network.set_connection_router([&](WorkerConnection connection) {
+    reader->network.adopt_connection(std::move(connection));
+  });
+  const auto worker = start_server(loop_, 3, "127.0.0.1:0", 2);
+  const auto wait_for_messages = [&](const TestServer& server, std::size_t count) {
+    for (int attempt = 0; attempt < 10'000 && server.messages.size() < count; ++attempt) {
+      for (EpollEventLoop* loop : {&loop_, &reader_loop})
+        loop->run_until([] { return false; }, 1ms);
     }
-  }).join();
+    return server.messages;
+  };
+  worker->learn_address(*first_);
+  worker->send_text(first_->id, "a");
+  worker->send_text(first_->id, "b");
+  EXPECT_THAT(wait_for_messages(*reader, 2),
+              ElementsAre(fmt::format("{}:a", kFirstAliasId), fmt::format("{}:b", kFirstAliasId)));
+  reader->send_text(kFirstAliasId, "reply");
+  EXPECT_THAT(wait_for_messages(*worker, 1), ElementsAre("1:reply"));
+  EXPECT_THAT(first_->messages, ElementsAre());
 }
 
 TEST_P(TcpNetworkTest, DeliversToItselfOutsideTheSendCall) {

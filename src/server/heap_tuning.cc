@@ -5,6 +5,7 @@
 #include <sys/mman.h>
 
 #include <limits>
+#include <mutex>
 
 // Only the executable links jemalloc.
 #pragma weak mallctl
@@ -29,8 +30,11 @@ bool try_bind_huge_page_arena() {
   std::size_t size = sizeof(void*);
   if (mallctl("arena.0.extent_hooks", static_cast<void*>(&hooks), &size, nullptr, 0) != 0)
     return false;
-  default_hooks = huge_page_hooks = *hooks;
-  huge_page_hooks.alloc = allocate_extent;
+  static std::once_flag initialization;
+  std::call_once(initialization, [&] {
+    default_hooks = huge_page_hooks = *hooks;
+    huge_page_hooks.alloc = allocate_extent;
+  });
   hooks = &huge_page_hooks;
   unsigned arena = 0;
   size = sizeof(arena);

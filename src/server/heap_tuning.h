@@ -5,8 +5,8 @@
 namespace epochgraph {
 
 // Makes the calling thread allocate from transparent huge pages, which can add a few megabytes to
-// the process. Call it at most once. A saturated gateway touches the state of hundreds of queries
-// in turn, and waits for TLB misses. See journal/query-cpu-cost.md.
+// the process. Call it at most once per thread. A saturated gateway touches the state of hundreds
+// of queries in turn, and waits for TLB misses. See journal/query-cpu-cost.md.
 void allocate_from_huge_pages();
 
 // Returns free pages to the system within 1 s instead of 10 s. The buffers that a storage node

@@ -3,15 +3,12 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
-#include <iterator>
 #include <thread>
 
 #include "api/http/source_routes.h"
+#include "io/loop_visit.h"
 #include "io/thread_scheduling.h"
-#include "rpc/read_messages.h"
-#include "rpc/status_messages.h"
 #include "rpc/version_messages.h"
-#include "server/cpu_assignment.h"
 #include "server/heap_tuning.h"
 #include "server/process_metrics.h"
 
@@ -30,23 +27,20 @@ void listen_with_retries(absl::FunctionRef<Status()> listen) {
   get_or_throw(listen());
 }
 
-void pin_threads(const ClusterConfig& config, const NodeConfig& node, EpollEventLoop& loop) {
-  const std::vector<int> cpus = list_thread_cpus();
-  if (cpus.size() < kMinPinnedCpuCount) {
-    return spdlog::warn("pin_threads has no effect: it needs {} CPUs, and this process has {}",
-                        kMinPinnedCpuCount, cpus.size());
-  }
-  const CpuAssignment assignment = assign_cpus(config, node, cpus);
-  confine_new_threads(assignment.shared_cpus);
-  // In a bulk load, the sequencers need all of the shared CPUs.
-  std::vector<int> unshared_cpus;
-  std::ranges::set_difference(cpus, assignment.shared_cpus, std::back_inserter(unshared_cpus));
-  loop.confine_unpinned_workers(unshared_cpus);
-  if (assignment.loop_cpu) {
-    loop.pin_to_cpu(*assignment.loop_cpu, std::move(unshared_cpus));
-  } else {
-    confine_thread(assignment.shared_cpus);
-  }
+// Numbers the gateways consecutively within a failure domain, with `own_id` as 0. Their first
+// workers, which are the busiest, then read from different workers of this server.
+std::map<ServerId, std::size_t> rank_gateways(std::vector<ServerDescriptor> servers,
+                                              ServerId own_id) {
+  std::erase_if(servers,
+                [&](const auto& server) { return !server.is_gateway && server.id != own_id; });
+  const std::string own_domain =
+      std::ranges::find(servers, own_id, &ServerDescriptor::id)->failure_domain;
+  std::ranges::stable_sort(servers, {}, [&](const ServerDescriptor& server) {
+    return std::pair(server.id != own_id, server.failure_domain != own_domain);
+  });
+  std::map<ServerId, std::size_t> ranks;
+  for (const ServerDescriptor& server : servers) ranks.emplace(server.id, ranks.size());
+  return ranks;
 }
 
 }  // namespace
@@ -54,56 +48,52 @@ void pin_threads(const ClusterConfig& config, const NodeConfig& node, EpollEvent
 NodeProcess::NodeProcess(const ClusterConfig& config, const NodeConfig& node,
                          const std::string& config_path, const std::string& data_directory)
     : settings_(get_or_throw(resolve_settings(config.settings))),
-      loop_(settings_.process.compute_threads),
+      thread_counts_(choose_thread_counts(config, node, settings_.process, count_available_cpus())),
+      loop_(thread_counts_.compute_count),
       credentials_(loop_, config.security, config_path, node.server.is_gateway),
-      network_(loop_,
-               {node.server.id, config.compute_fingerprint(), credentials_.get_cluster_secret(),
-                credentials_.get_alternate_secret()},
-               settings_.network, credentials_.get_peer_tls()),
-      messenger_(network_),
-      context_{node.server.id, loop_,
-               messenger_,     file_system_,
-               data_directory, std::make_shared<const Catalog>(config.make_bootstrap_catalog()),
-               memory_} {
+      process_{node.server.id,
+               config.compute_fingerprint(),
+               std::make_shared<const Catalog>(config.make_bootstrap_catalog()),
+               settings_,
+               credentials_,
+               file_system_,
+               data_directory,
+               memory_},
+      endpoint_(loop_, process_, config, 0) {
   if (node.is_removed)
     throw_error(ErrorCode::kInvalidRequest, "node {} was removed from the cluster",
                 node.server.name);
   spdlog::set_level(spdlog::level::from_str(settings_.process.log_level));
   request_time_slice(settings_.process.time_slice_us * 1us);
-  if (settings_.process.pin_threads) pin_threads(config, node, loop_);
-  if (node.server.is_gateway) allocate_from_huge_pages();
-  if (node.server.is_storage && !node.server.is_gateway && !node.server.is_sequencer)
-    shorten_free_page_retention();
+  if (node.server.is_gateway && thread_counts_.worker_count == 0) allocate_from_huge_pages();
+  if (node.server.is_storage && !node.server.is_sequencer) shorten_free_page_retention();
   if (node.server.is_sequencer) retain_large_free_extents();
-  network_.set_batched_type(ReadRequest::kType);
-  for (const MessageType type :
-       {ReadRequest::kType, ReadReply::kType, ReadDeferred::kType, ReadHeld::kType})
-    network_.add_unordered_type(type);
-  for (const NodeConfig& peer : config.nodes)
-    network_.set_configured_address(peer.server.id, peer.server.address);
-  messenger_.register_handler<ServerReportRequest>([this](ServerId sender,
-                                                          const ServerReportRequest& request) {
-    messenger_.send_message(
-        sender,
-        ServerReport{request.request_id, EPOCHGRAPH_VERSION,
-                     request.include_metrics ? collect_metrics() : MetricSamples(),
-                     storage_ ? storage_->list_replica_progress() : std::vector<ReplicaProgress>(),
-                     gateway_ && gateway_->is_link_faulty()});
-  });
-  serve_version_requests(messenger_);
+  endpoint_.messenger.register_handler<ServerReportRequest>(
+      [this](ServerId sender, const ServerReportRequest& request) {
+        send_report(sender, request);
+      });
+  serve_version_requests(endpoint_.messenger);
   try {
-    start_roles(node);
+    start_roles(node, config_path);
+    if (thread_counts_.worker_count > 0) create_workers(config);
     listen_with_retries(
-        [&] { return network_.listen_on(node.get_listen_address(node.server.address)); });
-    if (gateway_) start_client_protocols(node, config_path);
-  } catch (const ErrorException&) {
-    loop_.discard_pending_tasks();
+        [&] { return endpoint_.network.listen_on(node.get_listen_address(node.server.address)); });
+    if (gateway_) listen_for_clients(node);
+    for (const auto& worker : workers_) worker->start_thread(loop_);
+  } catch (const std::exception&) {
+    stop_loops();
     throw;
   }
 }
 
-NodeProcess::~NodeProcess() {
+NodeProcess::~NodeProcess() { stop_loops(); }
+
+void NodeProcess::stop_loops() {
+  for (const auto& worker : workers_) worker->stop_thread();
   if (sources_) sources_->join_threads();
+  loop_.discard_pending_tasks();
+  for (EpollEventLoop& loop : worker_loops_) loop.discard_pending_tasks();
+  // The destructors of the workers' tasks may have posted to it.
   loop_.discard_pending_tasks();
 }
 
@@ -120,15 +110,12 @@ void NodeProcess::drain_roles() {
 void NodeProcess::drain_gateway() {
   spdlog::info("draining the gateway; SIGINT stops it at once");
   gateway_->mark_stopping();
-  http_server_->begin_drain();
+  clients_->begin_drain();
   sources_->supervisor.begin_drain();
   loop_.run_until([] { return false; }, settings_.process.shutdown_delay_ms * 1ms);
-  http_server_->stop_listening();
-  if (bolt_server_) bolt_server_->begin_drain();
+  clients_->stop_listening();
   const auto is_drained = [this] {
-    return !http_server_->has_unfinished_requests() &&
-           !(bolt_server_ && bolt_server_->has_unfinished_requests()) &&
-           !sources_->supervisor.has_unfinished_handovers();
+    return clients_->is_drained() && !sources_->supervisor.has_unfinished_handovers();
   };
   if (!loop_.run_until(is_drained, settings_.process.shutdown_timeout_ms * 1ms)) {
     spdlog::warn("stopping with unfinished requests (shutdown_timeout_ms is {})",
@@ -136,65 +123,84 @@ void NodeProcess::drain_gateway() {
   }
 }
 
-void NodeProcess::start_roles(const NodeConfig& node) {
+void NodeProcess::start_roles(const NodeConfig& node, const std::string& config_path) {
+  const ServerContext& context = endpoint_.context;
   if (node.server.is_sequencer)
-    get_or_throw(sequencer_.emplace(context_, settings_.sequencer).start());
-  if (node.server.is_storage) get_or_throw(storage_.emplace(context_, settings_.storage).start());
-  if (node.server.is_gateway) get_or_throw(gateway_.emplace(context_, settings_.gateway).start());
-}
-
-void NodeProcess::start_client_protocols(const NodeConfig& node, const std::string& config_path) {
+    get_or_throw(sequencer_.emplace(context, settings_.sequencer).start());
+  if (node.server.is_storage) get_or_throw(storage_.emplace(context, settings_.storage).start());
+  if (!node.server.is_gateway) return;
+  get_or_throw(gateway_.emplace(context, settings_.gateway).start());
   http_api_.emplace(*gateway_, credentials_.get_access_control());
   sources_.emplace(
-      context_.server_id, loop_, *gateway_, settings_.sources,
+      context.server_id, loop_, *gateway_, settings_.sources,
       SourceKeyring{credentials_.get_cluster_secret(), credentials_.get_alternate_secret(),
                     resolve_config_path(config_path, "source.secret")});
   get_or_throw(sources_->supervisor.start());
   add_source_routes(http_api_->get_router(), *sources_);
-  http_server_.emplace(loop_, settings_.http, [this] { return http_api_->create_session(); });
-  listen_with_retries([&] {
-    return http_server_->listen_on(node.get_listen_address(node.server.http_address),
-                                   credentials_.get_client_tls());
-  });
-  gateway_->set_link_fault_handler([this] {
-    http_server_->close_connections();
-    if (bolt_server_) bolt_server_->close_connections();
-  });
-  if (node.server.bolt_address.empty()) return;
-  bolt_server_.emplace(
-      loop_, bolt::Services{*gateway_, credentials_.get_access_control(), settings_.bolt});
-  listen_with_retries([&] {
-    return bolt_server_->listen_on(node.get_listen_address(node.server.bolt_address),
-                                   credentials_.get_client_tls());
-  });
 }
 
-MetricSamples NodeProcess::collect_metrics() const {
+void NodeProcess::create_workers(const ClusterConfig& config) {
+  spdlog::info("running {} workers", thread_counts_.worker_count);
+  const MainRoles roles{gateway_ ? &*gateway_ : nullptr, storage_ ? &*storage_ : nullptr};
+  for (std::uint32_t number = 1; number <= thread_counts_.worker_count; ++number) {
+    workers_.push_back(std::make_unique<Worker>(worker_loops_.emplace_back(), process_, config,
+                                                number, roles, http_api_ ? &*http_api_ : nullptr));
+  }
+  endpoint_.network.set_connection_router(
+      [this, ranks = rank_gateways(process_.bootstrap_catalog->topology.servers,
+                                   process_.server_id)](WorkerConnection connection) mutable {
+        const std::size_t rank = ranks.emplace(connection.server, ranks.size()).first->second;
+        Worker& worker = *workers_[(rank + connection.worker_number - 1) % workers_.size()];
+        worker.adopt_connection(std::move(connection));
+      });
+}
+
+void NodeProcess::listen_for_clients(const NodeConfig& node) {
+  std::vector<ClientServers*> servers;
+  std::ranges::transform(workers_, std::back_inserter(servers),
+                         [](const auto& worker) { return &worker->get_client_servers(); });
+  if (workers_.empty()) {
+    servers.push_back(&client_servers_.emplace(loop_, *gateway_, *http_api_,
+                                               credentials_.get_access_control(), settings_));
+  }
+  clients_.emplace(loop_, std::move(servers), settings_, credentials_.get_client_tls());
+  gateway_->set_link_fault_handler([this] { clients_->close_connections(); });
+  listen_with_retries(
+      [&] { return clients_->listen_for_http(node.get_listen_address(node.server.http_address)); });
+  if (node.server.bolt_address.empty()) return;
+  listen_with_retries(
+      [&] { return clients_->listen_for_bolt(node.get_listen_address(node.server.bolt_address)); });
+}
+
+void NodeProcess::send_report(ServerId receiver, const ServerReportRequest& request) {
+  const auto report = std::make_shared<ServerReport>(
+      ServerReport{request.request_id,
+                   EPOCHGRAPH_VERSION,
+                   {},
+                   storage_ ? storage_->list_replica_progress() : std::vector<ReplicaProgress>(),
+                   gateway_ && gateway_->is_link_faulty()});
+  if (request.include_metrics) report->metrics = collect_main_metrics();
+  if (!request.include_metrics || workers_.empty())
+    return endpoint_.messenger.send_message(receiver, *report);
+  visit_on_loops(
+      loop_, std::span(workers_),
+      [report](const Worker& worker) { worker.collect_metrics(report->metrics); },
+      [this, receiver, report] {
+        report->metrics = combine_loop_metrics(std::move(report->metrics));
+        endpoint_.messenger.send_message(receiver, *report);
+      });
+}
+
+MetricSamples NodeProcess::collect_main_metrics() const {
   MetricSamples samples;
-  collect_process_metrics(context_.data_directory, samples);
-  samples.push_back({"event_loop_iterations_total", "Iterations of the event loop.",
-                     MetricType::kCounter, static_cast<double>(loop_.get_iteration_count())});
-  const IterationMonitor& iterations = loop_.get_iteration_monitor();
-  samples.push_back({"event_loop_longest_iteration_seconds",
-                     "Longest iteration of the event loop in the last 30 to 60 s.",
-                     MetricType::kGauge,
-                     std::chrono::duration<double>(iterations.get_longest_duration()).count()});
-  samples.push_back({"event_loop_slow_iterations_total",
-                     "Iterations of the event loop that took 10 ms or more.", MetricType::kCounter,
-                     static_cast<double>(iterations.get_slow_count())});
-  samples.push_back({"event_loop_idle_seconds_total",
-                     "Time in which the event loop slept or polled for work.", MetricType::kCounter,
-                     std::chrono::duration<double>(loop_.get_idle_time()).count()});
-  samples.push_back({"peer_rejected_messages_total",
-                     "Messages that were malformed or had no handler.", MetricType::kCounter,
-                     static_cast<double>(messenger_.get_rejected_message_count())});
-  network_.collect_metrics(samples);
+  collect_process_metrics(process_.data_directory, samples);
+  endpoint_.collect_metrics(samples);
   if (sequencer_) sequencer_->collect_metrics(samples);
   if (storage_) storage_->collect_metrics(samples);
   if (gateway_) gateway_->collect_metrics(samples);
   if (sources_) sources_->supervisor.collect_metrics(samples);
-  if (http_server_) http_server_->collect_metrics(samples);
-  if (bolt_server_) bolt_server_->collect_metrics(samples);
+  if (client_servers_) client_servers_->collect_metrics(samples);
+  if (clients_) clients_->collect_metrics(samples);
   return samples;
 }
 

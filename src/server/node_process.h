@@ -1,19 +1,20 @@
-// One running node: the event loop, the network, its roles and its client listeners.
-// Threads: the caller's thread becomes the loop's.
+// One running node: the main loop with the node's roles, the workers, and the listeners.
+// Threads: the caller's thread becomes the main loop's.
 #pragma once
 
+#include <deque>
 #include <optional>
 #include <string>
 
-#include "api/bolt/bolt_server.h"
-#include "api/http/http_api.h"
 #include "api/kafka/kafka_sources.h"
 #include "config/cluster_config.h"
 #include "io/linux_memory_monitor.h"
 #include "io/posix_file_system.h"
+#include "rpc/status_messages.h"
 #include "sequencer/sequencer.h"
-#include "server/node_credentials.h"
-#include "storage/storage_server.h"
+#include "server/client_distributor.h"
+#include "server/thread_counts.h"
+#include "server/worker.h"
 
 namespace epochgraph {
 
@@ -33,26 +34,32 @@ class NodeProcess {
 
  private:
   void drain_gateway();
-  void start_roles(const NodeConfig& node);
-  void start_client_protocols(const NodeConfig& node, const std::string& config_path);
-  MetricSamples collect_metrics() const;
+  void start_roles(const NodeConfig& node, const std::string& config_path);
+  void create_workers(const ClusterConfig& config);
+  void listen_for_clients(const NodeConfig& node);
+  void stop_loops();
+  void send_report(ServerId receiver, const ServerReportRequest& request);
+  MetricSamples collect_main_metrics() const;
 
   const NodeSettings settings_;
+  const ThreadCounts thread_counts_;
   EpollEventLoop loop_;
+  // They outlive the roles, whose pending callbacks post to them when they are destroyed.
+  std::deque<EpollEventLoop> worker_loops_;
   PosixFileSystem file_system_;
   LinuxMemoryMonitor memory_;
   NodeCredentials credentials_;
-  TcpNetwork network_;
-  Messenger messenger_;
-  const ServerContext context_;
+  const ProcessContext process_;
+  PeerEndpoint endpoint_;
 
   std::optional<Sequencer> sequencer_;
   std::optional<StorageServer> storage_;
   std::optional<Gateway> gateway_;
   std::optional<KafkaSources> sources_;
   std::optional<HttpApi> http_api_;
-  std::optional<HttpServer> http_server_;
-  std::optional<BoltServer> bolt_server_;
+  std::optional<ClientServers> client_servers_;  // Only without workers.
+  std::vector<std::unique_ptr<Worker>> workers_;
+  std::optional<ClientDistributor> clients_;
 };
 
 }  // namespace epochgraph

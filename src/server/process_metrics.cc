@@ -41,4 +41,24 @@ void collect_process_metrics(const std::string& data_directory, MetricSamples& s
   }
 }
 
+MetricSamples combine_loop_metrics(MetricSamples samples) {
+  MetricSamples combined_samples;
+  std::map<std::pair<std::string, decltype(MetricSample::labels)>, std::size_t> indexes;
+  for (MetricSample& sample : samples) {
+    const auto [entry, is_new] =
+        indexes.try_emplace({sample.name, sample.labels}, combined_samples.size());
+    if (is_new) {
+      combined_samples.push_back(std::move(sample));
+      continue;
+    }
+    // Each loop has its own estimate of these.
+    const bool is_estimate =
+        sample.type == MetricType::kGauge &&
+        (sample.name.ends_with("_seconds") || sample.name == "query_avoided_replicas");
+    double& value = combined_samples[entry->second].value;
+    value = is_estimate ? std::max(value, sample.value) : value + sample.value;
+  }
+  return combined_samples;
+}
+
 }  // namespace epochgraph

@@ -9,4 +9,7 @@ namespace epochgraph {
 
 void collect_process_metrics(const std::string& data_directory, MetricSamples& samples);
 
+// Combines the samples of a process's loops that have equal names and labels.
+MetricSamples combine_loop_metrics(MetricSamples samples);
+
 }  // namespace epochgraph

@@ -56,7 +56,17 @@ void SimulatedLoop::run_on_worker(WorkerQueue queue, Task work, Task completion)
 }
 
 void SimulatedLoop::stop_with_failure(std::string_view reason) {
-  if (!is_stopped()) stop_reason_ = reason;
+  if (!is_stopped()) main_loop_->stop_reason_ = reason;
+}
+
+void SimulatedLoop::add_worker_loop(SimulatedLoop& worker) {
+  worker.main_loop_ = this;
+  worker_loops_.push_back(&worker);
+}
+
+void SimulatedLoop::pause_tasks() {
+  is_paused_ = true;
+  for (SimulatedLoop* worker : worker_loops_) worker->pause_tasks();
 }
 
 void SimulatedLoop::run_io_handler(Task task) {
@@ -65,6 +75,7 @@ void SimulatedLoop::run_io_handler(Task task) {
 }
 
 void SimulatedLoop::resume_tasks() {
+  for (SimulatedLoop* worker : worker_loops_) worker->resume_tasks();
   is_paused_ = false;
   while (!overdue_timers_.empty() && !is_paused_) {
     const TimerId timer = overdue_timers_.front();
@@ -75,6 +86,7 @@ void SimulatedLoop::resume_tasks() {
 
 void SimulatedLoop::discard_tasks() {
   stop_with_failure("crashed");
+  for (SimulatedLoop* worker : worker_loops_) worker->discard_tasks();
   // Moved out first, because a task's destructor may cancel a timer.
   const auto tasks = std::exchange(tasks_, {});
   const auto background_tasks = std::exchange(background_tasks_, {});
@@ -88,7 +100,8 @@ void SimulatedLoop::run_timer(TimerId timer) {
   } else if (auto entry = tasks_.extract(timer)) {
     const WorkBudget start_work = thread_charged_work;
     entry.mapped()();
-    max_task_work_ = std::max(max_task_work_, thread_charged_work - start_work);
+    WorkBudget& max_work = main_loop_->max_task_work_;
+    max_work = std::max(max_work, thread_charged_work - start_work);
   }
 }
 

@@ -7,6 +7,7 @@
 #include <memory>
 #include <optional>
 #include <string>
+#include <vector>
 
 #include "base/work_budget.h"
 #include "io/event_loop.h"
@@ -51,9 +52,12 @@ class SimulatedLoop final : public EventLoop {
   void run_on_worker(WorkerQueue queue, Task work, Task completion) override;
   void stop_with_failure(std::string_view reason) override;
 
+  // From now on `worker` pauses, resumes and stops with this loop, as a thread of its process.
+  void add_worker_loop(SimulatedLoop& worker);
+
   // Runs `task` now, or after resume_tasks if the loop is paused.
   void run_io_handler(Task task);
-  void pause_tasks() { is_paused_ = true; }
+  void pause_tasks();
   void resume_tasks();
   bool is_paused() const { return is_paused_; }
   // Stops the loop and destroys its pending tasks.
@@ -61,8 +65,8 @@ class SimulatedLoop final : public EventLoop {
 
   // The most work that one task has charged, without that of its worker threads.
   WorkBudget get_max_task_work() const { return max_task_work_; }
-  bool is_stopped() const { return stop_reason_.has_value(); }
-  const std::optional<std::string>& get_stop_reason() const { return stop_reason_; }
+  bool is_stopped() const { return main_loop_->stop_reason_.has_value(); }
+  const std::optional<std::string>& get_stop_reason() const { return main_loop_->stop_reason_; }
 
  private:
   struct WorkerTask {
@@ -79,6 +83,8 @@ class SimulatedLoop final : public EventLoop {
   const MachineConditions& conditions_;
   // Scheduled callbacks hold a weak reference, since they may outlive the loop.
   std::shared_ptr<SimulatedLoop*> self_ = std::make_shared<SimulatedLoop*>(this);
+  SimulatedLoop* main_loop_ = this;
+  std::vector<SimulatedLoop*> worker_loops_;
   TimerId last_timer_;
   std::map<TimerId, Task> tasks_;
   std::deque<Task> background_tasks_;

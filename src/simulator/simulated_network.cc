@@ -2,22 +2,37 @@
 
 #include <algorithm>
 
+#include "rpc/peer_alias.h"
+
 namespace epochgraph {
+namespace {
+
+// An alias encodes the server and the number of its worker.
+constexpr std::uint32_t kAliasesPerServer = 256;
+
+}  // namespace
 
 SimulatedNetwork::Endpoint::Endpoint(SimulatedNetwork& network, ServerId id, SimulatedLoop& loop)
-    : network_(network), id_(id), loop_(loop) {
-  network_.endpoints_[id_] = this;
+    : network_(network),
+      id_(id),
+      loop_(loop),
+      worker_number_(static_cast<std::uint32_t>(network.endpoints_[id].size())) {
+  network_.endpoints_[id_].push_back(this);
 }
 
 SimulatedNetwork::Endpoint::~Endpoint() {
-  network_.endpoints_.erase(id_);
+  std::erase(network_.endpoints_[id_], this);
   network_.uplinks_[id_].flows.clear();
 }
 
 void SimulatedNetwork::Endpoint::send_message(ServerId peer, MessageType type,
                                               MessageChannel channel,
                                               absl::FunctionRef<void(ByteWriter&)> write_payload) {
-  Message message{type, {}};
+  Message message{type, {}, worker_number_};
+  if (is_alias(peer)) {
+    message.requester_worker_number = peer.value % kAliasesPerServer;
+    peer = ServerId((peer.value - kFirstAliasId.value) / kAliasesPerServer);
+  }
   ByteWriter writer(message.payload);
   write_payload(writer);
   if (loop_.is_stopped()) return;
@@ -146,22 +161,34 @@ void SimulatedNetwork::transmit_message(Route route, Message message) {
     delay += random_.draw_duration(0ns, conditions.max_reorder_delay);
   }
   scheduler_.schedule_task(delay, [this, route, message = std::move(message)]() mutable {
-    const auto receiver = endpoints_.find(route.second);
-    if (receiver == endpoints_.end()) return report_connection_loss(route.first, route.second);
-    Endpoint* endpoint = receiver->second;
-    endpoint->loop_.run_io_handler([endpoint, route, message = std::move(message)] {
-      endpoint->handler_->handle_message(route.first, message.type, message.payload);
-    });
+    deliver_message(route, std::move(message));
+  });
+}
+
+void SimulatedNetwork::deliver_message(Route route, Message message) {
+  const std::vector<Endpoint*>& endpoints = endpoints_[route.second];
+  std::size_t index = message.requester_worker_number;
+  if (index >= endpoints.size()) return report_connection_loss(route.first, route.second);
+  ServerId sender = route.first;
+  if (route.first == route.second) {
+    index = std::min<std::size_t>(message.sender_worker_number, endpoints.size() - 1);
+  } else if (index == 0 && message.sender_worker_number != 0) {
+    if (endpoints.size() > 1)
+      index = 1 + (sender.value + message.sender_worker_number) % (endpoints.size() - 1);
+    sender = kFirstAliasId + sender.value * kAliasesPerServer + message.sender_worker_number;
+  }
+  Endpoint* endpoint = endpoints[index];
+  endpoint->loop_.run_io_handler([endpoint, sender, message = std::move(message)] {
+    endpoint->handler_->handle_message(sender, message.type, message.payload);
   });
 }
 
 void SimulatedNetwork::report_connection_loss(ServerId observer, ServerId peer) {
   scheduler_.schedule_task(conditions.max_latency + 1ms, [this, observer, peer] {
-    const auto entry = endpoints_.find(observer);
-    if (entry == endpoints_.end()) return;
-    Endpoint* endpoint = entry->second;
-    endpoint->loop_.run_io_handler(
-        [endpoint, peer] { endpoint->handler_->handle_connection_loss(peer); });
+    for (Endpoint* endpoint : endpoints_[observer]) {
+      endpoint->loop_.run_io_handler(
+          [endpoint, peer] { endpoint->handler_->handle_connection_loss(peer); });
+    }
   });
 }
 

@@ -25,7 +25,8 @@ struct NetworkConditions {
 
 class SimulatedNetwork {
  public:
-  // The Network of one process. It is reachable for as long as it exists.
+  // The Network of one loop. It is reachable for as long as it exists. The first endpoint of a
+  // server is its main loop's, and further ones are its workers'; they are destroyed in reverse.
   class Endpoint final : public Network {
    public:
     Endpoint(SimulatedNetwork& network, ServerId id, SimulatedLoop& loop);
@@ -44,6 +45,7 @@ class SimulatedNetwork {
     SimulatedNetwork& network_;
     ServerId id_;
     SimulatedLoop& loop_;
+    std::uint32_t worker_number_;
     NetworkHandler* handler_ = nullptr;
   };
 
@@ -73,6 +75,8 @@ class SimulatedNetwork {
   struct Message {
     MessageType type;
     std::string payload;
+    std::uint32_t sender_worker_number = 0;
+    std::uint32_t requester_worker_number = 0;  // Not 0 in a message to an alias.
   };
   struct Link {
     Duration last_delivery_time{};
@@ -99,11 +103,12 @@ class SimulatedNetwork {
   void schedule_fragment(ServerId sender);
   void send_fragment(ServerId sender, std::size_t byte_count);
   void transmit_message(Route route, Message message);
+  void deliver_message(Route route, Message message);
   void report_connection_loss(ServerId observer, ServerId peer);
 
   Scheduler& scheduler_;
   Random& random_;
-  std::map<ServerId, Endpoint*> endpoints_;
+  std::map<ServerId, std::vector<Endpoint*>> endpoints_;  // By worker number.
   std::map<Route, Link> links_;
   std::map<ServerId, Uplink> uplinks_;
 };

@@ -4,8 +4,8 @@
 
 namespace epochgraph {
 
-struct SimulatedServer::Process {
-  Process(SimulatedServer& server, Simulator& simulator)
+struct SimulatedServer::Thread {
+  Thread(SimulatedServer& server, Simulator& simulator)
       : loop(simulator.scheduler, simulator.random, server.conditions),
         endpoint(simulator.network, server.id_, loop),
         messenger(endpoint),
@@ -25,8 +25,13 @@ SimulatedServer::~SimulatedServer() { destroy_process(); }
 
 ServerContext& SimulatedServer::start_process() {
   GRAPH_CHECK(!has_process(), "server {} already has a process", id_);
-  process_ = std::make_unique<Process>(*this, simulator_);
-  return get_context();
+  return threads_.emplace_back(std::make_unique<Thread>(*this, simulator_))->context;
+}
+
+ServerContext& SimulatedServer::start_worker_loop() {
+  Thread& thread = *threads_.emplace_back(std::make_unique<Thread>(*this, simulator_));
+  get_loop().add_worker_loop(thread.loop);
+  return thread.context;
 }
 
 void SimulatedServer::kill_process() {
@@ -39,20 +44,22 @@ void SimulatedServer::cut_power() {
   disk.lose_unsynced_writes(simulator_.random);
 }
 
-ServerContext& SimulatedServer::get_context() { return process_->context; }
+ServerContext& SimulatedServer::get_context() { return threads_.front()->context; }
 
-SimulatedLoop& SimulatedServer::get_loop() { return process_->loop; }
+SimulatedLoop& SimulatedServer::get_loop(std::size_t worker_number) {
+  return threads_.at(worker_number)->loop;
+}
 
 WorkBudget SimulatedServer::get_max_task_work() const {
-  return std::max(max_task_work_, has_process() ? process_->loop.get_max_task_work() : 0);
+  return std::max(max_task_work_, has_process() ? threads_.front()->loop.get_max_task_work() : 0);
 }
 
 void SimulatedServer::destroy_process() {
   if (!has_process()) return;
   max_task_work_ = get_max_task_work();
-  process_->loop.discard_tasks();
+  get_loop().discard_tasks();
   while (!roles_.empty()) roles_.pop_back();
-  process_.reset();
+  while (!threads_.empty()) threads_.pop_back();
 }
 
 SimulatedServer& Simulator::add_server(ServerId id, CatalogPtr initial_catalog) {

@@ -35,9 +35,13 @@ class SimulatedServer {
   // Constructs Role(context, arguments...), which lives until the process ends.
   template <typename Role, typename... Arguments>
   Role& add_role(Arguments&&... arguments) {
-    auto role = std::make_shared<Role>(get_context(), std::forward<Arguments>(arguments)...);
-    roles_.push_back(role);
-    return *role;
+    return construct_role<Role>(get_context(), std::forward<Arguments>(arguments)...);
+  }
+
+  // Adds a worker's loop to the process, and constructs Role(its context, arguments...).
+  template <typename Role, typename... Arguments>
+  Role& add_worker(Arguments&&... arguments) {
+    return construct_role<Role>(start_worker_loop(), std::forward<Arguments>(arguments)...);
   }
 
   // These end the process, if there is one. Not to be called from a task of that process.
@@ -45,26 +49,35 @@ class SimulatedServer {
   void cut_power();     // Peers do not notice, and unsynced writes may be lost.
 
   // Also true for a process that called stop_with_failure, until it is killed.
-  bool has_process() const { return process_ != nullptr; }
+  bool has_process() const { return !threads_.empty(); }
   ServerId get_id() const { return id_; }
   // Over all of its processes. See SimulatedLoop::get_max_task_work.
   WorkBudget get_max_task_work() const;
   // These require a process.
   ServerContext& get_context();
-  SimulatedLoop& get_loop();
+  // Worker numbers start at 1.
+  SimulatedLoop& get_loop(std::size_t worker_number = 0);
 
   SimulatedDisk disk;
   SimulatedMemory memory;
   MachineConditions conditions;
 
  private:
-  struct Process;
+  struct Thread;
+
+  template <typename Role, typename... Arguments>
+  Role& construct_role(Arguments&&... arguments) {
+    auto role = std::make_shared<Role>(std::forward<Arguments>(arguments)...);
+    roles_.push_back(role);
+    return *role;
+  }
+  ServerContext& start_worker_loop();
   void destroy_process();
 
   Simulator& simulator_;
   ServerId id_;
   CatalogPtr initial_catalog_;
-  std::unique_ptr<Process> process_;
+  std::vector<std::unique_ptr<Thread>> threads_;  // The main one first.
   std::vector<std::shared_ptr<void>> roles_;
   WorkBudget max_task_work_ = 0;
 };

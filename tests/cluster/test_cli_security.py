@@ -40,7 +40,7 @@ class Deployment:
         )
         listing = run_command("config", "nodes", "--config", self.config_path).stdout
         self.nodes = [line.split("\t") for line in listing.splitlines()]
-        self.address = next(node[4] for node in self.nodes if node[1] == "gateway")
+        self.address = next(node[4] for node in self.nodes if "gateway" in node[1])
 
     def start_nodes(self) -> None:
         for node_id, roles, *_ in self.nodes:

@@ -42,7 +42,22 @@ def test_idle_connections_leave_descriptors_for_files(start_cluster, port_name):
             client.append_events([event])
         assert len(os.listdir(f"/proc/{node['pid']}/fd")) < DESCRIPTOR_LIMIT - 16
         assert client.fetch_rows("MATCH (a:A) RETURN count(a)") == [[40]]
+        assert cluster.create_client().fetch_rows("RETURN 1") == [[1]]
         cluster.wait_until_healthy()
+
+
+def test_unread_metrics_stop_the_requests_behind_them(start_cluster):
+    client = start_cluster(partitions=1).create_client()
+    request_count = 1000
+
+    def fetch_value(name: str) -> float:
+        return client.fetch_metric(name, "local")[0]
+
+    with connect_to(client.address) as connection:
+        connection.sendall(b"GET /metrics HTTP/1.1\r\nHost: localhost\r\n\r\n" * request_count)
+        wait_until(lambda: fetch_value("http_unsent_bytes") > 4 << 20, "full buffer")
+        for _ in range(20):
+            assert fetch_value("http_unsent_bytes") < 5 << 20
 
 
 def test_unread_responses_are_bounded(start_cluster):

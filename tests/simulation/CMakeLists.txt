@@ -1,5 +1,4 @@
-add_module(simulation epochgraph_simulator epochgraph_sequencer epochgraph_storage
-           epochgraph_gateway)
+add_module(simulation epochgraph_simulator epochgraph_server)
 add_executable(simulate main.cc)
 target_link_libraries(simulate PRIVATE epochgraph_simulation)
 

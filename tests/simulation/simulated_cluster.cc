@@ -29,6 +29,7 @@ ClusterSettings draw_settings(Random& random) {
   if (random.draw_bool(0.3)) settings.sequencer.max_delivery_bytes = draw_bytes(6, 10);
   if (random.draw_bool(0.15)) settings.link_bytes_per_second = draw_bytes(20, 22);
   if (random.draw_bool(0.3)) settings.initial_version = kFirstClusterVersion;
+  if (random.draw_bool(0.7)) settings.max_worker_count = 3;
   return settings;
 }
 
@@ -73,6 +74,16 @@ void SimulatedCluster::call_gateway(ServerId id, absl::AnyInvocable<void(Gateway
   if (gateway == nullptr) return;
   simulator_.get_server(id).get_loop().run_io_handler(
       [gateway, call = std::move(call)]() mutable { call(*gateway); });
+}
+
+void SimulatedCluster::call_worker(ServerId id, std::size_t connection_number,
+                                   absl::AnyInvocable<void(Gateway&)> call) {
+  if (!is_running(id) || workers_[id].empty()) return call_gateway(id, std::move(call));
+  const std::size_t index = connection_number % workers_[id].size();
+  simulator_.get_server(id).get_loop(index + 1).run_io_handler(
+      [worker = workers_[id][index], call = std::move(call)]() mutable {
+        call(worker->get_gateway());
+      });
 }
 
 std::vector<ServerId> SimulatedCluster::get_leaders() {
@@ -133,7 +144,15 @@ void SimulatedCluster::restart_server(ServerId id) {
   } else {
     status = (storage_servers_[id] = &server.add_role<StorageServer>(settings_.storage))->start();
   }
-  if (!status) context.loop.stop_with_failure(status.get_error().message);
+  workers_[id].clear();
+  if (!status) return context.loop.stop_with_failure(status.get_error().message);
+  if (descriptor.is_sequencer || settings_.max_worker_count == 0) return;
+  const MainRoles roles = descriptor.is_gateway ? MainRoles{.gateway = gateways_[id]}
+                                                : MainRoles{.storage = storage_servers_[id]};
+  for (auto count = simulator_.random.draw_integer(0, settings_.max_worker_count); count > 0;
+       --count)
+    workers_[id].push_back(
+        &server.add_worker<WorkerRoles>(roles, settings_.gateway, settings_.storage));
 }
 
 void SimulatedCluster::check_stopped_servers() {

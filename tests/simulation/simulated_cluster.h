@@ -7,6 +7,7 @@
 
 #include "gateway/gateway.h"
 #include "sequencer/sequencer.h"
+#include "server/worker_roles.h"
 #include "simulator/simulator.h"
 #include "storage/storage_server.h"
 #include "tests/simulation/history.h"
@@ -18,6 +19,7 @@ struct ClusterSettings {
   StorageSettings storage;
   GatewaySettings gateway;
   ClusterVersion initial_version = kNewestClusterVersion;
+  std::int64_t max_worker_count = 0;        // Each process draws its own count.
   std::uint64_t link_bytes_per_second = 0;  // Of every server, also after the faults. 0: unlimited.
 };
 
@@ -38,6 +40,10 @@ class SimulatedCluster {
   bool is_running(ServerId id);
   // Null if the server is not running.
   Gateway* find_gateway(ServerId id);
+  // Runs `call` with the gateway of the worker that `connection_number` selects, or like
+  // call_gateway if the server has no workers.
+  void call_worker(ServerId id, std::size_t connection_number,
+                   absl::AnyInvocable<void(Gateway&)> call);
   // Runs `call` on the gateway's loop, unless the gateway is down.
   void call_gateway(ServerId id, absl::AnyInvocable<void(Gateway&)> call);
   // The running sequencers that believe that they lead.
@@ -70,6 +76,7 @@ class SimulatedCluster {
   ClusterSettings settings_;
   std::vector<ServerId> gateway_ids_;
   std::map<ServerId, Gateway*> gateways_;
+  std::map<ServerId, std::vector<WorkerRoles*>> workers_;
   std::map<ServerId, Sequencer*> sequencers_;
   std::map<ServerId, StorageServer*> storage_servers_;
   std::set<ServerId> servers_expected_to_fail_;

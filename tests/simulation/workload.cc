@@ -58,13 +58,14 @@ std::optional<std::string> Workload::verify_final_state() {
   }
   for (const ServerId gateway : cluster_.get_gateway_ids()) {
     const auto outcome = std::make_shared<std::optional<std::string>>();
-    send_query(gateway, nullptr, sent, [outcome](const Result<QueryResponse>& reply) {
-      *outcome = reply ? "" : reply.get_error().message;
-      if (!reply) return;
-      for (const Result<StatementResult>& result : reply->results) {
-        if (!result) *outcome = result.get_error().message;
-      }
-    });
+    send_query({.gateway = gateway, .connection_number = simulator_.random.draw_bits()}, sent,
+               [outcome](const Result<QueryResponse>& reply) {
+                 *outcome = reply ? "" : reply.get_error().message;
+                 if (!reply) return;
+                 for (const Result<StatementResult>& result : reply->results) {
+                   if (!result) *outcome = result.get_error().message;
+                 }
+               });
     simulator_.scheduler.run_until([&] { return outcome->has_value(); }, 2s);
     if (*outcome != "") return fmt::format("n{}: {}", gateway, outcome->value_or("no reply"));
   }
@@ -174,6 +175,7 @@ void Workload::run_reader(std::size_t index) {
     reader.gateway = random.draw_element(cluster_.get_gateway_ids());
     reader.gateway_interruption_count = cluster_.get_interruption_count(reader.gateway);
     reader.session = Gateway::create_session();
+    reader.connection_number = random.draw_bits();
     reader.connection_epoch = Epoch();
   }
   SentQuery sent{.options = draw_query_options(reader), .session_epoch = reader.connection_epoch};
@@ -186,7 +188,7 @@ void Workload::run_reader(std::size_t index) {
     if (random.draw_bool(share)) sent.numbers.push_back(static_cast<std::int64_t>(number));
   }
   const bool is_ordered = !sent.options.at_epoch;
-  send_query(reader.gateway, reader.session, std::move(sent),
+  send_query(reader, std::move(sent),
              [&reader, is_ordered, session = reader.session](const Result<QueryResponse>& reply) {
                if (!reply || !is_ordered) return;
                // As over HTTP: the error of a single query carries no epoch.
@@ -216,15 +218,15 @@ QueryOptions Workload::draw_query_options(const Reader& reader) {
   return options;
 }
 
-void Workload::send_query(ServerId gateway_id, SessionPtr session, SentQuery sent,
-                          ReplyHandler handler) {
+void Workload::send_query(const Reader& reader, SentQuery sent, ReplyHandler handler) {
+  const ServerId gateway_id = reader.gateway;
   sent.send_time = get_now();
   sent.acknowledged_epoch = cluster_.get_acknowledged_epoch_at_start(gateway_id);
   std::vector<Value> numbers;
   std::ranges::transform(sent.numbers, std::back_inserter(numbers), Value::make_int);
   const Value parameters = Value::make_map({{"numbers", Value::make_list(std::move(numbers))}});
   QueryRequest request{.options = sent.options,
-                       .session = std::move(session),
+                       .session = reader.session,
                        .is_label_always_reported = sent.queries.size() > 1};
   for (const ProbeQuery* query : sent.queries)
     request.statements.push_back({query->text, parameters});
@@ -235,10 +237,10 @@ void Workload::send_query(ServerId gateway_id, SessionPtr session, SentQuery sen
     history_.check_query_reply(sent, reply, get_now());
     handler(reply);
   };
-  cluster_.call_gateway(gateway_id,
-                        [request = std::move(request), handle_reply](Gateway& gateway) mutable {
-                          gateway.execute_queries(std::move(request), std::move(handle_reply));
-                        });
+  cluster_.call_worker(gateway_id, reader.connection_number,
+                       [request = std::move(request), handle_reply](Gateway& gateway) mutable {
+                         gateway.execute_queries(std::move(request), std::move(handle_reply));
+                       });
 }
 
 }  // namespace epochgraph::simulation

@@ -38,8 +38,9 @@ class Workload {
     ServerId gateway;
     std::uint64_t gateway_interruption_count = 0;
     SessionPtr session;
-    Epoch connection_epoch;  // The newest epoch received on `session`.
-    Epoch client_epoch;      // The newest epoch received on any connection.
+    std::size_t connection_number = 0;  // Selects the gateway's worker.
+    Epoch connection_epoch;             // The newest epoch received on `session`.
+    Epoch client_epoch;                 // The newest epoch received on any connection.
   };
   using ReplyHandler = std::function<void(const Result<QueryResponse>&)>;
 
@@ -52,7 +53,7 @@ class Workload {
   void send_events(std::size_t stream, std::uint64_t first_seq, std::uint64_t last_seq);
   void run_reader(std::size_t index);
   QueryOptions draw_query_options(const Reader& reader);
-  void send_query(ServerId gateway, SessionPtr session, SentQuery sent, ReplyHandler handler);
+  void send_query(const Reader& reader, SentQuery sent, ReplyHandler handler);
 
   Simulator& simulator_;
   SimulatedCluster& cluster_;

@@ -11,8 +11,7 @@ namespace {
 
 constexpr std::size_t kMaxBufferedBytes = 128 << 10;  // Of the input, and of the output.
 // All connections together buffer at most this many times bolt_max_open_result_bytes.
-constexpr std::size_t kMaxFullTransactionCount = 2;
-constexpr Duration kAuthenticationTimeout = 30s;
+constexpr std::int64_t kMaxFullTransactionCount = 2;
 
 }  // namespace
 
@@ -24,10 +23,14 @@ class BoltServer::Connection final : private StreamHandler, private bolt::Transp
         session_(std::make_shared<bolt::Session>(server.services_, static_cast<Transport&>(*this))),
         activity_time_(server.loop_.get_iteration_time()) {
     stream_->set_handler(*this);
+    server_.connection_count_.add_amount(1);
   }
-  ~Connection() override { server_.buffered_bytes_ -= charged_bytes_; }
+  ~Connection() override {
+    server_.buffered_bytes_.add_amount(-charged_bytes_);
+    server_.connection_count_.add_amount(-1);
+  }
 
-  std::size_t get_charged_bytes() const { return charged_bytes_; }
+  std::int64_t get_charged_bytes() const { return charged_bytes_; }
   MonotonicTime get_activity_time() const { return activity_time_; }
 
   void send_keep_alive() {
@@ -38,7 +41,7 @@ class BoltServer::Connection final : private StreamHandler, private bolt::Transp
   bool is_idle(MonotonicTime now) const {
     const Duration timeout = session_->is_authenticated()
                                  ? server_.services_.settings.bolt_idle_timeout_ms * 1ms
-                                 : kAuthenticationTimeout;
+                                 : kBoltAuthenticationTimeout;
     return !session_->is_waiting() && now - activity_time_ > timeout;
   }
 
@@ -79,9 +82,10 @@ class BoltServer::Connection final : private StreamHandler, private bolt::Transp
 
   void update_charged_bytes() {
     const std::size_t byte_count = session_->get_buffered_bytes() + stream_->get_queued_bytes();
-    const std::size_t previous_bytes =
-        std::exchange(charged_bytes_, byte_count > 2 * kMaxBufferedBytes ? byte_count : 0);
-    server_.buffered_bytes_ += charged_bytes_ - previous_bytes;
+    const std::int64_t previous_bytes = std::exchange(
+        charged_bytes_,
+        byte_count > 2 * kMaxBufferedBytes ? static_cast<std::int64_t>(byte_count) : 0);
+    server_.buffered_bytes_.add_amount(charged_bytes_ - previous_bytes);
     if (charged_bytes_ <= previous_bytes) return;
     // Deferred, because a connection on the call stack must not be destroyed.
     server_.loop_.cancel_timer(server_.limit_timer_);
@@ -93,7 +97,7 @@ class BoltServer::Connection final : private StreamHandler, private bolt::Transp
   std::unique_ptr<Stream> stream_;
   std::shared_ptr<bolt::Session> session_;
   MonotonicTime activity_time_;
-  std::size_t charged_bytes_ = 0;  // Buffered for the client; 0 if that is a small amount.
+  std::int64_t charged_bytes_ = 0;  // Buffered for the client; 0 if that is a small amount.
   bool is_draining_ = false;
   bool is_closing_ = false;
 };
@@ -108,22 +112,16 @@ BoltServer::~BoltServer() {
   loop_.cancel_timer(limit_timer_);
 }
 
-Status BoltServer::listen_on(const std::string& address, std::shared_ptr<const TlsContext> tls) {
-  auto listener =
-      Listener::listen_on(loop_, address, std::move(tls), [this](std::unique_ptr<Stream> stream) {
-        if (std::ssize(connections_) >= services_.settings.bolt_max_connections) return;
-        auto connection = std::make_unique<Connection>(*this, std::move(stream));
-        Connection* key = connection.get();
-        connections_[key] = std::move(connection);
-      });
-  RETURN_IF_ERROR(listener);
-  listener_ = *std::move(listener);
-  return {};
+void BoltServer::share_limits_with(const BoltServer& other) {
+  connection_count_.share_total_with(other.connection_count_);
+  buffered_bytes_.share_total_with(other.buffered_bytes_);
 }
 
-void BoltServer::begin_drain() {
-  listener_.reset();
-  close_connections();
+void BoltServer::accept_connection(std::unique_ptr<Stream> stream) {
+  if (connection_count_.get_total() >= services_.settings.bolt_max_connections) return;
+  auto connection = std::make_unique<Connection>(*this, std::move(stream));
+  Connection* key = connection.get();
+  connections_[key] = std::move(connection);
 }
 
 void BoltServer::close_connections() {
@@ -150,16 +148,15 @@ void BoltServer::check_connections() {
 
 // Closes the connections that have held the most memory for the longest time without progress.
 void BoltServer::enforce_buffer_limit() {
-  const auto max_bytes = kMaxFullTransactionCount *
-                         static_cast<std::size_t>(services_.settings.bolt_max_open_result_bytes);
+  const auto max_bytes = kMaxFullTransactionCount * services_.settings.bolt_max_open_result_bytes;
   const auto compute_cost = [now = loop_.get_time()](const auto& entry) {
     return static_cast<double>(entry.first->get_charged_bytes()) *
            (now - entry.first->get_activity_time() + 1ms);
   };
-  while (buffered_bytes_ > max_bytes) {
+  while (buffered_bytes_.get_total() > max_bytes && buffered_bytes_.get_own_amount() > 0) {
     const auto entry = std::ranges::max_element(connections_, {}, compute_cost);
     // The limits of a transaction and of a result bound a single connection.
-    if (entry->first->get_charged_bytes() == buffered_bytes_) return;
+    if (entry->first->get_charged_bytes() == buffered_bytes_.get_total()) return;
     spdlog::warn(
         "closing a Bolt connection that buffers {} bytes: all connections exceed {} times "
         "bolt_max_open_result_bytes",

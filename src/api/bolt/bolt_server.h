@@ -1,4 +1,4 @@
-// Accepts Bolt connections and gives each a bolt::Session. Threads: the loop's.
+// Gives each Bolt connection a bolt::Session. Threads: the loop's.
 #pragma once
 
 #include <map>
@@ -6,22 +6,24 @@
 #include <string>
 
 #include "api/bolt/session.h"
+#include "base/shared_counter.h"
 #include "io/stream.h"
 
 namespace epochgraph {
+
+inline constexpr Duration kBoltAuthenticationTimeout = 30s;
 
 class BoltServer {
  public:
   BoltServer(EpollEventLoop& loop, const bolt::Services& services);
   ~BoltServer();
 
-  // `address` is "host:port". `tls` is null for plain text.
-  Status listen_on(const std::string& address, std::shared_ptr<const TlsContext> tls);
-  // Refuses new connections, and closes each existing one once it has no transaction.
-  void begin_drain();
+  // The limits then apply to the connections of both servers together. Call it before the first.
+  void share_limits_with(const BoltServer& other);
+  void accept_connection(std::unique_ptr<Stream> stream);
   // Closes each existing connection once it has no transaction. New connections are accepted.
   void close_connections();
-  // After begin_drain: true while a connection has a transaction or unsent output.
+  // True while a connection has a transaction or unsent output.
   bool has_unfinished_requests() const;
   void collect_metrics(MetricSamples& samples) const;
 
@@ -33,8 +35,8 @@ class BoltServer {
 
   EpollEventLoop& loop_;
   bolt::Services services_;
-  std::unique_ptr<Listener> listener_;
-  std::size_t buffered_bytes_ = 0;  // The sum of the connections' charged bytes.
+  SharedCounter connection_count_;
+  SharedCounter buffered_bytes_;  // The sum of the connections' charged bytes.
   std::map<Connection*, std::unique_ptr<Connection>> connections_;
   TimerId check_timer_;
   TimerId limit_timer_;

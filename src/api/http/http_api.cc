@@ -5,7 +5,8 @@
 
 #include "api/http/clock_routes.h"
 #include "api/http/origin_check.h"
-#include "api/http/routes.h"
+#include "api/http/route_forwarding.h"
+#include "gateway/query/session.h"
 
 namespace epochgraph {
 namespace {
@@ -17,6 +18,11 @@ std::string_view find_bearer_token(const HttpRequest& request) {
   if (!absl::EqualsIgnoreCase({scheme.data(), scheme.size()}, "Bearer ")) return {};
   value.remove_prefix(std::min(value.size(), value.find_first_not_of(' ', kScheme.size())));
   return value;
+}
+
+// A small request can have a large reply here, so a connection runs one of these at a time.
+bool has_large_reply(const Route& route) {
+  return route.method == "GET" || route.pattern.starts_with("/v1/backup/");
 }
 
 class ApiSession final : public HttpSession {
@@ -39,21 +45,40 @@ class ApiSession final : public HttpSession {
     if (!route) return responder.send_error(route.get_error());
     Result<std::vector<std::string>> parameters = Router::extract_parameters(**route, request.path);
     if (!parameters) return responder.send_error(parameters.get_error());
+    is_served_locally_ = !(*route)->is_forwarded;
+    if (has_large_reply(**route)) responder.pause_until_response();
     RouteCall call{request, *std::move(parameters), session_};
     (*route)->handler(call, std::move(responder));
+  }
+
+  bool is_served_locally() const override { return is_served_locally_; }
+  std::uint64_t export_state() const override { return session_->get_min_epoch().value; }
+  void import_state(std::uint64_t state) override {
+    session_->require_epoch(Epoch(state));
+    is_served_locally_ = true;
   }
 
  private:
   const Router& router_;
   const AccessControl& access_control_;
   const SessionPtr session_ = Gateway::create_session();
+  bool is_served_locally_ = false;
 };
 
 }  // namespace
 
+HttpApi::HttpApi(Gateway& gateway, const HttpApi& primary)
+    : access_control_(primary.access_control_), loop_(gateway.get_loop()) {
+  buffer_usage_.unparsed_bytes.share_total_with(primary.buffer_usage_.unparsed_bytes);
+  buffer_usage_.unencoded_bytes.share_total_with(primary.buffer_usage_.unencoded_bytes);
+  add_query_routes(router_, gateway, buffer_usage_);
+  add_forwarded_routes(router_, loop_, primary.router_, primary.loop_);
+}
+
 HttpApi::HttpApi(Gateway& gateway, const AccessControl& access_control)
-    : access_control_(access_control) {
-  add_query_routes(router_, gateway);
+    : access_control_(access_control), loop_(gateway.get_loop()) {
+  add_query_routes(router_, gateway, buffer_usage_);
+  add_running_query_routes(router_, gateway);
   add_stream_routes(router_, gateway);
   add_schema_routes(router_, gateway);
   add_clock_routes(router_, gateway);

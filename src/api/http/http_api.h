@@ -9,7 +9,7 @@
 #include <memory>
 
 #include "api/http/http_server.h"
-#include "api/http/router.h"
+#include "api/http/routes.h"
 #include "gateway/gateway.h"
 #include "rpc/access_control.h"
 
@@ -18,6 +18,9 @@ namespace epochgraph {
 class HttpApi {
  public:
   HttpApi(Gateway& gateway, const AccessControl& access_control);
+  // For a worker's `gateway`. Requests other than queries go to `primary`, which has all its
+  // routes.
+  HttpApi(Gateway& gateway, const HttpApi& primary);
 
   std::shared_ptr<HttpSession> create_session();
   // For routes that need more than the gateway. Add them before the server listens.
@@ -25,6 +28,8 @@ class HttpApi {
 
  private:
   const AccessControl& access_control_;
+  EventLoop& loop_;
+  QueryBufferUsage buffer_usage_;
   Router router_;
 };
 

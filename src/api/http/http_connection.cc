@@ -15,6 +15,10 @@ constexpr std::size_t kMaxQueuedOutputBytes = 4 << 20;
 constexpr std::size_t kMaxRetainedBodyBytes = 64 << 10;
 // Only reads have larger responses, so replacing one with an error never hides a write's outcome.
 constexpr std::size_t kMaxSmallResponseBytes = 16 << 10;
+constexpr Duration kActivityWindow = 1s;
+// The longest that an attempt to transfer a connection delays its requests, and how rarely.
+constexpr Duration kTransferTimeout = 20ms;
+constexpr Duration kMinTransferInterval = 3s;
 
 void append_header_text(std::string& output, std::string_view text) {
   for (const char character : text) {
@@ -141,13 +145,14 @@ void HttpConnection::account_body_bytes() {
   const std::int64_t limit =
       std::max(server_.settings.max_buffered_request_bytes, server_.settings.max_request_bytes);
   if (parser_ && !parser_->is_done() && growth > 0 &&
-      server_.buffered_body_bytes + growth > limit) {
+      server_.buffered_body_bytes.get_total() + growth > limit) {
     refusal_ = make_error(ErrorCode::kThrottled,
                           "incomplete requests exceed max_buffered_request_bytes ({})", limit);
     parser_->discard_body();
   }
   const std::int64_t body_bytes = parser_ && !parser_->is_done() ? std::ssize(request_.body) : 0;
-  server_.buffered_body_bytes += body_bytes - std::exchange(accounted_body_bytes_, body_bytes);
+  server_.buffered_body_bytes.add_amount(body_bytes -
+                                         std::exchange(accounted_body_bytes_, body_bytes));
 }
 
 void HttpConnection::dispatch_request() {
@@ -209,6 +214,7 @@ void HttpConnection::complete_request(std::uint64_t request_index, const HttpRes
   output += "\r\n\r\n";
   if (!slot.omits_body && head.status != 204) output += body;
   slot.is_complete = true;
+  if (blocking_index_ == request_index) blocking_index_.reset();
   completed_slot_bytes_ += slot.bytes.size();
   held_bytes_ += slot.bytes.size() - std::exchange(slot.held_bytes, slot.bytes.size());
   write_completed_responses();
@@ -227,12 +233,12 @@ void HttpConnection::write_completed_responses() {
 
 Status HttpConnection::check_output_capacity() const {
   if (accounted_unsent_bytes_ <= kMaxUnsentBytesPerConnection &&
-      server_.unsent_bytes <= kMaxUnsentBytes) {
+      server_.unsent_bytes.get_total() <= kMaxUnsentBytes) {
     return {};
   }
   return make_error(ErrorCode::kThrottled,
                     "clients have not read {} bytes of responses, {} of them on this connection",
-                    server_.unsent_bytes, accounted_unsent_bytes_);
+                    server_.unsent_bytes.get_total(), accounted_unsent_bytes_);
 }
 
 std::int64_t HttpConnection::account_unsent_bytes() {
@@ -241,7 +247,7 @@ std::int64_t HttpConnection::account_unsent_bytes() {
   if (byte_count < accounted_unsent_bytes_ && !parser_) {
     progress_time_ = server_.loop.get_iteration_time();
   }
-  server_.unsent_bytes += byte_count - std::exchange(accounted_unsent_bytes_, byte_count);
+  server_.unsent_bytes.add_amount(byte_count - std::exchange(accounted_unsent_bytes_, byte_count));
   return byte_count;
 }
 
@@ -254,8 +260,41 @@ bool HttpConnection::is_backlogged() const {
 void HttpConnection::update_flow_control() {
   account_unsent_bytes();
   if (!is_accepting_requests_ && slots_.empty()) return stream_->close_after_flush();
-  is_paused_ = is_paused_by_handler_ || is_backlogged();
+  const bool awaits_transfer = transfer_handler_ && !parser_;
+  is_paused_ = is_paused_by_handler_ || blocking_index_ || awaits_transfer || is_backlogged();
   stream_->set_reading_paused(is_paused_);
+  if (awaits_transfer && slots_.empty())
+    server_.loop.defer_task([self = shared_from_this()] { self->finish_transfer(); });
+}
+
+bool HttpConnection::is_active() const {
+  return session_->is_served_locally() &&
+         server_.loop.get_iteration_time() - progress_time_ < kActivityWindow;
+}
+
+bool HttpConnection::is_transferable() const {
+  return is_accepting_requests_ && !is_draining_ && !server_.is_draining && !has_input_ended_;
+}
+
+bool HttpConnection::try_begin_transfer(const HttpTransferHandler& handler) {
+  const MonotonicTime now = server_.loop.get_iteration_time();
+  if (!is_active() || !is_transferable() || now < next_transfer_time_) return false;
+  next_transfer_time_ = now + kMinTransferInterval;
+  transfer_handler_ = handler;
+  server_.loop.start_timer(kTransferTimeout,
+                           [self = shared_from_this()] { self->finish_transfer(); });
+  update_flow_control();
+  return true;
+}
+
+void HttpConnection::finish_transfer() {
+  if (!is_open() || !transfer_handler_) return;
+  const HttpTransferHandler handler = std::exchange(transfer_handler_, nullptr);
+  if (parser_ || !slots_.empty() || !is_transferable()) return update_flow_control();
+  stream_->detach_from_loop();
+  DetachedHttpConnection detached{std::move(stream_), session_->export_state()};
+  close_now();
+  handler(std::move(detached));
 }
 
 void HttpConnection::set_paused_by_handler(bool is_paused) {
@@ -295,7 +334,7 @@ void HttpConnection::close_now() {
   request_ = {};
   slots_.clear();
   session_.reset();
-  server_.connections.erase(this);
+  if (server_.connections.erase(this) > 0) server_.connection_count.add_amount(-1);
 }
 
 }  // namespace epochgraph

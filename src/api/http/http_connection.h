@@ -8,6 +8,7 @@
 
 #include "api/http/http_parser.h"
 #include "api/http/http_server.h"
+#include "base/shared_counter.h"
 
 namespace epochgraph {
 
@@ -20,14 +21,17 @@ struct HttpServerState {
   EpollEventLoop& loop;
   const HttpServerSettings settings;
   absl::flat_hash_map<const HttpConnection*, std::shared_ptr<HttpConnection>> connections;
-  std::int64_t buffered_body_bytes = 0;  // Of requests that are not complete yet.
-  std::int64_t unsent_bytes = 0;         // Of responses that the kernel has not accepted yet.
+  SharedCounter connection_count;
+  SharedCounter buffered_body_bytes;  // Of requests that are not complete yet.
+  SharedCounter unsent_bytes;         // Of responses that the kernel has not accepted yet.
   std::uint64_t request_count = 0;
   std::uint64_t refused_request_count = 0;
+  std::uint64_t adopted_connection_count = 0;
   bool is_draining = false;
 };
 
 class HttpConnection final : public std::enable_shared_from_this<HttpConnection>,
+                             public ResponseSink,
                              private StreamHandler {
  public:
   HttpConnection(HttpServerState& server, std::unique_ptr<Stream> stream,
@@ -35,21 +39,27 @@ class HttpConnection final : public std::enable_shared_from_this<HttpConnection>
 
   // Does nothing on a closed connection.
   void complete_request(std::uint64_t request_index, const HttpResponse& head,
-                        std::string_view body);
+                        std::string_view body) override;
   // Answers the request that is being read with `error`, then closes the connection.
   void fail_request(const Error& error);
-  void set_paused_by_handler(bool is_paused);
+  void set_paused_by_handler(bool is_paused) override;
+  void pause_until_response(std::uint64_t request_index) override {
+    blocking_index_ = request_index;
+  }
   // The next request is the connection's last.
   void begin_drain() { is_draining_ = true; }
   // Fails while the client leaves too many responses unread.
-  Status check_output_capacity() const;
+  Status check_output_capacity() const override;
   // Updates the server's total, and returns this connection's part.
   std::int64_t account_unsent_bytes();
+  // See HttpServer::count_active_connections and transfer_connections.
+  bool is_active() const;
+  bool try_begin_transfer(const HttpTransferHandler& handler);
   void close_if_expired(MonotonicTime now);
   // May destroy this object. Afterwards it never uses the server's state.
   void close_now();
   MonotonicTime get_progress_time() const { return progress_time_; }
-  bool is_open() const { return stream_ != nullptr; }
+  bool is_open() const override { return stream_ != nullptr; }
   bool has_unfinished_requests() const {
     return parser_ || !slots_.empty() || stream_->get_queued_bytes() > 0;
   }
@@ -80,6 +90,9 @@ class HttpConnection final : public std::enable_shared_from_this<HttpConnection>
   void write_completed_responses();
   bool is_backlogged() const;
   void update_flow_control();
+  bool is_transferable() const;
+  // Detaches the connection if it is between two requests. Otherwise it stays and resumes.
+  void finish_transfer();
 
   HttpServerState& server_;
   std::unique_ptr<Stream> stream_;
@@ -102,6 +115,10 @@ class HttpConnection final : public std::enable_shared_from_this<HttpConnection>
   bool is_paused_by_handler_ = false;
   bool has_input_ended_ = false;
   MonotonicTime progress_time_;
+  std::optional<std::uint64_t> blocking_index_;  // The unanswered request of pause_until_response.
+
+  HttpTransferHandler transfer_handler_;  // While it is set, no further request starts.
+  MonotonicTime next_transfer_time_;
 };
 
 }  // namespace epochgraph

@@ -67,13 +67,38 @@ HttpServer::~HttpServer() {
     connection->close_now();
 }
 
-Status HttpServer::listen_on(const std::string& address, std::shared_ptr<const TlsContext> tls) {
-  auto listener = Listener::listen_on(
-      state_->loop, address, std::move(tls),
-      [this](std::unique_ptr<Stream> stream) { accept_connection(std::move(stream)); });
-  RETURN_IF_ERROR(listener);
-  listener_ = *std::move(listener);
-  return {};
+void HttpServer::share_limits_with(const HttpServer& other) {
+  state_->connection_count.share_total_with(other.state_->connection_count);
+  state_->buffered_body_bytes.share_total_with(other.state_->buffered_body_bytes);
+  state_->unsent_bytes.share_total_with(other.state_->unsent_bytes);
+}
+
+std::size_t HttpServer::count_active_connections() const {
+  return std::ranges::count_if(state_->connections,
+                               [](const auto& entry) { return entry.second->is_active(); });
+}
+
+void HttpServer::transfer_connections(std::size_t count, const HttpTransferHandler& handler) {
+  for (const auto& [key, connection] : state_->connections) {
+    if (count > 0 && connection->try_begin_transfer(handler)) --count;
+  }
+}
+
+void HttpServer::adopt_connection(DetachedHttpConnection connection) {
+  std::shared_ptr<HttpSession> session = session_factory_();
+  ++state_->adopted_connection_count;
+  session->import_state(connection.session_state);
+  connection.stream->attach_to_loop(state_->loop);
+  add_connection(std::move(connection.stream), std::move(session));
+}
+
+HttpConnection& HttpServer::add_connection(std::unique_ptr<Stream> stream,
+                                           std::shared_ptr<HttpSession> session) {
+  const auto connection =
+      std::make_shared<HttpConnection>(*state_, std::move(stream), std::move(session));
+  state_->connections[connection.get()] = connection;
+  state_->connection_count.add_amount(1);
+  return *connection;
 }
 
 void HttpServer::begin_drain() { state_->is_draining = true; }
@@ -90,15 +115,13 @@ bool HttpServer::has_unfinished_requests() const {
 
 void HttpServer::accept_connection(std::unique_ptr<Stream> stream) {
   const std::int64_t excess_count =
-      std::ssize(state_->connections) - state_->settings.max_connections;
+      state_->connection_count.get_total() - state_->settings.max_connections;
   if (excess_count >= kMaxRefusedConnections) return;
-  auto connection =
-      std::make_shared<HttpConnection>(*state_, std::move(stream), session_factory_());
-  state_->connections[connection.get()] = connection;
+  HttpConnection& connection = add_connection(std::move(stream), session_factory_());
   if (excess_count >= 0) {
-    connection->fail_request(make_error(ErrorCode::kUnavailable,
-                                        "this gateway has reached max_connections ({})",
-                                        state_->settings.max_connections));
+    connection.fail_request(make_error(ErrorCode::kUnavailable,
+                                       "this gateway has reached max_connections ({})",
+                                       state_->settings.max_connections));
   }
 }
 
@@ -110,7 +133,8 @@ void HttpServer::close_expired_connections() {
   }
   const MonotonicTime now = state_->loop.get_iteration_time();
   for (const auto& connection : connections) {
-    if (state_->unsent_bytes > kMaxUnsentBytes / 2 && connection->account_unsent_bytes() > 0 &&
+    if (state_->unsent_bytes.get_total() > kMaxUnsentBytes / 2 &&
+        connection->account_unsent_bytes() > 0 &&
         now - connection->get_progress_time() > kMaxOutputStall) {
       connection->close_now();
     } else {
@@ -124,8 +148,11 @@ void HttpServer::close_expired_connections() {
 void HttpServer::collect_metrics(MetricSamples& samples) const {
   samples.push_back({"http_connections", "Open HTTP connections.", MetricType::kGauge,
                      static_cast<double>(state_->connections.size())});
+  samples.push_back({"http_moved_connections_total", "Connections that moved to another worker.",
+                     MetricType::kCounter, static_cast<double>(state_->adopted_connection_count)});
   samples.push_back({"http_unsent_bytes", "Responses that wait for their clients to read them.",
-                     MetricType::kGauge, static_cast<double>(state_->unsent_bytes)});
+                     MetricType::kGauge,
+                     static_cast<double>(state_->unsent_bytes.get_own_amount())});
   samples.push_back({"http_requests_total", "Completely received HTTP requests.",
                      MetricType::kCounter, static_cast<double>(state_->request_count)});
   samples.push_back({"http_refused_requests_total",

@@ -6,6 +6,7 @@
 #include <absl/functional/any_invocable.h>
 
 #include <cstdint>
+#include <functional>
 #include <memory>
 #include <string>
 
@@ -31,11 +32,23 @@ struct HttpServerSettings {
   void visit_settings(SettingVisitor& visitor);
 };
 
+// Where a responder's calls go. The methods correspond to those of HttpResponder.
+class ResponseSink {
+ public:
+  virtual ~ResponseSink() = default;
+  virtual void complete_request(std::uint64_t request_index, const HttpResponse& head,
+                                std::string_view body) = 0;
+  virtual void set_paused_by_handler(bool /*is_paused*/) {}
+  virtual void pause_until_response(std::uint64_t /*request_index*/) {}
+  virtual Status check_output_capacity() const { return {}; }
+  virtual bool is_open() const { return true; }
+};
+
 // The right to answer one request, at once or later. Responses leave in request order. A
 // responder may outlive its connection and its server. Destroying it unused answers with 500.
 class HttpResponder {
  public:
-  HttpResponder(std::shared_ptr<HttpConnection> connection, std::uint64_t request_index)
+  HttpResponder(std::shared_ptr<ResponseSink> connection, std::uint64_t request_index)
       : connection_(std::move(connection)), request_index_(request_index) {}
   HttpResponder(HttpResponder&&) noexcept = default;
   HttpResponder& operator=(HttpResponder&&) = delete;
@@ -50,6 +63,8 @@ class HttpResponder {
   // While paused, the connection dispatches no later request. It does not call back into the
   // session.
   void set_connection_paused(bool is_paused);
+  // Pauses the connection until this response is sent. Call it inside HttpSession::handle_request.
+  void pause_until_response() { connection_->pause_until_response(request_index_); }
 
   // Fails if a large response would be replaced by this error, because earlier ones are unread.
   Status check_output_capacity() const;
@@ -58,7 +73,7 @@ class HttpResponder {
   bool is_awaited() const;
 
  private:
-  std::shared_ptr<HttpConnection> connection_;
+  std::shared_ptr<ResponseSink> connection_;
   std::uint64_t request_index_;
 };
 
@@ -70,7 +85,19 @@ class HttpSession {
   virtual Status check_headers(const HttpRequest& /*request*/) { return {}; }
   // Called in request order, without waiting for earlier responses. `request` is reused afterwards.
   virtual void handle_request(HttpRequest& request, HttpResponder responder) = 0;
+  // Whether the last request was served by this loop, so that moving the connection moves load.
+  virtual bool is_served_locally() const { return false; }
+  // The state that continues in another server's session. No request is running.
+  virtual std::uint64_t export_state() const { return 0; }
+  virtual void import_state(std::uint64_t /*state*/) {}
 };
+
+// A connection between two requests, on its way to the server of another loop.
+struct DetachedHttpConnection {
+  std::unique_ptr<Stream> stream;
+  std::uint64_t session_state = 0;
+};
+using HttpTransferHandler = std::function<void(DetachedHttpConnection)>;
 
 class HttpServer {
  public:
@@ -79,27 +106,32 @@ class HttpServer {
   HttpServer(EpollEventLoop& loop, const HttpServerSettings& settings, SessionFactory factory);
   ~HttpServer();
 
-  // `address` is "host:port". `tls` is null for plain text.
-  Status listen_on(const std::string& address, std::shared_ptr<const TlsContext> tls = nullptr);
-  // The bound "host:port".
-  std::string get_address() const { return listener_->get_address(); }
+  // The limits then apply to the connections of both servers together. Call it before the first.
+  void share_limits_with(const HttpServer& other);
+  void accept_connection(std::unique_ptr<Stream> stream);
+
+  // Connections that this loop has served within the last second.
+  std::size_t count_active_connections() const;
+  // Detaches up to `count` of them, each once its running requests have ended. A connection whose
+  // requests take long stays.
+  void transfer_connections(std::size_t count, const HttpTransferHandler& handler);
+  void adopt_connection(DetachedHttpConnection connection);
+
   // Each further request is the last of its connection, and its response has `Connection: close`.
   void begin_drain();
   // The same, but only for the connections that are open now.
   void close_connections();
-  // Refuses new connections.
-  void stop_listening() { listener_.reset(); }
   // True while a request is partly received, is running, or has an unsent response.
   bool has_unfinished_requests() const;
   void collect_metrics(MetricSamples& samples) const;
 
  private:
-  void accept_connection(std::unique_ptr<Stream> stream);
+  HttpConnection& add_connection(std::unique_ptr<Stream> stream,
+                                 std::shared_ptr<HttpSession> session);
   void close_expired_connections();
 
   std::unique_ptr<HttpServerState> state_;
   SessionFactory session_factory_;
-  std::unique_ptr<Listener> listener_;
   TimerId expiry_timer_;
 };
 

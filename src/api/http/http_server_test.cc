@@ -40,11 +40,14 @@ class HttpServerTest : public testing::Test, private StreamHandler {
     if (!server_) {
       server_.emplace(loop_, settings_,
                       [this] { return std::make_shared<EchoSession>(held_responders_); });
-      get_or_throw(server_->listen_on("127.0.0.1:0"));
+      listener_ =
+          get_or_throw(Listener::listen_on(loop_, "127.0.0.1:0", [this](FileDescriptor socket) {
+            server_->accept_connection(Stream::adopt_socket(loop_, std::move(socket), nullptr));
+          }));
     }
     output_.clear();
     client_ = get_or_throw(
-        Stream::connect_to(loop_, *resolve_address(server_->get_address()), nullptr, ""));
+        Stream::connect_to(loop_, *resolve_address(listener_->get_address()), nullptr, ""));
     client_->set_handler(*this);
   }
   void send_bytes(std::string_view bytes) {
@@ -68,6 +71,7 @@ class HttpServerTest : public testing::Test, private StreamHandler {
   EpollEventLoop loop_;
   std::deque<HttpResponder> held_responders_;
   std::optional<HttpServer> server_;
+  std::unique_ptr<Listener> listener_;
   std::unique_ptr<Stream> client_;
   std::string output_;
 
@@ -110,7 +114,7 @@ TEST_F(HttpServerTest, DrainFinishesRunningRequestsAndExecutesNoneAfterTheLast) 
   send_bytes("GET /hold HTTP/1.1\r\n\r\n");
   ASSERT_TRUE(wait_until([&] { return held_responders_.size() == 1; }));
   server_->begin_drain();
-  server_->stop_listening();
+  listener_.reset();
   for (int count = 0; count < 2; ++count) send_bytes("GET /hold HTTP/1.1\r\n\r\n");
   ASSERT_TRUE(wait_until([&] { return held_responders_.size() >= 2; }));
   held_responders_[1].send_json("<1>");
@@ -230,7 +234,7 @@ TEST_F(HttpServerTest, HeaderValuesStayOnOneLineAndRespondersOutliveTheServer) {
 
 TEST_F(HttpServerTest, ClientReconnectsAfterAnEarlyRefusal) {
   connect_client();
-  HttpClient client(*parse_endpoint("http://" + server_->get_address() + "/prefix/"));
+  HttpClient client(*parse_endpoint("http://" + listener_->get_address() + "/prefix/"));
   const auto send_request = [&](const std::string& body) {
     auto response = std::async(std::launch::async,
                                [&] { return client.send_request("POST", "/a", body, 30s); });

@@ -1,6 +1,4 @@
-// POST /v1/query and /v1/queries; GET and DELETE /v1/running-queries.
-#include <absl/strings/numbers.h>
-
+// POST /v1/query and /v1/queries.
 #include "api/http/query_request_json.h"
 #include "api/http/query_response_json.h"
 #include "api/http/routes.h"
@@ -12,9 +10,9 @@ namespace {
 constexpr std::size_t kBytesPerSlice = 32 << 10;
 // About a millisecond of parsing.
 constexpr std::size_t kMaxInlineParseBytes = 128 << 10;
-constexpr std::size_t kMaxUnparsedBytes = std::size_t{256} << 20;
+constexpr std::int64_t kMaxUnparsedBytes = std::int64_t{256} << 20;
 // Of the results that wait to be encoded.
-constexpr std::size_t kMaxUnencodedBytes = std::size_t{256} << 20;
+constexpr std::int64_t kMaxUnencodedBytes = std::int64_t{256} << 20;
 
 struct ReplyFormat {
   bool is_batch = false;
@@ -48,7 +46,7 @@ struct LargeReply {
   QueryResponse response;
   ReplyFormat format;
   HttpResponder responder;
-  std::size_t result_bytes = 0;
+  std::int64_t result_bytes = 0;
   std::string body;
   QueryResponseWriter writer{response, format.is_batch, format.includes_positions, body};
 };
@@ -79,7 +77,7 @@ bool encode_next_slice(LargeReply& reply, MonotonicTime now) {
 
 class QueryHandler {
  public:
-  explicit QueryHandler(Gateway& gateway) : gateway_(gateway) {}
+  QueryHandler(Gateway& gateway, QueryBufferUsage& usage) : gateway_(gateway), usage_(usage) {}
 
   void handle_request(RouteCall& call, HttpResponder responder, bool is_batch) {
     if (gateway_.refuse_before_parsing(*call.session))
@@ -103,19 +101,20 @@ class QueryHandler {
  private:
   // The connection pauses, because its queries must choose their epochs in request order.
   void parse_on_worker(LargeRequest input, bool is_batch, HttpResponder responder) {
-    const std::size_t byte_count = input.body.size();
-    if (unparsed_bytes_ > 0 && unparsed_bytes_ + byte_count > kMaxUnparsedBytes) {
+    const std::int64_t byte_count = std::ssize(input.body);
+    const std::int64_t unparsed_bytes = usage_.unparsed_bytes.get_total();
+    if (unparsed_bytes > 0 && unparsed_bytes + byte_count > kMaxUnparsedBytes) {
       return responder.send_error(make_error(ErrorCode::kThrottled,
                                              "overloaded: {} bytes of queries wait to be parsed",
-                                             unparsed_bytes_));
+                                             unparsed_bytes));
     }
-    unparsed_bytes_ += byte_count;
+    usage_.unparsed_bytes.add_amount(byte_count);
     responder.set_connection_paused(true);
     const auto large = std::make_shared<LargeRequest>(std::move(input));
     gateway_.get_loop().run_on_worker(
         WorkerQueue::kCompute, [large, is_batch] { large->parse_body(is_batch); },
         [this, large, is_batch, byte_count, responder = std::move(responder)]() mutable {
-          unparsed_bytes_ -= byte_count;
+          usage_.unparsed_bytes.add_amount(-byte_count);
           responder.set_connection_paused(false);
           if (!large->status) return responder.send_error(large->status.get_error());
           execute_request(large->request, is_batch, responder);
@@ -141,21 +140,22 @@ class QueryHandler {
     if (is_complete) responder.send_json(buffer_);
     if (buffer_.capacity() > 4 * kBytesPerSlice) std::string().swap(buffer_);
     if (is_complete) return;
-    const std::size_t result_bytes = count_result_bytes(*response);
-    if (unencoded_bytes_ > 0 && unencoded_bytes_ + result_bytes > kMaxUnencodedBytes) {
+    const auto result_bytes = static_cast<std::int64_t>(count_result_bytes(*response));
+    const std::int64_t unencoded_bytes = usage_.unencoded_bytes.get_total();
+    if (unencoded_bytes > 0 && unencoded_bytes + result_bytes > kMaxUnencodedBytes) {
       return responder.send_error(make_error(ErrorCode::kThrottled,
                                              "overloaded: {} bytes of results wait to be encoded",
-                                             unencoded_bytes_));
+                                             unencoded_bytes));
     }
     auto reply = std::make_unique<LargeReply>(*std::move(response), format, std::move(responder));
     reply->result_bytes = result_bytes;
-    unencoded_bytes_ += result_bytes;
+    usage_.unencoded_bytes.add_amount(result_bytes);
     continue_large_reply(std::move(reply));
   }
 
   void continue_large_reply(std::unique_ptr<LargeReply> reply) {
     if (encode_next_slice(*reply, gateway_.get_loop().get_time())) {
-      unencoded_bytes_ -= reply->result_bytes;
+      usage_.unencoded_bytes.add_amount(-reply->result_bytes);
       return;
     }
     gateway_.get_loop().post_background_task(
@@ -163,55 +163,24 @@ class QueryHandler {
   }
 
   Gateway& gateway_;
+  QueryBufferUsage& usage_;
   const HttpResponse overload_response_ = make_error_response(
       make_error(ErrorCode::kThrottled,
                  "overloaded: queries wait longer than an eighth of timeout_ms to start"));
   QueryRequestParser parser_;
-  std::size_t unparsed_bytes_ = 0;
-  std::size_t unencoded_bytes_ = 0;
   std::string buffer_;
 };
 
-void handle_list_queries(Gateway& gateway, RouteCall& /*call*/, HttpResponder responder) {
-  std::string body;
-  JsonWriter writer(body);
-  writer.begin_object().write_key("queries").begin_array();
-  for (const RunningQuery& query : gateway.list_queries()) {
-    // A string, because an id can exceed the integers that JavaScript represents exactly.
-    writer.begin_object().write_key("id").write_string(std::to_string(query.id));
-    writer.write_key("query").write_string(query.text).write_key("epoch");
-    query.epoch ? writer.write_unsigned(query.epoch->value) : writer.write_null();
-    writer.write_key("elapsed_ms").write_integer(query.elapsed / 1ms);
-    writer.write_key("low_priority").write_bool(query.is_low_priority).end_object();
-  }
-  writer.end_array().end_object();
-  responder.send_json(body);
-}
-
-void handle_cancel_query(Gateway& gateway, RouteCall& call, HttpResponder responder) {
-  std::uint64_t id = 0;
-  if (!absl::SimpleAtoi(call.path_parameters[0], &id) || !gateway.cancel_query(id)) {
-    return responder.send_error(make_error(ErrorCode::kNotFound,
-                                           "no query with the id {:?} runs on this gateway",
-                                           call.path_parameters[0]));
-  }
-  responder.send_json(R"({"cancelled":true})");
-}
-
 }  // namespace
 
-void add_query_routes(Router& router, Gateway& gateway) {
-  const auto handler = std::make_shared<QueryHandler>(gateway);
+void add_query_routes(Router& router, Gateway& gateway, QueryBufferUsage& usage) {
+  const auto handler = std::make_shared<QueryHandler>(gateway, usage);
   for (const bool is_batch : {false, true}) {
     router.add_route({"POST", is_batch ? "/v1/queries" : "/v1/query", AccessRole::kRead,
                       [handler, is_batch](RouteCall& call, HttpResponder responder) {
                         handler->handle_request(call, std::move(responder), is_batch);
                       }});
   }
-  router.add_route({"GET", "/v1/running-queries", AccessRole::kAdmin,
-                    bind_gateway(handle_list_queries, gateway)});
-  router.add_route({"DELETE", "/v1/running-queries/*", AccessRole::kAdmin,
-                    bind_gateway(handle_cancel_query, gateway)});
 }
 
 }  // namespace epochgraph

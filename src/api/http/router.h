@@ -23,7 +23,7 @@ struct RouteCall {
   HttpRequest& request;
   // The decoded path segments that matched each "*" of the pattern.
   std::vector<std::string> path_parameters;
-  const SessionPtr& session;
+  const SessionPtr& session;  // Null in a forwarded call.
 };
 
 using RouteHandler = absl::AnyInvocable<void(RouteCall& call, HttpResponder responder) const>;
@@ -35,12 +35,14 @@ struct Route {
   // Absent for a route that needs no token.
   std::optional<AccessRole> required_role;
   RouteHandler handler;
+  bool is_forwarded = false;  // The handler runs on the main loop.
 };
 
 class Router {
  public:
   // Earlier routes are tried first.
   void add_route(Route route) { routes_.push_back(std::move(route)); }
+  const std::vector<Route>& get_routes() const { return routes_; }
 
   // Fails with kNotFound.
   Result<const Route*> find_route(const HttpRequest& request) const;

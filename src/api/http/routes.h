@@ -2,6 +2,7 @@
 #pragma once
 
 #include "api/http/router.h"
+#include "base/shared_counter.h"
 #include "gateway/gateway.h"
 
 namespace epochgraph {
@@ -33,7 +34,13 @@ inline void send_catalog_json(Gateway& gateway, const RouteCall& call, HttpRespo
   });
 }
 
-void add_query_routes(Router& router, Gateway& gateway);
+struct QueryBufferUsage {
+  SharedCounter unparsed_bytes;
+  SharedCounter unencoded_bytes;
+};
+
+void add_query_routes(Router& router, Gateway& gateway, QueryBufferUsage& usage);
+void add_running_query_routes(Router& router, Gateway& gateway);
 void add_stream_routes(Router& router, Gateway& gateway);
 void add_schema_routes(Router& router, Gateway& gateway);
 void add_status_routes(Router& router, Gateway& gateway);

@@ -108,33 +108,49 @@ void handle_get_readiness(Gateway& gateway, RouteCall& /*call*/, HttpResponder r
   responder.send_json(R"({"ready":true})");
 }
 
-void send_metrics(EventLoop& loop, MetricSamples samples, HttpResponder responder) {
-  const auto response =
-      std::make_shared<HttpResponse>(HttpResponse{.content_type = kPrometheusContentType});
-  loop.run_on_worker(
-      WorkerQueue::kCompute,
-      // The exchange frees the samples on the worker too.
-      [response, samples = std::move(samples)]() mutable {
-        response->body = format_prometheus_text(std::exchange(samples, {}));
-      },
-      [response, responder = std::move(responder)]() mutable {
-        responder.send_response(*response);
-      });
-}
+// Concurrent requests of one scope share one collection and one formatted body.
+class MetricsHandler {
+ public:
+  explicit MetricsHandler(Gateway& gateway) : gateway_(gateway) {}
 
-void handle_get_metrics(Gateway& gateway, RouteCall& call, HttpResponder responder) {
-  const Result<UrlParameters> parameters = UrlParameters::parse_request(call.request, {"scope"});
-  if (!parameters) return responder.send_error(parameters.get_error());
-  const std::string_view scope = parameters->get_text("scope", "cluster");
-  if (scope != "cluster" && scope != "local") {
-    return responder.send_error(make_error(
-        ErrorCode::kInvalidRequest, R"(scope must be "cluster" or "local", not {:?})", scope));
+  void handle_request(RouteCall& call, HttpResponder responder) {
+    const Result<UrlParameters> parameters = UrlParameters::parse_request(call.request, {"scope"});
+    if (!parameters) return responder.send_error(parameters.get_error());
+    const std::string_view scope = parameters->get_text("scope", "cluster");
+    if (scope != "cluster" && scope != "local") {
+      return responder.send_error(make_error(
+          ErrorCode::kInvalidRequest, R"(scope must be "cluster" or "local", not {:?})", scope));
+    }
+    Responders& responders = scope == "local" ? local_responders_ : cluster_responders_;
+    responders.push_back(std::move(responder));
+    if (responders.size() > 1) return;
+    gateway_.fetch_metrics(scope == "local", [this, &responders](MetricSamples samples) {
+      send_metrics(std::move(samples), responders);
+    });
   }
-  gateway.fetch_metrics(scope == "local", [&gateway, responder = std::move(responder)](
-                                              MetricSamples samples) mutable {
-    send_metrics(gateway.get_loop(), std::move(samples), std::move(responder));
-  });
-}
+
+ private:
+  using Responders = std::vector<HttpResponder>;
+
+  void send_metrics(MetricSamples samples, Responders& responders) {
+    const auto response =
+        std::make_shared<HttpResponse>(HttpResponse{.content_type = kPrometheusContentType});
+    gateway_.get_loop().run_on_worker(
+        WorkerQueue::kCompute,
+        // The exchange frees the samples on the worker too.
+        [response, samples = std::move(samples)]() mutable {
+          response->body = format_prometheus_text(std::exchange(samples, {}));
+        },
+        [response, &responders] {
+          for (HttpResponder& responder : std::exchange(responders, Responders()))
+            responder.send_response(*response);
+        });
+  }
+
+  Gateway& gateway_;
+  Responders local_responders_;
+  Responders cluster_responders_;
+};
 
 }  // namespace
 
@@ -142,8 +158,11 @@ void add_status_routes(Router& router, Gateway& gateway) {
   router.add_route(
       {"GET", "/v1/status", AccessRole::kAny, bind_gateway(handle_get_status, gateway)});
   router.add_route({"GET", "/readyz", std::nullopt, bind_gateway(handle_get_readiness, gateway)});
-  router.add_route(
-      {"GET", "/metrics", AccessRole::kAny, bind_gateway(handle_get_metrics, gateway)});
+  router.add_route({"GET", "/metrics", AccessRole::kAny,
+                    [handler = std::make_unique<MetricsHandler>(gateway)](RouteCall& call,
+                                                                          HttpResponder responder) {
+                      handler->handle_request(call, std::move(responder));
+                    }});
 }
 
 }  // namespace epochgraph

@@ -59,6 +59,12 @@ QueryCoordinator::QueryCoordinator(EventLoop& loop, const GatewaySettings& setti
   view_.add_listener([this] { retry_waiting_requests(); });
 }
 
+void QueryCoordinator::share_limits_with(const QueryCoordinator& other) {
+  pending_statement_count_.share_total_with(other.pending_statement_count_);
+  pending_bytes_.share_total_with(other.pending_bytes_);
+  runner_.share_limits_with(other.runner_);
+}
+
 Status QueryCoordinator::check_request(const QueryRequest& input, std::size_t input_bytes,
                                        MonotonicTime now) const {
   const QueryOptions& options = input.options;
@@ -78,13 +84,15 @@ Status QueryCoordinator::check_request(const QueryRequest& input, std::size_t in
     return make_error(ErrorCode::kThrottled, "overloaded: queries wait {} ms to start",
                       convert_to_milliseconds(delay));
   }
-  if (pending_statement_count_ >= settings_.max_pending_queries ||
-      (pending_bytes_ > 0 &&
-       std::cmp_greater(pending_bytes_ + input_bytes, settings_.max_pending_query_bytes))) {
+  const std::int64_t pending_count = pending_statement_count_.get_total();
+  const std::int64_t pending_bytes = pending_bytes_.get_total();
+  if (pending_count >= settings_.max_pending_queries ||
+      (pending_bytes > 0 &&
+       std::cmp_greater(pending_bytes + input_bytes, settings_.max_pending_query_bytes))) {
     return make_error(ErrorCode::kThrottled,
                       "overloaded: {} queries of {} bytes are pending (max_pending_queries, "
                       "max_pending_query_bytes)",
-                      pending_statement_count_, pending_bytes_);
+                      pending_count, pending_bytes);
   }
   return {};
 }
@@ -125,8 +133,8 @@ void QueryCoordinator::execute_queries(QueryRequest& input, QueryCallback& callb
     request.statements[index].text.assign(input.statements[index].text);
     request.statements[index].parameters = std::move(input.statements[index].parameters);
   }
-  pending_statement_count_ += std::max<std::int64_t>(std::ssize(input.statements), 1);
-  pending_bytes_ += input_bytes;
+  pending_statement_count_.add_amount(std::max<std::int64_t>(std::ssize(input.statements), 1));
+  pending_bytes_.add_amount(static_cast<std::int64_t>(input_bytes));
   schedule_expiry(request.response.deadline, now);
 
   const bool is_held_back = request.is_ordered() && request.session->has_waiting_requests();
@@ -496,11 +504,12 @@ void QueryCoordinator::finish_request(std::uint64_t id, Request& request, const 
     slow_query_log_.log_query(request.statements[0].text, elapsed, request.response, error, now);
   }
 
-  pending_statement_count_ -=
-      static_cast<std::int64_t>(std::max<std::size_t>(request.statement_count, 1));
-  GRAPH_CHECK(pending_statement_count_ >= 0 && pending_bytes_ >= request.input_bytes,
-              "request {} releases more than is pending", id);
-  pending_bytes_ -= request.input_bytes;
+  pending_statement_count_.add_amount(
+      -static_cast<std::int64_t>(std::max<std::size_t>(request.statement_count, 1)));
+  pending_bytes_.add_amount(-static_cast<std::int64_t>(request.input_bytes));
+  GRAPH_CHECK(
+      pending_statement_count_.get_own_amount() >= 0 && pending_bytes_.get_own_amount() >= 0,
+      "request {} releases more than is pending", id);
   request.statements.resize(std::min(request.statements.size(), kMaxRetainedStatementCount));
   for (PendingStatement& statement : request.statements) {
     if (statement.text.capacity() > kMaxRetainedTextBytes) std::string().swap(statement.text);
@@ -522,14 +531,13 @@ void QueryCoordinator::finish_request(std::uint64_t id, Request& request, const 
 }
 
 std::vector<RunningQuery> QueryCoordinator::list_queries() const {
-  constexpr std::size_t kMaxListedCount = 1000;
   const MonotonicTime now = loop_.get_time();
   std::vector<std::pair<MonotonicTime, std::uint64_t>> oldest;
   requests_.visit_objects([&](std::uint64_t id, const Request& request) {
     if (request.statement_count > 0) oldest.emplace_back(request.receive_time, id);
   });
   std::ranges::sort(oldest);
-  oldest.resize(std::min(oldest.size(), kMaxListedCount));
+  oldest.resize(std::min(oldest.size(), kMaxListedQueryCount));
   std::vector<RunningQuery> queries;
   for (const auto& [receive_time, id] : oldest) {
     const Request& request = *requests_.find_object(id);
@@ -553,7 +561,7 @@ bool QueryCoordinator::cancel_query(std::uint64_t id) {
 
 void QueryCoordinator::write_metrics(MetricWriter& writer) const {
   writer.add_gauge("queries_pending", "Queries that are waiting or executing.",
-                   pending_statement_count_);
+                   pending_statement_count_.get_own_amount());
   writer.add_gauge("queries_queued", "Queries that wait for a concurrency slot.",
                    runner_.get_queued_count());
   writer.add_counter("query_compilations_total", "Misses of the gateway's plan cache.",

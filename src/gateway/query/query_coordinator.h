@@ -15,11 +15,16 @@
 
 namespace epochgraph {
 
+inline constexpr std::size_t kMaxListedQueryCount = 1000;
+
 class QueryCoordinator {
  public:
   QueryCoordinator(EventLoop& loop, const GatewaySettings& settings, ClusterView& view,
                    ReadDispatcher& dispatcher, ConcurrencyLimit& concurrency_limit,
                    GatewayMetrics& metrics);
+
+  // See SharedCounter::share_total_with.
+  void share_limits_with(const QueryCoordinator& other);
 
   bool refuse_before_parsing(const Session& session);
   void execute_queries(QueryRequest& input, QueryCallback& callback);
@@ -96,9 +101,9 @@ class QueryCoordinator {
   PlanCompiler compiler_{loop_, plan_cache_};
   StatementRunner runner_;
   SlowQueryLog slow_query_log_;
-  SlotPool<Request> requests_;
-  std::int64_t pending_statement_count_ = 0;
-  std::size_t pending_bytes_ = 0;
+  SlotPool<Request> requests_{loop_.generate_random()};  // The ids differ between workers.
+  SharedCounter pending_statement_count_;
+  SharedCounter pending_bytes_;
 
   std::vector<std::uint64_t> waiting_ids_;  // In arrival order; may include ended requests.
   std::uint64_t pass_number_ = 0;

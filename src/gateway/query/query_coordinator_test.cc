@@ -274,19 +274,20 @@ TEST_F(QueryCoordinatorTest, RefusesAtOnceWhenTheQueueIsTooSlowOrFull) {
   EXPECT_FALSE(gateway.refuse_before_parsing(*session));
   EXPECT_EQ(get_error(*send_query(kLocalQuery).result).code, ErrorCode::kThrottled);
   cluster.run_for(5s);
-  EXPECT_THAT(gateway.list_queries(), testing::IsEmpty());
+  gateway.list_queries([](const auto& queries) { EXPECT_THAT(queries, testing::IsEmpty()); });
   EXPECT_TRUE(run_query(kLocalQuery)->results.at(0));
 }
 
 TEST_F(QueryCoordinatorTest, ListsAndCancelsAScan) {
   auto& outcome = send_query("MATCH (a:A) RETURN count(*)");
   cluster.run_for(30ms);
-  const std::vector<RunningQuery> queries = gateway.list_queries();
+  std::vector<RunningQuery> queries;
+  gateway.list_queries([&](auto running_queries) { queries = std::move(running_queries); });
   ASSERT_EQ(queries.size(), 1);
   EXPECT_TRUE(queries[0].is_low_priority);
-  EXPECT_TRUE(gateway.cancel_query(queries[0].id));
+  gateway.cancel_query(queries[0].id, [](bool is_found) { EXPECT_TRUE(is_found); });
   EXPECT_EQ(get_error(*outcome.result).code, ErrorCode::kCancelled);
-  EXPECT_FALSE(gateway.cancel_query(queries[0].id));
+  gateway.cancel_query(queries[0].id, [](bool is_found) { EXPECT_FALSE(is_found); });
 }
 
 TEST_F(QueryCoordinatorTest, CancelsTheQueriesOfADisconnectedClient) {

@@ -14,6 +14,8 @@ class Session {
  public:
   // No later request of the session may read an older epoch.
   Epoch get_min_epoch() const { return std::max(reported_epoch_, running_epoch_); }
+  // For a session that continues one of another worker.
+  void require_epoch(Epoch epoch) { reported_epoch_ = std::max(reported_epoch_, epoch); }
 
   void begin_request(Epoch epoch) {
     GRAPH_CHECK(epoch >= get_min_epoch(), "a session reads epoch {} after epoch {}", epoch,
@@ -25,7 +27,7 @@ class Session {
   // unclosed epoch does not keep later queries from the closed one.
   void end_request(Epoch epoch, bool is_epoch_reported) {
     GRAPH_CHECK(running_count_ > 0, "a request at epoch {} ends without having begun", epoch);
-    if (is_epoch_reported) reported_epoch_ = std::max(reported_epoch_, epoch);
+    if (is_epoch_reported) require_epoch(epoch);
     if (--running_count_ == 0) running_epoch_ = Epoch();
   }
 

@@ -234,6 +234,7 @@ void StatementRunner::release_run(std::uint64_t id, Run& run) {
   }
   run.task = {};
   run.is_slice_posted = false;
+  if (run.phase == Phase::kLowRunning) low_running_count_.add_amount(-1);
   --phase_counts_[static_cast<int>(run.phase)];
   runs_.release_slot(id);
   schedule_admission();
@@ -289,18 +290,25 @@ void StatementRunner::admit_queued_runs() {
     if (run == nullptr) continue;
     is_late ? finish_run(id, *run, describe_timeout(id)) : begin_execution(id, *run, now);
   }
+  admit_low_priority_runs();
+  is_admission_scheduled_ =
+      !queue_.empty() && get_interactive_count() < concurrency_limit_.get_limit();
+  if (is_admission_scheduled_) loop_.post_background_task([this] { admit_queued_runs(); });
+}
+
+// A worker may always run one statement. Otherwise another worker's backlog would starve it.
+void StatementRunner::admit_low_priority_runs() {
   while (!low_priority_queue_.empty() &&
-         get_count(Phase::kLowRunning) < settings_.max_low_priority_queries) {
+         (low_running_count_.get_own_amount() == 0 ||
+          low_running_count_.get_total() < settings_.max_low_priority_queries)) {
     const std::uint64_t id = low_priority_queue_.front();
     low_priority_queue_.pop_front();
     if (Run* run = runs_.find_object(id)) {
       set_phase(*run, Phase::kLowRunning);
+      low_running_count_.add_amount(1);
       post_slice(id, *run);
     }
   }
-  is_admission_scheduled_ =
-      !queue_.empty() && get_interactive_count() < concurrency_limit_.get_limit();
-  if (is_admission_scheduled_) loop_.post_background_task([this] { admit_queued_runs(); });
 }
 
 Error StatementRunner::describe_timeout(std::uint64_t id) const {
@@ -320,7 +328,7 @@ Error StatementRunner::describe_timeout(std::uint64_t id) const {
     return make_error(ErrorCode::kDeadlineExceeded,
                       "the timeout elapsed while the query waited for one of {} other expensive "
                       "queries to end (max_low_priority_queries)",
-                      get_count(Phase::kLowRunning));
+                      low_running_count_.get_total());
   }
   return make_error(ErrorCode::kDeadlineExceeded,
                     "the query did not finish within its timeout, after reading {} edges",

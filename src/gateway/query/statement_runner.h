@@ -22,6 +22,7 @@
 #include <memory>
 #include <vector>
 
+#include "base/shared_counter.h"
 #include "gateway/query/query_types.h"
 #include "gateway/query/read_dispatcher.h"
 #include "gateway/query/worker_execution.h"
@@ -51,6 +52,11 @@ class StatementRunner final : private ReadListener {
   StatementRunner(EventLoop& loop, const GatewaySettings& settings, ReadDispatcher& dispatcher,
                   ConcurrencyLimit& concurrency_limit, GatewayMetrics& metrics,
                   CompletionHandler handler);
+
+  // See SharedCounter::share_total_with.
+  void share_limits_with(const StatementRunner& other) {
+    low_running_count_.share_total_with(other.low_running_count_);
+  }
 
   // How long a new statement would wait for a slot.
   Duration get_queue_delay(MonotonicTime now) const;
@@ -114,6 +120,7 @@ class StatementRunner final : private ReadListener {
   void set_phase(Run& run, Phase phase);
   void schedule_admission();
   void admit_queued_runs();
+  void admit_low_priority_runs();
   std::int64_t get_count(Phase phase) const { return phase_counts_[static_cast<int>(phase)]; }
 
   EventLoop& loop_;
@@ -125,6 +132,7 @@ class StatementRunner final : private ReadListener {
   SlotPool<Run> runs_;
   std::vector<std::unique_ptr<QueryExecution>> idle_executions_;
   std::array<std::int64_t, 5> phase_counts_{};  // Indexed by Phase.
+  SharedCounter low_running_count_;
   // All three may hold the ids of statements that have ended.
   std::deque<ReadyRun> ready_runs_;  // Their replies arrived in a full iteration.
   std::deque<std::uint64_t> queue_;

@@ -14,14 +14,19 @@ constexpr Duration kUnreachableThreshold = 1s;
 
 }  // namespace
 
-ClusterView::ClusterView(const ServerContext& context, const GatewaySettings& settings)
+ClusterView::ClusterView(const ServerContext& context, const GatewaySettings& settings,
+                         ClusterView* primary)
     : context_(context),
       settings_(settings),
+      primary_(primary),
       timeline_(context.initial_catalog),
       configured_catalog_(context.initial_catalog),
-      next_probe_id_(context.loop.generate_random() >> 1) {}
+      next_probe_id_(context.loop.generate_random() >> 1) {
+  if (primary_ != nullptr) primary_->mirrors_.push_back(this);
+}
 
 void ClusterView::start() {
+  if (primary_ != nullptr) return;
   Messenger& messenger = context_.messenger;
   messenger.register_handler<FeedUpdate>(
       [this](ServerId, FeedUpdate&& update) { handle_feed_update(std::move(update)); });
@@ -50,6 +55,8 @@ void ClusterView::run_tick() {
 }
 
 void ClusterView::request_probe() {
+  if (primary_ != nullptr)
+    return primary_->context_.loop.post_task([primary = primary_] { primary->request_probe(); });
   is_probe_requested_ = true;
   if (pending_probes_.empty()) send_probe();
 }
@@ -85,7 +92,7 @@ void ClusterView::handle_probe_reply(ServerId sender, const FreshnessReply& repl
   if (undelivered_confirmations_.size() == kMaxPendingProbes) undelivered_confirmations_.pop_back();
   undelivered_confirmations_.push_back(confirmation);
   if (is_probe_requested_) request_probe();
-  notify_listeners();
+  notify_listeners({}, confirmation);
 }
 
 void ClusterView::handle_leader_refusal(ServerId sender, const LeaderHint& hint) {
@@ -135,18 +142,40 @@ void ClusterView::handle_feed_update(FeedUpdate update) {
   if (update.subscription_id != subscription_id_) return;
   const LeaderHint hint = update.hint;
   const Epoch previous_newest_epoch = timeline_.get_newest_epoch();
+  auto mirrored_update = mirrors_.empty() ? std::nullopt : std::optional(update);
+  if (!apply_feed_update(std::move(update))) return subscribe_to_feed(*feed_member_);
+  if (timeline_.get_newest_epoch() > previous_newest_epoch)
+    feed_progress_time_ = context_.loop.get_time();
+  apply_hint(hint);
+  notify_listeners(std::move(mirrored_update));
+}
+
+bool ClusterView::apply_feed_update(FeedUpdate update) {
   const Epoch previous_closed_epoch = timeline_.get_closed_epoch();
   const CatalogPtr previous_catalog = timeline_.get_newest_catalog();
-  const MonotonicTime now = context_.loop.get_time();
-  if (!timeline_.apply_update(std::move(update), now)) return subscribe_to_feed(*feed_member_);
+  if (!timeline_.apply_update(std::move(update), context_.loop.get_time())) return false;
 
   GRAPH_CHECK(timeline_.get_closed_epoch() >= previous_closed_epoch,
               "the closed epoch fell from {} to {}", previous_closed_epoch,
               timeline_.get_closed_epoch());
-  if (timeline_.get_newest_epoch() > previous_newest_epoch) feed_progress_time_ = now;
   freshness_.discard_before(timeline_.get_horizon());
   if (timeline_.get_newest_catalog() != previous_catalog) adopt_newest_catalog();
-  apply_hint(hint);
+  return true;
+}
+
+void ClusterView::apply_mirror_update(const MirrorUpdate& update) {
+  if (update.feed_update) {
+    const bool is_applied = apply_feed_update(*update.feed_update);
+    GRAPH_CHECK(is_applied, "a mirror at epoch {} differs from its primary",
+                timeline_.get_newest_epoch());
+  }
+  timeline_.advance_closed_epoch(update.closed_epoch);
+  if (update.confirmation) {
+    freshness_.add_confirmation(*update.confirmation);
+    last_confirmation_time_ = update.confirmation->probe_time;
+  }
+  leader_ = update.leader;
+  synchronized_time_ = update.synchronized_time;
   notify_listeners();
 }
 
@@ -182,11 +211,20 @@ void ClusterView::handle_connection_loss(ServerId peer) {
   if (feed_member_ == peer) is_feed_connected_ = false;
 }
 
-void ClusterView::notify_listeners() {
+void ClusterView::notify_listeners(std::optional<FeedUpdate> feed_update,
+                                   std::optional<Confirmation> confirmation) {
   while (timeline_.has_history() && !undelivered_confirmations_.empty() &&
          undelivered_confirmations_.front().committed_epoch <= timeline_.get_newest_epoch()) {
     synchronized_time_ = undelivered_confirmations_.front().probe_time;
     undelivered_confirmations_.pop_front();
+  }
+  // Before the listeners, so that every worker learns of an epoch before its acknowledgement.
+  if (!mirrors_.empty()) {
+    const auto update = std::make_shared<const MirrorUpdate>(
+        MirrorUpdate{std::move(feed_update), confirmation, timeline_.get_closed_epoch(), leader_,
+                     synchronized_time_});
+    for (ClusterView* mirror : mirrors_)
+      mirror->context_.loop.post_task([mirror, update] { mirror->apply_mirror_update(*update); });
   }
   for (Task& listener : listeners_) listener();
 }

@@ -1,4 +1,6 @@
 // Follows the sequencer group: who leads it, the feed of epochs, and how fresh that feed is.
+// Only the main loop's view exchanges messages with the sequencers. A worker's view is a mirror,
+// to which that primary posts each change.
 // Threads: the event loop's.
 #pragma once
 
@@ -20,7 +22,9 @@ namespace epochgraph {
 
 class ClusterView {
  public:
-  ClusterView(const ServerContext& context, const GatewaySettings& settings);
+  // A mirror is constructed before the loop of `primary` runs.
+  ClusterView(const ServerContext& context, const GatewaySettings& settings,
+              ClusterView* primary = nullptr);
 
   void start();
 
@@ -60,6 +64,14 @@ class ClusterView {
     MonotonicTime send_time;
   };
 
+  struct MirrorUpdate {
+    std::optional<FeedUpdate> feed_update;
+    std::optional<Confirmation> confirmation;
+    Epoch closed_epoch;
+    std::optional<ServerId> leader;
+    std::optional<MonotonicTime> synchronized_time;
+  };
+
   void run_tick();
   void send_probe();
   void publish_addresses(const Topology& topology);
@@ -68,13 +80,20 @@ class ClusterView {
   void subscribe_to_next_member();
   void set_leader(ServerId leader, std::uint64_t term);
   void apply_hint(const LeaderHint& hint);
+  // Returns false if `update` does not continue the timeline.
+  bool apply_feed_update(FeedUpdate update);
+  void apply_mirror_update(const MirrorUpdate& update);
   void handle_feed_update(FeedUpdate update);
   void handle_probe_reply(ServerId sender, const FreshnessReply& reply);
   void handle_connection_loss(ServerId peer);
-  void notify_listeners();
+  // The arguments are what the view has applied since the last call.
+  void notify_listeners(std::optional<FeedUpdate> feed_update = {},
+                        std::optional<Confirmation> confirmation = {});
 
   const ServerContext& context_;
   const GatewaySettings& settings_;
+  ClusterView* const primary_;
+  std::vector<ClusterView*> mirrors_;
   EpochTimeline timeline_;
   CatalogPtr configured_catalog_;
   FreshnessTracker freshness_;

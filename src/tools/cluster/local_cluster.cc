@@ -34,7 +34,7 @@ void check_ports_are_free(const ServerDescriptor& server) {
   EpollEventLoop loop;
   for (const std::string& address : {server.http_address, server.bolt_address, server.address}) {
     if (address.empty()) continue;
-    const auto listener = Listener::listen_on(loop, address, nullptr, nullptr);
+    const auto listener = Listener::listen_on(loop, address, nullptr);
     if (!listener) {
       throw_error(ErrorCode::kUnavailable, "{}; choose another --base-port",
                   listener.get_error().message);

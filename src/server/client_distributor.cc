@@ -1,0 +1,124 @@
+#include "server/client_distributor.h"
+
+#include "base/metric_writer.h"
+#include "io/loop_visit.h"
+#include "io/thread_scheduling.h"
+
+namespace epochgraph {
+namespace {
+
+constexpr Duration kDrainCheckInterval = 2ms;
+
+}  // namespace
+
+ClientDistributor::ClientDistributor(EpollEventLoop& loop, std::vector<ClientServers*> servers,
+                                     const NodeSettings& settings, TlsContextPtr tls)
+    : loop_(loop),
+      servers_(std::move(servers)),
+      settings_(settings),
+      tls_(std::move(tls)),
+      acceptor_(loop, std::max(settings.http.max_connections, settings.bolt.bolt_max_connections)),
+      balancer_(servers_.size()),
+      cpu_samples_(servers_.size()) {
+  for (ClientServers* sibling : servers_) {
+    sibling->http.share_limits_with(servers_[0]->http);
+    sibling->bolt.share_limits_with(servers_[0]->bolt);
+  }
+  if (servers_.size() > 1) sample_loads();
+}
+
+template <typename Server>
+void ClientDistributor::pass_socket(std::size_t index, Server ClientServers::* server,
+                                    FileDescriptor socket) {
+  ClientServers& target = *servers_[index];
+  target.loop.post_task([&target, server, tls = tls_.get(), socket = std::move(socket)]() mutable {
+    (target.*server).accept_connection(Stream::adopt_socket(target.loop, std::move(socket), tls));
+  });
+}
+
+Status ClientDistributor::listen_for_http(const std::string& address) {
+  return acceptor_.listen_on(
+      address, settings_.http.idle_timeout_ms * 1ms, [this](FileDescriptor socket) {
+        pass_socket(balancer_.select_worker(), &ClientServers::http, std::move(socket));
+      });
+}
+
+Status ClientDistributor::listen_for_bolt(const std::string& address) {
+  return acceptor_.listen_on(address, kBoltAuthenticationTimeout, [this](FileDescriptor socket) {
+    pass_socket(bolt_connection_count_++ % servers_.size(), &ClientServers::bolt,
+                std::move(socket));
+  });
+}
+
+void ClientDistributor::post_to_all(void (*task)(ClientServers&)) {
+  for (ClientServers* servers : servers_)
+    servers->loop.post_task([servers, task] { task(*servers); });
+}
+
+void ClientDistributor::close_connections() {
+  post_to_all([](ClientServers& servers) {
+    servers.http.close_connections();
+    servers.bolt.close_connections();
+  });
+}
+
+void ClientDistributor::begin_drain() {
+  post_to_all([](ClientServers& servers) { servers.http.begin_drain(); });
+}
+
+void ClientDistributor::stop_listening() {
+  acceptor_.stop_listening();
+  check_drain();
+}
+
+void ClientDistributor::check_drain() {
+  const auto is_busy = std::make_shared<bool>(false);
+  visit_on_loops(
+      loop_, std::span(servers_),
+      [is_busy](ClientServers& servers) {
+        servers.bolt.close_connections();
+        *is_busy |=
+            servers.http.has_unfinished_requests() || servers.bolt.has_unfinished_requests();
+      },
+      [this, is_busy] {
+        is_drained_ = !*is_busy;
+        if (!is_drained_) loop_.start_timer(kDrainCheckInterval, [this] { check_drain(); });
+      });
+}
+
+void ClientDistributor::sample_loads() {
+  loads_.clear();
+  visit_on_loops(
+      loop_, std::span(servers_),
+      [this](const ClientServers& servers) {
+        const CpuSample sample{servers.loop.get_time(), get_thread_cpu_time()};
+        const CpuSample previous = std::exchange(cpu_samples_[loads_.size()], sample);
+        const std::chrono::duration<double> cpu_time = sample.cpu_time - previous.cpu_time;
+        loads_.push_back(
+            {cpu_time / (sample.time - previous.time), servers.http.count_active_connections()});
+      },
+      [this] {
+        for (const ConnectionMove& move : balancer_.plan_moves(loads_)) move_connections(move);
+        loop_.start_timer(WorkerBalancer::kInterval, [this] { sample_loads(); });
+      });
+}
+
+void ClientDistributor::move_connections(const ConnectionMove& move) {
+  ClientServers& source = *servers_[move.source_index];
+  ClientServers& target = *servers_[move.target_index];
+  source.loop.post_task([&source, &target, count = move.connection_count] {
+    source.http.transfer_connections(count, [&target](DetachedHttpConnection connection) {
+      target.loop.post_task([&target, connection = std::move(connection)]() mutable {
+        target.http.adopt_connection(std::move(connection));
+      });
+    });
+  });
+}
+
+void ClientDistributor::collect_metrics(MetricSamples& samples) const {
+  MetricWriter(samples).add_gauge("http_active_loops",
+                                  "Event loops over which HTTP connections are spread.",
+                                  balancer_.get_active_count());
+}
+
+}  // namespace epochgraph

@@ -1,0 +1,62 @@
+// Accepts a gateway's client connections and distributes them over the loops that serve clients:
+// the workers, or the main loop of a server without workers. HTTP connections move between them
+// as WorkerBalancer decides. Bolt connections cannot move, so they go to all loops in turn.
+// Threads: the main loop's.
+#pragma once
+
+#include <vector>
+
+#include "io/client_acceptor.h"
+#include "io/tls.h"
+#include "server/client_servers.h"
+#include "server/worker_balancer.h"
+
+namespace epochgraph {
+
+class ClientDistributor {
+ public:
+  // `servers` is not empty, and none of their loops runs yet. `tls` is null for plain text.
+  ClientDistributor(EpollEventLoop& loop, std::vector<ClientServers*> servers,
+                    const NodeSettings& settings, TlsContextPtr tls);
+
+  Status listen_for_http(const std::string& address);
+  Status listen_for_bolt(const std::string& address);
+  // Closes each connection after its next request, or once it has no transaction.
+  void close_connections();
+
+  // The steps of a shutdown. After the first, each HTTP request is the last of its connection.
+  void begin_drain();
+  // Refuses new connections, and closes each Bolt connection once it has no transaction.
+  void stop_listening();
+  // Becomes true after stop_listening, once no request is unfinished.
+  bool is_drained() const { return is_drained_; }
+
+  void collect_metrics(MetricSamples& samples) const;
+
+ private:
+  template <typename Server>
+  void pass_socket(std::size_t index, Server ClientServers::* server, FileDescriptor socket);
+  void post_to_all(void (*task)(ClientServers&));
+  void sample_loads();
+  void move_connections(const ConnectionMove& move);
+  void check_drain();
+
+  struct CpuSample {
+    MonotonicTime time;
+    Duration cpu_time{};
+  };
+
+  EpollEventLoop& loop_;
+  const std::vector<ClientServers*> servers_;
+  const NodeSettings& settings_;
+  const TlsContextPtr tls_;
+  ClientAcceptor acceptor_;
+  WorkerBalancer balancer_;
+  std::size_t bolt_connection_count_ = 0;
+  bool is_drained_ = false;
+  // While sample_loads visits the workers, the visited one owns these two.
+  std::vector<CpuSample> cpu_samples_;
+  std::vector<WorkerLoad> loads_;
+};
+
+}  // namespace epochgraph

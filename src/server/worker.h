@@ -1,0 +1,40 @@
+// A thread with an event loop that serves its own clients' queries, and other servers' reads.
+// Threads: constructed, started and destroyed on the main thread; otherwise its own.
+#pragma once
+
+#include <optional>
+#include <thread>
+
+#include "server/client_servers.h"
+#include "server/peer_endpoint.h"
+#include "server/worker_roles.h"
+
+namespace epochgraph {
+
+class Worker {
+ public:
+  // `main_api` is null unless the server is a gateway. `number` starts at 1.
+  Worker(EpollEventLoop& loop, const ProcessContext& process, const ClusterConfig& config,
+         std::uint32_t number, MainRoles main_roles, const HttpApi* main_api);
+
+  // A failure of the worker's loop stops `main_loop`.
+  void start_thread(EventLoop& main_loop);
+  // Must be called before the destruction.
+  void stop_thread();
+
+  // These three may be called from any thread.
+  EventLoop& get_loop() const { return endpoint_.loop; }
+  ClientServers& get_client_servers() { return *client_servers_; }
+  void adopt_connection(WorkerConnection connection);
+
+  void collect_metrics(MetricSamples& samples) const;
+
+ private:
+  PeerEndpoint endpoint_;
+  WorkerRoles roles_;
+  std::optional<HttpApi> api_;
+  std::optional<ClientServers> client_servers_;
+  std::thread thread_;
+};
+
+}  // namespace epochgraph

@@ -1,0 +1,26 @@
+#include "server/worker_roles.h"
+
+#include "rpc/status_messages.h"
+
+namespace epochgraph {
+
+WorkerRoles::WorkerRoles(const ServerContext& context, MainRoles main_roles,
+                         const GatewaySettings& gateway_settings,
+                         const StorageSettings& storage_settings) {
+  // Workers send this request only as a ping.
+  context.messenger.register_handler<ServerReportRequest>(
+      [&context](ServerId sender, const ServerReportRequest& request) {
+        context.messenger.send_message(sender, ServerReport{request.request_id});
+      });
+  if (main_roles.storage != nullptr)
+    reader_.emplace(context, storage_settings, main_roles.storage->get_shared_replicas());
+  if (main_roles.gateway != nullptr)
+    get_or_throw(gateway_.emplace(context, gateway_settings, main_roles.gateway).start());
+}
+
+void WorkerRoles::collect_metrics(MetricSamples& samples) const {
+  if (reader_) reader_->collect_metrics(samples);
+  if (gateway_) gateway_->collect_metrics(samples);
+}
+
+}  // namespace epochgraph

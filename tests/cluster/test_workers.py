@@ -1,0 +1,95 @@
+"""Servers with several workers, which have the gateway and storage roles."""
+
+import http.client
+import json
+import signal
+import socket
+import threading
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+from harness.checked_load import CheckedLoad
+from harness.client import wait_until
+
+PIPELINE_DEPTH = 8
+
+
+def start_servers(start_cluster, **settings):
+    return start_cluster(
+        partitions=4,
+        storage_nodes=6,
+        gateways=4,
+        colocate_gateways=True,
+        settings={"worker_threads": 3, **settings},
+    )
+
+
+def run_pipelined_queries(address: str, is_stopping: threading.Event) -> None:
+    """Checks that every reply arrives in order, and that the epochs never decrease."""
+    host, port = address.split(":")
+    query = "RETURN $index, size([x IN range(1, 500) WHERE x % 2 = 0])"
+    bodies = [json.dumps({"query": query, "params": {"index": i}}) for i in range(PIPELINE_DEPTH)]
+    head = "POST /v1/query HTTP/1.1\r\nHost: localhost\r\nContent-Length: {}\r\n\r\n"
+    requests = "".join(head.format(len(body)) + body for body in bodies).encode()
+    last_epoch = 0
+    with socket.create_connection((host, int(port)), timeout=60) as connection:
+        with connection.makefile("rb") as responses:
+            while not is_stopping.is_set():
+                connection.sendall(requests)
+                for index in range(PIPELINE_DEPTH):
+                    responses.readline()
+                    size = int(http.client.parse_headers(responses)["Content-Length"])
+                    reply = json.loads(responses.read(size))
+                    assert reply.get("rows") == [[index, 250]], reply
+                    assert reply["epoch"] >= last_epoch
+                    last_epoch = reply["epoch"]
+
+
+@pytest.mark.parametrize("node_index", [3, 5], ids=["gateway", "storage"])
+def test_reads_survive_a_paused_and_killed_server(start_cluster, node_index):
+    cluster = start_servers(start_cluster)
+    with CheckedLoad(cluster) as load:
+        node_id = cluster.get_nodes("storage")[node_index]["id"]
+        for signal_number in (signal.SIGSTOP, signal.SIGCONT, signal.SIGKILL):
+            cluster.signal_nodes([node_id], signal_number)
+            load.wait_for_progress()
+        cluster.start_nodes()
+
+
+def test_connections_move_to_more_workers_under_load(start_cluster):
+    cluster = start_servers(start_cluster)
+    client, analyst = cluster.create_client(), cluster.create_client()
+    is_stopping = threading.Event()
+
+    def has_moved_connections() -> bool:
+        analyst.fetch_rows(
+            "UNWIND range(1, 1000) AS x UNWIND range(1, 2000) AS y RETURN sum(x * y)",
+            timeout_ms=60_000,
+        )
+        return client.fetch_metric("http_moved_connections_total", "local")[0] >= 3
+
+    with ThreadPoolExecutor(6) as executor:
+        futures = [
+            executor.submit(run_pipelined_queries, client.address, is_stopping) for _ in range(6)
+        ]
+        try:
+            wait_until(has_moved_connections, "moved connections")
+        finally:
+            is_stopping.set()
+        for future in futures:
+            future.result()
+
+
+def test_metrics_and_limits_cover_the_whole_process(start_cluster):
+    # The two settings of release 0.1.0 are still accepted.
+    cluster = start_servers(
+        start_cluster, max_connections=8, pin_threads="true", polling_min_reads_per_second=1
+    )
+    clients = [cluster.create_client() for _ in range(8)]
+    (query_count,) = clients[0].fetch_metric("queries_total", "local")
+    for client in clients:
+        assert client.fetch_rows("RETURN 1") == [[1]]
+    assert clients[0].fetch_metric("queries_total", "local") == [query_count + 8]
+    assert clients[0].fetch_metric("http_connections", "local") == [8]
+    assert cluster.create_client().post_query("RETURN 1").error_code == "UNAVAILABLE"
