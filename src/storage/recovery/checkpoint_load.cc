@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <deque>
 #include <iterator>
+#include <thread>
 #include <utility>
 #include <vector>
 
@@ -11,6 +12,7 @@
 namespace epochgraph::storage {
 namespace {
 
+constexpr std::size_t kMaxThreadCount = 16;  // More would wait for the file reader.
 constexpr std::size_t kMaxQueuedStepCount = 2;
 constexpr std::size_t kMaxRegionTaskCount = 3;
 constexpr std::size_t kMaxRegionsPerTask = 16;
@@ -19,9 +21,11 @@ constexpr std::size_t kMaxSpareRegionCount = 2 * kMaxRegionTaskCount * kMaxRegio
 // Ownership: its pending tasks keep it alive. `reader_` and `loader_` belong to their tasks.
 class CheckpointLoad : public std::enable_shared_from_this<CheckpointLoad> {
  public:
-  CheckpointLoad(StorageContext& context, std::string path, CheckpointLoadHandler handler)
+  CheckpointLoad(StorageContext& context, std::string path, std::size_t thread_count,
+                 CheckpointLoadHandler handler)
       : loop_(context.loop),
         reader_(context.file_system, std::move(path)),
+        loader_({.thread_count = thread_count}),
         handler_(std::move(handler)) {}
 
   void start_tasks() {
@@ -112,9 +116,12 @@ class CheckpointLoad : public std::enable_shared_from_this<CheckpointLoad> {
 
 }  // namespace
 
-void start_checkpoint_load(StorageContext& context, std::string path,
+void start_checkpoint_load(StorageContext& context, std::string path, std::size_t load_count,
                            CheckpointLoadHandler handler) {
-  std::make_shared<CheckpointLoad>(context, std::move(path), std::move(handler))->start_tasks();
+  const std::size_t thread_count =
+      std::clamp<std::size_t>(std::thread::hardware_concurrency() / load_count, 1, kMaxThreadCount);
+  std::make_shared<CheckpointLoad>(context, std::move(path), thread_count, std::move(handler))
+      ->start_tasks();
 }
 
 }  // namespace epochgraph::storage

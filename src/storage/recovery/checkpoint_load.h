@@ -1,5 +1,5 @@
-// Loads one checkpoint file in a pipeline of workers: one reads and verifies the file, one builds
-// the partition, and others make its memory resident, which can take longer than both.
+// Loads one checkpoint file in a pipeline of workers: one reads and verifies the file, one feeds
+// the CheckpointLoader, and others make its memory resident, which can take longer than both.
 // Threads: the event loop's.
 #pragma once
 
@@ -20,8 +20,8 @@ struct LoadedCheckpoint {
 
 using CheckpointLoadHandler = absl::AnyInvocable<void(Result<LoadedCheckpoint>)>;
 
-// Calls `handler` once, from a later task.
-void start_checkpoint_load(StorageContext& context, std::string path,
+// Calls `handler` once, from a later task. `load_count` loads run at once, and share the CPUs.
+void start_checkpoint_load(StorageContext& context, std::string path, std::size_t load_count,
                            CheckpointLoadHandler handler);
 
 }  // namespace epochgraph::storage

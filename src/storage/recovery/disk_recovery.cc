@@ -136,9 +136,10 @@ void DiskRecovery::handle_wal_error(const Error& error) {
 void DiskRecovery::load_checkpoints() {
   pending_task_count_ = checkpoint_paths_.size() + 1;
   for (const auto& [partition, path] : checkpoint_paths_) {
-    start_checkpoint_load(context_, path, [this, id = partition](Result<LoadedCheckpoint> loaded) {
-      handle_checkpoint(id, std::move(loaded));
-    });
+    start_checkpoint_load(context_, path, checkpoint_paths_.size(),
+                          [this, id = partition](Result<LoadedCheckpoint> loaded) {
+                            handle_checkpoint(id, std::move(loaded));
+                          });
   }
   finish_load();
 }
