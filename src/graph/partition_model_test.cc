@@ -46,6 +46,7 @@ struct Replica {
 struct Coverage {
   std::size_t edge_row_count = 0;
   std::size_t fragment_row_count = 0;
+  std::size_t summed_edge_count = 0;
   std::size_t node_row_count = 0;
   std::size_t declined_scan_count = 0;
   std::size_t restart_count = 0;
@@ -355,6 +356,18 @@ class ModelCheck {
     return rows;
   }
 
+  void check_edge_count(const Snapshot& snapshot, EdgeScan scan, std::size_t expected,
+                        std::size_t index) {
+    EdgeBatch batch{.accepts_totals = true};
+    scan.batch = &batch;
+    ScanCursor cursor;
+    WorkBudget budget = kUnlimitedWork;
+    snapshot.scan_edges(scan, cursor, budget,
+                        [&](const EdgeView&) { return ++batch.edge_count > 0; });
+    check_equal(batch.edge_count, expected, "edge count", index);
+    coverage_.summed_edge_count += batch.summed_edge_count;
+  }
+
   void start_edge_scan(Replica& replica, std::size_t index) {
     const Catalog& catalog = *log_[index].catalog;
     const auto filters = std::make_shared<std::vector<PropertyFilter>>();
@@ -368,6 +381,7 @@ class ModelCheck {
     Rows expected = compute_edges(scan, replica.partition->get_id(), index);
     const bool is_owned = catalog.get_owner(scan.node) == replica.partition->get_id();
     (is_owned ? coverage_.edge_row_count : coverage_.fragment_row_count) += expected.size();
+    check_edge_count(snapshot, scan, expected.size(), index);
     const std::size_t count = catalog.schema.get_edge_type(scan.list.edge_type).properties.size();
     add_scan(
         replica, index, "edge scan", std::move(expected),
@@ -431,6 +445,7 @@ TEST(PartitionModelTest, ReadsEqualReferenceGraph) {
   }
   EXPECT_GT(coverage.edge_row_count, 10'000U);
   EXPECT_GT(coverage.fragment_row_count, 1'000U);
+  EXPECT_GT(coverage.summed_edge_count, 1'000U);
   EXPECT_GT(coverage.node_row_count, 10'000U);
   EXPECT_GT(coverage.declined_scan_count, 0U);
   EXPECT_GT(coverage.restart_count, 10U);

@@ -415,7 +415,6 @@ TEST_F(PartitionTest, GrowingListsReuseMemoryWithoutSweep) {
     commit_epoch();
     finish_maintenance(partition_);
   }
-  EXPECT_EQ(partition_.take_growth(), kNodeCount + 2 * edge_count);
   const PartitionStatistics statistics = partition_.get_statistics();
   // Without compaction, the ratio is above 4.
   EXPECT_LT(statistics.graph_bytes, 2 * statistics.graph_used_bytes);

@@ -61,11 +61,13 @@ struct EdgeBatch {
   std::vector<Column> columns;
   // The caller needs only the count and the sum of each column, so the scan may use Column::total.
   bool accepts_totals = false;
+  std::uint64_t summed_edge_count = 0;  // The part of `edge_count` that came from totals.
 };
 
-// A list is ordered by (edge id, neighbor). So an edge id equality or an int edge id range is a
-// seek, and so is `neighbor` if the type declares no id or the id is given too. `neighbor` alone
-// filters the whole list of a type with ids: prefer the endpoint with the lower degree.
+// A list begins with the edges that have no id, a small int id or no time, by (id, neighbor). The
+// others follow by (time, id, neighbor); see EdgeKey. An edge id equality is a seek, and so is
+// `neighbor` if the type declares no id. Otherwise `neighbor` may filter the whole list: prefer the
+// endpoint with the lower degree.
 struct EdgeScan {
   NodeKey node;
   AdjacencyKey list;
@@ -99,7 +101,7 @@ struct ScanCursor {
   enum class State : std::uint8_t { kStart, kInTable, kInIndex, kDone };
 
   State state = State::kStart;
-  std::array<std::uint64_t, 3> position{};
+  std::array<std::uint64_t, 4> position{};
 
   bool is_done() const { return state == State::kDone; }
   // After a visitor has suspended scan_nodes or scan_edges, these make the scan resume with the

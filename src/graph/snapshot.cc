@@ -16,6 +16,11 @@ namespace {
 
 using CursorWords = decltype(ScanCursor::position);
 
+struct IndexCursor {
+  IndexKey key;
+  std::uint64_t padding = 0;
+};
+
 constexpr WorkBudget kNodeCost = 10;
 constexpr WorkBudget kScannedNodeCost = 5;
 constexpr std::size_t kNodeLookahead = 8;
@@ -158,13 +163,13 @@ void Snapshot::scan_index(LabelId label, const PropertyFilter& filter, ScanCurso
   for (std::size_t count = batch.size(); count == batch.size();) {
     std::optional<IndexKey> last_key;
     if (cursor.state == ScanCursor::State::kInIndex)
-      last_key = std::bit_cast<IndexKey>(cursor.position);
+      last_key = std::bit_cast<IndexCursor>(cursor.position).key;
     count = index->read_keys(filter.range, last_key, order == IndexOrder::kDescending, batch);
     const std::span<const IndexKey> keys = std::span(batch).first(count);
     for (const IndexKey& key : keys) table.prefetch_slot(get_node_key(key));
     for (const IndexKey& key : keys) table.prefetch_record(get_node_key(key));
     for (const IndexKey& key : keys) {
-      cursor = {ScanCursor::State::kInIndex, std::bit_cast<CursorWords>(key)};
+      cursor = {ScanCursor::State::kInIndex, std::bit_cast<CursorWords>(IndexCursor{key})};
       const NodeView node = find_node(get_node_key(key));
       const Scalar value = node ? node.get_property(filter.property) : Scalar{};
       charge_work(budget, 2 * kNodeCost + compute_byte_cost(value.text.size()));
@@ -185,10 +190,7 @@ bool Snapshot::can_scan_edges(const NodeKey& key) const {
   return !state_->catalog->is_split(key) || store_->is_fragment_ready(key, state_->end);
 }
 
-void Snapshot::scan_edges(const EdgeScan& scan, ScanCursor& cursor, WorkBudget& budget,
-                          EdgeVisitor visitor) const {
-  if (cursor.is_done()) return;
-  charge_work(budget, kNodeCost);
+inline const NodeRecord* Snapshot::find_edge_record(const EdgeScan& scan) const {
   const NodeRole role = get_edge_role(*store_, scan.node);
   const NodeRecord* record = nullptr;
   if (role == NodeRole::kOwned || state_->catalog->is_split(scan.node)) {
@@ -196,6 +198,14 @@ void Snapshot::scan_edges(const EdgeScan& scan, ScanCursor& cursor, WorkBudget& 
                 "fragment of partition {} is not ready at epoch {}", store_->id, state_->epoch);
     record = store_->find_node(role, scan.node, *state_);
   }
+  return record;
+}
+
+void Snapshot::scan_edges(const EdgeScan& scan, ScanCursor& cursor, WorkBudget& budget,
+                          EdgeVisitor visitor) const {
+  if (cursor.is_done()) return;
+  charge_work(budget, kNodeCost);
+  const NodeRecord* record = find_edge_record(scan);
   EdgeKey position = scan.is_descending ? kMaxEdgeKey : kMinEdgeKey;
   if (cursor.state != ScanCursor::State::kStart) position = std::bit_cast<EdgeKey>(cursor.position);
   const AdjacencyList* list = record != nullptr ? record->find_list(scan.list) : nullptr;
@@ -209,19 +219,26 @@ void Snapshot::scan_edges(const EdgeScan& scan, ScanCursor& cursor, WorkBudget& 
 std::optional<std::uint64_t> Snapshot::count_neighbors(const EdgeScan& scan,
                                                        std::size_t max_edge_count,
                                                        WorkBudget& budget) const {
-  EdgeScan unbatched = scan;
-  unbatched.batch = nullptr;
-  std::vector<NodeKey> neighbors;
-  ScanCursor cursor;
-  WorkBudget remaining = kUnlimitedWork;
-  scan_edges(unbatched, cursor, remaining, [&](const EdgeView& edge) {
-    neighbors.push_back(edge.get_neighbor());
-    return neighbors.size() <= max_edge_count;
-  });
-  budget -= kUnlimitedWork - remaining;
-  if (neighbors.size() > max_edge_count) return std::nullopt;
-  std::ranges::sort(neighbors);
-  return std::ranges::unique(neighbors).begin() - neighbors.begin();
+  constexpr WorkBudget kStepBudget = 1000;
+  charge_work(budget, kNodeCost);
+  const NodeRecord* record = find_edge_record(scan);
+  const AdjacencyList* list = record != nullptr ? record->find_list(scan.list) : nullptr;
+  if (list == nullptr) return 0;
+  const EdgeScan ascending{scan.node, scan.list, scan.neighbor, scan.edge_id, scan.filters};
+  NeighborCounter counter;
+  EdgeKey position = kMinEdgeKey;
+  for (bool is_done = false; !is_done;) {
+    EdgeScanner scanner(*store_, *state_, *record, ascending);
+    scanner.set_neighbor_counter(counter);
+    WorkBudget step_budget = kStepBudget;
+    is_done = scanner.scan_tree(list->tree, position, step_budget, [&](const EdgeView& edge) {
+      counter.add_row(edge.get_row().get_key());
+      return true;
+    });
+    budget -= kStepBudget - step_budget;
+    if (counter.get_row_count() > max_edge_count) return std::nullopt;
+  }
+  return counter.count_distinct(budget);
 }
 
 std::optional<std::int64_t> Snapshot::find_tail_id(const EdgeScan& scan, bool is_long) const {

@@ -139,6 +139,9 @@ class Snapshot {
  private:
   friend class GraphHasher;
 
+  // The record that has the lists of scan.node, or null.
+  const graph_internal::NodeRecord* find_edge_record(const EdgeScan& scan) const;
+
   const graph_internal::Store* store_;
   const graph_internal::EpochState* state_;
 };

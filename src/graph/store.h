@@ -15,6 +15,7 @@
 #include "graph/adjacency/edge_history.h"
 #include "graph/adjacency/edge_id_history.h"
 #include "graph/adjacency/edge_row.h"
+#include "graph/adjacency/list_index.h"
 #include "graph/apply/record_digest.h"
 #include "graph/memory/arena.h"
 #include "graph/memory/undo_log.h"
@@ -129,6 +130,7 @@ struct Store {
   std::map<NodeKey, UndoPosition> fragment_ready_positions;
   NodeFilter remote_nodes;  // The keys in the tables of NodeRole::kRemote.
   TombstoneSet tombstones;
+  ListIndexSet list_indexes;
   std::uint64_t row_count = 0;
   std::map<ReplicatedProperty, std::uint64_t> remote_value_bytes;
 

@@ -17,6 +17,7 @@ class RandomWorkload {
     node_count_ = choose_from<std::size_t>({3, 12, 60, 600});
     edge_id_count_ = choose_from<std::size_t>({2, 30, 2000});
     has_increasing_edge_ids_ = choose_one_in(2);
+    has_wide_edge_ids_ = seed % 2 == 1;
     node_delete_period_ = choose_from<std::size_t>({15, 200, 5000});
   }
 
@@ -50,7 +51,9 @@ class RandomWorkload {
     return {label, make_id(catalog_.schema.get_label(label).id_type, number)};
   }
 
-  Scalar choose_edge_id(ScalarType type) { return make_id(type, choose_index(edge_id_count_)); }
+  Scalar choose_edge_id(ScalarType type) {
+    return make_edge_id(type, choose_index(edge_id_count_));
+  }
 
   Record make_record() {
     const Schema& schema = catalog_.schema;
@@ -134,13 +137,14 @@ class RandomWorkload {
           "B": {{"id": "string", "props": {{"b": "bool", "s": "string"}}, "index": ["b" {}]}} {}}},
         "edges": {{
           "PLAIN": {{"endpoints": [["A", "A"], ["B", "A"] {}], "props": {{"t": "timestamp" {}}}}},
-          "EXPIRING": {{"endpoints": [["A", "B"]], "id": "int", "props": {{"t": "timestamp", "i": "int", "b": "bool"}},
+          "EXPIRING": {{"endpoints": [["A", "B"]], "id": "int", "props": {{"t": "timestamp", "i": "int", "b": "bool", "s": "string"}},
                        "ttl": {{"property": "t", "duration": "PT0.05S"}}}},
-          "TEXT": {{"endpoints": [["B", "B"]], "id": "string", "props": {{"s": "string", "f": "float"}}}},
+          "TEXT": {{"endpoints": [["B", "B"]], "id": "string", "props": {{"s": "string", "f": "float" {}}}}},
           "WIDE": {{"endpoints": [["B", "A"]], "id": "int", "props": {{{}}}}} {}}}}})",
         extend(R"(, "n": "int")"), extend(R"(, "f", "i", "n")"), extend(R"(, "s")"),
         extend(R"(, "C": {"id": "int", "props": {"i": "int"}, "index": ["i"]})"),
-        extend(R"(, ["A", "C"])"), extend(R"(, "s": "string", "i": "int")"), wide_properties,
+        extend(R"(, ["A", "C"])"), extend(R"(, "s": "string", "i": "int")"),
+        extend(R"(, "t": "timestamp")"), wide_properties,
         extend(R"(, "LATE": {"endpoints": [["C", "A"]], "id": "int", "props": {"i": "int"}})"));
   }
 
@@ -163,10 +167,16 @@ class RandomWorkload {
     return Scalar::make_int(static_cast<std::int64_t>(number));
   }
 
+  // Edges with wide ids are stored in time order.
+  Scalar make_edge_id(ScalarType type, std::size_t number) {
+    const bool is_wide = has_wide_edge_ids_ && type == ScalarType::kInt && number % 8 > 2;
+    return make_id(type, is_wide ? mix_bits(number) : number);
+  }
+
   // Increasing ids arrive slightly out of order, and some repeat.
   Scalar choose_new_edge_id(ScalarType type) {
-    if (has_increasing_edge_ids_) return make_id(type, 3 + edges_.size() + choose_index(4));
-    return choose_one_in(4) ? make_id(type, 5 * edges_.size()) : choose_edge_id(type);
+    if (has_increasing_edge_ids_) return make_edge_id(type, 3 + edges_.size() + choose_index(4));
+    return choose_one_in(4) ? make_edge_id(type, 5 * edges_.size()) : choose_edge_id(type);
   }
 
   void add_properties(const std::vector<PropertyDefinition>& definitions,
@@ -185,8 +195,12 @@ class RandomWorkload {
     record.operation = is_delete ? Operation::kDeleteEdge : Operation::kUpsertEdge;
     const EdgeTypeDefinition& type = catalog_.schema.get_edge_type(record.edge_type);
     if (is_delete) return;
-    add_properties(type.properties, type.ttl ? std::optional(type.ttl->property) : std::nullopt,
-                   record);
+    const auto time =
+        std::ranges::find(type.properties, ScalarType::kTimestamp, &PropertyDefinition::type);
+    std::optional<PropertyId> required;
+    if (type.ttl || (time != type.properties.end() && choose_one_in(2)))
+      required = PropertyId(time - type.properties.begin());
+    add_properties(type.properties, required, record);
   }
 
   // Prepares a node, or cuts one over whether or not the replicas are ready, or abandons one.
@@ -210,6 +224,7 @@ class RandomWorkload {
   std::size_t node_count_;
   std::size_t edge_id_count_;
   bool has_increasing_edge_ids_;
+  bool has_wide_edge_ids_;
   std::size_t node_delete_period_;
   std::set<std::string> texts_;
   std::vector<Record> edges_;

@@ -146,6 +146,7 @@ EdgeBlock* EdgeBlock::create_block(const RowBuffer& rows, std::size_t begin, std
   while (header.column_count_ > kLeadingColumnCount && !has_flag(header.column_count_ - 1, 0)) {
     --header.column_count_;
   }
+  if (row_count > 0 && rows.get_key(end - 1).has_time()) header.time_column_ = rows.time_column_;
   header.has_ids_ = has_nonzero_value(kEdgeIdColumn) ? 1 : 0;
   if (header.has_ids_ != 0) add_descriptor(kEdgeIdColumn);
   if (has_nonzero_value(kNeighborHighColumn)) {
@@ -290,6 +291,8 @@ EdgeBlock* EdgeBlock::read_block(ByteReader& reader, Arena& arena) {
 bool EdgeBlock::has_valid_header() const {
   return row_count_ > 0 && row_count_ <= kMaxBlockRowCount && spare_row_count_ == 0 &&
          column_count_ >= kLeadingColumnCount && !has_insert_epochs() &&
+         (time_column_ == 0 ||
+          (time_column_ >= kLeadingColumnCount && time_column_ < column_count_)) &&
          (neighbor_size_ == 0 || neighbor_size_ == kWideNeighborSize ||
           neighbor_size_ == kHashedNeighborSize) &&
          omitted_descriptor_count_ == count_omitted_descriptors();
@@ -318,7 +321,9 @@ bool EdgeBlock::has_increasing_keys() const {
   const char* row = get_row_address(0);
   for (std::size_t index = 0; index < row_count_; ++index, row += row_size_) {
     const std::int64_t id = id_column.read_value(row);
-    if (id <= previous_id && index > 0 && get_key(index) <= get_key(index - 1)) return false;
+    if ((id <= previous_id || time_column_ != 0) && index > 0 &&
+        get_key(index) <= get_key(index - 1))
+      return false;
     previous_id = id;
   }
   return true;
@@ -336,6 +341,7 @@ void EdgeBlock::decode_row(std::size_t index, std::span<Cell> row) const {
 void EdgeBlock::append_rows_to(RowBuffer& rows) const {
   const std::size_t first_index = rows.get_row_count();
   rows.insert_rows(first_index, row_count_);
+  if (time_column_ != 0) rows.time_column_ = time_column_;
   const std::size_t row_count = row_count_;
   const std::size_t row_size = row_size_;
   for (std::size_t column = 0; column < rows.get_column_count(); ++column) {
@@ -358,15 +364,36 @@ void EdgeBlock::append_rows_to(RowBuffer& rows) const {
 std::size_t EdgeBlock::find_lower_bound(const EdgeKey& key) const {
   if (row_count_ == 0 || get_key(row_count_ - 1) < key) return row_count_;
   const Column id_column = get_column(kEdgeIdColumn);
-  const Column low_column = get_column(kNeighborLowColumn);
   const char* first_row = get_row_address(0);
   const std::size_t row_size = row_size_;
-  std::size_t index = count_preceding_keys(row_count_, key, [&](std::size_t probe) {
-    const char* row = first_row + probe * row_size;
-    return std::pair(id_column.read_value(row), low_column.read_value(row));
-  });
+  std::size_t index = 0;
+  if (time_column_ == 0) {
+    const Column low_column = get_column(kNeighborLowColumn);
+    index = count_preceding_keys(row_count_, {key.id, key.neighbor_low}, [&](std::size_t probe) {
+      const char* row = first_row + probe * row_size;
+      return std::pair(id_column.read_value(row), low_column.read_value(row));
+    });
+  } else {
+    const Column time_column = get_time_descriptor();
+    index = count_preceding_keys(row_count_, {key.time, key.id}, [&](std::size_t probe) {
+      const char* row = first_row + probe * row_size;
+      const std::int64_t id = id_column.read_value(row);
+      return std::pair(get_key_time(id, time_column.read_cell(row)), id);
+    });
+  }
   while (get_key(index) < key) ++index;
   return index;
+}
+
+std::optional<EdgeKey> EdgeBlock::find_key(EdgeKey key) const {
+  RowSelection selection(0, row_count_);
+  filter_rows({kEdgeIdColumn, {key.id, key.id}}, selection);
+  for (const std::uint8_t index : selection.get_indexes()) {
+    const EdgeKey candidate = get_key(index);
+    key.time = candidate.time;
+    if (candidate == key) return key;
+  }
+  return std::nullopt;
 }
 
 void EdgeBlock::filter_rows(const CellFilter& filter, RowSelection& selection) const {

@@ -33,7 +33,9 @@ class RowBuffer {
     std::array<bool, kMaxBlockRowCount + 1> null_flags;
   };
 
-  void reset_rows(std::size_t column_count) {
+  // `time_column` is required if a key has a time; EdgeBlock::append_rows_to also sets it.
+  void reset_rows(std::size_t column_count, std::size_t time_column = 0) {
+    time_column_ = time_column < column_count ? time_column : 0;
     if (columns_.size() < column_count) columns_.resize(column_count);
     column_count_ = column_count;
     row_count_ = 0;
@@ -43,7 +45,11 @@ class RowBuffer {
   Column& get_column(std::size_t column) { return columns_[column]; }
   const Column& get_column(std::size_t column) const { return columns_[column]; }
   EdgeKey get_key(std::size_t index) const {
-    return {columns_[0].values[index], columns_[1].values[index], columns_[2].values[index]};
+    EdgeKey key{columns_[0].values[index], columns_[1].values[index], columns_[2].values[index]};
+    const Column& times = columns_[time_column_];
+    if (time_column_ != 0)
+      key.time = get_key_time(key.id, {times.values[index], times.null_flags[index]});
+    return key;
   }
   void set_cell(std::size_t index, std::size_t column, const Cell& cell) {
     columns_[column].values[index] = cell.value;
@@ -61,6 +67,9 @@ class RowBuffer {
   void insert_rows(std::size_t index, std::size_t count);
 
  private:
+  friend class EdgeBlock;
+
+  std::size_t time_column_ = 0;
   std::size_t column_count_ = 0;
   std::size_t row_count_ = 0;
   std::vector<Column> columns_;
@@ -118,21 +127,22 @@ class EdgeBlock {
   std::size_t get_row_count() const { return row_count_; }
   std::size_t get_column_count() const { return column_count_; }
   std::size_t get_size() const { return get_rows_offset() + std::size_t{row_count_} * row_size_; }
+  // RowLayout::time_column, or 0 if no key has a time.
+  std::size_t get_time_column() const { return time_column_; }
   // False if kInsertEpochColumn is null in every row.
   bool has_insert_epochs() const { return has_insert_epochs_ != 0; }
 
   Cell get_cell(std::size_t index, std::size_t column) const {
-    const Column descriptor = get_column(column);
-    const char* row = get_row_address(index);
-    return descriptor.is_null(row) ? Cell{} : Cell::make_value(descriptor.read_value(row));
+    return get_column(column).read_cell(get_row_address(index));
   }
   EdgeKey get_key(std::size_t index) const {
     const char* row = get_row_address(index);
     std::uint32_t neighbor_high = 0;
     if (neighbor_size_ == kHashedNeighborSize)
       std::memcpy(&neighbor_high, row + kWideNeighborSize, sizeof(neighbor_high));
-    return {has_ids_ != 0 ? get_descriptors()[0].read_value(row) : 0,
-            static_cast<std::int64_t>(get_neighbor_low(index)), neighbor_high};
+    const std::int64_t id = has_ids_ != 0 ? get_descriptors()[0].read_value(row) : 0;
+    return {id, static_cast<std::int64_t>(get_neighbor_low(index)), neighbor_high,
+            time_column_ != 0 ? get_key_time(id, get_time_descriptor().read_cell(row)) : kNoTime};
   }
   std::uint64_t get_neighbor_low(std::size_t index) const {
     const char* row = get_row_address(index);
@@ -146,6 +156,11 @@ class EdgeBlock {
   void append_rows_to(RowBuffer& rows) const;
   // The index of the first row whose key is at least `key`.
   std::size_t find_lower_bound(const EdgeKey& key) const;
+  bool has_key_at(std::size_t index, const EdgeKey& key) const {
+    return index < row_count_ && get_key(index) == key;
+  }
+  // The key of the row with the id and the neighbor of `key`, by a linear search.
+  std::optional<EdgeKey> find_key(EdgeKey key) const;
   // Removes the rows that `filter` rejects from `selection`. The filter's range is not empty.
   void filter_rows(const CellFilter& filter, RowSelection& selection) const;
   // Stores the non-null cells of the selected rows in `values`, and returns their number.
@@ -209,6 +224,9 @@ class EdgeBlock {
       if (null_mode != kSomeNulls) return null_mode == kAllNulls;
       return ((row[(bit_offset - 1) / 8] >> ((bit_offset - 1) % 8)) & 1) != 0;
     }
+    Cell read_cell(const char* row) const {
+      return is_null(row) ? Cell{} : Cell::make_value(read_value(row));
+    }
     bool can_encode(const Cell& cell) const;
     // The narrowest field for `range`, without an offset.
     static Column make_column(const CellRange& range, bool has_nulls);
@@ -249,6 +267,9 @@ class EdgeBlock {
   }
   std::size_t get_descriptor_count() const { return column_count_ - omitted_descriptor_count_; }
   const Column* get_descriptors() const { return reinterpret_cast<const Column*>(this + 1); }
+  const Column& get_time_descriptor() const {
+    return get_descriptors()[time_column_ - omitted_descriptor_count_];
+  }
   // The stored or implied descriptor of any column.
   Column get_column(std::size_t column) const {
     if (column >= kLeadingColumnCount || (column == kInsertEpochColumn && has_insert_epochs())) {
@@ -285,8 +306,9 @@ class EdgeBlock {
   std::uint16_t column_count_ = 0;  // At least kLeadingColumnCount.
   std::uint8_t row_count_ = 0;
   std::uint8_t spare_row_count_ = 0;
-  std::uint8_t omitted_descriptor_count_ = 0;  // Caches count_omitted_descriptors().
-  std::uint8_t neighbor_size_ : 6 = 0;         // 0 if the neighbor has a descriptor.
+  std::uint8_t omitted_descriptor_count_ : 3 = 0;  // Caches count_omitted_descriptors().
+  std::uint8_t time_column_ : kTimeColumnBits = 0;
+  std::uint8_t neighbor_size_ : 6 = 0;  // 0 if the neighbor has a descriptor.
   std::uint8_t has_ids_ : 1 = 0;
   std::uint8_t has_insert_epochs_ : 1 = 0;
 };

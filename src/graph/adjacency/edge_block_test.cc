@@ -33,8 +33,8 @@ class EdgeBlockTest : public testing::Test {
     ASSERT_EQ(block.get_row_count(), expected_rows.size());
     for (std::size_t index = 0; index < expected_rows.size(); ++index) {
       const EdgeRow& expected = expected_rows[index];
-      EXPECT_EQ(block.get_key(index), get_row_key(expected));
-      EXPECT_EQ(block.find_lower_bound(get_row_key(expected)), index);
+      EXPECT_EQ(block.get_key(index), get_row_key(expected, 0));
+      EXPECT_EQ(block.find_lower_bound(get_row_key(expected, 0)), index);
       for (std::size_t column = 0; column < expected.size(); ++column) {
         const Cell cell = block.get_cell(index, column);
         EXPECT_EQ(cell.is_null, expected[column].is_null) << index << ", " << column;

@@ -8,10 +8,13 @@
 #include <vector>
 
 #include "graph/adjacency/edge_tree.h"
+#include "graph/adjacency/totals_layout.h"
 
 namespace epochgraph::graph_internal {
 
 inline constexpr std::size_t kMaxChildCount = 32;
+
+class ListIndex;
 
 struct EdgeBranch {
   struct Child {
@@ -21,34 +24,45 @@ struct EdgeBranch {
 
   static constexpr std::size_t kNullTrackedColumnCount = 16;
 
-  explicit EdgeBranch(Arena& arena) : children(&arena), ranges(&arena) {}
+  explicit EdgeBranch(Arena& arena) : children(&arena), ranges(&arena), totals(&arena) {}
 
   std::size_t find_child(const EdgeKey& key) const {
     const std::size_t last_index = children.size() - 1;
     if (last_index == 0 || children[last_index].first_key <= key) return last_index;
-    std::size_t index = count_preceding_keys(last_index, key, [&](std::size_t probe) {
-      const EdgeKey& first_key = children[probe + 1].first_key;
-      return std::pair(first_key.id, first_key.neighbor_low);
-    });
+    const bool has_times = children[last_index].first_key.has_time();
+    const auto first_field = has_times ? &EdgeKey::time : &EdgeKey::id;
+    const auto second_field = has_times ? &EdgeKey::id : &EdgeKey::neighbor_low;
+    std::size_t index = count_preceding_keys(
+        last_index, {key.*first_field, key.*second_field}, [&](std::size_t probe) {
+          const EdgeKey& first_key = children[probe + 1].first_key;
+          return std::pair(first_key.*first_field, first_key.*second_field);
+        });
     while (children[index + 1].first_key <= key) ++index;
     return index;
   }
 
-  // The ranges of the non-null cells of the columns from kLeadingColumnCount.
+  // The edge id and the columns from kLeadingColumnCount have ranges.
+  static bool has_range(std::size_t column) {
+    return column == kEdgeIdColumn || column >= kLeadingColumnCount;
+  }
+  static std::size_t get_range_offset(std::size_t column) {
+    return column == kEdgeIdColumn ? 0 : column - kLeadingColumnCount + 1;
+  }
+
+  // The ranges of the non-null cells below one child.
   std::span<CellRange> get_ranges(std::size_t index) {
     return {ranges.data() + index * range_count, range_count};
   }
 
   bool can_match(std::size_t index, std::span<const CellFilter> filters) const {
     return std::ranges::all_of(filters, [&](const CellFilter& filter) {
-      return filter.column < kLeadingColumnCount ||
-             (filter.accepts_null && may_have_nulls(filter.column)) ||
+      return !has_range(filter.column) || (filter.accepts_null && may_have_nulls(filter.column)) ||
              get_range(index, filter.column).intersects(filter.range);
     });
   }
 
   CellRange get_range(std::size_t index, std::size_t column) const {
-    const std::size_t offset = column - kLeadingColumnCount;
+    const std::size_t offset = get_range_offset(column);
     return offset < range_count ? ranges[index * range_count + offset] : CellRange{};
   }
 
@@ -78,10 +92,12 @@ struct EdgeBranch {
   }
 
   void include_row(std::size_t index, RowSpan row) {
-    reserve_ranges(row.size() - kLeadingColumnCount);
+    reserve_ranges(get_range_offset(row.size()));
+    const std::span<CellRange> child_ranges = get_ranges(index);
+    child_ranges[0].include_cell(row[kEdgeIdColumn]);
     include_nulls(row.size(), [&](std::size_t column) { return row[column].is_null; });
     for (std::size_t column = kLeadingColumnCount; column < row.size(); ++column) {
-      get_ranges(index)[column - kLeadingColumnCount].include_cell(row[column]);
+      child_ranges[get_range_offset(column)].include_cell(row[column]);
     }
   }
 
@@ -92,6 +108,14 @@ struct EdgeBranch {
     }
   }
 
+  // Elements that the list's TotalsLayout has gained since may be missing.
+  std::span<const std::int64_t> get_totals(std::size_t index) const {
+    return {totals.data() + index * total_count, total_count};
+  }
+  void add_to_totals(std::size_t index, std::span<const std::int64_t> addend);
+  // Sets the totals of a child from its rows, or from the totals of its children.
+  void compute_totals(std::size_t index, const TotalsLayout& layout);
+
   void insert_child(std::size_t index, const Child& child) {
     // Children are added rarely, so the vectors grow without spare capacity.
     children.reserve(children.size() + 1);
@@ -99,6 +123,9 @@ struct EdgeBranch {
     children.insert(children.begin() + static_cast<std::ptrdiff_t>(index), child);
     ranges.insert(ranges.begin() + static_cast<std::ptrdiff_t>(index * range_count), range_count,
                   CellRange{});
+    totals.reserve(totals.size() + total_count);
+    totals.insert(totals.begin() + static_cast<std::ptrdiff_t>(index * total_count), total_count,
+                  0);
   }
 
   void erase_children(std::size_t begin, std::size_t end) {
@@ -106,6 +133,8 @@ struct EdgeBranch {
                    children.begin() + static_cast<std::ptrdiff_t>(end));
     ranges.erase(ranges.begin() + static_cast<std::ptrdiff_t>(begin * range_count),
                  ranges.begin() + static_cast<std::ptrdiff_t>(end * range_count));
+    totals.erase(totals.begin() + static_cast<std::ptrdiff_t>(begin * total_count),
+                 totals.begin() + static_cast<std::ptrdiff_t>(end * total_count));
   }
 
   std::pmr::vector<Child> children;  // At least two.
@@ -113,7 +142,11 @@ struct EdgeBranch {
   std::uint16_t range_count = 0;  // Per child.
   // One bit per column from kLeadingColumnCount: set only if no row below, old or current, is null.
   std::uint16_t non_null_columns = 0xffff;
+  std::uint16_t total_count = 0;    // Per child.
+  ListIndex* list_index = nullptr;  // Only in a root.
+  std::pmr::vector<std::int64_t>
+      totals;  // Of the current rows, dead or not, if the list has totals.
 };
-static_assert(sizeof(EdgeBranch) <= EdgeTree::kBranchBytes);
+static_assert(sizeof(EdgeBranch) - sizeof(EdgeBranch::totals) <= EdgeTree::kBranchBytes);
 
 }  // namespace epochgraph::graph_internal

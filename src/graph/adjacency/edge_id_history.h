@@ -7,7 +7,7 @@
 #include <cstdint>
 #include <deque>
 
-#include "graph/memory/cell.h"
+#include "graph/adjacency/edge_row.h"
 #include "graph/memory/undo_log.h"
 
 namespace epochgraph::graph_internal {
@@ -15,6 +15,11 @@ namespace epochgraph::graph_internal {
 class EdgeIdHistory {
  public:
   std::int64_t get_latest_max_id() const { return max_id_; }
+  // A key with a time follows the keys of all ids, so it is recorded as the greatest one.
+  static std::int64_t get_recorded_id(const EdgeKey& key) {
+    return key.has_time() ? kMaxCell : key.id;
+  }
+  bool may_have_timed_keys() const { return max_id_ == kMaxCell; }
 
   // The greatest id among the changes that precede `end`, which is the end of a retained epoch.
   std::int64_t find_max_id(UndoPosition end) const {

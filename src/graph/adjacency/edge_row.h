@@ -23,12 +23,29 @@ inline constexpr std::size_t kNeighborHighColumn = 2;
 inline constexpr std::size_t kInsertEpochColumn = 3;
 inline constexpr std::size_t kLeadingColumnCount = 4;  // Every edge type has these.
 inline constexpr std::size_t kEdgeIdTextColumn = 4;
+inline constexpr int kTimeColumnBits = 5;  // In the header of a block.
 
-// Identifies and orders the rows of one list.
+// A counter stays below 2^40, and orders its edges by time already. A wide id, such as the hash of
+// a string, probably does not.
+inline bool is_wide_id(std::int64_t id) {
+  constexpr std::uint64_t kMinWideId = std::uint64_t{1} << 40;
+  return static_cast<std::uint64_t>(id) + kMinWideId >= 2 * kMinWideId;
+}
+
+inline constexpr std::int64_t kNoTime = kMinCell;
+
+// `cell` is the row's value of RowLayout::time_column.
+inline std::int64_t get_key_time(std::int64_t id, const Cell& cell) {
+  return !cell.is_null && is_wide_id(id) ? cell.value : kNoTime;
+}
+
+// Orders the rows of one list by (time, id, neighbor). The id and the neighbor identify an edge, so
+// an update of its time removes one row and inserts another.
 struct EdgeKey {
   std::int64_t id = 0;
   std::int64_t neighbor_low = 0;
   std::int64_t neighbor_high = 0;
+  std::int64_t time = kNoTime;  // See get_key_time.
 
   static EdgeKey make_key(std::int64_t id, const NodeKey& neighbor) {
     return {id, static_cast<std::int64_t>(neighbor.low), neighbor.high};
@@ -37,23 +54,34 @@ struct EdgeKey {
     return {static_cast<std::uint64_t>(neighbor_low), static_cast<std::uint32_t>(neighbor_high),
             label};
   }
-  EdgeKey get_successor() const { return {id, neighbor_low, neighbor_high + 1}; }
-  auto operator<=>(const EdgeKey&) const = default;
+  bool has_time() const { return time != kNoTime; }
+  EdgeKey get_successor() const { return {id, neighbor_low, neighbor_high + 1, time}; }
+  bool operator==(const EdgeKey&) const = default;
+  std::strong_ordering operator<=>(const EdgeKey& other) const {
+    if (time != other.time) return time <=> other.time;
+    if (id != other.id) return id <=> other.id;
+    if (neighbor_low != other.neighbor_low) return neighbor_low <=> other.neighbor_low;
+    return neighbor_high <=> other.neighbor_high;
+  }
 };
 
-// Below and above the key of every row.
-inline constexpr EdgeKey kMinEdgeKey{kMinCell, kMinCell, kMinCell};
-inline constexpr EdgeKey kMaxEdgeKey{kMaxCell, kMaxCell, kMaxCell};
+// Below every key that has `time`.
+constexpr EdgeKey make_first_key(std::int64_t time) { return {kMinCell, kMinCell, kMinCell, time}; }
 
-// The number of `count` sorted keys whose (id, neighbor_low), as returned by `get_prefix(index)`,
-// is below that of `key`. It has no unpredictable branch. Requires `count` > 0.
+// Below and above the key of every row.
+inline constexpr EdgeKey kMinEdgeKey = make_first_key(kNoTime);
+inline constexpr EdgeKey kMaxEdgeKey{kMaxCell, kMaxCell, kMaxCell, kMaxCell};
+
+// The number of `count` sorted keys whose two leading fields, as returned by `get_prefix(index)`,
+// are below `bound`. It has no unpredictable branch. Requires `count` > 0.
 template <typename PrefixGetter>
-std::size_t count_preceding_keys(std::size_t count, const EdgeKey& key, PrefixGetter get_prefix) {
+std::size_t count_preceding_keys(std::size_t count, std::pair<std::int64_t, std::int64_t> bound,
+                                 PrefixGetter get_prefix) {
   const auto is_preceding = [&](std::size_t index) -> std::size_t {
-    const auto [id, neighbor_low] = get_prefix(index);
-    return static_cast<std::size_t>(id < key.id) |
-           (static_cast<std::size_t>(id == key.id) &
-            static_cast<std::size_t>(neighbor_low < key.neighbor_low));
+    const auto [first, second] = get_prefix(index);
+    return static_cast<std::size_t>(first < bound.first) |
+           (static_cast<std::size_t>(first == bound.first) &
+            static_cast<std::size_t>(second < bound.second));
   };
   std::size_t begin = 0;
   for (; count > 1; count -= count / 2) begin += count / 2 * is_preceding(begin + count / 2);
@@ -63,9 +91,13 @@ std::size_t count_preceding_keys(std::size_t count, const EdgeKey& key, PrefixGe
 using EdgeRow = absl::InlinedVector<Cell, 12>;
 using RowSpan = std::span<const Cell>;
 
-inline EdgeKey get_row_key(RowSpan row) { return {row[0].value, row[1].value, row[2].value}; }
 inline Cell get_row_cell(RowSpan row, std::size_t column) {
   return column < row.size() ? row[column] : Cell{};
+}
+// The key has no time if `time_column` is 0.
+inline EdgeKey get_row_key(RowSpan row, std::size_t time_column) {
+  return {row[0].value, row[1].value, row[2].value,
+          time_column != 0 ? get_key_time(row[0].value, get_row_cell(row, time_column)) : kNoTime};
 }
 // Makes `row` an edge without properties.
 inline void reset_row(const EdgeKey& key, std::size_t column_count, EdgeRow& row) {
@@ -92,6 +124,21 @@ struct CellFilter {
   }
 };
 
+inline CellRange intersect_ranges(const CellRange& left, const CellRange& right) {
+  return {std::max(left.min, right.min), std::min(left.max, right.max)};
+}
+
+// The conjunction of those of `filters` that test `column`.
+inline CellFilter combine_filters(std::span<const CellFilter> filters, std::size_t column) {
+  CellFilter combined{column, {kMinCell, kMaxCell}, true};
+  for (const CellFilter& filter : filters) {
+    if (filter.column != column) continue;
+    combined.range = intersect_ranges(combined.range, filter.range);
+    combined.accepts_null &= filter.accepts_null;
+  }
+  return combined;
+}
+
 // Accepts the rows whose insert epoch does not hide them from a read at `epoch`.
 inline CellFilter make_insert_filter(Epoch epoch) {
   return {kInsertEpochColumn, {kMinCell, static_cast<std::int64_t>(epoch.value)}, true};
@@ -113,6 +160,9 @@ struct RowLayout {
   ScalarType id_type;
   std::optional<TtlDefinition> ttl;
   std::size_t first_property_column = 0;
+  // Of the TTL property, or else of the first timestamp; or 0. It changes only from 0 to a column
+  // that is added to the type, which changes no key.
+  std::size_t time_column = 0;
   std::vector<ScalarType> column_types;
   std::vector<std::size_t> text_columns;
   TextCoder* text_coder = nullptr;  // Owned and set by the Store.
@@ -127,7 +177,10 @@ inline RowLayout::RowLayout(const EdgeTypeDefinition& definition)
   for (const auto& property : definition.properties) column_types.push_back(property.type);
   for (std::size_t column = 0; column < column_types.size(); ++column) {
     if (column_types[column] == ScalarType::kString) text_columns.push_back(column);
+    if (column_types[column] == ScalarType::kTimestamp && time_column == 0) time_column = column;
   }
+  if (ttl) time_column = get_column(ttl->property);
+  if (time_column >> kTimeColumnBits != 0) time_column = 0;
 }
 
 }  // namespace epochgraph::graph_internal

@@ -4,6 +4,7 @@
 
 #include "graph/adjacency/edge_branch.h"
 #include "graph/adjacency/edge_undo.h"
+#include "graph/adjacency/window_totals.h"
 
 namespace epochgraph::graph_internal {
 namespace {
@@ -80,19 +81,78 @@ void EdgeScanner::add_key_filters() {
     end_ = kMinEdgeKey;
     return;
   }
-  if (has_id_filter) {
+  may_match_timed_keys_ = (is_wide_id(ids.min) || is_wide_id(ids.max)) &&
+                          layout_.time_column != 0 &&
+                          store_.edge_ids[scan_.list.edge_type.value].may_have_timed_keys();
+  if (has_id_filter && may_match_timed_keys_) {
+    filters_.push_back({kEdgeIdColumn, ids});
+    if (ids.min == ids.max) exact_id_ = ids.min;
+  } else if (has_id_filter) {
     begin_.id = ids.min;
-    end_.id = ids.max;
+    end_ = {ids.max, kMaxCell, kMaxCell};
   }
   if (!scan_.neighbor) return;
   const EdgeKey key = EdgeKey::make_key(ids.min, *scan_.neighbor);
-  if (ids.min == ids.max) {
+  if (ids.min == ids.max && !may_match_timed_keys_) {
     begin_ = key;
     end_ = key.get_successor();
   } else {
     filters_.push_back({kNeighborLowColumn, {key.neighbor_low, key.neighbor_low}});
     filters_.push_back({kNeighborHighColumn, {key.neighbor_high, key.neighbor_high}});
   }
+}
+
+bool EdgeScanner::scan_tree(EdgeTree tree, EdgeKey& position, WorkBudget& budget,
+                            EdgeVisitor visitor) {
+  // Any other `end_` has no time.
+  if (!may_match_timed_keys_ || !tree.is_branch() || end_ != kMaxEdgeKey)
+    return scan_range(tree, position, budget, visitor);
+  if (scan_.batch != nullptr && scan_.batch->accepts_totals && position == kMinEdgeKey &&
+      text_filters_.empty() &&
+      add_window_totals(store_, state_, list_id_, tree, filters_, *scan_.batch, budget)) {
+    return true;
+  }
+  KeyRanges ranges = find_key_ranges(tree, budget);
+  if (scan_.is_descending) std::ranges::reverse(ranges);
+  for (const EdgeKeyRange& range : ranges) {
+    if (scan_.is_descending ? position <= range.begin : position >= range.end) continue;
+    begin_ = range.begin;
+    end_ = range.end;
+    if (!scan_range(tree, position, budget, visitor)) return false;
+    position = scan_.is_descending ? begin_ : end_;
+    if (budget <= 0 && &range != &ranges.back()) return false;
+  }
+  return true;
+}
+
+EdgeScanner::KeyRanges EdgeScanner::find_key_ranges(EdgeTree tree, WorkBudget& budget) const {
+  // The bounds of the matching keys of any one time.
+  EdgeKeyRange bounds{kMinEdgeKey, kMaxEdgeKey};
+  if (exact_id_) bounds.begin.id = bounds.end.id = *exact_id_;
+  if (exact_id_ && scan_.neighbor) {
+    bounds.begin = EdgeKey::make_key(*exact_id_, *scan_.neighbor);
+    bounds.end = bounds.begin.get_successor();
+  }
+  KeyRanges ranges;
+  const auto add_range = [&](std::int64_t first_time, std::int64_t last_time) {
+    bounds.begin.time = first_time;
+    bounds.end.time = last_time;
+    ranges.push_back(bounds);
+  };
+  const CellRange window = intersect_ranges(combine_filters(filters_, layout_.time_column).range,
+                                            {kNoTime + 1, kMaxCell});
+  if (const ListIndex* index = ListIndex::find_index(tree);
+      index != nullptr && (exact_id_ || scan_.neighbor)) {
+    if (const auto times = index->find_times(exact_id_, scan_.neighbor, state_.end, budget)) {
+      for (const std::int64_t time : *times) {
+        if (time == kNoTime || window.contains(time)) add_range(time, time);
+      }
+      return ranges;
+    }
+  }
+  add_range(kNoTime, kNoTime);
+  if (!window.is_empty()) add_range(window.min, window.max);
+  return ranges;
 }
 
 bool EdgeScanner::scan_ascending(EdgeTree tree, EdgeKey& position, WorkBudget& budget,
@@ -185,7 +245,7 @@ bool EdgeScanner::scan_block(const EdgeBlock& block, const EdgeKey& end_key, Edg
     block.prefetch_text(filter.column, selection);
     charge_work(budget, 2 * static_cast<WorkBudget>(selection.count));
   }
-  if (is_unchanged && scan_.batch != nullptr) {
+  if (is_unchanged && (scan_.batch != nullptr || neighbor_counter_ != nullptr)) {
     append_to_batch(block, selection, budget);
     return true;
   }
@@ -274,6 +334,7 @@ void EdgeScanner::append_to_batch(const EdgeBlock& block, RowSelection& selectio
       return is_row_accepted(row, budget);
     });
   }
+  if (neighbor_counter_ != nullptr) return neighbor_counter_->add_rows(block, selection);
   scan_.batch->edge_count += selection.count;
   for (EdgeBatch::Column& column : scan_.batch->columns) {
     charge_work(budget, static_cast<WorkBudget>(selection.count) / 2);

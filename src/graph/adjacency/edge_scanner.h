@@ -7,6 +7,7 @@
 #include <absl/container/inlined_vector.h>
 
 #include "graph/adjacency/edge_branch.h"
+#include "graph/adjacency/neighbor_counter.h"
 #include "graph/snapshot.h"
 #include "graph/store.h"
 
@@ -25,7 +26,9 @@ struct EdgeRowView {
       return layout->text_coder->decode_text(column, cell);
     return layout->text_coder->decode_id(get_cell(kEdgeIdColumn).value, cell, id_text);
   }
-  EdgeKey get_key() const { return block != nullptr ? block->get_key(index) : get_row_key(cells); }
+  EdgeKey get_key() const {
+    return block != nullptr ? block->get_key(index) : get_row_key(cells, layout->time_column);
+  }
 
   const RowLayout* layout = nullptr;
   LabelId neighbor_label;
@@ -42,11 +45,10 @@ class EdgeScanner {
               const EdgeScan& scan);
 
   // Visits the rows from `position`, or those below it if the scan is descending, and advances it.
-  // Returns true if the scan is complete.
-  bool scan_tree(EdgeTree tree, EdgeKey& position, WorkBudget& budget, EdgeVisitor visitor) {
-    return scan_.is_descending ? scan_descending(tree, position, budget, visitor)
-                               : scan_ascending(tree, position, budget, visitor);
-  }
+  // Returns true if the scan is complete. It must be the last call on this scanner.
+  bool scan_tree(EdgeTree tree, EdgeKey& position, WorkBudget& budget, EdgeVisitor visitor);
+  // Makes the scan add the rows of whole blocks to `counter`, instead of visiting them.
+  void set_neighbor_counter(NeighborCounter& counter) { neighbor_counter_ = &counter; }
   // Visits the rows of `block`, whose keys end at `end_key`, from `position`. If the visitor or the
   // budget stops the scan, it returns false and advances `position`.
   bool scan_block(const EdgeBlock& block, const EdgeKey& end_key, EdgeKey& position,
@@ -66,6 +68,15 @@ class EdgeScanner {
     const ValueRange* range;
   };
 
+  using KeyRanges = absl::InlinedVector<EdgeKeyRange, 2>;
+
+  // The increasing ranges of the keys that may match, in a branched list whose keys may have times.
+  KeyRanges find_key_ranges(EdgeTree tree, WorkBudget& budget) const;
+  // These are as scan_tree, for the keys in [begin_, end_).
+  bool scan_range(EdgeTree tree, EdgeKey& position, WorkBudget& budget, EdgeVisitor visitor) {
+    return scan_.is_descending ? scan_descending(tree, position, budget, visitor)
+                               : scan_ascending(tree, position, budget, visitor);
+  }
   bool scan_ascending(EdgeTree tree, EdgeKey& position, WorkBudget& budget, EdgeVisitor visitor);
   bool scan_descending(EdgeTree tree, EdgeKey& position, WorkBudget& budget, EdgeVisitor visitor);
   // Applies the cell filters, insert epochs and tombstones to current rows.
@@ -101,6 +112,9 @@ class EdgeScanner {
   const RowLayout& layout_;
   const bool is_split_;
   const bool has_tombstones_;
+  bool may_match_timed_keys_ = false;
+  std::optional<std::int64_t> exact_id_;  // Only with `may_match_timed_keys_`.
+  NeighborCounter* neighbor_counter_ = nullptr;
   EdgeKey begin_ = kMinEdgeKey;
   EdgeKey end_ = kMaxEdgeKey;
   absl::InlinedVector<CellFilter, 6> filters_;

@@ -6,17 +6,11 @@
 #include "graph/adjacency/edge_branch.h"
 #include "graph/adjacency/edge_history.h"
 #include "graph/adjacency/edge_undo.h"
+#include "graph/adjacency/list_index.h"
 
 namespace epochgraph::graph_internal {
 
 namespace {
-
-// Bounds the cost of an update if rows are wide.
-constexpr std::size_t kMaxBlockCellCount = 16 * kMaxBlockRowCount;
-
-std::size_t get_max_row_count(std::size_t column_count) {
-  return std::clamp<std::size_t>(kMaxBlockCellCount / column_count, 8, kMaxBlockRowCount);
-}
 
 EdgeBranch* create_branch(Arena& arena) {
   return std::pmr::polymorphic_allocator<>(&arena).new_object<EdgeBranch>(arena);
@@ -95,6 +89,7 @@ void evacuate_branches(EdgeTree& root, const EdgeKey& key, Arena& arena) {
     }
     evacuate_vector(branch->children);
     evacuate_vector(branch->ranges);
+    if (!branch->totals.empty()) evacuate_vector(branch->totals);
     slot = &branch->children[branch->find_child(key)].tree;
   }
 }
@@ -105,7 +100,9 @@ void prefetch_children(const EdgeBranch& branch) {
 
 EdgeTree prefetch_child(EdgeBranch& branch, const EdgeKey& key) {
   const std::size_t index = branch.find_child(key);
-  __builtin_prefetch(branch.get_ranges(index).data());
+  prefetch_bytes(branch.get_ranges(index).data(), branch.get_ranges(index).size_bytes());
+  if (branch.total_count > 0)
+    prefetch_bytes(branch.get_totals(index).data(), branch.get_totals(index).size_bytes());
   return branch.children[index].tree;
 }
 
@@ -138,10 +135,14 @@ EdgeTree& EdgeTreeEditor::get_slot(std::size_t depth) {
   return depth == 0 ? root_ : path_[depth - 1].branch->children[path_[depth - 1].index].tree;
 }
 
+void EdgeTreeEditor::add_to_totals(std::span<const std::int64_t> addend) {
+  for (const Step& step : path_) step.branch->add_to_totals(step.index, addend);
+}
+
 void EdgeTreeEditor::write_row(const RowWrite& write, RowSpan row, UndoChain undo,
-                               EdgeHistoryEditor& history, RowBuffer& scratch) {
+                               EdgeHistoryEditor* history, RowBuffer& scratch) {
   column_count_ = row.size();
-  const auto [index, is_insert, is_above_undo_keys] = write;
+  const auto [index, is_insert, is_above_undo_keys, time_column] = write;
   EdgeBlock* block = get_block();
   const std::size_t row_count =
       (block != nullptr ? block->get_row_count() : 0) + (is_insert ? 1 : 0);
@@ -153,19 +154,20 @@ void EdgeTreeEditor::write_row(const RowWrite& write, RowSpan row, UndoChain und
       get_end_key() == kMaxEdgeKey;
   const bool is_overfull = is_append || (is_insert && row_count > max_row_count);
   if (is_append && is_above_undo_keys) {
-    scratch.reset_rows(row.size());
+    scratch.reset_rows(row.size(), time_column);
     scratch.insert_row(0, row);
     return append_block(EdgeBlock::create_block(scratch, 0, 1, arena_));
   }
   for (const Step& step : path_) step.branch->include_row(step.index, row);
-  if (block != nullptr && !is_overfull && block->can_encode(row)) {
+  if (block != nullptr && !is_overfull && time_column <= block->get_time_column() &&
+      block->can_encode(row)) {
     if (is_insert) {
       block = EdgeBlock::insert_row(block, index, row, arena_);
     } else {
       block->encode_row(index, row);
     }
   } else {
-    scratch.reset_rows(row.size());
+    scratch.reset_rows(row.size(), time_column);
     if (block != nullptr) {
       block->append_rows_to(scratch);
       EdgeBlock::free_block(block, arena_);
@@ -174,10 +176,11 @@ void EdgeTreeEditor::write_row(const RowWrite& write, RowSpan row, UndoChain und
     if (is_overfull) {
       const bool has_undo_record = row[kInsertEpochColumn].is_null;
       const std::size_t split_index = is_append ? index : row_count / 2;
+      if (history == nullptr) return split_block(scratch, split_index, {});
       return split_block(
           scratch, split_index,
-          history.split_chain(undo, {get_begin_key(), get_end_key()}, scratch.get_key(split_index),
-                              is_append && has_undo_record));
+          history->split_chain(undo, {get_begin_key(), get_end_key()}, scratch.get_key(split_index),
+                               is_append && has_undo_record));
     }
     block = EdgeBlock::create_block(scratch, 0, row_count, arena_);
   }
@@ -208,6 +211,7 @@ void EdgeTreeEditor::insert_sibling(std::size_t depth, const EdgeKey& first_key,
   if (depth == 0) {
     parent.branch = create_branch(arena_);
     parent.branch->insert_child(0, {kMinEdgeKey, root_});
+    if (root_.is_branch()) std::swap(parent.branch->list_index, root_.get_branch()->list_index);
     root_ = EdgeTree(parent.branch);
   } else {
     parent = path_[depth - 1];
@@ -219,6 +223,11 @@ void EdgeTreeEditor::insert_sibling(std::size_t depth, const EdgeKey& first_key,
   }
   if (is_tree_changed || depth == 0) compute_ranges(branch, parent.index);
   compute_ranges(branch, parent.index + 1);
+  if (const ListIndex* index = ListIndex::find_index(root_);
+      index != nullptr && index->get_totals() != nullptr) {
+    branch.compute_totals(parent.index, index->get_totals()->layout);
+    branch.compute_totals(parent.index + 1, index->get_totals()->layout);
+  }
   for (std::size_t level = 0; level + 1 < depth; ++level) {
     path_[level].branch->include_ranges(path_[level].index, branch.get_ranges(parent.index + 1));
     path_[level].branch->non_null_columns &= branch.non_null_columns;
@@ -231,10 +240,12 @@ void EdgeTreeEditor::insert_sibling(std::size_t depth, const EdgeKey& first_key,
   for (std::size_t index = kSplitIndex; index < kMaxChildCount; ++index) {
     upper_half.insert_child(index - kSplitIndex, branch.children[index]);
     upper_half.include_ranges(index - kSplitIndex, branch.get_ranges(index));
+    upper_half.add_to_totals(index - kSplitIndex, branch.get_totals(index));
   }
   branch.erase_children(kSplitIndex, kMaxChildCount);
   branch.children.shrink_to_fit();
   branch.ranges.shrink_to_fit();
+  branch.totals.shrink_to_fit();
   insert_sibling(depth - 1, upper_half.children[0].first_key, EdgeTree(&upper_half));
 }
 
@@ -242,7 +253,7 @@ void EdgeTreeEditor::insert_sibling(std::size_t depth, const EdgeKey& first_key,
 // the ranges of the block that they come from, or with unbounded ones if that block had none.
 void EdgeTreeEditor::inherit_ranges(EdgeBranch& branch, std::size_t index, bool has_ranges) const {
   if (!has_ranges) {
-    branch.reserve_ranges(column_count_ - kLeadingColumnCount);
+    branch.reserve_ranges(EdgeBranch::get_range_offset(column_count_));
     std::ranges::fill(branch.get_ranges(index), CellRange{kMinCell, kMaxCell});
     branch.non_null_columns = 0;
   }
@@ -261,11 +272,12 @@ void EdgeTreeEditor::compute_ranges(EdgeBranch& branch, std::size_t index) {
     return;
   }
   const EdgeBlock& block = *tree.get_block();
-  branch.reserve_ranges(block.get_column_count() - kLeadingColumnCount);
+  branch.reserve_ranges(EdgeBranch::get_range_offset(block.get_column_count()));
   branch.include_nulls(block.get_column_count(),
                        [&](std::size_t column) { return block.may_have_nulls(column); });
-  for (std::size_t column = kLeadingColumnCount; column < block.get_column_count(); ++column) {
-    branch.get_ranges(index)[column - kLeadingColumnCount].include_range(
+  for (std::size_t column = 0; column < block.get_column_count(); ++column) {
+    if (!EdgeBranch::has_range(column)) continue;
+    branch.get_ranges(index)[EdgeBranch::get_range_offset(column)].include_range(
         block.compute_range(column));
   }
   if (block.undo.has_old_rows == 0 || block.undo.is_indexed != 0) return;
@@ -287,6 +299,11 @@ void EdgeTreeEditor::remove_block() {
   branch->erase_children(index, index + 1);
   if (branch->children.size() > 1) return;
   get_slot(path_.size() - 1) = branch->children[0].tree;
+  if (branch->list_index != nullptr && root_.is_branch()) {
+    root_.get_branch()->list_index = branch->list_index;
+  } else if (branch->list_index != nullptr) {
+    branch->list_index->mark_obsolete();
+  }
   std::pmr::polymorphic_allocator<>(&arena_).delete_object(branch);
 }
 
@@ -311,6 +328,7 @@ void EdgeTreeEditor::merge_block(RowBuffer& scratch) {
   predecessor = EdgeTree(EdgeBlock::create_block(scratch, 0, row_count, arena_));
   predecessor.get_block()->undo = undo;
   branch->include_ranges(index - 1, branch->get_ranges(index));
+  branch->add_to_totals(index - 1, branch->get_totals(index));
   remove_block();
 }
 

@@ -19,6 +19,12 @@ namespace epochgraph::graph_internal {
 struct EdgeBranch;
 class EdgeHistoryEditor;
 
+// Bounds the cost of an update if rows are wide.
+inline std::size_t get_max_row_count(std::size_t column_count) {
+  constexpr std::size_t kMaxBlockCellCount = 16 * kMaxBlockRowCount;
+  return std::clamp<std::size_t>(kMaxBlockCellCount / column_count, 8, kMaxBlockRowCount);
+}
+
 // A tagged pointer: null, a block or a branch. The top bits of a block's pointer hold its size at
 // the pointer's creation, so that all of it is prefetched without waiting for its header.
 class EdgeTree {
@@ -40,7 +46,7 @@ class EdgeTree {
                    is_branch() ? kBranchBytes : std::min(bits_ >> kSizeShift, max_size));
   }
 
-  static constexpr std::size_t kBranchBytes = 72;
+  static constexpr std::size_t kBranchBytes = 80;
 
  private:
   static constexpr int kSizeShift = 48;
@@ -82,6 +88,7 @@ struct RowWrite {
   bool is_insert = false;  // Otherwise the row at `index` is overwritten.
   // No undo record has the row's key or a greater one; see EdgeIdHistory.
   bool is_above_undo_keys = false;
+  std::size_t time_column = 0;  // 0 unless the row's key has a time.
 };
 
 // Updates the block to which one key leads. Any update invalidates the editor, except
@@ -96,8 +103,11 @@ class EdgeTreeEditor {
 
   // `block` has the same rows or fewer.
   void replace_block(EdgeBlock* block) { *slot_ = EdgeTree(block); }
-  // Writes `row` and sets the block's undo chain.
-  void write_row(const RowWrite& write, RowSpan row, UndoChain undo, EdgeHistoryEditor& history,
+  // Updates the totals above the block, before the caller changes its rows.
+  void add_to_totals(std::span<const std::int64_t> addend);
+  // Writes `row` and sets the block's undo chain. `history` is null if the tree has no undo
+  // records.
+  void write_row(const RowWrite& write, RowSpan row, UndoChain undo, EdgeHistoryEditor* history,
                  RowBuffer& scratch);
   // `block` has no undo chain, and its keys are above all others, those of undo records included.
   // Requires the last block's editor.

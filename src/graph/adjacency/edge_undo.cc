@@ -7,6 +7,7 @@ constexpr std::uint8_t kHasRow = 1;
 constexpr std::uint8_t kHasDeath = 2;
 constexpr std::uint8_t kHasNeighborHigh = 4;
 constexpr std::uint8_t kHasWideNeighborLow = 8;
+constexpr std::uint8_t kHasTime = 16;
 
 enum CellTag : std::uint8_t { kEndTag, kNullTag, kCellTag, kTextTag };
 
@@ -19,7 +20,8 @@ void encode_edge_undo(const EdgeKey& key, RowSpan old_row, UndoPosition death,
   const bool is_wide = key.neighbor_low >> 32 != 0;
   writer.write_byte((old_row.empty() ? 0 : kHasRow) | (death == kNever ? 0 : kHasDeath) |
                     (key.neighbor_high == 0 ? 0 : kHasNeighborHigh) |
-                    (is_wide ? kHasWideNeighborLow : 0));
+                    (is_wide ? kHasWideNeighborLow : 0) | (key.has_time() ? kHasTime : 0));
+  if (key.has_time()) writer.write_signed_varint(key.time);
   writer.write_signed_varint(key.id);
   if (is_wide) {
     writer.write_fixed(key.neighbor_low);
@@ -49,6 +51,7 @@ void encode_edge_undo(const EdgeKey& key, RowSpan old_row, UndoPosition death,
 
 EdgeUndoReader::EdgeUndoReader(const UndoLog& log, UndoPosition position)
     : reader_(log.get_payload(position)), flags_(reader_.read_byte()) {
+  if ((flags_ & kHasTime) != 0) key_.time = reader_.read_signed_varint();
   key_.id = reader_.read_signed_varint();
   key_.neighbor_low = (flags_ & kHasWideNeighborLow) != 0 ? reader_.read_fixed<std::int64_t>()
                                                           : reader_.read_fixed<std::uint32_t>();

@@ -10,17 +10,28 @@ namespace {
 // For such a row, a redundant undo record is cheaper than a walk of the chain.
 constexpr std::size_t kMaxNarrowColumnCount = 16;
 
+// The key of the stored row with the id and the neighbor of `sought`, or else `sought`.
+EdgeKey resolve_key(EdgeTree tree, const RowLayout& layout, const EdgeKey& sought) {
+  if (!is_wide_id(sought.id) || layout.time_column == 0 || tree.is_null()) return sought;
+  if (const ListIndex* index = ListIndex::find_index(tree))
+    return index->find_key(tree, sought).value_or(sought);
+  const EdgeKey untimed{sought.id, sought.neighbor_low, sought.neighbor_high};
+  return find_block(tree, untimed, untimed).block->find_key(sought).value_or(sought);
+}
+
 }  // namespace
 
 EdgeWriter::RowLookup::RowLookup(Store& store, const NodeRecord& node, AdjacencyList& list,
-                                 const EdgeKey& key)
-    : list_id(node, list.get_key()),
+                                 const EdgeKey& sought)
+    : node(node),
+      list_id(node, list.get_key()),
       layout(store.layouts[list.get_key().edge_type.value]),
+      key(resolve_key(list.tree, layout, sought)),
       editor(list.tree, key, store.arena, store.log) {
   const EdgeBlock* block = editor.get_block();
   if (block == nullptr) return;
   index = block->find_lower_bound(key);
-  if (index == block->get_row_count() || block->get_key(index) != key) return;
+  if (!block->has_key_at(index, key)) return;
   row.resize(layout.get_column_count());
   block->decode_row(index, row);
   if (store.tombstones.has_label(list_id.key.neighbor_label)) {
@@ -37,8 +48,8 @@ bool EdgeWriter::RowLookup::is_live(TimestampMs timestamp) const {
 
 bool EdgeWriter::merge_row(const NodeRecord& node, AdjacencyList& list, const EdgeKey& key,
                            const Record& record, TimestampMs timestamp) {
-  RowLookup lookup(store_, node, list, key);
-  const RowLayout& layout = lookup.layout;
+  const RowLayout& layout = store_.layouts[list.get_key().edge_type.value];
+  RowLookup lookup(store_, node, list, add_record_time(key, record, layout));
   const bool is_live = lookup.is_live(timestamp);
   if (is_live) {
     merged_row_ = lookup.row;
@@ -57,18 +68,23 @@ bool EdgeWriter::merge_row(const NodeRecord& node, AdjacencyList& list, const Ed
   return is_live;
 }
 
-void EdgeWriter::write_row(AdjacencyList& list, RowLookup& lookup, std::span<Cell> row) {
+void EdgeWriter::write_row(AdjacencyList& list, RowLookup& lookup, std::span<Cell> row,
+                           bool is_moved) {
   const RowLayout& layout = lookup.layout;
   const EdgeBlock* block = lookup.editor.get_block();
   const EdgeTypeId edge_type = lookup.list_id.key.edge_type;
-  const EdgeKey key = get_row_key(row);
-  store_.record_edge_id(edge_type, key.id);
+  const EdgeKey key = get_row_key(row, layout.time_column);
+  if (key.time != lookup.key.time) return move_row(list, lookup, row);
+  store_.record_edge_id(edge_type, EdgeIdHistory::get_recorded_id(key));
   const bool is_insert = lookup.row.empty();
   const bool is_new_id = store_.is_new_edge_id(edge_type, key.id);
   UndoChain undo = block != nullptr ? block->undo : UndoChain{};
   // An insert epoch takes a tenth of the space of an undo record, but every row of the block pays
   // for the column. So only a new list gets it, until the sweep finds no recent insert in a block.
-  if (is_insert && !is_new_id && (block == nullptr || block->has_insert_epochs())) {
+  // A moved row needs a chain, so that release_text keeps the strings of its old key's records. The
+  // least id is never new, not even while a checkpoint is loaded.
+  if (is_insert && !is_new_id && !is_moved && key.id != kMinCell &&
+      (block == nullptr || block->has_insert_epochs())) {
     row[kInsertEpochColumn] =
         Cell::make_value(static_cast<std::int64_t>(store_.epochs.back().epoch.value + 1));
   } else {
@@ -77,19 +93,56 @@ void EdgeWriter::write_row(AdjacencyList& list, RowLookup& lookup, std::span<Cel
   }
   store_.tombstones.record_write(lookup.list_id, key, store_.log.get_end());
   EdgeHistoryEditor history(store_.log, store_.edge_undo_index, lookup.list_id);
-  lookup.editor.write_row({lookup.index, is_insert, is_new_id}, row, undo, history, scratch_rows_);
+  const bool was_branched = list.tree.is_branch();
+  if (was_branched) index_row(list, lookup, row);
+  lookup.editor.write_row(
+      {lookup.index, is_insert, is_new_id, key.has_time() ? layout.time_column : 0}, row, undo,
+      &history, scratch_rows_);
   if (is_insert) {
     ++list.row_count;
     ++store_.row_count;
-  } else {
-    for (const std::size_t column : layout.text_columns) {
-      if (lookup.row[column].value != row[column].value)
-        release_text(layout, column, lookup.row[column], undo);
+    if (ListIndex* index = ListIndex::find_index(list.tree)) {
+      index->update_length(list);
+    } else if (!was_branched && list.tree.is_branch()) {
+      ListIndex::index_list(store_, lookup.node, list);
     }
+  } else {
+    release_replaced_texts(lookup, row, undo);
   }
   if (layout.ttl) {
     const Cell& cell = row[layout.get_column(layout.ttl->property)];
     if (!cell.is_null) store_.record_expiry(layout, cell.value);
+  }
+}
+
+void EdgeWriter::move_row(AdjacencyList& list, RowLookup& lookup, std::span<Cell> row) {
+  if (!lookup.row.empty()) {
+    EdgeBlock& block = *lookup.editor.get_block();
+    block.undo = append_undo(block.undo, lookup.list_id, lookup.key, lookup.row, lookup.death);
+    release_replaced_texts(lookup, row, block.undo);
+    const auto index = static_cast<std::uint8_t>(lookup.index);
+    detach_rows(lookup.node, list, lookup.editor, {&index, 1});
+  }
+  RowLookup target(store_, lookup.node, list, get_row_key(row, lookup.layout.time_column));
+  write_row(list, target, row, true);
+}
+
+void EdgeWriter::index_row(AdjacencyList& list, RowLookup& lookup, RowSpan row) {
+  ListIndex* index = ListIndex::find_index(list.tree);
+  if (index == nullptr && !lookup.key.has_time()) return;
+  if (index == nullptr) index = &ListIndex::add_index(store_, lookup.node, list);
+  if (lookup.row.empty()) {
+    index->add_key(lookup.key);
+  } else {
+    index->count_row(lookup.editor, lookup.row, true, lookup.death);
+  }
+  index->count_row(lookup.editor, row, false, kNever);
+}
+
+void EdgeWriter::release_replaced_texts(const RowLookup& lookup, RowSpan row, UndoChain undo) {
+  for (const std::size_t column : lookup.layout.text_columns) {
+    if (lookup.row[column].value != row[column].value)
+      release_text(lookup.layout, column, lookup.row[column], undo);
   }
 }
 
@@ -98,20 +151,21 @@ bool EdgeWriter::delete_row(const NodeRecord& node, AdjacencyList& list, const E
   RowLookup lookup(store_, node, list, key);
   if (lookup.row.empty()) return false;
   EdgeBlock& block = *lookup.editor.get_block();
-  block.undo = append_undo(block.undo, lookup.list_id, key, lookup.row, lookup.death);
+  block.undo = append_undo(block.undo, lookup.list_id, lookup.key, lookup.row, lookup.death);
   const auto index = static_cast<std::uint8_t>(lookup.index);
-  erase_rows(list, lookup.editor, {&index, 1});
+  erase_rows(lookup.node, list, lookup.editor, {&index, 1});
   return lookup.is_live(timestamp);
 }
 
 void EdgeWriter::mirror_row(const NodeKey& node, const AdjacencyKey& list, RowSpan row) {
-  const EdgeKey source_key = get_row_key(row);
+  const EdgeKey source_key = get_row_key(row, store_.layouts[list.edge_type.value].time_column);
   const NodeKey hub = source_key.get_neighbor(list.neighbor_label);
   NodeRecord* fragment = store_.find_live_node(NodeRole::kFragment, hub);
   if (fragment == nullptr) fragment = store_.create_node(NodeRole::kFragment, hub, {});
   AdjacencyList& target =
       store_.ensure_list(NodeRole::kFragment, fragment, get_opposite_list(node, list));
-  const EdgeKey key = EdgeKey::make_key(source_key.id, node);
+  EdgeKey key = EdgeKey::make_key(source_key.id, node);
+  key.time = source_key.time;
   RowLookup lookup(store_, *fragment, target, key);
   EdgeRow copy;
   reset_row(key, row.size(), copy);
@@ -161,13 +215,23 @@ void EdgeWriter::release_text(const RowLayout& layout, std::size_t column, const
   }
 }
 
-void EdgeWriter::erase_rows(AdjacencyList& list, EdgeTreeEditor& editor,
+void EdgeWriter::erase_rows(const NodeRecord& node, AdjacencyList& list, EdgeTreeEditor& editor,
                             std::span<const std::uint8_t> indexes) {
   EdgeBlock* block = editor.get_block();
   const RowLayout& layout = store_.layouts[list.get_key().edge_type.value];
   for (const std::size_t column : layout.text_columns) {
     for (const std::uint8_t index : indexes)
       release_text(layout, column, block->get_cell(index, column), block->undo);
+  }
+  detach_rows(node, list, editor, indexes);
+}
+
+void EdgeWriter::detach_rows(const NodeRecord& node, AdjacencyList& list, EdgeTreeEditor& editor,
+                             std::span<const std::uint8_t> indexes) {
+  EdgeBlock* block = editor.get_block();
+  if (ListIndex* list_index = ListIndex::find_index(list.tree)) {
+    for (const std::uint8_t index : indexes)
+      list_index->remove_row({node, list.get_key()}, editor, index);
   }
   editor.replace_block(EdgeBlock::erase_rows(block, indexes, store_.arena));
   list.row_count -= indexes.size();

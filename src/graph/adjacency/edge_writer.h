@@ -15,6 +15,17 @@ inline AdjacencyKey get_opposite_list(const NodeKey& node, const AdjacencyKey& l
           node.label};
 }
 
+// `key` with the time that it gets if `record` inserts its row.
+inline EdgeKey add_record_time(EdgeKey key, const Record& record, const RowLayout& layout) {
+  if (!is_wide_id(key.id)) return key;
+  for (const auto& [property, value] : record.properties) {
+    if (layout.get_column(property) == layout.time_column && !value.is_null())
+      key.time = value.bits;
+  }
+  return key;
+}
+
+// Its functions find a row by the id and the neighbor of their `key`, whatever its time.
 class EdgeWriter {
  public:
   explicit EdgeWriter(Store& store) : store_(store) {}
@@ -38,17 +49,19 @@ class EdgeWriter {
   UndoChain append_undo(UndoChain undo, const ListId& list, const EdgeKey& key, RowSpan old_row,
                         UndoPosition death);
   // Erases rows of the editor's block without undo records.
-  void erase_rows(AdjacencyList& list, EdgeTreeEditor& editor,
+  void erase_rows(const NodeRecord& node, AdjacencyList& list, EdgeTreeEditor& editor,
                   std::span<const std::uint8_t> indexes);
 
  private:
-  // The stored row of one key, or the index at which to insert it.
+  // The stored row of one edge, or the index at which to insert `sought`.
   struct RowLookup {
-    RowLookup(Store& store, const NodeRecord& node, AdjacencyList& list, const EdgeKey& key);
+    RowLookup(Store& store, const NodeRecord& node, AdjacencyList& list, const EdgeKey& sought);
     bool is_live(TimestampMs timestamp) const;
 
+    const NodeRecord& node;
     ListId list_id;
     const RowLayout& layout;
+    const EdgeKey key;
     EdgeTreeEditor editor;
     std::size_t index = 0;
     EdgeRow row;  // Empty if there is none.
@@ -56,7 +69,16 @@ class EdgeWriter {
   };
 
   // Sets the insert epoch of `row`, and stores it.
-  void write_row(AdjacencyList& list, RowLookup& lookup, std::span<Cell> row);
+  void write_row(AdjacencyList& list, RowLookup& lookup, std::span<Cell> row,
+                 bool is_moved = false);
+  // Replaces the row of `lookup`, if there is one, with `row`, whose key has another time.
+  void move_row(AdjacencyList& list, RowLookup& lookup, std::span<Cell> row);
+  // Prepares the list's index and totals for the write of `row`.
+  void index_row(AdjacencyList& list, RowLookup& lookup, RowSpan row);
+  // As erase_rows, but the text cells stay allocated.
+  void detach_rows(const NodeRecord& node, AdjacencyList& list, EdgeTreeEditor& editor,
+                   std::span<const std::uint8_t> indexes);
+  void release_replaced_texts(const RowLookup& lookup, RowSpan row, UndoChain undo);
   // Frees a text cell that a row of the block with the chain `undo` no longer has.
   void release_text(const RowLayout& layout, std::size_t column, const Cell& cell, UndoChain undo);
 

@@ -94,7 +94,8 @@ void Applier::decode_next_record(DecodedRecord& decoded) {
                                                 EdgeKey::make_key(edge_id, neighbor),
                                                 store_.fragment_ready_positions.contains(neighbor)};
     store_.tombstones.prefetch_filter(neighbor);
-    add_target({&store_.get_table(NodeRole::kOwned, node.label), node, half.list, half.key});
+    add_target({&store_.get_table(NodeRole::kOwned, node.label), node, half.list,
+                add_record_time(half.key, record, store_.layouts[record.edge_type.value])});
     if (!half.is_mirrored) return;
     add_target({&store_.get_table(NodeRole::kFragment, neighbor.label), neighbor,
                 get_opposite_list(node, half.list), EdgeKey::make_key(edge_id, node)});

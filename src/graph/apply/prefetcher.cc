@@ -10,17 +10,38 @@ using Stage = PrefetchTarget::Stage;
 // In a scan, the hardware prefetcher takes over after this much.
 constexpr std::size_t kMaxScanPrefetchBytes = 1024;
 
-void prefetch_tree(EdgeTree tree, PrefetchTarget& target) {
-  tree.prefetch_root();
-  target.stage = tree.is_branch() ? Stage::kChildren : Stage::kDone;
-  if (tree.is_branch()) {
-    target.branch = tree.get_branch();
-  } else {
-    Arena::prefetch_slab(tree.get_address());  // A write may move the block.
+// Called once the block of the id index is in the cache.
+void finish_id_lookup(PrefetchTarget& target) {
+  if (!target.edge.has_time()) {
+    const TimeIndex::Entry first = ListIndex::make_id_entry(target.edge);
+    target.index->get_id_index().visit_times(first, first.hash, [&](std::int64_t time) {
+      target.edge.time = time;
+      return false;
+    });
   }
+  target.index_descent.start_descent(target.index->get_neighbor_index().get_tree());
+  target.list_descent.advance_descent(target.edge);
+  target.stage = Stage::kTrees;
 }
 
 }  // namespace
+
+void TreeDescent::start_descent(EdgeTree tree) {
+  tree.prefetch_root();
+  branch = tree.is_branch() ? tree.get_branch() : nullptr;
+  has_children = false;
+  if (branch == nullptr) Arena::prefetch_slab(tree.get_address());  // A write may move the block.
+}
+
+bool TreeDescent::advance_descent(const EdgeKey& key) {
+  if (branch == nullptr) return false;
+  if (std::exchange(has_children, true)) {
+    start_descent(prefetch_child(*branch, key));
+  } else {
+    prefetch_children(*branch);
+  }
+  return true;
+}
 
 void advance_prefetch(PrefetchTarget& target) {
   switch (target.stage) {
@@ -39,14 +60,31 @@ void advance_prefetch(PrefetchTarget& target) {
     case Stage::kRoot: {
       const NodeRecord* record = target.table->find_record(target.node);
       const AdjacencyList* list = record != nullptr ? record->find_list(*target.list) : nullptr;
-      return prefetch_tree(list != nullptr ? list->tree : EdgeTree(), target);
-    }
-    case Stage::kChildren:
-      prefetch_children(*target.branch);
-      target.stage = Stage::kChild;
+      target.list_descent.start_descent(list != nullptr ? list->tree : EdgeTree());
+      target.stage = target.list_descent.branch != nullptr ? Stage::kListIndex : Stage::kDone;
       return;
-    case Stage::kChild:
-      return prefetch_tree(prefetch_child(*target.branch, target.edge), target);
+    }
+    case Stage::kListIndex:
+      target.index = target.list_descent.branch->list_index;
+      target.stage = target.index != nullptr ? Stage::kIndexRoot : Stage::kTrees;
+      if (target.index != nullptr) prefetch_bytes(target.index, sizeof(ListIndex));
+      target.list_descent.advance_descent(target.edge);
+      return;
+    case Stage::kIndexRoot:
+      target.index_descent.start_descent(target.index->get_id_index().get_tree());
+      target.stage = Stage::kIdIndex;
+      return;
+    case Stage::kIdIndex:
+      if (!target.index_descent.advance_descent(ListIndex::make_id_entry(target.edge).get_key()))
+        finish_id_lookup(target);
+      return;
+    case Stage::kTrees:
+      target.list_descent.advance_descent(target.edge);
+      if (target.index_descent.branch != nullptr)
+        target.index_descent.advance_descent(ListIndex::make_neighbor_entry(target.edge).get_key());
+      if (target.list_descent.branch == nullptr && target.index_descent.branch == nullptr)
+        target.stage = Stage::kDone;
+      return;
     case Stage::kDone:
       return;
   }

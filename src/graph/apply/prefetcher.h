@@ -11,19 +11,41 @@
 
 namespace epochgraph::graph_internal {
 
+// The way from the root of an EdgeTree to the block of one key.
+struct TreeDescent {
+  void start_descent(EdgeTree tree);
+  // Prefetches the next link. Returns false if there is none.
+  bool advance_descent(const EdgeKey& key);
+
+  EdgeBranch* branch = nullptr;
+  bool has_children = false;  // The children of `branch` have been prefetched.
+};
+
 // The node, and the edge in it, that a record will change.
-// It refers to no node record and reads no block, so it stays valid while records are applied.
-// Maintenance invalidates it, because it frees branches.
+// It refers to no node record or block, so it stays valid while records are applied.
+// Maintenance invalidates it, because it frees branches and list indexes.
 struct PrefetchTarget {
   // What the next advance_prefetch prefetches.
-  enum class Stage : std::uint8_t { kDirectory, kSlot, kRecord, kRoot, kChildren, kChild, kDone };
+  enum class Stage : std::uint8_t {
+    kDirectory,
+    kSlot,
+    kRecord,
+    kRoot,
+    kListIndex,
+    kIndexRoot,
+    kIdIndex,
+    kTrees,
+    kDone
+  };
 
   const NodeTable* table = nullptr;
   NodeKey node;
   std::optional<AdjacencyKey> list;
-  EdgeKey edge;  // Selects the block of `list`.
+  EdgeKey edge;  // Selects the block of `list`. The list's index may supply its time.
   Stage stage = Stage::kDirectory;
-  EdgeBranch* branch = nullptr;
+  const ListIndex* index = nullptr;
+  TreeDescent list_descent;
+  TreeDescent index_descent;
 };
 
 // Reads what the previous call prefetched, and prefetches the next link.

@@ -216,7 +216,7 @@ class CheckpointWriter::Implementation {
       block.write_block(row_count, writer_);
       return true;
     }
-    rows_.reset_rows(column_count);
+    rows_.reset_rows(column_count, layout.time_column);
     const bool is_done =
         scanner.scan_block(block, found.end_key, position_->key, budget, [&](const EdgeView& edge) {
           if (rows_.get_row_count() == kMaxBlockRowCount) write_rows(list);
@@ -247,7 +247,7 @@ class CheckpointWriter::Implementation {
     block->write_block(block->get_row_count(), writer_);
     chunk_.splice_buffer(texts_);
     EdgeBlock::free_block(block, scratch_arena_);
-    rows_.reset_rows(rows_.get_column_count());
+    rows_.reset_rows(rows_.get_column_count(), store_.layouts[list.edge_type.value].time_column);
   }
 
   static constexpr WorkBudget kBytesPerUnit = 20;

@@ -11,12 +11,30 @@ Scalar read_text(ByteReader& reader) {
   return Scalar::make_string(text);
 }
 
+// False if the keys of `block` lack times that they must have, as in version 1.
+bool has_current_keys(const EdgeBlock& block, const RowLayout& layout) {
+  if (block.get_time_column() != 0 || layout.time_column == 0)
+    return block.get_time_column() == layout.time_column;
+  if (!is_wide_id(block.get_key(0).id) && !is_wide_id(block.get_key(block.get_row_count() - 1).id))
+    return true;
+  bool is_current = true;
+  block.visit_values(
+      layout.time_column, block.get_row_count(),
+      [&](std::size_t index, std::int64_t) { is_current &= !is_wide_id(block.get_key(index).id); });
+  return is_current;
+}
+
 }  // namespace
 
 void ListLoader::begin_list(const NodeRecord& node, AdjacencyList& list) {
   node_ = &node;
   list_ = &list;
   last_key_ = kMinEdgeKey;
+  is_migrating_ = false;
+}
+
+void ListLoader::end_list() {
+  if (list_ != nullptr) ListIndex::index_list(store_, *node_, *std::exchange(list_, nullptr));
 }
 
 void ListLoader::load_block(ByteReader& reader) {
@@ -27,11 +45,15 @@ void ListLoader::load_block(ByteReader& reader) {
                     block->get_key(0) > last_key_,
                 "block");
   last_key_ = block->get_key(block->get_row_count() - 1);
-  if (checkpoint_version_ == 1 && layout.id_type == ScalarType::kString) {
+  const bool is_current = has_current_keys(*block, layout);
+  require_valid(is_current || checkpoint_version_ == 1, "block");
+  is_migrating_ |=
+      checkpoint_version_ == 1 && (layout.id_type == ScalarType::kString || !is_current);
+  if (is_migrating_) {
     migrate_rows(reader, layout, *block);
     return EdgeBlock::free_block(block, store_.arena);
   }
-  store_.record_edge_id(list_->get_key().edge_type, last_key_.id);
+  store_.record_edge_id(list_->get_key().edge_type, EdgeIdHistory::get_recorded_id(last_key_));
   if (adopt_text_cells(layout, *block)) block = load_texts(reader, layout, block);
   if (layout.ttl) {
     store_.record_expiry(layout, block->compute_range(layout.get_column(layout.ttl->property)).min);
@@ -81,8 +103,9 @@ EdgeBlock* ListLoader::load_texts(ByteReader& reader, const RowLayout& layout, E
 void ListLoader::migrate_rows(ByteReader& reader, const RowLayout& layout, const EdgeBlock& block) {
   Record record;
   for (std::size_t index = 0; index < block.get_row_count(); ++index) {
-    require_valid(!block.get_cell(index, kEdgeIdTextColumn).is_null, "edge id");
-    record.edge_id = read_text(reader);
+    const bool has_id_text = layout.id_type == ScalarType::kString;
+    require_valid(!has_id_text || !block.get_cell(index, kEdgeIdTextColumn).is_null, "edge id");
+    record.edge_id = has_id_text ? read_text(reader) : Scalar::make_int(block.get_key(index).id);
     record.properties.clear();
     for (PropertyId property; layout.get_column(property) < block.get_column_count(); ++property) {
       const Cell cell = block.get_cell(index, layout.get_column(property));

@@ -12,10 +12,10 @@ class ListLoader {
   ListLoader(Store& store, std::uint32_t checkpoint_version)
       : store_(store), checkpoint_version_(checkpoint_version), edge_writer_(store) {}
 
-  // `list` is empty. It and `node` stay at their addresses until the next list begins, or end_list.
+  // `list` is empty. It and `node` stay at their addresses until end_list.
   void begin_list(const NodeRecord& node, AdjacencyList& list);
   void load_block(ByteReader& reader);
-  void end_list() { list_ = nullptr; }
+  void end_list();
 
  private:
   // Adds the references of the block's dictionary codes. Returns true if strings follow the block.
@@ -31,6 +31,7 @@ class ListLoader {
   const NodeRecord* node_ = nullptr;
   AdjacencyList* list_ = nullptr;
   EdgeKey last_key_;
+  bool is_migrating_ = false;  // An earlier block of the list went through migrate_rows.
   RowBuffer rows_;
 };
 

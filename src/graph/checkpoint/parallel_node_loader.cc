@@ -16,6 +16,9 @@ void merge_store(const std::shared_ptr<Store>& scratch, Store& target) {
     target.record_edge_id(type, scratch->edge_ids[type.value].get_latest_max_id());
     target.text_coders[type.value].merge_references(scratch->text_coders[type.value]);
   }
+  for (ListIndex& index : scratch->list_indexes.indexes) index.move_to_store(target);
+  target.list_indexes.indexes.splice(target.list_indexes.indexes.end(),
+                                     scratch->list_indexes.indexes);
   scratch->layouts.clear();
   scratch->text_coders.clear();
   target.arena.absorb_arena({scratch, &scratch->arena});

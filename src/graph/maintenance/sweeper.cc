@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/defect.h"
+#include "graph/maintenance/tombstone_purger.h"
 
 namespace epochgraph::graph_internal {
 
@@ -10,11 +11,14 @@ namespace {
 
 constexpr TimestampMs kMaxSweepDurationMs = 30'000;
 constexpr TimestampMs kEvacuationSpeedup = 4;
+constexpr WorkBudget kIndexedRowCost = 80;
 constexpr std::uint64_t kRowsPerNode = 64;  // The cost of a node and its block headers.
 
 }  // namespace
 
-bool Sweeper::has_work() const {
+bool Sweeper::has_work() const { return has_unpurged_tombstones(store_) || is_sweep_due(); }
+
+bool Sweeper::is_sweep_due() const {
   if (walker_) return !is_ahead_of_schedule();
   if (is_releasing_slabs_) return true;
   const EpochState& horizon = store_.epochs.front();
@@ -47,11 +51,16 @@ void Sweeper::begin_sweep() {
 }
 
 void Sweeper::run_step(WorkBudget& budget) {
+  purge_tombstones(store_, budget,
+                   [&](const NodeRecord& record, AdjacencyList& list, EdgeTreeEditor& editor) {
+                     purge_rows(record, list, editor, budget);
+                   });
+  if (budget <= 0 || !is_sweep_due()) return;
   if (!walker_ && !is_releasing_slabs_) begin_sweep();
   while (walker_ && budget > 0) {
     const NodeWalker::Item* item = walker_->peek_item(budget);
     if (item == nullptr) {
-      finish_sweep();
+      if (sweep_list_indexes(budget)) finish_sweep();
     } else if (sweep_node(item->role, item->key, budget)) {
       walker_->pop_item();
       finished_work_ += kRowsPerNode;
@@ -119,6 +128,22 @@ bool Sweeper::sweep_lists(NodeRecord& record, WorkBudget& budget) {
   return true;
 }
 
+bool Sweeper::sweep_list_indexes(WorkBudget& budget) {
+  auto& [indexes, purge_queue] = store_.list_indexes;
+  if (!list_index_) list_index_ = indexes.begin();
+  for (auto& index = *list_index_; index != indexes.end(); list_index_position_ = {}) {
+    if (!index->sweep_index(list_index_position_, budget)) return false;
+    if (!index->is_obsolete()) {
+      ++index;
+    } else {
+      if (index->get_totals() != nullptr) std::erase(purge_queue, &*index);
+      index = indexes.erase(index);
+    }
+  }
+  list_index_.reset();
+  return true;
+}
+
 void Sweeper::sweep_block(const NodeRecord& record, AdjacencyList& list, WorkBudget& budget) {
   if (list.tree.is_null()) return position_.advance_to(kMaxEdgeKey);
   if (store_.arena.is_evacuating()) evacuate_branches(list.tree, position_.key, store_.arena);
@@ -127,13 +152,15 @@ void Sweeper::sweep_block(const NodeRecord& record, AdjacencyList& list, WorkBud
   finished_work_ += editor.get_block()->get_row_count();
   charge_work(budget, 15 + static_cast<WorkBudget>(editor.get_block()->get_row_count()) / 3);
   if (is_incarnation_expired_) {
-    edge_writer_.erase_rows(list, editor,
+    if (ListIndex::find_index(list.tree) != nullptr)
+      std::exchange(list.tree.get_branch()->list_index, nullptr)->mark_obsolete();
+    edge_writer_.erase_rows(record, list, editor,
                             RowSelection(0, editor.get_block()->get_row_count()).get_indexes());
     return editor.remove_block();
   }
-  purge_rows(record, list, editor);
+  purge_rows(record, list, editor, budget);
   if (is_defect_injected(Defect::kSweepLiveEdge) && editor.get_block()->get_row_count() > 0) {
-    edge_writer_.erase_rows(list, editor, RowSelection(0, 1).get_indexes());
+    edge_writer_.erase_rows(record, list, editor, RowSelection(0, 1).get_indexes());
   }
   EdgeBlock* block = editor.get_block();
   if (block->get_row_count() == 0 && block->undo.head < store_.log.get_start()) {
@@ -144,7 +171,8 @@ void Sweeper::sweep_block(const NodeRecord& record, AdjacencyList& list, WorkBud
   editor.merge_block(scratch_rows_);
 }
 
-void Sweeper::purge_rows(const NodeRecord& record, AdjacencyList& list, EdgeTreeEditor& editor) {
+void Sweeper::purge_rows(const NodeRecord& record, AdjacencyList& list, EdgeTreeEditor& editor,
+                         WorkBudget& budget) {
   const EpochState& horizon = store_.epochs.front();
   const ListId list_id(record, list.get_key());
   const LabelId label = list_id.key.neighbor_label;
@@ -175,7 +203,7 @@ void Sweeper::purge_rows(const NodeRecord& record, AdjacencyList& list, EdgeTree
     if (death != kNever && death >= horizon.end) {
       EdgeRow row(layout.get_column_count());
       block.decode_row(index, row);
-      block.undo = edge_writer_.append_undo(block.undo, list_id, get_row_key(row), row, death);
+      block.undo = edge_writer_.append_undo(block.undo, list_id, block.get_key(index), row, death);
       store_.request_sweep();
     }
     return death != kNever;
@@ -184,7 +212,9 @@ void Sweeper::purge_rows(const NodeRecord& record, AdjacencyList& list, EdgeTree
   for (std::size_t index = 0; index < block.get_row_count(); ++index) {
     if (is_garbage(index)) garbage.indexes[garbage.count++] = static_cast<std::uint8_t>(index);
   }
-  if (garbage.count > 0) edge_writer_.erase_rows(list, editor, garbage.get_indexes());
+  if (ListIndex::find_index(list.tree) != nullptr)
+    charge_work(budget, kIndexedRowCost * static_cast<WorkBudget>(garbage.count));
+  if (garbage.count > 0) edge_writer_.erase_rows(record, list, editor, garbage.get_indexes());
 }
 
 // Returns a block without the column if every retained epoch sees all rows; otherwise `block`.

@@ -26,6 +26,7 @@ class Sweeper {
   void run_step(WorkBudget& budget);
 
  private:
+  bool is_sweep_due() const;
   void begin_sweep();
   void finish_sweep();
   std::size_t get_reserve_bytes() const;
@@ -33,8 +34,10 @@ class Sweeper {
   // These return false if the budget ran out first.
   bool sweep_node(NodeRole role, const NodeKey& key, WorkBudget& budget);
   bool sweep_lists(NodeRecord& record, WorkBudget& budget);
+  bool sweep_list_indexes(WorkBudget& budget);
   void sweep_block(const NodeRecord& record, AdjacencyList& list, WorkBudget& budget);
-  void purge_rows(const NodeRecord& record, AdjacencyList& list, EdgeTreeEditor& editor);
+  void purge_rows(const NodeRecord& record, AdjacencyList& list, EdgeTreeEditor& editor,
+                  WorkBudget& budget);
   EdgeBlock* purge_insert_epochs(EdgeBlock* block, WorkBudget& budget);
   void purge_demoted_properties(NodeRecord*& record);
   bool is_expired(const NodeRecord& record) const {
@@ -58,6 +61,9 @@ class Sweeper {
   UndoPosition incarnation_ = kNever;
   bool is_incarnation_expired_ = false;
   ListPosition position_;
+  // Present once all nodes are swept.
+  std::optional<std::list<ListIndex>::iterator> list_index_;
+  ListPosition list_index_position_;
 };
 
 }  // namespace epochgraph::graph_internal

@@ -15,10 +15,20 @@ UndoPosition TombstoneSet::Generation::find_tombstone(const NodeKey& key,
 
 void TombstoneSet::add_tombstone(const NodeKey& key, UndoPosition position) {
   pending_.tombstones.emplace(key, position);
+  pending_.sequence.push_back({key, position});
   for (std::unique_ptr<Filter>* filter : {&filter_, &pending_filter_}) {
     if (*filter == nullptr) *filter = std::make_unique<Filter>();
     (*filter)->add_key(key);
   }
+}
+
+const Tombstone* TombstoneSet::find_next(UndoPosition begin) const {
+  for (const Generation* generation : {&swept_, &pending_}) {
+    const std::vector<Tombstone>& sequence = generation->sequence;
+    if (!sequence.empty() && sequence.back().position >= begin)
+      return &*std::ranges::lower_bound(sequence, begin, {}, &Tombstone::position);
+  }
+  return nullptr;
 }
 
 void TombstoneSet::record_write(const ListId& list, const EdgeKey& key, UndoPosition position) {

@@ -9,6 +9,7 @@
 #include <bitset>
 #include <memory>
 #include <utility>
+#include <vector>
 
 #include "base/hash.h"
 #include "graph/adjacency/edge_block.h"
@@ -26,6 +27,11 @@ struct ListId {
   AdjacencyKey key;
 };
 
+struct Tombstone {
+  NodeKey key;
+  UndoPosition position;
+};
+
 class TombstoneSet {
  public:
   void add_tombstone(const NodeKey& key, UndoPosition position);
@@ -36,6 +42,8 @@ class TombstoneSet {
   void finish_sweep();
 
   std::size_t get_size() const { return swept_.tombstones.size() + pending_.tombstones.size(); }
+  // The first tombstone at or after `begin`, or null. Valid until a tombstone is added or dropped.
+  const Tombstone* find_next(UndoPosition begin) const;
   // False if no row with a neighbor of `label` is dead.
   bool has_label(LabelId label) const { return filter_ != nullptr && filter_->labels[label.value]; }
 
@@ -59,6 +67,7 @@ class TombstoneSet {
     UndoPosition find_tombstone(const NodeKey& key, UndoPosition begin) const;
 
     absl::btree_set<std::pair<NodeKey, UndoPosition>> tombstones;
+    std::vector<Tombstone> sequence;  // The same, by position.
     // The last write of each row whose neighbor's newest tombstone was then in this generation.
     absl::btree_map<std::pair<ListId, EdgeKey>, UndoPosition> writes;
   };

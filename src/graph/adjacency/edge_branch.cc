@@ -1,0 +1,29 @@
+#include "graph/adjacency/edge_branch.h"
+
+namespace epochgraph::graph_internal {
+
+void EdgeBranch::add_to_totals(std::size_t index, std::span<const std::int64_t> addend) {
+  if (addend.size() > total_count) {
+    std::pmr::vector<std::int64_t> widened(children.size() * addend.size(), totals.get_allocator());
+    for (std::size_t child = 0; child < children.size(); ++child) {
+      std::ranges::copy(get_totals(child), widened.data() + child * addend.size());
+    }
+    totals = std::move(widened);
+    total_count = static_cast<std::uint16_t>(addend.size());
+  }
+  add_totals(addend, std::span(totals).subspan(index * total_count));
+}
+
+void EdgeBranch::compute_totals(std::size_t index, const TotalsLayout& layout) {
+  TotalWords words(layout.get_word_count());
+  if (const EdgeTree tree = children[index].tree; tree.is_branch()) {
+    for (std::size_t child = 0; child < tree.get_branch()->children.size(); ++child)
+      add_totals(tree.get_branch()->get_totals(child), words);
+  } else {
+    layout.add_rows(*tree.get_block(), {0, tree.get_block()->get_row_count()}, 1, words);
+  }
+  std::fill_n(totals.data() + index * total_count, total_count, 0);
+  add_to_totals(index, words);
+}
+
+}  // namespace epochgraph::graph_internal

@@ -1,0 +1,268 @@
+#include "graph/adjacency/list_index.h"
+
+#include <algorithm>
+
+#include "graph/adjacency/edge_branch.h"
+#include "graph/store.h"
+
+namespace epochgraph::graph_internal {
+namespace {
+
+// In a list of 5 million rows, a lookup by one hash finds 0.3 other rows.
+constexpr int kHashBits = 24;
+// An id entry also has these bits of its neighbor's hash, because many edges may share one id.
+constexpr int kIdSuffixBits = 16;
+constexpr std::size_t kMaxTimeCount = 4096;
+constexpr std::size_t kMaxRemovalCount = 1 << 19;
+constexpr WorkBudget kLookupCost = 50;
+
+std::uint32_t hash_field(std::int64_t value) {
+  return mix_bits(static_cast<std::uint64_t>(value)) >> (64 - kHashBits);
+}
+
+// Every node delete costs a lookup in each list with totals. Below this length, a scan takes under
+// 0.1 ms.
+std::uint64_t get_min_totals_length(const RowLayout& layout) {
+  const std::size_t block_row_count = get_max_row_count(layout.get_column_count());
+  return block_row_count * block_row_count;
+}
+
+template <typename Visitor>
+void visit_keys(EdgeTree tree, Visitor visitor) {
+  for (EdgeKey position = kMinEdgeKey; position != kMaxEdgeKey;) {
+    const BlockSearchResult found = find_block(tree, position, kMaxEdgeKey);
+    if (!found.successor.is_null()) found.successor.prefetch_root();
+    for (std::size_t index = 0; index < found.block->get_row_count(); ++index)
+      visitor(found.block->get_key(index));
+    record_work(5 * static_cast<WorkBudget>(found.block->get_row_count()));
+    position = found.end_key;
+  }
+}
+
+bool has_key(EdgeTree tree, const EdgeKey& key) {
+  while (tree.is_branch())
+    tree = tree.get_branch()->children[tree.get_branch()->find_child(key)].tree;
+  const EdgeBlock& block = *tree.get_block();
+  return block.has_key_at(block.find_lower_bound(key), key);
+}
+
+void compute_all_totals(EdgeBranch& branch, const TotalsLayout& layout) {
+  for (std::size_t index = 0; index < branch.children.size(); ++index) {
+    const EdgeTree child = branch.children[index].tree;
+    if (child.is_branch()) compute_all_totals(*child.get_branch(), layout);
+    branch.compute_totals(index, layout);
+  }
+}
+
+}  // namespace
+
+ListIndex& ListIndex::add_index(Store& store, const NodeRecord& node, const AdjacencyList& list) {
+  ListIndex& index = store.list_indexes.indexes.emplace_back(store, node, list.get_key());
+  list.tree.get_branch()->list_index = &index;
+  return index;
+}
+
+void ListIndex::index_list(Store& store, const NodeRecord& node, const AdjacencyList& list) {
+  if (!list.tree.is_branch() || find_index(list.tree) != nullptr) return;
+  if (!store.edge_ids[list.get_key().edge_type.value].may_have_timed_keys()) return;
+  std::vector<TimeIndex::Entry> entries;
+  entries.reserve(list.row_count);
+  visit_keys(list.tree, [&](const EdgeKey& key) {
+    if (key.has_time()) entries.push_back(make_id_entry(key));
+  });
+  if (entries.empty()) return;
+  ListIndex& index = add_index(store, node, list);
+  index.row_count_ = list.row_count;
+  index.has_untimed_rows_ = entries.size() < list.row_count;
+  index.by_id_.load_entries(std::move(entries), kHashBits + kIdSuffixBits);
+  if (list.row_count >= get_min_totals_length(index.get_row_layout())) index.start_totals(list);
+}
+
+ListIndex::ListIndex(Store& store, const NodeRecord& node, const AdjacencyKey& list)
+    : store_(&store),
+      by_id_(store.arena, store.log),
+      by_neighbor_(store.arena, store.log),
+      removals_start_(store.log.advance_clock()),
+      node_(node.key),
+      list_key_(list) {}
+
+void ListIndex::move_to_store(Store& target) {
+  store_ = &target;
+  by_id_ = TimeIndex(by_id_, target.arena, target.log);
+  by_neighbor_ = TimeIndex(by_neighbor_, target.arena, target.log);
+  removals_start_ = kBeforeAll;
+  if (!totals_) return;
+  totals_->log = TotalsLog(kBeforeAll);
+  target.list_indexes.purge_queue.push_front(this);
+}
+
+TimeIndex::Entry ListIndex::make_id_entry(const EdgeKey& key) {
+  return {std::int64_t{hash_field(key.id)} << kIdSuffixBits |
+              hash_field(key.neighbor_low) >> (kHashBits - kIdSuffixBits),
+          key.time};
+}
+
+TimeIndex::Entry ListIndex::make_neighbor_entry(const EdgeKey& key) {
+  return {hash_field(key.neighbor_low), key.time};
+}
+
+const RowLayout& ListIndex::get_row_layout() const {
+  return store_->layouts[list_key_.edge_type.value];
+}
+
+bool ListIndex::is_foreign(const EdgeKey& key) const {
+  return !store_->is_owner(key.get_neighbor(list_key_.neighbor_label));
+}
+
+std::optional<EdgeKey> ListIndex::find_key(EdgeTree tree, EdgeKey key) const {
+  key.time = kNoTime;
+  if (has_untimed_rows_ && has_key(tree, key)) return key;
+  const TimeIndex::Entry first = make_id_entry(key);
+  const bool is_absent = by_id_.visit_times(first, first.hash, [&](std::int64_t time) {
+    key.time = time;
+    return !has_key(tree, key);
+  });
+  return is_absent ? std::nullopt : std::optional(key);
+}
+
+std::optional<ListIndex::Times> ListIndex::find_times(std::optional<std::int64_t> id,
+                                                      const std::optional<NodeKey>& neighbor,
+                                                      UndoPosition epoch_end,
+                                                      WorkBudget& budget) const {
+  if (epoch_end <= removals_start_ || !(id || (neighbor && totals_))) return std::nullopt;
+  const EdgeKey key = EdgeKey::make_key(id.value_or(0), neighbor.value_or(NodeKey{}));
+  TimeIndex::Entry first = id ? make_id_entry(key) : make_neighbor_entry(key);
+  const std::int64_t unknown_bits = neighbor ? 0 : (1 << kIdSuffixBits) - 1;
+  first.hash &= ~unknown_bits;
+  Times times;
+  const auto add_time = [&](std::int64_t time) {
+    times.push_back(time);
+    return times.size() < kMaxTimeCount;
+  };
+  if (id && has_untimed_rows_) times.push_back(kNoTime);
+  bool is_complete =
+      (id ? by_id_ : by_neighbor_).visit_times(first, first.hash | unknown_bits, add_time);
+  const std::uint32_t id_hash = hash_field(key.id);
+  const std::uint32_t neighbor_hash = hash_field(key.neighbor_low);
+  auto removal = removals_.rbegin();
+  for (; is_complete && removal != removals_.rend() && removal->position >= epoch_end; ++removal) {
+    if ((!id || removal->id_hash == id_hash) &&
+        (!neighbor || removal->neighbor_hash == neighbor_hash))
+      is_complete = add_time(removal->time);
+  }
+  // A resumed scan repeats this work, so it must leave budget for the scan to advance.
+  charge_work(budget, kLookupCost);
+  record_work(std::ssize(times) + (removal - removals_.rbegin()) / 8);
+  if (!is_complete) return std::nullopt;
+  std::ranges::sort(times);
+  times.erase(std::ranges::unique(times).begin(), times.end());
+  return times;
+}
+
+EdgeKey ListIndex::skip_to_neighbor(const NodeKey& neighbor, const EdgeKey& position) const {
+  const std::int64_t hash = hash_field(static_cast<std::int64_t>(neighbor.low));
+  EdgeKey key = kMaxEdgeKey;
+  by_neighbor_.visit_times({hash, position.time}, hash, [&](std::int64_t time) {
+    key = std::max(position, make_first_key(time));
+    return false;
+  });
+  return key;
+}
+
+void ListIndex::add_key(const EdgeKey& key) {
+  if (key.has_time()) {
+    by_id_.add_entry(make_id_entry(key));
+  } else if (is_wide_id(key.id)) {
+    has_untimed_rows_ = true;
+  }
+  if (totals_) by_neighbor_.add_entry(make_neighbor_entry(key));
+}
+
+void ListIndex::remove_row(const ListId& list, EdgeTreeEditor& editor, std::size_t index) {
+  const EdgeBlock& block = *editor.get_block();
+  const EdgeKey key = block.get_key(index);
+  if (key.has_time()) by_id_.remove_entry(make_id_entry(key));
+  if (totals_) {
+    by_neighbor_.remove_entry(make_neighbor_entry(key));
+    EdgeRow row(get_row_layout().get_column_count());
+    block.decode_row(index, row);
+    const bool may_be_dead = store_->tombstones.has_label(list_key_.neighbor_label);
+    count_row(editor, row, true,
+              may_be_dead ? store_->tombstones.find_death(list, block, index) : kNever);
+  }
+  if (removals_.size() == removals_.capacity()) trim_removals();
+  removals_.push_back(
+      {store_->log.advance_clock(), key.time, hash_field(key.id), hash_field(key.neighbor_low)});
+}
+
+// Leaves spare capacity for half of the remaining removals, which amortizes the copy.
+void ListIndex::trim_removals() {
+  auto first = std::ranges::lower_bound(removals_, store_->log.get_start(), {}, &Removal::position);
+  if (std::cmp_greater(removals_.end() - first, kMaxRemovalCount / 2))
+    first = removals_.end() - kMaxRemovalCount / 2;
+  if (first != removals_.begin()) removals_start_ = std::prev(first)->position;
+  std::vector<Removal> remaining;
+  remaining.reserve((removals_.end() - first) * 3 / 2);
+  remaining.assign(first, removals_.end());
+  removals_ = std::move(remaining);
+}
+
+void ListIndex::count_row(EdgeTreeEditor& editor, RowSpan row, bool is_removal,
+                          UndoPosition death) {
+  if (!totals_) return;
+  ListTotals& totals = *totals_;
+  const UndoPosition position = store_->log.advance_clock();
+  if (std::exchange(totals.row_column_count, row.size()) != row.size()) {
+    totals.layout = TotalsLayout(get_row_layout());
+    totals.log = TotalsLog(position);
+  }
+  const TotalsLayout::Cells cells =
+      totals.layout.select_cells([&](std::size_t column) { return row[column]; });
+  TotalWords difference(totals.layout.get_word_count());
+  totals.layout.add_row(cells, is_removal ? -1 : 1, difference);
+  editor.add_to_totals(difference);
+  totals.log.append_change(position, is_removal, death,
+                           std::span(cells).first(totals.layout.get_column_count()));
+  // Reverting more changes than this would cost about as much as a scan.
+  totals.log.trim_changes(store_->log.get_start(), row_count_ / 8);
+  if (is_foreign(get_row_key(row, 0))) {
+    totals.foreign_row_count += is_removal ? -1 : 1;
+    totals.last_foreign_change = position;
+  }
+}
+
+void ListIndex::update_length(const AdjacencyList& list) {
+  row_count_ = list.row_count;
+  // A list that was much longer when it got its index would stall the epoch.
+  if (!totals_ && row_count_ / get_min_totals_length(get_row_layout()) == 1) start_totals(list);
+}
+
+void ListIndex::start_totals(const AdjacencyList& list) {
+  const RowLayout& layout = get_row_layout();
+  totals_ = std::make_unique<ListTotals>(ListTotals{TotalsLayout(layout), layout.get_column_count(),
+                                                    TotalsLog(store_->log.advance_clock())});
+  std::vector<TimeIndex::Entry> entries;
+  entries.reserve(list.row_count);
+  visit_keys(list.tree, [&](const EdgeKey& key) {
+    entries.push_back(make_neighbor_entry(key));
+    totals_->foreign_row_count += is_foreign(key) ? 1 : 0;
+  });
+  by_neighbor_.load_entries(std::move(entries), kHashBits);
+  compute_all_totals(*list.tree.get_branch(), totals_->layout);
+  store_->list_indexes.purge_queue.push_front(this);
+}
+
+bool ListIndex::sweep_index(ListPosition& position, WorkBudget& budget) {
+  const std::array trees{&by_id_, &by_neighbor_};
+  while (position.list_index < trees.size()) {
+    if (budget <= 0) return false;
+    charge_work(budget, 20);
+    position.advance_to(trees[position.list_index]->sweep_block(position.key, is_obsolete_));
+  }
+  charge_bytes(budget, removals_.size() * sizeof(Removal));
+  trim_removals();
+  if (totals_) totals_->log.trim_changes(store_->log.get_start(), TotalsLog::kMaxChangeCount);
+  return true;
+}
+
+}  // namespace epochgraph::graph_internal

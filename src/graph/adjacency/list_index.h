@@ -1,0 +1,123 @@
+// What a list needs besides its rows once it has several blocks and rows in time order: an index
+// from edge id to time, and, if it is very long, totals in its branches and an index from neighbor
+// to time. All of it is derived from the rows. It is not checkpointed, and no cursor depends on it.
+// Invariant: a branched list has an index, in its root, if the key of any of its rows has a time.
+#pragma once
+
+#include <absl/container/inlined_vector.h>
+
+#include <deque>
+#include <list>
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "graph/adjacency/edge_branch.h"
+#include "graph/adjacency/time_index.h"
+#include "graph/adjacency/totals_log.h"
+#include "graph/nodes/tombstone_set.h"
+
+namespace epochgraph::graph_internal {
+
+struct ListPosition;
+struct Store;
+
+struct ListTotals {
+  TotalsLayout layout;
+  std::size_t row_column_count;  // Of the RowLayout from which `layout` was made.
+  TotalsLog log;
+  // Rows whose neighbors other partitions own, which a split of the list's node makes invisible.
+  std::uint64_t foreign_row_count = 0;
+  UndoPosition last_foreign_change = kBeforeAll;
+  // The rows that the tombstones before `purged_end` deleted have been purged, and those of the
+  // next tombstone up to `purge_position`.
+  UndoPosition purged_end = kBeforeAll;
+  EdgeKey purge_position = kMinEdgeKey;
+};
+
+class ListIndex {
+ public:
+  using Times = absl::InlinedVector<std::int64_t, 4>;
+
+  // Null if the list has none.
+  static ListIndex* find_index(EdgeTree tree) {
+    return tree.is_branch() ? tree.get_branch()->list_index : nullptr;
+  }
+  // Gives a list an index of its rows, if the invariant requires one. It takes linear time.
+  static void index_list(Store& store, const NodeRecord& node, const AdjacencyList& list);
+  // Gives an empty index to a branched list in which no key has a time yet.
+  static ListIndex& add_index(Store& store, const NodeRecord& node, const AdjacencyList& list);
+
+  ListIndex(Store& store, const NodeRecord& node, const AdjacencyKey& list);
+  // For an index that was just loaded into a scratch store, whose arena `target` absorbs.
+  void move_to_store(Store& target);
+
+  static TimeIndex::Entry make_id_entry(const EdgeKey& key);
+  static TimeIndex::Entry make_neighbor_entry(const EdgeKey& key);
+  const TimeIndex& get_id_index() const { return by_id_; }
+  const TimeIndex& get_neighbor_index() const { return by_neighbor_; }
+  const NodeKey& get_node() const { return node_; }
+  const AdjacencyKey& get_list_key() const { return list_key_; }
+  ListTotals* get_totals() const { return totals_.get(); }
+
+  // The key of the current row with the id and the neighbor of `key`, whose id is wide.
+  std::optional<EdgeKey> find_key(EdgeTree tree, EdgeKey key) const;
+  // The increasing times of all keys with `id` and `neighbor` at an epoch, among others. Nullopt if
+  // the index cannot tell, or if they are many.
+  std::optional<Times> find_times(std::optional<std::int64_t> id,
+                                  const std::optional<NodeKey>& neighbor, UndoPosition epoch_end,
+                                  WorkBudget& budget) const;
+  // The first key from `position` whose block may have a current row of `neighbor`, or kMaxEdgeKey.
+  // Requires totals.
+  EdgeKey skip_to_neighbor(const NodeKey& neighbor, const EdgeKey& position) const;
+
+  void add_key(const EdgeKey& key);
+  // Called before row `index` of the editor's block is erased.
+  void remove_row(const ListId& list, EdgeTreeEditor& editor, std::size_t index);
+  // Adds a row of the editor's block to the totals, if there are any, or removes it from them.
+  // `death` is as in TotalsLog::append_change.
+  void count_row(EdgeTreeEditor& editor, RowSpan row, bool is_removal, UndoPosition death);
+  // Called after a write, to start the totals of a list that has become long enough.
+  void update_length(const AdjacencyList& list);
+
+  // Called when the list no longer refers to the index, which the sweep then frees.
+  void mark_obsolete() { is_obsolete_ = true; }
+  bool is_obsolete() const { return is_obsolete_; }
+  // Compacts the index, or frees its blocks, from `position`. Returns true when that is complete.
+  bool sweep_index(ListPosition& position, WorkBudget& budget);
+
+ private:
+  struct Removal {
+    UndoPosition position;
+    std::int64_t time;
+    std::uint32_t id_hash;
+    std::uint32_t neighbor_hash;
+  };
+
+  const RowLayout& get_row_layout() const;
+  bool is_foreign(const EdgeKey& key) const;
+  void start_totals(const AdjacencyList& list);
+  void trim_removals();
+
+  Store* store_;
+  TimeIndex by_id_;        // Of the rows whose keys have a time.
+  TimeIndex by_neighbor_;  // Of all rows, if there are totals.
+  std::unique_ptr<ListTotals> totals_;
+  // The keys that have left the indexes after `removals_start_`, for reads at older epochs.
+  std::vector<Removal> removals_;
+  UndoPosition removals_start_;
+  std::uint64_t row_count_ = 0;   // After the last write.
+  bool has_untimed_rows_ = true;  // False only if the key of every row with a wide id has a time.
+  bool is_obsolete_ = false;
+  const NodeKey node_;
+  const AdjacencyKey list_key_;
+};
+
+// The indexes of one partition.
+struct ListIndexSet {
+  std::list<ListIndex> indexes;
+  // Those with totals, by increasing ListTotals::purged_end.
+  std::deque<ListIndex*> purge_queue;
+};
+
+}  // namespace epochgraph::graph_internal

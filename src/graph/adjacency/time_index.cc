@@ -1,0 +1,109 @@
+#include "graph/adjacency/time_index.h"
+
+#include <algorithm>
+#include <bit>
+#include <numeric>
+
+#include "base/check.h"
+
+namespace epochgraph::graph_internal {
+namespace {
+
+// The number of equal entries, or null for one, which takes no space.
+constexpr std::size_t kCountColumn = kLeadingColumnCount;
+using IndexRow = std::array<Cell, kCountColumn + 1>;
+
+IndexRow make_row(const TimeIndex::Entry& entry, std::int64_t count) {
+  return {Cell::make_value(entry.hash), Cell::make_value(entry.time), Cell::make_value(0), Cell{},
+          count == 1 ? Cell{} : Cell::make_value(count)};
+}
+
+RowBuffer& get_scratch_rows() {
+  thread_local RowBuffer rows;
+  return rows;
+}
+
+// A stable radix sort.
+void sort_by_hash(std::vector<TimeIndex::Entry>& entries, int hash_bit_count) {
+  std::vector<TimeIndex::Entry> sorted(entries.size());
+  for (int shift = 0; shift < hash_bit_count; shift += 8) {
+    std::array<std::size_t, 256> offsets{};
+    for (const TimeIndex::Entry& entry : entries) ++offsets[entry.hash >> shift & 0xff];
+    std::exclusive_scan(offsets.begin(), offsets.end(), offsets.begin(), std::size_t{0});
+    for (const TimeIndex::Entry& entry : entries)
+      sorted[offsets[entry.hash >> shift & 0xff]++] = entry;
+    entries.swap(sorted);
+  }
+}
+
+}  // namespace
+
+void TimeIndex::load_entries(std::vector<Entry> entries, int hash_bit_count) {
+  // The inserts that follow are uniformly distributed, so full blocks would all split at once.
+  constexpr std::size_t kLoadedRowCount = kMaxBlockRowCount * 7 / 8;
+  sort_by_hash(entries, hash_bit_count);
+  RowBuffer& rows = get_scratch_rows();
+  for (auto entry = entries.begin(); entry != entries.end();) {
+    rows.reset_rows(kCountColumn + 1);
+    while (entry != entries.end() && rows.get_row_count() < kLoadedRowCount) {
+      const auto end =
+          std::find_if(entry, entries.end(), [&](const Entry& other) { return other != *entry; });
+      rows.insert_row(rows.get_row_count(), make_row(*entry, end - entry));
+      entry = end;
+    }
+    EdgeTreeEditor(tree_, kMaxEdgeKey, *arena_, *log_)
+        .append_block(EdgeBlock::create_block(rows, 0, rows.get_row_count(), *arena_));
+  }
+}
+
+void TimeIndex::change_count(const Entry& entry, std::int64_t difference) {
+  const EdgeKey key = entry.get_key();
+  EdgeTreeEditor editor(tree_, key, *arena_, *log_);
+  EdgeBlock* block = editor.get_block();
+  const std::size_t index = block != nullptr ? block->find_lower_bound(key) : 0;
+  std::int64_t old_count = 0;
+  if (block != nullptr && block->has_key_at(index, key)) {
+    const Cell cell = block->get_cell(index, kCountColumn);
+    old_count = cell.is_null ? 1 : cell.value;
+  }
+  const std::int64_t count = old_count + difference;
+  GRAPH_CHECK(count >= 0, "list index lacks hash {} at time {}", entry.hash, entry.time);
+  if (count == 0) {
+    const auto erased = static_cast<std::uint8_t>(index);
+    return editor.replace_block(EdgeBlock::erase_rows(block, {&erased, 1}, *arena_));
+  }
+  editor.write_row({index, old_count == 0}, make_row(entry, count), {}, nullptr,
+                   get_scratch_rows());
+}
+
+bool TimeIndex::visit_times(const Entry& first, std::int64_t last_hash,
+                            absl::FunctionRef<bool(std::int64_t)> visitor) const {
+  for (EdgeKey position = first.get_key(); position.id <= last_hash && !tree_.is_null();) {
+    const BlockSearchResult found = find_block(tree_, position, position);
+    const EdgeBlock& block = *found.block;
+    for (std::size_t index = block.find_lower_bound(position); index < block.get_row_count();
+         ++index) {
+      const EdgeKey key = block.get_key(index);
+      if (key.id > last_hash) return true;
+      if (!visitor(key.neighbor_low)) return false;
+    }
+    position = found.end_key;
+  }
+  return true;
+}
+
+EdgeKey TimeIndex::sweep_block(const EdgeKey& position, bool is_obsolete) {
+  if (tree_.is_null()) return kMaxEdgeKey;
+  if (arena_->is_evacuating()) evacuate_branches(tree_, position, *arena_);
+  EdgeTreeEditor editor(tree_, position, *arena_, *log_);
+  const EdgeKey end_key = editor.get_end_key();
+  if (is_obsolete || editor.get_block()->get_row_count() == 0) {
+    editor.remove_block();
+  } else {
+    editor.replace_block(EdgeBlock::compact_block(editor.get_block(), *arena_));
+    editor.merge_block(get_scratch_rows());
+  }
+  return end_key;
+}
+
+}  // namespace epochgraph::graph_internal

@@ -1,0 +1,61 @@
+#include "graph/maintenance/tombstone_purger.h"
+
+namespace epochgraph::graph_internal {
+namespace {
+
+constexpr WorkBudget kLookupCost = 50;
+
+// Returns false if the budget ran out first.
+bool purge_list(Store& store, const ListIndex& index, NodeRecord& record, WorkBudget& budget,
+                BlockPurger purge_block) {
+  ListTotals& totals = *index.get_totals();
+  AdjacencyList& list = *record.find_list(index.get_list_key());
+  while (const Tombstone* tombstone = store.tombstones.find_next(totals.purged_end)) {
+    if (budget <= 0) return false;
+    // A sweep may have dropped the tombstone to which `purge_position` belongs.
+    if (std::exchange(totals.purged_end, tombstone->position) != tombstone->position)
+      totals.purge_position = kMinEdgeKey;
+    const bool has_label = tombstone->key.label == list.get_key().neighbor_label;
+    charge_work(budget, has_label ? kLookupCost : 2);
+    const EdgeKey key =
+        has_label ? index.skip_to_neighbor(tombstone->key, totals.purge_position) : kMaxEdgeKey;
+    if (key == kMaxEdgeKey) {
+      totals.purged_end = tombstone->position + 1;
+      totals.purge_position = kMinEdgeKey;
+      continue;
+    }
+    EdgeTreeEditor editor(list.tree, key, store.arena, store.log);
+    totals.purge_position = editor.get_end_key();
+    charge_work(budget, kLookupCost);
+    purge_block(record, list, editor);
+  }
+  return true;
+}
+
+}  // namespace
+
+bool has_unpurged_tombstones(const Store& store) {
+  const auto& queue = store.list_indexes.purge_queue;
+  return !queue.empty() &&
+         store.tombstones.find_next(queue.front()->get_totals()->purged_end) != nullptr;
+}
+
+void purge_tombstones(Store& store, WorkBudget& budget, BlockPurger purge_block) {
+  auto& queue = store.list_indexes.purge_queue;
+  while (budget > 0 && has_unpurged_tombstones(store)) {
+    ListIndex& index = *queue.front();
+    const NodeKey& node = index.get_node();
+    NodeRecord* record =
+        store.find_live_node(store.is_owner(node) ? NodeRole::kOwned : NodeRole::kFragment, node);
+    const AdjacencyList* list =
+        record != nullptr ? record->find_list(index.get_list_key()) : nullptr;
+    if (list != nullptr && ListIndex::find_index(list->tree) == &index) {
+      if (!purge_list(store, index, *record, budget, purge_block)) return;
+      queue.push_back(&index);
+    }
+    queue.pop_front();
+    charge_work(budget, 10);
+  }
+}
+
+}  // namespace epochgraph::graph_internal
