@@ -1,6 +1,10 @@
-// `source`: creates, shows and deletes Kafka sources, and reads their quarantine.
+// `source`: creates, shows and deletes Kafka sources, previews mappings and reads quarantines.
+#include <sstream>
+
+#include "base/json_writer.h"
 #include "cli/commands.h"
 #include "io/input_file.h"
+#include "model/json_fields.h"
 #include "tools/api_client.h"
 #include "tools/json_document.h"
 
@@ -13,6 +17,7 @@ struct SourceOptions {
   ClientOptions client;
   std::string name;
   std::string path;
+  std::string messages_path;
   bool clears_quarantine = false;
 
   std::string get_target() const {
@@ -28,6 +33,49 @@ void print_response(const SourceOptions& options, const ApiRequest& request) {
 void run_put_command(const SourceOptions& options) {
   const std::string definition = read_text_file(options.path);
   print_response(options, {"PUT", options.get_target(), definition});
+}
+
+std::string build_preview_request(const SourceOptions& options) {
+  constexpr ErrorCode kInvalid = ErrorCode::kInvalidRequest;
+  simdjson::dom::parser parser;
+  std::string body;
+  JsonWriter writer(body);
+  writer.begin_object();
+  if (!options.path.empty()) {
+    const auto mapping = parse_json(parser, read_text_file(options.path), kInvalid)["mapping"];
+    if (!mapping.is_array()) throw_error(kInvalid, "{} has no array \"mapping\"", options.path);
+    writer.write_key("mapping").write_raw(simdjson::minify(mapping));
+  }
+  writer.write_key("messages").begin_array();
+  std::istringstream lines(read_text_file(options.messages_path));
+  std::size_t line_number = 1;
+  for (std::string line; std::getline(lines, line); ++line_number) {
+    if (line.find_first_not_of(" \t\r") == std::string::npos) continue;
+    if (const Status status = catch_error([&] { parse_json(parser, line, kInvalid); }); !status) {
+      throw_error(kInvalid, "line {} of {}: {}", line_number, options.messages_path,
+                  status.get_error().message);
+    }
+    writer.write_raw(strip_byte_order_mark(line));
+  }
+  writer.end_array().end_object();
+  return body;
+}
+
+void run_preview_command(const SourceOptions& options) {
+  const std::string body = build_preview_request(options);
+  ApiClient client(options.client);
+  const JsonDocument reply(get_or_throw(
+      client.send_with_retries({"POST", options.get_target() + "/preview", body}, kRetryDuration)));
+  const simdjson::dom::array results = get_array(reply["results"]);
+  std::size_t invalid_count = 0;
+  for (const JsonElement result : results) {
+    fmt::print("{}\n", simdjson::minify(result));
+    if (result["error"].is_string()) ++invalid_count;
+  }
+  if (invalid_count > 0) {
+    throw_error(ErrorCode::kInvalidEvent, "{} of {} messages are invalid", invalid_count,
+                results.size());
+  }
 }
 
 void run_show_command(const SourceOptions& options) {
@@ -72,6 +120,18 @@ void add_source_command(CLI::App& app) {
       ->add_option("file", put_options.path, "The definition in JSON; - for standard input")
       ->type_name("FILE")
       ->required();
+  SourceOptions& preview_options = add_command(
+      "preview", "Print the events that a mapping yields for sample messages", run_preview_command);
+  CLI::App& preview = *group.get_subcommand("preview");
+  preview
+      .add_option("messages", preview_options.messages_path,
+                  R"(JSON Lines of {"key": ..., "value": ...}; - for standard input)")
+      ->type_name("FILE")
+      ->required();
+  preview
+      .add_option("--definition", preview_options.path,
+                  "Use the mapping of this definition instead of the stored one")
+      ->type_name("FILE");
   add_command("show", "Print the state and lag of one source, or of all", run_show_command);
   add_command("delete", "Stop consuming; the data, offsets and quarantine stay",
               run_delete_command);

@@ -1,4 +1,4 @@
-// /v1/sources, /v1/sources/{name} and /v1/sources/{name}/quarantine.
+// /v1/sources, /v1/sources/{name}, and its /quarantine and /preview.
 #include "api/http/source_routes.h"
 
 #include <absl/strings/escaping.h>
@@ -7,6 +7,7 @@
 
 #include "api/http/routes.h"
 #include "api/kafka/kafka_sources.h"
+#include "api/kafka/mapping_preview.h"
 #include "api/kafka/source_status.h"
 
 namespace epochgraph {
@@ -54,17 +55,30 @@ void write_source(JsonWriter& writer, const SourceContext& context, const Source
   writer.end_array().end_object();
 }
 
+void write_bytes_field(JsonWriter& writer, const std::string& name,
+                       const std::optional<std::string>& bytes) {
+  if (!bytes) {
+    writer.write_key(name).write_null();
+  } else if (simdjson::validate_utf8(*bytes)) {
+    writer.write_key(name).write_string(*bytes);
+  } else {
+    writer.write_key(name + "_base64").write_string(absl::Base64Escape(*bytes));
+  }
+}
+
 void write_quarantined_message(JsonWriter& writer, const QuarantinedMessage& message) {
   writer.begin_object().write_key("partition").write_integer(message.partition);
   writer.write_key("offset").write_integer(message.offset);
   writer.write_key("cause").write_string(message.cause);
   writer.write_key("size").write_unsigned(message.value_size);
   writer.write_key("truncated").write_bool(message.value_size > message.value.size());
-  if (simdjson::validate_utf8(message.value)) {
-    writer.write_key("value").write_string(message.value);
-  } else {
-    writer.write_key("value_base64").write_string(absl::Base64Escape(message.value));
+  std::optional<std::string> value = message.value;
+  if (const std::optional<MappingInputs>& inputs = message.mapping_inputs) {
+    writer.write_key("timestamp").write_integer(inputs->timestamp);
+    write_bytes_field(writer, "key", inputs->key);
+    if (inputs->is_tombstone) value.reset();
   }
+  write_bytes_field(writer, "value", value);
   writer.end_object();
 }
 
@@ -85,7 +99,7 @@ Result<std::string> format_quarantine(const EpochTimeline& timeline, const std::
        timeline.get_metadata().find_entries(make_quarantine_prefix(name), after_key)) {
     has_next_page = limit-- == 0 || body.size() >= kMaxPageBytes;
     if (has_next_page) break;
-    const Result<QuarantinedMessage> message = decode_source_record<QuarantinedMessage>(value);
+    const Result<QuarantinedMessage> message = decode_quarantined_message(value);
     RETURN_IF_ERROR(message);
     write_quarantined_message(writer, *message);
     cursor = fmt::format("{}:{}", message->partition, message->offset);
@@ -96,6 +110,10 @@ Result<std::string> format_quarantine(const EpochTimeline& timeline, const std::
   return body;
 }
 
+void send_result(HttpResponder& responder, const Result<std::string>& body) {
+  body ? responder.send_json(*body) : responder.send_error(body.get_error());
+}
+
 // Builds the body from a state with every change that was acknowledged before the request.
 void send_synchronized(KafkaSources& sources, Duration timeout, HttpResponder responder,
                        BodyBuilder build_body) {
@@ -103,8 +121,7 @@ void send_synchronized(KafkaSources& sources, Duration timeout, HttpResponder re
       timeout, [responder = std::move(responder),
                 build_body = std::move(build_body)](const Result<CatalogPtr>& catalog) mutable {
         if (!catalog) return responder.send_error(catalog.get_error());
-        const Result<std::string> body = build_body();
-        body ? responder.send_json(*body) : responder.send_error(body.get_error());
+        send_result(responder, build_body());
       });
 }
 
@@ -152,6 +169,28 @@ Status handle_put_source(KafkaSources& sources, RouteCall& call, HttpResponder& 
   RETURN_IF_ERROR(definition);
   sources.registry.put_source(call.path_parameters[0], *std::move(definition), *timeout,
                               make_epoch_callback(std::move(responder)));
+  return {};
+}
+
+Status handle_preview(KafkaSources& sources, RouteCall& call, HttpResponder& responder) {
+  const Result<Duration> timeout = parse_timeout_parameter(call.request, kDefaultWriteTimeout);
+  RETURN_IF_ERROR(timeout);
+  sources.context.gateway.fetch_catalog(
+      *timeout, [&context = sources.context, name = call.path_parameters[0],
+                 request_json = std::move(call.request.body),
+                 deadline = std::chrono::steady_clock::now() + *timeout,
+                 responder = std::move(responder)](const Result<CatalogPtr>& catalog) mutable {
+        if (!catalog) return responder.send_error(catalog.get_error());
+        const Result<SourceState> source = read_source(context.get_timeline(), name);
+        const auto body = std::make_shared<Result<std::string>>(std::string());
+        context.loop.run_on_worker(
+            WorkerQueue::kQuery,
+            [body, deadline, request_json = std::move(request_json), catalog = *catalog,
+             stored_mapping = source ? source->definition.mapping : ""] {
+              *body = preview_mapping(request_json, stored_mapping, catalog, deadline);
+            },
+            [body, responder = std::move(responder)]() mutable { send_result(responder, *body); });
+      });
   return {};
 }
 
@@ -219,6 +258,7 @@ void add_source_routes(Router& router, KafkaSources& sources) {
   add_route("PUT", "/v1/sources/*", AccessRole::kAdmin, handle_put_source);
   add_route("DELETE", "/v1/sources/*", AccessRole::kAdmin,
             handle_delete<&SourceRegistry::delete_source>);
+  add_route("POST", "/v1/sources/*/preview", AccessRole::kRead, handle_preview);
   add_route("GET", "/v1/sources/*/quarantine", AccessRole::kRead, handle_get_quarantine);
   add_route("DELETE", "/v1/sources/*/quarantine", AccessRole::kAdmin,
             handle_delete<&SourceRegistry::clear_quarantine>);

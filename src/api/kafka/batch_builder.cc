@@ -3,14 +3,19 @@
 #include <algorithm>
 #include <iterator>
 
+#include "base/text.h"
+
 namespace epochgraph {
 namespace {
 
 constexpr std::size_t kMaxQuarantinedValueBytes = std::size_t{1} << 20;
+constexpr std::size_t kMaxQuarantinedKeyBytes = 64 << 10;
 constexpr std::size_t kMaxDeferredBytes = std::size_t{1} << 20;
 constexpr std::size_t kTrailingInvalidLimit = 10;
 constexpr std::size_t kOnlyInvalidLimit = 3;
 constexpr std::size_t kExcessInvalidLimit = 100;
+// A busy partition reports no end, and its next relevant message may be hours away.
+constexpr std::size_t kMaxDeferredSkipCount = 32;
 
 }  // namespace
 
@@ -33,11 +38,19 @@ void BatchBuilder::add_valid_message(const TopicEntry& entry, const EventBatch& 
   PartitionBatch& batch = advance_partition(entry.partition, entry.next_offset, entry.anchor);
   batch.records += events.records;
   batch.event_count += events.event_count;
+  if (!entry.value) ++batch.tombstone_count;
 }
 
-void BatchBuilder::add_tombstone(const TopicEntry& entry) {
+void BatchBuilder::add_skipped_message(const TopicEntry& entry) {
   has_only_invalid_messages_ = false;
-  ++advance_partition(entry.partition, entry.next_offset, entry.anchor).tombstone_count;
+  if (++partitions_[entry.partition].skipped_count > kMaxDeferredSkipCount)
+    quarantine_deferred_messages(entry.partition);
+  std::optional<PartitionBatch>& deferred = partitions_[entry.partition].deferred;
+  PartitionBatch& batch =
+      deferred ? *deferred : advance_partition(entry.partition, entry.next_offset, entry.anchor);
+  batch.next_offset = entry.next_offset;
+  batch.anchor = entry.anchor;
+  if (!entry.value) ++batch.tombstone_count;
 }
 
 Status BatchBuilder::add_invalid_message(const TopicEntry& entry, const std::string& cause) {
@@ -46,6 +59,7 @@ Status BatchBuilder::add_invalid_message(const TopicEntry& entry, const std::str
                   entry.partition, cause);
   if (source_.definition.halts_on_invalid) return Error{kHaltCode, description};
   Partition& partition = partitions_[entry.partition];
+  partition.skipped_count = 0;
   for (InvalidCounts* counts : {&partition.counts, &topic_counts_}) {
     if (counts->consecutive_count++ == 0 || counts->first_description.empty())
       counts->first_description = description;
@@ -55,16 +69,20 @@ Status BatchBuilder::add_invalid_message(const TopicEntry& entry, const std::str
       check_invalid_count(entry.partition, &InvalidCounts::excess_count, kExcessInvalidLimit));
 
   const std::string_view value = entry.value.value_or("");
-  const QuarantinedMessage message{static_cast<std::int32_t>(entry.partition), entry.anchor.offset,
-                                   cause, value.size(),
-                                   std::string(value.substr(0, kMaxQuarantinedValueBytes))};
+  QuarantinedMessage message{static_cast<std::int32_t>(entry.partition), entry.anchor.offset, cause,
+                             value.size(), std::string(value.substr(0, kMaxQuarantinedValueBytes))};
+  if (!source_.definition.mapping.empty()) {
+    MappingInputs& inputs =
+        message.mapping_inputs.emplace(MappingInputs{entry.timestamp, !entry.value});
+    if (entry.key) inputs.key = truncate_text(*entry.key, kMaxQuarantinedKeyBytes);
+  }
   PartitionBatch& deferred =
       partition.deferred ? *partition.deferred : partition.deferred.emplace();
   deferred.next_offset = entry.next_offset;
   deferred.anchor = entry.anchor;
   deferred.quarantine_updates.push_back(
       {make_quarantine_key(source_.name, message.partition, message.offset),
-       encode_source_record(message)});
+       encode_quarantined_message(message)});
   if (deferred.get_quarantine_bytes() >= kMaxDeferredBytes)
     quarantine_deferred_messages(entry.partition);
   return {};
@@ -113,6 +131,7 @@ PartitionBatch& BatchBuilder::advance_partition(std::size_t partition, std::int6
   batch.anchor = anchor;
   if (std::optional<PartitionBatch>& deferred = partitions_[partition].deferred) {
     std::ranges::move(deferred->quarantine_updates, std::back_inserter(batch.quarantine_updates));
+    batch.tombstone_count += deferred->tombstone_count;
     deferred.reset();
   }
   return batch;

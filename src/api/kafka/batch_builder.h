@@ -1,8 +1,9 @@
 // Turns a topic's entries into one chain of batches for each partition. It quarantines isolated
 // invalid messages, and halts where they are the rule. It does no I/O.
 //
-// Invalid messages are deferred until a valid one or the partition's end follows. A halt therefore
-// leaves the position before them, and they are read again once the schema is corrected.
+// Invalid messages are deferred until a valid one, many skipped ones or the partition's end
+// follows. A halt therefore leaves the position before them, and they are read again once the
+// schema is corrected.
 #pragma once
 
 #include <map>
@@ -19,7 +20,9 @@ class BatchBuilder {
   BatchBuilder(const SourceState& source, std::vector<PartitionCursor>& cursors);
 
   void add_valid_message(const TopicEntry& entry, const EventBatch& events);
-  void add_tombstone(const TopicEntry& entry);
+  // For a tombstone without events, or a message that matches no entry of the mapping. It counts as
+  // neither valid nor invalid, so it cannot hide that all relevant messages are invalid.
+  void add_skipped_message(const TopicEntry& entry);
   // These two fail with kHaltCode.
   Status add_invalid_message(const TopicEntry& entry, const std::string& cause);
   Status add_end_of_partition(const TopicEntry& entry);
@@ -35,6 +38,7 @@ class BatchBuilder {
   struct Partition {
     InvalidCounts counts;
     std::optional<PartitionBatch> deferred;
+    std::size_t skipped_count = 0;  // Since the last invalid message.
   };
 
   // Both quarantine the partition's deferred messages.

@@ -1,26 +1,20 @@
 #include "api/kafka/partition_merger.h"
 
 #include <algorithm>
-#include <cstring>
 
 namespace epochgraph {
 namespace {
 
 constexpr std::size_t kMaxLookaheadCount = 16'384;
 
-// Only breaks ties, so it need not parse the value.
-bool mentions_node_delete(std::string_view value) {
-  constexpr std::string_view kName = "delete_node";
-  return memmem(value.data(), value.size(), kName.data(), kName.size()) != nullptr;
-}
-
 }  // namespace
 
 PartitionMerger::PartitionMerger(const PartitionOffsets& start_offsets, EntryPoller poll_entry,
-                                 AccessLister list_accesses)
+                                 AccessLister list_accesses, DeleteDetector may_delete_node)
     : partitions_(start_offsets.size()),
       poll_entry_(std::move(poll_entry)),
-      list_accesses_(std::move(list_accesses)) {
+      list_accesses_(std::move(list_accesses)),
+      may_delete_node_(std::move(may_delete_node)) {
   for (std::size_t index = 0; index < partitions_.size(); ++index)
     partitions_[index].next_offset = start_offsets[index];
 }
@@ -34,8 +28,9 @@ void PartitionMerger::poll_partitions() {
 bool PartitionMerger::extend_buffer(std::size_t partition) {
   std::optional<TopicEntry> entry = poll_entry_(partition);
   if (!entry) return false;
-  const bool may_delete_node =
-      partitions_.size() > 1 && mentions_node_delete(entry->value.value_or(""));
+  const bool may_delete_node = partitions_.size() > 1 &&
+                               entry->kind == TopicEntry::Kind::kMessage &&
+                               may_delete_node_(*entry);
   partitions_[partition].buffer.push_back({*std::move(entry), may_delete_node});
   return true;
 }
@@ -138,7 +133,7 @@ bool PartitionMerger::analyze_equal_timestamps(std::size_t partition) {
     if (next.entry.kind != TopicEntry::Kind::kMessage ||
         next.entry.timestamp != state.get_head().timestamp)
       break;
-    next.accesses = list_accesses_(next.entry.value.value_or("[]"));
+    next.accesses = list_accesses_(next.entry);
     for (const std::uint64_t node : next.accesses.upserted) ++state.upsert_counts[node];
     ++state.analyzed_count;
   }

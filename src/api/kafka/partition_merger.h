@@ -19,10 +19,12 @@ namespace epochgraph {
 class PartitionMerger {
  public:
   using EntryPoller = absl::AnyInvocable<std::optional<TopicEntry>(std::size_t partition)>;
-  using AccessLister = absl::AnyInvocable<NodeAccesses(std::string_view value)>;
+  using AccessLister = absl::AnyInvocable<NodeAccesses(const TopicEntry& message)>;
+  // Called for every message. It only breaks ties, so false positives are harmless.
+  using DeleteDetector = absl::AnyInvocable<bool(const TopicEntry& message)>;
 
   PartitionMerger(const PartitionOffsets& start_offsets, EntryPoller poll_entry,
-                  AccessLister list_accesses);
+                  AccessLister list_accesses, DeleteDetector may_delete_node);
 
   // Polls the partitions that had no entry.
   void poll_partitions();
@@ -63,6 +65,7 @@ class PartitionMerger {
   std::vector<Partition> partitions_;
   EntryPoller poll_entry_;
   AccessLister list_accesses_;
+  DeleteDetector may_delete_node_;
   bool is_waiting_ = false;
   bool needs_end_offsets_ = false;
 };

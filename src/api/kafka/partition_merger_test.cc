@@ -9,7 +9,11 @@ namespace {
 
 using testing::ElementsAre;
 
-// A value's last character names a node. The value deletes it if it starts with "delete_node".
+bool is_node_delete(const TopicEntry& message) {
+  return message.value.value_or("").starts_with("delete_node");
+}
+
+// A value's last character names a node.
 class MergedTopic {
  public:
   explicit MergedTopic(std::size_t partition_count)
@@ -17,12 +21,13 @@ class MergedTopic {
         fetch_offsets_(partition_count),
         merger_(
             fetch_offsets_, [this](std::size_t partition) { return poll_entry(partition); },
-            [](std::string_view value) {
+            [](const TopicEntry& message) {
               NodeAccesses accesses;
-              (value.starts_with("delete_node") ? accesses.deleted : accesses.upserted)
-                  .push_back(value.back());
+              (is_node_delete(message) ? accesses.deleted : accesses.upserted)
+                  .push_back(message.value.value_or(" ").back());
               return accesses;
-            }) {}
+            },
+            is_node_delete) {}
 
   void append_message(std::size_t partition, TimestampMs timestamp, std::string value) {
     logs_[partition].emplace_back(timestamp, std::move(value));

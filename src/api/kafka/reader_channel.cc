@@ -63,6 +63,11 @@ CatalogPtr ReaderChannel::fetch_confirmed_catalog() {
   return std::exchange(is_catalog_confirmed_, false) ? catalog_ : nullptr;
 }
 
+bool ReaderChannel::is_stopped() const {
+  const std::lock_guard lock(mutex_);
+  return is_stopped_;
+}
+
 Epoch ReaderChannel::get_newest_epoch() const {
   const std::lock_guard lock(mutex_);
   return newest_epoch_;

@@ -77,6 +77,7 @@ class ReaderChannel {
   // Waits for a catalog with every change that was committed before this call. Returns nullptr
   // after request_stop.
   CatalogPtr fetch_confirmed_catalog();
+  bool is_stopped() const;
   Epoch get_newest_epoch() const;
   std::size_t get_partition_count() const;
   void set_partition_count(std::size_t partition_count);

@@ -28,12 +28,21 @@ enum Field : std::uint8_t {
   kAllowCompaction,
   kClusterId,
   kTopicId,
-  kAnchors
+  kAnchors,
+  kMapping
 };
-using DefinitionFields = JsonFields<10>;
-constexpr DefinitionFields::Names kFieldNames = {
-    "brokers",          "topic",      "start",    "on_invalid", "counts_toward_age", "properties",
-    "allow_compaction", "cluster_id", "topic_id", "anchors"};
+using DefinitionFields = JsonFields<11>;
+constexpr DefinitionFields::Names kFieldNames = {"brokers",
+                                                 "topic",
+                                                 "start",
+                                                 "on_invalid",
+                                                 "counts_toward_age",
+                                                 "properties",
+                                                 "allow_compaction",
+                                                 "cluster_id",
+                                                 "topic_id",
+                                                 "anchors",
+                                                 "mapping"};
 
 // The error does not repeat `text`, since a broker list may have been given a password.
 Status validate_characters(std::string_view description, std::string_view text,
@@ -129,6 +138,7 @@ SourceDefinition parse_fields(const DefinitionFields& fields) {
   definition.expected_identity = {parse_optional_id(fields, kClusterId),
                                   parse_optional_id(fields, kTopicId)};
   definition.saved_anchors = parse_optional_id(fields, kAnchors);
+  if (fields.has_field(kMapping)) definition.mapping = simdjson::minify(fields.get_array(kMapping));
   return definition;
 }
 
@@ -166,6 +176,8 @@ void write_definition_fields(JsonWriter& writer, const SourceDefinition& definit
   writer.write_key("on_invalid").write_string(definition.halts_on_invalid ? "halt" : "quarantine");
   writer.write_key("counts_toward_age").write_bool(definition.counts_toward_age);
   writer.write_key("allow_compaction").write_bool(definition.allows_compaction);
+  writer.write_key("mapping");
+  definition.mapping.empty() ? writer.write_null() : writer.write_raw(definition.mapping);
   writer.write_key("properties").begin_object();
   for (const auto& [name, value] : definition.properties) {
     writer.write_key(name).write_string(is_secret_property(name) ? kRedactedValue : value);

@@ -42,6 +42,7 @@ struct SourceDefinition {
   TopicIdentity expected_identity;
   std::map<std::string, std::string> encrypted_secrets;  // One ciphertext for each key id.
   std::string saved_anchors;  // From export_anchors. Only a restore applies them.
+  std::string mapping;        // JSON for MessageMapper. Empty if the messages are events.
 
   bool operator==(const SourceDefinition&) const = default;
 };

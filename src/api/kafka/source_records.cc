@@ -10,6 +10,7 @@ namespace epochgraph {
 namespace {
 
 constexpr char kDefinitionVersion = 2;
+constexpr char kQuarantineVersion = 2;
 
 struct DefinitionVersion1 {
   std::string brokers;
@@ -19,6 +20,14 @@ struct DefinitionVersion1 {
   bool halts_on_invalid = false;
   bool counts_toward_age = true;
   ClientProperties properties;
+};
+
+struct QuarantinedMessageVersion1 {
+  std::int32_t partition = 0;
+  std::int64_t offset = 0;
+  std::string cause;
+  std::uint64_t value_size = 0;
+  std::string value;
 };
 
 template <typename Record>
@@ -93,6 +102,18 @@ Result<SourceDefinition> decode_definition(std::string_view bytes) {
                           old->start_mode,       old->start_offsets,
                           old->halts_on_invalid, old->counts_toward_age,
                           old->properties};
+}
+
+std::string encode_quarantined_message(const QuarantinedMessage& message) {
+  return kQuarantineVersion + encode_to_string(message);
+}
+
+Result<QuarantinedMessage> decode_quarantined_message(std::string_view bytes) {
+  if (bytes.starts_with(kQuarantineVersion))
+    return decode_from_string<QuarantinedMessage>(bytes.substr(1));
+  const auto old = decode_source_record<QuarantinedMessageVersion1>(bytes);
+  RETURN_IF_ERROR(old);
+  return QuarantinedMessage{old->partition, old->offset, old->cause, old->value_size, old->value};
 }
 
 std::vector<MetadataUpdate> make_progress_updates(const SourceState& source) {

@@ -34,12 +34,20 @@ struct SourceProgress {
   std::optional<std::uint64_t> handover_token;
 };
 
+// What a mapping reads of a message besides the bytes of its value.
+struct MappingInputs {
+  TimestampMs timestamp = 0;
+  bool is_tombstone = false;
+  std::optional<std::string> key;
+};
+
 struct QuarantinedMessage {
   std::int32_t partition = 0;
   std::int64_t offset = 0;
   std::string cause;
   std::uint64_t value_size = 0;  // Larger than `value` if that is truncated.
   std::string value;
+  std::optional<MappingInputs> mapping_inputs;
 };
 
 // The last message before a partition's position. If the partition still has this message, then it
@@ -104,6 +112,9 @@ std::string make_stream_name(std::string_view name, std::size_t partition);
 std::string encode_definition(const SourceDefinition& definition);
 // Also accepts the format of version 0.1.0.
 Result<SourceDefinition> decode_definition(std::string_view bytes);
+std::string encode_quarantined_message(const QuarantinedMessage& message);
+// Also accepts the format of version 0.1.0.
+Result<QuarantinedMessage> decode_quarantined_message(std::string_view bytes);
 // The updates that store `source.progress`, and its watermark if the source counts toward age_ms.
 std::vector<MetadataUpdate> make_progress_updates(const SourceState& source);
 // The updates that store `source`, except its binding.

@@ -2,6 +2,7 @@
 
 #include "api/kafka/client_properties.h"
 #include "api/kafka/kafka_client.h"
+#include "api/kafka/message_mapper.h"
 #include "api/kafka/source_secrets.h"
 #include "base/text.h"
 #include "gateway/view/restore_state.h"
@@ -20,6 +21,12 @@ bool has_same_start(const SourceDefinition& current, const SourceDefinition& req
   return current.topic == requested.topic && current.start_mode == requested.start_mode &&
          (requested.start_mode != StartMode::kOffsets ||
           current.start_offsets == requested.start_offsets);
+}
+
+Status validate_mapping(const SourceDefinition& definition, const CatalogPtr& catalog) {
+  if (!definition.mapping.empty())
+    RETURN_IF_ERROR(MessageMapper::compile_mapping(definition.mapping, catalog));
+  return {};
 }
 
 }  // namespace
@@ -53,11 +60,12 @@ void SourceRegistry::put_source(std::string name, SourceDefinition definition, D
   context_.gateway.fetch_catalog(timeout, [this, change, definition = std::move(definition)](
                                               const Result<CatalogPtr>& catalog) mutable {
     if (!catalog) return change->callback(catalog.get_error());
-    look_up_topic(std::move(change), std::move(definition));
+    look_up_topic(std::move(change), std::move(definition), *catalog);
   });
 }
 
-void SourceRegistry::look_up_topic(std::shared_ptr<Change> change, SourceDefinition definition) {
+void SourceRegistry::look_up_topic(std::shared_ptr<Change> change, SourceDefinition definition,
+                                   const CatalogPtr& catalog) {
   if (lookup_threads_.join_finished_threads() >= kMaxConcurrentLookups) {
     return change->callback(make_error(
         ErrorCode::kThrottled, "{} sources are already being checked", kMaxConcurrentLookups));
@@ -69,7 +77,8 @@ void SourceRegistry::look_up_topic(std::shared_ptr<Change> change, SourceDefinit
   TopicLookup lookup{context_.get_timeline().get_newest_epoch()};
   // `change` moves back to the event loop, whose thread must destroy its callback.
   lookup_threads_.start_thread([=, this, change = std::move(change)]() mutable {
-    Status status = fetch_topic_state(definition, needs_end_offsets, timeout, lookup);
+    Status status = validate_mapping(definition, catalog);
+    if (status) status = fetch_topic_state(definition, needs_end_offsets, timeout, lookup);
     if (status) status = encrypt_secrets(context_.keyring, definition);
     context_.loop.post_task([=, this, change = std::move(change)] {
       if (!status) return change->callback(status.get_error());

@@ -46,7 +46,8 @@ class SourceRegistry {
   // topic that does not exist has no end offsets.
   static Status fetch_topic_state(const SourceDefinition& definition, bool needs_end_offsets,
                                   Duration request_timeout, TopicLookup& lookup);
-  void look_up_topic(std::shared_ptr<Change> change, SourceDefinition definition);
+  void look_up_topic(std::shared_ptr<Change> change, SourceDefinition definition,
+                     const CatalogPtr& catalog);
   Result<std::vector<MetadataUpdate>> build_put_updates(const std::string& name,
                                                         SourceDefinition definition,
                                                         const TopicLookup& lookup) const;

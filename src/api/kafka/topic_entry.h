@@ -2,6 +2,7 @@
 #pragma once
 
 #include "api/kafka/kafka_client.h"
+#include "api/kafka/source_message.h"
 #include "api/kafka/source_records.h"
 
 namespace epochgraph {
@@ -15,9 +16,12 @@ struct TopicEntry {
   std::int64_t next_offset = 0;
   TimestampMs timestamp = 0;
   std::optional<std::string_view> value;  // Absent in a tombstone. Points into `message`.
+  std::optional<std::string_view> key;    // Points into `message`.
   PartitionAnchor anchor;
   Status status;  // Of kError.
   KafkaMessage message;
+
+  SourceMessage get_source_message() const { return {key, value, timestamp}; }
 };
 
 // In the reader, an error with this code halts the source, and any other is retried.

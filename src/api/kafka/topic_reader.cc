@@ -1,6 +1,9 @@
 #include "api/kafka/topic_reader.h"
 
+#include <cstring>
+
 #include "api/kafka/batch_builder.h"
+#include "api/kafka/message_mapper.h"
 #include "api/kafka/partition_merger.h"
 #include "api/kafka/topic_session.h"
 
@@ -18,6 +21,11 @@ constexpr std::size_t kMaxChunkBytes = std::size_t{1} << 20;
 constexpr std::size_t kMaxChunkMessages = 4096;
 
 Error make_stop_error() { return make_error(ErrorCode::kCancelled, "the consumer has stopped"); }
+
+bool mentions_node_delete(std::string_view value) {
+  constexpr std::string_view kName = "delete_node";
+  return memmem(value.data(), value.size(), kName.data(), kName.size()) != nullptr;
+}
 
 class TopicReader {
  public:
@@ -49,8 +57,25 @@ class TopicReader {
   }
 
  private:
+  Status compile_mapping() {
+    if (mapper_ || source_.definition.mapping.empty()) return {};
+    // After a takeover, this gateway's schema may be older than the one that the PUT checked.
+    const CatalogPtr catalog = channel_.fetch_confirmed_catalog();
+    if (!catalog) return make_stop_error();
+    auto mapper = MessageMapper::compile_mapping(source_.definition.mapping, catalog);
+    if (!mapper) return Error{kHaltCode, mapper.get_error().message};
+    mapper_ = *std::move(mapper);
+    return {};
+  }
+
+  Result<EventBatch> convert_to_events(const TopicEntry& message) {
+    if (mapper_) return mapper_->map_message(message.get_source_message(), catalog_->schema);
+    return message.value ? parse_event_message(*message.value, catalog_->schema) : EventBatch();
+  }
+
   // Succeeds once the consumer stops, the topic has more partitions, or kMergeTimeout elapses.
   Status run_session() {
+    RETURN_IF_ERROR(compile_mapping());
     TopicSession session(source_.definition, source_.binding);
     const Result<PartitionOffsets> start_offsets = session.start_partitions(cursors_);
     RETURN_IF_ERROR(start_offsets);
@@ -62,9 +87,14 @@ class TopicReader {
     BatchBuilder builder(source_, cursors_);
     PartitionMerger merger(
         *start_offsets, [&](std::size_t partition) { return session.poll_entry(partition); },
-        [&](std::string_view value) {
-          const Result<EventBatch> events = parse_event_message(value, catalog_->schema);
+        [&](const TopicEntry& message) {
+          if (channel_.is_stopped()) return NodeAccesses();
+          const Result<EventBatch> events = convert_to_events(message);
           return events ? list_node_accesses(events->records) : NodeAccesses();
+        },
+        [&](const TopicEntry& message) {
+          if (!mapper_) return mentions_node_delete(message.value.value_or(""));
+          return !channel_.is_stopped() && mapper_->may_delete_node(message.get_source_message());
         });
     bool is_verified = false;
     auto progress_time = std::chrono::steady_clock::now();
@@ -115,32 +145,39 @@ class TopicReader {
       RETURN_IF_ERROR(entry.status);
       if (entry.kind == TopicEntry::Kind::kEndOfPartition) {
         RETURN_IF_ERROR(builder.add_end_of_partition(entry));
-      } else if (entry.value) {
-        RETURN_IF_ERROR(add_message(entry, *entry.value, builder));
       } else {
-        builder.add_tombstone(entry);
+        RETURN_IF_ERROR(add_message(entry, builder));
       }
     }
     return {};
   }
 
-  Status add_message(const TopicEntry& entry, std::string_view value, BatchBuilder& builder) {
-    Result<EventBatch> events = parse_event_message(value, catalog_->schema);
+  Status add_message(const TopicEntry& entry, BatchBuilder& builder) {
+    // A costly mapping takes seconds for one chunk.
+    if (mapper_ && channel_.is_stopped()) return make_stop_error();
+    Result<EventBatch> events = convert_to_events(entry);
     // The producer may have used a schema that this gateway has not received yet. The whole chunk
     // was produced before the confirmation is requested, so one confirmation covers it.
     if (!events && !is_catalog_confirmed_) {
       catalog_ = channel_.fetch_confirmed_catalog();
       if (!catalog_) return make_stop_error();
       is_catalog_confirmed_ = true;
-      events = parse_event_message(value, catalog_->schema);
+      events = convert_to_events(entry);
     }
     if (!events) return builder.add_invalid_message(entry, events.get_error().message);
+    if (events->event_count == 0 && (mapper_ || !entry.value)) {
+      builder.add_skipped_message(entry);
+      return {};
+    }
     if (cursors_.size() > 1 &&
         barrier_.add_message(entry.partition, list_node_accesses(events->records))) {
       post_batches(builder);
       if (!channel_.wait_until_batches_are_accepted()) return make_stop_error();
     }
     builder.add_valid_message(entry, *events);
+    // A mapping's records can be far larger than its messages.
+    unposted_record_bytes_ += events->records.size();
+    if (unposted_record_bytes_ >= kMaxChunkBytes) post_batches(builder);
     return {};
   }
 
@@ -150,6 +187,7 @@ class TopicReader {
   }
 
   void post_batches(BatchBuilder& builder) {
+    unposted_record_bytes_ = 0;
     for (auto& [partition, batch] : builder.take_batches()) channel_.post_batch(std::move(batch));
   }
 
@@ -158,6 +196,8 @@ class TopicReader {
   std::vector<PartitionCursor> cursors_;  // Including the batches that are not accepted yet.
   ReaderChannel& channel_;
   DeleteBarrier barrier_;
+  std::unique_ptr<MessageMapper> mapper_;  // Null if the messages are events.
+  std::size_t unposted_record_bytes_ = 0;
   CatalogPtr catalog_;
   bool is_catalog_confirmed_ = false;
   bool is_chunk_full_ = false;

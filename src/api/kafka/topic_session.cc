@@ -22,6 +22,8 @@ TopicEntry convert_message(std::size_t partition, KafkaMessage message) {
     entry.timestamp = rd_kafka_message_timestamp(message.get(), nullptr);
     if (message->payload != nullptr)
       entry.value.emplace(static_cast<const char*>(message->payload), message->len);
+    if (message->key != nullptr)
+      entry.key.emplace(static_cast<const char*>(message->key), message->key_len);
     entry.anchor = {message->offset, rd_kafka_message_leader_epoch(message.get()),
                     XXH3_64bits_withSeed(message->payload, message->len,
                                          static_cast<std::uint64_t>(entry.timestamp))};

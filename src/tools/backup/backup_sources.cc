@@ -26,7 +26,7 @@ std::string format_definition(JsonElement source) {
   JsonWriter writer(json);
   writer.begin_object();
   for (const char* key : {"brokers", "topic", "cluster_id", "topic_id", "anchors", "on_invalid",
-                          "counts_toward_age", "allow_compaction", "properties"}) {
+                          "counts_toward_age", "allow_compaction", "mapping", "properties"}) {
     writer.write_key(key).write_raw(simdjson::minify(source[key].value()));
   }
   write_resuming_start(writer.write_key("start"), source);

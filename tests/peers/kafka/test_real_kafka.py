@@ -12,6 +12,7 @@ import pytest
 from harness.client import wait_until
 from harness.cluster import REPOSITORY, Cluster, run_command
 from harness.events import delete_node, upsert_edge, upsert_node
+from harness.kafka_examples import EXAMPLE_NAMES, assert_example_is_applied, load_example
 from harness.kafka_source import Source, fetch_person_ids, make_people, wait_until_fresh
 from harness.model import SCHEMA
 from peers.kafka.brokers import PASSWORD, USER_NAME, KafkaCluster
@@ -194,6 +195,35 @@ def test_backfill_orders_node_deletes_across_partitions(kafka, source, topic):
     source.wait_for_offsets(end_offsets)
     assert fetch_person_ids(source.client) == list(range(-1, 100))
     assert source.client.fetch_rows("MATCH ()-[r]->() RETURN count(r)") == [[100]]
+
+
+@pytest.mark.parametrize("name", EXAMPLE_NAMES)
+def test_example_mapping(kafka, start_cluster, topic, name):
+    example = load_example(name)
+    source = Source(start_cluster(partitions=2, replicas=1).create_client(), topic, kafka.brokers)
+    source.client.put_schema(example.schema)
+    kafka.create_topic(topic)
+    end_offsets = kafka.produce_records(topic, example.records)
+    source.put_definition(mapping=example.mapping)
+    assert source.wait_for_offsets(end_offsets)["quarantined_count"] == 0
+    assert_example_is_applied(source.client, name)
+
+
+def test_backfill_orders_mapped_tombstones_across_partitions(kafka, source, topic):
+    kafka.create_topic(topic, 6)
+    records = []
+    for index in range(2000):
+        records.append({"key": f"edge-{index}", "value": {"person": index}})
+        if index >= 100:
+            records.append({"key": str(index), "value": None})
+    end_offsets = kafka.produce_records(topic, records)
+    edge = upsert_edge("KNOWS", ("Person", "value.person"), ("Person", -1))
+    delete = delete_node(("Person", "toInteger(key)"))
+    source.put_definition(
+        mapping=[{"when": "value IS NOT NULL", **edge}, {"when": "value IS NULL", **delete}]
+    )
+    assert source.wait_for_offsets(end_offsets)["quarantined_count"] == 0
+    assert fetch_person_ids(source.client) == list(range(-1, 100))
 
 
 def test_retention_passes_a_partition_at_offset_zero(kafka, source, topic):

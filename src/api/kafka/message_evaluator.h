@@ -1,0 +1,42 @@
+// Compiles the expressions of one mapping, and evaluates them against one message at a time.
+// The limits are fixed, so that all gateways agree on which messages are invalid.
+// Threads: one, as a Value. Errors are thrown as ErrorException.
+#pragma once
+
+#include "api/kafka/mapping_binder.h"
+#include "api/kafka/message_projection.h"
+#include "api/kafka/source_message.h"
+#include "query/execution/evaluator.h"
+
+namespace epochgraph {
+
+class MessageEvaluator : private SubqueryResolver {
+ public:
+  explicit MessageEvaluator(CatalogPtr catalog);
+
+  // Fails if the value can have none of `expected_types`. Call it before the first load_message.
+  PlanExpression compile_text(std::string_view text, TypeSet expected_types);
+  // The bytes of `message` stay valid until its last evaluation.
+  void load_message(const SourceMessage& message);
+  // `expression` is a result of compile_text.
+  Value evaluate_expression(const PlanExpression& expression);
+
+ private:
+  std::optional<Value> resolve_subquery(std::uint32_t) override { return std::nullopt; }
+  // Returns nullptr unless `expression` is `key` or `value`, followed by any number of fields.
+  MessageProjection* select_path(const Expression& expression);
+  void select_fields(const Expression& expression);
+  void inline_constants(PlanExpression& expression, const QueryPlan& plan);
+  Value convert_key(std::string_view key);
+
+  QuerySettings settings_;
+  QueryPlan empty_plan_;
+  ExecutionContext context_{settings_};
+  Frame frame_;
+  Evaluator evaluator_{context_, frame_, *this};
+  std::optional<MessageProjection> key_projection_;  // Absent if no expression reads the key.
+  MessageProjection value_projection_;
+  simdjson::dom::parser parser_;
+};
+
+}  // namespace epochgraph

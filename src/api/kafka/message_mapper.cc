@@ -1,0 +1,230 @@
+#include "api/kafka/message_mapper.h"
+
+#include "api/kafka/message_evaluator.h"
+#include "cypher/value/value_json.h"
+#include "model/json_fields.h"
+
+namespace epochgraph {
+
+struct MappedField {
+  std::string description;  // Its path in the mapping, and its text.
+  PlanExpression expression;
+  std::string preceding_json;  // The event's text since the previous expression.
+  Value placeholder;           // For an id, a value of its type. Null for a property.
+};
+
+struct MappingEntry {
+  std::string path;
+  std::optional<MappedField> condition;
+  std::vector<MappedField> fields;
+  std::string trailing_json;
+  bool deletes_node = false;
+};
+
+namespace {
+
+using simdjson::dom::element;
+constexpr ErrorCode kInvalid = ErrorCode::kInvalidRequest;
+constexpr std::size_t kMaxMappingBytes = 128 << 10;
+constexpr std::size_t kMaxEntryCount = 256;
+constexpr std::size_t kMaxEventBytes = std::size_t{16} << 20;  // Of one message, as JSON.
+
+template <typename Function>
+auto prefix_errors(std::string_view prefix, const Function& function) {
+  try {
+    return function();
+  } catch (const ErrorException& exception) {
+    throw_error(kInvalid, "{}: {}", prefix, exception.what());
+  }
+}
+
+// Returns "" unless `json` is an object whose field `name` is a string.
+std::string_view get_text_field(element json, std::string_view name) {
+  std::string_view text;
+  return json[name].get(text) == simdjson::SUCCESS ? text : "";
+}
+
+// Writes the event to `json`, with `compute_value(field)` for each expression, and validates it.
+template <typename Function>
+EventBatch build_event(const MappingEntry& entry, const Schema& schema, std::size_t max_bytes,
+                       std::string& json, const Function& compute_value) {
+  json.clear();
+  for (const MappedField& field : entry.fields) {
+    JsonWriter writer(json += field.preceding_json);
+    write_value_json(writer, compute_value(field), schema);
+    if (json.size() > max_bytes) break;
+  }
+  json += entry.trailing_json;
+  return prefix_errors(entry.path, [&] {
+    if (json.size() > max_bytes)
+      throw_error(kInvalid, "the events of the message exceed {} bytes", kMaxEventBytes);
+    return get_or_throw(parse_event_message(json, schema));
+  });
+}
+
+// Knows only where an event has ids and properties. It copies the rest for the event parser.
+class EntryCompiler {
+ public:
+  EntryCompiler(MessageEvaluator& evaluator, const Schema& schema)
+      : evaluator_(evaluator), schema_(schema) {}
+
+  MappingEntry compile_entry(element json, std::size_t index) && {
+    entry_.path = fmt::format("mapping[{}]", index);
+    entry_.deletes_node = get_text_field(json, "op") == "delete_node";
+    visit_object(json, entry_.path, [&](std::string_view name, element value, const auto& path) {
+      if (value.is_null()) return;
+      if (name != "when") return compile_event_field(json, name, value, path);
+      if (entry_.condition) throw_error(kInvalid, "{} repeats the field \"when\"", entry_.path);
+      entry_.condition = compile_field(value, path, ValueType::kBool);
+    });
+    entry_.trailing_json = text_;
+    build_event(entry_, schema_, kMaxEventBytes, text_,
+                [](const MappedField& field) { return field.placeholder; });
+    return std::move(entry_);
+  }
+
+ private:
+  template <typename Function>
+  void visit_object(element json, const std::string& path, const Function& visit_field) {
+    simdjson::dom::object object;
+    if (json.get(object) != simdjson::SUCCESS)
+      throw_error(kInvalid, "{} must be a JSON object", path);
+    writer_.begin_object();
+    for (const auto [name, value] : object)
+      visit_field(name, value, fmt::format("{}.{}", path, truncate_text(name, kMaxNameBytes)));
+    writer_.end_object();
+  }
+
+  void compile_event_field(element event, std::string_view name, element value,
+                           const std::string& path) {
+    writer_.write_key(name);
+    if (name == "id") {
+      add_id(event, value, path);
+    } else if (name == "props") {
+      visit_object(value, path, [&](std::string_view key, element text, const auto& key_path) {
+        writer_.write_key(key);
+        add_field(compile_field(text, key_path, kPrintableType));
+      });
+    } else if (name == "from" || name == "to") {
+      visit_object(value, path, [&](std::string_view key, element text, const auto& key_path) {
+        writer_.write_key(key);
+        if (key == "id") return add_id(value, text, key_path);
+        writer_.write_raw(simdjson::minify(text));
+      });
+    } else {
+      writer_.write_raw(simdjson::minify(value));
+    }
+  }
+
+  // A JSON number, boolean or null is also the text of that literal.
+  MappedField compile_field(element json, const std::string& path, TypeSet expected_types) {
+    if (json.is_object() || json.is_array())
+      throw_error(kInvalid, "{} must be an expression in a string", path);
+    const std::string text =
+        json.is_string() ? std::string(json.get_string().value_unsafe()) : simdjson::minify(json);
+    MappedField field{fmt::format("{} ({})", path, quote_text(text))};
+    field.expression = prefix_errors(field.description,
+                                     [&] { return evaluator_.compile_text(text, expected_types); });
+    return field;
+  }
+
+  void add_id(element owner, element json, const std::string& path) {
+    ScalarType type = ScalarType::kInt;
+    if (const auto label = schema_.find_label(get_text_field(owner, "label"))) {
+      type = schema_.get_label(*label).id_type;
+    } else if (const auto edge_type = schema_.find_edge_type(get_text_field(owner, "type"))) {
+      type = schema_.get_edge_type(*edge_type).id_type;
+    }
+    const Value placeholder =
+        type == ScalarType::kString ? Value::make_string("0") : Value::make_int(0);
+    add_field(compile_field(json, path, placeholder.get_type()));
+    entry_.fields.back().placeholder = placeholder;
+  }
+
+  void add_field(MappedField field) {
+    writer_.write_raw("");
+    field.preceding_json = std::exchange(text_, {});
+    entry_.fields.push_back(std::move(field));
+  }
+
+  MessageEvaluator& evaluator_;
+  const Schema& schema_;
+  MappingEntry entry_;
+  std::string text_;
+  JsonWriter writer_{text_};
+};
+
+}  // namespace
+
+MessageMapper::MessageMapper(CatalogPtr catalog)
+    : evaluator_(std::make_unique<MessageEvaluator>(std::move(catalog))) {}
+
+MessageMapper::~MessageMapper() = default;
+
+Result<std::unique_ptr<MessageMapper>> MessageMapper::compile_mapping(std::string_view mapping_json,
+                                                                      const CatalogPtr& catalog) {
+  if (mapping_json.size() > kMaxMappingBytes) {
+    return make_error(kInvalid, "\"mapping\" has {} bytes; the limit is {}", mapping_json.size(),
+                      kMaxMappingBytes);
+  }
+  return catch_error([&] {
+    simdjson::dom::parser parser;
+    simdjson::dom::array entries;
+    if (parse_json(parser, mapping_json, kInvalid).get(entries) != simdjson::SUCCESS ||
+        entries.size() == 0 || entries.size() > kMaxEntryCount) {
+      throw_error(kInvalid, "\"mapping\" must be an array of 1 to {} entries", kMaxEntryCount);
+    }
+    auto mapper = std::make_unique<MessageMapper>(catalog);
+    for (const element entry : entries) {
+      mapper->entries_.push_back(EntryCompiler(*mapper->evaluator_, catalog->schema)
+                                     .compile_entry(entry, mapper->entries_.size()));
+    }
+    return mapper;
+  });
+}
+
+bool MessageMapper::test_condition(const MappingEntry& entry) {
+  if (!entry.condition) return true;
+  const MappedField& condition = *entry.condition;
+  return prefix_errors(condition.description, [&] {
+    return convert_to_truth(evaluator_->evaluate_expression(condition.expression)).value_or(false);
+  });
+}
+
+Result<EventBatch> MessageMapper::map_message(const SourceMessage& message, const Schema& schema,
+                                              JsonWriter* event_writer) {
+  const auto evaluate_field = [&](const MappedField& field) {
+    return prefix_errors(field.description, [&] {
+      Value value = evaluator_->evaluate_expression(field.expression);
+      if (value.is_null() && !field.placeholder.is_null()) throw_error(kInvalid, "the id is null");
+      return value;
+    });
+  };
+  return catch_error([&] {
+    evaluator_->load_message(message);
+    EventBatch batch;
+    std::size_t remaining_bytes = kMaxEventBytes;
+    for (const MappingEntry& entry : entries_) {
+      if (!test_condition(entry)) continue;
+      batch.records +=
+          build_event(entry, schema, remaining_bytes, event_json_, evaluate_field).records;
+      ++batch.event_count;
+      remaining_bytes -= event_json_.size();
+      if (event_writer != nullptr) event_writer->write_raw(event_json_);
+    }
+    return batch;
+  });
+}
+
+bool MessageMapper::may_delete_node(const SourceMessage& message) {
+  if (std::ranges::none_of(entries_, &MappingEntry::deletes_node)) return false;
+  const Result<bool> deletes_node = catch_error([&] {
+    evaluator_->load_message(message);
+    return std::ranges::any_of(entries_, [&](const MappingEntry& entry) {
+      return entry.deletes_node && test_condition(entry);
+    });
+  });
+  return deletes_node && *deletes_node;
+}
+
+}  // namespace epochgraph

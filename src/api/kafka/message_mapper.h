@@ -1,0 +1,43 @@
+// A source's mapping from any JSON message to events. Each entry is the JSON text of an event with
+// expressions in place of its ids and property values. The event parser validates the result.
+// Threads: one; it is created, used and destroyed there.
+#pragma once
+
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "api/kafka/source_message.h"
+#include "base/json_writer.h"
+#include "model/catalog.h"
+#include "model/event_parser.h"
+
+namespace epochgraph {
+
+class MessageEvaluator;
+struct MappingEntry;
+
+class MessageMapper {
+ public:
+  // Checks the expressions, and the names against the schema. Fails with kInvalidRequest.
+  static Result<std::unique_ptr<MessageMapper>> compile_mapping(std::string_view mapping_json,
+                                                                const CatalogPtr& catalog);
+  // Has no entries.
+  explicit MessageMapper(CatalogPtr catalog);
+  ~MessageMapper();
+
+  // Fails if the message is invalid. Also writes each event to `event_writer`, unless it is null.
+  Result<EventBatch> map_message(const SourceMessage& message, const Schema& schema,
+                                 JsonWriter* event_writer = nullptr);
+  // True if map_message yields a delete_node, and possibly for an invalid message.
+  bool may_delete_node(const SourceMessage& message);
+
+ private:
+  bool test_condition(const MappingEntry& entry);
+
+  std::unique_ptr<MessageEvaluator> evaluator_;
+  std::vector<MappingEntry> entries_;
+  std::string event_json_;  // Keeps its capacity between events.
+};
+
+}  // namespace epochgraph

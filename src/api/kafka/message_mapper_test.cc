@@ -1,0 +1,218 @@
+#include "api/kafka/message_mapper.h"
+
+#include <fmt/ranges.h>
+#include <gmock/gmock.h>
+
+#include <ctime>
+#include <fstream>
+
+#include "api/kafka/mapping_preview.h"
+#include "model/json_fields.h"
+#include "model/schema_json.h"
+
+namespace epochgraph {
+namespace {
+
+using testing::HasSubstr;
+using testing::StartsWith;
+
+std::string read_example(std::string_view name) {
+  std::ifstream file(fmt::format("examples/kafka/{}", name));
+  return {std::istreambuf_iterator<char>(file), {}};
+}
+
+class MessageMapperTest : public testing::Test {
+ protected:
+  static CatalogPtr make_catalog() {
+    auto catalog = std::make_shared<Catalog>();
+    catalog->schema = *parse_schema_json(read_example("schema.json"));
+    return catalog;
+  }
+
+  // Returns the events without their array, or the error.
+  std::string map_message(std::string_view entries, const SourceMessage& message = {}) {
+    const auto mapper = MessageMapper::compile_mapping(fmt::format("[{}]", entries), catalog_);
+    if (!mapper) return "refused: " + mapper.get_error().message;
+    std::string events;
+    JsonWriter writer(events);
+    const Result<EventBatch> batch = (*mapper)->map_message(message, catalog_->schema, &writer);
+    if (!batch) return "invalid: " + batch.get_error().message;
+    EXPECT_EQ(batch->records, parse_event_message("[" + events + "]", catalog_->schema)->records);
+    return events;
+  }
+
+  // Returns the JSON of a string property, or the error.
+  std::string evaluate_text(std::string_view expression, const SourceMessage& message = {}) {
+    constexpr std::string_view kPrefix = R"({"op":"upsert_node","label":"Account","id":1,)"
+                                         R"("props":{"email":)";
+    const std::string output =
+        map_message(fmt::format(R"({}"{}"}}}})", kPrefix, expression), message);
+    if (!output.starts_with(kPrefix)) return output;
+    return output.substr(kPrefix.size(), output.size() - kPrefix.size() - 2);
+  }
+
+  Result<std::string> preview_messages(std::string_view messages, Duration timeout = 1h) {
+    return preview_mapping(
+        fmt::format(R"({{"messages": [{}]}})", messages),
+        R"j([{"op":"delete_node","label":"Card","id":"key + toString(value) + timestamp.year"}])j",
+        catalog_, std::chrono::steady_clock::now() + timeout);
+  }
+
+  CatalogPtr catalog_ = make_catalog();
+};
+
+TEST_F(MessageMapperTest, ReadsKeysAsJsonOrText) {
+  EXPECT_EQ(evaluate_text("key.a.b", {R"({"a": {"b": "x"}})"}), R"("x")");
+  EXPECT_EQ(evaluate_text("key[1]", {R"([1, "x"])"}), R"("x")");
+  EXPECT_EQ(evaluate_text("key", {R"("x")"}), R"("x")");
+  for (const char* key : {"c-9", "007", "17", "1e5", "true", "null", "", "{a}"})
+    EXPECT_EQ(evaluate_text("key", {key}), quote_text(key));
+  EXPECT_EQ(evaluate_text("key"), "null");
+  EXPECT_EQ(evaluate_text("key", {"\xff"}), "invalid: the key is not UTF-8");
+  EXPECT_EQ(evaluate_text("value", {"\xff", R"("x")"}), R"("x")");
+}
+
+TEST_F(MessageMapperTest, EvaluatesExpressionsOverSelectedFields) {
+  const SourceMessage message{
+      "k", R"({"z": 1, "a": {"c": "x", "b": "y\"}"}, "list": [{"n": 2}, {"n": 3}], "z": 4})", 1500};
+  for (const auto& [expression, expected] : std::vector<std::pair<const char*, const char*>>{
+           {"value.a.c + value.a.b", "xy\"}"},
+           {"value.a.c + size(keys(value.a))", "x2"},
+           {"toString(value.a IS NULL) + (value.missing IS NULL)", "falsetrue"},
+           {"coalesce(value.missing.b, toUpper('a') + 'b')", "Ab"},
+           {"value['a'].c + value.z", "x4"},
+           {"toString(reduce(sum = 0, value IN value.list | sum + value.n))", "5"},
+           {"CASE WHEN value.z IN range(3, 5) THEN 'in' + key END // Comment", "ink"},
+           {"value{.z}.z + ')'", "4)"},
+           {"timestamp + duration('P1D')", "1970-01-02T00:00:01.500Z"}}) {
+    EXPECT_EQ(evaluate_text(expression, message), quote_text(expected)) << expression;
+  }
+  EXPECT_EQ(evaluate_text("value.a", {{}, R"({"a": "x", "b": 18446744073709551615})"}), R"("x")");
+  EXPECT_EQ(evaluate_text("timestamp"), "null");
+}
+
+TEST_F(MessageMapperTest, SelectsAmongManyFields) {
+  std::string arguments;
+  for (int index = 0; index < 40; ++index) arguments += fmt::format("value.f{}, ", index);
+  EXPECT_EQ(evaluate_text("coalesce(" + arguments + "'')", {{}, R"({"f":1, "f37":"x", "g":1})"}),
+            R"("x")");
+}
+
+TEST_F(MessageMapperTest, RefusesExpressionsThatDependOnMoreThanTheMessage) {
+  for (const char* expression :
+       {"datetime()", "timestamp()", "date.statement('UTC')", "time.transaction()",
+        "datetime.truncate('day')", "datetime({timezone: 'UTC'})", "date({timezone: value.zone})",
+        "epochgraph.epoch()", "epochgraph.age_ms()", "[x IN value | localtime()][0]"}) {
+    EXPECT_THAT(evaluate_text(expression), HasSubstr("cannot read the clock")) << expression;
+  }
+  EXPECT_THAT(evaluate_text("toString(rand())"), HasSubstr("random function rand()"));
+  EXPECT_THAT(evaluate_text("COUNT { (:Card) }"), HasSubstr("cannot read the graph"));
+  EXPECT_THAT(evaluate_text("$keys"), HasSubstr("no parameters"));
+  EXPECT_THAT(evaluate_text("count(*)"), HasSubstr("aggregate"));
+}
+
+TEST_F(MessageMapperTest, RefusalNamesTheEntryAndTheExpression) {
+  EXPECT_EQ(evaluate_text("value.a +"),
+            R"(refused: mapping[0].props.email ("value.a +"): the expression is incomplete)");
+  EXPECT_THAT(evaluate_text("key + active"), HasSubstr("(line 1, column 7)"));
+  for (const char* expression : {"", "1) AS a, (2", "1 AS a", "1, 2", "(1", "1 /*", "[key]", "'a"})
+    EXPECT_THAT(evaluate_text(expression), StartsWith("refused: mapping[0].props")) << expression;
+  for (const auto& [entry, cause] : std::vector<std::pair<const char*, const char*>>{
+           {"1", "mapping[1] must be a JSON object"},
+           {R"({"op": "merge"})", R"(mapping[1]: "op" must be)"},
+           {R"({"op": "noop", "if": "true"})", R"(unknown field "if")"},
+           {R"({"op": "noop", "when": "1"})", "expected BOOLEAN"},
+           {R"({"op": "noop", "when": true, "when": true})", R"(repeats the field "when")"},
+           {R"({"op": "delete_node", "label": "Shop", "id": "key"})", R"("Shop" is not in the)"},
+           {R"({"op": "delete_node", "label": "Card"})", R"(lacks the field "id")"},
+           {R"({"op": "delete_node", "label": "Card", "id": 1})", "expected STRING"},
+           {R"({"op": "delete_node", "label": "Card", "id": {}})", "expression in a string"},
+           {R"({"op": "upsert_node", "label": "Card", "id": "key", "props": {"x": 1}})",
+            R"(declares no property "x")"}}) {
+    EXPECT_THAT(map_message(fmt::format(R"({{"op": "noop"}}, {})", entry)),
+                AllOf(StartsWith("refused: mapping[1]"), HasSubstr(cause)));
+  }
+}
+
+TEST_F(MessageMapperTest, InvalidMessageNamesTheCause) {
+  const auto map_value = [&](std::string_view value) {
+    return map_message(
+        R"({"when":"value.on","op":"delete_node","label":"Account","id":"6/value.n"})",
+        {{}, value});
+  };
+  EXPECT_EQ(map_value(R"({"on": true, "n": 2})"),
+            R"({"op":"delete_node","label":"Account","id":3})");
+  EXPECT_EQ(map_value(R"({"n": 0})"), "");
+  EXPECT_EQ(map_value(R"({"on": true})"),
+            R"(invalid: mapping[0].id ("6/value.n"): the id is null)");
+  EXPECT_THAT(map_value(R"({"on": true, "n": 0})"), HasSubstr("zero"));
+  EXPECT_THAT(map_value(R"({"on": true, "n": 2.5})"), HasSubstr("has the type int"));
+  EXPECT_THAT(map_value(R"({"on": 1})"), StartsWith("invalid: mapping[0].when"));
+  EXPECT_THAT(map_value("7"), HasSubstr("cannot read the property"));
+  EXPECT_THAT(map_value("{"), HasSubstr("malformed JSON"));
+  EXPECT_THAT(map_value(""), HasSubstr("malformed JSON"));
+}
+
+TEST_F(MessageMapperTest, EnforcesLimits) {
+  const auto repeat_entry = [](std::string_view entry, std::size_t count) {
+    return fmt::format("{}", fmt::join(std::vector(count, entry), ","));
+  };
+  EXPECT_THAT(map_message(""), HasSubstr("1 to 256 entries"));
+  EXPECT_THAT(map_message(repeat_entry(R"({"op":"noop"})", 257)), HasSubstr("1 to 256 entries"));
+  EXPECT_THAT(evaluate_text(std::string(128 << 10, '1')), HasSubstr("the limit is 131072"));
+  EXPECT_THAT(evaluate_text("size([a IN range(1, value) | size([b IN range(1, value) | b])])",
+                            {{}, "1000"}),
+              AllOf(StartsWith("invalid"), HasSubstr("steps")));
+  EXPECT_THAT(evaluate_text("size(range(1, 1000000000))"), StartsWith("refused"));
+  EXPECT_THAT(evaluate_text("value", {{}, std::string(200, '[') + std::string(200, ']')}),
+              HasSubstr("nested"));
+  EXPECT_THAT(map_message(repeat_entry(R"({"op":"delete_node","label":"Card","id":"key"})", 20),
+                          {std::string(1 << 20, 'a')}),
+              HasSubstr("events of the message exceed"));
+  EXPECT_THAT(evaluate_text("key", {std::string(17 << 20, 'a')}), HasSubstr("limit of a mapping"));
+}
+
+TEST_F(MessageMapperTest, DetectsDeletesAndResetsTheStepLimitForEachMessage) {
+  const auto mapper = *MessageMapper::compile_mapping(
+      R"j([{"when": "all(n IN range(1, value) WHERE n <> 7)", "op": "noop"},
+           {"when": "size([n IN range(1, value) | n]) > 1", "op": "delete_node",
+            "label": "Card", "id": "key"}])j",
+      catalog_);
+  EXPECT_FALSE(mapper->map_message({"a", "100000"}, catalog_->schema));
+  for (int index = 0; index < 8; ++index) EXPECT_TRUE(mapper->may_delete_node({"a", "20000"}));
+  EXPECT_FALSE(mapper->may_delete_node({"a", "1"}));
+}
+
+TEST_F(MessageMapperTest, PreviewPassesMessagesAsAProducerWould) {
+  EXPECT_EQ(*preview_messages(R"({"key": 7, "value": 1.0, "timestamp": "2026-01-01T00:00:00Z"})"),
+            R"({"results":[{"events":[{"op":"delete_node","label":"Card","id":"71.02026"}],)"
+            R"("error":null}]})");
+  EXPECT_THAT(*preview_messages("{}"), HasSubstr(R"({"events":[],"error":"mapping[0].id)"));
+  EXPECT_THAT(preview_messages(R"({}, {"type": 1})").get_error().message,
+              StartsWith("messages[1] has the unknown field"));
+  EXPECT_EQ(preview_messages("{}", -1s).get_error().code, ErrorCode::kDeadlineExceeded);
+}
+
+// A measurement, for --gtest_also_run_disabled_tests.
+TEST_F(MessageMapperTest, DISABLED_MeasuresCpuTime) {
+  constexpr int kMessageCount = 200'000;
+  for (const std::string name : {"authorizations", "debezium"}) {
+    simdjson::dom::parser parser;
+    const auto mapper = *MessageMapper::compile_mapping(
+        simdjson::minify(parser.parse(read_example(name + ".json"))["mapping"]), catalog_);
+    const std::string lines = read_example(name + ".jsonl");
+    const simdjson::dom::element message = parser.parse(lines.substr(0, lines.find('\n')));
+    const std::string key = simdjson::minify(message["key"]);
+    const std::string value = simdjson::minify(message["value"]);
+    std::uint32_t event_count = 0;
+    const std::clock_t start_time = std::clock();
+    for (int index = 0; index < kMessageCount; ++index)
+      event_count += mapper->map_message({key, value, index}, catalog_->schema)->event_count;
+    const double seconds = static_cast<double>(std::clock() - start_time) / CLOCKS_PER_SEC;
+    fmt::print("{}: {} bytes, {:.2f} us per message, {:.0f} events/s\n", name, value.size(),
+               seconds * 1e6 / kMessageCount, event_count / seconds);
+  }
+}
+
+}  // namespace
+}  // namespace epochgraph
