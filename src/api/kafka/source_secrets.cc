@@ -63,14 +63,17 @@ std::optional<std::string> decrypt_bytes(std::string_view secret, std::string_vi
   return plaintext;
 }
 
-// The lock keeps two gateways from creating different secrets.
+// The lock keeps two gateways from creating different secrets. It has a file of its own, since
+// `cluster start` locks the directory while it waits for the gateways.
 Result<std::string> read_or_create_secret(const std::string& path) {
-  const std::string directory_path = get_parent_directory(path);
-  const FileDescriptor directory(open(directory_path.c_str(), O_RDONLY | O_CLOEXEC));
-  if (!directory.is_open() || flock(directory.get_number(), LOCK_EX) != 0) {
-    return make_system_error("lock", directory_path);
-  }
   Result<std::string> secret = read_whole_file(path);
+  if (secret) return secret;  // Its directory may be read-only.
+  const std::string lock_path = path + ".lock";
+  const FileDescriptor lock(open(lock_path.c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0600));
+  if (!lock.is_open() || flock(lock.get_number(), LOCK_EX) != 0) {
+    return make_system_error("lock", lock_path);
+  }
+  secret = read_whole_file(path);
   if (secret || secret.get_error().code != ErrorCode::kNotFound) return secret;
   secret = absl::BytesToHexString(generate_random_bytes(crypto_secretbox_KEYBYTES)) + "\n";
   RETURN_IF_ERROR(replace_whole_file(path, *secret, 0600));

@@ -1,10 +1,12 @@
 #include "api/kafka/source_secrets.h"
 
 #include <gmock/gmock.h>
+#include <sys/file.h>
 
 #include <filesystem>
 
 #include "api/kafka/source_records.h"
+#include "io/file_descriptor.h"
 #include "io/temporary_directory.h"
 
 namespace epochgraph {
@@ -43,6 +45,9 @@ TEST(SourceSecretsTest, LocalSecretIsCreatedOnDemandAndReplacedByAClusterSecret)
   ASSERT_TRUE(encrypt_secrets(keyring, stored));
   EXPECT_FALSE(std::filesystem::exists(keyring.local_secret_path));
 
+  // `cluster start` holds this lock while the gateways start.
+  const FileDescriptor directory_lock(open(directory.get_path(".").c_str(), O_RDONLY | O_CLOEXEC));
+  ASSERT_EQ(flock(directory_lock.get_number(), LOCK_EX), 0);
   stored = make_definition();
   ASSERT_TRUE(encrypt_secrets(keyring, stored));
   EXPECT_EQ(std::filesystem::status(keyring.local_secret_path).permissions(),
