@@ -40,6 +40,10 @@ struct PropertyFilter {
   PropertyId property;
   ValueRange range;
   bool accepts_null = false;  // Not for a string, and not in an index scan.
+  // Only for a string property in an EdgeScan. Unless empty, a match is also one of these few
+  // strings, or none of them if `excludes_values`.
+  std::span<const Scalar> values;
+  bool excludes_values = false;
 };
 
 // The number and the exact sum of some non-null values. Timestamps have no sum.

@@ -44,7 +44,10 @@ EdgeScanner::EdgeScanner(const Store& store, const EpochState& state, const Node
     end_ = std::min(end_, EdgeKey{max_id, kMaxCell, kMaxCell});
   }
   for (const PropertyFilter& filter : scan.filters) {
-    add_filter(layout_.get_column(filter.property), filter.range, filter.accepts_null);
+    const std::size_t column = layout_.get_column(filter.property);
+    if (!filter.values.empty()) text_filters_.emplace_back(column, filter, *layout_.text_coder);
+    if (filter.values.empty() || !filter.range.lower.is_null() || !filter.range.upper.is_null())
+      add_filter(column, filter.range, filter.accepts_null);
   }
   if (layout_.ttl) filters_.push_back(layout_.make_ttl_filter(state.timestamp));
 }
@@ -57,7 +60,7 @@ void EdgeScanner::add_filter(std::size_t column, const ValueRange& range, bool a
     cells = layout_.text_coder->find_code_range(column, range);
   }
   if (!cells) {
-    text_filters_.push_back({column, &range});
+    text_filters_.emplace_back(column, range);
     return;
   }
   filters_.push_back({column, *cells, accepts_null});
@@ -242,7 +245,8 @@ bool EdgeScanner::scan_block(const EdgeBlock& block, const EdgeKey& end_key, Edg
   const bool is_unchanged = block.undo.head < state_.end;
   if (is_unchanged && selection.count == 0) return true;
   for (const TextFilter& filter : text_filters_) {
-    block.prefetch_text(filter.column, selection);
+    if (layout_.text_coder->may_have_addresses())
+      block.prefetch_text(filter.get_column(), selection);
     charge_work(budget, 2 * static_cast<WorkBudget>(selection.count));
   }
   if (is_unchanged && (scan_.batch != nullptr || neighbor_counter_ != nullptr)) {
@@ -314,11 +318,9 @@ bool EdgeScanner::visit_old_row(const EdgeChange& change, EdgeKey& position, Wor
 
 inline bool EdgeScanner::is_row_accepted(const EdgeRowView& row, WorkBudget& budget) const {
   for (const TextFilter& filter : text_filters_) {
-    const Scalar value = row.get_value(filter.column);
-    const ValueRange& range = *filter.range;
-    charge_bytes(budget,
-                 std::min(value.text.size(), range.lower.text.size() + range.upper.text.size()));
-    if (!is_in_range(value, range)) return false;
+    const std::size_t column = filter.get_column();
+    if (!filter.accepts_cell(row.get_cell(column), budget, [&] { return row.get_value(column); }))
+      return false;
   }
   return !is_split_ || store_.is_placed_here(*state_.catalog, scan_.node,
                                              row.get_key().get_neighbor(row.neighbor_label));

@@ -8,6 +8,7 @@
 
 #include "graph/adjacency/edge_branch.h"
 #include "graph/adjacency/neighbor_counter.h"
+#include "graph/memory/text_filter.h"
 #include "graph/snapshot.h"
 #include "graph/store.h"
 
@@ -63,11 +64,6 @@ class EdgeScanner {
   bool can_read_whole_block(const EdgeBlock& block, const EdgeKey& position) const;
 
  private:
-  struct TextFilter {
-    std::size_t column;
-    const ValueRange* range;
-  };
-
   using KeyRanges = absl::InlinedVector<EdgeKeyRange, 2>;
 
   // The increasing ranges of the keys that may match, in a branched list whose keys may have times.

@@ -67,9 +67,22 @@ class TextCoderTest : public testing::Test {
     });
     return texts;
   }
+  // Also checks the filters that include and exclude `text`. Null reads as an empty string.
   std::size_t count_equal_texts(Epoch epoch, std::string_view text) const {
     const PropertyFilter filter{PropertyId(), ValueRange::make_equal(Scalar::make_string(text))};
-    return read_texts(epoch, {&filter, 1}).size();
+    const TextsById matches = read_texts(epoch, {&filter, 1});
+    const std::array values{Scalar::make_string("absent"), Scalar::make_string(text)};
+    PropertyFilter set_filter{.values = values};
+    EXPECT_EQ(read_texts(epoch, {&set_filter, 1}), matches);
+    set_filter.excludes_values = true;
+    TextsById others = read_texts(epoch);
+    std::erase_if(others,
+                  [&](const auto& edge) { return edge.second == text || edge.second.empty(); });
+    EXPECT_EQ(read_texts(epoch, {&set_filter, 1}), others);
+    set_filter.range.lower = Scalar::make_string("3");
+    std::erase_if(others, [](const auto& edge) { return edge.second < "3"; });
+    EXPECT_EQ(read_texts(epoch, {&set_filter, 1}), others);
+    return matches.size();
   }
 
   Catalog catalog_ = make_catalog(kSchema, 1);
@@ -115,6 +128,8 @@ TEST_F(TextCoderTest, RetainedEpochsKeepTheirStrings) {
 TEST_F(TextCoderTest, FindsStringWithAndWithoutCodeAfterOverflow) {
   for (int number = 0; number < kMaxCode; ++number) upsert_edge(number, std::to_string(number));
   upsert_edge(kMaxCode, "overflow");
+  append_edge(Operation::kUpsertEdge, "without text", {});
+  expected_["without text"] = "";
   EXPECT_EQ(count_equal_texts(commit_epoch(), "overflow"), 1);
   for (int number = 0; number < kMaxCode; number += 2) delete_edge(number);
   collect_garbage();
