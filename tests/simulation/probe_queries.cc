@@ -169,6 +169,18 @@ void append_amount_totals(const ReferenceGraph& graph, TimestampMs epoch_time, T
     rows.push_back({format_cell(account), format_cell(total.first), format_cell(total.second)});
 }
 
+void append_posting_totals(const ReferenceGraph& graph, TimestampMs, TextRows& rows) {
+  std::map<std::int64_t, std::pair<std::int64_t, std::int64_t>> totals;
+  for (const auto& [key, values] : graph) {
+    if (key.kind != kPosted || values[1] <= 100 || values[1] > 900) continue;
+    ++totals[key.from].first;
+    totals[key.from].second += values[0].value_or(0);
+  }
+  for (const auto& [ledger, total] : totals) {
+    rows.push_back({format_cell(ledger), format_cell(total.first), format_cell(total.second)});
+  }
+}
+
 void append_posting_window(const ReferenceGraph& graph, TimestampMs, TextRows& rows) {
   for (const auto& [key, values] : graph) {
     if (key.kind == kPosted && values[0] >= 40 && values[0] < 52)
@@ -255,6 +267,10 @@ std::span<const ProbeQuery> get_probe_queries() {
        append_busiest_recipients},
       {"MATCH (l:Ledger)-[r:POSTED]->() WHERE r.at >= 40 AND r.at < 52 RETURN l.id, r.id, r.at",
        append_posting_window},
+      {"UNWIND $numbers AS n MATCH (l:Ledger {id: n})-[r:POSTED]->() "
+       "WHERE r.time > datetime({epochMillis: 100}) AND r.time <= datetime({epochMillis: 900}) "
+       "RETURN l.id, count(*), sum(r.at)",
+       append_posting_totals},
       {"MATCH (:Ledger)-[r:POSTED]->() WHERE r.at >= 20 AND r.at < 35 RETURN r.at AS at, r.id AS "
        "id "
        "ORDER BY at DESC, id DESC LIMIT 2",

@@ -29,7 +29,10 @@ std::string format_node_fields(const ElementKey& node) {
 Event generate_posting(Random& random, std::int64_t ledger) {
   Event event{random.draw_bool(0.1),
               {ElementKind::kPosted, ledger, ledger, random.draw_integer(0, 199)}};
+  // Large ids count as random ones, whose lists are kept in time order.
+  if (event.key.edge_id >= 40) event.key.edge_id <<= 41;
   if (!event.is_delete) {
+    if (random.draw_bool(0.9)) event.updates[1] = random.draw_integer(0, 999);
     event.updates[0] =
         random.draw_bool(0.02) ? std::nullopt : std::optional(random.draw_integer(0, 99));
   }
@@ -51,7 +54,8 @@ std::string make_schema_json() {
             "SENT": {"endpoints": [["Account", "Account"]], "id": "int",
                      "props": {"at": "timestamp", "amount": "int"},
                      "ttl": {"property": "at", "duration": "PT3S"}},
-            "POSTED": {"endpoints": [["Ledger", "Ledger"]], "id": "int", "props": {"at": "int")" +
+            "POSTED": {"endpoints": [["Ledger", "Ledger"]], "id": "int",
+                       "props": {"at": "int", "time": "timestamp")" +
          padding + "}}}}";
 }
 
@@ -106,7 +110,12 @@ std::string format_event_line(const Event& event, std::uint64_t seq) {
   }
   // Indexed by ElementKind.
   static constexpr std::array<std::array<std::string_view, 3>, 6> kNames = {
-      {{"score", "tier", "note"}, {}, {}, {"weight", "rank", "note"}, {"at", "amount"}, {"at"}}};
+      {{"score", "tier", "note"},
+       {},
+       {},
+       {"weight", "rank", "note"},
+       {"at", "amount"},
+       {"at", "time"}}};
   std::vector<std::string> updates;
   for (const auto& [index, value] : event.updates) {
     std::string text = value ? std::to_string(*value) : "null";

@@ -22,7 +22,7 @@ inline constexpr TimestampMs kSentTtlMs = 3000;
 // Each stream uses its own node numbers, so the graph does not depend on how streams interleave.
 inline constexpr std::int64_t kNodesPerStream = 8;
 
-// In schema order. Devices and ledgers have none, and a POSTED edge uses only the first.
+// In schema order. Devices and ledgers have none.
 using Properties = std::array<std::optional<std::int64_t>, 3>;
 // Accounts and USED edges have the string `note`. The value n stands for n padded to n digits.
 inline constexpr std::size_t kNoteIndex = 2;
