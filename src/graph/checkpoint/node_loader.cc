@@ -7,7 +7,6 @@ void insert_node(NodeRole role, NodeRecord& record, Store& store) {
   const LabelId label = record.key.label;
   NodeTable& table = store.get_table(role, label);
   require_valid(table.find_record(record.key) == nullptr, "node");
-  record.created_position = store.log.advance_clock();
   table.insert_record(&record);
   if (role == NodeRole::kRemote) store.remote_nodes.add_key(record.key.low);
   const auto& definitions = store.catalog->schema.get_label(label).properties;
@@ -39,7 +38,10 @@ void NodeLoader::insert_nodes(Store& target) {
   for (std::size_t index = 0; index < complete_nodes_.size(); ++index) {
     if (index + kPrefetchDistance < complete_nodes_.size())
       prefetch_bytes(complete_nodes_[index + kPrefetchDistance].record, 3 * sizeof(NodeRecord));
-    insert_node(complete_nodes_[index].role, *complete_nodes_[index].record, target);
+    const auto [role, record] = complete_nodes_[index];
+    // The position identifies the incarnation, so it must be unique in `target`.
+    if (&target != &store_) record->created_position = target.log.advance_clock();
+    insert_node(role, *record, target);
   }
   complete_nodes_.clear();
 }
@@ -71,6 +73,7 @@ void NodeLoader::load_node(ByteReader& reader) {
     has_external_text |= is_external_text(value.text);
   }
   NodeRecord* record = NodeRecord::create_record(node.key, node.id_text, store_.arena);
+  record->created_position = store_.log.advance_clock();
   last_node_ = {node.role,
                 NodeRecord::set_properties(record, properties_, has_external_text, store_.arena)};
 }
