@@ -149,11 +149,6 @@ def add_cluster_options(group):
         help="passed to `config generate` or `cluster start`",
     )
     add("--cluster-cpus", metavar="LIST", help="pin the cluster, as in 0-7")
-    add(
-        "--pin",
-        action=argparse.BooleanOptionalAction,
-        help="the cluster's setting pin_threads; needs --development-cluster",
-    )
     add("--protocol", choices=["http", "bolt"], default="http", help="for the queries")
     add(
         "--keep",
@@ -237,6 +232,4 @@ def parse_options(arguments=None):
     if options.development_cluster and not options.gateways:
         needed_gateway_count = math.ceil(max(options.query_rate) / QUERY_RATE_PER_GATEWAY)
         options.gateways = max(2, min(needed_gateway_count, get_core_count() // 3))
-    if options.pin is not None:
-        options.cluster_args += ["--set", f"pin_threads={str(options.pin).lower()}"]
     return options

@@ -34,6 +34,10 @@ struct NodeListOptions {
   std::string host;
 };
 
+struct SettingListOptions {
+  bool includes_internal = false;
+};
+
 struct TokenOptions {
   std::string token_path;
   std::string role;
@@ -139,9 +143,10 @@ void list_nodes(const NodeListOptions& options) {
 }
 
 // In Markdown, which docs/configuration.md repeats.
-void print_settings() {
+void print_settings(const SettingListOptions& options) {
   std::string group;
   for (const SettingDescription& setting : list_settings()) {
+    if (setting.is_internal && !options.includes_internal) continue;
     if (setting.group != group) {
       fmt::print("{}### {}\n\n| Setting | Default | Meaning |\n| --- | --- | --- |\n",
                  group.empty() ? "" : "\n", setting.group);
@@ -208,8 +213,9 @@ void add_config_commands(CLI::App& app) {
   nodes.footer(
       "The columns are id, roles, address, failure domain and HTTP address, separated by tabs.");
 
-  config.add_subcommand("settings", "List the settings with their defaults")
-      ->callback(print_settings);
+  CLI::App& settings = *config.add_subcommand("settings", "List the settings with their defaults");
+  settings.add_flag("--all", bind_command(settings, print_settings).includes_internal,
+                    "Also the internal settings, which tests and experiments use");
 
   CLI::App& token =
       *config.add_subcommand("add-token", "Add a client token to a token file, and print it");

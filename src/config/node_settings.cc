@@ -15,6 +15,43 @@ namespace {
 // About 31 years, so that a sum of a few durations fits 64 bits of nanoseconds.
 constexpr std::int64_t kMaxDurationSetting = 1'000'000'000'000;
 
+constexpr auto kOperatorSettingNames =
+    std::to_array<std::string_view>({"log_level",
+                                     "worker_threads",
+                                     "shutdown_delay_ms",
+                                     "shutdown_timeout_ms",
+                                     "peer_connect_timeout_ms",
+                                     "max_request_bytes",
+                                     "max_connections",
+                                     "idle_timeout_ms",
+                                     "bolt_max_message_bytes",
+                                     "bolt_max_open_result_bytes",
+                                     "bolt_max_connections",
+                                     "bolt_idle_timeout_ms",
+                                     "max_ready_age_ms",
+                                     "max_ingest_bytes",
+                                     "max_low_priority_queries",
+                                     "max_statements_per_request",
+                                     "slow_query_ms",
+                                     "max_query_bytes",
+                                     "max_expression_depth",
+                                     "max_value_bytes",
+                                     "max_value_depth",
+                                     "max_memory_bytes",
+                                     "max_result_bytes",
+                                     "max_expression_steps",
+                                     "max_source_count",
+                                     "max_quarantine_bytes",
+                                     "election_timeout_ms",
+                                     "retention_ms",
+                                     "max_unclosed_bytes",
+                                     "max_log_bytes",
+                                     "max_stream_count",
+                                     "max_replicated_index_bytes",
+                                     "rebuild_delay_ms",
+                                     "erasure_delay_ms",
+                                     "transfer_bytes_per_second"});
+
 // Settings of earlier releases, with their defaults. They are accepted and have no effect.
 const SettingValues& get_retired_settings() {
   static const SettingValues kSettings{{"pin_threads", false},
@@ -106,8 +143,8 @@ std::vector<SettingDescription> list_settings() {
   NodeSettings defaults;
   for_each_setting(defaults, [&](auto group, auto name, const auto& value, auto description) {
     if (!names.emplace(name).second) return;
-    descriptions.push_back(
-        {std::string(group), std::string(name), value, std::string(description)});
+    descriptions.push_back({std::string(group), std::string(name), value, std::string(description),
+                            std::ranges::count(kOperatorSettingNames, name) == 0});
   });
   return descriptions;
 }

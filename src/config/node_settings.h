@@ -50,6 +50,8 @@ struct SettingDescription {
   std::string name;
   SettingValue default_value;
   std::string description;
+  // Accepted like the others, but meant for tests and experiments, and not listed by default.
+  bool is_internal = false;
 };
 
 // Every setting once, by group.

@@ -61,7 +61,6 @@ class EpollEventLoop final : public EventLoop {
   // Also safe in a signal handler.
   void request_stop();
   void post_task(Task task) override;
-  void post_from_any_thread(Task task) { post_task(std::move(task)); }
 
   // Starts watching `descriptor`, or changes its `events`.
   void watch_descriptor(int descriptor, std::uint32_t events, DescriptorWatcher& watcher);

@@ -16,18 +16,16 @@ using Task = absl::AnyInvocable<void()>;
 using TimerId = StrongInteger<struct TimerIdTag, std::uint64_t>;
 
 enum class WorkerQueue : std::uint8_t {
-  kLog,      // One thread, first in first out: log appends and syncs, which gate epochs.
-  kBulk,     // One thread, first in first out: checkpoints, snapshots, log reads, file deletion.
-  kCompute,  // Several threads, any order: CPU work such as parsing a request's events.
-  kQuery,    // Two threads, any order: long compilations and evaluations, apart from ingestion.
-  // Like kCompute, but with pin_threads it runs on the CPUs of loops, which it may delay.
-  // For bulk loads and restarts, which the CPUs of the other workers would limit.
-  kUnpinned,
+  kLog,         // One thread, first in first out: log appends and syncs, which gate epochs.
+  kBulk,        // One thread, first in first out: checkpoints, snapshots, log reads, file deletion.
+  kCompute,     // Several threads, any order: CPU work such as parsing a request's events.
+  kQuery,       // Two threads, any order: long compilations and evaluations, apart from ingestion.
+  kLargeInput,  // Like kCompute, for bulk loads, so that they do not delay the applying of epochs.
 };
 
 // The queue for work on `byte_count` bytes of events. A live stream's batches are smaller.
 constexpr WorkerQueue select_event_queue(std::size_t byte_count) {
-  return byte_count < (std::size_t{1} << 20) ? WorkerQueue::kCompute : WorkerQueue::kUnpinned;
+  return byte_count < (std::size_t{1} << 20) ? WorkerQueue::kCompute : WorkerQueue::kLargeInput;
 }
 
 // Time since the host's boot, including suspension. Readings are comparable, also between
@@ -71,9 +69,6 @@ class EventLoop {
   virtual void post_background_task(Task task) = 0;
   // Runs `work` on another thread, then `completion` on the loop's thread.
   virtual void run_on_worker(WorkerQueue queue, Task work, Task completion) = 0;
-
-  // While true, a loop that pin_threads confines to one CPU may use the CPUs of other loops.
-  virtual void set_pinning_suspended(bool /*is_suspended*/) {}
 
   // Logs `reason` and ends the server with a failure status, as after a failed sync. The caller
   // returns without further effects: no task runs and no message is sent after this call.
