@@ -2,6 +2,7 @@
 
 import contextlib
 import itertools
+from typing import Optional
 
 import pytest
 
@@ -14,9 +15,14 @@ from harness.cluster import Cluster  # noqa: E402
 def open_cluster_factory(parent_directory):
     counter = itertools.count()
     with contextlib.ExitStack() as stack:
-        yield lambda **options: stack.enter_context(
-            Cluster(parent_directory / f"cluster{next(counter)}", **options)
-        )
+
+        def start(settings: Optional[dict] = None, **options) -> Cluster:
+            # By default a local cluster's many servers would have no workers.
+            settings = {"worker_threads": 2, **(settings or {})}
+            directory = parent_directory / f"cluster{next(counter)}"
+            return stack.enter_context(Cluster(directory, settings, **options))
+
+        yield start
 
 
 @pytest.fixture

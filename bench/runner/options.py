@@ -202,10 +202,8 @@ def parse_options(arguments=None):
 
     if not 0.001 <= options.scale <= 100:
         parser.error(f"--scale {options.scale} is not between 0.001 and 100")
-    if options.url and (options.fault or options.pin or options.protocol != "http"):
-        parser.error("--fault, --pin and --protocol need a local cluster, not --url")
-    if options.pin and not options.development_cluster:
-        parser.error("--pin needs --development-cluster")
+    if options.url and (options.fault or options.protocol != "http"):
+        parser.error("--fault and --protocol need a local cluster, not --url")
     if options.capacity and options.no_check:
         parser.error("--capacity excludes --no-check")
     if options.kafka and (options.schema or "pause-partition" in options.fault):

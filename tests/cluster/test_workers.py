@@ -47,8 +47,9 @@ def run_pipelined_queries(address: str, is_stopping: threading.Event) -> None:
 
 
 @pytest.mark.parametrize("node_index", [3, 5], ids=["gateway", "storage"])
-def test_reads_survive_a_paused_and_killed_server(start_cluster, node_index):
-    cluster = start_servers(start_cluster)
+@pytest.mark.parametrize("worker_count", [0, 3])
+def test_reads_survive_a_paused_and_killed_server(start_cluster, node_index, worker_count):
+    cluster = start_servers(start_cluster, worker_threads=worker_count)
     with CheckedLoad(cluster) as load:
         node_id = cluster.get_nodes("storage")[node_index]["id"]
         for signal_number in (signal.SIGSTOP, signal.SIGCONT, signal.SIGKILL):

@@ -15,7 +15,6 @@ namespace {
 // Parsing this much takes about as long as a hand-over to a worker thread.
 constexpr std::size_t kMaxInlineParseBytes = 8 << 10;
 constexpr Duration kMaxRefusalDelay = 250ms;
-constexpr Duration kQueryActivityTimeout = 1s;
 constexpr std::size_t kMaxStreamErrorCount = 1024;
 // The reserve for deletes is this fraction of max_ingest_bytes, in addition to it.
 constexpr std::int64_t kReserveDivisor = 4;
@@ -126,19 +125,11 @@ void Ingester::parse_body(const JobPtr& job) {
     finish_job(*job, make_error(ErrorCode::kThrottled,
                                 "the timeout elapsed before this gateway had parsed the events"));
   });
-  loop_.run_on_worker(select_parse_queue(*job), std::move(parse_events), [this, job] {
+  // A backlog of small requests is a bulk load too.
+  loop_.run_on_worker(select_event_queue(body_bytes_), std::move(parse_events), [this, job] {
     loop_.cancel_timer(job->parse_timer);
     job->callback ? handle_parsed_body(job) : release_body(*job);
   });
-}
-
-// A backlog of small requests is a bulk load too, unless queries need the CPUs of the loops.
-WorkerQueue Ingester::select_parse_queue(const Job& job) {
-  const MonotonicTime now = loop_.get_time();
-  if (std::exchange(observed_query_count_, metrics_.query_count) != metrics_.query_count) {
-    query_activity_end_ = now + kQueryActivityTimeout;
-  }
-  return select_event_queue(now < query_activity_end_ ? job.request.body.size() : body_bytes_);
 }
 
 void Ingester::handle_parsed_body(const JobPtr& job) {

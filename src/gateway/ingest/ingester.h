@@ -44,7 +44,6 @@ class Ingester {
 
   void refuse_job(const JobPtr& job);
   void parse_body(const JobPtr& job);
-  WorkerQueue select_parse_queue(const Job& job);
   void handle_parsed_body(const JobPtr& job);
   void retry_with_newest_schema(const JobPtr& job);
   void release_body(Job& job);
@@ -62,8 +61,6 @@ class Ingester {
   // Of requests without upserts that arrived while others filled max_ingest_bytes.
   std::size_t reserved_bytes_ = 0;
   std::size_t job_count_ = 0;  // Requests that have no reply yet.
-  std::uint64_t observed_query_count_ = 0;
-  MonotonicTime query_activity_end_;
   StreamErrors stream_errors_;
 };
 

@@ -64,7 +64,9 @@ class QueryCoordinator {
     bool is_ordered() const { return session && !options.at_epoch; }
   };
 
-  Status check_request(const QueryRequest& input, std::size_t input_bytes, MonotonicTime now) const;
+  Status check_request(const QueryRequest& input, std::size_t input_bytes, MonotonicTime now);
+  Status check_load(CostClass cost, Duration timeout, std::size_t input_bytes,
+                    MonotonicTime now) const;
   // Starts or fails the request and returns true, or returns false if it must wait.
   bool try_start_request(std::uint64_t id, Request& request, MonotonicTime now);
   void compile_statements(std::uint64_t id, Request& request, const CatalogPtr& catalog);

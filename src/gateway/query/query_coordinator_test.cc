@@ -48,7 +48,7 @@ class QueryCoordinatorTest : public testing::Test {
   std::deque<Outcome<QueryResponse>> outcomes;
   FakeCluster cluster;
   Gateway& gateway =
-      cluster.start_gateway({.max_concurrent_queries = 4, .max_pending_queries = 50});
+      cluster.start_gateway({.max_concurrent_queries = 4, .max_pending_queries = 53});
   SessionPtr session = Gateway::create_session();
 };
 
@@ -269,13 +269,35 @@ TEST_F(QueryCoordinatorTest, RefusesAtOnceWhenTheQueueIsTooSlowOrFull) {
   cluster.run_for(10ms);
   EXPECT_EQ(get_error(*send_query(kLocalQuery, {.timeout = 50ms}).result).code,
             ErrorCode::kThrottled);
-  EXPECT_TRUE(gateway.refuse_before_parsing(*session));
   EXPECT_FALSE(send_query(kLocalQuery).result);
-  EXPECT_FALSE(gateway.refuse_before_parsing(*session));
   EXPECT_EQ(get_error(*send_query(kLocalQuery).result).code, ErrorCode::kThrottled);
   cluster.run_for(5s);
   gateway.list_queries([](const auto& queries) { EXPECT_THAT(queries, testing::IsEmpty()); });
   EXPECT_TRUE(run_query(kLocalQuery)->results.at(0));
+}
+
+TEST_F(QueryCoordinatorTest, RefusesBeforeParsingWhenEvenCheapQueriesWaitTooLong) {
+  run_query(kLocalQuery);
+  fill_iterations();
+  for (int index = 0; index < 49; ++index) send_query(kLocalQuery);
+  EXPECT_EQ(get_error(*send_query(kLocalQuery, {.timeout = 50ms}).result).code,
+            ErrorCode::kThrottled);
+  EXPECT_TRUE(gateway.refuse_before_parsing(*session));
+  EXPECT_FALSE(send_query(kLocalQuery).result);
+  EXPECT_FALSE(gateway.refuse_before_parsing(*session));
+}
+
+TEST_F(QueryCoordinatorTest, OtherQueriesCannotGetACheapOneRefusedOrQueued) {
+  run_query(kLocalQuery);
+  for (const std::string_view text : {kStorageQuery, {"MATCH (a:A) RETURN count(*)"}}) {
+    for (int index = 0; index < 100; ++index) send_query(text);
+    EXPECT_EQ(get_error(*outcomes.back().result).code, ErrorCode::kThrottled);
+    cluster.run_for(10ms);
+    const auto& result = send_query(kLocalQuery, {.timeout = 50ms}).result;
+    EXPECT_TRUE(result && *result && (*result)->results.at(0));
+    EXPECT_FALSE(gateway.refuse_before_parsing(*session));
+    cluster.run_for(5s);
+  }
 }
 
 TEST_F(QueryCoordinatorTest, ListsAndCancelsAScan) {

@@ -14,6 +14,11 @@ constexpr Duration kFullIterationDuration = 3ms;
 constexpr Duration kMaxReadySliceDuration = 2ms;
 constexpr std::size_t kMaxIdleExecutionCount = 2048;
 constexpr std::size_t kMaxRetainedReadIdCount = 256;
+constexpr std::array kInteractiveClasses{CostClass::kCheap, CostClass::kUnknown,
+                                         CostClass::kCostly};
+// A costly statement takes this many of the slots that the concurrency limit allows.
+constexpr std::int64_t kSlotsPerCostlyStatement = 16;
+constexpr std::int64_t kExpensivePerCostlyWork = 10;
 
 }  // namespace
 
@@ -27,12 +32,42 @@ StatementRunner::StatementRunner(EventLoop& loop, const GatewaySettings& setting
       metrics_(metrics),
       handler_(std::move(handler)) {}
 
-Duration StatementRunner::get_queue_delay(MonotonicTime now) const {
-  if (queue_.empty()) return {};
-  const Run* oldest = runs_.find_object(queue_.front());
+CostClass StatementRunner::predict_cost(std::string_view text) const {
+  return plan_costs_.predict_cost(std::hash<std::string_view>()(text));
+}
+
+void StatementRunner::record_cost(const Run& run, bool is_complete) {
+  const QueryCounters& counters = run.execution->get_counters();
+  CostClass cost = CostClass::kCheap;
+  if (run.execution->is_expensive() || run.worker) {
+    cost = CostClass::kExpensive;
+  } else if (std::cmp_greater(counters.edge_count + counters.node_count,
+                              settings_.query.expensive_work_units / kExpensivePerCostlyWork)) {
+    cost = CostClass::kCostly;
+  }
+  // The cost of an incomplete execution is only a lower bound.
+  if (is_complete || cost > run.predicted_cost) plan_costs_.record_cost(run.text_hash, cost);
+}
+
+std::int64_t StatementRunner::get_count(Phase phase) const {
+  std::int64_t count = 0;
+  for (const Admission& admission : admissions_) count += admission.get_count(phase);
+  return count;
+}
+
+bool StatementRunner::has_free_slot(CostClass cost) const {
+  return admissions_[static_cast<int>(cost)].get_count(Phase::kInteractive) *
+             (cost == CostClass::kCostly ? kSlotsPerCostlyStatement : 1) <
+         concurrency_limit_.get_limit();
+}
+
+Duration StatementRunner::get_queue_delay(CostClass cost, MonotonicTime now) const {
+  const Admission& admission = admissions_[static_cast<int>(cost)];
+  if (admission.queue.empty()) return {};
+  const Run* oldest = runs_.find_object(admission.queue.front());
   // The oldest statement's wait alone would admit a whole burst before it starts to grow.
   return std::max(oldest == nullptr ? Duration::zero() : now - oldest->queue_time,
-                  concurrency_limit_.estimate_wait(get_queued_count()));
+                  concurrency_limit_.estimate_wait(admission.get_count(Phase::kQueued)));
 }
 
 bool StatementRunner::is_iteration_full(MonotonicTime now) const {
@@ -45,13 +80,19 @@ std::uint64_t StatementRunner::start_statement(StatementTask task, bool may_run_
   run.task = std::move(task);
   run.queue_time = now;
   run.phase = Phase::kQueued;
-  ++phase_counts_[static_cast<int>(Phase::kQueued)];
-  const bool has_free_slot = get_interactive_count() < concurrency_limit_.get_limit();
-  if (may_run_now && has_free_slot && queue_.empty()) {
+  run.text_hash = std::hash<std::string_view>()(run.task.plan->text);
+  const CostClass cost = run.predicted_cost = run.task.plan->has_label_scan
+                                                  ? CostClass::kExpensive
+                                                  : plan_costs_.predict_cost(run.text_hash);
+  ++get_phase_count(run);
+  std::deque<std::uint64_t>& queue = get_admission(cost).queue;
+  if (cost == CostClass::kExpensive) {
+    demote_run(id, run);
+  } else if (may_run_now && has_free_slot(cost) && queue.empty()) {
     begin_execution(id, run, now);
   } else {
-    queue_.push_back(id);
-    has_free_slot ? schedule_admission() : concurrency_limit_.record_saturation();
+    queue.push_back(id);
+    has_free_slot(cost) ? schedule_admission() : concurrency_limit_.record_saturation();
   }
   return id;
 }
@@ -59,6 +100,11 @@ std::uint64_t StatementRunner::start_statement(StatementTask task, bool may_run_
 void StatementRunner::begin_execution(std::uint64_t id, Run& run, MonotonicTime now) {
   set_phase(run, Phase::kInteractive);
   run.start_time = now;
+  create_execution(run);
+  continue_execution(id, run, now);
+}
+
+void StatementRunner::create_execution(Run& run) {
   if (idle_executions_.empty()) {
     run.execution = std::make_unique<QueryExecution>(settings_.query, ExecutionThread::kEventLoop);
   } else {
@@ -67,7 +113,6 @@ void StatementRunner::begin_execution(std::uint64_t id, Run& run, MonotonicTime 
   }
   if (run.task.plan->is_volatile) run.task.snapshot.random_seed = loop_.generate_random();
   run.execution->start(run.task.plan, run.task.parameters, run.task.snapshot);
-  continue_execution(id, run, now);
 }
 
 void StatementRunner::continue_execution(std::uint64_t id, Run& run, MonotonicTime now) {
@@ -104,15 +149,17 @@ bool StatementRunner::handle_slice_end(std::uint64_t id, Run& run, QueryExecutio
                                        ExecutionState state, const QueryPlanPtr& plan,
                                        MonotonicTime now) {
   if (state == ExecutionState::kFailed) {
+    record_cost(run, false);
     finish_run(id, run, execution.get_error());
     return false;
   }
   if (state == ExecutionState::kFinished) {
     record_execution(run, now);
+    record_cost(run, true);
     finish_run(id, run, StatementResult{std::move(execution.get_result()), plan});
     return false;
   }
-  const bool is_expensive = execution.is_expensive() || run.worker;
+  const bool is_expensive = execution.is_expensive() || run.phase == Phase::kLowRunning;
   ReadParameters read{
       .listener = this,
       .owner_id = id,
@@ -208,6 +255,7 @@ void StatementRunner::cancel_statement(std::uint64_t id) {
   Run* run = runs_.find_object(id);
   if (run == nullptr) return;
   record_execution(*run, loop_.get_time());
+  if (run->execution) record_cost(*run, false);
   release_run(id, *run);
 }
 
@@ -235,7 +283,7 @@ void StatementRunner::release_run(std::uint64_t id, Run& run) {
   run.task = {};
   run.is_slice_posted = false;
   if (run.phase == Phase::kLowRunning) low_running_count_.add_amount(-1);
-  --phase_counts_[static_cast<int>(run.phase)];
+  --get_phase_count(run);
   runs_.release_slot(id);
   schedule_admission();
 }
@@ -257,16 +305,20 @@ StatementRunner::Run& StatementRunner::get_run(std::uint64_t id) {
 }
 
 void StatementRunner::set_phase(Run& run, Phase phase) {
-  GRAPH_CHECK(phase > run.phase && get_count(run.phase) > 0,
+  GRAPH_CHECK(phase > run.phase && get_phase_count(run) > 0,
               "a statement moves from phase {} to {}", static_cast<int>(run.phase),
               static_cast<int>(phase));
-  --phase_counts_[static_cast<int>(run.phase)];
-  ++phase_counts_[static_cast<int>(phase)];
+  --get_phase_count(run);
   run.phase = phase;
+  ++get_phase_count(run);
 }
 
 void StatementRunner::schedule_admission() {
-  if (is_admission_scheduled_ || (queue_.empty() && low_priority_queue_.empty())) return;
+  if (is_admission_scheduled_ || (low_priority_queue_.empty() &&
+                                  std::ranges::all_of(admissions_, [](const Admission& admission) {
+                                    return admission.queue.empty();
+                                  })))
+    return;
   is_admission_scheduled_ = true;
   loop_.defer_task([this] { admit_queued_runs(); });
 }
@@ -277,23 +329,29 @@ void StatementRunner::admit_queued_runs() {
   concurrency_limit_.record_loop_delay(
       dispatcher_.get_loop_delay() +
       (ready_runs_.empty() ? Duration() : now - ready_runs_.front().ready_time));
-  while (!queue_.empty() && loop_.get_time() - now < kMaxStartDuration) {
-    const std::uint64_t id = queue_.front();
+  for (const CostClass cost : kInteractiveClasses) admit_runs_of(cost, now);
+  admit_low_priority_runs();
+  is_admission_scheduled_ = std::ranges::any_of(kInteractiveClasses, [&](CostClass cost) {
+    return !get_admission(cost).queue.empty() && has_free_slot(cost);
+  });
+  if (is_admission_scheduled_) loop_.post_background_task([this] { admit_queued_runs(); });
+}
+
+void StatementRunner::admit_runs_of(CostClass cost, MonotonicTime now) {
+  std::deque<std::uint64_t>& queue = get_admission(cost).queue;
+  while (!queue.empty()) {
+    const std::uint64_t id = queue.front();
     Run* run = runs_.find_object(id);
     // A statement that has spent half its time in the queue would probably only waste work.
     const bool is_late = run != nullptr && now - run->queue_time > run->task.deadline - now;
-    if (run != nullptr && !is_late && get_interactive_count() >= concurrency_limit_.get_limit()) {
-      concurrency_limit_.record_saturation();
-      break;
-    }
-    queue_.pop_front();
+    if (run != nullptr && !is_late && !has_free_slot(cost))
+      return concurrency_limit_.record_saturation();
+    queue.pop_front();
     if (run == nullptr) continue;
     is_late ? finish_run(id, *run, describe_timeout(id)) : begin_execution(id, *run, now);
+    // Checked last, so that every class makes progress.
+    if (loop_.get_time() - now >= kMaxStartDuration) return;
   }
-  admit_low_priority_runs();
-  is_admission_scheduled_ =
-      !queue_.empty() && get_interactive_count() < concurrency_limit_.get_limit();
-  if (is_admission_scheduled_) loop_.post_background_task([this] { admit_queued_runs(); });
 }
 
 // A worker may always run one statement. Otherwise another worker's backlog would starve it.
@@ -306,6 +364,7 @@ void StatementRunner::admit_low_priority_runs() {
     if (Run* run = runs_.find_object(id)) {
       set_phase(*run, Phase::kLowRunning);
       low_running_count_.add_amount(1);
+      if (!run->execution) create_execution(*run);
       post_slice(id, *run);
     }
   }

@@ -5,6 +5,9 @@
 //      │             │              │
 //      └─────────────┴──────────────┴──▶ kLowQueued ──▶ kLowRunning     (it is expensive)
 //
+// Each class of predicted cost has its own queue and its own slots, so costly statements never
+// hold back cheap ones. A statement that is predicted to be expensive starts in kLowQueued.
+//
 // A statement with a long evaluation is expensive too, and starts again on a worker thread.
 //
 // A slice runs in the handler of the request or reply that enables it, unless the loop's iteration
@@ -23,6 +26,7 @@
 #include <vector>
 
 #include "base/shared_counter.h"
+#include "gateway/query/plan_costs.h"
 #include "gateway/query/query_types.h"
 #include "gateway/query/read_dispatcher.h"
 #include "gateway/query/worker_execution.h"
@@ -58,8 +62,9 @@ class StatementRunner final : private ReadListener {
     low_running_count_.share_total_with(other.low_running_count_);
   }
 
-  // How long a new statement would wait for a slot.
-  Duration get_queue_delay(MonotonicTime now) const;
+  CostClass predict_cost(std::string_view text) const;
+  // How long a new statement would wait for a slot; zero for an expensive one.
+  Duration get_queue_delay(CostClass cost, MonotonicTime now) const;
 
   // Whether this iteration of the loop has lasted so long that I/O handlers only queue their work.
   bool is_iteration_full(MonotonicTime now) const;
@@ -73,7 +78,6 @@ class StatementRunner final : private ReadListener {
   Error describe_timeout(std::uint64_t id) const;
   bool is_low_priority(std::uint64_t id) const;
 
-  std::int64_t get_interactive_count() const { return get_count(Phase::kInteractive); }
   std::int64_t get_queued_count() const { return get_count(Phase::kQueued); }
 
  private:
@@ -84,10 +88,20 @@ class StatementRunner final : private ReadListener {
     MonotonicTime queue_time;
     MonotonicTime start_time;
     Phase phase = Phase::kQueued;
+    std::uint64_t text_hash = 0;
+    CostClass predicted_cost = CostClass::kUnknown;
     std::unique_ptr<QueryExecution> execution;  // Null while queued.
     std::vector<std::uint64_t> read_ids;        // May include reads that have ended.
     bool is_slice_posted = false;
     std::unique_ptr<WorkerExecution> worker;  // Replaces `execution` if that needs a worker.
+  };
+
+  // The statements of one class of predicted cost.
+  struct Admission {
+    std::deque<std::uint64_t> queue;  // May hold the ids of statements that have ended.
+    std::array<std::int64_t, 5> phase_counts{};
+
+    std::int64_t get_count(Phase phase) const { return phase_counts[static_cast<int>(phase)]; }
   };
 
   struct ReadyRun {
@@ -100,6 +114,7 @@ class StatementRunner final : private ReadListener {
   void handle_read_failure(const ReadParameters& read, Error error) override;
   void handle_read_stall(const ReadParameters& read) override;
 
+  void create_execution(Run& run);
   void begin_execution(std::uint64_t id, Run& run, MonotonicTime now);
   // Runs a slice now, later, or once the statement has a low-priority slot.
   void continue_execution(std::uint64_t id, Run& run, MonotonicTime now);
@@ -120,8 +135,15 @@ class StatementRunner final : private ReadListener {
   void set_phase(Run& run, Phase phase);
   void schedule_admission();
   void admit_queued_runs();
+  void admit_runs_of(CostClass cost, MonotonicTime now);
   void admit_low_priority_runs();
-  std::int64_t get_count(Phase phase) const { return phase_counts_[static_cast<int>(phase)]; }
+  std::int64_t get_count(Phase phase) const;
+  bool has_free_slot(CostClass cost) const;
+  void record_cost(const Run& run, bool is_complete);
+  Admission& get_admission(CostClass cost) { return admissions_[static_cast<int>(cost)]; }
+  std::int64_t& get_phase_count(const Run& run) {
+    return get_admission(run.predicted_cost).phase_counts[static_cast<int>(run.phase)];
+  }
 
   EventLoop& loop_;
   const GatewaySettings& settings_;
@@ -131,11 +153,11 @@ class StatementRunner final : private ReadListener {
   CompletionHandler handler_;
   SlotPool<Run> runs_;
   std::vector<std::unique_ptr<QueryExecution>> idle_executions_;
-  std::array<std::int64_t, 5> phase_counts_{};  // Indexed by Phase.
+  PlanCosts plan_costs_;
+  std::array<Admission, 4> admissions_;  // Indexed by CostClass.
   SharedCounter low_running_count_;
-  // All three may hold the ids of statements that have ended.
+  // Both may hold the ids of statements that have ended.
   std::deque<ReadyRun> ready_runs_;  // Their replies arrived in a full iteration.
-  std::deque<std::uint64_t> queue_;
   std::deque<std::uint64_t> low_priority_queue_;
   bool is_admission_scheduled_ = false;
 };
