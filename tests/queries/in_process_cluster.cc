@@ -40,6 +40,7 @@ class InProcessCluster::Server final : public PartitionProvider {
     }
     return executions_[index];
   }
+  void reset_plans() { plan_cache_ = PlanCache(cluster_.options_.settings); }
 
   std::vector<SubRequest*> batch;
 
@@ -81,6 +82,12 @@ InProcessCluster::InProcessCluster(const InProcessOptions& options, CatalogPtr c
 }
 
 InProcessCluster::~InProcessCluster() = default;
+
+void InProcessCluster::set_disabled_rules(const PlannerRuleSet& rules) {
+  options_.settings.disabled_rules = rules;
+  plan_cache_ = PlanCache(options_.settings);
+  for (const std::unique_ptr<Server>& server : servers_) server->reset_plans();
+}
 
 Status InProcessCluster::apply_events(std::string_view event_lines) {
   const Result<EventBatch> batch = parse_event_lines(event_lines, catalog_->schema);

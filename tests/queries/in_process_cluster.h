@@ -60,6 +60,8 @@ class InProcessCluster {
   // `batch_size`, which is at most FragmentExecution::kMaxBatchSize.
   void run_fragments(std::span<SubRequest> requests, Epoch epoch, std::size_t batch_size);
 
+  // Discards all cached plans.
+  void set_disabled_rules(const PlannerRuleSet& rules);
   const CatalogPtr& get_catalog() const { return catalog_; }
   Epoch get_epoch() const { return epoch_; }
   // The row as the HTTP API writes it.

@@ -264,6 +264,23 @@ void AggregateState::add_scalars(ScalarType type, std::span<const std::int64_t> 
   }
 }
 
+void AggregateState::add_total(ScalarType type, std::uint64_t count, __int128 integer_sum,
+                               std::span<const double> float_terms) {
+  if (count == 0) return;
+  GRAPH_CHECK(function_ <= kAvg && !is_distinct_, "{}() gets a total",
+              get_function_name(function_));
+  count_ += static_cast<std::int64_t>(count);
+  if (function_ == kCount) return;
+  if (type == ScalarType::kFloat) {
+    ensure_sum().numbers.add_float(0);  // The result is a float even without terms.
+    for (const double term : float_terms) sum_->numbers.add_float(term);
+  } else if (integer_sum == static_cast<std::int64_t>(integer_sum)) {
+    add_integer(static_cast<std::int64_t>(integer_sum));
+  } else {
+    ensure_sum().numbers.add_integer(integer_sum);
+  }
+}
+
 Value AggregateState::get_result() const {
   if (function_ == kMin || function_ == kMax) return operand_;
   if (!keeps_values()) {
@@ -276,7 +293,7 @@ Value AggregateState::get_result() const {
   }
   const std::vector<Value> no_values;
   const std::vector<Value>& values = collection_ ? collection_->values : no_values;
-  if (function_ == kCount) return Value::make_int(std::ssize(values));
+  if (function_ == kCount) return Value::make_int(count_ + std::ssize(values));
   if (function_ == kCollect) return Value::make_list(values);
   if (is_percentile(function_)) {
     return compute_percentile(values, operand_.get_number(), function_ == kPercentileCont);
@@ -290,6 +307,7 @@ Value AggregateState::get_result() const {
 void AggregateState::encode(ByteWriter& writer) const {
   if (function_ == kMin || function_ == kMax || is_percentile(function_)) operand_.encode(writer);
   if (keeps_values()) {
+    if (function_ == kCount) writer.write_varint(count_);
     collection_ ? encode_value(writer, collection_->values) : writer.write_varint(0);
   } else if (function_ != kMin && function_ != kMax) {
     writer.write_varint(count_);
@@ -300,10 +318,20 @@ void AggregateState::encode(ByteWriter& writer) const {
   }
 }
 
+void AggregateState::merge_row_count(ByteReader& reader) {
+  // The values that follow must not overflow the count either.
+  constexpr std::int64_t kMaxCount = std::int64_t{1} << 62;
+  std::int64_t total = 0;
+  if (__builtin_add_overflow(count_, reader.read_varint(), &total) || total > kMaxCount)
+    return reader.mark_failed();
+  count_ = total;
+}
+
 void AggregateState::merge_encoded(ByteReader& reader) {
   Value operand;
   if (function_ == kMin || function_ == kMax || is_percentile(function_)) operand.decode(reader);
   if (function_ == kMin || function_ == kMax) return add_value(operand);
+  if (function_ == kCount && is_distinct_) merge_row_count(reader);
   const std::uint64_t count = reader.read_varint();
   if (keeps_values()) {
     for (std::uint64_t index = 0; index < count && reader.is_ok(); ++index) {

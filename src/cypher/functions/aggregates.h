@@ -41,7 +41,8 @@ class AggregateState {
 
   // Ignores null, except for kCountRows. `percentile` is the second argument, where there is one.
   void add_value(const Value& value, const Value& percentile = {});
-  // Adds `row_count` rows to a kCountRows, or non-null values to a kCount that is not distinct.
+  // Adds `row_count` rows to a kCountRows, or non-null values to a kCount. For a distinct count,
+  // they differ from each other and from all values of this state and of those merged with it.
   void add_rows(std::int64_t row_count) { count_ += row_count; }
   // Does what add_value does, if that only adds an integer to a sum. Returns false otherwise.
   bool try_add_integer(const Value& value) {
@@ -57,6 +58,10 @@ class AggregateState {
   }
   // As add_value for each of the non-null values of `type` with these Scalar::bits. None is NaN.
   void add_scalars(ScalarType type, std::span<const std::int64_t> values);
+  // Adds `count` values of `type` to a kCount, or numbers to a kSum or a kAvg, none of them
+  // distinct. Their sum is `integer_sum`, or the exact sum of `float_terms`.
+  void add_total(ScalarType type, std::uint64_t count, __int128 integer_sum,
+                 std::span<const double> float_terms);
   Value get_result() const;
   // The result of a kMin or a kMax.
   const Value& get_extreme() const { return operand_; }
@@ -65,6 +70,9 @@ class AggregateState {
   // Merges a state that `encode` wrote, of the same function and distinctness. Malformed input
   // marks `reader` as failed.
   void merge_encoded(ByteReader& reader);
+  // Merges what add_rows added to an encoded distinct count. Its list of values follows in
+  // `reader`.
+  void merge_row_count(ByteReader& reader);
 
   // Approximate memory use. O(1).
   std::size_t get_byte_size() const {

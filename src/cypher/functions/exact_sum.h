@@ -12,7 +12,7 @@ namespace epochgraph {
 
 class ExactSum {
  public:
-  void add_integer(std::int64_t value) { integer_sum_ += value; }
+  void add_integer(__int128 value) { integer_sum_ += value; }
   void add_float(double value);
   // Adds the floats with these bits, several times faster than add_float.
   void add_floats(std::span<const std::int64_t> values);

@@ -9,7 +9,9 @@ namespace {
 std::set<std::tuple<EdgeTypeId, LabelId, LabelId>> list_edge_shapes(const Schema& schema,
                                                                     const Link& link) {
   std::set<std::tuple<EdgeTypeId, LabelId, LabelId>> shapes;
-  for (const auto& [source_label, key, loads, ranges] : list_adjacencies(schema, {&link})) {
+  for (const AdjacencyAccess& list : list_adjacencies(schema, {&link})) {
+    const AdjacencyKey& key = list.key;
+    const LabelId source_label = list.source_label;
     const bool is_outgoing = key.direction == EdgeDirection::kOutgoing;
     shapes.emplace(key.edge_type, is_outgoing ? source_label : key.neighbor_label,
                    is_outgoing ? key.neighbor_label : source_label);

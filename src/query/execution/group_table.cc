@@ -39,7 +39,8 @@ std::pair<std::uint32_t, bool> KeyedRows::find_or_add(const Frame& frame,
 }
 
 bool GroupTable::reduces_rows(const GroupSink& sink) {
-  return !std::ranges::all_of(sink.aggregates, &AggregateColumn::is_distinct);
+  return sink.counts_neighbors ||
+         !std::ranges::all_of(sink.aggregates, &AggregateColumn::is_distinct);
 }
 
 void GroupTable::start(const GroupSink& sink, Slot argument_index) {
@@ -164,7 +165,11 @@ void GroupTable::count_rows(const Frame& frame, std::uint64_t row_count) {
     const std::vector<Slot>& batch_slots = context_.edge_batch_slots;
     if (const auto slot = std::ranges::find(batch_slots, argument); slot != batch_slots.end()) {
       const EdgeBatch::Column& values = context_.edge_batch.columns[slot - batch_slots.begin()];
-      update_state(state, [&] { state.add_scalars(values.type, values.values); });
+      update_state(state, [&] {
+        state.add_scalars(values.type, values.values);
+        state.add_total(values.type, values.total.count, values.total.integer_sum,
+                        values.total.float_terms);
+      });
     } else if (argument == kNoSlot || !frame[argument].is_null()) {
       state.add_rows(static_cast<std::int64_t>(row_count));
     }
@@ -196,6 +201,7 @@ void GroupTable::merge_record(ByteReader& reader, Frame& frame) {
       update_state(states[index], [&] { states[index].merge_encoded(reader); });
       continue;
     }
+    states[index].merge_row_count(reader);
     Value value;
     for (std::uint64_t count = reader.read_varint(); count > 0 && reader.is_ok(); --count) {
       value.decode(reader);

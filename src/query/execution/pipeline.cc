@@ -73,7 +73,7 @@ void Pipeline::push_row(std::uint32_t index, std::uint64_t row_count) {
   }
   if (index == kRowEnded) return;
   if (sink_ != nullptr) {
-    row_count == 1 ? sink_->add_row(frame_) : sink_->count_rows(frame_, row_count);
+    row_count == kPlainRow ? sink_->add_row(frame_) : sink_->count_rows(frame_, row_count);
   } else if (const std::string_view row = encoder_.encode_sink_row(*stage_, frame_);
              !is_duplicate(index, stage_->sink_deduplication, row)) {
     host_.forward_row({Destination::kSink}, row);

@@ -41,7 +41,7 @@ class Pipeline {
   void clear();
 
   // Passes the frame's row to an operator, or to the sink. See Sink::count_rows for `row_count`.
-  void push_row(std::uint32_t operator_index, std::uint64_t row_count = 1);
+  void push_row(std::uint32_t operator_index, std::uint64_t row_count = kPlainRow);
   // Queues the frame's row, which a sub-request addressed to the local `partition`.
   void accept_row(const DecodedRow& row, PartitionId partition);
   // Works until the context's budget is spent. Returns true if no row is left to run at the
@@ -139,7 +139,7 @@ class Pipeline {
   bool run_active_row(std::uint32_t index);
   bool run_unwind(const UnwindOperator& unwind, std::uint32_t index);
   bool run_expand(std::uint32_t index, PartitionId partition, OperatorCursor& cursor);
-  bool emit_row(std::uint32_t index, std::uint64_t row_count = 1);
+  bool emit_row(std::uint32_t index, std::uint64_t row_count = kPlainRow);
   Value get_sort_bound(const std::optional<PushedSortKey>& key) const;
   bool is_row_obsolete() const;
 

@@ -117,6 +117,39 @@ bool try_merge_matches(MatchClause& first, MatchClause second) {
   return true;
 }
 
+// Within one label, distinct ids are distinct nodes.
+void count_nodes_instead_of_ids(AggregateCall& call) {
+  if (call.function != AggregateFunction::kCount || !call.is_distinct) return;
+  Expression& argument = call.arguments[0];
+  if (!match_property_access(argument) || argument.name != "id") return;
+  const StaticType& type = argument.operands[0].type;
+  if (type.types == ValueType::kNode && type.labels && type.labels->size() == 1)
+    argument = Expression(argument.operands[0]);
+}
+
+// Turns `MATCH ... WITH DISTINCT element RETURN count(*)` into count(DISTINCT element).
+void merge_distinct_into_count(AggregateClause& aggregate, std::vector<Clause>& earlier) {
+  if (earlier.size() < 2 || !aggregate.keys.empty() || aggregate.aggregates.size() != 1) return;
+  const auto* match = std::get_if<MatchClause>(&earlier[earlier.size() - 2]);
+  const auto* distinct = std::get_if<DistinctClause>(&earlier.back());
+  if (match == nullptr || match->is_optional || distinct == nullptr || distinct->keys.size() != 1)
+    return;
+  const VariableId element = distinct->keys[0];
+  AggregateCall& call = aggregate.aggregates[0];
+  const auto is_element = [&](const Expression& argument) {
+    return argument.kind == ExpressionKind::kVariable && argument.variable == element;
+  };
+  if (call.function > AggregateFunction::kCount || !binds_element(*match, element.value) ||
+      !std::ranges::all_of(call.arguments, is_element)) {
+    return;
+  }
+  call = {call.variable,
+          AggregateFunction::kCount,
+          true,
+          {{.kind = ExpressionKind::kVariable, .variable = element}}};
+  earlier.pop_back();
+}
+
 }  // namespace
 
 std::vector<Clause> rewrite_clauses(const PlannerRuleSet& disabled_rules,
@@ -135,6 +168,11 @@ std::vector<Clause> rewrite_clauses(const PlannerRuleSet& disabled_rules,
         return try_move_predicate(predicate, rewritten);
       });
       if (match == nullptr && predicates->empty()) continue;
+    }
+    if (auto* aggregate = std::get_if<AggregateClause>(&clause);
+        aggregate != nullptr && is_enabled(PlannerRule::kDistinctToCount)) {
+      std::ranges::for_each(aggregate->aggregates, count_nodes_instead_of_ids);
+      merge_distinct_into_count(*aggregate, rewritten);
     }
     auto* previous = rewritten.empty() ? nullptr : std::get_if<MatchClause>(&rewritten.back());
     if (match != nullptr && previous != nullptr && is_enabled(PlannerRule::kMatchMerge) &&

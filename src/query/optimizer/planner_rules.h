@@ -36,6 +36,10 @@ enum class PlannerRule : std::uint8_t {
   kEdgeCounting,
   kSortBound,
   kScanPrefilter,
+  kEdgeTotals,
+  kConditionalAggregates,
+  kNeighborCounting,
+  kDistinctToCount,
   kLocalNextStage,
 };
 
@@ -67,6 +71,10 @@ inline constexpr auto kPlannerRuleNames = std::to_array<std::string_view>({
     "edge_counting",
     "sort_bound",
     "scan_prefilter",
+    "edge_totals",
+    "conditional_aggregates",
+    "neighbor_counting",
+    "distinct_to_count",
     "local_next_stage",
 });
 static_assert(kPlannerRuleNames.size() ==

@@ -3,83 +3,13 @@
 #include <algorithm>
 #include <set>
 
+#include "query/optimizer/aggregate_pushdown.h"
 #include "query/subrequest/scan_prefilter.h"
 
 namespace epochgraph {
 namespace {
 
 using Kind = FieldAccess::Kind;
-
-// True if the expression needs no other server, and gives the same value whenever it is evaluated
-// with the same slots other than `excluded`.
-bool is_independent(const PlanExpression& expression, const std::set<Slot>& excluded) {
-  return expression.opcode < Opcode::kLoadNode && !has_iteration(expression) &&
-         !excluded.contains(expression.slot) &&
-         (expression.function == nullptr || !expression.function->is_volatile) &&
-         std::ranges::all_of(
-             expression.operands,
-             [&](const PlanExpression& operand) { return is_independent(operand, excluded); });
-}
-
-// True if the operators from `begin` only filter and compute values, as is_independent describes.
-bool are_operators_independent(const Stage& stage, std::size_t begin,
-                               const std::set<Slot>& excluded) {
-  return std::ranges::all_of(std::span(stage.operators).subspan(begin), [&](const Operator& entry) {
-    if (const auto* filter = std::get_if<FilterOperator>(&entry.action)) {
-      return is_independent(filter->predicate, excluded);
-    }
-    const auto* assign = std::get_if<AssignOperator>(&entry.action);
-    return assign != nullptr &&
-           std::ranges::all_of(assign->assignments, [&](const SlotAssignment& assignment) {
-             return is_independent(assignment.expression, excluded);
-           });
-  });
-}
-
-// True if the sink counts rows, tests the slots `edge_slots` for null, or folds `property_slots`.
-bool counts_rows(const QueryPlan& plan, const Stage& stage, const std::set<Slot>& edge_slots,
-                 const std::set<Slot>& property_slots) {
-  const auto* group = std::get_if<GroupSink>(&stage.sink);
-  if (group == nullptr) {
-    return std::holds_alternative<OutputSink>(stage.sink) &&
-           plan.subplans[stage.subplan].result == SubplanResult::kCount;
-  }
-  const auto is_edge_slot = [&](Slot slot) { return edge_slots.contains(slot); };
-  return !group->aggregates.empty() && std::ranges::none_of(group->keys, is_edge_slot) &&
-         std::ranges::none_of(group->carried, is_edge_slot) &&
-         std::ranges::all_of(group->aggregates, [&](const AggregateColumn& column) {
-           const bool is_folded = column.function <= AggregateFunction::kMax &&
-                                  property_slots.contains(column.argument);
-           return (column.function <= AggregateFunction::kCount || is_folded) &&
-                  !column.is_distinct;
-         });
-}
-
-bool fits_edge_batch(const AdjacencyAccess& list) {
-  return std::ranges::all_of(list.load_fields, [](const FieldAccess& field) {
-    return field.kind == Kind::kOrientation || field.kind == Kind::kAbsent ||
-           (field.kind == Kind::kProperty && field.type != ScalarType::kString);
-  });
-}
-
-void mark_counting_expansions(const QueryPlan& plan, Stage& stage) {
-  for (std::size_t index = 0; index < stage.operators.size(); ++index) {
-    auto* expand = std::get_if<ExpandOperator>(&stage.operators[index].action);
-    if (expand == nullptr) continue;
-    std::set<Slot> edge_slots;
-    if (!expand->is_target_bound) edge_slots.insert(expand->target);
-    std::set<Slot> property_slots;
-    for (const FieldLoad& load : expand->loads) {
-      edge_slots.insert(load.slot);
-      if (load.kind == Kind::kProperty) property_slots.insert(load.slot);
-    }
-    // A sort bound reads fewer edges.
-    expand->counts_edges = !expand->sort_key &&
-                           std::ranges::all_of(expand->lists, fits_edge_batch) &&
-                           are_operators_independent(stage, index + 1, edge_slots) &&
-                           counts_rows(plan, stage, edge_slots, property_slots);
-  }
-}
 
 // Follows the assignments that copy a slot at the end of the stage, where every row passes; with
 // `follows_ids`, also those that take a node's int id.
@@ -196,6 +126,29 @@ std::optional<std::uint32_t> find_grouped_scan(const Stage& stage) {
 
 }  // namespace
 
+bool is_independent(const PlanExpression& expression, const std::set<Slot>& excluded) {
+  return expression.opcode < Opcode::kLoadNode && !has_iteration(expression) &&
+         !excluded.contains(expression.slot) &&
+         (expression.function == nullptr || !expression.function->is_volatile) &&
+         std::ranges::all_of(
+             expression.operands,
+             [&](const PlanExpression& operand) { return is_independent(operand, excluded); });
+}
+
+bool are_operators_independent(const Stage& stage, std::size_t begin,
+                               const std::set<Slot>& excluded) {
+  return std::ranges::all_of(std::span(stage.operators).subspan(begin), [&](const Operator& entry) {
+    if (const auto* filter = std::get_if<FilterOperator>(&entry.action)) {
+      return is_independent(filter->predicate, excluded);
+    }
+    const auto* assign = std::get_if<AssignOperator>(&entry.action);
+    return assign != nullptr &&
+           std::ranges::all_of(assign->assignments, [&](const SlotAssignment& assignment) {
+             return is_independent(assignment.expression, excluded);
+           });
+  });
+}
+
 void push_down_sinks(QueryPlan& plan, const PlannerRuleSet& disabled_rules) {
   const auto is_enabled = [&](PlannerRule rule) { return !contains_rule(disabled_rules, rule); };
   for (const Subplan& subplan : plan.subplans) {
@@ -204,7 +157,7 @@ void push_down_sinks(QueryPlan& plan, const PlannerRuleSet& disabled_rules) {
       Stage& stage = plan.stages[index];
       if (stage.row_slots.empty()) break;  // Nothing uses the subplan.
       if (is_enabled(PlannerRule::kSortBound)) mark_sort_keys(plan, stage);
-      if (is_enabled(PlannerRule::kEdgeCounting)) mark_counting_expansions(plan, stage);
+      if (is_enabled(PlannerRule::kEdgeCounting)) push_down_aggregates(plan, stage, disabled_rules);
       if (is_enabled(PlannerRule::kScanPrefilter)) plan_scan_prefilters(plan, stage);
       if (previous != nullptr && is_enabled(PlannerRule::kLocalNextStage) &&
           can_run_after_grouping(plan, *previous, stage)) {

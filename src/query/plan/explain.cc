@@ -64,6 +64,8 @@ class PlanPrinter {
     const auto format_any = [&](const auto& part) { return format_part(part); };
     for (std::size_t index = 0; index < stage.operators.size(); ++index) {
       const Operator& entry = stage.operators[index];
+      const auto* assign = std::get_if<AssignOperator>(&entry.action);
+      if (assign != nullptr && assign->assignments.empty()) continue;
       lines_.push_back(
           fmt::format("  {:2} {}{}", index, std::visit(format_any, entry.action),
                       entry.deduplication == Deduplication::kNone ? "" : ", for distinct rows"));
@@ -102,9 +104,10 @@ class PlanPrinter {
   std::string format_lists(const std::vector<AdjacencyAccess>& lists) const {
     return join_formatted(lists, [&](const AdjacencyAccess& list) {
       const bool is_outgoing = list.key.direction == EdgeDirection::kOutgoing;
-      return fmt::format("(:{}){}[:{}]{}(:{})", schema_.get_label(list.source_label).name,
+      return fmt::format("(:{}){}[:{}]{}(:{}){}", schema_.get_label(list.source_label).name,
                          is_outgoing ? "-" : "<-", schema_.get_edge_type(list.key.edge_type).name,
-                         is_outgoing ? "->" : "-", schema_.get_label(list.key.neighbor_label).name);
+                         is_outgoing ? "->" : "-", schema_.get_label(list.key.neighbor_label).name,
+                         list.counts_neighbors ? " by distinct neighbor" : "");
     });
   }
 

@@ -31,6 +31,9 @@ struct FieldAccess {
     kElement,       // The whole node or edge.
     kEdgeIdentity,  // The edge without its properties.
     kOrientation,   // See encode_orientation.
+    kNeighbor,      // The other node of the edge.
+    kTypeName,      // Only in a range.
+    kUnused,        // The range does not apply to this list.
   };
   Kind kind = Kind::kAbsent;
   PropertyId property;
@@ -45,11 +48,12 @@ struct FieldLoad {
 };
 
 // `name` `comparison` `bound`, where the comparison is one of = < <= > >=; in a scan of nodes, also
-// STARTS WITH.
+// STARTS WITH; in an expansion, also <> and IN.
 struct RangePredicate {
   std::string name;
   BinaryOperator comparison = BinaryOperator::kEqual;
   PlanExpression bound;
+  FieldAccess::Kind kind = FieldAccess::Kind::kProperty;  // Or kTypeName.
 };
 
 struct SlotAssignment {
@@ -98,6 +102,9 @@ struct AdjacencyAccess {
   AdjacencyKey key;
   std::vector<FieldAccess> load_fields;   // One per load.
   std::vector<FieldAccess> range_fields;  // One per range.
+  // With ExpandOperator::counts_edges: a row stands for distinct neighbors instead of edges.
+  bool counts_neighbors = false;
+  bool accepts_totals = false;  // See EdgeBatch.
 };
 
 // What the operators behind a label scan require of a node. All bounds are literals or global
@@ -155,9 +162,10 @@ struct ExpandOperator {
   Slot source = kNoSlot;
   Slot target = kNoSlot;
   bool is_target_bound = false;
-  bool is_reversed = false;    // `source` is the pattern's right node.
-  bool is_undirected = false;  // A self-loop is in two lists and matches once.
-  bool is_in_loop = false;     // Later operators overwrite the slots of its input row.
+  bool is_reversed = false;       // `source` is the pattern's right node.
+  bool is_undirected = false;     // A self-loop is in two lists and matches once.
+  bool is_in_loop = false;        // Later operators overwrite the slots of its input row.
+  bool has_single_input = false;  // At most one row per argument of the subplan enters it.
   std::vector<AdjacencyAccess> lists;
   std::optional<PlanExpression> required_neighbor;  // If this is a node, only edges to it match.
   std::vector<RangePredicate> ranges;
@@ -166,7 +174,7 @@ struct ExpandOperator {
   std::vector<EdgeIdentity> excluded_edges;
   std::vector<Slot> excluded_values;  // Each holds an edge, a list of edges or null.
   // The stage only counts these rows or folds their numeric properties, so one row can stand for
-  // many edges of a list; see query/subrequest/edge_batch.h.
+  // many edges of a list; see query/subrequest/graph_reader_batches.cc.
   bool counts_edges = false;
   bool has_global_ranges = false;  // Their bounds are the same for all rows.
   std::optional<PushedSortKey> sort_key;
@@ -226,8 +234,9 @@ struct AggregateColumn {
 struct GroupSink {
   std::vector<Slot> keys;
   std::vector<AggregateColumn> aggregates;
-  Slot ordinal = kNoSlot;     // A group keeps the least.
-  std::vector<Slot> carried;  // Functions of the keys, such as the properties of a key node.
+  Slot ordinal = kNoSlot;         // A group keeps the least.
+  std::vector<Slot> carried;      // Functions of the keys, such as the properties of a key node.
+  bool counts_neighbors = false;  // See AdjacencyAccess.
 };
 
 // The last sink of each UNION branch.

@@ -56,11 +56,14 @@ void resolve_fields(const Catalog& catalog, LoadNodeOperator& load) {
 void resolve_fields(const Catalog& catalog, ExpandOperator& expand) {
   for (AdjacencyAccess& list : expand.lists) {
     const EdgeTypeDefinition& type = catalog.schema.get_edge_type(list.key.edge_type);
+    list.load_fields.clear();
+    list.range_fields.clear();
     for (const FieldLoad& load : expand.loads) {
       list.load_fields.push_back(resolve_edge_field(type, load));
     }
     for (const RangePredicate& range : expand.ranges) {
-      list.range_fields.push_back(resolve_edge_field(type, {.name = range.name}));
+      list.range_fields.push_back(
+          resolve_edge_field(type, {.kind = range.kind, .name = range.name}));
     }
   }
 }

@@ -39,6 +39,7 @@ StepPlanner::StepPlanner(PlanBuilder& builder, const Traversal& traversal)
 OperatorReference StepPlanner::add_step(Slot source, Slot target, Slot edge) {
   expand_.source = source;
   expand_.target = target;
+  expand_.has_single_input = builder_.get_state().is_single_row && !expand_.is_in_loop;
   expand_.loads = {{edge, traversal_.get_edge_kind()}};
   std::set<Slot> edge_variables{edge};
   for (const ElementPredicate& entry : edge_filters_) {

@@ -5,7 +5,6 @@
 #include <algorithm>
 
 #include "query/execution/graph_values.h"
-#include "query/subrequest/edge_batch.h"
 #include "query/subrequest/scan_prefilter.h"
 #include "query/subrequest/value_ranges.h"
 
@@ -14,7 +13,6 @@ namespace {
 
 using Kind = FieldAccess::Kind;
 
-constexpr WorkBudget kSeekCost = 20;
 // A scan with a PushedSortKey pauses after this many rows, to resume with a tighter bound.
 constexpr int kRowsPerSortBound = 32;
 
@@ -90,6 +88,7 @@ bool GraphReader::prepare_filters(const ExpandOperator& expand, const AdjacencyA
   for (std::size_t index = 0; index < expand.ranges.size(); ++index) {
     const FieldAccess& field = list.range_fields[index];
     if (field.kind == Kind::kAbsent) return false;
+    if (field.kind == Kind::kUnused) continue;
     ValueRange& range = field.kind == Kind::kProperty ? find_or_add_range(filters_, field.property)
                                                       : edge_id_range_;
     const BinaryOperator comparison = expand.ranges[index].comparison;
@@ -107,6 +106,8 @@ bool GraphReader::prepare_filters(const ExpandOperator& expand, const AdjacencyA
 void GraphReader::prepare_exclusions(const ExpandOperator& expand, const EdgeScan& scan) {
   excluded_edges_.clear();
   const bool is_outgoing = scan.list.direction == EdgeDirection::kOutgoing;
+  skips_self_loop_ =
+      expand.is_undirected && !is_outgoing && scan.list.neighbor_label == scan.node.label;
   const auto exclude_edge = [&](std::int64_t type, const Value& from, const Value& to,
                                 const Value& id) {
     if (type != scan.list.edge_type.value || !from.is_node() || !to.is_node()) return;
@@ -132,6 +133,7 @@ void GraphReader::prepare_exclusions(const ExpandOperator& expand, const EdgeSca
 }
 
 bool GraphReader::is_rejected(const EdgeView& edge, const NodeKey& neighbor) const {
+  if (skips_self_loop_ && neighbor == edge_scan_.node) return true;
   for (const ExcludedEdge& excluded : excluded_edges_) {
     if (excluded.neighbor == neighbor &&
         are_equivalent(excluded.id, Value::from_scalar(edge.get_id()))) {
@@ -153,6 +155,7 @@ Value GraphReader::read_edge_field(const ExpandOperator& expand, const EdgeScan&
     return read_scalar_field(edge, field);
   }
   if (field.kind == Kind::kAbsent) return {};
+  if (field.kind == Kind::kNeighbor) return Value::make_node(edge.get_neighbor());
   const EdgeTypeId type = scan.list.edge_type;
   const bool is_outgoing = scan.list.direction == EdgeDirection::kOutgoing;
   if (field.kind == Kind::kOrientation) {
@@ -175,12 +178,8 @@ Value GraphReader::read_edge_field(const ExpandOperator& expand, const EdgeScan&
 bool GraphReader::scan_list(const ExpandOperator& expand, const AdjacencyAccess& list,
                             EdgeScan& scan, const Snapshot& snapshot, ScanCursor& cursor,
                             RowVisitor visitor) {
-  const bool skips_self_loop =
-      expand.is_undirected && list.key.direction == EdgeDirection::kIncoming;
-  const bool may_reject = skips_self_loop || !excluded_edges_.empty() || !residual_ranges_.empty();
-  if (expand.counts_edges) start_edge_batch(expand, list, context_);
-  scan.batch = expand.counts_edges && !may_reject ? &context_.edge_batch : nullptr;
-  std::uint64_t visited_count = 0;
+  const bool may_reject = may_reject_edges();
+  scan.batch = nullptr;
   int row_count = 0;
   bool is_suspended = false;
   const WorkBudget initial_budget = std::max<WorkBudget>(context_.budget, 1);
@@ -188,13 +187,7 @@ bool GraphReader::scan_list(const ExpandOperator& expand, const AdjacencyAccess&
   snapshot.scan_edges(scan, cursor, budget, [&](const EdgeView& edge) {
     ++context_.edge_count;
     const NodeKey neighbor = edge.get_neighbor();
-    if (may_reject && ((skips_self_loop && neighbor == scan.node) || is_rejected(edge, neighbor))) {
-      return true;
-    }
-    if (expand.counts_edges) {
-      append_batch_values(edge, context_.edge_batch);
-      return ++visited_count > 0;
-    }
+    if (may_reject && is_rejected(edge, neighbor)) return true;
     if (!expand.is_target_bound) frame_[expand.target] = Value::make_node(neighbor);
     for (std::size_t index = 0; index < expand.loads.size(); ++index) {
       Value& value = frame_[expand.loads[index].slot];
@@ -202,19 +195,12 @@ bool GraphReader::scan_list(const ExpandOperator& expand, const AdjacencyAccess&
       charge_copy(value);
     }
     is_suspended =
-        !visitor(1) ||
+        !visitor(kPlainRow) ||
         (expand.sort_key && ++row_count == context_.settings.scale_threshold(kRowsPerSortBound));
     return !is_suspended;
   });
   context_.deduct_recorded_work(initial_budget - budget);
   context_.charge_work(kSeekCost);
-  if (expand.counts_edges) {
-    context_.edge_count += context_.edge_batch.edge_count;
-    if (const std::uint64_t count = context_.edge_batch.edge_count + visited_count; count > 0) {
-      load_batch_row(expand, list, context_.edge_batch, frame_);
-      visitor(count);
-    }
-  }
   return !is_suspended && cursor.is_done();
 }
 
@@ -249,7 +235,10 @@ bool GraphReader::expand_edges(const ExpandOperator& expand, const Snapshot& sna
     if (expand.sort_key && expand.sort_key->is_descending) {
       restrict_to_tail(snapshot, !sort_bound.is_null(), cursor, scan);
     }
-    if (!scan_list(expand, list, scan, snapshot, cursor.scan, visitor)) return false;
+    if (expand.counts_edges ? !count_list(expand, list, scan, snapshot, cursor.scan, visitor)
+                            : !scan_list(expand, list, scan, snapshot, cursor.scan, visitor)) {
+      return false;
+    }
     if (cursor.tail_id) {
       cursor = {cursor.index,
                 {},
@@ -290,7 +279,7 @@ bool GraphReader::scan_nodes(const ScanNodesOperator& scan, const Snapshot& snap
     ++context_.node_count;
     frame_[scan.node] = Value::make_node(node.get_key());
     visited_node_ = &node;
-    is_suspended = !visitor(1) || (scan.sort_key && ++row_count == rows_per_bound);
+    is_suspended = !visitor(kPlainRow) || (scan.sort_key && ++row_count == rows_per_bound);
     prefetched_list_ = std::exchange(context_.expanded_list, std::nullopt);
     return !is_suspended;
   };

@@ -14,9 +14,12 @@ namespace epochgraph {
 // Returns nullptr if the operator does not expect `label`.
 const LoadNodeOperator::LabelAccess* find_label_access(const LoadNodeOperator& load, LabelId label);
 
+// The row count of a row that is no batch of edges.
+inline constexpr std::uint64_t kPlainRow = 0;
+
 class GraphReader {
  public:
-  // Called for the row in the frame, which stands for `row_count` rows: more than one only with
+  // Called for the row in the frame. `row_count` is kPlainRow, except with
   // ExpandOperator::counts_edges. Returns false to suspend the scan.
   using RowVisitor = absl::FunctionRef<bool(std::uint64_t row_count)>;
 
@@ -52,6 +55,8 @@ class GraphReader {
   void estimate_degree(const DegreeOperator& degree, const Snapshot& snapshot);
 
  private:
+  static constexpr WorkBudget kSeekCost = 20;
+
   struct ExcludedEdge {
     NodeKey neighbor;
     Value id;
@@ -71,8 +76,15 @@ class GraphReader {
                         ValueRange& id_range);
   bool scan_list(const ExpandOperator& expand, const AdjacencyAccess& list, EdgeScan& scan,
                  const Snapshot& snapshot, ScanCursor& cursor, RowVisitor visitor);
+  // These are in graph_reader_batches.cc, for ExpandOperator::counts_edges.
+  bool count_list(const ExpandOperator& expand, const AdjacencyAccess& list, EdgeScan& scan,
+                  const Snapshot& snapshot, ScanCursor& cursor, RowVisitor visitor);
+  bool try_count_with_exclusions(const EdgeScan& scan, const Snapshot& snapshot);
   bool prepare_filters(const ExpandOperator& expand, const AdjacencyAccess& list);
   void prepare_exclusions(const ExpandOperator& expand, const EdgeScan& scan);
+  bool may_reject_edges() const {
+    return skips_self_loop_ || !excluded_edges_.empty() || !residual_ranges_.empty();
+  }
   bool is_rejected(const EdgeView& edge, const NodeKey& neighbor) const;
   Value read_edge_field(const ExpandOperator& expand, const EdgeScan& scan, const EdgeView& edge,
                         const FieldAccess& field) const;
@@ -97,6 +109,7 @@ class GraphReader {
   std::vector<PropertyFilter> filters_;
   std::vector<ResidualRange> residual_ranges_;
   std::vector<ExcludedEdge> excluded_edges_;
+  bool skips_self_loop_ = false;
 };
 
 }  // namespace epochgraph

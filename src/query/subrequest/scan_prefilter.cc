@@ -10,8 +10,40 @@ namespace {
 
 using Kind = FieldAccess::Kind;
 
-// Matches `property`, `NOT property`, and a comparison of a property with a constant.
-std::optional<RangePredicate> match_range(const QueryPlan& plan, const PlanExpression& predicate,
+// `operators` follow the scan.
+void plan_prefilter(const QueryPlan& plan, ScanNodesOperator& scan,
+                    std::span<const Operator> operators) {
+  const Slot node = scan.node;
+  PrefilterPlan& prefilter = scan.prefilter;
+  if (scan.sort_key) {
+    prefilter.sorted_property =
+        std::get<LoadNodeOperator>(operators[0].action).loads[scan.sort_key->load].name;
+  }
+  std::vector<FieldLoad> loads;
+  for (const Operator& entry : operators) {
+    const auto* load = std::get_if<LoadNodeOperator>(&entry.action);
+    const auto* expand = std::get_if<ExpandOperator>(&entry.action);
+    const auto* assign = std::get_if<AssignOperator>(&entry.action);
+    if (const auto* filter = std::get_if<FilterOperator>(&entry.action)) {
+      std::optional<RangePredicate> range = match_range(filter->predicate, loads);
+      if (range && is_global_value(plan, range->bound))
+        prefilter.ranges.push_back(*std::move(range));
+    } else if (load != nullptr && load->node == node) {
+      loads.insert(loads.end(), load->loads.begin(), load->loads.end());
+    } else if (expand != nullptr && expand->source == node && !expand->is_in_loop) {
+      prefilter.lists = expand->lists;
+      if (expand->has_global_ranges) prefilter.edge_ranges = expand->ranges;
+      if (expand->sort_key) scan.sort_key = expand->sort_key;
+      break;
+    } else if (assign == nullptr || assign->is_loop_update) {
+      break;
+    }
+  }
+}
+
+}  // namespace
+
+std::optional<RangePredicate> match_range(const PlanExpression& predicate,
                                           const std::vector<FieldLoad>& loads) {
   const auto find_load = [&](const PlanExpression& operand) -> const FieldLoad* {
     const auto load = std::ranges::find(loads, operand.slot, &FieldLoad::slot);
@@ -29,48 +61,20 @@ std::optional<RangePredicate> match_range(const QueryPlan& plan, const PlanExpre
   const bool is_on_left = find_load(predicate.operands[0]) != nullptr;
   const FieldLoad* load = find_load(predicate.operands[is_on_left ? 0 : 1]);
   const PlanExpression& bound = predicate.operands[is_on_left ? 1 : 0];
-  const bool is_constant = bound.opcode == Opcode::kLiteral ||
-                           (bound.opcode == Opcode::kSlot && plan.slots[bound.slot].is_global);
   const BinaryOperator comparison = predicate.binary_operator;
-  const std::optional<BinaryOperator> mirrored = mirror_comparison(comparison);
-  if (load == nullptr || !is_constant ||
-      (!mirrored && !(is_on_left && comparison == BinaryOperator::kStartsWith))) {
+  const std::optional<BinaryOperator> mirrored =
+      comparison == BinaryOperator::kNotEqual ? comparison : mirror_comparison(comparison);
+  if (load == nullptr || (!mirrored && !(is_on_left && (comparison == BinaryOperator::kStartsWith ||
+                                                        comparison == BinaryOperator::kIn)))) {
     return std::nullopt;
   }
   return RangePredicate{load->name, is_on_left ? comparison : *mirrored, bound};
 }
 
-// `operators` follow the scan.
-void plan_prefilter(const QueryPlan& plan, ScanNodesOperator& scan,
-                    std::span<const Operator> operators) {
-  const Slot node = scan.node;
-  PrefilterPlan& prefilter = scan.prefilter;
-  if (scan.sort_key) {
-    prefilter.sorted_property =
-        std::get<LoadNodeOperator>(operators[0].action).loads[scan.sort_key->load].name;
-  }
-  std::vector<FieldLoad> loads;
-  for (const Operator& entry : operators) {
-    const auto* load = std::get_if<LoadNodeOperator>(&entry.action);
-    const auto* expand = std::get_if<ExpandOperator>(&entry.action);
-    const auto* assign = std::get_if<AssignOperator>(&entry.action);
-    if (const auto* filter = std::get_if<FilterOperator>(&entry.action)) {
-      std::optional<RangePredicate> range = match_range(plan, filter->predicate, loads);
-      if (range) prefilter.ranges.push_back(*std::move(range));
-    } else if (load != nullptr && load->node == node) {
-      loads.insert(loads.end(), load->loads.begin(), load->loads.end());
-    } else if (expand != nullptr && expand->source == node && !expand->is_in_loop) {
-      prefilter.lists = expand->lists;
-      if (expand->has_global_ranges) prefilter.edge_ranges = expand->ranges;
-      if (expand->sort_key) scan.sort_key = expand->sort_key;
-      break;
-    } else if (assign == nullptr || assign->is_loop_update) {
-      break;
-    }
-  }
+bool is_global_value(const QueryPlan& plan, const PlanExpression& expression) {
+  return expression.opcode == Opcode::kLiteral ||
+         (expression.opcode == Opcode::kSlot && plan.slots[expression.slot].is_global);
 }
-
-}  // namespace
 
 void plan_scan_prefilters(const QueryPlan& plan, Stage& stage) {
   for (std::size_t index = 0; index < stage.operators.size(); ++index) {
@@ -106,7 +110,7 @@ void PreparedPrefilter::add_list(const ScanNodesOperator& scan, const AdjacencyA
   NodePrefilter::List& list = filter_.lists.emplace_back(access.key);
   for (std::size_t index = 0; index < plan.edge_ranges.size(); ++index) {
     const FieldAccess& field = access.range_fields[index];
-    if (field.kind == Kind::kAbsent) continue;
+    if (field.kind != Kind::kId && field.kind != Kind::kProperty) continue;
     add_range(
         plan.edge_ranges[index], field.type,
         field.kind == Kind::kId ? list.edge_id : find_or_add_range(list.filters, field.property));

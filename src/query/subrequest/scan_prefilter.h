@@ -10,6 +10,12 @@
 
 namespace epochgraph {
 
+// Matches `property`, `NOT property`, and a comparison of a property in `loads` with any value.
+std::optional<RangePredicate> match_range(const PlanExpression& predicate,
+                                          const std::vector<FieldLoad>& loads);
+// True for a literal or a global slot.
+bool is_global_value(const QueryPlan& plan, const PlanExpression& expression);
+
 // Sets ScanNodesOperator::prefilter of the stage's label scans.
 void plan_scan_prefilters(const QueryPlan& plan, Stage& stage);
 

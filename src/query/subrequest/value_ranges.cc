@@ -2,12 +2,33 @@
 
 #include <algorithm>
 #include <cmath>
-#include <tuple>
 
 namespace epochgraph {
+namespace {
+
+// Keeps the tighter of `bound` and the range's lower or upper end, which is null for a string.
+void narrow_end(ValueRange& range, bool is_lower, const Scalar& bound, bool includes_bound) {
+  const auto is_less = [](const Scalar& left, const Scalar& right) {
+    return left.type == ScalarType::kFloat ? left.get_float() < right.get_float()
+                                           : left.bits < right.bits;
+  };
+  Scalar& end = is_lower ? range.lower : range.upper;
+  bool& includes_end = is_lower ? range.includes_lower : range.includes_upper;
+  if (end.is_null() || (is_lower ? is_less(end, bound) : is_less(bound, end))) {
+    end = bound;
+    includes_end = includes_bound;
+  } else if (!is_less(end, bound) && !is_less(bound, end)) {
+    includes_end &= includes_bound;
+  }
+}
+
+}  // namespace
 
 Narrowing narrow_range(ValueRange& range, ScalarType type, BinaryOperator comparison,
                        const Value& bound) {
+  if (comparison == BinaryOperator::kNotEqual || comparison == BinaryOperator::kIn) {
+    return Narrowing::kInexact;
+  }
   if (bound.is_float() && std::isnan(bound.get_float())) return Narrowing::kEmpty;
   const std::optional<Scalar> scalar = convert_to_scalar(bound, type);
   const bool is_equality = comparison == BinaryOperator::kEqual;
@@ -20,11 +41,12 @@ Narrowing narrow_range(ValueRange& range, ScalarType type, BinaryOperator compar
   const bool is_less = comparison == BinaryOperator::kLess;
   const bool sets_lower = !is_less && comparison != BinaryOperator::kLessOrEqual;
   const bool sets_upper = !is_greater && comparison != BinaryOperator::kGreaterOrEqual;
-  if ((sets_lower && !range.lower.is_null()) || (sets_upper && !range.upper.is_null())) {
+  if (type == ScalarType::kString &&
+      ((sets_lower && !range.lower.is_null()) || (sets_upper && !range.upper.is_null()))) {
     return Narrowing::kInexact;
   }
-  if (sets_lower) std::tie(range.lower, range.includes_lower) = std::pair(*scalar, !is_greater);
-  if (sets_upper) std::tie(range.upper, range.includes_upper) = std::pair(*scalar, !is_less);
+  if (sets_lower) narrow_end(range, true, *scalar, !is_greater);
+  if (sets_upper) narrow_end(range, false, *scalar, !is_less);
   return Narrowing::kExact;
 }
 
@@ -52,14 +74,7 @@ bool narrow_to_sort_bound(ValueRange& range, ScalarType type, bool is_descending
   if (type != ScalarType::kInt && type != ScalarType::kTimestamp && !is_float) return false;
   const std::optional<Scalar> scalar = convert_to_scalar(bound, type);
   if (!scalar) return false;
-  const auto is_less = [&](const Scalar& left, const Scalar& right) {
-    return is_float ? left.get_float() < right.get_float() : left.bits < right.bits;
-  };
-  Scalar& end = is_descending ? range.lower : range.upper;
-  if (end.is_null() || (is_descending ? is_less(end, *scalar) : is_less(*scalar, end))) {
-    end = *scalar;
-    (is_descending ? range.includes_lower : range.includes_upper) = true;
-  }
+  narrow_end(range, is_descending, *scalar, true);
   return true;
 }
 

@@ -15,7 +15,7 @@ namespace epochgraph {
 enum class Narrowing : std::uint8_t { kExact, kInexact, kEmpty };
 
 // Restricts `range` to the values of `type` that satisfy `comparison`, one of = < <= > >=, with
-// `bound`.
+// `bound`. <> and IN are inexact, and leave it unchanged.
 Narrowing narrow_range(ValueRange& range, ScalarType type, BinaryOperator comparison,
                        const Value& bound);
 

@@ -37,7 +37,7 @@ namespace epochgraph {
 inline constexpr std::uint8_t kRequestHeaderVersion = 2;
 // Part of QueryPlan::plan_hash. Increase it when the bytes after the header, the reply, or the
 // meaning of an unchanged plan changes.
-inline constexpr std::uint64_t kRowFormatVersion = 1;
+inline constexpr std::uint64_t kRowFormatVersion = 2;
 
 // The records of kNextStageRows are for the sink of Stage::local_next_stage.
 enum class ReplyKind : std::uint8_t { kRows, kPlanMissing, kError, kNextStageRows, kDefinitions };

@@ -1,0 +1,97 @@
+// Aggregates that the adjacency scan computes, against the same queries without any such rule.
+#include "tests/queries/payment_graph.h"
+
+namespace epochgraph {
+namespace {
+
+using testing::Contains;
+using testing::HasSubstr;
+
+constexpr std::string_view kWindow =
+    "MATCH (m:Merchant {id: 0})<-[p:PAID]-(c) WHERE p.at > datetime() - duration('PT1H') ";
+constexpr std::array kPatterns{
+    kWindow,
+    std::string_view("MATCH (m:Merchant {id: 7})-[p:PAID]-(c) "),
+    std::string_view("MATCH (m:Merchant {id: 999})<-[p:PAID]-(c) "),
+    std::string_view("MATCH (:Card {id: 'c3'})-[:PAID]->(m)<-[p:PAID]-(c) WHERE p.amount > 200 "),
+    std::string_view("MATCH (:Card {id: 'c900'})-[:PAID]->(m)<-[p:PAID]-(c) "),
+    std::string_view("UNWIND [0, 1, 1] AS id MATCH (m:Merchant {id: id})-[p]-(c) "),
+    std::string_view("MATCH (m:Merchant)<-[p:PAID]-(c) WHERE m.id < 3 "),
+};
+
+class AggregatePushdownTest : public testing::TestWithParam<int> {
+ protected:
+  void expect_pushdown(PlannerRule rule, std::string_view columns) {
+    const std::string explain = fmt::format("EXPLAIN {}RETURN {}", kWindow, columns);
+    EXPECT_THAT(graph_.run_query(explain).rows, Contains(HasSubstr("counting"))) << explain;
+    EXPECT_THAT(graph_.run_without(rule, explain).rows,
+                testing::Not(Contains(HasSubstr("counting"))))
+        << explain;
+    for (const std::string_view pattern : kPatterns) {
+      for (const char* key : {"", "m.id, "}) {
+        const std::string text = fmt::format("{}RETURN {}{}", pattern, key, columns);
+        EXPECT_EQ(graph_.run_query(text).rows,
+                  graph_.run_without(PlannerRule::kEdgeCounting, text).rows)
+            << text;
+      }
+    }
+  }
+
+  const bool has_low_thresholds_ = GetParam() == 2;
+  PaymentGraph graph_{{.partition_count = 4,
+                       .server_count = 2,
+                       .work_budget = has_low_thresholds_ ? 50 : 50'000,
+                       .settings = {.threshold_shift = has_low_thresholds_ ? 10 : 0}},
+                      GetParam() > 0};
+};
+INSTANTIATE_TEST_SUITE_P(Layouts, AggregatePushdownTest, testing::Range(0, 3));
+
+TEST_P(AggregatePushdownTest, FoldsPropertiesExceptThoseOfMatchedEdges) {
+  expect_pushdown(PlannerRule::kEdgeCounting,
+                  "count(*), sum(p.amount), avg(p.fee), count(p.declined)");
+  expect_pushdown(PlannerRule::kEdgeCounting, "min(p.at), max(p.amount), sum(p.fee)");
+}
+
+TEST_P(AggregatePushdownTest, ConditionsBecomeRanges) {
+  for (const char* columns : {
+           "count(*), sum(p.amount), sum(CASE WHEN p.declined THEN 1 ELSE 0 END)",
+           "sum(toInteger(NOT p.declined)), sum(CASE p.status WHEN 'held' THEN p.fee ELSE 0 END)",
+           "count(CASE WHEN p.declined AND p.at >= datetime() - duration('PT5M') THEN p END)",
+           "avg(CASE WHEN p.amount > 99.5 THEN p.fee END), max(CASE WHEN p.status <> 'paid' THEN "
+           "p.at END)",
+           "sum(CASE WHEN 5000 < p.amount THEN p.fee ELSE 0 END)",
+           "count(CASE WHEN p.amount >= 200 AND p.id < 900 THEN 'x' END), count(c)",
+       }) {
+    expect_pushdown(PlannerRule::kConditionalAggregates, columns);
+  }
+}
+
+TEST_P(AggregatePushdownTest, OtherCasesKeepTheirMeaning) {
+  for (const char* column :
+       {"count(CASE WHEN p.declined THEN 1 ELSE 0 END)",
+        "avg(CASE WHEN p.declined THEN 1 ELSE 0 END)",
+        "sum(CASE WHEN p.declined THEN 2 ELSE 0 END)", "sum(CASE WHEN p.amount > p.fee THEN 1 END)",
+        "sum(DISTINCT CASE WHEN p.declined THEN 1 ELSE 0 END)", "sum(toInteger(p.fee))",
+        "min(CASE WHEN p.declined THEN 1 END)", "count(CASE WHEN p.declined THEN null END)",
+        "count(DISTINCT p.amount)"}) {
+    const std::string text = fmt::format("{}RETURN {}", kWindow, column);
+    EXPECT_EQ(graph_.run_query(text).rows,
+              graph_.run_without(PlannerRule::kEdgeCounting, text).rows)
+        << text;
+  }
+}
+
+TEST_P(AggregatePushdownTest, DistinctNeighborsAreCountedInEachFragment) {
+  expect_pushdown(PlannerRule::kNeighborCounting, "count(DISTINCT c)");
+  expect_pushdown(
+      PlannerRule::kDistinctToCount,
+      "count(*), count(DISTINCT c.id), count(DISTINCT CASE WHEN p.declined THEN c END)");
+  for (const char* clauses : {"RETURN count(DISTINCT c)", "WITH DISTINCT c RETURN count(*)"}) {
+    const PaymentGraph::Answer answer = graph_.run_query(std::string(kWindow) + clauses);
+    EXPECT_THAT(answer.rows, testing::ElementsAre("[1800]"));
+    EXPECT_EQ(answer.counters.reply_bytes > 100, has_low_thresholds_);
+  }
+}
+
+}  // namespace
+}  // namespace epochgraph
