@@ -16,7 +16,10 @@ using enum ValueType;
 
 // True if evaluating the expression twice is cheap and gives the same value.
 bool is_simple(const ExpressionSyntax& syntax) {
-  if (syntax.kind == SyntaxKind::kProperty) return syntax.operands[0].kind == SyntaxKind::kVariable;
+  const bool is_length = syntax.kind == SyntaxKind::kFunction && syntax.operands.size() == 1 &&
+                         (syntax.name == "length" || syntax.name == "size");
+  if (syntax.kind == SyntaxKind::kProperty || is_length)
+    return syntax.operands[0].kind == SyntaxKind::kVariable;
   return syntax.kind == SyntaxKind::kLiteral || syntax.kind == SyntaxKind::kParameter ||
          syntax.kind == SyntaxKind::kVariable;
 }

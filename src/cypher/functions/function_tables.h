@@ -27,5 +27,8 @@ inline constexpr std::string_view kComparisonChainFunction = "<chain>";
 inline constexpr std::int64_t kCheckedComparisonBit = 0x100;
 // (value, bits of ComparableTypes, description): the value, if check_comparable_value accepts it.
 inline constexpr std::string_view kCheckComparableFunction = "<check>";
+// (list): the distinct nodes that occur in its element ids, of nodes or of edges. They may not
+// exist.
+inline constexpr std::string_view kElementNodesFunction = "<element_nodes>";
 
 }  // namespace epochgraph

@@ -1,5 +1,9 @@
 // Functions of nodes, edges, paths and the epoch.
+#include <absl/strings/str_split.h>
+
 #include <bit>
+#include <charconv>
+#include <set>
 
 #include "cypher/binder/comparable_types.h"
 #include "cypher/functions/conversion.h"
@@ -74,6 +78,41 @@ Value get_element_id(FunctionArguments arguments, const FunctionContext&) {
   return Value::make_string(format_element_id(arguments[0]));
 }
 
+// The inverse of format_element_id. It also accepts some text that is no element id.
+std::optional<NodeKey> parse_node_element_id(absl::string_view text) {
+  NodeKey key;
+  // Each number follows one other character.
+  const auto try_parse = [&](auto& number, int base) {
+    if (text.empty()) return false;
+    const auto [end, error] =
+        std::from_chars(text.data() + 1, text.data() + text.size(), number, base);
+    text.remove_prefix(end - text.data());
+    return error == std::errc();
+  };
+  const bool is_valid =
+      try_parse(key.label.value, 10) && try_parse(key.high, 16) && try_parse(key.low, 16);
+  return is_valid ? std::optional(key) : std::nullopt;
+}
+
+Value list_element_nodes(FunctionArguments arguments, const FunctionContext& context) {
+  std::set<NodeKey> keys;
+  for (const Value& id : arguments[0].get_elements()) {
+    if (!id.is_string()) continue;
+    const absl::string_view text(id.get_string().data(), id.get_string().size());
+    for (const absl::string_view part : absl::StrSplit(text, absl::MaxSplits(':', 3))) {
+      const std::optional<NodeKey> key = parse_node_element_id(part);
+      if (key && key->label.value < context.schema->labels.size() &&
+          (key->high == 0 || context.schema->get_label(key->label).id_type != ScalarType::kInt)) {
+        keys.insert(*key);
+      }
+    }
+  }
+  std::vector<Value> nodes;
+  nodes.reserve(keys.size());
+  for (const NodeKey& key : keys) nodes.push_back(Value::make_node(key));
+  return Value::make_list(std::move(nodes));
+}
+
 Value get_epoch(FunctionArguments, const FunctionContext& context) {
   return Value::make_int(static_cast<std::int64_t>(context.epoch.value));
 }
@@ -121,6 +160,7 @@ std::vector<FunctionDefinition> list_graph_functions() {
       {"startNode", {kEdge}, kNode, get_endpoint<&EdgeData::from>},
       {"endNode", {kEdge}, kNode, get_endpoint<&EdgeData::to>},
       {"elementId", {kNode | kEdge}, kString, get_element_id},
+      {kElementNodesFunction, {kList}, kList, list_element_nodes},
       {"epochgraph.epoch", {}, kInt, get_epoch},
       {"epochgraph.age_ms", {}, kInt, get_age_ms},
       {kCheckComparableFunction, {kAnyType, kInt, kString}, kAnyType, check_comparable_argument},

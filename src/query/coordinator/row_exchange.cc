@@ -23,7 +23,11 @@ void RowExchange::start(std::uint32_t stage_index, bool may_stop_early, bool acc
   stage_index_ = stage_index;
   may_stop_early_ = may_stop_early;
   accepts_any_order_ = accepts_any_order;
-  page_bytes_ = context_.settings.scale_threshold(may_stop_early ? kMinPageBytes : kMaxPageBytes);
+  page_bytes_ = context_.settings.scale_threshold(kMaxPageBytes);
+}
+
+void RowExchange::start_with_small_pages() {
+  page_bytes_ = context_.settings.scale_threshold(kMinPageBytes);
 }
 
 void RowExchange::clear() {

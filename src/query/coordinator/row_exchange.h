@@ -61,9 +61,11 @@ class RowExchange {
   RowExchange(ExecutionContext& context, RequestTable& table, const Frame& frame)
       : context_(context), table_(table), frame_(frame), seen_rows_(context), memory_(context) {}
 
-  // If `may_stop_early`, pages start small. If `accepts_any_order`, a reply does not wait for the
-  // replies to earlier requests.
+  // If `may_stop_early`, the stage may not need all replies. If `accepts_any_order`, a reply does
+  // not wait for the replies to earlier requests.
   void start(std::uint32_t stage_index, bool may_stop_early, bool accepts_any_order);
+  // For a stage that may need only the first rows of a scan.
+  void start_with_small_pages();
   // Abandons all rows and outstanding requests.
   void clear();
 

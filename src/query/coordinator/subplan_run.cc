@@ -59,7 +59,7 @@ void SubplanRun::start(std::uint32_t subplan_index, std::uint32_t round_count) {
   }
   if (arguments_.get_row_count() == 0) arguments_.append_row(frame_, {});
   round_count_ = round_count;
-  output_.start(*subplan_, arguments_.get_row_count());
+  output_.start(*subplan_, arguments_.get_row_count(), frame_);
   stage_position_ = 0;
   end_position_ = subplan_->stages.size();
   is_finished_ = false;
@@ -83,8 +83,12 @@ void SubplanRun::start_stage() {
   reply_sink_ = nullptr;
   postponed_records_.clear();
   pipeline_.start(*stage_, sink_);
-  const bool may_stop_early = sink_->can_stop_early() && subplan_->argument_index == kNoSlot;
-  exchange_.start(stage_index, may_stop_early, may_stop_early && sink_ == &output_);
+  const bool may_stop_early =
+      sink_->can_stop_early() && !sink_->stops_at_ordinal() && subplan_->argument_index == kNoSlot;
+  const bool counts_rows = sink_ == &output_ && OutputCollector::reduces_rows(*subplan_);
+  exchange_.start(stage_index, may_stop_early, may_stop_early && counts_rows);
+  if (may_stop_early || (sink_->can_stop_early() && !counts_rows))
+    exchange_.start_with_small_pages();
 }
 
 std::unique_ptr<Sink> SubplanRun::create_sink(const Stage& stage) {
@@ -94,7 +98,7 @@ std::unique_ptr<Sink> SubplanRun::create_sink(const Stage& stage) {
     return buffer;
   }
   auto table = std::make_unique<GroupTable>(context_);
-  table->start(std::get<GroupSink>(stage.sink), subplan_->argument_index);
+  table->start(std::get<GroupSink>(stage.sink), subplan_->argument_index, frame_);
   return table;
 }
 
@@ -297,8 +301,19 @@ void SubplanRun::merge_records() {
 
 // True if the row's arguments already have all the rows that EXISTS or LIMIT needs.
 bool SubplanRun::is_row_obsolete(std::string_view row) {
-  if (!sink_->can_stop_early() || subplan_->argument_index == kNoSlot) return false;
-  frame_[subplan_->argument_index] = peek_first_value(row);
+  if (!sink_->can_stop_early()) return false;
+  if (sink_->stops_at_ordinal()) {
+    if (sink_->get_byte_count() == 0) return false;
+    const DecodedRow decoded = decode_row(context_, *stage_, row, frame_);
+    require_well_formed(decoded.operator_index < stage_->get_sink_index());
+    const Slot chunk_index = stage_->operators[decoded.operator_index].chunk_index;
+    if (chunk_index != kNoSlot)
+      frame_[chunk_index] = decoded.cursor.value_or(OperatorCursor()).get_chunk_index();
+  } else if (subplan_->argument_index == kNoSlot) {
+    return false;
+  } else {
+    frame_[subplan_->argument_index] = peek_first_value(row);
+  }
   return sink_->is_satisfied(frame_);
 }
 

@@ -3,9 +3,13 @@
 
 #include <vector>
 
+#include "query/optimizer/pattern_narrowing.h"
 #include "query/planner/plan_builder.h"
 
 namespace epochgraph {
+
+// A row expands a node of at most this degree without asking for the degree of the other end.
+inline constexpr std::int64_t kSmallDegree = 256;
 
 // One edge pattern of a MATCH clause, with its ends in written order.
 struct Link {
@@ -33,7 +37,8 @@ struct Traversal {
   std::vector<ElementPredicate> node_predicates;  // For a variable length.
   std::vector<const Link*> overlapping_links;     // Earlier links that may match the same edge.
   // For a variable length:
-  std::vector<Expression> window_predicates;  // See window_predicate.h.
+  std::vector<Expression> window_predicates;     // See window_predicate.h.
+  std::optional<LengthComparison> length_bound;  // A predicate that sets a maximum.
   bool needs_edge_properties = true;
   bool needs_only_reachability = false;  // Neither the paths nor their number matter.
   bool may_return_to_source = true;

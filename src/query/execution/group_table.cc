@@ -39,11 +39,11 @@ std::pair<std::uint32_t, bool> KeyedRows::find_or_add(const Frame& frame,
 }
 
 bool GroupTable::reduces_rows(const GroupSink& sink) {
-  return sink.counts_neighbors ||
+  return sink.counts_neighbors || sink.limit != kNoSlot ||
          !std::ranges::all_of(sink.aggregates, &AggregateColumn::is_distinct);
 }
 
-void GroupTable::start(const GroupSink& sink, Slot argument_index) {
+void GroupTable::start(const GroupSink& sink, Slot argument_index, const Frame& frame) {
   clear();
   sink_ = &sink;
   if (argument_index != kNoSlot) slots_.push_back(argument_index);
@@ -53,6 +53,32 @@ void GroupTable::start(const GroupSink& sink, Slot argument_index) {
   if (sink.ordinal != kNoSlot) slots_.push_back(sink.ordinal);
   groups_.reset(slots_.size());
   states_.reset(context_, sink.aggregates.size());
+  can_stop_early_ = sink.limit != kNoSlot && (sink.ordinal == kNoSlot || argument_index == kNoSlot);
+  stop_ordinal_ = can_stop_early_ ? sink.ordinal : kNoSlot;
+  is_complete_ = false;
+  if (!can_stop_early_) return;
+  needs_ordinal_ties_ = sink.skip != kNoSlot;
+  end_count_ = std::max<std::uint64_t>(read_row_range(frame, sink.skip, sink.limit).second, 1);
+  group_counts_.reset(argument_index);
+}
+
+void GroupTable::count_toward_limit(const Frame& frame) {
+  if (!stops_at_ordinal()) {
+    const bool is_correlated = key_count_ > sink_->keys.size();
+    is_complete_ = ++group_counts_.get_counter(frame) >= end_count_ && !is_correlated;
+    return;
+  }
+  require_well_formed(frame[stop_ordinal_].is_int());
+  least_ordinals_.push_back(frame[stop_ordinal_].get_int());
+  std::ranges::push_heap(least_ordinals_);
+  if (least_ordinals_.size() <= end_count_) return;
+  std::ranges::pop_heap(least_ordinals_);
+  least_ordinals_.pop_back();
+}
+
+bool GroupTable::is_satisfied(const Frame& frame) {
+  if (!stops_at_ordinal()) return group_counts_.get_counter(frame) >= end_count_;
+  return least_ordinals_.size() == end_count_ && follows_ordinal(frame, least_ordinals_.front());
 }
 
 void GroupTable::clear() {
@@ -65,6 +91,9 @@ void GroupTable::clear() {
   }
   memory_.release_all();
   drained_count_ = 0;
+  if (!can_stop_early_) return;
+  group_counts_.reset(kNoSlot);
+  reset_buffer(least_ordinals_);
 }
 
 std::size_t GroupTable::find_or_add_group(const Frame& frame) {
@@ -79,6 +108,7 @@ std::size_t GroupTable::find_or_add_group(const Frame& frame) {
       states.emplace_back(column.function, column.is_distinct && !is_counted_here(column));
     }
     memory_.add_bytes(sink_->aggregates.size() * sizeof(AggregateState));
+    if (can_stop_early_) count_toward_limit(frame);
   } else if (sink_->ordinal != kNoSlot) {
     const Value& ordinal = frame[sink_->ordinal];
     const Value& least = groups_.get_rows().get_row(group).back();

@@ -45,7 +45,8 @@ class GroupTable final : public Sink {
   // True if partial aggregates are smaller than the distinct rows.
   static bool reduces_rows(const GroupSink& sink);
 
-  void start(const GroupSink& sink, Slot argument_index);
+  // Reads the values of SKIP and LIMIT from `frame`.
+  void start(const GroupSink& sink, Slot argument_index, const Frame& frame);
   void clear() override;
   // Returns the index of the frame's group, which exists afterwards even if it gets no row.
   std::size_t find_or_add_group(const Frame& frame);
@@ -58,6 +59,7 @@ class GroupTable final : public Sink {
   const Value* find_sort_bound(const Frame& /*frame*/) override {
     return get_group_count() > 0 ? &states_.get_row(0)[0].get_extreme() : nullptr;
   }
+  bool is_satisfied(const Frame& frame) override;
   void count_rows(const Frame& frame, std::uint64_t row_count) override;
   std::size_t get_byte_count() const override {
     return groups_.get_rows().get_byte_count() + memory_.get_byte_count();
@@ -80,6 +82,7 @@ class GroupTable final : public Sink {
     return column.is_distinct && column.function == AggregateFunction::kCount &&
            context_.partitions == nullptr;
   }
+  void count_toward_limit(const Frame& frame);
   CountedValues& ensure_counted_values();
   void count_distinct_value(std::size_t group, std::size_t column, const Value& value);
   template <typename Update>
@@ -94,6 +97,10 @@ class GroupTable final : public Sink {
   std::unique_ptr<CountedValues> counted_values_;
   MemoryAccount memory_;
   std::size_t drained_count_ = 0;
+  // With GroupSink::limit:
+  std::uint64_t end_count_ = 0;
+  ArgumentCounters group_counts_{context_};
+  std::vector<std::int64_t> least_ordinals_;  // A max-heap, from the first row of each group.
 };
 
 }  // namespace epochgraph

@@ -140,6 +140,7 @@ class Pipeline {
   bool run_unwind(const UnwindOperator& unwind, std::uint32_t index);
   bool run_expand(std::uint32_t index, PartitionId partition, OperatorCursor& cursor);
   bool emit_row(std::uint32_t index, std::uint64_t row_count = kPlainRow);
+  bool emit_scanned_row(std::uint32_t index, OperatorCursor& cursor);
   Value get_sort_bound(const std::optional<PushedSortKey>& key) const;
   bool is_row_obsolete() const;
 

@@ -116,6 +116,9 @@ bool Pipeline::run(std::uint32_t first_index) {
       state.active_row.append_row(frame_, stage_->row_slots[index]);
     };
     if (expand != nullptr && expand->is_in_loop) save_row();
+    if (const Slot chunk_index = stage_->operators[index].chunk_index; chunk_index != kNoSlot) {
+      frame_[chunk_index] = state.cursor.get_chunk_index();
+    }
     if (!is_row_obsolete() && !run_active_row(index)) {
       save_row();
     } else if (state.active_row.get_row_count() > 0) {
@@ -189,6 +192,14 @@ bool Pipeline::emit_row(std::uint32_t index, std::uint64_t row_count) {
          !is_row_obsolete();
 }
 
+bool Pipeline::emit_scanned_row(std::uint32_t index, OperatorCursor& cursor) {
+  if (const Slot chunk_index = stage_->operators[index].chunk_index; chunk_index != kNoSlot) {
+    frame_[chunk_index] = cursor.get_chunk_index();
+    ++cursor.row_count;
+  }
+  return emit_row(index);
+}
+
 // Returns true once the frame's row is exhausted.
 bool Pipeline::run_active_row(std::uint32_t index) {
   OperatorState& state = get_state(index);
@@ -204,8 +215,9 @@ bool Pipeline::run_active_row(std::uint32_t index) {
   }
   const Snapshot& snapshot = context_.partitions->get_snapshot(state.active_partition);
   if (const auto* scan = std::get_if<ScanNodesOperator>(&action)) {
-    return reader_.scan_nodes(*scan, snapshot, state.cursor, get_sort_bound(scan->sort_key),
-                              [&](std::uint64_t /*row_count*/) { return emit_row(index); });
+    return reader_.scan_nodes(
+        *scan, snapshot, state.cursor, get_sort_bound(scan->sort_key),
+        [&](std::uint64_t /*row_count*/) { return emit_scanned_row(index, state.cursor); });
   }
   if (const auto* load = std::get_if<LoadNodeOperator>(&action)) {
     const auto* access = find_label_access(*load, frame_[load->node].get_node_key().label);
@@ -230,6 +242,11 @@ bool Pipeline::run_expand(std::uint32_t index, PartitionId partition, OperatorCu
       !snapshot.can_scan_edges(frame_[expand.source].get_node_key())) {
     throw_error(ErrorCode::kUnavailable,
                 "this replica of partition {} lacks its fragment of a split node", partition);
+  }
+  if (stage_->operators[index].chunk_index != kNoSlot) {
+    return reader_.expand_edges(expand, snapshot, cursor, {}, [&](std::uint64_t /*row_count*/) {
+      return emit_scanned_row(index, cursor);
+    });
   }
   return reader_.expand_edges(
       expand, snapshot, cursor, get_sort_bound(expand.sort_key), [&](std::uint64_t row_count) {

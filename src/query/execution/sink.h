@@ -70,6 +70,14 @@ class ArgumentCounters {
   std::unique_ptr<OtherCounters> others_;
 };
 
+// The values of SKIP, and of SKIP plus LIMIT. Either slot may be kNoSlot.
+inline std::pair<std::uint64_t, std::uint64_t> read_row_range(const Frame& frame, Slot skip,
+                                                              Slot limit) {
+  const std::uint64_t begin = skip == kNoSlot ? 0 : convert_to_row_count(frame[skip], "SKIP");
+  return {begin, limit == kNoSlot ? std::numeric_limits<std::uint64_t>::max()
+                                  : begin + convert_to_row_count(frame[limit], "LIMIT")};
+}
+
 enum class DrainState : std::uint8_t { kRow, kBusy, kDone };
 
 class Sink {
@@ -94,6 +102,8 @@ class Sink {
   bool can_stop_early() const { return can_stop_early_; }
   // True if no further row with the frame's arguments can change the result.
   virtual bool is_satisfied(const Frame& /*frame*/) { return false; }
+  // True if is_satisfied also reads the row's ordinal, and answers for the rows from there on.
+  bool stops_at_ordinal() const { return stop_ordinal_ != kNoSlot; }
   // True if no further row at all can.
   bool is_complete() const { return is_complete_; }
 
@@ -107,6 +117,15 @@ class Sink {
   virtual DrainState drain_row(Frame& /*frame*/) { return DrainState::kDone; }
 
  protected:
+  // True if the frame's row is not needed once enough rows have ordinals up to `last_ordinal`.
+  bool follows_ordinal(const Frame& frame, std::int64_t last_ordinal) const {
+    const Value& ordinal = frame[stop_ordinal_];
+    return ordinal.is_int() && (needs_ordinal_ties_ ? ordinal.get_int() > last_ordinal
+                                                    : ordinal.get_int() >= last_ordinal);
+  }
+
+  Slot stop_ordinal_ = kNoSlot;
+  bool needs_ordinal_ties_ = false;
   bool can_stop_early_ = false;
   bool is_complete_ = false;
 };

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <bit>
-#include <limits>
 
 #include "cypher/value/comparison.h"
 #include "query/subrequest/wire_format.h"
@@ -26,13 +25,12 @@ void SortBuffer::start(const SortSink& sink, Slot argument_index, const Frame& f
   rows_.reset(slots_.size());
 
   is_correlated_ = argument_index != kNoSlot;
-  skip_count_ = sink.skip == kNoSlot ? 0 : convert_to_row_count(frame[sink.skip], "SKIP");
-  end_count_ = sink.limit == kNoSlot
-                   ? std::numeric_limits<std::uint64_t>::max()
-                   : skip_count_ + convert_to_row_count(frame[sink.limit], "LIMIT");
+  std::tie(skip_count_, end_count_) = read_row_range(frame, sink.skip, sink.limit);
   keeps_best_rows_ = sink.limit != kNoSlot && !sink.keeps_first_rows;
   GRAPH_CHECK(keeps_best_rows_ || !keeps_ties_, "only a sort with a limit keeps ties");
-  can_stop_early_ = sink.keeps_first_rows;
+  can_stop_early_ = sink.keeps_first_rows || sink.stops_at_ordinal;
+  stop_ordinal_ = sink.stops_at_ordinal ? sink.ordinal : kNoSlot;
+  needs_ordinal_ties_ = sink.skip != kNoSlot;
   is_complete_ = end_count_ == skip_count_;
   added_counts_.reset(argument_index);
   drained_counts_.reset(argument_index);
@@ -74,7 +72,10 @@ int SortBuffer::compare_rows(std::uint32_t left, std::uint32_t right) const {
 }
 
 bool SortBuffer::is_satisfied(const Frame& frame) {
-  return added_counts_.get_counter(frame) >= end_count_;
+  if (!stops_at_ordinal()) return added_counts_.get_counter(frame) >= end_count_;
+  const Value* last_ordinal = find_sort_bound(frame);
+  return last_ordinal != nullptr && last_ordinal->is_int() &&
+         follows_ordinal(frame, last_ordinal->get_int());
 }
 
 SortBuffer::BestRows& SortBuffer::find_or_add_best_rows(const Frame& frame) {
@@ -89,7 +90,7 @@ SortBuffer::BestRows& SortBuffer::find_or_add_best_rows(const Frame& frame) {
 
 void SortBuffer::add_row(const Frame& frame) {
   if (is_complete_) return;
-  if (can_stop_early_) {
+  if (can_stop_early_ && !stops_at_ordinal()) {
     if (is_satisfied(frame)) return;
     is_complete_ = ++added_counts_.get_counter(frame) == end_count_ && !is_correlated_;
   }

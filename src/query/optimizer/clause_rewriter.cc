@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <set>
 
+#include "query/planner/match_planner.h"
 #include "query/planner/query_analysis.h"
 
 namespace epochgraph {
@@ -16,6 +17,14 @@ constexpr std::size_t kMaxMergedNodes = 16;
 std::optional<PropertyComparison> match_constant_comparison(const Expression& predicate) {
   const std::vector<Slot> variables = list_free_variables(predicate);
   return variables.size() == 1 ? match_comparison(predicate, variables[0]) : std::nullopt;
+}
+
+// Matches a comparison of a property of one of `variables` with a value that reads none of them.
+std::optional<PropertyComparison> match_outer_comparison(const Expression& predicate,
+                                                         const std::set<Slot>& variables) {
+  std::vector<Slot> subjects = list_free_variables(predicate);
+  std::erase_if(subjects, [&](Slot variable) { return !variables.contains(variable); });
+  return subjects.size() == 1 ? match_comparison(predicate, subjects[0]) : std::nullopt;
 }
 
 void convert_alternatives_to_list(Expression& predicate) {
@@ -56,10 +65,18 @@ bool binds_element(const MatchClause& match, Slot variable) {
 }
 
 // Returns true if `predicate`, which would follow the `earlier` clauses, is now part of one of
-// them.
-bool try_move_predicate(const Expression& predicate, std::span<Clause> earlier) {
+// them. `is_only_test`: its clause has nothing else that could guard it against an error.
+bool try_move_predicate(const Expression& predicate, bool is_only_test, std::span<Clause> earlier) {
   const std::optional<PropertyComparison> test = match_constant_comparison(predicate);
-  if (!test) return false;
+  if (!test) {
+    // An id that depends on the row moves only into a MATCH that directly precedes it.
+    auto* match = earlier.empty() ? nullptr : std::get_if<MatchClause>(&earlier.back());
+    if (match == nullptr || match->is_optional || !is_only_test) return false;
+    const auto key = match_outer_comparison(predicate, list_match_variables(*match).assigned);
+    if (!key || key->name != "id") return false;
+    match->predicates.push_back(predicate);
+    return true;
+  }
   for (std::size_t count = 1; count <= std::min(earlier.size(), kMaxPassedClauses); ++count) {
     Clause& clause = earlier[earlier.size() - count];
     if (std::holds_alternative<SliceClause>(clause)) return false;
@@ -92,8 +109,17 @@ bool is_mergeable(const MatchClause& match) {
 bool try_merge_matches(MatchClause& first, MatchClause second) {
   if (!is_mergeable(first) || !is_mergeable(second) || has_key_or_bound_node(first)) return false;
   // A predicate other than a comparison may fail for the rows that the first clause rejects.
+  std::set<Slot> variables = list_match_variables(first).assigned;
+  variables.merge(list_match_variables(second).assigned);
+  const bool has_key = std::ranges::any_of(second.predicates, [&](const Expression& predicate) {
+    const std::optional<PropertyComparison> test = match_outer_comparison(predicate, variables);
+    return test && test->name == "id";
+  });
   for (const Expression& predicate : second.predicates) {
-    if (!match_constant_comparison(predicate)) return false;
+    if (!match_constant_comparison(predicate) && !match_outer_comparison(predicate, variables) &&
+        !(has_key && is_plain_comparison(predicate))) {
+      return false;
+    }
   }
   bool shares_node = false;
   for (PathPattern& path : second.paths) {
@@ -164,8 +190,9 @@ std::vector<Clause> rewrite_clauses(const PlannerRuleSet& disabled_rules,
                             convert_alternatives_to_list);
     }
     if (predicates != nullptr && is_enabled(PlannerRule::kPredicateMove)) {
+      const bool is_only_test = match == nullptr && predicates->size() == 1;
       std::erase_if(*predicates, [&](const Expression& predicate) {
-        return try_move_predicate(predicate, rewritten);
+        return try_move_predicate(predicate, is_only_test, rewritten);
       });
       if (match == nullptr && predicates->empty()) continue;
     }

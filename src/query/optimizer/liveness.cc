@@ -193,7 +193,7 @@ class LivenessAnalysis {
       sort->carried = list_slots(passing - reads, false);
     } else if (auto* group = std::get_if<GroupSink>(&stage.sink)) {
       if (group->ordinal != kNoSlot && !live_after.test(group->ordinal)) group->ordinal = kNoSlot;
-      add_slot(reads, group->ordinal);
+      for (const Slot slot : {group->ordinal, group->skip, group->limit}) add_slot(reads, slot);
       for (const Slot slot : group->keys) reads.set(slot);
       for (const AggregateColumn& column : group->aggregates) passing.reset(column.result);
       group->carried = list_slots(passing - reads, false);
@@ -202,6 +202,7 @@ class LivenessAnalysis {
       }
     } else {
       for (const Slot slot : std::get<OutputSink>(stage.sink).columns) reads.set(slot);
+      add_slot(reads, plan_.subplans[stage.subplan].row_bound);
     }
     for (const Slot slot : list_slots(passing, false)) reads.set(slot);
     return reads;
@@ -225,6 +226,7 @@ class LivenessAnalysis {
         SlotSet live = get_live_after(index);
         const SlotSet read_later = select_assigned_globals(stage.operators[index], live_after_sink);
         live |= read_later;
+        remove_slot(live, stage.operators[index].chunk_index);
         apply_operator(stage.operators[index].action, live);
         live_before[index] = std::move(live);
       }

@@ -40,6 +40,16 @@ enum class PlannerRule : std::uint8_t {
   kConditionalAggregates,
   kNeighborCounting,
   kDistinctToCount,
+  kPatternNarrowing,
+  kLengthBound,
+  kTwoEndedLoop,
+  kElementIdStart,
+  kUnionStart,
+  kCountBound,
+  kDistinctLimit,
+  kOptionalLimit,
+  kOrdinalLimit,
+  kChunkedSkip,
   kLocalNextStage,
 };
 
@@ -75,6 +85,16 @@ inline constexpr auto kPlannerRuleNames = std::to_array<std::string_view>({
     "conditional_aggregates",
     "neighbor_counting",
     "distinct_to_count",
+    "pattern_narrowing",
+    "length_bound",
+    "two_ended_loop",
+    "element_id_start",
+    "union_start",
+    "count_bound",
+    "distinct_limit",
+    "optional_limit",
+    "ordinal_limit",
+    "chunked_skip",
     "local_next_stage",
 });
 static_assert(kPlannerRuleNames.size() ==

@@ -82,8 +82,8 @@ void mark_sort_keys(const QueryPlan& plan, Stage& stage) {
 bool can_run_after_grouping(const QueryPlan& plan, const Stage& stage, const Stage& next) {
   const auto* group = std::get_if<GroupSink>(&stage.sink);
   const auto* sort = std::get_if<SortSink>(&next.sink);
-  const bool needs_all_groups =
-      sort != nullptr ? !sort->keeps_first_rows : std::holds_alternative<GroupSink>(next.sink);
+  const bool needs_all_groups = sort != nullptr ? !sort->keeps_first_rows && !sort->stops_at_ordinal
+                                                : std::holds_alternative<GroupSink>(next.sink);
   // The global slots of `next` travel with every request of `stage`, so they must be constants.
   const auto is_constant = [&](Slot slot) {
     return (slot >= plan.first_parameter &&
@@ -92,7 +92,7 @@ bool can_run_after_grouping(const QueryPlan& plan, const Stage& stage, const Sta
              return constant.assignment.slot == slot;
            });
   };
-  return group != nullptr && !group->keys.empty() && needs_all_groups &&
+  return group != nullptr && !group->keys.empty() && group->limit == kNoSlot && needs_all_groups &&
          plan.subplans[stage.subplan].argument_index == kNoSlot &&
          are_operators_independent(next, 0, {}) &&
          std::ranges::all_of(next.global_slots[0], is_constant);

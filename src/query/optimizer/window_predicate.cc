@@ -9,10 +9,6 @@ namespace {
 
 constexpr std::int64_t kMaxOffset = 64;
 
-bool is_variable(const Expression& expression, VariableId variable) {
-  return expression.kind == ExpressionKind::kVariable && expression.variable == variable;
-}
-
 bool is_call(const Expression& expression, std::string_view name, std::size_t argument_count) {
   return expression.function != nullptr && expression.function->name == name &&
          expression.operands.size() == argument_count;

@@ -97,8 +97,9 @@ class PlanPrinter {
   }
   std::string format_ranges(const std::vector<RangePredicate>& ranges) const {
     return join_formatted(ranges, [&](const RangePredicate& range) {
-      return fmt::format("{} {} {}", range.name, get_operator_text(range.comparison),
-                         format_expression(range.bound));
+      return fmt::format("{} {} {}",
+                         range.kind == FieldAccess::Kind::kTypeName ? "type()" : range.name,
+                         get_operator_text(range.comparison), format_expression(range.bound));
     });
   }
   std::string format_lists(const std::vector<AdjacencyAccess>& lists) const {
@@ -213,7 +214,8 @@ class PlanPrinter {
                          get_function_name(column.function), column.is_distinct ? "DISTINCT " : "",
                          column.argument == kNoSlot ? "*" : format_slot(column.argument));
     });
-    return "Group" + format_clause("by", format_slots(group.keys)) + format_clause("with", calls);
+    return "Group" + format_clause("by", format_slots(group.keys)) + format_clause("with", calls) +
+           format_clause("limit", format_slot(group.limit));
   }
   std::string format_part(const OutputSink& output) const {
     return "Output" + format_clause("of", format_slots(output.columns));

@@ -126,6 +126,7 @@ struct ScanNodesOperator {
   std::vector<RangePredicate> ranges;
   std::optional<PushedSortKey> sort_key;  // It is `index_property`, if that is set.
   PrefilterPlan prefilter;
+  bool has_single_input = false;  // As in ExpandOperator.
 };
 
 enum class DataLocation : std::uint8_t { kNowhere, kAnyPartition, kOwner };
@@ -197,9 +198,14 @@ enum class Deduplication : std::uint8_t {
   kRequired,  // The coordinator must drop them, or a loop would not end.
 };
 
+inline constexpr std::uint64_t kRowsPerChunk = 64;
+
 struct Operator {
   OperatorAction action;
   Deduplication deduplication = Deduplication::kNone;
+  // For a label scan or an expansion: gets each row's position in its partition's scan, divided by
+  // kRowsPerChunk. All replicas agree on it, so it can order the pages of a SKIP.
+  Slot chunk_index = kNoSlot;
 };
 
 struct SortColumn {
@@ -219,6 +225,9 @@ struct SortSink {
   bool keeps_first_rows = false;  // Any rows satisfy the limit, so the stage can stop early.
   // Yields the first `skip` + `limit` rows and all that tie with the last, for a later sort.
   bool keeps_ties = false;
+  // There are no keys, so rows whose ordinal follows those of enough others are not read. Without
+  // `skip`, neither are those that tie with them.
+  bool stops_at_ordinal = false;
   std::vector<Slot> carried;
 };
 
@@ -237,6 +246,9 @@ struct GroupSink {
   Slot ordinal = kNoSlot;         // A group keeps the least.
   std::vector<Slot> carried;      // Functions of the keys, such as the properties of a key node.
   bool counts_neighbors = false;  // See AdjacencyAccess.
+  // Of the SortSink that follows a DISTINCT. Rows are dropped as for SortSink::stops_at_ordinal.
+  Slot skip = kNoSlot;
+  Slot limit = kNoSlot;
 };
 
 // The last sink of each UNION branch.
@@ -289,6 +301,8 @@ struct Subplan {
   // result.
   Slot call_id = kNoSlot;
   Slot argument_list = kNoSlot;  // For kJoin: a global slot.
+  // A constant. If it is a number, the subplan may stop once an argument has more rows than that.
+  Slot row_bound = kNoSlot;
 };
 
 struct SlotInfo {

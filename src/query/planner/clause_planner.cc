@@ -25,6 +25,20 @@ bool may_contain_nodes(const StaticType& type) {
           type.element_types.intersects(kContainers | ValueType::kList));
 }
 
+// The SKIP or LIMIT that `clauses` reach without dropping or reordering a row, or nullptr.
+const SliceClause* find_next_slice(std::span<const Clause> clauses) {
+  const auto next = std::ranges::find_if_not(clauses, [](const Clause& clause) {
+    const auto* match = std::get_if<MatchClause>(&clause);
+    return match != nullptr ? match->is_optional : std::holds_alternative<ProjectClause>(clause);
+  });
+  const auto* slice = next == clauses.end() ? nullptr : std::get_if<SliceClause>(&*next);
+  if (slice == nullptr || (slice->skip && is_volatile(*slice->skip)) ||
+      (slice->limit && is_volatile(*slice->limit))) {
+    return nullptr;
+  }
+  return slice;
+}
+
 class BranchPlanner {
  public:
   BranchPlanner(PlanBuilder& builder, const SubplanScope& scope)
@@ -124,6 +138,12 @@ class BranchPlanner {
     builder_.begin_branch(scope);
     plan_match(builder_, match);
     builder_.finish_stage(OutputSink{});
+    const SliceClause* slice = find_next_slice(remaining_);
+    if (slice != nullptr && slice->limit && !slice->skip &&
+        builder_.is_enabled(PlannerRule::kOptionalLimit)) {
+      builder_.get_plan().subplans[scope.entry.subplan].row_bound =
+          compile_row_count(builder_, *slice->limit);
+    }
     const FieldSources inner = state_.sources;
     PlanExpression subquery = builder_.end_subplan(scope);
     if (is_random) subquery = builder_.make_repeatable(std::move(subquery));
@@ -188,7 +208,15 @@ class BranchPlanner {
   }
 
   void plan_clause(const DistinctClause& distinct) {
-    finish_grouping({.keys = convert_to_slots(distinct.keys)});
+    GroupSink sink{.keys = convert_to_slots(distinct.keys)};
+    const SliceClause* slice = find_next_slice(remaining_.subspan(1));
+    if (slice != nullptr && slice->skip) builder_.order_by_chunk();
+    if (slice != nullptr && slice->limit && !sink.keys.empty() &&
+        builder_.is_enabled(PlannerRule::kDistinctLimit) &&
+        (!slice->skip || state_.is_in_order || state_.ordinal != kNoSlot)) {
+      add_slice(*slice, sink);
+    }
+    finish_grouping(std::move(sink));
   }
 
   void plan_clause(const AggregateClause& aggregate) {
@@ -254,12 +282,15 @@ class BranchPlanner {
     SortSink sink;
     add_slice(slice, sink);
     // With SKIP, unordered rows are sorted, so that consecutive pages do not overlap.
+    if (slice.skip) builder_.order_by_chunk();
     const bool accepts_any_rows = state_.has_moved && state_.ordinal == kNoSlot && !slice.skip;
     sink.keeps_first_rows = slice.limit && (state_.is_in_order || accepts_any_rows);
+    sink.stops_at_ordinal = slice.limit && !state_.is_in_order && state_.ordinal != kNoSlot &&
+                            builder_.is_enabled(PlannerRule::kOrdinalLimit);
     finish_sorting(std::move(sink));
   }
 
-  void add_slice(const SliceClause& slice, SortSink& sink) {
+  void add_slice(const SliceClause& slice, auto& sink) {
     if (slice.skip) sink.skip = compile_row_count(builder_, *slice.skip);
     if (slice.limit) sink.limit = compile_row_count(builder_, *slice.limit);
   }

@@ -186,12 +186,30 @@ class ExpressionPlanner {
       builder_.get_plan().is_volatile = true;
     }
     compile_operands(expression, compiled);
+    bound_compared_count(expression, compiled);
     if (compiled.opcode == Opcode::kBinary && compiled.binary_operator == BinaryOperator::kIn &&
         may_repeat(compiled.operands[1]) && !is_in_constant_ &&
         builder_.is_enabled(PlannerRule::kHashedMembership)) {
       compiled.opcode = Opcode::kMemberOf;
     }
     return is_in_constant_ ? fold_literals(builder_, std::move(compiled)) : compiled;
+  }
+
+  // In `COUNT { ... } < 1000`, all counts above the constant compare alike.
+  void bound_compared_count(const Expression& expression, const PlanExpression& compiled) {
+    if (compiled.opcode != Opcode::kBinary ||
+        compiled.binary_operator > BinaryOperator::kGreaterOrEqual ||
+        !builder_.is_enabled(PlannerRule::kCountBound)) {
+      return;
+    }
+    for (const std::size_t side : {0, 1}) {
+      const PlanExpression& count = compiled.operands[side];
+      if (count.opcode != Opcode::kSubquery || !is_invariant(expression.operands[1 - side]))
+        continue;
+      Subplan& subplan = builder_.get_plan().subplans[count.subplan];
+      if (subplan.result == SubplanResult::kCount)
+        subplan.row_bound = builder_.add_constant(compiled.operands[1 - side], true);
+    }
   }
 
   void compile_operands(const Expression& expression, PlanExpression& compiled) {

@@ -5,6 +5,7 @@
 #include "query/planner/expression_planner.h"
 #include "query/planner/loop_planner.h"
 #include "query/planner/step_planner.h"
+#include "query/planner/two_ended_loop.h"
 
 namespace epochgraph {
 namespace {
@@ -121,6 +122,21 @@ void plan_connectivity_test(PlanBuilder& builder, const Traversal& traversal,
   builder.add_filter(std::move(test));
 }
 
+// A bound that is null admits no step, and its predicate no path.
+std::optional<PlanExpression> plan_max_length(PlanBuilder& builder, const Traversal& traversal) {
+  std::optional<PlanExpression> written;
+  if (const auto length = traversal.link->edge->variable_length->max_length)
+    written = make_int_literal(*length);
+  if (!traversal.length_bound) return written;
+  PlanExpression bound = make_binary(
+      compile_expression(builder, *traversal.length_bound->bound), BinaryOperator::kSubtract,
+      make_int_literal(traversal.length_bound->get_maximum_offset()));
+  if (written)
+    bound = make_operation(Opcode::kCase, make_binary(*written, BinaryOperator::kLess, bound),
+                           *written, bound);
+  return make_slot_reference(builder.add_constant(std::move(bound), true));
+}
+
 }  // namespace
 
 Slot plan_neighbor_list(PlanBuilder& builder, const Traversal& traversal) {
@@ -147,12 +163,15 @@ void plan_traversal(PlanBuilder& builder, Traversal traversal) {
   const std::optional<VariableLength>& length = traversal.link->edge->variable_length;
   builder.visit_owner(source);
   if (length) {
-    std::optional<PlanExpression> max_length;
-    if (length->max_length) max_length = make_int_literal(*length->max_length);
+    const std::optional<PlanExpression> max_length = plan_max_length(builder, traversal);
     const bool tests_connectivity = traversal.needs_only_reachability &&
                                     traversal.is_target_bound && source != target &&
                                     builder.is_enabled(PlannerRule::kBidirectionalReachability);
-    (tests_connectivity ? plan_connectivity_test : plan_loop)(
+    const bool has_two_ends = traversal.is_target_bound && !traversal.needs_only_reachability &&
+                              traversal.window_predicates.empty() &&
+                              builder.is_enabled(PlannerRule::kTwoEndedLoop);
+    const auto plan_paths = has_two_ends ? plan_two_ended_loop : plan_loop;
+    (tests_connectivity ? plan_connectivity_test : plan_paths)(
         builder, traversal, make_int_literal(length->min_length), max_length);
   } else {
     StepPlanner step(builder, traversal);

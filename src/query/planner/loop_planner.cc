@@ -18,10 +18,6 @@
 namespace epochgraph {
 namespace {
 
-PlanExpression compare_slots(Slot left, BinaryOperator comparison, Slot right) {
-  return make_binary(make_slot_reference(left), comparison, make_slot_reference(right));
-}
-
 class LoopPlanner {
  public:
   LoopPlanner(PlanBuilder& builder, const Traversal& traversal, const PlanExpression& min_length,
@@ -53,7 +49,9 @@ class LoopPlanner {
     const bool deduplicates = traversal_.needs_only_reachability && !exits_after_deduplication;
     builder_.set_deduplication(expansion,
                                deduplicates ? Deduplication::kRequired : Deduplication::kNone);
-    if (traversal_.last_step_sources != kNoSlot) add_last_step_filter();
+    if (traversal_.last_step_sources != kNoSlot) {
+      builder_.add_filter(test_last_step(traversal_, next_node_, depth_, *max_length_));
+    }
     step.add_node_filters(next_node_);
     builder_.add_operator(std::move(update));
     for (const Expression& predicate : traversal_.window_predicates) {
@@ -134,17 +132,6 @@ class LoopPlanner {
     return exits;
   }
 
-  // A path with one step left ends here unless that step can reach the target.
-  void add_last_step_filter() {
-    builder_.add_filter(make_operation(
-        Opcode::kOr,
-        make_binary(make_binary(get_next_depth(), BinaryOperator::kAdd, make_int_literal(1)),
-                    BinaryOperator::kNotEqual, *max_length_),
-
-        compare_slots(next_node_, BinaryOperator::kEqual, target_),
-        test_neighbor_list(next_node_, traversal_.last_step_sources)));
-  }
-
   void bind_target() {
     if (traversal_.is_target_bound) {
       builder_.add_filter(compare_slots(node_, BinaryOperator::kEqual, target_));
@@ -172,6 +159,17 @@ class LoopPlanner {
 };
 
 }  // namespace
+
+PlanExpression test_last_step(const Traversal& traversal, Slot next_node, Slot depth,
+                              const PlanExpression& max_length) {
+  return make_operation(
+      Opcode::kOr,
+      make_binary(
+          make_binary(make_slot_reference(depth), BinaryOperator::kAdd, make_int_literal(2)),
+          BinaryOperator::kNotEqual, max_length),
+      compare_slots(next_node, BinaryOperator::kEqual, traversal.get_target().variable.value),
+      test_neighbor_list(next_node, traversal.last_step_sources));
+}
 
 void plan_loop(PlanBuilder& builder, const Traversal& traversal, const PlanExpression& min_length,
                const std::optional<PlanExpression>& max_length) {

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "query/planner/element_id_start.h"
 #include "query/planner/expression_planner.h"
 #include "query/planner/link_planner.h"
 #include "query/planner/match_progress.h"
@@ -10,38 +11,12 @@
 namespace epochgraph {
 namespace {
 
-// A row expands a node of at most this degree without asking for the degree of the other end.
-constexpr std::int64_t kSmallDegree = 256;
 // Above this degree, a start node is worth a round to all partitions that counts index entries.
 constexpr std::int64_t kHubDegree = 8192;
 // Each choice by degree doubles the rest of the clause's plan.
 constexpr int kMaxNestedChoices = 3;
 constexpr std::size_t kMaxOperatorsForChoice = 512;
 constexpr std::size_t kMaxLinkCount = 128;
-
-// Keeps what holds after either of two alternatives that both started from `before`.
-RowState merge_states(const RowState& before, RowState first, const RowState& second) {
-  first.sources.loaded_fields = before.sources.loaded_fields;
-  for (const auto member :
-       {&FieldSources::owner_loads, &FieldSources::replica_loads, &FieldSources::expansions}) {
-    const FieldSources::OperatorsBySlot& others = second.sources.*member;
-    std::erase_if(first.sources.*member,
-                  [&](auto& entry) { return !others.contains(entry.first); });
-    for (auto& [slot, operators] : first.sources.*member) {
-      const auto earlier = (before.sources.*member).find(slot);
-      if (earlier != (before.sources.*member).end()) {
-        operators = earlier->second;
-      } else {
-        operators.insert(others.at(slot).begin(), others.at(slot).end());
-      }
-    }
-  }
-  first.expanded_nodes.insert(second.expanded_nodes.begin(), second.expanded_nodes.end());
-  first.is_single_row &= second.is_single_row;
-  first.may_have_duplicates = true;
-  first.location = kNoSlot;
-  return first;
-}
 
 class MatchPlanner {
  public:
@@ -106,7 +81,8 @@ class MatchPlanner {
         progress.verify_node(builder_, node);
       }
       if (!candidates.empty()) {
-        bind_best_start(builder_, progress, candidates);
+        if (!try_bind_element_id_list(builder_, progress, candidates))
+          bind_best_start(builder_, progress, candidates);
       } else if (!progress.pending_links.empty()) {
         plan_link(progress, progress.make_traversal(*progress.pending_links.front(), false));
       } else {
@@ -145,7 +121,8 @@ class MatchPlanner {
   void bind_keys(MatchProgress& progress) {
     for (bool has_bound = true; std::exchange(has_bound, false);) {
       for (const NodePattern* node : nodes_) {
-        has_bound |= !progress.is_bound(*node) && try_bind_key(builder_, progress, *node);
+        has_bound |= !progress.is_bound(*node) && (try_bind_key(builder_, progress, *node) ||
+                                                   try_bind_element_id(builder_, progress, *node));
       }
     }
   }

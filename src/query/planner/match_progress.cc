@@ -7,15 +7,10 @@
 namespace epochgraph {
 namespace {
 
-bool is_variable(const Expression& expression, VariableId variable) {
-  return expression.kind == ExpressionKind::kVariable && expression.variable == variable;
-}
-
 // True for `function_name`(path variable).
 bool is_path_function(const Expression& list, const PathPattern& path,
                       std::string_view function_name) {
-  return list.kind == ExpressionKind::kFunction && list.function == find_function(function_name) &&
-         path.path_variable && is_variable(list.operands[0], *path.path_variable);
+  return path.path_variable && is_call_on_variable(list, function_name, *path.path_variable);
 }
 
 void add_conjuncts(const ElementPredicate& entry, std::vector<ElementPredicate>& predicates) {
@@ -72,6 +67,13 @@ std::uint32_t MatchProgress::push_down_predicates(Traversal& traversal,
       traversal.edge_predicates.push_back({link.get_variable(), expression});
       remove_predicate(expression);
     }
+    std::erase_if(predicates, [&](const PendingPredicate& pending) {
+      const Expression* type =
+          match_call_comparison(*pending.expression, "type", link.edge->variable);
+      if (type == nullptr || !is_invariant(*type)) return false;
+      traversal.edge_predicates.push_back({link.get_variable(), pending.expression});
+      return true;
+    });
     return 0;
   }
   const VariableLength& length = *link.edge->variable_length;
@@ -79,6 +81,11 @@ std::uint32_t MatchProgress::push_down_predicates(Traversal& traversal,
     traversal.edge_predicates.push_back({length.edge_variable.value, &predicate});
   }
   for (const PendingPredicate& pending : predicates) {
+    const auto comparison = match_length_comparison(*pending.expression, *link.path, *link.edge);
+    if (comparison && comparison->sets_maximum() &&
+        !contains_rule(disabled_rules, PlannerRule::kLengthBound)) {
+      traversal.length_bound = comparison;
+    }
     std::optional<Expression> test =
         link.is_shortest_path() || contains_rule(disabled_rules, PlannerRule::kWindowPushdown)
             ? std::nullopt

@@ -22,6 +22,29 @@ void check_plan_limit(std::size_t count, std::size_t max_count, std::string_view
 
 }  // namespace
 
+RowState merge_states(const RowState& before, RowState first, const RowState& second) {
+  first.sources.loaded_fields = before.sources.loaded_fields;
+  for (const auto member :
+       {&FieldSources::owner_loads, &FieldSources::replica_loads, &FieldSources::expansions}) {
+    const FieldSources::OperatorsBySlot& others = second.sources.*member;
+    std::erase_if(first.sources.*member,
+                  [&](auto& entry) { return !others.contains(entry.first); });
+    for (auto& [slot, operators] : first.sources.*member) {
+      const auto earlier = (before.sources.*member).find(slot);
+      if (earlier != (before.sources.*member).end()) {
+        operators = earlier->second;
+      } else {
+        operators.insert(others.at(slot).begin(), others.at(slot).end());
+      }
+    }
+  }
+  first.expanded_nodes.insert(second.expanded_nodes.begin(), second.expanded_nodes.end());
+  first.is_single_row &= second.is_single_row;
+  first.may_have_duplicates = true;
+  first.location = kNoSlot;
+  return first;
+}
+
 PlanBuilder::PlanBuilder(QueryPlan& plan, const QuerySettings& settings)
     : plan_(plan), settings_(settings), reference_counts_(count_variable_references(plan.query)) {
   for (const VariableInfo& variable : plan.query.variables) add_slot(variable.name);
@@ -177,6 +200,22 @@ void PlanBuilder::save_order() {
   state_.is_in_order = false;
   state_.ordinal = state_.is_single_row ? kNoSlot : add_slot("ordinal");
   if (state_.ordinal != kNoSlot) add_operator(NumberOperator{state_.ordinal});
+}
+
+void PlanBuilder::order_by_chunk() {
+  if (state_.is_in_order || state_.ordinal != kNoSlot || !is_enabled(PlannerRule::kChunkedSkip))
+    return;
+  for (Operator& entry : plan_.stages[state_.stage].operators) {
+    if (std::holds_alternative<JumpOperator>(entry.action)) return;
+    const auto* expand = std::get_if<ExpandOperator>(&entry.action);
+    const auto* scan = std::get_if<ScanNodesOperator>(&entry.action);
+    // Replicas may answer an index scan in different orders.
+    if ((expand != nullptr && expand->has_single_input) ||
+        (scan != nullptr && scan->has_single_input && !scan->index_property)) {
+      entry.chunk_index = state_.ordinal = add_slot("chunk");
+      return;
+    }
+  }
 }
 
 void PlanBuilder::restore_order(std::vector<Slot> tie_breakers) {

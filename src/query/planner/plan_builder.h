@@ -49,6 +49,9 @@ struct RowState {
   FieldSources sources;
 };
 
+// Keeps what holds after either of two alternatives that both started from `before`.
+RowState merge_states(const RowState& before, RowState first, const RowState& second);
+
 struct SubplanScope {
   RowState outer;
   RowState entry;  // At the start of each UNION branch.
@@ -117,6 +120,9 @@ class PlanBuilder {
 
   // Call before an operator that reorders rows.
   void save_order();
+  // Gives unordered rows an ordinal if one scan or expansion of this stage yields them all; see
+  // Operator::chunk_index.
+  void order_by_chunk();
   // Makes the rows flow in a defined order on the coordinator, sorting them if necessary. See
   // SortSink::tie_breakers.
   void restore_order(std::vector<Slot> tie_breakers);

@@ -5,6 +5,7 @@
 
 #include "cypher/binder/binder.h"
 #include "query/optimizer/liveness.h"
+#include "query/optimizer/pattern_narrowing.h"
 #include "query/optimizer/sink_pushdown.h"
 #include "query/plan/plan_hash.h"
 #include "query/planner/clause_planner.h"
@@ -63,6 +64,7 @@ Result<QueryPlanPtr> compile_plan(std::string_view query_text, const CatalogPtr&
     plan->catalog = catalog;
     plan->partition_groups = group_partitions(catalog->topology);
 
+    move_predicates_into_patterns(plan->query, catalog->schema, settings.disabled_rules);
     PlanBuilder builder(*plan, settings);
     const SubplanScope main_scope = builder.begin_subplan(SubplanResult::kRows, {});
     plan_node_loading(builder);

@@ -243,6 +243,35 @@ bool ignores_multiplicity(std::span<const Clause> clauses, bool is_ignored_at_en
   return is_ignored_at_end;
 }
 
+void rewrite_expressions(Clause& clause, absl::FunctionRef<void(Expression&)> rewrite) {
+  visit_clause(
+      clause, [&](const Expression& root) { rewrite(const_cast<Expression&>(root)); },
+      [](VariableId) {});
+}
+
+bool is_variable(const Expression& expression, VariableId variable) {
+  return expression.kind == ExpressionKind::kVariable && expression.variable == variable;
+}
+
+bool is_call_on_variable(const Expression& expression, std::string_view function_name,
+                         VariableId variable) {
+  return expression.function != nullptr && expression.function->name == function_name &&
+         is_variable(expression.operands[0], variable);
+}
+
+const Expression* match_call_comparison(const Expression& predicate, std::string_view function_name,
+                                        VariableId variable) {
+  const bool is_equality = predicate.binary_operator == BinaryOperator::kEqual;
+  if (predicate.kind != ExpressionKind::kBinary ||
+      (!is_equality && predicate.binary_operator != BinaryOperator::kIn)) {
+    return nullptr;
+  }
+  const Expression& left = predicate.operands[0];
+  const Expression& right = predicate.operands[1];
+  if (is_call_on_variable(left, function_name, variable)) return &right;
+  return is_equality && is_call_on_variable(right, function_name, variable) ? &left : nullptr;
+}
+
 std::optional<Slot> match_property_access(const Expression& expression) {
   if (expression.kind != ExpressionKind::kProperty ||
       expression.operands[0].kind != ExpressionKind::kVariable) {

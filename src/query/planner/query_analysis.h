@@ -52,6 +52,18 @@ std::map<Slot, VariableUse> find_variable_uses(std::span<const Clause> clauses,
 // `is_ignored_at_end` tells the same of whatever consumes their output.
 bool ignores_multiplicity(std::span<const Clause> clauses, bool is_ignored_at_end);
 
+// Calls `rewrite` with each top-level expression of `clause`.
+void rewrite_expressions(Clause& clause, absl::FunctionRef<void(Expression&)> rewrite);
+
+bool is_variable(const Expression& expression, VariableId variable);
+// True for `function_name`(`variable`).
+bool is_call_on_variable(const Expression& expression, std::string_view function_name,
+                         VariableId variable);
+// Matches `function_name`(`variable`) = value, either way round, or IN value, and returns the
+// value.
+const Expression* match_call_comparison(const Expression& predicate, std::string_view function_name,
+                                        VariableId variable);
+
 // Returns the variable of `variable.name`.
 std::optional<Slot> match_property_access(const Expression& expression);
 

@@ -5,6 +5,7 @@
 
 #include "query/planner/expression_planner.h"
 #include "query/planner/match_planner.h"
+#include "query/planner/union_start.h"
 
 namespace epochgraph {
 namespace {
@@ -130,6 +131,7 @@ void add_scan(PlanBuilder& builder, const MatchProgress& progress, const Start& 
     scan.ranges.push_back({comparison.name, comparison.comparison,
                            builder.make_immediate(compile_expression(builder, *comparison.bound))});
   }
+  scan.has_single_input = builder.get_state().is_single_row;
   builder.add_remote_operator(std::move(scan));
   RowState& state = builder.get_state();
   state.may_have_duplicates = !state.is_single_row;
@@ -348,7 +350,8 @@ void bind_best_start(PlanBuilder& builder, MatchProgress& progress,
   }
   if (best->kind >= StartKind::kScanWithEquality &&
       std::ranges::any_of(candidates, [&](const NodePattern* node) {
-        return try_bind_by_pattern(builder, progress, *node);
+        return try_bind_union(builder, progress, *node) ||
+               try_bind_by_pattern(builder, progress, *node);
       })) {
     return;
   }

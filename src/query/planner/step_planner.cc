@@ -24,6 +24,12 @@ StepPlanner::StepPlanner(PlanBuilder& builder, const Traversal& traversal)
                                 has_iteration(bound)
                                     ? make_slot_reference(builder.store_in_slot(std::move(bound)))
                                     : builder.make_immediate(std::move(bound))});
+    } else if (const Expression* type =
+                   match_call_comparison(*entry.predicate, "type", VariableId(entry.variable));
+               type != nullptr && is_invariant(*type) && !entry.is_negated &&
+               builder.is_enabled(PlannerRule::kPatternNarrowing)) {
+      expand_.ranges.push_back({"", entry.predicate->binary_operator,
+                                compile_expression(builder, *type), Kind::kTypeName});
     } else {
       edge_filters_.push_back(entry);
     }

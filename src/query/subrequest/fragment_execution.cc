@@ -225,7 +225,7 @@ class FragmentExecution::Implementation final : public PipelineHost {
     const Subplan& subplan = plan_->subplans[stage.subplan];
     if (const auto* group = std::get_if<GroupSink>(&stage.sink)) {
       if (!GroupTable::reduces_rows(*group) && next_stage_ == nullptr) return nullptr;
-      group_table_.start(*group, subplan.argument_index);
+      group_table_.start(*group, subplan.argument_index, frame_);
       return &group_table_;
     }
     if (const auto* sort = std::get_if<SortSink>(&stage.sink)) {
@@ -234,7 +234,7 @@ class FragmentExecution::Implementation final : public PipelineHost {
       return &sort_buffer_;
     }
     if (!OutputCollector::reduces_rows(subplan)) return nullptr;
-    output_.start(subplan, 0);
+    output_.start(subplan, 0, frame_);
     return &output_;
   }
 

@@ -16,25 +16,6 @@ using Kind = FieldAccess::Kind;
 // A scan with a PushedSortKey pauses after this many rows, to resume with a tighter bound.
 constexpr int kRowsPerSortBound = 32;
 
-// Values that grow with the edge id, such as times, would each replace the bound of a descending
-// sort. So until there is a bound, the list is read from its end, in parts of increasing size.
-void restrict_to_tail(const Snapshot& snapshot, bool has_sort_bound, OperatorCursor& cursor,
-                      EdgeScan& scan) {
-  constexpr int kSmallPartCount = 4;
-  constexpr int kMaxPartCount = 36;
-  if (cursor.end_id) {
-    scan.edge_id.upper = Scalar::make_int(*cursor.end_id);
-    scan.edge_id.includes_upper = false;
-  }
-  if (cursor.scan.state == ScanCursor::State::kStart && !cursor.tail_id &&
-      cursor.part_index < (has_sort_bound ? 1 : kMaxPartCount)) {
-    cursor.tail_id = snapshot.find_tail_id(scan, cursor.part_index >= kSmallPartCount);
-  }
-  if (cursor.tail_id) {
-    narrow_to_sort_bound(scan.edge_id, ScalarType::kInt, true, Value::make_int(*cursor.tail_id));
-  }
-}
-
 Value read_scalar_field(const EdgeView& edge, const FieldAccess& field) {
   return Value::from_scalar(field.kind == Kind::kId ? edge.get_id()
                                                     : edge.get_property(field.property));
@@ -89,9 +70,15 @@ bool GraphReader::prepare_filters(const ExpandOperator& expand, const AdjacencyA
     const FieldAccess& field = list.range_fields[index];
     if (field.kind == Kind::kAbsent) return false;
     if (field.kind == Kind::kUnused) continue;
+    const BinaryOperator comparison = expand.ranges[index].comparison;
+    if (field.kind == Kind::kTypeName) {
+      const Value name =
+          Value::make_string(context_.get_schema().get_edge_type(list.key.edge_type).name);
+      if (convert_to_truth(apply_operator(comparison, name, bounds_[index])) != true) return false;
+      continue;
+    }
     ValueRange& range = field.kind == Kind::kProperty ? find_or_add_range(filters_, field.property)
                                                       : edge_id_range_;
-    const BinaryOperator comparison = expand.ranges[index].comparison;
     const Narrowing narrowing = narrow_range(range, field.type, comparison, bounds_[index]);
     if (narrowing == Narrowing::kEmpty) return false;
     if (narrowing == Narrowing::kInexact) {
@@ -232,19 +219,10 @@ bool GraphReader::expand_edges(const ExpandOperator& expand, const Snapshot& sna
     scan.filters = filters_;
     prepare_exclusions(expand, scan);
     if (!context_.expanded_list) context_.expanded_list = list.key;
-    if (expand.sort_key && expand.sort_key->is_descending) {
-      restrict_to_tail(snapshot, !sort_bound.is_null(), cursor, scan);
-    }
+    // Values that grow along the list, such as times, would each replace a descending sort's bound.
+    scan.is_descending = expand.sort_key && expand.sort_key->is_descending;
     if (expand.counts_edges ? !count_list(expand, list, scan, snapshot, cursor.scan, visitor)
                             : !scan_list(expand, list, scan, snapshot, cursor.scan, visitor)) {
-      return false;
-    }
-    if (cursor.tail_id) {
-      cursor = {cursor.index,
-                {},
-                std::nullopt,
-                cursor.tail_id,
-                static_cast<std::uint8_t>(cursor.part_index + 1)};
       return false;
     }
   }

@@ -17,7 +17,7 @@ void GroupSelector::start(const Stage& stage) {
     next_rows_.start(*sort, kNoSlot, frame_);
   } else {
     next_sink_ = &next_groups_;
-    next_groups_.start(std::get<GroupSink>(next_stage.sink), kNoSlot);
+    next_groups_.start(std::get<GroupSink>(next_stage.sink), kNoSlot, frame_);
   }
   next_pipeline_.start(next_stage, next_sink_);
   is_batch_complete_ = true;
@@ -51,7 +51,7 @@ bool GroupSelector::flush_batch(std::string& reply) {
   }
   GRAPH_CHECK(!next_pipeline_.has_queued_rows(), "a local next stage has queued a row");
   selects_batch_.reset();
-  groups_.start(std::get<GroupSink>(stage_->sink), kNoSlot);
+  groups_.start(std::get<GroupSink>(stage_->sink), kNoSlot, frame_);
   return true;
 }
 

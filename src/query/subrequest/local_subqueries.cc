@@ -30,7 +30,7 @@ std::optional<Value> LocalSubqueries::try_subquery(std::uint32_t subplan_index) 
   }
 
   const Stage& stage = context_.plan->stages[subplan.stages[0]];
-  output_.start(subplan, 1);
+  output_.start(subplan, 1, frame_);
   output_.begin_branch(std::get<OutputSink>(stage.sink));
   pipeline_.start(stage, &output_);
   if (subplan.argument_index != kNoSlot) frame_[subplan.argument_index] = Value::make_int(0);

@@ -10,6 +10,16 @@ namespace epochgraph {
 namespace {
 
 constexpr std::size_t kSortRunLength = 512;
+constexpr std::uint64_t kAllRows = std::numeric_limits<std::uint64_t>::max();
+
+std::uint64_t get_sufficient_row_count(const Subplan& subplan, const Frame& frame) {
+  if (subplan.row_bound == kNoSlot) return subplan.result == SubplanResult::kExists ? 1 : kAllRows;
+  const Value& bound = frame[subplan.row_bound];
+  if (bound.is_number() && bound.get_number() < 0x1p53) {
+    return static_cast<std::uint64_t>(std::max(bound.get_number(), 0.0)) + 1;
+  }
+  return kAllRows;
+}
 
 bool is_ordered_before(const Value& left, const Value& right) {
   return compare_for_ordering(left, right) < 0;
@@ -129,12 +139,14 @@ void OutputCollector::clear() {
   rows_.reset();
 }
 
-void OutputCollector::start(const Subplan& subplan, std::size_t argument_count) {
+void OutputCollector::start(const Subplan& subplan, std::size_t argument_count,
+                            const Frame& frame) {
   argument_count_ = subplan.argument_index == kNoSlot ? 1 : argument_count;
-  nonempty_count_ = result_count_ = 0;
+  satisfied_count_ = result_count_ = 0;
   subplan_ = &subplan;
   sorts_rows_ = false;
-  can_stop_early_ = subplan.result == SubplanResult::kExists;
+  sufficient_row_count_ = get_sufficient_row_count(subplan, frame);
+  can_stop_early_ = sufficient_row_count_ != kAllRows;
   is_complete_ = false;
   clear();
   counts_.reset(subplan.argument_index);
@@ -150,12 +162,18 @@ void OutputCollector::begin_branch(const OutputSink& sink) {
 
 void OutputCollector::add_to_count(std::int64_t argument, std::uint64_t row_count) {
   std::uint64_t& count = counts_.get_counter(argument);
-  if (count == 0 && ++nonempty_count_ == argument_count_) is_complete_ = can_stop_early_;
+  if (count < sufficient_row_count_ && row_count >= sufficient_row_count_ - count) {
+    is_complete_ = ++satisfied_count_ == argument_count_;
+  }
   count += row_count;
 }
 
 void OutputCollector::add_row(const Frame& frame) {
   if (reduces_rows(*subplan_)) return add_to_count(counts_.get_argument(frame), 1);
+  if (can_stop_early_) {
+    if (is_satisfied(frame)) return;
+    add_to_count(counts_.get_argument(frame), 1);
+  }
   if (subplan_->is_distinct) {
     rows_.find_or_add(frame, slots_, slots_.size());
   } else {

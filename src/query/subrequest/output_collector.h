@@ -18,8 +18,8 @@ class OutputCollector final : public Sink {
     return subplan.result == SubplanResult::kExists || subplan.result == SubplanResult::kCount;
   }
 
-  // `argument_count` is 0 if it is unknown.
-  void start(const Subplan& subplan, std::size_t argument_count);
+  // `argument_count` is 0 if it is unknown. Reads Subplan::row_bound from `frame`.
+  void start(const Subplan& subplan, std::size_t argument_count, const Frame& frame);
   void begin_branch(const OutputSink& sink);
   void clear() override;
 
@@ -27,7 +27,9 @@ class OutputCollector final : public Sink {
   void count_rows(const Frame& frame, std::uint64_t row_count) override {
     add_to_count(counts_.get_argument(frame), row_count);
   }
-  bool is_satisfied(const Frame& frame) override { return counts_.get_counter(frame) > 0; }
+  bool is_satisfied(const Frame& frame) override {
+    return counts_.get_counter(frame) >= sufficient_row_count_;
+  }
   std::size_t get_byte_count() const override { return counts_.get_byte_count(); }
   bool encode_partial(ByteWriter& writer) override;
   void merge_record(ByteReader& reader, Frame& frame) override;
@@ -48,7 +50,8 @@ class OutputCollector final : public Sink {
   const Subplan* subplan_ = nullptr;
   bool sorts_rows_ = false;
   std::size_t argument_count_ = 0;
-  std::size_t nonempty_count_ = 0;  // Arguments that have a row.
+  std::size_t satisfied_count_ = 0;  // Arguments that have `sufficient_row_count_` rows.
+  std::uint64_t sufficient_row_count_ = 0;
   std::size_t result_count_ = 0;
   absl::InlinedVector<Slot, 6> slots_;  // The argument index, if there is one, then the columns.
   ArgumentCounters counts_{context_};

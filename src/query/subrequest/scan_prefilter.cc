@@ -79,7 +79,9 @@ bool is_global_value(const QueryPlan& plan, const PlanExpression& expression) {
 void plan_scan_prefilters(const QueryPlan& plan, Stage& stage) {
   for (std::size_t index = 0; index < stage.operators.size(); ++index) {
     auto* scan = std::get_if<ScanNodesOperator>(&stage.operators[index].action);
-    if (scan == nullptr || scan->index_property) continue;
+    // Replicas may skip different nodes, which would shift the chunks.
+    if (scan == nullptr || scan->index_property || stage.operators[index].chunk_index != kNoSlot)
+      continue;
     plan_prefilter(plan, *scan, std::span(stage.operators).subspan(index + 1));
   }
 }

@@ -98,23 +98,19 @@ bool has_reply_content(std::string_view reply);
 struct OperatorCursor {
   std::uint64_t index = 0;  // Of the adjacency list, the label or the list element.
   ScanCursor scan;
-  // A list whose greatest values are needed is read in parts, from its end: the current part has
-  // the edge ids in [tail_id, end_id).
-  std::optional<std::int64_t> tail_id;
-  std::optional<std::int64_t> end_id;
-  std::uint8_t part_index = 0;
+  std::uint64_t row_count = 0;  // Counted only for Operator::chunk_index.
 
   // Unlike the assignment of a new cursor, it needs no temporary, whose copy would stall the CPU.
   void restart_at(std::uint64_t next_index) {
     index = next_index;
     scan.state = ScanCursor::State::kStart;
     scan.position = {};
-    tail_id.reset();
-    end_id.reset();
-    part_index = 0;
+    row_count = 0;
   }
-  bool is_started() const {
-    return index > 0 || scan.state != ScanCursor::State::kStart || tail_id || end_id;
+  bool is_started() const { return index > 0 || scan.state != ScanCursor::State::kStart; }
+  // Of the operator's next row.
+  Value get_chunk_index() const {
+    return Value::make_int(static_cast<std::int64_t>(row_count / kRowsPerChunk));
   }
 };
 
