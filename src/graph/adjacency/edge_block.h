@@ -192,6 +192,10 @@ class EdgeBlock {
   }
   void prefetch_row(std::size_t index) const { prefetch_bytes(get_row_address(index), row_size_); }
 
+  // How many rows like the present ones a block of `size` bytes would hold.
+  std::size_t count_fitting_rows(std::size_t size) const {
+    return (size - std::min(size, get_rows_offset())) / std::max<std::size_t>(row_size_, 1);
+  }
   // True if another row needs a larger size class, which `max_row_count` rows would not fill.
   bool fills_last_size_class(std::size_t max_row_count) const;
   // True if every cell of `row` fits into the existing bit fields.

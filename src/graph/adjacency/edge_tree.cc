@@ -12,6 +12,14 @@ namespace epochgraph::graph_internal {
 
 namespace {
 
+// Also keeps the block small enough for a slab of the arena.
+std::size_t limit_row_count(const EdgeBlock* block, std::size_t column_count) {
+  constexpr std::size_t kMaxBlockBytes = 4088;
+  const std::size_t count = get_max_row_count(column_count);
+  if (block == nullptr || block->get_size() < kMaxBlockBytes / 2) return count;
+  return std::clamp(block->count_fitting_rows(kMaxBlockBytes), kMinFullBlockRowCount, count);
+}
+
 EdgeBranch* create_branch(Arena& arena) {
   return std::pmr::polymorphic_allocator<>(&arena).new_object<EdgeBranch>(arena);
 }
@@ -146,7 +154,7 @@ void EdgeTreeEditor::write_row(const RowWrite& write, RowSpan row, UndoChain und
   EdgeBlock* block = get_block();
   const std::size_t row_count =
       (block != nullptr ? block->get_row_count() : 0) + (is_insert ? 1 : 0);
-  const std::size_t max_row_count = get_max_row_count(row.size());
+  const std::size_t max_row_count = limit_row_count(block, row.size());
   // Keys that arrive in increasing order leave full blocks behind.
   const bool is_append =
       is_insert && block != nullptr && index + 1 == row_count &&
@@ -316,7 +324,9 @@ void EdgeTreeEditor::merge_block(RowBuffer& scratch) {
   const EdgeBlock* second = get_block();
   const std::size_t column_count = std::max(first->get_column_count(), second->get_column_count());
   const std::size_t row_count = first->get_row_count() + second->get_row_count();
-  if (row_count > get_max_row_count(column_count) * 3 / 4) return;
+  if (row_count >
+      std::min(limit_row_count(first, column_count), limit_row_count(second, column_count)) * 3 / 4)
+    return;
   const bool has_first_chain = first->undo.head >= log_.get_start();
   if (has_first_chain && second->undo.head >= log_.get_start()) return;
   const UndoChain undo = has_first_chain ? first->undo : second->undo;

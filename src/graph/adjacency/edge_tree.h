@@ -19,10 +19,13 @@ namespace epochgraph::graph_internal {
 struct EdgeBranch;
 class EdgeHistoryEditor;
 
+inline constexpr std::size_t kMinFullBlockRowCount = 8;
+
 // Bounds the cost of an update if rows are wide.
 inline std::size_t get_max_row_count(std::size_t column_count) {
   constexpr std::size_t kMaxBlockCellCount = 16 * kMaxBlockRowCount;
-  return std::clamp<std::size_t>(kMaxBlockCellCount / column_count, 8, kMaxBlockRowCount);
+  return std::clamp<std::size_t>(kMaxBlockCellCount / column_count, kMinFullBlockRowCount,
+                                 kMaxBlockRowCount);
 }
 
 // A tagged pointer: null, a block or a branch. The top bits of a block's pointer hold its size at
@@ -51,7 +54,7 @@ class EdgeTree {
  private:
   static constexpr int kSizeShift = 48;
   static constexpr std::uintptr_t kAddressMask = (std::uintptr_t{1} << kSizeShift) - 1;
-  static constexpr std::size_t kMaxPrefetchBytes = 6144;
+  static constexpr std::size_t kMaxPrefetchBytes = 4096;
 
   std::uintptr_t bits_ = 0;
 };
