@@ -251,7 +251,7 @@ std::optional<std::int64_t> Snapshot::find_tail_id(const EdgeScan& scan, bool is
   }
   const EdgeKey key =
       EdgeScanner(*store_, *state_, *record, scan).find_tail_key(list->tree, is_long);
-  return key == kMinEdgeKey ? std::nullopt : std::optional(key.id);
+  return key == kMinEdgeKey || key.has_time() ? std::nullopt : std::optional(key.id);
 }
 
 std::uint64_t Snapshot::estimate_degree(const NodeKey& key, const AdjacencyKey& list) const {

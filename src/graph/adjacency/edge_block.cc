@@ -34,6 +34,22 @@ CellRange compute_cell_range(const RowBuffer::Column& cells, std::size_t begin, 
   return range;
 }
 
+// The number of `count` sorted keys whose two leading fields, as returned by `get_prefix(index)`,
+// are below `bound`. It has no unpredictable branch. Requires `count` > 0.
+template <typename PrefixGetter>
+std::size_t count_preceding_keys(std::size_t count, std::pair<std::int64_t, std::int64_t> bound,
+                                 PrefixGetter get_prefix) {
+  const auto is_preceding = [&](std::size_t index) -> std::size_t {
+    const auto [first, second] = get_prefix(index);
+    return static_cast<std::size_t>(first < bound.first) |
+           (static_cast<std::size_t>(first == bound.first) &
+            static_cast<std::size_t>(second < bound.second));
+  };
+  std::size_t begin = 0;
+  for (; count > 1; count -= count / 2) begin += count / 2 * is_preceding(begin + count / 2);
+  return begin + is_preceding(begin);
+}
+
 }  // namespace
 
 template <typename Visitor>

@@ -135,13 +135,10 @@ class EdgeBlock {
   Cell get_cell(std::size_t index, std::size_t column) const {
     return get_column(column).read_cell(get_row_address(index));
   }
-  EdgeKey get_key(std::size_t index) const {
+  [[gnu::always_inline]] EdgeKey get_key(std::size_t index) const {
     const char* row = get_row_address(index);
-    std::uint32_t neighbor_high = 0;
-    if (neighbor_size_ == kHashedNeighborSize)
-      std::memcpy(&neighbor_high, row + kWideNeighborSize, sizeof(neighbor_high));
     const std::int64_t id = has_ids_ != 0 ? get_descriptors()[0].read_value(row) : 0;
-    return {id, static_cast<std::int64_t>(get_neighbor_low(index)), neighbor_high,
+    return {id, static_cast<std::int64_t>(get_neighbor_low(index)), get_neighbor_high(index),
             time_column_ != 0 ? get_key_time(id, get_time_descriptor().read_cell(row)) : kNoTime};
   }
   std::uint64_t get_neighbor_low(std::size_t index) const {
@@ -151,6 +148,13 @@ class EdgeBlock {
     std::uint64_t neighbor_low = 0;
     std::memcpy(&neighbor_low, row, sizeof(neighbor_low));
     return neighbor_low;
+  }
+  std::uint32_t get_neighbor_high(std::size_t index) const {
+    std::uint32_t neighbor_high = 0;
+    if (neighbor_size_ == kHashedNeighborSize)
+      std::memcpy(&neighbor_high, get_row_address(index) + kWideNeighborSize,
+                  sizeof(neighbor_high));
+    return neighbor_high;
   }
   void decode_row(std::size_t index, std::span<Cell> row) const;
   void append_rows_to(RowBuffer& rows) const;

@@ -29,14 +29,20 @@ struct EdgeBranch {
   std::size_t find_child(const EdgeKey& key) const {
     const std::size_t last_index = children.size() - 1;
     if (last_index == 0 || children[last_index].first_key <= key) return last_index;
-    const bool has_times = children[last_index].first_key.has_time();
-    const auto first_field = has_times ? &EdgeKey::time : &EdgeKey::id;
-    const auto second_field = has_times ? &EdgeKey::id : &EdgeKey::neighbor_low;
-    std::size_t index = count_preceding_keys(
-        last_index, {key.*first_field, key.*second_field}, [&](std::size_t probe) {
-          const EdgeKey& first_key = children[probe + 1].first_key;
-          return std::pair(first_key.*first_field, first_key.*second_field);
-        });
+    // The first field that differs between the children decides, except for ties. The search has
+    // three dependent steps instead of the five of a binary one.
+    const EdgeKey& last_key = children[last_index].first_key;
+    const auto field = last_key.has_time() ? &EdgeKey::time
+                       : last_key.id != children[1].first_key.id || last_key.id != key.id
+                           ? &EdgeKey::id
+                           : &EdgeKey::neighbor_low;
+    const auto precedes = [&](std::size_t probe) -> std::size_t {
+      return children[std::min(probe, last_index)].first_key.*field < key.*field ? 1 : 0;
+    };
+    static_assert(kMaxChildCount == 32);
+    std::size_t index = 16 * precedes(16);
+    index += 4 * (precedes(index + 4) + precedes(index + 8) + precedes(index + 12));
+    index += precedes(index + 1) + precedes(index + 2) + precedes(index + 3);
     while (children[index + 1].first_key <= key) ++index;
     return index;
   }

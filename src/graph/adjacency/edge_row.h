@@ -72,22 +72,6 @@ constexpr EdgeKey make_first_key(std::int64_t time) { return {kMinCell, kMinCell
 inline constexpr EdgeKey kMinEdgeKey = make_first_key(kNoTime);
 inline constexpr EdgeKey kMaxEdgeKey{kMaxCell, kMaxCell, kMaxCell, kMaxCell};
 
-// The number of `count` sorted keys whose two leading fields, as returned by `get_prefix(index)`,
-// are below `bound`. It has no unpredictable branch. Requires `count` > 0.
-template <typename PrefixGetter>
-std::size_t count_preceding_keys(std::size_t count, std::pair<std::int64_t, std::int64_t> bound,
-                                 PrefixGetter get_prefix) {
-  const auto is_preceding = [&](std::size_t index) -> std::size_t {
-    const auto [first, second] = get_prefix(index);
-    return static_cast<std::size_t>(first < bound.first) |
-           (static_cast<std::size_t>(first == bound.first) &
-            static_cast<std::size_t>(second < bound.second));
-  };
-  std::size_t begin = 0;
-  for (; count > 1; count -= count / 2) begin += count / 2 * is_preceding(begin + count / 2);
-  return begin + is_preceding(begin);
-}
-
 using EdgeRow = absl::InlinedVector<Cell, 12>;
 using RowSpan = std::span<const Cell>;
 

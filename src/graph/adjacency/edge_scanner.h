@@ -27,7 +27,7 @@ struct EdgeRowView {
       return layout->text_coder->decode_text(column, cell);
     return layout->text_coder->decode_id(get_cell(kEdgeIdColumn).value, cell, id_text);
   }
-  EdgeKey get_key() const {
+  [[gnu::always_inline]] EdgeKey get_key() const {
     return block != nullptr ? block->get_key(index) : get_row_key(cells, layout->time_column);
   }
 

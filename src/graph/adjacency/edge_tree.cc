@@ -30,6 +30,17 @@ bool is_indexed_block(EdgeTree tree) {
 
 }  // namespace
 
+BlockSearchResult find_block(EdgeTree tree, const EdgeKey& key) {
+  const EdgeKey* end_key = &kMaxEdgeKey;
+  while (tree.is_branch()) {
+    const auto& children = tree.get_branch()->children;
+    const std::size_t index = tree.get_branch()->find_child(key);
+    if (index + 1 < children.size()) end_key = &children[index + 1].first_key;
+    tree = children[index].tree;
+  }
+  return {tree.get_block(), *end_key};
+}
+
 BlockSearchResult find_block(EdgeTree tree, const EdgeKey& begin, const EdgeKey& end,
                              std::span<const CellFilter> filters) {
   if (!tree.is_branch()) return {tree.get_block()};

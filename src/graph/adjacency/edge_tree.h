@@ -66,6 +66,9 @@ struct BlockSearchResult {
   const EdgeKey* begin_key = &kMinEdgeKey;  // Where the block's keys begin.
 };
 
+// The block to which `key` leads, and its end key.
+BlockSearchResult find_block(EdgeTree tree, const EdgeKey& key);
+
 // Finds the first block for keys in [begin, end) that might have rows that pass `filters`.
 BlockSearchResult find_block(EdgeTree tree, const EdgeKey& begin, const EdgeKey& end,
                              std::span<const CellFilter> filters = {});

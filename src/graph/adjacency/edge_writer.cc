@@ -11,12 +11,13 @@ namespace {
 constexpr std::size_t kMaxNarrowColumnCount = 16;
 
 // The key of the stored row with the id and the neighbor of `sought`, or else `sought`.
-EdgeKey resolve_key(EdgeTree tree, const RowLayout& layout, const EdgeKey& sought) {
-  if (!is_wide_id(sought.id) || layout.time_column == 0 || tree.is_null()) return sought;
+[[gnu::noinline]] EdgeKey resolve_key(EdgeTree tree, const RowLayout& layout,
+                                      const EdgeKey& sought) {
+  if (layout.time_column == 0 || tree.is_null()) return sought;
   if (const ListIndex* index = ListIndex::find_index(tree))
     return index->find_key(tree, sought).value_or(sought);
   const EdgeKey untimed{sought.id, sought.neighbor_low, sought.neighbor_high};
-  return find_block(tree, untimed, untimed).block->find_key(sought).value_or(sought);
+  return find_block(tree, untimed).block->find_key(sought).value_or(sought);
 }
 
 }  // namespace
@@ -26,7 +27,7 @@ EdgeWriter::RowLookup::RowLookup(Store& store, const NodeRecord& node, Adjacency
     : node(node),
       list_id(node, list.get_key()),
       layout(store.layouts[list.get_key().edge_type.value]),
-      key(resolve_key(list.tree, layout, sought)),
+      key(is_wide_id(sought.id) ? resolve_key(list.tree, layout, sought) : sought),
       editor(list.tree, key, store.arena, store.log) {
   const EdgeBlock* block = editor.get_block();
   if (block == nullptr) return;

@@ -40,9 +40,7 @@ void visit_keys(EdgeTree tree, Visitor visitor) {
 }
 
 bool has_key(EdgeTree tree, const EdgeKey& key) {
-  while (tree.is_branch())
-    tree = tree.get_branch()->children[tree.get_branch()->find_child(key)].tree;
-  const EdgeBlock& block = *tree.get_block();
+  const EdgeBlock& block = *find_block(tree, key).block;
   return block.has_key_at(block.find_lower_bound(key), key);
 }
 
@@ -93,7 +91,12 @@ void ListIndex::move_to_store(Store& target) {
   removals_start_ = kBeforeAll;
   if (!totals_) return;
   totals_->log = TotalsLog(kBeforeAll);
-  target.list_indexes.purge_queue.push_front(this);
+  queue_purge();
+}
+
+void ListIndex::queue_purge() {
+  totals_->is_purge_queued = true;
+  store_->list_indexes.purge_queue.push_front(this);
 }
 
 TimeIndex::Entry ListIndex::make_id_entry(const EdgeKey& key) {
@@ -224,7 +227,7 @@ void ListIndex::count_row(EdgeTreeEditor& editor, RowSpan row, bool is_removal,
   totals.log.append_change(position, is_removal, death,
                            std::span(cells).first(totals.layout.get_column_count()));
   // Reverting more changes than this would cost about as much as a scan.
-  totals.log.trim_changes(store_->log.get_start(), row_count_ / 8);
+  totals.log.trim_changes(store_->log.get_start(), row_count_ / 2);
   if (is_foreign(get_row_key(row, 0))) {
     totals.foreign_row_count += is_removal ? -1 : 1;
     totals.last_foreign_change = position;
@@ -249,7 +252,7 @@ void ListIndex::start_totals(const AdjacencyList& list) {
   });
   by_neighbor_.load_entries(std::move(entries), kHashBits);
   compute_all_totals(*list.tree.get_branch(), totals_->layout);
-  store_->list_indexes.purge_queue.push_front(this);
+  queue_purge();
 }
 
 bool ListIndex::sweep_index(ListPosition& position, WorkBudget& budget) {
@@ -262,6 +265,7 @@ bool ListIndex::sweep_index(ListPosition& position, WorkBudget& budget) {
   charge_bytes(budget, removals_.size() * sizeof(Removal));
   trim_removals();
   if (totals_) totals_->log.trim_changes(store_->log.get_start(), TotalsLog::kMaxChangeCount);
+  if (totals_ && !totals_->is_purge_queued) queue_purge();
   return true;
 }
 

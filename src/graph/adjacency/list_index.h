@@ -33,6 +33,8 @@ struct ListTotals {
   // next tombstone up to `purge_position`.
   UndoPosition purged_end = kBeforeAll;
   EdgeKey purge_position = kMinEdgeKey;
+  int unchanged_block_count = 0;  // Since the purge of that tombstone last found a row.
+  bool is_purge_queued = false;
 };
 
 class ListIndex {
@@ -97,6 +99,7 @@ class ListIndex {
   const RowLayout& get_row_layout() const;
   bool is_foreign(const EdgeKey& key) const;
   void start_totals(const AdjacencyList& list);
+  void queue_purge();
   void trim_removals();
 
   Store* store_;

@@ -79,7 +79,7 @@ void TimeIndex::change_count(const Entry& entry, std::int64_t difference) {
 bool TimeIndex::visit_times(const Entry& first, std::int64_t last_hash,
                             absl::FunctionRef<bool(std::int64_t)> visitor) const {
   for (EdgeKey position = first.get_key(); position.id <= last_hash && !tree_.is_null();) {
-    const BlockSearchResult found = find_block(tree_, position, position);
+    const BlockSearchResult found = find_block(tree_, position);
     const EdgeBlock& block = *found.block;
     for (std::size_t index = block.find_lower_bound(position); index < block.get_row_count();
          ++index) {

@@ -308,6 +308,21 @@ TEST_F(TimeOrderTest, PurgesDeletedNeighborsBeforeTheSweep) {
   EXPECT_TRUE(check_sums(commit_epoch(), edges_, {}));
 }
 
+TEST_F(TimeOrderTest, DeletesDoNotScanAListWhoseTimesAreEqual) {
+  create_replicas(250);
+  for (std::int64_t id = 0; id < 4000; ++id)
+    write_edge(Operation::kUpsertEdge, {make_random_id(id), id},
+               {{kAt, Scalar::make_timestamp(kStartTime)}});
+  commit_epoch();
+  finish_maintenance(*replicas_[0]);
+  for (std::int64_t id = 0; id < 200; ++id) delete_neighbor(id);
+  const Epoch epoch = commit_epoch();
+  const WorkBudget initial_work = thread_charged_work;
+  finish_maintenance(*replicas_[0]);
+  EXPECT_LT(thread_charged_work - initial_work, 100'000);
+  check_sums(epoch, edges_, {});
+}
+
 TEST_F(TimeOrderTest, SumsSplitHubOnceItsForeignRowsArePurged) {
   create_replicas(250, 2);
   const Epoch epoch = create_hub(1000);

@@ -65,7 +65,7 @@ class WindowSum {
       for (EdgeKey position = index_.skip_to_neighbor(tombstone->key, kMinEdgeKey);
            position != kMaxEdgeKey;) {
         if (!charge_step()) return false;
-        const BlockSearchResult found = find_block(tree, position, position);
+        const BlockSearchResult found = find_block(tree, position);
         RowSelection selection = select_rows(*found.block);
         selection.keep_rows([&](std::size_t row) {
           return tombstones.find_death(list_id_, *found.block, row) == tombstone->position;

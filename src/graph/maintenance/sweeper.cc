@@ -51,11 +51,15 @@ void Sweeper::begin_sweep() {
 }
 
 void Sweeper::run_step(WorkBudget& budget) {
-  purge_tombstones(store_, budget,
+  // Many deletes must not starve the sweep.
+  WorkBudget purge_budget = budget - budget / 2;
+  budget -= purge_budget;
+  purge_tombstones(store_, purge_budget,
                    [&](const NodeRecord& record, AdjacencyList& list, EdgeTreeEditor& editor) {
-                     purge_rows(record, list, editor, budget);
+                     purge_rows(record, list, editor, purge_budget);
                    });
-  if (budget <= 0 || !is_sweep_due()) return;
+  budget = std::max<WorkBudget>(budget + purge_budget, 1);
+  if (!is_sweep_due()) return;
   if (!walker_ && !is_releasing_slabs_) begin_sweep();
   while (walker_ && budget > 0) {
     const NodeWalker::Item* item = walker_->peek_item(budget);

@@ -4,6 +4,8 @@ namespace epochgraph::graph_internal {
 namespace {
 
 constexpr WorkBudget kLookupCost = 50;
+// The index cannot locate a row among very many of the same time. Such a list is left to the sweep.
+constexpr int kMaxUnchangedBlockCount = 128;
 
 // Returns false if the budget ran out first.
 bool purge_list(Store& store, const ListIndex& index, NodeRecord& record, WorkBudget& budget,
@@ -22,12 +24,20 @@ bool purge_list(Store& store, const ListIndex& index, NodeRecord& record, WorkBu
     if (key == kMaxEdgeKey) {
       totals.purged_end = tombstone->position + 1;
       totals.purge_position = kMinEdgeKey;
+      totals.unchanged_block_count = 0;
       continue;
     }
     EdgeTreeEditor editor(list.tree, key, store.arena, store.log);
     totals.purge_position = editor.get_end_key();
     charge_work(budget, kLookupCost);
+    const std::uint64_t row_count = list.row_count;
     purge_block(record, list, editor);
+    if (list.row_count < row_count) totals.unchanged_block_count = 0;
+    if (++totals.unchanged_block_count > kMaxUnchangedBlockCount) {
+      totals.unchanged_block_count = 0;
+      totals.is_purge_queued = false;
+      break;
+    }
   }
   return true;
 }
@@ -49,10 +59,10 @@ void purge_tombstones(Store& store, WorkBudget& budget, BlockPurger purge_block)
         store.find_live_node(store.is_owner(node) ? NodeRole::kOwned : NodeRole::kFragment, node);
     const AdjacencyList* list =
         record != nullptr ? record->find_list(index.get_list_key()) : nullptr;
-    if (list != nullptr && ListIndex::find_index(list->tree) == &index) {
-      if (!purge_list(store, index, *record, budget, purge_block)) return;
-      queue.push_back(&index);
-    }
+    bool& is_queued = index.get_totals()->is_purge_queued;
+    is_queued = list != nullptr && ListIndex::find_index(list->tree) == &index;
+    if (is_queued && !purge_list(store, index, *record, budget, purge_block)) return;
+    if (is_queued) queue.push_back(&index);
     queue.pop_front();
     charge_work(budget, 10);
   }
