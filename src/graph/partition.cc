@@ -34,8 +34,19 @@ Epoch Partition::get_applied_epoch() const { return components_->store.epochs.ba
 Epoch Partition::get_horizon() const { return components_->store.epochs.front().epoch; }
 
 void Partition::begin_epoch(Epoch epoch, TimestampMs timestamp, CatalogPtr catalog,
-                            std::string_view records) {
-  components_->applier.begin_epoch(epoch, timestamp, std::move(catalog), records);
+                            std::string_view records, std::string_view replicated_records) {
+  components_->applier.begin_epoch(epoch, timestamp, std::move(catalog), records,
+                                   replicated_records);
+}
+
+void Partition::join_pool(std::shared_ptr<ReplicatedStorePool> pool) {
+  components_->store.replicated.join_pool(std::move(pool));
+}
+
+bool Partition::has_replicated_work() const { return components_->store.replicated.has_work(); }
+
+void Partition::apply_replicated_step(WorkBudget budget) {
+  components_->store.replicated.apply_step(budget);
 }
 
 bool Partition::apply_step(WorkBudget budget) { return components_->applier.apply_step(budget); }
@@ -115,10 +126,8 @@ std::vector<std::pair<ReplicatedProperty, std::uint64_t>> Partition::get_replica
     const {
   const Store& store = components_->store;
   std::vector<std::pair<ReplicatedProperty, std::uint64_t>> sizes;
-  for (const auto& [property, byte_count] : store.remote_value_bytes) {
-    if (store.catalog->is_replicated(property.label, property.property))
-      sizes.emplace_back(property, byte_count);
-  }
+  for (const ReplicatedProperty& property : store.catalog->replicated_properties)
+    sizes.emplace_back(property, store.replicated.get_store()->get_value_bytes(property));
   return sizes;
 }
 

@@ -18,6 +18,7 @@
 #include "base/shared_latch.h"
 #include "base/time.h"
 #include "graph/memory/memory_region.h"
+#include "graph/nodes/replicated_store_pool.h"
 #include "graph/scan.h"
 #include "graph/snapshot.h"
 #include "model/catalog.h"
@@ -60,10 +61,20 @@ class Partition {
   Epoch get_applied_epoch() const;
   Epoch get_horizon() const;
 
+  // From its next epoch on, the partition may share a copy of the replicated properties with the
+  // other partitions of `pool`.
+  void join_pool(std::shared_ptr<ReplicatedStorePool> pool);
+
   // Starts the successor of the applied epoch. `catalog` is null if it is unchanged. `records` is
-  // this partition's result of slice_records and must stay valid until apply_step returns true.
-  void begin_epoch(Epoch epoch, TimestampMs timestamp, CatalogPtr catalog,
-                   std::string_view records);
+  // this partition's slice and `replicated_records` the replicated one, in either SliceLayout. Both
+  // must stay valid until apply_step returns true.
+  void begin_epoch(Epoch epoch, TimestampMs timestamp, CatalogPtr catalog, std::string_view records,
+                   std::string_view replicated_records = {});
+  // True if the copy of the replicated properties lacks the epoch of begin_epoch.
+  bool has_replicated_work() const;
+  // Optional: does that part of apply_step, which may wait for the readers of other partitions,
+  // without the latch.
+  void apply_replicated_step(WorkBudget budget);
   // Returns true once the epoch is applied. A record costs about 50 units of `budget`, plus its
   // bytes.
   bool apply_step(WorkBudget budget);
@@ -99,7 +110,7 @@ class Partition {
   std::int64_t take_growth();
 
   PartitionStatistics get_statistics() const;
-  // The estimated bytes that other partitions' values of each replicated property occupy here.
+  // The estimated bytes of the newest values of each replicated property.
   std::vector<std::pair<ReplicatedProperty, std::uint64_t>> get_replicated_property_sizes() const;
 
  private:

@@ -25,6 +25,7 @@ struct LoggedEpoch {
   std::shared_ptr<const ReferenceGraph> graph;
   std::map<PartitionId, std::uint64_t> digests;
   std::map<PartitionId, std::uint64_t> graph_hashes;
+  std::map<PartitionId, std::string> shared_slices;  // In SliceLayout::kShared.
 };
 
 // A scan or checkpoint in progress, which pins its epoch.
@@ -84,6 +85,7 @@ class ModelCheck {
     replicas_.resize(2 * partition_count_);
     for (std::uint32_t index = 0; index < replicas_.size(); ++index) {
       replicas_[index].partition = std::make_unique<Partition>(PartitionId(index / 2), catalog);
+      replicas_[index].partition->join_pool(pool_);
     }
   }
 
@@ -91,6 +93,12 @@ class ModelCheck {
   std::string run_check() {
     while (log_.size() < 120 && failure_.empty()) {
       append_epoch();
+      // Replicas that share replicated values overtake each other within an epoch.
+      for (int round = 0; round < 10; ++round) {
+        for (Replica& replica : replicas_) {
+          if (replica.applied_index + 1 < log_.size()) run_random_step(replica);
+        }
+      }
       for (Replica& replica : replicas_) {
         while (replica.applied_index + 1 < log_.size()) run_random_step(replica);
       }
@@ -128,6 +136,11 @@ class ModelCheck {
       append_record(record, records);
     }
     next.slices = slice_records(std::array{std::string_view(records)}, *next.catalog);
+    const SlicedRecords shared(std::array{std::string_view(records)}, *next.catalog,
+                               SliceLayout::kShared);
+    for (PartitionId id; id.value < partition_count_; ++id)
+      next.shared_slices[id] = shared.copy_slice(id);
+    next.shared_slices[kReplicatedSliceId] = shared.copy_slice(kReplicatedSliceId);
     next.graph = std::make_shared<const ReferenceGraph>(std::move(graph));
     log_.push_back(std::move(next));
   }
@@ -153,9 +166,14 @@ class ModelCheck {
   void run_apply_step(Replica& replica) {
     LoggedEpoch& next = log_[replica.applied_index + 1];
     Partition& partition = *replica.partition;
-    if (!replica.is_applying)
+    if (!replica.is_applying && workload_.choose_one_in(3)) {
       partition.begin_epoch(next.epoch, next.timestamp, next.catalog,
                             next.slices[partition.get_id().value]);
+    } else if (!replica.is_applying) {
+      partition.begin_epoch(next.epoch, next.timestamp, next.catalog,
+                            next.shared_slices[partition.get_id()],
+                            next.shared_slices[kReplicatedSliceId]);
+    }
     replica.is_applying = !partition.apply_step(choose_budget());
     if (replica.is_applying) return;
     const std::uint64_t digest = partition.get_latest_snapshot().get_digest();
@@ -216,6 +234,7 @@ class ModelCheck {
     if (replica.checkpoint.empty()) return;
     replica.tasks.clear();
     replica.partition = *load_checkpoint(std::exchange(replica.checkpoint, {}));
+    replica.partition->join_pool(pool_);
     replica.horizon_index = replica.applied_index = replica.checkpoint_index;
     replica.is_applying = false;
     ++coverage_.restart_count;
@@ -431,6 +450,7 @@ class ModelCheck {
   const std::size_t min_retained_epoch_count_;  // With many, undo chains become indexed.
   const std::size_t maintenance_period_;        // If it is long, reads meet pending maintenance.
   std::deque<LoggedEpoch> log_;
+  std::shared_ptr<ReplicatedStorePool> pool_ = std::make_shared<ReplicatedStorePool>();
   std::vector<Replica> replicas_;
   std::string failure_;
 };

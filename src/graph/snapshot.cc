@@ -95,13 +95,7 @@ NodeView Snapshot::find_node(const NodeKey& key) const {
 }
 
 Scalar Snapshot::get_replicated_property(const NodeKey& key, PropertyId property) const {
-  // Such a property is sparse. Testing both filters avoids an unpredictable branch on the owner.
-  const PropertyIndex* index = find_ready_index(*store_, *state_, key.label, property);
-  const bool may_be_remote = store_->remote_nodes.may_contain_key(key.low);
-  if (index != nullptr && !index->may_contain_node(key) && !may_be_remote) return {};
-  const NodeRole role = store_->is_owner(key) ? NodeRole::kOwned : NodeRole::kRemote;
-  const NodeRecord* record = store_->find_node(role, key, *state_);
-  return record != nullptr ? store_->get_property(*record, property, *state_) : Scalar{};
+  return store_->replicated.get_store()->get_value(key, property, state_->epoch);
 }
 
 void Snapshot::scan_nodes(LabelId label, ScanCursor& cursor, WorkBudget& budget,

@@ -12,7 +12,7 @@ bool has_expired_text(const Store& store) {
 }  // namespace
 
 Store::Store(PartitionId partition_id, const EpochState& first_epoch)
-    : id(partition_id), epochs{first_epoch} {
+    : id(partition_id), epochs{first_epoch}, replicated(first_epoch.catalog, first_epoch.epoch) {
   adopt_catalog(first_epoch.catalog);
   epochs.back().end = log.get_end();
 }
@@ -53,10 +53,9 @@ void Store::adopt_catalog(CatalogPtr next) {
   });
 }
 
-void Store::visit_properties(NodeRole role, const NodeRecord& record, const EpochState& state,
-                             WorkBudget& budget,
+void Store::visit_properties(const NodeRecord& record, const EpochState& state, WorkBudget& budget,
                              absl::FunctionRef<void(const PropertyUpdate&)> visitor) const {
-  if (role == NodeRole::kOwned && record.undo.head < state.end) {
+  if (record.undo.head < state.end) {
     for (ByteReader reader(record.get_properties()); !reader.is_at_end(); charge_work(budget, 1)) {
       visitor(read_property(reader));
     }
@@ -66,7 +65,6 @@ void Store::visit_properties(NodeRole role, const NodeRecord& record, const Epoc
   const std::size_t count = state.catalog->schema.get_label(label).properties.size();
   for (PropertyId property; property.value < count; ++property) {
     charge_work(budget, 3);
-    if (role == NodeRole::kRemote && !state.catalog->is_replicated(label, property)) continue;
     const Scalar value = get_property(record, property, state);
     if (!value.is_null()) visitor({property, value});
   }
@@ -75,7 +73,7 @@ void Store::visit_properties(NodeRole role, const NodeRecord& record, const Epoc
 std::uint64_t Store::count_nodes(std::span<const NodeRole> roles) const {
   std::uint64_t count = 0;
   for (const NodeRole role : roles) {
-    for (const NodeTable& table : tables[static_cast<std::size_t>(role)]) count += table.get_size();
+    for (const NodeTable& table : tables[get_role_index(role)]) count += table.get_size();
   }
   return count;
 }
@@ -87,7 +85,6 @@ NodeRecord* Store::create_node(NodeRole role, const NodeKey& key, std::string_vi
   record->created_position = log.advance_clock();
   if (older == nullptr) {
     table.insert_record(record);
-    if (role == NodeRole::kRemote) remote_nodes.add_key(key.low);
   } else {
     table.supersede_record(older, record);
   }
@@ -110,14 +107,6 @@ AdjacencyList& Store::ensure_list(NodeRole role, NodeRecord*& record, const Adja
 bool Store::is_fragment_ready(const NodeKey& key, UndoPosition end) const {
   const auto found = fragment_ready_positions.find(key);
   return found != fragment_ready_positions.end() ? found->second < end : is_owner(key);
-}
-
-void Store::count_remote_value(LabelId label, const PropertyUpdate& old, const Scalar& value) {
-  // A sparse property is usually the only one of its record, so it pays for record and hash slot.
-  const auto estimate_bytes = [](const Scalar& stored) {
-    return stored.is_null() ? 0 : sizeof(NodeRecord) + 24 + stored.text.size();
-  };
-  remote_value_bytes[{label, old.property}] += estimate_bytes(value) - estimate_bytes(old.value);
 }
 
 bool Store::has_expired_versions() const {

@@ -22,6 +22,7 @@
 #include "graph/nodes/node_history.h"
 #include "graph/nodes/node_table.h"
 #include "graph/nodes/property_index.h"
+#include "graph/nodes/replicated_view.h"
 #include "graph/nodes/tombstone_set.h"
 #include "model/catalog.h"
 
@@ -38,10 +39,13 @@ struct EpochState {
 // Why a partition stores a record of a node. The numeric values are part of the checkpoint format.
 enum class NodeRole : std::uint8_t {
   kOwned,
-  kRemote,    // The replicated properties of another partition's node.
+  kRemote,    // Only in checkpoints of version 1: the replicated properties of another's node.
   kFragment,  // The edges between another partition's split node and nodes that are owned here.
 };
-inline constexpr std::array kNodeRoles{NodeRole::kOwned, NodeRole::kRemote, NodeRole::kFragment};
+inline constexpr std::array kNodeRoles{NodeRole::kOwned, NodeRole::kFragment};
+
+// The index of `role` in kNodeRoles.
+constexpr std::size_t get_role_index(NodeRole role) { return role == NodeRole::kOwned ? 0 : 1; }
 
 struct RetiredText {
   UndoPosition end;  // Only undo records before this position refer to the string.
@@ -56,10 +60,10 @@ struct Store {
 
   bool is_owner(const NodeKey& key) const { return catalog->get_owner(key) == id; }
   NodeTable& get_table(NodeRole role, LabelId label) {
-    return tables[static_cast<std::size_t>(role)][label.value];
+    return tables[get_role_index(role)][label.value];
   }
   const NodeTable& get_table(NodeRole role, LabelId label) const {
-    return tables[static_cast<std::size_t>(role)][label.value];
+    return tables[get_role_index(role)][label.value];
   }
   // Null if the node has no record, or if its newest incarnation is deleted.
   NodeRecord* find_live_node(NodeRole role, const NodeKey& key) const {
@@ -76,8 +80,7 @@ struct Store {
     return node_history.get_property(log, record, property, state.end);
   }
   // Visits the non-null properties that a read of `record` at the epoch can see, in their order.
-  void visit_properties(NodeRole role, const NodeRecord& record, const EpochState& state,
-                        WorkBudget& budget,
+  void visit_properties(const NodeRecord& record, const EpochState& state, WorkBudget& budget,
                         absl::FunctionRef<void(const PropertyUpdate&)> visitor) const;
   // Includes deleted nodes that await their purge.
   std::uint64_t count_nodes(std::span<const NodeRole> roles) const;
@@ -94,8 +97,6 @@ struct Store {
   }
   bool is_fragment_ready(const NodeKey& key, UndoPosition end) const;
 
-  // Updates remote_value_bytes when a property of a remote node changes from `old` to `value`.
-  void count_remote_value(LabelId label, const PropertyUpdate& old, const Scalar& value);
   // True if no completed epoch can see a row of `edge_type` with `id`.
   bool is_new_edge_id(EdgeTypeId edge_type, std::int64_t id) const {
     return id > edge_ids[edge_type.value].find_max_id(epochs.back().end);
@@ -124,15 +125,14 @@ struct Store {
   std::vector<RowLayout> layouts;       // Indexed by EdgeTypeId.
   std::deque<TextCoder> text_coders;    // Indexed by EdgeTypeId.
   std::vector<EdgeIdHistory> edge_ids;  // Indexed by EdgeTypeId.
-  std::array<std::vector<NodeTable>, kNodeRoles.size()> tables;  // Indexed by NodeRole and LabelId.
+  std::array<std::vector<NodeTable>, kNodeRoles.size()> tables;  // By role index and LabelId.
   std::map<std::pair<LabelId, PropertyId>, PropertyIndex> indexes;
   // For each of Catalog::split_nodes that is owned elsewhere; kNever while it is being built.
   std::map<NodeKey, UndoPosition> fragment_ready_positions;
-  NodeFilter remote_nodes;  // The keys in the tables of NodeRole::kRemote.
+  ReplicatedView replicated;
   TombstoneSet tombstones;
   ListIndexSet list_indexes;
   std::uint64_t row_count = 0;
-  std::map<ReplicatedProperty, std::uint64_t> remote_value_bytes;
 
   UndoPosition first_sweep_request = kNever;
   UndoPosition last_sweep_request = kBeforeAll;

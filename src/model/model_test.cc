@@ -39,7 +39,7 @@ std::vector<std::size_t> count_sliced_records(const std::vector<Record>& records
     counts.push_back(decode_records(slice).size());
   }
   // Parts of any size add up to the slice.
-  const SlicedRecords sliced(std::array{std::string_view(sequence)}, catalog);
+  const SlicedRecords sliced(std::array{std::string_view(sequence)}, catalog, SliceLayout::kShared);
   for (PartitionId id; id.value < catalog.get_partition_count(); ++id) {
     for (const std::size_t max_bytes : {1, 20}) {
       std::string joined;
@@ -188,6 +188,7 @@ TEST(SlicerTest, KeepsInputOrderAndStoresBroadcastRecordsOnce) {
   const PartitionId partition(7);
   std::string sequence;
   std::vector<Record> expected_records;
+  std::vector<Record> expected_replicated_records;
   for (std::int64_t id = 0; id < 30'000; ++id) {
     Record record{Operation::kUpsertNode, {LabelId(0), Scalar::make_int(id)}};
     if (id % 3 == 0) record.operation = Operation::kDeleteNode;
@@ -196,12 +197,15 @@ TEST(SlicerTest, KeepsInputOrderAndStoresBroadcastRecordsOnce) {
     append_record(record, sequence);
     const bool is_owned =
         catalog.get_owner(catalog.make_key(LabelId(0), record.node.id)) == partition;
-    if (!is_owned && id % 3 == 1) record.properties = {replicated};
-    if (is_owned || id % 3 != 2) expected_records.push_back(record);
+    if (is_owned || id % 3 == 0) expected_records.push_back(record);
+    if (id % 3 == 1) record.properties = {replicated};
+    if (id % 3 != 2) expected_replicated_records.push_back(record);
   }
-  const SlicedRecords sliced(std::array{std::string_view(sequence)}, catalog);
+  const SlicedRecords sliced(std::array{std::string_view(sequence)}, catalog, SliceLayout::kShared);
   const std::string slice = sliced.copy_slice(partition);
   EXPECT_TRUE(decode_records(slice) == expected_records);
+  const std::string replicated_slice = sliced.copy_slice(kReplicatedSliceId);
+  EXPECT_TRUE(decode_records(replicated_slice) == expected_replicated_records);
   EXPECT_LT(sliced.get_memory_size(), 5 * sequence.size());
   EXPECT_EQ(sliced.copy_slice(PartitionId(100)), "");
 }

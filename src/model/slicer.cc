@@ -3,8 +3,6 @@
 #include <algorithm>
 #include <limits>
 
-#include "model/record.h"
-
 namespace epochgraph {
 namespace {
 
@@ -13,10 +11,23 @@ constexpr std::size_t kPrefetchDistance = 16;
 
 }  // namespace
 
+bool changes_replicated_values(const Record& record, const Catalog& catalog) {
+  const LabelId label = record.node.label;
+  if (record.operation == Operation::kDeleteNode)
+    return std::ranges::count(catalog.replicated_properties, label, &ReplicatedProperty::label) > 0;
+  return record.operation == Operation::kUpsertNode &&
+         std::ranges::any_of(record.properties, [&](const PropertyUpdate& update) {
+           return catalog.is_replicated(label, update.property);
+         });
+}
+
 class SlicedRecords::Router {
  public:
-  Router(SlicedRecords& output, const Catalog& catalog)
-      : output_(output), catalog_(catalog), is_ensured_(catalog.split_nodes.size()) {}
+  Router(SlicedRecords& output, const Catalog& catalog, SliceLayout layout)
+      : output_(output),
+        catalog_(catalog),
+        is_shared_(layout == SliceLayout::kShared),
+        is_ensured_(catalog.split_nodes.size()) {}
 
   // `framed_bytes` is `record` with its length prefix.
   void route_record(Record& record, std::string_view framed_bytes) {
@@ -29,6 +40,8 @@ class SlicedRecords::Router {
       route_node_upsert(record, key, framed_bytes);
     } else {
       output_.broadcast_routes_.add_route(make_route(framed_bytes));
+      if (is_shared_ && changes_replicated_values(record, catalog_))
+        output_.replicated_routes_.add_route(make_route(framed_bytes));
       if (const SplitNode* split = catalog_.find_split_node(key)) {
         is_ensured_[split - catalog_.split_nodes.data()] = false;
       }
@@ -85,22 +98,25 @@ class SlicedRecords::Router {
         std::ranges::remove_if(record.properties, [&](const PropertyUpdate& update) {
           return !catalog_.is_replicated(key.label, update.property);
         });
+    const bool has_local_updates = !local_updates.empty();
     record.properties.erase(local_updates.begin(), local_updates.end());
     if (record.properties.empty()) return;
-    output_.broadcast_routes_.add_route(make_route(store_derived_record(record)));
+    (is_shared_ ? output_.replicated_routes_ : output_.broadcast_routes_)
+        .add_route(make_route(has_local_updates ? store_derived_record(record) : framed_bytes));
   }
 
   SlicedRecords& output_;
   const Catalog& catalog_;
+  const bool is_shared_;
   std::uint32_t ordinal_ = 0;
   std::vector<bool> is_ensured_;  // Indexed like Catalog::split_nodes.
   std::string encoded_record_;
 };
 
 SlicedRecords::SlicedRecords(std::span<const std::string_view> record_sequences,
-                             const Catalog& catalog)
+                             const Catalog& catalog, SliceLayout layout)
     : partition_routes_(catalog.get_partition_count()) {
-  Router router(*this, catalog);
+  Router router(*this, catalog, layout);
   Record record;
   for (const std::string_view sequence : record_sequences) {
     for (ByteReader reader(sequence); !reader.is_at_end();) {
@@ -113,6 +129,14 @@ SlicedRecords::SlicedRecords(std::span<const std::string_view> record_sequences,
   }
 }
 
+std::pair<const SlicedRecords::RouteList&, const SlicedRecords::RouteList&>
+SlicedRecords::get_routes(PartitionId partition) const {
+  static const RouteList kNoRoutes;
+  if (partition.value < partition_routes_.size())
+    return {partition_routes_[partition.value], broadcast_routes_};
+  return {partition == kReplicatedSliceId ? replicated_routes_ : kNoRoutes, kNoRoutes};
+}
+
 std::string SlicedRecords::copy_slice(PartitionId partition) const {
   Cursor cursor;
   return copy_slice_part(partition, cursor, std::numeric_limits<std::size_t>::max());
@@ -120,9 +144,8 @@ std::string SlicedRecords::copy_slice(PartitionId partition) const {
 
 std::string SlicedRecords::copy_slice_part(PartitionId partition, Cursor& cursor,
                                            std::size_t max_bytes) const {
-  if (partition.value >= partition_routes_.size()) return {};
-  const std::span<const Route> routes = partition_routes_[partition.value].routes;
-  const std::span<const Route> broadcasts = broadcast_routes_.routes;
+  const std::span<const Route> routes = get_routes(partition).first.routes;
+  const std::span<const Route> broadcasts = get_routes(partition).second.routes;
   std::string part(std::min(max_bytes, get_max_slice_size(partition)), '\0');
   std::size_t size = 0;
   auto [index, broadcast_index] = cursor;
@@ -152,12 +175,13 @@ std::string SlicedRecords::copy_slice_part(PartitionId partition, Cursor& cursor
 }
 
 std::size_t SlicedRecords::get_max_slice_size(PartitionId partition) const {
-  if (partition.value >= partition_routes_.size()) return 0;
-  return partition_routes_[partition.value].byte_count + broadcast_routes_.byte_count;
+  const auto [own, common] = get_routes(partition);
+  return own.byte_count + common.byte_count;
 }
 
 std::size_t SlicedRecords::get_memory_size() const {
-  std::size_t byte_count = broadcast_routes_.routes.capacity() * sizeof(Route);
+  std::size_t byte_count =
+      (broadcast_routes_.routes.capacity() + replicated_routes_.routes.capacity()) * sizeof(Route);
   for (const RouteList& list : partition_routes_) {
     byte_count += sizeof(RouteList) + list.routes.capacity() * sizeof(Route);
   }
@@ -167,7 +191,7 @@ std::size_t SlicedRecords::get_memory_size() const {
 
 std::vector<std::string> slice_records(std::span<const std::string_view> record_sequences,
                                        const Catalog& catalog) {
-  const SlicedRecords sliced(record_sequences, catalog);
+  const SlicedRecords sliced(record_sequences, catalog, SliceLayout::kSelfContained);
   std::vector<std::string> slices;
   for (PartitionId partition; partition.value < catalog.get_partition_count(); ++partition) {
     slices.push_back(sliced.copy_slice(partition));

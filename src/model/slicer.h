@@ -7,18 +7,35 @@
 #include <span>
 #include <string>
 #include <string_view>
+#include <utility>
 #include <vector>
 
 #include "model/catalog.h"
+#include "model/record.h"
 
 namespace epochgraph {
 
+// Stands in for a partition's id to name the replicated slice.
+inline constexpr PartitionId kReplicatedSliceId{0xffff'ffff};
+
+enum class SliceLayout : std::uint8_t {
+  // A server gets the changes of replicated properties once, as the replicated slice.
+  kShared,
+  // Every partition's slice has them, and the replicated slice is empty. 0.1.0 logged this layout.
+  kSelfContained,
+};
+
+// True if `record` updates a replicated property, or deletes a node whose label has one.
+bool changes_replicated_values(const Record& record, const Catalog& catalog);
+
 // A slice is one record sequence for each partition, in the order of `record_sequences`:
 // - An edge record goes, once, to each partition of its get_edge_placement.
-// - upsert_node goes to the owner. Its updates of replicated properties go to all others too.
+// - upsert_node goes to the owner.
 // - delete_node goes to every partition. noop goes nowhere.
 // - The owner of a split endpoint of an upsert_edge gets an upsert_node without properties, once
 //   per call and again after each delete_node of it.
+// - A record that changes replicated values is also copied, without its other updates, as the
+//   SliceLayout says.
 // A replica derives from the same catalog which parts of a record it stores.
 // It keeps routes, not copies, so a record for all partitions takes its space once.
 // Ownership: the bytes of `record_sequences` outlive it.
@@ -30,11 +47,12 @@ class SlicedRecords {
     std::size_t broadcast_index = 0;
   };
 
-  SlicedRecords(std::span<const std::string_view> record_sequences, const Catalog& catalog);
+  SlicedRecords(std::span<const std::string_view> record_sequences, const Catalog& catalog,
+                SliceLayout layout);
   SlicedRecords(SlicedRecords&&) = default;
   SlicedRecords& operator=(SlicedRecords&&) = default;
 
-  // Empty for a partition that the catalog does not have.
+  // These accept kReplicatedSliceId. Empty for a partition that the catalog does not have.
   std::string copy_slice(PartitionId partition) const;
   // The records from `cursor` on that fit in `max_bytes`, or one if it is longer. Advances
   // `cursor`. Empty at the end of the slice.
@@ -63,13 +81,17 @@ class SlicedRecords {
     std::size_t byte_count = 0;
   };
 
+  // A slice merges two lists: its own routes, and those that it has in common with others.
+  std::pair<const RouteList&, const RouteList&> get_routes(PartitionId partition) const;
+
   std::vector<RouteList> partition_routes_;
+  RouteList replicated_routes_;
   // A partition that has its own route with the same ordinal skips the broadcast one.
   RouteList broadcast_routes_;
   std::list<std::string> derived_records_;  // In chunks that never move.
 };
 
-// All slices, indexed by PartitionId.
+// All slices in SliceLayout::kSelfContained, indexed by PartitionId.
 std::vector<std::string> slice_records(std::span<const std::string_view> record_sequences,
                                        const Catalog& catalog);
 

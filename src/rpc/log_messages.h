@@ -50,8 +50,8 @@ struct Subscribe {
 };
 
 struct PartitionSlice {
-  PartitionId partition;
-  std::string_view records;  // A record sequence from slice_records.
+  PartitionId partition;     // Or kReplicatedSliceId.
+  std::string_view records;  // A record sequence from SlicedRecords.
 };
 
 struct DeliveredEpoch {
@@ -60,8 +60,9 @@ struct DeliveredEpoch {
   TimestampMs timestamp = 0;
   // About once a second. Replicas report the digest of their state at this epoch.
   bool is_digest_epoch = false;
-  std::optional<Catalog> catalog;      // Present if this epoch changes it.
-  std::vector<PartitionSlice> slices;  // Non-empty slices only, in the order of Subscribe.
+  std::optional<Catalog> catalog;  // Present if this epoch changes it.
+  // Non-empty slices only: those of Subscribe in its order, then the replicated slice.
+  std::vector<PartitionSlice> slices;
 };
 
 struct EpochDelivery {

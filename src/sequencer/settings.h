@@ -30,7 +30,7 @@ struct SequencerSettings {
   std::int64_t max_stream_count = 250'000;
   std::int64_t max_metadata_bytes = std::int64_t{64} << 20;
   std::int64_t max_split_node_count = 64;
-  std::int64_t max_replicated_index_bytes = std::int64_t{64} << 20;
+  std::int64_t max_replicated_index_bytes = std::int64_t{192} << 20;
   std::int64_t rebuild_delay_ms = 120'000;
   std::int64_t max_concurrent_moves = 8;
   ErasureSettings erasure;
@@ -54,10 +54,9 @@ struct SequencerSettings {
     visitor.visit(
         "max_delivery_bytes", max_delivery_bytes,
         "An epoch with more bytes for one storage server is sent in parts; at most 64 MiB.");
-    visitor.visit(
-        "max_broadcast_bytes", max_broadcast_bytes,
-        "Limit of one request's node deletes and updates of replicated indexes, times the "
-        "replicas on one storage server; at most 1 GiB.");
+    visitor.visit("max_broadcast_bytes", max_broadcast_bytes,
+                  "Limit of one request's node deletes, times the "
+                  "replicas on one storage server; at most 1 GiB.");
     visitor.visit("target_lag_ms", target_lag_ms,
                   "Ingestion is throttled when a partition's backlog takes this long to apply.");
     visitor.visit("catch_up_rate_percent", catch_up_rate_percent,
@@ -85,8 +84,9 @@ struct SequencerSettings {
                   "Maximum size of source definitions and quarantined messages.");
     visitor.visit("max_split_node_count", max_split_node_count,
                   "Maximum number of split hubs; 0 disables splitting.");
-    visitor.visit("max_replicated_index_bytes", max_replicated_index_bytes,
-                  "Memory for replicated indexes in one replica; above it the largest is demoted.");
+    visitor.visit(
+        "max_replicated_index_bytes", max_replicated_index_bytes,
+        "Memory for replicated indexes on a storage node; above it the largest is demoted.");
     visitor.visit("rebuild_delay_ms", rebuild_delay_ms,
                   "Silence after which a storage node's replicas are rebuilt on spares; 0: never.");
     visitor.visit("max_concurrent_moves", max_concurrent_moves,

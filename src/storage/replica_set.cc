@@ -21,6 +21,7 @@ Replica* ReplicaSet::find_replica(PartitionId partition) const {
 
 void ReplicaSet::insert_replica(const ReplicaPtr& replica) {
   drop_replica(replica->get_id());
+  replica->get_partition().join_pool(replicated_stores_);
   replicas_[replica->get_id()] = replica;
   shared_.publish_replica(replica->get_id(), replica);
 }
@@ -123,6 +124,13 @@ std::uint64_t ReplicaSet::estimate_checkpoint_bytes() const {
 }
 
 void ReplicaSet::append_samples(MetricSamples& samples) const {
+  const ReplicatedStorePool::Statistics replicated = replicated_stores_->get_statistics();
+  samples.push_back({"storage_replicated_index_copies",
+                     "Copies of the replicated indexes; above 1 while a replica lags.",
+                     MetricType::kGauge, static_cast<double>(replicated.copy_count)});
+  samples.push_back({"storage_replicated_index_bytes",
+                     "Memory of the replicated indexes, with their old versions.",
+                     MetricType::kGauge, static_cast<double>(replicated.byte_count)});
   for (const auto& [partition, replica] : replicas_) {
     const std::map<std::string, std::string> labels{{"partition", std::to_string(partition.value)}};
     const auto append_sample = [&](std::string_view name, const char* help, std::uint64_t value,

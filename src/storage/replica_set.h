@@ -66,6 +66,7 @@ class ReplicaSet {
   std::vector<ReplicaPtr> maintenance_queue_;  // Each takes its turn at the front.
   std::size_t maintenance_helper_count_ = 0;
   bool is_maintenance_posted_ = false;
+  std::shared_ptr<ReplicatedStorePool> replicated_stores_ = std::make_shared<ReplicatedStorePool>();
   SharedReplicas shared_;
 };
 

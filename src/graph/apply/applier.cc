@@ -16,7 +16,7 @@ constexpr int kSampleBits = 4;
 }  // namespace
 
 void Applier::begin_epoch(Epoch epoch, TimestampMs timestamp, CatalogPtr catalog,
-                          std::string_view records) {
+                          std::string_view records, std::string_view replicated_records) {
   const EpochState& applied = store_.epochs.back();
   GRAPH_CHECK(!next_, "epoch {} begins before epoch {} is applied", epoch, next_->epoch);
   GRAPH_CHECK(epoch > applied.epoch && timestamp >= applied.timestamp,
@@ -30,6 +30,10 @@ void Applier::begin_epoch(Epoch epoch, TimestampMs timestamp, CatalogPtr catalog
   next_ = EpochState{epoch, timestamp, store_.catalog,
                      applied.digest.start_next_epoch(applied.timestamp, timestamp)};
   records_ = ByteReader(records);
+  store_.replicated.begin_epoch(
+      store_.epochs.front().epoch, applied.epoch,
+      {epoch, store_.catalog,
+       ByteReader(replicated_records.empty() ? records : replicated_records)});
 }
 
 bool Applier::apply_step(WorkBudget budget) {
@@ -37,6 +41,7 @@ bool Applier::apply_step(WorkBudget budget) {
   // The partitions of one thread share it, so that it stays in the cache.
   thread_local std::array<DecodedRecord, kWindowSize> window_storage;
   const std::span window(window_storage);
+  if (!store_.replicated.apply_step(budget)) return false;
   budget_ = std::max<WorkBudget>(budget, 1);
   const std::uint64_t old_row_count = store_.row_count;
   std::size_t decoded_count = 0;
@@ -122,8 +127,6 @@ void Applier::apply_record(const DecodedRecord& decoded) {
     node_activities_.erase(decoded.node);
   } else if (record.operation == Operation::kUpsertNode && store_.is_owner(decoded.node)) {
     upsert_owned_node(record, decoded.node);
-  } else if (record.operation == Operation::kUpsertNode) {
-    upsert_remote_node(record, decoded.node);
   }
   for (const HalfEdge& half : std::span(decoded.halves).first(decoded.half_count)) {
     add_to_digest(half.node.get_hash() + AdjacencyList::pack_key(half.list));
@@ -146,22 +149,11 @@ NodeRecord* Applier::ensure_owned_node(const NodeKey& key, const Scalar& id) {
 void Applier::upsert_owned_node(const Record& record, const NodeKey& key) {
   NodeRecord* node = ensure_owned_node(key, record.node.id);
   if (record.properties.empty()) return;
-  node_writer_.merge_properties(NodeRole::kOwned, node, record.properties);
+  node_writer_.merge_properties(node, record.properties);
   const std::size_t stored_size = node->get_properties().size();
   charge_work(budget_, static_cast<WorkBudget>(stored_size / kPropertyListBytesPerUnit));
   add_to_digest(key.get_hash());
   add_to_digest(record.properties);
-}
-
-void Applier::upsert_remote_node(const Record& record, const NodeKey& key) {
-  NodeRecord* node = store_.find_live_node(NodeRole::kRemote, key);
-  for (const PropertyUpdate& update : record.properties) {
-    if (node == nullptr && !update.value.is_null())
-      node = store_.create_node(NodeRole::kRemote, key, {});
-  }
-  add_to_digest(key.get_hash());
-  add_to_digest(record.properties);
-  if (node != nullptr) node_writer_.merge_properties(NodeRole::kRemote, node, record.properties);
 }
 
 void Applier::upsert_half(const Record& record, const HalfEdge& half) {

@@ -25,8 +25,8 @@ class Applier {
  public:
   explicit Applier(Store& store) : store_(store), edge_writer_(store), node_writer_(store) {}
 
-  void begin_epoch(Epoch epoch, TimestampMs timestamp, CatalogPtr catalog,
-                   std::string_view records);
+  void begin_epoch(Epoch epoch, TimestampMs timestamp, CatalogPtr catalog, std::string_view records,
+                   std::string_view replicated_records);
   bool apply_step(WorkBudget budget);
 
   std::uint64_t get_record_count() const { return record_count_; }
@@ -66,7 +66,6 @@ class Applier {
   static void advance_prefetches(DecodedRecord& decoded);
   void apply_record(const DecodedRecord& decoded);
   void upsert_owned_node(const Record& record, const NodeKey& key);
-  void upsert_remote_node(const Record& record, const NodeKey& key);
   void upsert_half(const Record& record, const HalfEdge& half);
   void delete_half(const HalfEdge& half);
   NodeRecord* ensure_owned_node(const NodeKey& key, const Scalar& id);

@@ -35,6 +35,9 @@ enum class CheckpointTag : std::uint8_t {
   kLastPart,
   // A CheckpointDictionary and StringDictionary::write_entries. Precedes the nodes.
   kDictionary,
+  // A NodeKey as `low` and two varints, and one non-null property in ListFormat::kCheckpoint.
+  // Precedes the nodes, which have these values in version 1.
+  kReplicatedValue,
 };
 
 struct CheckpointHeader {

@@ -29,10 +29,15 @@ bool is_catalog_usable(const Catalog& catalog, PartitionId partition) {
   const auto has_label = [&](const SplitNode& node) {
     return node.key.label.value < schema.labels.size();
   };
+  const auto is_declared = [&](const ReplicatedProperty& replicated) {
+    return replicated.label.value < schema.labels.size() &&
+           replicated.property.value < schema.get_label(replicated.label).properties.size();
+  };
   return partition.value < catalog.get_partition_count() &&
          schema.labels.size() <= kMaxLabelCount && schema.edge_types.size() <= kMaxEdgeTypeCount &&
          std::ranges::all_of(schema.edge_types, is_type_usable) &&
          std::ranges::all_of(schema.labels, is_label_usable) &&
+         std::ranges::all_of(catalog.replicated_properties, is_declared) &&
          std::ranges::all_of(catalog.split_nodes, has_label) &&
          std::ranges::is_sorted(catalog.split_nodes, {}, &SplitNode::key);
 }
@@ -92,6 +97,9 @@ class CheckpointLoader::Implementation {
           break;
         case CheckpointTag::kDictionary:
           load_dictionary(reader);
+          break;
+        case CheckpointTag::kReplicatedValue:
+          load_replicated_value(reader);
           break;
         case CheckpointTag::kDigestState:
           load_digest_state(reader);
@@ -159,6 +167,7 @@ class CheckpointLoader::Implementation {
     }
     store_->epochs.back() = {
         header.epoch, header.timestamp, catalog, {.value = header.digest, .version = 1}};
+    store_->replicated.reset_store(catalog, header.epoch);
     for (const NodeKey& key : header.ready_fragments) {
       require_valid(store_->fragment_ready_positions.contains(key), "fragment");
       store_->fragment_ready_positions[key] = kBeforeAll;
@@ -177,6 +186,15 @@ class CheckpointLoader::Implementation {
     if (parallel_loader_) return parallel_loader_->finish_loading();
     node_loader_->end_node();
     node_loader_->insert_nodes(*store_);
+  }
+
+  void load_replicated_value(ByteReader& reader) {
+    const NodeKey key{reader.read_fixed<std::uint64_t>(),
+                      static_cast<std::uint32_t>(reader.read_varint()),
+                      LabelId(static_cast<std::uint16_t>(reader.read_varint()))};
+    const PropertyUpdate update = read_property<ListFormat::kCheckpoint>(reader);
+    require_valid(reader.is_ok() && store_->replicated.get_store()->load_value(key, update),
+                  "replicated value");
   }
 
   void load_dictionary(ByteReader& reader) {

@@ -25,6 +25,7 @@ class CheckpointWriter::Implementation {
         state_(*std::ranges::lower_bound(store_.epochs, get_retained_epoch(partition, epoch), {},
                                          &EpochState::epoch)),
         walker_(store_, kNodeRoles),
+        replicated_values_(store_.replicated, *state_.catalog, state_.epoch),
         hasher_(Snapshot(store_, state_)),
         pending_dictionaries_(list_dictionaries(state_.catalog->schema)) {}
 
@@ -48,6 +49,7 @@ class CheckpointWriter::Implementation {
       if (budget <= 0) return;
     }
     do {
+      if (write_replicated_value(budget)) continue;
       // The hasher shares no position with the writer, so it also counts what the writer skips.
       // It stays only a few nodes ahead, so that the writer finds their blocks in the CPU cache.
       if (!has_hash_ && (has_all_nodes_ || hasher_.get_node_count() <= node_count_)) {
@@ -137,13 +139,12 @@ class CheckpointWriter::Implementation {
     charge_output(old_size, budget);
   }
 
-  void collect_properties(NodeRole role, const NodeRecord& record, WorkBudget& budget) {
+  void collect_properties(const NodeRecord& record, WorkBudget& budget) {
     ByteWriter writer = properties_.get_writer();
-    if (role == NodeRole::kOwned && record.undo.head < state_.end &&
-        !record.may_have_external_text()) {
+    if (record.undo.head < state_.end && !record.may_have_external_text()) {
       return writer.write_raw(record.get_properties());
     }
-    store_.visit_properties(role, record, state_, budget, [&](const PropertyUpdate& stored) {
+    store_.visit_properties(record, state_, budget, [&](const PropertyUpdate& stored) {
       if (write_property_head(writer, stored)) properties_.write_string(stored.value.text);
     });
   }
@@ -162,8 +163,7 @@ class CheckpointWriter::Implementation {
     if (role == NodeRole::kFragment && !std::ranges::binary_search(ready_fragments_, key))
       return true;
     if (!position_) {
-      collect_properties(role, *record, budget);
-      if (role == NodeRole::kRemote && properties_.get_size() == 0) return true;
+      collect_properties(*record, budget);
       write_tag(CheckpointTag::kNode);
       const std::size_t old_size = chunk_.get_size();
       encode_value(writer_,
@@ -184,6 +184,20 @@ class CheckpointWriter::Implementation {
       if (is_block_done) position_->advance_to(found.end_key);
       if (budget <= 0) return false;
     }
+    return true;
+  }
+
+  // Returns false if there is none left.
+  bool write_replicated_value(WorkBudget& budget) {
+    const std::optional<ReplicatedCursor::Item> item = replicated_values_.read_item(budget);
+    if (!item) return false;
+    const std::size_t old_size = chunk_.get_size();
+    write_tag(CheckpointTag::kReplicatedValue);
+    writer_.write_fixed(item->key.low);
+    writer_.write_varint(item->key.high);
+    writer_.write_varint(item->key.label.value);
+    if (write_property_head(writer_, item->update)) chunk_.write_string(item->update.value.text);
+    charge_output(old_size, budget);
     return true;
   }
 
@@ -259,6 +273,7 @@ class CheckpointWriter::Implementation {
   const Store& store_;
   const EpochState state_;
   NodeWalker walker_;
+  ReplicatedCursor replicated_values_;
   GraphHasher hasher_;
   std::vector<CheckpointDictionary> pending_dictionaries_;
   std::vector<NodeKey> ready_fragments_;  // Sorted.

@@ -3,20 +3,20 @@
 namespace epochgraph::graph_internal {
 namespace {
 
-void insert_node(NodeRole role, NodeRecord& record, Store& store) {
+void insert_node(NodeRole role, NodeRecord& record, std::uint32_t version, Store& store) {
   const LabelId label = record.key.label;
-  NodeTable& table = store.get_table(role, label);
-  require_valid(table.find_record(record.key) == nullptr, "node");
-  table.insert_record(&record);
-  if (role == NodeRole::kRemote) store.remote_nodes.add_key(record.key.low);
   const auto& definitions = store.catalog->schema.get_label(label).properties;
   for (ByteReader reader(record.get_properties()); !reader.is_at_end();) {
     const auto [property, value] = read_property(reader);
-    if (role == NodeRole::kRemote) store.count_remote_value(label, {property, {}}, value);
-    if (role == NodeRole::kOwned && definitions[property.value].is_indexed) {
-      store.indexes.at({label, property}).add_value(value, record.key);
-    }
+    if (!definitions[property.value].is_indexed) continue;
+    if (role == NodeRole::kOwned) store.indexes.at({label, property}).add_value(value, record.key);
+    if (version == 1 && store.catalog->is_replicated(label, property))
+      store.replicated.get_store()->load_value(record.key, {property, value});
   }
+  if (role == NodeRole::kRemote) return NodeRecord::free_record(&record, store.arena);
+  NodeTable& table = store.get_table(role, label);
+  require_valid(table.find_record(record.key) == nullptr, "node");
+  table.insert_record(&record);
 }
 
 }  // namespace
@@ -41,7 +41,7 @@ void NodeLoader::insert_nodes(Store& target) {
     const auto [role, record] = complete_nodes_[index];
     // The position identifies the incarnation, so it must be unique in `target`.
     if (&target != &store_) record->created_position = target.log.advance_clock();
-    insert_node(role, *record, target);
+    insert_node(role, *record, version_, target);
   }
   complete_nodes_.clear();
 }
@@ -53,6 +53,7 @@ void NodeLoader::load_node(ByteReader& reader) {
   const Schema& schema = store_.catalog->schema;
   const LabelId label = node.key.label;
   require_valid(reader.is_ok() && node.role <= NodeRole::kFragment &&
+                    (node.role != NodeRole::kRemote || version_ == 1) &&
                     label.value < schema.labels.size() &&
                     (node.key.high == 0 || schema.get_label(label).id_type == ScalarType::kString),
                 "node");

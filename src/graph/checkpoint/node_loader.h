@@ -14,7 +14,7 @@ class NodeLoader {
  public:
   // The nodes are allocated in the arena of `store`, which also counts their rows.
   NodeLoader(Store& store, std::uint32_t checkpoint_version)
-      : store_(store), list_loader_(store, checkpoint_version) {}
+      : store_(store), version_(checkpoint_version), list_loader_(store, checkpoint_version) {}
 
   // `reader` is after `tag`.
   void load_item(CheckpointTag tag, ByteReader& reader);
@@ -33,6 +33,7 @@ class NodeLoader {
   void load_list(ByteReader& reader);
 
   Store& store_;
+  const std::uint32_t version_;
   ListLoader list_loader_;
   LoadedNode last_node_;
   std::vector<LoadedNode> complete_nodes_;

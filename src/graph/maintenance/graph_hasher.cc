@@ -25,6 +25,15 @@ std::uint64_t hash_text(std::string_view text, WorkBudget& budget) {
 
 std::uint64_t hash_key(const NodeKey& key) { return mix_bits(key.get_hash() + key.high); }
 
+std::uint64_t hash_property(const PropertyUpdate& stored, WorkBudget& budget) {
+  const Scalar& value = stored.value;
+  return hash_field(stored.property.value, value.type == ScalarType::kString
+                                               ? hash_text(value.text, budget)
+                                               : static_cast<std::uint64_t>(value.bits));
+}
+
+static_assert(GraphSample::kShardBits <= ReplicatedColumn::kShardBits);
+
 // With the round's bits reversed, consecutive rounds start in different halves of every range.
 NodeHashRange get_first_shard(std::uint64_t round) {
   std::uint64_t first = 0;
@@ -41,7 +50,10 @@ class GraphHasher::Implementation {
         state_(*snapshot.state_),
         min_element_count_(min_element_count),
         range_(range),
-        walker_(store_, kNodeRoles, range) {}
+        walker_(store_, kNodeRoles, range),
+        replicated_values_(store_.replicated, *state_.catalog, state_.epoch) {
+    replicated_values_.select_hashes(range.first, range.last);
+  }
 
   std::uint64_t get_hash() const { return hash_; }
   std::uint64_t get_node_count() const { return node_count_; }
@@ -50,7 +62,7 @@ class GraphHasher::Implementation {
     do {
       const NodeWalker::Item* item = walker_.peek_item(budget);
       if (item == nullptr) {
-        if (!double_range()) return true;
+        if (!hash_replicated_value(budget) && !double_range()) return true;
       } else if (hash_node(item->role, item->key, budget)) {
         walker_.pop_item();
         position_.reset();
@@ -66,6 +78,7 @@ class GraphHasher::Implementation {
     const std::uint64_t size = range_.last - range_.first + 1;  // 0 for all hashes.
     if (size == 0 || element_count_ >= min_element_count_) return false;
     walker_ = NodeWalker(store_, kNodeRoles, {range_.first ^ size, range_.last ^ size});
+    replicated_values_.select_hashes(range_.first ^ size, range_.last ^ size);
     range_ = {range_.first & ~size, range_.last | size};
     return true;
   }
@@ -86,7 +99,7 @@ class GraphHasher::Implementation {
     }
     if (!position_) {
       position_.emplace();
-      if (role != NodeRole::kFragment) hash_properties(role, *record, budget);
+      if (role == NodeRole::kOwned) hash_properties(*record, budget);
     }
     while (position_->list_index < record->get_lists().size()) {
       hash_block(*record, record->get_lists()[position_->list_index], budget);
@@ -95,18 +108,19 @@ class GraphHasher::Implementation {
     return true;
   }
 
-  void hash_properties(NodeRole role, const NodeRecord& record, WorkBudget& budget) {
-    // The record of a remote node may outlive its last replicated property.
-    bool is_element = role == NodeRole::kOwned;
+  void hash_properties(const NodeRecord& record, WorkBudget& budget) {
     std::uint64_t sum = hash_key(record.key) + hash_text(record.get_id_text(), budget);
-    store_.visit_properties(role, record, state_, budget, [&](const PropertyUpdate& stored) {
-      const Scalar& value = stored.value;
-      sum += hash_field(stored.property.value, value.type == ScalarType::kString
-                                                   ? hash_text(value.text, budget)
-                                                   : static_cast<std::uint64_t>(value.bits));
-      is_element = true;
+    store_.visit_properties(record, state_, budget, [&](const PropertyUpdate& stored) {
+      sum += hash_property(stored, budget);
     });
-    if (is_element) add_element(sum);
+    add_element(sum);
+  }
+
+  // Returns false if there is none left.
+  bool hash_replicated_value(WorkBudget& budget) {
+    const std::optional<ReplicatedCursor::Item> item = replicated_values_.read_item(budget);
+    if (item) add_element(hash_key(item->key) + hash_property(item->update, budget));
+    return item.has_value();
   }
 
   // Hashes rows of the block at `position_`, and advances it.
@@ -175,6 +189,7 @@ class GraphHasher::Implementation {
   const std::uint64_t min_element_count_;
   NodeHashRange range_;  // Includes that of `walker_`.
   NodeWalker walker_;
+  ReplicatedCursor replicated_values_;
   std::optional<ListPosition> position_;  // Present once the current node's properties are hashed.
   std::uint64_t hash_ = 0;
   std::uint64_t element_count_ = 0;

@@ -109,15 +109,13 @@ bool Sweeper::sweep_node(NodeRole role, const NodeKey& key, WorkBudget& budget) 
     unswept_end_ = incarnation_;
     NodeRecord* older = table.find_superseded_record(key, unswept_end_);
     if (is_incarnation_expired_) {
-      const bool is_erased = table.erase_incarnation(*record);
-      if (is_erased && role == NodeRole::kRemote) store_.remote_nodes.remove_key(key.low);
+      table.erase_incarnation(*record);
       NodeRecord::free_record(record, store_.arena);
     }
     record = older;
     if (record != nullptr && budget <= 0) return false;
   }
   if (NodeRecord* record = store_.find_live_node(role, key)) {
-    if (role == NodeRole::kRemote) purge_demoted_properties(record);
     table.replace_record(record, NodeRecord::compact_record(record, store_.arena));
   }
   return true;
@@ -235,27 +233,6 @@ EdgeBlock* Sweeper::purge_insert_epochs(EdgeBlock* block, WorkBudget& budget) {
   block = EdgeBlock::create_block(scratch_rows_, 0, row_count, store_.arena);
   block->undo = undo;
   return block;
-}
-
-// Clears the properties that no retained epoch replicates, and deletes a node without properties.
-void Sweeper::purge_demoted_properties(NodeRecord*& record) {
-  const Catalog& horizon_catalog = *store_.epochs.front().catalog;
-  const LabelId label = record->key.label;
-  std::vector<PropertyUpdate> demoted;
-  for (ByteReader reader(record->get_properties()); !reader.is_at_end();) {
-    const PropertyId property = read_property(reader).property;
-    // A property that the horizon's schema does not declare may be replicated in between.
-    const Schema& schema = horizon_catalog.schema;
-    const bool is_declared = label.value < schema.labels.size() &&
-                             property.value < schema.get_label(label).properties.size();
-    if (is_declared && !horizon_catalog.is_replicated(label, property))
-      demoted.push_back({property, {}});
-  }
-  if (!demoted.empty()) node_writer_.merge_properties(NodeRole::kRemote, record, demoted);
-  if (record->get_properties().empty()) {
-    store_.end_incarnation(NodeRole::kRemote, record, store_.log.advance_clock());
-    store_.request_sweep();
-  }
 }
 
 }  // namespace epochgraph::graph_internal

@@ -1,6 +1,6 @@
 // Garbage collection and compaction: one pass over the partition, about once per retention period
 // while it is being written. A pass purges the rows of deleted neighbors, expired rows, rows that
-// a split moved elsewhere, incarnations, insert epochs and demoted properties that the horizon has
+// a split moved elsewhere, incarnations and insert epochs that the horizon has
 // passed, and empty blocks. It merges small blocks and moves allocations out of sparse slabs. If
 // that leaves many slabs empty, a second pass evacuates adjacent slabs, so that whole huge pages
 // are released.
@@ -12,14 +12,13 @@
 #include <optional>
 
 #include "graph/adjacency/edge_writer.h"
-#include "graph/nodes/node_writer.h"
 #include "graph/store.h"
 
 namespace epochgraph::graph_internal {
 
 class Sweeper {
  public:
-  explicit Sweeper(Store& store) : store_(store), edge_writer_(store), node_writer_(store) {}
+  explicit Sweeper(Store& store) : store_(store), edge_writer_(store) {}
 
   bool has_work() const;
   // Requires has_work().
@@ -39,14 +38,12 @@ class Sweeper {
   void purge_rows(const NodeRecord& record, AdjacencyList& list, EdgeTreeEditor& editor,
                   WorkBudget& budget);
   EdgeBlock* purge_insert_epochs(EdgeBlock* block, WorkBudget& budget);
-  void purge_demoted_properties(NodeRecord*& record);
   bool is_expired(const NodeRecord& record) const {
     return record.get_deleted_position() < store_.epochs.front().end;
   }
 
   Store& store_;
   EdgeWriter edge_writer_;
-  NodeWriter node_writer_;
   RowBuffer scratch_rows_;
   std::optional<NodeWalker> walker_;  // Present during a sweep.
   bool is_releasing_slabs_ = false;

@@ -123,16 +123,12 @@ void NodeTable::supersede_record(NodeRecord* newest, NodeRecord* record) {
   replace_record(newest, record);
 }
 
-bool NodeTable::erase_incarnation(const NodeRecord& record) {
-  if (superseded_records_.erase({record.key, record.created_position}) != 0) return false;
+void NodeTable::erase_incarnation(const NodeRecord& record) {
+  if (superseded_records_.erase({record.key, record.created_position}) != 0) return;
   NodeRecord* older = find_superseded_record(record.key, kNever);
-  if (older == nullptr) {
-    erase_record(record.key);
-    return true;
-  }
+  if (older == nullptr) return erase_record(record.key);
   superseded_records_.erase({older->key, older->created_position});
   replace_record(&record, older);
-  return false;
 }
 
 void NodeTable::erase_record(const NodeKey& key) {

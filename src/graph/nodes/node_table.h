@@ -65,8 +65,8 @@ class NodeTable {
 
   // Makes `record` the successor of the incarnation `newest`.
   void supersede_record(NodeRecord* newest, NodeRecord* record);
-  // Removes any incarnation. Returns true if it was the only one of its node.
-  bool erase_incarnation(const NodeRecord& record);
+  // Removes any incarnation.
+  void erase_incarnation(const NodeRecord& record);
   // Adds a record whose key is not in the table.
   void insert_record(NodeRecord* record);
   // `record` has the key of `old_record`, which may have been freed.

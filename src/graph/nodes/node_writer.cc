@@ -2,15 +2,14 @@
 
 namespace epochgraph::graph_internal {
 
-void NodeWriter::merge_properties(NodeRole role, NodeRecord*& record,
-                                  std::span<const PropertyUpdate> updates) {
+void NodeWriter::merge_properties(NodeRecord*& record, std::span<const PropertyUpdate> updates) {
   properties_.clear();
   ByteWriter writer(properties_);
   bool adds_external_text = false;
   const auto replace_value = [&](const Scalar& old_value) {
     PropertyUpdate stored{updates.front().property, old_value};
     if (const Scalar& value = updates.front().value; value != old_value) {
-      record_change(role, *record, stored, value);
+      record_change(*record, stored, value);
       stored.value = {value.type, value.bits, store_text(value.text, store_.arena)};
       adds_external_text |= is_external_text(value.text);
     }
@@ -29,16 +28,13 @@ void NodeWriter::merge_properties(NodeRole role, NodeRecord*& record,
   while (!updates.empty()) replace_value({});
   const NodeRecord* old_record = std::exchange(
       record, NodeRecord::set_properties(record, properties_, adds_external_text, store_.arena));
-  store_.get_table(role, record->key.label).replace_record(old_record, record);
+  store_.get_table(NodeRole::kOwned, record->key.label).replace_record(old_record, record);
 }
 
-void NodeWriter::record_change(NodeRole role, NodeRecord& record, const PropertyUpdate& old,
-                               const Scalar& value) {
+void NodeWriter::record_change(NodeRecord& record, const PropertyUpdate& old, const Scalar& value) {
   const UndoPosition applied_end = store_.epochs.back().end;
-  if (role == NodeRole::kRemote) {
-    store_.count_remote_value(record.key.label, old, value);
-  } else if (const auto index = store_.indexes.find({record.key.label, old.property});
-             index != store_.indexes.end()) {
+  if (const auto index = store_.indexes.find({record.key.label, old.property});
+      index != store_.indexes.end()) {
     const UndoPosition position = store_.log.advance_clock();
     index->second.retire_value(old.value, record.key, position, applied_end);
     index->second.add_value(value, record.key, position);
@@ -59,10 +55,6 @@ void NodeWriter::delete_node(const NodeKey& key) {
     NodeRecord* record = store_.find_live_node(role, key);
     if (record == nullptr) continue;
     store_.end_incarnation(role, record, position);
-    for (ByteReader reader(record->get_properties());
-         role == NodeRole::kRemote && !reader.is_at_end();) {
-      store_.count_remote_value(key.label, read_property(reader), {});
-    }
     if (role != NodeRole::kOwned) continue;
     for (auto& [target, index] : store_.indexes) {
       if (target.first != key.label) continue;

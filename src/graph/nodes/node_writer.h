@@ -13,16 +13,14 @@ class NodeWriter {
  public:
   explicit NodeWriter(Store& store) : store_(store) {}
 
-  // Merges `updates`, which are sorted by property, into a live node. Moves `record`.
-  void merge_properties(NodeRole role, NodeRecord*& record,
-                        std::span<const PropertyUpdate> updates);
+  // Merges `updates`, which are sorted by property, into a live owned node. Moves `record`.
+  void merge_properties(NodeRecord*& record, std::span<const PropertyUpdate> updates);
   // Deletes the node in every role, and its edges from all lists.
   void delete_node(const NodeKey& key);
 
  private:
   // Ends the record's ownership of the string of `old`.
-  void record_change(NodeRole role, NodeRecord& record, const PropertyUpdate& old,
-                     const Scalar& value);
+  void record_change(NodeRecord& record, const PropertyUpdate& old, const Scalar& value);
 
   Store& store_;
   std::string properties_;

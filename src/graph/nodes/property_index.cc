@@ -42,20 +42,9 @@ std::pair<IndexKey, IndexKey> IndexKey::make_bounds(const ValueRange& range) {
   return {first, last};
 }
 
-std::pair<PropertyIndex::Entries::iterator, bool> PropertyIndex::ensure_entry(const IndexKey& key) {
-  const auto result = entries_.try_emplace(key);
-  if (result.second) nodes_.add_key(key.node_low);
-  return result;
-}
-
-void PropertyIndex::erase_entry(Entries::iterator entry) {
-  nodes_.remove_key(entry->first.node_low);
-  entries_.erase(entry);
-}
-
 void PropertyIndex::add_value(const Scalar& value, const NodeKey& node, UndoPosition position) {
   if (value.is_null()) return;
-  const auto [entry, is_new] = ensure_entry(IndexKey::make_key(value, node));
+  const auto [entry, is_new] = entries_.try_emplace(IndexKey::make_key(value, node));
   entry->second = {.position = is_new ? position : kBeforeAll};
 }
 
@@ -63,9 +52,11 @@ void PropertyIndex::retire_value(const Scalar& value, const NodeKey& node, UndoP
                                  UndoPosition applied_end) {
   if (value.is_null()) return;
   const IndexKey key = IndexKey::make_key(value, node);
-  const auto entry = ensure_entry(key).first;
-  if (entry->second.is_retired == 0 && entry->second.position >= applied_end)
-    return erase_entry(entry);
+  const auto entry = entries_.try_emplace(key).first;
+  if (entry->second.is_retired == 0 && entry->second.position >= applied_end) {
+    entries_.erase(entry);
+    return;
+  }
   entry->second = {.position = position, .is_retired = 1};
   retired_.emplace_back(key, position);
 }
@@ -102,8 +93,7 @@ bool PropertyIndex::has_entries(const ValueRange& range, std::size_t count) cons
 
 std::size_t PropertyIndex::estimate_bytes() const {
   // The nodes of a B-tree are about three quarters full.
-  return (entries_.size() * 4 / 3 + retired_.size()) * sizeof(Entries::value_type) +
-         nodes_.get_byte_size();
+  return (entries_.size() * 4 / 3 + retired_.size()) * sizeof(Entries::value_type);
 }
 
 void PropertyIndex::erase_expired_entries(UndoPosition horizon, WorkBudget& budget) {
@@ -112,7 +102,7 @@ void PropertyIndex::erase_expired_entries(UndoPosition horizon, WorkBudget& budg
     const auto found = entries_.find(retired_.front().first);
     if (found != entries_.end() && found->second.is_retired != 0 &&
         found->second.position == retired_.front().second) {
-      erase_entry(found);
+      entries_.erase(found);
     }
     retired_.pop_front();
   }

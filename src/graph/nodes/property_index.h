@@ -9,7 +9,6 @@
 #include <utility>
 
 #include "graph/memory/undo_log.h"
-#include "graph/nodes/node_filter.h"
 #include "graph/scan.h"
 
 namespace epochgraph::graph_internal {
@@ -41,9 +40,6 @@ class PropertyIndex {
                         bool is_descending, std::span<IndexKey> keys) const;
   // True if there are at least `count` keys that a value in `range` can have.
   bool has_entries(const ValueRange& range, std::size_t count) const;
-  // False only if `node` has no entry. Most nodes of a sparse index are rejected in one cached
-  // read.
-  bool may_contain_node(const NodeKey& node) const { return nodes_.may_contain_key(node.low); }
   std::size_t estimate_bytes() const;
 
   bool has_expired_entries(UndoPosition horizon) const {
@@ -62,12 +58,7 @@ class PropertyIndex {
   };
   using Entries = absl::btree_map<IndexKey, Lifetime>;
 
-  // Returns the entry, and true if it is new.
-  std::pair<Entries::iterator, bool> ensure_entry(const IndexKey& key);
-  void erase_entry(Entries::iterator entry);
-
   Entries entries_;
-  NodeFilter nodes_;  // Of `entries_`.
   std::deque<std::pair<IndexKey, UndoPosition>> retired_;
 };
 

@@ -12,20 +12,12 @@ constexpr std::uint64_t kBatchOverheadBytes = 1024;
 // A WAL record has at most 4 GiB, and a server may gain replicas before it receives the epoch.
 constexpr std::int64_t kMaxBroadcastBytes = std::int64_t{1} << 30;
 
-std::uint64_t count_broadcast_bytes(std::string_view records, const Catalog& catalog) {
+std::uint64_t count_node_delete_bytes(std::string_view records) {
   std::uint64_t byte_count = 0;
-  Record record;
-  const auto is_replicated = [&](const PropertyUpdate& update) {
-    return catalog.is_replicated(record.node.label, update.property);
-  };
   for (ByteReader reader(records); !reader.is_at_end();) {
     const std::string_view bytes = reader.read_string();
     const auto operation = static_cast<Operation>(ByteReader(bytes).read_byte());
-    if (operation == Operation::kDeleteNode ||
-        (operation == Operation::kUpsertNode && !catalog.replicated_properties.empty() &&
-         decode_record(bytes, record) && std::ranges::any_of(record.properties, is_replicated))) {
-      byte_count += bytes.size() + 1;
-    }
+    if (operation == Operation::kDeleteNode) byte_count += bytes.size() + 1;
   }
   return byte_count;
 }
@@ -89,10 +81,10 @@ Status check_broadcast_size(std::string_view records, const Catalog& catalog,
     }
   }
   if (std::cmp_less_equal(records.size() * max_replica_count, limit)) return {};
-  const std::uint64_t byte_count = count_broadcast_bytes(records, catalog);
+  const std::uint64_t byte_count = count_node_delete_bytes(records);
   if (std::cmp_less_equal(byte_count * max_replica_count, limit)) return {};
   return make_error(ErrorCode::kRequestTooLarge,
-                    "{} bytes of node deletes and updates of replicated indexes, for each of {} "
+                    "{} bytes of node deletes, for each of {} "
                     "replicas on one storage server, exceed max_broadcast_bytes ({}); send fewer "
                     "events per request",
                     byte_count, max_replica_count, limit);

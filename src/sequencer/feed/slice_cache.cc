@@ -13,7 +13,7 @@ SliceCache::Slices slice_entry(const raft::SharedBytes& payload, const Catalog& 
   const Result<EpochEntry> entry = decode_from_string<EpochEntry>(payload.get_view());
   std::vector<std::string_view> record_sequences;
   for (const LoggedBatch& batch : entry->batches) record_sequences.push_back(batch.records);
-  return {payload, SlicedRecords(record_sequences, catalog)};
+  return {payload, SlicedRecords(record_sequences, catalog, SliceLayout::kShared)};
 }
 
 }  // namespace

@@ -37,6 +37,7 @@ SliceFeed::SliceFeed(const ServerContext& context, const EpochHistory& history, 
       schedule_(settings.delivery_spacing_us * 1us) {}
 
 void SliceFeed::add_subscription(ServerId server, Subscribe request) {
+  if (!request.partitions.empty()) request.partitions.push_back(kReplicatedSliceId);
   subscriptions_[{server, request.subscription_id}] = {
       .partitions = std::move(request.partitions),
       .window_bytes = std::clamp<std::uint64_t>(request.window_bytes, 1, kMaxWindowBytes),

@@ -119,6 +119,10 @@ bool EpochApplier::run_task_step(ReplicaTask& task) const {
   const DeliveredEpoch& epoch = pending.record.epoch;
   Replica& replica = **task.replica;
   Partition& partition = replica.get_partition();
+  if (partition.has_replicated_work()) {
+    partition.apply_replicated_step(kStepBudget);
+    return true;
+  }
   const std::unique_lock lock(partition.get_latch(), std::try_to_lock);
   if (!lock) return false;
   if (task.state == ReplicaTask::State::kWaiting) {
@@ -126,8 +130,10 @@ bool EpochApplier::run_task_step(ReplicaTask& task) const {
       partition.run_maintenance_step(kStepBudget);
       return true;
     }
-    partition.begin_epoch(epoch.position.epoch, epoch.timestamp, new_catalog_, task.records);
+    partition.begin_epoch(epoch.position.epoch, epoch.timestamp, new_catalog_, task.records,
+                          pending.record.find_slice(kReplicatedSliceId));
     task.state = ReplicaTask::State::kApplying;
+    if (partition.has_replicated_work()) return true;
   }
   if (!partition.apply_step(kStepBudget)) return true;
   replica.record_applied_epoch({epoch.position, pending.wal_position},

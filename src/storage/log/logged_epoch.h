@@ -8,6 +8,7 @@
 #include <string>
 #include <vector>
 
+#include "model/slicer.h"
 #include "storage/replica.h"
 
 namespace epochgraph::storage {

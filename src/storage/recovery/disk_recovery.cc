@@ -43,7 +43,8 @@ bool DiskRecovery::ReplayedEpochs::apply_epochs(Replica& replica,
     }
     const DeliveredEpoch& epoch = pending.record.epoch;
     partition.begin_epoch(epoch.position.epoch, epoch.timestamp, new_catalog,
-                          pending.record.find_slice(replica.get_id()));
+                          pending.record.find_slice(replica.get_id()),
+                          pending.record.find_slice(kReplicatedSliceId));
     do {
       if (!partition.needs_region() || spare_regions.empty()) continue;
       partition.add_region(std::move(spare_regions.back()));

@@ -1,0 +1,240 @@
+#include "graph/nodes/replicated_column.h"
+
+#include <xxhash.h>
+
+#include <cstring>
+
+#include "graph/nodes/bloom_filter.h"
+
+namespace epochgraph::graph_internal {
+namespace {
+
+constexpr std::size_t kSlotsPerFilterWord = 4;
+constexpr WorkBudget kSlotCost = 15;
+constexpr WorkBudget kOldVersionCost = 30;
+
+using TextSize = std::uint32_t;  // Precedes the bytes of a string.
+
+std::size_t count_slot_words(ScalarType id_type) { return id_type == ScalarType::kString ? 4 : 3; }
+
+std::size_t count_shard_words(std::size_t capacity, ScalarType id_type) {
+  return capacity / kSlotsPerFilterWord + capacity * count_slot_words(id_type);
+}
+
+std::size_t get_shard_index(std::uint64_t hash) {
+  return hash >> (64 - ReplicatedColumn::kShardBits);
+}
+
+std::size_t get_filter_index(std::uint64_t hash, std::size_t capacity) {
+  return scale_hash(hash << ReplicatedColumn::kShardBits, capacity / kSlotsPerFilterWord);
+}
+
+}  // namespace
+
+// Refers to these words: NodeKey::low, Version::bits, a stamp, and for a string id NodeKey::high.
+// The stamp is 0 in an empty slot, and otherwise 2 * (the version's first epoch + 1) + is_null.
+struct ReplicatedColumn::Slot {
+  bool is_empty() const { return words[2] == 0; }
+  bool is_expired() const { return get_version().is_null && get_epoch() == Epoch(); }
+  Epoch get_epoch() const { return Epoch(words[2] / 2 - 1); }
+  Version get_version() const { return {static_cast<std::int64_t>(words[1]), words[2] % 2 != 0}; }
+  void set_version(const Version& version, Epoch epoch) const {
+    words[1] = static_cast<std::uint64_t>(version.bits);
+    words[2] = 2 * (epoch.value + 1) + (version.is_null ? 1 : 0);
+  }
+
+  std::uint64_t* words;
+};
+
+ReplicatedColumn::ReplicatedColumn(const Catalog& catalog, const ReplicatedProperty& property)
+    : label_(property.label),
+      id_type_(catalog.schema.get_label(label_).id_type),
+      type_(catalog.schema.get_label(label_).properties[property.property.value].type),
+      seed_(XXH3_64bits(catalog.id_hash_key.data(), catalog.id_hash_key.size())) {}
+
+ReplicatedColumn::~ReplicatedColumn() {
+  if (type_ != ScalarType::kString) return;
+  for (const auto& [key, version] : old_versions_) free_version(version);
+  for (const Shard& shard : shards_) {
+    for (std::size_t index = 0; index < shard.capacity; ++index) {
+      if (const Slot slot = get_slot(shard, index); !slot.is_empty())
+        free_version(slot.get_version());
+    }
+  }
+}
+
+std::uint64_t ReplicatedColumn::estimate_value_bytes(ScalarType id_type, const Scalar& value) {
+  if (value.is_null()) return 0;
+  // A shard is 70% to 87.5% full, and has a filter.
+  const std::size_t slot_bytes = count_slot_words(id_type) * sizeof(std::uint64_t) * 11 / 8;
+  return slot_bytes + (value.type == ScalarType::kString ? 8 + value.text.size() : 0);
+}
+
+std::uint64_t ReplicatedColumn::get_memory_bytes() const {
+  // The nodes of a B-tree are about three quarters full.
+  constexpr std::size_t kOldVersionBytes =
+      sizeof(decltype(old_versions_)::value_type) * 4 / 3 + sizeof(Replacement);
+  return allocated_bytes_ + shards_.size() * sizeof(Shard) +
+         replacements_.size() * kOldVersionBytes;
+}
+
+inline ReplicatedColumn::Slot ReplicatedColumn::get_slot(const Shard& shard,
+                                                         std::size_t index) const {
+  return {&shard.words[shard.capacity / kSlotsPerFilterWord + index * count_slot_words(id_type_)]};
+}
+
+inline NodeKey ReplicatedColumn::get_key(const Slot& slot) const {
+  const std::uint64_t high = id_type_ == ScalarType::kString ? slot.words[3] : 0;
+  return {slot.words[0], static_cast<std::uint32_t>(high), label_};
+}
+
+inline ReplicatedColumn::Slot ReplicatedColumn::find_slot(const Shard& shard, const NodeKey& key,
+                                                          std::uint64_t hash) const {
+  // The order differs for each capacity. Otherwise the keys of a checkpoint, which arrive in the
+  // order of a larger shard, would form one cluster.
+  for (std::size_t index = scale_hash(mix_bits(hash + shard.capacity), shard.capacity);;
+       index = index + 1 == shard.capacity ? 0 : index + 1) {
+    const Slot slot = get_slot(shard, index);
+    if (slot.is_empty() || get_key(slot) == key) return slot;
+  }
+}
+
+ReplicatedColumn::Slot ReplicatedColumn::insert_slot(Shard& shard, const NodeKey& key,
+                                                     std::uint64_t hash) {
+  shard.words[get_filter_index(hash, shard.capacity)] |= make_filter_mask(hash);
+  ++shard.used_count;
+  const Slot slot = find_slot(shard, key, hash);
+  slot.words[0] = key.low;
+  if (id_type_ == ScalarType::kString) slot.words[3] = key.high;
+  return slot;
+}
+
+void ReplicatedColumn::rebuild_shard(Shard& shard, WorkBudget& budget) {
+  const Shard old = std::exchange(shard, {});
+  charge_work(budget, 2 * WorkBudget{old.capacity});
+  const auto is_kept = [](const Slot& slot) { return !slot.is_empty() && !slot.is_expired(); };
+  std::size_t kept_count = 0;
+  for (std::size_t index = 0; index < old.capacity; ++index)
+    kept_count += is_kept(get_slot(old, index)) ? 1 : 0;
+  shard.capacity = (kept_count * 10 / 7 / kSlotsPerFilterWord + 2) * kSlotsPerFilterWord;
+  const std::size_t word_count = count_shard_words(shard.capacity, id_type_);
+  shard.words = std::make_unique<std::uint64_t[]>(word_count);
+  allocated_bytes_ +=
+      (word_count - count_shard_words(old.capacity, id_type_)) * sizeof(std::uint64_t);
+  for (std::size_t index = 0; index < old.capacity; ++index) {
+    const Slot slot = get_slot(old, index);
+    if (!is_kept(slot)) continue;
+    const NodeKey key = get_key(slot);
+    insert_slot(shard, key, compute_hash(key.low))
+        .set_version(slot.get_version(), slot.get_epoch());
+  }
+}
+
+void ReplicatedColumn::expire_slot(Shard& shard, const Slot& slot, WorkBudget& budget) {
+  slot.set_version({}, Epoch());
+  if (++shard.expired_count > shard.used_count / 4) rebuild_shard(shard, budget);
+}
+
+const ReplicatedColumn::Version* ReplicatedColumn::find_old_version(const NodeKey& key,
+                                                                    Epoch epoch) const {
+  const auto successor = old_versions_.upper_bound({key, epoch});
+  if (successor == old_versions_.begin()) return nullptr;
+  const auto& [version_key, version] = *std::prev(successor);
+  return version_key.first == key ? &version : nullptr;
+}
+
+inline ReplicatedColumn::Version ReplicatedColumn::find_version(const Slot& slot,
+                                                                Epoch epoch) const {
+  if (slot.is_empty()) return {};
+  if (slot.get_epoch() <= epoch) return slot.get_version();
+  const Version* version = find_old_version(get_key(slot), epoch);
+  return version != nullptr ? *version : Version();
+}
+
+ReplicatedColumn::Version ReplicatedColumn::create_version(const Scalar& value) {
+  if (value.is_null() || type_ != ScalarType::kString) return {value.bits, value.is_null()};
+  const auto size = static_cast<TextSize>(value.text.size());
+  auto* bytes = new char[sizeof(size) + size];
+  std::memcpy(bytes, &size, sizeof(size));
+  value.text.copy(bytes + sizeof(size), size);
+  allocated_bytes_ += sizeof(size) + size;
+  return {reinterpret_cast<std::intptr_t>(bytes), false};
+}
+
+void ReplicatedColumn::free_version(const Version& version) {
+  if (version.is_null || type_ != ScalarType::kString) return;
+  allocated_bytes_ -= sizeof(TextSize) + decode_version(version).text.size();
+  delete[] reinterpret_cast<char*>(version.bits);
+}
+
+inline Scalar ReplicatedColumn::decode_version(const Version& version) const {
+  if (version.is_null) return {};
+  if (type_ != ScalarType::kString) return {type_, version.bits, {}};
+  const auto* bytes = reinterpret_cast<const char*>(version.bits);
+  TextSize size = 0;
+  std::memcpy(&size, bytes, sizeof(size));
+  return Scalar::make_string({bytes + sizeof(size), size});
+}
+
+Scalar ReplicatedColumn::get_value(const NodeKey& key, Epoch epoch) const {
+  if (shards_.empty()) return {};
+  const std::uint64_t hash = compute_hash(key.low);
+  const Shard& shard = shards_[get_shard_index(hash)];
+  if (shard.capacity == 0 ||
+      !has_filter_bits(shard.words[get_filter_index(hash, shard.capacity)], hash)) {
+    return {};
+  }
+  return decode_version(find_version(find_slot(shard, key, hash), epoch));
+}
+
+void ReplicatedColumn::read_shard(std::size_t shard_index, Epoch epoch,
+                                  std::vector<Entry>& entries) const {
+  if (shards_.empty()) return;
+  const Shard& shard = shards_[shard_index];
+  for (std::size_t index = 0; index < shard.capacity; ++index) {
+    const Slot slot = get_slot(shard, index);
+    const Version version = find_version(slot, epoch);
+    if (!version.is_null) entries.push_back({get_key(slot), decode_version(version)});
+  }
+}
+
+void ReplicatedColumn::set_value(const NodeKey& key, const Scalar& value, Epoch epoch,
+                                 WorkBudget& budget) {
+  charge_work(budget, kSlotCost + compute_byte_cost(value.text.size()));
+  const Scalar old_value = get_value(key, epoch);
+  if (value == old_value) return;
+  value_bytes_ += estimate_value_bytes(id_type_, value) - estimate_value_bytes(id_type_, old_value);
+  shards_.resize(kShardCount);
+  const std::uint64_t hash = compute_hash(key.low);
+  Shard& shard = shards_[get_shard_index(hash)];
+  if (std::size_t{shard.used_count} * 8 + 8 > std::size_t{shard.capacity} * 7)
+    rebuild_shard(shard, budget);
+  const Slot slot = find_slot(shard, key, hash);
+  if (slot.is_empty()) {
+    insert_slot(shard, key, hash);
+  } else if (slot.is_expired()) {
+    --shard.expired_count;
+  } else if (slot.get_epoch() == epoch) {
+    free_version(slot.get_version());
+    if (value.is_null() && find_old_version(key, epoch) == nullptr)
+      return expire_slot(shard, slot, budget);
+  } else {
+    charge_work(budget, kOldVersionCost);
+    replacements_.push_back({{key, slot.get_epoch()}, epoch});
+    old_versions_.emplace(replacements_.back().replaced, slot.get_version());
+  }
+  slot.set_version(create_version(value), epoch);
+}
+
+void ReplicatedColumn::free_oldest_version(WorkBudget& budget) {
+  charge_work(budget, kSlotCost + kOldVersionCost);
+  const auto [replaced, epoch] = replacements_.front();
+  replacements_.pop_front();
+  free_version(old_versions_.extract(replaced).mapped());
+  const std::uint64_t hash = compute_hash(replaced.first.low);
+  Shard& shard = shards_[get_shard_index(hash)];
+  const Slot slot = find_slot(shard, replaced.first, hash);
+  if (slot.get_epoch() == epoch && slot.get_version().is_null) expire_slot(shard, slot, budget);
+}
+
+}  // namespace epochgraph::graph_internal

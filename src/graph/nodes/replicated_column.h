@@ -1,0 +1,106 @@
+// The values of one node property for the nodes of all partitions, at all retained epochs. A hash
+// table in kShardCount shards holds the newest version of each node. A shard is rebuilt by itself,
+// together with its Bloom filter, so the filter grows and shrinks with the values.
+// Threads: const functions may run concurrently.
+// Ownership: a returned string stays valid until the horizon passes the epoch of the read.
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include <cstdint>
+#include <deque>
+#include <memory>
+#include <utility>
+#include <vector>
+
+#include "base/work_budget.h"
+#include "model/catalog.h"
+
+namespace epochgraph::graph_internal {
+
+class ReplicatedColumn {
+ public:
+  static constexpr int kShardBits = 9;
+  static constexpr std::size_t kShardCount = 1 << kShardBits;
+
+  struct Entry {
+    NodeKey key;
+    Scalar value;
+  };
+
+  ReplicatedColumn(const Catalog& catalog, const ReplicatedProperty& property);
+  ~ReplicatedColumn();
+  ReplicatedColumn(const ReplicatedColumn&) = delete;
+  ReplicatedColumn& operator=(const ReplicatedColumn&) = delete;
+
+  // The average memory of one node's `value`, if the node's id has `id_type`.
+  static std::uint64_t estimate_value_bytes(ScalarType id_type, const Scalar& value);
+
+  ScalarType get_type() const { return type_; }
+  Scalar get_value(const NodeKey& key, Epoch epoch) const;
+  // Appends the non-null values of one shard, in no specified order.
+  void read_shard(std::size_t shard_index, Epoch epoch, std::vector<Entry>& entries) const;
+  // `epoch` is at least that of all earlier calls.
+  void set_value(const NodeKey& key, const Scalar& value, Epoch epoch, WorkBudget& budget);
+
+  bool has_expired_version(Epoch horizon) const {
+    return !replacements_.empty() && replacements_.front().epoch <= horizon;
+  }
+  // Requires has_expired_version.
+  void free_oldest_version(WorkBudget& budget);
+
+  // The sum of estimate_value_bytes over the newest values.
+  std::uint64_t get_value_bytes() const { return value_bytes_; }
+  // Includes old versions.
+  std::uint64_t get_memory_bytes() const;
+
+ private:
+  struct Version {
+    std::int64_t bits = 0;  // Of a number, or the address of a string.
+    bool is_null = true;
+  };
+  struct Slot;
+  // `words` is the filter, followed by `capacity` slots with linear probing.
+  struct Shard {
+    std::unique_ptr<std::uint64_t[]> words;
+    std::uint32_t capacity = 0;
+    std::uint32_t used_count = 0;
+    std::uint32_t expired_count = 0;
+  };
+  // A node, and the first epoch of one of its versions.
+  using VersionKey = std::pair<NodeKey, Epoch>;
+  struct Replacement {
+    VersionKey replaced;
+    Epoch epoch;
+  };
+
+  std::uint64_t compute_hash(std::uint64_t key_low) const { return mix_bits(key_low ^ seed_); }
+  Slot get_slot(const Shard& shard, std::size_t index) const;
+  NodeKey get_key(const Slot& slot) const;
+  // The slot of `key`, or the empty slot that ends its probe sequence. Requires a capacity.
+  Slot find_slot(const Shard& shard, const NodeKey& key, std::uint64_t hash) const;
+  // `key` is not in `shard`, which has room for it.
+  Slot insert_slot(Shard& shard, const NodeKey& key, std::uint64_t hash);
+  // Drops the expired slots, and leaves room for a quarter more slots.
+  void rebuild_shard(Shard& shard, WorkBudget& budget);
+  // `slot` is null at all retained epochs, and has no old version.
+  void expire_slot(Shard& shard, const Slot& slot, WorkBudget& budget);
+  // The newest old version of `key` that began at or before `epoch`, or null.
+  const Version* find_old_version(const NodeKey& key, Epoch epoch) const;
+  Version find_version(const Slot& slot, Epoch epoch) const;
+  Version create_version(const Scalar& value);
+  void free_version(const Version& version);
+  Scalar decode_version(const Version& version) const;
+
+  const LabelId label_;
+  const ScalarType id_type_;
+  const ScalarType type_;
+  const std::uint64_t seed_;
+  std::vector<Shard> shards_;  // Empty until the first value.
+  absl::btree_map<VersionKey, Version> old_versions_;
+  std::deque<Replacement> replacements_;  // One for each of `old_versions_`, in epoch order.
+  std::uint64_t value_bytes_ = 0;
+  std::uint64_t allocated_bytes_ = 0;  // Of shards and strings.
+};
+
+}  // namespace epochgraph::graph_internal

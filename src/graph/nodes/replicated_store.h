@@ -1,0 +1,87 @@
+// One copy of all replicated properties, for the epochs from its horizon to its applied epoch. The
+// contents are a function of the log alone, so the partitions of a server share one copy, and
+// whichever reaches an epoch first applies it. See journal/replicated-indexes.md.
+// Threads: any. No other lock is acquired under `latch_`, so callers may hold partition latches.
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include <limits>
+#include <memory>
+#include <mutex>
+#include <vector>
+
+#include "base/shared_latch.h"
+#include "graph/nodes/replicated_column.h"
+#include "model/record.h"
+
+namespace epochgraph::graph_internal {
+
+// One partition's progress through the records of an epoch. The records of different partitions
+// may differ, but not in those for which changes_replicated_values is true.
+struct ReplicatedEpoch {
+  Epoch epoch;
+  CatalogPtr catalog;
+  ByteReader records{{}};
+  std::uint64_t change_count = 0;  // Of the records that have been read.
+};
+
+class ReplicatedStore {
+ public:
+  // Has no values at `epoch`, unless load_value adds them.
+  ReplicatedStore(CatalogPtr catalog, Epoch epoch);
+
+  // A pin keeps the horizon at or below `epoch`. Returns false, and adds none, unless the store has
+  // all epochs from `epoch` to `last_epoch`.
+  bool add_pin(Epoch epoch, Epoch last_epoch);
+  void remove_pin(Epoch epoch);
+
+  // The reads require a pin at or below `epoch`, which also keeps the returned strings valid.
+  Scalar get_value(const NodeKey& key, PropertyId property, Epoch epoch) const;
+  // See ReplicatedColumn::read_shard.
+  void read_shard(const ReplicatedProperty& property, std::size_t shard_index, Epoch epoch,
+                  std::vector<ReplicatedColumn::Entry>& entries) const;
+
+  // Only before the store is shared and before it applies an epoch. Returns false if the property
+  // is not replicated, or has another type.
+  bool load_value(const NodeKey& key, const PropertyUpdate& update);
+  // Applies the changes of `next` that no other partition has applied, and frees expired versions.
+  // The store has the predecessor of the epoch. Returns true once it has the epoch.
+  bool apply_step(ReplicatedEpoch& next, WorkBudget& budget);
+
+  Epoch get_applied_epoch() const;
+  std::uint64_t get_value_bytes(const ReplicatedProperty& property) const;
+  std::uint64_t get_memory_bytes() const;
+
+ private:
+  static constexpr Epoch kNoEnd{std::numeric_limits<std::uint64_t>::max()};
+
+  // A property is replicated at the epochs below `end_epoch` since its previous period.
+  struct Period {
+    ReplicatedProperty property;
+    Epoch end_epoch = kNoEnd;
+    std::unique_ptr<ReplicatedColumn> column;
+  };
+
+  ReplicatedColumn* find_column(const ReplicatedProperty& property, Epoch epoch) const;
+  // apply_step for the duration of one hold of the latch.
+  bool apply_slice(ReplicatedEpoch& next, WorkBudget& budget);
+  void update_periods(const Catalog& catalog, Epoch epoch);
+  void apply_change(const Record& record, WorkBudget& budget);
+  bool has_garbage() const;
+  void free_garbage(WorkBudget& budget);
+
+  mutable SharedLatch latch_;    // Changes of `periods_` and of the columns hold it and `mutex_`.
+  std::vector<Period> periods_;  // Sorted by property and end_epoch.
+
+  alignas(kCacheLineAlignment) mutable std::mutex mutex_;  // Guards the fields below.
+  CatalogPtr catalog_;                                     // Of `open_epoch_`.
+  Epoch horizon_;
+  Epoch applied_epoch_;
+  Epoch open_epoch_;                // The epoch that is being applied, or `applied_epoch_`.
+  std::uint64_t change_count_ = 0;  // The applied changes of `open_epoch_`.
+  std::uint64_t freed_count_ = 0;   // The versions that `open_epoch_` has freed.
+  absl::btree_map<Epoch, std::size_t> pin_counts_;
+};
+
+}  // namespace epochgraph::graph_internal

@@ -1,0 +1,36 @@
+#include "graph/nodes/replicated_store_pool.h"
+
+#include "graph/nodes/replicated_view.h"
+
+namespace epochgraph {
+
+using namespace graph_internal;
+
+ReplicatedStorePool::Statistics ReplicatedStorePool::get_statistics() const {
+  const std::lock_guard lock(mutex_);
+  Statistics statistics;
+  for (const std::weak_ptr<ReplicatedStore>& entry : stores_) {
+    const std::shared_ptr<ReplicatedStore> store = entry.lock();
+    if (store == nullptr) continue;
+    ++statistics.copy_count;
+    statistics.byte_count += store->get_memory_bytes();
+  }
+  return statistics;
+}
+
+void ReplicatedStorePool::add_store(const std::shared_ptr<ReplicatedStore>& store) {
+  const std::lock_guard lock(mutex_);
+  std::erase_if(stores_, [](const auto& entry) { return entry.expired(); });
+  stores_.push_back(store);
+}
+
+void ReplicatedStorePool::select_store(ReplicatedPin& pin, Epoch last_epoch) {
+  const std::lock_guard lock(mutex_);
+  for (const std::weak_ptr<ReplicatedStore>& entry : stores_) {
+    const std::shared_ptr<ReplicatedStore> store = entry.lock();
+    if (store == pin.get_store()) return;
+    if (store != nullptr && pin.move_to(store, pin.get_epoch(), last_epoch)) return;
+  }
+}
+
+}  // namespace epochgraph
