@@ -84,7 +84,8 @@ void Applier::decode_next_record(DecodedRecord& decoded) {
   const Catalog& catalog = *store_.catalog;
   const NodeKey from = decoded.node = catalog.make_key(record.node.label, record.node.id);
   if (!record.is_edge_operation()) {
-    add_target({&store_.get_table(NodeRole::kOwned, from.label), from});
+    if (record.operation == Operation::kDeleteNode) store_.tombstones.prefetch_filter(from);
+    if (store_.is_owner(from)) add_target({&store_.get_table(NodeRole::kOwned, from.label), from});
     return;
   }
   const NodeKey to = catalog.make_key(record.target.label, record.target.id);
@@ -121,10 +122,11 @@ void Applier::advance_prefetches(DecodedRecord& decoded) {
 void Applier::apply_record(const DecodedRecord& decoded) {
   const Record& record = decoded.record;
   if (record.operation == Operation::kDeleteNode) {
-    add_to_digest(decoded.node.get_hash() +
-                  (store_.find_live_node(NodeRole::kOwned, decoded.node) != nullptr ? 1 : 0));
+    const bool is_live = store_.is_owner(decoded.node) &&
+                         store_.find_live_node(NodeRole::kOwned, decoded.node) != nullptr;
+    add_to_digest(decoded.node.get_hash() + (is_live ? 1 : 0));
     node_writer_.delete_node(decoded.node);
-    node_activities_.erase(decoded.node);
+    if (is_live) node_activities_.erase(decoded.node);
   } else if (record.operation == Operation::kUpsertNode && store_.is_owner(decoded.node)) {
     upsert_owned_node(record, decoded.node);
   }

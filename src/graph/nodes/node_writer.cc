@@ -51,16 +51,15 @@ void NodeWriter::record_change(NodeRecord& record, const PropertyUpdate& old, co
 void NodeWriter::delete_node(const NodeKey& key) {
   const UndoPosition position = store_.log.advance_clock();
   store_.tombstones.add_tombstone(key, position);
-  for (const NodeRole role : kNodeRoles) {
-    NodeRecord* record = store_.find_live_node(role, key);
-    if (record == nullptr) continue;
-    store_.end_incarnation(role, record, position);
-    if (role != NodeRole::kOwned) continue;
-    for (auto& [target, index] : store_.indexes) {
-      if (target.first != key.label) continue;
-      index.retire_value(record->get_latest_property(target.second), key, position,
-                         store_.epochs.back().end);
-    }
+  const NodeRole role = store_.is_owner(key) ? NodeRole::kOwned : NodeRole::kFragment;
+  NodeRecord* record = store_.find_live_node(role, key);
+  if (record == nullptr) return;
+  store_.end_incarnation(role, record, position);
+  if (role != NodeRole::kOwned) return;
+  for (auto& [target, index] : store_.indexes) {
+    if (target.first != key.label) continue;
+    index.retire_value(record->get_latest_property(target.second), key, position,
+                       store_.epochs.back().end);
   }
 }
 

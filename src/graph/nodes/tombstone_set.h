@@ -1,18 +1,19 @@
 // The node deletes whose edges have not all been purged from their neighbors' lists.
 // A row is dead if its neighbor has a tombstone that follows the row's last write. Rows carry no
 // position: the few that are written while their neighbor has a tombstone are listed here.
+// Every partition records every delete, so that costs only an append and one word of a filter.
 #pragma once
 
 #include <absl/container/btree_map.h>
 #include <absl/container/btree_set.h>
 
 #include <bitset>
-#include <memory>
 #include <utility>
 #include <vector>
 
 #include "base/hash.h"
 #include "graph/adjacency/edge_block.h"
+#include "graph/nodes/bloom_filter.h"
 #include "graph/nodes/node_record.h"
 
 namespace epochgraph::graph_internal {
@@ -30,10 +31,12 @@ struct ListId {
 struct Tombstone {
   NodeKey key;
   UndoPosition position;
+  auto operator<=>(const Tombstone&) const = default;
 };
 
 class TombstoneSet {
  public:
+  // `position` follows all tombstones so far.
   void add_tombstone(const NodeKey& key, UndoPosition position);
   // Called for every write of a row. `position` follows all tombstones so far.
   void record_write(const ListId& list, const EdgeKey& key, UndoPosition position);
@@ -41,53 +44,53 @@ class TombstoneSet {
   void begin_sweep();
   void finish_sweep();
 
-  std::size_t get_size() const { return swept_.tombstones.size() + pending_.tombstones.size(); }
+  std::size_t get_size() const { return swept_.sequence.size() + pending_.sequence.size(); }
   // The first tombstone at or after `begin`, or null. Valid until a tombstone is added or dropped.
   const Tombstone* find_next(UndoPosition begin) const;
   // False if no row with a neighbor of `label` is dead.
-  bool has_label(LabelId label) const { return filter_ != nullptr && filter_->labels[label.value]; }
-
-  // Prefetches what find_death and record_write read first for a row of `neighbor`.
-  void prefetch_filter(const NodeKey& neighbor) const {
-    if (filter_ == nullptr) return;
-    prefetch_bytes(
-        reinterpret_cast<const char*>(&filter_->keys) + get_filter_index(neighbor.low) / 8, 1);
+  bool has_label(LabelId label) const { return labels_[label.value]; }
+  // False only if no tombstone has this NodeKey::low.
+  bool may_contain_key(std::uint64_t key_low) const {
+    const std::uint64_t hash = compute_hash(key_low);
+    return has_filter_bits(filter_[scale_hash(hash, filter_.size())], hash);
   }
-  // The position of the tombstone that deleted row `index`, or kNever. Requires has_label.
+
+  // Prefetches what add_tombstone, find_death and record_write access first for `key`.
+  void prefetch_filter(const NodeKey& key) const {
+    prefetch_bytes(&filter_[scale_hash(compute_hash(key.low), filter_.size())], 1);
+  }
+  // The position of the tombstone that deleted row `index`, or kNever.
   UndoPosition find_death(const ListId& list, const EdgeBlock& block, std::size_t index) const {
-    if (!filter_->keys[get_filter_index(block.get_neighbor_low(index))]) return kNever;
+    if (!may_contain_key(block.get_neighbor_low(index))) return kNever;
     return search_death(list, block.get_key(index));
   }
 
  private:
-  static constexpr int kFilterIndexBits = 18;
-
   struct Generation {
     // The first tombstone of `key` at or after `begin`, or kNever.
     UndoPosition find_tombstone(const NodeKey& key, UndoPosition begin) const;
 
-    absl::btree_set<std::pair<NodeKey, UndoPosition>> tombstones;
-    std::vector<Tombstone> sequence;  // The same, by position.
+    std::vector<Tombstone> sequence;  // By position.
+    // All of `sequence` but its last few, which are inserted together to share cache misses.
+    absl::btree_set<Tombstone> by_key;
     // The last write of each row whose neighbor's newest tombstone was then in this generation.
     absl::btree_map<std::pair<ListId, EdgeKey>, UndoPosition> writes;
   };
-  struct Filter {
-    void add_key(const NodeKey& key);
 
-    std::bitset<kMaxLabelCount> labels;
-    std::bitset<std::size_t{1} << kFilterIndexBits> keys;
-  };
-
-  static std::size_t get_filter_index(std::uint64_t key_low) {
-    return key_low * kGoldenRatioBits >> (64 - kFilterIndexBits);
+  static std::uint64_t compute_hash(std::uint64_t key_low) {
+    const std::uint64_t product = key_low * kGoldenRatioBits;
+    return product ^ product >> 28;
   }
+  void add_to_filter(const NodeKey& key);
+  // Sizes the filter for the current tombstones, unless there are too many for one step.
+  void rebuild_filter();
   UndoPosition find_tombstone(const NodeKey& key, UndoPosition begin) const;
   UndoPosition search_death(const ListId& list, const EdgeKey& key) const;
 
   Generation swept_;
   Generation pending_;
-  std::unique_ptr<Filter> filter_;          // Of all tombstones; null if there are none.
-  std::unique_ptr<Filter> pending_filter_;  // Replaces `filter_` after the sweep.
+  std::vector<std::uint64_t> filter_{0};
+  std::bitset<kMaxLabelCount> labels_;
 };
 
 }  // namespace epochgraph::graph_internal
