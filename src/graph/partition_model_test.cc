@@ -457,7 +457,7 @@ class ModelCheck {
 
 TEST(PartitionModelTest, ReadsEqualReferenceGraph) {
   const char* seed_count_text = std::getenv("GRAPH_TEST_SEEDS");
-  const std::uint64_t seed_count = seed_count_text != nullptr ? std::stoull(seed_count_text) : 24;
+  const std::uint64_t seed_count = seed_count_text != nullptr ? std::stoull(seed_count_text) : 36;
   const auto first_seed = static_cast<std::uint64_t>(GTEST_FLAG_GET(random_seed));
   Coverage coverage;
   for (std::uint64_t seed = first_seed; seed < first_seed + seed_count; ++seed) {
