@@ -4,6 +4,7 @@
 
 #include <cstdint>
 #include <optional>
+#include <string>
 #include <string_view>
 #include <vector>
 
@@ -25,6 +26,27 @@ enum class ReadKind : std::uint8_t {
   kExport,  // The payloads are those of model/export_format.h.
 };
 
+// Lets the receiver send the rows of its reply to the servers of their next hop. Such a request is
+// a branch. It has the same request_id, and its reply goes directly to the gateway.
+struct ReadForwarding {
+  std::uint64_t route_key = 0;          // See ReplyRouteAnnouncement.
+  std::uint64_t branch_id = 0;          // Random; 0 in the gateway's own request.
+  std::uint32_t max_request_count = 0;  // Of all branches that descend from this request.
+  std::vector<ServerId> servers;        // In the order of the gateway's preference.
+};
+
+struct ReadBranch {
+  std::uint64_t branch_id = 0;
+  ServerId server;
+  std::string rows;  // The gateway continues with them if the branch fails.
+};
+
+// The replies of branches with `route_key` go to the sender, which repeats this every second.
+struct ReplyRouteAnnouncement {
+  static constexpr MessageType kType = 106;
+  std::uint64_t route_key = 0;
+};
+
 struct ReadRequest {
   static constexpr MessageType kType = 100;
   std::uint64_t request_id = 0;  // Unique among the sender's requests, also across its restarts.
@@ -37,6 +59,10 @@ struct ReadRequest {
   ReadPriority priority = ReadPriority::kInteractive;
   ReadKind kind = ReadKind::kQuery;
   std::string_view payload;
+  std::optional<ReadForwarding> forwarding;
+
+  // A branch is refused where another request would be held or move to the background.
+  bool is_branch() const { return forwarding && forwarding->branch_id != 0; }
 };
 
 // The numeric values are part of the wire format.
@@ -59,10 +85,12 @@ struct ReadReply {
   static constexpr MessageType kType = 101;
   std::uint64_t request_id = 0;
   ReadStatus status = ReadStatus::kOk;
-  Epoch applied_epoch;           // Of the replica, when it replied.
-  TimestampMs applied_time = 0;  // With kOk: the timestamp of applied_epoch, or 0 if unknown.
-  std::string_view payload;      // With kOk.
-  std::optional<Error> error;    // With kQueryError and kDeclined.
+  Epoch applied_epoch;               // Of the replica, when it replied.
+  TimestampMs applied_time = 0;      // With kOk: the timestamp of applied_epoch, or 0 if unknown.
+  std::string_view payload;          // With kOk.
+  std::optional<Error> error;        // With kQueryError and kDeclined.
+  std::uint64_t branch_id = 0;       // Of the request.
+  std::vector<ReadBranch> branches;  // With kOk: the requests that have the rest of its rows.
 };
 
 // Stops a held or running request, which then gets no reply. Worth sending only for long reads.

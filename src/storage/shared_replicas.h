@@ -11,6 +11,7 @@
 #include <vector>
 
 #include "io/event_loop.h"
+#include "storage/reads/reply_routes.h"
 #include "storage/replica.h"
 
 namespace epochgraph::storage {
@@ -63,6 +64,7 @@ class SharedReplicas {
 
   EventLoop& main_loop_;
   LaggingHandler on_lagging_;
+  ReplyRoutes reply_routes_;
   std::mutex mutex_;
   ReplicaDirectory directory_;  // Guarded by mutex_.
   alignas(kCacheLineAlignment) std::atomic<std::uint64_t> directory_version_ = 1;

@@ -26,6 +26,8 @@ void append_counter(MetricSamples& samples, std::string_view name, const char* h
 
 void ReadMetrics::append_samples(MetricSamples& samples) const {
   append_counter(samples, "reads", "Sub-requests received.", read_count);
+  append_counter(samples, "forwarded_reads", "Sub-requests sent to the server of their next hop.",
+                 forwarded_read_count);
   append_counter(samples, "held_reads", "Sub-requests that waited for their epoch.",
                  held_read_count);
   append_counter(samples, "backlogged_reads",

@@ -32,6 +32,7 @@ struct StorageMetrics {
 // Of one StorageReader.
 struct ReadMetrics {
   std::uint64_t read_count = 0;
+  std::uint64_t forwarded_read_count = 0;
   std::uint64_t held_read_count = 0;
   std::uint64_t backlogged_read_count = 0;
   std::uint64_t background_read_count = 0;

@@ -12,6 +12,10 @@ StorageReader::StorageReader(const ServerContext& context, const StorageSettings
   });
   context.messenger.register_handler<ReadCancel>(
       [this](ServerId sender, ReadCancel&& cancel) { service_->handle_cancel(sender, cancel); });
+  context.messenger.register_handler<ReplyRouteAnnouncement>(
+      [this](ServerId sender, ReplyRouteAnnouncement&& announcement) {
+        service_->get_replier().handle_announcement(sender, announcement);
+      });
 }
 
 StorageReader::~StorageReader() = default;

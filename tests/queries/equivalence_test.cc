@@ -128,6 +128,7 @@ TEST_P(EquivalenceTest, OptimizedAndPlainSpellingsAgree) {
                        .server_count = (seed + 1) / 2,
                        .work_budget = 1 + draw_below(300),
                        .reply_order_seed = seed,
+                       .forwards_hops = seed >= 4,
                        .settings = {.max_event_loop_steps = seed % 3 == 0 ? 0 : 50'000,
                                     .threshold_shift = seed == 4 ? 6 : 0}});
   for (int id = 0; id < kAccountCount; ++id) graph.add_account(id, id % 40, draw_below(3), id);

@@ -10,6 +10,7 @@
 #include "model/event_parser.h"
 #include "model/schema_json.h"
 #include "model/slicer.h"
+#include "query/subrequest/hop_forwarding.h"
 
 namespace epochgraph {
 namespace {
@@ -131,6 +132,27 @@ std::string_view InProcessCluster::run_fragment(PartitionId partition, std::stri
   return finish_fragment(fragment);
 }
 
+std::string InProcessCluster::run_forwarding_fragment(PartitionId partition,
+                                                      std::string_view request, Epoch epoch,
+                                                      std::size_t max_request_count) {
+  const std::string_view reply = run_fragment(partition, request, epoch);
+  std::vector<ServerId> servers;
+  for (ServerId id; id.value < servers_.size(); ++id) servers.push_back(id);
+  const std::optional<SplitReply> split =
+      split_reply(plan_cache_, catalogs_.at(epoch.value)->version, request, reply,
+                  {servers, max_request_count});
+  if (!split) return std::string(reply);
+  ReplyMerger merger;
+  merger.try_add_reply(split->remaining_reply);
+  for (const ForwardedRequest& branch : split->requests) {
+    const std::string branch_reply = run_forwarding_fragment(
+        branch.partition, branch.request, epoch, max_request_count / split->requests.size() - 1);
+    if (random_() % 8 == 0 || !merger.try_add_reply(branch_reply))
+      merger.add_rows(branch.reply_rows);
+  }
+  return merger.encode_reply();
+}
+
 std::string_view InProcessCluster::finish_fragment(FragmentExecution& fragment) const {
   for (; !fragment.is_done(); fragment.run(options_.work_budget)) {
     if (slice_callback) slice_callback();
@@ -195,7 +217,13 @@ Result<QueryOutcome> InProcessCluster::run_query(std::string_view text, const Va
     for (bool is_ready = state != ExecutionState::kWaiting; !is_ready; pending.pop_front()) {
       GRAPH_CHECK(!pending.empty(), "the query waits, but no sub-request is outstanding");
       const SubRequest& request = pending.front();
-      const std::string_view reply = run_fragment(request.partition, request.bytes, epoch);
+      std::string merged_reply;
+      if (options_.forwards_hops) {
+        merged_reply = run_forwarding_fragment(request.partition, request.bytes, epoch, 24);
+      }
+      const std::string_view reply = options_.forwards_hops
+                                         ? merged_reply
+                                         : run_fragment(request.partition, request.bytes, epoch);
       is_ready = execution_.add_reply(request.id, reply);
       if (is_shuffled) execution_.add_reply(request.id, reply);
     }

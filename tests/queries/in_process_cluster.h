@@ -22,6 +22,7 @@ struct InProcessOptions {
   bool serves_only_target = false;
   WorkBudget work_budget = 50'000;     // Of each slice, on both sides.
   std::uint32_t reply_order_seed = 0;  // Other than 0: replies arrive shuffled, and twice.
+  bool forwards_hops = false;          // Some forwarded requests fail.
   bool replicates_indexes = true;
   bool retains_epochs = false;  // Earlier epochs stay readable.
   QuerySettings settings;
@@ -74,6 +75,9 @@ class InProcessCluster {
   class Server;
 
   InProcessCluster(const InProcessOptions& options, CatalogPtr catalog);
+  // Like run_fragment, but merges the replies of up to `max_request_count` forwarded requests.
+  std::string run_forwarding_fragment(PartitionId partition, std::string_view request, Epoch epoch,
+                                      std::size_t max_request_count);
   std::string_view finish_fragment(FragmentExecution& fragment) const;
   void run_batch(Server& server, Epoch epoch);
   void apply_epoch(std::string_view records, CatalogPtr new_catalog);

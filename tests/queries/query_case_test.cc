@@ -127,6 +127,7 @@ TEST(QueryCases, EveryLayoutReturnsTheExpectedRowsInTheSameOrder) {
       {"61 partitions", {.partition_count = 61}},
       {"2 servers, shortest slices",
        {.partition_count = 4, .server_count = 2, .work_budget = 1, .reply_order_seed = 1}},
+      {"forwarded hops", {.partition_count = 6, .server_count = 3, .forwards_hops = true}},
       {"lagging partitions", {.partition_count = 6, .server_count = 2, .serves_only_target = true}},
       {"local indexes", {.partition_count = 4, .reply_order_seed = 2, .replicates_indexes = false}},
       {"all evaluations are long", {.partition_count = 4, .settings = {.max_event_loop_steps = 0}}},

@@ -148,14 +148,18 @@ bool ReadDispatcher::send_attempt(std::uint64_t read_id, Read& read, MonotonicTi
   Attempt* attempt = find_attempt(read.attempts, *server);
   if (attempt == nullptr) attempt = &read.attempts.emplace_back();
   *attempt = {*server, AttemptState::kSent, now, MonotonicTime::max()};
-  ++read.send_count;
-  send_request(*server, read_id, read.parameters, read.payload, now);
+  std::optional<ReadForwarding> forwarding;
+  if (++read.send_count == 1 && read.parameters.priority == ReadPriority::kInteractive &&
+      read.parameters.epoch <= closed_epoch_) {
+    forwarding = forwarding_policy_.plan_forwarding(placement_catalog_->get_partition_count(), now);
+  }
+  send_request(*server, read_id, read.parameters, read.payload, now, std::move(forwarding));
   return true;
 }
 
 void ReadDispatcher::send_request(ServerId server, std::uint64_t request_id,
                                   const ReadParameters& parameters, std::string_view payload,
-                                  MonotonicTime now) {
+                                  MonotonicTime now, std::optional<ReadForwarding> forwarding) {
   context_.messenger.send_message(
       server,
       ReadRequest{.request_id = request_id,
@@ -166,7 +170,8 @@ void ReadDispatcher::send_request(ServerId server, std::uint64_t request_id,
                       std::max<Duration>(parameters.deadline - now, 1us)),
                   .priority = parameters.priority,
                   .kind = parameters.kind,
-                  .payload = payload});
+                  .payload = payload,
+                  .forwarding = std::move(forwarding)});
 }
 
 void ReadDispatcher::handle_reply(ServerId sender, ReadReply& reply) {
@@ -180,6 +185,7 @@ void ReadDispatcher::handle_reply(ServerId sender, ReadReply& reply) {
     }
     return;
   }
+  if (reply.branch_id != 0) return handle_tree_reply(*read, reply, now);
   Attempt* attempt = find_attempt(read->attempts, sender);
   if (attempt == nullptr) return;
   attempt->is_declined = reply.status == ReadStatus::kDeclined;
@@ -196,12 +202,39 @@ void ReadDispatcher::handle_reply(ServerId sender, ReadReply& reply) {
   if (attempt->state != AttemptState::kDeferred && !read->is_stalled &&
       read->parameters.priority == ReadPriority::kInteractive) {
     hedge_policy_.record_latency(now - attempt->send_time);
+    forwarding_policy_.record_latency(sender, now - attempt->send_time, now);
   }
   *attempt = read->attempts.back();
   read->attempts.pop_back();
-  const ReadParameters parameters = read->parameters;
-  release_read(reply.request_id, *read);
-  parameters.listener->handle_read_reply(parameters, reply.payload, now);
+  if (!reply.branches.empty()) return handle_tree_reply(*read, reply, now);
+  complete_read(reply.request_id, *read, reply.payload, now);
+}
+
+void ReadDispatcher::handle_tree_reply(Read& read, ReadReply& reply, MonotonicTime now) {
+  const std::uint64_t read_id = reply.request_id;
+  metrics_.read_count += reply.branches.size();
+  read.tree.add_reply(std::move(reply));
+  read.tree_watch_time.reset();
+  if (read.tree.has_root() && read.tree.list_awaited_servers().empty()) {
+    complete_read(read_id, read, read.tree.merge_replies(), now);
+  }
+}
+
+void ReadDispatcher::check_tree(std::uint64_t read_id, Read& read, MonotonicTime now) {
+  if (!read.tree_watch_time) read.tree_watch_time = now;
+  if (poll_time_ - *read.tree_watch_time < hedge_policy_.get_delay()) return;
+  forwarding_policy_.record_branch_timeout(now);
+  for (const ServerId server : read.tree.list_awaited_servers()) {
+    if (servers_[server].activity_time < *read.tree_watch_time) avoid_silent_server(server, now);
+  }
+  complete_read(read_id, read, read.tree.merge_replies(), now);
+}
+
+void ReadDispatcher::complete_read(std::uint64_t read_id, Read& read, std::string_view payload,
+                                   MonotonicTime now) {
+  const ReadParameters parameters = read.parameters;
+  release_read(read_id, read);
+  parameters.listener->handle_read_reply(parameters, payload, now);
 }
 
 void ReadDispatcher::handle_refusal(std::uint64_t read_id, Read& read, Attempt& attempt,
@@ -286,6 +319,7 @@ void ReadDispatcher::check_reads() {
 }
 
 void ReadDispatcher::check_read(std::uint64_t read_id, Read& read, MonotonicTime now) {
+  if (read.tree.has_root()) return check_tree(read_id, read, now);
   bool is_answer_expected = false;
   std::optional<MonotonicTime> overdue_send_time;
   for (Attempt& attempt : read.attempts) {
@@ -391,6 +425,7 @@ void ReadDispatcher::release_read(std::uint64_t read_id, Read& read) {
     }
   }
   read.attempts.clear();
+  read.tree = {};
   read.send_count = 0;
   read.is_stalled = false;
   if (read.payload.capacity() > kMaxRetainedPayloadBytes) std::string().swap(read.payload);

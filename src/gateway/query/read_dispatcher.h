@@ -12,8 +12,10 @@
 #include <vector>
 
 #include "gateway/gateway_metrics.h"
+#include "gateway/query/forwarding_policy.h"
 #include "gateway/query/load_control.h"
 #include "gateway/query/replica_selector.h"
+#include "gateway/query/reply_tree.h"
 #include "gateway/query/slot_pool.h"
 #include "gateway/view/cluster_view.h"
 #include "rpc/read_messages.h"
@@ -93,6 +95,8 @@ class ReadDispatcher {
     absl::InlinedVector<Attempt, 3> attempts;  // At most one per server.
     int send_count = 0;
     bool is_stalled = false;
+    ReplyTree tree;
+    std::optional<MonotonicTime> tree_watch_time;  // The first check after its last reply.
   };
   struct Server {
     MonotonicTime activity_time;
@@ -105,10 +109,16 @@ class ReadDispatcher {
   // Returns false if no replica may be asked at present.
   bool send_attempt(std::uint64_t read_id, Read& read, MonotonicTime now);
   void send_request(ServerId server, std::uint64_t request_id, const ReadParameters& parameters,
-                    std::string_view payload, MonotonicTime now);
+                    std::string_view payload, MonotonicTime now,
+                    std::optional<ReadForwarding> forwarding = {});
   void send_trial(const ReadParameters& parameters, std::string_view payload,
                   ServerId excluded_server, MonotonicTime now);
   void handle_reply(ServerId sender, ReadReply& reply);
+  void handle_tree_reply(Read& read, ReadReply& reply, MonotonicTime now);
+  // Completes the read without the branches that are overdue.
+  void check_tree(std::uint64_t read_id, Read& read, MonotonicTime now);
+  void complete_read(std::uint64_t read_id, Read& read, std::string_view payload,
+                     MonotonicTime now);
   void handle_refusal(std::uint64_t read_id, Read& read, Attempt& attempt, ReadStatus status,
                       MonotonicTime now);
   void handle_deferral(ServerId sender, std::uint64_t read_id);
@@ -133,6 +143,7 @@ class ReadDispatcher {
   CatalogPtr placement_catalog_;
   std::vector<ImpairedReplica> impaired_replicas_;
   HedgePolicy hedge_policy_;
+  ForwardingPolicy forwarding_policy_{context_, selector_};
   SlotPool<Read> reads_;
   // The ids of all outstanding reads, and of those that ended since the last check.
   std::vector<std::uint64_t> watched_ids_;

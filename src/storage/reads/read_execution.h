@@ -48,6 +48,7 @@ class ReadExecution final : private PartitionProvider {
   const AcceptedRead& get_read() const { return read_; }
   std::string_view get_reply() const { return exporter_ ? export_page_ : fragment_.get_reply(); }
   const Error* find_decline_reason() const { return fragment_.find_decline_reason(); }
+  Epoch get_catalog_version() const { return catalog_->version; }
   std::size_t get_payload_bytes() const { return read_.request.payload.size(); }
   std::int64_t get_slice_count() const { return slice_count_; }
   // The work of the last slice, in the units of its budget.

@@ -10,31 +10,16 @@
 namespace epochgraph::storage {
 namespace {
 
-constexpr WorkBudget kSliceBudget = 20'000;
-// Every short read can wait for one background slice in each of its rounds.
-constexpr WorkBudget kBackgroundSliceBudget = 5'000;
 // Work that FragmentExecution does not count: for each read, for its payload, for a compilation.
 constexpr WorkBudget kReadCost = 250;
-constexpr WorkBudget kRefusalCost = 50;
 constexpr std::size_t kPayloadBytesPerRow = 8;
-constexpr WorkBudget kCompileCost = kSliceBudget;
-// An interactive read moves to the background after this many slices.
-constexpr std::int64_t kMaxShortSliceCount = 32;
-// Only the first reads of a queue take turns, which bounds the memory of partial results.
-constexpr std::size_t kMaxInterleavedReads = 4;
-constexpr Duration kInteractiveLoadTimeout = 100ms;
+constexpr WorkBudget kCompileCost = kReadSliceBudget;
 constexpr Duration kPeriodicInterval = 1s;
-constexpr Duration kMaxBackgroundPause = 20ms;
 constexpr std::size_t kMaxIdleExecutions = 16;
 // A larger read has enough rows to overlap its own cache misses.
 constexpr std::size_t kMaxBatchedPayloadBytes = 2048;
 constexpr std::size_t kMaxHeldReads = 8192;
 constexpr std::size_t kMaxHeldBytes = std::size_t{64} << 20;
-constexpr std::size_t kMaxQueuedBytes = std::size_t{128} << 20;
-// A gateway for which more replies than this are unsent gets refusals instead.
-constexpr std::size_t kMaxUnsentBytes = std::size_t{64} << 20;
-// Smaller replies are sent without that test, once their read has started.
-constexpr std::size_t kLargeReplyBytes = 64 << 10;
 constexpr std::chrono::microseconds kMaxTimeout = 24h;
 
 bool can_join_batch(const ReadRequest& request) {
@@ -49,12 +34,6 @@ Result<Snapshot> open_snapshot(const Partition& partition, Epoch epoch) {
   return partition.get_snapshot(epoch);
 }
 
-std::size_t sum_payload_bytes(const std::deque<std::unique_ptr<ReadExecution>>& queue) {
-  std::size_t byte_count = 0;
-  for (const auto& execution : queue) byte_count += execution->get_payload_bytes();
-  return byte_count;
-}
-
 }  // namespace
 
 ReadService::ReadService(ServerContext context, const StorageSettings& settings,
@@ -63,19 +42,20 @@ ReadService::ReadService(ServerContext context, const StorageSettings& settings,
       settings_(settings),
       replicas_(replicas, context_.loop, [this] { retry_held_reads(); }),
       plan_cache_(settings.query),
-      backlog_(kSliceBudget),
+      backlog_(kReadSliceBudget),
       backlog_timer_(context_.loop, [this] { run_backlog(); }),
       hold_timer_(context_.loop, [this] { retry_held_reads(); }),
-      short_slice_timer_(context_.loop, [this] { run_next_slice(short_reads_); }),
-      long_pause_timer_(context_.loop, [this] { schedule_slices(); }),
+      scheduler_(context_.loop, settings_,
+                 [this](ExecutionPtr execution, ReadStatus status) {
+                   finish_execution(std::move(execution), status);
+                 }),
       periodic_timer_(context_.loop, [this] { run_periodic_tasks(); }) {
   periodic_timer_.start_if_idle(kPeriodicInterval);
 }
 
 void ReadService::append_samples(MetricSamples& samples) const {
   metrics_.append_samples(samples);
-  const std::size_t queued_count =
-      backlog_.get_read_count() + short_reads_.size() + long_reads_.size();
+  const std::size_t queued_count = backlog_.get_read_count() + scheduler_.get_read_count();
   samples.push_back({"storage_queued_reads", "Sub-requests in the backlog, and long ones.",
                      MetricType::kGauge, static_cast<double>(queued_count)});
 }
@@ -83,7 +63,7 @@ void ReadService::append_samples(MetricSamples& samples) const {
 void ReadService::handle_request(ServerId sender, const ReadRequest& request) {
   ++metrics_.read_count;
   const MonotonicTime now = context_.loop.get_time();
-  if (request.priority == ReadPriority::kInteractive) last_interactive_read_time_ = now;
+  if (request.priority == ReadPriority::kInteractive) scheduler_.record_interactive_read(now);
   const AcceptedRead read{sender, request, now + std::clamp(request.timeout, 0us, kMaxTimeout)};
   if (!can_join_batch(request) || !backlog_.is_empty()) {
     if (!try_admit_read(read)) hold_read(read);
@@ -108,7 +88,7 @@ void ReadService::admit_arrivals() {
 }
 
 WorkBudget ReadService::run_batch() {
-  ReadExecution::run_first_slices(batch_, kSliceBudget);
+  ReadExecution::run_first_slices(batch_, kReadSliceBudget);
   WorkBudget work = 0;
   for (ExecutionPtr& execution : batch_) {
     work += execution->get_slice_work();
@@ -136,7 +116,7 @@ bool ReadService::try_admit_read(const AcceptedRead& read, bool joins_batch) {
     ++metrics_.backlogged_read_count;
     backlog_timer_.start_if_idle({});
   } else {
-    send_reply(read, ReadStatus::kOverloaded);
+    replier_.send_refusal(read, ReadStatus::kOverloaded);
   }
   return true;
 }
@@ -147,8 +127,8 @@ void ReadService::run_backlog() {
   WorkBudget continuation_work = 0;
   while (!backlog_.is_empty() && start_work + continuation_work < budget) {
     // Reads that have started get half of the work. They would otherwise all time out.
-    if (continuation_work < start_work && !short_reads_.empty()) {
-      continuation_work += kReadCost + run_next_slice(short_reads_);
+    if (continuation_work < start_work && scheduler_.has_short_reads()) {
+      continuation_work += kReadCost + scheduler_.run_short_slice();
     } else {
       start_work += start_backlogged_reads(budget - start_work - continuation_work);
     }
@@ -166,7 +146,7 @@ WorkBudget ReadService::start_backlogged_reads(WorkBudget budget) {
     const AcceptedRead& read = stored.bind_payload();
     WorkBudget work = kRefusalCost;
     if (now >= read.deadline) {
-      send_reply(read, ReadStatus::kTimedOut);
+      replier_.send_refusal(read, ReadStatus::kTimedOut);
     } else if (is_epoch_pending(read.request)) {
       hold_read(read);
     } else {
@@ -188,10 +168,10 @@ bool ReadService::is_epoch_pending(const ReadRequest& request) {
 
 WorkBudget ReadService::start_read(AcceptedRead read, bool joins_batch) {
   const auto refuse_read = [&](ReadStatus status) {
-    send_reply(read, status);
+    replier_.send_refusal(read, status);
     return kRefusalCost;
   };
-  if (is_connection_full(read.sender)) return refuse_read(ReadStatus::kOverloaded);
+  if (replier_.is_connection_full(read.sender)) return refuse_read(ReadStatus::kOverloaded);
   ReadRequest& request = read.request;
   ReaderPin pin(replicas_, request.epoch);
   const Replica* replica = pin.get_directory().find_replica(request.partition);
@@ -227,14 +207,14 @@ WorkBudget ReadService::start_read(AcceptedRead read, bool joins_batch) {
   ExecutionPtr execution = std::move(idle_executions_.back());
   idle_executions_.pop_back();
   if (const Status started = execution->begin_read(read, std::move(pin), *snapshot); !started) {
-    send_error(read, ReadStatus::kQueryError, started.get_error());
+    replier_.send_error(read, ReadStatus::kQueryError, started.get_error());
     return work;
   }
   const std::uint64_t compile_count = plan_cache_.get_compile_count();
   if (joins_batch) {
     batch_.emplace_back(std::move(execution))->start_fragment();
   } else if (request.priority == ReadPriority::kInteractive) {
-    const bool is_complete = execution->run_slice(kSliceBudget);
+    const bool is_complete = execution->run_slice(kReadSliceBudget);
     work += execution->get_slice_work();
     is_complete ? finish_execution(std::move(execution), ReadStatus::kOk)
                 : queue_execution(std::move(execution));
@@ -252,10 +232,10 @@ bool ReadService::wait_for_plan(const AcceptedRead& read, const CatalogPtr& cata
     return false;
   }
   if (held_bytes_ >= kMaxHeldBytes) {
-    send_reply(read, ReadStatus::kOverloaded);
+    replier_.send_refusal(read, ReadStatus::kOverloaded);
     return true;
   }
-  context_.messenger.send_message(read.sender, ReadDeferred{read.request.request_id});
+  send_deferral(read);
   held_bytes_ += read.request.payload.size();
   compiler_.compile_on_worker(
       text, catalog, read.deadline,
@@ -264,10 +244,10 @@ bool ReadService::wait_for_plan(const AcceptedRead& read, const CatalogPtr& cata
         held_bytes_ -= payload.size();
         read.request.payload = payload;
         if (context_.loop.get_time() >= read.deadline) {
-          send_reply(read, ReadStatus::kTimedOut);
+          replier_.send_refusal(read, ReadStatus::kTimedOut);
         } else if (!compilation.plan) {
-          send_error(read, ReadStatus::kDeclined,
-                     make_compilation_decline(compilation.plan.get_error()));
+          replier_.send_error(read, ReadStatus::kDeclined,
+                              make_compilation_decline(compilation.plan.get_error()));
         } else if (!try_admit_read(read)) {
           hold_read(read);
         }
@@ -276,8 +256,9 @@ bool ReadService::wait_for_plan(const AcceptedRead& read, const CatalogPtr& cata
 }
 
 void ReadService::hold_read(const AcceptedRead& read) {
-  if (held_reads_.size() >= kMaxHeldReads || held_bytes_ >= kMaxHeldBytes) {
-    send_reply(read, ReadStatus::kNotYetApplied);
+  if (read.request.is_branch() || held_reads_.size() >= kMaxHeldReads ||
+      held_bytes_ >= kMaxHeldBytes) {
+    replier_.send_refusal(read, ReadStatus::kNotYetApplied);
     return;
   }
   ++metrics_.held_read_count;
@@ -302,10 +283,10 @@ void ReadService::retry_held_reads() {
   absl::btree_set<PartitionId> lagging_partitions;
   std::erase_if(held_reads_, [&](HeldRead& held) {
     if (now >= held.read.deadline) {
-      send_reply(held.read, ReadStatus::kTimedOut);
+      replier_.send_refusal(held.read, ReadStatus::kTimedOut);
     } else if (!try_admit_read(held.bind_payload())) {
       if (now < held.release_time) return false;
-      send_reply(held.read, ReadStatus::kNotYetApplied);
+      replier_.send_refusal(held.read, ReadStatus::kNotYetApplied);
       lagging_partitions.insert(held.read.request.partition);
     }
     held_bytes_ -= held.payload.size();
@@ -321,72 +302,17 @@ void ReadService::retry_held_reads() {
 }
 
 void ReadService::queue_execution(ExecutionPtr execution) {
-  const AcceptedRead& read = execution->get_read();
-  std::deque<ExecutionPtr>& queue =
-      read.request.priority == ReadPriority::kInteractive ? short_reads_ : long_reads_;
-  const auto queue_limit = static_cast<std::size_t>(settings_.max_background_reads);
-  // Small payloads need no sum: queue_limit bounds their total to kMaxQueuedBytes too.
-  if (queue.size() >= queue_limit ||
-      (execution->get_payload_bytes() > kMaxQueuedBytes / queue_limit &&
-       sum_payload_bytes(queue) >= kMaxQueuedBytes)) {
-    finish_execution(std::move(execution), ReadStatus::kOverloaded);
-    return;
+  if (!scheduler_.has_capacity_for(*execution)) {
+    return finish_execution(std::move(execution), ReadStatus::kOverloaded);
   }
   ++metrics_.background_read_count;
+  send_deferral(execution->get_read());
+  scheduler_.queue_execution(std::move(execution));
+}
+
+void ReadService::send_deferral(const AcceptedRead& read) {
+  if (read.request.is_branch()) return;
   context_.messenger.send_message(read.sender, ReadDeferred{read.request.request_id});
-  execution->detach_read();
-  queue.push_back(std::move(execution));
-  schedule_slices();
-}
-
-void ReadService::schedule_slices() {
-  if (!short_reads_.empty()) short_slice_timer_.start_if_idle({});
-  if (long_reads_.empty() || long_pause_timer_.is_running()) return;
-  if (std::exchange(is_long_slice_posted_, true)) return;
-  context_.loop.post_background_task([this] { run_long_slice(); });
-}
-
-void ReadService::run_long_slice() {
-  const MonotonicTime start_time = context_.loop.get_time();
-  run_next_slice(long_reads_);
-  is_long_slice_posted_ = false;
-  const std::int64_t percent = settings_.background_read_cpu_percent;
-  if (percent < 100 && start_time < last_interactive_read_time_ + kInteractiveLoadTimeout) {
-    // Elapsed time includes preemption, so the pauses grow on a busy machine.
-    const Duration slice_time = context_.loop.get_time() - start_time;
-    long_pause_timer_.start_if_idle(
-        std::min(slice_time * (100 - percent) / percent, kMaxBackgroundPause));
-  }
-  schedule_slices();
-}
-
-WorkBudget ReadService::run_next_slice(std::deque<ExecutionPtr>& queue) {
-  // Expired reads do not use up the turns of the others.
-  const MonotonicTime now = context_.loop.get_time();
-  for (; !queue.empty() && now >= queue.front()->get_read().deadline; queue.pop_front()) {
-    finish_execution(std::move(queue.front()), ReadStatus::kTimedOut);
-  }
-  if (queue.empty()) return 0;
-  ExecutionPtr execution = std::move(queue.front());
-  queue.pop_front();
-  const bool is_complete =
-      execution->run_slice(&queue == &long_reads_ ? kBackgroundSliceBudget : kSliceBudget);
-  const WorkBudget work = execution->get_slice_work();
-  if (is_complete) {
-    finish_execution(std::move(execution), ReadStatus::kOk);
-  } else if (&queue == &short_reads_ && execution->get_slice_count() >= kMaxShortSliceCount) {
-    if (std::cmp_less(long_reads_.size(), settings_.max_background_reads)) {
-      long_reads_.push_back(std::move(execution));
-    } else {
-      finish_execution(std::move(execution), ReadStatus::kOverloaded);
-    }
-  } else {
-    const auto position =
-        static_cast<std::ptrdiff_t>(std::min(queue.size(), kMaxInterleavedReads - 1));
-    queue.insert(queue.begin() + position, std::move(execution));
-  }
-  schedule_slices();
-  return work;
 }
 
 void ReadService::handle_cancel(ServerId sender, const ReadCancel& cancel) {
@@ -399,10 +325,7 @@ void ReadService::remove_cancelled_reads() {
   const auto is_cancelled = [ids = std::exchange(cancelled_reads_, {})](const AcceptedRead& read) {
     return ids.contains(std::pair(read.sender, read.request.request_id));
   };
-  for (std::deque<ExecutionPtr>* queue : {&short_reads_, &long_reads_}) {
-    std::erase_if(
-        *queue, [&](const ExecutionPtr& execution) { return is_cancelled(execution->get_read()); });
-  }
+  scheduler_.remove_reads(is_cancelled);
   std::erase_if(held_reads_, [&](const HeldRead& held) {
     if (!is_cancelled(held.read)) return false;
     held_bytes_ -= held.payload.size();
@@ -413,68 +336,19 @@ void ReadService::remove_cancelled_reads() {
 void ReadService::run_periodic_tasks() {
   periodic_timer_.start_if_idle(kPeriodicInterval);
   replicas_.refresh_directory();
-  const MonotonicTime now = context_.loop.get_time();
-  for (std::deque<ExecutionPtr>* queue : {&short_reads_, &long_reads_}) {
-    for (ExecutionPtr& execution : *queue) {
-      if (now < execution->get_read().deadline) continue;
-      finish_execution(std::move(execution), ReadStatus::kTimedOut);
-    }
-    std::erase(*queue, nullptr);
-  }
+  scheduler_.expire_reads();
 }
 
 void ReadService::finish_execution(ExecutionPtr execution, ReadStatus status) {
-  if (const Error* reason = execution->find_decline_reason()) {
-    send_error(execution->get_read(), ReadStatus::kDeclined, *reason);
-  } else if (execution->get_reply().size() > kLargeReplyBytes &&
-             is_connection_full(execution->get_read().sender)) {
-    send_reply(execution->get_read(), ReadStatus::kOverloaded);
+  if (status == ReadStatus::kOk) {
+    replier_.send_result(*execution);
   } else {
-    send_reply(execution->get_read(), status,
-               status == ReadStatus::kOk ? execution->get_reply() : std::string_view());
+    replier_.send_refusal(execution->get_read(), status);
   }
   execution->clear_read();
   if (idle_executions_.size() < kMaxIdleExecutions) {
     idle_executions_.push_back(std::move(execution));
   }
-}
-
-bool ReadService::is_connection_full(ServerId gateway) const {
-  return context_.messenger.get_network().get_queued_bytes(gateway) > kMaxUnsentBytes;
-}
-
-void ReadService::send_error(const AcceptedRead& read, ReadStatus status, const Error& error) {
-  if (status == ReadStatus::kDeclined) ++metrics_.refused_read_count;
-  context_.messenger.send_message(read.sender, ReadReply{.request_id = read.request.request_id,
-                                                         .status = status,
-                                                         .applied_epoch = read.request.epoch,
-                                                         .error = error});
-}
-
-ReadService::AppliedEpoch ReadService::find_applied_epoch(PartitionId partition) {
-  const Replica* replica = replicas_.get_directory().find_replica(partition);
-  if (replica == nullptr) return {};
-  if (replica->get_readable_epochs().applied_epoch.load() != last_applied_.epoch) {
-    const ReadLatchScope latch_scope;
-    replica->get_partition().get_latch().hold_shared();
-    const Snapshot snapshot = replica->get_partition().get_latest_snapshot();
-    last_applied_ = {snapshot.get_epoch(), snapshot.get_timestamp()};
-  }
-  return last_applied_;
-}
-
-void ReadService::send_reply(const AcceptedRead& read, ReadStatus status,
-                             std::string_view payload) {
-  if (status != ReadStatus::kOk) {
-    ++metrics_.refused_read_count;
-    record_work(kRefusalCost);
-  }
-  const AppliedEpoch applied = find_applied_epoch(read.request.partition);
-  context_.messenger.send_message(read.sender, ReadReply{.request_id = read.request.request_id,
-                                                         .status = status,
-                                                         .applied_epoch = applied.epoch,
-                                                         .applied_time = applied.timestamp,
-                                                         .payload = payload});
 }
 
 }  // namespace epochgraph::storage

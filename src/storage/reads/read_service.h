@@ -1,7 +1,4 @@
-// Executes the gateways' sub-requests. A read runs its first slice at once. A longer one continues
-// with one slice per loop iteration, and a still longer one as a background task, so a scan delays
-// a short read by at most one slice. While short reads arrive, the background pauses between
-// slices: a process that never sleeps would make its machine's other processes wait for a core.
+// Admits the gateways' sub-requests, and runs their first slice. A SliceScheduler runs the rest.
 // The first slices of one iteration share a work budget. Further reads wait in a ReadBacklog, so
 // that apply and progress reports run every few milliseconds at any rate of reads.
 // Small reads that arrive in one iteration start in batches, whose cache misses overlap.
@@ -18,7 +15,8 @@
 
 #include "query/plan/plan_compiler.h"
 #include "storage/reads/read_backlog.h"
-#include "storage/reads/read_execution.h"
+#include "storage/reads/read_replier.h"
+#include "storage/reads/slice_scheduler.h"
 #include "storage/scheduling.h"
 #include "storage/storage_context.h"
 
@@ -30,20 +28,14 @@ class ReadService {
 
   void handle_request(ServerId sender, const ReadRequest& request);
   void handle_cancel(ServerId sender, const ReadCancel& cancel);
+  ReadReplier& get_replier() { return replier_; }
   void append_samples(MetricSamples& samples) const;
 
  private:
-  using ExecutionPtr = std::unique_ptr<ReadExecution>;
   struct HeldRead : StoredRead {
     MonotonicTime release_time;
   };
 
-  struct AppliedEpoch {
-    Epoch epoch;
-    TimestampMs timestamp = 0;
-  };
-
-  AppliedEpoch find_applied_epoch(PartitionId partition);
   WorkBudget get_iteration_budget() const;
   void admit_arrivals();
   // Starts the read, or adds it to the backlog. Returns false, without a reply, if it should wait
@@ -66,23 +58,17 @@ class ReadService {
   // Abandons queued reads whose deadline has passed, and releases dropped replicas.
   void run_periodic_tasks();
   void queue_execution(ExecutionPtr execution);
-  void schedule_slices();
-  void run_long_slice();
-  // Returns the work of the slice.
-  WorkBudget run_next_slice(std::deque<ExecutionPtr>& queue);
+  void send_deferral(const AcceptedRead& read);
   void remove_cancelled_reads();
   void finish_execution(ExecutionPtr execution, ReadStatus status);
-  bool is_connection_full(ServerId gateway) const;
-  void send_error(const AcceptedRead& read, ReadStatus status, const Error& error);
-  void send_reply(const AcceptedRead& read, ReadStatus status, std::string_view payload = {});
 
   ServerContext context_;
   StorageSettings settings_;
   ReadMetrics metrics_;
   ReplicaView replicas_;
-  AppliedEpoch last_applied_;  // Caches find_applied_epoch.
   PlanCache plan_cache_;
   PlanCompiler compiler_{context_.loop, plan_cache_};
+  ReadReplier replier_{context_, replicas_, plan_cache_, metrics_};
   std::vector<ExecutionPtr> idle_executions_;
 
   std::array<StoredRead, FragmentExecution::kMaxBatchSize> arrivals_;
@@ -101,12 +87,7 @@ class ReadService {
   std::size_t held_bytes_ = 0;  // Also of the reads that wait for a plan.
   OwnedTimer hold_timer_;
 
-  std::deque<ExecutionPtr> short_reads_;
-  std::deque<ExecutionPtr> long_reads_;
-  OwnedTimer short_slice_timer_;
-  bool is_long_slice_posted_ = false;
-  OwnedTimer long_pause_timer_;
-  MonotonicTime last_interactive_read_time_;
+  SliceScheduler scheduler_;
   OwnedTimer periodic_timer_;
 };
 

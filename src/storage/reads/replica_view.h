@@ -26,6 +26,7 @@ class ReplicaView {
   void refresh_directory();
   Epoch get_closed_epoch() const { return shared_.get_closed_epoch(); }
   Epoch get_horizon() const { return shared_.get_horizon(); }
+  ReplyRoutes& get_reply_routes() const { return shared_.reply_routes_; }
 
   // Progress after this call causes one call of `on_progress`. Earlier progress may not, so the
   // caller tests its condition afterwards.

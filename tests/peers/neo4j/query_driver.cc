@@ -32,6 +32,7 @@ InProcessOptions parse_options(const Json& json) {
   options.serves_only_target = json["serves_only_target"].get_bool().value();
   options.work_budget = get_count("work_budget");
   options.reply_order_seed = get_count("reply_order_seed");
+  options.forwards_hops = options.reply_order_seed % 2 == 1;
   options.replicates_indexes = json["replicates_indexes"].get_bool().value();
   options.retains_epochs = json["retains_epochs"].get_bool().value();
   options.settings.threshold_shift = static_cast<int>(get_count("threshold_shift"));

@@ -1,0 +1,79 @@
+#include "gateway/query/forwarding_policy.h"
+
+#include <algorithm>
+#include <map>
+
+namespace epochgraph {
+namespace {
+
+// Below this, a saved trip is hardly longer than the wake-up that a branch's reply adds.
+constexpr Duration kMinRoundTrip = 400us;
+constexpr Duration kLatencyWindow = 500ms;
+constexpr int kMinWindowSampleCount = 16;
+// Enough for two forwarded hops among four or five servers.
+constexpr std::uint32_t kMaxForwardedRequestCount = 24;
+constexpr std::size_t kMaxServerCount = 12;
+constexpr Duration kUpdateInterval = 10ms;
+constexpr Duration kAnnouncementInterval = 1s;
+constexpr Duration kMinSuspension = kUpdateInterval;
+constexpr Duration kMaxSuspension = 5s;
+// A timeout within this time after a suspension suggests a lasting fault between two servers.
+constexpr Duration kRecurrenceInterval = 100ms;
+
+}  // namespace
+
+ForwardingPolicy::ForwardingPolicy(const ServerContext& context, const ReplicaSelector& selector)
+    : context_(context),
+      selector_(selector),
+      forwarding_{.route_key = context.loop.generate_random(),
+                  .max_request_count = kMaxForwardedRequestCount} {}
+
+std::optional<ReadForwarding> ForwardingPolicy::plan_forwarding(std::uint32_t partition_count,
+                                                                MonotonicTime now) {
+  if (!is_round_trip_long_ || now < resume_time_) return std::nullopt;
+  if (now >= next_update_time_) update_servers(partition_count, now);
+  return forwarding_.servers.empty() ? std::nullopt : std::optional(forwarding_);
+}
+
+void ForwardingPolicy::update_servers(std::uint32_t partition_count, MonotonicTime now) {
+  next_update_time_ = now + kUpdateInterval;
+  std::vector<ServerId> servers;
+  std::map<ServerId, int> partition_counts;
+  for (PartitionId id; id.value < partition_count && servers.size() <= kMaxServerCount; ++id) {
+    const auto server = selector_.select_replica(id, [](ServerId) { return true; });
+    if (server && ++partition_counts[*server] == 1) servers.push_back(*server);
+  }
+  // A server that is avoided for most of its partitions comes after its substitute.
+  std::ranges::stable_sort(servers, std::greater(),
+                           [&](ServerId server) { return partition_counts[server]; });
+  // With one other server, its next hop leads to this one in any case.
+  if (servers.size() > kMaxServerCount ||
+      std::ssize(servers) - std::ranges::count(servers, context_.server_id) < 2) {
+    servers.clear();
+  }
+  if (servers == forwarding_.servers && now < next_announcement_time_) return;
+  next_announcement_time_ = now + kAnnouncementInterval;
+  forwarding_.servers = std::move(servers);
+  for (const ServerId server : forwarding_.servers) {
+    context_.messenger.send_message(server, ReplyRouteAnnouncement{forwarding_.route_key});
+  }
+}
+
+void ForwardingPolicy::record_latency(ServerId server, Duration latency, MonotonicTime now) {
+  if (server == context_.server_id) return;
+  window_min_latency_ = std::min(window_min_latency_, latency);
+  if (++window_sample_count_ < kMinWindowSampleCount || now < window_end_time_) return;
+  is_round_trip_long_ = std::exchange(window_min_latency_, Duration::max()) >= kMinRoundTrip;
+  window_sample_count_ = 0;
+  window_end_time_ = now + kLatencyWindow;
+}
+
+void ForwardingPolicy::record_branch_timeout(MonotonicTime now) {
+  if (now < resume_time_) return;
+  suspension_duration_ = now - resume_time_ < kRecurrenceInterval
+                             ? std::clamp(2 * suspension_duration_, kMinSuspension, kMaxSuspension)
+                             : kMinSuspension;
+  resume_time_ = now + suspension_duration_;
+}
+
+}  // namespace epochgraph

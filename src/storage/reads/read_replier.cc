@@ -1,0 +1,108 @@
+#include "storage/reads/read_replier.h"
+
+#include "query/subrequest/hop_forwarding.h"
+
+namespace epochgraph::storage {
+namespace {
+
+constexpr std::size_t kMaxUnsentBytes = std::size_t{64} << 20;
+// Smaller replies are sent to a full connection too, once their read has started.
+constexpr std::size_t kLargeReplyBytes = 64 << 10;
+
+}  // namespace
+
+void ReadReplier::handle_announcement(ServerId sender, const ReplyRouteAnnouncement& announcement) {
+  replicas_.get_reply_routes().record_route(announcement.route_key,
+                                            {&context_, sender, context_.loop.get_time()});
+}
+
+bool ReadReplier::is_connection_full(ServerId gateway) const {
+  return context_.messenger.get_network().get_queued_bytes(gateway) > kMaxUnsentBytes;
+}
+
+void ReadReplier::send_result(const ReadExecution& execution) {
+  const AcceptedRead& read = execution.get_read();
+  if (const Error* reason = execution.find_decline_reason()) {
+    send_error(read, ReadStatus::kDeclined, *reason);
+  } else if (execution.get_reply().size() > kLargeReplyBytes && is_connection_full(read.sender)) {
+    send_refusal(read, ReadStatus::kOverloaded);
+  } else if (!try_forward_rows(execution)) {
+    send_reply(read, {.payload = execution.get_reply()});
+  }
+}
+
+bool ReadReplier::try_forward_rows(const ReadExecution& execution) {
+  const AcceptedRead& read = execution.get_read();
+  const std::optional<ReadForwarding>& forwarding = read.request.forwarding;
+  // The request's payload is valid only during the first slice.
+  if (!forwarding || forwarding->max_request_count == 0 || read.request.kind != ReadKind::kQuery ||
+      execution.get_slice_count() > 1) {
+    return false;
+  }
+  std::optional<SplitReply> split =
+      split_reply(plan_cache_, execution.get_catalog_version(), read.request.payload,
+                  execution.get_reply(), {forwarding->servers, forwarding->max_request_count});
+  if (!split) return false;
+
+  const auto branch_count = static_cast<std::uint32_t>(split->requests.size());
+  ReadRequest request = read.request;
+  request.timeout =
+      std::chrono::ceil<std::chrono::microseconds>(read.deadline - context_.loop.get_time());
+  request.forwarding->max_request_count = forwarding->max_request_count / branch_count - 1;
+  ReadReply reply{.payload = split->remaining_reply};
+  for (ForwardedRequest& forwarded : split->requests) {
+    request.partition = forwarded.partition;
+    request.payload = forwarded.request;
+    request.forwarding->branch_id = context_.loop.generate_random() | 1;
+    context_.messenger.send_message(forwarded.server, request);
+    reply.branches.push_back(
+        {request.forwarding->branch_id, forwarded.server, std::move(forwarded.reply_rows)});
+  }
+  metrics_.forwarded_read_count += branch_count;
+  send_reply(read, std::move(reply));
+  return true;
+}
+
+void ReadReplier::send_refusal(const AcceptedRead& read, ReadStatus status) {
+  ++metrics_.refused_read_count;
+  record_work(kRefusalCost);
+  send_reply(read, {.status = status});
+}
+
+void ReadReplier::send_error(const AcceptedRead& read, ReadStatus status, const Error& error) {
+  if (status == ReadStatus::kDeclined) ++metrics_.refused_read_count;
+  send_reply(read, {.status = status, .error = error});
+}
+
+ReadReplier::AppliedEpoch ReadReplier::find_applied_epoch(PartitionId partition) {
+  const Replica* replica = replicas_.get_directory().find_replica(partition);
+  if (replica == nullptr) return {};
+  if (replica->get_readable_epochs().applied_epoch.load() != last_applied_.epoch) {
+    const ReadLatchScope latch_scope;
+    replica->get_partition().get_latch().hold_shared();
+    const Snapshot snapshot = replica->get_partition().get_latest_snapshot();
+    last_applied_ = {snapshot.get_epoch(), snapshot.get_timestamp()};
+  }
+  return last_applied_;
+}
+
+void ReadReplier::send_reply(const AcceptedRead& read, ReadReply reply) {
+  const AppliedEpoch applied = find_applied_epoch(read.request.partition);
+  reply.request_id = read.request.request_id;
+  reply.applied_epoch = applied.epoch;
+  reply.applied_time = applied.timestamp;
+  if (!read.request.is_branch()) return context_.messenger.send_message(read.sender, reply);
+
+  reply.branch_id = read.request.forwarding->branch_id;
+  const auto route = replicas_.get_reply_routes().find_route(read.request.forwarding->route_key);
+  if (!route) return;  // The gateway's timeout handles this like a lost message.
+  if (route->context == &context_) return context_.messenger.send_message(route->gateway, reply);
+  std::string payload(reply.payload);
+  route->context->loop.post_task(
+      [route = *route, reply = std::move(reply), payload = std::move(payload)]() mutable {
+        reply.payload = payload;
+        route.context->messenger.send_message(route.gateway, reply);
+      });
+}
+
+}  // namespace epochgraph::storage

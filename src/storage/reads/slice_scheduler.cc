@@ -1,0 +1,122 @@
+#include "storage/reads/slice_scheduler.h"
+
+#include <algorithm>
+
+namespace epochgraph::storage {
+namespace {
+
+// Every short read can wait for one background slice in each of its rounds.
+constexpr WorkBudget kBackgroundSliceBudget = 5'000;
+// An interactive read moves to the background after this many slices.
+constexpr std::int64_t kMaxShortSliceCount = 32;
+// Only the first reads of a queue take turns, which bounds the memory of partial results.
+constexpr std::size_t kMaxInterleavedReads = 4;
+constexpr Duration kInteractiveLoadTimeout = 100ms;
+constexpr Duration kMaxBackgroundPause = 20ms;
+constexpr std::size_t kMaxQueuedBytes = std::size_t{128} << 20;
+
+bool is_interactive(const ReadExecution& execution) {
+  return execution.get_read().request.priority == ReadPriority::kInteractive;
+}
+
+std::size_t sum_payload_bytes(const std::deque<std::unique_ptr<ReadExecution>>& queue) {
+  std::size_t byte_count = 0;
+  for (const auto& execution : queue) byte_count += execution->get_payload_bytes();
+  return byte_count;
+}
+
+}  // namespace
+
+SliceScheduler::SliceScheduler(EventLoop& loop, const StorageSettings& settings, EndHandler on_end)
+    : loop_(loop),
+      settings_(settings),
+      on_end_(std::move(on_end)),
+      short_slice_timer_(loop, [this] { run_short_slice(); }),
+      long_pause_timer_(loop, [this] { schedule_slices(); }) {}
+
+bool SliceScheduler::has_capacity_for(const ReadExecution& execution) const {
+  const std::deque<ExecutionPtr>& queue = is_interactive(execution) ? short_reads_ : long_reads_;
+  const auto queue_limit = static_cast<std::size_t>(settings_.max_background_reads);
+  // Small payloads need no sum: queue_limit bounds their total to kMaxQueuedBytes too.
+  return queue.size() < queue_limit &&
+         (execution.get_payload_bytes() <= kMaxQueuedBytes / queue_limit ||
+          sum_payload_bytes(queue) < kMaxQueuedBytes);
+}
+
+void SliceScheduler::queue_execution(ExecutionPtr execution) {
+  execution->detach_read();
+  std::deque<ExecutionPtr>& queue = is_interactive(*execution) ? short_reads_ : long_reads_;
+  queue.push_back(std::move(execution));
+  schedule_slices();
+}
+
+void SliceScheduler::remove_reads(absl::FunctionRef<bool(const AcceptedRead&)> is_removed) {
+  for (std::deque<ExecutionPtr>* queue : {&short_reads_, &long_reads_}) {
+    std::erase_if(*queue,
+                  [&](const ExecutionPtr& execution) { return is_removed(execution->get_read()); });
+  }
+}
+
+void SliceScheduler::expire_reads() {
+  const MonotonicTime now = loop_.get_time();
+  for (std::deque<ExecutionPtr>* queue : {&short_reads_, &long_reads_}) {
+    for (ExecutionPtr& execution : *queue) {
+      if (now < execution->get_read().deadline) continue;
+      on_end_(std::move(execution), ReadStatus::kTimedOut);
+    }
+    std::erase(*queue, nullptr);
+  }
+}
+
+void SliceScheduler::schedule_slices() {
+  if (!short_reads_.empty()) short_slice_timer_.start_if_idle({});
+  if (long_reads_.empty() || long_pause_timer_.is_running()) return;
+  if (std::exchange(is_long_slice_posted_, true)) return;
+  loop_.post_background_task([this] { run_long_slice(); });
+}
+
+void SliceScheduler::run_long_slice() {
+  const MonotonicTime start_time = loop_.get_time();
+  run_next_slice(long_reads_);
+  is_long_slice_posted_ = false;
+  const std::int64_t percent = settings_.background_read_cpu_percent;
+  if (percent < 100 && start_time < last_interactive_read_time_ + kInteractiveLoadTimeout) {
+    // Elapsed time includes preemption, so the pauses grow on a busy machine.
+    const Duration slice_time = loop_.get_time() - start_time;
+    long_pause_timer_.start_if_idle(
+        std::min(slice_time * (100 - percent) / percent, kMaxBackgroundPause));
+  }
+  schedule_slices();
+}
+
+WorkBudget SliceScheduler::run_next_slice(std::deque<ExecutionPtr>& queue) {
+  // Expired reads do not use up the turns of the others.
+  const MonotonicTime now = loop_.get_time();
+  for (; !queue.empty() && now >= queue.front()->get_read().deadline; queue.pop_front()) {
+    on_end_(std::move(queue.front()), ReadStatus::kTimedOut);
+  }
+  if (queue.empty()) return 0;
+  ExecutionPtr execution = std::move(queue.front());
+  queue.pop_front();
+  const bool is_complete =
+      execution->run_slice(&queue == &long_reads_ ? kBackgroundSliceBudget : kReadSliceBudget);
+  const WorkBudget work = execution->get_slice_work();
+  if (is_complete) {
+    on_end_(std::move(execution), ReadStatus::kOk);
+  } else if (&queue == &short_reads_ && execution->get_slice_count() >= kMaxShortSliceCount) {
+    if (!execution->get_read().request.is_branch() &&
+        std::cmp_less(long_reads_.size(), settings_.max_background_reads)) {
+      long_reads_.push_back(std::move(execution));
+    } else {
+      on_end_(std::move(execution), ReadStatus::kOverloaded);
+    }
+  } else {
+    const auto position =
+        static_cast<std::ptrdiff_t>(std::min(queue.size(), kMaxInterleavedReads - 1));
+    queue.insert(queue.begin() + position, std::move(execution));
+  }
+  schedule_slices();
+  return work;
+}
+
+}  // namespace epochgraph::storage
