@@ -216,15 +216,8 @@ Result<EventBatch> MessageMapper::map_message(const SourceMessage& message, cons
   });
 }
 
-bool MessageMapper::may_delete_node(const SourceMessage& message) {
-  if (std::ranges::none_of(entries_, &MappingEntry::deletes_node)) return false;
-  const Result<bool> deletes_node = catch_error([&] {
-    evaluator_->load_message(message);
-    return std::ranges::any_of(entries_, [&](const MappingEntry& entry) {
-      return entry.deletes_node && test_condition(entry);
-    });
-  });
-  return deletes_node && *deletes_node;
+bool MessageMapper::has_node_deletes() const {
+  return std::ranges::any_of(entries_, &MappingEntry::deletes_node);
 }
 
 }  // namespace epochgraph

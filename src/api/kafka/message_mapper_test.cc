@@ -172,15 +172,16 @@ TEST_F(MessageMapperTest, EnforcesLimits) {
   EXPECT_THAT(evaluate_text("key", {std::string(17 << 20, 'a')}), HasSubstr("limit of a mapping"));
 }
 
-TEST_F(MessageMapperTest, DetectsDeletesAndResetsTheStepLimitForEachMessage) {
+TEST_F(MessageMapperTest, ResetsTheStepLimitForEachMessage) {
   const auto mapper = *MessageMapper::compile_mapping(
       R"j([{"when": "all(n IN range(1, value) WHERE n <> 7)", "op": "noop"},
            {"when": "size([n IN range(1, value) | n]) > 1", "op": "delete_node",
             "label": "Card", "id": "key"}])j",
       catalog_);
   EXPECT_FALSE(mapper->map_message({"a", "100000"}, catalog_->schema));
-  for (int index = 0; index < 8; ++index) EXPECT_TRUE(mapper->may_delete_node({"a", "20000"}));
-  EXPECT_FALSE(mapper->may_delete_node({"a", "1"}));
+  for (int index = 0; index < 8; ++index)
+    EXPECT_TRUE(mapper->map_message({"a", "20000"}, catalog_->schema));
+  EXPECT_TRUE(mapper->has_node_deletes());
 }
 
 TEST_F(MessageMapperTest, PreviewPassesMessagesAsAProducerWould) {

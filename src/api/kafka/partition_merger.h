@@ -20,8 +20,8 @@ class PartitionMerger {
  public:
   using EntryPoller = absl::AnyInvocable<std::optional<TopicEntry>(std::size_t partition)>;
   using AccessLister = absl::AnyInvocable<NodeAccesses(const TopicEntry& message)>;
-  // Called for every message. It only breaks ties, so false positives are harmless.
-  using DeleteDetector = absl::AnyInvocable<bool(const TopicEntry& message)>;
+  // Called once for each message; may set its cached_events. False positives are harmless.
+  using DeleteDetector = absl::AnyInvocable<bool(TopicEntry& message)>;
 
   PartitionMerger(const PartitionOffsets& start_offsets, EntryPoller poll_entry,
                   AccessLister list_accesses, DeleteDetector may_delete_node);

@@ -4,6 +4,7 @@
 #include "api/kafka/kafka_client.h"
 #include "api/kafka/source_message.h"
 #include "api/kafka/source_records.h"
+#include "model/event_parser.h"
 
 namespace epochgraph {
 
@@ -20,6 +21,7 @@ struct TopicEntry {
   PartitionAnchor anchor;
   Status status;  // Of kError.
   KafkaMessage message;
+  std::optional<EventBatch> cached_events;  // If the message was mapped for the merge.
 
   SourceMessage get_source_message() const { return {key, value, timestamp}; }
 };

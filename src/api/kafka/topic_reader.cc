@@ -19,6 +19,8 @@ constexpr Duration kMergeTimeout = 30s;
 constexpr Duration kLingerTime = 2ms;
 constexpr std::size_t kMaxChunkBytes = std::size_t{1} << 20;
 constexpr std::size_t kMaxChunkMessages = 4096;
+// The merge holds thousands of messages, whose events may be much larger.
+constexpr std::size_t kMaxExtraCachedBytes = 256;
 
 Error make_stop_error() { return make_error(ErrorCode::kCancelled, "the consumer has stopped"); }
 
@@ -65,12 +67,26 @@ class TopicReader {
     auto mapper = MessageMapper::compile_mapping(source_.definition.mapping, catalog);
     if (!mapper) return Error{kHaltCode, mapper.get_error().message};
     mapper_ = *std::move(mapper);
+    may_delete_nodes_ = mapper_->has_node_deletes();
     return {};
   }
 
   Result<EventBatch> convert_to_events(const TopicEntry& message) {
+    if (message.cached_events) return *message.cached_events;
     if (mapper_) return mapper_->map_message(message.get_source_message(), catalog_->schema);
     return message.value ? parse_event_message(*message.value, catalog_->schema) : EventBatch();
+  }
+
+  bool detect_node_delete(TopicEntry& message) {
+    const std::string_view value = message.value.value_or("");
+    if (!mapper_) return mentions_node_delete(value);
+    if (!may_delete_nodes_ || channel_.is_stopped()) return false;
+    Result<EventBatch> events = convert_to_events(message);
+    if (!events) return false;
+    const bool deletes_node = !list_node_accesses(events->records).deleted.empty();
+    if (events->records.size() <= value.size() + kMaxExtraCachedBytes)
+      message.cached_events = *std::move(events);
+    return deletes_node;
   }
 
   // Succeeds once the consumer stops, the topic has more partitions, or kMergeTimeout elapses.
@@ -92,10 +108,7 @@ class TopicReader {
           const Result<EventBatch> events = convert_to_events(message);
           return events ? list_node_accesses(events->records) : NodeAccesses();
         },
-        [&](const TopicEntry& message) {
-          if (!mapper_) return mentions_node_delete(message.value.value_or(""));
-          return !channel_.is_stopped() && mapper_->may_delete_node(message.get_source_message());
-        });
+        [&](TopicEntry& message) { return detect_node_delete(message); });
     bool is_verified = false;
     auto progress_time = std::chrono::steady_clock::now();
     for (Duration delay{};
@@ -169,7 +182,7 @@ class TopicReader {
       builder.add_skipped_message(entry);
       return {};
     }
-    if (cursors_.size() > 1 &&
+    if (may_delete_nodes_ && cursors_.size() > 1 &&
         barrier_.add_message(entry.partition, list_node_accesses(events->records))) {
       post_batches(builder);
       if (!channel_.wait_until_batches_are_accepted()) return make_stop_error();
@@ -201,6 +214,7 @@ class TopicReader {
   CatalogPtr catalog_;
   bool is_catalog_confirmed_ = false;
   bool is_chunk_full_ = false;
+  bool may_delete_nodes_ = true;
 };
 
 Result<EndOffsetSample> sample_end_offsets(KafkaClient& client, ReaderChannel& channel) {
