@@ -5,6 +5,7 @@
 #include <csignal>
 #include <cstdlib>
 #include <iostream>
+#include <random>
 
 #include "base/json_writer.h"
 #include "bench/driver/bolt_protocol.h"
@@ -17,6 +18,7 @@
 #include "bench/payments/graph_loader.h"
 #include "bench/payments/profile_options.h"
 #include "bench/payments/query_mix.h"
+#include "bench/payments/stream_follower.h"
 #include "bench/peers/peer_protocols.h"
 #include "io/file_descriptor.h"
 
@@ -200,6 +202,20 @@ class PaymentsWorkload {
   PaymentStream stream_;
 };
 
+void follow_stream(Arguments& arguments) {
+  const GraphShape shape = arguments.graph.make_shape();
+  StreamOptions options = make_stream_options(arguments);
+  options.format_batch = [](const auto&...) {};
+  PaymentStream stream(shape, arguments.graph, std::move(options));
+  HttpEndpoint endpoint = get_or_throw(parse_endpoint(arguments.urls.front(), arguments.ca_file));
+  endpoint.token = arguments.requests.token;
+  const QueryMix queries(shape, stream, PaymentChoice::kRecentlyConfirmed, arguments.template_name);
+  const StreamFollower follower(stream, std::move(endpoint), arguments.requests.stream);
+  // It seeds the queries, which must differ between the drivers.
+  arguments.start_seq = std::random_device()();
+  run_sources(arguments, {.queries = &queries});
+}
+
 void replay_files(const Arguments& arguments) {
   std::optional<EventFile> events;
   std::optional<QueryFile> queries;
@@ -320,6 +336,12 @@ void add_commands(CLI::App& application, Arguments& arguments) {
   add_command(application, "steps", "Perform one `run` for each line of options on standard input",
               arguments)
       .callback([&] { run_steps(arguments); });
+
+  CLI::App& follow = add_command(application, "follow",
+                                 "Send only queries, beside a `run` on another machine", arguments);
+  add_run_options(follow, arguments);
+  add_graph_options(follow, arguments);
+  follow.callback([&] { follow_stream(arguments); });
 
   CLI::App& replay = add_command(application, "replay", "Run a workload from files", arguments);
   add_run_options(replay, arguments);
