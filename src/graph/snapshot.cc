@@ -235,19 +235,6 @@ std::optional<std::uint64_t> Snapshot::count_neighbors(const EdgeScan& scan,
   return counter.count_distinct(budget);
 }
 
-std::optional<std::int64_t> Snapshot::find_tail_id(const EdgeScan& scan, bool is_long) const {
-  const NodeRecord* record =
-      store_->find_node(get_edge_role(*store_, scan.node), scan.node, *state_);
-  const AdjacencyList* list = record != nullptr ? record->find_list(scan.list) : nullptr;
-  if (list == nullptr || !list->tree.is_branch() ||
-      store_->layouts[scan.list.edge_type.value].id_type != ScalarType::kInt) {
-    return std::nullopt;
-  }
-  const EdgeKey key =
-      EdgeScanner(*store_, *state_, *record, scan).find_tail_key(list->tree, is_long);
-  return key == kMinEdgeKey || key.has_time() ? std::nullopt : std::optional(key.id);
-}
-
 std::uint64_t Snapshot::estimate_degree(const NodeKey& key, const AdjacencyKey& list) const {
   const NodeRecord* record = store_->find_node(get_edge_role(*store_, key), key, *state_);
   const AdjacencyList* found = record != nullptr ? record->find_list(list) : nullptr;

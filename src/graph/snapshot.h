@@ -125,10 +125,6 @@ class Snapshot {
   std::optional<std::uint64_t> count_neighbors(const EdgeScan& scan, std::size_t max_edge_count,
                                                WorkBudget& budget) const;
 
-  // For a long list with int edge ids, an id from which the last few hundred edges that might match
-  // the scan's filters begin. It is a few thousand if `is_long`. It differs between replicas.
-  std::optional<std::int64_t> find_tail_id(const EdgeScan& scan, bool is_long) const;
-
   // A constant-time estimate, from the latest state and including entries that await their purge.
   std::uint64_t estimate_degree(const NodeKey& key, const AdjacencyKey& list) const;
 

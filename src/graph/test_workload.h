@@ -169,7 +169,7 @@ class RandomWorkload {
 
   // Edges with wide ids are stored in time order.
   Scalar make_edge_id(ScalarType type, std::size_t number) {
-    const bool is_wide = has_wide_edge_ids_ && type == ScalarType::kInt && number % 8 > 2;
+    const bool is_wide = has_wide_edge_ids_ && type == ScalarType::kInt && number % 32 > 2;
     return make_id(type, is_wide ? mix_bits(number) : number);
   }
 
@@ -198,7 +198,7 @@ class RandomWorkload {
     const auto time =
         std::ranges::find(type.properties, ScalarType::kTimestamp, &PropertyDefinition::type);
     std::optional<PropertyId> required;
-    if (type.ttl || (time != type.properties.end() && choose_one_in(2)))
+    if (type.ttl || (time != type.properties.end() && !choose_one_in(has_wide_edge_ids_ ? 8 : 2)))
       required = PropertyId(time - type.properties.begin());
     add_properties(type.properties, required, record);
   }

@@ -9,6 +9,8 @@
 namespace epochgraph::graph_internal {
 namespace {
 
+constexpr WorkBudget kSeekCost = 20;
+
 std::size_t find_begin_index(const EdgeBlock& block, const EdgeKey& position) {
   const bool is_before_block =
       position == kMinEdgeKey || block.get_row_count() == 0 || position <= block.get_key(0);
@@ -107,18 +109,18 @@ void EdgeScanner::add_key_filters() {
 
 bool EdgeScanner::scan_tree(EdgeTree tree, EdgeKey& position, WorkBudget& budget,
                             EdgeVisitor visitor) {
-  // Any other `end_` has no time.
-  if (!may_match_timed_keys_ || !tree.is_branch() || end_ != kMaxEdgeKey)
-    return scan_range(tree, position, budget, visitor);
+  const ListIndex* index = ListIndex::find_index(tree);
+  if (index == nullptr || begin_ >= end_) return scan_range(tree, position, budget, visitor);
   if (scan_.batch != nullptr && scan_.batch->accepts_totals && position == kMinEdgeKey &&
-      text_filters_.empty() &&
+      begin_ == kMinEdgeKey && end_ == kMaxEdgeKey && text_filters_.empty() &&
       add_window_totals(store_, state_, list_id_, tree, filters_, *scan_.batch, budget)) {
     return true;
   }
-  KeyRanges ranges = find_key_ranges(tree, budget);
+  KeyRanges ranges = find_key_ranges(*index, budget);
   if (scan_.is_descending) std::ranges::reverse(ranges);
   for (const EdgeKeyRange& range : ranges) {
     if (scan_.is_descending ? position <= range.begin : position >= range.end) continue;
+    charge_work(budget, kSeekCost);
     begin_ = range.begin;
     end_ = range.end;
     if (!scan_range(tree, position, budget, visitor)) return false;
@@ -128,7 +130,15 @@ bool EdgeScanner::scan_tree(EdgeTree tree, EdgeKey& position, WorkBudget& budget
   return true;
 }
 
-EdgeScanner::KeyRanges EdgeScanner::find_key_ranges(EdgeTree tree, WorkBudget& budget) const {
+EdgeScanner::KeyRanges EdgeScanner::find_key_ranges(const ListIndex& index,
+                                                    WorkBudget& budget) const {
+  const CellFilter filter = combine_filters(filters_, layout_.time_column);
+  KeyRanges ranges;
+  // Any other `end_` has no time.
+  if (!may_match_timed_keys_ || end_ != kMaxEdgeKey) {
+    add_untimed_ranges(index, filter, {begin_, end_}, ranges);
+    return ranges;
+  }
   // The bounds of the matching keys of any one time.
   EdgeKeyRange bounds{kMinEdgeKey, kMaxEdgeKey};
   if (exact_id_) bounds.begin.id = bounds.end.id = *exact_id_;
@@ -136,26 +146,44 @@ EdgeScanner::KeyRanges EdgeScanner::find_key_ranges(EdgeTree tree, WorkBudget& b
     bounds.begin = EdgeKey::make_key(*exact_id_, *scan_.neighbor);
     bounds.end = bounds.begin.get_successor();
   }
-  KeyRanges ranges;
-  const auto add_range = [&](std::int64_t first_time, std::int64_t last_time) {
+  const auto make_range = [&](std::int64_t first_time, std::int64_t last_time) {
     bounds.begin.time = first_time;
     bounds.end.time = last_time;
-    ranges.push_back(bounds);
+    return bounds;
   };
-  const CellRange window = intersect_ranges(combine_filters(filters_, layout_.time_column).range,
-                                            {kNoTime + 1, kMaxCell});
-  if (const ListIndex* index = ListIndex::find_index(tree);
-      index != nullptr && (exact_id_ || scan_.neighbor)) {
-    if (const auto times = index->find_times(exact_id_, scan_.neighbor, state_.end, budget)) {
-      for (const std::int64_t time : *times) {
-        if (time == kNoTime || window.contains(time)) add_range(time, time);
-      }
-      return ranges;
+  const CellRange window = intersect_ranges(filter.range, {kNoTime + 1, kMaxCell});
+  if (const auto times = index.find_times(exact_id_, scan_.neighbor, state_.end, budget)) {
+    for (const std::int64_t time : *times) {
+      if (time == kNoTime || window.contains(time)) ranges.push_back(make_range(time, time));
     }
+    return ranges;
   }
-  add_range(kNoTime, kNoTime);
-  if (!window.is_empty()) add_range(window.min, window.max);
+  add_untimed_ranges(index, filter, make_range(kNoTime, kNoTime), ranges);
+  if (!window.is_empty()) ranges.push_back(make_range(window.min, window.max));
   return ranges;
+}
+
+void EdgeScanner::add_untimed_ranges(const ListIndex& index, const CellFilter& window,
+                                     const EdgeKeyRange& bounds, KeyRanges& ranges) const {
+  // A seek costs as much as the scan of a block, and every resumption repeats the lookup.
+  constexpr std::size_t kMaxSeekCount = 2048;
+  const auto field = WindowIndex::get_leading_field(layout_);
+  std::optional<std::vector<std::int64_t>> values;
+  if (index.get_window_index() != nullptr && !window.accepts_null &&
+      bounds.begin.*field != bounds.end.*field) {
+    const std::size_t block_count =
+        index.get_row_count() / get_max_row_count(layout_.get_column_count());
+    values = index.get_window_index()->find_fields(window.range, state_.end,
+                                                   std::min(block_count, kMaxSeekCount));
+  }
+  if (!values) return ranges.push_back(bounds);
+  EdgeKeyRange range{{0, kMinCell, kMinCell}, {0, kMaxCell, kMaxCell}};
+  for (const std::int64_t value : *values) {
+    range.begin.*field = range.end.*field = value;
+    const EdgeKeyRange bounded{std::max(range.begin, bounds.begin),
+                               std::min(range.end, bounds.end)};
+    if (bounded.begin < bounded.end) ranges.push_back(bounded);
+  }
 }
 
 bool EdgeScanner::scan_ascending(EdgeTree tree, EdgeKey& position, WorkBudget& budget,

@@ -54,9 +54,6 @@ class EdgeScanner {
   // budget stops the scan, it returns false and advances `position`.
   bool scan_block(const EdgeBlock& block, const EdgeKey& end_key, EdgeKey& position,
                   WorkBudget& budget, EdgeVisitor visitor);
-  EdgeKey find_tail_key(EdgeTree tree, bool is_long) const {
-    return graph_internal::find_tail_key(tree, end_, filters_, is_long ? kMaxChildCount : 2);
-  }
   // The index of the first row of `block` that is above the scan's keys or the epoch's edge ids.
   std::size_t find_end_index(const EdgeBlock& block) const;
   // True if `block` has no text addresses, starts at or after `position`, and, expiry aside, its
@@ -66,8 +63,11 @@ class EdgeScanner {
  private:
   using KeyRanges = absl::InlinedVector<EdgeKeyRange, 2>;
 
-  // The increasing ranges of the keys that may match, in a branched list whose keys may have times.
-  KeyRanges find_key_ranges(EdgeTree tree, WorkBudget& budget) const;
+  // The increasing ranges of the keys that may match.
+  KeyRanges find_key_ranges(const ListIndex& index, WorkBudget& budget) const;
+  // Appends the parts of `bounds`, in which no key has a time, whose rows may pass `window`.
+  void add_untimed_ranges(const ListIndex& index, const CellFilter& window,
+                          const EdgeKeyRange& bounds, KeyRanges& ranges) const;
   // These are as scan_tree, for the keys in [begin_, end_).
   bool scan_range(EdgeTree tree, EdgeKey& position, WorkBudget& budget, EdgeVisitor visitor) {
     return scan_.is_descending ? scan_descending(tree, position, budget, visitor)

@@ -79,20 +79,6 @@ BlockSearchResult find_last_block(EdgeTree tree, const EdgeKey& begin, const Edg
   }
 }
 
-EdgeKey find_tail_key(EdgeTree tree, const EdgeKey& end, std::span<const CellFilter> filters,
-                      std::size_t block_count) {
-  EdgeKey key = kMinEdgeKey;
-  while (tree.is_branch()) {
-    const EdgeBranch& branch = *tree.get_branch();
-    std::size_t index = branch.find_child(end);
-    while (index > 0 && !branch.can_match(index, filters)) --index;
-    tree = branch.children[index].tree;
-    if (!tree.is_branch()) index -= std::min(index, block_count - 1);
-    if (index > 0) key = branch.children[index].first_key;
-  }
-  return key;
-}
-
 void evacuate_branches(EdgeTree& root, const EdgeKey& key, Arena& arena) {
   const auto evacuate_vector = [&]<typename Vector>(Vector& vector) {
     if (arena.must_move(vector.data(), vector.capacity() * sizeof(vector[0])))

@@ -77,11 +77,6 @@ BlockSearchResult find_block(EdgeTree tree, const EdgeKey& begin, const EdgeKey&
 BlockSearchResult find_last_block(EdgeTree tree, const EdgeKey& begin, const EdgeKey& end,
                                   std::span<const CellFilter> filters);
 
-// Where at most `block_count` last blocks up to `end` that might have rows that pass `filters`
-// begin, or kMinEdgeKey.
-EdgeKey find_tail_key(EdgeTree tree, const EdgeKey& end, std::span<const CellFilter> filters,
-                      std::size_t block_count);
-
 // Moves the branches on the path to `key` that Arena::must_move selects.
 void evacuate_branches(EdgeTree& root, const EdgeKey& key, Arena& arena);
 

@@ -102,9 +102,9 @@ void EdgeWriter::write_row(AdjacencyList& list, RowLookup& lookup, std::span<Cel
   if (is_insert) {
     ++list.row_count;
     ++store_.row_count;
-    if (ListIndex* index = ListIndex::find_index(list.tree)) {
-      index->update_length(list);
-    } else if (!was_branched && list.tree.is_branch()) {
+    if (was_branched) {
+      ListIndex::update_length(store_, lookup.node, list);
+    } else if (list.tree.is_branch()) {
       ListIndex::index_list(store_, lookup.node, list);
     }
   } else {
@@ -132,12 +132,7 @@ void EdgeWriter::index_row(AdjacencyList& list, RowLookup& lookup, RowSpan row) 
   ListIndex* index = ListIndex::find_index(list.tree);
   if (index == nullptr && !lookup.key.has_time()) return;
   if (index == nullptr) index = &ListIndex::add_index(store_, lookup.node, list);
-  if (lookup.row.empty()) {
-    index->add_key(lookup.key);
-  } else {
-    index->count_row(lookup.editor, lookup.row, true, lookup.death);
-  }
-  index->count_row(lookup.editor, row, false, kNever);
+  index->write_row(lookup.editor, lookup.key, lookup.row, lookup.death, row);
 }
 
 void EdgeWriter::release_replaced_texts(const RowLookup& lookup, RowSpan row, UndoChain undo) {

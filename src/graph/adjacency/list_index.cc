@@ -13,7 +13,6 @@ constexpr int kHashBits = 24;
 // An id entry also has these bits of its neighbor's hash, because many edges may share one id.
 constexpr int kIdSuffixBits = 16;
 constexpr std::size_t kMaxTimeCount = 4096;
-constexpr std::size_t kMaxRemovalCount = 1 << 19;
 constexpr WorkBudget kLookupCost = 50;
 
 std::uint32_t hash_field(std::int64_t value) {
@@ -22,21 +21,32 @@ std::uint32_t hash_field(std::int64_t value) {
 
 // Every node delete costs a lookup in each list with totals. Below this length, a scan takes under
 // 0.1 ms.
-std::uint64_t get_min_totals_length(const RowLayout& layout) {
+std::uint64_t get_long_list_length(const RowLayout& layout) {
   const std::size_t block_row_count = get_max_row_count(layout.get_column_count());
   return block_row_count * block_row_count;
 }
 
+bool is_unordered(const AdjacencyList& list, const RowLayout& layout) {
+  return layout.time_column != 0 &&
+         has_overlapping_times(*list.tree.get_branch(), layout.time_column);
+}
+
 template <typename Visitor>
-void visit_keys(EdgeTree tree, Visitor visitor) {
+void visit_rows(EdgeTree tree, Visitor visitor) {
   for (EdgeKey position = kMinEdgeKey; position != kMaxEdgeKey;) {
     const BlockSearchResult found = find_block(tree, position, kMaxEdgeKey);
     if (!found.successor.is_null()) found.successor.prefetch_root();
     for (std::size_t index = 0; index < found.block->get_row_count(); ++index)
-      visitor(found.block->get_key(index));
+      visitor(*found.block, index);
     record_work(5 * static_cast<WorkBudget>(found.block->get_row_count()));
     position = found.end_key;
   }
+}
+
+template <typename Visitor>
+void visit_keys(EdgeTree tree, Visitor visitor) {
+  visit_rows(tree,
+             [&](const EdgeBlock& block, std::size_t index) { visitor(block.get_key(index)); });
 }
 
 bool has_key(EdgeTree tree, const EdgeKey& key) {
@@ -57,38 +67,63 @@ void compute_all_totals(EdgeBranch& branch, const TotalsLayout& layout) {
 ListIndex& ListIndex::add_index(Store& store, const NodeRecord& node, const AdjacencyList& list) {
   ListIndex& index = store.list_indexes.indexes.emplace_back(store, node, list.get_key());
   list.tree.get_branch()->list_index = &index;
+  index.row_count_ = list.row_count;
   return index;
 }
 
 void ListIndex::index_list(Store& store, const NodeRecord& node, const AdjacencyList& list) {
   if (!list.tree.is_branch() || find_index(list.tree) != nullptr) return;
-  if (!store.edge_ids[list.get_key().edge_type.value].may_have_timed_keys()) return;
-  std::vector<TimeIndex::Entry> entries;
-  entries.reserve(list.row_count);
-  visit_keys(list.tree, [&](const EdgeKey& key) {
-    if (key.has_time()) entries.push_back(make_id_entry(key));
-  });
-  if (entries.empty()) return;
+  const EdgeTypeId type = list.get_key().edge_type;
+  const RowLayout& layout = store.layouts[type.value];
+  std::vector<PairSet::Entry> entries;
+  if (store.edge_ids[type.value].may_have_timed_keys()) {
+    entries.reserve(list.row_count);
+    visit_keys(list.tree, [&](const EdgeKey& key) {
+      if (key.has_time()) entries.push_back(make_id_entry(key));
+    });
+  }
+  const bool is_long = list.row_count >= get_long_list_length(layout);
+  const bool is_in_time_order = 2 * entries.size() >= list.row_count;
+  const bool needs_window_index = is_long && !is_in_time_order && is_unordered(list, layout);
+  if (entries.empty() && !needs_window_index) return;
   ListIndex& index = add_index(store, node, list);
-  index.row_count_ = list.row_count;
+  index.timed_row_count_ = entries.size();
   index.has_untimed_rows_ = entries.size() < list.row_count;
   index.by_id_.load_entries(std::move(entries), kHashBits + kIdSuffixBits);
-  if (list.row_count >= get_min_totals_length(index.get_row_layout())) index.start_totals(list);
+  if (is_long && is_in_time_order) index.start_totals(list);
+  if (needs_window_index) index.start_window_index(list);
+}
+
+// Indexing a list of any greater length would stall the epoch.
+void ListIndex::update_length(Store& store, const NodeRecord& node, const AdjacencyList& list) {
+  ListIndex* index = find_index(list.tree);
+  if (index != nullptr) index->row_count_ = list.row_count;
+  const RowLayout& layout = store.layouts[list.get_key().edge_type.value];
+  if (list.row_count != get_long_list_length(layout)) return;
+  if (index != nullptr && 2 * index->timed_row_count_ >= list.row_count) {
+    if (!index->totals_) index->start_totals(list);
+  } else if ((index == nullptr || !index->by_time_) && is_unordered(list, layout)) {
+    (index != nullptr ? *index : add_index(store, node, list)).start_window_index(list);
+  }
 }
 
 ListIndex::ListIndex(Store& store, const NodeRecord& node, const AdjacencyKey& list)
     : store_(&store),
       by_id_(store.arena, store.log),
       by_neighbor_(store.arena, store.log),
-      removals_start_(store.log.advance_clock()),
+      removals_(store.log.advance_clock()),
       node_(node.key),
       list_key_(list) {}
 
 void ListIndex::move_to_store(Store& target) {
   store_ = &target;
-  by_id_ = TimeIndex(by_id_, target.arena, target.log);
-  by_neighbor_ = TimeIndex(by_neighbor_, target.arena, target.log);
-  removals_start_ = kBeforeAll;
+  by_id_ = PairSet(by_id_, target.arena, target.log);
+  by_neighbor_ = PairSet(by_neighbor_, target.arena, target.log);
+  removals_ = RemovalLog<RemovedKey>(kBeforeAll);
+  if (by_time_) {
+    *by_time_ = {PairSet(by_time_->entries, target.arena, target.log),
+                 RemovalLog<PairSet::Entry>(kBeforeAll)};
+  }
   if (!totals_) return;
   totals_->log = TotalsLog(kBeforeAll);
   queue_purge();
@@ -99,13 +134,13 @@ void ListIndex::queue_purge() {
   store_->list_indexes.purge_queue.push_front(this);
 }
 
-TimeIndex::Entry ListIndex::make_id_entry(const EdgeKey& key) {
+PairSet::Entry ListIndex::make_id_entry(const EdgeKey& key) {
   return {std::int64_t{hash_field(key.id)} << kIdSuffixBits |
               hash_field(key.neighbor_low) >> (kHashBits - kIdSuffixBits),
           key.time};
 }
 
-TimeIndex::Entry ListIndex::make_neighbor_entry(const EdgeKey& key) {
+PairSet::Entry ListIndex::make_neighbor_entry(const EdgeKey& key) {
   return {hash_field(key.neighbor_low), key.time};
 }
 
@@ -120,8 +155,8 @@ bool ListIndex::is_foreign(const EdgeKey& key) const {
 std::optional<EdgeKey> ListIndex::find_key(EdgeTree tree, EdgeKey key) const {
   key.time = kNoTime;
   if (has_untimed_rows_ && has_key(tree, key)) return key;
-  const TimeIndex::Entry first = make_id_entry(key);
-  const bool is_absent = by_id_.visit_times(first, first.hash, [&](std::int64_t time) {
+  const PairSet::Entry first = make_id_entry(key);
+  const bool is_absent = by_id_.visit_values(first, first.code, [&](std::int64_t time) {
     key.time = time;
     return !has_key(tree, key);
   });
@@ -132,11 +167,11 @@ std::optional<ListIndex::Times> ListIndex::find_times(std::optional<std::int64_t
                                                       const std::optional<NodeKey>& neighbor,
                                                       UndoPosition epoch_end,
                                                       WorkBudget& budget) const {
-  if (epoch_end <= removals_start_ || !(id || (neighbor && totals_))) return std::nullopt;
+  if (!removals_.covers_epoch(epoch_end) || !(id || (neighbor && totals_))) return std::nullopt;
   const EdgeKey key = EdgeKey::make_key(id.value_or(0), neighbor.value_or(NodeKey{}));
-  TimeIndex::Entry first = id ? make_id_entry(key) : make_neighbor_entry(key);
+  PairSet::Entry first = id ? make_id_entry(key) : make_neighbor_entry(key);
   const std::int64_t unknown_bits = neighbor ? 0 : (1 << kIdSuffixBits) - 1;
-  first.hash &= ~unknown_bits;
+  first.code &= ~unknown_bits;
   Times times;
   const auto add_time = [&](std::int64_t time) {
     times.push_back(time);
@@ -144,18 +179,17 @@ std::optional<ListIndex::Times> ListIndex::find_times(std::optional<std::int64_t
   };
   if (id && has_untimed_rows_) times.push_back(kNoTime);
   bool is_complete =
-      (id ? by_id_ : by_neighbor_).visit_times(first, first.hash | unknown_bits, add_time);
+      (id ? by_id_ : by_neighbor_).visit_values(first, first.code | unknown_bits, add_time);
   const std::uint32_t id_hash = hash_field(key.id);
   const std::uint32_t neighbor_hash = hash_field(key.neighbor_low);
-  auto removal = removals_.rbegin();
-  for (; is_complete && removal != removals_.rend() && removal->position >= epoch_end; ++removal) {
-    if ((!id || removal->id_hash == id_hash) &&
-        (!neighbor || removal->neighbor_hash == neighbor_hash))
-      is_complete = add_time(removal->time);
+  for (const auto& [position, removed] : removals_.find_removals(epoch_end)) {
+    if ((!id || removed.id_hash == id_hash) &&
+        (!neighbor || removed.neighbor_hash == neighbor_hash))
+      is_complete = is_complete && add_time(removed.time);
   }
   // A resumed scan repeats this work, so it must leave budget for the scan to advance.
   charge_work(budget, kLookupCost);
-  record_work(std::ssize(times) + (removal - removals_.rbegin()) / 8);
+  record_work(std::ssize(times));
   if (!is_complete) return std::nullopt;
   std::ranges::sort(times);
   times.erase(std::ranges::unique(times).begin(), times.end());
@@ -165,16 +199,39 @@ std::optional<ListIndex::Times> ListIndex::find_times(std::optional<std::int64_t
 EdgeKey ListIndex::skip_to_neighbor(const NodeKey& neighbor, const EdgeKey& position) const {
   const std::int64_t hash = hash_field(static_cast<std::int64_t>(neighbor.low));
   EdgeKey key = kMaxEdgeKey;
-  by_neighbor_.visit_times({hash, position.time}, hash, [&](std::int64_t time) {
+  by_neighbor_.visit_values({hash, position.time}, hash, [&](std::int64_t time) {
     key = std::max(position, make_first_key(time));
     return false;
   });
   return key;
 }
 
+void ListIndex::write_row(EdgeTreeEditor& editor, const EdgeKey& key, RowSpan old_row,
+                          UndoPosition death, RowSpan row) {
+  if (old_row.empty()) {
+    add_key(key);
+  } else {
+    count_row(editor, old_row, true, death);
+  }
+  count_row(editor, row, false, kNever);
+  const std::size_t column = get_row_layout().time_column;
+  if (by_time_) replace_time(key, get_row_cell(old_row, column), row[column]);
+}
+
+void ListIndex::replace_time(const EdgeKey& key, const Cell& old_time, const Cell& time) {
+  const auto old_entry = WindowIndex::make_entry(get_row_layout(), key, old_time);
+  const auto entry = WindowIndex::make_entry(get_row_layout(), key, time);
+  if (entry == old_entry) return;
+  if (entry) by_time_->entries.add_entry(*entry);
+  if (!old_entry) return;
+  by_time_->entries.remove_entry(*old_entry);
+  by_time_->removals.append_entry(*old_entry, store_->log);
+}
+
 void ListIndex::add_key(const EdgeKey& key) {
   if (key.has_time()) {
     by_id_.add_entry(make_id_entry(key));
+    ++timed_row_count_;
   } else if (is_wide_id(key.id)) {
     has_untimed_rows_ = true;
   }
@@ -184,7 +241,11 @@ void ListIndex::add_key(const EdgeKey& key) {
 void ListIndex::remove_row(const ListId& list, EdgeTreeEditor& editor, std::size_t index) {
   const EdgeBlock& block = *editor.get_block();
   const EdgeKey key = block.get_key(index);
-  if (key.has_time()) by_id_.remove_entry(make_id_entry(key));
+  if (key.has_time()) {
+    by_id_.remove_entry(make_id_entry(key));
+    --timed_row_count_;
+  }
+  if (by_time_) replace_time(key, block.get_cell(index, get_row_layout().time_column), {});
   if (totals_) {
     by_neighbor_.remove_entry(make_neighbor_entry(key));
     EdgeRow row(get_row_layout().get_column_count());
@@ -193,21 +254,7 @@ void ListIndex::remove_row(const ListId& list, EdgeTreeEditor& editor, std::size
     count_row(editor, row, true,
               may_be_dead ? store_->tombstones.find_death(list, block, index) : kNever);
   }
-  if (removals_.size() == removals_.capacity()) trim_removals();
-  removals_.push_back(
-      {store_->log.advance_clock(), key.time, hash_field(key.id), hash_field(key.neighbor_low)});
-}
-
-// Leaves spare capacity for half of the remaining removals, which amortizes the copy.
-void ListIndex::trim_removals() {
-  auto first = std::ranges::lower_bound(removals_, store_->log.get_start(), {}, &Removal::position);
-  if (std::cmp_greater(removals_.end() - first, kMaxRemovalCount / 2))
-    first = removals_.end() - kMaxRemovalCount / 2;
-  if (first != removals_.begin()) removals_start_ = std::prev(first)->position;
-  std::vector<Removal> remaining;
-  remaining.reserve((removals_.end() - first) * 3 / 2);
-  remaining.assign(first, removals_.end());
-  removals_ = std::move(remaining);
+  removals_.append_entry({key.time, hash_field(key.id), hash_field(key.neighbor_low)}, store_->log);
 }
 
 void ListIndex::count_row(EdgeTreeEditor& editor, RowSpan row, bool is_removal,
@@ -234,17 +281,25 @@ void ListIndex::count_row(EdgeTreeEditor& editor, RowSpan row, bool is_removal,
   }
 }
 
-void ListIndex::update_length(const AdjacencyList& list) {
-  row_count_ = list.row_count;
-  // A list that was much longer when it got its index would stall the epoch.
-  if (!totals_ && row_count_ / get_min_totals_length(get_row_layout()) == 1) start_totals(list);
+void ListIndex::start_window_index(const AdjacencyList& list) {
+  const RowLayout& layout = get_row_layout();
+  std::vector<PairSet::Entry> entries;
+  entries.reserve(list.row_count);
+  visit_rows(list.tree, [&](const EdgeBlock& block, std::size_t index) {
+    const Cell time = block.get_cell(index, layout.time_column);
+    if (const auto entry = WindowIndex::make_entry(layout, block.get_key(index), time))
+      entries.push_back(*entry);
+  });
+  by_time_ = std::make_unique<WindowIndex>(WindowIndex{
+      {store_->arena, store_->log}, RemovalLog<PairSet::Entry>(store_->log.advance_clock())});
+  by_time_->entries.load_entries(std::move(entries), WindowIndex::kTimeBits);
 }
 
 void ListIndex::start_totals(const AdjacencyList& list) {
   const RowLayout& layout = get_row_layout();
   totals_ = std::make_unique<ListTotals>(ListTotals{TotalsLayout(layout), layout.get_column_count(),
                                                     TotalsLog(store_->log.advance_clock())});
-  std::vector<TimeIndex::Entry> entries;
+  std::vector<PairSet::Entry> entries;
   entries.reserve(list.row_count);
   visit_keys(list.tree, [&](const EdgeKey& key) {
     entries.push_back(make_neighbor_entry(key));
@@ -256,14 +311,14 @@ void ListIndex::start_totals(const AdjacencyList& list) {
 }
 
 bool ListIndex::sweep_index(ListPosition& position, WorkBudget& budget) {
-  const std::array trees{&by_id_, &by_neighbor_};
-  while (position.list_index < trees.size()) {
+  const std::array trees{&by_id_, &by_neighbor_, by_time_ ? &by_time_->entries : nullptr};
+  while (position.list_index < trees.size() && trees[position.list_index] != nullptr) {
     if (budget <= 0) return false;
     charge_work(budget, 20);
     position.advance_to(trees[position.list_index]->sweep_block(position.key, is_obsolete_));
   }
-  charge_bytes(budget, removals_.size() * sizeof(Removal));
-  trim_removals();
+  removals_.trim_entries(store_->log);
+  if (by_time_) by_time_->removals.trim_entries(store_->log);
   if (totals_) totals_->log.trim_changes(store_->log.get_start(), TotalsLog::kMaxChangeCount);
   if (totals_ && !totals_->is_purge_queued) queue_purge();
   return true;

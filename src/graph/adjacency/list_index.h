@@ -1,7 +1,8 @@
-// What a list needs besides its rows once it has several blocks and rows in time order: an index
-// from edge id to time, and, if it is very long, totals in its branches and an index from neighbor
-// to time. All of it is derived from the rows. It is not checkpointed, and no cursor depends on it.
-// Invariant: a branched list has an index, in its root, if the key of any of its rows has a time.
+// The derived data of a list that has several blocks. Rows in time order need an index from edge id
+// to time. If they are very many, the list also gets totals in its branches and an index from
+// neighbor to time. A very long list of other rows may get a WindowIndex instead. None of this is
+// checkpointed, and no cursor depends on it, so replicas may differ in it. Invariant: a branched
+// list has an index, in its root, if the key of any of its rows has a time.
 #pragma once
 
 #include <absl/container/inlined_vector.h>
@@ -13,8 +14,9 @@
 #include <vector>
 
 #include "graph/adjacency/edge_branch.h"
-#include "graph/adjacency/time_index.h"
+#include "graph/adjacency/pair_set.h"
 #include "graph/adjacency/totals_log.h"
+#include "graph/adjacency/window_index.h"
 #include "graph/nodes/tombstone_set.h"
 
 namespace epochgraph::graph_internal {
@@ -45,8 +47,10 @@ class ListIndex {
   static ListIndex* find_index(EdgeTree tree) {
     return tree.is_branch() ? tree.get_branch()->list_index : nullptr;
   }
-  // Gives a list an index of its rows, if the invariant requires one. It takes linear time.
+  // Gives a list an index of its rows, if it has none and needs one. It takes linear time.
   static void index_list(Store& store, const NodeRecord& node, const AdjacencyList& list);
+  // Called after an insert into a list that was branched before, to index one that has become long.
+  static void update_length(Store& store, const NodeRecord& node, const AdjacencyList& list);
   // Gives an empty index to a branched list in which no key has a time yet.
   static ListIndex& add_index(Store& store, const NodeRecord& node, const AdjacencyList& list);
 
@@ -54,12 +58,14 @@ class ListIndex {
   // For an index that was just loaded into a scratch store, whose arena `target` absorbs.
   void move_to_store(Store& target);
 
-  static TimeIndex::Entry make_id_entry(const EdgeKey& key);
-  static TimeIndex::Entry make_neighbor_entry(const EdgeKey& key);
-  const TimeIndex& get_id_index() const { return by_id_; }
-  const TimeIndex& get_neighbor_index() const { return by_neighbor_; }
+  static PairSet::Entry make_id_entry(const EdgeKey& key);
+  static PairSet::Entry make_neighbor_entry(const EdgeKey& key);
+  const PairSet& get_id_index() const { return by_id_; }
+  const PairSet& get_neighbor_index() const { return by_neighbor_; }
   const NodeKey& get_node() const { return node_; }
   const AdjacencyKey& get_list_key() const { return list_key_; }
+  const WindowIndex* get_window_index() const { return by_time_.get(); }
+  std::uint64_t get_row_count() const { return row_count_; }
   ListTotals* get_totals() const { return totals_.get(); }
 
   // The key of the current row with the id and the neighbor of `key`, whose id is wide.
@@ -73,14 +79,11 @@ class ListIndex {
   // Requires totals.
   EdgeKey skip_to_neighbor(const NodeKey& neighbor, const EdgeKey& position) const;
 
-  void add_key(const EdgeKey& key);
+  // Called before `row` replaces `old_row`, which is empty for an insert, in the editor's block.
+  void write_row(EdgeTreeEditor& editor, const EdgeKey& key, RowSpan old_row, UndoPosition death,
+                 RowSpan row);
   // Called before row `index` of the editor's block is erased.
   void remove_row(const ListId& list, EdgeTreeEditor& editor, std::size_t index);
-  // Adds a row of the editor's block to the totals, if there are any, or removes it from them.
-  // `death` is as in TotalsLog::append_change.
-  void count_row(EdgeTreeEditor& editor, RowSpan row, bool is_removal, UndoPosition death);
-  // Called after a write, to start the totals of a list that has become long enough.
-  void update_length(const AdjacencyList& list);
 
   // Called when the list no longer refers to the index, which the sweep then frees.
   void mark_obsolete() { is_obsolete_ = true; }
@@ -89,8 +92,7 @@ class ListIndex {
   bool sweep_index(ListPosition& position, WorkBudget& budget);
 
  private:
-  struct Removal {
-    UndoPosition position;
+  struct RemovedKey {
     std::int64_t time;
     std::uint32_t id_hash;
     std::uint32_t neighbor_hash;
@@ -100,16 +102,21 @@ class ListIndex {
   bool is_foreign(const EdgeKey& key) const;
   void start_totals(const AdjacencyList& list);
   void queue_purge();
-  void trim_removals();
+  void start_window_index(const AdjacencyList& list);
+  void add_key(const EdgeKey& key);
+  void replace_time(const EdgeKey& key, const Cell& old_time, const Cell& time);
+  // Adds a row of the editor's block to the totals, if there are any, or removes it from them.
+  // `death` is as in TotalsLog::append_change.
+  void count_row(EdgeTreeEditor& editor, RowSpan row, bool is_removal, UndoPosition death);
 
   Store* store_;
-  TimeIndex by_id_;        // Of the rows whose keys have a time.
-  TimeIndex by_neighbor_;  // Of all rows, if there are totals.
+  PairSet by_id_;        // Of the rows whose keys have a time.
+  PairSet by_neighbor_;  // Of all rows, if there are totals.
   std::unique_ptr<ListTotals> totals_;
-  // The keys that have left the indexes after `removals_start_`, for reads at older epochs.
-  std::vector<Removal> removals_;
-  UndoPosition removals_start_;
-  std::uint64_t row_count_ = 0;   // After the last write.
+  std::unique_ptr<WindowIndex> by_time_;
+  RemovalLog<RemovedKey> removals_;  // Of `by_id_` and `by_neighbor_`.
+  std::uint64_t row_count_ = 0;      // After the last insert.
+  std::uint64_t timed_row_count_ = 0;
   bool has_untimed_rows_ = true;  // False only if the key of every row with a wide id has a time.
   bool is_obsolete_ = false;
   const NodeKey node_;

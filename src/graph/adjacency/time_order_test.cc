@@ -67,8 +67,8 @@ class TimeOrderTest : public testing::Test {
   std::int64_t draw_below(std::int64_t count) {
     return static_cast<std::int64_t>(random_() % count);
   }
-  static std::int64_t make_random_id(std::int64_t number) {
-    return static_cast<std::int64_t>(mix_bits(number + 1));
+  std::int64_t make_random_id(std::int64_t number) const {
+    return static_cast<std::int64_t>(mix_bits(number + 1)) >> (64 - id_bit_count_);
   }
   static NodeReference make_neighbor(std::int64_t id) { return {LabelId(1), Scalar::make_int(id)}; }
   static PropertyFilter make_window(TimestampMs begin, TimestampMs end) {
@@ -214,7 +214,9 @@ class TimeOrderTest : public testing::Test {
   bool check_random_reads(Epoch epoch, const Edges& edges) {
     Filters filters;
     const TimestampMs begin = timestamp_ - kTtlMs + 1000 * draw_below(2000);
-    if (draw_below(4) > 0) filters.push_back(make_window(begin, begin + 1000 * draw_below(1000)));
+    if (draw_below(4) > 0)
+      filters.push_back(
+          make_window(begin, begin + 1000 * draw_below(draw_below(2) == 0 ? 100 : 1000)));
     if (draw_below(3) == 0)
       filters.push_back({kDeclined, ValueRange::make_equal(Scalar::make_bool(draw_below(2) == 0))});
     for (PropertyFilter& filter : filters)
@@ -232,6 +234,9 @@ class TimeOrderTest : public testing::Test {
     return check_sums(epoch, edges, filters);
   }
 
+  // Returns the number of sums that came from totals.
+  int check_changing_list();
+
   void restart_replica(Epoch epoch) {
     replicas_[1] = *load_checkpoint(write_checkpoint(*replicas_[0], epoch));
   }
@@ -239,6 +244,7 @@ class TimeOrderTest : public testing::Test {
   CatalogPtr catalog_;
   std::array<std::unique_ptr<Partition>, 2> replicas_;
   std::mt19937_64 random_{static_cast<std::uint64_t>(GTEST_FLAG_GET(random_seed))};
+  int id_bit_count_ = 64;
   Edges edges_;
   std::string records_;
   TimestampMs timestamp_ = kStartTime;
@@ -408,7 +414,7 @@ TEST_F(TimeOrderTest, ReordersTheIntIdsOfAVersion1Checkpoint) {
 
 // The hub grows and shrinks, so that blocks and branches split, merge and are freed. The replicas
 // differ in their maintenance and restarts.
-TEST_F(TimeOrderTest, ReadsEqualReferenceWhileTheListChanges) {
+int TimeOrderTest::check_changing_list() {
   create_replicas(250);
   std::deque<std::pair<Epoch, Edges>> history;
   int total_count = 0;
@@ -433,7 +439,26 @@ TEST_F(TimeOrderTest, ReadsEqualReferenceWhileTheListChanges) {
       total_count += check_random_reads(epoch, edges) ? 1 : 0;
     }
   }
-  EXPECT_GT(total_count, 400);
+  return total_count;
+}
+
+TEST_F(TimeOrderTest, ReadsEqualReferenceWithWideIds) { EXPECT_GT(check_changing_list(), 400); }
+
+TEST_F(TimeOrderTest, ReadsEqualReferenceWithSmallIds) {
+  id_bit_count_ = 32;
+  EXPECT_EQ(check_changing_list(), 0);
+}
+
+TEST_F(TimeOrderTest, NarrowWindowOfSmallRandomIdsDoesNotScanTheList) {
+  id_bit_count_ = 32;
+  create_replicas(0);
+  const Epoch epoch = create_hub(20'000);
+  restart_replica(epoch);
+  for (const TimestampMs begin : {5, 9000, 17'000, 19'000}) {
+    check_edges(epoch, edges_,
+                make_scan({make_window(kStartTime + begin, kStartTime + begin + 10)}));
+    EXPECT_LT(work_, 1000);
+  }
 }
 
 }  // namespace

@@ -13,8 +13,8 @@ constexpr std::size_t kMaxScanPrefetchBytes = 1024;
 // Called once the block of the id index is in the cache.
 void finish_id_lookup(PrefetchTarget& target) {
   if (!target.edge.has_time()) {
-    const TimeIndex::Entry first = ListIndex::make_id_entry(target.edge);
-    target.index->get_id_index().visit_times(first, first.hash, [&](std::int64_t time) {
+    const PairSet::Entry first = ListIndex::make_id_entry(target.edge);
+    target.index->get_id_index().visit_values(first, first.code, [&](std::int64_t time) {
       target.edge.time = time;
       return false;
     });

@@ -1,5 +1,6 @@
-// A multiset of (hash, time) entries, one per row of a list in time order. It is itself an
-// EdgeTree, whose blocks compress an entry to 5 to 8 bytes. It holds only the latest state.
+// An ordered multiset of (code, value) pairs: one per row of a list, such as a hash of its id and its
+// time. It is itself an EdgeTree, whose blocks compress a pair to 5 to 8 bytes. It holds only the
+// latest state.
 #pragma once
 
 #include <absl/functional/function_ref.h>
@@ -11,32 +12,31 @@
 
 namespace epochgraph::graph_internal {
 
-class TimeIndex {
+class PairSet {
  public:
   struct Entry {
-    std::int64_t hash;
-    std::int64_t time;
-    EdgeKey get_key() const { return {hash, time}; }
+    std::int64_t code;
+    std::int64_t value;
+    EdgeKey get_key() const { return {code, value}; }
     bool operator==(const Entry&) const = default;
   };
 
-  // Ownership: `arena` and `log` outlive the index.
-  TimeIndex(Arena& arena, UndoLog& log) : arena_(&arena), log_(&log) {}
+  // Ownership: `arena` and `log` outlive the set.
+  PairSet(Arena& arena, UndoLog& log) : arena_(&arena), log_(&log) {}
   // Takes the blocks of `other`, whose arena `arena` has absorbed.
-  TimeIndex(const TimeIndex& other, Arena& arena, UndoLog& log)
+  PairSet(const PairSet& other, Arena& arena, UndoLog& log)
       : tree_(other.tree_), arena_(&arena), log_(&log) {}
 
   EdgeTree get_tree() const { return tree_; }
-  // Requires an empty index. `entries` are in time order, and their hashes have `hash_bit_count`
-  // bits.
-  void load_entries(std::vector<Entry> entries, int hash_bit_count);
+  // Requires an empty set. `entries` are ordered by value, and their codes have `code_bit_count` bits.
+  void load_entries(std::vector<Entry> entries, int code_bit_count);
   void add_entry(const Entry& entry) { change_count(entry, 1); }
   // Frees no branch, like every update that the applier makes.
   void remove_entry(const Entry& entry) { change_count(entry, -1); }
 
-  // Visits the times of the distinct entries from `first` whose hash is at most `last_hash`, in the
-  // order of (hash, time). Returns false as soon as `visitor` does.
-  bool visit_times(const Entry& first, std::int64_t last_hash,
+  // Visits the values of the distinct entries from `first` whose code is at most `last_code`, in order.
+  // Returns false as soon as `visitor` does.
+  bool visit_values(const Entry& first, std::int64_t last_code,
                    absl::FunctionRef<bool(std::int64_t)> visitor) const;
 
   // Compacts the block at `position`, or frees it if it is empty or `is_obsolete`. Returns the

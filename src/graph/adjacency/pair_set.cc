@@ -1,4 +1,4 @@
-#include "graph/adjacency/time_index.h"
+#include "graph/adjacency/pair_set.h"
 
 #include <algorithm>
 #include <bit>
@@ -13,8 +13,8 @@ namespace {
 constexpr std::size_t kCountColumn = kLeadingColumnCount;
 using IndexRow = std::array<Cell, kCountColumn + 1>;
 
-IndexRow make_row(const TimeIndex::Entry& entry, std::int64_t count) {
-  return {Cell::make_value(entry.hash), Cell::make_value(entry.time), Cell::make_value(0), Cell{},
+IndexRow make_row(const PairSet::Entry& entry, std::int64_t count) {
+  return {Cell::make_value(entry.code), Cell::make_value(entry.value), Cell::make_value(0), Cell{},
           count == 1 ? Cell{} : Cell::make_value(count)};
 }
 
@@ -24,24 +24,24 @@ RowBuffer& get_scratch_rows() {
 }
 
 // A stable radix sort.
-void sort_by_hash(std::vector<TimeIndex::Entry>& entries, int hash_bit_count) {
-  std::vector<TimeIndex::Entry> sorted(entries.size());
-  for (int shift = 0; shift < hash_bit_count; shift += 8) {
+void sort_by_code(std::vector<PairSet::Entry>& entries, int code_bit_count) {
+  std::vector<PairSet::Entry> sorted(entries.size());
+  for (int shift = 0; shift < code_bit_count; shift += 8) {
     std::array<std::size_t, 256> offsets{};
-    for (const TimeIndex::Entry& entry : entries) ++offsets[entry.hash >> shift & 0xff];
+    for (const PairSet::Entry& entry : entries) ++offsets[entry.code >> shift & 0xff];
     std::exclusive_scan(offsets.begin(), offsets.end(), offsets.begin(), std::size_t{0});
-    for (const TimeIndex::Entry& entry : entries)
-      sorted[offsets[entry.hash >> shift & 0xff]++] = entry;
+    for (const PairSet::Entry& entry : entries)
+      sorted[offsets[entry.code >> shift & 0xff]++] = entry;
     entries.swap(sorted);
   }
 }
 
 }  // namespace
 
-void TimeIndex::load_entries(std::vector<Entry> entries, int hash_bit_count) {
+void PairSet::load_entries(std::vector<Entry> entries, int code_bit_count) {
   // The inserts that follow are uniformly distributed, so full blocks would all split at once.
   constexpr std::size_t kLoadedRowCount = kMaxBlockRowCount * 7 / 8;
-  sort_by_hash(entries, hash_bit_count);
+  sort_by_code(entries, code_bit_count);
   RowBuffer& rows = get_scratch_rows();
   for (auto entry = entries.begin(); entry != entries.end();) {
     rows.reset_rows(kCountColumn + 1);
@@ -56,7 +56,7 @@ void TimeIndex::load_entries(std::vector<Entry> entries, int hash_bit_count) {
   }
 }
 
-void TimeIndex::change_count(const Entry& entry, std::int64_t difference) {
+void PairSet::change_count(const Entry& entry, std::int64_t difference) {
   const EdgeKey key = entry.get_key();
   EdgeTreeEditor editor(tree_, key, *arena_, *log_);
   EdgeBlock* block = editor.get_block();
@@ -67,7 +67,7 @@ void TimeIndex::change_count(const Entry& entry, std::int64_t difference) {
     old_count = cell.is_null ? 1 : cell.value;
   }
   const std::int64_t count = old_count + difference;
-  GRAPH_CHECK(count >= 0, "list index lacks hash {} at time {}", entry.hash, entry.time);
+  GRAPH_CHECK(count >= 0, "list index lacks the entry ({}, {})", entry.code, entry.value);
   if (count == 0) {
     const auto erased = static_cast<std::uint8_t>(index);
     return editor.replace_block(EdgeBlock::erase_rows(block, {&erased, 1}, *arena_));
@@ -76,15 +76,15 @@ void TimeIndex::change_count(const Entry& entry, std::int64_t difference) {
                    get_scratch_rows());
 }
 
-bool TimeIndex::visit_times(const Entry& first, std::int64_t last_hash,
+bool PairSet::visit_values(const Entry& first, std::int64_t last_code,
                             absl::FunctionRef<bool(std::int64_t)> visitor) const {
-  for (EdgeKey position = first.get_key(); position.id <= last_hash && !tree_.is_null();) {
+  for (EdgeKey position = first.get_key(); position.id <= last_code && !tree_.is_null();) {
     const BlockSearchResult found = find_block(tree_, position);
     const EdgeBlock& block = *found.block;
     for (std::size_t index = block.find_lower_bound(position); index < block.get_row_count();
          ++index) {
       const EdgeKey key = block.get_key(index);
-      if (key.id > last_hash) return true;
+      if (key.id > last_code) return true;
       if (!visitor(key.neighbor_low)) return false;
     }
     position = found.end_key;
@@ -92,7 +92,7 @@ bool TimeIndex::visit_times(const Entry& first, std::int64_t last_hash,
   return true;
 }
 
-EdgeKey TimeIndex::sweep_block(const EdgeKey& position, bool is_obsolete) {
+EdgeKey PairSet::sweep_block(const EdgeKey& position, bool is_obsolete) {
   if (tree_.is_null()) return kMaxEdgeKey;
   if (arena_->is_evacuating()) evacuate_branches(tree_, position, *arena_);
   EdgeTreeEditor editor(tree_, position, *arena_, *log_);
