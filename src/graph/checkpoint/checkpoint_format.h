@@ -33,8 +33,7 @@ enum class CheckpointTag : std::uint8_t {
   // A string. Those of consecutive kPart items and one kLastPart together are an oversized chunk.
   kPart,
   kLastPart,
-  // A CheckpointDictionary and StringDictionary::write_entries. Precedes the nodes.
-  kDictionary,
+  kCode,  // A CheckpointCode. One for each dictionary code in the blocks follows the nodes.
   // A NodeKey as `low` and two varints, and one non-null property in ListFormat::kCheckpoint.
   // Precedes the nodes, which have these values in version 1.
   kReplicatedValue,
@@ -61,9 +60,11 @@ struct CheckpointGraphHash {
   std::uint64_t hash = 0;
 };
 
-struct CheckpointDictionary {
+struct CheckpointCode {
   EdgeTypeId edge_type;
-  PropertyId property;
+  std::uint32_t column = 0;
+  std::int64_t code = 0;
+  std::string_view text;
 };
 
 struct CheckpointNode {

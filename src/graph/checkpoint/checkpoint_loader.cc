@@ -95,8 +95,8 @@ class CheckpointLoader::Implementation {
         case CheckpointTag::kBlock:
           load_node_item(tag, items, reader);
           break;
-        case CheckpointTag::kDictionary:
-          load_dictionary(reader);
+        case CheckpointTag::kCode:
+          load_code(reader);
           break;
         case CheckpointTag::kReplicatedValue:
           load_replicated_value(reader);
@@ -111,6 +111,8 @@ class CheckpointLoader::Implementation {
           break;
         case CheckpointTag::kEnd:
           finish_nodes();
+          require_valid(std::ranges::all_of(store_->text_coders, &TextCoder::is_complete),
+                        "dictionary code");
           is_complete_ = true;
           break;
         default:
@@ -176,13 +178,14 @@ class CheckpointLoader::Implementation {
 
   // `items` is the rest of the chunk, from the `tag` that `reader` has just read.
   void load_node_item(CheckpointTag tag, std::string_view items, ByteReader& reader) {
-    has_nodes_ = true;
+    require_valid(!has_all_nodes_, "node");
     if (node_loader_) return node_loader_->load_item(tag, reader);
     parallel_loader_->add_items(items);
     reader.read_raw(reader.get_remaining().size());
   }
 
   void finish_nodes() {
+    if (std::exchange(has_all_nodes_, true)) return;
     if (parallel_loader_) return parallel_loader_->finish_loading();
     node_loader_->end_node();
     node_loader_->insert_nodes(*store_);
@@ -197,14 +200,14 @@ class CheckpointLoader::Implementation {
                   "replicated value");
   }
 
-  void load_dictionary(ByteReader& reader) {
-    const auto item = read_item<CheckpointDictionary>(reader, "dictionary");
-    require_valid(!has_nodes_ && item.edge_type.value < store_->layouts.size(), "dictionary");
-    const RowLayout& layout = store_->layouts[item.edge_type.value];
-    const std::size_t column = layout.get_column(item.property);
-    require_valid(column < layout.get_column_count() &&
-                      layout.text_coder->get_dictionary(column).read_entries(reader),
-                  "dictionary");
+  void load_code(ByteReader& reader) {
+    finish_nodes();
+    const auto item = read_item<CheckpointCode>(reader, "dictionary code");
+    const std::size_t type = item.edge_type.value;
+    require_valid(
+        type < store_->layouts.size() && item.column < store_->layouts[type].get_column_count() &&
+            store_->text_coders[type].get_dictionary(item.column).load_text(item.code, item.text),
+        "dictionary code");
   }
 
   const Options options_;
@@ -216,7 +219,7 @@ class CheckpointLoader::Implementation {
   std::unique_ptr<ParallelNodeLoader> parallel_loader_;
   std::string parts_;
   CheckpointGraphHash graph_hash_;
-  bool has_nodes_ = false;
+  bool has_all_nodes_ = false;
   bool is_complete_ = false;
 };
 

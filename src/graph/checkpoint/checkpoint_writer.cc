@@ -6,6 +6,7 @@
 #include "graph/adjacency/edge_scanner.h"
 #include "graph/checkpoint/checkpoint.h"
 #include "graph/checkpoint/checkpoint_format.h"
+#include "graph/checkpoint/code_writer.h"
 #include "graph/maintenance/graph_hasher.h"
 #include "graph/memory/rope_buffer.h"
 #include "graph/partition_components.h"
@@ -27,7 +28,7 @@ class CheckpointWriter::Implementation {
         walker_(store_, kNodeRoles),
         replicated_values_(store_.replicated, *state_.catalog, state_.epoch),
         hasher_(Snapshot(store_, state_)),
-        pending_dictionaries_(list_dictionaries(state_.catalog->schema)) {}
+        code_writer_(store_) {}
 
   bool is_done() const { return has_end_ && chunk_.get_size() == 0; }
 
@@ -44,10 +45,6 @@ class CheckpointWriter::Implementation {
  private:
   void write_items(WorkBudget budget) {
     if (!std::exchange(has_header_, true)) write_header();
-    while (!pending_dictionaries_.empty()) {
-      write_next_dictionary(budget);
-      if (budget <= 0) return;
-    }
     do {
       if (write_replicated_value(budget)) continue;
       // The hasher shares no position with the writer, so it also counts what the writer skips.
@@ -61,7 +58,8 @@ class CheckpointWriter::Implementation {
         write_next_node(budget);
       }
     } while (!(has_all_nodes_ && has_hash_) && budget > 0);
-    if (has_all_nodes_ && has_hash_ && chunk_.get_size() == 0) {
+    if (has_all_nodes_ && has_hash_ && chunk_.get_size() == 0 &&
+        code_writer_.write_codes(writer_, budget)) {
       write_tag(CheckpointTag::kGraphHash);
       encode_value(writer_, CheckpointGraphHash{GraphHasher::kVersion, hasher_.get_hash()});
       write_tag(CheckpointTag::kEnd);
@@ -113,30 +111,6 @@ class CheckpointWriter::Implementation {
     encode_value(writer_, header);
     write_tag(CheckpointTag::kDigestState);
     encode_value(writer_, CheckpointDigestState{state_.digest.version, state_.digest.ends_window});
-  }
-
-  static std::vector<CheckpointDictionary> list_dictionaries(const Schema& schema) {
-    std::vector<CheckpointDictionary> dictionaries;
-    for (EdgeTypeId type; type.value < schema.edge_types.size(); ++type) {
-      const std::vector<PropertyDefinition>& properties = schema.get_edge_type(type).properties;
-      for (PropertyId property; property.value < properties.size(); ++property) {
-        if (properties[property.value].type == ScalarType::kString)
-          dictionaries.push_back({type, property});
-      }
-    }
-    return dictionaries;
-  }
-
-  void write_next_dictionary(WorkBudget& budget) {
-    const CheckpointDictionary item = pending_dictionaries_.back();
-    pending_dictionaries_.pop_back();
-    const RowLayout& layout = store_.layouts[item.edge_type.value];
-    const std::size_t old_size = chunk_.get_size();
-    write_tag(CheckpointTag::kDictionary);
-    encode_value(writer_, item);
-    layout.text_coder->get_dictionary(layout.get_column(item.property)).write_entries(writer_);
-    charge_work(budget, 5);
-    charge_output(old_size, budget);
   }
 
   void collect_properties(const NodeRecord& record, WorkBudget& budget) {
@@ -201,6 +175,13 @@ class CheckpointWriter::Implementation {
     return true;
   }
 
+  // No checkpoint may contain the strings of an edge that has been removed.
+  bool has_expired_text(const EdgeBlock& block, const RowLayout& layout) const {
+    if (!layout.ttl || layout.text_columns.empty()) return false;
+    const CellFilter filter = layout.make_ttl_filter(state_.timestamp);
+    return block.compute_range(filter.column).min < filter.range.min;
+  }
+
   void begin_block(const AdjacencyKey& list) {
     if (std::exchange(last_list_, list) != list) {
       write_tag(CheckpointTag::kList);
@@ -222,23 +203,24 @@ class CheckpointWriter::Implementation {
     const std::size_t column_count =
         layout.first_property_column + schema.get_edge_type(list.edge_type).properties.size();
     if (block.get_column_count() <= column_count &&
-        scanner.can_read_whole_block(block, position_->key)) {
+        scanner.can_read_whole_block(block, position_->key) && !has_expired_text(block, layout)) {
       std::size_t row_count = scanner.find_end_index(block);
       if (row_count > 0 && is_defect_injected(Defect::kOmitCheckpointEdge)) --row_count;
       if (row_count == 0) return true;
       begin_block(list);
+      code_writer_.collect_codes(list.edge_type, block, row_count, budget);
       block.write_block(row_count, writer_);
       return true;
     }
     rows_.reset_rows(column_count, layout.time_column);
     const bool is_done =
         scanner.scan_block(block, found.end_key, position_->key, budget, [&](const EdgeView& edge) {
-          if (rows_.get_row_count() == kMaxBlockRowCount) write_rows(list);
+          if (rows_.get_row_count() == kMaxBlockRowCount) write_rows(list, budget);
           add_row(edge.get_row());
           charge_work(budget, static_cast<WorkBudget>(column_count));
           return texts_.get_size() < kMaxBlockTextBytes;
         });
-    if (rows_.get_row_count() > 0) write_rows(list);
+    if (rows_.get_row_count() > 0) write_rows(list, budget);
     return is_done;
   }
 
@@ -255,9 +237,10 @@ class CheckpointWriter::Implementation {
     }
   }
 
-  void write_rows(const AdjacencyKey& list) {
+  void write_rows(const AdjacencyKey& list, WorkBudget& budget) {
     EdgeBlock* block = EdgeBlock::create_block(rows_, 0, rows_.get_row_count(), scratch_arena_);
     begin_block(list);
+    code_writer_.collect_codes(list.edge_type, *block, block->get_row_count(), budget);
     block->write_block(block->get_row_count(), writer_);
     chunk_.splice_buffer(texts_);
     EdgeBlock::free_block(block, scratch_arena_);
@@ -275,7 +258,7 @@ class CheckpointWriter::Implementation {
   NodeWalker walker_;
   ReplicatedCursor replicated_values_;
   GraphHasher hasher_;
-  std::vector<CheckpointDictionary> pending_dictionaries_;
+  CodeWriter code_writer_;
   std::vector<NodeKey> ready_fragments_;  // Sorted.
   std::optional<ListPosition> position_;  // Present once the current node's item is written.
   std::optional<AdjacencyKey> last_list_;

@@ -74,12 +74,20 @@ bool ListLoader::adopt_text_cells(const RowLayout& layout, const EdgeBlock& bloc
         return;
       }
       require_valid(
-          checkpoint_version_ > 1 && (is_id ? is_uuid_half(value) : dictionary.has_code(value)),
+          checkpoint_version_ > 1 && (is_id ? is_uuid_half(value) : is_dictionary_code(value)),
           "text cell");
-      if (!is_id) dictionary.add_reference(value);
+      if (!is_id) dictionary.load_references(value, 1);
     });
   }
   return has_strings;
+}
+
+Cell ListLoader::encode_text(const RowLayout& layout, std::size_t column,
+                             const Scalar& value) const {
+  TextCoder& coder = *layout.text_coder;
+  if (column < layout.first_property_column) return coder.encode_id(value.text);
+  return checkpoint_version_ == 1 ? coder.encode_property(column, value, {})
+                                  : coder.load_uncoded_text(column, value.text);
 }
 
 EdgeBlock* ListLoader::load_texts(ByteReader& reader, const RowLayout& layout, EdgeBlock* block) {
@@ -90,11 +98,7 @@ EdgeBlock* ListLoader::load_texts(ByteReader& reader, const RowLayout& layout, E
     for (const std::size_t column : layout.text_columns) {
       const RowBuffer::Column& cells = rows_.get_column(column);
       if (cells.null_flags[index] || cells.values[index] != 0) continue;
-      const Scalar value = read_text(reader);
-      rows_.set_cell(index, column,
-                     column < layout.first_property_column
-                         ? layout.text_coder->encode_id(value.text)
-                         : layout.text_coder->encode_property(column, value, {}));
+      rows_.set_cell(index, column, encode_text(layout, column, read_text(reader)));
     }
   }
   return EdgeBlock::create_block(rows_, 0, rows_.get_row_count(), store_.arena);

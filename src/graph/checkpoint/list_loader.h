@@ -20,6 +20,7 @@ class ListLoader {
  private:
   // Adds the references of the block's dictionary codes. Returns true if strings follow the block.
   bool adopt_text_cells(const RowLayout& layout, const EdgeBlock& block) const;
+  Cell encode_text(const RowLayout& layout, std::size_t column, const Scalar& value) const;
   // Replaces `block` with one that has the cells of the strings that follow it.
   EdgeBlock* load_texts(ByteReader& reader, const RowLayout& layout, EdgeBlock* block);
   // Upserts the rows of a version 1 block one by one, because their keys have changed since.

@@ -58,8 +58,6 @@ void ParallelNodeLoader::submit_run() {
 void ParallelNodeLoader::start_thread() {
   Store& scratch =
       *scratch_stores_.emplace_back(std::make_shared<Store>(target_.id, target_.epochs.back()));
-  for (std::size_t type = 0; type < target_.layouts.size(); ++type)
-    scratch.text_coders[type].copy_codes(target_.text_coders[type]);
   threads_.emplace_back([this, &scratch] { load_runs(scratch); });
 }
 

@@ -30,7 +30,7 @@ StringDictionary::Code StringDictionary::find_or_add_code(std::string_view text)
   if (text.size() > kMaxTextBytes) return kNoCode;
   const std::uint64_t hash = hash_string(text);
   if (const Code code = find_code(text, hash); code != kNoCode) return code;
-  const Code code = is_frozen_ ? kNoCode : allocate_code();
+  const Code code = allocate_code();
   if (code == kNoCode) {
     has_overflowed_ = true;
   } else {
@@ -60,8 +60,8 @@ void StringDictionary::assign_text(Code code, std::string_view text, std::uint64
       if (has_code(linked)) link_entry(linked);
     }
   }
-  entries_[code - 1] = {
-      .text = std::string(text), .hash = hash, .release_position = log_->get_end()};
+  entries_[code - 1].text = text;
+  entries_[code - 1].hash = hash;
   link_entry(code);
 }
 
@@ -81,34 +81,23 @@ void StringDictionary::unlink_entry(Code code) {
   entry.has_text = false;
 }
 
-// Pairs of a code and its string, in increasing order, and then kNoCode.
-void StringDictionary::write_entries(ByteWriter& writer) const {
-  for (Code code = 1; code <= std::ssize(entries_); ++code) {
-    if (is_reusable(entries_[code - 1])) continue;
-    writer.write_varint(code);
-    writer.write_string(get_text(code));
-  }
-  writer.write_varint(kNoCode);
+void StringDictionary::merge_references(const StringDictionary& other) {
+  for (Code code = 1; code <= std::ssize(other.entries_); ++code)
+    load_references(code, other.entries_[code - 1].reference_count);
+  has_overflowed_ |= other.has_overflowed_;
 }
 
-bool StringDictionary::read_entries(ByteReader& reader) {
-  if (!entries_.empty()) return false;
-  for (std::uint64_t code = reader.read_varint(); code != kNoCode; code = reader.read_varint()) {
-    const std::string_view text = reader.read_string();
-    if (!reader.is_ok() || code <= entries_.size() || code > kMaxCode ||
-        text.size() > kMaxTextBytes || find_code(text) != kNoCode) {
-      return false;
-    }
-    entries_.resize(code);
-    assign_text(static_cast<Code>(code), text, hash_string(text));
-  }
-  return reader.is_ok();
+bool StringDictionary::load_text(Code code, std::string_view text) {
+  const bool is_valid = code > kNoCode && code <= std::ssize(entries_) && !has_code(code) &&
+                        entries_[code - 1].reference_count > 0 && text.size() <= kMaxTextBytes &&
+                        find_code(text) == kNoCode;
+  if (is_valid) assign_text(code, text, hash_string(text));
+  return is_valid;
 }
 
-void StringDictionary::merge_references(const StringDictionary& frozen_copy) {
-  for (std::size_t index = 0; index < entries_.size(); ++index)
-    entries_[index].reference_count += frozen_copy.entries_[index].reference_count;
-  has_overflowed_ |= frozen_copy.has_overflowed_;
+bool StringDictionary::is_complete() const {
+  return std::ranges::all_of(
+      entries_, [](const Entry& entry) { return entry.has_text || entry.reference_count == 0; });
 }
 
 }  // namespace epochgraph::graph_internal

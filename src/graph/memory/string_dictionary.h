@@ -9,7 +9,6 @@
 #include <string_view>
 #include <vector>
 
-#include "base/bytes.h"
 #include "base/check.h"
 #include "graph/memory/undo_log.h"
 
@@ -50,14 +49,20 @@ class StringDictionary {
     entry.release_position = log_->get_end();
   }
 
-  // The checkpoint format: the strings that a retained epoch may see, with their codes.
-  void write_entries(ByteWriter& writer) const;
-  // Returns false if the bytes are malformed or the dictionary is not empty. The entries have no
-  // references, and keep their codes at least until the horizon advances.
-  bool read_entries(ByteReader& reader);
-  // Keeps a copy from assigning codes, so that the original can merge its references.
-  void freeze_codes() { is_frozen_ = true; }
-  void merge_references(const StringDictionary& frozen_copy);
+  // A checkpoint has the references first, and then the strings of their codes.
+  // Requires 1 <= `code` <= kMaxCode.
+  void load_references(Code code, std::uint64_t count) {
+    if (code > std::ssize(entries_)) entries_.resize(code);
+    entries_[code - 1].reference_count += count;
+  }
+  // Notes that a row has `text` without a code.
+  void load_uncoded_text(std::string_view text) { has_overflowed_ |= text.size() <= kMaxTextBytes; }
+  // Adds what the two functions above have loaded into `other`.
+  void merge_references(const StringDictionary& other);
+  // Returns false unless `code` has references and no string, and `text` is new and short.
+  bool load_text(Code code, std::string_view text);
+  // True if every code with references has a string.
+  bool is_complete() const;
 
  private:
   struct alignas(64) Entry {
@@ -70,7 +75,7 @@ class StringDictionary {
   };
 
   bool is_reusable(const Entry& entry) const {
-    return entry.reference_count == 0 && entry.release_position < log_->get_start();
+    return entry.reference_count == 0 && entry.release_position <= log_->get_start();
   }
   Code find_code(std::string_view text, std::uint64_t hash) const;
   // Returns a code without a string, or kNoCode.
@@ -84,7 +89,6 @@ class StringDictionary {
   std::vector<std::uint16_t> buckets_;  // The first code of each; their number is a power of two.
   std::size_t reuse_index_ = 0;         // Where the cyclic search for a reusable entry continues.
   bool has_overflowed_ = false;
-  bool is_frozen_ = false;
 };
 
 }  // namespace epochgraph::graph_internal

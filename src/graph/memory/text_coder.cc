@@ -78,15 +78,15 @@ std::optional<CellRange> TextCoder::find_code_range(std::size_t column,
   return code == StringDictionary::kNoCode ? CellRange{} : CellRange{code, code};
 }
 
-void TextCoder::copy_codes(const TextCoder& original) {
-  dictionaries_ = original.dictionaries_;
-  for (StringDictionary& dictionary : dictionaries_) dictionary.freeze_codes();
+Cell TextCoder::load_uncoded_text(std::size_t column, std::string_view text) {
+  dictionaries_[column].load_uncoded_text(text);
+  return allocate_text(text);
 }
 
-void TextCoder::merge_references(const TextCoder& copy) {
+void TextCoder::merge_references(const TextCoder& other) {
   for (std::size_t column = 0; column < dictionaries_.size(); ++column)
-    dictionaries_[column].merge_references(copy.dictionaries_[column]);
-  may_have_addresses_ |= copy.may_have_addresses_;
+    dictionaries_[column].merge_references(other.dictionaries_[column]);
+  may_have_addresses_ |= other.may_have_addresses_;
 }
 
 }  // namespace epochgraph::graph_internal

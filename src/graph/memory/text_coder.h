@@ -74,10 +74,14 @@ class TextCoder {
   StringDictionary& get_dictionary(std::size_t column) { return dictionaries_[column]; }
   const StringDictionary& get_dictionary(std::size_t column) const { return dictionaries_[column]; }
 
-  // For a parallel load: this coder counts references to the codes of `original`, which has no
-  // references yet, and assigns no others. Then `original` merges them.
-  void copy_codes(const TextCoder& original);
-  void merge_references(const TextCoder& copy);
+  // The cell of a property's string that a checkpoint has without a code.
+  Cell load_uncoded_text(std::size_t column, std::string_view text);
+  // Adds the references that were loaded into `other`.
+  void merge_references(const TextCoder& other);
+  // False if a loaded code has no string.
+  bool is_complete() const {
+    return std::ranges::all_of(dictionaries_, &StringDictionary::is_complete);
+  }
 
  private:
   Cell encode_text(std::size_t column, std::string_view text, const Cell& replaced);

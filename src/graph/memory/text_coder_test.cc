@@ -148,7 +148,6 @@ TEST_F(TextCoderTest, CheckpointOmitsDeletedStrings) {
   upsert_edge(1, "live string");
   commit_epoch();
   delete_edge(0);
-  collect_garbage();
   std::string bytes;
   for (const std::string& chunk : write_checkpoint(*partition_, commit_epoch())) bytes += chunk;
   EXPECT_NE(bytes.find("live string"), std::string::npos);
