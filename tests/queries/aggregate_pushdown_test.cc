@@ -81,6 +81,29 @@ TEST_P(AggregatePushdownTest, OtherCasesKeepTheirMeaning) {
   }
 }
 
+TEST_P(AggregatePushdownTest, StringSetsAreTestedInTheScan) {
+  constexpr std::string_view kParameters = R"({"none": null, "short": ["held", null], "empty": [],
+      "long": ["a", "b", "c", "d", "e", "f", "g", "h", "i", "j", "k", "l", "m", "n", "o", "p", "paid"]})";
+  for (const std::string_view predicate :
+       {"p.status <> 'paid'", "'' <> p.status AND p.status <> 'absent'", "p.status <> $none",
+        "p.status IN ['', 'held', 'absent', null]",
+        "p.status IN ['paid', 'held'] AND p.status <> 'paid' AND p.status > 'a'",
+        "p.status IN $short", "p.status IN $empty", "p.status IN $none", "p.status IN $long"}) {
+    const std::string text = fmt::format("{}AND {} RETURN p.id", kWindow, predicate);
+    const PaymentGraph::Answer answer = graph_.run_query(text, kParameters);
+    EXPECT_EQ(answer.rows,
+              graph_.run_without(PlannerRule::kStringSetPushdown, text, kParameters).rows)
+        << text;
+    EXPECT_EQ(answer.counters.edge_count > answer.rows.size(), predicate.ends_with("$long"))
+        << text;
+    const std::string sum =
+        fmt::format("{}AND {} RETURN count(*), sum(p.fee), count(DISTINCT c)", kWindow, predicate);
+    EXPECT_EQ(graph_.run_query(sum, kParameters).rows,
+              graph_.run_without(PlannerRule::kStringSetPushdown, sum, kParameters).rows)
+        << sum;
+  }
+}
+
 TEST_P(AggregatePushdownTest, DistinctNeighborsAreCountedInEachFragment) {
   expect_pushdown(PlannerRule::kNeighborCounting, "count(DISTINCT c)");
   expect_pushdown(

@@ -63,6 +63,8 @@ constexpr Spelling kSpellings[] = {
     {kCountBound, 505,
      "MATCH (m:Merchant) WHERE $three < size([(m)<-[p]-() WHERE p.id % 1 = 0 | p]) RETURN "
      "count(*)"},
+    {kStringSetPushdown, 0,
+     "MATCH (:Merchant {id: 0})<-[p]-() WHERE p.status IN ['lost', $type] RETURN count(*)"},
     {kSortBound, 300,
      "MATCH (:Merchant {id: 0})<-[p:PAID]-() RETURN p.id ORDER BY p.id DESC LIMIT 10"},
 };

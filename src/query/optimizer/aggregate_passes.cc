@@ -124,6 +124,9 @@ class PassPlanner {
                       [](const FieldAccess& field) { return field.type == ScalarType::kBool; }))) {
       return false;
     }
+    // The expression would use a hash set for a long list.
+    if (range->comparison == BinaryOperator::kIn && !is_short_list(range->bound.literal))
+      return false;
     pass.ranges.push_back(*std::move(range));
     return true;
   }

@@ -50,6 +50,7 @@ enum class PlannerRule : std::uint8_t {
   kOptionalLimit,
   kOrdinalLimit,
   kChunkedSkip,
+  kStringSetPushdown,
   kLocalNextStage,
 };
 
@@ -95,6 +96,7 @@ inline constexpr auto kPlannerRuleNames = std::to_array<std::string_view>({
     "optional_limit",
     "ordinal_limit",
     "chunked_skip",
+    "string_set_pushdown",
     "local_next_stage",
 });
 static_assert(kPlannerRuleNames.size() ==

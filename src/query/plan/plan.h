@@ -54,7 +54,13 @@ struct RangePredicate {
   BinaryOperator comparison = BinaryOperator::kEqual;
   PlanExpression bound;
   FieldAccess::Kind kind = FieldAccess::Kind::kProperty;  // Or kTypeName.
+  bool is_tested_later = false;  // A filter repeats it, so the scan may ignore it.
 };
+
+// True if a scan, which searches linearly, should test IN `value`.
+inline bool is_short_list(const Value& value) {
+  return value.is_list() && value.get_elements().size() <= 16;
+}
 
 struct SlotAssignment {
   Slot slot = kNoSlot;

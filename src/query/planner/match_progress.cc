@@ -70,7 +70,10 @@ std::uint32_t MatchProgress::push_down_predicates(Traversal& traversal,
     std::erase_if(predicates, [&](const PendingPredicate& pending) {
       const Expression* type =
           match_call_comparison(*pending.expression, "type", link.edge->variable);
-      if (type == nullptr || !is_invariant(*type)) return false;
+      if ((type == nullptr || !is_invariant(*type)) &&
+          !match_string_set(*pending.expression, link.get_variable())) {
+        return false;
+      }
       traversal.edge_predicates.push_back({link.get_variable(), pending.expression});
       return true;
     });

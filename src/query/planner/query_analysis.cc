@@ -322,6 +322,22 @@ std::optional<PropertyComparison> match_comparison(const Expression& predicate, 
                             is_on_left ? predicate.binary_operator : *mirrored, &bound};
 }
 
+std::optional<PropertyComparison> match_string_set(const Expression& predicate, Slot variable) {
+  const bool is_list = predicate.binary_operator == BinaryOperator::kIn;
+  if (predicate.kind != ExpressionKind::kBinary ||
+      (!is_list && predicate.binary_operator != BinaryOperator::kNotEqual)) {
+    return std::nullopt;
+  }
+  const bool is_on_left = is_list || match_property_access(predicate.operands[0]) == variable;
+  const Expression& property = predicate.operands[is_on_left ? 0 : 1];
+  const Expression& bound = predicate.operands[is_on_left ? 1 : 0];
+  if (match_property_access(property) != variable || property.type.types != ValueType::kString ||
+      !is_invariant(bound)) {
+    return std::nullopt;
+  }
+  return PropertyComparison{variable, property.name, predicate.binary_operator, &bound};
+}
+
 std::optional<Aggregation> match_aggregation(std::span<const Clause> clauses) {
   std::span<const Assignment> assignments;
   if (!clauses.empty() && std::holds_alternative<ProjectClause>(clauses[0])) {

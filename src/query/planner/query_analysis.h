@@ -71,7 +71,7 @@ std::optional<Slot> match_property_access(const Expression& expression);
 struct PropertyComparison {
   Slot variable = kNoSlot;
   std::string name;
-  BinaryOperator comparison = BinaryOperator::kEqual;  // One of = < <= > >= IN.
+  BinaryOperator comparison = BinaryOperator::kEqual;  // One of = <> < <= > >= IN.
   const Expression* bound = nullptr;
 };
 
@@ -81,6 +81,9 @@ std::optional<BinaryOperator> mirror_comparison(BinaryOperator comparison);
 // Matches a comparison of a property of `variable`, a boolean property, or its negation. The bound
 // is not volatile, has no subquery and does not read `variable`.
 std::optional<PropertyComparison> match_comparison(const Expression& predicate, Slot variable);
+
+// Matches <> and IN between a string property of `variable` and an invariant value.
+std::optional<PropertyComparison> match_string_set(const Expression& predicate, Slot variable);
 
 // An AggregateClause, and the ProjectClause before it that computes its keys, if there is one.
 struct Aggregation {

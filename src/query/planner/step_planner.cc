@@ -15,24 +15,7 @@ StepPlanner::StepPlanner(PlanBuilder& builder, const Traversal& traversal)
   expand_.is_undirected = traversal.link->edge->direction == PatternDirection::kBoth;
   expand_.lists = list_adjacencies(builder.get_schema(), traversal);
   for (const ElementPredicate& entry : traversal.edge_predicates) {
-    const std::optional<PropertyComparison> comparison =
-        entry.is_negated ? std::nullopt : match_comparison(*entry.predicate, entry.variable);
-    if (comparison && comparison->comparison != BinaryOperator::kIn &&
-        builder.is_enabled(PlannerRule::kEdgeRangePushdown)) {
-      PlanExpression bound = compile_expression(builder, *comparison->bound);
-      expand_.ranges.push_back({comparison->name, comparison->comparison,
-                                has_iteration(bound)
-                                    ? make_slot_reference(builder.store_in_slot(std::move(bound)))
-                                    : builder.make_immediate(std::move(bound))});
-    } else if (const Expression* type =
-                   match_call_comparison(*entry.predicate, "type", VariableId(entry.variable));
-               type != nullptr && is_invariant(*type) && !entry.is_negated &&
-               builder.is_enabled(PlannerRule::kPatternNarrowing)) {
-      expand_.ranges.push_back({"", entry.predicate->binary_operator,
-                                compile_expression(builder, *type), Kind::kTypeName});
-    } else {
-      edge_filters_.push_back(entry);
-    }
+    if (entry.is_negated || !try_add_range(entry)) edge_filters_.push_back(entry);
   }
   expand_.has_global_ranges = std::ranges::all_of(expand_.ranges, [&](const RangePredicate& range) {
     const Opcode opcode = range.bound.opcode;
@@ -40,6 +23,37 @@ StepPlanner::StepPlanner(PlanBuilder& builder, const Traversal& traversal)
            (opcode == Opcode::kSlot && builder.is_global(range.bound.slot));
   });
   for (const Link* link : traversal.overlapping_links) exclude_link(*link);
+}
+
+bool StepPlanner::try_add_range(const ElementPredicate& entry) {
+  const Expression& predicate = *entry.predicate;
+  if (const Expression* type =
+          match_call_comparison(predicate, "type", VariableId(entry.variable))) {
+    if (!is_invariant(*type) || !builder_.is_enabled(PlannerRule::kPatternNarrowing)) return false;
+    expand_.ranges.push_back(
+        {"", predicate.binary_operator, compile_expression(builder_, *type), Kind::kTypeName});
+    return true;
+  }
+  if (const std::optional<PropertyComparison> test = match_string_set(predicate, entry.variable)) {
+    if (!builder_.is_enabled(PlannerRule::kStringSetPushdown)) return false;
+    const bool may_be_long =
+        test->comparison == BinaryOperator::kIn && !is_short_list(test->bound->literal);
+    expand_.ranges.push_back({test->name, test->comparison,
+                              compile_expression(builder_, *test->bound), Kind::kProperty,
+                              may_be_long});
+    return !may_be_long;
+  }
+  const std::optional<PropertyComparison> test = match_comparison(predicate, entry.variable);
+  if (!test || test->comparison == BinaryOperator::kIn ||
+      !builder_.is_enabled(PlannerRule::kEdgeRangePushdown)) {
+    return false;
+  }
+  PlanExpression bound = compile_expression(builder_, *test->bound);
+  expand_.ranges.push_back({test->name, test->comparison,
+                            has_iteration(bound)
+                                ? make_slot_reference(builder_.store_in_slot(std::move(bound)))
+                                : builder_.make_immediate(std::move(bound))});
+  return true;
 }
 
 OperatorReference StepPlanner::add_step(Slot source, Slot target, Slot edge) {

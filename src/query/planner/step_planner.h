@@ -18,6 +18,8 @@ class StepPlanner {
   void add_node_filters(Slot node);
 
  private:
+  // Returns true if the scan tests the predicate, which then needs no filter.
+  bool try_add_range(const ElementPredicate& entry);
   bool has_edge_ids(const Link& link) const;
   void exclude_link(const Link& link);
   void add_element_filter(const ElementPredicate& entry);

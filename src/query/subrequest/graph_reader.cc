@@ -58,6 +58,27 @@ void GraphReader::apply_sort_bound(const PushedSortKey& key, const AdjacencyAcce
   }
 }
 
+// For <> and IN.
+Narrowing GraphReader::add_string_set(const FieldAccess& field, BinaryOperator comparison,
+                                      std::size_t range_index) {
+  const Value& bound = bounds_[range_index];
+  if (bound.is_null()) return Narrowing::kEmpty;
+  const bool is_list = comparison == BinaryOperator::kIn;
+  if (field.kind != Kind::kProperty || field.type != ScalarType::kString ||
+      (is_list ? !is_short_list(bound) : !bound.is_string())) {
+    return Narrowing::kInexact;
+  }
+  string_sets_.resize(bounds_.size());
+  std::vector<Scalar>& strings = string_sets_[range_index];
+  strings.clear();
+  for (const Value& value : is_list ? bound.get_elements() : std::span(&bound, 1)) {
+    if (value.is_string()) strings.push_back(Scalar::make_string(value.get_string()));
+  }
+  if (strings.empty()) return Narrowing::kEmpty;
+  filters_.push_back({.property = field.property, .values = strings, .excludes_values = !is_list});
+  return Narrowing::kExact;
+}
+
 // Returns false if no edge of the list can satisfy the operator's ranges.
 bool GraphReader::prepare_filters(const ExpandOperator& expand, const AdjacencyAccess& list) {
   if (prepared_list_ == &list) return true;
@@ -77,11 +98,17 @@ bool GraphReader::prepare_filters(const ExpandOperator& expand, const AdjacencyA
       if (convert_to_truth(apply_operator(comparison, name, bounds_[index])) != true) return false;
       continue;
     }
-    ValueRange& range = field.kind == Kind::kProperty ? find_or_add_range(filters_, field.property)
-                                                      : edge_id_range_;
-    const Narrowing narrowing = narrow_range(range, field.type, comparison, bounds_[index]);
+    Narrowing narrowing = Narrowing::kInexact;
+    if (comparison == BinaryOperator::kNotEqual || comparison == BinaryOperator::kIn) {
+      narrowing = add_string_set(field, comparison, index);
+    } else {
+      narrowing =
+          narrow_range(field.kind == Kind::kProperty ? find_or_add_range(filters_, field.property)
+                                                     : edge_id_range_,
+                       field.type, comparison, bounds_[index]);
+    }
     if (narrowing == Narrowing::kEmpty) return false;
-    if (narrowing == Narrowing::kInexact) {
+    if (narrowing == Narrowing::kInexact && !expand.ranges[index].is_tested_later) {
       residual_ranges_.push_back({&field, comparison, &bounds_[index]});
     }
   }

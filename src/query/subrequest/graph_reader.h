@@ -7,6 +7,7 @@
 
 #include "graph/snapshot.h"
 #include "query/execution/evaluator.h"
+#include "query/subrequest/value_ranges.h"
 #include "query/subrequest/wire_format.h"
 
 namespace epochgraph {
@@ -61,7 +62,7 @@ class GraphReader {
     NodeKey neighbor;
     Value id;
   };
-  // A range predicate whose bound has another numeric type than the property.
+  // A range predicate that the scan cannot test exactly.
   struct ResidualRange {
     const FieldAccess* field;
     BinaryOperator comparison;
@@ -80,6 +81,8 @@ class GraphReader {
   bool count_list(const ExpandOperator& expand, const AdjacencyAccess& list, EdgeScan& scan,
                   const Snapshot& snapshot, ScanCursor& cursor, RowVisitor visitor);
   bool try_count_with_exclusions(const EdgeScan& scan, const Snapshot& snapshot);
+  Narrowing add_string_set(const FieldAccess& field, BinaryOperator comparison,
+                           std::size_t range_index);
   bool prepare_filters(const ExpandOperator& expand, const AdjacencyAccess& list);
   void prepare_exclusions(const ExpandOperator& expand, const EdgeScan& scan);
   bool may_reject_edges() const {
@@ -107,6 +110,7 @@ class GraphReader {
   std::vector<Value> bounds_;
   ValueRange edge_id_range_;
   std::vector<PropertyFilter> filters_;
+  std::vector<std::vector<Scalar>> string_sets_;  // By range.
   std::vector<ResidualRange> residual_ranges_;
   std::vector<ExcludedEdge> excluded_edges_;
   bool skips_self_loop_ = false;

@@ -19,7 +19,7 @@ constexpr WorkBudget kMaxSubtractionWork = 20'000;
 void start_edge_batch(const ExpandOperator& expand, const AdjacencyAccess& list,
                       ExecutionContext& context) {
   EdgeBatch& batch = context.edge_batch;
-  batch.edge_count = 0;
+  batch.edge_count = batch.summed_edge_count = 0;
   batch.accepts_totals = list.accepts_totals;
   context.edge_batch_slots.clear();
   for (std::size_t index = 0; index < expand.loads.size(); ++index) {
@@ -150,7 +150,7 @@ bool GraphReader::count_list(const ExpandOperator& expand, const AdjacencyAccess
   }
   context_.deduct_recorded_work(initial_budget - budget);
   context_.charge_work(kSeekCost);
-  context_.edge_count += batch.edge_count;
+  context_.edge_count += batch.edge_count - std::min(batch.summed_edge_count, batch.edge_count);
   if (batch.edge_count > 0) {
     load_batch_row(expand, list, frame_);
     visitor(batch.edge_count);
