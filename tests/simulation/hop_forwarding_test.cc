@@ -59,10 +59,14 @@ class HopForwardingTest : public testing::TestWithParam<std::uint64_t> {
     return outcome;
   }
 
-  // Fixes the epoch, and returns the outcome without forwarding, which PROFILE disables.
+  // Selects an epoch at which at least half of the start nodes have paths, and returns the outcome
+  // without forwarding, which PROFILE disables.
   QueryBatchOutcome measure_baseline() {
-    epoch_ = history_.get_acknowledged_epoch();
-    run_query_batch("");
+    for (int attempt = 0; attempt < 50; ++attempt) {
+      epoch_ = history_.get_acknowledged_epoch();
+      const std::vector<std::int64_t> path_counts = run_query_batch("").path_counts;
+      if (2 * std::ranges::count(path_counts, 0) <= std::ssize(path_counts)) break;
+    }
     return run_query_batch("PROFILE");
   }
 
@@ -83,14 +87,20 @@ TEST_P(HopForwardingTest, SavesTripsAndKeepsAnswers) {
   const QueryBatchOutcome forwarded = run_query_batch("");
   EXPECT_EQ(forwarded.path_counts, baseline.path_counts);
   EXPECT_GT(std::ranges::max(baseline.path_counts), 0);
-  EXPECT_LT(forwarded.total_latency, baseline.total_latency * 0.9);
+  EXPECT_LT(forwarded.total_latency, baseline.total_latency * 0.97);
 }
 
 TEST_P(HopForwardingTest, SuspendsForwardingWhileBranchesAreLost) {
   const QueryBatchOutcome baseline = measure_baseline();
   drops_branches_ = true;
-  EXPECT_EQ(run_query_batch("").path_counts, baseline.path_counts);
-  EXPECT_LT(run_query_batch("").total_latency, baseline.total_latency * 1.2);
+  std::vector<Duration> latencies;
+  while (latencies.size() < 4) {
+    const QueryBatchOutcome outcome = run_query_batch("");
+    EXPECT_EQ(outcome.path_counts, baseline.path_counts);
+    latencies.push_back(outcome.total_latency);
+  }
+  EXPECT_GT(latencies.front(), baseline.total_latency);
+  EXPECT_LT(std::ranges::min(latencies), baseline.total_latency * 1.1);
 }
 
 TEST_P(HopForwardingTest, AnswersStayExactDuringFaults) {

@@ -8,17 +8,17 @@ namespace {
 
 // Below this, a saved trip is hardly longer than the wake-up that a branch's reply adds.
 constexpr Duration kMinRoundTrip = 400us;
-constexpr Duration kLatencyWindow = 500ms;
+constexpr Duration kMinWindowDuration = 250ms;
 constexpr int kMinWindowSampleCount = 16;
 // Enough for two forwarded hops among four or five servers.
 constexpr std::uint32_t kMaxForwardedRequestCount = 24;
 constexpr std::size_t kMaxServerCount = 12;
 constexpr Duration kUpdateInterval = 10ms;
 constexpr Duration kAnnouncementInterval = 1s;
-constexpr Duration kMinSuspension = kUpdateInterval;
-constexpr Duration kMaxSuspension = 5s;
-// A timeout within this time after a suspension suggests a lasting fault between two servers.
-constexpr Duration kRecurrenceInterval = 100ms;
+// More timeouts suggest a fault between two storage servers, which direct reads would not notice.
+constexpr int kMaxTimeoutPercent = 10;
+constexpr Duration kMinSuspension = 250ms;
+constexpr Duration kMaxSuspension = 30s;
 
 }  // namespace
 
@@ -62,18 +62,26 @@ void ForwardingPolicy::update_servers(std::uint32_t partition_count, MonotonicTi
 void ForwardingPolicy::record_latency(ServerId server, Duration latency, MonotonicTime now) {
   if (server == context_.server_id) return;
   window_min_latency_ = std::min(window_min_latency_, latency);
-  if (++window_sample_count_ < kMinWindowSampleCount || now < window_end_time_) return;
+  if (latency_window_.add_sample(now) == 0) return;
   is_round_trip_long_ = std::exchange(window_min_latency_, Duration::max()) >= kMinRoundTrip;
-  window_sample_count_ = 0;
-  window_end_time_ = now + kLatencyWindow;
 }
 
-void ForwardingPolicy::record_branch_timeout(MonotonicTime now) {
+void ForwardingPolicy::record_tree(bool is_complete, MonotonicTime now) {
   if (now < resume_time_) return;
-  suspension_duration_ = now - resume_time_ < kRecurrenceInterval
-                             ? std::clamp(2 * suspension_duration_, kMinSuspension, kMaxSuspension)
-                             : kMinSuspension;
+  if (!is_complete) ++window_timeout_count_;
+  const int tree_count = tree_window_.add_sample(now);
+  if (tree_count == 0) return;
+  const bool is_faulty =
+      100 * std::exchange(window_timeout_count_, 0) > kMaxTimeoutPercent * tree_count;
+  suspension_duration_ =
+      is_faulty ? std::clamp(4 * suspension_duration_, kMinSuspension, kMaxSuspension) : Duration();
   resume_time_ = now + suspension_duration_;
+}
+
+int ForwardingPolicy::SampleWindow::add_sample(MonotonicTime now) {
+  if (++sample_count == 1) end_time = now + kMinWindowDuration;
+  return sample_count < kMinWindowSampleCount || now < end_time ? 0
+                                                                : std::exchange(sample_count, 0);
 }
 
 }  // namespace epochgraph

@@ -22,10 +22,18 @@ class ForwardingPolicy {
   std::optional<ReadForwarding> plan_forwarding(std::uint32_t partition_count, MonotonicTime now);
   // Of a request that this gateway sent directly.
   void record_latency(ServerId server, Duration latency, MonotonicTime now);
-  // Suspends forwarding, and for longer if it has only just resumed.
-  void record_branch_timeout(MonotonicTime now);
+  // `is_complete` is false if a branch timed out. Frequent timeouts suspend forwarding.
+  void record_tree(bool is_complete, MonotonicTime now);
 
  private:
+  struct SampleWindow {
+    // Returns the window's sample count if this sample ends the window, and otherwise 0.
+    int add_sample(MonotonicTime now);
+
+    int sample_count = 0;
+    MonotonicTime end_time;
+  };
+
   void update_servers(std::uint32_t partition_count, MonotonicTime now);
 
   const ServerContext& context_;
@@ -35,10 +43,11 @@ class ForwardingPolicy {
   MonotonicTime next_announcement_time_;
 
   bool is_round_trip_long_ = false;
+  SampleWindow latency_window_;
   Duration window_min_latency_ = Duration::max();
-  int window_sample_count_ = 0;
-  MonotonicTime window_end_time_;
 
+  SampleWindow tree_window_;
+  int window_timeout_count_ = 0;
   Duration suspension_duration_{};
   MonotonicTime resume_time_;
 };

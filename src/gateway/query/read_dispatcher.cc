@@ -216,6 +216,7 @@ void ReadDispatcher::handle_tree_reply(Read& read, ReadReply& reply, MonotonicTi
   read.tree.add_reply(std::move(reply));
   read.tree_watch_time.reset();
   if (read.tree.has_root() && read.tree.list_awaited_servers().empty()) {
+    forwarding_policy_.record_tree(true, now);
     complete_read(read_id, read, read.tree.merge_replies(), now);
   }
 }
@@ -223,7 +224,7 @@ void ReadDispatcher::handle_tree_reply(Read& read, ReadReply& reply, MonotonicTi
 void ReadDispatcher::check_tree(std::uint64_t read_id, Read& read, MonotonicTime now) {
   if (!read.tree_watch_time) read.tree_watch_time = now;
   if (poll_time_ - *read.tree_watch_time < hedge_policy_.get_delay()) return;
-  forwarding_policy_.record_branch_timeout(now);
+  forwarding_policy_.record_tree(false, now);
   for (const ServerId server : read.tree.list_awaited_servers()) {
     if (servers_[server].activity_time < *read.tree_watch_time) avoid_silent_server(server, now);
   }
