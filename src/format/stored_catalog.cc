@@ -16,14 +16,14 @@ void StoredCatalog::encode(ByteWriter& writer) const {
   const FormatVersion version = select_replicated_format(cluster_version);
   write_format_version(writer, version);
   encode_values(writer, epoch, id_hash_key, topology, schema, replicated_properties, split_nodes);
-  if (version >= 2) encode_value(writer, cluster_version);
+  if (version >= 2) encode_values(writer, cluster_version, promoted_property);
 }
 
 void StoredCatalog::decode(ByteReader& reader) {
   const FormatVersion version = read_format_version(reader, kNewestReplicatedFormat);
   decode_values(reader, epoch, id_hash_key, topology, schema, replicated_properties, split_nodes);
   if (version < 2) return;
-  decode_value(reader, cluster_version);
+  decode_values(reader, cluster_version, promoted_property);
   if (cluster_version <= kFirstClusterVersion) reader.mark_failed();
   if (cluster_version > kNewestClusterVersion) reader.mark_unsupported(cluster_version);
 }

@@ -103,7 +103,8 @@ struct StoredCatalog {
   StoredSchema schema;
   std::vector<StoredReplicatedProperty> replicated_properties;
   std::vector<StoredSplitNode> split_nodes;
-  ClusterVersion cluster_version = kFirstClusterVersion;  // Since version 2.
+  ClusterVersion cluster_version = kFirstClusterVersion;      // Since version 2.
+  std::optional<StoredReplicatedProperty> promoted_property;  // Since version 2.
 
   void encode(ByteWriter& writer) const;
   void decode(ByteReader& reader);

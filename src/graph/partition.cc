@@ -122,13 +122,13 @@ std::vector<HubCandidate> Partition::take_hub_candidates() {
 
 std::int64_t Partition::take_growth() { return components_->applier.take_growth(); }
 
-std::vector<std::pair<ReplicatedProperty, std::uint64_t>> Partition::get_replicated_property_sizes()
-    const {
-  const Store& store = components_->store;
-  std::vector<std::pair<ReplicatedProperty, std::uint64_t>> sizes;
-  for (const ReplicatedProperty& property : store.catalog->replicated_properties)
-    sizes.emplace_back(property, store.replicated.get_store()->get_value_bytes(property));
-  return sizes;
+std::vector<IndexStatistics> Partition::take_index_statistics() {
+  std::vector<IndexStatistics> statistics;
+  for (auto& [target, index] : components_->store.indexes) {
+    if (index.ready_position != kNever)
+      statistics.push_back(index.take_statistics(get_id(), {target.first, target.second}));
+  }
+  return statistics;
 }
 
 PartitionStatistics Partition::get_statistics() const {

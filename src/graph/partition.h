@@ -22,6 +22,7 @@
 #include "graph/scan.h"
 #include "graph/snapshot.h"
 #include "model/catalog.h"
+#include "model/index_statistics.h"
 
 namespace epochgraph {
 
@@ -110,8 +111,8 @@ class Partition {
   std::int64_t take_growth();
 
   PartitionStatistics get_statistics() const;
-  // The estimated bytes of the newest values of each replicated property.
-  std::vector<std::pair<ReplicatedProperty, std::uint64_t>> get_replicated_property_sizes() const;
+  // Omits the indexes that are being built.
+  std::vector<IndexStatistics> take_index_statistics();
 
  private:
   friend class CheckpointWriter;

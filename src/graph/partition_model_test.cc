@@ -65,10 +65,9 @@ std::string format_element(const NodeKey& key, const Scalar& id, const Element& 
   return row;
 }
 
-std::uint64_t sum_replicated_bytes(const Partition& partition) {
+std::uint64_t sum_replicated_bytes(Partition& partition) {
   std::uint64_t total = 0;
-  for (const auto& [property, byte_count] : partition.get_replicated_property_sizes())
-    total += byte_count;
+  for (const IndexStatistics& index : partition.take_index_statistics()) total += index.value_bytes;
   return total;
 }
 

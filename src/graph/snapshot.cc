@@ -98,6 +98,13 @@ Scalar Snapshot::get_replicated_property(const NodeKey& key, PropertyId property
   return store_->replicated.get_store()->get_value(key, property, state_->epoch);
 }
 
+void Snapshot::count_neighbor_read(const NodeKey& key, PropertyId property) const {
+  constexpr int kSampleBits = 8;
+  if ((key.low + state_->epoch.value) * kGoldenRatioBits >> (64 - kSampleBits) != 0) return;
+  const auto index = store_->indexes.find({key.label, property});
+  if (index != store_->indexes.end()) index->second.count_reads(1 << kSampleBits);
+}
+
 void Snapshot::scan_nodes(LabelId label, ScanCursor& cursor, WorkBudget& budget,
                           NodeVisitor visitor, const std::optional<AdjacencyKey>* prefetched_list,
                           const NodePrefilter* prefilter) const {

@@ -93,6 +93,8 @@ class Snapshot {
   NodeView find_node(const NodeKey& key) const;
   // Reads a property in Catalog::replicated_properties of any node. Null if there is no such node.
   Scalar get_replicated_property(const NodeKey& key, PropertyId property) const;
+  // Adds a read of any property to IndexStatistics::read_count.
+  void count_neighbor_read(const NodeKey& key, PropertyId property) const;
 
   // Visits the nodes of `label` that this partition owns.
   // While `*prefetched_list` is set, which the visitor may change, that list of the next nodes is

@@ -34,7 +34,8 @@ void Store::adopt_catalog(CatalogPtr next) {
     const std::vector<PropertyDefinition>& properties = schema.get_label(label).properties;
     for (PropertyId property; property.value < properties.size(); ++property) {
       if (!properties[property.value].is_indexed) continue;
-      const auto [index, is_new] = indexes.try_emplace({label, property});
+      const auto [index, is_new] =
+          indexes.try_emplace({label, property}, schema.get_label(label).id_type);
       if (is_new && get_table(NodeRole::kOwned, label).get_size() == 0) {
         index->second.ready_position = kBeforeAll;
       }

@@ -45,6 +45,16 @@ bool Catalog::is_replicated(LabelId label, PropertyId property) const {
          replicated_properties.end();
 }
 
+bool Catalog::is_copied(LabelId label, PropertyId property) const {
+  return is_replicated(label, property) || promoted_property == ReplicatedProperty{label, property};
+}
+
+std::vector<ReplicatedProperty> Catalog::list_copied_properties() const {
+  std::vector<ReplicatedProperty> properties = replicated_properties;
+  if (promoted_property) properties.push_back(*promoted_property);
+  return properties;
+}
+
 const SplitNode* Catalog::find_split_node(const NodeKey& key) const {
   const auto node = std::ranges::lower_bound(split_nodes, key, {}, &SplitNode::key);
   return node != split_nodes.end() && node->key == key ? &*node : nullptr;
@@ -93,6 +103,21 @@ Result<Catalog> apply_schema(const Catalog& current, const Schema& requested) {
       }
     }
   }
+  return catalog;
+}
+
+std::size_t count_indexes(const Schema& schema) {
+  std::size_t index_count = 0;
+  for (const LabelDefinition& label : schema.labels) {
+    index_count += std::ranges::count(label.properties, true, &PropertyDefinition::is_indexed);
+  }
+  return index_count;
+}
+
+Catalog finish_promotion(const Catalog& current) {
+  Catalog catalog = current;
+  catalog.replicated_properties = current.list_copied_properties();
+  catalog.promoted_property.reset();
   return catalog;
 }
 

@@ -50,7 +50,7 @@ struct Topology {
   bool operator==(const Topology&) const = default;
 };
 
-// An indexed node property whose non-null values every partition holds, for all nodes.
+// An indexed node property whose non-null values every storage server holds, for all nodes.
 struct ReplicatedProperty {
   LabelId label;
   PropertyId property;
@@ -75,6 +75,8 @@ struct Catalog {
   std::vector<ReplicatedProperty> replicated_properties;
   std::vector<SplitNode> split_nodes;  // Sorted by key.
   ClusterVersion cluster_version = kNewestClusterVersion;
+  // An index that is becoming replicated. The copies receive its changes, but may lack old values.
+  std::optional<ReplicatedProperty> promoted_property;
 
   std::uint32_t get_partition_count() const {
     return static_cast<std::uint32_t>(topology.partitions.size());
@@ -86,6 +88,9 @@ struct Catalog {
     return get_owner_partition(key, get_partition_count());
   }
   bool is_replicated(LabelId label, PropertyId property) const;
+  // The copied properties are the replicated ones and the promoted one.
+  bool is_copied(LabelId label, PropertyId property) const;
+  std::vector<ReplicatedProperty> list_copied_properties() const;
   // Also finds a node that is being prepared.
   const SplitNode* find_split_node(const NodeKey& key) const;
   // True after the cutover: the node's edges are then the union of all partitions' fragments.
@@ -113,5 +118,10 @@ EdgePlacement get_edge_placement(const Catalog& catalog, const NodeKey& from, co
 // Returns `current` with `requested` applied by extend_schema, and with `version` unchanged. An
 // index on a property that `current` does not declare is replicated, since it has no values yet.
 Result<Catalog> apply_schema(const Catalog& current, const Schema& requested);
+
+std::size_t count_indexes(const Schema& schema);
+
+// Returns `current` with its promoted property replicated.
+Catalog finish_promotion(const Catalog& current);
 
 }  // namespace epochgraph

@@ -9,15 +9,28 @@ namespace {
 constexpr std::size_t kMaxDerivedChunkBytes = 64 << 10;
 constexpr std::size_t kPrefetchDistance = 16;
 
+// Calls `visitor` with each record's bytes, without and with the length prefix.
+template <typename Visitor>
+void visit_records(std::string_view sequence, Visitor visitor) {
+  for (ByteReader reader(sequence); !reader.is_at_end();) {
+    const std::string_view remaining = reader.get_remaining();
+    const std::string_view bytes = reader.read_string();
+    visitor(bytes, remaining.substr(0, remaining.size() - reader.get_remaining().size()));
+  }
+}
+
 }  // namespace
 
 bool changes_replicated_values(const Record& record, const Catalog& catalog) {
   const LabelId label = record.node.label;
-  if (record.operation == Operation::kDeleteNode)
-    return std::ranges::count(catalog.replicated_properties, label, &ReplicatedProperty::label) > 0;
+  if (record.operation == Operation::kDeleteNode) {
+    return std::ranges::count(catalog.replicated_properties, label, &ReplicatedProperty::label) >
+               0 ||
+           (catalog.promoted_property && catalog.promoted_property->label == label);
+  }
   return record.operation == Operation::kUpsertNode &&
          std::ranges::any_of(record.properties, [&](const PropertyUpdate& update) {
-           return catalog.is_replicated(label, update.property);
+           return catalog.is_copied(label, update.property);
          });
 }
 
@@ -46,6 +59,11 @@ class SlicedRecords::Router {
         is_ensured_[split - catalog_.split_nodes.data()] = false;
       }
     }
+  }
+
+  void route_to_copies(std::string_view framed_bytes) {
+    (is_shared_ ? output_.replicated_routes_ : output_.broadcast_routes_)
+        .add_route(make_route(framed_bytes));
   }
 
  private:
@@ -96,13 +114,12 @@ class SlicedRecords::Router {
     add_route(catalog_.get_owner(key), framed_bytes);
     const auto local_updates =
         std::ranges::remove_if(record.properties, [&](const PropertyUpdate& update) {
-          return !catalog_.is_replicated(key.label, update.property);
+          return !catalog_.is_copied(key.label, update.property);
         });
     const bool has_local_updates = !local_updates.empty();
     record.properties.erase(local_updates.begin(), local_updates.end());
     if (record.properties.empty()) return;
-    (is_shared_ ? output_.replicated_routes_ : output_.broadcast_routes_)
-        .add_route(make_route(has_local_updates ? store_derived_record(record) : framed_bytes));
+    route_to_copies(has_local_updates ? store_derived_record(record) : framed_bytes);
   }
 
   SlicedRecords& output_;
@@ -114,18 +131,19 @@ class SlicedRecords::Router {
 };
 
 SlicedRecords::SlicedRecords(std::span<const std::string_view> record_sequences,
-                             const Catalog& catalog, SliceLayout layout)
+                             const Catalog& catalog, SliceLayout layout,
+                             std::string_view backfill_records)
     : partition_routes_(catalog.get_partition_count()) {
   Router router(*this, catalog, layout);
+  visit_records(backfill_records, [&](std::string_view, std::string_view framed_bytes) {
+    router.route_to_copies(framed_bytes);
+  });
   Record record;
   for (const std::string_view sequence : record_sequences) {
-    for (ByteReader reader(sequence); !reader.is_at_end();) {
-      const std::string_view remaining = reader.get_remaining();
-      GRAPH_CHECK(decode_record_for_routing(reader.read_string(), record),
-                  "malformed record in the log");
-      router.route_record(record,
-                          remaining.substr(0, remaining.size() - reader.get_remaining().size()));
-    }
+    visit_records(sequence, [&](std::string_view bytes, std::string_view framed_bytes) {
+      GRAPH_CHECK(decode_record_for_routing(bytes, record), "malformed record in the log");
+      router.route_record(record, framed_bytes);
+    });
   }
 }
 

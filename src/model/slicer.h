@@ -25,7 +25,7 @@ enum class SliceLayout : std::uint8_t {
   kSelfContained,
 };
 
-// True if `record` updates a replicated property, or deletes a node whose label has one.
+// True if `record` updates a copied property, or deletes a node whose label has one.
 bool changes_replicated_values(const Record& record, const Catalog& catalog);
 
 // A slice is one record sequence for each partition, in the order of `record_sequences`:
@@ -47,8 +47,9 @@ class SlicedRecords {
     std::size_t broadcast_index = 0;
   };
 
+  // `backfill_records` go only to the copies of the replicated properties, before all others.
   SlicedRecords(std::span<const std::string_view> record_sequences, const Catalog& catalog,
-                SliceLayout layout);
+                SliceLayout layout, std::string_view backfill_records = {});
   SlicedRecords(SlicedRecords&&) = default;
   SlicedRecords& operator=(SlicedRecords&&) = default;
 

@@ -25,6 +25,7 @@
 #include "base/time.h"
 #include "io/network.h"
 #include "model/catalog.h"
+#include "model/index_statistics.h"
 #include "rpc/resource_headroom.h"
 
 namespace epochgraph {
@@ -174,18 +175,13 @@ struct ReplicaDigest {
   bool operator==(const ReplicaDigest&) const = default;
 };
 
-struct ReplicatedPropertySize {
-  ReplicatedProperty property;
-  std::uint64_t byte_count = 0;  // Of one copy.
-};
-
 // Sent to any member about once a second. The member forwards it to the leader.
 struct ReplicaStatistics {
   static constexpr MessageType kType = 55;
   std::vector<ReplicaDigest> digests;
   // Unsplit nodes above the server's size or update rate threshold, the busiest first.
   std::vector<NodeKey> hub_candidates;
-  std::vector<ReplicatedPropertySize> replicated_property_sizes;
+  std::vector<IndexStatistics> indexes;  // Of the serving replicas.
 };
 
 // The replica's digest differs from that of a majority of the partition's replicas.

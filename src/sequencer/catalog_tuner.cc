@@ -30,34 +30,16 @@ void CatalogTuner::record_statistics(const ReplicaStatistics& statistics) {
   for (const NodeKey& key : statistics.hub_candidates) {
     if (hub_candidates_.size() < kMaxCandidateCount) hub_candidates_.push_back(key);
   }
-  for (const ReplicatedPropertySize& size : statistics.replicated_property_sizes) {
-    index_sizes_[size.property] = size.byte_count;
-  }
+  for (const IndexStatistics& index : statistics.indexes) index_selector_.record_statistics(index);
 }
 
 std::optional<Catalog> CatalogTuner::propose_catalog(const Catalog& current, Epoch epoch,
-                                                     Epoch prepared_epoch) {
-  if (auto catalog = demote_index(current)) return catalog;
+                                                     Epoch prepared_epoch, MonotonicTime now) {
+  if (auto catalog =
+          index_selector_.propose_catalog(current, settings_.max_replicated_index_bytes, now))
+    return catalog;
   if (auto catalog = cut_over_split(current, epoch, prepared_epoch)) return catalog;
   return prepare_splits(current, epoch);
-}
-
-std::optional<Catalog> CatalogTuner::demote_index(const Catalog& current) {
-  std::erase_if(index_sizes_, [&](const auto& size) {
-    return !current.is_replicated(size.first.label, size.first.property);
-  });
-  std::uint64_t total_bytes = 0;
-  for (const auto& [property, byte_count] : index_sizes_) total_bytes += byte_count;
-  if (std::cmp_less_equal(total_bytes, settings_.max_replicated_index_bytes)) return std::nullopt;
-
-  const auto [property, byte_count] =
-      *std::ranges::max_element(index_sizes_, {}, [](const auto& size) { return size.second; });
-  const LabelDefinition& label = current.schema.get_label(property.label);
-  spdlog::warn("the index on {}.{} has {} bytes and becomes partition-local", label.name,
-               label.properties[property.property.value].name, byte_count);
-  Catalog catalog = current;
-  std::erase(catalog.replicated_properties, property);
-  return catalog;
 }
 
 std::optional<Catalog> CatalogTuner::prepare_splits(const Catalog& current, Epoch epoch) {

@@ -1,12 +1,12 @@
 // The catalog changes that a leader makes by itself from replicas' statistics: it splits hubs, and
-// demotes replicated indexes that have outgrown their memory budget.
+// promotes and demotes indexes.
 #pragma once
 
-#include <map>
 #include <optional>
 #include <vector>
 
 #include "rpc/log_messages.h"
+#include "sequencer/indexes/index_selector.h"
 #include "sequencer/settings.h"
 
 namespace epochgraph {
@@ -19,15 +19,15 @@ class CatalogTuner {
   void record_statistics(const ReplicaStatistics& statistics);
   // Returns the catalog for `epoch` if it should differ from `current`. A majority of every
   // partition has prepared the split nodes up to `prepared_epoch`.
-  std::optional<Catalog> propose_catalog(const Catalog& current, Epoch epoch, Epoch prepared_epoch);
+  std::optional<Catalog> propose_catalog(const Catalog& current, Epoch epoch, Epoch prepared_epoch,
+                                         MonotonicTime now);
 
  private:
-  std::optional<Catalog> demote_index(const Catalog& current);
   std::optional<Catalog> prepare_splits(const Catalog& current, Epoch epoch);
 
   const SequencerSettings& settings_;
   std::vector<NodeKey> hub_candidates_;
-  std::map<ReplicatedProperty, std::uint64_t> index_sizes_;
+  IndexSelector index_selector_;
 };
 
 }  // namespace epochgraph

@@ -245,6 +245,7 @@ bool Leader::seal_epoch(MonotonicTime now) {
     entry.batches.push_back(
         {batch.stream, batch.kind, batch.last_position, batch.records, batch.restored_state});
   }
+  if (is_ready()) backfill_.extend_entry(entry, *catalog_, get_growth_bytes() > 0);
   std::string payload;
   payload.reserve(open_.byte_count + 2 * kBatchHeaderBytes);
   ByteWriter writer(payload);

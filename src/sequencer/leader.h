@@ -15,6 +15,7 @@
 #include "sequencer/admission/throttle.h"
 #include "sequencer/catalog_tuner.h"
 #include "sequencer/feed/digest_comparer.h"
+#include "sequencer/indexes/index_backfill.h"
 #include "sequencer/log/epoch_pacer.h"
 #include "sequencer/membership/peer_exchange.h"
 #include "sequencer/membership/version_poll.h"
@@ -43,6 +44,7 @@ class Leader : private LeaderDependencies {
   void handle_version(ServerId server, const VersionReply& reply) {
     version_poll_.record_reply(server, reply);
   }
+  void handle_index_page(IndexPage page) { backfill_.handle_page(std::move(page)); }
   // Call after each entry that the history applies.
   void handle_commit();
 
@@ -131,6 +133,7 @@ class Leader : private LeaderDependencies {
   EpochPacer pacer_;
   CatchUpPacer catch_up_pacer_;
   CatalogTuner tuner_;
+  IndexBackfill backfill_{context};
   DigestComparer digests_;
   VersionPoll version_poll_;
 

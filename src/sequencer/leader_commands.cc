@@ -19,14 +19,6 @@ constexpr TimestampMs kMaxMemberLagMs = 500;
 constexpr Epoch kMaxRestoredEpoch(std::numeric_limits<std::int64_t>::max() / 2);
 constexpr std::int64_t kConfirmationToleranceMs = 60'000;
 
-std::int64_t count_indexes(const Schema& schema) {
-  std::int64_t index_count = 0;
-  for (const LabelDefinition& label : schema.labels) {
-    index_count += std::ranges::count(label.properties, true, &PropertyDefinition::is_indexed);
-  }
-  return index_count;
-}
-
 }  // namespace
 
 void Leader::execute_commands() {
@@ -175,9 +167,13 @@ void Leader::plan_changes(MonotonicTime now) {
     open_.catalog->topology = std::move(*topology);
     return;
   }
-  open_.catalog =
-      tuner_.propose_catalog(*catalog_, get_open_epoch(),
-                             progress.compute_common_epoch(&ReplicaProgress::prepared_epoch, now));
+  if (backfill_.is_complete(*catalog_)) {
+    open_.catalog = finish_promotion(*catalog_);
+    return;
+  }
+  open_.catalog = tuner_.propose_catalog(
+      *catalog_, get_open_epoch(),
+      progress.compute_common_epoch(&ReplicaProgress::prepared_epoch, now), now);
 }
 
 }  // namespace epochgraph

@@ -71,6 +71,9 @@ void SequencerMember::register_storage_handlers() {
   register_handler<ReplicaStatistics>([this](ServerId server, ReplicaStatistics& statistics) {
     forward_statistics(server, std::move(statistics));
   });
+  register_handler<IndexPage>([this](ServerId, IndexPage& page) {
+    if (Leader* leader = update_leader()) leader->handle_index_page(std::move(page));
+  });
   register_handler<ForwardedStatistics>([this](ServerId, const ForwardedStatistics& forwarded) {
     if (Leader* leader = update_leader()) {
       leader->handle_statistics(forwarded.server, forwarded.statistics);

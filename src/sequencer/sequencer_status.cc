@@ -104,6 +104,10 @@ void SequencerMember::collect_metrics(MetricSamples& samples) const {
   add_gauge("subscriptions", "Storage subscriptions at this member.",
             slice_feed_.get_subscription_count());
   add_gauge("streams", "Streams with a position.", history_.get_state().streams.get_size());
+  const std::size_t replicated_count = history_.get_catalog().replicated_properties.size();
+  add_gauge("replicated_indexes", "Indexes that every storage node holds.", replicated_count);
+  add_gauge("local_indexes", "Indexes whose property costs a query a round to the node's owner.",
+            count_indexes(history_.get_catalog().schema) - replicated_count);
   add_gauge("split_hubs", "Hubs that are split or being split.",
             history_.get_catalog().split_nodes.size());
   add_gauge("epoch_interval_seconds", "The leader's current interval between epochs.",

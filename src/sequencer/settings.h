@@ -84,9 +84,9 @@ struct SequencerSettings {
                   "Maximum size of source definitions and quarantined messages.");
     visitor.visit("max_split_node_count", max_split_node_count,
                   "Maximum number of split hubs; 0 disables splitting.");
-    visitor.visit(
-        "max_replicated_index_bytes", max_replicated_index_bytes,
-        "Memory for replicated indexes on a storage node; above it the largest is demoted.");
+    visitor.visit("max_replicated_index_bytes", max_replicated_index_bytes,
+                  "Memory for replicated indexes on a storage node; those with the most reads per "
+                  "byte get it.");
     visitor.visit("rebuild_delay_ms", rebuild_delay_ms,
                   "Silence after which a storage node's replicas are rebuilt on spares; 0: never.");
     visitor.visit("max_concurrent_moves", max_concurrent_moves,

@@ -6,6 +6,7 @@
 
 #include "rpc/resource_sampler.h"
 #include "storage/log/digest_producer.h"
+#include "storage/log/index_page_reader.h"
 #include "storage/log/progress_reporter.h"
 #include "storage/log/sequencer_discovery.h"
 #include "storage/reads/epoch_leases.h"
@@ -108,6 +109,11 @@ class StorageServer::Components final : private StorageEvents {
     messenger.register_handler<SubscriptionRefusal>(
         [this](ServerId, SubscriptionRefusal&& refusal) {
           if (manager_) manager_->get_follower().handle_refusal(refusal);
+        });
+    messenger.register_handler<IndexPageRequest>(
+        [this](ServerId sender, IndexPageRequest&& request) {
+          if (const auto page = read_index_page(replica_set_, request))
+            context_.messenger.send_message(sender, *page);
         });
     messenger.register_handler<DivergenceNotice>(
         [this](ServerId, DivergenceNotice&& notice) { handle_divergence(notice.reported); });

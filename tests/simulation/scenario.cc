@@ -54,10 +54,12 @@ class Scenario {
         "simulation: {} sequencers, {} partitions on {} storage servers, links of {} bytes/s",
         shape_.sequencer_count, shape_.partition_count, shape_.storage_count,
         settings_.link_bytes_per_second);
-    if (workload_.put_schema(kRecoveryTimeout)) {
+    if (workload_.put_schema(!has_late_index(), kRecoveryTimeout)) {
       workload_.start_clients();
       if (options_.has_faults) faults_.start_faults();
-      run_until([] { return false; }, kFaultPhase);
+      run_until([] { return false; }, kFaultPhase / 4);
+      if (has_late_index()) workload_.put_schema(true, 1s);
+      run_until([] { return false; }, kFaultPhase - kFaultPhase / 4);
       faults_.stop_faults();
       check_recovery();
     } else {
@@ -73,6 +75,9 @@ class Scenario {
   }
 
  private:
+  // Such an index is added over existing values, so it needs a promotion.
+  bool has_late_index() const { return options_.seed % 3 == 0; }
+
   // Also returns true after a violation.
   bool run_until(absl::FunctionRef<bool()> condition, Duration timeout) {
     return simulator_.scheduler.run_until([&] { return history_.get_violation() || condition(); },
@@ -127,7 +132,9 @@ class Scenario {
       for (const SplitNode& node : catalog->split_nodes) {
         counts["split_nodes"] += catalog->is_split(node.key) ? 1 : 0;
       }
-      counts["demoted_indexes"] = catalog->replicated_properties.empty() ? 1 : 0;
+      const bool is_replicated = !catalog->replicated_properties.empty();
+      counts["demoted_indexes"] = !is_replicated && !has_late_index() ? 1 : 0;
+      counts["promoted_indexes"] = is_replicated && has_late_index() ? 1 : 0;
     }
     return counts;
   }

@@ -13,12 +13,16 @@ constexpr std::uint64_t kMaxUnacceptedEvents = 40;
 
 }  // namespace
 
-bool Workload::put_schema(Duration timeout) {
+bool Workload::put_schema(bool has_index, Duration timeout) {
+  Schema schema = get_or_throw(parse_schema_json(make_schema_json()));
+  for (LabelDefinition& label : schema.labels) {
+    for (PropertyDefinition& property : label.properties) property.is_indexed &= has_index;
+  }
   const auto is_acknowledged = std::make_shared<bool>(false);
   for (const Duration deadline = get_now() + timeout; get_now() < deadline;) {
     cluster_.call_gateway(
         simulator_.random.draw_element(cluster_.get_gateway_ids()), [=](Gateway& gateway) {
-          gateway.put_schema(get_or_throw(parse_schema_json(make_schema_json())), 1s,
+          gateway.put_schema(schema, 1s,
                              [=](Result<Epoch> epoch) { *is_acknowledged |= epoch.is_ok(); });
         });
     if (simulator_.scheduler.run_until([&] { return *is_acknowledged; }, 1s)) return true;

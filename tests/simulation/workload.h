@@ -16,7 +16,7 @@ class Workload {
       : simulator_(simulator), cluster_(cluster), history_(history) {}
 
   // Returns false if the schema is not acknowledged within `timeout`.
-  bool put_schema(Duration timeout);
+  bool put_schema(bool has_index, Duration timeout);
   void start_clients();
   // Producers then only resend what is not acknowledged.
   void stop_new_events() { is_generating_ = false; }

@@ -37,7 +37,7 @@ bool is_catalog_usable(const Catalog& catalog, PartitionId partition) {
          schema.labels.size() <= kMaxLabelCount && schema.edge_types.size() <= kMaxEdgeTypeCount &&
          std::ranges::all_of(schema.edge_types, is_type_usable) &&
          std::ranges::all_of(schema.labels, is_label_usable) &&
-         std::ranges::all_of(catalog.replicated_properties, is_declared) &&
+         std::ranges::all_of(catalog.list_copied_properties(), is_declared) &&
          std::ranges::all_of(catalog.split_nodes, has_label) &&
          std::ranges::is_sorted(catalog.split_nodes, {}, &SplitNode::key);
 }

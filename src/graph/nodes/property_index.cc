@@ -5,6 +5,7 @@
 #include <limits>
 
 #include "graph/memory/cell.h"
+#include "graph/nodes/replicated_column.h"
 
 namespace epochgraph::graph_internal {
 namespace {
@@ -45,6 +46,8 @@ std::pair<IndexKey, IndexKey> IndexKey::make_bounds(const ValueRange& range) {
 void PropertyIndex::add_value(const Scalar& value, const NodeKey& node, UndoPosition position) {
   if (value.is_null()) return;
   const auto [entry, is_new] = entries_.try_emplace(IndexKey::make_key(value, node));
+  if (is_new || entry->second.is_retired != 0)
+    value_bytes_ += ReplicatedColumn::estimate_value_bytes(id_type_, value);
   entry->second = {.position = is_new ? position : kBeforeAll};
 }
 
@@ -52,7 +55,10 @@ void PropertyIndex::retire_value(const Scalar& value, const NodeKey& node, UndoP
                                  UndoPosition applied_end) {
   if (value.is_null()) return;
   const IndexKey key = IndexKey::make_key(value, node);
-  const auto entry = entries_.try_emplace(key).first;
+  const auto [entry, is_new] = entries_.try_emplace(key);
+  ++update_count_;
+  if (!is_new && entry->second.is_retired == 0)
+    value_bytes_ -= ReplicatedColumn::estimate_value_bytes(id_type_, value);
   if (entry->second.is_retired == 0 && entry->second.position >= applied_end) {
     entries_.erase(entry);
     return;

@@ -4,12 +4,14 @@
 
 #include <absl/container/btree_map.h>
 
+#include <atomic>
 #include <cstdint>
 #include <deque>
 #include <utility>
 
 #include "graph/memory/undo_log.h"
 #include "graph/scan.h"
+#include "model/index_statistics.h"
 
 namespace epochgraph::graph_internal {
 
@@ -28,6 +30,8 @@ struct IndexKey {
 
 class PropertyIndex {
  public:
+  explicit PropertyIndex(ScalarType id_type) : id_type_(id_type) {}
+
   // `position` is that of the update, or kBeforeAll for a value that the node already had.
   void add_value(const Scalar& value, const NodeKey& node, UndoPosition position = kBeforeAll);
   // Erases the entry at once if it was added after `applied_end`, the end of the applied epoch.
@@ -41,6 +45,15 @@ class PropertyIndex {
   // True if there are at least `count` keys that a value in `range` can have.
   bool has_entries(const ValueRange& range, std::size_t count) const;
   std::size_t estimate_bytes() const;
+
+  // Any thread may call it. See IndexStatistics::read_count.
+  void count_reads(std::uint64_t count) const {
+    read_count_.fetch_add(count, std::memory_order_relaxed);
+  }
+  IndexStatistics take_statistics(PartitionId partition, const ReplicatedProperty& property) {
+    return {partition, property, value_bytes_, std::exchange(update_count_, 0),
+            read_count_.exchange(0)};
+  }
 
   bool has_expired_entries(UndoPosition horizon) const {
     return !retired_.empty() && retired_.front().second < horizon;
@@ -60,6 +73,10 @@ class PropertyIndex {
 
   Entries entries_;
   std::deque<std::pair<IndexKey, UndoPosition>> retired_;
+  const ScalarType id_type_;
+  std::uint64_t value_bytes_ = 0;  // Of the entries that are not retired.
+  std::uint64_t update_count_ = 0;
+  mutable std::atomic<std::uint64_t> read_count_ = 0;
 };
 
 }  // namespace epochgraph::graph_internal

@@ -201,9 +201,7 @@ void ReplicatedColumn::read_shard(std::size_t shard_index, Epoch epoch,
 void ReplicatedColumn::set_value(const NodeKey& key, const Scalar& value, Epoch epoch,
                                  WorkBudget& budget) {
   charge_work(budget, kSlotCost + compute_byte_cost(value.text.size()));
-  const Scalar old_value = get_value(key, epoch);
-  if (value == old_value) return;
-  value_bytes_ += estimate_value_bytes(id_type_, value) - estimate_value_bytes(id_type_, old_value);
+  if (value == get_value(key, epoch)) return;
   shards_.resize(kShardCount);
   const std::uint64_t hash = compute_hash(key.low);
   Shard& shard = shards_[get_shard_index(hash)];

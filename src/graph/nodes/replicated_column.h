@@ -49,8 +49,6 @@ class ReplicatedColumn {
   // Requires has_expired_version.
   void free_oldest_version(WorkBudget& budget);
 
-  // The sum of estimate_value_bytes over the newest values.
-  std::uint64_t get_value_bytes() const { return value_bytes_; }
   // Includes old versions.
   std::uint64_t get_memory_bytes() const;
 
@@ -99,8 +97,7 @@ class ReplicatedColumn {
   std::vector<Shard> shards_;  // Empty until the first value.
   absl::btree_map<VersionKey, Version> old_versions_;
   std::deque<Replacement> replacements_;  // One for each of `old_versions_`, in epoch order.
-  std::uint64_t value_bytes_ = 0;
-  std::uint64_t allocated_bytes_ = 0;  // Of shards and strings.
+  std::uint64_t allocated_bytes_ = 0;     // Of shards and strings.
 };
 
 }  // namespace epochgraph::graph_internal

@@ -120,10 +120,10 @@ bool ReplicatedStore::apply_slice(ReplicatedEpoch& next, WorkBudget& budget) {
 
 void ReplicatedStore::update_periods(const Catalog& catalog, Epoch epoch) {
   for (Period& period : periods_) {
-    if (!catalog.is_replicated(period.property.label, period.property.property))
+    if (!catalog.is_copied(period.property.label, period.property.property))
       period.end_epoch = std::min(period.end_epoch, epoch);
   }
-  for (const ReplicatedProperty& property : catalog.replicated_properties) {
+  for (const ReplicatedProperty& property : catalog.list_copied_properties()) {
     if (find_column(property, epoch) != nullptr) continue;
     periods_.insert(std::ranges::upper_bound(periods_, property, {}, &Period::property),
                     {property, kNoEnd, std::make_unique<ReplicatedColumn>(catalog, property)});
@@ -161,12 +161,6 @@ void ReplicatedStore::free_garbage(WorkBudget& budget) {
 Epoch ReplicatedStore::get_applied_epoch() const {
   const std::lock_guard lock(mutex_);
   return applied_epoch_;
-}
-
-std::uint64_t ReplicatedStore::get_value_bytes(const ReplicatedProperty& property) const {
-  const std::lock_guard lock(mutex_);
-  const ReplicatedColumn* column = find_column(property, open_epoch_);
-  return column != nullptr ? column->get_value_bytes() : 0;
 }
 
 std::uint64_t ReplicatedStore::get_memory_bytes() const {

@@ -43,20 +43,19 @@ class ReplicatedStore {
                   std::vector<ReplicatedColumn::Entry>& entries) const;
 
   // Only before the store is shared and before it applies an epoch. Returns false if the property
-  // is not replicated, or has another type.
+  // is not copied, or has another type.
   bool load_value(const NodeKey& key, const PropertyUpdate& update);
   // Applies the changes of `next` that no other partition has applied, and frees expired versions.
   // The store has the predecessor of the epoch. Returns true once it has the epoch.
   bool apply_step(ReplicatedEpoch& next, WorkBudget& budget);
 
   Epoch get_applied_epoch() const;
-  std::uint64_t get_value_bytes(const ReplicatedProperty& property) const;
   std::uint64_t get_memory_bytes() const;
 
  private:
   static constexpr Epoch kNoEnd{std::numeric_limits<std::uint64_t>::max()};
 
-  // A property is replicated at the epochs below `end_epoch` since its previous period.
+  // A property is copied at the epochs below `end_epoch` since its previous period.
   struct Period {
     ReplicatedProperty property;
     Epoch end_epoch = kNoEnd;

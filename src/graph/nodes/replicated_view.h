@@ -65,7 +65,7 @@ class ReplicatedCursor {
 
   // `catalog` is that of `epoch`.
   ReplicatedCursor(const ReplicatedView& view, const Catalog& catalog, Epoch epoch)
-      : pin_(view.get_store(), epoch), properties_(catalog.replicated_properties) {}
+      : pin_(view.get_store(), epoch), properties_(catalog.list_copied_properties()) {}
 
   // Restarts with the part of the nodes that an inclusive range of hashes selects on every server.
   void select_hashes(std::uint64_t first_hash, std::uint64_t last_hash);

@@ -357,6 +357,7 @@ bool GraphReader::load_node(const LoadNodeOperator& load,
         break;
       case Kind::kProperty:
       case Kind::kReplicatedProperty:
+        if (!is_visiting(key)) snapshot->count_neighbor_read(key, field.property);
         value = Value::from_scalar(node ? node.get_property(field.property)
                                         : snapshot->get_replicated_property(key, field.property));
         break;

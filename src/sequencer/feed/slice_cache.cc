@@ -12,8 +12,12 @@ constexpr std::size_t kMaxRunningCount = 4;
 SliceCache::Slices slice_entry(const raft::SharedBytes& payload, const Catalog& catalog) {
   const Result<EpochEntry> entry = decode_from_string<EpochEntry>(payload.get_view());
   std::vector<std::string_view> record_sequences;
-  for (const LoggedBatch& batch : entry->batches) record_sequences.push_back(batch.records);
-  return {payload, SlicedRecords(record_sequences, catalog, SliceLayout::kShared)};
+  std::string_view backfill_records;
+  for (const LoggedBatch& batch : entry->batches) {
+    (batch.is_backfill() ? backfill_records : record_sequences.emplace_back()) = batch.records;
+  }
+  return {payload,
+          SlicedRecords(record_sequences, catalog, SliceLayout::kShared, backfill_records)};
 }
 
 }  // namespace

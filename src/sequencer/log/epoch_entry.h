@@ -11,6 +11,9 @@ namespace epochgraph {
 
 // Ownership: the views point into the entry's bytes.
 struct LoggedBatch {
+  // An entry has at most one such batch. It holds values from IndexBackfill, which are no events.
+  bool is_backfill() const { return stream.empty(); }
+
   std::string_view stream;
   StreamKind kind = StreamKind::kSequence;
   std::uint64_t last_position = 0;

@@ -65,7 +65,7 @@ Status EpochHistory::apply_entry(std::string_view payload, MonotonicTime now) {
   std::map<std::string_view, std::uint64_t> positions;
   bool has_records = false;
   for (const LoggedBatch& batch : entry->batches) {
-    positions[batch.stream] = batch.last_position;
+    if (!batch.is_backfill()) positions[batch.stream] = batch.last_position;
     has_records = has_records || !batch.records.empty();
   }
   records_.push_back({state_.position, state_.timestamp, state_.catalog, has_records,

@@ -215,7 +215,7 @@ TEST(CatalogTuningTest, DemotesLargestReplicatedIndexPastBudget) {
   const ReplicatedProperty small{LabelId(), PropertyId(0)};
   const ReplicatedProperty large{LabelId(), PropertyId(1)};
   cluster.get_storage().send_statistics(
-      {.replicated_property_sizes = {{small, 400}, {large, 700}}});
+      {.indexes = {{PartitionId(), small, 400}, {PartitionId(), large, 700}}});
   cluster.run_for(1s);
   EXPECT_THAT(cluster.get_gateway().catalog.replicated_properties, testing::ElementsAre(small));
 }

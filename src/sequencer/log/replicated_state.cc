@@ -74,7 +74,7 @@ void ReplicatedState::apply_entry(const EpochEntry& entry, std::string_view payl
   if (entry.catalog) apply_catalog(*entry.catalog, is_first_entry, *this);
   for (const MetadataUpdate& update : entry.metadata) apply_metadata_update(update, *this);
   for (const LoggedBatch& batch : entry.batches) {
-    apply_batch(batch, streams.edit_value(batch.stream));
+    if (!batch.is_backfill()) apply_batch(batch, streams.edit_value(batch.stream));
   }
 }
 

@@ -97,13 +97,10 @@ void ProgressReporter::send_statistics() {
       .digests = std::exchange(digests_, {}),
       .hub_candidates = select_hub_candidates(now - std::exchange(last_statistics_time_, now))};
   if (members_.empty() || (statistics.digests.empty() && statistics.hub_candidates.empty())) return;
-  // All replicas hold about the same replicated values, so one of them stands for the server.
   for (const auto& [partition, replica] : replica_set_.get_replicas()) {
-    if (!replica->is_serving()) continue;
-    for (const auto& [property, size] : replica->get_partition().get_replicated_property_sizes()) {
-      statistics.replicated_property_sizes.push_back({property, size});
+    for (const IndexStatistics& index : replica->get_partition().take_index_statistics()) {
+      if (replica->is_serving()) statistics.indexes.push_back(index);
     }
-    break;
   }
   context_.messenger.send_message(members_.front(), statistics);
 }
