@@ -116,11 +116,16 @@ bool Partition::is_fragment_ready(const NodeKey& key) const {
   return store.catalog->find_split_node(key) != nullptr && store.is_fragment_ready(key, kNever);
 }
 
+Epoch Partition::get_prepared_epoch() const {
+  Epoch prepared_epoch = get_applied_epoch();
+  for (const auto& [key, prepare_epoch] : components_->store.unbuilt_fragments)
+    prepared_epoch = std::min(prepared_epoch, prepare_epoch - 1);
+  return prepared_epoch;
+}
+
 std::vector<HubCandidate> Partition::take_hub_candidates() {
   return components_->applier.take_hub_candidates();
 }
-
-std::int64_t Partition::take_growth() { return components_->applier.take_growth(); }
 
 std::vector<IndexStatistics> Partition::take_index_statistics() {
   std::vector<IndexStatistics> statistics;

@@ -44,7 +44,8 @@ struct HubCandidate {
   NodeKey key;
   std::uint64_t degree = 0;  // Over all its lists.
   std::uint64_t update_count = 0;
-  double update_share = 0;  // Of the updates of all owned nodes.
+  double update_share = 0;          // Of the updates of all owned nodes.
+  std::uint64_t degree_growth = 0;  // 0 if the degree has fallen.
 };
 
 class Partition {
@@ -103,12 +104,11 @@ class Partition {
   void add_region(MemoryRegion resident_region);
   // True once this replica has built its fragment of a node in Catalog::split_nodes.
   bool is_fragment_ready(const NodeKey& key) const;
+  // The newest applied epoch whose split nodes all have their fragments.
+  Epoch get_prepared_epoch() const;
   // Returns the updated nodes with thousands of edges, and a sample of the other updated nodes,
   // in no specified order. The caller calls it periodically, since the sample grows until then.
   std::vector<HubCandidate> take_hub_candidates();
-  // The owned nodes and half-edges that records have added since the previous call, less the
-  // half-edges that they have deleted.
-  std::int64_t take_growth();
 
   PartitionStatistics get_statistics() const;
   // Omits the indexes that are being built.

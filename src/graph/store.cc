@@ -18,7 +18,7 @@ Store::Store(PartitionId partition_id, const EpochState& first_epoch)
 }
 
 void Store::adopt_catalog(CatalogPtr next) {
-  catalog = std::move(next);
+  const CatalogPtr previous = std::exchange(catalog, std::move(next));
   const Schema& schema = catalog->schema;
   layouts = {schema.edge_types.begin(), schema.edge_types.end()};
   for (std::size_t type = 0; type < layouts.size(); ++type) {
@@ -42,16 +42,18 @@ void Store::adopt_catalog(CatalogPtr next) {
     }
   }
   for (const SplitNode& node : catalog->split_nodes) {
-    if (!is_owner(node.key)) fragment_ready_positions.try_emplace(node.key, kNever);
+    if (!is_owner(node.key) && fragment_ready_positions.try_emplace(node.key, kNever).second)
+      unbuilt_fragments[node.key] = node.prepare_epoch;
   }
+  if (previous == nullptr) return;
   // A split that is abandoned before its cutover.
-  std::erase_if(fragment_ready_positions, [&](const auto& entry) {
-    if (catalog->find_split_node(entry.first) != nullptr) return false;
-    if (NodeRecord* record = find_live_node(NodeRole::kFragment, entry.first)) {
+  for (const SplitNode& node : previous->split_nodes) {
+    if (catalog->find_split_node(node.key) != nullptr) continue;
+    fragment_ready_positions.erase(node.key);
+    unbuilt_fragments.erase(node.key);
+    if (NodeRecord* record = find_live_node(NodeRole::kFragment, node.key))
       end_incarnation(NodeRole::kFragment, record, log.advance_clock());
-    }
-    return true;
-  });
+  }
 }
 
 void Store::visit_properties(const NodeRecord& record, const EpochState& state, WorkBudget& budget,

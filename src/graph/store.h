@@ -1,6 +1,7 @@
 // The state of one partition, shared by the readers and writers in this module.
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
 #include <absl/functional/function_ref.h>
 
 #include <array>
@@ -96,6 +97,10 @@ struct Store {
     return get_edge_placement(version, node, neighbor).outgoing_half == id;
   }
   bool is_fragment_ready(const NodeKey& key, UndoPosition end) const;
+  void mark_fragment_ready(const NodeKey& key, UndoPosition position) {
+    fragment_ready_positions.at(key) = position;
+    unbuilt_fragments.erase(key);
+  }
 
   // True if no completed epoch can see a row of `edge_type` with `id`.
   bool is_new_edge_id(EdgeTypeId edge_type, std::int64_t id) const {
@@ -128,7 +133,8 @@ struct Store {
   std::array<std::vector<NodeTable>, kNodeRoles.size()> tables;  // By role index and LabelId.
   std::map<std::pair<LabelId, PropertyId>, PropertyIndex> indexes;
   // For each of Catalog::split_nodes that is owned elsewhere; kNever while it is being built.
-  std::map<NodeKey, UndoPosition> fragment_ready_positions;
+  absl::flat_hash_map<NodeKey, UndoPosition> fragment_ready_positions;
+  std::map<NodeKey, Epoch> unbuilt_fragments;  // Those that are being built, with prepare_epoch.
   ReplicatedView replicated;
   TombstoneSet tombstones;
   ListIndexSet list_indexes;

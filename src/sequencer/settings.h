@@ -29,7 +29,7 @@ struct SequencerSettings {
   std::int64_t snapshot_interval_ms = 5'000;
   std::int64_t max_stream_count = 250'000;
   std::int64_t max_metadata_bytes = std::int64_t{64} << 20;
-  std::int64_t max_split_node_count = 64;
+  std::int64_t max_split_node_count = 4096;
   std::int64_t max_replicated_index_bytes = std::int64_t{192} << 20;
   std::int64_t rebuild_delay_ms = 120'000;
   std::int64_t max_concurrent_moves = 8;

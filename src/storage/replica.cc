@@ -47,24 +47,13 @@ TimestampMs Replica::get_checkpoint_age_ms(Epoch horizon) const {
   return find_timestamp(horizon) - checkpoint_timestamp_;
 }
 
-Epoch Replica::get_prepared_epoch() const {
-  Epoch prepared_epoch = get_applied_epoch();
-  const Snapshot snapshot = partition_->get_latest_snapshot();
-  for (const SplitNode& node : snapshot.get_catalog()->split_nodes) {
-    if (!partition_->is_fragment_ready(node.key)) {
-      prepared_epoch = std::min(prepared_epoch, node.prepare_epoch - 1);
-    }
-  }
-  return prepared_epoch;
-}
-
 ReplicaProgress Replica::get_progress() const {
   return {.partition = get_id(),
           .state = is_serving() ? ReplicaState::kServing : ReplicaState::kRecovering,
           .applied_epoch = get_applied_epoch(),
           .durable_epoch = get_durable_epoch(),
           .restart_epoch = restart_epoch_,
-          .prepared_epoch = get_prepared_epoch()};
+          .prepared_epoch = partition_->get_prepared_epoch()};
 }
 
 bool Replica::lacks_fragment(const Catalog& next_catalog) const {

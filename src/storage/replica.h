@@ -91,7 +91,6 @@ class Replica {
   };
 
   void publish_progress();
-  Epoch get_prepared_epoch() const;
   std::uint64_t count_collectable_bytes() const;
   // Of find_retained_epoch(epoch).
   TimestampMs find_timestamp(Epoch epoch) const;

@@ -22,7 +22,7 @@ struct StorageSettings {
   std::int64_t checkpoint_disk_percent = 3;
   std::int64_t transfer_bytes_per_second = std::int64_t{64} << 20;
   std::int64_t hub_split_degree = 1'000'000;
-  std::int64_t hub_split_updates_per_second = 1500;
+  std::int64_t hub_split_updates_per_second = 50'000;
   ErasureSettings erasure;
   QuerySettings query;
 
@@ -54,8 +54,9 @@ struct StorageSettings {
                   "Rate limit for sending data to recovering replicas; 0 for none");
     visitor.visit("hub_split_degree", hub_split_degree,
                   "Edge count from which a node is proposed for splitting");
-    visitor.visit("hub_split_updates_per_second", hub_split_updates_per_second,
-                  "Sustained edge update rate from which a node is proposed for splitting");
+    visitor.visit(
+        "hub_split_updates_per_second", hub_split_updates_per_second,
+        "Sustained rate of edge updates, less growth, from which a node is proposed for splitting");
     erasure.visit_settings(visitor);
     query.visit_settings(visitor);
   }

@@ -43,7 +43,6 @@ bool Applier::apply_step(WorkBudget budget) {
   const std::span window(window_storage);
   if (!store_.replicated.apply_step(budget)) return false;
   budget_ = std::max<WorkBudget>(budget, 1);
-  const std::uint64_t old_row_count = store_.row_count;
   std::size_t decoded_count = 0;
   std::size_t applied_count = 0;
   do {
@@ -61,7 +60,6 @@ bool Applier::apply_step(WorkBudget budget) {
     }
   } while (applied_count < decoded_count || (budget_ > 0 && !records_.is_at_end()));
   record_count_ += applied_count;
-  growth_ += static_cast<std::int64_t>(store_.row_count - old_row_count);
   if (!records_.is_at_end()) return false;
   if (applied_count > 0) store_.request_sweep();
   next_->end = store_.log.get_end();
@@ -144,7 +142,6 @@ void Applier::apply_record(const DecodedRecord& decoded) {
 NodeRecord* Applier::ensure_owned_node(const NodeKey& key, const Scalar& id) {
   if (NodeRecord* node = store_.find_live_node(NodeRole::kOwned, key)) return node;
   add_to_digest(key.get_hash());
-  ++growth_;
   return store_.create_node(NodeRole::kOwned, key, id.text);
 }
 
@@ -196,6 +193,7 @@ void Applier::count_update(const NodeRecord& node, const AdjacencyList& list) {
   total_update_count_ += weight;
   activity.degree = 0;
   for (const AdjacencyList& counted : node.get_lists()) activity.degree += counted.row_count;
+  if (activity.update_count == weight) activity.first_degree = activity.degree;
 }
 
 std::vector<HubCandidate> Applier::take_hub_candidates() {
@@ -205,7 +203,8 @@ std::vector<HubCandidate> Applier::take_hub_candidates() {
   for (const auto& [key, activity] : std::exchange(node_activities_, {})) {
     if (store_.catalog->find_split_node(key) != nullptr) continue;
     candidates.push_back({key, activity.degree, activity.update_count,
-                          static_cast<double>(activity.update_count) / total_count});
+                          static_cast<double>(activity.update_count) / total_count,
+                          activity.degree - std::min(activity.degree, activity.first_degree)});
   }
   return candidates;
 }

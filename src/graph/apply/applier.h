@@ -32,8 +32,6 @@ class Applier {
   std::uint64_t get_record_count() const { return record_count_; }
   // See Partition::take_hub_candidates.
   std::vector<HubCandidate> take_hub_candidates();
-  // See Partition::take_growth.
-  std::int64_t take_growth() { return std::exchange(growth_, 0); }
 
  private:
   // Each round of a step decodes one group of records, advances the prefetches of the decoded
@@ -51,6 +49,7 @@ class Applier {
   };
   struct NodeActivity {
     std::uint64_t update_count = 0;
+    std::uint64_t first_degree = 0;
     std::uint64_t degree = 0;  // At the last counted update, when the record was in the CPU cache.
   };
   struct DecodedRecord {
@@ -80,7 +79,6 @@ class Applier {
   ByteReader records_{{}};
   WorkBudget budget_ = 0;  // Of the running step.
   std::uint64_t record_count_ = 0;
-  std::int64_t growth_ = 0;
   // The half-edge updates of the live owned nodes, and of all; sampled for short lists.
   absl::flat_hash_map<NodeKey, NodeActivity> node_activities_;
   std::uint64_t total_update_count_ = 0;

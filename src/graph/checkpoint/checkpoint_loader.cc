@@ -172,7 +172,7 @@ class CheckpointLoader::Implementation {
     store_->replicated.reset_store(catalog, header.epoch);
     for (const NodeKey& key : header.ready_fragments) {
       require_valid(store_->fragment_ready_positions.contains(key), "fragment");
-      store_->fragment_ready_positions[key] = kBeforeAll;
+      store_->mark_fragment_ready(key, kBeforeAll);
     }
   }
 

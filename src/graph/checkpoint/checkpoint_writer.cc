@@ -94,16 +94,12 @@ class CheckpointWriter::Implementation {
 
   void write_tag(CheckpointTag tag) { encode_value(writer_, tag); }
 
-  bool is_fragment_included(const NodeKey& key) const {
-    return state_.catalog->find_split_node(key) != nullptr &&
-           store_.is_fragment_ready(key, state_.end);
-  }
-
   void write_header() {
     CheckpointHeader header{store_.id, state_.epoch, state_.timestamp, state_.digest.value,
                             *state_.catalog};
-    for (const auto& [key, ready_position] : store_.fragment_ready_positions) {
-      if (is_fragment_included(key)) ready_fragments_.push_back(key);
+    for (const SplitNode& node : state_.catalog->split_nodes) {
+      if (!store_.is_owner(node.key) && store_.is_fragment_ready(node.key, state_.end))
+        ready_fragments_.push_back(node.key);
     }
     header.ready_fragments = ready_fragments_;
     write_tag(CheckpointTag::kHeader);

@@ -15,8 +15,7 @@ bool Builder::has_work() const {
          std::ranges::any_of(
              store_.indexes,
              [](const auto& entry) { return entry.second.ready_position == kNever; }) ||
-         std::ranges::any_of(store_.fragment_ready_positions,
-                             [](const auto& entry) { return entry.second == kNever; });
+         !store_.unbuilt_fragments.empty();
 }
 
 void Builder::begin_pass() {
@@ -26,29 +25,29 @@ void Builder::begin_pass() {
   for (const auto& [target, index] : store_.indexes) {
     if (index.ready_position == kNever) indexes_.push_back(target);
   }
-  hubs_.clear();
-  for (const auto& [key, ready_position] : store_.fragment_ready_positions) {
-    if (ready_position == kNever) hubs_.push_back(*store_.catalog->find_split_node(key));
-  }
+  hubs_ = {store_.unbuilt_fragments.begin(), store_.unbuilt_fragments.end()};
+  hub_labels_.reset();
+  for (const auto& [key, prepare_epoch] : hubs_) hub_labels_[key.label.value] = true;
 }
 
 void Builder::finish_pass() {
   walker_.reset();
   const UndoPosition position = store_.log.advance_clock();
   for (const auto& target : indexes_) store_.indexes.at(target).ready_position = position;
-  for (const SplitNode& hub : hubs_) store_.fragment_ready_positions.at(hub.key) = position;
+  for (const auto& [key, prepare_epoch] : hubs_) store_.mark_fragment_ready(key, position);
 }
 
 // True if a split of the pass was abandoned, even if it has been prepared again since.
 bool Builder::is_pass_obsolete() const {
-  return std::ranges::any_of(hubs_, [&](const SplitNode& hub) {
-    const SplitNode* current = store_.catalog->find_split_node(hub.key);
-    return current == nullptr || current->prepare_epoch != hub.prepare_epoch;
+  return std::ranges::any_of(hubs_, [&](const auto& hub) {
+    const SplitNode* current = store_.catalog->find_split_node(hub.first);
+    return current == nullptr || current->prepare_epoch != hub.second;
   });
 }
 
 void Builder::run_step(WorkBudget& budget) {
-  if (!walker_ || is_pass_obsolete()) begin_pass();
+  const bool has_new_catalog = std::exchange(catalog_, store_.catalog) != store_.catalog;
+  if (!walker_ || (has_new_catalog && is_pass_obsolete())) begin_pass();
   while (budget > 0) {
     const NodeWalker::Item* item = walker_->peek_item(budget);
     if (item == nullptr) return finish_pass();
@@ -73,16 +72,10 @@ bool Builder::copy_node(const NodeRecord& record, WorkBudget& budget) {
   }
   while (position_.list_index < record.get_lists().size()) {
     const AdjacencyList& list = record.get_lists()[position_.list_index];
-    const auto is_in_list = [&](const SplitNode& hub) {
-      return hub.key.label == list.get_key().neighbor_label;
-    };
     BlockSearchResult found;
-    if (std::ranges::any_of(hubs_, is_in_list))
+    if (hub_labels_[list.get_key().neighbor_label.value])
       found = find_block(list.tree, position_.key, kMaxEdgeKey);
-    for (const SplitNode& hub : hubs_) {
-      if (found.block != nullptr && is_in_list(hub))
-        copy_block(record, list.get_key(), *found.block, hub.key, budget);
-    }
+    if (found.block != nullptr) copy_block(record, list.get_key(), *found.block, budget);
     position_.advance_to(found.end_key);
     if (budget <= 0) return false;
   }
@@ -90,18 +83,16 @@ bool Builder::copy_node(const NodeRecord& record, WorkBudget& budget) {
 }
 
 void Builder::copy_block(const NodeRecord& record, const AdjacencyKey& list, const EdgeBlock& block,
-                         const NodeKey& hub, WorkBudget& budget) {
-  charge_work(budget, 10 + static_cast<WorkBudget>(block.get_row_count()) / 4);
-  const EdgeKey key = EdgeKey::make_key(0, hub);
-  RowSelection selection(0, block.get_row_count());
-  block.filter_rows({kNeighborLowColumn, {key.neighbor_low, key.neighbor_low}}, selection);
-  block.filter_rows({kNeighborHighColumn, {key.neighbor_high, key.neighbor_high}}, selection);
-  if (selection.count == 0 || !store_.is_placed_here(*store_.catalog, record.key, hub)) return;
-  const bool has_tombstones = store_.tombstones.has_label(hub.label);
+                         WorkBudget& budget) {
+  charge_work(budget, 10 + static_cast<WorkBudget>(block.get_row_count()));
   EdgeRow row(store_.layouts[list.edge_type.value].get_column_count());
-  for (const std::uint8_t index : selection.get_indexes()) {
-    if (has_tombstones && store_.tombstones.find_death({record, list}, block, index) != kNever)
+  for (std::size_t index = 0; index < block.get_row_count(); ++index) {
+    const NodeKey neighbor = block.get_key(index).get_neighbor(list.neighbor_label);
+    if (!hubs_.contains(neighbor) ||
+        !store_.is_placed_here(*store_.catalog, record.key, neighbor) ||
+        store_.tombstones.find_death({record, list}, block, index) != kNever) {
       continue;
+    }
     block.decode_row(index, row);
     edge_writer_.mirror_row(record.key, list, row);
     charge_work(budget, 50);

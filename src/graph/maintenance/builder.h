@@ -3,6 +3,9 @@
 // state, and the result is complete for the epochs after the pass.
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
+#include <bitset>
 #include <optional>
 #include <utility>
 #include <vector>
@@ -27,13 +30,15 @@ class Builder {
   // Returns false if the budget ran out first.
   bool copy_node(const NodeRecord& record, WorkBudget& budget);
   void copy_block(const NodeRecord& record, const AdjacencyKey& list, const EdgeBlock& block,
-                  const NodeKey& hub, WorkBudget& budget);
+                  WorkBudget& budget);
 
   Store& store_;
   EdgeWriter edge_writer_;
   std::optional<NodeWalker> walker_;  // Present during a pass.
   std::vector<std::pair<LabelId, PropertyId>> indexes_;
-  std::vector<SplitNode> hubs_;
+  absl::flat_hash_map<NodeKey, Epoch> hubs_;  // With their prepare_epoch.
+  std::bitset<kMaxLabelCount> hub_labels_;
+  CatalogPtr catalog_;                 // Of the previous step.
   UndoPosition incarnation_ = kNever;  // The created_position of the node that is being copied.
   ListPosition position_;
 };

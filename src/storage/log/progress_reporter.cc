@@ -8,11 +8,6 @@ namespace {
 // Above the idle epoch interval, so that an idle server sends only one report per epoch.
 constexpr Duration kReportInterval = kMaxReportInterval - 10ms;
 constexpr std::size_t kRecentDigestsPerReplica = 64;
-constexpr std::size_t kMaxHubCandidates = 8;
-// A split is permanent, so a short burst of updates must not cause one.
-constexpr int kMinBusyIntervalCount = 5;
-// Of its partition's updates. During an import, merely popular nodes exceed the rate too.
-constexpr double kMinHubUpdateShare = 1.0 / 6;
 
 bool has_urgent_change(const ProgressReport& report, const ProgressReport& sent_report) {
   const auto is_same_replica = [](const ReplicaProgress& left, const ReplicaProgress& right) {
@@ -93,47 +88,20 @@ bool ProgressReporter::has_reported_digest(const ReplicaDigest& digest) const {
 
 void ProgressReporter::send_statistics() {
   const MonotonicTime now = context_.loop.get_time();
-  ReplicaStatistics statistics{
-      .digests = std::exchange(digests_, {}),
-      .hub_candidates = select_hub_candidates(now - std::exchange(last_statistics_time_, now))};
+  ReplicaStatistics statistics{.digests = std::exchange(digests_, {})};
+  std::vector<HubCandidate> candidates;
+  for (const auto& [partition, replica] : replica_set_.get_replicas()) {
+    const std::vector<HubCandidate> nodes = replica->get_partition().take_hub_candidates();
+    const std::vector<IndexStatistics> indexes = replica->get_partition().take_index_statistics();
+    // A replica that is catching up applies faster than events arrive.
+    if (!replica->is_serving()) continue;
+    candidates.insert(candidates.end(), nodes.begin(), nodes.end());
+    statistics.indexes.insert(statistics.indexes.end(), indexes.begin(), indexes.end());
+  }
+  statistics.hub_candidates =
+      hub_detector_.select_hubs(candidates, now - std::exchange(last_statistics_time_, now));
   if (members_.empty() || (statistics.digests.empty() && statistics.hub_candidates.empty())) return;
-  for (const auto& [partition, replica] : replica_set_.get_replicas()) {
-    for (const IndexStatistics& index : replica->get_partition().take_index_statistics()) {
-      if (replica->is_serving()) statistics.indexes.push_back(index);
-    }
-  }
   context_.messenger.send_message(members_.front(), statistics);
-}
-
-std::vector<NodeKey> ProgressReporter::select_hub_candidates(Duration elapsed_time) {
-  const double min_update_count =
-      static_cast<double>(context_.settings.hub_split_updates_per_second) *
-      std::chrono::duration<double>(elapsed_time).count();
-  std::map<NodeKey, int> previous_counts = std::exchange(busy_interval_counts_, {});
-  std::vector<HubCandidate> hubs;
-  for (const auto& [partition, replica] : replica_set_.get_replicas()) {
-    for (const HubCandidate& candidate : replica->get_partition().take_hub_candidates()) {
-      // A replica that is catching up applies faster than events arrive.
-      if (!replica->is_serving()) continue;
-      int busy_interval_count = 0;
-      if (static_cast<double>(candidate.update_count) >= min_update_count &&
-          candidate.update_share >= kMinHubUpdateShare) {
-        busy_interval_count = previous_counts[candidate.key] + 1;
-        busy_interval_counts_[candidate.key] = busy_interval_count;
-      }
-      if (busy_interval_count >= kMinBusyIntervalCount ||
-          candidate.degree >= static_cast<std::uint64_t>(context_.settings.hub_split_degree)) {
-        hubs.push_back(candidate);
-      }
-    }
-  }
-  std::ranges::sort(hubs, [](const HubCandidate& left, const HubCandidate& right) {
-    return std::tie(right.update_count, left.key) < std::tie(left.update_count, right.key);
-  });
-  hubs.resize(std::min(hubs.size(), kMaxHubCandidates));
-  std::vector<NodeKey> keys;
-  for (const HubCandidate& hub : hubs) keys.push_back(hub.key);
-  return keys;
 }
 
 }  // namespace epochgraph::storage

@@ -5,10 +5,10 @@
 #include <absl/functional/any_invocable.h>
 
 #include <deque>
-#include <map>
 #include <vector>
 
 #include "storage/hosting_catalog.h"
+#include "storage/log/hub_detector.h"
 #include "storage/replica_set.h"
 #include "storage/scheduling.h"
 
@@ -40,7 +40,6 @@ class ProgressReporter {
  private:
   void build_report();
   void send_report();
-  std::vector<NodeKey> select_hub_candidates(Duration elapsed_time);
 
   StorageContext& context_;
   const HostingCatalog& hosting_;
@@ -55,8 +54,7 @@ class ProgressReporter {
   std::vector<ReplicaDigest> digests_;
   std::deque<ReplicaDigest> recent_digests_;
   MonotonicTime last_statistics_time_;
-  // For each node above the update rate threshold: the consecutive intervals in which it was.
-  std::map<NodeKey, int> busy_interval_counts_;
+  HubDetector hub_detector_{context_.settings};
 };
 
 }  // namespace epochgraph::storage
