@@ -132,18 +132,20 @@ def test_request_for_all_partitions_is_delivered_in_parts_or_refused(start_clust
     settings = {"max_delivery_bytes": 2000, "max_broadcast_bytes": 800_000}
     client = start_cluster(partitions=8, storage_nodes=3, settings=settings).create_client()
     note = {"id": "int", "props": {"text": "string", "body": "string"}, "index": ["text"]}
-    client.put_schema({"nodes": {"Note": note}})
+    client.put_schema({"nodes": {"Note": note, "Tag": {"id": "string"}}})
 
     def make_notes(count: int, name: str) -> list[dict]:
         return [upsert_node(("Note", n), **{name: f"{n:0200}"}) for n in range(count)]
 
-    reply = client.post_events("events", make_notes(600, "text"), 1)
+    deletes = [{"op": "delete_node", "label": "Tag", "id": f"{n:0200}"} for n in range(600)]
+    reply = client.post_events("events", deletes, 1)
     assert (reply.status, reply.error_code) == (413, "LIMIT_EXCEEDED")
     assert "max_broadcast_bytes" in reply.body["error"]["message"]
     client.append_events(make_notes(600, "body"))
-    epoch = client.append_events(make_notes(400, "text"))["epoch"]
+    client.append_events(deletes[:400])
+    epoch = client.append_events(make_notes(600, "text"))["epoch"]
     query = "MATCH (n:Note) RETURN count(n.body), count(n.text), sum(toInteger(n.text))"
-    assert client.fetch_rows(query, min_epoch=epoch) == [[600, 400, sum(range(400))]]
+    assert client.fetch_rows(query, min_epoch=epoch) == [[600, 600, sum(range(600))]]
     wait_until(lambda: sum(client.fetch_metric("storage_slice_parts_total")) >= 600, "the parts")
 
 
