@@ -52,6 +52,17 @@ TEST_P(AggregatePushdownTest, FoldsPropertiesExceptThoseOfMatchedEdges) {
   expect_pushdown(PlannerRule::kEdgeCounting, "min(p.at), max(p.amount), sum(p.fee)");
 }
 
+TEST_P(AggregatePushdownTest, TotalsEqualFoldedBlocks) {
+  for (const std::string_view pattern : kPatterns) {
+    const std::string text = fmt::format(
+        "{}RETURN count(*), sum(p.fee), avg(CASE WHEN p.declined THEN p.amount END)", pattern);
+    const PaymentGraph::Answer answer = graph_.run_query(text);
+    const PaymentGraph::Answer expected = graph_.run_without(PlannerRule::kEdgeTotals, text);
+    EXPECT_EQ(answer.rows, expected.rows) << text;
+    EXPECT_LE(answer.count_reads(), expected.count_reads()) << text;
+  }
+}
+
 TEST_P(AggregatePushdownTest, ConditionsBecomeRanges) {
   for (const char* columns : {
            "count(*), sum(p.amount), sum(CASE WHEN p.declined THEN 1 ELSE 0 END)",

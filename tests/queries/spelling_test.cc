@@ -65,7 +65,7 @@ constexpr Spelling kSpellings[] = {
      "count(*)"},
     {kStringSetPushdown, 0,
      "MATCH (:Merchant {id: 0})<-[p]-() WHERE p.status IN ['lost', $type] RETURN count(*)"},
-    {kSortBound, 300,
+    {kSortBound, 60,
      "MATCH (:Merchant {id: 0})<-[p:PAID]-() RETURN p.id ORDER BY p.id DESC LIMIT 10"},
 };
 

@@ -248,13 +248,15 @@ bool Pipeline::run_expand(std::uint32_t index, PartitionId partition, OperatorCu
       return emit_scanned_row(index, cursor);
     });
   }
-  return reader_.expand_edges(
-      expand, snapshot, cursor, get_sort_bound(expand.sort_key), [&](std::uint64_t row_count) {
-        const bool continues = emit_row(index, row_count);
-        if (expand.is_in_loop)
-          get_state(index).active_row.load_row(0, stage_->row_slots[index], frame_);
-        return continues;
-      });
+  const Value sort_bound = get_sort_bound(expand.sort_key);
+  // A list that is read from its better end has then yielded all rows that the sink needs.
+  const bool pauses_at_first_bound = expand.sort_key && sort_bound.is_null();
+  return reader_.expand_edges(expand, snapshot, cursor, sort_bound, [&](std::uint64_t row_count) {
+    const bool continues = emit_row(index, row_count);
+    if (expand.is_in_loop)
+      get_state(index).active_row.load_row(0, stage_->row_slots[index], frame_);
+    return continues && (!pauses_at_first_bound || get_sort_bound(expand.sort_key).is_null());
+  });
 }
 
 bool Pipeline::run_unwind(const UnwindOperator& unwind, std::uint32_t index) {
