@@ -105,6 +105,12 @@ TEST_P(SpellingTest, BoundedCountsCompareExactly) {
   EXPECT_THAT(answer.rows, testing::ElementsAre("[true,false,false,true,null]"));
 }
 
+TEST_P(SpellingTest, HubGuardReadsPartOfTheHub) {
+  const auto answer = graph_.run_query("RETURN COUNT { (:Merchant {id: 0})<--() } < 100");
+  EXPECT_THAT(answer.rows, testing::ElementsAre("[false]"));
+  EXPECT_LT(answer.count_reads(), 3000U);
+}
+
 TEST_P(SpellingTest, LimitStopsEarly) {
   for (const auto& [rule, max_read_count, text] : kLimitedSpellings) {
     const std::vector<std::string> rows = graph_.run_query(text).rows;

@@ -14,6 +14,8 @@ constexpr std::size_t kMaxDistinctEdges = 1 << 19;
 // From this degree, it is cheaper to subtract the row's matched edges than to test every edge.
 constexpr std::uint64_t kMinSubtractionDegree = 128;
 constexpr WorkBudget kMaxSubtractionWork = 20'000;
+// A plain count reports its first edges after this much work, since the sink may need no more.
+constexpr WorkBudget kFirstCountWork = 64;
 
 // Empties the batch, and gives it a column for each property that `expand` loads from `list`.
 void start_edge_batch(const ExpandOperator& expand, const AdjacencyAccess& list,
@@ -113,7 +115,9 @@ bool GraphReader::count_list(const ExpandOperator& expand, const AdjacencyAccess
   start_edge_batch(expand, list, context_);
   const bool may_reject = may_reject_edges();
   const bool is_at_start = cursor.state == ScanCursor::State::kStart;
-  const WorkBudget initial_budget = std::max<WorkBudget>(context_.budget, 1);
+  const bool reports_early = is_at_start && batch.columns.empty() && scan.filters.empty();
+  const WorkBudget initial_budget = std::max<WorkBudget>(
+      reports_early ? std::min(context_.budget, kFirstCountWork) : context_.budget, 1);
   WorkBudget budget = initial_budget;
   if (list.counts_neighbors) {
     const std::optional<std::uint64_t> neighbor_count =
