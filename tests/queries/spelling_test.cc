@@ -156,7 +156,7 @@ TEST_P(SpellingTest, LimitStopsEarlyForEachArgument) {
 TEST_P(SpellingTest, PagesStopEarlyAndDoNotOverlap) {
   PaymentGraph sliced_graph(
       {.partition_count = 4, .work_budget = 30, .settings = {.threshold_shift = 6}}, GetParam());
-  for (const char* text : {"MATCH (:Merchant {id: 0})<-[p]-(c) RETURN p.id, c.id",
+  for (const char* text : {"MATCH (:Merchant {id: 0})-[p]-(c) RETURN p.id, c.id",
                            "MATCH (c:Card) WHERE c.region <> 3 RETURN c.id",
                            "MATCH (:Merchant {id: 0})<--()-[:LINKED]->(c) RETURN DISTINCT c.id"}) {
     SCOPED_TRACE(text);

@@ -105,7 +105,7 @@ struct OperatorCursor {
     index = next_index;
     scan.state = ScanCursor::State::kStart;
     scan.position = {};
-    row_count = 0;
+    if (next_index == 0) row_count = 0;  // The chunks continue across lists.
   }
   bool is_started() const { return index > 0 || scan.state != ScanCursor::State::kStart; }
   // Of the operator's next row.
