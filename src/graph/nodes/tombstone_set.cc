@@ -1,14 +1,12 @@
 #include "graph/nodes/tombstone_set.h"
 
 #include <algorithm>
-#include <span>
 
 #include "base/work_budget.h"
 
 namespace epochgraph::graph_internal {
 namespace {
 
-constexpr std::size_t kInsertBatchSize = 32;
 constexpr std::size_t kMinFilterWordCount = 8;
 constexpr std::size_t kMaxKeysPerFilterWord = 4;
 // A rebuild then takes about 2 ms, and its filter admits 10% of the keys with 6 million tombstones.
@@ -18,12 +16,19 @@ constexpr std::size_t kMaxRebuiltKeyCount = 1 << 19;
 
 UndoPosition TombstoneSet::Generation::find_tombstone(const NodeKey& key,
                                                       UndoPosition begin) const {
-  const auto found = by_key.lower_bound({key, begin});
-  if (found != by_key.end() && found->key == key) return found->position;
-  for (const Tombstone& tombstone : std::span(sequence).subspan(by_key.size())) {
-    if (tombstone.key == key && tombstone.position >= begin) return tombstone.position;
+  for (std::size_t slot = scale_hash(compute_hash(key.low), table.size()); table[slot] != 0;
+       slot = (slot + 1) & (table.size() - 1)) {
+    const Tombstone& first = sequence[table[slot] - 1];
+    if (first.key == key && first.position >= begin) return first.position;
   }
-  return kNever;
+  const auto found = overflow.lower_bound({key, begin});
+  return found != overflow.end() && found->key == key ? found->position : kNever;
+}
+
+void TombstoneSet::Generation::add_to_table(std::uint64_t key_low, std::size_t sequence_index) {
+  std::size_t slot = scale_hash(compute_hash(key_low), table.size());
+  while (table[slot] != 0) slot = (slot + 1) & (table.size() - 1);
+  table[slot] = static_cast<std::uint32_t>(sequence_index + 1);
 }
 
 void TombstoneSet::add_to_filter(const NodeKey& key) {
@@ -43,10 +48,21 @@ void TombstoneSet::rebuild_filter() {
 }
 
 void TombstoneSet::add_tombstone(const NodeKey& key, UndoPosition position) {
-  std::vector<Tombstone>& sequence = pending_.sequence;
-  sequence.push_back({key, position});
-  if (sequence.size() % kInsertBatchSize == 0)
-    pending_.by_key.insert(sequence.end() - kInsertBatchSize, sequence.end());
+  const std::size_t index = pending_.sequence.size();
+  pending_.sequence.push_back({key, position});
+  if (index >= kMaxRebuiltKeyCount || may_contain_key(key.low)) {
+    pending_.overflow.insert({key, position});
+  } else {
+    if (2 * (index + 1 - pending_.overflow.size()) > pending_.table.size()) {
+      std::vector<std::uint32_t> old_table(4 * pending_.table.size());
+      old_table.swap(pending_.table);
+      record_work(static_cast<WorkBudget>(index));
+      for (const std::uint32_t slot : old_table) {
+        if (slot != 0) pending_.add_to_table(pending_.sequence[slot - 1].key.low, slot - 1);
+      }
+    }
+    pending_.add_to_table(key.low, index);
+  }
   add_to_filter(key);
   if (get_size() > kMaxKeysPerFilterWord * filter_.size() || get_size() == kMaxRebuiltKeyCount)
     rebuild_filter();
@@ -54,7 +70,7 @@ void TombstoneSet::add_tombstone(const NodeKey& key, UndoPosition position) {
 
 const Tombstone* TombstoneSet::find_next(UndoPosition begin) const {
   for (const Generation* generation : {&swept_, &pending_}) {
-    const std::vector<Tombstone>& sequence = generation->sequence;
+    const std::deque<Tombstone>& sequence = generation->sequence;
     if (!sequence.empty() && sequence.back().position >= begin)
       return &*std::ranges::lower_bound(sequence, begin, {}, &Tombstone::position);
   }

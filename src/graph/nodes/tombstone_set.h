@@ -1,13 +1,14 @@
 // The node deletes whose edges have not all been purged from their neighbors' lists.
 // A row is dead if its neighbor has a tombstone that follows the row's last write. Rows carry no
 // position: the few that are written while their neighbor has a tombstone are listed here.
-// Every partition records every delete, so that costs only an append and one word of a filter.
+// Every partition records every delete, so that costs only an append and two random writes.
 #pragma once
 
 #include <absl/container/btree_map.h>
 #include <absl/container/btree_set.h>
 
 #include <bitset>
+#include <deque>
 #include <utility>
 #include <vector>
 
@@ -69,10 +70,14 @@ class TombstoneSet {
   struct Generation {
     // The first tombstone of `key` at or after `begin`, or kNever.
     UndoPosition find_tombstone(const NodeKey& key, UndoPosition begin) const;
+    void add_to_table(std::uint64_t key_low, std::size_t sequence_index);
 
-    std::vector<Tombstone> sequence;  // By position.
-    // All of `sequence` but its last few, which are inserted together to share cache misses.
-    absl::btree_set<Tombstone> by_key;
+    std::deque<Tombstone> sequence;  // By position.
+    // Finds a key's first tombstone by linear probing. A slot is 0, or 1 + an index of `sequence`.
+    std::vector<std::uint32_t> table{0};
+    // Those that `table` may lack: of keys that the filter admitted already, or past its size
+    // limit.
+    absl::btree_set<Tombstone> overflow;
     // The last write of each row whose neighbor's newest tombstone was then in this generation.
     absl::btree_map<std::pair<ListId, EdgeKey>, UndoPosition> writes;
   };
