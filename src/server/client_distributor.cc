@@ -8,6 +8,8 @@ namespace epochgraph {
 namespace {
 
 constexpr Duration kDrainCheckInterval = 2ms;
+// A loop that sleeps less than this is saturated, however little CPU time its host gives it.
+constexpr double kMinIdleShare = 0.1;
 
 }  // namespace
 
@@ -19,12 +21,12 @@ ClientDistributor::ClientDistributor(EpollEventLoop& loop, std::vector<ClientSer
       tls_(std::move(tls)),
       acceptor_(loop, std::max(settings.http.max_connections, settings.bolt.bolt_max_connections)),
       balancer_(servers_.size()),
-      cpu_samples_(servers_.size()) {
+      cpu_samples_(servers_.size(), CpuSample{loop.get_time()}) {
   for (ClientServers* sibling : servers_) {
     sibling->http.share_limits_with(servers_[0]->http);
     sibling->bolt.share_limits_with(servers_[0]->bolt);
   }
-  if (servers_.size() > 1) sample_loads();
+  if (servers_.size() > 1) loop_.start_timer(WorkerBalancer::kInterval, [this] { sample_loads(); });
 }
 
 template <typename Server>
@@ -91,11 +93,13 @@ void ClientDistributor::sample_loads() {
   visit_on_loops(
       loop_, std::span(servers_),
       [this](const ClientServers& servers) {
-        const CpuSample sample{servers.loop.get_time(), get_thread_cpu_time()};
+        const CpuSample sample{servers.loop.get_time(), get_thread_cpu_time(),
+                               servers.loop.get_idle_time()};
         const CpuSample previous = std::exchange(cpu_samples_[loads_.size()], sample);
-        const std::chrono::duration<double> cpu_time = sample.cpu_time - previous.cpu_time;
-        loads_.push_back(
-            {cpu_time / (sample.time - previous.time), servers.http.count_active_connections()});
+        const std::chrono::duration<double> elapsed = sample.time - previous.time;
+        const bool is_saturated = sample.idle_time - previous.idle_time < kMinIdleShare * elapsed;
+        loads_.push_back({is_saturated ? 1 : (sample.cpu_time - previous.cpu_time) / elapsed,
+                          servers.http.count_active_connections()});
       },
       [this] {
         for (const ConnectionMove& move : balancer_.plan_moves(loads_)) move_connections(move);

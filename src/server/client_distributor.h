@@ -44,6 +44,7 @@ class ClientDistributor {
   struct CpuSample {
     MonotonicTime time;
     Duration cpu_time{};
+    Duration idle_time{};
   };
 
   EpollEventLoop& loop_;

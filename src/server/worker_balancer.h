@@ -12,7 +12,7 @@
 namespace epochgraph {
 
 struct WorkerLoad {
-  double utilization = 0;            // The share of the last interval in which its thread ran.
+  double utilization = 0;            // The share of the last interval in which it was busy.
   std::size_t connection_count = 0;  // Those with recent queries.
 };
 

@@ -17,7 +17,8 @@ constexpr std::size_t kMaxRetainedBodyBytes = 64 << 10;
 constexpr std::size_t kMaxSmallResponseBytes = 16 << 10;
 constexpr Duration kActivityWindow = 1s;
 // The longest that an attempt to transfer a connection delays its requests, and how rarely.
-constexpr Duration kTransferTimeout = 20ms;
+// It exceeds the queueing delay of an overloaded worker, which most needs to lose connections.
+constexpr Duration kTransferTimeout = 1s;
 constexpr Duration kMinTransferInterval = 3s;
 
 void append_header_text(std::string& output, std::string_view text) {
