@@ -61,25 +61,23 @@ def test_reads_survive_a_paused_and_killed_server(start_cluster, node_index, wor
 def test_connections_move_to_more_workers_under_load(start_cluster):
     cluster = start_servers(start_cluster)
     client, analyst = cluster.create_client(), cluster.create_client()
-    is_stopping = threading.Event()
+    long_query = "UNWIND range(1, 1000) AS x UNWIND range(1, 2000) AS y RETURN sum(x * y)"
 
-    def has_moved_connections() -> bool:
-        analyst.fetch_rows(
-            "UNWIND range(1, 1000) AS x UNWIND range(1, 2000) AS y RETURN sum(x * y)",
-            timeout_ms=60_000,
-        )
+    def has_load_moved_connections() -> bool:
+        # Connections that open while several workers are active need not move.
+        wait_until(lambda: client.fetch_metric("http_active_loops", "local") == [1], "one worker")
+        is_stopping = threading.Event()
+        with ThreadPoolExecutor(6) as executor:
+            results = executor.map(run_pipelined_queries, [client.address] * 6, [is_stopping] * 6)
+            try:
+                for _ in range(3):
+                    analyst.fetch_rows(long_query, timeout_ms=60_000)
+            finally:
+                is_stopping.set()
+            list(results)
         return client.fetch_metric("http_moved_connections_total", "local")[0] >= 3
 
-    with ThreadPoolExecutor(6) as executor:
-        futures = [
-            executor.submit(run_pipelined_queries, client.address, is_stopping) for _ in range(6)
-        ]
-        try:
-            wait_until(has_moved_connections, "moved connections")
-        finally:
-            is_stopping.set()
-        for future in futures:
-            future.result()
+    wait_until(has_load_moved_connections, "moved connections")
 
 
 def test_metrics_and_limits_cover_the_whole_process(start_cluster):
