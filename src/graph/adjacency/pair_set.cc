@@ -77,7 +77,7 @@ void PairSet::change_count(const Entry& entry, std::int64_t difference) {
 }
 
 bool PairSet::visit_values(const Entry& first, std::int64_t last_code,
-                            absl::FunctionRef<bool(std::int64_t)> visitor) const {
+                           absl::FunctionRef<bool(std::int64_t)> visitor) const {
   for (EdgeKey position = first.get_key(); position.id <= last_code && !tree_.is_null();) {
     const BlockSearchResult found = find_block(tree_, position);
     const EdgeBlock& block = *found.block;

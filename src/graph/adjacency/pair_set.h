@@ -1,6 +1,6 @@
-// An ordered multiset of (code, value) pairs: one per row of a list, such as a hash of its id and its
-// time. It is itself an EdgeTree, whose blocks compress a pair to 5 to 8 bytes. It holds only the
-// latest state.
+// An ordered multiset of (code, value) pairs: one per row of a list, such as a hash of its id and
+// its time. It is itself an EdgeTree, whose blocks compress a pair to 5 to 8 bytes. It holds only
+// the latest state.
 #pragma once
 
 #include <absl/functional/function_ref.h>
@@ -28,16 +28,17 @@ class PairSet {
       : tree_(other.tree_), arena_(&arena), log_(&log) {}
 
   EdgeTree get_tree() const { return tree_; }
-  // Requires an empty set. `entries` are ordered by value, and their codes have `code_bit_count` bits.
+  // Requires an empty set. `entries` are ordered by value, and their codes have `code_bit_count`
+  // bits.
   void load_entries(std::vector<Entry> entries, int code_bit_count);
   void add_entry(const Entry& entry) { change_count(entry, 1); }
   // Frees no branch, like every update that the applier makes.
   void remove_entry(const Entry& entry) { change_count(entry, -1); }
 
-  // Visits the values of the distinct entries from `first` whose code is at most `last_code`, in order.
-  // Returns false as soon as `visitor` does.
+  // Visits the values of the distinct entries from `first` whose code is at most `last_code`, in
+  // order. Returns false as soon as `visitor` does.
   bool visit_values(const Entry& first, std::int64_t last_code,
-                   absl::FunctionRef<bool(std::int64_t)> visitor) const;
+                    absl::FunctionRef<bool(std::int64_t)> visitor) const;
 
   // Compacts the block at `position`, or frees it if it is empty or `is_obsolete`. Returns the
   // position of the next block, or kMaxEdgeKey.
