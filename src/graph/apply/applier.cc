@@ -82,7 +82,7 @@ void Applier::decode_next_record(DecodedRecord& decoded) {
   const Catalog& catalog = *store_.catalog;
   const NodeKey from = decoded.node = catalog.make_key(record.node.label, record.node.id);
   if (!record.is_edge_operation()) {
-    if (record.operation == Operation::kDeleteNode) store_.tombstones.prefetch_filter(from);
+    if (record.operation == Operation::kDeleteNode) store_.tombstones.prefetch_insertion(from);
     if (store_.is_owner(from)) add_target({&store_.get_table(NodeRole::kOwned, from.label), from});
     return;
   }

@@ -31,6 +31,17 @@ void TombstoneSet::Generation::add_to_table(std::uint64_t key_low, std::size_t s
   table[slot] = static_cast<std::uint32_t>(sequence_index + 1);
 }
 
+void TombstoneSet::Generation::grow_table() {
+  record_work(std::ssize(sequence));
+  // Reading `sequence` in its own order avoids a cache miss per tombstone.
+  std::vector<bool> has_slot(sequence.size() + 1);
+  for (const std::uint32_t slot : table) has_slot[slot] = true;
+  table.assign(4 * table.size(), 0);
+  for (std::size_t index = 0; index < sequence.size(); ++index) {
+    if (has_slot[index + 1]) add_to_table(sequence[index].key.low, index);
+  }
+}
+
 void TombstoneSet::add_to_filter(const NodeKey& key) {
   const std::uint64_t hash = compute_hash(key.low);
   filter_[scale_hash(hash, filter_.size())] |= make_filter_mask(hash);
@@ -53,14 +64,7 @@ void TombstoneSet::add_tombstone(const NodeKey& key, UndoPosition position) {
   if (index >= kMaxRebuiltKeyCount || may_contain_key(key.low)) {
     pending_.overflow.insert({key, position});
   } else {
-    if (2 * (index + 1 - pending_.overflow.size()) > pending_.table.size()) {
-      std::vector<std::uint32_t> old_table(4 * pending_.table.size());
-      old_table.swap(pending_.table);
-      record_work(static_cast<WorkBudget>(index));
-      for (const std::uint32_t slot : old_table) {
-        if (slot != 0) pending_.add_to_table(pending_.sequence[slot - 1].key.low, slot - 1);
-      }
-    }
+    if (2 * (index + 1 - pending_.overflow.size()) > pending_.table.size()) pending_.grow_table();
     pending_.add_to_table(key.low, index);
   }
   add_to_filter(key);

@@ -56,9 +56,14 @@ class TombstoneSet {
     return has_filter_bits(filter_[scale_hash(hash, filter_.size())], hash);
   }
 
-  // Prefetches what add_tombstone, find_death and record_write access first for `key`.
+  // Prefetches what find_death and record_write read first for a row with the neighbor `key`.
   void prefetch_filter(const NodeKey& key) const {
     prefetch_bytes(&filter_[scale_hash(compute_hash(key.low), filter_.size())], 1);
+  }
+  // Prefetches what add_tombstone writes.
+  void prefetch_insertion(const NodeKey& key) const {
+    prefetch_filter(key);
+    prefetch_bytes(&pending_.table[scale_hash(compute_hash(key.low), pending_.table.size())], 1);
   }
   // The position of the tombstone that deleted row `index`, or kNever.
   UndoPosition find_death(const ListId& list, const EdgeBlock& block, std::size_t index) const {
@@ -71,6 +76,7 @@ class TombstoneSet {
     // The first tombstone of `key` at or after `begin`, or kNever.
     UndoPosition find_tombstone(const NodeKey& key, UndoPosition begin) const;
     void add_to_table(std::uint64_t key_low, std::size_t sequence_index);
+    void grow_table();
 
     std::deque<Tombstone> sequence;  // By position.
     // Finds a key's first tombstone by linear probing. A slot is 0, or 1 + an index of `sequence`.
