@@ -22,8 +22,8 @@ TEST(HubDetectorTest, SelectsBusierNodesSooner) {
 }
 
 TEST(HubDetectorTest, IgnoresImportsAndLoadsThatOnePartitionHandles) {
-  EXPECT_EQ(find_selection_second({.degree = 500'000, .update_count = 20'000, .update_share = 0.9}),
-            0);
+  EXPECT_EQ(
+      find_selection_second({.degree = 5'000'000, .update_count = 20'000, .update_share = 0.9}), 0);
   EXPECT_EQ(find_selection_second(
                 {.update_count = 300'000, .update_share = 0.9, .degree_growth = 299'000}),
             0);
