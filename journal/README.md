@@ -13,6 +13,7 @@ figures are those of the commits that they describe; [docs/](../docs) has the cu
 | [Checkpoints](checkpoints.md) | Bounding the WAL without delaying reads; rebuilding replicas |
 | [Backup](backup.md) | Copying one epoch online; restoring into another partition count |
 | [Adjacency layout](adjacency-layout.md) | Compact edge lists and their versions |
+| [Replicated indexes](replicated-indexes.md) | One copy per server, promotion, and the cost of tombstones |
 | [Hub splitting](hub-splitting.md) | Spreading a hub's edges over all partitions |
 | [Tail and memory tuning](tail-and-memory-tuning.md) | Long steps on a storage loop; memory per process; huge pages |
 | [Query language](query-language.md) | Values, parser and binder |

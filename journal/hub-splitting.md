@@ -66,7 +66,29 @@ The partition's model test prepares, cuts over and abandons random nodes whether
 simulation splits nodes under all its faults. `tests/cluster/test_hub_split.py` splits most nodes of a checked load while
 leaders and storage nodes are killed, and reads the epochs before the split, after it and after the hub's delete.
 
+## Splitting less
+
+The rules above balanced records between partitions, which mattered when a partition was a process. Now a server applies 15
+to 30 partitions in parallel, any core reads any of them, and a window on one list costs O(log degree). A merchant with
+10,000 updates/s takes about 1% of a core, yet 5 s of that split it for good.
+
+The defaults are now 16 million edges, or 50,000 updates/s that do not raise the degree. The second condition keeps a skewed
+import from splitting by rate. The price is skew: the busiest partition applies 3.6 times the median's records.
+
+Production profile at scale 0.05 on two servers, two runs each, with `hub_split_degree` scaled to 50,000 or out of reach:
+
+| | Edges read per query | Server CPU per query, µs |
+| --- | --- | --- |
+| Split | 717, 608 | 433, 274 |
+| Unsplit | 204, 191 | 291, 278 |
+
+The host was loaded, and saturated in the second runs, so only the edge counts are conclusive.
+
+The limit rose from 64 to 4,096 hubs. Progress reports and the fragment builder used to loop over all hubs, and no longer do. A
+cluster with thousands of hubs has not been measured; cutovers still run at five a second.
+
 ## Open
 
-A split is permanent, so a cluster whose hubs change over time uses up `max_split_node_count`. Undoing one needs a transfer
-of edges back to the owner.
+A split is permanent. A merge could log the fragments' edges page by page, as the
+[promotion of an index](replicated-indexes.md) logs values. It is harder in three ways: a partial update can reach the owner
+before its edge, the owner must first purge its stale halves, and an edge between two hubs changes partitions.
