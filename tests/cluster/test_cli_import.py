@@ -1,4 +1,4 @@
-"""`import` on a running cluster. src/tools/import/import_files_test.cc covers the spellings of CSV."""
+"""`import` on a running cluster. import_files_test.cc covers the spellings of CSV."""
 
 import collections
 import csv

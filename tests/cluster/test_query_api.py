@@ -97,9 +97,7 @@ def test_pipelined_replies_are_in_order(client, padding_bytes):
     host, port = client.address.split(":")
     with socket.create_connection((host, int(port)), timeout=30) as connection:
         for body in map(json.dumps, requests):
-            header = (
-                f"POST /v1/query HTTP/1.1\r\nHost: localhost\r\nContent-Length: {len(body)}\r\n\r\n"
-            )
+            header = f"POST /v1/query HTTP/1.1\r\nHost: h\r\nContent-Length: {len(body)}\r\n\r\n"
             connection.sendall((header + body).encode())
         reader = connection.makefile("rb")
         bodies = []

@@ -27,7 +27,7 @@ class HopForwardingTest : public testing::TestWithParam<std::uint64_t> {
       ++branch_count_;
       return !drops_branches_;
     };
-    EXPECT_TRUE(workload_.put_schema(10s));
+    EXPECT_TRUE(workload_.put_schema(true, 10s));
     workload_.start_clients();
     simulator_.scheduler.run_for(3s);
   }

@@ -50,6 +50,8 @@ class Scenario {
         faults_(simulator, cluster_, workload_) {}
 
   ScenarioResult run_phases() {
+    // With this latency, storage servers forward hops to each other.
+    if (simulator_.random.draw_bool(0.3)) simulator_.network.conditions.min_latency = 300us;
     spdlog::info(
         "simulation: {} sequencers, {} partitions on {} storage servers, links of {} bytes/s",
         shape_.sequencer_count, shape_.partition_count, shape_.storage_count,
