@@ -40,7 +40,7 @@ void Partition::begin_epoch(Epoch epoch, TimestampMs timestamp, CatalogPtr catal
 }
 
 void Partition::join_pool(std::shared_ptr<ReplicatedStorePool> pool) {
-  components_->store.replicated.join_pool(std::move(pool));
+  components_->store.replicated.join_pool(std::move(pool), get_horizon(), get_applied_epoch());
 }
 
 bool Partition::has_replicated_work() const { return components_->store.replicated.has_work(); }

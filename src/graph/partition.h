@@ -63,8 +63,8 @@ class Partition {
   Epoch get_applied_epoch() const;
   Epoch get_horizon() const;
 
-  // From its next epoch on, the partition may share a copy of the replicated properties with the
-  // other partitions of `pool`.
+  // Shares a copy of the replicated properties with the other partitions of `pool`, now if one has
+  // the retained epochs, or else from a later epoch on. Repeatable. Requires that no reader runs.
   void join_pool(std::shared_ptr<ReplicatedStorePool> pool);
 
   // Starts the successor of the applied epoch. `catalog` is null if it is unchanged. `records` is

@@ -21,9 +21,13 @@ Replica* ReplicaSet::find_replica(PartitionId partition) const {
 
 void ReplicaSet::insert_replica(const ReplicaPtr& replica) {
   drop_replica(replica->get_id());
-  replica->get_partition().join_pool(replicated_stores_);
+  share_replicated_values(*replica);
   replicas_[replica->get_id()] = replica;
   shared_.publish_replica(replica->get_id(), replica);
+}
+
+void ReplicaSet::share_replicated_values(Replica& replica) const {
+  replica.get_partition().join_pool(replicated_stores_);
 }
 
 ReplicaPtr ReplicaSet::create_empty_replica(PartitionId partition, WalPosition wal_position) const {

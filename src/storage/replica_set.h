@@ -25,6 +25,8 @@ class ReplicaSet {
   Replica* find_replica(PartitionId partition) const;
   // Drops the partition's previous replica, if any.
   void insert_replica(const ReplicaPtr& replica);
+  // See Partition::join_pool. For a replica that is not inserted yet.
+  void share_replicated_values(Replica& replica) const;
   // Does not insert it.
   ReplicaPtr create_empty_replica(PartitionId partition, WalPosition wal_position) const;
   ReplicaPtr insert_empty_replica(PartitionId partition, WalPosition wal_position);

@@ -89,6 +89,7 @@ class Endpoint final : private Network {
   void set_peer_address(ServerId /*peer*/, const std::string& /*address*/) override {}
   void send_message(ServerId peer, MessageType type, MessageChannel /*channel*/,
                     absl::FunctionRef<void(ByteWriter&)> write_payload) override {
+    if (!peers_.contains(peer)) return;  // A server of the catalog that is not running.
     std::string payload;
     ByteWriter writer(payload);
     write_payload(writer);

@@ -136,3 +136,43 @@ def test_long_retention_does_not_stop_a_burst_above_max_log_bytes(start_cluster)
     event = {"op": "upsert_node", "label": "A", "id": 1, "props": {"text": "x" * 2**20}}
     for seq in range(1, 25):
         assert client.post_events("burst", [event], seq, timeout_ms=50_000).status == 200
+
+
+def test_restart_fits_without_one_replicated_index_per_replica(start_cluster) -> None:
+    settings = {
+        "retention_ms": 500,
+        "checkpoint_min_wal_bytes": 1 << 20,
+        "checkpoint_wal_percent": 1,
+        "checkpoint_disk_percent": 100,
+        "checkpoint_bytes_per_second": 1 << 30,
+    }
+    cluster = start_cluster(
+        partitions=24, replicas=1, sequencers=1, storage_nodes=1, settings=settings
+    )
+    client = cluster.create_client()
+    client.put_schema({"nodes": {"Account": SCHEMA["nodes"]["Account"] | {"index": ["note"]}}})
+    account_count = 3000
+    node = get_storage_node(cluster)
+
+    def update_accounts() -> bool:
+        """Returns whether each replica has written a checkpoint, on average."""
+        client.append_events(
+            upsert_node(("Account", index), note=f"{index:010000}")
+            for index in range(account_count)
+        )
+        return client.fetch_metric("storage_checkpoints_total")[0] >= 24
+
+    wait_until(update_accounts, "checkpoints")
+    (copy_bytes,) = client.fetch_metric("storage_replicated_index_bytes")
+    limit_bytes = read_memory_bytes(node["pid"], "VmData") + (1 << 30)
+    cluster.signal_nodes([node["id"]], signal.SIGKILL)
+    old_limits = resource.getrlimit(resource.RLIMIT_DATA)
+    resource.setrlimit(resource.RLIMIT_DATA, (limit_bytes, old_limits[1]))
+    try:
+        cluster.start_node(node["id"])
+    finally:
+        resource.setrlimit(resource.RLIMIT_DATA, old_limits)
+    cluster.wait_until_healthy()
+    assert client.fetch_rows("MATCH (a:Account) RETURN count(a.note)") == [[account_count]]
+    peak_bytes = read_memory_bytes(get_storage_node(cluster)["pid"], "VmHWM")
+    assert peak_bytes < 16 * copy_bytes

@@ -20,14 +20,22 @@ void ReplicatedView::reset_store(CatalogPtr catalog, Epoch epoch) {
   pin_.move_to(std::make_shared<ReplicatedStore>(std::move(catalog), epoch), epoch, epoch);
 }
 
-void ReplicatedView::join_pool(std::shared_ptr<ReplicatedStorePool> pool) {
-  pool_ = std::move(pool);
-  pool_->add_store(get_store());
+void ReplicatedView::join_pool(std::shared_ptr<ReplicatedStorePool> pool, Epoch horizon,
+                               Epoch applied_epoch) {
+  if (pool_ != pool) {
+    pool_ = std::move(pool);
+    pool_->add_store(get_store());
+  }
+  select_store(horizon, applied_epoch);
+}
+
+void ReplicatedView::select_store(Epoch horizon, Epoch applied_epoch) {
+  if (horizon != pin_.get_epoch()) pin_.move_to(get_store(), horizon, applied_epoch);
+  if (pool_ != nullptr) pool_->select_store(pin_, applied_epoch);
 }
 
 void ReplicatedView::begin_epoch(Epoch horizon, Epoch applied_epoch, ReplicatedEpoch next) {
-  if (horizon != pin_.get_epoch()) pin_.move_to(get_store(), horizon, applied_epoch);
-  if (pool_ != nullptr) pool_->select_store(pin_, applied_epoch);
+  select_store(horizon, applied_epoch);
   next_ = std::move(next);
 }
 

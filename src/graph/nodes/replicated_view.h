@@ -39,7 +39,8 @@ class ReplicatedView {
 
   // Equals a new construction. Only before join_pool.
   void reset_store(CatalogPtr catalog, Epoch epoch);
-  void join_pool(std::shared_ptr<ReplicatedStorePool> pool);
+  // The partition retains the epochs from `horizon` to `applied_epoch`.
+  void join_pool(std::shared_ptr<ReplicatedStorePool> pool, Epoch horizon, Epoch applied_epoch);
   const std::shared_ptr<ReplicatedStore>& get_store() const { return pin_.get_store(); }
 
   // The partition retains the epochs from `horizon` to `applied_epoch`, which `next` follows.
@@ -49,6 +50,8 @@ class ReplicatedView {
   bool apply_step(WorkBudget& budget);
 
  private:
+  void select_store(Epoch horizon, Epoch applied_epoch);
+
   ReplicatedPin pin_;
   std::shared_ptr<ReplicatedStorePool> pool_;
   std::optional<ReplicatedEpoch> next_;

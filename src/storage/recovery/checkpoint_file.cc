@@ -120,6 +120,11 @@ Result<std::map<PartitionId, std::string>> collect_checkpoints(FileSystem& file_
   return paths;
 }
 
+Epoch parse_checkpoint_epoch(const std::string& path) {
+  Epoch epoch;
+  return absl::SimpleAtoi(path.substr(path.rfind('-') + 1), &epoch.value) ? epoch : Epoch();
+}
+
 Status remove_checkpoints(FileSystem& file_system, const std::string& directory,
                           PartitionId partition, std::string_view kept_name) {
   const auto names = file_system.list_directory(directory);

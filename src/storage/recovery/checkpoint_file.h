@@ -75,6 +75,8 @@ class CheckpointFileReader {
 // Returns the path of each partition's newest checkpoint, and removes all other files.
 Result<std::map<PartitionId, std::string>> collect_checkpoints(FileSystem& file_system,
                                                                const std::string& directory);
+// Returns the epoch in the file name of `path`, or epoch 0 if it has none.
+Epoch parse_checkpoint_epoch(const std::string& path);
 // Removes the files of `partition`, except the one named `kept_name`.
 Status remove_checkpoints(FileSystem& file_system, const std::string& directory,
                           PartitionId partition, std::string_view kept_name = {});

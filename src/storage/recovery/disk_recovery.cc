@@ -16,6 +16,12 @@ constexpr std::size_t kMaxReplayBatchBytes = std::size_t{64} << 20;
 constexpr WorkBudget kStepBudget = 50'000;
 // For the growth by one batch.
 constexpr std::size_t kSpareRegionCount = 4;
+constexpr std::uint64_t kMaxLoadBufferBytes = std::uint64_t{256} << 20;
+
+// An upper estimate of a replica's memory and of the buffers of its load.
+std::uint64_t estimate_load_bytes(std::uint64_t file_bytes) {
+  return 2 * file_bytes + std::min(kMaxLoadBufferBytes, 4 * file_bytes);
+}
 
 }  // namespace
 
@@ -29,6 +35,7 @@ struct DiskRecovery::ReplayedEpochs {
   bool apply_epochs(Replica& replica, std::vector<MemoryRegion>& spare_regions) const;
 
   std::vector<Entry> entries;
+  Epoch max_epoch;
   Epoch final_horizon;
 };
 
@@ -67,7 +74,8 @@ DiskRecovery::DiskRecovery(StorageContext& context, HostingCatalog& hosting,
       hosting_(hosting),
       replica_set_(replica_set),
       events_(events),
-      completion_(std::move(completion)) {}
+      completion_(std::move(completion)),
+      last_batch_(std::make_shared<ReplayedEpochs>()) {}
 
 Status DiskRecovery::start_recovery() {
   RETURN_IF_ERROR(context_.check_divergence_marker());
@@ -134,38 +142,82 @@ void DiskRecovery::handle_wal_error(const Error& error) {
       });
 }
 
-void DiskRecovery::load_checkpoints() {
-  pending_task_count_ = checkpoint_paths_.size() + 1;
+bool DiskRecovery::has_memory_for_all_checkpoints() const {
+  std::uint64_t required_bytes = 0;
   for (const auto& [partition, path] : checkpoint_paths_) {
-    start_checkpoint_load(context_, path, checkpoint_paths_.size(),
-                          [this, id = partition](Result<LoadedCheckpoint> loaded) {
-                            handle_checkpoint(id, std::move(loaded));
-                          });
+    // The load reports a file that cannot be read.
+    const auto file = context_.file_system.open_file(path, OpenMode::kRead);
+    if (!file) continue;
+    if (const Result<std::uint64_t> size = (*file)->get_size()) {
+      required_bytes += estimate_load_bytes(*size);
+    }
+  }
+  return std::ranges::all_of(context_.memory.read_usage().limits, [&](const MemoryLimit& limit) {
+    return required_bytes <= limit.available_bytes;
+  });
+}
+
+void DiskRecovery::load_checkpoints() {
+  pending_task_count_ = 1;
+  const bool is_deferred = !has_memory_for_all_checkpoints();
+  if (is_deferred) spdlog::info("loading one checkpoint at a time because of the memory limit");
+  for (const PartitionId partition : partitions_) {
+    const auto path = checkpoint_paths_.find(partition);
+    if (path == checkpoint_paths_.end()) {
+      add_replica(partition, replica_set_.create_empty_replica(partition, position_));
+    } else if (is_deferred) {
+      deferred_checkpoints_.emplace(parse_checkpoint_epoch(path->second), partition);
+    } else {
+      ++pending_task_count_;
+      start_checkpoint_load(context_, path->second, checkpoint_paths_.size(),
+                            [this, partition](Result<LoadedCheckpoint> loaded) {
+                              if (add_loaded_replica(partition, std::move(loaded))) finish_load();
+                            });
+    }
   }
   finish_load();
 }
 
-void DiskRecovery::handle_checkpoint(PartitionId partition, Result<LoadedCheckpoint> loaded) {
+void DiskRecovery::load_deferred_checkpoint() {
+  const PartitionId partition =
+      deferred_checkpoints_.extract(deferred_checkpoints_.begin()).mapped();
+  start_checkpoint_load(context_, checkpoint_paths_.at(partition), 1,
+                        [this, partition](Result<LoadedCheckpoint> loaded) {
+                          if (!add_loaded_replica(partition, std::move(loaded))) return;
+                          pending_task_count_ = 1;
+                          start_replay_tasks(partition);
+                          finish_replay_task();
+                        });
+}
+
+void DiskRecovery::add_replica(PartitionId partition, ReplicaPtr replica) {
+  replica_set_.share_replicated_values(*replica);
+  replicas_[partition] = std::move(replica);
+}
+
+bool DiskRecovery::add_loaded_replica(PartitionId partition, Result<LoadedCheckpoint> loaded) {
   if (loaded && loaded->header.partition != partition) {
     loaded = make_error(ErrorCode::kDataLoss, "{}: holds partition {}",
                         checkpoint_paths_[partition], loaded->header.partition);
   }
+  const WalPosition wal_start{log_->get_first_index(), 0};
   if (loaded) {
     spdlog::info("loaded the checkpoint of partition {}", partition);
-    replicas_[partition] = std::make_shared<Replica>(
-        std::move(loaded->partition), RetainedEpoch{loaded->header.position, position_});
-  } else if (const Status status = tolerate_corruption(loaded.get_error(), {partition}); !status) {
-    return context_.loop.stop_with_failure(status.get_error().message);
+    add_replica(partition,
+                std::make_shared<Replica>(std::move(loaded->partition),
+                                          RetainedEpoch{loaded->header.position, wal_start}));
+    return true;
   }
-  finish_load();
+  if (const Status status = tolerate_corruption(loaded.get_error(), {partition}); !status) {
+    context_.loop.stop_with_failure(status.get_error().message);
+    return false;
+  }
+  add_replica(partition, replica_set_.create_empty_replica(partition, wal_start));
+  return true;
 }
 
 void DiskRecovery::finish_load() {
   if (--pending_task_count_ > 0) return;
-  for (const PartitionId partition : partitions_) {
-    ReplicaPtr& replica = replicas_[partition];
-    if (!replica) replica = replica_set_.create_empty_replica(partition, position_);
-  }
   position_.next_index < log_->get_next_index() ? read_final_horizon() : continue_replay();
 }
 
@@ -186,7 +238,14 @@ void DiskRecovery::read_final_horizon() {
 }
 
 void DiskRecovery::continue_replay() {
-  if (position_.next_index < log_->get_next_index()) return read_wal_records();
+  for (const auto& [partition, replica] : replicas_) replica_set_.share_replicated_values(*replica);
+  const bool has_records = position_.next_index < log_->get_next_index();
+  if (!deferred_checkpoints_.empty() &&
+      (!has_records || deferred_checkpoints_.begin()->first < last_batch_->max_epoch)) {
+    return load_deferred_checkpoint();
+  }
+  last_batch_.reset();
+  if (has_records) return read_wal_records();
   for (const auto& [partition, replica] : std::exchange(replicas_, {})) {
     replica_set_.advance_horizon(*replica);
     replica_set_.insert_replica(replica);
@@ -229,16 +288,17 @@ void DiskRecovery::replay_records(std::vector<std::string> records) {
       events_.handle_catalog(new_catalog);
     }
     replica_set_.record_cluster_epochs(Epoch(), pending->record.horizon);
+    epochs->max_epoch = std::max(epochs->max_epoch, pending->record.epoch.position.epoch);
     epochs->entries.push_back({*std::move(pending), std::move(new_catalog)});
   }
   epochs->final_horizon = replica_set_.get_horizon();
+  last_batch_ = epochs;
   pending_task_count_ = 1;
-  for (const auto& [partition, replica] : replicas_) start_replay_tasks(partition, epochs);
+  for (const auto& [partition, replica] : replicas_) start_replay_tasks(partition);
   finish_replay_task();
 }
 
-void DiskRecovery::start_replay_tasks(PartitionId partition,
-                                      const std::shared_ptr<const ReplayedEpochs>& epochs) {
+void DiskRecovery::start_replay_tasks(PartitionId partition) {
   const auto keep_regions = [this, partition](std::vector<MemoryRegion>& regions) {
     std::ranges::move(regions, std::back_inserter(spare_regions_[partition]));
   };
@@ -259,7 +319,7 @@ void DiskRecovery::start_replay_tasks(PartitionId partition,
   ++pending_task_count_;
   run_for_result(
       context_.loop, WorkerQueue::kCompute,
-      [epochs, regions, replica = replicas_.at(partition)] {
+      [epochs = last_batch_, regions, replica = replicas_.at(partition)] {
         return epochs->apply_epochs(*replica, *regions);
       },
       [this, keep_regions, regions](bool has_grown) {

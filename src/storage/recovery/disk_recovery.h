@@ -2,11 +2,15 @@
 // both on workers and for all partitions in parallel. A corrupt file is treated as missing, which
 // leaves an older state for the log or a peer to repair. If a partition has no peer, corruption
 // stops the server instead.
+// Each checkpoint has its own copy of the replicated properties. If all copies might not fit in
+// memory, the checkpoints are deferred: each is loaded when the replay passes its epoch, and drops
+// its copy before the next one is loaded.
 // Threads: the event loop's.
 #pragma once
 
 #include <absl/functional/any_invocable.h>
 
+#include <map>
 #include <memory>
 #include <vector>
 
@@ -38,13 +42,16 @@ class DiskRecovery {
   void open_wal();
   void handle_wal_error(const Error& error);
   void load_checkpoints();
-  void handle_checkpoint(PartitionId partition, Result<LoadedCheckpoint> loaded);
+  bool has_memory_for_all_checkpoints() const;
+  void add_replica(PartitionId partition, ReplicaPtr replica);
+  // Returns false if it has stopped the server.
+  bool add_loaded_replica(PartitionId partition, Result<LoadedCheckpoint> loaded);
+  void load_deferred_checkpoint();
   void finish_load();
   void read_final_horizon();
   void read_wal_records();
   void replay_records(std::vector<std::string> records);
-  void start_replay_tasks(PartitionId partition,
-                          const std::shared_ptr<const ReplayedEpochs>& epochs);
+  void start_replay_tasks(PartitionId partition);
   void finish_replay_task();
   void continue_replay();
 
@@ -55,6 +62,8 @@ class DiskRecovery {
   Completion completion_;
   std::vector<PartitionId> partitions_;
   std::map<PartitionId, std::string> checkpoint_paths_;
+  std::multimap<Epoch, PartitionId> deferred_checkpoints_;
+  std::shared_ptr<const ReplayedEpochs> last_batch_;
   // Workers use them, so they join the ReplicaSet only after the replay.
   std::map<PartitionId, ReplicaPtr> replicas_;
   // Present for a replica that has grown in the replay, which may go on growing.

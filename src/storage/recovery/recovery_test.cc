@@ -55,6 +55,24 @@ TEST_F(RecoveryTest, BoundsWalAndKeepsRetainedEpochsAcrossRestart) {
   expect_correct_state(kServer);
 }
 
+TEST_F(RecoveryTest, LoadsCheckpointsDuringReplayWhenMemoryIsLow) {
+  start_cluster(1);
+  for (const int epoch_count : {200, 7, 31, 64, 0}) {
+    run_workload(epoch_count);
+    ASSERT_TRUE(wait_until_durable(kServer));
+    log_.trimmed_epoch = log_.get_last_epoch();
+    get_machine().cut_power();
+    get_machine().memory.get_used_bytes = [] { return 0; };
+    get_machine().memory.limit_bytes = 1000;
+    start_server(kServer);
+    simulator_.scheduler.run_for(1s);
+    EXPECT_EQ(probe_epoch(kServer, log_.horizon), ReadStatus::kOk);
+    EXPECT_EQ(probe_epoch(kServer, log_.get_last_epoch()), ReadStatus::kOk);
+    get_machine().memory.limit_bytes.reset();
+    expect_correct_state(kServer);
+  }
+}
+
 TEST_F(RecoveryTest, DefersCheckpointsUntilHorizonPassesMostOfBurst) {
   start_cluster(1);
   log_.closed_epoch = append_edges(0);
