@@ -55,3 +55,34 @@ figures are those of the commits that they describe; [docs/](../docs) has the cu
 | [Baseline](baseline.md) | The first end-to-end figures |
 | [Separate machines](separate-machines.md) | Peak load, scaling and 1,000 nodes on a slow network |
 | [Graceful shutdown](graceful-shutdown.md) | Rolling restarts and the loss of a zone |
+| [Admission by cost](admission-by-cost.md) | Separate queues for cheap and costly query texts |
+| [Aggregates on hubs, and spellings that were slow](aggregate-passes-and-spellings.md) | One pass over a list; rewrites of equivalent queries |
+| [CSV cells that are valid but probably wrong](ambiguous-csv.md) | Refusing timestamps and null markers with two readings |
+| [The benchmark's production profile, and its generator and oracle at scale 100](benchmark-production-profile.md) | Data shaped like a real payments graph |
+| [Requests from web pages to a local cluster](browser-requests.md) | Origin and host checks without tokens |
+| [Steps of the wall clock](clock-steps.md) | Keeping a wrong clock from expiring edges |
+| [Comparisons that can never match](comparison-types.md) | An error instead of an empty result |
+| [Bounds on what clients can hold](connection-limits.md) | Unread responses, idle connections and descriptors |
+| [Dictionary codes and packed UUIDs](edge-strings.md) | Compact strings in edge lists |
+| [Removing deleted data from the disks](erasure.md) | A time limit for deleted values in logs and checkpoints |
+| [Rounding once](exact-arithmetic.md) | Averages, deviations and durations |
+| [Comparing the stored graph between replicas](graph-hash.md) | Detecting divergence that equal input does not show |
+| [Hop forwarding](hop-forwarding.md) | Passing rows between storage nodes |
+| [Kafka sources: the same log, the same order](kafka-continuity.md) | Detecting a changed topic; merging its partitions |
+| [Mapping messages to events](kafka-mapping.md) | Consuming a topic without rewriting its producer |
+| [Lists in time order](lists-in-time-order.md) | Windows and totals with random edge ids |
+| [Comparing random queries with Neo4j](neo4j-comparison.md) | A million generated queries, and each disagreement |
+| [Loading a checkpoint on several threads](parallel-checkpoint-load.md) | Restart time of a large replica |
+| [Java's regular expressions on RE2](regular-expressions.md) | Translating the syntax of `=~` |
+| [Throttling on memory, disk space and slow partitions](resource-limits.md) | Stopping growth while deletes and reads go on |
+| [An incomplete restore serves nothing](restore-state.md) | Readiness and epochs during a restore |
+| [Shared readers](shared-readers.md) | Reading one replica from several threads |
+| [Large values in many rows](shared-values.md) | Bounding the copies that a query makes |
+| [Slow and lossy links](slow-links.md) | Timeouts that measure silence |
+| [Stored formats that can change](stored-formats.md) | Versions, migrations and the cluster version |
+| [The sequencers' state with long streams, many streams and large batches](stream-state.md) | Bounding snapshots and replay checks |
+| [State that outlives an abort or a suspension](suspended-rows.md) | Rows of a query that yields or fails |
+| [Ties that no index changes](tie-breaking.md) | A stable order of equal rows |
+| [Named time zones](time-zones.md) | Zone rules in temporal values |
+| [The cost of large values and hot elements](update-costs.md) | Making an event cost its own size |
+| [Workers: one server per host](workers.md) | Replacing pinned processes with threads |

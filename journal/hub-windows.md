@@ -1,5 +1,7 @@
 # Windows and top-k on a hub
 
+The column sketches were later replaced by [lists in time order](lists-in-time-order.md).
+
 ## Problem
 
 A list is ordered by edge id and neighbour, and a branch knows each child's minimum and maximum per column. That finds

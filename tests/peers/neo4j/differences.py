@@ -240,6 +240,12 @@ DIFFERENCES = [
         query=r"^RETURN .*range\(\(?-?\d+\)?, \(?-?\d+\)?, \(?(-?[235]|12|30)",
         neo4j=ROWS,
     ),
+    Difference(
+        "maps with different keys are distinct, even if the keys that one lacks are null",
+        query=r"{b: null}, {a: .*count\(DISTINCT x\)",
+        neo4j=r"null}, 1]",
+        epochgraph=r"null}, 2]",
+    ),
     Difference("rtrim() removes the first character too", query=r"""^RETURN .*rtrim\(.*["')], """),
 ]
 
