@@ -82,5 +82,10 @@ Two are costs of epochgraph. They are not fixed and not listed, so a long run st
   nothing; the planner probably enumerates paths from the other.
 - Seed 3949: grouping by 113,563 lists of about 18 edges exceeds `max_memory_bytes` (1 GiB).
 
+A second run at `c931f4b`, with lists in time order and hop forwarding, had 1,025,296 queries and 3,613,116
+executions that agreed. 32 executions of four query texts disagreed. Two texts are the costs above. In the other two,
+Neo4j's `DISTINCT` and `UNION` merge maps with different keys whose values are null (seeds 96, 99 and 1420).
+For seed 1420 it returns 18 rows, but counts 19, as epochgraph does, when the query is wrapped in `CALL {}`.
+
 Not compared: `rand()`, `EXPLAIN`, `PROFILE`, the `epochgraph.*` functions, Bolt, and which kind of
 error a query fails with.

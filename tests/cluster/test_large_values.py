@@ -6,6 +6,7 @@ import signal
 from harness.client import Client, wait_until
 from harness.cluster import run_command
 from harness.events import upsert_edge, upsert_node
+from harness.markers import skip_under_thread_sanitizer
 
 MAX_STRING_BYTES = 8 << 20
 TIMEOUT_MS = 60_000
@@ -48,6 +49,7 @@ def test_oversized_string_is_refused_and_nothing_is_stored(start_cluster) -> Non
     assert client.fetch_rows("MATCH (a:Document) RETURN count(*)") == [[0]]
 
 
+@skip_under_thread_sanitizer
 def test_largest_strings_survive_rebuild_backup_and_restore(start_cluster, tmp_path) -> None:
     source = start_cluster(
         partitions=1, settings={"retention_ms": 1000, "catch_up_log_bytes": 1 << 20}

@@ -7,6 +7,7 @@ import pytest
 from harness.client import Client
 from harness.cluster import Cluster
 from harness.events import upsert_node
+from harness.markers import skip_under_thread_sanitizer
 
 PROPERTY_NAMES = [f"text{index}" for index in range(7)]
 SCHEMA = {"nodes": {"A": {"id": "int", "props": dict.fromkeys(PROPERTY_NAMES, "string")}}}
@@ -27,6 +28,7 @@ def test_executions_at_one_epoch_have_independent_random_values(client: Client) 
     assert len({value for (value,) in rows}) == 202
 
 
+@skip_under_thread_sanitizer
 def test_node_of_several_large_strings_is_returned_whole(client: Client) -> None:
     text = "x" * (8 << 20)
     for name in PROPERTY_NAMES:
