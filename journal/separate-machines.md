@@ -112,3 +112,67 @@ size of the last one, and is rate-limited, so 1.9 GB of WAL (about 40 million ev
 again on one core. With an empty WAL a restart took 37 s. The graph store alone loads such a checkpoint in 16 to 19 s of CPU time. Next steps:
 bound the WAL by replay time rather than by relative size, and load a checkpoint on several threads.
 [Write path](write-path.md) continues from there.
+
+## Version 0.1.0 at peak load
+
+Scale 1, 40,000 queries/s and 250,000 events/s, with 5 sequencers. The oracle checked 202,000 answers
+of these runs and the fault runs; none was wrong.
+
+| Storage machines | Gateways | Commit | Seconds | Query p50 | Query p99 (target 50) | Staleness p99 (target 500) |
+| --- | --- | --- | --- | --- | --- | --- |
+| 180 with 1 core, one replica each | 33 | 72e3db7 | 60 | 13 ms | 48 ms | 129 ms |
+| The same, gateways in turn (`--round-robin`) | 33 | 72e3db7 | 16 | 13 ms | **50.2 ms** | 113 ms |
+| The same, least busy gateway | 9 | 72e3db7 | 16 | 31 ms | **67 ms** | 152 ms |
+| 24 with 2 cores, 7 or 8 replicas each | 12 | 73981fb | 60 | 14 ms | 45 ms | 131 ms |
+| The same, gateways in turn | 12 | 73981fb | 20 | 15 ms | **77 ms** | 143 ms |
+
+In the first run, every other second contained a burst of the tunnel's own traffic. Those seconds had a
+p99 of 46 to 83 ms, and the others 25 to 37 ms.
+
+The gateways' packet rate is the bottleneck. A query makes 6.2 sub-requests on 180 machines and 3.8 on
+24, and a gateway with 60 peers can batch few of them. Add gateways, or use fewer, larger storage nodes.
+
+The first layout has 302 cores. A machine's busy cores, with its tunnel, were 0.28 to 0.55 for storage
+(12 sampled), 1.4 to 1.6 for a gateway (2 sampled), 1.5 for the leader, 0.8 to 1.0 for a follower and 3.0
+for the driver.
+
+### Faults under that load
+
+180 storage machines and 33 gateways. The figures are the worst one-second p99, from the fault until the
+nodes had caught up. Without a fault, they were up to 83 ms and 197 ms.
+
+| Fault | Query p99 | Staleness p99 | Failed queries |
+| --- | --- | --- | --- |
+| One storage machine loses power | 71 ms | 139 ms | 0 |
+| A storage machine is destroyed and replaced | 55 ms | 250 ms | 0 |
+| The leader is killed | 47 ms | 252 ms | 0 |
+| The leader, a follower and a storage machine are cut off for 8 s | 82 ms | 1.2 s | 0 |
+| One disk is limited to 20 operations/s | 49 ms | 124 ms | 0 |
+| One sequencer's clock is a day ahead | 53 ms | 123 ms | 0 |
+| One of three zones, with 11 gateways and 2 sequencers, is cut off for 10 s | 442 ms | 1.2 s | 1,426, of which 1,039 were sent to its gateways and never answered |
+| Rolling restart with SIGTERM, one zone at a time | 127 ms | 516 ms | 0 |
+| All machines lose power, and are started 7 s after the first | no service for 11 s | 15 s | all, meanwhile |
+
+Each network partition took 2 to 5 s to reach all machines. In every run the stream ended at exactly the
+last event sent, and no reply had a decreasing epoch or exceeded its staleness bound.
+
+## Twelve 8-core machines
+
+The aim was a p99 of 20 ms; `docs/scaling.md` has the result. Trials at scale 0.3 of the standard profile:
+
+| Trial | p99, ms | Verdict |
+| --- | --- | --- |
+| Workers and lists in time order, against 0.1.0; one driver | 41 and 36, against 38 and 35 | No gain |
+| Seven drivers instead of one, on 0.1.0 | 28 to 32 | The single driver added queueing |
+| Hop forwarding (1.03 rounds per query); seven drivers | 27 to 32 | No gain outside the noise |
+| Compression on; off | 37 and 31; 38 and 27 | No gain |
+| 400 µs between writes | 39 | No gain |
+| One worker | 41 | No gain |
+| No events, at 40,000 and at 4,000 queries/s | 22; 19 | The floor of this network |
+
+The tunnel used 1.1 to 1.3 cores of each machine. Seen and left:
+
+- A few queries of healthy runs fail with "replicas have been silent for 67 ms" although their timeout is
+  200 ms. They come within one second from all drivers, which suggests a stall of one gateway's own link.
+- A gateway with a capped link does not withdraw, and the producer's ordered stream waits for it.
+- `epochgraph-bench follow` gave no result when it was started while one machine lost packets.
