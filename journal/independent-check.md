@@ -438,3 +438,79 @@ and values of 55 and 70 MB from 0.1.0 survived the upgrade and a restore, except
 - Damage to a running replica's graph. A checkpoint with a changed value and valid checksums was detected at load.
 - A frozen gateway that cannot reach the sequencers afterwards. With them, it answered from a new epoch.
 - Slow links at production load on separate machines, and 100,000 streams.
+
+## Fifth round
+
+A model that had written none of the server checked the worker threads, the lists in time order, the
+dictionary strings, the shared replicated indexes and the new planner rules. It found no wrong answer,
+lost event or crash. Three of five histories failed the deadline checks.
+
+### Histories at `9cfcf0e`
+
+These are the fourth round's four commands, with `--set worker_threads=2`. Only the scenarios of seed 12 allow
+`--colocate-gateways`, so a fifth run has it too:
+
+```sh
+run_history 15 --set worker_threads=2 --colocate-gateways --storage-nodes 3 --file-system ext4 \
+  --scenarios overlap,minority,restart_all,power_loss,corruption,overlap
+```
+
+Each ran once. They shared the 32-core machine with each other and with lint and sanitizer jobs, at a load
+average of 75 to 153. Together they had 29 million events and 379 faults and operations. The checks included
+440,961 of rows, 1,572,755 of `age_ms`, 35,898 of minorities and 631,460 of deadlines.
+
+| Seed | Replies with an epoch | Latest reply, HTTP and Bolt | Violations |
+| --- | --- | --- | --- |
+| 11 | 42,420 | 19 and 14 ms | none |
+| 12, colocated | 48,896 | 213 and 35 ms | 58 deadlines |
+| 13 | 43,519 | 178 and 189 ms | 10 deadlines, 2 of them over Bolt |
+| 14 | 44,376 | 32 and 5 ms | none |
+| 15, colocated | 31,546 | 135 and 18 ms | 3 deadlines |
+
+The records suggest three causes:
+
+- **Seed 12: the saturated host.** All 58 fell into a query overload. To test the worker threads as a cause,
+  that scenario alone then ran alternately without and with them, three times each, at a load average of about 9.
+  The latest replies were 37 to 46 ms late without workers, and 24 to 40 ms with them, so none was a violation.
+  More replies were slightly late with workers: 118 to 146 per run, against 45 to 87.
+- **Seed 13: the fault injector.** All 10 coincide with the end of a `slow_link` fault, and took about 200 ms
+  longer than expected, which is TCP's minimum retransmission timeout. `limit_rate` ends by deleting the loopback
+  device's queueing discipline, which probably drops the clients' queued packets too. No packet capture
+  confirms that, and the test is unchanged.
+- **Seed 15: restarts.** All three came from a colocated gateway whose process had just restarted.
+  The logs of that run have event loop iterations of up to 155 ms on those nodes. No run on an idle machine
+  separates the restart's own work from the wait for a CPU.
+
+All ten reproduction scripts passed on the first attempt. The one for sustained overload measured an `age_ms` of 1,490.
+
+### Exact answers on hubs
+
+The histories' graph barely reaches the structures of long lists. One-off scripts, which are not in the repository,
+tested them through HTTP. They ran on builds from shortly before `9cfcf0e`, except where the table names that commit.
+
+| Comparison | Answers | Wrong |
+| --- | --- | --- |
+| A Python model of hubs with 20,000 to 200,000 edges per list; six runs, one at `9cfcf0e` | 83,987 | 0 |
+| Random aggregates, filters and paths, against version 0.1.0 with the same events; both refused 683 | 46,036 | 0 |
+| Replicated values after nine kills of a node with 12 partitions and no peer, at `9cfcf0e`; in six, `RLIMIT_DATA` made it load one checkpoint at a time | 75 | 0 |
+
+- **The model's data.** UUID, other string, wide and small integer ids; late, future, equal, null and updated times; TTL;
+  7,000 distinct strings; deletes and re-creations of edges, neighbours and hubs.
+- **Its queries.** 19 forms under 5 kinds of window, at the newest and at older epochs, while updates arrived.
+- **Each run** had kills of one and of all nodes, rebuilds from a peer, hub splits, demotion and promotion of indexes,
+  and a restore into another partition count. One used the default layout, and five had two worker threads and
+  colocated gateways. Two began with checkpoints of 0.1.0, one of them with split hubs. One added the
+  time property, and three others, to edge types that already had long lists.
+- **The random queries.** Version 0.1.0 has no `CALL`, so those queries were compared with another form on the
+  new build. Hop forwarding needs a round trip of 400 µs, so two of the four runs had a queueing delay on their
+  loopback device, with paused or killed nodes. Their metrics showed about 1,700 forwarded reads.
+
+Two deviations of the fourth round were retested, and are fixed. With 100 connections that never read their
+`GET /metrics` responses, the gateway peaks at 557 MB. With a retention of one hour, ingestion continues past
+twice a `max_log_bytes` of 64 or 256 MiB.
+
+### Not covered by the fifth round
+
+- Hop forwarding under concurrent load or between machines. The histories do not assert that it occurs.
+- Lists above 200,000 edges, and so the fallbacks at 262,144 changes and at 524,288 edges of a distinct count.
+- The full histories on an idle machine.
