@@ -92,3 +92,9 @@ cluster with thousands of hubs has not been measured; cutovers still run at five
 A split is permanent. A merge could log the fragments' edges page by page, as the
 [promotion of an index](replicated-indexes.md) logs values. It is harder in three ways: a partial update can reach the owner
 before its edge, the owner must first purge its stale halves, and an edge between two hubs changes partitions.
+
+## The degree at which a hub is split
+
+With totals in long lists, an unsplit hub answers a window from one partition, so `hub_split_degree` rose from 1 to 16
+million. On one machine at peak load (production profile, scale 0.25, two alternating runs each), query p99 was 32 and
+33 ms without errors. With 1 million it was 71 and 77 ms, and 0.19% and 0.16% of the queries timed out.

@@ -1,6 +1,7 @@
 """Packet filters and rate limits on the loopback interface of a private network namespace."""
 
 import contextlib
+import functools
 import subprocess
 from typing import Iterator
 
@@ -29,16 +30,19 @@ def apply_action(table: str, hook: str, matches: list[str], action: str) -> Iter
         run_nft(f"delete table ip {table}")
 
 
+@functools.cache
+def add_queueing_discipline() -> None:
+    """Never removed, because replacing a device's discipline drops packets of all connections."""
+    run_tc("qdisc add dev lo root handle 1: htb")
+
+
 @contextlib.contextmanager
 def limit_rate(matches: list[str], rate_mbit: int) -> Iterator[None]:
     """The packets of `matches` share `rate_mbit` Mbit/s. Only one limit can exist at a time."""
+    add_queueing_discipline()
     run_tc(
-        "qdisc add dev lo root handle 1: htb",
-        f"class add dev lo parent 1: classid {LIMITED_CLASS} htb rate {rate_mbit}mbit "
+        f"class replace dev lo parent 1: classid {LIMITED_CLASS} htb rate {rate_mbit}mbit "
         "burst 128k cburst 128k quantum 66000",
     )
-    try:
-        with apply_action("limit_rate", "output", matches, f"meta priority set {LIMITED_CLASS}"):
-            yield
-    finally:
-        run_tc("qdisc delete dev lo root")
+    with apply_action("limit_rate", "output", matches, f"meta priority set {LIMITED_CLASS}"):
+        yield
