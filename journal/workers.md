@@ -39,6 +39,10 @@ On twelve 8-core virtual machines (idle round trip p50 2.8 ms), workers alone di
 36 to 41 ms, against 35 to 38 ms for release 0.1.0 with one process per host. Sequential trips and the
 bytes of ingestion set it there.
 
+On an idle 32-core machine at peak load, workers lower p99 from 5 to 9 ms to 3 to 4 ms, but raise the CPU per
+query from about 85 to 195 µs; the cost of an event is unchanged (`docs/performance.md`). The likely cause is
+that more threads and connections batch fewer messages per write and wake-up. No profile confirms that yet.
+
 ## What was wrong
 
 A connection first had 20 ms to finish its requests before a move was abandoned. An overloaded

@@ -83,6 +83,7 @@ def test_replay_collects_expired_edges(start_cluster) -> None:
     node = get_storage_node(cluster)
     idle_bytes = read_memory_bytes(node["pid"], "VmHWM")
     for batch_index in range(150):
+        time.sleep(0.03)  # Bounds the unexpired edges to about 35 MB on a fast machine.
         props = {"at": int(time.time() * 1000), "note": "x" * 2000}
         client.append_events(
             upsert_edge("SENT", ("Account", index), ("Account", 0), batch_index, **props)
