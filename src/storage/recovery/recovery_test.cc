@@ -69,6 +69,7 @@ TEST_F(RecoveryTest, LoadsCheckpointsDuringReplayWhenMemoryIsLow) {
     EXPECT_EQ(probe_epoch(kServer, log_.horizon), ReadStatus::kOk);
     EXPECT_EQ(probe_epoch(kServer, log_.get_last_epoch()), ReadStatus::kOk);
     get_machine().memory.limit_bytes.reset();
+    run_workload(1);  // The fake sequencer reports its last epoch only with a delivery.
     expect_correct_state(kServer);
   }
 }
