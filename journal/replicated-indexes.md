@@ -14,8 +14,7 @@ a filter of fixed size. With 1.4 million flagged accounts the index exceeded its
 | One store that merges checkpoints of any epochs | Not built. Replay would insert versions between existing ones. |
 | A copy per loaded checkpoint, dropped once another covers the replica's epochs | Chosen. No recovery path changed, and 0.1.0's checkpoints and WAL load through the same code. |
 
-The price is that every checkpoint still holds all values, about 20 bytes each, and that a restarting server has one copy per
-replica until its replay ends. I did not measure a restart at that size.
+The price is that every checkpoint still holds all values, about 20 bytes each.
 
 The first plan made the partition that reaches an epoch first its only writer. That partition can be dropped in the middle,
 and partitions are applied in parallel. The copy therefore counts the epoch's applied changes, and any partition continues
@@ -68,3 +67,13 @@ million flagged accounts at this scale too, and four more templates in its mix.
 | Standard | 2.49 | 2.05 | |
 | Production, a copy per replica, older gateway | 3.90 | 2.54 | 6.3 GB |
 | Production, shared copy | 2.43 | 1.96 | 1.4 GB |
+
+## Memory of a restart
+
+At first a restarting server held one copy per replica until its replay ended, so it needed more memory than it had while
+running. Replicas now share from the moment they are loaded. If all checkpoints might not fit at once, each is loaded when
+the replay passes its epoch. Always loading in turn was rejected, without a measurement, because it gives up parallel loads.
+
+With 24 replicas and a 30 MB index, resident memory peaked at 329 MB (one run, sampled twice a second); 24 copies alone would
+be 720 MB. Mapped memory still reached 800 MB, probably because the loader threads' freed heaps stay mapped. So under
+`RLIMIT_DATA` the restart failed with about 120 MB of headroom, which is below the reserve, and passed with 1 GiB.
