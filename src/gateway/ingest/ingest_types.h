@@ -4,6 +4,7 @@
 #include <absl/functional/any_invocable.h>
 
 #include <cstdint>
+#include <optional>
 #include <string>
 
 #include "base/ids.h"
@@ -22,6 +23,7 @@ struct IngestRequest {
   std::string body;  // JSON Lines.
   IngestWait wait = IngestWait::kAcknowledged;
   Duration timeout = 10s;
+  std::optional<MonotonicTime> start_time;  // When the first byte arrived.
 };
 
 struct StreamProgress {

@@ -14,6 +14,9 @@
 
 namespace epochgraph {
 
+// Fails with kInvalidRequest.
+Status validate_stream_name(std::string_view name);
+
 class Ingester {
  public:
   using StreamErrors = std::map<std::string, std::string, std::less<>>;

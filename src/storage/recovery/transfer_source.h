@@ -25,16 +25,21 @@ class TransferSource {
  private:
   struct Session {
     ServerId receiver;
-    EpochPosition position;
-    std::unique_ptr<BatchProducer> producer;  // Null after the last batch.
+    EpochPin pin;
+    TransferPending offer;
     MonotonicTime last_request_time;
+    std::optional<std::uint32_t> section_index;
+    std::unique_ptr<BatchProducer> producer;  // Null after the section's last batch.
+    std::map<std::uint64_t, std::string> unacknowledged_batches;  // By batch number.
     std::uint64_t produced_count = 0;
-    std::string last_batch;
+    std::uint64_t end_batch_number = 0;
   };
 
-  // Returns nullptr if the request must be refused.
+  // These return nullptr or false if the request must be refused.
   Session* start_session(ServerId sender, const TransferRequest& request);
-  void send_last_batch(std::uint64_t transfer_id, const Session& session);
+  bool start_section(Session& session, const TransferRequest& request);
+  void fill_window(Session& session);
+  void send_batch(const Session& session, std::uint64_t batch_number);
 
   StorageContext& context_;
   const ReplicaSet& replica_set_;
