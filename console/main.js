@@ -73,7 +73,7 @@ if (!supportsExactNumbers) {
   });
 }
 pollResource("v1/status", showStatus, showStatusError);
-// The status panel reports connection errors, so the last schema stays.
+// The status panel reports connection errors, and a schema only grows, so the last one stays.
 pollResource(
   "v1/schema",
   (schema) => showSchema(schema, (query) => runQuery({ query, parameters: "" })),

@@ -38,11 +38,3 @@ pause. Beyond a week it grows again, because such a step is rarely right and exp
 
 After a reboot of all hosts there is no evidence but the wall clock, so an error below 180 days is accepted.
 So is any error at the first start on data of 0.1.0, and a wrong step that outlasts its delay.
-
-## A restart made a wrong clock trusted
-
-One of 438,400 simulation seeds moved epoch time 117 days ahead. A member with an empty disk started while all
-clocks were wrong, saved that offset under the boot id, and restarted before it had joined the group. The matching
-boot id then made the offset count as verified, so joining did not correct it. During a later step a second member
-started with an empty disk, and the two were a majority. The file now marks an unverified offset. Not saving it at
-all was tried first, and lost the offset of a member that restarts during a backward step.

@@ -72,18 +72,4 @@ ahead of the query's epoch than the measured age allows (plus 300 ms, since idle
 apart), the difference becomes the age. Timestamps can only raise an age, so the argument of seed 433
 does not apply. Relabelling the reply was not enough: a query may have read `epochgraph.age_ms()`, so it
 runs again at the same epoch. Choosing a newer epoch would break the order of a pipelined connection.
-
-That left a hole: a query that reads only its own server had no evidence, and such queries became
-common once a server had both roles. Waiting for the next message of the feed is no fix, because
-messages that were buffered during the pause look new. Only a round trip that began after the query
-arrived proves anything. So a result now waits until a server on another host has answered a request
-that was sent after the arrival. Any query's sub-request serves, and without one the gateway asks for
-the epoch time, once for all waiting queries. A local query therefore costs one round trip, which the
-other queries pay several times.
-
-If no server answers, the pause cannot be known. A query with `max_staleness_ms` then fails, and one
-without it is labelled by the local clock after 250 ms of silence, or fails with `UNAVAILABLE` if its timeout ends first.
-
-The age is right if one host's clock stands still. If the gateway and the server that confirms it are frozen
-together, it can be too small until the next message from the sequencers: 67 ms was reported for 3,098 ms.
-Only a round trip to a quorum for each query would exclude that.
+A query that reads no other machine has no evidence until the feed arrives.

@@ -516,94 +516,3 @@ twice a `max_log_bytes` of 64 or 256 MiB.
 
 - Hop forwarding under concurrent load or between machines. The histories do not assert that it occurs.
 - Lists above 200,000 edges, and so the fallbacks at 262,144 changes and at 524,288 edges of a distinct count.
-
-## Sixth round
-
-A model that had written none of the server checked what was added after `93a4d2e`.
-
-### New promises and their checks
-
-| Promise | Workload or scenario | Check |
-| --- | --- | --- |
-| `min`, `sum` and `latest_by` do not depend on order, and `sum` counts each event once | All streams write the same four nodes and their edges, with ties, nulls, overflows and replays | `rows` |
-| `suppress_for` holds by epoch time, on both halves of an edge; the later deadline wins | Suppressions of a day, and of 1 s followed by 10 ms | `rows`, `suppression` |
-| A schema change takes effect at one epoch, older epochs keep their answers, and no expired edge returns | Each second, random changes of properties, rules, indexes, a TTL and an edge type | `schema_change` |
-| An import or restore is visible whole or not at all, and whole once a shard has exited | `--bulk-loads`: three shards, each killed up to twice, while nodes fail | `atomic_import`, `atomic_restore` |
-| A sharded backup keeps sums, versions, deadlines and positions | A backup under load with a killed node, a restore from 6 into 4 partitions, and a replay of the streams from their start | `restored_rows`, `restored_positions` |
-| A topic's partitions are shared among gateways, exactly once | A mapped source with four partitions | `rows`, `age_ms` |
-| Quantified patterns use no edge twice | Two query templates | `rows` |
-| `age_ms` holds after a pause with frozen clocks | `frozen_clocks`: a preloaded library sets the stopped process's clocks back | `age_ms` |
-| Merging a hub, copying a replica from several peers and sending slices before their commit change no answer | `hub_merge`, `rebuild`; `minority` and leader failures | All |
-| A connection that moves between workers keeps its session's epoch | `connection_moves`, while closing is stalled | `session_order` |
-
-`test_history.py` has eight more falsifications, at least one for each new check. The new checks were wrong three
-times, and now follow the documents: a restored source is halted until its `PUT`, a cluster has no schema before its
-restore, and an `at_epoch` can expire in the middle of a batch.
-
-### Findings of the sixth round
-
-Besides the histories, one-off scripts sent about 110 edge cases of the interface's wording. The first three findings
-are of `9099056`, and the last of `f705abc`.
-
-| Finding | Resolution |
-| --- | --- |
-| After a gateway was frozen for 1 s, 51 replies understated the age of the Kafka partitions that it consumed. | Fixed: a source's watermark is checked against epoch time too. |
-| Two combined servers that are frozen together can confirm each other's age. In two of four trials, an epoch that was 3.1 s old had an `age_ms` of 1,253 and 72, and passed a `max_staleness_ms` of 2,000. | Not fixed; [guarantees.md](../docs/guarantees.md) states the limit. |
-| An identical replay of accepted events was refused after a drop, a new `ttl` or a new `latest_by`. | Fixed |
-| After one server was frozen, a batch whose statements had all timed out reported an `age_ms` of 307 instead of at least 1,804. | Fixed |
-
-At `66c9f73` and a load average of 90 to 120 on 32 cores, two of six histories failed timing checks only: 11 replies were
-between 50 and 81 ms late, and one query of a healthy cluster missed its timeout of 500 ms.
-At `f705abc` and a load average of 55 to 105, three of six had replies that were up to 233 ms late.
-
-### Histories at `1031744`
-
-`run_history` is that of the fourth round. Each run also had `--seconds 150 --bulk-loads --set worker_threads=3`.
-
-```sh
-run_history 11 --separate-clocks --scenarios overlap,paused_partition,minority,restart_all,wrong_clocks,brief_clock_steps,frozen_clocks,restart_without_partition,connection_moves &
-run_history 12 --colocate-gateways --scenarios memory_limit,disk_limit,full_disks,overlap,rolling_restart,query_overload &
-run_history 13 --real-kafka --tls --scenarios slow_links,packet_loss,broker_restart,token_rotation,replace_gateway,connection_moves,overlap &
-run_history 14 --file-system ext4 --sequencers 5 --scenarios power_loss,corruption,replace_storage,replace_sequencer,rebalance,rebuild,overlap &
-run_history 15 --colocate-gateways --storage-nodes 3 --file-system ext4 --separate-clocks --scenarios frozen_clocks,overlap,minority,restart_all,power_loss,corruption &
-run_history 16 --split-by-rate --scenarios hub_merge,rebuild,hub_merge,minority,healthy &
-wait
-```
-
-They had 24 million events, 115,311 HTTP replies and 12,897 Bolt transactions with an epoch, 294 faults and operations,
-459 merged hubs and 55 moved connections. The checks included 265,072 of rows, 1,965,923 of `age_ms`, 22,779 of schema
-changes, 6,599 of suppression, 2,677 of atomic loads and 1,138 of restored rows. They found no wrong answer, wrong label,
-lost event or crash. All ten reproduction scripts passed.
-
-**Seed 12 failed the deadline checks on every commit.** The other checks passed on these three:
-
-| Commit | Concurrent histories | Replies over 50 ms late | Latest |
-| --- | --- | --- | --- |
-| `c7dde8c` | 3 | 2 in seed 12, 1 in seed 14 | 73 ms |
-| `0683870` | 3 | 17 in seed 12 | 78 ms |
-| `1031744` | 6 | 81 in seed 12 | 106 ms |
-
-The late replies of the last run fell into `query_overload`. That scenario also ran alone with the workload of `93a4d2e`,
-alternately on that commit and on `0683870`, at a load average of about 17. The latest replies were 49, 42 and 26 ms late
-before, and 26, 32 and 52 ms after. That shows no regression. A shared host adds to the lateness, but an overload alone
-can exceed the 50 ms.
-
-In seed 14, a gateway's event loops stalled for 56 to 94 ms just after it had restarted and its Kafka consumers had
-begun, twice in that run. The cause was not found. Growth of the descriptor table was a wrong guess: a node grows it at start-up.
-
-### Review of the sixth round's changed tests
-
-| Change | Verdict |
-| --- | --- |
-| The simulation waits for pending repairs before its final read | As strict: the wait counts toward the unchanged recovery timeout. |
-| `AgeCoversAPauseWithAFrozenClock` expects the unknown age | It still proves an age of at least 6 s. The bound of 7 s is gone, because the server no longer meets it. |
-| A query of 50 ms fails on a gateway that was just cut off | A change of behaviour: it was answered before. It fails before its deadline, and a longer query is still answered. |
-
-### Not covered by the sixth round
-
-- Two lost disks during a bulk load, and other streams' events that name a definition while it is dropped.
-- Replays across schema changes, other than by a one-off script.
-- Merges of hubs above 5,000 edges, several machines, and sanitizers.
-
-The six histories were repeated at `72b5612`, whose server differs only by a flag that the simulation sets. They ran three
-at a time, and all passed. That does not resolve the late replies of seed 12, since nothing was changed for them.

@@ -52,20 +52,13 @@ CPU time per message, on a 32-core host with a load average of 70 to 125. The sa
 `datetime()` parses text with regular expressions unless it ends in `Z`. The rest of the profile is flat: no
 function of the mapping exceeds 7%.
 
-## The benchmark's mapping
+## Partitions are not shared among gateways
 
-`scripts/bench --kafka` sends 16 types of business message, each of which maps to one event. They go to one topic
-partition, because the oracle needs a total order, and the workload reuses the ids of deleted nodes, so
-[sharing](kafka-shared-partitions.md) does not apply. `perf` gave these CPU times for each message of the production
-profile at 100,000 a second, in one run each, on a host with a load average of 35 and 100:
+A node delete and the edge upserts that name the node lie in different partitions. Their order needs one
+merge that sees the head of every partition, and a barrier that waits until the other partitions' batches are
+accepted. Across gateways, each delete would need a round with every other consumer, and a paused gateway
+would stop all of them. One thread maps about twice the target of 250,000 events/s, and different sources
+can run on different gateways.
 
-| Version | Reader thread | Pool of three threads | librdkafka's fetch thread |
-| --- | --- | --- | --- |
-| One thread | 5.1 µs | | 0.6 µs |
-| `value.type` evaluated once for all entries; runs of 256 or more messages mapped in parallel | 1.6 µs | 2.1 µs | 0.4 µs |
-
-One thread would have stopped at about 200,000 messages a second. The pool maps messages before they enter the
-merge, so the order, the delete barrier and the handling of invalid messages stay on the reader.
-
-When the partition's leader is killed, staleness reaches 10.7 to 11.3 s, of which Kafka's default
-`broker.session.timeout.ms` is 9 s. When the consumer is killed, it reaches 1.2 s (both at 10,000 messages a second).
+If one topic outgrows the thread, the step that keeps the order is to map on a pool of threads, each with its
+own `MessageMapper`, and leave the merge and the barrier on the reader. That is not built.

@@ -50,19 +50,6 @@ The unit ran in an emulated Debian 12 guest with systemd, by the steps of the de
 with TLS, the quick start, an automatic restart after SIGKILL, a restart of the leader, a stop and start
 of all nodes, and a purge. `systemd-analyze verify` reports nothing. Nothing needed a change.
 
-### Repeated for 0.2.0
-
-| Step | Commit | Result |
-| --- | --- | --- |
-| `scripts/demo`, as an ordinary user in a new Debian 12 root | `93a4d2e` | 6,049 answers checked, none wrong |
-| `scripts/test`, in the same root | `93a4d2e` | 775 unit tests and 394 others passed; 24 were skipped for lack of root, the Python driver or optional test data |
-| The Debian package and its unit, in the emulated guest | `1031744` | 8 nodes with TLS and 60 partitions answered the quick start's query after SIGKILL of all, a restart of each, and a stop and start of all. A purge stopped them and kept the configuration and data. `systemd-analyze verify` reported nothing. |
-| `scripts/test-upgrade` from 0.1.0 | `1031744` | 8 tests passed |
-
-About 80 commits had landed with only their own tests. The whole suite then found that a server with both the
-sequencer and the storage role aborted at startup, because both registered a handler for `EpochTimeRequest`.
-Generated configurations run sequencers as separate processes, so only one test had such a server.
-
 ## Files as people save them
 
 About 290 respellings of CSV, event, schema, source, query, host and configuration files were run through

@@ -68,26 +68,3 @@ Each was a false alarm, and each correction keeps the check:
   still inside injected disk operations of up to 2 s. In runs with a slow disk, the check now starts after those 2 s, and the
   20 s for recovery still count from the end of the faults. This was the one failure in 108,000 seeds
   at commit `2ebcb9c`.
-
-## A million seeds for version 0.2.0
-
-438,400 seeds at `0683870` found two faults, both fixed: a restart made a wrong clock trusted
-([clock steps](clock-steps.md)), and a gateway refused a query just after another had acknowledged a bulk load.
-An earlier failure was the checker's: its final read went to a server whose injected restart was still pending.
-
-At `1031744`, 1,032,797 of 1,032,800 seeds pass. None of the three failures is a wrong answer or a loss, and none is fixed:
-
-| Seed | Failure | What is known |
-| --- | --- | --- |
-| 33502096 | No leader is elected after the faults | All power is cut while a fourth sequencer is being added. The only candidate with the longest log has four voters, all recovering, so it needs the new member's vote and never wins. Why that vote is missing is unknown. |
-| 33306356 | A server that was added as a replacement is still recovering 20 s after the faults | Not diagnosed |
-| 37902637 | A sequencer stops because it cannot create a log segment | It had restarted with an old disk that was also full. It should wait for space. |
-
-## Addresses changed the schedule
-
-Seed 8 gave a second result in about a tenth of its runs. Edge blocks bit-pack the addresses of strings, so a block's size
-depended on where `malloc` had put them. That changed the number of empty slabs, then the number of maintenance tasks, and
-so every later random number. Traces of messages, tasks and allocations found it, in that order.
-
-The first guess, that the arena orders its regions by address, was wrong: ordering them by age changed nothing.
-The simulation now stores addresses at their full width. Servers and the graph's model test still pack them.

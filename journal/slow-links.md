@@ -43,27 +43,8 @@ Failed or slow queries are a poor signal: overload and a slow partition cause th
 once, and an unready gateway gets no queries by which to see its recovery. TCP's retransmission
 counters are specific and work on an idle gateway. Retransmissions that the peer reports as duplicates
 are subtracted, since a starved CPU causes those. A gateway withdraws only if most of its active
-connections lose 2% and most of the gateways that it asks do not. Inbound loss shows as segments
-that arrive out of order (`tcpi_rcv_ooopack`), with a threshold of 4%.
-
-With inbound loss counted, 1% or 3% loss on *every* link withdrew a gateway within 2 s: it had three active
-connections, and two crossed the threshold by chance. Now a suspicious gateway, and each one that it asks, probes
-four storage servers every 10 ms; the fault must last 1 s; and a gateway calls itself healthy only below a quarter
-of the thresholds.
-
-## A gateway whose link is saturated
-
-A rate limiter with a queue loses nothing. The first attempt compared the kernel's smoothed and minimum round-trip
-times, and detected none of four cases: delayed acknowledgements add 10 to 12 ms on a healthy link, which is more
-than the queue. The bulk data is also on the workers' and clients' connections, so the main loop sees no backlog.
-
-The gateway now sends echo requests, and takes the minimum excess over 250 ms and over the peers, less twice the
-delay of its own loop. With `tbf` at 150 Mbit/s, BBR and 16 clients, that was mostly 4 to 11 ms. Without the limit, on a
-host with a load average of about 40, it stayed below 2 ms. The threshold is 4 ms. A longer route to all peers
-looks the same until the baseline expires, in 2 to 4 minutes.
-
-Once its clients have left, such a link looks healthy. So the time until the gateway is ready again doubles from
-3 s to 30 s, and ends at once if most other gateways report a degraded link.
+connections lose 2% and most of the gateways that it asks do not. Loss of inbound packets alone is not
+detected.
 
 ## What the simulation found
 

@@ -39,7 +39,7 @@ a replaced symbolic link.
 
 ## Cost
 
-The table is in [runs-0.1.0.md](runs-0.1.0.md#tls). TLS between nodes added 0.3 cores
+The table is in [docs/security.md](../docs/security.md#plain-text). TLS between nodes added 0.3 cores
 on the gateways (about 7 µs per query) and 1.5 cores in all, 11%; p50 rose from 1.5 to 2.4 ms with the
 gateways near saturation. Client TLS with tokens added under 0.1 cores on the gateways.
 

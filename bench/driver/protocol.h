@@ -31,8 +31,7 @@ struct Reply {
   std::uint64_t position = 0;  // Of the driver's stream, in the epoch that was read.
   std::int64_t age_ms = 0;
   bool has_nonzero_value = false;  // Whether any value is not null, false, zero or empty.
-  // Only for kSampledQuery: JSON without white space, one line for each query of the request.
-  std::string rows;
+  std::string rows;                // JSON without white space. Only for kSampledQuery.
 
   std::uint64_t acknowledged_seq = 0;  // Only for kEvents.
 };

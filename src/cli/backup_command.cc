@@ -1,17 +1,15 @@
 // `backup`: copies one closed epoch into a directory. `backup verify` checks such a directory.
-// `backup prepare` chooses the epoch for a backup that several processes write.
 #include <atomic>
 
 #include "api/http/http_server.h"
 #include "base/codec.h"
-#include "base/parallel_for.h"
 #include "cli/commands.h"
 #include "tools/backup/backup_contents.h"
-#include "tools/backup/backup_shards.h"
 #include "tools/backup/backup_snapshot.h"
 #include "tools/backup/backup_sources.h"
 #include "tools/event_sender.h"
 #include "tools/json_document.h"
+#include "tools/parallel_tasks.h"
 #include "tools/progress_bar.h"
 
 namespace epochgraph {
@@ -27,9 +25,7 @@ struct BackupOptions {
   std::string directory;
   std::size_t thread_count = kDefaultExportThreadCount;
   std::uint32_t retry_seconds = 60;
-  Shard shard;
-  std::optional<std::uint64_t> epoch;  // Set exactly for a shard.
-  const CLI::App* command = nullptr;
+  const CLI::App* verify_command = nullptr;
 };
 
 struct VerifyOptions {
@@ -82,36 +78,21 @@ class ExportWorker {
   std::array<std::uint64_t, 2> continued_entry_counts_{};
 };
 
-// Those of options.shard.
-std::vector<PartitionId> fetch_partitions(const BackupOptions& options, ApiClient& client) {
-  const JsonDocument status(
-      get_or_throw(client.send_with_retries({"GET", "/v1/status"}, options.retry_seconds * 1s)));
-  const std::size_t partition_count = get_array(status["partitions"]).size();
-  if (partition_count == 0) throw_error(ErrorCode::kUnavailable, "the status lists no partition");
-  std::vector<PartitionId> partitions;
-  for (PartitionId partition; partition.value < partition_count; ++partition) {
-    if (options.shard.has_item(partition.value)) partitions.push_back(partition);
-  }
-  return partitions;
-}
-
-// Adds the files to `manifest`. Returns the elapsed seconds.
-double export_partitions(const BackupOptions& options, const std::vector<PartitionId>& partitions,
-                         BackupManifest& manifest) {
-  ProgressBar progress("Copying", partitions.size());
+void export_partitions(const BackupOptions& options, std::uint32_t partition_count,
+                       ProgressBar& progress, BackupManifest& manifest) {
   const Epoch epoch = manifest.epoch;
-  BackupLease lease(options.client, epoch, partitions);
+  BackupLease lease(options.client, epoch, partition_count);
   std::deque<ExportWorker> workers;
   for (std::size_t index = 0; index < options.thread_count; ++index) {
-    workers.emplace_back(options, options.shard.index + index, epoch);
+    workers.emplace_back(options, index, epoch);
   }
-  std::atomic<std::size_t> next_index = 0;
+  std::atomic<std::uint32_t> next_partition = 0;
   run_parallel_steps(options.thread_count, [&](std::size_t thread_index) {
     ExportWorker& worker = workers[thread_index];
     if (worker.is_idle()) {
-      const std::size_t index = next_index++;
-      if (index >= partitions.size()) return false;
-      worker.start_section(partitions[index], ExportSection::kNodes);
+      const PartitionId partition(next_partition++);
+      if (partition.value >= partition_count) return false;
+      worker.start_section(partition, ExportSection::kNodes);
     }
     const std::uint64_t entry_count = worker.export_page();
     progress.add_progress(worker.is_idle() ? 1 : 0, entry_count);
@@ -119,48 +100,38 @@ double export_partitions(const BackupOptions& options, const std::vector<Partiti
     return true;
   });
 
+  auto& continued_counts = manifest.extension.continued_entry_counts;
   for (const ExportWorker& worker : workers) {
-    manifest.add_files(worker.get_finished_files(), worker.get_continued_entry_counts());
+    std::ranges::copy(worker.get_finished_files(), std::back_inserter(manifest.files));
+    std::ranges::transform(continued_counts, worker.get_continued_entry_counts(),
+                           continued_counts.begin(), std::plus());
   }
-  return progress.get_elapsed_seconds();
-}
-
-// Prepares the directory, and returns a manifest without files.
-BackupManifest begin_backup(const BackupOptions& options, ApiClient& client) {
-  prepare_backup_directory(options.directory);
-  std::vector<SavedSource> sources = fetch_sources(client, options.retry_seconds * 1s);
-  BackupManifest manifest = fetch_closed_snapshot(client, options.retry_seconds * 1s);
-  manifest.sources = std::move(sources);
-  return manifest;
-}
-
-void prepare_sharded_backup(const BackupOptions& options) {
-  ApiClient client(options.client);
-  const BackupManifest manifest = begin_backup(options, client);
-  write_backup_snapshot(options.directory, manifest);
-  fmt::print("{}\n", manifest.epoch);
-}
-
-void export_shard(const BackupOptions& options, Epoch epoch,
-                  const std::vector<PartitionId>& partitions) {
-  prepare_shard_directory(options.directory, epoch, options.shard);
-  BackupManifest manifest{epoch};
-  const double seconds = export_partitions(options, partitions, manifest);
-  write_shard_manifest(options.directory, options.shard, manifest);
-  fmt::print("Backed up shard {} of epoch {}: {} partitions, {} entries in {:.1f} s.\n",
-             options.shard.index, epoch, partitions.size(), manifest.count_entries(), seconds);
+  std::ranges::sort(manifest.files, {}, [](const BackupFileSummary& file) {
+    return std::pair(file.section, file.partition);
+  });
 }
 
 void create_backup(const BackupOptions& options) {
-  if (!options.command->get_subcommands().empty()) return;
+  if (options.verify_command->parsed()) return;
   if (options.directory.empty()) throw CLI::RequiredError("--to");
-  options.shard.validate_index();
+  const Duration retry_duration = options.retry_seconds * 1s;
   ApiClient client(options.client);
-  const std::vector<PartitionId> partitions = fetch_partitions(options, client);
-  if (options.epoch) return export_shard(options, Epoch(*options.epoch), partitions);
-  BackupManifest manifest = begin_backup(options, client);
-  const double seconds = export_partitions(options, partitions, manifest);
-  write_backup_manifest(options.directory, manifest);
+  const JsonDocument status(
+      get_or_throw(client.send_with_retries({"GET", "/v1/status"}, retry_duration)));
+  const auto partition_count = static_cast<std::uint32_t>(get_array(status["partitions"]).size());
+  if (partition_count == 0) throw_error(ErrorCode::kUnavailable, "the status lists no partition");
+  prepare_backup_directory(options.directory);
+
+  std::vector<SavedSource> sources = fetch_sources(client, retry_duration);
+  BackupManifest manifest = fetch_closed_snapshot(client, retry_duration);
+  manifest.sources = std::move(sources);
+  double seconds = 0;
+  {
+    ProgressBar progress("Copying", partition_count);
+    export_partitions(options, partition_count, progress, manifest);
+    write_backup_manifest(options.directory, manifest);
+    seconds = progress.get_elapsed_seconds();
+  }
   fmt::print("Backed up {} in {:.1f} s.\nStream positions:\n{}", manifest.format_summary(), seconds,
              manifest.format_positions());
 }
@@ -186,23 +157,10 @@ void add_backup_command(CLI::App& app) {
   add_thread_option(command, options.thread_count, "Partitions copied at once");
   add_retry_option(command, options.retry_seconds);
   add_client_options(command, options.client);
-  CLI::Option* shard_count = add_shard_options(command, options.shard);
-  shard_count->needs(
-      command.add_option("--epoch", options.epoch, "For a shard: the output of `backup prepare`")
-          ->type_name("N")
-          ->needs(shard_count));
 
   command.require_subcommand(0, 1);
-  options.command = &command;
-  CLI::App& prepare = *command.add_subcommand(
-      "prepare", "Begin a backup by several processes, and print its epoch");
-  BackupOptions& prepare_options = bind_command(prepare, prepare_sharded_backup);
-  prepare.add_option("--to", prepare_options.directory, "A new or empty directory")
-      ->type_name("DIR")
-      ->required();
-  add_retry_option(prepare, prepare_options.retry_seconds);
-  add_client_options(prepare, prepare_options.client);
   CLI::App& verify = *command.add_subcommand("verify", "Check a backup; needs no cluster");
+  options.verify_command = &verify;
   verify
       .add_option("directory,--from", bind_command(verify, verify_backup).directory, "The backup")
       ->type_name("DIR")

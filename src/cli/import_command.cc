@@ -1,5 +1,4 @@
-// `import`: validates CSV files, then loads them as a stream that is named after their contents:
-// with a bulk load if they are large and the cluster is empty, otherwise through the log.
+// `import`: validates CSV files, then loads them as a stream that is named after their contents.
 #include <absl/strings/str_split.h>
 
 #include <atomic>
@@ -8,7 +7,7 @@
 #include "cli/commands.h"
 #include "model/schema_json.h"
 #include "tools/event_sender.h"
-#include "tools/import/bulk_import.h"
+#include "tools/import/import_files.h"
 #include "tools/import/import_streams.h"
 #include "tools/progress_bar.h"
 
@@ -30,14 +29,8 @@ struct ImportOptions {
   std::optional<std::int64_t> first_row_number;
   std::size_t thread_count = get_default_sender_count();
   std::uint32_t retry_seconds = 60;
-  std::uint32_t wait_seconds = kDefaultWaitSeconds;
-  std::optional<int> run;
   bool is_forced = false;
   bool is_dry_run = false;
-  bool is_abort = false;
-  bool is_online = false;
-  Shard shard;
-  const CLI::Option* shard_count_option = nullptr;
 };
 
 std::vector<ImportSource> parse_sources(const ImportOptions& options) {
@@ -120,78 +113,46 @@ Acknowledgement load_events(const ImportOptions& options, const ImportFiles& fil
   return acknowledgement;
 }
 
-// Returns the stream, and the position from which the import continues. Nullopt if a shard has
-// loaded the files.
-std::optional<StreamPosition> begin_log_import(const ImportOptions& options, ApiClient& client,
-                                               ImportFiles& files) {
-  ImportStreams streams(client, options.retry_seconds * 1s);
-  if (!options.is_forced) streams.refuse_live_streams();
-  if (const NumberedRows rows = files.describe_numbered_rows(); rows.number_count > 0) {
-    const std::int64_t first_number = streams.reserve_row_numbers(rows, options.first_row_number);
-    files.set_first_row_number(first_number);
-    fmt::print(stderr, "Rows are numbered from {}.\n", first_number);
-  }
-  const std::optional<std::string> stream = streams.choose_stream(files, options.run);
-  if (!stream) return std::nullopt;
-  const std::uint64_t accepted_seq = streams.get_accepted_seq(*stream);
-  if (accepted_seq > 0) {
-    fmt::print(stderr, "Resuming: {} of {} rows are already loaded.\n", accepted_seq,
-               files.get_row_count());
-  }
-  return StreamPosition{*stream, accepted_seq};
-}
-
 void import_files(const ImportOptions& options) {
   const auto start_time = std::chrono::steady_clock::now();
   const Duration retry_duration = options.retry_seconds * 1s;
-  const BulkLoadOptions load_options{options.client, options.shard, options.thread_count,
-                                     retry_duration, options.wait_seconds * 1s};
-  if (options.is_abort) {
-    BulkLoad(load_options).abort_load();
-    fmt::print("No bulk import is in progress; the rows of an incomplete one are discarded.\n");
-    return;
-  }
-  const bool is_sharded = options.shard_count_option->count() > 0;
   const CsvOptions csv = resolve_csv_options(options);
   const std::vector<ImportSource> sources = parse_sources(options);
   ApiClient client(options.client);
   const Schema schema = get_or_throw(parse_schema_json(
       get_or_throw(client.send_with_retries({"GET", "/v1/schema"}, retry_duration))));
   ImportFiles files(sources, schema, csv, options.thread_count);
-  BulkImport bulk_import(load_options, is_sharded, files);
   files.validate_rows();
-  if (options.is_dry_run || (files.get_row_count() == 0 && !is_sharded)) {
+  if (options.is_dry_run || files.get_row_count() == 0) {
     fmt::print("Validated {} rows; nothing was loaded.\n", files.get_row_count());
     return;
   }
 
-  const bool is_bulk =
-      bulk_import.begin_import(options.first_row_number, options.is_online || options.run > 1);
-  const std::optional<StreamPosition> start =
-      is_bulk ? StreamPosition() : begin_log_import(options, client, files);
-  if (!start)
-    return fmt::print("A sharded import has loaded these {} rows.\n", files.get_row_count());
-  const Result<Epoch> epoch = catch_error([&] {
-    return is_bulk ? bulk_import.load_rows()
-                   : Epoch(load_events(options, files, start->stream, start->position).epoch);
-  });
-  if (!epoch && is_sharded && epoch.get_error().code == ErrorCode::kSequenceConflict) {
-    throw_error(ErrorCode::kSequenceConflict,
-                "{}\nShard {} was loaded from other files before; these files are not imported.",
-                epoch.get_error().message, options.shard.index);
+  ImportStreams streams(client, retry_duration);
+  if (!options.is_forced) streams.refuse_live_streams();
+  if (const NumberedRows rows = files.describe_numbered_rows(); rows.number_count > 0) {
+    const std::int64_t first_number = streams.reserve_row_numbers(rows, options.first_row_number);
+    files.set_first_row_number(first_number);
+    fmt::print(stderr, "Rows are numbered from {}.\n", first_number);
   }
-  if (!epoch) {
-    throw_error(epoch.get_error().code,
-                "{}\nThe import is incomplete; run the same command again to resume it{}.",
-                epoch.get_error().message,
-                is_bulk ? ", or discard it with `epochgraph import --abort`" : "");
+  const std::string stream = streams.choose_stream(files);
+  const std::uint64_t accepted_seq = streams.get_accepted_seq(stream);
+  if (accepted_seq > 0) {
+    fmt::print(stderr, "Resuming: {} of {} rows are already loaded.\n", accepted_seq,
+               files.get_row_count());
   }
-  if (is_sharded) ImportStreams(client, retry_duration).record_shard_files(files);
+  const Result<Acknowledgement> result =
+      catch_error([&] { return load_events(options, files, stream, accepted_seq); });
+  if (!result) {
+    throw_error(result.get_error().code,
+                "{}\nThe import is incomplete; run the same command again to resume it.",
+                result.get_error().message);
+  }
   const double seconds =
       std::chrono::duration<double>(std::chrono::steady_clock::now() - start_time).count();
   fmt::print("Imported {} rows in {:.1f} s ({:.0f} rows/s), visible from epoch {}.\n",
              files.get_row_count(), seconds,
-             static_cast<double>(files.get_row_count() - start->position) / seconds, *epoch);
+             static_cast<double>(files.get_row_count() - accepted_seq) / seconds, result->epoch);
 }
 
 void add_format_options(CLI::App& command, ImportOptions& options) {
@@ -249,27 +210,11 @@ void add_import_command(CLI::App& app) {
   command.add_flag("--force", options.is_forced, "Import although live streams feed the graph");
   add_thread_option(command, options.thread_count, "Blocks in flight");
   add_retry_option(command, options.retry_seconds);
-  add_wait_option(command, options.wait_seconds);
   add_format_options(command, options);
-  options.shard_count_option = add_shard_options(command, options.shard)->excludes("--number-rows");
-  command
-      .add_flag("--online", options.is_online,
-                "Load through the log, so that the cluster keeps serving")
-      ->excludes("--shard-count");
-  command
-      .add_option("--run", options.run,
-                  "Load the same files for the Nth time, adding to sums again")
-      ->type_name("N")
-      ->check(CLI::Range(1, INT32_MAX).description(""))
-      ->excludes("--shard-count");
-  command.add_flag("--abort", options.is_abort, "Discard an incomplete bulk import")
-      ->excludes("--dry-run");
   command.footer(
       "Other columns are properties. FILE may be in gzip, or a directory of part files.\n"
       "All files are validated before anything is loaded.\n"
-      "An interrupted import resumes when it is run again.\n"
-      "An empty cluster takes a large import as a bulk load, and serves nothing until it ends.\n"
-      "With --shard-count, each process gives its own files to one such load.\n\n"
+      "An interrupted import resumes when it is run again.\n\n"
       "Example:\n"
       "  epochgraph import --nodes Account=accounts.csv --edges "
       "SENT:Account:Account=transfers.csv.gz");

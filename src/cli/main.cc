@@ -1,7 +1,6 @@
 #include <sodium.h>
 #include <spdlog/sinks/stdout_sinks.h>
 #include <spdlog/spdlog.h>
-#include <sys/resource.h>
 
 #include "base/text.h"
 #include "cli/commands.h"
@@ -9,30 +8,9 @@
 // Defaults for jemalloc; the environment variable MALLOC_CONF overrides them. Without a background
 // thread, it returns an arena's free pages to the system only while a thread allocates from it.
 // Above the oversize threshold it would return a buffer at once, and fault in the next one again.
-#define EPOCHGRAPH_MALLOC_CONF \
-  "background_thread:true,max_background_threads:1,oversize_threshold:0"
 extern "C" {
-const char* malloc_conf = EPOCHGRAPH_MALLOC_CONF;
+const char* malloc_conf = "background_thread:true,max_background_threads:1,oversize_threshold:0";
 }
-
-// A sanitizer replaces jemalloc, and is not yet initialized when .preinit_array runs.
-#if !defined(__SANITIZE_ADDRESS__) && !defined(__SANITIZE_THREAD__)
-namespace {
-
-// By default, each arena keeps its freed memory mapped, which counts against these limits.
-void select_malloc_conf() {
-  for (const auto resource : {RLIMIT_DATA, RLIMIT_AS}) {
-    if (rlimit limit{}; getrlimit(resource, &limit) == 0 && limit.rlim_cur != RLIM_INFINITY)
-      malloc_conf = EPOCHGRAPH_MALLOC_CONF ",retain:false";
-  }
-}
-
-// jemalloc reads its options in a library constructor, before those of this program.
-[[gnu::used,
-  gnu::section(".preinit_array")]] void (*const kEarlyInitializer)() = select_malloc_conf;
-
-}  // namespace
-#endif
 
 int main(int argument_count, char** arguments) {
   using namespace epochgraph;

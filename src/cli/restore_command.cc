@@ -1,7 +1,8 @@
-// `restore`: loads a backup into an empty cluster, with a bulk load that is named after the backup.
-// Each step is idempotent, so a later run resumes an interrupted one. Of several shards, each loads
-// the files of its partitions, and shard 0 also performs the steps before and after the load.
+// `restore`: loads a backup into an empty cluster, as a stream that is named after the backup.
+// Each step is idempotent, so a later run resumes an interrupted one.
 #include <xxhash.h>
+
+#include <atomic>
 
 #include "base/codec.h"
 #include "cli/commands.h"
@@ -10,7 +11,6 @@
 #include "tools/backup/backup_snapshot.h"
 #include "tools/event_sender.h"
 #include "tools/json_document.h"
-#include "tools/load/bulk_load.h"
 #include "tools/progress_bar.h"
 
 namespace epochgraph {
@@ -18,20 +18,12 @@ namespace {
 
 // Leaves room for the old cluster's later epochs even if this machine's clock is wrong.
 constexpr std::uint64_t kMinEpochJump = std::uint64_t{1} << 40;
-constexpr std::size_t kSuppressionBatchBytes = 16 << 10;
 
 struct RestoreOptions {
   ClientOptions client;
   std::string directory;
   std::size_t thread_count = get_default_sender_count();
   std::uint32_t retry_seconds = 60;
-  std::uint32_t wait_seconds = kDefaultWaitSeconds;
-  Shard shard;
-  bool is_abort = false;
-
-  BulkLoadOptions get_load_options() const {
-    return {client, shard, thread_count, retry_seconds * 1s, wait_seconds * 1s, "/v1/restore/load"};
-  }
 };
 
 // A cluster makes at most 1,000 epochs per second, and the result grows by one per microsecond. So
@@ -58,25 +50,15 @@ class Restore {
       : options_(options),
         retry_duration_(options.retry_seconds * 1s),
         client_(options.client),
-        load_(options.get_load_options()),
         manifest_(read_backup_manifest(options.directory)),
         stream_(get_stream_name(manifest_)) {}
 
   const BackupManifest& get_manifest() const { return manifest_; }
 
   // Returns a closed epoch that has the whole backup.
-  Epoch run_steps() { return options_.shard.index == 0 ? run_first_shard() : run_other_shard(); }
-
- private:
-  Epoch run_first_shard() {
+  Epoch run_steps() {
     const RestoreStatus status = fetch_restore_status(client_, retry_duration_);
     const bool is_resumed = status.record && status.record->stream == stream_;
-    const bool has_load = is_resumed && load_.fetch_status().phase != LoadPhase::kNone;
-    if (is_resumed && !status.is_complete && !has_load && fetch_position() > 0) {
-      throw_error(ErrorCode::kInvalidRequest,
-                  "an older version began this restore, so it cannot be resumed; restore into a "
-                  "new cluster");
-    }
     if (is_resumed) {
       fmt::print(stderr, "{}\n",
                  status.is_complete ? "This backup has already been restored."
@@ -85,66 +67,28 @@ class Restore {
     // Before the verification, which takes long: the empty graph must not look like the result.
     const RestoreRecord record = is_resumed ? *status.record : begin_restore();
     std::optional<BackupContents> contents;
-    const Status verification = catch_error([&] {
-      contents.emplace(options_.directory, manifest_, options_.thread_count, options_.shard);
-    });
+    const Status verification = catch_error(
+        [&] { contents.emplace(options_.directory, manifest_, options_.thread_count); });
     if (!verification && !is_resumed) {
       (void)client_.send_with_retries({"DELETE", "/v1/restore"}, retry_duration_);
     }
     get_or_throw(verification);
 
-    return run_resumable_steps([&] {
+    const Result<Epoch> epoch = catch_error([&] {
       if (!status.is_complete) {
-        if (!has_load) {
-          get_or_throw(client_.send_with_retries({"PUT", "/v1/schema", manifest_.schema_json},
-                                                 retry_duration_));
-          post_command("positions", AdvancePositions{record.gaps.back().first_epoch});
-        }
-        load_graph(*contents);
-        restore_suppressions(contents->get_suppression_records());
+        load_graph(*contents, record.gaps.back().first_epoch);
         restore_streams();
       }
-      return post_command("completion",
-                          RestoreCompletion{stream_, fetch_position(), manifest_.sources});
+      return post_command("completion", RestoreCompletion{stream_, contents->get_record_count(),
+                                                          manifest_.sources});
     });
-  }
-
-  Epoch run_other_shard() {
-    const BackupContents contents(options_.directory, manifest_, options_.thread_count,
-                                  options_.shard);
-    return run_resumable_steps([&] {
-      ProgressWait wait(options_.wait_seconds * 1s);
-      while (!fetch_own_status().is_complete && load_.fetch_status().stream != stream_) {
-        wait.sleep_until_next_poll("shard 0 to begin the load");
-      }
-      if (!fetch_own_status().is_complete) load_graph(contents);
-      while (!fetch_own_status().is_complete)
-        wait.sleep_until_next_poll("shard 0 to complete the restore");
-      return post_command("completion", RestoreCompletion{stream_, fetch_position()});
-    });
-  }
-
-  static Epoch run_resumable_steps(absl::FunctionRef<Epoch()> run_steps) {
-    const Result<Epoch> epoch = catch_error([&] { return run_steps(); });
     if (epoch) return *epoch;
     throw_error(epoch.get_error().code,
                 "{}\nThe restore is incomplete; run the same command again to resume it.",
                 epoch.get_error().message);
   }
 
-  RestoreStatus fetch_own_status() {
-    RestoreStatus status = fetch_restore_status(client_, retry_duration_);
-    if (!status.record || status.record->stream == stream_) return status;
-    throw_error(ErrorCode::kInvalidRequest, "the cluster has the restore of another backup than {}",
-                options_.directory);
-  }
-
-  std::uint64_t fetch_position() {
-    const JsonDocument positions(get_or_throw(
-        client_.send_with_retries({"GET", "/v1/streams/" + stream_}, retry_duration_)));
-    return positions["accepted_seq"].get_uint64();
-  }
-
+ private:
   // Returns the closed epoch from which the command holds.
   template <typename Body>
   Epoch post_command(std::string_view name, const Body& body) {
@@ -167,31 +111,49 @@ class Restore {
     return request.record;
   }
 
-  void load_graph(const BackupContents& contents) {
-    get_or_throw(load_.begin_load(stream_));
-    if (!load_.is_shard_finished()) {
-      ProgressBar progress("Loading", contents.get_record_count());
-      contents.produce_runs([&](std::size_t thread_index, const BackupRun& run) {
-        load_.send_run(thread_index, run.first_position, run.record_count, run.records);
-        progress.add_progress(run.record_count, run.record_count);
-      });
-      load_.finish_shard();
+  void load_graph(const BackupContents& contents, Epoch first_epoch) {
+    const JsonDocument positions(get_or_throw(
+        client_.send_with_retries({"GET", "/v1/streams/" + stream_}, retry_duration_)));
+    const std::uint64_t accepted_seq = positions["accepted_seq"].get_uint64();
+    if (accepted_seq == 0) {
+      get_or_throw(
+          client_.send_with_retries({"PUT", "/v1/schema", manifest_.schema_json}, retry_duration_));
+      post_command("positions", AdvancePositions{first_epoch});
     }
-    load_.commit_load();
+    std::vector<ApiClient> clients;
+    for (std::size_t index = 0; index < options_.thread_count; ++index) {
+      clients.emplace_back(options_.client, index);
+    }
+    const std::uint64_t record_count = contents.get_record_count();
+    ProgressBar progress("Loading", record_count - std::min(accepted_seq, record_count));
+    std::atomic<bool> has_failed = false;
+    contents.produce_records(
+        accepted_seq + 1, [&](std::size_t thread_index, const BackupRecords& block) {
+          get_or_throw(send_after_predecessors(retry_duration_, has_failed, [&] {
+            return send_records(clients[thread_index], block);
+          }));
+          progress.add_progress(block.record_count, block.record_count);
+        });
   }
 
-  // These go through the log, which admits no producer before the completion. A resumed restore
-  // appends them again, which changes no deadline.
-  void restore_suppressions(std::string_view records) {
-    std::uint64_t next_seq = fetch_position() + 1;
-    for (ByteReader reader(records); !reader.is_at_end();) {
-      const std::uint64_t first_seq = next_seq;
-      std::string batch;
-      for (; !reader.is_at_end() && batch.size() < kSuppressionBatchBytes; ++next_seq) {
-        ByteWriter(batch).write_string(reader.read_string());
-      }
-      post_command("records", RestoreBatch{stream_, first_seq, batch});
+  // Halves `block` until it fits the gateway's max_request_bytes.
+  Status send_records(ApiClient& client, const BackupRecords& block) const {
+    const Result<std::string> reply = client.send_with_retries(
+        {"POST", "/v1/restore/records",
+         encode_to_string(RestoreBatch{stream_, block.first_seq, block.records})},
+        retry_duration_);
+    if (reply) return {};
+    if (reply.get_error().code != ErrorCode::kRequestTooLarge || block.record_count == 1) {
+      return reply.get_error();
     }
+    const std::uint64_t head_count = block.record_count / 2;
+    ByteReader reader(block.records);
+    for (std::uint64_t index = 0; index < head_count; ++index) reader.read_string();
+    const std::string_view tail = reader.get_remaining();
+    const std::string_view head = block.records.substr(0, block.records.size() - tail.size());
+    RETURN_IF_ERROR(send_records(client, {block.first_seq, head_count, head}));
+    return send_records(client,
+                        {block.first_seq + head_count, block.record_count - head_count, tail});
   }
 
   void restore_streams() {
@@ -211,25 +173,11 @@ class Restore {
   const RestoreOptions& options_;
   const Duration retry_duration_;
   ApiClient client_;
-  BulkLoad load_;
   const BackupManifest manifest_;
   const std::string stream_;
 };
 
-void abort_restore(const RestoreOptions& options) {
-  ApiClient client(options.client);
-  if (!fetch_restore_status(client, options.retry_seconds * 1s).record) {
-    fmt::print("No restore is in progress.\n");
-    return;
-  }
-  BulkLoad(options.get_load_options()).abort_load();
-  get_or_throw(client.send_with_retries({"DELETE", "/v1/restore"}, options.retry_seconds * 1s));
-  fmt::print("The incomplete restore is discarded.\n");
-}
-
 void restore_backup(const RestoreOptions& options) {
-  if (options.is_abort) return abort_restore(options);
-  if (options.directory.empty()) throw CLI::RequiredError("--from");
   const auto start_time = std::chrono::steady_clock::now();
   Restore restore(options);
   const Epoch epoch = restore.run_steps();
@@ -247,12 +195,9 @@ void restore_backup(const RestoreOptions& options) {
 void add_restore_command(CLI::App& app) {
   CLI::App& command = *app.add_subcommand("restore", "Load a backup into an empty cluster");
   RestoreOptions& options = bind_command(command, restore_backup);
-  command.add_option("--from", options.directory, "The backup")->type_name("DIR");
-  command.add_flag("--abort", options.is_abort, "Discard an incomplete restore");
-  add_shard_options(command, options.shard);
+  command.add_option("--from", options.directory, "The backup")->type_name("DIR")->required();
   add_thread_option(command, options.thread_count, "Requests in flight");
   add_retry_option(command, options.retry_seconds);
-  add_wait_option(command, options.wait_seconds);
   add_client_options(command, options.client);
 }
 

@@ -11,15 +11,12 @@ constexpr Duration kRetryDuration = 10s;
 struct SchemaOptions {
   ClientOptions client;
   std::string path;
-  bool allows_data_loss = false;
 };
 
 void run_schema_command(const SchemaOptions& options) {
   ApiClient client(options.client);
   const std::string schema = options.path.empty() ? "" : read_text_file(options.path);
-  const ApiRequest request{
-      options.path.empty() ? "GET" : "PUT",
-      options.allows_data_loss ? "/v1/schema?allow_data_loss=true" : "/v1/schema", schema};
+  const ApiRequest request{options.path.empty() ? "GET" : "PUT", "/v1/schema", schema};
   fmt::print("{}\n", get_or_throw(client.send_with_retries(request, kRetryDuration)));
 }
 
@@ -29,17 +26,11 @@ void add_schema_command(CLI::App& app) {
   CLI::App& command =
       *app.add_subcommand("schema", "Apply a schema file, or print the current schema");
   SchemaOptions& options = bind_command(command, run_schema_command);
-  CLI::Option* file_option =
-      command.add_option("file", options.path, "The whole schema in JSON; - for standard input")
-          ->type_name("FILE");
-  command
-      .add_flag("--allow-data-loss", options.allows_data_loss,
-                "Allow dropping a property or an edge type, and adding or shortening a ttl")
-      ->needs(file_option);
+  command.add_option("file", options.path, "The whole schema in JSON; - for standard input")
+      ->type_name("FILE");
   add_client_options(command, options.client);
   command.footer(
-      "A later schema may add labels, edge types, endpoints, properties, indexes and merge rules,\n"
-      "drop indexes, and lengthen or remove a ttl.\n\n"
+      "A later schema may add labels, edge types, endpoints, properties and indexes.\n\n"
       "Example file:\n"
       R"(  {"nodes": {"Account": {"id": "int", "props": {"country": "string"}}},)"
       "\n"

@@ -8,7 +8,6 @@
 #include <vector>
 
 #include "gateway/gateway.h"
-#include "rpc/epoch_time_messages.h"
 #include "rpc/gateway_messages.h"
 #include "rpc/read_messages.h"
 #include "rpc/status_messages.h"
@@ -41,7 +40,6 @@ class FakeCluster {
           [&context](ServerId sender, ServerReportRequest&& request) {
             context.messenger.send_message(sender, ServerReport{request.request_id, "9.9", {}});
           });
-      serve_epoch_time(context.messenger, [] { return SimulatedLoop::kStartWallTime; });
       if (server.is_sequencer) add_sequencer(context);
       if (server.is_storage) add_storage(context);
     }

@@ -3,7 +3,6 @@
 #include "gateway/deadline.h"
 #include "gateway/ingest/ingester.h"
 #include "gateway/ingest/stream_state_reader.h"
-#include "gateway/load/load_coordinator.h"
 #include "gateway/query/partition_exporter.h"
 #include "gateway/query/query_coordinator.h"
 #include "gateway/status/link_monitor.h"
@@ -34,7 +33,6 @@ struct Gateway::Components {
   ViewWaiters waiters{context.loop, view};
   LeaderSubmitter submitter{context, view};
   Ingester ingester{context.loop, settings, view, waiters, submitter, metrics};
-  LoadCoordinator loads{context, settings, view, waiters, submitter};
   StorageConnector connector{context, view};
   StatusCollector collector{context, view, [this](ServerId server) {
                               dispatcher.record_activity(server, context.loop.get_time());
@@ -271,8 +269,7 @@ Status Gateway::check_readiness() const {
     return make_error(ErrorCode::kUnavailable, "this gateway is draining or not in the cluster");
   }
   if (is_link_faulty()) {
-    return make_error(ErrorCode::kUnavailable,
-                      "this gateway's network link loses packets or is saturated");
+    return make_error(ErrorCode::kUnavailable, "this gateway's network link loses packets");
   }
   if (timeline.get_closed_epoch() == Epoch()) {
     return make_error(ErrorCode::kUnavailable, "this gateway has not yet seen an epoch close");
@@ -304,8 +301,6 @@ CatalogPtr Gateway::get_catalog() const { return components_->view.get_configure
 EventLoop& Gateway::get_loop() const { return components_->context.loop; }
 
 const ClusterView& Gateway::get_view() const { return components_->view; }
-
-LoadCoordinator& Gateway::get_loads() { return components_->loads; }
 
 LeaderSubmitter& Gateway::get_submitter() { return components_->submitter; }
 

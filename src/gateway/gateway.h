@@ -31,7 +31,6 @@ namespace epochgraph {
 
 class ClusterView;
 class LeaderSubmitter;
-class LoadCoordinator;
 
 class Gateway {
  public:
@@ -79,9 +78,6 @@ class Gateway {
                       absl::AnyInvocable<void(Result<StreamStatePage>)> callback);
   // Sends `lease` to every storage server.
   void lease_epoch(const EpochLease& lease);
-
-  // The operations of a bulk load.
-  LoadCoordinator& get_loads();
 
   // Never fails: the summary then says what is unreachable.
   // It lists only streams whose names start with `stream_prefix`.

@@ -84,7 +84,6 @@ bool Partition::has_maintenance_work() const {
   const Store& store = components_->store;
   return store.has_expired_versions() || components_->builder.has_work() ||
          components_->sweeper.has_work() || components_->compactor.has_work() ||
-         components_->schema_purger.has_work() ||
          std::ranges::any_of(store.indexes, [&](const auto& entry) {
            return entry.second.has_expired_entries(store.epochs.front().end);
          });
@@ -98,8 +97,6 @@ void Partition::run_maintenance_step(WorkBudget budget) {
     index.erase_expired_entries(store.epochs.front().end, budget);
   if (budget > 0 && components_->builder.has_work()) components_->builder.run_step(budget);
   if (budget > 0 && components_->compactor.has_work()) components_->compactor.run_step(budget);
-  if (budget > 0 && components_->schema_purger.has_work())
-    components_->schema_purger.run_step(budget);
   if (budget > 0 && components_->sweeper.has_work()) components_->sweeper.run_step(budget);
 }
 
@@ -121,17 +118,13 @@ bool Partition::is_fragment_ready(const NodeKey& key) const {
 
 Epoch Partition::get_prepared_epoch() const {
   Epoch prepared_epoch = get_applied_epoch();
-  for (const auto& [key, prepare_epoch] : components_->store.hubs.get_unbuilt_fragments())
+  for (const auto& [key, prepare_epoch] : components_->store.unbuilt_fragments)
     prepared_epoch = std::min(prepared_epoch, prepare_epoch - 1);
   return prepared_epoch;
 }
 
 std::vector<HubCandidate> Partition::take_hub_candidates() {
   return components_->applier.take_hub_candidates();
-}
-
-std::vector<FragmentLoad> Partition::take_fragment_loads(std::size_t max_count) {
-  return components_->load_sampler.take_loads(components_->store, max_count);
 }
 
 std::vector<IndexStatistics> Partition::take_index_statistics() {
@@ -150,7 +143,6 @@ PartitionStatistics Partition::get_statistics() const {
       .half_edge_count = store.row_count,
       .tombstone_count = store.tombstones.get_size(),
       .applied_record_count = components_->applier.get_record_count(),
-      .suppressed_event_count = components_->applier.get_suppressed_count(),
       .graph_bytes = store.arena.get_reserved_bytes(),
       .graph_used_bytes = store.arena.get_used_bytes(),
       .version_bytes = store.log.get_reserved_bytes() + store.node_history.index.estimate_bytes() +

@@ -17,7 +17,6 @@
 #include "base/result.h"
 #include "base/shared_latch.h"
 #include "base/time.h"
-#include "graph/hubs/fragment_load.h"
 #include "graph/memory/memory_region.h"
 #include "graph/nodes/replicated_store_pool.h"
 #include "graph/scan.h"
@@ -32,9 +31,8 @@ struct PartitionStatistics {
   std::uint64_t node_count = 0;
   std::uint64_t half_edge_count = 0;
   std::uint64_t tombstone_count = 0;
-  std::uint64_t applied_record_count = 0;    // Since this object was created.
-  std::uint64_t suppressed_event_count = 0;  // Likewise. Only one partition counts an event.
-  std::uint64_t graph_bytes = 0;             // Reserved for nodes and edges, free space included.
+  std::uint64_t applied_record_count = 0;  // Since this object was created.
+  std::uint64_t graph_bytes = 0;           // Reserved for nodes and edges, free space included.
   std::uint64_t graph_used_bytes = 0;
   std::uint64_t version_bytes = 0;
   std::uint64_t index_bytes = 0;
@@ -111,15 +109,12 @@ class Partition {
   // Returns the updated nodes with thousands of edges, and a sample of the other updated nodes,
   // in no specified order. The caller calls it periodically, since the sample grows until then.
   std::vector<HubCandidate> take_hub_candidates();
-  // See FragmentLoadSampler.
-  std::vector<FragmentLoad> take_fragment_loads(std::size_t max_count);
 
   PartitionStatistics get_statistics() const;
   // Omits the indexes that are being built.
   std::vector<IndexStatistics> take_index_statistics();
 
  private:
-  friend class BulkBuilder;
   friend class CheckpointWriter;
   friend class CheckpointLoader;
   struct Components;

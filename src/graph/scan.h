@@ -82,8 +82,6 @@ struct EdgeScan {
   EdgeBatch* batch = nullptr;
   // Visits the edges from the last to the first. The filters may be narrowed between calls.
   bool is_descending = false;
-  // Also visits the rows that the owner of Catalog::merging_node has collected so far.
-  bool includes_merge_copies = false;
 };
 
 // Nodes that a label scan may skip: it can still visit some of them.
@@ -102,13 +100,12 @@ enum class IndexOrder : std::uint8_t { kAny, kAscending, kDescending };
 
 // The position of a scan, as a key. It stays exact while later epochs are applied and maintenance
 // runs. A default cursor is at the start; resume with the same epoch and parameters. It is valid on
-// every replica of the partition, subject to Snapshot::can_scan_index and can_resume_edge_scan.
+// every replica of the partition, subject to Snapshot::can_scan_index.
 struct ScanCursor {
   enum class State : std::uint8_t { kStart, kInTable, kInIndex, kDone };
 
   State state = State::kStart;
   std::array<std::uint64_t, 4> position{};
-  std::uint64_t edge_order = 0;  // See EdgeOrderHistory.
 
   bool is_done() const { return state == State::kDone; }
   // After a visitor has suspended scan_nodes or scan_edges, these make the scan resume with the

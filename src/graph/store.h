@@ -5,7 +5,6 @@
 #include <absl/functional/function_ref.h>
 
 #include <array>
-#include <bitset>
 #include <cstdint>
 #include <deque>
 #include <map>
@@ -19,8 +18,6 @@
 #include "graph/adjacency/edge_row.h"
 #include "graph/adjacency/list_index.h"
 #include "graph/apply/record_digest.h"
-#include "graph/hubs/hub_table.h"
-#include "graph/maintenance/edge_order_history.h"
 #include "graph/memory/arena.h"
 #include "graph/memory/undo_log.h"
 #include "graph/nodes/node_history.h"
@@ -44,7 +41,7 @@ struct EpochState {
 enum class NodeRole : std::uint8_t {
   kOwned,
   kRemote,    // Only in checkpoints of version 1: the replicated properties of another's node.
-  kFragment,  // The edges between a split node and the nodes that are owned here; see HubTable.
+  kFragment,  // The edges between another partition's split node and nodes that are owned here.
 };
 inline constexpr std::array kNodeRoles{NodeRole::kOwned, NodeRole::kFragment};
 
@@ -83,8 +80,7 @@ struct Store {
                       const EpochState& state) const {
     return node_history.get_property(log, record, property, state.end);
   }
-  // Visits the non-null properties that a read of `record` at the epoch can see, in their order,
-  // and the versions of latest_by.
+  // Visits the non-null properties that a read of `record` at the epoch can see, in their order.
   void visit_properties(const NodeRecord& record, const EpochState& state, WorkBudget& budget,
                         absl::FunctionRef<void(const PropertyUpdate&)> visitor) const;
   // Includes deleted nodes that await their purge.
@@ -100,13 +96,10 @@ struct Store {
   bool is_placed_here(const Catalog& version, const NodeKey& node, const NodeKey& neighbor) const {
     return get_edge_placement(version, node, neighbor).outgoing_half == id;
   }
-  // The same for the newest catalog, but also true for the halves that a merge collects here.
-  bool is_maintained_here(const NodeKey& node, const NodeKey& neighbor) const {
-    return is_owner(node) && (catalog->split_nodes.empty() || catalog->merging_node == node ||
-                              is_placed_here(*catalog, node, neighbor));
-  }
-  bool is_fragment_ready(const NodeKey& key, UndoPosition end) const {
-    return is_owner(key) || hubs.is_fragment_built(key, end);
+  bool is_fragment_ready(const NodeKey& key, UndoPosition end) const;
+  void mark_fragment_ready(const NodeKey& key, UndoPosition position) {
+    fragment_ready_positions.at(key) = position;
+    unbuilt_fragments.erase(key);
   }
 
   // True if no completed epoch can see a row of `edge_type` with `id`.
@@ -116,11 +109,6 @@ struct Store {
   void record_edge_id(EdgeTypeId edge_type, std::int64_t id) {
     edge_ids[edge_type.value].record_id(id, epochs.back().end, log);
   }
-  // Two replicas with the same result order the rows of `edge_type` equally at the epoch.
-  std::uint64_t get_edge_order(EdgeTypeId edge_type, const EpochState& state) const {
-    return has_dropped_times ? find_edge_order(edge_type, state) : EdgeOrderHistory::kTimeOrder;
-  }
-  std::uint64_t find_edge_order(EdgeTypeId edge_type, const EpochState& state) const;
   // Frees a text cell once the horizon has passed all undo records that may refer to it.
   void retire_text(const Cell& cell) { retired_texts.push_back({log.get_end(), cell.value}); }
   // Versions are undo records, their index entries, and retired strings.
@@ -128,20 +116,10 @@ struct Store {
   void free_expired_versions(WorkBudget& budget);
   // Notes a change that may leave garbage once the horizon has passed it.
   void request_sweep();
-  // Accepts the rows that have not expired at the epoch of `state`. Nullopt if it has no TTL.
-  std::optional<CellFilter> make_ttl_filter(EdgeTypeId edge_type, const EpochState& state) const {
-    if (state.catalog != catalog)
-      return make_ttl_filter(edge_type, *state.catalog, state.timestamp);
-    const RowLayout& layout = layouts[edge_type.value];
-    return layout.ttl ? std::optional(layout.make_ttl_filter(state.timestamp)) : std::nullopt;
-  }
-  std::optional<CellFilter> make_ttl_filter(EdgeTypeId edge_type, const Catalog& version,
-                                            TimestampMs timestamp) const;
   // Records the smallest non-null TTL cell of some rows.
   void record_expiry(const RowLayout& layout, std::int64_t ttl_cell);
 
   const PartitionId id;
-  bool has_dropped_times = false;  // has_dropped_time has been true for an edge type.
   Arena arena;
   UndoLog log;
   NodeHistory node_history;
@@ -154,14 +132,13 @@ struct Store {
   std::vector<EdgeIdHistory> edge_ids;  // Indexed by EdgeTypeId.
   std::array<std::vector<NodeTable>, kNodeRoles.size()> tables;  // By role index and LabelId.
   std::map<std::pair<LabelId, PropertyId>, PropertyIndex> indexes;
-  HubTable hubs;
+  // For each of Catalog::split_nodes that is owned elsewhere; kNever while it is being built.
+  absl::flat_hash_map<NodeKey, UndoPosition> fragment_ready_positions;
+  std::map<NodeKey, Epoch> unbuilt_fragments;  // Those that are being built, with prepare_epoch.
   ReplicatedView replicated;
   TombstoneSet tombstones;
   ListIndexSet list_indexes;
   std::uint64_t row_count = 0;
-  // The increasing positions of the catalogs that dropped properties whose values may remain.
-  std::vector<UndoPosition> property_drops;
-  EdgeOrderHistory edge_orders;
 
   UndoPosition first_sweep_request = kNever;
   UndoPosition last_sweep_request = kBeforeAll;
@@ -177,7 +154,6 @@ struct NodeHashRange {
 // Enumerates node keys across updates. It yields every key that stays in its table throughout.
 class NodeWalker {
  public:
-  using LabelSet = std::bitset<kMaxLabelCount>;
   struct Item {
     NodeRole role;
     NodeKey key;
@@ -187,12 +163,6 @@ class NodeWalker {
   NodeWalker(const Store& store, std::span<const NodeRole> roles, NodeHashRange range = {})
       : store_(&store), roles_(roles), range_(range), position_{range.first} {}
 
-  // Skips the nodes of other labels, and prefetches only the lists of `neighbor_labels`.
-  void select_labels(const LabelSet& node_labels, const LabelSet& neighbor_labels) {
-    skipped_labels_ = ~node_labels;
-    skipped_neighbor_labels_ = ~neighbor_labels;
-  }
-
   // Null at the end. The same item is returned until pop_item.
   const Item* peek_item(WorkBudget& budget);
   void pop_item() { items_.pop_back(); }
@@ -201,8 +171,6 @@ class NodeWalker {
   const Store* store_;
   std::span<const NodeRole> roles_;
   NodeHashRange range_;
-  LabelSet skipped_labels_;
-  LabelSet skipped_neighbor_labels_;
   LabelId label_;
   NodeTable::Position position_;
   std::vector<NodeTable::Entry> entries_;

@@ -6,8 +6,7 @@
 #include <random>
 #include <set>
 
-#include "graph/test_schema_changes.h"
-#include "model/suppression.h"
+#include "graph/test_support.h"
 
 namespace epochgraph::graph_test {
 
@@ -29,23 +28,15 @@ class RandomWorkload {
     return values[choose_index(values.size())];
   }
 
-  // Adds merge rules, suppress_for, TTL changes and drops. Some records then have dropped
-  // properties or edge types, or lack a version, like those that are in flight during a change.
-  void enable_schema_changes() { has_schema_changes_ = catalog_.has_suppressions = true; }
-
   const Catalog& get_catalog() const { return catalog_; }
-  void set_catalog(Catalog catalog) { catalog_ = std::move(catalog); }
   TimestampMs get_timestamp() const { return timestamp_; }
 
   // Advances the time, and returns true if it also changed the catalog.
   bool begin_epoch(Epoch epoch) {
     timestamp_ += static_cast<TimestampMs>(1 + choose_index(10));
     const Catalog old = catalog_;
-    if (has_schema_changes_) {
-      if (epoch.value % 40 < 20) catalog_ = change_schema_randomly(random_, catalog_);
-    } else if (choose_one_in(25)) {
+    if (choose_one_in(25))
       catalog_ = *apply_schema(catalog_, *parse_schema_json(make_schema_json(true)));
-    }
     if (choose_one_in(60) && !catalog_.replicated_properties.empty())
       catalog_.replicated_properties.pop_back();
     if (choose_one_in(5)) change_splits(epoch);
@@ -60,11 +51,6 @@ class RandomWorkload {
     return {label, make_id(catalog_.schema.get_label(label).id_type, number)};
   }
 
-  EdgeTypeId choose_edge_type(const Schema& schema) {
-    const EdgeTypeId type(choose_index(schema.edge_types.size()));
-    return schema.get_edge_type(type).is_dropped ? choose_edge_type(schema) : type;
-  }
-
   Scalar choose_edge_id(ScalarType type) {
     return make_edge_id(type, choose_index(edge_id_count_));
   }
@@ -75,9 +61,6 @@ class RandomWorkload {
     record.node = choose_node(LabelId(choose_index(schema.labels.size())));
     if (choose_one_in(node_delete_period_)) {
       record.operation = Operation::kDeleteNode;
-      if (has_schema_changes_ && choose_one_in(2))
-        record.properties.push_back(
-            {kSuppressionProperty, Scalar::make_int(choose_from<std::int64_t>({1, 8, 40}))});
     } else if (choose_one_in(5)) {
       record.operation = Operation::kUpsertNode;
       add_properties(schema.get_label(record.node.label).properties, std::nullopt, record);
@@ -85,7 +68,7 @@ class RandomWorkload {
       record = choose_one_in(4) ? edges_.back() : choose_from(edges_);
       finish_edge(choose_one_in(2), record);
     } else {
-      record.edge_type = choose_edge_type(schema);
+      record.edge_type = EdgeTypeId(choose_index(schema.edge_types.size()));
       const EdgeTypeDefinition& type = schema.get_edge_type(record.edge_type);
       const EndpointPair endpoints = choose_from(type.endpoints);
       record.node = choose_node(endpoints.from);
@@ -200,13 +183,8 @@ class RandomWorkload {
                       std::optional<PropertyId> required, Record& record) {
     std::set<PropertyId> properties;
     if (required) properties.insert(*required);
-    for (std::size_t count = choose_index(4); count > 0; --count) {
-      const PropertyId property = choose_property(definitions.size());
-      const PropertyDefinition& definition = definitions[property.value];
-      if (!definition.is_hidden() || definition.is_dropped) properties.insert(property);
-      if (definition.merge_rule == MergeRule::kLatestBy && !choose_one_in(10))
-        properties.insert(definition.order_property);
-    }
+    for (std::size_t count = choose_index(4); count > 0; --count)
+      properties.insert(choose_property(definitions.size()));
     for (const PropertyId property : properties) {
       record.properties.push_back(
           {property, choose_one_in(6) ? Scalar{} : choose_value(definitions[property.value].type)});
@@ -225,23 +203,19 @@ class RandomWorkload {
     add_properties(type.properties, required, record);
   }
 
-  // Prepares a node, or cuts some over whether or not the replicas are ready, or abandons one.
+  // Prepares a node, or cuts one over whether or not the replicas are ready, or abandons one.
   void change_splits(Epoch epoch) {
     const NodeReference node = choose_node(LabelId(choose_index(catalog_.schema.labels.size())));
     const NodeKey key = catalog_.make_key(node.label, node.id);
-    std::vector<SplitNode> splits = catalog_.split_nodes.get_nodes();
+    std::vector<SplitNode>& splits = catalog_.split_nodes;
     const auto found = std::ranges::lower_bound(splits, key, {}, &SplitNode::key);
     if (found == splits.end() || found->key != key) {
       splits.insert(found, {key, epoch, Epoch()});
     } else if (found->cutover_epoch == Epoch() && choose_one_in(3)) {
       splits.erase(found);
     } else if (found->cutover_epoch == Epoch()) {
-      for (SplitNode& split : splits) {
-        if (split.cutover_epoch == Epoch() && (split.key == key || choose_one_in(3)))
-          split.cutover_epoch = epoch;
-      }
+      found->cutover_epoch = epoch;
     }
-    catalog_.split_nodes = SplitNodeSet(std::move(splits));
   }
 
   std::mt19937_64 random_;
@@ -251,7 +225,6 @@ class RandomWorkload {
   std::size_t edge_id_count_;
   bool has_increasing_edge_ids_;
   bool has_wide_edge_ids_;
-  bool has_schema_changes_ = false;
   std::size_t node_delete_period_;
   std::set<std::string> texts_;
   std::vector<Record> edges_;

@@ -20,12 +20,9 @@ using MessageChannel = std::uint16_t;
 
 inline constexpr std::size_t kMaxMessageBytes = std::size_t{256} << 20;
 
-inline constexpr Duration kPacketLossSampleInterval = 250ms;
-
 struct PacketLoss {
   int active_connection_count = 0;
-  int lossy_connection_count = 0;  // Active ones that lose a noticeable share in either direction.
-  int degraded_connection_count = 0;  // Active ones that lose less than that.
+  int lossy_connection_count = 0;  // Active ones that lose a noticeable share of what they send.
 };
 
 class NetworkHandler {
@@ -57,7 +54,7 @@ class Network {
   virtual std::size_t get_queued_bytes(ServerId peer) const = 0;
   // True if a part of a message that is still incomplete arrived at or after `since`.
   virtual bool is_receiving(ServerId peer, MessageChannel channel, MonotonicTime since) const = 0;
-  // Covers the last few calls, so one caller calls it every kPacketLossSampleInterval.
+  // Covers the time of the last few calls, so there is one caller, with a regular interval.
   virtual PacketLoss sample_packet_loss() = 0;
 };
 

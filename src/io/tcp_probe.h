@@ -19,12 +19,10 @@ TcpPathState probe_tcp_path(int descriptor);
 // The smallest round-trip time seen on an established connection; zero if unknown.
 Duration get_min_round_trip_time(int descriptor);
 
-// Totals of a connection's data segments, which wrap around.
+// Totals of a connection, which wrap around.
 struct TcpSegmentCounts {
   std::uint32_t sent = 0;
   std::uint32_t lost = 0;  // Retransmitted, and not reported by the peer as duplicates.
-  std::uint32_t received = 0;
-  std::uint32_t out_of_order = 0;  // Received while an earlier segment was missing.
 };
 
 TcpSegmentCounts count_tcp_segments(int descriptor);

@@ -97,7 +97,6 @@ class Member {
     LogIndex rejoin_index = 0;
     std::uint64_t read_round = 0;
     std::optional<AppendReply> pending_reply;
-    MonotonicTime reply_deadline;
     ServerId reply_receiver;
     LogIndex snapshot_index = 0;
     std::string snapshot_bytes;
@@ -130,8 +129,7 @@ class Member {
 
   // member_follower.cc
   bool accept_leader(ServerId sender, const MessageHeader& header);
-  // The reply is sent within `max_delay`.
-  AppendReply& schedule_reply(Duration max_delay = {});
+  AppendReply& schedule_reply();
   void append_leader_entries(AppendRequest& request);
   void follow_commit_index(LogIndex leader_commit_index);
   void install_snapshot(Snapshot snapshot);

@@ -30,23 +30,13 @@ bool Member::accept_leader(ServerId sender, const MessageHeader& header) {
   return true;
 }
 
-AppendReply& Member::schedule_reply(Duration max_delay) {
-  if (!follower_.pending_reply) {
-    follower_.pending_reply.emplace();
-    follower_.reply_deadline = MonotonicTime::max();
-  }
-  follower_.reply_deadline = std::min(follower_.reply_deadline, now_ + max_delay);
-  return *follower_.pending_reply;
+AppendReply& Member::schedule_reply() {
+  return follower_.pending_reply ? *follower_.pending_reply : follower_.pending_reply.emplace();
 }
 
 void Member::process_message(ServerId sender, AppendRequest& request) {
   if (!accept_leader(sender, request.header)) return;
-  const bool is_commit_notice =
-      request.commit_index > commit_index_ && request.read_round <= follower_.read_round;
-  const bool can_delay_reply = !is_recovering_ &&
-                               request.previous_index == follower_.matched_index &&
-                               (!request.entries.empty() || is_commit_notice);
-  AppendReply& reply = schedule_reply(can_delay_reply ? options_.max_piggyback_delay : Duration());
+  AppendReply& reply = schedule_reply();
   follower_.read_round = std::max(follower_.read_round, request.read_round);
   if (request.rejoin_nonce == self_.nonce && follower_.rejoin_index == 0) {
     follower_.rejoin_index = request.rejoin_index;

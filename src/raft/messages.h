@@ -117,8 +117,7 @@ struct Heartbeat {
   std::uint64_t read_round = 0;
 };
 
-// Sent when more of the log is durable, and for each request. After a request with entries or a new
-// commit index, it waits up to max_piggyback_delay for the next write to complete.
+// Sent at once for each request, and again when more of the log is durable.
 struct AppendReply {
   static constexpr MessageType kType = 23;
   MessageHeader header;

@@ -1,7 +1,6 @@
 #include "raft/replicator.h"
 
 #include <algorithm>
-#include <utility>
 
 namespace epochgraph::raft {
 
@@ -142,12 +141,7 @@ UplinkSample Replicator::sample_uplink(const LeaderState& leader, MonotonicTime 
 }
 
 std::uint64_t Replicator::request_read_round() {
-  round_deadline_ = MonotonicTime::min();
-  return read_round_ + 1;
-}
-
-std::uint64_t Replicator::request_piggybacked_round(MonotonicTime now) {
-  if (!round_deadline_) round_deadline_ = now + options_.max_piggyback_delay;
+  is_round_requested_ = true;
   return read_round_ + 1;
 }
 
@@ -160,13 +154,9 @@ bool Replicator::is_round_confirmed(const LeaderState& leader, std::uint64_t rou
 
 void Replicator::append_messages(const LeaderState& leader, MonotonicTime now,
                                  std::vector<OutgoingMessage>& messages) {
-  const bool has_new_entry =
-      std::exchange(offered_index_, log_.get_last_index()) < log_.get_last_index();
-  // Without an entry, one round at a time bounds the message rate by the round trip.
-  if (round_deadline_ &&
-      (has_new_entry || (now >= *round_deadline_ &&
-                         (read_round_ == 0 || is_round_confirmed(leader, read_round_))))) {
-    round_deadline_.reset();
+  // One round at a time bounds the message rate by the round trip, whatever the request rate.
+  if (is_round_requested_ && (read_round_ == 0 || is_round_confirmed(leader, read_round_))) {
+    is_round_requested_ = false;
     ++read_round_;
   }
   if (snapshot_ && snapshot_->prefix.index != log_.get_base().index) snapshot_.reset();

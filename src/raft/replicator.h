@@ -46,8 +46,6 @@ class Replicator {
 
   // Returns a round that begins after this call.
   std::uint64_t request_read_round();
-  // The same, but the round waits up to max_piggyback_delay for the next entry.
-  std::uint64_t request_piggybacked_round(MonotonicTime now);
   bool is_round_confirmed(const LeaderState& leader, std::uint64_t round) const;
 
   // True while a follower waits for the snapshot at the log's base.
@@ -94,8 +92,7 @@ class Replicator {
   LogIndex first_index_;
   std::map<ServerId, Follower> followers_;
   std::uint64_t read_round_ = 0;
-  std::optional<MonotonicTime> round_deadline_;  // Of the start of a requested round.
-  LogIndex offered_index_ = 0;                   // The last index at the last append_messages.
+  bool is_round_requested_ = false;
   std::optional<Snapshot> snapshot_;
   bool needs_snapshot_ = false;
 };

@@ -28,8 +28,6 @@
 #include "base/time.h"
 #include "io/network.h"
 #include "model/catalog.h"
-#include "model/event_hash.h"
-#include "rpc/load_command.h"
 #include "rpc/log_messages.h"
 
 namespace epochgraph {
@@ -83,16 +81,10 @@ struct SubmitBatch {
   std::string_view records;              // A record sequence, with noops.
   std::vector<MetadataUpdate> metadata;  // Applied in the same epoch as the new events.
   std::optional<MetadataCondition> condition;
-  // Of the catalog with which the events were validated. If it is set, and a later schema makes a
-  // new event invalid, the batch is refused with kUnavailable and kStaleSchemaErrorField.
-  std::optional<Epoch> catalog_version;
-  std::vector<AlternativeHash> alternative_hashes;  // By increasing seq.
 };
-inline constexpr const char* kStaleSchemaErrorField = "catalog_epoch";
 
 struct ExtendSchema {
   Schema schema;
-  bool allows_data_loss = false;
 };
 struct UpdateMetadata {
   std::vector<MetadataUpdate> updates;
@@ -105,10 +97,6 @@ struct StreamPosition {
 };
 // A restore loads its data through a stream with this prefix, which positions and the status omit.
 inline constexpr std::string_view kRestoreStreamPrefix = "epochgraph-restore-";
-// A restore is incomplete while the metadata has this key and this stream has no position.
-inline constexpr std::string_view kRestoreRecordKey = "restore";
-inline constexpr std::string_view kRestoreCompletionStream = "epochgraph-restore-completion";
-static_assert(kRestoreCompletionStream.starts_with(kRestoreStreamPrefix));
 struct SavedStream {
   std::string stream;
   std::uint64_t position = 0;
@@ -143,7 +131,7 @@ struct ConfirmTime {
 };
 // Append only.
 using Command = std::variant<ExtendSchema, UpdateMetadata, AdvancePositions, AddServer, DrainServer,
-                             RemoveServer, RebalanceReplicas, ConfirmTime, ChangeLoad>;
+                             RemoveServer, RebalanceReplicas, ConfirmTime>;
 
 struct SubmitCommand {
   static constexpr MessageType kType = 72;
@@ -175,8 +163,6 @@ struct SubmitReply {
 struct FreshnessProbe {
   static constexpr MessageType kType = 74;
   std::uint64_t probe_id = 0;  // Unique across the gateway's restarts.
-  // Its round may wait a few milliseconds for the next entry, which saves the round's messages.
-  bool is_periodic = false;
 };
 
 struct FreshnessReply {

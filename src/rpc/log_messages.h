@@ -14,9 +14,6 @@
 // Progress. A server sends ProgressReport to each member at which it has a subscription (to any
 // member if it has none) when an epoch becomes durable, and at least every kMaxReportInterval. A
 // member forwards reports to the other members, and every member derives the closed epoch.
-// If the deliveries of its only subscription name a leader, the server reports directly to that
-// leader, which feeds the gateways. The other path is then a fallback, and each of its two hops
-// runs once per kFallbackReportInterval.
 #pragma once
 
 #include <cstdint>
@@ -35,7 +32,6 @@ namespace epochgraph {
 
 inline constexpr Duration kSubscriptionTimeout = 400ms;
 inline constexpr Duration kMaxReportInterval = 250ms;
-inline constexpr Duration kFallbackReportInterval = 50ms;
 
 // Identifies an epoch and all epochs before it. The default value is the position of epoch 0.
 struct EpochPosition {
@@ -80,9 +76,6 @@ struct EpochDelivery {
   Epoch horizon;  // The oldest epoch that must stay readable.
   // If not 0, this many SliceParts have carried the slices of the only epoch.
   std::uint32_t part_count = 0;
-  std::optional<ServerId> leader;  // Present if it takes direct reports.
-  // So much of the window is in use that the member needs each report without a delay.
-  bool is_window_low = false;
 };
 
 // The next records of the slice of `partition` in the subscription's next epoch.
@@ -157,13 +150,6 @@ struct HeadroomReport {
   bool is_loading = false;  // From its disk, so the measurement lacks a part of the graph.
 };
 
-struct DirectRoute {
-  ServerId leader;
-  // The last one received. A leader whose log lacks it ignores the report.
-  EpochPosition position;
-  bool is_window_low = false;  // See EpochDelivery.
-};
-
 // Replaces the server's previous report, so it lists all hosted partitions, as learner too.
 struct ProgressReport {
   static constexpr MessageType kType = 54;
@@ -173,7 +159,6 @@ struct ProgressReport {
   std::vector<ReplicaProgress> replicas;
   std::vector<SubscriptionProgress> subscriptions;  // All of the server's, at any member.
   std::optional<HeadroomReport> headroom;           // In the first report after each measurement.
-  std::optional<DirectRoute> direct_route;  // Present if the server sent the report to the leader.
 };
 
 enum class DigestKind : std::uint8_t {
@@ -194,6 +179,8 @@ struct ReplicaDigest {
 struct ReplicaStatistics {
   static constexpr MessageType kType = 55;
   std::vector<ReplicaDigest> digests;
+  // Unsplit nodes above the server's size or update rate threshold, the busiest first.
+  std::vector<NodeKey> hub_candidates;
   std::vector<IndexStatistics> indexes;  // Of the serving replicas.
 };
 

@@ -1,5 +1,7 @@
-// Estimates from a TCP connection's counters whether it loses packets in either direction.
+// Estimates from a TCP connection's counters whether the packets that it sends get lost.
 #pragma once
+
+#include <algorithm>
 
 #include "io/network.h"
 #include "io/tcp_probe.h"
@@ -8,22 +10,28 @@ namespace epochgraph {
 
 class PacketLossMeter {
  public:
-  // Call every kPacketLossSampleInterval.
-  void record_sample(const TcpSegmentCounts& counts, PacketLoss& total);
+  void record_sample(const TcpSegmentCounts& counts, PacketLoss& total) {
+    sent_count_ = kDecay * sent_count_ + static_cast<std::uint32_t>(counts.sent - previous_.sent);
+    // Negative if a retransmission has turned out to be needless.
+    lost_count_ = std::max(
+        0.0, kDecay * lost_count_ + static_cast<std::int32_t>(counts.lost - previous_.lost));
+    previous_ = counts;
+    if (sent_count_ < kMinSentCount) return;
+    ++total.active_connection_count;
+    if (lost_count_ >= std::max(kMinLostCount, kMinLossRatio * sent_count_)) {
+      ++total.lossy_connection_count;
+    }
+  }
 
  private:
-  // Exponentially weighted counts of one direction.
-  struct LossRatio {
-    double segment_count = 0;
-    double lost_count = 0;
-
-    // Returns the ratio, or 0 if there is too little evidence.
-    double add_counts(std::uint32_t new_segment_count, std::uint32_t new_lost_count);
-  };
+  static constexpr double kDecay = 0.85;
+  static constexpr double kMinSentCount = 20;
+  static constexpr double kMinLostCount = 1.2;
+  static constexpr double kMinLossRatio = 0.02;
 
   TcpSegmentCounts previous_;
-  LossRatio outbound_;
-  LossRatio inbound_;
+  double sent_count_ = 0;
+  double lost_count_ = 0;
 };
 
 }  // namespace epochgraph

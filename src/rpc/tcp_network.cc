@@ -108,7 +108,8 @@ TcpNetwork::TcpNetwork(EpollEventLoop& loop, ServerIdentity identity,
       identity_(std::move(identity)),
       settings_(settings),
       tls_(std::move(tls)),
-      connection_router_([this](RemoteWorker) -> TcpNetwork& { return *this; }),
+      connection_router_(
+          [this](WorkerConnection connection) { adopt_connection(std::move(connection)); }),
       pacer_(settings.batched_write_spacing_us * 1us, settings.max_batch_delay_us * 1us,
              settings.batch_utilization_percent) {}
 
@@ -141,7 +142,6 @@ void TcpNetwork::set_peer_address(ServerId peer_id, const std::string& address) 
 void TcpNetwork::send_message(ServerId peer_id, MessageType type, MessageChannel channel,
                               absl::FunctionRef<void(ByteWriter&)> write_payload) {
   Peer& peer = get_peer(peer_id);
-  if (peer.successor) return pass_to_successor(peer, type, channel, write_payload);
   if (peer.is_overflowing || (is_alias(peer_id) && peer.sender == nullptr)) return;
   ++sent_message_count_;
   Connection* const sender = peer.sender;
@@ -170,7 +170,7 @@ void TcpNetwork::send_message(ServerId peer_id, MessageType type, MessageChannel
 }
 
 void TcpNetwork::schedule_write(Peer& peer, MessageType type) {
-  if (std::ranges::count(batched_types_, type) == 0) {
+  if (type != batched_type_) {
     peer.sender->stream->get_output();
   } else if (!peer.has_batch) {
     add_to_batch(peer);
@@ -347,10 +347,8 @@ void TcpNetwork::read_frames(Connection& connection) {
       connection.send_handshake_output();
       if (!status) return connection.refuse_peer(status.get_error());
       if (!connection.handshake->is_complete()) continue;
-      const RemoteWorker worker(connection.handshake->get_peer(),
-                                connection.handshake->get_peer_worker_number());
-      if (connection.peer == nullptr && worker.second != 0)
-        return route_worker_connection(connection, worker);
+      if (connection.peer == nullptr && connection.handshake->get_peer_worker_number() != 0)
+        return route_worker_connection(connection);
       establish_connection(connection, get_peer(connection.handshake->get_peer()));
       continue;
     }
@@ -365,55 +363,24 @@ void TcpNetwork::read_frames(Connection& connection) {
   }
 }
 
-void TcpNetwork::set_connection_router(ConnectionRouter router) {
-  connection_router_ = std::move(router);
-  for (const auto& [worker, alias] : aliases_) {
-    Connection* const connection = get_peer(alias).inbound;
-    if (connection != nullptr && &connection_router_(worker) != this)
-      route_worker_connection(*connection, worker);
-  }
-}
-
-void TcpNetwork::route_worker_connection(Connection& connection, RemoteWorker worker) {
-  TcpNetwork& target = connection_router_(worker);
-  if (connection.peer != nullptr) connection.peer->successor.emplace(&target, worker);
+void TcpNetwork::route_worker_connection(Connection& connection) {
   connection.stream->detach_from_loop();
-  Task adoption = [&target,
-                   routed = WorkerConnection{worker, std::move(connection.stream),
-                                             std::move(connection.fragment_writer),
-                                             std::move(connection.fragment_reader)}]() mutable {
-    target.adopt_connection(std::move(routed));
-  };
+  // Deferred, because a method of the stream is on the call stack.
+  loop_.defer_task([this, routed = WorkerConnection{connection.handshake->get_peer(),
+                                                    connection.handshake->get_peer_worker_number(),
+                                                    std::move(connection.stream)}]() mutable {
+    connection_router_(std::move(routed));
+  });
   remove_connection(connection);
-  // Deferred, because a method of the stream may be on the call stack.
-  loop_.defer_task(
-      [&target, task = std::move(adoption)]() mutable { target.loop_.post_task(std::move(task)); });
 }
 
 void TcpNetwork::adopt_connection(WorkerConnection connection) {
   const ServerId unused_alias = kFirstAliasId + static_cast<std::uint32_t>(aliases_.size());
-  Peer& peer = get_peer(aliases_.try_emplace(connection.worker, unused_alias).first->second);
+  const ServerId alias =
+      aliases_.try_emplace({connection.server, connection.worker_number}, unused_alias)
+          .first->second;
   connection.stream->attach_to_loop(loop_);
-  Connection& adopted = add_connection(std::move(connection.stream));
-  adopted.fragment_reader = std::move(connection.fragment_reader);
-  peer.pending_frames = std::move(connection.fragment_writer);
-  peer.successor.reset();
-  establish_connection(adopted, peer);
-}
-
-void TcpNetwork::pass_to_successor(const Peer& peer, MessageType type, MessageChannel channel,
-                                   absl::FunctionRef<void(ByteWriter&)> write_payload) {
-  std::string payload;
-  ByteWriter writer(payload);
-  write_payload(writer);
-  TcpNetwork& target = *peer.successor->first;
-  Task delivery = [=, &target, worker = peer.successor->second, payload = std::move(payload)] {
-    target.send_message(target.aliases_.at(worker), type, channel,
-                        [&](ByteWriter& output) { output.write_raw(payload); });
-  };
-  // Deferred like the connection, so that it arrives afterwards.
-  loop_.defer_task(
-      [&target, task = std::move(delivery)]() mutable { target.loop_.post_task(std::move(task)); });
+  establish_connection(add_connection(std::move(connection.stream)), get_peer(alias));
 }
 
 void TcpNetwork::establish_connection(Connection& connection, Peer& peer) {

@@ -8,7 +8,6 @@
 #include <absl/container/flat_hash_map.h>
 #include <absl/container/node_hash_map.h>
 
-#include <functional>
 #include <list>
 #include <memory>
 
@@ -34,14 +33,15 @@ struct NetworkSettings {
   void visit_settings(SettingVisitor& visitor);
 };
 
-// A worker of another server: the server's id and the worker's number.
-using RemoteWorker = std::pair<ServerId, std::uint32_t>;
+// An authenticated inbound connection from a worker of another server.
+struct WorkerConnection {
+  ServerId server;
+  std::uint32_t worker_number = 0;
+  std::unique_ptr<Stream> stream;  // Detached.
+};
 
 class TcpNetwork final : public Network {
  public:
-  // Returns the network of this process that serves a worker's connection.
-  using ConnectionRouter = std::function<TcpNetwork&(RemoteWorker)>;
-
   // `tls` is null for plain text.
   TcpNetwork(EpollEventLoop& loop, ServerIdentity identity, const NetworkSettings& settings,
              TlsContextPtr tls);
@@ -54,10 +54,12 @@ class TcpNetwork final : public Network {
   // and stored files have the address with which the peer joined.
   void set_configured_address(ServerId peer, const std::string& address);
   // Under load, messages of `type` wait for the WritePacer, or for another message to their peer.
-  void add_batched_type(MessageType type) { batched_types_.push_back(type); }
-  // Applies to the open connections of remote workers and to later ones. Nothing is lost when one
-  // moves: later messages to its alias follow it. Without a router they stay on this network.
-  void set_connection_router(ConnectionRouter router);
+  void set_batched_type(MessageType type) { batched_type_ = type; }
+  // `router` passes each such connection to adopt_connection of some network. Default: this one.
+  void set_connection_router(absl::AnyInvocable<void(WorkerConnection)> router) {
+    connection_router_ = std::move(router);
+  }
+  void adopt_connection(WorkerConnection connection);
   void collect_metrics(MetricSamples& samples) const;
 
   void set_handler(NetworkHandler* handler) override { handler_ = handler; }
@@ -71,14 +73,6 @@ class TcpNetwork final : public Network {
  private:
   struct Connection;
 
-  // An authenticated inbound connection, on its way between two networks.
-  struct WorkerConnection {
-    RemoteWorker worker;
-    std::unique_ptr<Stream> stream;  // Detached.
-    FragmentWriter fragment_writer;
-    FragmentReader fragment_reader;
-  };
-
   struct Peer {
     ServerId id;
     std::string address;
@@ -86,8 +80,6 @@ class TcpNetwork final : public Network {
     Connection* inbound = nullptr;   // Always established.
     Connection* sender = nullptr;    // The established one of the two that carries our messages.
     FragmentWriter pending_frames;   // Queued while there is no sender.
-    // For an alias whose connection has moved to another network.
-    std::optional<std::pair<TcpNetwork*, RemoteWorker>> successor;
     bool is_address_configured = false;
     bool is_connect_scheduled = false;
     bool is_overflowing = false;
@@ -113,10 +105,7 @@ class TcpNetwork final : public Network {
   // `peer` is null for an inbound connection.
   Connection& start_handshake(std::unique_ptr<Stream> stream, Peer* peer);
   void read_frames(Connection& connection);
-  void route_worker_connection(Connection& connection, RemoteWorker worker);
-  void adopt_connection(WorkerConnection connection);
-  void pass_to_successor(const Peer& peer, MessageType type, MessageChannel channel,
-                         absl::FunctionRef<void(ByteWriter&)> write_payload);
+  void route_worker_connection(Connection& connection);
   void establish_connection(Connection& connection, Peer& peer);
   void remove_connection(Connection& connection);
   void fail_connection(Connection& connection, std::string_view reason);
@@ -131,13 +120,14 @@ class TcpNetwork final : public Network {
   const TlsContextPtr tls_;
   NetworkHandler* handler_ = nullptr;
   std::unique_ptr<Listener> listener_;
-  ConnectionRouter connection_router_;
-  absl::flat_hash_map<RemoteWorker, ServerId> aliases_;
+  absl::AnyInvocable<void(WorkerConnection)> connection_router_;
+  // By server and worker number.
+  absl::flat_hash_map<std::pair<ServerId, std::uint32_t>, ServerId> aliases_;
   absl::node_hash_map<ServerId, Peer> peers_;  // Never erased: tasks refer to the entries.
   absl::flat_hash_map<Connection*, std::unique_ptr<Connection>> connections_;
   std::list<Connection*> unauthenticated_connections_;  // Inbound, the oldest first.
   std::string own_frames_;                              // Sent to this server itself.
-  std::vector<MessageType> batched_types_;
+  std::optional<MessageType> batched_type_;
   WritePacer pacer_;
   std::vector<Peer*> batching_peers_;  // While it is not empty, release_batches is scheduled.
   bool is_check_scheduled_ = false;

@@ -1,8 +1,6 @@
 // Bulk transfer of one epoch of a partition from a storage server, to a recovering replica.
-// The first request makes the source pin an epoch and offer it, with all later ones. The receiver
-// then names the epoch and pulls sections in increasing order, each as numbered batches within a
-// window. It repeats a request that got no answer. The pin lasts until kTransferLease after the
-// last request.
+// The receiver pulls numbered batches, one at a time, and repeats a request that got no
+// answer. The source pins the epoch from the first request until kTransferLease after the last.
 #pragma once
 
 #include <cstdint>
@@ -15,7 +13,6 @@
 namespace epochgraph {
 
 inline constexpr Duration kTransferLease = 20s;
-inline constexpr std::uint64_t kTransferWindowSize = 6;  // In batches.
 
 // The numeric values are part of the wire format.
 enum class TransferKind : std::uint8_t {
@@ -28,19 +25,16 @@ struct TransferRequest {
   std::uint64_t transfer_id = 0;  // Random.
   PartitionId partition;
   TransferKind kind = TransferKind::kCheckpointAtHorizon;
-  Epoch min_epoch;  // With a section, the exact epoch.
-  std::uint32_t section_index = 0;
-  std::uint32_t section_count = 0;     // 0 asks only for an offer.
-  std::uint64_t batch_number = 0;      // Acknowledges all earlier batches of the section.
-  std::uint64_t end_batch_number = 0;  // The source may send the batches below it.
-  bool is_batch_missing = false;       // `batch_number` has timed out, and no batch is arriving.
+  Epoch min_epoch;
+  std::uint64_t batch_number = 0;  // 0 starts the transfer. Acknowledges all earlier batches.
+  bool is_receiving = false;       // A batch is arriving, so this request only renews the lease.
 };
 
 struct TransferBatch {
   static constexpr MessageType kType = 121;
   std::uint64_t transfer_id = 0;
-  std::uint32_t section_index = 0;
   std::uint64_t batch_number = 0;
+  EpochPosition position;
   bool is_last = false;
   std::uint64_t checksum = 0;  // XXH3 of `bytes`.
   std::string_view bytes;
@@ -52,13 +46,10 @@ struct TransferRefusal {
   std::uint64_t transfer_id = 0;
 };
 
-// Answers the first request, and each one that reports a missing batch.
+// Answers a repeated request whose batch is still being produced.
 struct TransferPending {
   static constexpr MessageType kType = 124;
   std::uint64_t transfer_id = 0;
-  EpochPosition position;  // The source offers the epochs from it to `applied_epoch`.
-  Epoch applied_epoch;
-  std::uint64_t graph_bytes = 0;
 };
 
 // Releases the pin before the lease ends.

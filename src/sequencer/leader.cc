@@ -7,8 +7,6 @@
 
 #include "model/record.h"
 
-#include "model/suppression.h"
-
 namespace epochgraph {
 namespace {
 
@@ -36,7 +34,7 @@ Leader::Leader(const LeaderDependencies& dependencies)
       throttle_(settings),
       pacer_(settings),
       catch_up_pacer_(settings, history),
-      tuner_(context, settings),
+      tuner_(settings),
       version_poll_(context),
       next_planning_time_(context.loop.get_time()) {
   for (const ServerDescriptor& server : history.get_catalog().topology.servers) {
@@ -62,12 +60,9 @@ void Leader::handle_command(ServerId gateway, SubmitCommand command) {
 
 void Leader::handle_probe(ServerId gateway, const FreshnessProbe& probe) {
   if (probes_.size() >= kMaxWaitingCount) probes_.pop_front();
-  raft::Replicator& replicator = raft.get_replicator();
-  const std::uint64_t round = probe.is_periodic
-                                  ? replicator.request_piggybacked_round(context.loop.get_time())
-                                  : replicator.request_read_round();
-  probes_.push_back(
-      {{gateway, probe.probe_id}, round, std::max(raft.get_commit_index(), first_index_)});
+  probes_.push_back({{gateway, probe.probe_id},
+                     raft.get_replicator().request_read_round(),
+                     std::max(raft.get_commit_index(), first_index_)});
 }
 
 void Leader::handle_statistics(ServerId server, const ReplicaStatistics& statistics) {
@@ -108,15 +103,13 @@ void Leader::handle_commit() {
                  .position = state.get_stream(stream).get_position(),
                  .skipped_count = skipped_count}});
   }
-  counters.commit_latency.record_duration(history.get_last_record().commit_time -
-                                          sealed_.front().seal_time);
   sealed_.pop_front();
 }
 
 std::optional<MonotonicTime> Leader::run_pending_work() {
   const MonotonicTime now = context.loop.get_time();
   answer_probes();
-  record_closed_epochs(now);
+  pacer_.record_close(progress.get_closed_epoch(), now);
   if (std::exchange(has_received_large_batch_, false)) return now;
   std::optional<MonotonicTime> next_seal_time;
   const std::uint64_t start_offset = get_end_offset();
@@ -143,16 +136,6 @@ std::optional<MonotonicTime> Leader::run_pending_work() {
   }
   for (AddressedReply& reply : batches_.take_replies()) send_reply(std::move(reply));
   return next_seal_time;
-}
-
-void Leader::record_closed_epochs(MonotonicTime now) {
-  pacer_.record_close(progress.get_closed_epoch(), now);
-  recorded_closed_index_ = std::max(recorded_closed_index_, history.get_first_index());
-  for (; recorded_closed_index_ < history.get_last_index(); ++recorded_closed_index_) {
-    const EpochRecord& record = history.get_record(recorded_closed_index_ + 1);
-    if (record.position.epoch > progress.get_closed_epoch()) return;
-    counters.close_latency.record_duration(now - record.commit_time);
-  }
 }
 
 bool Leader::load_last_entry() {
@@ -199,7 +182,6 @@ void Leader::update_limits(MonotonicTime now) {
 
 void Leader::admit_batches(MonotonicTime now) {
   batches_.check_batches();
-  if (is_loading()) return;
   while (batches_.has_admissible_batch() && !is_epoch_full()) {
     if (get_end_offset() >= limits_.any_batch.end_offset) {
       last_throttle_.emplace(limits_.any_batch, now);
@@ -210,8 +192,6 @@ void Leader::admit_batches(MonotonicTime now) {
     std::optional<AdmittedBatch> batch = batches_.admit_batch(get_growth_bytes());
     if (!batch) return;
     ++counters.admitted_batch_count;
-    counters.hold_latency.record_duration(now - batch->arrival_time);
-    if (!open_.first_admission_time) open_.first_admission_time = now;
     open_.byte_count += kBatchHeaderBytes + batch->stream.size() + batch->records.size();
     open_.broadcast_byte_count += kBroadcastWeight * count_node_record_bytes(batch->records);
     metadata_.admit_updates(batch->metadata);
@@ -255,12 +235,6 @@ bool Leader::seal_epoch(MonotonicTime now) {
   const Epoch horizon = history.find_epoch_at_time(closed_time - settings.retention_ms);
   last_epoch_ = get_open_epoch();
   advance_timestamp(*majority_time, now);
-  if (is_ready() && !catalog_->has_suppressions &&
-      catalog_->cluster_version > kFirstClusterVersion &&
-      std::ranges::any_of(open_.batches, has_suppression, &AdmittedBatch::records)) {
-    if (!open_.catalog) open_.catalog = *catalog_;
-    open_.catalog->has_suppressions = true;
-  }
   if (open_.catalog) {
     open_.catalog->version = last_epoch_;
     catalog_ = std::make_shared<const Catalog>(*open_.catalog);
@@ -271,10 +245,7 @@ bool Leader::seal_epoch(MonotonicTime now) {
     entry.batches.push_back(
         {batch.stream, batch.kind, batch.last_position, batch.records, batch.restored_state});
   }
-  if (is_ready()) {
-    backfill_.extend_entry(entry, *catalog_, get_growth_bytes() > 0);
-    tuner_.extend_entry(entry, *catalog_, get_growth_bytes() > 0);
-  }
+  if (is_ready()) backfill_.extend_entry(entry, *catalog_, get_growth_bytes() > 0);
   std::string payload;
   payload.reserve(open_.byte_count + 2 * kBatchHeaderBytes);
   ByteWriter writer(payload);
@@ -288,9 +259,7 @@ bool Leader::seal_epoch(MonotonicTime now) {
       raft.append_entry(raft::SharedBytes(std::move(payload)), std::move(open_.voters));
   GRAPH_CHECK(sealed_.empty() || sealed_.back().index + 1 == index,
               "entry {} does not follow the sealed entry {}", index, sealed_.back().index);
-  sealed_.push_back({index, last_epoch_, std::move(open_.requests), now});
-  if (open_.first_admission_time)
-    counters.seal_latency.record_duration(now - *open_.first_admission_time);
+  sealed_.push_back({index, last_epoch_, std::move(open_.requests)});
   open_ = {};
   return true;
 }

@@ -16,7 +16,6 @@
 #include "sequencer/catalog_tuner.h"
 #include "sequencer/feed/digest_comparer.h"
 #include "sequencer/indexes/index_backfill.h"
-#include "sequencer/load_changes.h"
 #include "sequencer/log/epoch_pacer.h"
 #include "sequencer/membership/peer_exchange.h"
 #include "sequencer/membership/version_poll.h"
@@ -46,10 +45,6 @@ class Leader : private LeaderDependencies {
     version_poll_.record_reply(server, reply);
   }
   void handle_index_page(IndexPage page) { backfill_.handle_page(std::move(page)); }
-  void handle_edge_page(EdgePageReply reply) { tuner_.handle_page(std::move(reply)); }
-  void handle_hub_statistics(const HubStatistics& statistics) {
-    tuner_.record_statistics(statistics, history.get_catalog());
-  }
   // Call after each entry that the history applies.
   void handle_commit();
 
@@ -80,13 +75,11 @@ class Leader : private LeaderDependencies {
     std::vector<WaitingRequest> requests;
     std::uint64_t byte_count = 0;
     std::uint64_t broadcast_byte_count = 0;  // An estimate of what slicing adds.
-    std::optional<MonotonicTime> first_admission_time;
   };
   struct SealedEpoch {
     raft::LogIndex index = 0;
     Epoch epoch;
     std::vector<WaitingRequest> requests;
-    MonotonicTime seal_time;
   };
   struct WaitingProbe {
     RequestOrigin origin;
@@ -113,7 +106,6 @@ class Leader : private LeaderDependencies {
   bool is_epoch_full() const;
   void advance_timestamp(TimestampMs majority_time, MonotonicTime now);
   bool seal_epoch(MonotonicTime now);
-  void record_closed_epochs(MonotonicTime now);
   void answer_probes();
   void send_reply(AddressedReply reply);
 
@@ -128,9 +120,6 @@ class Leader : private LeaderDependencies {
   Status execute_command(const RemoveServer& command);
   Status execute_command(const RebalanceReplicas& command);
   Status execute_command(const ConfirmTime& command);
-  Status execute_command(const ChangeLoad& command);
-  // See is_load_epoch.
-  bool is_loading() const;
   Status change_topology(absl::FunctionRef<Status(Topology&)> change);
   bool is_member_caught_up(ServerId member) const;
   // Adds the changes that the leader makes by itself to the open epoch.
@@ -145,7 +134,6 @@ class Leader : private LeaderDependencies {
   CatchUpPacer catch_up_pacer_;
   CatalogTuner tuner_;
   IndexBackfill backfill_{context};
-  AnnouncedRuns announced_runs_;
   DigestComparer digests_;
   VersionPoll version_poll_;
 
@@ -161,7 +149,6 @@ class Leader : private LeaderDependencies {
   std::deque<SealedEpoch> sealed_;
   std::deque<WaitingCommand> commands_;
   std::deque<WaitingProbe> probes_;
-  raft::LogIndex recorded_closed_index_ = first_index_;
   IngestLimits limits_;
   std::optional<MonotonicTime> limit_time_;
   std::optional<MonotonicTime> last_seal_time_;

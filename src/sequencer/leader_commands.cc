@@ -7,7 +7,6 @@
 #include "base/text.h"
 #include "sequencer/admission/batch_checks.h"
 #include "sequencer/leader.h"
-#include "sequencer/load_changes.h"
 #include "sequencer/membership/membership.h"
 #include "sequencer/membership/replica_mover.h"
 
@@ -36,11 +35,8 @@ void Leader::execute_commands() {
 }
 
 Status Leader::execute_command(const ExtendSchema& command) {
-  Result<Catalog> catalog =
-      apply_schema(get_open_catalog(), command.schema, command.allows_data_loss);
+  Result<Catalog> catalog = apply_schema(get_open_catalog(), command.schema);
   RETURN_IF_ERROR(catalog);
-  if (is_loading() && *catalog != get_open_catalog())
-    return make_error(ErrorCode::kUnavailable, "the schema cannot change during a bulk load");
   if (get_growth_bytes() == 0 &&
       count_indexes(catalog->schema) > count_indexes(get_open_catalog().schema)) {
     last_throttle_.emplace(limits_.growth, context.loop.get_time());
@@ -79,9 +75,6 @@ Status Leader::execute_command(const AdvancePositions& command) {
                         quote_text(stream));
     }
   }
-  // The catalog has recorded the number of the open epoch.
-  if (command.epoch > get_open_epoch() && is_loading() && get_open_catalog().load->is_committed())
-    return make_error(ErrorCode::kUnavailable, "a bulk load is being committed");
   open_.min_epoch = std::max(open_.min_epoch, command.epoch);
   for (const auto& [stream, position, state] : command.streams) {
     if (!batches_.admit_jump(stream, position)) continue;
@@ -137,34 +130,6 @@ Status Leader::execute_command(const ConfirmTime& command) {
   return {};
 }
 
-Status Leader::execute_command(const ChangeLoad& command) {
-  const auto has_batch = [](const SealedEpoch& epoch) {
-    return std::ranges::any_of(epoch.requests,
-                               [](const auto& request) { return !request.stream.empty(); });
-  };
-  const LoadChangeContext change_context{
-      .epoch = get_open_epoch(),
-      .timestamp = last_timestamp_,
-      .has_streams = history.get_state().streams.get_size() > 0 || !open_.batches.empty() ||
-                     std::ranges::any_of(sealed_, has_batch),
-      .max_replicated_index_bytes = static_cast<std::uint64_t>(settings.max_replicated_index_bytes),
-      .announced_runs = announced_runs_};
-  Catalog catalog = get_open_catalog();
-  RETURN_IF_ERROR(apply_load_change(command, change_context, catalog));
-  if (const auto* commit = std::get_if<CommitLoad>(&command.change)) {
-    AdvancePositions advance{
-        .streams = {{catalog.load->stream, catalog.load->compute_totals().row_count}}};
-    for (const auto& [stream, position] : commit->positions)
-      advance.streams.push_back({stream, position});
-    // A repeated commit must not move the streams of a cluster that is in use.
-    if (is_loading()) RETURN_IF_ERROR(execute_command(advance));
-  }
-  if (catalog != get_open_catalog()) open_.catalog = std::move(catalog);
-  return {};
-}
-
-bool Leader::is_loading() const { return is_load_epoch(get_open_catalog(), get_open_epoch()); }
-
 Status Leader::change_topology(absl::FunctionRef<Status(Topology&)> change) {
   Catalog catalog = get_open_catalog();
   RETURN_IF_ERROR(change(catalog.topology));
@@ -197,7 +162,6 @@ void Leader::plan_changes(MonotonicTime now) {
     open_.catalog->cluster_version = version;
     return;
   }
-  if (is_loading()) return;
   if (auto topology = plan_moves(catalog_->topology, progress, settings, now)) {
     open_.catalog = *catalog_;
     open_.catalog->topology = std::move(*topology);

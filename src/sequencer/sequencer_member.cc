@@ -2,8 +2,6 @@
 
 #include <spdlog/spdlog.h>
 
-#include "rpc/epoch_time_messages.h"
-
 namespace epochgraph {
 namespace {
 
@@ -36,7 +34,7 @@ SequencerMember::SequencerMember(const ServerContext& context, const SequencerSe
       clock_(context),
       peers_(context, history_, progress_, clock_),
       slice_cache_(context.loop, raft_.get_log(), history_, [this] { schedule_iteration(); }),
-      slice_feed_(context, history_, slice_cache_, settings, counters_),
+      slice_feed_(context, history_, slice_cache_, settings),
       gateway_feed_(context, history_, [this] { schedule_iteration(); }),
       trimmer_(settings, driver_, history_, progress_),
       next_health_time_(context.loop.get_time()),
@@ -66,25 +64,15 @@ void SequencerMember::register_storage_handlers() {
     slice_feed_.remove_subscription(server, request.subscription_id);
   });
   register_handler<ProgressReport>([this](ServerId server, ProgressReport& report) {
-    slice_feed_.record_report(server, report);
-    if (!slice_feed_.is_report_verified(server, report)) return;
-    if (report.direct_route && !slice_feed_.has_subscription(server)) {
-      progress_.record_report(make_storage_report(server, report), context_.loop.get_time());
-    } else {
-      peers_.handle_report(make_storage_report(server, report), !report.direct_route);
-    }
+    slice_feed_.record_consumption(server, report.subscriptions);
+    if (slice_feed_.is_ahead(server)) return;
+    peers_.handle_report(make_storage_report(server, report));
   });
   register_handler<ReplicaStatistics>([this](ServerId server, ReplicaStatistics& statistics) {
     forward_statistics(server, std::move(statistics));
   });
   register_handler<IndexPage>([this](ServerId, IndexPage& page) {
     if (Leader* leader = update_leader()) leader->handle_index_page(std::move(page));
-  });
-  register_handler<EdgePageReply>([this](ServerId, EdgePageReply& reply) {
-    if (Leader* leader = update_leader()) leader->handle_edge_page(std::move(reply));
-  });
-  register_handler<HubStatistics>([this](ServerId, const HubStatistics& statistics) {
-    if (Leader* leader = update_leader()) leader->handle_hub_statistics(statistics);
   });
   register_handler<ForwardedStatistics>([this](ServerId, const ForwardedStatistics& forwarded) {
     if (Leader* leader = update_leader()) {
@@ -100,12 +88,6 @@ void SequencerMember::forward_statistics(ServerId server, ReplicaStatistics stat
 }
 
 void SequencerMember::register_gateway_handlers() {
-  // A server's roles share one messenger. With the storage role, StorageReader has this handler.
-  const ServerDescriptor* server =
-      context_.initial_catalog->topology.find_server(context_.server_id);
-  if (server == nullptr || !server->is_storage) {
-    serve_epoch_time(context_.messenger, [this] { return history_.get_state().timestamp; });
-  }
   const auto redirect_request = [this](ServerId gateway, std::uint64_t request_id) {
     context_.messenger.send_message(gateway,
                                     SubmitReply{.request_id = request_id, .hint = get_hint()});
@@ -203,9 +185,7 @@ void SequencerMember::run_iteration() {
     wakeup_time = std::min(wakeup_time, leader->run_pending_work().value_or(wakeup_time));
   }
   driver_.flush_output();
-  slice_feed_.set_leader(raft_.get_leader());
   wakeup_time = std::min(wakeup_time, slice_feed_.send_epochs(progress_.get_closed_epoch()));
-  if (slice_feed_.get_subscription_count() > 0) slice_cache_.prefetch_slices();
   slice_cache_.evict_slices(settings_.cache_bytes);
   driver_.maintain_cache();
   schedule_wakeup(wakeup_time);

@@ -9,7 +9,6 @@
 
 #include "model/record.h"
 #include "rpc/gateway_messages.h"
-#include "rpc/hub_messages.h"
 #include "rpc/server_context.h"
 
 namespace epochgraph {
@@ -35,10 +34,6 @@ class FakeStorage {
 
   void send_statistics(const ReplicaStatistics& statistics) {
     context_.messenger.send_message(member_, statistics);
-  }
-  void send_hub_statistics(const HubStatistics& statistics) {
-    for (const ServerId member : catalog_.topology.get_sequencers())
-      context_.messenger.send_message(member, statistics);
   }
   void subscribe_at_next_member() {
     const std::vector<ServerId> members = catalog_.topology.get_sequencers();

@@ -1,7 +1,6 @@
 #include "server/peer_endpoint.h"
 
 #include "base/metric_writer.h"
-#include "rpc/epoch_time_messages.h"
 #include "rpc/read_messages.h"
 
 namespace epochgraph {
@@ -25,8 +24,7 @@ PeerEndpoint::PeerEndpoint(EpollEventLoop& event_loop, const ProcessContext& pro
               process.data_directory,
               process.bootstrap_catalog,
               process.memory} {
-  network.add_batched_type(ReadRequest::kType);
-  network.add_batched_type(EpochTimeRequest::kType);
+  network.set_batched_type(ReadRequest::kType);
   for (const NodeConfig& peer : config.nodes)
     network.set_configured_address(peer.server.id, peer.server.address);
 }

@@ -25,8 +25,7 @@ class Worker {
   // These three may be called from any thread.
   EventLoop& get_loop() const { return endpoint_.loop; }
   ClientServers& get_client_servers() { return *client_servers_; }
-  void set_connection_router(TcpNetwork::ConnectionRouter router);
-  TcpNetwork& get_network() { return endpoint_.network; }
+  void adopt_connection(WorkerConnection connection);
 
   void collect_metrics(MetricSamples& samples) const;
 

@@ -9,7 +9,6 @@
 #include <vector>
 
 #include "model/slicer.h"
-#include "rpc/hub_messages.h"
 #include "rpc/log_messages.h"
 #include "rpc/server_context.h"
 
@@ -72,9 +71,7 @@ class FakeSequencer {
     });
     messenger.register_handler<ReplicaStatistics>([this](ServerId sender, auto&& statistics) {
       std::ranges::copy(statistics.digests, std::back_inserter(log_.digests[sender]));
-    });
-    messenger.register_handler<HubStatistics>([this](ServerId, auto&& statistics) {
-      std::ranges::copy(statistics.split_candidates, std::back_inserter(log_.hub_candidates));
+      std::ranges::copy(statistics.hub_candidates, std::back_inserter(log_.hub_candidates));
     });
     serve_subscribers();
   }

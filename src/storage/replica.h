@@ -78,8 +78,7 @@ class Replica {
   void mark_serving() {
     if (!is_serving()) readable_.is_serving = true;
   }
-  // A dropped replica gets no further epoch or checkpoint. It has left the ReplicaSet, unless a
-  // bulk load is about to replace it. It stays readable through its pins.
+  // A dropped replica is no longer in the ReplicaSet. It stays readable through its pins.
   bool is_dropped() const { return is_dropped_; }
   void mark_dropped() { is_dropped_ = true; }
 

@@ -29,13 +29,13 @@ void ReplicaManager::reconcile_replicas() {
         removal_epochs_.try_emplace(partition, dependencies_.hosting.get_version()).first->second;
     const bool is_obsolete =
         replica_set.get_horizon() >= removal_epoch || stalled_partitions_.contains(partition);
-    if (is_obsolete && !is_being_replaced(partition)) removed.push_back(partition);
+    if (is_obsolete && !copiers_.contains(partition)) removed.push_back(partition);
   }
   for (const PartitionId partition : removed) remove_replica(partition);
 
   std::vector<ReplicaPtr> unfollowed;
   for (const PartitionId partition : dependencies_.hosting.get_hosted_partitions()) {
-    if (is_being_replaced(partition)) continue;
+    if (copiers_.contains(partition)) continue;
     if (replica_set.find_replica(partition) == nullptr) {
       unfollowed.push_back(
           replica_set.insert_empty_replica(partition, dependencies_.wal.get_end_position()));
@@ -82,49 +82,22 @@ void ReplicaManager::finish_copy(PartitionId partition, std::unique_ptr<Partitio
                                  EpochPosition position) {
   copiers_.erase(partition);
   if (!copy) {
-    spdlog::warn("the log cannot update partition {}, and no peer can send it; retrying",
+    spdlog::warn("partition {} is behind the start of the log, and no peer can send it; retrying",
                  partition);
     stalled_partitions_.insert(partition);
     return;
   }
-  copied_partitions_.insert(partition);
-  insert_partition(std::move(copy), position);
-}
-
-void ReplicaManager::install_load(Replica& replica, const LoadCommitEpoch& commit,
-                                  LoadService& loads) {
-  const PartitionId partition = replica.get_id();
-  if (replica.is_dropped() || copiers_.contains(partition)) return;
-  // It stays in the set, which keeps its WAL: after a restart, it must reach the commit epoch
-  // again.
-  replica.mark_dropped();
-  load_epochs_[partition] = commit.position.epoch;
-  loads.install_partition(
-      partition, commit,
-      [this, partition, position = commit.position](std::unique_ptr<Partition> graph) {
-        load_epochs_.erase(partition);
-        dependencies_.replica_set.drop_replica(partition);
-        graph ? insert_partition(std::move(graph), position)
-              : start_copy(partition, position.epoch);
-      });
-  dependencies_.events.handle_progress();
-}
-
-void ReplicaManager::insert_partition(std::unique_ptr<Partition> graph, EpochPosition position) {
-  dependencies_.events.handle_catalog(graph->get_latest_snapshot().get_catalog());
+  dependencies_.events.handle_catalog(copy->get_latest_snapshot().get_catalog());
   const auto replica = std::make_shared<Replica>(
-      std::move(graph), RetainedEpoch{position, dependencies_.wal.get_end_position()});
+      std::move(copy), RetainedEpoch{position, dependencies_.wal.get_end_position()});
   dependencies_.replica_set.insert_replica(replica);
+  copied_partitions_.insert(partition);
   follower_.follow_replicas({replica});
 }
 
 void ReplicaManager::append_progress(ProgressReport& report, std::vector<ServerId>& members) const {
   follower_.append_progress(report, members);
   for (ReplicaProgress& replica : report.replicas) {
-    if (const auto load = load_epochs_.find(replica.partition); load != load_epochs_.end()) {
-      replica.is_progressing = true;
-      replica.copied_epoch = load->second;
-    }
     const auto copier = copiers_.find(replica.partition);
     if (copier == copiers_.end()) continue;
     // The copier abandons a peer that is silent.

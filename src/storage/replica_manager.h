@@ -8,7 +8,6 @@
 #include <memory>
 #include <set>
 
-#include "storage/load/load_service.h"
 #include "storage/log/log_follower.h"
 #include "storage/recovery/replica_copier.h"
 
@@ -21,9 +20,6 @@ class ReplicaManager {
 
   // Called after a topology change, and periodically. Not from a StorageEvents handler.
   void reconcile_replicas();
-  // Replaces the empty `replica` by the graph that `loads` builds, or else by a peer's copy. Not
-  // from a StorageEvents handler.
-  void install_load(Replica& replica, const LoadCommitEpoch& commit, LoadService& loads);
   LogFollower& get_follower() { return follower_; }
   // See ProgressReporter::SubscriptionSource.
   void append_progress(ProgressReport& report, std::vector<ServerId>& members) const;
@@ -32,19 +28,13 @@ class ReplicaManager {
   void handle_refusal(const TransferRefusal& refusal);
 
  private:
-  bool is_being_replaced(PartitionId partition) const {
-    return copiers_.contains(partition) || load_epochs_.contains(partition);
-  }
   void start_copy(PartitionId partition, Epoch min_epoch);
   void finish_copy(PartitionId partition, std::unique_ptr<Partition> copy, EpochPosition position);
-  void insert_partition(std::unique_ptr<Partition> graph, EpochPosition position);
   void remove_replica(PartitionId partition);
 
   SubscriptionDependencies dependencies_;
   LogFollower follower_;
   std::map<PartitionId, std::unique_ptr<ReplicaCopier>> copiers_;
-  // The commit epoch of each partition that install_load is replacing.
-  std::map<PartitionId, Epoch> load_epochs_;
   // Partitions in no subscription, after a failed copy. reconcile_replicas starts them over.
   std::set<PartitionId> stalled_partitions_;
   // Partitions that were copied and have not caught up since.

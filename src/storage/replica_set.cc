@@ -100,7 +100,7 @@ void ReplicaSet::post_maintenance_round() {
 
 void ReplicaSet::run_maintenance_round() {
   const std::size_t helper_count = std::exchange(maintenance_helper_count_, 0);
-  WorkBudget budget = std::max(helper_count > 0 ? maintenance_budget_ : 0, kMaintenanceRoundBudget);
+  WorkBudget budget = helper_count > 0 ? kParallelRoundBudget : kMaintenanceRoundBudget;
   std::atomic<bool> has_progressed = false;
   std::size_t started_count = run_parallel_steps(
       context_.loop, maintenance_queue_.size(), helper_count, budget, [&](std::size_t index) {
@@ -157,8 +157,6 @@ void ReplicaSet::append_samples(MetricSamples& samples) const {
                   statistics.graph_used_bytes);
     append_sample("version_bytes", "Memory of old versions.", statistics.version_bytes);
     append_sample("index_bytes", "Memory of property indexes.", statistics.index_bytes);
-    append_sample("suppressed_events_total", "Upserts that suppress_for made no-ops.",
-                  statistics.suppressed_event_count, MetricType::kCounter);
     append_sample("applied_records_total", "Records applied.", statistics.applied_record_count,
                   MetricType::kCounter);
   }

@@ -46,11 +46,9 @@ class ReplicaSet {
   void advance_horizon(Replica& replica) const;
   // Starts the replica's maintenance if it has work, and supplies its memory.
   void maintain_replica(const ReplicaPtr& replica);
-  // If maintenance is behind, lets its next round use as many threads and as much work as apply.
-  void request_maintenance_helpers(std::size_t helper_count, WorkBudget budget) {
-    if (maintenance_queue_.empty()) return;
+  // Lets the next round of maintenance use as many threads as apply has, so that it keeps up.
+  void request_maintenance_helpers(std::size_t helper_count) {
     maintenance_helper_count_ = std::max(maintenance_helper_count_, helper_count);
-    maintenance_budget_ = budget;
   }
   void record_wal_sync(WalPosition synced_position);
 
@@ -69,7 +67,6 @@ class ReplicaSet {
   std::set<PartitionId> partitions_awaiting_region_;
   std::vector<ReplicaPtr> maintenance_queue_;  // Each takes its turn at the front.
   std::size_t maintenance_helper_count_ = 0;
-  WorkBudget maintenance_budget_ = 0;  // Of a round with helpers.
   bool is_maintenance_posted_ = false;
   std::shared_ptr<ReplicatedStorePool> replicated_stores_ = std::make_shared<ReplicatedStorePool>();
   SharedReplicas shared_;

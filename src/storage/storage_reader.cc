@@ -1,6 +1,5 @@
 #include "storage/storage_reader.h"
 
-#include "rpc/epoch_time_messages.h"
 #include "storage/reads/read_service.h"
 
 namespace epochgraph {
@@ -11,8 +10,6 @@ StorageReader::StorageReader(const ServerContext& context, const StorageSettings
   context.messenger.register_handler<ReadRequest>([this](ServerId sender, ReadRequest&& request) {
     service_->handle_request(sender, request);
   });
-  serve_epoch_time(context.messenger,
-                   [this] { return service_->get_replier().find_newest_applied_time(); });
   context.messenger.register_handler<ReadCancel>(
       [this](ServerId sender, ReadCancel&& cancel) { service_->handle_cancel(sender, cancel); });
   context.messenger.register_handler<ReplyRouteAnnouncement>(

@@ -4,10 +4,8 @@
 
 #include <optional>
 
-#include "rpc/echo_messages.h"
 #include "rpc/resource_sampler.h"
 #include "storage/log/digest_producer.h"
-#include "storage/log/hub_service.h"
 #include "storage/log/index_page_reader.h"
 #include "storage/log/progress_reporter.h"
 #include "storage/log/sequencer_discovery.h"
@@ -64,9 +62,6 @@ class StorageServer::Components final : private StorageEvents {
     register_read_handlers();
     register_log_handlers();
     register_transfer_handlers();
-    loads_.register_handlers();
-    answer_echo_requests(context_.messenger);
-    hubs_.start_service();
     reporter_.report_changes();
     periodic_timer_.start_if_idle(kPeriodicInterval);
     return {};
@@ -155,7 +150,6 @@ class StorageServer::Components final : private StorageEvents {
       manager_->get_follower().handle_wal_sync();
       handle_progress();
     });
-    loads_.start_service();
     checkpointer_.emplace(context_, replica_set_, *wal_);
     manager_.emplace(SubscriptionDependencies{context_, hosting_, replica_set_, *wal_, *this});
     manager_->reconcile_replicas();
@@ -184,7 +178,6 @@ class StorageServer::Components final : private StorageEvents {
     if (!manager_) return;
     discovery_.send_request_if_silent();
     manager_->reconcile_replicas();
-    loads_.reconcile_load();
     checkpointer_->check_wal_size();
   }
 
@@ -197,19 +190,10 @@ class StorageServer::Components final : private StorageEvents {
   }
 
   void handle_catalog(const CatalogPtr& catalog) override {
-    loads_.handle_catalog(catalog);
     if (!hosting_.adopt_catalog(*catalog)) return;
     get_shared_replicas().publish_hosted_partitions(hosting_.get_hosted_partitions());
     context_.loop.defer_task([this] {
       if (manager_) manager_->reconcile_replicas();
-    });
-  }
-
-  void handle_load_commit(const ReplicaPtr& replica, const DeliveredEpoch& epoch) override {
-    LoadCommitEpoch commit{epoch.position, epoch.timestamp,
-                           std::make_shared<const Catalog>(*epoch.catalog)};
-    context_.loop.defer_task([this, replica, commit = std::move(commit)] {
-      manager_->install_load(*replica, commit, loads_);
     });
   }
 
@@ -230,13 +214,11 @@ class StorageServer::Components final : private StorageEvents {
   SequencerDiscovery discovery_;
   ReplicaSet replica_set_;
   ProgressReporter reporter_;
-  HubService hubs_{context_, hosting_, replica_set_};
   DigestProducer digests_{context_.loop, replica_set_,
                           [this](const ReplicaDigest& digest) { reporter_.record_digest(digest); }};
   std::optional<StorageReader> reader_;  // For the reads that arrive on the main loop.
   EpochLeases leases_;
   TransferSource transfer_source_;
-  LoadService loads_{context_, replica_set_};
   DiskRecovery recovery_;
   // Present once recovery_ has finished.
   std::optional<WalAppender> wal_;

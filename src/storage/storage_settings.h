@@ -20,9 +20,9 @@ struct StorageSettings {
   std::int64_t checkpoint_max_wal_bytes = std::int64_t{384} << 20;
   std::int64_t checkpoint_bytes_per_second = std::int64_t{32} << 20;
   std::int64_t checkpoint_disk_percent = 3;
-  std::int64_t transfer_bytes_per_second = std::int64_t{128} << 20;
+  std::int64_t transfer_bytes_per_second = std::int64_t{64} << 20;
   std::int64_t hub_split_degree = 16'000'000;
-  std::int64_t hub_split_updates_per_second = 100'000;
+  std::int64_t hub_split_updates_per_second = 50'000;
   ErasureSettings erasure;
   QuerySettings query;
 

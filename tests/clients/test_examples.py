@@ -6,7 +6,6 @@ import re
 import subprocess
 import sys
 import time
-from pathlib import Path
 
 import pytest
 
@@ -15,9 +14,7 @@ from harness.events import upsert_edge, upsert_node
 from harness.holding_proxy import HoldingProxy
 from harness.payments import SCHEMA
 
-# scripts/test-upgrade names the source tree of an earlier release.
-SOURCE_TREE = Path(os.environ.get("EPOCHGRAPH_EXAMPLE_TREE", REPOSITORY))
-EXAMPLES = SOURCE_TREE / "examples"
+EXAMPLES = REPOSITORY / "examples"
 
 
 @pytest.fixture
@@ -26,14 +23,14 @@ def cluster(start_cluster):
 
 
 def test_quick_start_finds_the_shared_device(cluster):
-    readme = (SOURCE_TREE / "README.md").read_text()
+    readme = (REPOSITORY / "README.md").read_text()
     commands = re.search(r"cluster start .*?\n(.*?)\nepochgraph cluster stop", readme, re.S)[1]
     environment = {
         "PATH": f"{BINARY.parent}:{os.environ['PATH']}",
         "EPOCHGRAPH_URL": cluster.get_url(),
     }
     output = subprocess.check_output(
-        ["bash", "-ec", commands], cwd=SOURCE_TREE, env=environment, text=True
+        ["bash", "-ec", commands], cwd=REPOSITORY, env=environment, text=True
     )
     assert re.search(r"shared.*true", output, re.S)
 

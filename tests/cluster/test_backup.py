@@ -4,14 +4,14 @@ import json
 import re
 import shutil
 import signal
+import subprocess
 import time
 from pathlib import Path
 
 import pytest
 from harness.checked_load import STREAM, CheckedLoad
 from harness.client import wait_until
-from harness.cluster import run_command
-from harness.commands import add_shard_options, run_commands, start_command
+from harness.cluster import BINARY, run_command
 from harness.events import delete_node, upsert_edge, upsert_node
 from harness.holding_proxy import HoldingProxy
 from harness.kafka_mock import MockKafka
@@ -43,6 +43,10 @@ def load_star_graph(client, edge_count: int) -> list:
             events.append(upsert_edge("USES", *endpoints, str(index), weight=index))
         client.append_events(events)
     return [[edge_count, sum(range(edge_count))]]
+
+
+def start_command(*arguments) -> subprocess.Popen:
+    return subprocess.Popen([BINARY, *map(str, arguments)], stdout=subprocess.PIPE, text=True)
 
 
 @pytest.fixture(scope="module")
@@ -135,35 +139,83 @@ def test_restore_keeps_positions_and_conflict_detection(start_cluster, tmp_path)
         assert client.post_events(stream, [noop, other], position).status == 200
 
 
-def test_shards_back_up_and_restore_without_a_common_directory(start_cluster, tmp_path):
-    source = start_cluster(partitions=3, replicas=1)
-    client, url = source.create_client(), ["--url", source.get_url()]
-    expected_rows = load_star_graph(client, 300)
-    first, second = directories = [tmp_path / "first", tmp_path / "second"]
-    epoch = int(run_command("backup", "prepare", "--to", first, *url).stdout)
-    later_epoch = client.append_events([delete_node(HUB)])["epoch"]
-    shards = add_shard_options([["backup", "--to", directory] for directory in directories])
-    result = run_command(*shards[0], *url, "--epoch", later_epoch, check=False)
-    assert result.returncode == 1 and "snapshot" in result.stderr
-    run_commands(shards, *url, "--epoch", epoch)
-    assert "no shard-00001" in run_command("backup", "verify", first, check=False).stderr
-    later_shard = add_shard_options([[], ["backup", "--to", tmp_path / "later"]])[1]
-    run_command(*later_shard, *url, "--epoch", later_epoch)
-    shutil.copytree(tmp_path / "later", first, dirs_exist_ok=True)
-    assert "is not shard 1" in run_command("backup", "verify", first, check=False).stderr
-    shutil.copytree(second, first, dirs_exist_ok=True)
-    assert "301 nodes, 300 edges" in run_command("backup", "verify", first).stdout
+def assert_restore_blocks_clients(cluster) -> None:
+    for gateway_index in range(2):
+        client = cluster.create_client(gateway_index)
+        wait_until(
+            lambda: "restore" in str(client.send_request("GET", "/readyz").body), "unreadiness"
+        )
+        for reply in (
+            client.send_request("GET", "/readyz"),
+            client.post_query("RETURN 1"),
+            client.post_query("RETURN 1", at_epoch=client.get_status()["closed_epoch"]),
+            client.post_events("producer", [{"op": "noop"}], 1),
+        ):
+            assert reply.error_code == "UNAVAILABLE" and "restore" in str(reply.body)
+        assert "restore" in client.get_status()["problems"][0]
 
-    shutil.copytree(first, second, dirs_exist_ok=True, ignore=shutil.ignore_patterns("*.edges"))
-    (first / "partition-00001.edges").unlink()
-    target = start_cluster(partitions=2, replicas=1)
-    shards = add_shard_options([["restore", "--from", directory] for directory in directories])
-    result = run_command(*shards[1], "--url", target.get_url(), "--wait-seconds", 0, check=False)
-    assert result.returncode == 1 and "waiting for shard 0 to begin" in result.stderr
-    for _ in range(2):
-        for result in run_commands(shards, "--url", target.get_url()):
-            assert parse_positions(result.stdout) == {"events": 300}
-        assert target.create_client().fetch_rows(COUNT_QUERY) == expected_rows
+
+@pytest.mark.parametrize(
+    "target_text, passed_count",
+    [("/v1/restore", 1), ("/v1/restore/records", 1), ("/v1/restore/positions", 1)],
+    ids=["before_verification", "while_loading", "before_completion"],
+)
+def test_killed_restore_serves_nothing_until_resumed(
+    start_cluster, small_backup, tmp_path, target_text, passed_count
+):
+    target = start_cluster(partitions=3, replicas=1)
+    client = target.create_client()
+    arguments = ["restore", "--from", small_backup]
+    with HoldingProxy(client.address, target_text, passed_count) as proxy:
+        restore = start_command(*arguments, "--url", proxy.url, "--threads", 1)
+        proxy.wait_for_held_reply()
+        restore.kill()
+        restore.wait()
+    assert_restore_blocks_clients(target)
+    result = run_command("backup", "--url", target.get_url(), "--to", tmp_path / "b", check=False)
+    assert result.returncode == 1 and "restore is incomplete" in result.stderr
+
+    target.signal_nodes([node["id"] for node in target.get_nodes()], signal.SIGKILL)
+    target.start_nodes()
+    assert_restore_blocks_clients(target)
+    assert "Resuming" in run_command(*arguments, "--url", target.get_url()).stderr
+    client = target.create_client()
+    assert client.fetch_rows(COUNT_QUERY) == [[100, 4950]]
+    wait_until(lambda: client.send_request("GET", "/readyz").status == 200, "readiness")
+
+    client.append_events([delete_node(HUB)])
+    assert "already" in run_command(*arguments, "--url", target.get_url()).stderr
+    assert client.fetch_rows(COUNT_QUERY) == [[0, 0]]
+
+
+def test_epochs_that_a_restore_lost_are_refused(start_cluster, tmp_path):
+    cluster = start_cluster(partitions=1, replicas=1)
+    client = cluster.create_client()
+    client.put_schema(SCHEMA)
+    kept_epochs, lost_epochs = [], []
+    for generation in range(2):
+        directory = tmp_path / f"backup{generation}"
+        kept_epochs.append(client.append_events([upsert_node(("Person", generation))])["epoch"])
+        run_command("backup", "--url", cluster.get_url(), "--to", directory)
+        lost_epochs.append(client.append_events([upsert_node(("Person", 99))])["epoch"])
+        # The first restore of the backup takes a write that the second one lacks.
+        for is_final in (False, True):
+            cluster.stop_nodes()
+            cluster = start_cluster(partitions=1, replicas=1)
+            client = cluster.create_client()
+            empty_epoch = client.post_query("RETURN 1").body["epoch"]
+            run_command("restore", "--url", cluster.get_url(), "--from", directory)
+            if not is_final:
+                lost_epochs.append(client.append_events([upsert_node(("Person", 98))])["epoch"])
+
+        for epoch in kept_epochs:
+            rows = client.fetch_rows("MATCH (p:Person) RETURN count(p)", min_epoch=epoch)
+            assert rows == [[generation + 1]]
+        options = [{"min_epoch": epoch} for epoch in lost_epochs]
+        options += [{"at_epoch": epoch} for epoch in [empty_epoch, *kept_epochs, *lost_epochs]]
+        for option in options:
+            reply = client.post_query("RETURN 1", **option)
+            assert reply.error_code == "SNAPSHOT_EXPIRED" and "restore" in str(reply.body), option
 
 
 def test_restored_source_counts_toward_age_until_resumed(start_cluster, tmp_path):
@@ -278,3 +330,59 @@ def test_verify_names_damaged_file(small_backup, tmp_path, name, damage):
     damage(directory / name)
     result = run_command("backup", "verify", "--from", directory, check=False)
     assert result.returncode == 1 and name in result.stderr
+
+
+def test_refusals_change_nothing(start_cluster, small_backup, tmp_path):
+    cluster = start_cluster(partitions=1, replicas=1)
+    client = cluster.create_client()
+    damaged = shutil.copytree(small_backup, tmp_path / "copy")
+    flip_middle_byte(damaged / "partition-00001.edges")
+    assert run_command("restore", "--url", cluster.get_url(), "--from", damaged, check=False).stderr
+    assert client.send_request("GET", "/v1/schema").body["nodes"] == {}
+
+    client.put_schema({"nodes": {"Person": SCHEMA["nodes"]["Person"]}, "edges": {}})
+    result = run_command("restore", "--url", cluster.get_url(), "--from", small_backup, check=False)
+    assert result.returncode == 1 and "another schema" in result.stderr
+
+    client.append_events([upsert_node(("Person", 1))])
+    for command, flag, message in [
+        ("restore", "--from", "not empty"),
+        ("backup", "--to", "already"),
+    ]:
+        result = run_command(command, "--url", cluster.get_url(), flag, small_backup, check=False)
+        assert result.returncode == 1 and message in result.stderr
+    assert client.fetch_rows("MATCH (n) RETURN count(n)") == [[1]]
+    run_command("backup", "verify", small_backup)
+
+    for target, body in [
+        ("/v1/backup/lease", {"lease_id": 1, "epoch": 1, "partitions": [1]}),
+        ("/v1/backup/export?epoch=1&partition=x", ""),
+        ("/v1/backup/export?epoch=1&partition=0", "malformed"),
+        ("/v1/restore/positions", "malformed"),
+        ("/v1/restore/positions", b"\x00\x01\x01s\x05\x00"),  # No restore is running.
+        ("/v1/restore/records", "malformed"),
+        ("/v1/restore/completion", "malformed"),
+        ("/v1/backup/streams", "malformed"),
+    ]:
+        assert client.send_request("POST", target, body).error_code == "INVALID_REQUEST", target
+
+
+def test_running_restore_refuses_invalid_steps(start_cluster):
+    def encode_text(text: bytes) -> bytes:
+        return bytes([len(text)]) + text
+
+    client = start_cluster(partitions=1, replicas=1).create_client()
+    assert client.post_events("epochgraph-restore-x", [{"op": "noop"}], 1).status == 400
+    stream = encode_text(b"epochgraph-restore-x")
+    client.send_request("PUT", "/v1/restore", stream + b"\x01\x05\x09\x00").get_success_body()
+    for step, body, cause in [
+        ("positions", b"\x00\x01\x01s\x05\x01x", "malformed"),  # A truncated stream state.
+        ("records", stream + b"\x01" + encode_text(encode_text(b"\x01\x07")), "record 1"),
+        ("records", stream + b"\x01\x00", "needs a record"),
+        ("records", encode_text(b"other") + b"\x01\x00", "has begun"),
+        ("completion", stream + b"\x03\x00", "0 of 3 records"),
+    ]:
+        reply = client.send_request("POST", f"/v1/restore/{step}", body)
+        assert reply.error_code == "INVALID_REQUEST" and cause in str(reply.body)
+    client.send_request("DELETE", "/v1/restore").get_success_body()
+    assert client.fetch_rows("RETURN 1") == [[1]]

@@ -133,8 +133,7 @@ def test_preview_stores_nothing(cluster, source):
     output = run_command(*command, path.with_suffix(".jsonl"), "--definition", path).stdout
     results = [json.loads(line) for line in output.splitlines()]
     assert [len(result["events"]) for result in results] == [2, 2, 3, 1, 1]
-    expected_event = {**delete_node(("Account", 2)), "suppress_for": "P30D"}
-    assert results[-1] == {"events": [expected_event], "error": None}
+    assert results[-1] == {"events": [delete_node(("Account", 2))], "error": None}
     assert source.client.send_request("GET", source.path).error_code == "NOT_FOUND"
 
     source.put_definition(mapping=CARD_MAPPING)

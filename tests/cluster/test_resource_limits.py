@@ -177,4 +177,3 @@ def test_restart_fits_without_one_replicated_index_per_replica(start_cluster) ->
     assert client.fetch_rows("MATCH (a:Account) RETURN count(a.note)") == [[account_count]]
     peak_bytes = read_memory_bytes(get_storage_node(cluster)["pid"], "VmHWM")
     assert peak_bytes < 16 * copy_bytes
-    assert read_memory_bytes(get_storage_node(cluster)["pid"], "VmData") < 22 * copy_bytes

@@ -65,10 +65,3 @@ class Source:
             lambda status: [entry["next_offset"] for entry in status["partitions"]] == offsets,
             f"offsets {offsets}",
         )
-
-    def wait_for_consumers(self, node_ids: Iterable[str]) -> dict:
-        return self.wait_for_status(
-            lambda status: status["state"] == "running"
-            and {entry["node"] for entry in status["partitions"]} == set(node_ids),
-            f"consumers {node_ids}",
-        )

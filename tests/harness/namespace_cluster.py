@@ -51,9 +51,9 @@ class NamespaceCluster:
         self.stack = stack
         self.prefix = "epochgraph-" + uuid.uuid4().hex[:8]
         self.config_path = directory / "config/nodes/cluster.toml"
-        self.hosts = [f"{SUBNET}.{index}" for index in range(1, len(ROLES) + 1)]
-        self.create_network(self.hosts)
-        self.nodes = self.generate_config(self.hosts)
+        hosts = [f"{SUBNET}.{index}" for index in range(1, len(ROLES) + 1)]
+        self.create_network(hosts)
+        self.nodes = self.generate_config(hosts)
         stack.callback(assert_no_crash_in_logs, self.directory)
         for node in self.nodes:
             self.start_node(node)
@@ -136,37 +136,6 @@ class NamespaceCluster:
             }}
         }}"""
         return self.filter_packets([other for other in self.nodes if other != node], rules)
-
-    def drop_inbound_packets(
-        self, nodes: list[dict], percent: int
-    ) -> contextlib.AbstractContextManager:
-        rules = f"""table ip cut {{
-            chain input {{
-                type filter hook input priority 0;
-                numgen random mod 100 < {percent} drop;
-            }}
-        }}"""
-        return self.filter_packets(nodes, rules)
-
-    @contextlib.contextmanager
-    def limit_bandwidth(self, node: dict, rate: str, queue_ms: int = 100) -> Iterator[None]:
-        """Limits both directions of the node's link. `rate` is as in tc(8)."""
-        devices = [
-            (["tc", "-n", f"{self.prefix}-bridge"], f"port{self.hosts.index(node['host'])}"),
-            (self.prefix_command(node, "tc"), "eth0"),
-        ]
-
-        def change_qdiscs(action: str, *arguments: str) -> None:
-            for command, device in devices:
-                subprocess.run(
-                    [*command, "qdisc", action, "dev", device, "root", *arguments], check=True
-                )
-
-        change_qdiscs("add", "tbf", "rate", rate, "burst", "64kb", "latency", f"{queue_ms}ms")
-        try:
-            yield
-        finally:
-            change_qdiscs("delete")
 
     @contextlib.contextmanager
     def filter_packets(self, nodes: list[dict], rules: str) -> Iterator[None]:

@@ -1,12 +1,12 @@
 """A clock of its own for each node. The machine's clock is never changed."""
 
-import contextlib
 import mmap
 import os
+import struct
 import subprocess
 from pathlib import Path
 
-OFFSETS_BYTES = 16  # The size of `struct offsets` in clock_offset.c.
+OFFSET = struct.Struct("q")
 
 
 class NodeClocks:
@@ -20,7 +20,7 @@ class NodeClocks:
     def get_offset_path(self, node_id: str) -> Path:
         path = self.directory / node_id
         if not path.exists():
-            path.write_bytes(bytes(OFFSETS_BYTES))
+            path.write_bytes(OFFSET.pack(0))
         return path
 
     def build_environment(self, node_id: str) -> dict:
@@ -34,20 +34,9 @@ class NodeClocks:
             "CLOCK_OFFSET_PATH": str(offset_path),
         }
 
-    @contextlib.contextmanager
-    def map_offsets(self, node_id: str):
-        """Each assignment to an element is one aligned store, so no reader sees half of it."""
-        with open(self.get_offset_path(node_id), "r+b") as file:
-            with mmap.mmap(file.fileno(), OFFSETS_BYTES) as mapping:
-                with memoryview(mapping).cast("q") as offsets:
-                    yield offsets
-
     def set_offset(self, node_id: str, offset_s: int) -> None:
         """Steps the node's wall clock, at once if it is running."""
-        with self.map_offsets(node_id) as offsets:
-            offsets[0] = offset_s
-
-    def add_frozen_time(self, node_id: str, duration_s: float) -> None:
-        """Sets the monotonic clocks back. The node must have been stopped for `duration_s`."""
-        with self.map_offsets(node_id) as offsets:
-            offsets[1] += int(duration_s * 1e9)
+        with open(self.get_offset_path(node_id), "r+b") as file:
+            with mmap.mmap(file.fileno(), OFFSET.size) as mapping:
+                with memoryview(mapping).cast(OFFSET.format) as offsets:
+                    offsets[0] = offset_s  # One aligned store, so no reader sees half of it.

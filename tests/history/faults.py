@@ -111,16 +111,10 @@ class FaultInjector:
         result = subprocess.run(command, capture_output=True, text=True, timeout=300, **options)
         assert result.returncode == 0, f"{command}: {result.stdout}{result.stderr}"
 
-    def get_gateway_urls(self) -> str:
-        scheme = "https" if self.cluster.ca_path else "http"
-        return ",".join(f"{scheme}://{node['http']}" for node in self.cluster.get_nodes("gateway"))
-
     def run_nodes_command(self, *arguments) -> None:
-        run_command("nodes", *arguments, "--url", self.get_gateway_urls())
-
-    def count_log_messages(self, text: str) -> int:
-        paths = (self.cluster.directory / "logs").glob("*.log")
-        return sum(path.read_bytes().count(text.encode()) for path in paths)
+        scheme = "https" if self.cluster.ca_path else "http"
+        urls = [f"{scheme}://{node['http']}" for node in self.cluster.get_nodes("gateway")]
+        run_command("nodes", *arguments, "--url", ",".join(urls))
 
     def add_node(self, role: str) -> str:
         """Follows "On real hosts" in docs/membership.md, as does remove_node."""
@@ -174,23 +168,6 @@ class FaultInjector:
                     shutil.copytree(data_directory, old_copy)
         finally:
             self.cluster.signal_nodes(node_ids, signal.SIGCONT)
-
-    @contextlib.contextmanager
-    def freeze_nodes(self, node_ids: list[str]):
-        """Pauses the nodes with all their clocks. The wall clocks are corrected 2 s afterwards."""
-        self.cluster.signal_nodes(node_ids, signal.SIGSTOP)
-        start = time.monotonic()
-        try:
-            with self.record_fault("pause", node_ids, is_clock_frozen=True):
-                yield
-            for node_id in node_ids:
-                self.clocks.add_frozen_time(node_id, time.monotonic() - start)
-                self.clocks.set_offset(node_id, int(start - time.monotonic()))
-        finally:
-            self.cluster.signal_nodes(node_ids, signal.SIGCONT)
-        self.hold_state("wrong_clock", node_ids, 2)
-        for node_id in node_ids:
-            self.clocks.set_offset(node_id, 0)
 
     def restart_nodes(self, node_ids: list[str], duration_s: float, fault: str = "kill") -> None:
         for node_id in node_ids:

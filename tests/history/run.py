@@ -9,21 +9,19 @@ import random
 import subprocess
 import sys
 import time
-from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from harness.client import Client, wait_until
 from harness.cluster import REPOSITORY
 from harness.kafka_mock import MockKafka
-from history import bulk_loads, workload
+from history import workload
 from history.checker import check_history
 from history.clients import build_read
 from history.clocks import NodeClocks
 from history.credentials import SecurableCluster
 from history.disks import DISK_TYPES, Ext4Disk
 from history.faults import FaultInjector
-from history.index import History
 from history.recorder import Connection, Recorder, load_history
 from history.scenarios import SCENARIOS, ScenarioRunner
 from peers.kafka.brokers import KafkaCluster
@@ -42,7 +40,6 @@ SETTINGS = {
     "snapshot_interval_ms": 500,
     "catch_up_log_bytes": 1_000_000,
 }
-SPLIT_BY_RATE_SETTINGS = {"hub_split_degree": 1_000_000, "hub_split_updates_per_second": 5000}
 
 
 def parse_arguments() -> argparse.Namespace:
@@ -55,11 +52,9 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--storage-nodes", type=int, default=6)
     parser.add_argument("--colocate-gateways", action="store_true")
     parser.add_argument("--file-system", choices=DISK_TYPES, default="tmpfs", help="of each node")
-    parser.add_argument("--separate-clocks", action="store_true", help="for clock faults")
+    parser.add_argument("--separate-clocks", action="store_true", help="for wrong_clocks")
     parser.add_argument("--tls", action="store_true", help="on every link, with tokens")
     parser.add_argument("--real-kafka", action="store_true", help="Apache Kafka, not the mock")
-    parser.add_argument("--split-by-rate", action="store_true", help="for hub_merge")
-    parser.add_argument("--bulk-loads", action="store_true", help="import, back up and restore")
     parser.add_argument("--readers", type=int, default=4)
     parser.add_argument("--bulk-request-size", type=int, default=500)
     parser.add_argument("--client-delay-ms", type=float, default=10)
@@ -75,9 +70,7 @@ def parse_arguments() -> argparse.Namespace:
 
 def produce_messages(kafka: Kafka, recorder: Recorder, seed: int) -> None:
     generator, offsets = random.Random(seed), [0] * len(workload.KAFKA_STREAMS)
-    mapped_offsets = Counter()
     while not recorder.is_stopped():
-        produce_mapped_messages(kafka, recorder, generator, mapped_offsets)
         partition = generator.randrange(len(offsets))
         stream, first = workload.KAFKA_STREAMS[partition], offsets[partition] + 1
         offsets[partition] += 5
@@ -94,23 +87,11 @@ def produce_messages(kafka: Kafka, recorder: Recorder, seed: int) -> None:
         time.sleep(0.1)
 
 
-def produce_mapped_messages(
-    kafka: Kafka, recorder: Recorder, generator: random.Random, offsets: Counter
-) -> None:
-    partition = generator.randrange(len(workload.MAPPED_STREAMS))
-    messages = [workload.generate_message(generator) for _ in range(10)]
-    offsets[partition] += len(messages)
-    record = {"kind": "log", "stream": workload.MAPPED_STREAMS[partition]}
-    record.update(entries=list(map(workload.map_message, messages)), start=time.monotonic())
-    kafka.produce_messages("mapped", partition, messages)
-    recorder.write_record({**record, "last": offsets[partition], "end": time.monotonic()})
-
-
 @contextlib.contextmanager
 def run_clients(arguments: argparse.Namespace, recorder: Recorder, kafka: Kafka):
     clients = [("run_producer", name) for name in [*workload.HTTP_STREAMS, "bulk"]]
     clients += [("run_reader", f"reader{index}") for index in range(arguments.readers)]
-    clients += [("run_schema_changes", "growth"), ("run_schema_reader", "schema_reader")]
+    clients += [("run_schema_growth", "growth")]
     directory = recorder.directory
     commands = [[sys.executable, "-m", "history.clients", directory, *item] for item in clients]
     if DRIVER_PYTHON.exists():
@@ -158,20 +139,15 @@ def record_quarantine(recorder: Recorder, client: Client) -> None:
 def select_scenarios(arguments: argparse.Namespace, injector: FaultInjector) -> list[str]:
     missing_options = {
         "power_loss": injector.disk_type is not Ext4Disk and "--file-system ext4 and root",
-        "hub_merge": not arguments.split_by_rate and "--split-by-rate",
+        "wrong_clocks": not injector.clocks and "--separate-clocks",
         "token_rotation": not arguments.tls and "--tls",
         "secret_rotation": not arguments.tls and "--tls",
         "broker_restart": not arguments.real_kafka and "--real-kafka",
     }
-    for name in ("wrong_clocks", "brief_clock_steps", "frozen_clocks"):
-        missing_options[name] = not injector.clocks and "--separate-clocks"
     for name in ("disk_limit", "full_disks", "slow_links", "packet_loss"):
         missing_options[name] = not injector.is_isolated and "root"
     for name in ("paused_partition", "replace_storage", "replace_gateway", "rebalance"):
         missing_options[name] = arguments.colocate_gateways and "separate gateways"
-    has_workers = any(item.startswith("worker_threads=") for item in arguments.set)
-    if arguments.colocate_gateways or not has_workers:
-        missing_options["connection_moves"] = "separate gateways and --set worker_threads=3"
     scenarios = arguments.scenarios.split(",")
     for name in sorted(set(filter(missing_options.get, scenarios))):
         print(f"SKIPPED: the scenario {name} needs {missing_options[name]}.")
@@ -183,16 +159,13 @@ def start_cluster(
     recorder: Recorder,
     is_isolated: bool,
     stack: contextlib.ExitStack,
-    is_restored: bool = False,
 ) -> FaultInjector:
-    settings = SETTINGS | (SPLIT_BY_RATE_SETTINGS if arguments.split_by_rate else {})
-    settings |= dict(item.split("=", 1) for item in arguments.set)
+    settings = {**SETTINGS, **dict(item.split("=", 1) for item in arguments.set)}
     shape = {"sequencers": arguments.sequencers, "storage_nodes": arguments.storage_nodes}
     if arguments.colocate_gateways:
         shape["colocate_gateways"] = True
-    shape.update(partitions=4 if is_restored else 6, gateways=3)
-    directory = recorder.directory.parent / ("restored" if is_restored else "")
-    cluster = SecurableCluster(directory / "cluster", settings, **shape)
+    directory = recorder.directory.parent
+    cluster = SecurableCluster(directory / "cluster", settings, partitions=6, gateways=3, **shape)
     stack.enter_context(cluster)
     cluster.stop_nodes()
     if arguments.tls:
@@ -219,20 +192,6 @@ def record_healthy_interval(injector: FaultInjector) -> None:
         metrics_file.write(injector.cluster.create_client().send_request("GET", "/metrics").body)
 
 
-def put_sources(kafka: Kafka, client: Client) -> None:
-    for topic, fields in {"topic": {}, "mapped": {"mapping": workload.build_mapping()}}.items():
-        source = {"brokers": kafka.brokers, "topic": topic, "start": "earliest", **fields}
-        client.send_request("PUT", f"/v1/sources/{topic}", source).get_success_body()
-
-
-def record_restore(runner: ScenarioRunner, backup_directory: Path, seed: int) -> None:
-    history = History(load_history(runner.injector.recorder.directory))
-    commands = bulk_loads.SHARD_COUNT * [["restore", "--from", backup_directory]]
-    bulk_loads.record_load(runner.injector, commands, runner.run_load_faults, seed)
-    put_sources(runner.kafka, runner.cluster.create_client())
-    bulk_loads.resume_producers(runner.injector, history)
-
-
 def record_history(arguments: argparse.Namespace, directory: Path, is_isolated: bool) -> None:
     directory.mkdir(parents=True)
     recorder = Recorder(directory)
@@ -240,10 +199,11 @@ def record_history(arguments: argparse.Namespace, directory: Path, is_isolated: 
         kafka = KafkaCluster(directory.parent / "kafka") if arguments.real_kafka else MockKafka()
         stack.enter_context(kafka)
         kafka.create_topic("topic", len(workload.KAFKA_STREAMS))
-        kafka.create_topic("mapped", len(workload.MAPPED_STREAMS))
         injector = start_cluster(arguments, recorder, is_isolated, stack)
         cluster, client = injector.cluster, injector.cluster.create_client()
         client.put_schema(workload.BASE_SCHEMA)
+        source = {"brokers": kafka.brokers, "topic": "topic", "start": "earliest"}
+        client.send_request("PUT", "/v1/sources/topic", source).get_success_body()
         config = {
             "seed": arguments.seed,
             "ca_path": cluster.ca_path and str(cluster.ca_path),
@@ -254,10 +214,6 @@ def record_history(arguments: argparse.Namespace, directory: Path, is_isolated: 
         recorder.write_record({"kind": "config", "start": 0, **config})
         scenarios = select_scenarios(arguments, injector)
         runner = ScenarioRunner(injector, kafka, arguments.seed, config, scenarios)
-        backup_directory = directory.parent / "backup"
-        if arguments.bulk_loads:
-            bulk_loads.record_import(injector, runner.run_load_faults, arguments.seed)
-        put_sources(kafka, cluster.create_client())
         with run_clients(arguments, recorder, kafka):
             deadline = time.monotonic() + arguments.seconds
             record_healthy_interval(injector)
@@ -266,17 +222,8 @@ def record_history(arguments: argparse.Namespace, directory: Path, is_isolated: 
                 record_healthy_interval(injector)
                 if count >= len(scenarios) and time.monotonic() > deadline:
                     break
-            if arguments.bulk_loads:
-                bulk_loads.record_backup(injector, backup_directory)
-                record_healthy_interval(injector)
         record_final_reads(recorder, cluster.get_nodes("gateway"), arguments.seed)
         record_quarantine(recorder, cluster.create_client())
-        if arguments.bulk_loads:
-            cluster.stop_nodes()
-            injector = start_cluster(arguments, recorder, is_isolated, stack, is_restored=True)
-            config["ca_path"] = injector.cluster.ca_path and str(injector.cluster.ca_path)
-            runner = ScenarioRunner(injector, kafka, arguments.seed + 1, config, scenarios)
-            record_restore(runner, backup_directory, arguments.seed)
 
 
 def enter_private_namespaces() -> bool:

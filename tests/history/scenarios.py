@@ -16,21 +16,18 @@ from concurrent.futures import ThreadPoolExecutor
 from harness.client import wait_until
 from harness.cluster import REPOSITORY
 from harness.kafka_source import wait_until_fresh
-from history import workload
-from history.clients import OVERLOAD_DURATION_S, build_read
+from history.clients import OVERLOAD_DURATION_S
 from history.credentials import replace_file
 from history.disks import Ext4Disk
 from history.faults import FaultInjector
 from history.growth import GrowthClient
-from history.recorder import Connection
 
 SCENARIOS = ["overlap", "paused_partition", "minority", "overlap", "restart_all"] + 3 * ["overlap"]
 SCENARIOS += ["rolling_restart", "restart_without_partition", "query_overload", "healthy"]
 SCENARIOS += ["corruption", "wrong_clocks", "power_loss", "token_rotation", "secret_rotation"]
 SCENARIOS += ["replace_storage", "replace_sequencer", "replace_gateway", "rebalance"]
 SCENARIOS += ["memory_limit", "disk_limit", "full_disks", "slow_links", "packet_loss"]
-SCENARIOS += ["brief_clock_steps", "broker_restart", "frozen_clocks", "hub_merge", "rebuild"]
-SCENARIOS += ["connection_moves"]
+SCENARIOS += ["brief_clock_steps", "broker_restart"]
 OVERLOAD_CLIENT_COUNT = 4
 CLOCK_OFFSETS_S = [-315_000_000, -172_800, -3, 3, 172_800, 315_000_000]
 # A gateway rereads the token file every second.
@@ -117,19 +114,15 @@ class ScenarioRunner:
     def run_healthy(self) -> None:
         self.injector.hold_state("none", [], 20)
 
-    def run_overlap(self, max_storage_losses: int = 2) -> None:
-        """At most one sequencer and `max_storage_losses` storage nodes lose data."""
-        loss_budget, faults = {"sequencer": 1, "storage": max_storage_losses, "gateway": 2}, {}
+    def run_overlap(self) -> None:
+        """At most one sequencer and two storage nodes lose data."""
+        loss_budget, faults = {"sequencer": 1, "storage": 2, "gateway": 2}, {}
         for node_id in self.choose_nodes(5):
             role = max(self.injector.nodes[node_id]["roles"])  # "storage" for a colocated gateway.
             names = self.list_transient_faults() + (loss_budget[role] > 0) * self.loss_faults
             faults[node_id] = self.generator.choice(names)
             loss_budget[role] -= faults[node_id] in self.loss_faults
         self.inject_faults(faults)
-
-    def run_load_faults(self) -> None:
-        """A bulk load's runs are on a majority of replicas, so it tolerates one lost disk."""
-        self.run_overlap(max_storage_losses=1)
 
     def run_paused_partition(self) -> None:
         replica_ids = self.generator.choice(self.fetch_placement())
@@ -205,97 +198,6 @@ class ScenarioRunner:
                 for node_id in injector.nodes:
                     injector.clocks.set_offset(node_id, 0)
             self.cluster.wait_until_healthy()
-
-    def read_across_freeze(self, gateway: dict, node_ids: list[str], duration_s: float) -> None:
-        """Sends queries on open connections to `gateway` just before `node_ids` resume."""
-        connections = [Connection(self.injector.recorder, gateway) for _ in range(12)]
-
-        def send_reads(connection: Connection) -> None:
-            for _ in range(5):
-                statement = workload.generate_statement(self.generator, {})
-                statement["template"] = self.generator.choice(["constant", "item", "bulk_out"])
-                options = self.generator.choice([{}, {"max_staleness_ms": 2000}])
-                options.update(timeout_ms=500, include_positions=True)
-                connection.send_request(*build_read([statement], options))
-
-        with ThreadPoolExecutor(len(connections)) as pool:
-            list(pool.map(send_reads, connections))
-            with self.injector.freeze_nodes(node_ids):
-                time.sleep(duration_s)
-                results = pool.map(send_reads, connections)
-                time.sleep(0.05)
-            list(results)
-
-    def run_frozen_clocks(self) -> None:
-        """Of each gateway's server, as in a paused virtual machine; of the leader."""
-        gateways = self.cluster.get_nodes("gateway")
-        for gateway, duration_s in zip(gateways, (6, 1, 3)):
-            self.read_across_freeze(gateway, [gateway["id"]], duration_s)
-            self.cluster.wait_until_healthy()
-        self.read_across_freeze(gateways[0], [self.cluster.get_leader_id()], 3)
-
-    def wait_for_log_message(self, text: str) -> None:
-        count = self.injector.count_log_messages(text)
-        wait_until(lambda: self.injector.count_log_messages(text) > count, f"log message {text!r}")
-
-    def run_hub_merge(self) -> None:
-        """Slows the bulk stream until its hub is merged, with a fault as the copy begins."""
-        client, config = self.cluster.create_client(), self.client_config
-        wait_until(lambda: any(client.fetch_metric("sequencer_split_hubs")), "split hub")
-        node_id = self.generator.choice([self.cluster.get_leader_id(), self.choose_node("storage")])
-        self.client_config = {**config, "bulk_request_size": 2}
-        self.publish_client_config()
-        self.wait_for_log_message("copying the edges of a hub")
-        self.injector.inject_fault(self.generator.choice(["kill", "pause"]), node_id, 1.5, 0)
-        wait_until(lambda: set(client.fetch_metric("sequencer_split_hubs")) == {0}, "merged hub")
-        self.run_overlap()
-        self.client_config = config
-        self.publish_client_config()
-
-    def run_rebuild(self) -> None:
-        """A node with an empty disk copies its partitions, while one of its peers fails."""
-        for _ in range(3):
-            node_id, peer_id = self.generator.sample(
-                self.generator.choice(self.fetch_placement()), 2
-            )
-            self.injector.restart_nodes([node_id], 0.1, "no_disk")
-            time.sleep(self.generator.uniform(0, 1))
-            fault = self.generator.choice(self.list_transient_faults())
-            self.injector.inject_fault(fault, peer_id, 1.5, 0)
-            self.cluster.wait_until_healthy()
-
-    def run_connection_moves(self) -> None:
-        """Saturates a gateway's workers while its sessions are ahead of the closed epoch."""
-        gateway, client = self.cluster.get_nodes("gateway")[0], self.cluster.create_client()
-        deadline = time.monotonic() + 6
-
-        def count_moves() -> float:
-            return sum(client.fetch_metric("http_moved_connections_total"))
-
-        def send_short_queries() -> None:
-            load_client = self.cluster.create_client()
-            query = {"query": "RETURN size([i IN range(1, $n) | i])", "params": {"n": 300}}
-            body = json.dumps({"queries": 500 * [query]})
-            time.sleep(1)
-            while time.monotonic() < deadline - 3:
-                load_client.send_request("POST", "/v1/queries", body)
-
-        def send_session_reads() -> None:
-            connection = Connection(self.injector.recorder, gateway)
-            while time.monotonic() < deadline:
-                for options in [{"max_staleness_ms": 400}] + 9 * [{}]:
-                    options = {**options, "timeout_ms": 500, "include_positions": True}
-                    statement = {"template": "constant", "params": {}}
-                    connection.send_request(*build_read([statement], options))
-                    time.sleep(0.02)
-
-        move_count, functions = count_moves(), 8 * [send_short_queries, send_session_reads]
-        with ThreadPoolExecutor(len(functions)) as pool:
-            results = pool.map(lambda function: function(), functions)
-            self.injector.pause_nodes(self.generator.choice(self.fetch_placement())[:2], 6)
-            list(results)
-        move_count = count_moves() - move_count
-        print(f"{move_count:.0f} connections moved between the workers of {gateway['id']}.")
 
     def grow_to_limit(self, resource_name: str, node_ids: list[str]) -> None:
         with self.injector.record_fault("resource_limit", node_ids, resource=resource_name):

@@ -6,14 +6,13 @@ import subprocess
 import sys
 
 from harness.cluster import REPOSITORY
-from history import bulk_loads, checker
-from history.index import History, Report, list_results
+from history import checker
+from history.index import History, Report
 from history.recorder import load_history
-from history.schema_changes import check_schema_changes
 from history.timing import check_deadlines
 
 RUN_OPTIONS = ["--skip-timing", "--scenarios", "paused_partition,minority,overlap,restart_all"]
-RUN_OPTIONS += ["--seconds", "0", "--storage-nodes", "4", "--readers", "2", "--bulk-loads"]
+RUN_OPTIONS += ["--seconds", "0", "--storage-nodes", "4", "--readers", "2"]
 RUN_OPTIONS += ["--bulk-request-size", "100", "--client-delay-ms", "50"]
 
 
@@ -129,64 +128,6 @@ def omit_the_throttle_reason(history: History) -> None:
     history.records.append({**limit, "start": 1, "end": history.reads[-1]["end"]})
 
 
-def find_result(reads: list[dict], template: str) -> dict:
-    """Returns the last result of `template` that has a row, or else its last result."""
-    results = [
-        result
-        for read in reads
-        if "positions" in read["reply"]
-        for statement, result in zip(read["statements"], list_results(read))
-        if statement["template"] == template and "rows" in result
-    ]
-    return max(reversed(results), key=lambda result: bool(result["rows"]))
-
-
-def select_successes(history: History, kind: str) -> list[dict]:
-    return [record for record in history.select(kind) if record["status"] == 200]
-
-
-def add_to_a_sum_twice(history: History) -> None:
-    find_result(history.reads, "bulk_sum")["rows"][0][0] += 1
-
-
-def apply_a_suppressed_upsert(history: History) -> None:
-    result = find_result(history.reads, "pings")
-    result["rows"] = [[count + 1000 for count in result["rows"][0]]]
-
-
-def reuse_an_edge_in_a_path(history: History) -> None:
-    find_result(history.reads, "quantified_paths")["rows"].append(["a:0:0", 2])
-
-
-def show_the_state_before_a_schema_change(history: History) -> None:
-    reads = select_successes(history, "schema_read")
-    newest_read = max(reads, key=lambda read: read["reply"]["epoch"])
-    first_read = next(read for read in reads if '"retryable": true' not in json.dumps(read))
-    newest_read["reply"]["results"] = first_read["reply"]["results"]
-
-
-def find_load_results(history: History, operation: str) -> list[dict]:
-    reads = select_successes(history, "load_read")
-    return list_results([read for read in reads if read["operation"] == operation][-1])
-
-
-def show_part_of_an_import(history: History) -> None:
-    find_load_results(history, "import")[-1]["rows"] = [[0, 0]]
-
-
-def hide_a_completed_restore(history: History) -> None:
-    for result in find_load_results(history, "restore"):
-        result["rows"] = [[0, 0]]
-
-
-def restore_a_sum_twice(history: History) -> None:
-    find_result(history.select("restored_read"), "bulk_sum")["rows"][0][0] *= 2
-
-
-def restore_an_earlier_position(history: History) -> None:
-    select_successes(history, "restored_read")[0]["reply"]["positions"]["a"] -= 1
-
-
 check_generous_deadlines = functools.partial(check_deadlines, slack_ms=20_000)
 FALSIFICATIONS = [
     (hide_one_half_of_an_edge, checker.check_rows, "rows"),
@@ -213,14 +154,6 @@ FALSIFICATIONS = [
     (overstate_the_skipped_count, checker.check_ingestion, "skipped_count"),
     (exit_at_a_full_disk, checker.check_resource_limits, "survives_limit"),
     (omit_the_throttle_reason, checker.check_resource_limits, "throttle_reason"),
-    (add_to_a_sum_twice, checker.check_rows, "rows"),
-    (apply_a_suppressed_upsert, checker.check_rows, "suppression"),
-    (reuse_an_edge_in_a_path, checker.check_rows, "rows"),
-    (show_the_state_before_a_schema_change, check_schema_changes, "schema_change"),
-    (show_part_of_an_import, bulk_loads.check_bulk_loads, "atomic_import"),
-    (hide_a_completed_restore, bulk_loads.check_bulk_loads, "atomic_restore"),
-    (restore_a_sum_twice, bulk_loads.check_restored_rows, "restored_rows"),
-    (restore_an_earlier_position, bulk_loads.check_restored_rows, "restored_positions"),
 ]
 
 

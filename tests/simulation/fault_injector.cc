@@ -62,8 +62,6 @@ void FaultInjector::fetch_problems(std::function<void(std::string)> callback) {
   if (gateway == nullptr || simulator_.get_server(id).get_loop().is_paused()) {
     return callback("the gateway is down");
   }
-  // A repair may schedule another, and the status takes a moment to notice a stopped server.
-  if (!pending_repairs_.empty() && !is_active_) return callback("a repair is pending");
   if (!pending_replacement_.empty()) return callback("replacement: " + pending_replacement_);
   gateway->fetch_status([callback = std::move(callback)](const ClusterSummary& summary) {
     std::string problems = summary.leader.empty() ? "no leader; " : "";

@@ -2,7 +2,6 @@
 #include <gmock/gmock.h>
 
 #include "gateway/view/cluster_view.h"
-#include "gateway/view/epoch_choice.h"
 #include "model/schema_json.h"
 #include "tests/simulation/simulated_cluster.h"
 
@@ -13,8 +12,7 @@ constexpr std::uint64_t kMegabit = 125'000;
 
 class SingleFaultTest : public testing::Test {
  protected:
-  explicit SingleFaultTest(const ClusterSettings& settings = {})
-      : cluster(simulator, history, {}, settings) {
+  SingleFaultTest() {
     run_for(2s);
     submit_command(ExtendSchema{*parse_schema_json(make_schema_json())});
     run_for(12s);
@@ -70,8 +68,8 @@ class SingleFaultTest : public testing::Test {
 
   Simulator simulator{1};
   History history{1, 60s};
-  SimulatedCluster cluster;
-  std::vector<ServerId> gateways = cluster.get_gateway_ids();
+  SimulatedCluster cluster{simulator, history, {}, {}};
+  const std::vector<ServerId> gateways = cluster.get_gateway_ids();
   const std::vector<ServerId> sequencers = cluster.get_topology().get_sequencers();
   std::uint64_t last_seq = 0;
 };
@@ -82,8 +80,8 @@ TEST_F(SingleFaultTest, AgeCoversAPauseWithAFrozenClock) {
   freeze_gateway(6s);
   const Result<QueryResponse> response = run_query(kAgeQuery);
   ASSERT_TRUE(response && response->results[0]);
-  // The length of the pause is unknown until the sequencers have confirmed a later probe.
-  EXPECT_EQ(response->label.age_ms, kUnknownAgeMs);
+  EXPECT_GE(response->label.age_ms, 6000);
+  EXPECT_LT(response->label.age_ms, 7000);
   EXPECT_EQ(response->results[0]->values.at(0).get_int(), response->label.age_ms);
 }
 
@@ -98,72 +96,6 @@ TEST_F(SingleFaultTest, StalenessBoundHoldsAfterAPauseWithAFrozenClock) {
   simulator.network.unblock_links();
   run_for(1s);
   EXPECT_LT(run_query(kAgeQuery, {.max_staleness = 2s})->label.age_ms, 100);
-}
-
-// The gateway under test stores the whole graph, so no query reads another server.
-class CombinedServerTest : public SingleFaultTest {
- protected:
-  CombinedServerTest() : SingleFaultTest({.has_combined_server = true}) {
-    std::ranges::reverse(gateways);
-  }
-};
-
-TEST_F(CombinedServerTest, AgeOfALocalQueryCoversAPauseWithAFrozenClock) {
-  for (const std::string_view text : {kAgeQuery, std::string_view("RETURN epochgraph.age_ms()")}) {
-    freeze_gateway(6s);
-    const Result<QueryResponse> response = run_query(text);
-    ASSERT_TRUE(response && response->results[0]);
-    EXPECT_GE(response->label.age_ms, 6000);
-    EXPECT_EQ(response->results[0]->values.at(0).get_int(), response->label.age_ms);
-    simulator.network.unblock_links();
-    run_for(2s);
-    EXPECT_LT(run_query(text)->label.age_ms, 100);
-  }
-}
-
-TEST_F(CombinedServerTest, StalenessBoundOfALocalQueryHoldsAfterAPauseWithAFrozenClock) {
-  freeze_gateway(6s);
-  const Result<QueryResponse> response = run_query(kAgeQuery, {.max_staleness = 2s});
-  ASSERT_FALSE(response);
-  EXPECT_EQ(response.get_error().code, ErrorCode::kStaleSnapshot);
-}
-
-TEST_F(CombinedServerTest, AgeOfABatchWithoutResultsCoversAPauseWithAFrozenClock) {
-  // The statement fails after the age is confirmed, or the timeout ends first.
-  for (const Duration timeout : {Duration(1s), Duration(50us)}) {
-    freeze_gateway(6s);
-    const auto response = wait_for_result<Result<QueryResponse>>([&](auto callback) {
-      get_gateway().execute_queries({.statements = {{"RETURN 1 / 0"}},
-                                     .options = {.timeout = timeout},
-                                     .is_label_always_reported = true},
-                                    callback);
-    });
-    ASSERT_TRUE(response && !response->results[0]);
-    EXPECT_GE(response->label.age_ms, 6000);
-    simulator.network.unblock_links();
-    run_for(2s);
-  }
-}
-
-TEST_F(CombinedServerTest, SequencersConfirmTheAgeWhileTheOtherStorageServersArePaused) {
-  for (const ServerDescriptor& server : cluster.get_topology().servers) {
-    if (server.is_storage && !server.is_gateway) cluster.pause_server(server.id);
-  }
-  EXPECT_TRUE(run_query(kAgeQuery, {.timeout = 20ms, .max_staleness = 2s}));
-}
-
-TEST_F(CombinedServerTest, IsolatedServerAnswersOnlyQueriesWithoutAStalenessBound) {
-  simulator.isolate_servers({gateways[0]});
-  EXPECT_EQ(run_query(kAgeQuery, {.timeout = 50ms}).get_error().code, ErrorCode::kUnavailable);
-  for (const Duration timeout : {50ms, 5000ms}) {
-    const auto response = run_query(kAgeQuery, {.timeout = timeout, .max_staleness = 2s});
-    ASSERT_FALSE(response);
-    EXPECT_EQ(response.get_error().code, ErrorCode::kStaleSnapshot);
-  }
-  EXPECT_TRUE(run_query(kAgeQuery));
-  simulator.network.unblock_links();
-  run_for(1s);
-  EXPECT_TRUE(run_query(kAgeQuery, {.max_staleness = 2s}));
 }
 
 TEST_F(SingleFaultTest, StatusShowsReplicasWhileTheSequencersArePaused) {

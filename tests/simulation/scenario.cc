@@ -3,10 +3,7 @@
 #include <spdlog/sinks/base_sink.h>
 #include <spdlog/spdlog.h>
 
-#include "graph/adjacency/address_width.h"
-#include "tests/simulation/bulk_loader.h"
 #include "tests/simulation/fault_injector.h"
-#include "tests/simulation/hub_workload.h"
 
 namespace epochgraph::simulation {
 namespace {
@@ -59,10 +56,8 @@ class Scenario {
         "simulation: {} sequencers, {} partitions on {} storage servers, links of {} bytes/s",
         shape_.sequencer_count, shape_.partition_count, shape_.storage_count,
         settings_.link_bytes_per_second);
-    if (workload_.put_schema(!has_late_index(), kRecoveryTimeout) &&
-        (!has_bulk_load() || loader_.start_load(kRecoveryTimeout))) {
+    if (workload_.put_schema(!has_late_index(), kRecoveryTimeout)) {
       workload_.start_clients();
-      if (options_.seed % 2 == 1 && !has_bulk_load()) hubs_.start_proposals();
       if (options_.has_faults) faults_.start_faults();
       run_until([] { return false; }, kFaultPhase / 4);
       if (has_late_index()) workload_.put_schema(true, 1s);
@@ -70,7 +65,7 @@ class Scenario {
       faults_.stop_faults();
       check_recovery();
     } else {
-      report_no_progress("the schema or the begin of the bulk load was not acknowledged");
+      report_no_progress("the schema was not acknowledged");
     }
     cluster_.check_stopped_servers();
     if (const WorkBudget work = cluster_.get_max_task_work(); work > kMaxTaskWork) {
@@ -84,7 +79,6 @@ class Scenario {
  private:
   // Such an index is added over existing values, so it needs a promotion.
   bool has_late_index() const { return options_.seed % 3 == 0; }
-  bool has_bulk_load() const { return options_.seed % 6 == 1; }
 
   // Also returns true after a violation.
   bool run_until(absl::FunctionRef<bool()> condition, Duration timeout) {
@@ -127,10 +121,8 @@ class Scenario {
 
   std::map<std::string, std::uint64_t> collect_coverage() {
     std::map<std::string, std::uint64_t> counts = faults_.get_fault_counts();
-    hubs_.add_coverage(counts);
     counts["large_values"] = workload_.get_large_value_count();
     counts["hot_element_bursts"] = workload_.get_burst_count();
-    counts["bulk_loads"] = loader_.is_committed() ? 1 : 0;
     counts["checked_answers"] = history_.get_checked_answer_count();
     counts["unclosed_replies"] = history_.get_unclosed_reply_count();
     counts["executed_tasks"] = simulator_.scheduler.get_executed_task_count();
@@ -157,14 +149,11 @@ class Scenario {
   SimulatedCluster cluster_;
   Workload workload_;
   FaultInjector faults_;
-  BulkLoader loader_{simulator_, cluster_, history_};
-  HubWorkload hubs_{simulator_, cluster_};
 };
 
 }  // namespace
 
 ScenarioResult run_scenario(const ScenarioOptions& options) {
-  has_full_width_addresses = true;
   injected_defect = options.defect;
   Simulator simulator(options.seed);
   if (options.is_verbose) {

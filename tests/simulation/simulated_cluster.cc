@@ -30,7 +30,6 @@ ClusterSettings draw_settings(Random& random) {
   if (random.draw_bool(0.15)) settings.link_bytes_per_second = draw_bytes(20, 22);
   if (random.draw_bool(0.3)) settings.initial_version = kFirstClusterVersion;
   if (random.draw_bool(0.7)) settings.max_worker_count = 3;
-  settings.has_combined_server = random.draw_bool(0.6);
   return settings;
 }
 
@@ -41,9 +40,7 @@ SimulatedCluster::SimulatedCluster(Simulator& simulator, History& history,
       catalog_(make_initial_catalog(shape)),
       topology_(catalog_->topology),
       settings_(std::move(settings)) {
-  topology_.servers.back().is_gateway = settings_.has_combined_server;
   Catalog catalog = *catalog_;
-  catalog.topology = topology_;
   catalog.cluster_version = settings_.initial_version;
   catalog_ = std::make_shared<const Catalog>(std::move(catalog));
   for (const ServerDescriptor& descriptor : get_topology().servers) {
@@ -142,19 +139,16 @@ void SimulatedCluster::restart_server(ServerId id) {
   Status status;
   if (descriptor.is_sequencer) {
     status = (sequencers_[id] = &server.add_role<Sequencer>(settings_.sequencer))->start();
-  }
-  MainRoles roles;
-  if (descriptor.is_storage) {
-    roles.storage = storage_servers_[id] = &server.add_role<StorageServer>(settings_.storage);
-    status = roles.storage->start();
-  }
-  if (descriptor.is_gateway && status) {
-    roles.gateway = gateways_[id] = &server.add_role<Gateway>(settings_.gateway);
-    status = roles.gateway->start();
+  } else if (descriptor.is_gateway) {
+    status = (gateways_[id] = &server.add_role<Gateway>(settings_.gateway))->start();
+  } else {
+    status = (storage_servers_[id] = &server.add_role<StorageServer>(settings_.storage))->start();
   }
   workers_[id].clear();
   if (!status) return context.loop.stop_with_failure(status.get_error().message);
   if (descriptor.is_sequencer || settings_.max_worker_count == 0) return;
+  const MainRoles roles = descriptor.is_gateway ? MainRoles{.gateway = gateways_[id]}
+                                                : MainRoles{.storage = storage_servers_[id]};
   for (auto count = simulator_.random.draw_integer(0, settings_.max_worker_count); count > 0;
        --count)
     workers_[id].push_back(

@@ -19,7 +19,6 @@ struct ClusterSettings {
   StorageSettings storage;
   GatewaySettings gateway;
   ClusterVersion initial_version = kNewestClusterVersion;
-  bool has_combined_server = false;         // The last storage server is also a gateway.
   std::int64_t max_worker_count = 0;        // Each process draws its own count.
   std::uint64_t link_bytes_per_second = 0;  // Of every server, also after the faults. 0: unlimited.
 };

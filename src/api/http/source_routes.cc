@@ -36,8 +36,7 @@ void write_source(JsonWriter& writer, const SourceContext& context, const Source
   writer.write_key("anchors").write_string(export_anchors(view.get_timeline(), source.name));
   writer.write_key("state").write_string(status.state);
   write_optional_text(writer.write_key("error"), status.error);
-  const std::vector<ServerId>& gateways = source.lease.gateways;
-  writer.write_key("node").write_string(view.get_server_name(gateways.front()));
+  writer.write_key("node").write_string(view.get_server_name(source.lease.gateway));
   writer.write_key("lag_ms");
   status.lag_ms ? writer.write_integer(*status.lag_ms) : writer.write_null();
   writer.write_key("lag_offsets").write_integer(status.lag_offsets);
@@ -46,8 +45,6 @@ void write_source(JsonWriter& writer, const SourceContext& context, const Source
   writer.write_key("partitions").begin_array();
   for (std::size_t partition = 0; partition < status.next_offsets.size(); ++partition) {
     writer.begin_object().write_key("partition").write_unsigned(partition);
-    writer.write_key("node").write_string(
-        view.get_server_name(gateways[partition % gateways.size()]));
     writer.write_key("next_offset").write_integer(status.next_offsets[partition]);
     writer.write_key("end_offset");
     partition < source.progress.end_offsets.size()

@@ -1,9 +1,7 @@
 // GET /v1/status, /readyz and /metrics.
-#include "api/http/load_routes.h"
 #include "api/http/prometheus_text.h"
 #include "api/http/routes.h"
 #include "base/json_writer.h"
-#include "gateway/load/load_coordinator.h"
 
 namespace epochgraph {
 namespace {
@@ -68,7 +66,7 @@ void write_element(JsonWriter& writer, const NodeSummary& node) {
   writer.end_object();
 }
 
-std::string format_summary(const ClusterSummary& summary, const LoadStatus& load) {
+std::string format_summary(const ClusterSummary& summary) {
   std::string body;
   JsonWriter writer(body);
   writer.begin_object().write_key("healthy").write_bool(summary.problems.empty());
@@ -84,7 +82,6 @@ std::string format_summary(const ClusterSummary& summary, const LoadStatus& load
                              : writer.write_null();
   write_text_or_null(writer, "throttle_reason", summary.throttle_reason);
   writer.write_key("cluster_version").write_unsigned(summary.cluster_version);
-  write_load_status(writer.write_key("load"), load);
   write_list(writer, "sequencers", summary.sequencers);
   write_list(writer, "partitions", summary.partitions);
   writer.write_key("stream_count").write_unsigned(summary.stream_count);
@@ -99,14 +96,8 @@ void handle_get_status(Gateway& gateway, RouteCall& call, HttpResponder responde
       UrlParameters::parse_request(call.request, {"stream_prefix"});
   if (!parameters) return responder.send_error(parameters.get_error());
   gateway.fetch_status(
-      [&gateway, responder = std::move(responder)](ClusterSummary summary) mutable {
-        gateway.get_loads().fetch_known_status(
-            [summary = std::move(summary),
-             responder = std::move(responder)](const Result<LoadStatus>& load) mutable {
-              summary.problems.insert(summary.problems.end(), load->problems.begin(),
-                                      load->problems.end());
-              responder.send_json(format_summary(summary, *load));
-            });
+      [responder = std::move(responder)](const ClusterSummary& summary) mutable {
+        responder.send_json(format_summary(summary));
       },
       std::string(parameters->get_text("stream_prefix", "")));
 }

@@ -11,30 +11,21 @@ namespace {
 constexpr std::size_t kMaxQuarantinedValueBytes = std::size_t{1} << 20;
 constexpr std::size_t kMaxQuarantinedKeyBytes = 64 << 10;
 constexpr std::size_t kMaxDeferredBytes = std::size_t{1} << 20;
+constexpr std::size_t kTrailingInvalidLimit = 10;
+constexpr std::size_t kOnlyInvalidLimit = 3;
+constexpr std::size_t kExcessInvalidLimit = 100;
 // A busy partition reports no end, and its next relevant message may be hours away.
 constexpr std::size_t kMaxDeferredSkipCount = 32;
 
 }  // namespace
 
-std::string describe_invalid_message(std::size_t partition, std::int64_t offset,
-                                     std::string_view cause) {
-  return fmt::format("the message at offset {} of partition {} is invalid: {}", offset, partition,
-                     cause);
-}
-
-Error make_invalid_count_error(std::size_t invalid_count, std::string_view description) {
-  return make_error(kHaltCode, "too many invalid messages to quarantine (at least {}); {}",
-                    invalid_count, description);
-}
-
 BatchBuilder::BatchBuilder(const SourceState& source, std::vector<PartitionCursor>& cursors)
     : source_(source), cursors_(cursors), partitions_(cursors.size()) {
-  const bool is_shared = source.lease.gateways.size() > 1;
   for (std::size_t index = 0; index < cursors.size(); ++index) {
     const std::size_t count = cursors[index].trailing_invalid_count;
     partitions_[index].counts.consecutive_count = count;
-    if (!is_shared) topic_counts_.consecutive_count += count;
-    has_only_invalid_messages_ &= !is_shared && cursors[index].has_only_invalid_messages();
+    topic_counts_.consecutive_count += count;
+    if (std::cmp_greater(cursors[index].position, count)) has_only_invalid_messages_ = false;
   }
 }
 
@@ -64,7 +55,8 @@ void BatchBuilder::add_skipped_message(const TopicEntry& entry) {
 
 Status BatchBuilder::add_invalid_message(const TopicEntry& entry, const std::string& cause) {
   const std::string description =
-      describe_invalid_message(entry.partition, entry.anchor.offset, cause);
+      fmt::format("the message at offset {} of partition {} is invalid: {}", entry.anchor.offset,
+                  entry.partition, cause);
   if (source_.definition.halts_on_invalid) return Error{kHaltCode, description};
   Partition& partition = partitions_[entry.partition];
   partition.skipped_count = 0;
@@ -100,8 +92,9 @@ Status BatchBuilder::add_end_of_partition(const TopicEntry& entry) {
   // Messages that an earlier session quarantined have no description, and alone cause no halt.
   const InvalidCounts& counts = partitions_[entry.partition].counts;
   if (counts.consecutive_count > 0 && !counts.first_description.empty()) {
-    RETURN_IF_ERROR(check_invalid_count(entry.partition, &InvalidCounts::consecutive_count,
-                                        get_trailing_invalid_limit(has_only_invalid_messages_)));
+    RETURN_IF_ERROR(check_invalid_count(
+        entry.partition, &InvalidCounts::consecutive_count,
+        has_only_invalid_messages_ ? kOnlyInvalidLimit : kTrailingInvalidLimit));
   }
   quarantine_deferred_messages(entry.partition);
   const PartitionCursor& cursor = cursors_[entry.partition];
@@ -114,7 +107,8 @@ Status BatchBuilder::check_invalid_count(std::size_t partition, std::size_t Inva
                                          std::size_t limit) const {
   for (const InvalidCounts* counts : {&partitions_[partition].counts, &topic_counts_}) {
     if (counts->*count < limit) continue;
-    return make_invalid_count_error(counts->*count, counts->first_description);
+    return make_error(kHaltCode, "too many invalid messages to quarantine (at least {}); {}",
+                      counts->*count, counts->first_description);
   }
   return {};
 }

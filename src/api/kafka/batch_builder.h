@@ -14,15 +14,6 @@
 
 namespace epochgraph {
 
-inline constexpr std::size_t kExcessInvalidLimit = 100;
-
-constexpr std::size_t get_trailing_invalid_limit(bool has_only_invalid_messages) {
-  return has_only_invalid_messages ? 3 : 10;
-}
-std::string describe_invalid_message(std::size_t partition, std::int64_t offset,
-                                     std::string_view cause);
-Error make_invalid_count_error(std::size_t invalid_count, std::string_view description);
-
 class BatchBuilder {
  public:
   // Advances `cursors`, which has an element for each partition. Both arguments outlive it.
@@ -61,7 +52,7 @@ class BatchBuilder {
   const SourceState& source_;
   std::vector<PartitionCursor>& cursors_;
   std::vector<Partition> partitions_;
-  InvalidCounts topic_counts_;  // Of this consumer's partitions; see also TopicInvalidCounter.
+  InvalidCounts topic_counts_;
   bool has_only_invalid_messages_ = true;  // Since the start of the topic.
   std::map<std::size_t, PartitionBatch> batches_;
 };

@@ -83,9 +83,8 @@ Result<std::unique_ptr<KafkaClient>> KafkaClient::create_client(const SourceDefi
 }
 
 KafkaClient::~KafkaClient() {
-  for (std::size_t partition = 0; partition < partition_queues_.size(); ++partition) {
-    if (partition_queues_[partition])
-      rd_kafka_consume_stop(topic_.get(), static_cast<std::int32_t>(partition));
+  for (std::int32_t partition = 0; partition < std::ssize(partition_queues_); ++partition) {
+    rd_kafka_consume_stop(topic_.get(), partition);
   }
 }
 
@@ -256,17 +255,16 @@ Result<std::int64_t> KafkaClient::fetch_offset(LogBoundary boundary, std::size_t
   return boundary == LogBoundary::kEarliest ? earliest_offset : end_offset;
 }
 
-Status KafkaClient::start_partition(std::size_t partition, std::int64_t offset) {
+Status KafkaClient::start_next_partition(std::int64_t offset) {
   Queue queue(rd_kafka_queue_new(handle_.get()));
   const eventfd_t increment = 1;
   rd_kafka_queue_io_event_enable(queue.get(), message_event_.get_number(), &increment,
                                  sizeof(increment));
-  if (rd_kafka_consume_start_queue(topic_.get(), static_cast<std::int32_t>(partition), offset,
-                                   queue.get()) != 0) {
+  const auto partition = static_cast<std::int32_t>(partition_queues_.size());
+  if (rd_kafka_consume_start_queue(topic_.get(), partition, offset, queue.get()) != 0) {
     return make_request_error("the messages", rd_kafka_last_error());
   }
-  partition_queues_.resize(std::max(partition_queues_.size(), partition + 1));
-  partition_queues_[partition] = std::move(queue);
+  partition_queues_.push_back(std::move(queue));
   return {};
 }
 

@@ -53,8 +53,8 @@ class KafkaClient {
   // Empty if the broker has no topic configuration. Fails with kForbidden without the permission.
   Result<std::string> fetch_cleanup_policy();
 
-  // Gives the partition a prefetch queue of its own.
-  Status start_partition(std::size_t partition, std::int64_t offset);
+  // Starts the partitions in ascending order, each with a prefetch queue of its own.
+  Status start_next_partition(std::int64_t offset);
   // The partition yields an error if the log's `leader_epoch` now ends before `offset`.
   Status seek_partition(std::size_t partition, std::int64_t offset, std::int32_t leader_epoch);
   // Returns nullptr if nothing is prefetched.
@@ -91,7 +91,7 @@ class KafkaClient {
   FileDescriptor message_event_;  // An eventfd.
   std::unique_ptr<rd_kafka_t, KafkaDeleter<rd_kafka_destroy>> handle_;
   std::unique_ptr<rd_kafka_topic_t, KafkaDeleter<rd_kafka_topic_destroy>> topic_;
-  std::vector<Queue> partition_queues_;  // Null for a partition that was not started.
+  std::vector<Queue> partition_queues_;
 };
 
 // Replaces every byte that is not printable ASCII, so that a broker's text is safe in JSON and

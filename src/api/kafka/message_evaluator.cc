@@ -10,23 +10,6 @@ namespace {
 constexpr std::int64_t kMaxExpressionSteps = 100'000;
 constexpr ValueLimits kValueLimits{.max_bytes = std::size_t{16} << 20};
 
-// The field names, innermost first, if `expression` is `value.FIELD... = 'TEXT'`. Otherwise empty.
-std::vector<std::string> find_discriminator_path(const Expression& expression) {
-  if (expression.kind != ExpressionKind::kBinary ||
-      expression.binary_operator != BinaryOperator::kEqual ||
-      expression.operands[1].kind != ExpressionKind::kLiteral ||
-      !expression.operands[1].literal.is_string()) {
-    return {};
-  }
-  std::vector<std::string> path;
-  const Expression* subject = &expression.operands.front();
-  for (; subject->kind == ExpressionKind::kProperty; subject = &subject->operands.front())
-    path.push_back(subject->name);
-  if (subject->kind != ExpressionKind::kVariable || subject->variable.value != kValueVariable)
-    return {};
-  return path;
-}
-
 }  // namespace
 
 MessageEvaluator::MessageEvaluator(CatalogPtr catalog) : frame_(kMessageVariableCount) {
@@ -40,7 +23,7 @@ MessageEvaluator::MessageEvaluator(CatalogPtr catalog) : frame_(kMessageVariable
   context_.begin_slice(0);
 }
 
-MappingExpression MessageEvaluator::compile_text(std::string_view text, TypeSet expected_types) {
+PlanExpression MessageEvaluator::compile_text(std::string_view text, TypeSet expected_types) {
   const ValueLimitScope limit_scope(kValueLimits);
   BoundMappingExpression bound = bind_mapping_expression(text, context_.get_schema());
   const TypeSet types = bound.expression.type.types;
@@ -51,20 +34,9 @@ MappingExpression MessageEvaluator::compile_text(std::string_view text, TypeSet 
   select_fields(bound.expression);
   QueryPlan plan{.catalog = empty_plan_.catalog, .query = std::move(bound.query)};
   PlanBuilder builder(plan, settings_);
-  const auto compile_plan = [&](const Expression& expression) {
-    PlanExpression result = compile_expression(builder, expression);
-    frame_.resize(std::max(frame_.size(), plan.slots.size()));
-    inline_constants(result, plan);
-    return result;
-  };
-  MappingExpression compiled{compile_plan(bound.expression)};
-  const std::vector<std::string> path = find_discriminator_path(bound.expression);
-  if (path.empty()) return compiled;
-  const auto existing = std::ranges::find(discriminators_, path, &Discriminator::path);
-  compiled.discriminator_index = existing - discriminators_.begin();
-  compiled.expected_text = bound.expression.operands[1].literal.get_string();
-  if (existing == discriminators_.end())
-    discriminators_.push_back({path, compile_plan(bound.expression.operands[0])});
+  PlanExpression compiled = compile_expression(builder, bound.expression);
+  frame_.resize(std::max(frame_.size(), plan.slots.size()));
+  inline_constants(compiled, plan);
   return compiled;
 }
 
@@ -93,7 +65,7 @@ void MessageEvaluator::inline_constants(PlanExpression& expression, const QueryP
       plan.constants, expression.slot, {},
       [](const PlanConstant& candidate) { return candidate.assignment.slot; });
   if (constant != plan.constants.end() && constant->assignment.slot == expression.slot) {
-    expression = make_literal(evaluate_plan(constant->assignment.expression));
+    expression = make_literal(evaluate_expression(constant->assignment.expression));
     return;
   }
   for (PlanExpression& operand : expression.operands) inline_constants(operand, plan);
@@ -122,7 +94,6 @@ void MessageEvaluator::load_message(const SourceMessage& message) {
     throw_error(ErrorCode::kInvalidEvent, "the message has {} bytes; the limit of a mapping is {}",
                 byte_count, kValueLimits.max_bytes);
   }
-  for (Discriminator& discriminator : discriminators_) discriminator.value.reset();
   frame_[kKeyVariable] = message.key && key_projection_ ? convert_key(*message.key) : Value();
   frame_[kValueVariable] = message.value ? value_projection_.convert_json(parse_json(
                                                parser_, *message.value, ErrorCode::kInvalidEvent))
@@ -134,17 +105,7 @@ void MessageEvaluator::load_message(const SourceMessage& message) {
   context_.begin_slice(0);
 }
 
-Value MessageEvaluator::evaluate_expression(const MappingExpression& expression) {
-  if (expression.discriminator_index) {
-    Discriminator& discriminator = discriminators_[*expression.discriminator_index];
-    if (!discriminator.value) discriminator.value = evaluate_plan(discriminator.plan);
-    if (discriminator.value->is_string())
-      return Value::make_bool(discriminator.value->get_string() == expression.expected_text);
-  }
-  return evaluate_plan(expression.plan);
-}
-
-Value MessageEvaluator::evaluate_plan(const PlanExpression& expression) {
+Value MessageEvaluator::evaluate_expression(const PlanExpression& expression) {
   const ValueLimitScope limit_scope(kValueLimits);
   try {
     return evaluator_.evaluate_root(expression);

@@ -10,32 +10,18 @@
 
 namespace epochgraph {
 
-struct MappingExpression {
-  PlanExpression plan;
-  // Set for `PATH = 'TEXT'`, by which most entries select a type of message. Each such path is
-  // evaluated once for a message.
-  std::optional<std::size_t> discriminator_index;
-  std::string expected_text;
-};
-
 class MessageEvaluator : private SubqueryResolver {
  public:
   explicit MessageEvaluator(CatalogPtr catalog);
 
   // Fails if the value can have none of `expected_types`. Call it before the first load_message.
-  MappingExpression compile_text(std::string_view text, TypeSet expected_types);
+  PlanExpression compile_text(std::string_view text, TypeSet expected_types);
   // The bytes of `message` stay valid until its last evaluation.
   void load_message(const SourceMessage& message);
-  Value evaluate_expression(const MappingExpression& expression);
+  // `expression` is a result of compile_text.
+  Value evaluate_expression(const PlanExpression& expression);
 
  private:
-  struct Discriminator {
-    std::vector<std::string> path;
-    PlanExpression plan;
-    std::optional<Value> value;  // For the loaded message.
-  };
-
-  Value evaluate_plan(const PlanExpression& expression);
   std::optional<Value> resolve_subquery(std::uint32_t) override { return std::nullopt; }
   // Returns nullptr unless `expression` is `key` or `value`, followed by any number of fields.
   MessageProjection* select_path(const Expression& expression);
@@ -50,7 +36,6 @@ class MessageEvaluator : private SubqueryResolver {
   Evaluator evaluator_{context_, frame_, *this};
   std::optional<MessageProjection> key_projection_;  // Absent if no expression reads the key.
   MessageProjection value_projection_;
-  std::vector<Discriminator> discriminators_;
   simdjson::dom::parser parser_;
 };
 

@@ -8,10 +8,9 @@ namespace epochgraph {
 
 struct MappedField {
   std::string description;  // Its path in the mapping, and its text.
-  MappingExpression expression;
+  PlanExpression expression;
   std::string preceding_json;  // The event's text since the previous expression.
-  Value placeholder;           // A valid value, with which the entry is checked.
-  bool is_id = false;
+  Value placeholder;           // For an id, a value of its type. Null for a property.
 };
 
 struct MappingEntry {
@@ -19,6 +18,7 @@ struct MappingEntry {
   std::optional<MappedField> condition;
   std::vector<MappedField> fields;
   std::string trailing_json;
+  bool deletes_node = false;
 };
 
 namespace {
@@ -70,6 +70,7 @@ class EntryCompiler {
 
   MappingEntry compile_entry(element json, std::size_t index) && {
     entry_.path = fmt::format("mapping[{}]", index);
+    entry_.deletes_node = get_text_field(json, "op") == "delete_node";
     visit_object(json, entry_.path, [&](std::string_view name, element value, const auto& path) {
       if (value.is_null()) return;
       if (name != "when") return compile_event_field(json, name, value, path);
@@ -103,7 +104,6 @@ class EntryCompiler {
       visit_object(value, path, [&](std::string_view key, element text, const auto& key_path) {
         writer_.write_key(key);
         add_field(compile_field(text, key_path, kPrintableType));
-        entry_.fields.back().placeholder = make_property_placeholder(event, key);
       });
     } else if (name == "from" || name == "to") {
       visit_object(value, path, [&](std::string_view key, element text, const auto& key_path) {
@@ -139,19 +139,6 @@ class EntryCompiler {
         type == ScalarType::kString ? Value::make_string("0") : Value::make_int(0);
     add_field(compile_field(json, path, placeholder.get_type()));
     entry_.fields.back().placeholder = placeholder;
-    entry_.fields.back().is_id = true;
-  }
-
-  // Not null, which the version of a latest_by property must not be.
-  Value make_property_placeholder(element event, std::string_view name) const {
-    const auto label = schema_.find_label(get_text_field(event, "label"));
-    const auto edge_type = schema_.find_edge_type(get_text_field(event, "type"));
-    if (!label && !edge_type) return {};
-    const std::vector<PropertyDefinition>& definitions =
-        label ? schema_.get_label(*label).properties
-              : schema_.get_edge_type(edge_type.value()).properties;
-    const std::optional<PropertyId> property = find_property(definitions, name);
-    return property ? Value::from_scalar({definitions[property->value].type, 0, ""}) : Value();
   }
 
   void add_field(MappedField field) {
@@ -209,7 +196,7 @@ Result<EventBatch> MessageMapper::map_message(const SourceMessage& message, cons
   const auto evaluate_field = [&](const MappedField& field) {
     return prefix_errors(field.description, [&] {
       Value value = evaluator_->evaluate_expression(field.expression);
-      if (value.is_null() && field.is_id) throw_error(kInvalid, "the id is null");
+      if (value.is_null() && !field.placeholder.is_null()) throw_error(kInvalid, "the id is null");
       return value;
     });
   };
@@ -227,6 +214,10 @@ Result<EventBatch> MessageMapper::map_message(const SourceMessage& message, cons
     }
     return batch;
   });
+}
+
+bool MessageMapper::has_node_deletes() const {
+  return std::ranges::any_of(entries_, &MappingEntry::deletes_node);
 }
 
 }  // namespace epochgraph

@@ -29,6 +29,7 @@ class MessageMapper {
   // Fails if the message is invalid. Also writes each event to `event_writer`, unless it is null.
   Result<EventBatch> map_message(const SourceMessage& message, const Schema& schema,
                                  JsonWriter* event_writer = nullptr);
+  bool has_node_deletes() const;
 
  private:
   bool test_condition(const MappingEntry& entry);

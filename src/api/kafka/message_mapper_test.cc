@@ -6,7 +6,6 @@
 #include <ctime>
 #include <fstream>
 
-#include "api/kafka/mapper_pool.h"
 #include "api/kafka/mapping_preview.h"
 #include "model/json_fields.h"
 #include "model/schema_json.h"
@@ -182,45 +181,7 @@ TEST_F(MessageMapperTest, ResetsTheStepLimitForEachMessage) {
   EXPECT_FALSE(mapper->map_message({"a", "100000"}, catalog_->schema));
   for (int index = 0; index < 8; ++index)
     EXPECT_TRUE(mapper->map_message({"a", "20000"}, catalog_->schema));
-}
-
-TEST_F(MessageMapperTest, SelectsEntriesBySeveralDiscriminators) {
-  const auto mapper = *MessageMapper::compile_mapping(
-      R"([{"when": "value.type = 'a'", "op": "noop"}, {"when": "value.type = '1'", "op": "noop"},
-          {"when": "value.card.type = 'a'", "op": "noop"}, {"when": "key.type = 'a'", "op": "noop"}])",
-      catalog_);
-  for (const auto& [value, expected_count] :
-       std::vector<std::pair<std::string, int>>{{R"({"type": "a"})", 1},
-                                                {R"({"type": 1})", 0},
-                                                {R"({"type": "1", "card": {"type": "a"}})", 2},
-                                                {"null", 0}}) {
-    EXPECT_EQ(mapper->map_message({{}, value}, catalog_->schema)->event_count, expected_count)
-        << value;
-  }
-  EXPECT_THAT(mapper->map_message({{}, R"({"card": 1})"}, catalog_->schema).get_error().message,
-              StartsWith("mapping[2].when"));
-}
-
-TEST_F(MessageMapperTest, PoolCachesTheEventsOfValidMessages) {
-  const std::string mapping = R"([{"op": "upsert_node", "label": "Account", "id": "value"}])";
-  const auto mapper = *MessageMapper::compile_mapping(mapping, catalog_);
-  const ReaderChannel channel(0, nullptr);
-  MapperPool pool(mapping, channel, 3);
-  std::vector<std::string> values(2000, "{}");
-  for (std::size_t index = 0; index < values.size(); index += 2)
-    values[index] = std::to_string(index);
-  for (int round = 0; round < 3; ++round) {
-    std::vector<TopicEntry> entries(values.size());
-    for (std::size_t index = 0; index < values.size(); ++index)
-      entries[index].value = values[index];
-    pool.map_entries(entries, catalog_, *mapper);
-    for (const TopicEntry& entry : entries) {
-      const Result<EventBatch> expected =
-          mapper->map_message(entry.get_source_message(), catalog_->schema);
-      ASSERT_EQ(entry.cached_events.value_or(EventBatch()).records,
-                expected ? expected->records : "");
-    }
-  }
+  EXPECT_TRUE(mapper->has_node_deletes());
 }
 
 TEST_F(MessageMapperTest, PreviewPassesMessagesAsAProducerWould) {

@@ -28,7 +28,7 @@ void PartitionMerger::poll_partitions() {
 bool PartitionMerger::extend_buffer(std::size_t partition) {
   std::optional<TopicEntry> entry = poll_entry_(partition);
   if (!entry) return false;
-  const bool may_delete_node = is_order_strict_ && partitions_.size() > 1 &&
+  const bool may_delete_node = partitions_.size() > 1 &&
                                entry->kind == TopicEntry::Kind::kMessage &&
                                may_delete_node_(*entry);
   partitions_[partition].buffer.push_back({*std::move(entry), may_delete_node});
@@ -89,7 +89,6 @@ std::optional<std::size_t> PartitionMerger::select_partition() {
     if (partition.is_head_released()) keep_earlier(earliest_released, index);
     has_overdue_message |= partition.get_head().next_offset <= partition.overdue_end;
   }
-  if (!is_order_strict_) return earliest;
   // Every unreleased message was appended after an overdue one, whatever their timestamps say. So a
   // timestamp in the future does not starve its partition.
   std::optional<std::size_t> selected = has_overdue_message ? earliest_released : earliest;

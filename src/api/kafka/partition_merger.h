@@ -26,8 +26,6 @@ class PartitionMerger {
   PartitionMerger(const PartitionOffsets& start_offsets, EntryPoller poll_entry,
                   AccessLister list_accesses, DeleteDetector may_delete_node);
 
-  // From now on, merges only the prefetched messages, and needs no end offsets.
-  void disable_waiting() { is_order_strict_ = false; }
   // Polls the partitions that had no entry.
   void poll_partitions();
   // Returns nothing if a partition has to be polled again, or if needs_end_offsets().
@@ -68,7 +66,6 @@ class PartitionMerger {
   EntryPoller poll_entry_;
   AccessLister list_accesses_;
   DeleteDetector may_delete_node_;
-  bool is_order_strict_ = true;
   bool is_waiting_ = false;
   bool needs_end_offsets_ = false;
 };

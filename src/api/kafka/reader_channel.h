@@ -26,7 +26,6 @@ struct PartitionBatch {
   std::optional<PartitionAnchor> anchor;  // Of next_offset.
   std::string records;
   std::vector<MetadataUpdate> quarantine_updates;
-  Epoch catalog_version;  // No record was encoded with an older catalog.
 
   std::size_t get_quarantine_bytes() const;
   // What the batch counts toward max_source_pending_bytes.

@@ -17,13 +17,14 @@ constexpr std::size_t kMaxUnreachedSamples = 256;
 }  // namespace
 
 SourceConsumer::SourceConsumer(const SourceContext& context, SourceState source,
-                               std::size_t consumer_index, std::shared_ptr<SourceCounters> counters)
+                               std::shared_ptr<SourceCounters> counters)
     : context_(context),
       source_(std::move(source)),
-      assignment_{consumer_index, source_.lease.gateways.size()},
       lease_condition_(make_lease_condition(context.get_timeline(), source_.name)),
       counters_(std::move(counters)),
-      end_offsets_(source_.progress.end_offsets) {}
+      end_offsets_(source_.progress.end_offsets) {
+  source_.progress.handover_token.reset();
+}
 
 SourceConsumer::~SourceConsumer() {
   if (channel_) channel_->request_stop();
@@ -48,10 +49,8 @@ void SourceConsumer::start_threads(ThreadGroup& threads) {
   if (!cursors) halt_cause_ = cursors.get_error().message;
   run_tick();
   if (!decryption || !cursors) return;
-  if (assignment_.consumer_index == 0 && assignment_.consumer_count > 1)
-    invalid_counter_.emplace(source_, *cursors);
-  threads.start_thread([source, assignment = assignment_, cursors = *cursors, channel = channel_] {
-    run_topic_reader(source, assignment, cursors, *channel);
+  threads.start_thread([source, cursors = *cursors, channel = channel_] {
+    run_topic_reader(source, cursors, *channel);
   });
   threads.start_thread([definition = source.definition, channel = channel_] {
     run_end_offset_monitor(definition, *channel);
@@ -63,14 +62,13 @@ void SourceConsumer::run_tick() {
   channel_->publish_view(timeline.get_newest_catalog(), timeline.get_newest_epoch());
   submit_batches();
   if (!is_heartbeat_pending_ && context_.loop.get_time() - heartbeat_time_ >= kHeartbeatInterval) {
-    check_invalid_counts();
     if (are_positions_verified_ && halt_cause_.empty()) advance_watermark();
     send_heartbeat();
   }
 }
 
 void SourceConsumer::request_handover() {
-  if (source_.progress.handover_token) return;
+  if (source_.is_handover_requested()) return;
   source_.progress.handover_token = source_.lease.token;
   heartbeat_time_ -= kHeartbeatInterval;
 }
@@ -87,7 +85,6 @@ void SourceConsumer::handle_event(MonitorReport report) {
   monitor_error_ = report.sample ? "" : report.sample.get_error().message;
   if (!report.sample) return;
   end_offsets_ = report.sample->end_offsets;
-  report.sample->end_offsets = assignment_.mask_offsets(end_offsets_);
   // Without every second sample, a lagging source's watermark advances in larger steps.
   if (unreached_samples_.size() >= kMaxUnreachedSamples) {
     std::erase_if(unreached_samples_,
@@ -130,7 +127,7 @@ void SourceConsumer::submit_batches() {
     if (position >= pending.batch.next_offset) {
       complete_batch(id);
     } else if (position > pending.batch.previous_position) {
-      restart_reason_ = "another writer has moved its positions";
+      has_diverged_ = true;
     } else if (has_quarantine_space(pending.batch)) {
       submit_batch(id, pending);
     } else {
@@ -164,8 +161,7 @@ void SourceConsumer::submit_batch(std::uint64_t id, PendingBatch& pending) {
        .previous_position = static_cast<std::uint64_t>(batch.previous_position),
        .last_position = static_cast<std::uint64_t>(batch.next_offset),
        .metadata = std::move(updates),
-       .condition = lease_condition_,
-       .catalog_version = batch.catalog_version},
+       .condition = lease_condition_},
       batch.records, context_.loop.get_time() + kSubmitTimeout,
       bind_weakly([this, id](const Result<Acceptance>& acceptance) {
         handle_outcome(id, acceptance ? Status() : acceptance.get_error());
@@ -178,12 +174,8 @@ void SourceConsumer::handle_outcome(std::uint64_t id, const Status& status) {
   if (status) return complete_batch(id);
   pending.is_submitted = false;
   pending.retry_time = context_.loop.get_time() + kResubmitDelay;
-  const Error& error = status.get_error();
-  if (std::ranges::count(error.fields, kStaleSchemaErrorField, &ErrorField::name) > 0) {
-    restart_reason_ = "a schema change has invalidated its pending events";
-    return;
-  }
   // A conflict resolves itself, and a gap is the consequence of another batch's error.
+  const Error& error = status.get_error();
   if (error.code != ErrorCode::kSequenceConflict && error.code != ErrorCode::kSequenceGap) {
     submit_error_ = error.message;
   }
@@ -196,15 +188,6 @@ void SourceConsumer::complete_batch(std::uint64_t id) {
   counters_->tombstone_count += batch.tombstone_count;
   channel_->release_bytes(batch.get_byte_count());
   if (batches_.empty() || batches_.begin()->first > id) submit_error_.clear();
-}
-
-void SourceConsumer::check_invalid_counts() {
-  if (!invalid_counter_ || !halt_cause_.empty()) return;
-  const Status status =
-      invalid_counter_->count_committed_messages(context_.get_timeline(), end_offsets_);
-  if (status) return;
-  halt_cause_ = status.get_error().message;
-  channel_->request_stop();
 }
 
 void SourceConsumer::advance_watermark() {
@@ -238,12 +221,11 @@ void SourceConsumer::send_heartbeat() {
   source_.progress.error = std::move(error);
   source_.progress.has_client_error = !monitor_error_.empty() || !reader_error_.empty();
   source_.progress.heartbeat_id = context_.loop.generate_random();
-  UpdateMetadata command{make_progress_updates(source_, assignment_.consumer_index),
-                         lease_condition_};
+  UpdateMetadata command{make_progress_updates(source_), lease_condition_};
   append_binding_update(command.updates);
   if (!halt_cause_.empty() && batches_.empty()) {
-    const SourceLease lease{source_.lease.gateways, context_.loop.generate_random(), halt_cause_};
-    command.updates.push_back({lease_condition_.key, encode_lease(lease)});
+    const SourceLease lease{context_.server_id, context_.loop.generate_random(), halt_cause_};
+    command.updates.push_back({lease_condition_.key, encode_source_record(lease)});
     spdlog::error("source {} halts: {}", source_.name, halt_cause_);
   }
   heartbeat_time_ = context_.loop.get_time();

@@ -1,7 +1,6 @@
-// Consumes this gateway's partitions of a source while one lease holds: it submits the reader's
-// batches, and reports progress in heartbeats. Destroying it stops its threads without waiting for
-// them. Threads: the event loop's. Ownership: the members of SourceContext outlive it and its
-// threads.
+// Consumes one source for as long as one lease holds: it submits the reader's batches, and reports
+// progress in heartbeats. Destroying it stops its threads without waiting for them.
+// Threads: the event loop's. Ownership: the members of SourceContext outlive it and its threads.
 #pragma once
 
 #include <deque>
@@ -12,7 +11,6 @@
 #include "api/kafka/source_keyring.h"
 #include "api/kafka/source_settings.h"
 #include "api/kafka/thread_group.h"
-#include "api/kafka/topic_invalid_counter.h"
 #include "gateway/gateway.h"
 #include "gateway/view/cluster_view.h"
 #include "io/epoll_event_loop.h"
@@ -38,7 +36,7 @@ struct SourceCounters {
 class SourceConsumer : public std::enable_shared_from_this<SourceConsumer> {
  public:
   // `source` is the newest committed state, whose lease names this gateway.
-  SourceConsumer(const SourceContext& context, SourceState source, std::size_t consumer_index,
+  SourceConsumer(const SourceContext& context, SourceState source,
                  std::shared_ptr<SourceCounters> counters);
   ~SourceConsumer();
 
@@ -48,9 +46,8 @@ class SourceConsumer : public std::enable_shared_from_this<SourceConsumer> {
   // The next heartbeat asks the other gateways to take over. Consumption goes on until one does.
   void request_handover();
 
-  // Not empty if a pending batch can never be accepted. The consumer then needs a new lease, under
-  // which it reads again from the committed positions.
-  const std::string& get_restart_reason() const { return restart_reason_; }
+  // True if a position has left this consumer's chain of batches. It then needs a new lease.
+  bool has_diverged() const { return has_diverged_; }
 
  private:
   struct PendingBatch {
@@ -83,14 +80,12 @@ class SourceConsumer : public std::enable_shared_from_this<SourceConsumer> {
   void submit_batch(std::uint64_t id, PendingBatch& pending);
   void handle_outcome(std::uint64_t id, const Status& status);
   void complete_batch(std::uint64_t id);
-  void check_invalid_counts();
   void advance_watermark();
   std::string describe_error() const;
   void send_heartbeat();
 
   const SourceContext& context_;
-  SourceState source_;  // Its `progress` is that of this consumer.
-  const PartitionAssignment assignment_;
+  SourceState source_;
   const MetadataCondition lease_condition_;
   const std::shared_ptr<SourceCounters> counters_;
   std::shared_ptr<ReaderChannel> channel_;
@@ -101,16 +96,15 @@ class SourceConsumer : public std::enable_shared_from_this<SourceConsumer> {
   std::deque<EndOffsetSample> unreached_samples_;  // Oldest first.
   PartitionOffsets end_offsets_;
   std::optional<std::string> unsaved_binding_;
-  std::optional<TopicInvalidCounter> invalid_counter_;  // In the first of several consumers.
 
   std::string monitor_error_;
   std::string reader_error_;
   std::string submit_error_;
   std::string halt_cause_;
-  std::string restart_reason_;
   // Until the reader has verified the positions, comparing them with end offsets means nothing.
   bool are_positions_verified_ = false;
   bool is_quarantine_full_ = false;
+  bool has_diverged_ = false;
   bool is_heartbeat_pending_ = false;
   MonotonicTime heartbeat_time_;
 };

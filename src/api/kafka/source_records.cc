@@ -10,14 +10,7 @@ namespace epochgraph {
 namespace {
 
 constexpr char kDefinitionVersion = 2;
-constexpr char kLeaseVersion = 2;
 constexpr char kQuarantineVersion = 2;
-
-struct LeaseVersion1 {
-  ServerId gateway;
-  std::uint64_t token = 0;
-  std::string halt_cause;
-};
 
 struct DefinitionVersion1 {
   std::string brokers;
@@ -37,12 +30,6 @@ struct QuarantinedMessageVersion1 {
   std::string value;
 };
 
-void raise_offsets(PartitionOffsets& offsets, const PartitionOffsets& minimums) {
-  offsets.resize(std::max(offsets.size(), minimums.size()));
-  for (std::size_t partition = 0; partition < minimums.size(); ++partition)
-    offsets[partition] = std::max(offsets[partition], minimums[partition]);
-}
-
 template <typename Record>
 Status read_record(const EpochTimeline& timeline, const std::string& key, Record& record) {
   const std::optional<std::string_view> bytes = timeline.get_metadata().find_value(key);
@@ -50,42 +37,6 @@ Status read_record(const EpochTimeline& timeline, const std::string& key, Record
   RETURN_IF_ERROR(decoded);
   record = *std::move(decoded);
   return {};
-}
-
-Result<SourceLease> decode_lease(std::string_view bytes) {
-  if (bytes.starts_with(kLeaseVersion)) return decode_from_string<SourceLease>(bytes.substr(1));
-  const Result<LeaseVersion1> old = decode_source_record<LeaseVersion1>(bytes);
-  RETURN_IF_ERROR(old);
-  return SourceLease{{old->gateway}, old->token, old->halt_cause};
-}
-
-// The first consumer has the keys that version 0.1.0 used for its only one.
-std::string make_consumer_name(std::string_view name, std::size_t consumer_index) {
-  return consumer_index == 0 ? std::string(name) : fmt::format("{}/{}", name, consumer_index);
-}
-
-std::string make_progress_key(std::string_view consumer_name) {
-  return fmt::format("source/progress/{}", consumer_name);
-}
-
-std::vector<MetadataUpdate> make_progress_deletions(std::string_view name,
-                                                    std::size_t first_consumer_index) {
-  std::vector<MetadataUpdate> updates;
-  for (std::size_t index = first_consumer_index; index < kMaxConsumerCount; ++index) {
-    updates.push_back({make_progress_key(make_consumer_name(name, index))});
-    updates.push_back({make_watermark_key(make_consumer_name(name, index))});
-  }
-  return updates;
-}
-
-SourceProgress merge_heartbeats(const std::vector<SourceProgress>& heartbeats) {
-  SourceProgress merged{.watermark = heartbeats.at(0).watermark};
-  for (const SourceProgress& heartbeat : heartbeats) {
-    merged.watermark = std::min(merged.watermark, heartbeat.watermark);
-    raise_offsets(merged.end_offsets, heartbeat.end_offsets);
-    if (merged.error.empty()) merged.error = heartbeat.error;
-  }
-  return merged;
 }
 
 using Anchors = std::vector<std::optional<PartitionAnchor>>;
@@ -111,6 +62,10 @@ std::string make_definition_key(std::string_view name) {
   return fmt::format("source/definition/{}", name);
 }
 
+std::string make_progress_key(std::string_view name) {
+  return fmt::format("source/progress/{}", name);
+}
+
 std::string make_topic_key(std::string_view name) { return fmt::format("source/topic/{}", name); }
 
 std::string make_binding_key(std::string_view name) {
@@ -125,27 +80,13 @@ std::string make_quarantine_prefix(std::string_view name) {
   return fmt::format("{}{}/", kQuarantinePrefix, name);
 }
 
-std::string make_quarantine_prefix(std::string_view name, std::int64_t partition) {
-  return fmt::format("{}{:08x}", make_quarantine_prefix(name), partition);
-}
-
 std::string make_quarantine_key(std::string_view name, std::int64_t partition,
                                 std::int64_t offset) {
-  return fmt::format("{}{:016x}", make_quarantine_prefix(name, partition), offset);
+  return fmt::format("{}{:08x}{:016x}", make_quarantine_prefix(name), partition, offset);
 }
 
 std::string make_stream_name(std::string_view name, std::size_t partition) {
   return fmt::format("{}/{}", name, partition);
-}
-
-std::optional<std::size_t> SourceState::find_consumer_index(ServerId gateway) const {
-  const auto entry = std::ranges::find(lease.gateways, gateway);
-  if (entry == lease.gateways.end()) return std::nullopt;
-  return entry - lease.gateways.begin();
-}
-
-std::string encode_lease(const SourceLease& lease) {
-  return kLeaseVersion + encode_to_string(lease);
 }
 
 std::string encode_definition(const SourceDefinition& definition) {
@@ -175,37 +116,18 @@ Result<QuarantinedMessage> decode_quarantined_message(std::string_view bytes) {
   return QuarantinedMessage{old->partition, old->offset, old->cause, old->value_size, old->value};
 }
 
-std::vector<MetadataUpdate> make_progress_updates(const SourceState& source,
-                                                  std::size_t consumer_index) {
-  const std::string name = make_consumer_name(source.name, consumer_index);
-  MetadataUpdate watermark{make_watermark_key(name)};
+std::vector<MetadataUpdate> make_progress_updates(const SourceState& source) {
+  MetadataUpdate watermark{make_watermark_key(source.name)};
   if (source.definition.counts_toward_age) {
     watermark.value = encode_source_record(source.progress.watermark);
   }
-  return {{make_progress_key(name), encode_source_record(source.progress)}, watermark};
-}
-
-std::vector<MetadataUpdate> make_lease_updates(const SourceState& source) {
-  const std::size_t consumer_count = source.lease.gateways.size();
-  GRAPH_CHECK(consumer_count >= 1 && consumer_count <= kMaxConsumerCount,
-              "the lease of source {} has {} gateways", source.name, consumer_count);
-  std::vector<MetadataUpdate> updates = make_progress_deletions(source.name, consumer_count);
-  for (std::size_t index = 0; index < consumer_count; ++index)
-    std::ranges::move(make_progress_updates(source, index), std::back_inserter(updates));
-  updates.push_back({make_lease_key(source.name), encode_lease(source.lease)});
-  return updates;
-}
-
-std::vector<MetadataUpdate> make_delete_updates(std::string_view name) {
-  std::vector<MetadataUpdate> updates = make_progress_deletions(name, 0);
-  updates.push_back({make_definition_key(name)});
-  updates.push_back({make_lease_key(name)});
-  return updates;
+  return {{make_progress_key(source.name), encode_source_record(source.progress)}, watermark};
 }
 
 std::vector<MetadataUpdate> make_put_updates(const SourceState& source) {
-  std::vector<MetadataUpdate> updates = make_lease_updates(source);
+  std::vector<MetadataUpdate> updates = make_progress_updates(source);
   updates.push_back({make_definition_key(source.name), encode_definition(source.definition)});
+  updates.push_back({make_lease_key(source.name), encode_source_record(source.lease)});
   updates.push_back({make_topic_key(source.name), source.definition.topic});
   return updates;
 }
@@ -218,8 +140,7 @@ Result<std::vector<MetadataUpdate>> make_restored_source_updates(const std::stri
   std::vector<MetadataUpdate> updates = make_put_updates(
       {name,
        *definition,
-       {.gateways = {ServerId()},
-        .halt_cause = "restored from a backup; `epochgraph source put` resumes it"}});
+       {.halt_cause = "restored from a backup; `epochgraph source put` resumes it"}});
   if (definition->saved_anchors.empty()) return updates;
   std::string bytes;
   absl::Base64Unescape(definition->saved_anchors, &bytes);
@@ -243,21 +164,15 @@ std::vector<std::string> list_source_names(const EpochTimeline& timeline) {
 }
 
 Result<SourceState> read_source(const EpochTimeline& timeline, const std::string& name) {
-  const auto lease_bytes = timeline.get_metadata().find_value(make_lease_key(name));
-  if (!lease_bytes) {
+  if (!timeline.get_metadata().find_value(make_lease_key(name))) {
     return make_error(ErrorCode::kNotFound, "there is no source {}", quote_text(name));
   }
   Result<SourceDefinition> definition =
       decode_definition(timeline.get_metadata().find_value(make_definition_key(name)).value_or(""));
   RETURN_IF_ERROR(definition);
-  Result<SourceLease> lease = decode_lease(*lease_bytes);
-  RETURN_IF_ERROR(lease);
-  SourceState source{name, *std::move(definition), *std::move(lease)};
-  for (std::size_t index = 0; index < source.lease.gateways.size(); ++index) {
-    RETURN_IF_ERROR(read_record(timeline, make_progress_key(make_consumer_name(name, index)),
-                                source.heartbeats.emplace_back()));
-  }
-  source.progress = merge_heartbeats(source.heartbeats);
+  SourceState source{name, *std::move(definition)};
+  RETURN_IF_ERROR(read_record(timeline, make_lease_key(name), source.lease));
+  RETURN_IF_ERROR(read_record(timeline, make_progress_key(name), source.progress));
   if (const std::string key = make_binding_key(name); timeline.get_metadata().find_value(key))
     RETURN_IF_ERROR(read_record(timeline, key, source.binding));
   return source;
@@ -316,17 +231,13 @@ std::int64_t get_offset(const PartitionOffsets& offsets, std::size_t partition) 
   return partition < offsets.size() ? offsets[partition] : 0;
 }
 
-std::int64_t get_start_offset(const SourceDefinition& definition, const TopicBinding& binding,
-                              const std::vector<PartitionCursor>& cursors, std::size_t partition) {
-  return std::max(
-      {partition < cursors.size() ? cursors[partition].position : 0,
-       get_offset(definition.start_offsets, partition),
-       binding.earliest_offsets ? get_offset(*binding.earliest_offsets, partition) : 0});
-}
-
 PartitionOffsets compute_next_offsets(const SourceDefinition& definition,
                                       PartitionOffsets positions) {
-  raise_offsets(positions, definition.start_offsets);
+  positions.resize(std::max(positions.size(), definition.start_offsets.size()));
+  for (std::size_t partition = 0; partition < positions.size(); ++partition) {
+    positions[partition] =
+        std::max(positions[partition], get_offset(definition.start_offsets, partition));
+  }
   return positions;
 }
 

@@ -8,29 +8,28 @@
 #include <string_view>
 #include <vector>
 
-#include "api/kafka/partition_assignment.h"
+#include "api/kafka/source_definition.h"
 #include "gateway/view/epoch_timeline.h"
 #include "gateway/view/source_watermark.h"
 
 namespace epochgraph {
 
-// Names the consumers of a source. Every write that concerns the source is conditional on this
-// record, and a PUT, a DELETE, a rebalance and a halt each replace it, which fences all previous
-// consumers. It exists exactly while the source does.
+// Names the consumer of a source. Every write that concerns the source is conditional on this
+// record, and a PUT, a DELETE, a takeover and a halt each replace it, which fences the previous
+// consumer. It exists exactly while the source does.
 struct SourceLease {
-  std::vector<ServerId> gateways;  // Not empty. Indexed by PartitionAssignment::consumer_index.
-  std::uint64_t token = 0;         // Random, so that no value recurs.
-  std::string halt_cause;          // Not empty if the source is halted.
-  std::uint64_t put_token = 0;     // The `token` of the last PUT.
+  ServerId gateway;
+  std::uint64_t token = 0;  // Random, so that no value recurs.
+  std::string halt_cause;   // Not empty if the source is halted.
 };
 
-// A consumer's heartbeat.
+// The consumer's heartbeat.
 struct SourceProgress {
   std::uint64_t heartbeat_id = 0;  // Random.
-  SourceWatermark watermark;       // Of the consumer's partitions.
-  PartitionOffsets end_offsets;    // Of all partitions, as last reported by the brokers.
-  std::string error;               // Why the consumer is retrying; empty if it is not.
-  bool has_client_error = false;   // Another gateway may succeed where this one fails.
+  SourceWatermark watermark;
+  PartitionOffsets end_offsets;   // As last reported by the brokers.
+  std::string error;              // Why the consumer is retrying; empty if it is not.
+  bool has_client_error = false;  // Another gateway may succeed where this one fails.
   // The token of a lease whose gateway is stopping, and asks the others to take it over.
   std::optional<std::uint64_t> handover_token;
 };
@@ -85,53 +84,39 @@ struct PartitionCursor {
   std::optional<PartitionAnchor> anchor;
   // The quarantined messages directly before `position`, when it was read.
   std::size_t trailing_invalid_count = 0;
-
-  bool has_only_invalid_messages() const {
-    return std::cmp_less_equal(position, trailing_invalid_count);
-  }
 };
 
 struct SourceState {
   std::string name;
   SourceDefinition definition;
   SourceLease lease;
-  SourceProgress progress;  // Of the whole source: the oldest watermark, and the first error.
+  SourceProgress progress;
   TopicBinding binding;
-  std::vector<SourceProgress> heartbeats;  // One for each of `lease.gateways`.
 
-  std::optional<std::size_t> find_consumer_index(ServerId gateway) const;
-  bool is_handover_requested(std::size_t consumer_index) const {
-    return heartbeats[consumer_index].handover_token == lease.token;
-  }
+  bool is_handover_requested() const { return progress.handover_token == lease.token; }
 };
 
 inline constexpr std::string_view kQuarantinePrefix = "source/quarantine/";
 
 std::string make_definition_key(std::string_view name);
+std::string make_progress_key(std::string_view name);
 // These three outlive the source, as its stream positions do.
 std::string make_topic_key(std::string_view name);
 std::string make_binding_key(std::string_view name);
 std::string make_anchor_key(std::string_view name, std::size_t partition);
 std::string make_quarantine_prefix(std::string_view name);
-std::string make_quarantine_prefix(std::string_view name, std::int64_t partition);
 // Sorts by partition, then offset.
 std::string make_quarantine_key(std::string_view name, std::int64_t partition, std::int64_t offset);
 std::string make_stream_name(std::string_view name, std::size_t partition);
 
-std::string encode_lease(const SourceLease& lease);
 std::string encode_definition(const SourceDefinition& definition);
 // Also accepts the format of version 0.1.0.
 Result<SourceDefinition> decode_definition(std::string_view bytes);
 std::string encode_quarantined_message(const QuarantinedMessage& message);
 // Also accepts the format of version 0.1.0.
 Result<QuarantinedMessage> decode_quarantined_message(std::string_view bytes);
-// The updates that store `source.progress` as the heartbeat of one consumer, and its watermark if
-// the source counts toward age_ms.
-std::vector<MetadataUpdate> make_progress_updates(const SourceState& source,
-                                                  std::size_t consumer_index);
-// The updates that store `source.lease`, and `source.progress` for each of its consumers.
-std::vector<MetadataUpdate> make_lease_updates(const SourceState& source);
-std::vector<MetadataUpdate> make_delete_updates(std::string_view name);
+// The updates that store `source.progress`, and its watermark if the source counts toward age_ms.
+std::vector<MetadataUpdate> make_progress_updates(const SourceState& source);
 // The updates that store `source`, except its binding.
 std::vector<MetadataUpdate> make_put_updates(const SourceState& source);
 // The metadata of a source from a backup: halted until the next PUT, and never caught up.
@@ -154,9 +139,6 @@ MetadataCondition make_lease_condition(const EpochTimeline& timeline, std::strin
 PartitionOffsets read_positions(const EpochTimeline& timeline, std::string_view name, Epoch epoch);
 // 0 for a partition beyond `offsets`.
 std::int64_t get_offset(const PartitionOffsets& offsets, std::size_t partition);
-// A partition that was empty or absent at the first contact needs every offset from 0.
-std::int64_t get_start_offset(const SourceDefinition& definition, const TopicBinding& binding,
-                              const std::vector<PartitionCursor>& cursors, std::size_t partition);
 // The offsets at which consumption continues from `positions`. It never moves backwards.
 PartitionOffsets compute_next_offsets(const SourceDefinition& definition,
                                       PartitionOffsets positions);

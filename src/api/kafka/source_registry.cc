@@ -108,10 +108,8 @@ Result<Updates> SourceRegistry::build_put_updates(const std::string& name,
         "the saved offsets of source {} belong to topic {}; use another name for topic {}",
         quote_text(name), quote_text(previous_topic), quote_text(definition.topic));
   }
-  const std::uint64_t token = context_.loop.generate_random();
-  SourceState source{name,
-                     std::move(definition),
-                     {.gateways = {context_.server_id}, .token = token, .put_token = token}};
+  SourceState source{
+      name, std::move(definition), {context_.server_id, context_.loop.generate_random()}};
   if (current && previous_topic == source.definition.topic) {
     source.progress.watermark = current->progress.watermark;
   }
@@ -148,7 +146,10 @@ void SourceRegistry::delete_source(std::string name, Duration timeout, Callback 
   UpdateBuilder build_updates = [this, name, is_repetition = false]() mutable -> Result<Updates> {
     if (!std::exchange(is_repetition, true))
       RETURN_IF_ERROR(read_source(context_.get_timeline(), name));
-    return make_delete_updates(name);
+    return Updates{{make_definition_key(name)},
+                   {make_lease_key(name)},
+                   {make_progress_key(name)},
+                   {make_watermark_key(name)}};
   };
   apply_change(std::make_shared<Change>(Change{std::move(name), context_.loop.get_time() + timeout,
                                                std::move(callback), std::move(build_updates)}));

@@ -18,7 +18,7 @@ class SourceRegistry {
 
   explicit SourceRegistry(const SourceContext& context) : context_(context) {}
 
-  // Also resumes a halted source. This gateway becomes the first consumer.
+  // Also resumes a halted source. This gateway becomes the consumer.
   void put_source(std::string name, SourceDefinition definition, Duration timeout,
                   Callback callback);
   // Keeps the source's positions and its quarantine.

@@ -12,6 +12,11 @@ namespace {
 
 constexpr Duration kTickInterval = 25ms;
 constexpr Duration kMinFailoverTimeout = 500ms;
+// Separates the attempts of successive gateways.
+constexpr Duration kTakeoverStagger = 250ms;
+constexpr Duration kTakeoverTimeout = 1s;
+// A consumer that cannot read for this long moves, in case only its gateway is affected.
+constexpr Duration kClientErrorTimeout = 10s;
 constexpr Duration kEncryptionRetryDelay = 5s;
 
 }  // namespace
@@ -36,9 +41,8 @@ bool SourceSupervisor::has_unfinished_handovers() const {
   const EpochTimeline& timeline = context_.get_timeline();
   return std::ranges::any_of(list_source_names(timeline), [&](const std::string& name) {
     const Result<SourceState> source = read_source(timeline, name);
-    if (!source || !source->lease.halt_cause.empty()) return false;
-    const std::optional<std::size_t> index = source->find_consumer_index(context_.server_id);
-    return index && !source->is_handover_requested(*index);
+    return source && source->lease.gateway == context_.server_id &&
+           source->lease.halt_cause.empty() && !source->is_handover_requested();
   });
 }
 
@@ -56,12 +60,43 @@ void SourceSupervisor::run_tick() {
   for (const std::string& name : list_source_names(timeline)) {
     watches_.insert(previous_watches.extract(name));
     if (const Result<SourceState> source = read_source(timeline, name)) {
-      Watch& watch = watches_[name];
-      if (!watch.member)
-        watch.member = std::make_unique<SourceMember>(context_, threads_, takeover_count_);
-      update_encryption(*source, watch);
-      watch.member->run_tick(*source, feed_start_time_, drain_start_time_.has_value());
+      update_encryption(*source, watches_[name]);
+      supervise_source(*source, watches_[name]);
     }
+  }
+}
+
+void SourceSupervisor::supervise_source(const SourceState& source, Watch& watch) {
+  const MonotonicTime now = context_.loop.get_time();
+  const bool is_new_lease = std::exchange(watch.token, source.lease.token) != source.lease.token;
+  const bool is_new_heartbeat = std::exchange(watch.heartbeat_id, source.progress.heartbeat_id) !=
+                                source.progress.heartbeat_id;
+  if (is_new_lease || is_new_heartbeat) watch.heartbeat_time = now;
+  if (is_new_lease || !source.progress.has_client_error) watch.healthy_time = now;
+  if (is_new_lease || !source.is_handover_requested()) watch.settled_time = now;
+  if (is_new_lease) watch.consumer.reset();
+  if (!source.lease.halt_cause.empty()) return;
+
+  if (source.lease.gateway != context_.server_id) {
+    if (drain_start_time_) return;
+    const Duration delay = compute_takeover_delay(source.lease);
+    if (now - watch.settled_time > delay) {
+      request_takeover(source, watch, "its gateway is stopping");
+    } else if (now - std::max(watch.heartbeat_time, feed_start_time_) >
+               delay + std::chrono::milliseconds(context_.settings.source_failover_timeout_ms)) {
+      request_takeover(source, watch, "its consumer sends no heartbeat");
+    } else if (now - watch.healthy_time > delay + kClientErrorTimeout) {
+      request_takeover(source, watch, "its consumer cannot read the topic");
+    }
+  } else if (!watch.consumer) {
+    spdlog::info("source {}: consuming topic {}", source.name, source.definition.topic);
+    watch.consumer = std::make_shared<SourceConsumer>(context_, source, watch.counters);
+    watch.consumer->start_threads(threads_);
+  } else if (watch.consumer->has_diverged()) {
+    request_takeover(source, watch, "another writer has moved its positions");
+  } else {
+    if (drain_start_time_) watch.consumer->request_handover();
+    watch.consumer->run_tick();
   }
 }
 
@@ -82,11 +117,39 @@ void SourceSupervisor::update_encryption(const SourceState& source, Watch& watch
       now + kEncryptionRetryDelay, [](const Result<Acceptance>&) {});
 }
 
+// The gateways try in the cyclic order of their ids, starting after the holder of `lease`.
+Duration SourceSupervisor::compute_takeover_delay(const SourceLease& lease) const {
+  const auto get_rank = [&](ServerId id) { return std::pair(id <= lease.gateway, id); };
+  return kTakeoverStagger *
+         std::ranges::count_if(context_.gateway.get_view().get_topology().servers,
+                               [&](const ServerDescriptor& server) {
+                                 return server.is_gateway &&
+                                        get_rank(server.id) < get_rank(context_.server_id);
+                               });
+}
+
+void SourceSupervisor::request_takeover(const SourceState& source, Watch& watch,
+                                        std::string_view reason) {
+  const MonotonicTime now = context_.loop.get_time();
+  if (now - watch.takeover_time < kTakeoverTimeout) return;
+  watch.takeover_time = now;
+  const SourceLease lease{context_.server_id, context_.loop.generate_random()};
+  context_.gateway.get_submitter().submit_command(
+      UpdateMetadata{{{make_lease_key(source.name), encode_source_record(lease)}},
+                     make_lease_condition(context_.get_timeline(), source.name)},
+      now + kTakeoverTimeout,
+      [this, name = source.name, reason](const Result<Acceptance>& acceptance) {
+        if (!acceptance) return;
+        ++takeover_count_;
+        spdlog::warn("source {}: taken over because {}", name, reason);
+      });
+}
+
 void SourceSupervisor::collect_metrics(MetricSamples& samples) const {
   MetricWriter writer(samples);
   const ClusterView& view = context_.gateway.get_view();
-  writer.add_counter("source_takeovers_total",
-                     "Rebalances by which this gateway replaced a consumer.", takeover_count_);
+  writer.add_counter("source_takeovers_total", "Sources that this gateway has taken over.",
+                     takeover_count_);
   writer.add_gauge("source_metadata_bytes", "Replicated metadata, limited by max_quarantine_bytes.",
                    view.get_timeline().get_metadata().get_byte_count());
   for (const auto& [name, watch] : watches_) {
@@ -95,13 +158,13 @@ void SourceSupervisor::collect_metrics(MetricSamples& samples) const {
     const SourceStatus status = compute_source_status(view, *source, context_.loop.get_time());
     const MetricLabels labels{{"source", name}};
     writer.add_counter("source_events_total", "Events that this gateway has consumed.",
-                       watch.member->get_counters().event_count, labels);
+                       watch.counters->event_count, labels);
     writer.add_counter("source_tombstones_total", "Null values that this gateway has skipped.",
-                       watch.member->get_counters().tombstone_count, labels);
+                       watch.counters->tombstone_count, labels);
     writer.add_gauge("source_quarantined_messages", "Messages in the source's quarantine.",
                      count_quarantined_messages(view.get_timeline(), name), labels);
     writer.add_gauge("source_consuming", "Whether this gateway consumes the source.",
-                     watch.member->is_consuming(), labels);
+                     watch.consumer != nullptr, labels);
     writer.add_gauge("source_halted", "Whether the source is halted.",
                      !source->lease.halt_cause.empty(), labels);
     writer.add_gauge("source_lag_offsets", "Offsets that are not saved yet.", status.lag_offsets,

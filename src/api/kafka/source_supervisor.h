@@ -1,4 +1,6 @@
-// Keeps a SourceMember for each source, and reports the sources' problems and metrics.
+// Runs a consumer for each source whose lease names this gateway, and takes over the sources of
+// gateways that are stopping or silent. Timeouts decide only who consumes: the lease condition and
+// the positions' compare-and-set keep a consumer that was wrongly presumed dead from writing.
 // Threads: the event loop's. Ownership: discard the loop's pending tasks before destroying it.
 #pragma once
 
@@ -6,7 +8,7 @@
 #include <memory>
 #include <string>
 
-#include "api/kafka/source_member.h"
+#include "api/kafka/source_consumer.h"
 #include "base/metrics.h"
 
 namespace epochgraph {
@@ -29,22 +31,32 @@ class SourceSupervisor {
 
  private:
   struct Watch {
-    std::unique_ptr<SourceMember> member;
+    std::uint64_t token = 0;
+    std::uint64_t heartbeat_id = 0;
+    MonotonicTime heartbeat_time;  // When this gateway last saw either change.
+    MonotonicTime healthy_time;    // When it last saw a new lease, or no client error.
+    MonotonicTime settled_time;    // When it last saw a new lease, or no handover request.
+    MonotonicTime takeover_time;
     std::optional<MonotonicTime> encryption_time;
+    std::shared_ptr<SourceCounters> counters = std::make_shared<SourceCounters>();
+    std::shared_ptr<SourceConsumer> consumer;
   };
 
   void run_tick();
+  void supervise_source(const SourceState& source, Watch& watch);
   void update_encryption(const SourceState& source, Watch& watch);
+  Duration compute_takeover_delay(const SourceLease& lease) const;
+  void request_takeover(const SourceState& source, Watch& watch, std::string_view reason);
 
   const SourceContext& context_;
   // Destroyed after the consumers, which tell the threads to stop.
   ThreadGroup threads_;
-  std::uint64_t takeover_count_ = 0;
   std::map<std::string, Watch> watches_;
   Epoch newest_epoch_;
   MonotonicTime newest_epoch_time_;
   MonotonicTime feed_start_time_;  // Since when epochs have arrived without interruption.
   std::optional<MonotonicTime> drain_start_time_;
+  std::uint64_t takeover_count_ = 0;
 };
 
 }  // namespace epochgraph

@@ -22,7 +22,6 @@ struct TopicEntry {
   Status status;  // Of kError.
   KafkaMessage message;
   std::optional<EventBatch> cached_events;  // If the message was mapped for the merge.
-  Epoch cached_catalog_version;
 
   SourceMessage get_source_message() const { return {key, value, timestamp}; }
 };

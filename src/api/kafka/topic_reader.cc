@@ -3,10 +3,9 @@
 #include <cstring>
 
 #include "api/kafka/batch_builder.h"
-#include "api/kafka/mapper_pool.h"
+#include "api/kafka/message_mapper.h"
 #include "api/kafka/partition_merger.h"
 #include "api/kafka/topic_session.h"
-#include "io/thread_scheduling.h"
 
 namespace epochgraph {
 namespace {
@@ -20,9 +19,8 @@ constexpr Duration kMergeTimeout = 30s;
 constexpr Duration kLingerTime = 2ms;
 constexpr std::size_t kMaxChunkBytes = std::size_t{1} << 20;
 constexpr std::size_t kMaxChunkMessages = 4096;
-constexpr std::size_t kMinRunMessages = 512;
-constexpr std::size_t kMaxPoolThreadCount = 3;
-constexpr std::size_t kCpusPerPoolThread = 3;
+// The merge holds thousands of messages, whose events may be much larger.
+constexpr std::size_t kMaxExtraCachedBytes = 256;
 
 Error make_stop_error() { return make_error(ErrorCode::kCancelled, "the consumer has stopped"); }
 
@@ -31,32 +29,13 @@ bool mentions_node_delete(std::string_view value) {
   return memmem(value.data(), value.size(), kName.data(), kName.size()) != nullptr;
 }
 
-// Stops after an error. Returns whether `entries` has reached `max_count` or kMaxChunkBytes.
-bool collect_entries(const auto& poll_entry, std::size_t max_count,
-                     std::vector<TopicEntry>& entries) {
-  for (std::size_t byte_count = 0; entries.empty() || entries.back().status;) {
-    std::optional<TopicEntry> entry = poll_entry();
-    if (!entry) break;
-    byte_count += entry->value.value_or("").size();
-    entries.push_back(*std::move(entry));
-    if (byte_count >= kMaxChunkBytes || entries.size() >= max_count) return true;
-  }
-  return false;
-}
-
 class TopicReader {
  public:
-  TopicReader(SourceState source, PartitionAssignment assignment,
-              std::vector<PartitionCursor> cursors, ReaderChannel& channel)
+  TopicReader(SourceState source, std::vector<PartitionCursor> cursors, ReaderChannel& channel)
       : source_(std::move(source)),
-        assignment_(assignment),
-        is_ordered_(needs_timestamp_order(source_.definition)),
         posted_binding_(source_.binding),
         cursors_(std::move(cursors)),
         channel_(channel) {
-    GRAPH_CHECK(!is_ordered_ || assignment.consumer_count == 1,
-                "source {} needs timestamp order, but has {} consumers", source_.name,
-                assignment.consumer_count);
     // A source from version 0.1.0 or from a backup has no binding, although it has read the topic.
     const bool is_start_resolved = source_.definition.start_mode != StartMode::kEarliest ||
                                    !cursors_.empty() ||
@@ -88,50 +67,32 @@ class TopicReader {
     auto mapper = MessageMapper::compile_mapping(source_.definition.mapping, catalog);
     if (!mapper) return Error{kHaltCode, mapper.get_error().message};
     mapper_ = *std::move(mapper);
-    mapper_catalog_version_ = catalog->version;
-    pool_.emplace(source_.definition.mapping, channel_,
-                  std::min(kMaxPoolThreadCount, count_available_cpus() / kCpusPerPoolThread));
+    may_delete_nodes_ = mapper_->has_node_deletes();
     return {};
   }
 
   Result<EventBatch> convert_to_events(const TopicEntry& message) {
-    if (message.cached_events && message.cached_catalog_version == catalog_->version)
-      return *message.cached_events;
+    if (message.cached_events) return *message.cached_events;
     if (mapper_) return mapper_->map_message(message.get_source_message(), catalog_->schema);
     return message.value ? parse_event_message(*message.value, catalog_->schema) : EventBatch();
   }
 
   bool detect_node_delete(TopicEntry& message) {
-    if (!mapper_) return mentions_node_delete(message.value.value_or(""));
-    if (channel_.is_stopped()) return false;
+    const std::string_view value = message.value.value_or("");
+    if (!mapper_) return mentions_node_delete(value);
+    if (!may_delete_nodes_ || channel_.is_stopped()) return false;
     Result<EventBatch> events = convert_to_events(message);
     if (!events) return false;
     const bool deletes_node = !list_node_accesses(events->records).deleted.empty();
-    cache_events(message, *std::move(events), catalog_->version);
+    if (events->records.size() <= value.size() + kMaxExtraCachedBytes)
+      message.cached_events = *std::move(events);
     return deletes_node;
-  }
-
-  // Takes a run of prefetched messages at once, so that the pool can map them. `buffer` holds the
-  // rest of the run, in reverse order.
-  std::optional<TopicEntry> poll_entry(TopicSession& session, std::size_t partition,
-                                       std::vector<TopicEntry>& buffer) {
-    if (!mapper_) return session.poll_entry(partition);
-    if (buffer.empty()) {
-      collect_entries([&] { return session.poll_entry(partition); },
-                      std::max(kMaxChunkMessages / cursors_.size(), kMinRunMessages), buffer);
-      pool_->map_entries(buffer, catalog_, *mapper_);
-      std::ranges::reverse(buffer);
-    }
-    if (buffer.empty()) return std::nullopt;
-    TopicEntry entry = std::move(buffer.back());
-    buffer.pop_back();
-    return entry;
   }
 
   // Succeeds once the consumer stops, the topic has more partitions, or kMergeTimeout elapses.
   Status run_session() {
     RETURN_IF_ERROR(compile_mapping());
-    TopicSession session(source_.definition, source_.binding, assignment_);
+    TopicSession session(source_.definition, source_.binding);
     const Result<PartitionOffsets> start_offsets = session.start_partitions(cursors_);
     RETURN_IF_ERROR(start_offsets);
     post_binding();
@@ -140,17 +101,14 @@ class TopicReader {
       if ((*start_offsets)[index] > cursors_[index].position) cursors_[index].anchor.reset();
     }
     BatchBuilder builder(source_, cursors_);
-    std::vector<std::vector<TopicEntry>> buffers(start_offsets->size());
     PartitionMerger merger(
-        *start_offsets,
-        [&](std::size_t partition) { return poll_entry(session, partition, buffers[partition]); },
+        *start_offsets, [&](std::size_t partition) { return session.poll_entry(partition); },
         [&](const TopicEntry& message) {
           if (channel_.is_stopped()) return NodeAccesses();
           const Result<EventBatch> events = convert_to_events(message);
           return events ? list_node_accesses(events->records) : NodeAccesses();
         },
         [&](TopicEntry& message) { return detect_node_delete(message); });
-    if (!is_ordered_) merger.disable_waiting();
     bool is_verified = false;
     auto progress_time = std::chrono::steady_clock::now();
     for (Duration delay{};
@@ -176,7 +134,6 @@ class TopicReader {
 
   Result<std::vector<TopicEntry>> poll_chunk(TopicSession& session, PartitionMerger& merger) {
     catalog_ = channel_.get_catalog();
-    chunk_catalog_version_ = catalog_->version;
     is_catalog_confirmed_ = false;
     if (merger.needs_end_offsets()) {
       const Result<PartitionOffsets> end_offsets = session.fetch_end_offsets();
@@ -185,8 +142,14 @@ class TopicReader {
     }
     merger.poll_partitions();
     std::vector<TopicEntry> entries;
-    is_chunk_full_ =
-        collect_entries([&] { return merger.pop_entry(); }, kMaxChunkMessages, entries);
+    std::size_t byte_count = 0;
+    for (is_chunk_full_ = false; !is_chunk_full_ && (entries.empty() || entries.back().status);) {
+      std::optional<TopicEntry> entry = merger.pop_entry();
+      if (!entry) break;
+      byte_count += entry->value.value_or("").size();
+      entries.push_back(*std::move(entry));
+      is_chunk_full_ = byte_count >= kMaxChunkBytes || entries.size() >= kMaxChunkMessages;
+    }
     return entries;
   }
 
@@ -211,13 +174,7 @@ class TopicReader {
     if (!events && !is_catalog_confirmed_) {
       catalog_ = channel_.fetch_confirmed_catalog();
       if (!catalog_) return make_stop_error();
-      chunk_catalog_version_ = std::min(chunk_catalog_version_, catalog_->version);
       is_catalog_confirmed_ = true;
-      // A mapping that a schema change has made invalid halts the source, which loses no message.
-      if (mapper_ && catalog_->version != mapper_catalog_version_) {
-        mapper_.reset();
-        RETURN_IF_ERROR(compile_mapping());
-      }
       events = convert_to_events(entry);
     }
     if (!events) return builder.add_invalid_message(entry, events.get_error().message);
@@ -225,7 +182,7 @@ class TopicReader {
       builder.add_skipped_message(entry);
       return {};
     }
-    if (is_ordered_ && cursors_.size() > 1 &&
+    if (may_delete_nodes_ && cursors_.size() > 1 &&
         barrier_.add_message(entry.partition, list_node_accesses(events->records))) {
       post_batches(builder);
       if (!channel_.wait_until_batches_are_accepted()) return make_stop_error();
@@ -244,27 +201,20 @@ class TopicReader {
 
   void post_batches(BatchBuilder& builder) {
     unposted_record_bytes_ = 0;
-    for (auto& [partition, batch] : builder.take_batches()) {
-      batch.catalog_version = chunk_catalog_version_;
-      channel_.post_batch(std::move(batch));
-    }
+    for (auto& [partition, batch] : builder.take_batches()) channel_.post_batch(std::move(batch));
   }
 
   SourceState source_;
-  const PartitionAssignment assignment_;
-  const bool is_ordered_;
   TopicBinding posted_binding_;
   std::vector<PartitionCursor> cursors_;  // Including the batches that are not accepted yet.
   ReaderChannel& channel_;
   DeleteBarrier barrier_;
   std::unique_ptr<MessageMapper> mapper_;  // Null if the messages are events.
-  std::optional<MapperPool> pool_;         // Present with `mapper_`.
   std::size_t unposted_record_bytes_ = 0;
-  Epoch mapper_catalog_version_;
-  Epoch chunk_catalog_version_;  // The oldest that catalog_ has had since poll_chunk.
   CatalogPtr catalog_;
   bool is_catalog_confirmed_ = false;
   bool is_chunk_full_ = false;
+  bool may_delete_nodes_ = true;
 };
 
 Result<EndOffsetSample> sample_end_offsets(KafkaClient& client, ReaderChannel& channel) {
@@ -279,9 +229,9 @@ Result<EndOffsetSample> sample_end_offsets(KafkaClient& client, ReaderChannel& c
 
 }  // namespace
 
-void run_topic_reader(SourceState source, PartitionAssignment assignment,
-                      std::vector<PartitionCursor> cursors, ReaderChannel& channel) {
-  TopicReader(std::move(source), assignment, std::move(cursors), channel).read_topic();
+void run_topic_reader(SourceState source, std::vector<PartitionCursor> cursors,
+                      ReaderChannel& channel) {
+  TopicReader(std::move(source), std::move(cursors), channel).read_topic();
 }
 
 void run_end_offset_monitor(const SourceDefinition& definition, ReaderChannel& channel) {

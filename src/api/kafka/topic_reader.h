@@ -5,10 +5,10 @@
 
 namespace epochgraph {
 
-// Reads the assigned partitions from `cursors`, and posts each partition's messages as a
+// Reads the topic from `cursors`, and posts each partition's messages as a
 // chain of batches that skips no message. Also returns after it has posted a HaltRequest.
-void run_topic_reader(SourceState source, PartitionAssignment assignment,
-                      std::vector<PartitionCursor> cursors, ReaderChannel& channel);
+void run_topic_reader(SourceState source, std::vector<PartitionCursor> cursors,
+                      ReaderChannel& channel);
 
 // Samples the topic's partition count and end offsets, over connections of its own so that a
 // sample never waits behind a fetch.

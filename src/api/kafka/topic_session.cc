@@ -64,8 +64,7 @@ Result<TopicDescription> TopicSession::connect_clients() {
   const Result<std::size_t> partition_count = lookup_client_->fetch_partition_count();
   RETURN_IF_ERROR(partition_count);
   SourceDefinition definition = definition_;
-  divide_queue_limits(definition.properties,
-                      std::max<std::size_t>(*partition_count / assignment_.consumer_count, 1));
+  divide_queue_limits(definition.properties, std::max<std::size_t>(*partition_count, 1));
   client = KafkaClient::create_client(definition, IsolationLevel::kReadCommitted);
   RETURN_IF_ERROR(client);
   fetch_client_ = *std::move(client);
@@ -79,14 +78,22 @@ Status TopicSession::bind_identity(const TopicIdentity& identity) {
   return {};
 }
 
+// A partition that was empty or absent at the first contact needs every offset from 0.
+std::int64_t TopicSession::get_start_offset(const std::vector<PartitionCursor>& cursors,
+                                            std::size_t partition) const {
+  return std::max(
+      {partition < cursors.size() ? cursors[partition].position : 0,
+       get_offset(definition_.start_offsets, partition),
+       binding_.earliest_offsets ? get_offset(*binding_.earliest_offsets, partition) : 0});
+}
+
 Result<PartitionOffsets> TopicSession::start_partitions(
     const std::vector<PartitionCursor>& cursors) {
   const Result<TopicDescription> topic = connect_clients();
   RETURN_IF_ERROR(topic);
   RETURN_IF_ERROR(bind_identity(topic->identity));
   if (const std::optional<LogDivergence>& divergence = binding_.divergence;
-      divergence && get_start_offset(definition_, binding_, cursors, divergence->partition) ==
-                        divergence->offset) {
+      divergence && get_start_offset(cursors, divergence->partition) == divergence->offset) {
     return Error{kHaltCode, divergence->cause};
   }
   binding_.divergence.reset();
@@ -97,18 +104,13 @@ Result<PartitionOffsets> TopicSession::start_partitions(
 
   PartitionOffsets start_offsets;
   for (std::size_t index = 0; index < topic->partition_count; ++index) {
-    const std::int64_t offset =
-        start_offsets.emplace_back(get_start_offset(definition_, binding_, cursors, index));
-    if (!assignment_.has_partition(index)) {
-      partitions_.push_back({.is_verified = true});
-      continue;
-    }
+    const std::int64_t offset = start_offsets.emplace_back(get_start_offset(cursors, index));
     std::optional<PartitionAnchor> anchor;
     if (index < cursors.size() && cursors[index].position == offset) anchor = cursors[index].anchor;
     if (anchor && (anchor->offset < (*earliest_offsets)[index] || anchor->offset >= offset))
       anchor.reset();
     partitions_.push_back({offset, anchor});
-    RETURN_IF_ERROR(fetch_client_->start_partition(index, anchor ? anchor->offset : offset));
+    RETURN_IF_ERROR(fetch_client_->start_next_partition(anchor ? anchor->offset : offset));
     if (anchor)
       RETURN_IF_ERROR(fetch_client_->seek_partition(index, anchor->offset, anchor->leader_epoch));
   }
@@ -116,7 +118,6 @@ Result<PartitionOffsets> TopicSession::start_partitions(
 }
 
 std::optional<TopicEntry> TopicSession::poll_entry(std::size_t partition) {
-  if (!assignment_.has_partition(partition)) return std::nullopt;
   while (true) {
     KafkaMessage message = fetch_client_->poll_message(partition);
     // The next session compares the ids, and names them.

@@ -12,19 +12,18 @@ namespace epochgraph {
 
 class TopicSession {
  public:
-  // Records what it learns about the topic in `binding`. Both references outlive it.
-  TopicSession(const SourceDefinition& definition, TopicBinding& binding,
-               PartitionAssignment assignment)
-      : definition_(definition), binding_(binding), assignment_(assignment) {}
+  // Records what it learns about the topic in `binding`. Both arguments outlive it.
+  TopicSession(const SourceDefinition& definition, TopicBinding& binding)
+      : definition_(definition), binding_(binding) {}
 
-  // Starts the assigned partitions, and returns the start offset of every partition of the topic.
+  // Starts every partition, and returns the first offset that each of them will deliver.
   Result<PartitionOffsets> start_partitions(const std::vector<PartitionCursor>& cursors);
   // Does not wait for messages. Destroy the result before the session.
   std::optional<TopicEntry> poll_entry(std::size_t partition);
   void wait_for_entries(Duration timeout);
   // Includes the messages of open transactions.
   Result<PartitionOffsets> fetch_end_offsets();
-  // True once every assigned partition has delivered a new message or its end.
+  // True once every partition has delivered a new message or its end.
   bool is_verified() const;
 
  private:
@@ -36,6 +35,8 @@ class TopicSession {
 
   Result<TopicDescription> connect_clients();
   Status bind_identity(const TopicIdentity& identity);
+  std::int64_t get_start_offset(const std::vector<PartitionCursor>& cursors,
+                                std::size_t partition) const;
   // Returns whether `entry` is new, as opposed to read again.
   Result<bool> verify_entry(const TopicEntry& entry);
   Status verify_repeated_entry(const TopicEntry& entry);
@@ -45,7 +46,6 @@ class TopicSession {
 
   const SourceDefinition& definition_;
   TopicBinding& binding_;
-  const PartitionAssignment assignment_;
   std::unique_ptr<KafkaClient> fetch_client_;
   std::unique_ptr<KafkaClient> lookup_client_;  // Its requests never wait behind a fetch.
   std::vector<Partition> partitions_;

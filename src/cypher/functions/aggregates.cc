@@ -174,8 +174,12 @@ std::string_view get_function_name(AggregateFunction function) {
   return kFunctionNames[static_cast<std::size_t>(function)];
 }
 
-void AggregateState::Deleter::operator()(Sum* sum) const { delete sum; }
-void AggregateState::Deleter::operator()(Collection* collection) const { delete collection; }
+AggregateState::AggregateState(AggregateFunction function, bool is_distinct)
+    : function_(function),
+      is_distinct_(is_distinct && function != kMin && function != kMax && function != kCountRows) {}
+AggregateState::AggregateState(AggregateState&&) noexcept = default;
+AggregateState& AggregateState::operator=(AggregateState&&) noexcept = default;
+AggregateState::~AggregateState() = default;
 
 bool AggregateState::keeps_values() const {
   return is_distinct_ || function_ == kCollect || is_statistic(function_);
@@ -184,7 +188,7 @@ bool AggregateState::keeps_values() const {
 void AggregateState::keep_value(const Value& value) {
   if (is_statistic(function_) && !value.is_number()) throw_argument_error(function_, value);
   if (!collection_) {
-    collection_.reset(new Collection());
+    collection_ = std::make_unique<Collection>();
     collection_->values.reserve(kMaxUnindexedCount);
   }
   if (is_distinct_ && !collection_->register_value(value)) return;
@@ -193,7 +197,7 @@ void AggregateState::keep_value(const Value& value) {
 }
 
 AggregateState::Sum& AggregateState::ensure_sum() {
-  if (!sum_) sum_.reset(new Sum());
+  if (!sum_) sum_ = std::make_unique<Sum>();
   return *sum_;
 }
 
@@ -277,9 +281,10 @@ void AggregateState::add_total(ScalarType type, std::uint64_t count, __int128 in
   }
 }
 
-Value AggregateState::compute_result() const {
+Value AggregateState::get_result() const {
   if (function_ == kMin || function_ == kMax) return operand_;
   if (!keeps_values()) {
+    if (function_ == kCount || function_ == kCountRows) return Value::make_int(count_);
     if (function_ == kSum && !sum_) return Value::make_int(integer_sum_);
     if (count_ <= 0) return {};
     Sum total = sum_ ? *sum_ : Sum();
@@ -299,13 +304,14 @@ Value AggregateState::compute_result() const {
   return total.get_result();
 }
 
-void AggregateState::encode_values(ByteWriter& writer) const {
+void AggregateState::encode(ByteWriter& writer) const {
   if (function_ == kMin || function_ == kMax || is_percentile(function_)) operand_.encode(writer);
   if (keeps_values()) {
     if (function_ == kCount) writer.write_varint(count_);
     collection_ ? encode_value(writer, collection_->values) : writer.write_varint(0);
   } else if (function_ != kMin && function_ != kMax) {
     writer.write_varint(count_);
+    if (function_ != kSum && function_ != kAvg) return;
     writer.write_signed_varint(integer_sum_);
     encode_value(writer, sum_ != nullptr);
     if (sum_) encode_value(writer, *sum_);
@@ -321,7 +327,7 @@ void AggregateState::merge_row_count(ByteReader& reader) {
   count_ = total;
 }
 
-void AggregateState::merge_values(ByteReader& reader) {
+void AggregateState::merge_encoded(ByteReader& reader) {
   Value operand;
   if (function_ == kMin || function_ == kMax || is_percentile(function_)) operand.decode(reader);
   if (function_ == kMin || function_ == kMax) return add_value(operand);
@@ -336,6 +342,7 @@ void AggregateState::merge_values(ByteReader& reader) {
     return;
   }
   if (__builtin_add_overflow(count_, count, &count_)) reader.mark_failed();
+  if (function_ != kSum && function_ != kAvg) return;
   add_integer(reader.read_signed_varint());
   bool has_sum = false;
   decode_value(reader, has_sum);

@@ -42,9 +42,6 @@ TEST(DateTimeTest, DaysFollowTheCalendarAcrossTransitions) {
       {"duration.between(datetime('2027-03-27T12:00[Europe/Paris]'), "
        "datetime('2027-03-28T10:00Z'))",
        R"("P1D")"},
-      {"duration.between(time('00:00-03:30'), time('22:00-08:00'))", R"("PT26H30M")"},
-      {"duration.between(time('22:00-08:00'), time('00:00-03:30'))", R"("PT-26H-30M")"},
-      {"duration.inDays(time('00:00-03:30'), time('22:00-08:00'))", R"("PT0S")"},
       {"duration.inSeconds(datetime('2027-10-31T00:00[Europe/Paris]'), date('2027-11-01'))",
        R"("PT25H")"},
       {"duration.inDays(datetime('2027-10-31T00:00[Europe/Paris]'), datetime('2027-10-31T22:30Z'))",

@@ -4,7 +4,6 @@
 #include <absl/functional/any_invocable.h>
 
 #include <cstdint>
-#include <optional>
 #include <string>
 
 #include "base/ids.h"
@@ -23,7 +22,6 @@ struct IngestRequest {
   std::string body;  // JSON Lines.
   IngestWait wait = IngestWait::kAcknowledged;
   Duration timeout = 10s;
-  std::optional<MonotonicTime> start_time;  // When the first byte arrived.
 };
 
 struct StreamProgress {

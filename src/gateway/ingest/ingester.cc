@@ -19,6 +19,17 @@ constexpr std::size_t kMaxStreamErrorCount = 1024;
 // The reserve for deletes is this fraction of max_ingest_bytes, in addition to it.
 constexpr std::int64_t kReserveDivisor = 4;
 
+Status validate_stream_name(std::string_view name) {
+  const auto is_control = [](unsigned char byte) { return byte < 0x20 || byte == 0x7f; };
+  if (name.empty() || name.size() > kMaxStreamNameBytes || std::ranges::any_of(name, is_control) ||
+      !simdjson::validate_utf8(name)) {
+    return make_error(ErrorCode::kInvalidRequest,
+                      "a stream name must be 1 to {} bytes of UTF-8 without control characters",
+                      kMaxStreamNameBytes);
+  }
+  return {};
+}
+
 bool has_upsert(const Result<EventBatch>& batch) {
   return batch && summarize_records(batch->records).last_upsert_number > 0;
 }
@@ -32,17 +43,6 @@ bool starts_with_upsert(std::string_view body, const Schema& schema) {
 
 }  // namespace
 
-Status validate_stream_name(std::string_view name) {
-  const auto is_control = [](unsigned char byte) { return byte < 0x20 || byte == 0x7f; };
-  if (name.empty() || name.size() > kMaxStreamNameBytes || std::ranges::any_of(name, is_control) ||
-      !simdjson::validate_utf8(name)) {
-    return make_error(ErrorCode::kInvalidRequest,
-                      "a stream name must be 1 to {} bytes of UTF-8 without control characters",
-                      kMaxStreamNameBytes);
-  }
-  return {};
-}
-
 // While a worker parses, it owns `request.body`, `catalog` and `batch`.
 struct Ingester::Job {
   IngestRequest request;
@@ -51,7 +51,6 @@ struct Ingester::Job {
   MonotonicTime deadline;
   TimerId parse_timer;
   CatalogPtr catalog;
-  std::uint64_t accepted_seq = 0;  // Of the stream, when `catalog` was the newest.
   bool is_catalog_confirmed = false;
   Result<EventBatch> batch = EventBatch();
   // Not 0 if the request arrived beyond max_ingest_bytes, so it must have no upsert.
@@ -79,7 +78,6 @@ void Ingester::ingest_events(IngestRequest request, StreamCallback callback) {
   }
   ++job_count_;
   const MonotonicTime now = loop_.get_time();
-  if (request.start_time) metrics_.receive_latency.record_duration(now - *request.start_time);
   const MonotonicTime deadline = compute_reply_deadline(now, request.timeout);
   const auto job =
       std::make_shared<Job>(Job{std::move(request), std::move(callback), now, deadline});
@@ -116,9 +114,8 @@ void Ingester::refuse_job(const JobPtr& job) {
 
 void Ingester::parse_body(const JobPtr& job) {
   job->catalog = view_.get_timeline().get_newest_catalog();
-  job->accepted_seq = get_stream_progress(job->request.stream).accepted_seq;
   auto parse_events = [job] {
-    job->batch = parse_event_lines(job->request.body, job->catalog->schema, job->accepted_seq);
+    job->batch = parse_event_lines(job->request.body, job->catalog->schema);
   };
   if (job->request.body.size() <= kMaxInlineParseBytes) {
     parse_events();
@@ -154,17 +151,12 @@ void Ingester::handle_parsed_body(const JobPtr& job) {
   job->last_seq = batch.first_seq + batch.event_count - 1;
   GRAPH_CHECK(batch.first_seq > 0 && job->last_seq >= batch.first_seq,
               "the parser accepted {} events from seq {}", batch.event_count, batch.first_seq);
-  const MonotonicTime submit_time = loop_.get_time();
-  metrics_.parse_latency.record_duration(submit_time - job->start_time);
   submitter_.submit_batch({.stream = job->request.stream,
                            .previous_position = batch.first_seq - 1,
-                           .last_position = job->last_seq,
-                           .catalog_version = job->catalog->version,
-                           .alternative_hashes = std::move(batch.alternative_hashes)},
+                           .last_position = job->last_seq},
                           std::move(batch.records), job->deadline,
-                          [this, job, submit_time](Result<Acceptance> acceptance) {
+                          [this, job](Result<Acceptance> acceptance) {
                             if (!acceptance) return finish_job(*job, acceptance.get_error());
-                            metrics_.accept_latency.record_duration(loop_.get_time() - submit_time);
                             handle_acceptance(job, *acceptance);
                           });
 }
@@ -180,8 +172,7 @@ void Ingester::retry_with_newest_schema(const JobPtr& job) {
       return finish_job(*job, std::move(error));
     }
     const bool is_current =
-        job->catalog->schema == view_.get_timeline().get_newest_catalog()->schema &&
-        job->accepted_seq == get_stream_progress(job->request.stream).accepted_seq;
+        job->catalog->schema == view_.get_timeline().get_newest_catalog()->schema;
     is_current ? handle_parsed_body(job) : parse_body(job);
   });
 }

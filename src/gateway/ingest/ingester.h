@@ -14,9 +14,6 @@
 
 namespace epochgraph {
 
-// Fails with kInvalidRequest.
-Status validate_stream_name(std::string_view name);
-
 class Ingester {
  public:
   using StreamErrors = std::map<std::string, std::string, std::less<>>;

@@ -3,12 +3,17 @@
 #include <algorithm>
 
 #include "gateway/deadline.h"
+#include "gateway/query/age_cross_check.h"
 #include "gateway/view/restore_state.h"
 #include "gateway/view/view_waiters.h"
 
 namespace epochgraph {
 namespace {
 
+// A request is refused on arrival while the queue's delay exceeds this fraction of its timeout.
+constexpr int kQueueDelayDivisor = 8;
+// This fraction of the limits on pending queries is reserved for cheap ones.
+constexpr int kReserveDivisor = 16;
 // Passes over the waiting requests are spaced by this much for each, to bound their share of CPU.
 constexpr Duration kPassSpacingPerRequest = 1us;
 // A query with a staleness bound waits this fraction of its timeout for a silent partition.
@@ -46,7 +51,7 @@ QueryCoordinator::QueryCoordinator(EventLoop& loop, const GatewaySettings& setti
     : loop_(loop),
       settings_(settings),
       view_(view),
-      age_verifier_(dispatcher.get_age_verifier()),
+      dispatcher_(dispatcher),
       metrics_(metrics),
       plan_cache_(settings.query),
       runner_(loop, settings, dispatcher, concurrency_limit, metrics,
@@ -54,9 +59,72 @@ QueryCoordinator::QueryCoordinator(EventLoop& loop, const GatewaySettings& setti
                 handle_statement_result(id, index, std::move(result));
               }) {
   view_.add_listener([this] { retry_waiting_requests(); });
-  age_verifier_.set_release_handler([this](std::uint64_t id) {
-    if (Request* request = requests_.find_object(id)) complete_statements(id, *request);
-  });
+}
+
+void QueryCoordinator::share_limits_with(const QueryCoordinator& other) {
+  pending_statement_count_.share_total_with(other.pending_statement_count_);
+  pending_bytes_.share_total_with(other.pending_bytes_);
+  runner_.share_limits_with(other.runner_);
+}
+
+Status QueryCoordinator::check_request(const QueryRequest& input, std::size_t input_bytes,
+                                       MonotonicTime now) {
+  const QueryOptions& options = input.options;
+  if (options.at_epoch &&
+      (options.min_epoch || options.max_staleness || !options.min_positions.empty())) {
+    return make_error(
+        ErrorCode::kInvalidRequest,
+        "at_epoch cannot be combined with min_epoch, min_positions or max_staleness_ms");
+  }
+  if (std::ssize(input.statements) > settings_.max_statements_per_request) {
+    return make_error(ErrorCode::kLimitExceeded,
+                      "the request has {} queries; max_statements_per_request is {}",
+                      input.statements.size(), settings_.max_statements_per_request);
+  }
+  // Without load, the statements' costs make no difference.
+  if (runner_.get_queued_count() == 0 &&
+      check_load(CostClass::kUnknown, options.timeout, input_bytes, now))
+    return {};
+  for (const Statement& statement : input.statements) {
+    RETURN_IF_ERROR(
+        check_load(runner_.predict_cost(statement.text), options.timeout, input_bytes, now));
+  }
+  return check_load(CostClass::kCheap, options.timeout, input_bytes, now);
+}
+
+Status QueryCoordinator::check_load(CostClass cost, Duration timeout, std::size_t input_bytes,
+                                    MonotonicTime now) const {
+  if (const Duration delay = runner_.get_queue_delay(cost, now);
+      delay > timeout / kQueueDelayDivisor) {
+    return make_error(ErrorCode::kThrottled, "overloaded: queries wait {} ms to start",
+                      convert_to_milliseconds(delay));
+  }
+  const std::int64_t pending_count = pending_statement_count_.get_total();
+  const std::int64_t pending_bytes = pending_bytes_.get_total();
+  const auto get_share = [&](std::int64_t limit) {
+    return cost == CostClass::kCheap ? limit : limit - limit / kReserveDivisor;
+  };
+  if (pending_count >= get_share(settings_.max_pending_queries) ||
+      (pending_bytes > 0 && std::cmp_greater(pending_bytes + input_bytes,
+                                             get_share(settings_.max_pending_query_bytes)))) {
+    return make_error(ErrorCode::kThrottled,
+                      "overloaded: {} queries of {} bytes are pending (max_pending_queries, "
+                      "max_pending_query_bytes)",
+                      pending_count, pending_bytes);
+  }
+  return {};
+}
+
+bool QueryCoordinator::refuse_before_parsing(const Session& session) {
+  const Duration timeout = session.get_last_timeout();
+  if (runner_.get_queued_count() == 0 || timeout == 0s ||
+      runner_.get_queue_delay(CostClass::kCheap, loop_.get_time()) <=
+          timeout / kQueueDelayDivisor) {
+    return false;
+  }
+  ++metrics_.query_count;
+  ++metrics_.query_error_counts[get_error_name(ErrorCode::kThrottled)];
+  return true;
 }
 
 void QueryCoordinator::execute_queries(QueryRequest& input, QueryCallback& callback) {
@@ -103,7 +171,7 @@ bool QueryCoordinator::try_start_request(std::uint64_t id, Request& request, Mon
                                     timeline, view_.get_freshness(), now);
   if (choice.outcome == EpochOutcome::kChosen) {
     choice.age_ms =
-        cross_check_age(request, choice.age_ms, choice.age_origin_time).value_or(choice.age_ms);
+        cross_check_age(request, choice.age_ms, choice.entry->timestamp).value_or(choice.age_ms);
     if (exceeds_max_staleness(request.options, choice.age_ms)) {
       choice.outcome = EpochOutcome::kAwaitingFreshness;
     }
@@ -116,11 +184,6 @@ bool QueryCoordinator::try_start_request(std::uint64_t id, Request& request, Mon
   }
   request.outcome = choice.outcome;
   if (choice.outcome == EpochOutcome::kRefusedByRestore) {
-    // Another gateway may already have acknowledged the end of the load or restore.
-    if (view_.is_leader_responsive() && !view_.is_synchronized_since(request.receive_time)) {
-      if (!request.is_waiting) view_.request_probe();
-      return false;
-    }
     abort_request(id, request, check_restore_allows_query(timeline, request.options).get_error());
     return true;
   }
@@ -220,7 +283,6 @@ void QueryCoordinator::start_statements(std::uint64_t id, Request& request,
   GRAPH_CHECK(choice.age_ms >= 0, "epoch {} has age_ms {}", epoch, choice.age_ms);
   end_waiting(request);
   request.outcome = EpochOutcome::kChosen;
-  request.age_origin_time = choice.age_origin_time;
   if (request.is_ordered()) request.session->begin_request(choice.entry->epoch);
   SnapshotLabel& label = request.response.label;
   label.epoch = choice.entry->epoch;
@@ -326,31 +388,15 @@ std::optional<std::int64_t> QueryCoordinator::cross_check_age(const Request& req
                                                               TimestampMs epoch_time) const {
   const EpochTimeline& timeline = view_.get_timeline();
   const Duration elapsed = std::max(loop_.get_iteration_time() - request.receive_time, Duration());
-  const auto find_corrected_age_ms = [&](std::int64_t measured_age_ms, TimestampMs origin_time) {
-    return age_verifier_.find_corrected_age_ms(measured_age_ms, elapsed, origin_time,
-                                               timeline.get_closed_entry().timestamp);
-  };
-  const std::optional<std::int64_t> corrected_age_ms = find_corrected_age_ms(age_ms, epoch_time);
-  if (!corrected_age_ms || age_ms == kUnknownAgeMs) return std::nullopt;
-  // A witness that was paused too shows only a part of the pause. Its whole length is known once
-  // the timeline has reached a confirmation from after it.
-  const FreshnessTracker& freshness = view_.get_freshness();
-  const Confirmation* last = freshness.find_confirmation(timeline.get_newest_epoch());
-  const bool is_catching_up =
-      last != nullptr && last->epoch_time &&
-      find_corrected_age_ms(*freshness.compute_age_ms(last->committed_epoch, request.receive_time),
-                            *last->epoch_time);
-  return is_catching_up ? kUnknownAgeMs : corrected_age_ms;
+  return find_corrected_age_ms(
+      age_ms, elapsed, epoch_time,
+      std::max(dispatcher_.get_newest_applied_time(), timeline.get_closed_entry().timestamp));
 }
 
 void QueryCoordinator::complete_statements(std::uint64_t id, Request& request) {
-  if (request.reports_label() && !age_verifier_.is_verified(request.receive_time)) {
-    return age_verifier_.is_isolated() ? finish_unverified_request(id, request)
-                                       : age_verifier_.wait_for_witness(id, request.receive_time);
-  }
   SnapshotLabel& label = request.response.label;
   const std::optional<std::int64_t> age_ms =
-      cross_check_age(request, label.age_ms, request.age_origin_time);
+      cross_check_age(request, label.age_ms, label.epoch_time);
   if (!age_ms || std::exchange(request.is_age_corrected, true)) {
     return finish_request(id, request, nullptr);
   }
@@ -394,6 +440,45 @@ void QueryCoordinator::expire_requests() {
   retry_waiting_requests();
 }
 
+Error QueryCoordinator::describe_wait_timeout(const Request& request) const {
+  const QueryOptions& options = request.options;
+  const EpochTimeline& timeline = view_.get_timeline();
+  if (request.compiling_count > 0) {
+    return make_error(ErrorCode::kDeadlineExceeded,
+                      "the timeout elapsed while the query was being compiled");
+  }
+  for (const Result<StatementResult>& result : request.response.results) {
+    if (result || !request.has_invalid_statement) continue;
+    Error error = make_timeout_error(view_, "the newest schema");
+    error.message += "; under the last known schema: " + result.get_error().message;
+    return error;
+  }
+  switch (request.outcome) {
+    case EpochOutcome::kAwaitingFreshness: {
+      std::string problem = view_.describe_problem();
+      if (const auto& oldest = timeline.get_closed_entry().oldest_watermark;
+          oldest && problem.empty()) {
+        problem = fmt::format("source {} lags or is down", oldest->source);
+      }
+      return make_error(ErrorCode::kStaleSnapshot, "no epoch is within max_staleness_ms ({}){}{}",
+                        *options.max_staleness / 1ms, problem.empty() ? "" : ": ", problem);
+    }
+    case EpochOutcome::kAwaitingCommit:
+      return make_timeout_error(
+          view_, fmt::format("epoch {} (the newest is {})",
+                             options.at_epoch.value_or(options.min_epoch.value_or(Epoch())),
+                             timeline.get_newest_epoch()));
+    case EpochOutcome::kAwaitingPositions:
+      return make_timeout_error(view_, "the events of min_positions to be accepted");
+    case EpochOutcome::kAwaitingClose:
+      return make_timeout_error(view_, "the required epoch to close");
+    default:
+      return make_timeout_error(view_, view_.is_leader_responsive()
+                                           ? "an earlier query on this connection"
+                                           : "the first contact with the sequencers");
+  }
+}
+
 void QueryCoordinator::abort_request(std::uint64_t id, Request& request,
                                      const std::optional<Error>& error) {
   if (request.outcome != EpochOutcome::kChosen) {
@@ -411,25 +496,7 @@ void QueryCoordinator::abort_request(std::uint64_t id, Request& request,
     request.response.results[index] = error ? *error : runner_.describe_timeout(run_id);
     runner_.cancel_statement(run_id);
   }
-  finish_unverified_request(id, request);
-}
-
-void QueryCoordinator::finish_unverified_request(std::uint64_t id, Request& request) {
-  SnapshotLabel& label = request.response.label;
-  const bool is_confirmed = age_verifier_.is_verified(request.receive_time) ||
-                            view_.is_synchronized_since(request.receive_time);
-  const bool trusts_own_clock = age_verifier_.is_isolated() && !request.options.max_staleness;
-  const bool is_reliable = (is_confirmed || trusts_own_clock) &&
-                           !cross_check_age(request, label.age_ms, request.age_origin_time);
-  if (is_reliable || !request.reports_label()) return finish_request(id, request, nullptr);
-  if (!request.has_result() && !request.options.max_staleness) {
-    label.age_ms = kUnknownAgeMs;
-    return finish_request(id, request, nullptr);
-  }
-  const Error error = make_error(
-      request.options.max_staleness ? ErrorCode::kStaleSnapshot : ErrorCode::kUnavailable,
-      "no other server has confirmed the age of epoch {}", label.epoch);
-  finish_request(id, request, &error);
+  finish_request(id, request, nullptr);
 }
 
 void QueryCoordinator::finish_request(std::uint64_t id, Request& request, const Error* error) {
@@ -480,6 +547,44 @@ void QueryCoordinator::finish_request(std::uint64_t id, Request& request, const 
   request.response.results.clear();
   requests_.release_slot(id);
   error != nullptr ? callback(*error) : callback(std::move(response));
+}
+
+std::vector<RunningQuery> QueryCoordinator::list_queries() const {
+  const MonotonicTime now = loop_.get_time();
+  std::vector<std::pair<MonotonicTime, std::uint64_t>> oldest;
+  requests_.visit_objects([&](std::uint64_t id, const Request& request) {
+    if (request.statement_count > 0) oldest.emplace_back(request.receive_time, id);
+  });
+  std::ranges::sort(oldest);
+  oldest.resize(std::min(oldest.size(), kMaxListedQueryCount));
+  std::vector<RunningQuery> queries;
+  for (const auto& [receive_time, id] : oldest) {
+    const Request& request = *requests_.find_object(id);
+    const auto statements = std::span(request.statements).first(request.statement_count);
+    const auto running = std::ranges::find_if(statements, &PendingStatement::run_id);
+    const PendingStatement& statement = running == statements.end() ? statements[0] : *running;
+    queries.push_back({id, abbreviate_query(statement.text), std::nullopt, now - receive_time,
+                       runner_.is_low_priority(statement.run_id)});
+    if (request.outcome == EpochOutcome::kChosen)
+      queries.back().epoch = request.response.label.epoch;
+  }
+  return queries;
+}
+
+bool QueryCoordinator::cancel_query(std::uint64_t id) {
+  Request* request = requests_.find_object(id);
+  if (request == nullptr) return false;
+  abort_request(id, *request, make_error(ErrorCode::kCancelled, "an operator cancelled the query"));
+  return true;
+}
+
+void QueryCoordinator::write_metrics(MetricWriter& writer) const {
+  writer.add_gauge("queries_pending", "Queries that are waiting or executing.",
+                   pending_statement_count_.get_own_amount());
+  writer.add_gauge("queries_queued", "Queries that wait for a concurrency slot.",
+                   runner_.get_queued_count());
+  writer.add_counter("query_compilations_total", "Misses of the gateway's plan cache.",
+                     plan_cache_.get_compile_count());
 }
 
 }  // namespace epochgraph

@@ -3,7 +3,6 @@
 // Threads: the event loop's.
 #pragma once
 
-#include <algorithm>
 #include <cstdint>
 #include <string>
 #include <vector>
@@ -52,7 +51,6 @@ class QueryCoordinator {
     std::size_t input_bytes = 0;
     bool is_label_always_reported = false;
     MonotonicTime receive_time;
-    TimestampMs age_origin_time = 0;  // Of the EpochChoice.
     QueryResponse response;
     // kChosen once the statements run; until then, what the request waits for.
     EpochOutcome outcome = EpochOutcome::kAwaitingContact;
@@ -63,12 +61,6 @@ class QueryCoordinator {
     std::size_t unfinished_count = 0;
     std::size_t result_bytes = 0;
 
-    // False if the reply holds only errors.
-    bool has_result() const {
-      return statement_count == 0 ||
-             std::ranges::any_of(response.results, &Result<StatementResult>::is_ok);
-    }
-    bool reports_label() const { return is_label_always_reported || has_result(); }
     bool is_ordered() const { return session && !options.at_epoch; }
   };
 
@@ -90,7 +82,7 @@ class QueryCoordinator {
   void end_waiting(Request& request);
   void retry_waiting_requests();
   void handle_statement_result(std::uint64_t id, std::size_t index, Result<StatementResult> result);
-  // Replies once the age is verified. If it was too small, the statements run again.
+  // Replies, unless the age that the statements used has turned out to be too small.
   void complete_statements(std::uint64_t id, Request& request);
   std::optional<std::int64_t> cross_check_age(const Request& request, std::int64_t age_ms,
                                               TimestampMs epoch_time) const;
@@ -100,14 +92,12 @@ class QueryCoordinator {
   Error describe_wait_timeout(const Request& request) const;
   // Ends the unfinished statements with `error`, or if it is absent each with its own timeout.
   void abort_request(std::uint64_t id, Request& request, const std::optional<Error>& error);
-  // Replies without waiting for a witness. Fails if the age cannot be relied on.
-  void finish_unverified_request(std::uint64_t id, Request& request);
   void finish_request(std::uint64_t id, Request& request, const Error* error);
 
   EventLoop& loop_;
   const GatewaySettings& settings_;
   ClusterView& view_;
-  AgeVerifier& age_verifier_;
+  const ReadDispatcher& dispatcher_;
   GatewayMetrics& metrics_;
   PlanCache plan_cache_;
   PlanCompiler compiler_{loop_, plan_cache_};

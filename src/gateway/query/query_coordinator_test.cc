@@ -32,12 +32,6 @@ class QueryCoordinatorTest : public testing::Test {
   Result<QueryResponse>& run_query(std::string_view text, QueryOptions options = {}) {
     return send_query(text, std::move(options)).wait_for_result(cluster);
   }
-  // Whether the statements ran inside the call, so that only the confirmation of the age remains.
-  bool runs_at_once(QueryRequest request) {
-    const double wait_count = get_metric("query_age_waits_total");
-    send_request(std::move(request));
-    return get_metric("query_age_waits_total") == wait_count + 1;
-  }
   void fill_iterations() {
     cluster.simulator.get_server(FakeCluster::kGateway).conditions.iteration_duration = 1s;
   }
@@ -73,13 +67,13 @@ TEST_F(QueryCoordinatorTest, LongTextIsCompiledOnceAndOffTheLoop) {
   auto& first = send_query(text);
   auto& other_client = send_request({{{text}}});
   auto& pipelined = send_query(kLocalQuery);
-  EXPECT_EQ(get_metric("query_age_waits_total"), 0);
-  EXPECT_TRUE(runs_at_once({{{kLocalQuery}}}));
+  EXPECT_FALSE(first.result || other_client.result || pipelined.result);
+  EXPECT_TRUE(send_request({{{kLocalQuery}}}).result);
   EXPECT_EQ(first.wait_for_result(cluster)->results.at(0)->values.at(0).get_int(), 7);
   EXPECT_TRUE(other_client.wait_for_result(cluster)->results.at(0));
   EXPECT_TRUE(pipelined.wait_for_result(cluster)->results.at(0));
   EXPECT_EQ(get_metric("query_compilations_total"), 2);
-  EXPECT_TRUE(runs_at_once({{{text}}, {}, session}));
+  EXPECT_TRUE(send_query(text).result);
 }
 
 TEST_F(QueryCoordinatorTest, LongTextReportsItsErrorOrItsTimeout) {
@@ -112,7 +106,7 @@ TEST_F(QueryCoordinatorTest, LongEvaluationMovesToAWorker) {
 }
 
 TEST_F(QueryCoordinatorTest, FullIterationOnlyQueuesCompilationsAndStatements) {
-  EXPECT_TRUE(runs_at_once({{{kLocalQuery}}, {}, session}));
+  EXPECT_TRUE(send_query(kLocalQuery).result);
   fill_iterations();
   auto& compiled = send_query(kLocalQuery);
   EXPECT_FALSE(compiled.result);
@@ -163,8 +157,8 @@ TEST_F(QueryCoordinatorTest, PipelinedQueryWaitsForTheEpochOfItsPredecessor) {
   const Epoch future_epoch = cluster.get_committed_epoch() + 20;
   const auto& first = send_query(kLocalQuery, {.min_epoch = future_epoch});
   auto& second = send_query(kLocalQuery);
-  EXPECT_TRUE(runs_at_once({{{kLocalQuery}}, {.at_epoch = old_epoch}, session}));
-  EXPECT_TRUE(runs_at_once({{{kLocalQuery}}}));
+  EXPECT_TRUE(send_query(kLocalQuery, {.at_epoch = old_epoch}).result);
+  EXPECT_TRUE(send_request({{{kLocalQuery}}}).result);
   EXPECT_GE(second.wait_for_result(cluster)->label.epoch, future_epoch);
   EXPECT_GE((*second.result)->label.epoch, (*first.result)->label.epoch);
 }
@@ -299,8 +293,8 @@ TEST_F(QueryCoordinatorTest, OtherQueriesCannotGetACheapOneRefusedOrQueued) {
     for (int index = 0; index < 100; ++index) send_query(text);
     EXPECT_EQ(get_error(*outcomes.back().result).code, ErrorCode::kThrottled);
     cluster.run_for(10ms);
-    EXPECT_TRUE(runs_at_once({{{kLocalQuery}}, {.timeout = 50ms}, session}));
-    EXPECT_TRUE(outcomes.back().wait_for_result(cluster)->results.at(0));
+    const auto& result = send_query(kLocalQuery, {.timeout = 50ms}).result;
+    EXPECT_TRUE(result && *result && (*result)->results.at(0));
     EXPECT_FALSE(gateway.refuse_before_parsing(*session));
     cluster.run_for(5s);
   }

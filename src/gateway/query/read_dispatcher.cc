@@ -72,7 +72,6 @@ void ReadDispatcher::apply_view() {
   if (placement_catalog_ != timeline.get_newest_catalog()) {
     placement_catalog_ = timeline.get_newest_catalog();
     selector_.set_placement(placement_catalog_->topology);
-    age_verifier_.set_topology(placement_catalog_->topology);
   }
   if (impaired_replicas_ != timeline.get_health().impaired_replicas) {
     impaired_replicas_ = timeline.get_health().impaired_replicas;
@@ -99,9 +98,6 @@ Status ReadDispatcher::check_partition(const ReadParameters& parameters, Monoton
     return {};
   }
   if (now - start_time < parameters.max_silence) return {};
-  // Unless other servers have answered meanwhile, the silence may be this gateway's own.
-  const MonotonicTime proof_time = start_time + parameters.max_silence / 2;
-  if (!view_.is_synchronized_since(proof_time) && !age_verifier_.is_verified(proof_time)) return {};
   return make_error(ErrorCode::kUnavailable,
                     "the query needs partition {}, whose replicas have been silent for {} ms",
                     partition, (now - start_time) / 1ms);
@@ -118,13 +114,10 @@ Result<std::uint64_t> ReadDispatcher::start_read(const ReadParameters& parameter
               parameters.partition);
   GRAPH_CHECK(read.attempts.empty(), "read {} inherits {} attempts", read_id, read.attempts.size());
   read.parameters = parameters;
-  read.start_time = now;
   read.payload.swap(payload);
   payload.clear();
   ++metrics_.read_count;
   if (send_attempt(read_id, read, now)) {
-    if (parameters.priority == ReadPriority::kInteractive)
-      age_verifier_.record_request(read.attempts[0].server, now);
     send_trial(parameters, read.payload, read.attempts[0].server, now);
   }
   watched_ids_.push_back(read_id);
@@ -184,6 +177,7 @@ void ReadDispatcher::send_request(ServerId server, std::uint64_t request_id,
 void ReadDispatcher::handle_reply(ServerId sender, ReadReply& reply) {
   const MonotonicTime now = context_.loop.get_time();
   record_activity(sender, now);
+  newest_applied_time_ = std::max(newest_applied_time_, reply.applied_time);
   Read* read = reads_.find_object(reply.request_id);
   if (read == nullptr) {
     if (SlotPool<Read>::is_unused_id(reply.request_id) && reply.status == ReadStatus::kOk) {
@@ -191,8 +185,6 @@ void ReadDispatcher::handle_reply(ServerId sender, ReadReply& reply) {
     }
     return;
   }
-  if (reply.status == ReadStatus::kOk)
-    age_verifier_.record_reply(sender, read->start_time, reply.applied_time);
   if (reply.branch_id != 0) return handle_tree_reply(*read, reply, now);
   Attempt* attempt = find_attempt(read->attempts, sender);
   if (attempt == nullptr) return;
@@ -428,7 +420,6 @@ std::optional<PartitionId> ReadDispatcher::find_stalled_partition(std::uint64_t 
 }
 
 void ReadDispatcher::release_read(std::uint64_t read_id, Read& read) {
-  if (!read.attempts.empty()) age_verifier_.record_cancellation(read.start_time);
   for (const Attempt& attempt : read.attempts) {
     if (attempt.state == AttemptState::kDeferred) {
       context_.messenger.send_message(attempt.server, ReadCancel{read_id});

@@ -12,7 +12,6 @@
 #include <vector>
 
 #include "gateway/gateway_metrics.h"
-#include "gateway/query/age_verifier.h"
 #include "gateway/query/forwarding_policy.h"
 #include "gateway/query/load_control.h"
 #include "gateway/query/replica_selector.h"
@@ -68,7 +67,8 @@ class ReadDispatcher {
   // Any message shows that a server is alive.
   void record_activity(ServerId server, MonotonicTime now) { servers_[server].activity_time = now; }
   std::size_t get_avoided_replica_count() const { return selector_.get_avoided_count(); }
-  AgeVerifier& get_age_verifier() { return age_verifier_; }
+  // The newest epoch timestamp that a replica has reported.
+  TimestampMs get_newest_applied_time() const { return newest_applied_time_; }
   // How late the last periodic check ran.
   Duration get_loop_delay() const { return loop_delay_; }
   Duration get_hedge_delay() const { return hedge_policy_.get_delay(); }
@@ -91,7 +91,6 @@ class ReadDispatcher {
   };
   struct Read {
     ReadParameters parameters;
-    MonotonicTime start_time;
     std::string payload;
     absl::InlinedVector<Attempt, 3> attempts;  // At most one per server.
     int send_count = 0;
@@ -144,7 +143,6 @@ class ReadDispatcher {
   CatalogPtr placement_catalog_;
   std::vector<ImpairedReplica> impaired_replicas_;
   HedgePolicy hedge_policy_;
-  AgeVerifier age_verifier_{context_, hedge_policy_};
   ForwardingPolicy forwarding_policy_{context_, selector_};
   SlotPool<Read> reads_;
   // The ids of all outstanding reads, and of those that ended since the last check.
@@ -158,6 +156,7 @@ class ReadDispatcher {
   // Since when no replica of a partition has answered. An epoch that closes disproves them all.
   absl::flat_hash_map<PartitionId, MonotonicTime> silent_partitions_;
   Epoch closed_epoch_;
+  TimestampMs newest_applied_time_ = 0;
 };
 
 }  // namespace epochgraph

@@ -91,7 +91,7 @@ class ServerSummarizer {
       if (const auto report = reports_.servers.find(server.id);
           report != reports_.servers.end() && report->second.is_link_faulty) {
         summary_.problems.push_back(
-            fmt::format("the network link of {} loses packets or is saturated", server.name));
+            fmt::format("the network link of {} loses packets", server.name));
         worst_states_[server.id] = ReplicaState::kRecovering;
       }
       const auto state = worst_states_.find(server.id);

@@ -4,7 +4,6 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
-#include <functional>
 
 namespace epochgraph {
 namespace {
@@ -43,15 +42,14 @@ void ClusterView::start() {
 }
 
 void ClusterView::run_tick() {
-  send_probe(!is_probe_requested_ && is_leader_responsive());
+  send_probe();
   const MonotonicTime min_progress_time = context_.loop.get_time() - kFeedTimeout;
   if (!is_feed_connected_ ||
       (feed_progress_time_ < min_progress_time &&
        !context_.messenger.is_receiving<FeedUpdate>(*feed_member_, min_progress_time))) {
     subscribe_to_next_member();
   }
-  notify_listeners(!has_posted_since_tick_);
-  has_posted_since_tick_ = false;
+  notify_listeners();
   context_.loop.start_timer(std::chrono::milliseconds(settings_.probe_interval_ms),
                             [this] { run_tick(); });
 }
@@ -60,15 +58,15 @@ void ClusterView::request_probe() {
   if (primary_ != nullptr)
     return primary_->context_.loop.post_task([primary = primary_] { primary->request_probe(); });
   is_probe_requested_ = true;
-  if (std::ranges::all_of(pending_probes_, &Probe::is_periodic)) send_probe();
+  if (pending_probes_.empty()) send_probe();
 }
 
-void ClusterView::send_probe(bool is_periodic) {
+void ClusterView::send_probe() {
   is_probe_requested_ = false;
   if (pending_probes_.size() == kMaxPendingProbes) pending_probes_.pop_front();
   const MonotonicTime now = context_.loop.get_time();
-  const FreshnessProbe probe{++next_probe_id_, is_periodic};
-  pending_probes_.push_back({probe.probe_id, now, is_periodic});
+  const FreshnessProbe probe{++next_probe_id_};
+  pending_probes_.push_back({probe.probe_id, now});
   const Duration silence = now - pending_probes_.front().send_time;
   if (leader_ && silence < std::chrono::milliseconds(settings_.leader_timeout_ms)) {
     return context_.messenger.send_message(*leader_, probe);
@@ -85,13 +83,7 @@ void ClusterView::handle_probe_reply(ServerId sender, const FreshnessReply& repl
 
   const auto probe = std::ranges::find(pending_probes_, reply.probe_id, &Probe::id);
   if (probe == pending_probes_.end()) return;
-  Confirmation confirmation{probe->send_time, *reply.committed_epoch};
-  if (timeline_.has_history()) {
-    const Epoch known_epoch = std::min(confirmation.committed_epoch, timeline_.get_newest_epoch());
-    confirmation.epoch_time = timeline_.find_entry_from(known_epoch)->timestamp;
-  }
-  const bool is_awaited =
-      !std::all_of(pending_probes_.begin(), probe + 1, std::mem_fn(&Probe::is_periodic));
+  const Confirmation confirmation{probe->send_time, *reply.committed_epoch};
   pending_probes_.erase(pending_probes_.begin(), probe + 1);
   GRAPH_CHECK(last_confirmation_time_ <= confirmation.probe_time,
               "probe {} is confirmed after a later one", reply.probe_id);
@@ -100,8 +92,7 @@ void ClusterView::handle_probe_reply(ServerId sender, const FreshnessReply& repl
   if (undelivered_confirmations_.size() == kMaxPendingProbes) undelivered_confirmations_.pop_back();
   undelivered_confirmations_.push_back(confirmation);
   if (is_probe_requested_) request_probe();
-  if (!mirrors_.empty()) unposted_update_.confirmations.push_back(confirmation);
-  notify_listeners(is_awaited || timeline_.get_closed_epoch() == timeline_.get_newest_epoch());
+  notify_listeners({}, confirmation);
 }
 
 void ClusterView::handle_leader_refusal(ServerId sender, const LeaderHint& hint) {
@@ -150,15 +141,13 @@ void ClusterView::subscribe_to_feed(ServerId member) {
 void ClusterView::handle_feed_update(FeedUpdate update) {
   if (update.subscription_id != subscription_id_) return;
   const LeaderHint hint = update.hint;
-  const bool has_health = update.health.has_value();
   const Epoch previous_newest_epoch = timeline_.get_newest_epoch();
   auto mirrored_update = mirrors_.empty() ? std::nullopt : std::optional(update);
   if (!apply_feed_update(std::move(update))) return subscribe_to_feed(*feed_member_);
   if (timeline_.get_newest_epoch() > previous_newest_epoch)
     feed_progress_time_ = context_.loop.get_time();
   apply_hint(hint);
-  if (mirrored_update) unposted_update_.feed_updates.push_back(*std::move(mirrored_update));
-  notify_listeners(has_health);
+  notify_listeners(std::move(mirrored_update));
 }
 
 bool ClusterView::apply_feed_update(FeedUpdate update) {
@@ -175,15 +164,15 @@ bool ClusterView::apply_feed_update(FeedUpdate update) {
 }
 
 void ClusterView::apply_mirror_update(const MirrorUpdate& update) {
-  for (const FeedUpdate& feed_update : update.feed_updates) {
-    const bool is_applied = apply_feed_update(feed_update);
+  if (update.feed_update) {
+    const bool is_applied = apply_feed_update(*update.feed_update);
     GRAPH_CHECK(is_applied, "a mirror at epoch {} differs from its primary",
                 timeline_.get_newest_epoch());
   }
   timeline_.advance_closed_epoch(update.closed_epoch);
-  for (const Confirmation& confirmation : update.confirmations) {
-    freshness_.add_confirmation(confirmation);
-    last_confirmation_time_ = confirmation.probe_time;
+  if (update.confirmation) {
+    freshness_.add_confirmation(*update.confirmation);
+    last_confirmation_time_ = update.confirmation->probe_time;
   }
   leader_ = update.leader;
   synchronized_time_ = update.synchronized_time;
@@ -222,27 +211,22 @@ void ClusterView::handle_connection_loss(ServerId peer) {
   if (feed_member_ == peer) is_feed_connected_ = false;
 }
 
-void ClusterView::notify_listeners(bool is_urgent) {
+void ClusterView::notify_listeners(std::optional<FeedUpdate> feed_update,
+                                   std::optional<Confirmation> confirmation) {
   while (timeline_.has_history() && !undelivered_confirmations_.empty() &&
          undelivered_confirmations_.front().committed_epoch <= timeline_.get_newest_epoch()) {
     synchronized_time_ = undelivered_confirmations_.front().probe_time;
     undelivered_confirmations_.pop_front();
   }
   // Before the listeners, so that every worker learns of an epoch before its acknowledgement.
-  if (is_urgent || timeline_.get_closed_epoch() > unposted_update_.closed_epoch) update_mirrors();
+  if (!mirrors_.empty()) {
+    const auto update = std::make_shared<const MirrorUpdate>(
+        MirrorUpdate{std::move(feed_update), confirmation, timeline_.get_closed_epoch(), leader_,
+                     synchronized_time_});
+    for (ClusterView* mirror : mirrors_)
+      mirror->context_.loop.post_task([mirror, update] { mirror->apply_mirror_update(*update); });
+  }
   for (Task& listener : listeners_) listener();
-}
-
-void ClusterView::update_mirrors() {
-  if (mirrors_.empty()) return;
-  has_posted_since_tick_ = true;
-  unposted_update_.closed_epoch = timeline_.get_closed_epoch();
-  unposted_update_.leader = leader_;
-  unposted_update_.synchronized_time = synchronized_time_;
-  const auto update = std::make_shared<const MirrorUpdate>(
-      std::exchange(unposted_update_, {.closed_epoch = timeline_.get_closed_epoch()}));
-  for (ClusterView* mirror : mirrors_)
-    mirror->context_.loop.post_task([mirror, update] { mirror->apply_mirror_update(*update); });
 }
 
 bool ClusterView::is_synchronized_since(MonotonicTime time) const {

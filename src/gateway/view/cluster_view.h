@@ -1,6 +1,6 @@
 // Follows the sequencer group: who leads it, the feed of epochs, and how fresh that feed is.
 // Only the main loop's view exchanges messages with the sequencers. A worker's view is a mirror,
-// to which that primary posts its changes in batches.
+// to which that primary posts each change.
 // Threads: the event loop's.
 #pragma once
 
@@ -29,7 +29,7 @@ class ClusterView {
   void start();
 
   // `listener` runs after each change of the timeline, the freshness or the leader, and at least
-  // once per two probe intervals. Add listeners before start().
+  // once per probe interval. Add listeners before start().
   void add_listener(Task listener) { listeners_.push_back(std::move(listener)); }
 
   const EpochTimeline& get_timeline() const { return timeline_; }
@@ -47,7 +47,7 @@ class ClusterView {
   // `sender` has said that it is not the leader.
   void handle_leader_refusal(ServerId sender, const LeaderHint& hint);
 
-  // Sends a probe as soon as the previous requested one is answered, ahead of the interval.
+  // Sends a probe as soon as the previous one is answered, ahead of the interval.
   void request_probe();
   // Also tries the sequencers of `topology`, which is newer than the timeline.
   void probe_sequencers(const Topology& topology);
@@ -62,19 +62,18 @@ class ClusterView {
   struct Probe {
     std::uint64_t id = 0;
     MonotonicTime send_time;
-    bool is_periodic = false;
   };
 
   struct MirrorUpdate {
-    std::vector<FeedUpdate> feed_updates;
-    std::vector<Confirmation> confirmations;
+    std::optional<FeedUpdate> feed_update;
+    std::optional<Confirmation> confirmation;
     Epoch closed_epoch;
     std::optional<ServerId> leader;
     std::optional<MonotonicTime> synchronized_time;
   };
 
   void run_tick();
-  void send_probe(bool is_periodic = false);
+  void send_probe();
   void publish_addresses(const Topology& topology);
   void adopt_newest_catalog();
   void subscribe_to_feed(ServerId member);
@@ -87,17 +86,14 @@ class ClusterView {
   void handle_feed_update(FeedUpdate update);
   void handle_probe_reply(ServerId sender, const FreshnessReply& reply);
   void handle_connection_loss(ServerId peer);
-  // Without `is_urgent`, the mirrors get the change with the next closed epoch or tick, because
-  // each post wakes every worker.
-  void notify_listeners(bool is_urgent = true);
-  void update_mirrors();
+  // The arguments are what the view has applied since the last call.
+  void notify_listeners(std::optional<FeedUpdate> feed_update = {},
+                        std::optional<Confirmation> confirmation = {});
 
   const ServerContext& context_;
   const GatewaySettings& settings_;
   ClusterView* const primary_;
   std::vector<ClusterView*> mirrors_;
-  MirrorUpdate unposted_update_;  // Its closed_epoch is that of the last posted one.
-  bool has_posted_since_tick_ = false;
   EpochTimeline timeline_;
   CatalogPtr configured_catalog_;
   FreshnessTracker freshness_;

@@ -53,18 +53,6 @@ class EpochChooser {
         .value_or(kUnknownAgeMs);
   }
 
-  TimestampMs find_age_origin_time(const TimelineEntry& entry) const {
-    if (!entry.oldest_watermark || entry.oldest_watermark->watermark == Epoch())
-      return entry.timestamp;
-    const Epoch watermark = std::min(entry.oldest_watermark->watermark, entry.epoch);
-    const TimestampMs retained_time = timeline_.find_entry_from(watermark)->timestamp;
-    // The confirmation that dates the watermark may precede a pause, even if the watermark does
-    // not.
-    const Confirmation* confirmation = freshness_.find_confirmation(watermark - 1);
-    return confirmation != nullptr ? confirmation->epoch_time.value_or(retained_time)
-                                   : retained_time;
-  }
-
   std::optional<std::int64_t> compute_age_ms(const TimelineEntry& entry) const {
     const auto age_ms = freshness_.compute_age_ms(entry.epoch, constraints_.receive_time);
     return age_ms ? std::max(*age_ms, compute_source_age_ms(entry)) : age_ms;
@@ -100,8 +88,7 @@ class EpochChooser {
   }
 
   EpochChoice make_choice(const TimelineEntry& entry, std::int64_t age_ms) const {
-    return {EpochOutcome::kChosen, &entry, age_ms, entry.epoch <= timeline_.get_closed_epoch(),
-            find_age_origin_time(entry)};
+    return {EpochOutcome::kChosen, &entry, age_ms, entry.epoch <= timeline_.get_closed_epoch()};
   }
 
   EpochChoice make_choice(const TimelineEntry& entry) const {

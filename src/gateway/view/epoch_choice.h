@@ -31,9 +31,6 @@ struct EpochChoice {
   const TimelineEntry* entry = nullptr;
   std::int64_t age_ms = 0;
   bool is_closed = false;
-  // The start of `age_ms` in epoch time, which advances while this gateway's clock stands still:
-  // the timestamp of `entry`, or of the confirmation that dates its oldest watermark.
-  TimestampMs age_origin_time = 0;
 };
 
 struct EpochConstraints {

@@ -20,7 +20,7 @@ class EpochChoiceTest : public testing::Test {
                                          .epochs = {{epoch, timestamp, {{"s", epoch.value * 10}}}},
                                          .closed_epoch = Epoch(closed_epoch)},
                                         now));
-      if (confirms) freshness.add_confirmation({now, epoch, timestamp});
+      if (confirms) freshness.add_confirmation({now, epoch});
     }
   }
 
@@ -75,17 +75,6 @@ TEST_F(SourceAgeTest, WatermarkBelowTheHorizonKeepsAnUpperBound) {
   freshness.discard_before(Epoch(900));
   EXPECT_GE(choose({}).age_ms, 97'000);
   EXPECT_LE(choose({}).age_ms, 99'100);
-}
-
-TEST_F(SourceAgeTest, AgeOriginIsTheConfirmationOfTheWatermarkAlsoBelowTheHorizon) {
-  commit_epochs(999, 999);
-  EXPECT_EQ(choose({}).age_origin_time, 99'900);
-  commit_watermark(31, 1000);
-  EXPECT_EQ(choose({}).age_origin_time, 3000);
-  ASSERT_TRUE(timeline.apply_update(
-      {.previous_epoch = Epoch(1000), .closed_epoch = Epoch(1000), .horizon = Epoch(900)}, now));
-  freshness.discard_before(Epoch(900));
-  EXPECT_EQ(choose({}).age_origin_time, 2100);
 }
 
 TEST_F(SourceAgeTest, StallSkipsEpochsWhoseWatermarkIsTooOld) {

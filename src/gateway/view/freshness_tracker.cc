@@ -45,7 +45,7 @@ void FreshnessTracker::discard_before(Epoch horizon) {
   }
 }
 
-const Confirmation* FreshnessTracker::find_confirmation(Epoch epoch) const {
+std::optional<std::int64_t> FreshnessTracker::compute_age_ms(Epoch epoch, MonotonicTime now) const {
   // The closed epoch, which nearly every query reads, is within the last few confirmations.
   constexpr std::ptrdiff_t kRecentCount = 4;
   auto first = confirmations_.begin();
@@ -55,17 +55,11 @@ const Confirmation* FreshnessTracker::find_confirmation(Epoch epoch) const {
   }
   const auto next = std::ranges::upper_bound(first, confirmations_.end(), epoch, {},
                                              &Confirmation::committed_epoch);
-  if (next != confirmations_.begin()) return &*std::prev(next);
+  if (next != confirmations_.begin()) return compute_elapsed_ms(std::prev(next)->probe_time, now);
   const auto old_next =
       std::ranges::upper_bound(old_confirmations_, epoch, {}, &Confirmation::committed_epoch);
-  if (old_next == old_confirmations_.begin()) return nullptr;
-  return &*std::prev(old_next);
-}
-
-std::optional<std::int64_t> FreshnessTracker::compute_age_ms(Epoch epoch, MonotonicTime now) const {
-  const Confirmation* confirmation = find_confirmation(epoch);
-  if (confirmation == nullptr) return std::nullopt;
-  return compute_elapsed_ms(confirmation->probe_time, now);
+  if (old_next == old_confirmations_.begin()) return std::nullopt;
+  return compute_elapsed_ms(std::prev(old_next)->probe_time, now);
 }
 
 std::optional<Epoch> FreshnessTracker::find_oldest_epoch_within(std::int64_t max_age_ms,

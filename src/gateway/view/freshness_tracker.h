@@ -17,8 +17,6 @@ namespace epochgraph {
 struct Confirmation {
   MonotonicTime probe_time;
   Epoch committed_epoch;
-  // At most the timestamp of `committed_epoch`. Absent before the feed's first epoch.
-  std::optional<TimestampMs> epoch_time;
 };
 
 class FreshnessTracker {
@@ -28,8 +26,6 @@ class FreshnessTracker {
   // dates the watermark of a source that is down.
   void discard_before(Epoch horizon);
 
-  // The last confirmation of `epoch` or an older one, or nullptr.
-  const Confirmation* find_confirmation(Epoch epoch) const;
   // Absent if every confirmation is of a newer epoch.
   std::optional<std::int64_t> compute_age_ms(Epoch epoch, MonotonicTime now) const;
   // The oldest epoch whose age is at most `max_age_ms`.

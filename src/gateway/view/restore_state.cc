@@ -2,43 +2,28 @@
 
 #include "base/check.h"
 #include "base/codec.h"
-#include "base/text.h"
 
 namespace epochgraph {
 namespace {
 
+constexpr std::string_view kRecordKey = "restore";
 constexpr char kRecordVersion = 1;
-
-// These two are 0 if there was none, and absent while it is incomplete.
-std::optional<Epoch> find_restore_epoch(const EpochTimeline& timeline) {
-  if (!timeline.get_metadata().find_value(kRestoreRecordKey)) return Epoch();
-  return timeline.find_epoch_with_position(kRestoreCompletionStream, 1);
-}
-
-std::optional<Epoch> find_load_epoch(const EpochTimeline& timeline) {
-  const std::optional<format::StoredLoad>& load = timeline.get_newest_catalog()->load;
-  if (!load) return Epoch();
-  if (!load->is_committed() || load->commit_epoch > timeline.get_closed_epoch())
-    return std::nullopt;
-  return load->commit_epoch;
-}
 
 }  // namespace
 
 MetadataUpdate make_restore_update(const std::optional<RestoreRecord>& record) {
-  MetadataUpdate update{std::string(kRestoreRecordKey)};
+  MetadataUpdate update{std::string(kRecordKey)};
   if (record) update.value = kRecordVersion + encode_to_string(*record);
   return update;
 }
 
 MetadataCondition make_restore_condition(const EpochTimeline& timeline) {
-  return {std::string(kRestoreRecordKey),
-          std::optional<std::string>(timeline.get_metadata().find_value(kRestoreRecordKey))};
+  return {std::string(kRecordKey),
+          std::optional<std::string>(timeline.get_metadata().find_value(kRecordKey))};
 }
 
 std::optional<RestoreRecord> find_restore_record(const EpochTimeline& timeline) {
-  const std::optional<std::string_view> bytes =
-      timeline.get_metadata().find_value(kRestoreRecordKey);
+  const std::optional<std::string_view> bytes = timeline.get_metadata().find_value(kRecordKey);
   if (!bytes) return std::nullopt;
   GRAPH_CHECK(bytes->starts_with(kRecordVersion), "the restore record lacks format version {}",
               int{kRecordVersion});
@@ -49,13 +34,12 @@ std::optional<RestoreRecord> find_restore_record(const EpochTimeline& timeline) 
 }
 
 std::optional<Epoch> find_first_readable_epoch(const EpochTimeline& timeline) {
-  const std::optional<Epoch> restore_epoch = find_restore_epoch(timeline);
-  const std::optional<Epoch> load_epoch = find_load_epoch(timeline);
-  return restore_epoch && load_epoch ? std::max(restore_epoch, load_epoch) : std::nullopt;
+  if (!timeline.get_metadata().find_value(kRecordKey)) return Epoch();
+  return timeline.find_epoch_with_position(kRestoreCompletionStream, 1);
 }
 
-Status check_no_restore_is_running(const EpochTimeline& timeline) {
-  if (find_restore_epoch(timeline)) return {};
+Status check_restore_is_complete(const EpochTimeline& timeline) {
+  if (find_first_readable_epoch(timeline)) return {};
   const Epoch backup_epoch = find_restore_record(timeline)->gaps.back().backup_epoch;
   return Error{ErrorCode::kUnavailable,
                fmt::format("the restore of the backup of epoch {} is incomplete; if `epochgraph "
@@ -64,27 +48,13 @@ Status check_no_restore_is_running(const EpochTimeline& timeline) {
                {{kRestoringErrorField, static_cast<std::int64_t>(backup_epoch.value)}}};
 }
 
-Status check_restore_is_complete(const EpochTimeline& timeline) {
-  RETURN_IF_ERROR(check_no_restore_is_running(timeline));
-  if (find_load_epoch(timeline)) return {};
-  const format::StoredLoad& load = *timeline.get_newest_catalog()->load;
-  return Error{
-      ErrorCode::kUnavailable,
-      fmt::format(
-          "the bulk load {} is in progress; {}", quote_text(load.stream),
-          load.is_committed()
-              ? "the replicas are writing its checkpoints"
-              : "if its loader has stopped, run it again, or run `epochgraph import --abort`"),
-      {{kLoadingErrorField, static_cast<std::int64_t>(load.begin_epoch.value)}}};
-}
-
 Status check_restore_allows_query(const EpochTimeline& timeline, const QueryOptions& options) {
   const std::optional<Epoch> first_readable_epoch = find_first_readable_epoch(timeline);
   if (!first_readable_epoch) return check_restore_is_complete(timeline);
   const std::optional<Epoch> epoch = options.at_epoch ? options.at_epoch : options.min_epoch;
   if (!epoch || *epoch >= *first_readable_epoch) return {};
 
-  const std::vector<EpochGap> gaps = find_restore_record(timeline).value_or(RestoreRecord()).gaps;
+  const std::vector<EpochGap> gaps = find_restore_record(timeline)->gaps;
   for (const EpochGap& gap : gaps) {
     if (*epoch <= gap.backup_epoch || *epoch >= gap.first_epoch) continue;
     return make_error(ErrorCode::kSnapshotExpired,
@@ -94,22 +64,16 @@ Status check_restore_allows_query(const EpochTimeline& timeline, const QueryOpti
                       options.at_epoch ? "at_epoch" : "min_epoch or bookmark");
   }
   if (!options.at_epoch) return {};
-  const std::string cause =
-      gaps.empty() ? "the bulk load"
-                   : fmt::format("the restore of the backup of epoch {}", gaps.back().backup_epoch);
   // This cluster's own epoch of that number is empty or partly loaded, or is below the horizon.
   return make_error(ErrorCode::kSnapshotExpired,
-                    "epoch {} is not retained since {}; the next readable epoch is {}", *epoch,
-                    cause, std::max(*first_readable_epoch, timeline.get_horizon()));
+                    "epoch {} is not retained since the restore of the backup of epoch {}; the "
+                    "next readable epoch is {}",
+                    *epoch, gaps.back().backup_epoch,
+                    std::max(*first_readable_epoch, timeline.get_horizon()));
 }
 
 Status check_restore_allows_ingestion(const EpochTimeline& timeline, std::string_view stream) {
-  RETURN_IF_ERROR(check_stream_is_unreserved(stream));
-  return check_restore_is_complete(timeline);
-}
-
-Status check_stream_is_unreserved(std::string_view stream) {
-  if (!stream.starts_with(kRestoreStreamPrefix)) return {};
+  if (!stream.starts_with(kRestoreStreamPrefix)) return check_restore_is_complete(timeline);
   return make_error(ErrorCode::kInvalidRequest,
                     "the stream name prefix {} is reserved for restores", kRestoreStreamPrefix);
 }

@@ -1,9 +1,7 @@
-// What a gateway knows of a restore or a bulk load into its cluster, and the requests that they
-// rule out.
+// What a gateway knows of a restore into its cluster, and the requests that it rules out.
 //
 // A restore first writes its record to the replicated metadata, and last gives the stream
 // kRestoreCompletionStream a position. In between, the cluster serves no query and no producer.
-// The same holds from the begin of a bulk load until its commit epoch is closed.
 #pragma once
 
 #include <optional>
@@ -16,10 +14,10 @@
 
 namespace epochgraph {
 
+inline constexpr std::string_view kRestoreCompletionStream = "epochgraph-restore-completion";
+static_assert(kRestoreCompletionStream.starts_with(kRestoreStreamPrefix));
 // An error with this field is caused by an incomplete restore.
 inline constexpr const char* kRestoringErrorField = "restoring_backup_epoch";
-// An error with this field is caused by an incomplete bulk load.
-inline constexpr const char* kLoadingErrorField = "loading_since_epoch";
 
 // The epochs strictly between these two may have held writes that the restored backup lacks.
 struct EpochGap {
@@ -40,18 +38,14 @@ MetadataUpdate make_restore_update(const std::optional<RestoreRecord>& record);
 MetadataCondition make_restore_condition(const EpochTimeline& timeline);
 std::optional<RestoreRecord> find_restore_record(const EpochTimeline& timeline);
 
-// No earlier epoch may be read. It is absent while a restore or a bulk load is incomplete.
+// No earlier epoch may be read. It is 0 without a restore, and absent while one is incomplete.
 std::optional<Epoch> find_first_readable_epoch(const EpochTimeline& timeline);
 
 // Fails with kUnavailable while a restore is running or interrupted.
-Status check_no_restore_is_running(const EpochTimeline& timeline);
-// Also fails while a bulk load is.
 Status check_restore_is_complete(const EpochTimeline& timeline);
 // Also fails with kSnapshotExpired if `options` require an epoch that a restore has lost.
 Status check_restore_allows_query(const EpochTimeline& timeline, const QueryOptions& options);
-// Fails with kInvalidRequest if `stream` has the prefix that restores use.
-Status check_stream_is_unreserved(std::string_view stream);
-// For producers: check_stream_is_unreserved and check_restore_is_complete.
+// For producers. Also fails with kInvalidRequest if `stream` has the prefix that restores use.
 Status check_restore_allows_ingestion(const EpochTimeline& timeline, std::string_view stream);
 
 }  // namespace epochgraph

@@ -34,10 +34,8 @@ std::shared_ptr<const OldestWatermark> find_oldest_watermark(const MetadataTable
   for (const auto& [key, value] : metadata.find_entries(kWatermarkPrefix)) {
     const Result<SourceWatermark> decoded = decode_source_record<SourceWatermark>(value);
     const SourceWatermark watermark = decoded ? *decoded : SourceWatermark();
-    if (oldest && watermark >= oldest->watermark) continue;
-    // Each further consumer of a source has the key SOURCE/INDEX.
-    const std::string consumer = key.substr(kWatermarkPrefix.size());
-    oldest = {consumer.substr(0, consumer.find('/')), watermark};
+    if (!oldest || watermark < oldest->watermark)
+      oldest = {key.substr(kWatermarkPrefix.size()), watermark};
   }
   return oldest ? std::make_shared<OldestWatermark>(*std::move(oldest)) : nullptr;
 }

@@ -32,10 +32,9 @@ struct PrefetchTarget {
     kRecord,
     kRoot,
     kListIndex,
-    kIndexDirectories,
-    kIndexBlocks,
-    kEdgeTime,
-    kTree,
+    kIndexRoot,
+    kIdIndex,
+    kTrees,
     kDone
   };
 
@@ -46,6 +45,7 @@ struct PrefetchTarget {
   Stage stage = Stage::kDirectory;
   const ListIndex* index = nullptr;
   TreeDescent list_descent;
+  TreeDescent index_descent;
 };
 
 // Reads what the previous call prefetched, and prefetches the next link.

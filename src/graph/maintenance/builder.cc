@@ -7,23 +7,6 @@ namespace epochgraph::graph_internal {
 namespace {
 
 constexpr std::array kSourceRoles{NodeRole::kOwned};
-constexpr int kFilterBits = 17;
-
-std::size_t get_filter_index(std::uint64_t key_low) {
-  return key_low * kGoldenRatioBits >> (64 - kFilterBits);
-}
-
-NodeWalker::LabelSet find_neighbor_labels(const Schema& schema,
-                                          const NodeWalker::LabelSet& labels) {
-  NodeWalker::LabelSet neighbor_labels;
-  for (const EdgeTypeDefinition& type : schema.edge_types) {
-    for (const auto& [from, to] : type.endpoints) {
-      if (labels[from.value]) neighbor_labels[to.value] = true;
-      if (labels[to.value]) neighbor_labels[from.value] = true;
-    }
-  }
-  return neighbor_labels;
-}
 
 }  // namespace
 
@@ -32,7 +15,7 @@ bool Builder::has_work() const {
          std::ranges::any_of(
              store_.indexes,
              [](const auto& entry) { return entry.second.ready_position == kNever; }) ||
-         !store_.hubs.get_unbuilt_fragments().empty();
+         !store_.unbuilt_fragments.empty();
 }
 
 void Builder::begin_pass() {
@@ -42,24 +25,16 @@ void Builder::begin_pass() {
   for (const auto& [target, index] : store_.indexes) {
     if (index.ready_position == kNever) indexes_.push_back(target);
   }
-  const std::map<NodeKey, Epoch>& unbuilt = store_.hubs.get_unbuilt_fragments();
-  hubs_ = {unbuilt.begin(), unbuilt.end()};
+  hubs_ = {store_.unbuilt_fragments.begin(), store_.unbuilt_fragments.end()};
   hub_labels_.reset();
-  hub_filter_.assign(hubs_.empty() ? 0 : std::size_t{1} << kFilterBits, false);
-  for (const auto& [key, prepare_epoch] : hubs_) {
-    hub_labels_[key.label.value] = true;
-    hub_filter_[get_filter_index(key.low)] = true;
-  }
-  NodeWalker::LabelSet labels = find_neighbor_labels(store_.catalog->schema, hub_labels_);
-  for (const auto& [label, property] : indexes_) labels[label.value] = true;
-  walker_->select_labels(labels, hub_labels_);
+  for (const auto& [key, prepare_epoch] : hubs_) hub_labels_[key.label.value] = true;
 }
 
 void Builder::finish_pass() {
   walker_.reset();
   const UndoPosition position = store_.log.advance_clock();
   for (const auto& target : indexes_) store_.indexes.at(target).ready_position = position;
-  for (const auto& [key, prepare_epoch] : hubs_) store_.hubs.mark_fragment_built(key, position);
+  for (const auto& [key, prepare_epoch] : hubs_) store_.mark_fragment_ready(key, position);
 }
 
 // True if a split of the pass was abandoned, even if it has been prepared again since.
@@ -109,16 +84,12 @@ bool Builder::copy_node(const NodeRecord& record, WorkBudget& budget) {
 
 void Builder::copy_block(const NodeRecord& record, const AdjacencyKey& list, const EdgeBlock& block,
                          WorkBudget& budget) {
-  charge_work(budget, 10 + static_cast<WorkBudget>(block.get_row_count()) / 4);
-  RowSelection selection(0, block.get_row_count());
-  selection.keep_rows([&](std::size_t index) -> bool {
-    return hub_filter_[get_filter_index(block.get_neighbor_low(index))];
-  });
-  if (selection.count == 0) return;
+  charge_work(budget, 10 + static_cast<WorkBudget>(block.get_row_count()));
   EdgeRow row(store_.layouts[list.edge_type.value].get_column_count());
-  for (const std::uint8_t index : selection.get_indexes()) {
+  for (std::size_t index = 0; index < block.get_row_count(); ++index) {
     const NodeKey neighbor = block.get_key(index).get_neighbor(list.neighbor_label);
-    if (!hubs_.contains(neighbor) || !store_.is_maintained_here(record.key, neighbor) ||
+    if (!hubs_.contains(neighbor) ||
+        !store_.is_placed_here(*store_.catalog, record.key, neighbor) ||
         store_.tombstones.find_death({record, list}, block, index) != kNever) {
       continue;
     }

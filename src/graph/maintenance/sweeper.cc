@@ -48,7 +48,6 @@ void Sweeper::begin_sweep() {
   store_.first_sweep_request = is_retained ? store_.last_sweep_request : kNever;
   store_.earliest_expiry = kMaxCell;
   store_.tombstones.begin_sweep();
-  store_.tombstones.ranges.begin_sweep(store_.epochs.front().end);
 }
 
 void Sweeper::run_step(WorkBudget& budget) {
@@ -79,7 +78,6 @@ void Sweeper::run_step(WorkBudget& budget) {
 void Sweeper::finish_sweep() {
   walker_.reset();
   store_.tombstones.finish_sweep();
-  store_.tombstones.ranges.finish_sweep();
   if (store_.arena.is_evacuating()) {
     store_.arena.end_evacuation();
   } else if (store_.arena.begin_evacuation(get_reserve_bytes())) {
@@ -152,7 +150,6 @@ void Sweeper::sweep_block(const NodeRecord& record, AdjacencyList& list, WorkBud
   if (list.tree.is_null()) return position_.advance_to(kMaxEdgeKey);
   if (store_.arena.is_evacuating()) evacuate_branches(list.tree, position_.key, store_.arena);
   EdgeTreeEditor editor(list.tree, position_.key, store_.arena, store_.log);
-  editor.prefetch_next_block();
   position_.advance_to(editor.get_end_key());
   finished_work_ += editor.get_block()->get_row_count();
   charge_work(budget, 15 + static_cast<WorkBudget>(editor.get_block()->get_row_count()) / 3);
@@ -188,16 +185,12 @@ void Sweeper::purge_rows(const NodeRecord& record, AdjacencyList& list, EdgeTree
   if (!has_tombstones && !is_split && !layout.ttl) return;
 
   EdgeBlock& block = *editor.get_block();
-  // After the horizon's TTL was lengthened, it rejects rows that later epochs can see.
-  const EdgeTypeId edge_type = list_id.key.edge_type;
-  const std::optional<CellFilter> ttl_filter =
-      store_.tombstones.ranges.has_tombstone(edge_type, horizon.end)
-          ? std::nullopt
-          : store_.make_ttl_filter(edge_type, horizon);
+  const CellFilter ttl_filter =
+      layout.ttl ? layout.make_ttl_filter(horizon.timestamp) : CellFilter{};
   const auto is_garbage = [&](std::size_t index) {
-    if (ttl_filter) {
-      const Cell cell = block.get_cell(index, ttl_filter->column);
-      if (!ttl_filter->accepts_cell(cell)) return true;
+    if (layout.ttl) {
+      const Cell cell = block.get_cell(index, ttl_filter.column);
+      if (!ttl_filter.accepts_cell(cell)) return true;
       if (!cell.is_null) store_.record_expiry(layout, cell.value);
     }
     if (is_split) {
@@ -205,15 +198,11 @@ void Sweeper::purge_rows(const NodeRecord& record, AdjacencyList& list, EdgeTree
       const NodeKey neighbor = block.get_key(index).get_neighbor(label);
       const auto [owned, other] =
           is_fragment ? std::pair(neighbor, record.key) : std::pair(record.key, neighbor);
-      if (!store_.is_placed_here(*horizon.catalog, owned, other) &&
-          !store_.hubs.has_merge_since(owned, horizon.end)) {
-        return true;
-      }
+      if (!store_.is_placed_here(*horizon.catalog, owned, other)) return true;
     }
     const UndoPosition death =
         has_tombstones ? store_.tombstones.find_death(list_id, block, index) : kNever;
     if (death != kNever && death >= horizon.end) {
-      if (store_.tombstones.find_neighbor_death(list_id, block, index) == kNever) return false;
       EdgeRow row(layout.get_column_count());
       block.decode_row(index, row);
       block.undo = edge_writer_.append_undo(block.undo, list_id, block.get_key(index), row, death);
@@ -221,10 +210,10 @@ void Sweeper::purge_rows(const NodeRecord& record, AdjacencyList& list, EdgeTree
     }
     return death != kNever;
   };
-  RowSelection garbage = ttl_filter || is_split
-                             ? RowSelection(0, block.get_row_count())
-                             : store_.tombstones.select_possibly_dead_rows(block);
-  garbage.keep_rows(is_garbage);
+  RowSelection garbage(0, 0);
+  for (std::size_t index = 0; index < block.get_row_count(); ++index) {
+    if (is_garbage(index)) garbage.indexes[garbage.count++] = static_cast<std::uint8_t>(index);
+  }
   if (ListIndex::find_index(list.tree) != nullptr)
     charge_work(budget, kIndexedRowCost * static_cast<WorkBudget>(garbage.count));
   if (garbage.count > 0) edge_writer_.erase_rows(record, list, editor, garbage.get_indexes());

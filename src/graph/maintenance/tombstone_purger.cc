@@ -42,17 +42,6 @@ bool purge_list(Store& store, const ListIndex& index, NodeRecord& record, WorkBu
   return true;
 }
 
-// Null unless the list of `index` belongs to a live node.
-NodeRecord* find_indexed_node(const Store& store, const ListIndex& index) {
-  for (const NodeRole role : kNodeRoles) {
-    NodeRecord* record = store.find_live_node(role, index.get_node());
-    const AdjacencyList* list =
-        record != nullptr ? record->find_list(index.get_list_key()) : nullptr;
-    if (list != nullptr && ListIndex::find_index(list->tree) == &index) return record;
-  }
-  return nullptr;
-}
-
 }  // namespace
 
 bool has_unpurged_tombstones(const Store& store) {
@@ -65,9 +54,13 @@ void purge_tombstones(Store& store, WorkBudget& budget, BlockPurger purge_block)
   auto& queue = store.list_indexes.purge_queue;
   while (budget > 0 && has_unpurged_tombstones(store)) {
     ListIndex& index = *queue.front();
-    NodeRecord* record = find_indexed_node(store, index);
+    const NodeKey& node = index.get_node();
+    NodeRecord* record =
+        store.find_live_node(store.is_owner(node) ? NodeRole::kOwned : NodeRole::kFragment, node);
+    const AdjacencyList* list =
+        record != nullptr ? record->find_list(index.get_list_key()) : nullptr;
     bool& is_queued = index.get_totals()->is_purge_queued;
-    is_queued = record != nullptr;
+    is_queued = list != nullptr && ListIndex::find_index(list->tree) == &index;
     if (is_queued && !purge_list(store, index, *record, budget, purge_block)) return;
     if (is_queued) queue.push_back(&index);
     queue.pop_front();

@@ -51,12 +51,11 @@ void NodeWriter::record_change(NodeRecord& record, const PropertyUpdate& old, co
 void NodeWriter::delete_node(const NodeKey& key) {
   const UndoPosition position = store_.log.advance_clock();
   store_.tombstones.add_tombstone(key, position);
-  if (NodeRecord* fragment = store_.find_live_node(NodeRole::kFragment, key))
-    store_.end_incarnation(NodeRole::kFragment, fragment, position);
-  NodeRecord* record =
-      store_.is_owner(key) ? store_.find_live_node(NodeRole::kOwned, key) : nullptr;
+  const NodeRole role = store_.is_owner(key) ? NodeRole::kOwned : NodeRole::kFragment;
+  NodeRecord* record = store_.find_live_node(role, key);
   if (record == nullptr) return;
-  store_.end_incarnation(NodeRole::kOwned, record, position);
+  store_.end_incarnation(role, record, position);
+  if (role != NodeRole::kOwned) return;
   for (auto& [target, index] : store_.indexes) {
     if (target.first != key.label) continue;
     index.retire_value(record->get_latest_property(target.second), key, position,

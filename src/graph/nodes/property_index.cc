@@ -51,17 +51,6 @@ void PropertyIndex::add_value(const Scalar& value, const NodeKey& node, UndoPosi
   entry->second = {.position = is_new ? position : kBeforeAll};
 }
 
-void PropertyIndex::stage_value(const Scalar& value, const NodeKey& node) {
-  staged_keys_.push_back(IndexKey::make_key(value, node));
-  value_bytes_ += ReplicatedColumn::estimate_value_bytes(id_type_, value);
-}
-
-void PropertyIndex::add_staged_values() {
-  std::ranges::sort(staged_keys_);
-  for (const IndexKey& key : std::exchange(staged_keys_, {}))
-    entries_.try_emplace(entries_.end(), key);
-}
-
 void PropertyIndex::retire_value(const Scalar& value, const NodeKey& node, UndoPosition position,
                                  UndoPosition applied_end) {
   if (value.is_null()) return;
@@ -123,12 +112,6 @@ void PropertyIndex::erase_expired_entries(UndoPosition horizon, WorkBudget& budg
     }
     retired_.pop_front();
   }
-}
-
-bool PropertyIndex::erase_entries(WorkBudget& budget) {
-  for (; budget > 0 && !entries_.empty(); charge_work(budget, 2))
-    entries_.erase(std::prev(entries_.end()));
-  return entries_.empty();
 }
 
 }  // namespace epochgraph::graph_internal

@@ -1,16 +1,6 @@
 #include "graph/nodes/replicated_view.h"
 
 namespace epochgraph::graph_internal {
-namespace {
-
-std::vector<ReplicatedProperty> list_columns(const ReplicatedStore& store, const Catalog& catalog) {
-  std::vector<ReplicatedProperty> columns = catalog.list_copied_properties();
-  for (const LabelId label : store.list_suppressed_labels())
-    columns.push_back({label, kSuppressionProperty});
-  return columns;
-}
-
-}  // namespace
 
 ReplicatedPin::ReplicatedPin(std::shared_ptr<ReplicatedStore> store, Epoch epoch)
     : store_(std::move(store)), epoch_(epoch) {
@@ -53,9 +43,6 @@ bool ReplicatedView::apply_step(WorkBudget& budget) {
   if (next_ && get_store()->apply_step(*next_, budget)) next_.reset();
   return !next_;
 }
-
-ReplicatedCursor::ReplicatedCursor(const ReplicatedView& view, const Catalog& catalog, Epoch epoch)
-    : pin_(view.get_store(), epoch), properties_(list_columns(*view.get_store(), catalog)) {}
 
 void ReplicatedCursor::select_hashes(std::uint64_t first_hash, std::uint64_t last_hash) {
   constexpr int kShift = 64 - ReplicatedColumn::kShardBits;

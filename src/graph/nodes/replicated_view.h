@@ -57,7 +57,7 @@ class ReplicatedView {
   std::optional<ReplicatedEpoch> next_;
 };
 
-// Enumerates the replicated values and deadlines of one retained epoch across updates.
+// Enumerates the replicated values of one retained epoch across updates.
 // Ownership: the strings stay valid as long as the cursor.
 class ReplicatedCursor {
  public:
@@ -67,7 +67,8 @@ class ReplicatedCursor {
   };
 
   // `catalog` is that of `epoch`.
-  ReplicatedCursor(const ReplicatedView& view, const Catalog& catalog, Epoch epoch);
+  ReplicatedCursor(const ReplicatedView& view, const Catalog& catalog, Epoch epoch)
+      : pin_(view.get_store(), epoch), properties_(catalog.list_copied_properties()) {}
 
   // Restarts with the part of the nodes that an inclusive range of hashes selects on every server.
   void select_hashes(std::uint64_t first_hash, std::uint64_t last_hash);

@@ -14,18 +14,28 @@ void KeyedRows::reset(std::size_t width) {
   memory_.release_all();
 }
 
-std::pair<std::uint32_t, bool> KeyedRows::find_or_add_key(const Frame& frame,
-                                                          std::span<const Slot> keys) {
-  if (keys.empty()) return {0, rows_.get_row_count() == 0};
-  std::uint64_t hash = 0;
-  for (const Slot slot : keys) hash = hash * kGoldenRatioBits + hash_value(frame[slot]);
-  return index_.find_or_add(hash, [&](std::uint32_t index) {
-    const std::span<const Value> row = rows_.get_row(index);
-    for (std::size_t column = 0; column < keys.size(); ++column) {
-      if (!are_equivalent(row[column], frame[keys[column]])) return false;
+std::pair<std::uint32_t, bool> KeyedRows::find_or_add(const Frame& frame,
+                                                      std::span<const Slot> slots,
+                                                      std::size_t key_count) {
+  std::pair<std::uint32_t, bool> result{0, rows_.get_row_count() == 0};
+  if (key_count > 0) {
+    std::uint64_t hash = 0;
+    for (const Slot slot : slots.first(key_count)) {
+      hash = hash * kGoldenRatioBits + hash_value(frame[slot]);
     }
-    return true;
-  });
+    result = index_.find_or_add(hash, [&](std::uint32_t index) {
+      const std::span<const Value> row = rows_.get_row(index);
+      for (std::size_t column = 0; column < key_count; ++column) {
+        if (!are_equivalent(row[column], frame[slots[column]])) return false;
+      }
+      return true;
+    });
+  }
+  if (result.second) {
+    rows_.append_row(frame, slots);
+    memory_.add_bytes(HashIndex::kBytesPerEntry);
+  }
+  return result;
 }
 
 bool GroupTable::reduces_rows(const GroupSink& sink) {
@@ -86,23 +96,19 @@ void GroupTable::clear() {
   reset_buffer(least_ordinals_);
 }
 
-void GroupTable::add_states(const Frame& frame, std::size_t group) {
-  GRAPH_CHECK(group == states_.get_row_count() && drained_count_ == 0,
-              "group {} joins a table of {} groups, of which {} are drained", group,
-              states_.get_row_count(), drained_count_);
-  std::vector<AggregateState>& states = states_.begin_row();
-  for (const AggregateColumn& column : sink_->aggregates) {
-    states.emplace_back(column.function, column.is_distinct && !is_counted_here(column));
-    memory_.add_bytes(sizeof(AggregateState));
-  }
-  if (can_stop_early_) count_toward_limit(frame);
-}
-
-[[gnu::always_inline]] inline std::size_t GroupTable::look_up_group(const Frame& frame) {
+std::size_t GroupTable::find_or_add_group(const Frame& frame) {
   if (key_count_ == 0 && states_.get_row_count() > 0) return 0;
   const auto [group, is_new] = groups_.find_or_add(frame, slots_, key_count_);
   if (is_new) {
-    add_states(frame, group);
+    GRAPH_CHECK(group == states_.get_row_count() && drained_count_ == 0,
+                "group {} joins a table of {} groups, of which {} are drained", group,
+                states_.get_row_count(), drained_count_);
+    std::vector<AggregateState>& states = states_.begin_row();
+    for (const AggregateColumn& column : sink_->aggregates) {
+      states.emplace_back(column.function, column.is_distinct && !is_counted_here(column));
+    }
+    memory_.add_bytes(sink_->aggregates.size() * sizeof(AggregateState));
+    if (can_stop_early_) count_toward_limit(frame);
   } else if (sink_->ordinal != kNoSlot) {
     const Value& ordinal = frame[sink_->ordinal];
     const Value& least = groups_.get_rows().get_row(group).back();
@@ -112,8 +118,6 @@ void GroupTable::add_states(const Frame& frame, std::size_t group) {
   }
   return group;
 }
-
-std::size_t GroupTable::find_or_add_group(const Frame& frame) { return look_up_group(frame); }
 
 void GroupTable::reserve_rows(std::size_t row_count) {
   if (key_count_ > 0) {
@@ -162,11 +166,10 @@ void GroupTable::update_state(AggregateState& state, Update update) {
 }
 
 void GroupTable::add_row(const Frame& frame) {
-  const std::size_t group = look_up_group(frame);
+  const std::size_t group = find_or_add_group(frame);
   const std::span<AggregateState> states = states_.get_row(group);
-  const AggregateColumn* columns = sink_->aggregates.data();
   for (std::size_t index = 0; index < states.size(); ++index) {
-    const AggregateColumn& column = columns[index];
+    const AggregateColumn& column = sink_->aggregates[index];
     AggregateState& state = states[index];
     if (column.argument == kNoSlot) {
       state.add_rows(1);
@@ -177,17 +180,12 @@ void GroupTable::add_row(const Frame& frame) {
     } else if (is_counted_here(column)) {
       count_distinct_value(group, index, argument);
     } else if (!state.try_add_integer(argument)) {
-      add_argument(frame, column, state);
+      update_state(state, [&] {
+        state.add_value(argument,
+                        column.percentile == kNoSlot ? Value() : frame[column.percentile]);
+      });
     }
   }
-}
-
-void GroupTable::add_argument(const Frame& frame, const AggregateColumn& column,
-                              AggregateState& state) {
-  update_state(state, [&] {
-    state.add_value(frame[column.argument],
-                    column.percentile == kNoSlot ? Value() : frame[column.percentile]);
-  });
 }
 
 void GroupTable::count_rows(const Frame& frame, std::uint64_t row_count) {

@@ -7,7 +7,6 @@
 #include <vector>
 
 #include "cypher/functions/aggregates.h"
-#include "cypher/value/comparison.h"
 #include "query/execution/hash_index.h"
 #include "query/execution/row_buffer.h"
 #include "query/execution/sink.h"
@@ -27,29 +26,12 @@ class KeyedRows {
   }
   // Returns the index of the row whose first `key_count` values are equivalent to those of `slots`,
   // adding it if there is none, and whether it is new.
-  [[gnu::always_inline]] std::pair<std::uint32_t, bool> find_or_add(const Frame& frame,
-                                                                    std::span<const Slot> slots,
-                                                                    std::size_t key_count) {
-    const std::pair<std::uint32_t, bool> result =
-        key_count == 1 ? find_or_add_key(frame[slots[0]])
-                       : find_or_add_key(frame, slots.first(key_count));
-    if (result.second) {
-      rows_.append_row(frame, slots);
-      memory_.add_bytes(HashIndex::kBytesPerEntry);
-    }
-    return result;
-  }
+  std::pair<std::uint32_t, bool> find_or_add(const Frame& frame, std::span<const Slot> slots,
+                                             std::size_t key_count);
   RowBuffer& get_rows() { return rows_; }
   const RowBuffer& get_rows() const { return rows_; }
 
  private:
-  std::pair<std::uint32_t, bool> find_or_add_key(const Frame& frame, std::span<const Slot> keys);
-  [[gnu::always_inline]] std::pair<std::uint32_t, bool> find_or_add_key(const Value& key) {
-    return index_.find_or_add(hash_value(key), [&](std::uint32_t index) {
-      return are_equivalent(rows_.get_row(index)[0], key);
-    });
-  }
-
   RowBuffer rows_;
   HashIndex index_;
   MemoryAccount memory_;
@@ -100,10 +82,6 @@ class GroupTable final : public Sink {
     return column.is_distinct && column.function == AggregateFunction::kCount &&
            context_.partitions == nullptr;
   }
-  std::size_t look_up_group(const Frame& frame);
-  void add_states(const Frame& frame, std::size_t group);
-  // For the values that need more than an integer addition.
-  void add_argument(const Frame& frame, const AggregateColumn& column, AggregateState& state);
   void count_toward_limit(const Frame& frame);
   CountedValues& ensure_counted_values();
   void count_distinct_value(std::size_t group, std::size_t column, const Value& value);

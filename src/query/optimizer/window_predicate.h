@@ -5,7 +5,7 @@
 
 #include <optional>
 
-#include "query/planner/traversal.h"
+#include "query/coordinator/traversal.h"
 
 namespace epochgraph {
 

@@ -3,7 +3,7 @@
 
 #include <vector>
 
-#include "query/planner/traversal.h"
+#include "query/coordinator/traversal.h"
 
 namespace epochgraph {
 

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <map>
 
-#include "model/record_validation.h"
+#include "model/record.h"
 
 namespace epochgraph {
 namespace {
@@ -25,8 +25,7 @@ std::uint64_t count_node_delete_bytes(std::string_view records) {
 }  // namespace
 
 std::uint64_t get_held_size(const SubmitBatch& batch) {
-  std::uint64_t byte_count = kBatchOverheadBytes + batch.records.size() +
-                             batch.alternative_hashes.size() * sizeof(AlternativeHash);
+  std::uint64_t byte_count = kBatchOverheadBytes + batch.records.size();
   for (const MetadataUpdate& update : batch.metadata) {
     byte_count += update.key.size() + (update.value ? update.value->size() : 0);
   }
@@ -89,26 +88,6 @@ Status check_broadcast_size(std::string_view records, const Catalog& catalog,
                     "replicas on one storage server, exceed max_broadcast_bytes ({}); send fewer "
                     "events per request",
                     byte_count, max_replica_count, limit);
-}
-
-Status check_schema_is_current(std::string_view records, Epoch validated_version,
-                               const Catalog& catalog) {
-  if (validated_version >= catalog.version || are_records_still_valid(records, catalog.schema)) {
-    return {};
-  }
-  return Error{ErrorCode::kUnavailable,
-               "the schema has changed since the events were validated; send them again",
-               {{kStaleSchemaErrorField, static_cast<std::int64_t>(catalog.version.value)}}};
-}
-
-Status check_restore_admits_stream(const std::string& stream, const ReplicatedState& state) {
-  if (state.metadata.find_value(std::string(kRestoreRecordKey)) == nullptr ||
-      stream.starts_with(kRestoreStreamPrefix) ||
-      state.get_stream(std::string(kRestoreCompletionStream)).get_position() > 0) {
-    return {};
-  }
-  return make_error(ErrorCode::kUnavailable,
-                    "a restore is incomplete, so stream '{}' accepts no events", stream);
 }
 
 }  // namespace epochgraph

@@ -25,11 +25,4 @@ Status check_metadata_size(const std::vector<MetadataUpdate>& updates, const Rep
 Status check_broadcast_size(std::string_view records, const Catalog& catalog,
                             const SequencerSettings& settings);
 
-// A gateway that lags may have encoded a name that was dropped and added again with its old id.
-Status check_schema_is_current(std::string_view records, Epoch validated_version,
-                               const Catalog& catalog);
-
-// Gateways refuse producers during a restore, but a batch may have passed one before it began.
-Status check_restore_admits_stream(const std::string& stream, const ReplicatedState& state);
-
 }  // namespace epochgraph

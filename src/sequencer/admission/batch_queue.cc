@@ -16,12 +16,6 @@ constexpr std::int64_t kReserveDivisor = 4;
 
 std::string format_reason(const std::string& reason) { return reason.empty() ? "" : ": " + reason; }
 
-std::string_view skip_records(std::string_view records, std::uint64_t record_count) {
-  ByteReader reader(records);
-  for (; record_count > 0; --record_count) reader.read_string();
-  return reader.get_remaining();
-}
-
 }  // namespace
 
 AddressedReply make_refusal(const RequestOrigin& origin, Error error, std::uint64_t position) {
@@ -60,13 +54,11 @@ void BatchQueue::add_batch(ServerId gateway, SubmitBatch batch, MonotonicTime no
   unchecked_streams_.insert(batch.stream);
   streams_[batch.stream].batches[key] = {
       {origin, batch.stream, batch.kind, batch.last_position, std::string(batch.records),
-       std::move(batch.metadata), std::move(batch.condition), now},
+       std::move(batch.metadata), std::move(batch.condition)},
       deadline,
       last_upsert_position,
       byte_count,
-      uses_reserve,
-      batch.catalog_version,
-      std::move(batch.alternative_hashes)};
+      uses_reserve};
 }
 
 Status BatchQueue::check_held_bytes(bool is_early, bool may_use_reserve, MonotonicTime now) {
@@ -117,8 +109,7 @@ std::optional<BatchQueue::BatchKey> BatchQueue::answer_replayed_batches(
   auto& batches = stream->second.batches;
   for (auto next = batches.begin(); next != batches.end() && next->first.first <= position;) {
     const BatchKey key = next->first;
-    HeldBatch& held = (next++)->second;
-    const AdmittedBatch& batch = held.batch;
+    const AdmittedBatch& batch = (next++)->second.batch;
     const auto& [previous_position, origin] = key;
     const bool has_new_events = batch.last_position > position;
     const bool is_exact_successor = previous_position == position && has_new_events;
@@ -127,7 +118,7 @@ std::optional<BatchQueue::BatchKey> BatchQueue::answer_replayed_batches(
       if (previous_position < position) next = batches.lower_bound({position, {}});
       continue;
     }
-    if (std::optional<Error> error = find_refusal(held, previous_position)) {
+    if (std::optional<Error> error = find_refusal(batch, previous_position)) {
       replies_.push_back(make_refusal(origin, std::move(*error), committed_position));
     } else if (has_new_events || is_defect_injected(Defect::kApplyRepeatedBatch)) {
       return key;
@@ -142,26 +133,16 @@ std::optional<BatchQueue::BatchKey> BatchQueue::answer_replayed_batches(
   return std::nullopt;
 }
 
-std::optional<Error> BatchQueue::find_refusal(HeldBatch& held, std::uint64_t previous_position) {
-  const AdmittedBatch& batch = held.batch;
+std::optional<Error> BatchQueue::find_refusal(const AdmittedBatch& batch,
+                                              std::uint64_t previous_position) {
   RETURN_IF_ERROR(metadata_.check_condition(batch.condition));
-  RETURN_IF_ERROR(check_restore_admits_stream(batch.stream, state_));
   const StreamState& committed = state_.get_stream(batch.stream);
   const std::uint64_t position = get_position(batch.stream);
   if (batch.kind == StreamKind::kOffset && previous_position != position) {
     return make_error(ErrorCode::kSequenceConflict, "stream '{}' is at position {}, not {}",
                       batch.stream, committed.get_position(), previous_position);
   }
-  const auto seq =
-      committed.find_conflict(previous_position + 1, batch.records, held.alternative_hashes);
-  if (held.catalog_version && (seq || batch.last_position > position)) {
-    // A conflict may be due to a name that was added again. Matching replays need not be valid.
-    const std::uint64_t matching_count = (seq ? *seq - 1 : position) - previous_position;
-    RETURN_IF_ERROR(check_schema_is_current(skip_records(batch.records, matching_count),
-                                            *held.catalog_version, *state_.catalog));
-    held.catalog_version = std::max(*held.catalog_version, state_.catalog->version);
-  }
-  if (seq) {
+  if (const auto seq = committed.find_conflict(previous_position + 1, batch.records)) {
     Error error = make_error(ErrorCode::kSequenceConflict,
                              "the event with seq {} differs from the one that stream '{}' accepted",
                              *seq, batch.stream);
@@ -228,8 +209,9 @@ AdmittedBatch BatchQueue::take_new_events(StreamMap::iterator stream, const Batc
                                      state_.get_stream(stream->first).get_position() == position),
         "{} events of stream '{}' are skipped without a comparison", batch.skipped_count,
         stream->first);
-    batch.records.erase(
-        0, batch.records.size() - skip_records(batch.records, batch.skipped_count).size());
+    ByteReader reader(batch.records);
+    for (std::uint64_t seq = key.first; seq < position; ++seq) reader.read_string();
+    batch.records.erase(0, batch.records.size() - reader.get_remaining().size());
   }
   batch.last_position = std::max(batch.last_position, position);
   advance_stream(stream, batch.last_position);

@@ -44,7 +44,6 @@ struct AdmittedBatch {
   std::string records;
   std::vector<MetadataUpdate> metadata;
   std::optional<MetadataCondition> condition;
-  MonotonicTime arrival_time;
   std::string restored_state;
   std::uint64_t skipped_count = 0;  // Leading events that were removed from `records`.
 };
@@ -88,8 +87,6 @@ class BatchQueue {
     std::uint64_t last_upsert_position = 0;  // The batch adds data while its stream is before it.
     std::uint64_t byte_count = 0;
     bool uses_reserve = false;
-    std::optional<Epoch> catalog_version;  // The newest under which it is known to be valid.
-    std::vector<AlternativeHash> alternative_hashes;
   };
   struct Stream {
     std::map<BatchKey, HeldBatch> batches;
@@ -109,7 +106,7 @@ class BatchQueue {
   // Answers the stream's leading batches that have no new events. Returns the next batch that can
   // be admitted.
   std::optional<BatchKey> answer_replayed_batches(StreamMap::iterator stream);
-  std::optional<Error> find_refusal(HeldBatch& held, std::uint64_t previous_position);
+  std::optional<Error> find_refusal(const AdmittedBatch& batch, std::uint64_t previous_position);
   void check_stream(StreamMap::iterator stream);
   AdmittedBatch take_new_events(StreamMap::iterator stream, const BatchKey& key);
   void advance_stream(StreamMap::iterator stream, std::uint64_t position);

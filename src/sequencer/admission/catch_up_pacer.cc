@@ -5,10 +5,7 @@
 namespace epochgraph {
 namespace {
 
-constexpr Duration kMinElectionInterruption = 100ms;
-// Within a term, a shorter one is a late packet or a descheduled host. Those are frequent, and
-// pacing triples the number of events that they delay.
-constexpr Duration kMinInterruption = 250ms;
+constexpr Duration kMinInterruption = 100ms;
 // After a longer one, freshness matters more than query latency.
 constexpr Duration kMaxInterruption = 1s;
 constexpr Duration kMaxCatchUpDuration = 2s;
@@ -49,8 +46,7 @@ std::optional<CatchUpPacer::CatchUp> CatchUpPacer::plan_catch_up(std::uint64_t e
     --last_index;
   }
   const Duration interruption = get_age(last_index);
-  if (interruption < kMinElectionInterruption || interruption > kMaxInterruption)
-    return std::nullopt;
+  if (interruption < kMinInterruption || interruption > kMaxInterruption) return std::nullopt;
 
   const EpochRecord& last = history_.get_record(last_index);
   const raft::LogIndex first_index =

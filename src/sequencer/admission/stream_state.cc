@@ -1,12 +1,21 @@
 #include "sequencer/admission/stream_state.h"
 
+#include <xxhash.h>
+
 #include <algorithm>
 
 #include "base/check.h"
 
 namespace epochgraph {
+namespace {
 
 using format::kEventSampleInterval;
+
+EventHash hash_record(std::string_view record) {
+  return static_cast<EventHash>(XXH3_64bits(record.data(), record.size()));
+}
+
+}  // namespace
 
 std::optional<EventHash> HashWindow::find_hash(std::uint64_t age) const {
   if (age >= get_size()) return std::nullopt;
@@ -41,7 +50,7 @@ void HashWindow::clear_hashes() {
 void StreamState::append_records(std::string_view records) {
   ByteReader reader(records);
   while (!reader.is_at_end()) {
-    const EventHash hash = compute_event_hash(reader.read_string());
+    const EventHash hash = hash_record(reader.read_string());
     if (++position_ == 1) first_hash_ = hash;
     recent_hashes_.append_hash(hash);
     if (position_ % kEventSampleInterval == 0) sampled_hashes_.append_hash(hash);
@@ -62,16 +71,13 @@ std::optional<EventHash> StreamState::find_hash(std::uint64_t seq) const {
   return sampled_hashes_.find_hash((position_ - seq) / kEventSampleInterval);
 }
 
-std::optional<std::uint64_t> StreamState::find_conflict(
-    std::uint64_t first_seq, std::string_view records,
-    std::span<const AlternativeHash> alternatives) const {
+std::optional<std::uint64_t> StreamState::find_conflict(std::uint64_t first_seq,
+                                                        std::string_view records) const {
   ByteReader reader(records);
   for (std::uint64_t seq = first_seq; seq <= position_ && !reader.is_at_end(); ++seq) {
     const std::string_view record = reader.read_string();
     const std::optional<EventHash> accepted_hash = find_hash(seq);
-    if (!accepted_hash || *accepted_hash == compute_event_hash(record)) continue;
-    const auto candidates = std::ranges::equal_range(alternatives, seq, {}, &AlternativeHash::seq);
-    if (std::ranges::count(candidates, *accepted_hash, &AlternativeHash::hash) == 0) return seq;
+    if (accepted_hash && *accepted_hash != hash_record(record)) return seq;
   }
   return std::nullopt;
 }

@@ -5,14 +5,14 @@
 #include <cstdint>
 #include <memory>
 #include <optional>
-#include <span>
 #include <string_view>
 #include <vector>
 
 #include "format/stored_stream_state.h"
-#include "model/event_hash.h"
 
 namespace epochgraph {
+
+using EventHash = std::uint32_t;
 
 // The newest hashes of a sequence. Copies share their full blocks.
 class HashWindow {
@@ -52,9 +52,8 @@ class StreamState {
   // Advances the position without records; earlier events can then no longer be compared.
   void jump_to(std::uint64_t position);
   // Returns the seq of the first record that is known to differ from the accepted event.
-  std::optional<std::uint64_t> find_conflict(
-      std::uint64_t first_seq, std::string_view records,
-      std::span<const AlternativeHash> alternatives = {}) const;
+  std::optional<std::uint64_t> find_conflict(std::uint64_t first_seq,
+                                             std::string_view records) const;
 
   // As a format::StoredStreamState.
   void encode(ByteWriter& writer) const;

@@ -5,7 +5,6 @@
 
 #include "format/sequencer_files.h"
 #include "sequencer/clock/clock_filter.h"
-#include "sequencer/clock/member_clock.h"
 #include "sequencer/test_cluster.h"
 #include "wal/chunk_file.h"
 
@@ -159,23 +158,6 @@ TEST_F(ClockTest, EpochTimeAheadOfTheClocksRunsAtHalfSpeedAndRecovers) {
   set_offset(0s);
   cluster.run_for(8s);
   expect_epoch_time(0s);
-}
-
-TEST(MemberClockTest, RestartDoesNotVerifyAWrongClock) {
-  Simulator simulator(1);
-  SimulatedServer& server = simulator.add_server(ServerId(1), make_initial_catalog({}));
-  const ServerContext& context = server.start_process();
-  ASSERT_TRUE(server.disk.create_directories(context.data_directory + "/sequencer"));
-  const TimestampMs true_time = context.loop.get_wall_time();
-  server.conditions.wall_clock_offset = 100h;
-  EXPECT_GT(MemberClock(context).get_filtered_time(), true_time);
-
-  MemberClock restarted(context);
-  restarted.join_group(true_time);
-  EXPECT_EQ(restarted.get_filtered_time(), true_time);
-  restarted.update_offset(true_time);
-  simulator.scheduler.run_for(1s);
-  EXPECT_EQ(MemberClock(context).get_filtered_time(), true_time + 1000);
 }
 
 TEST(ClockFilterTest, FollowsDriftButNotARunawayClock) {

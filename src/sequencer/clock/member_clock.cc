@@ -23,9 +23,9 @@ MemberClock::MemberClock(const ServerContext& context)
   TimestampMs time = get_wall_time();
   const Result<std::string> bytes = read_checked_file(context.file_system, path_, kClockFormat);
   if (const auto stored = decode_from_string<format::StoredClockFile>(bytes ? *bytes : "")) {
-    const bool has_boot_id = !context.loop.get_boot_time().boot_id.empty();
-    is_verified_ = has_boot_id && stored->boot_id == make_boot_label(true);
-    if (is_verified_ || (has_boot_id && stored->boot_id == make_boot_label(false))) {
+    is_verified_ =
+        !stored->boot_id.empty() && stored->boot_id == context.loop.get_boot_time().boot_id;
+    if (is_verified_) {
       time = uptime_ms + stored->offset_ms;
     } else if (time - stored->time_ms > kMaxTrustedDowntimeMs) {
       time = stored->time_ms;
@@ -47,7 +47,6 @@ void MemberClock::update_offset(TimestampMs epoch_time) {
     spdlog::warn("adopting the wall clock's step of {} ms", step_ms);
   }
   const bool is_file_current =
-      is_file_verified_ == is_verified_ &&
       std::abs(filter_.get_offset_ms() - stored_.offset_ms) <= kClockToleranceMs &&
       get_filtered_time() - stored_.time_ms < kWriteIntervalMs;
   if (is_file_current || std::exchange(is_writing_, true)) return;
@@ -68,15 +67,9 @@ TimestampMs MemberClock::get_wall_time() const {
   return std::clamp(context_.loop.get_wall_time(), kMinTimestampMs, kMaxTimestampMs);
 }
 
-// Marks an unverified offset, so that a restart keeps it without making it trusted.
-std::string MemberClock::make_boot_label(bool is_verified) const {
-  return fmt::format("{}{}", context_.loop.get_boot_time().boot_id,
-                     is_verified ? "" : " unverified");
-}
-
 Task MemberClock::prepare_write() {
-  is_file_verified_ = is_verified_;
-  stored_ = {make_boot_label(is_verified_), filter_.get_offset_ms(), get_filtered_time()};
+  stored_ = {std::string(context_.loop.get_boot_time().boot_id), filter_.get_offset_ms(),
+             get_filtered_time()};
   return [&file_system = context_.file_system, path = path_, bytes = encode_to_string(stored_)] {
     if (const Status status = write_checked_file(file_system, path, kClockFormat, bytes); !status) {
       spdlog::warn("cannot save the clock offset: {}", status.get_error().message);

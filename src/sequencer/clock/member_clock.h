@@ -27,7 +27,6 @@ class MemberClock {
   std::int64_t get_recent_step_ms() const { return filter_.get_recent_step_ms(); }
 
  private:
-  std::string make_boot_label(bool is_verified) const;
   std::int64_t get_uptime_ms() const { return context_.loop.get_boot_time().uptime / 1ms; }
   // Returns the task that writes the file.
   Task prepare_write();
@@ -36,7 +35,6 @@ class MemberClock {
   const std::string path_;
   ClockFilter filter_;
   bool is_verified_ = false;
-  bool is_file_verified_ = false;
   format::StoredClockFile stored_;
   bool is_writing_ = false;
 };

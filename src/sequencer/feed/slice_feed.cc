@@ -23,28 +23,18 @@ constexpr Duration kExpiryTimeout = 60s;
 constexpr Duration kKeepaliveInterval = kSubscriptionTimeout / 4;
 // After this, the member's disk may be blocked, so the subscriber should try another member.
 constexpr Duration kMaxSlicingTime = 5s;
-// With more storage servers, the members batch the reports for the leader. The epoch interval then
-// exceeds the trip that this adds.
-constexpr std::ptrdiff_t kMaxDirectReporterCount = 64;
+constexpr TimestampMs kDigestIntervalMs = 1000;
 
 }  // namespace
 
 SliceFeed::SliceFeed(const ServerContext& context, const EpochHistory& history, SliceCache& cache,
-                     const SequencerSettings& settings, SequencerCounters& counters)
+                     const SequencerSettings& settings)
     : context_(context),
       history_(history),
       cache_(cache),
-      counters_(counters),
       max_epoch_bytes_(
           std::clamp<std::int64_t>(settings.max_delivery_bytes, 1, kMaxWholeEpochBytes)),
       schedule_(settings.delivery_spacing_us * 1us) {}
-
-void SliceFeed::set_topology(const Topology& topology) {
-  schedule_.set_topology(topology);
-  allows_direct_reports_ =
-      std::ranges::count(topology.servers, true, &ServerDescriptor::is_storage) <=
-      kMaxDirectReporterCount;
-}
 
 void SliceFeed::add_subscription(ServerId server, Subscribe request) {
   if (!request.partitions.empty()) request.partitions.push_back(kReplicatedSliceId);
@@ -60,22 +50,10 @@ void SliceFeed::remove_subscription(ServerId server, std::uint64_t subscription_
   subscriptions_.erase({server, subscription_id});
 }
 
-void SliceFeed::remove_server(ServerId server) { record_report(server, {}); }
+void SliceFeed::remove_server(ServerId server) { record_consumption(server, {}); }
 
-void SliceFeed::Subscription::record_delivery(const EpochPosition& last_position,
-                                              std::uint64_t byte_count) {
-  position = last_position;
-  unconsumed_messages.emplace_back(position.epoch, byte_count);
-  unconsumed_bytes += byte_count;
-}
-
-void SliceFeed::record_report(ServerId server, const ProgressReport& report) {
-  if (report.direct_route) {
-    direct_report_times_[server] = context_.loop.get_time();
-  } else {
-    direct_report_times_.erase(server);
-  }
-  const std::vector<SubscriptionProgress>& progress = report.subscriptions;
+void SliceFeed::record_consumption(ServerId server,
+                                   const std::vector<SubscriptionProgress>& progress) {
   auto current = subscriptions_.lower_bound({server, 0});
   while (current != subscriptions_.end() && current->first.first == server) {
     const auto listed =
@@ -94,32 +72,19 @@ void SliceFeed::record_report(ServerId server, const ProgressReport& report) {
   }
 }
 
-bool SliceFeed::has_subscription(ServerId server) const {
-  const auto first = subscriptions_.lower_bound({server, 0});
-  return first != subscriptions_.end() && first->first.first == server;
-}
-
-bool SliceFeed::contains_position(const EpochPosition& position) const {
-  return history_.get_record(history_.find_index(position.epoch)).position == position;
-}
-
-bool SliceFeed::is_report_verified(ServerId server, const ProgressReport& report) const {
-  if (report.direct_route && !has_subscription(server))
-    return contains_position(report.direct_route->position);
-  return std::none_of(subscriptions_.lower_bound({server, 0}),
-                      subscriptions_.lower_bound({server + 1, 0}), [&](const auto& subscription) {
-                        return subscription.second.position.epoch > history_.get_last_epoch();
-                      });
+bool SliceFeed::is_ahead(ServerId server) const {
+  return std::any_of(subscriptions_.lower_bound({server, 0}),
+                     subscriptions_.lower_bound({server + 1, 0}), [&](const auto& subscription) {
+                       return subscription.second.position.epoch > history_.get_last_epoch();
+                     });
 }
 
 MonotonicTime SliceFeed::send_epochs(Epoch closed_epoch) {
   const MonotonicTime now = context_.loop.get_time();
   const EpochPosition last_position = history_.get_state().position;
   MonotonicTime next_time = MonotonicTime::max();
-  announce_commits(closed_epoch);
   for (auto current = subscriptions_.begin(); current != subscriptions_.end();) {
     auto& [key, subscription] = *current;
-    next_time = std::min(next_time, update_previews(key, subscription, closed_epoch));
     const Duration silence = now - subscription.report_time;
     const bool is_idle = subscription.position == last_position ||
                          subscription.position.epoch > last_position.epoch ||
@@ -140,11 +105,7 @@ MonotonicTime SliceFeed::send_epochs(Epoch closed_epoch) {
       next_time = std::min(next_time, due_time);
     } else if (send_delivery(key, subscription, closed_epoch)) {
       subscription.slicing_start_time.reset();
-      if (subscription.position == last_position) {
-        send_previews(key, subscription);
-      } else {
-        next_time = now;
-      }
+      if (subscription.position != last_position) next_time = now;
     } else if (!subscription.slicing_start_time) {
       subscription.slicing_start_time = now;
     }
@@ -179,7 +140,7 @@ MonotonicTime SliceFeed::compute_due_time(const Subscription& subscription,
 
 bool SliceFeed::verify_position(const Key& key, const Subscription& subscription) {
   const EpochPosition& position = subscription.position;
-  if (contains_position(position)) return true;
+  if (history_.get_record(history_.find_index(position.epoch)).position == position) return true;
   const EpochPosition& oldest = history_.get_record(history_.get_first_index()).position;
   const bool is_trimmed = position.epoch < oldest.epoch;
   if (!is_trimmed) {
@@ -210,8 +171,9 @@ bool SliceFeed::send_delivery(const Key& key, Subscription& subscription, Epoch 
     const EpochRecord& previous = history_.get_record(index);
     if (previous.end_offset >= end_offset) break;
     const EpochRecord& record = history_.get_record(index + 1);
-    DeliveredEpoch epoch{previous.position, record.position, record.timestamp,
-                         is_digest_epoch(previous.timestamp, record.timestamp)};
+    DeliveredEpoch epoch{
+        previous.position, record.position, record.timestamp,
+        previous.timestamp / kDigestIntervalMs != record.timestamp / kDigestIntervalMs};
     if (subscription.transfer) {
       delivery.part_count = subscription.transfer->part_count;
       byte_count += subscription.transfer->byte_count;
@@ -219,13 +181,21 @@ bool SliceFeed::send_delivery(const Key& key, Subscription& subscription, Epoch 
     } else if (record.has_records) {
       const std::shared_ptr<const SliceCache::Slices> slices = cache_.find_slices(index + 1);
       if (slices == nullptr) break;
-      if (slices->count_bytes(subscription.partitions) > max_epoch_bytes_) {
+      std::uint64_t epoch_bytes = 0;
+      for (const PartitionId partition : subscription.partitions) {
+        epoch_bytes += slices->records.get_max_slice_size(partition);
+      }
+      if (epoch_bytes > max_epoch_bytes_) {
         if (!delivery.epochs.empty()) break;
         subscription.transfer = {slices};
         return send_part(key, subscription);
       }
-      epoch.slices = slices->copy_slices(subscription.partitions, slice_buffers);
-      for (const PartitionSlice& slice : epoch.slices) byte_count += slice.records.size();
+      for (const PartitionId partition : subscription.partitions) {
+        std::string slice = slices->records.copy_slice(partition);
+        if (slice.empty()) continue;
+        epoch.slices.push_back({partition, slice_buffers.emplace_back(std::move(slice))});
+        byte_count += epoch.slices.back().records.size();
+      }
     }
     if (record.catalog != previous.catalog) {
       epoch.catalog = *record.catalog;
@@ -235,12 +205,10 @@ bool SliceFeed::send_delivery(const Key& key, Subscription& subscription, Epoch 
     delivery.epochs.push_back(std::move(epoch));
   }
   if (delivery.epochs.empty()) return false;
-  delivery.leader = get_report_receiver();
-  delivery.is_window_low = subscription.is_window_low(subscription.unconsumed_bytes + byte_count);
   context_.messenger.send_message(key.first, delivery);
-  counters_.delivery_latency.record_duration(context_.loop.get_time() -
-                                             history_.get_record(index).commit_time);
-  subscription.record_delivery(delivery.epochs.back().position, byte_count);
+  subscription.position = delivery.epochs.back().position;
+  subscription.unconsumed_messages.emplace_back(subscription.position.epoch, byte_count);
+  subscription.unconsumed_bytes += byte_count;
   return true;
 }
 

@@ -21,14 +21,7 @@ constexpr double kDemotionFactor = 2;
 
 bool is_declared(const Schema& schema, const ReplicatedProperty& index) {
   return index.label.value < schema.labels.size() &&
-         index.property.value < schema.get_label(index.label).properties.size() &&
-         schema.get_label(index.label).properties[index.property.value].is_indexed;
-}
-
-// A page of a backfill would add to a sum that has some of its addends already.
-bool can_backfill(const Schema& schema, const ReplicatedProperty& index) {
-  return schema.get_label(index.label).properties[index.property.value].merge_rule !=
-         MergeRule::kSum;
+         index.property.value < schema.get_label(index.label).properties.size();
 }
 
 std::string format_index(const Schema& schema, const ReplicatedProperty& index) {
@@ -124,10 +117,8 @@ std::optional<Catalog> IndexSelector::propose_catalog(const Catalog& current,
 
   const double free_bytes = kPromotionBudgetShare * static_cast<double>(max_bytes) - copied_bytes;
   for (auto candidate = estimates.rbegin(); candidate != estimates.rend(); ++candidate) {
-    if (candidate->is_copied || !candidate->has_all_partitions || candidate->cost_ratio > 1 ||
-        !can_backfill(current.schema, candidate->index)) {
+    if (candidate->is_copied || !candidate->has_all_partitions || candidate->cost_ratio > 1)
       continue;
-    }
     if (candidate->byte_count <= free_bytes) return promote_index(current, candidate->index);
     double evictable_bytes = 0;
     for (const Estimate& estimate : copied) {

@@ -13,9 +13,8 @@ constexpr Duration kMaxDistributedInterval = 100ms;
 constexpr Duration kMinIdleInterval = 50ms;
 constexpr Duration kMaxIdleInterval = 100ms;
 constexpr int kIdleIntervalFactor = 4;
-// The interval is at least the closing latency divided by this. Most of that latency is network
-// trips, which overlap between epochs.
-constexpr int kEpochsInFlight = 6;
+// The interval is at least the closing latency divided by this.
+constexpr int kEpochsInFlight = 3;
 // A longer latency is a stall, which a longer interval would not relieve.
 constexpr Duration kMaxLatencySample = 600ms;
 constexpr int kSmoothingDivisor = 8;
@@ -69,11 +68,7 @@ MonotonicTime EpochPacer::get_seal_time(bool has_content, MonotonicTime now) con
   if (!last_seal_time_) return now;
   const Duration interval = get_interval();
   if (has_content) return last_content_time_ ? *last_content_time_ + interval : now;
-  if (has_unrecorded_close_) {
-    return unclosed_seals_.empty()
-               ? now
-               : unclosed_seals_.back().second + std::min(2 * interval, kMaxInterval);
-  }
+  if (has_unrecorded_close_) return now;
   return *last_seal_time_ + std::max(interval, std::clamp(kIdleIntervalFactor * interval,
                                                           kMinIdleInterval, kMaxIdleInterval));
 }

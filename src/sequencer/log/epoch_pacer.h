@@ -29,7 +29,6 @@ class EpochPacer {
   Duration get_interval() const;
   // An empty epoch does not delay the next one with content. It is due at once after an epoch with
   // content has closed, because acknowledgements wait for an entry that records the close.
-  // While epochs overlap, it waits up to two intervals for the next content to record it instead.
   MonotonicTime get_seal_time(bool has_content, MonotonicTime now) const;
 
  private:

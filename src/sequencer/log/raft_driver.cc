@@ -1,7 +1,5 @@
 #include "sequencer/log/raft_driver.h"
 
-#include <algorithm>
-#include <functional>
 #include <optional>
 
 namespace epochgraph {
@@ -9,34 +7,39 @@ namespace {
 
 constexpr std::int64_t kMaxReadBytes = std::int64_t{4} << 20;
 constexpr Duration kDiskFullRetryDelay = 250ms;
-constexpr std::int64_t kMinPartBytes = 256;
-constexpr std::int64_t kMaxPartBytes = std::int64_t{1} << 20;
+constexpr std::size_t kLargeRequestBytes = std::size_t{8} << 20;
+// Room for a request's other fields, so that appending them does not reallocate the buffer.
+constexpr std::size_t kRequestSlackBytes = std::size_t{1} << 20;
+
+std::size_t count_payload_bytes(const raft::AppendRequest& request) {
+  std::size_t byte_count = 0;
+  for (const raft::Entry& entry : request.entries) byte_count += entry.payload.get_size();
+  return byte_count;
+}
+
+struct LargeAppendRequest : raft::AppendRequest {
+  void encode(ByteWriter& writer) const {
+    std::string& output = writer.get_output();
+    output.reserve(output.size() + count_payload_bytes(*this) + kRequestSlackBytes);
+    encode_value<raft::AppendRequest>(writer, *this);
+  }
+};
 
 raft::Options make_options(const SequencerSettings& settings) {
   const Duration election_timeout = std::chrono::milliseconds(settings.election_timeout_ms);
-  return {
-      .election_timeout = election_timeout,
-      .heartbeat_interval = election_timeout / 7,
-      .max_piggyback_delay = std::min(raft::Options().max_piggyback_delay, election_timeout / 7)};
+  return {.election_timeout = election_timeout, .heartbeat_interval = election_timeout / 7};
 }
 
 }  // namespace
 
 template <typename... Messages>
 void RaftDriver::register_handlers(std::type_identity<std::variant<Messages...>> /*messages*/) {
-  const auto register_handler = [this]<typename Message>(std::type_identity<Message>) {
-    if constexpr (!std::is_same_v<Message, raft::AppendRequest>) {
-      context_.messenger.register_handler<Message>(
-          std::bind_front(&RaftDriver::handle_message, this));
-    }
+  const auto handle_message = [this](ServerId sender, raft::Message message) {
+    member_.advance_time(context_.loop.get_time());
+    member_.handle_message(sender, std::move(message));
+    on_change_();
   };
-  (register_handler(std::type_identity<Messages>()), ...);
-}
-
-void RaftDriver::handle_message(ServerId sender, raft::Message message) {
-  member_.advance_time(context_.loop.get_time());
-  member_.handle_message(sender, std::move(message));
-  on_change_();
+  (context_.messenger.register_handler<Messages>(handle_message), ...);
 }
 
 template <typename Work, typename OnSuccess>
@@ -83,10 +86,7 @@ RaftDriver::RaftDriver(const ServerContext& context, const SequencerSettings& se
       store_(std::move(store)),
       member_({context.server_id, context.loop.generate_random()}, std::move(stored_state),
               make_options(settings), context.loop.get_time()),
-      on_change_(std::move(on_change)),
-      append_channel_(context,
-                      std::clamp(settings.max_delivery_bytes, kMinPartBytes, kMaxPartBytes),
-                      std::bind_front(&RaftDriver::handle_message, this)) {
+      on_change_(std::move(on_change)) {
   register_handlers(std::type_identity<raft::Message>());
   context_.messenger.register_connection_loss_handler([this](ServerId peer) {
     member_.advance_time(context_.loop.get_time());
@@ -103,13 +103,32 @@ void RaftDriver::flush_output() {
   }
   for (raft::OutgoingMessage& outgoing : member_.take_messages()) {
     if (auto* request = std::get_if<raft::AppendRequest>(&outgoing.message)) {
-      append_channel_.send_request(outgoing.receiver, std::move(*request));
+      delayed_requests_.emplace_back(outgoing.receiver, std::move(*request));
+      send_append_requests(false);
       continue;
     }
     std::visit(
         [&](const auto& message) { context_.messenger.send_message(outgoing.receiver, message); },
         outgoing.message);
   }
+}
+
+void RaftDriver::send_append_requests(bool may_send_large_request) {
+  for (; !delayed_requests_.empty(); delayed_requests_.pop_front()) {
+    const auto& [follower, request] = delayed_requests_.front();
+    if (count_payload_bytes(request) < kLargeRequestBytes) {
+      context_.messenger.send_message(follower, request);
+    } else if (std::exchange(may_send_large_request, false)) {
+      context_.messenger.send_message(follower, LargeAppendRequest{request});
+    } else {
+      break;
+    }
+  }
+  if (delayed_requests_.empty() || std::exchange(is_send_scheduled_, true)) return;
+  context_.loop.start_timer(Duration(), [this] {
+    is_send_scheduled_ = false;
+    send_append_requests(true);
+  });
 }
 
 void RaftDriver::maintain_cache() {

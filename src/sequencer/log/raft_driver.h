@@ -4,11 +4,11 @@
 
 #include <absl/functional/any_invocable.h>
 
+#include <deque>
 #include <memory>
 
 #include "raft/member.h"
 #include "rpc/server_context.h"
-#include "sequencer/log/append_channel.h"
 #include "sequencer/log/log_store.h"
 #include "sequencer/settings.h"
 
@@ -40,10 +40,12 @@ class RaftDriver {
  private:
   template <typename... Messages>
   void register_handlers(std::type_identity<std::variant<Messages...>> /*messages*/);
-  void handle_message(ServerId sender, raft::Message message);
   // Runs `work` on a worker and passes its Result, if it is ok, to `on_success`.
   template <typename Work, typename OnSuccess>
   void run_disk_task(WorkerQueue queue, bool& is_running, Work work, OnSuccess on_success);
+  // Encoding a large request copies it, so each gets an iteration of its own, and heartbeats go out
+  // in between. Other AppendRequests keep their order with it.
+  void send_append_requests(bool may_send_large_request);
   void read_snapshot();
 
   const ServerContext& context_;
@@ -55,7 +57,9 @@ class RaftDriver {
   bool is_reading_ = false;
   bool is_trimming_ = false;
   bool should_retire_segments_ = false;
-  AppendChannel append_channel_;
+  // Starts with a large request. The replicator's window for each follower bounds it.
+  std::deque<std::pair<ServerId, raft::AppendRequest>> delayed_requests_;
+  bool is_send_scheduled_ = false;
 };
 
 }  // namespace epochgraph

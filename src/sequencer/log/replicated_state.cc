@@ -1,9 +1,10 @@
 #include "sequencer/log/replicated_state.h"
 
+#include <xxhash.h>
+
 #include "base/defect.h"
 #include "format/convert_fields.h"
 #include "format/sequencer_files.h"
-#include "sequencer/log/chain_hash.h"
 
 namespace epochgraph {
 namespace {
@@ -65,7 +66,8 @@ void ReplicatedState::apply_entry(const EpochEntry& entry, std::string_view payl
               "the entry after epoch {} has the closed epoch {} and the horizon {}", position.epoch,
               entry.closed_epoch, entry.horizon);
   const bool is_first_entry = position.epoch == Epoch();
-  position = {entry.epoch, extend_chain_hash(position.chain_hash, payload)};
+  position = {entry.epoch,
+              XXH3_64bits_withSeed(payload.data(), payload.size(), position.chain_hash)};
   timestamp = entry.timestamp;
   closed_epoch = std::max(closed_epoch, entry.closed_epoch);
   horizon = std::max(horizon, entry.horizon);

@@ -23,10 +23,9 @@ constexpr std::string_view kVersion1Snapshot =
     "cdb280a93195e50174ac02000001036b65790576616c756508";
 constexpr std::string_view kVersion2Snapshot =
     "80000280000207010203000000000000000000000000000201026e31010001016101680162017a0002000001"
-    "010000000001010101010201010101014c040101660201010145010100010401620300017405000005000001"
-    "000101d00f045054315301030401050000000000000006000000070003040200000100000000000004010200"
-    "000000000000000100000001640900010309c0a3e1bebfd8d1948301a01f07050201738000020201919acb85"
-    "080211cdb280a93195e5000174800002ac0200000001036b65790576616c756508";
+    "010000000001010101010201010101014c040101660201010145010100010201620300017405000101d00f04"
+    "50543153010304010500000000000000060000000700030402000994e0df89a28a8de936a01f07050201738000"
+    "020201919acb85080211cdb280a93195e5000174800002ac0200000001036b65790576616c756508";
 
 // Neighboring fields of one type have different values, so that swapping them changes the bytes.
 Catalog make_catalog(ClusterVersion cluster_version) {
@@ -56,13 +55,6 @@ Catalog make_catalog(ClusterVersion cluster_version) {
   catalog.replicated_properties = {{LabelId(3), PropertyId(4)}};
   catalog.split_nodes = {
       {.key = {5, 6, LabelId(7)}, .prepare_epoch = Epoch(3), .cutover_epoch = Epoch(4)}};
-  if (cluster_version == kFirstClusterVersion) return catalog;
-  EdgeTypeDefinition& type = catalog.schema.edge_types[0];
-  add_latest_by_rule(type.properties, PropertyId(0), PropertyId(1));
-  type.properties.push_back(
-      {.type = ScalarType::kInt, .is_dropped = true, .former_name = {"d", 9}});
-  type.fixed_time_property = PropertyId(3);
-  catalog.has_suppressions = true;
   return catalog;
 }
 

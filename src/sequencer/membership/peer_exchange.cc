@@ -16,13 +16,10 @@ constexpr std::size_t kMaxQueuedBytes = std::size_t{64} << 20;
 
 }  // namespace
 
-void PeerExchange::handle_report(StorageReport report, bool is_urgent) {
-  if (!progress_.record_report(report, context_.loop.get_time())) return;
-  std::erase_if(unsent_reports_, [&](const StorageReport& unsent) {
-    return unsent.server == report.server && !unsent.headroom;
-  });
-  unsent_reports_.push_back(std::move(report));
-  has_urgent_report_ = has_urgent_report_ || is_urgent;
+void PeerExchange::handle_report(StorageReport report) {
+  if (progress_.record_report(report, context_.loop.get_time())) {
+    unsent_reports_.push_back(std::move(report));
+  }
 }
 
 void PeerExchange::handle_update(ServerId sender, PeerUpdate update) {
@@ -39,16 +36,13 @@ void PeerExchange::handle_update(ServerId sender, PeerUpdate update) {
 MonotonicTime PeerExchange::send_updates(const std::vector<ServerId>& members, bool is_recovering) {
   const MonotonicTime now = context_.loop.get_time();
   const Duration gather_time =
-      !has_urgent_report_
-          ? kFallbackReportInterval
-          : kGatherTimePerServer * static_cast<int>(history_.get_catalog().topology.servers.size());
+      kGatherTimePerServer * static_cast<int>(history_.get_catalog().topology.servers.size());
   if (send_time_) {
     const MonotonicTime due_time =
         *send_time_ + (unsent_reports_.empty() ? kMaxUpdateInterval : gather_time);
     if (now < due_time) return due_time;
   }
   send_time_ = now;
-  has_urgent_report_ = false;
   std::set<ServerId> receivers(members.begin(), members.end());
   for (const auto& [id, peer] : peers_) {
     if (now - peer.receive_time < kPeerTimeout) receivers.insert(id);

@@ -1,5 +1,5 @@
 // What members tell each other outside Raft: their clocks, their state and their subscribers'
-// reports. All-to-all exchange lets each member close epochs without the leader.
+// reports. All-to-all exchange lets each member close epochs without a hop through the leader.
 // Ownership: the constructor's arguments outlive the object.
 #pragma once
 
@@ -42,8 +42,8 @@ class PeerExchange {
                const MemberClock& clock)
       : context_(context), history_(history), progress_(progress), clock_(clock) {}
 
-  // A report from a storage server itself. It is urgent unless the leader has received it too.
-  void handle_report(StorageReport report, bool is_urgent);
+  // A report from a storage server itself.
+  void handle_report(StorageReport report);
   void handle_update(ServerId sender, PeerUpdate update);
   // Sends an update, if one is due, to `members` and to every other member that sends updates, so
   // that a leader gets the clocks of followers that do not know it yet. Returns the next due time.
@@ -72,7 +72,6 @@ class PeerExchange {
   const MemberClock& clock_;
   std::map<ServerId, Peer> peers_;
   std::vector<StorageReport> unsent_reports_;
-  bool has_urgent_report_ = false;
   std::optional<MonotonicTime> send_time_;
 };
 

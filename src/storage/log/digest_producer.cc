@@ -8,7 +8,7 @@ namespace {
 // These two determine the sample, so a change needs a new GraphHasher::kVersion. The rounds cover
 // a partition of any size in 34 minutes.
 constexpr std::uint64_t kRoundSeconds = 4;
-constexpr std::uint64_t kMinSampleElementCount = 8'000;
+constexpr std::uint64_t kMinSampleElementCount = 50'000;
 
 // A sample takes at most about a sixth of the thread while it is being hashed.
 constexpr WorkBudget kSliceBudget = 10'000;

@@ -5,13 +5,11 @@
 namespace epochgraph::storage {
 namespace {
 
-constexpr std::size_t kMaxHubCount = 1024;
+constexpr std::size_t kMaxHubCount = 8;
 // A short burst must not cause a split. At n times the threshold, 1/n of this time suffices.
-constexpr double kMinBusySeconds = 0.5;
+constexpr double kMinBusySeconds = 5;
 // Of its partition's updates.
 constexpr double kMinUpdateShare = 1.0 / 6;
-// A merge must copy edges much faster than they change.
-constexpr double kMergeRateWeight = 4;
 
 }  // namespace
 
@@ -39,12 +37,6 @@ std::vector<NodeKey> HubDetector::select_hubs(std::span<const HubCandidate> cand
   std::vector<NodeKey> keys;
   for (const HubCandidate& hub : hubs) keys.push_back(hub.key);
   return keys;
-}
-
-double HubDetector::compute_threshold_ratio(const FragmentLoad& load) const {
-  return static_cast<double>(load.degree) / static_cast<double>(settings_.hub_split_degree) +
-         kMergeRateWeight * load.updates_per_second /
-             static_cast<double>(settings_.hub_split_updates_per_second);
 }
 
 }  // namespace epochgraph::storage

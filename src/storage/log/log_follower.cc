@@ -6,15 +6,7 @@
 namespace epochgraph::storage {
 
 LogFollower::LogFollower(const SubscriptionDependencies& dependencies, TrimmedHandler on_trimmed)
-    : dependencies_(dependencies), on_trimmed_(std::move(on_trimmed)) {
-  Messenger& messenger = dependencies.context.messenger;
-  messenger.register_handler<EpochPreview>([this](ServerId, EpochPreview&& preview) {
-    for (const auto& subscription : subscriptions_) subscription->handle_preview(preview);
-  });
-  messenger.register_handler<CommitNotice>([this](ServerId, CommitNotice&& notice) {
-    for (const auto& subscription : subscriptions_) subscription->handle_notice(notice);
-  });
-}
+    : dependencies_(dependencies), on_trimmed_(std::move(on_trimmed)) {}
 
 void LogFollower::follow_replicas(const std::vector<ReplicaPtr>& replicas) {
   std::map<Epoch, std::vector<ReplicaPtr>> groups;

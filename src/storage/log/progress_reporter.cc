@@ -9,24 +9,18 @@ namespace {
 constexpr Duration kReportInterval = kMaxReportInterval - 10ms;
 constexpr std::size_t kRecentDigestsPerReplica = 64;
 
-// Compares `field` of the elements with equal indexes.
-template <typename Element, typename Field>
-bool has_changed(const std::vector<Element>& current, const std::vector<Element>& sent,
-                 Field Element::* field) {
-  return !std::ranges::equal(current, sent, {}, field, field);
-}
-
-bool has_state_change(const ProgressReport& report, const ProgressReport& sent) {
-  return has_changed(report.replicas, sent.replicas, &ReplicaProgress::partition) ||
-         has_changed(report.replicas, sent.replicas, &ReplicaProgress::state) ||
-         has_changed(report.subscriptions, sent.subscriptions,
-                     &SubscriptionProgress::subscription_id);
-}
-
-bool has_epoch_change(const ProgressReport& report, const ProgressReport& sent) {
-  return has_changed(report.replicas, sent.replicas, &ReplicaProgress::durable_epoch) ||
-         has_changed(report.subscriptions, sent.subscriptions,
-                     &SubscriptionProgress::consumed_epoch);
+bool has_urgent_change(const ProgressReport& report, const ProgressReport& sent_report) {
+  const auto is_same_replica = [](const ReplicaProgress& left, const ReplicaProgress& right) {
+    return left.partition == right.partition && left.state == right.state &&
+           left.durable_epoch == right.durable_epoch;
+  };
+  const auto is_same_subscription = [](const SubscriptionProgress& left,
+                                       const SubscriptionProgress& right) {
+    return left.subscription_id == right.subscription_id &&
+           left.consumed_epoch == right.consumed_epoch;
+  };
+  return !std::ranges::equal(report.replicas, sent_report.replicas, is_same_replica) ||
+         !std::ranges::equal(report.subscriptions, sent_report.subscriptions, is_same_subscription);
 }
 
 }  // namespace
@@ -39,29 +33,21 @@ ProgressReporter::ProgressReporter(StorageContext& context, const HostingCatalog
       replica_set_(replica_set),
       append_subscriptions_(std::move(append_subscriptions)),
       report_{.incarnation = context.loop.generate_random()},
-      report_timer_(context.loop, [this] {
-        build_report();
-        send_report(true);
-      }) {}
+      report_timer_(context.loop,
+                    [this] {
+                      build_report();
+                      send_report();
+                    }),
+      last_statistics_time_(context.loop.get_time()) {}
 
 void ProgressReporter::report_changes() {
   build_report();
-  if (!report_timer_.is_running() || has_state_change(report_, sent_report_)) {
-    send_report(true);
-  } else if (has_epoch_change(report_, sent_report_)) {
-    send_report(!can_delay_member_report());
-  }
-}
-
-bool ProgressReporter::can_delay_member_report() const {
-  return report_.direct_route && !report_.direct_route->is_window_low && !report_.headroom &&
-         context_.loop.get_time() < member_report_time_ + kFallbackReportInterval;
+  if (!report_timer_.is_running() || has_urgent_change(report_, sent_report_)) send_report();
 }
 
 void ProgressReporter::build_report() {
   report_.replicas.clear();
   report_.subscriptions.clear();
-  report_.direct_route.reset();
   members_.clear();
   append_replicas(report_.replicas);
   append_subscriptions_(report_, members_);
@@ -76,25 +62,16 @@ void ProgressReporter::append_replicas(std::vector<ReplicaProgress>& replicas) c
   }
 }
 
-void ProgressReporter::send_report(bool includes_members) {
+void ProgressReporter::send_report() {
   if (members_.empty()) {
     const std::vector<ServerId>& sequencers = hosting_.get_sequencers();
     members_.push_back(sequencers[fallback_member_index_++ % sequencers.size()]);
   }
   ++report_.report_number;
-  const std::optional<DirectRoute>& route = report_.direct_route;
-  if (route) context_.messenger.send_message(route->leader, report_);
-  const MonotonicTime now = context_.loop.get_time();
-  if (includes_members) {
-    for (const ServerId member : members_) {
-      if (!route || member != route->leader) context_.messenger.send_message(member, report_);
-    }
-    member_report_time_ = now;
-  }
+  for (const ServerId member : members_) context_.messenger.send_message(member, report_);
   report_.headroom.reset();
   sent_report_ = report_;
-  report_timer_.restart_timer(
-      includes_members ? kReportInterval : member_report_time_ + kFallbackReportInterval - now);
+  report_timer_.restart_timer(kReportInterval);
 }
 
 void ProgressReporter::record_digest(const ReplicaDigest& digest) {
@@ -110,14 +87,20 @@ bool ProgressReporter::has_reported_digest(const ReplicaDigest& digest) const {
 }
 
 void ProgressReporter::send_statistics() {
+  const MonotonicTime now = context_.loop.get_time();
   ReplicaStatistics statistics{.digests = std::exchange(digests_, {})};
+  std::vector<HubCandidate> candidates;
   for (const auto& [partition, replica] : replica_set_.get_replicas()) {
+    const std::vector<HubCandidate> nodes = replica->get_partition().take_hub_candidates();
     const std::vector<IndexStatistics> indexes = replica->get_partition().take_index_statistics();
     // A replica that is catching up applies faster than events arrive.
     if (!replica->is_serving()) continue;
+    candidates.insert(candidates.end(), nodes.begin(), nodes.end());
     statistics.indexes.insert(statistics.indexes.end(), indexes.begin(), indexes.end());
   }
-  if (members_.empty() || statistics.digests.empty()) return;
+  statistics.hub_candidates =
+      hub_detector_.select_hubs(candidates, now - std::exchange(last_statistics_time_, now));
+  if (members_.empty() || (statistics.digests.empty() && statistics.hub_candidates.empty())) return;
   context_.messenger.send_message(members_.front(), statistics);
 }
 

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "storage/hosting_catalog.h"
+#include "storage/log/hub_detector.h"
 #include "storage/replica_set.h"
 #include "storage/scheduling.h"
 
@@ -38,9 +39,7 @@ class ProgressReporter {
 
  private:
   void build_report();
-  // True if only the leader needs the new epochs of report_ at once.
-  bool can_delay_member_report() const;
-  void send_report(bool includes_members);
+  void send_report();
 
   StorageContext& context_;
   const HostingCatalog& hosting_;
@@ -50,11 +49,12 @@ class ProgressReporter {
   ProgressReport sent_report_;
   std::vector<ServerId> members_;
   std::size_t fallback_member_index_ = 0;
-  MonotonicTime member_report_time_;
   OwnedTimer report_timer_;
 
   std::vector<ReplicaDigest> digests_;
   std::deque<ReplicaDigest> recent_digests_;
+  MonotonicTime last_statistics_time_;
+  HubDetector hub_detector_{context_.settings};
 };
 
 }  // namespace epochgraph::storage

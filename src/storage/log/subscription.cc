@@ -7,9 +7,6 @@ namespace {
 
 // Bounds the apply queue, and the size of a catch-up write that a live epoch can wait behind.
 constexpr std::uint64_t kWindowBytes = std::uint64_t{4} << 20;
-// For a subscription of all replicas, which delays no other. It lets apply continue during a sync
-// of 200 ms at 2 million events/s.
-constexpr std::uint64_t kSoleWindowBytes = std::uint64_t{16} << 20;
 constexpr Duration kMinTrialInterval = 100ms;
 constexpr Duration kPreferredMemberRetryInterval = 10s;
 
@@ -35,9 +32,7 @@ Subscription::Subscription(const SubscriptionDependencies& dependencies,
 
 Subscription::MemberLink Subscription::open_link(ServerId member) {
   MemberLink link{member, context_.loop.generate_random(), context_.loop.get_time()};
-  const bool is_sole = partitions_.size() >= dependencies_.hosting.get_hosted_partitions().size();
-  context_.messenger.send_message(member, Subscribe{link.id, position_, partitions_,
-                                                    is_sole ? kSoleWindowBytes : kWindowBytes});
+  context_.messenger.send_message(member, Subscribe{link.id, position_, partitions_, kWindowBytes});
   return link;
 }
 
@@ -173,31 +168,6 @@ void Subscription::handle_part(const SlicePart& part) {
   partial.slices.back().second += part.records;
 }
 
-void Subscription::handle_preview(const EpochPreview& preview) {
-  if (is_closed_ || preview.subscription_id != link_.id) return;
-  previews_.add_preview(preview.epoch);
-  accept_committed_previews();
-}
-
-void Subscription::handle_notice(const CommitNotice& notice) {
-  if (is_closed_) return;
-  last_notice_ = notice;
-  previews_.record_commit(notice.position);
-  accept_committed_previews();
-  if (notice.subscription_id == link_.id && position_.epoch < notice.position.epoch) reopen_link();
-}
-
-void Subscription::accept_committed_previews() {
-  const std::list<PreviewBuffer::Preview> previews = previews_.take_committed_previews();
-  if (previews.empty() || previews.back().epoch.position.epoch <= position_.epoch) return;
-  EpochDelivery delivery{.subscription_id = link_.id,
-                         .closed_epoch = last_notice_.closed_epoch,
-                         .horizon = last_notice_.horizon,
-                         .leader = last_notice_.leader};
-  for (const PreviewBuffer::Preview& preview : previews) delivery.epochs.push_back(preview.epoch);
-  handle_delivery(delivery);
-}
-
 void Subscription::handle_delivery(EpochDelivery& delivery) {
   if (is_closed_) return;
   if (trial_link_ && delivery.subscription_id == trial_link_->id) {
@@ -229,8 +199,6 @@ void Subscription::handle_delivery(EpochDelivery& delivery) {
     failed_member_count_ = 0;
     oldest_refused_position_.reset();
   }
-  link_.direct_route.reset();
-  if (delivery.leader) link_.direct_route = {*delivery.leader, position_, delivery.is_window_low};
   if (needs_sync) dependencies_.wal.request_sync();
   applier_.apply_queued_epochs();
 }
@@ -299,8 +267,6 @@ void Subscription::append_progress(ProgressReport& report, std::vector<ServerId>
   }
   append_link(link_);
   if (trial_link_) append_link(*trial_link_);
-  report.direct_route =
-      report.subscriptions.size() == 1 && is_caught_up_ ? link_.direct_route : std::nullopt;
 }
 
 }  // namespace epochgraph::storage

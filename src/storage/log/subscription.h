@@ -14,7 +14,6 @@
 
 #include "storage/hosting_catalog.h"
 #include "storage/log/epoch_applier.h"
-#include "storage/log/preview_buffer.h"
 #include "storage/log/wal_appender.h"
 
 namespace epochgraph::storage {
@@ -37,8 +36,6 @@ class Subscription {
   // These ignore the messages of other subscriptions.
   void handle_delivery(EpochDelivery& delivery);
   void handle_part(const SlicePart& part);
-  void handle_preview(const EpochPreview& preview);
-  void handle_notice(const CommitNotice& notice);
   void handle_pending(const DeliveryPending& pending);
   void handle_refusal(const SubscriptionRefusal& refusal);
   void handle_connection_loss(ServerId peer);
@@ -76,7 +73,6 @@ class Subscription {
     std::uint64_t id = 0;
     MonotonicTime start_time;  // Or that of its last DeliveryPending.
     PartialEpoch partial_epoch;
-    std::optional<DirectRoute> direct_route;  // From the last delivery.
   };
   struct UnconsumedEpoch {
     Epoch epoch;
@@ -93,7 +89,6 @@ class Subscription {
   // True if bytes of an incomplete message have arrived from the link's member within the timeout.
   bool is_receiving(const MemberLink& link) const;
   void handle_timer();
-  void accept_committed_previews();
   // Returns false if it stopped the server.
   bool accept_epoch(DeliveredEpoch epoch);
   void handle_applied();
@@ -106,8 +101,6 @@ class Subscription {
   Epoch consumed_epoch_;
   std::deque<UnconsumedEpoch> unconsumed_epochs_;
   Epoch member_closed_epoch_;
-  PreviewBuffer previews_;
-  CommitNotice last_notice_;
 
   MemberLink link_;
   std::optional<MemberLink> trial_link_;

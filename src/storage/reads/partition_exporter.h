@@ -29,14 +29,13 @@ class PartitionExporter {
     std::uint32_t list_index = 0;
     ScanCursor edges;
   };
-  // Labels are exported in order, and then the deadlines or the fragments of split nodes.
+  // Labels are exported in order, and then the fragments of split nodes.
   struct Cursor {
     std::uint32_t label_index = 0;
     ScanCursor nodes;
     std::uint32_t split_node_index = 0;
     std::optional<NodeEdgeCursor> current_node;
-    std::uint32_t part_index = 0;            // The number of exported entries of the next element.
-    std::uint32_t suppression_position = 0;  // Counts the shards of all labels.
+    std::uint32_t part_index = 0;  // The number of exported entries of the next element.
   };
 
   PartitionExporter(const Snapshot& snapshot, ExportSection section, const Cursor& cursor);
@@ -50,7 +49,7 @@ class PartitionExporter {
   void append_next_part(WorkBudget& budget);
   // Resets cursor_.current_node once all its edges are exported.
   void export_current_edges(WorkBudget& budget);
-  void export_suppression_shard(WorkBudget& budget);
+  NodeReference make_reference(const NodeKey& key, IdHashBytes& hash_buffer) const;
 
   Snapshot snapshot_;
   const Catalog* catalog_;

@@ -86,16 +86,6 @@ ReadReplier::AppliedEpoch ReadReplier::find_applied_epoch(PartitionId partition)
   return last_applied_;
 }
 
-TimestampMs ReadReplier::find_newest_applied_time() {
-  const ReplicaDirectory& directory = replicas_.get_directory();
-  const auto newest =
-      std::ranges::max_element(directory.hosted_partitions, {}, [&](PartitionId id) {
-        const Replica* replica = directory.find_replica(id);
-        return replica == nullptr ? Epoch() : replica->get_readable_epochs().applied_epoch.load();
-      });
-  return newest == directory.hosted_partitions.end() ? 0 : find_applied_epoch(*newest).timestamp;
-}
-
 void ReadReplier::send_reply(const AcceptedRead& read, ReadReply reply) {
   const AppliedEpoch applied = find_applied_epoch(read.request.partition);
   reply.request_id = read.request.request_id;

@@ -22,9 +22,6 @@ class ReadReplier {
 
   void handle_announcement(ServerId sender, const ReplyRouteAnnouncement& announcement);
 
-  // 0 if no replica has any state.
-  TimestampMs find_newest_applied_time();
-
   // True if so many replies to `gateway` are unsent that its reads are refused.
   bool is_connection_full(ServerId gateway) const;
   // `execution` is complete.

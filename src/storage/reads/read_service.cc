@@ -13,7 +13,7 @@ namespace {
 // Work that FragmentExecution does not count: for each read, for its payload, for a compilation.
 constexpr WorkBudget kReadCost = 250;
 constexpr std::size_t kPayloadBytesPerRow = 8;
-constexpr WorkBudget kCompileCost = 20'000;
+constexpr WorkBudget kCompileCost = kReadSliceBudget;
 constexpr Duration kPeriodicInterval = 1s;
 constexpr std::size_t kMaxIdleExecutions = 16;
 // A larger read has enough rows to overlap its own cache misses.
@@ -207,9 +207,7 @@ WorkBudget ReadService::start_read(AcceptedRead read, bool joins_batch) {
   ExecutionPtr execution = std::move(idle_executions_.back());
   idle_executions_.pop_back();
   if (const Status started = execution->begin_read(read, std::move(pin), *snapshot); !started) {
-    const Error& error = started.get_error();
-    const bool is_declined = error.code == ErrorCode::kUnavailable;
-    replier_.send_error(read, is_declined ? ReadStatus::kDeclined : ReadStatus::kQueryError, error);
+    replier_.send_error(read, ReadStatus::kQueryError, started.get_error());
     return work;
   }
   const std::uint64_t compile_count = plan_cache_.get_compile_count();

@@ -1,19 +1,19 @@
 #include "storage/recovery/batch_producer.h"
 
-#include "storage/recovery/checkpoint_file.h"
+#include "graph/checkpoint/checkpoint.h"
 
 namespace epochgraph::storage {
 namespace {
 
 constexpr WorkBudget kSliceBudget = 7'500;
+constexpr std::size_t kBatchBytes = std::size_t{1} << 20;
 // Shorter delays accumulate in the rate limiter instead of costing a wake-up each.
 constexpr Duration kMinPacingDelay = 2ms;
 
 }  // namespace
 
-SliceWriter make_checkpoint_slice_writer(const Replica& replica, Epoch epoch,
-                                         std::optional<CheckpointSection> section) {
-  return [writer = std::make_unique<CheckpointWriter>(replica.get_partition(), epoch, section)](
+SliceWriter make_checkpoint_slice_writer(const Replica& replica, Epoch epoch) {
+  return [writer = std::make_unique<CheckpointWriter>(replica.get_partition(), epoch)](
              std::string& batch, WorkBudget budget) {
     ByteWriter(batch).write_string(writer->write_chunk(budget));
     return writer->is_done();
@@ -43,7 +43,7 @@ void BatchProducer::run_slice() {
   const bool is_last = writer_(batch_, kSliceBudget);
   const Duration delay =
       rate_limiter_.reserve_bytes(loop_.get_time(), batch_.size() - previous_size);
-  if (is_last || batch_.size() >= kCheckpointBatchBytes) {
+  if (is_last || batch_.size() >= kBatchBytes) {
     std::exchange(handler_, nullptr)(std::exchange(batch_, {}), is_last);
   } else if (delay >= kMinPacingDelay) {
     pacing_timer_.start_if_idle(delay);

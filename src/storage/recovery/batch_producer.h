@@ -8,7 +8,6 @@
 #include <memory>
 #include <string>
 
-#include "graph/checkpoint/checkpoint.h"
 #include "storage/replica.h"
 #include "storage/scheduling.h"
 
@@ -18,8 +17,7 @@ namespace epochgraph::storage {
 using SliceWriter = absl::AnyInvocable<bool(std::string& batch, WorkBudget budget)>;
 
 // Writes batches in the format of checkpoint_file.h.
-SliceWriter make_checkpoint_slice_writer(const Replica& replica, Epoch epoch,
-                                         std::optional<CheckpointSection> section = std::nullopt);
+SliceWriter make_checkpoint_slice_writer(const Replica& replica, Epoch epoch);
 
 class BatchProducer {
  public:

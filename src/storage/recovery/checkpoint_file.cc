@@ -73,23 +73,6 @@ Status CheckpointFileWriter::abandon_checkpoint() {
   return file_system_.remove_file(fmt::format("{}/{}{}", directory_, name_, kTemporaryFileSuffix));
 }
 
-Status write_checkpoint_file(FileSystem& file_system, const std::string& directory,
-                             const CheckpointHeader& header, const Partition& partition) {
-  constexpr WorkBudget kChunkBudget = 10'000;
-  CheckpointFileWriter file(file_system, directory, header);
-  CheckpointWriter writer(partition, header.position.epoch);
-  Status status;
-  for (std::string batch; status && !writer.is_done(); batch.clear()) {
-    while (!writer.is_done() && batch.size() < kCheckpointBatchBytes)
-      ByteWriter(batch).write_string(writer.write_chunk(kChunkBudget));
-    status = file.append_batch(batch);
-  }
-  if (status) status = file.commit_checkpoint();
-  // The next start removes the file if this fails.
-  if (!status) (void)file.abandon_checkpoint();
-  return status;
-}
-
 Status CheckpointFileReader::read_header() {
   auto file = ChunkFileReader::open_file(file_system_, path_, kCheckpointFormat);
   RETURN_IF_ERROR(file);

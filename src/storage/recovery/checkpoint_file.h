@@ -20,8 +20,6 @@ struct CheckpointHeader {
   EpochPosition position;
 };
 
-inline constexpr std::size_t kCheckpointBatchBytes = std::size_t{1} << 20;
-
 Status load_checkpoint_batch(CheckpointLoader& loader, std::string_view batch);
 // Fails with kDataLoss if the loaded partition is not the one that `header` describes.
 Result<std::unique_ptr<Partition>> finish_checkpoint(CheckpointLoader& loader,
@@ -45,11 +43,6 @@ class CheckpointFileWriter {
   std::string name_;
   std::unique_ptr<ChunkFileWriter> file_;
 };
-
-// Writes and commits the checkpoint of `header`, or leaves no file. No other thread may change
-// `partition` meanwhile.
-Status write_checkpoint_file(FileSystem& file_system, const std::string& directory,
-                             const CheckpointHeader& header, const Partition& partition);
 
 class CheckpointFileReader {
  public:

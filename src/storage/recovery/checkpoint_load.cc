@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <deque>
 #include <iterator>
+#include <thread>
 #include <utility>
 #include <vector>
 
@@ -20,11 +21,11 @@ constexpr std::size_t kMaxSpareRegionCount = 2 * kMaxRegionTaskCount * kMaxRegio
 // Ownership: its pending tasks keep it alive. `reader_` and `loader_` belong to their tasks.
 class CheckpointLoad : public std::enable_shared_from_this<CheckpointLoad> {
  public:
-  CheckpointLoad(EventLoop& loop, FileSystem& file_system, std::string path,
-                 std::size_t thread_count, CheckpointLoadHandler handler)
-      : loop_(loop),
-        reader_(file_system, std::move(path)),
-        loader_({.thread_count = std::min(thread_count, kMaxThreadCount)}),
+  CheckpointLoad(StorageContext& context, std::string path, std::size_t thread_count,
+                 CheckpointLoadHandler handler)
+      : loop_(context.loop),
+        reader_(context.file_system, std::move(path)),
+        loader_({.thread_count = thread_count}),
         handler_(std::move(handler)) {}
 
   void start_tasks() {
@@ -115,10 +116,11 @@ class CheckpointLoad : public std::enable_shared_from_this<CheckpointLoad> {
 
 }  // namespace
 
-void start_checkpoint_load(EventLoop& loop, FileSystem& file_system, std::string path,
-                           std::size_t thread_count, CheckpointLoadHandler handler) {
-  std::make_shared<CheckpointLoad>(loop, file_system, std::move(path), thread_count,
-                                   std::move(handler))
+void start_checkpoint_load(StorageContext& context, std::string path, std::size_t load_count,
+                           CheckpointLoadHandler handler) {
+  const std::size_t thread_count =
+      std::clamp<std::size_t>(std::thread::hardware_concurrency() / load_count, 1, kMaxThreadCount);
+  std::make_shared<CheckpointLoad>(context, std::move(path), thread_count, std::move(handler))
       ->start_tasks();
 }
 

@@ -8,8 +8,8 @@
 #include <memory>
 #include <string>
 
-#include "io/event_loop.h"
 #include "storage/recovery/checkpoint_file.h"
+#include "storage/storage_context.h"
 
 namespace epochgraph::storage {
 
@@ -20,8 +20,8 @@ struct LoadedCheckpoint {
 
 using CheckpointLoadHandler = absl::AnyInvocable<void(Result<LoadedCheckpoint>)>;
 
-// Calls `handler` once, from a later task.
-void start_checkpoint_load(EventLoop& loop, FileSystem& file_system, std::string path,
-                           std::size_t thread_count, CheckpointLoadHandler handler);
+// Calls `handler` once, from a later task. `load_count` loads run at once, and share the CPUs.
+void start_checkpoint_load(StorageContext& context, std::string path, std::size_t load_count,
+                           CheckpointLoadHandler handler);
 
 }  // namespace epochgraph::storage

@@ -5,7 +5,6 @@
 #include <algorithm>
 #include <iterator>
 
-#include "io/thread_scheduling.h"
 #include "storage/log/logged_epoch.h"
 #include "storage/scheduling.h"
 
@@ -170,12 +169,10 @@ void DiskRecovery::load_checkpoints() {
       deferred_checkpoints_.emplace(parse_checkpoint_epoch(path->second), partition);
     } else {
       ++pending_task_count_;
-      start_checkpoint_load(
-          context_.loop, context_.file_system, path->second,
-          std::max<std::size_t>(count_available_cpus() / checkpoint_paths_.size(), 1),
-          [this, partition](Result<LoadedCheckpoint> loaded) {
-            if (add_loaded_replica(partition, std::move(loaded))) finish_load();
-          });
+      start_checkpoint_load(context_, path->second, checkpoint_paths_.size(),
+                            [this, partition](Result<LoadedCheckpoint> loaded) {
+                              if (add_loaded_replica(partition, std::move(loaded))) finish_load();
+                            });
     }
   }
   finish_load();
@@ -184,8 +181,8 @@ void DiskRecovery::load_checkpoints() {
 void DiskRecovery::load_deferred_checkpoint() {
   const PartitionId partition =
       deferred_checkpoints_.extract(deferred_checkpoints_.begin()).mapped();
-  start_checkpoint_load(context_.loop, context_.file_system, checkpoint_paths_.at(partition),
-                        count_available_cpus(), [this, partition](Result<LoadedCheckpoint> loaded) {
+  start_checkpoint_load(context_, checkpoint_paths_.at(partition), 1,
+                        [this, partition](Result<LoadedCheckpoint> loaded) {
                           if (!add_loaded_replica(partition, std::move(loaded))) return;
                           pending_task_count_ = 1;
                           start_replay_tasks(partition);

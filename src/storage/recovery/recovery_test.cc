@@ -100,21 +100,6 @@ TEST_F(RecoveryTest, OverdueCheckpointIgnoresRateLimit) {
   EXPECT_LT(get_metric(kServer, "storage_wal_bytes"), 64 << 10);
 }
 
-TEST_F(RecoveryTest, PacedCheckpointEndsBeforeWalReachesItsLimit) {
-  settings_.wal_segment_bytes = 64 << 10;
-  settings_.checkpoint_max_wal_bytes = 1 << 20;
-  settings_.checkpoint_bytes_per_second = 20'000;
-  start_cluster(1);
-  run_workload(10, 20'000);
-  run_workload(200, 1);
-  const auto old_count = get_metric(kServer, "storage_checkpoints_total");
-  for (int step = 0; step < 100; ++step) {
-    run_workload(20, 100);
-    ASSERT_LT(get_metric(kServer, "storage_wal_bytes"), kPartitionCount << 20);
-  }
-  EXPECT_GE(get_metric(kServer, "storage_checkpoints_total"), old_count + kPartitionCount);
-}
-
 TEST_F(RecoveryTest, RestartsFromCheckpointOfSeveralStepsAndRegions) {
   settings_.wal_segment_bytes = 1 << 20;
   settings_.checkpoint_max_wal_bytes = 1 << 20;
@@ -178,30 +163,6 @@ TEST_F(RecoveryTest, CopiesFromPeerAfterEmptyOrOldDisk) {
     expect_correct_state(kServer);
   }
   EXPECT_EQ(log_.reports[kServer].subscriptions.size(), 1U);
-}
-
-TEST_F(RecoveryTest, CopiesFromAllPeersAndSurvivesLossOfOne) {
-  settings_.transfer_bytes_per_second = 100'000;
-  start_cluster();
-  run_workload(100, 200);
-  const auto get_sent_bytes = [&](ServerId peer) {
-    return get_metric(peer, "storage_transfer_sent_bytes_total");
-  };
-  for (const bool loses_peer : {false, true}) {
-    log_.trimmed_epoch = log_.horizon;
-    get_machine().cut_power();
-    get_machine().disk.restore_image({});
-    start_server(kServer);
-    simulator_.scheduler.run_for(500ms);
-    ASSERT_EQ(get_metric(kServer, "storage_replica_copies_total"), 0);
-    if (loses_peer) simulator_.get_server(kReplicas[1]).cut_power();
-    simulator_.scheduler.run_for(30s);
-    run_workload(20);
-    expect_correct_state(kServer);
-    if (loses_peer) break;
-    EXPECT_GT(get_sent_bytes(kReplicas[1]), get_sent_bytes(kReplicas[2]) / 2);
-    EXPECT_GT(get_sent_bytes(kReplicas[2]), get_sent_bytes(kReplicas[1]) / 2);
-  }
 }
 
 TEST_F(RecoveryTest, CopiesDespiteDeadPeerAndLostMessages) {
@@ -273,7 +234,7 @@ TEST_F(RecoveryTest, BuildsFragmentBeforeApplyingCutover) {
   const NodeKey hub = catalog.make_key(LabelId(0), Scalar::make_int(0));
   catalog.split_nodes = {{hub, log_.get_last_epoch() + 1, Epoch()}};
   log_.append_epoch({}, catalog);
-  catalog.split_nodes = {{hub, catalog.split_nodes[0].prepare_epoch, log_.get_last_epoch() + 1}};
+  catalog.split_nodes[0].cutover_epoch = log_.get_last_epoch() + 1;
   const Epoch cutover_epoch = log_.append_epoch({}, catalog);
 
   for (const bool is_replayed : {false, true}) {

@@ -1,142 +1,158 @@
 #include "storage/recovery/replica_copier.h"
 
 #include <spdlog/spdlog.h>
+#include <xxhash.h>
 
 namespace epochgraph::storage {
 namespace {
 
-constexpr Duration kOfferTimeout = 100ms;  // After the first offer.
-// A peer takes the next section when it has sent one, so a slow peer delays the copy by at most
-// one.
-constexpr std::uint64_t kSectionBytes = std::uint64_t{128} << 20;
+constexpr Duration kRequestTimeout = 500ms;
+// A peer that has sent nothing is probably down; one that has is worth waiting for.
+constexpr int kMaxUnansweredFirstRequests = 4;
+constexpr int kMaxUnansweredRequests = 20;
+// One batch is transferred while the previous one is stored.
+constexpr int kMaxUnstoredBatches = 2;
 
 }  // namespace
+
+Result<std::unique_ptr<Partition>> ReplicaCopier::Sink::store_batch(std::string_view batch,
+                                                                    bool is_last) {
+  if (status) status = load_checkpoint_batch(loader, batch);
+  if (status) status = file.append_batch(batch);
+  RETURN_IF_ERROR(status);
+  if (!is_last) return std::unique_ptr<Partition>();
+  Result<std::unique_ptr<Partition>> partition = finish_checkpoint(loader, header);
+  RETURN_IF_ERROR(partition);
+  RETURN_IF_ERROR(file.commit_checkpoint());
+  return partition;
+}
 
 ReplicaCopier::ReplicaCopier(StorageContext& context, const TransferRequest& request,
                              std::vector<ServerId> peers, Handlers handlers)
     : context_(context),
       request_(request),
-      usable_peers_(std::move(peers)),
+      remaining_peers_(std::move(peers)),
       handlers_(std::move(handlers)),
-      timer_(context.loop, [this] { streams_.empty() ? start_attempt() : start_copy(); }) {
+      timer_(context.loop, [this] { handle_timer(); }) {
   timer_.start_if_idle({});
 }
 
-void ReplicaCopier::start_attempt() {
-  timer_.cancel_timer();
-  remove_streams([](const TransferStream&) { return true; });
-  if (sink_) std::exchange(sink_, nullptr)->abandon_copy();
-  if (usable_peers_.empty()) return std::exchange(handlers_.on_finished, nullptr)(nullptr, {});
-  std::span<const ServerId> peers = usable_peers_;
-  if (uses_single_peer_) peers = peers.subspan(context_.loop.generate_random() % peers.size(), 1);
-  for (const ServerId peer : peers) {
-    request_.transfer_id = context_.loop.generate_random();
-    streams_.try_emplace(request_.transfer_id, context_, peer, request_,
-                         [this, id = request_.transfer_id] { exclude_peer(id); });
+void ReplicaCopier::try_next_peer() {
+  if (peer_) context_.messenger.send_message(*peer_, TransferEnd{request_.transfer_id});
+  if (sink_) {
+    // The next start removes the file if this fails.
+    context_.loop.run_on_worker(
+        WorkerQueue::kBulk,
+        [sink = std::move(sink_)]() mutable {
+          (void)std::exchange(sink, nullptr)->file.abandon_checkpoint();
+        },
+        [] {});
   }
+  attempt_scope_.emplace();
+  if (remaining_peers_.empty()) {
+    auto on_finished = std::move(handlers_.on_finished);
+    on_finished(nullptr, {});
+    return;
+  }
+  const auto peer =
+      remaining_peers_.begin() +
+      static_cast<std::ptrdiff_t>(context_.loop.generate_random() % remaining_peers_.size());
+  peer_ = *peer;
+  remaining_peers_.erase(peer);
+  request_.transfer_id = context_.loop.generate_random();
+  request_.batch_number = 0;
+  unanswered_request_count_ = 0;
+  unstored_batch_count_ = 0;
+  has_peer_answered_ = false;
+  has_last_batch_ = false;
+  send_request();
 }
 
-void ReplicaCopier::remove_streams(absl::FunctionRef<bool(const TransferStream&)> predicate) {
-  for (auto entry = streams_.begin(); entry != streams_.end();) {
-    const bool is_removed = predicate(entry->second);
-    if (is_removed) entry->second.end_transfer();
-    entry = is_removed ? streams_.erase(entry) : std::next(entry);
-  }
+void ReplicaCopier::send_request(bool is_receiving) {
+  ++unanswered_request_count_;
+  request_.is_receiving = is_receiving;
+  context_.messenger.send_message(*peer_, request_);
+  timer_.restart_timer(kRequestTimeout);
 }
 
-void ReplicaCopier::exclude_peer(std::uint64_t transfer_id) {
-  const ServerId peer = streams_.at(transfer_id).get_peer();
-  std::erase(usable_peers_, peer);
-  remove_streams([&](const TransferStream& stream) { return stream.get_peer() == peer; });
-  sink_ || streams_.empty() ? start_attempt() : start_copy_if_ready();
+void ReplicaCopier::handle_timer() {
+  if (peer_ && context_.messenger.is_receiving<TransferBatch>(
+                   *peer_, context_.loop.get_time() - kRequestTimeout)) {
+    handle_pending({request_.transfer_id});
+    return send_request(true);
+  }
+  const int max_count = has_peer_answered_ ? kMaxUnansweredRequests : kMaxUnansweredFirstRequests;
+  if (!peer_ || unanswered_request_count_ >= max_count) return try_next_peer();
+  send_request();
+}
+
+void ReplicaCopier::handle_pending(const TransferPending& pending) {
+  if (pending.transfer_id != request_.transfer_id) return;
+  has_peer_answered_ = true;
+  unanswered_request_count_ = 0;
 }
 
 void ReplicaCopier::handle_refusal(const TransferRefusal& refusal) {
-  const auto entry = streams_.find(refusal.transfer_id);
-  if (entry != streams_.end() && !entry->second.is_section_complete())
-    exclude_peer(refusal.transfer_id);
-}
-
-void ReplicaCopier::handle_pending(const TransferPending& offer) {
-  const auto entry = streams_.find(offer.transfer_id);
-  if (entry == streams_.end()) return;
-  entry->second.handle_offer(offer);
-  if (sink_) return;
-  timer_.start_if_idle(kOfferTimeout);
-  start_copy_if_ready();
-}
-
-void ReplicaCopier::start_copy_if_ready() {
-  if (std::ranges::all_of(streams_,
-                          [](const auto& entry) { return entry.second.get_offer().has_value(); }))
-    start_copy();
-}
-
-void ReplicaCopier::start_copy() {
-  timer_.cancel_timer();
-  remove_streams([](const TransferStream& stream) { return !stream.get_offer(); });
-  const auto get_offered_epoch = [](const auto& entry) {
-    return entry.second.get_offer()->position.epoch;
-  };
-  const TransferPending newest =
-      *std::ranges::max_element(streams_, {}, get_offered_epoch)->second.get_offer();
-  position_ = newest.position;
-  remove_streams([&](const TransferStream& stream) {
-    return stream.get_offer()->applied_epoch < position_.epoch;
-  });
-  section_count_ = static_cast<std::uint32_t>(std::min<std::uint64_t>(
-      streams_.size() + newest.graph_bytes / kSectionBytes, CheckpointSection::kMaxCount));
-  next_section_index_ = 0;
-  spdlog::info("copying partition {} at epoch {} from {} of its replicas", request_.partition,
-               position_.epoch, streams_.size());
-  sink_ = std::make_unique<TransferSink>(context_, CheckpointHeader{request_.partition, position_},
-                                         section_count_);
-  for (auto& [transfer_id, stream] : streams_) assign_next_section(stream);
-}
-
-void ReplicaCopier::assign_next_section(TransferStream& stream) {
-  if (next_section_index_ == section_count_) return stream.end_transfer();
-  stream.request_section(position_.epoch, next_section_index_++, section_count_);
+  if (peer_ && refusal.transfer_id == request_.transfer_id && !has_last_batch_) try_next_peer();
 }
 
 void ReplicaCopier::handle_batch(const TransferBatch& batch) {
-  const auto entry = streams_.find(batch.transfer_id);
-  if (entry == streams_.end() || !sink_) return;
-  TransferStream& stream = entry->second;
-  std::vector<std::string> batches = stream.receive_batch(batch);
-  if (batches.empty()) return;
-  if (handlers_.on_first_batch) std::exchange(handlers_.on_first_batch, nullptr)();
-  for (std::string& bytes : batches) {
-    sink_->store_batch(batch.section_index, std::move(bytes),
-                       [this, &stream](Result<std::unique_ptr<Partition>> partition) {
-                         handle_stored(stream, std::move(partition));
-                       });
+  if (!peer_ || batch.transfer_id != request_.transfer_id ||
+      batch.batch_number != request_.batch_number || has_last_batch_ ||
+      batch.checksum != XXH3_64bits(batch.bytes.data(), batch.bytes.size())) {
+    return;
   }
-  if (stream.is_section_complete()) assign_next_section(stream);
+  if (!sink_) {
+    spdlog::info("copying partition {} at epoch {} from server {}", request_.partition,
+                 batch.position.epoch, *peer_);
+    position_ = batch.position;
+    const CheckpointHeader header{request_.partition, position_};
+    sink_.reset(new Sink{header,
+                         {context_.file_system, context_.get_checkpoint_directory(), header},
+                         CheckpointLoader(),
+                         Status()});
+    handlers_.on_first_batch();
+  }
+  // The source restarted and took a repeated first request as a new transfer.
+  if (batch.position != position_) return try_next_peer();
+
+  timer_.cancel_timer();
+  has_peer_answered_ = true;
+  unanswered_request_count_ = 0;
+  has_last_batch_ = batch.is_last;
+  ++request_.batch_number;
+  run_for_result(
+      context_.loop, WorkerQueue::kBulk,
+      [sink = sink_, bytes = std::string(batch.bytes), is_last = batch.is_last] {
+        return sink->store_batch(bytes, is_last);
+      },
+      attempt_scope_->wrap_task([this](Result<std::unique_ptr<Partition>> partition) {
+        handle_stored(std::move(partition));
+      }));
+  if (++unstored_batch_count_ < kMaxUnstoredBatches && !has_last_batch_) send_request();
 }
 
-void ReplicaCopier::handle_stored(TransferStream& stream,
-                                  Result<std::unique_ptr<Partition>> partition) {
-  if (!partition) return handle_error(stream.get_peer(), partition.get_error());
-  if (*partition == nullptr) return stream.release_batch();
-  ++context_.metrics.completed_copy_count;
-  std::exchange(handlers_.on_finished, nullptr)(*std::move(partition), position_);
-}
-
-void ReplicaCopier::handle_error(ServerId peer, const Error& error) {
-  const std::string message = fmt::format("copy of partition {} from server {} failed: {}",
-                                          request_.partition, peer, error.message);
-  if (error.code != ErrorCode::kDataLoss && !is_disk_full(error))
-    return context_.loop.stop_with_failure(message);
-  // The sections of several peers may be incompatible, although each peer's checkpoint is valid.
-  if (streams_.size() > 1) {
-    spdlog::warn("{}; copying from one replica instead", message);
-    uses_single_peer_ = true;
-  } else {
+void ReplicaCopier::handle_stored(Result<std::unique_ptr<Partition>> partition) {
+  if (!partition) {
+    const std::string message =
+        fmt::format("copy of partition {} from server {} failed: {}", request_.partition, *peer_,
+                    partition.get_error().message);
+    if (partition.get_error().code != ErrorCode::kDataLoss &&
+        !is_disk_full(partition.get_error())) {
+      return context_.loop.stop_with_failure(message);
+    }
     spdlog::error("{}", message);
-    std::erase(usable_peers_, peer);
+    return try_next_peer();
   }
-  start_attempt();
+  --unstored_batch_count_;
+  if (*partition == nullptr) {
+    if (!has_last_batch_ && !timer_.is_running()) send_request();
+    return;
+  }
+  ++context_.metrics.completed_copy_count;
+  context_.messenger.send_message(*peer_, TransferEnd{request_.transfer_id});
+  auto on_finished = std::move(handlers_.on_finished);
+  on_finished(*std::move(partition), position_);
 }
 
 }  // namespace epochgraph::storage

@@ -1,18 +1,16 @@
-// Rebuilds one replica for which the log no longer reaches back far enough. All peers that have the
-// chosen epoch send sections of it at once, and the result is durable when it is handed over. If a
-// peer fails, the copy starts again without it.
+// Rebuilds one replica from a peer, for which the log no longer reaches back far enough. Each batch
+// is loaded and appended to a checkpoint file on a worker, so the result is durable when it is
+// handed over. Peers are tried in turn.
 // Threads: the event loop's.
 #pragma once
 
 #include <absl/functional/any_invocable.h>
-#include <absl/functional/function_ref.h>
 
-#include <map>
 #include <memory>
 #include <vector>
 
-#include "storage/recovery/transfer_sink.h"
-#include "storage/recovery/transfer_stream.h"
+#include "rpc/transfer_messages.h"
+#include "storage/recovery/checkpoint_file.h"
 #include "storage/scheduling.h"
 #include "storage/storage_context.h"
 
@@ -35,31 +33,38 @@ class ReplicaCopier {
   void handle_batch(const TransferBatch& batch);
   void handle_pending(const TransferPending& pending);
   void handle_refusal(const TransferRefusal& refusal);
-  // The epoch that is being copied; 0 until it is chosen.
+  // The epoch that is being copied; 0 before the first batch.
   Epoch get_epoch() const { return sink_ ? position_.epoch : Epoch(); }
 
  private:
-  void start_attempt();
-  void remove_streams(absl::FunctionRef<bool(const TransferStream&)> predicate);
-  void exclude_peer(std::uint64_t transfer_id);
-  void start_copy_if_ready();
-  // Chooses the epoch from the offers, of which there is at least one.
-  void start_copy();
-  void assign_next_section(TransferStream& stream);
-  void handle_stored(TransferStream& stream, Result<std::unique_ptr<Partition>> partition);
-  void handle_error(ServerId peer, const Error& error);
+  // Used only on the worker.
+  struct Sink {
+    CheckpointHeader header;
+    CheckpointFileWriter file;
+    CheckpointLoader loader;
+    Status status;
+
+    Result<std::unique_ptr<Partition>> store_batch(std::string_view batch, bool is_last);
+  };
+
+  void try_next_peer();
+  void send_request(bool is_receiving = false);
+  void handle_timer();
+  void handle_stored(Result<std::unique_ptr<Partition>> partition);
 
   StorageContext& context_;
   TransferRequest request_;
-  std::vector<ServerId> usable_peers_;
+  std::vector<ServerId> remaining_peers_;
   Handlers handlers_;
-  bool uses_single_peer_ = false;
   // The current attempt.
-  std::map<std::uint64_t, TransferStream> streams_;  // By transfer id.
-  std::unique_ptr<TransferSink> sink_;               // Null while offers are collected.
+  std::optional<ServerId> peer_;
   EpochPosition position_;
-  std::uint32_t section_count_ = 0;
-  std::uint32_t next_section_index_ = 0;
+  std::shared_ptr<Sink> sink_;
+  int unanswered_request_count_ = 0;
+  int unstored_batch_count_ = 0;
+  bool has_peer_answered_ = false;
+  bool has_last_batch_ = false;
+  std::optional<TaskScope> attempt_scope_;
   OwnedTimer timer_;
 };
 

@@ -7,7 +7,7 @@
 namespace epochgraph::storage {
 namespace {
 
-// Each session may buffer a window of batches and delays garbage collection.
+// Each session may buffer a batch and delays garbage collection.
 constexpr std::size_t kMaxSessionsPerReplica = 8;
 
 }  // namespace
@@ -20,7 +20,7 @@ TransferSource::TransferSource(StorageContext& context, const ReplicaSet& replic
 TransferSource::Session* TransferSource::start_session(ServerId sender,
                                                        const TransferRequest& request) {
   const auto entry = replica_set_.get_replicas().find(request.partition);
-  if (request.section_count != 0 || entry == replica_set_.get_replicas().end() ||
+  if (request.batch_number != 0 || entry == replica_set_.get_replicas().end() ||
       sessions_.size() >= kMaxSessionsPerReplica * replica_set_.get_replicas().size()) {
     return nullptr;
   }
@@ -32,83 +32,54 @@ TransferSource::Session* TransferSource::start_session(ServerId sender,
       replica->find_retained_epoch(std::max(preferred_epoch, request.min_epoch)).position;
   if (position.epoch < request.min_epoch) return nullptr;
 
-  Session session{
-      sender,
-      EpochPin(replica, position.epoch),
-      {request.transfer_id, position, replica->get_applied_epoch(), replica->get_graph_bytes()}};
-  return &sessions_.emplace(request.transfer_id, std::move(session)).first->second;
-}
-
-bool TransferSource::start_section(Session& session, const TransferRequest& request) {
-  const Replica& replica = session.pin.get_replica();
-  const Epoch epoch = request.min_epoch;
-  if (request.batch_number != 0 || request.section_index >= request.section_count ||
-      request.section_count > CheckpointSection::kMaxCount ||
-      epoch < session.offer.position.epoch || replica.is_dropped() ||
-      replica.find_retained_epoch(epoch).position.epoch != epoch) {
-    return false;
-  }
-  session.section_index = request.section_index;
+  Session& session = sessions_[request.transfer_id];
+  session.receiver = sender;
+  session.position = position;
   session.producer = std::make_unique<BatchProducer>(
-      context_.loop, rate_limiter_,
-      EpochPin(replica_set_.get_replicas().at(replica.get_id()), epoch),
-      make_checkpoint_slice_writer(
-          replica, epoch, CheckpointSection{request.section_index, request.section_count}));
-  session.unacknowledged_batches.clear();
-  session.produced_count = session.end_batch_number = 0;
-  return true;
+      context_.loop, rate_limiter_, EpochPin(replica, position.epoch),
+      make_checkpoint_slice_writer(*replica, position.epoch));
+  return &session;
 }
 
 void TransferSource::handle_request(ServerId sender, const TransferRequest& request) {
   const auto entry = sessions_.find(request.transfer_id);
   Session* session = entry != sessions_.end() ? &entry->second : start_session(sender, request);
-  const bool has_section = request.section_count != 0;
-  if (session == nullptr || (has_section && session->section_index < request.section_index &&
-                             !start_section(*session, request))) {
+  if (session == nullptr) {
     context_.messenger.send_message(sender, TransferRefusal{request.transfer_id});
     return;
   }
   session->last_request_time = context_.loop.get_time();
-  if (!has_section || request.is_batch_missing)
-    context_.messenger.send_message(sender, session->offer);
-  if (!has_section || session->section_index != request.section_index) return;
-  std::map<std::uint64_t, std::string>& batches = session->unacknowledged_batches;
-  batches.erase(batches.begin(), batches.lower_bound(request.batch_number));
-  // On a slow link the batch may still be on its way.
-  if (request.is_batch_missing && batches.contains(request.batch_number) &&
-      context_.messenger.get_network().get_queued_bytes(sender) <=
-          batches.begin()->second.size() / 2) {
-    send_batch(*session, request.batch_number);
+  if (session->producer && session->producer->is_producing()) {
+    context_.messenger.send_message(sender, TransferPending{request.transfer_id});
+  } else if (session->produced_count > 0 && request.batch_number == session->produced_count - 1) {
+    // On a slow link the batch may still be on its way.
+    if (request.is_receiving || context_.messenger.get_network().get_queued_bytes(sender) >
+                                    session->last_batch.size() / 2) {
+      context_.messenger.send_message(sender, TransferPending{request.transfer_id});
+    } else {
+      send_last_batch(request.transfer_id, *session);
+    }
+  } else if (request.batch_number == session->produced_count && session->producer) {
+    session->producer->produce_batch(
+        [this, session, transfer_id = request.transfer_id](std::string batch, bool is_last) {
+          ++session->produced_count;
+          session->last_batch = std::move(batch);
+          if (is_last) session->producer.reset();
+          send_last_batch(transfer_id, *session);
+        });
   }
-  session->end_batch_number = std::max(session->end_batch_number, request.end_batch_number);
-  fill_window(*session);
 }
 
-void TransferSource::fill_window(Session& session) {
-  if (!session.producer || session.producer->is_producing() ||
-      session.produced_count >= session.end_batch_number ||
-      session.unacknowledged_batches.size() >= kTransferWindowSize) {
-    return;
-  }
-  session.producer->produce_batch([this, &session](std::string batch, bool is_last) {
-    session.unacknowledged_batches[session.produced_count++] = std::move(batch);
-    if (is_last) session.producer.reset();
-    send_batch(session, session.produced_count - 1);
-    fill_window(session);
-  });
-}
-
-void TransferSource::send_batch(const Session& session, std::uint64_t batch_number) {
-  const std::string& bytes = session.unacknowledged_batches.at(batch_number);
+void TransferSource::send_last_batch(std::uint64_t transfer_id, const Session& session) {
+  const std::string& bytes = session.last_batch;
   context_.metrics.transfer_sent_bytes += bytes.size();
-  context_.messenger.send_message(
-      session.receiver,
-      TransferBatch{.transfer_id = session.offer.transfer_id,
-                    .section_index = session.section_index.value(),
-                    .batch_number = batch_number,
-                    .is_last = !session.producer && batch_number + 1 == session.produced_count,
-                    .checksum = XXH3_64bits(bytes.data(), bytes.size()),
-                    .bytes = bytes});
+  context_.messenger.send_message(session.receiver,
+                                  TransferBatch{.transfer_id = transfer_id,
+                                                .batch_number = session.produced_count - 1,
+                                                .position = session.position,
+                                                .is_last = session.producer == nullptr,
+                                                .checksum = XXH3_64bits(bytes.data(), bytes.size()),
+                                                .bytes = bytes});
 }
 
 void TransferSource::expire_sessions() {

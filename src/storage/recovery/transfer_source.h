@@ -25,21 +25,16 @@ class TransferSource {
  private:
   struct Session {
     ServerId receiver;
-    EpochPin pin;
-    TransferPending offer;
+    EpochPosition position;
+    std::unique_ptr<BatchProducer> producer;  // Null after the last batch.
     MonotonicTime last_request_time;
-    std::optional<std::uint32_t> section_index;
-    std::unique_ptr<BatchProducer> producer;  // Null after the section's last batch.
-    std::map<std::uint64_t, std::string> unacknowledged_batches;  // By batch number.
     std::uint64_t produced_count = 0;
-    std::uint64_t end_batch_number = 0;
+    std::string last_batch;
   };
 
-  // These return nullptr or false if the request must be refused.
+  // Returns nullptr if the request must be refused.
   Session* start_session(ServerId sender, const TransferRequest& request);
-  bool start_section(Session& session, const TransferRequest& request);
-  void fill_window(Session& session);
-  void send_batch(const Session& session, std::uint64_t batch_number);
+  void send_last_batch(std::uint64_t transfer_id, const Session& session);
 
   StorageContext& context_;
   const ReplicaSet& replica_set_;

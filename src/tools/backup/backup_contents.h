@@ -1,75 +1,71 @@
-// Reads one shard of a backup's files as runs of upserts. It holds the text of every string node id
-// in memory, because edges refer to such nodes by a hash.
+// Reads a backup as a sequence of upserts: all nodes, then all edges. It holds the text of every
+// string node id in memory, because edges refer to such nodes by a hash.
 // Errors are thrown as ErrorException.
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
 #include <absl/functional/function_ref.h>
 
+#include <deque>
+#include <map>
 #include <mutex>
 #include <string>
 
 #include "model/record.h"
 #include "tools/backup/backup_files.h"
-#include "tools/backup/id_text_table.h"
-#include "tools/shard.h"
 
 namespace epochgraph {
 
-struct BackupRun {
-  std::uint64_t first_position = 0;  // Each record of a backup has a position of its own.
+struct BackupRecords {
+  std::uint64_t first_seq = 0;
   std::uint64_t record_count = 0;
   std::string_view records;  // A record sequence.
 };
 
 class BackupContents {
  public:
-  // Reads all files of nodes, and the files of edges of the partitions of `shard`. Applies every
-  // check of a restore to them: checksums, conformance to the schema, sizes, and that each string
-  // endpoint is a node. `manifest` outlives this object.
-  BackupContents(std::string directory, const BackupManifest& manifest, std::size_t thread_count,
-                 Shard shard = {});
+  // Reads all files, and applies every check of a restore to them: checksums, conformance to the
+  // schema, sizes, and that each string endpoint is a node. `manifest` outlives this object.
+  BackupContents(std::string directory, const BackupManifest& manifest, std::size_t thread_count);
 
-  // Of the shard's runs. An entry has one record, unless it is large.
-  std::uint64_t get_record_count() const { return record_count_; }
+  // An entry has one record, unless it is large.
+  std::uint64_t get_record_count() const;
   // An upper bound on the size of a request with a single record.
   std::size_t get_max_request_bytes() const;
-  // The suppression deadlines of all shards, as a record sequence. They are in no run.
-  std::string_view get_suppression_records() const { return suppression_records_; }
 
-  // Calls `consumer` concurrently. The runs do not depend on the thread count.
-  using RunConsumer = absl::FunctionRef<void(std::size_t thread_index, const BackupRun&)>;
-  void produce_runs(RunConsumer consumer) const;
+  // Calls `consumer` concurrently with blocks of a few MiB or of one record, which cover the
+  // records from `first_seq` on. Blocks are taken in seq order, and the first record has seq 1.
+  using BlockConsumer = absl::FunctionRef<void(std::size_t thread_index, const BackupRecords&)>;
+  void produce_records(std::uint64_t first_seq, BlockConsumer consumer) const;
 
  private:
-  // Consecutive pages of one file.
   struct PageTask {
     std::size_t thread_index = 0;
-    std::size_t file_index = 0;
-    std::uint64_t index = 0;  // Among the file's tasks.
-    std::uint64_t first_entry_index = 0;
-    std::uint64_t entry_count = 0;
-    std::vector<StoredPage> pages;
+    ExportSection section = ExportSection::kNodes;
+    std::uint64_t first_entry_index = 0;  // Within the whole backup.
+    StoredPage page;
   };
-  class FileCursor;
   using RecordVisitor = absl::FunctionRef<void(const NodeKey& node_key, const Record& record)>;
 
-  void process_pages(absl::FunctionRef<bool(const BackupFileSummary&)> is_selected,
-                     absl::FunctionRef<void(const PageTask&)> process) const;
+  void process_pages(ExportSection section, absl::FunctionRef<void(const PageTask&)> process) const;
   // Edge records reach `visitor` with their endpoints' ids resolved, and without a key.
   void visit_records(const PageTask& task, RecordVisitor visitor) const;
   void resolve_endpoint(NodeReference& node) const;
-  void verify_pages(const PageTask& task);
+  void verify_page(const PageTask& task);
+  // `entry_index` is at the start or the end of a page.
+  std::uint64_t count_records_before(std::uint64_t entry_index) const;
 
   std::string directory_;
   const BackupManifest& manifest_;
   std::size_t thread_count_;
-  Shard shard_;
   Schema schema_;
-  IdTextTable id_texts_;
   std::mutex mutex_;  // Guards the members below while the constructor fills them.
-  std::uint64_t record_count_ = 0;
+  std::deque<std::string> id_buffers_;
+  absl::flat_hash_map<NodeKey, std::string_view> id_texts_;
+  // By the first entry index of each page with a split entry: records minus entries, of that page
+  // during the verification, and afterwards of all pages up to it.
+  std::map<std::uint64_t, std::uint64_t> extra_record_counts_;
   std::size_t max_record_bytes_ = 0;
-  std::string suppression_records_;
 };
 
 }  // namespace epochgraph

@@ -7,7 +7,6 @@
 #include "base/codec.h"
 #include "base/json_writer.h"
 #include "base/text.h"
-#include "tools/backup/backup_shards.h"
 
 namespace epochgraph {
 namespace {
@@ -16,9 +15,20 @@ constexpr FileFormat kManifestFormat{"EGBACKUP", 1};
 constexpr FileFormat kDataFormat{"EGEXPORT", 1};
 constexpr std::string_view kManifestName = "manifest";
 
+std::string get_manifest_path(const std::string& directory) {
+  return fmt::format("{}/{}", directory, kManifestName);
+}
+
 std::string get_data_path(const std::string& directory, const BackupFileSummary& file) {
   return fmt::format("{}/partition-{:05}.{}", directory, file.partition,
                      file.section == ExportSection::kNodes ? "nodes" : "edges");
+}
+
+bool is_unfinished_backup_file(std::string_view name) {
+  const bool is_temporary = name.ends_with(kTemporaryFileSuffix);
+  if (is_temporary) name.remove_suffix(kTemporaryFileSuffix.size());
+  if (name == kManifestName) return is_temporary;
+  return name.starts_with("partition-") && (name.ends_with(".nodes") || name.ends_with(".edges"));
 }
 
 void add_to_summary(const StoredPage& page, std::string_view chunk, BackupFileSummary& summary) {
@@ -39,16 +49,6 @@ void ManifestExtension::decode(ByteReader& reader) {
   if (reader.is_at_end()) return;
   decode_value(reader, gaps);
   decode_value(reader, continued_entry_counts);
-}
-
-void BackupManifest::add_files(const std::vector<BackupFileSummary>& new_files,
-                               const std::array<std::uint64_t, 2>& continued_entry_counts) {
-  files.insert(files.end(), new_files.begin(), new_files.end());
-  std::ranges::sort(files, {}, [](const BackupFileSummary& file) {
-    return std::pair(file.section, file.partition);
-  });
-  auto& totals = extension.continued_entry_counts;
-  std::ranges::transform(totals, continued_entry_counts, totals.begin(), std::plus());
 }
 
 std::uint64_t BackupManifest::count_entries(ExportSection section) const {
@@ -92,13 +92,6 @@ std::string BackupManifest::format_sources() const {
   return text;
 }
 
-bool is_unfinished_backup_file(std::string_view name) {
-  const bool is_temporary = name.ends_with(kTemporaryFileSuffix);
-  if (is_temporary) name.remove_suffix(kTemporaryFileSuffix.size());
-  if (name == kManifestName) return is_temporary;
-  return name.starts_with("partition-") && (name.ends_with(".nodes") || name.ends_with(".edges"));
-}
-
 void prepare_backup_directory(const std::string& directory) {
   PosixFileSystem file_system;
   get_or_throw(file_system.create_directories(directory));
@@ -114,15 +107,20 @@ void prepare_backup_directory(const std::string& directory) {
 }
 
 void write_backup_manifest(const std::string& directory, const BackupManifest& manifest) {
-  write_backup_value(directory, kManifestName, kManifestFormat, manifest);
+  PosixFileSystem file_system;
+  get_or_throw(write_checked_file(file_system, get_manifest_path(directory), kManifestFormat,
+                                  encode_to_string(manifest)));
 }
 
 BackupManifest read_backup_manifest(const std::string& directory) {
-  auto manifest = read_backup_value<BackupManifest>(directory, kManifestName, kManifestFormat);
-  if (!manifest) manifest = merge_shard_manifests(directory);
-  if (manifest) return *std::move(manifest);
-  throw_error(ErrorCode::kNotFound, "{} has no manifest: it is no backup, or an unfinished one",
-              directory);
+  PosixFileSystem file_system;
+  const Result<std::string> bytes =
+      read_checked_file(file_system, get_manifest_path(directory), kManifestFormat);
+  if (!bytes && bytes.get_error().code == ErrorCode::kNotFound) {
+    throw_error(ErrorCode::kNotFound, "{} has no manifest: it is no backup, or an unfinished one",
+                directory);
+  }
+  return get_or_throw(decode_from_string<BackupManifest>(get_or_throw(bytes)));
 }
 
 std::string StoredPage::decompress_entries() const {
@@ -170,15 +168,13 @@ BackupFileReader::BackupFileReader(const std::string& directory,
 
 std::optional<StoredPage> BackupFileReader::read_page() {
   const std::optional<std::string> chunk = get_or_throw(file_->read_chunk());
-  if (chunk) {
-    StoredPage page = get_or_throw(decode_from_string<StoredPage>(*chunk));
-    add_to_summary(page, *chunk, summary_);
-    if (std::max(page.entry_count, summary_.entry_count) <= expected_summary_.entry_count)
-      return page;
-  } else if (summary_ == expected_summary_) {
-    return std::nullopt;
+  if (!chunk) {
+    if (summary_ == expected_summary_) return std::nullopt;
+    throw_error(ErrorCode::kDataLoss, "{}: the contents differ from those in the manifest", path_);
   }
-  throw_error(ErrorCode::kDataLoss, "{}: the contents differ from those in the manifest", path_);
+  StoredPage page = get_or_throw(decode_from_string<StoredPage>(*chunk));
+  add_to_summary(page, *chunk, summary_);
+  return page;
 }
 
 }  // namespace epochgraph

@@ -11,7 +11,6 @@
 #include <vector>
 
 #include "api/http/restore_messages.h"
-#include "base/codec.h"
 #include "io/posix_file_system.h"
 #include "model/export_format.h"
 #include "rpc/gateway_messages.h"
@@ -57,8 +56,6 @@ struct BackupManifest {
   std::vector<SavedSource> sources;
   ManifestExtension extension;
 
-  void add_files(const std::vector<BackupFileSummary>& new_files,
-                 const std::array<std::uint64_t, 2>& continued_entry_counts);
   std::uint64_t count_entries(ExportSection section) const;
   std::uint64_t count_entries() const;
   // Such as "epoch 7 (time), 3 nodes, 2 edges, 0.1 MiB".
@@ -69,26 +66,6 @@ struct BackupManifest {
   std::string format_sources() const;
 };
 
-template <typename Value>
-void write_backup_value(std::string_view directory, std::string_view name, const FileFormat& format,
-                        const Value& value) {
-  PosixFileSystem file_system;
-  get_or_throw(write_checked_file(file_system, fmt::format("{}/{}", directory, name), format,
-                                  encode_to_string(value)));
-}
-
-// Returns nullopt if the file does not exist.
-template <typename Value>
-std::optional<Value> read_backup_value(std::string_view directory, std::string_view name,
-                                       const FileFormat& format) {
-  PosixFileSystem file_system;
-  const Result<std::string> bytes =
-      read_checked_file(file_system, fmt::format("{}/{}", directory, name), format);
-  if (!bytes && bytes.get_error().code == ErrorCode::kNotFound) return std::nullopt;
-  return get_or_throw(decode_from_string<Value>(get_or_throw(bytes)));
-}
-
-bool is_unfinished_backup_file(std::string_view name);
 // Creates `directory`. Fails if it holds anything but the files of an unfinished backup, which it
 // removes.
 void prepare_backup_directory(const std::string& directory);

@@ -77,12 +77,11 @@ BackupManifest fetch_closed_snapshot(ApiClient& client, Duration retry_duration)
   }
 }
 
-BackupLease::BackupLease(const ClientOptions& options, Epoch epoch,
-                         const std::vector<PartitionId>& partitions)
-    : client_(options),
-      lease_id_(generate_lease_id()),
-      epoch_(epoch),
-      partitions_(partitions.begin(), partitions.end()) {
+BackupLease::BackupLease(const ClientOptions& options, Epoch epoch, std::uint32_t partition_count)
+    : client_(options), lease_id_(generate_lease_id()), epoch_(epoch) {
+  for (PartitionId partition; partition.value < partition_count; ++partition) {
+    partitions_.insert(partition);
+  }
   get_or_throw(send_lease());
   renewal_thread_ = std::jthread([this](const std::stop_token& stop_token) {
     while (!stop_token.stop_requested()) {

@@ -20,8 +20,7 @@ BackupManifest fetch_closed_snapshot(ApiClient& client, Duration retry_duration)
 // Renews a lease on `epoch` from a thread of its own, for as long as it exists.
 class BackupLease {
  public:
-  BackupLease(const ClientOptions& options, Epoch epoch,
-              const std::vector<PartitionId>& partitions);
+  BackupLease(const ClientOptions& options, Epoch epoch, std::uint32_t partition_count);
   ~BackupLease();
 
   // Lets the partition collect its garbage again. Threads: any.

@@ -42,7 +42,6 @@ class CsvEventMapping {
     bool is_key = false;
     std::size_t max_text_bytes = 0;
     CsvValueFormat format;
-    bool is_order_property = false;
   };
 
   void plan_event_fields();

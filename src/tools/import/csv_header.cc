@@ -136,7 +136,7 @@ std::size_t CsvHeader::count_key_columns(const std::vector<CsvColumn>& columns) 
       });
 }
 
-void CsvHeader::check_columns(std::uint64_t line) {
+void CsvHeader::check_columns(std::uint64_t line) const {
   for (std::size_t index = 0; index < columns_.size(); ++index) {
     const CsvColumn& column = columns_[index];
     if (!column.name.empty() && find_column(column.name) != index) {
@@ -144,9 +144,7 @@ void CsvHeader::check_columns(std::uint64_t line) {
     }
     if (!column.name.empty() || column.is_skipped || column.header.empty()) continue;
     std::vector<std::string> names;
-    for (const PropertyDefinition& target : targets_) {
-      if (!target.is_hidden()) names.push_back(target.name);
-    }
+    for (const PropertyDefinition& target : targets_) names.push_back(target.name);
     if (!column.selecting_rules.empty()) {
       const std::string& target = options_.column_rules[column.selecting_rules.front()].target;
       throw_at(line, index,
@@ -161,18 +159,6 @@ void CsvHeader::check_columns(std::uint64_t line) {
             "{} has no such property, only {}; rename the column with --column FILE_COLUMN=NAME, "
             "or skip it with --column FILE_COLUMN=",
             source_.name, fmt::join(names, ", ")));
-  }
-  for (const PropertyDefinition& target : targets_) {
-    if (target.merge_rule != MergeRule::kLatestBy || !find_column(target.name)) continue;
-    const std::string& name = targets_[key_count_ + target.order_property.value].name;
-    const std::optional<std::size_t> column_index = find_column(name);
-    if (!column_index) {
-      throw_at(
-          line, std::nullopt,
-          fmt::format("the header lacks the column {}, which the latest_by rule of {} requires",
-                      quote_text(name), quote_text(target.name)));
-    }
-    order_columns_.push_back(*column_index);
   }
   if (edge_type_ != nullptr && edge_type_->ttl) {
     const std::string& name = edge_type_->properties[edge_type_->ttl->property.value].name;
@@ -208,7 +194,6 @@ void CsvHeader::check_key_columns(std::uint64_t line) const {
 }
 
 std::optional<std::size_t> CsvHeader::find_column(std::string_view target_name) const {
-  if (target_name.empty()) return std::nullopt;  // A hidden property.
   auto column = std::ranges::find(columns_, target_name, &CsvColumn::name);
   if (column == columns_.end()) {
     column = std::ranges::find(columns_, target_name, &CsvColumn::second_name);

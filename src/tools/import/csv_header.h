@@ -53,8 +53,6 @@ class CsvHeader {
   std::size_t get_key_count() const { return key_count_; }
   const std::vector<CsvColumn>& get_columns() const { return columns_; }
   std::optional<std::size_t> find_column(std::string_view target_name) const;
-  // The columns that the latest_by rules of other columns name. They must have a value.
-  const std::vector<std::size_t>& get_order_columns() const { return order_columns_; }
 
   CsvDialect get_dialect() const { return dialect_; }
   bool is_space_padded() const { return is_space_padded_; }
@@ -76,7 +74,7 @@ class CsvHeader {
   std::uint64_t find_header(std::string_view file_start);
   std::size_t count_key_columns(const std::vector<CsvColumn>& columns) const;
   void check_key_columns(std::uint64_t line) const;
-  void check_columns(std::uint64_t line);
+  void check_columns(std::uint64_t line) const;
 
   const ImportSource source_;
   const CsvOptions& options_;
@@ -90,7 +88,6 @@ class CsvHeader {
   std::size_t size_ = 0;
   std::size_t skipped_record_count_ = 0;
   std::vector<CsvColumn> columns_;
-  std::vector<std::size_t> order_columns_;
   std::string first_key_header_;  // The name in the file of "id" or "from".
 };
 

@@ -170,7 +170,7 @@ void ImportFiles::add_file(const ImportSource& source, const Schema& schema) {
 }
 
 void ImportFiles::process_blocks(
-    std::size_t group_size, absl::FunctionRef<void(const BlockTask&, std::size_t)> process) const {
+    absl::FunctionRef<void(const BlockTask&, std::size_t)> process) const {
   std::mutex mutex;
   BlockReader reader(*this);
   std::map<std::size_t, std::exception_ptr> failures;  // By block index.
@@ -180,16 +180,11 @@ void ImportFiles::process_blocks(
     try {
       while (true) {
         lock.lock();
-        std::vector<BlockTask> tasks;
-        while (failures.empty() && tasks.size() < group_size) {
-          block_index = reader.get_next_index();
-          std::optional<BlockTask> task = reader.read_block();
-          if (!task) break;
-          tasks.push_back(*std::move(task));
-        }
-        if (tasks.empty()) return;
+        block_index = reader.get_next_index();
+        const std::optional<BlockTask> task = failures.empty() ? reader.read_block() : std::nullopt;
+        if (!task) return;
         lock.unlock();
-        for (const BlockTask& task : tasks) process(task, thread_index);
+        process(*task, thread_index);
       }
     } catch (const std::exception&) {
       if (!lock.owns_lock()) lock.lock();
@@ -211,7 +206,7 @@ void ImportFiles::validate_rows() {
   ProgressBar progress("Validating", total_bytes);
   std::mutex mutex;
   std::vector<std::string> buffers(thread_count_);
-  process_blocks(1, [&](const BlockTask& task, std::size_t thread_index) {
+  process_blocks([&](const BlockTask& task, std::size_t thread_index) {
     std::string& events = buffers[thread_index];
     events.clear();
     BlockSummary summary{task.file_index};
@@ -264,35 +259,16 @@ NumberedRows ImportFiles::describe_numbered_rows() const {
   return rows;
 }
 
-std::optional<std::string> ImportFiles::find_summed_property() const {
-  for (const CsvEventMapping& mapping : mappings_) {
-    for (const PropertyDefinition& target : mapping.get_header().get_targets()) {
-      if (target.merge_rule == MergeRule::kSum && mapping.get_header().find_column(target.name))
-        return target.name;
-    }
-  }
-  return std::nullopt;
-}
-
 std::string ImportFiles::compute_fingerprint() const {
-  return hash_blocks({static_cast<std::uint64_t>(first_row_number_)});
-}
-
-std::optional<std::string> ImportFiles::compute_legacy_fingerprint() const {
-  return first_row_number_ == 1 ? std::optional(hash_blocks({})) : std::nullopt;
-}
-
-std::string ImportFiles::hash_blocks(std::vector<std::uint64_t> prefix) const {
-  std::vector<std::uint64_t> hashes = std::move(prefix);
+  std::vector<std::uint64_t> hashes{static_cast<std::uint64_t>(first_row_number_)};
   for (const BlockSummary& block : blocks_) hashes.push_back(block.event_hash);
   return fmt::format("{:016x}", XXH3_64bits(hashes.data(), hashes.size() * sizeof(std::uint64_t)));
 }
 
 void ImportFiles::produce_events(std::uint64_t first_seq,
-                                 absl::FunctionRef<void(const ImportedEvents&)> consumer,
-                                 std::size_t group_size) const {
+                                 absl::FunctionRef<void(const ImportedEvents&)> consumer) const {
   std::vector<std::string> buffers(thread_count_);
-  process_blocks(group_size, [&](const BlockTask& task, std::size_t thread_index) {
+  process_blocks([&](const BlockTask& task, std::size_t thread_index) {
     if (task.index >= blocks_.size() || blocks_[task.index].file_index != task.file_index ||
         blocks_[task.index].text_hash != hash_bytes(task.block.text)) {
       throw_error(ErrorCode::kInvalidRequest, "{} changed after it was validated",
@@ -304,11 +280,7 @@ void ImportFiles::produce_events(std::uint64_t first_seq,
     events.clear();
     mappings_[task.file_index].convert_block(task.block, block.first_seq,
                                              first_row_number_ + block.row_offset, events);
-    const BlockSummary& last_block =
-        blocks_[std::min(blocks_.size(), (task.index / group_size + 1) * group_size) - 1];
-    const std::uint64_t end_seq = block.first_seq + block.row_count;
-    consumer({thread_index, events, end_seq - 1, block.row_count,
-              end_seq == last_block.first_seq + last_block.row_count});
+    consumer({thread_index, events, block.first_seq + block.row_count - 1, block.row_count});
   });
 }
 

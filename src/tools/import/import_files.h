@@ -20,7 +20,6 @@ struct ImportedEvents {
   std::string_view lines;
   std::uint64_t last_seq = 0;
   std::uint64_t event_count = 0;
-  bool is_last_of_group = true;
 };
 
 // The rows whose ids are row numbers.
@@ -42,9 +41,6 @@ class ImportFiles {
   ImportFiles(const std::vector<ImportSource>& sources, const Schema& schema,
               const CsvOptions& options, std::size_t thread_count);
 
-  std::size_t get_thread_count() const { return thread_count_; }
-  // The name of a property with the rule `sum` that a column adds to, if there is one.
-  std::optional<std::string> find_summed_property() const;
   void validate_rows();
 
   // The methods below require validate_rows.
@@ -53,13 +49,10 @@ class ImportFiles {
   void set_first_row_number(std::int64_t number) { first_row_number_ = number; }
   // Equal for two imports exactly if they produce the same events from the same blocks.
   std::string compute_fingerprint() const;
-  // That of version 0.1.0 for the same events. It is unknown unless rows are numbered from 1.
-  std::optional<std::string> compute_legacy_fingerprint() const;
   // Calls `consumer` concurrently for each block with an event at or after `first_seq`. Calls
-  // begin in seq order, except that one thread gets each group of `group_size` consecutive blocks.
+  // begin in seq order.
   void produce_events(std::uint64_t first_seq,
-                      absl::FunctionRef<void(const ImportedEvents&)> consumer,
-                      std::size_t group_size = 1) const;
+                      absl::FunctionRef<void(const ImportedEvents&)> consumer) const;
 
  private:
   struct BlockSummary {
@@ -74,11 +67,9 @@ class ImportFiles {
   struct BlockTask;
   class BlockReader;
 
-  std::string hash_blocks(std::vector<std::uint64_t> prefix) const;
   void add_source(ImportSource source, const Schema& schema);
   void add_file(const ImportSource& source, const Schema& schema);
   void process_blocks(
-      std::size_t group_size,
       absl::FunctionRef<void(const BlockTask&, std::size_t thread_index)> process) const;
 
   std::vector<ImportSource> sources_;

@@ -43,9 +43,7 @@ class ImportFilesTest : public testing::Test {
   }
 
   const Schema schema_ = *parse_schema_json(R"({
-      "nodes": {"Card": {"id": "string", "props": {"full_name": "string", "limit": "int"}},
-                "User": {"id": "int", "props": {"version": "int", "email": "string"},
-                         "merge": {"email": {"latest_by": "version"}}}},
+      "nodes": {"Card": {"id": "string", "props": {"full_name": "string", "limit": "int"}}},
       "edges": {"LINK": {"endpoints": [["Card", "Card"]]},
                 "SENT": {"endpoints": [["Card", "Card"]], "id": "int", "props": {"at": "timestamp"},
                          "ttl": {"property": "at", "duration": "P1D"}}}})");
@@ -53,31 +51,6 @@ class ImportFilesTest : public testing::Test {
   CsvOptions options_;
   std::string fingerprint_;
 };
-
-TEST_F(ImportFilesTest, LatestByColumnNeedsAValueOfItsOrderProperty) {
-  const auto convert_users = [&](std::string_view text) {
-    return convert_files({{directory_.write_file("u.csv", text), "User"}});
-  };
-  EXPECT_THAT(convert_users("id,email,version,\n1,a,2,\n"), HasSubstr(R"("email":"a")"));
-  EXPECT_THAT(convert_users("id,version\n1,\n"), HasSubstr(R"("props":{"version":null})"));
-  EXPECT_THAT(convert_users("id,email\n1,a\n"), HasSubstr(R"(lacks the column "version")"));
-  EXPECT_THAT(convert_users("id,email,version\n1,a,2\n2,b,\n"),
-              testing::AllOf(HasSubstr("line 3"), HasSubstr("latest_by")));
-}
-
-TEST_F(ImportFilesTest, GroupOfBlocksEndsAtItsLastBlockWithRows) {
-  const std::string empty_rows(5 << 19, '\n');
-  ImportFiles files(
-      {{directory_.write_file("a.csv", "id\na\n" + empty_rows + "b\n" + empty_rows), "Card"}},
-      schema_, options_, 1);
-  files.validate_rows();
-  std::vector<std::uint64_t> group_ends;
-  const auto record_end = [&](const ImportedEvents& events) {
-    if (events.is_last_of_group) group_ends.push_back(events.last_seq);
-  };
-  files.produce_events(1, record_end, 2);
-  EXPECT_THAT(group_ends, testing::ElementsAre(1, 2));
-}
 
 TEST_F(ImportFilesTest, SavedVariantsGiveTheEventsOfTheCleanFile) {
   const std::string expected = convert_nodes("id,full_name,limit\na,\"x, y\",1\nb,\"\",\n");

@@ -25,15 +25,6 @@ constexpr std::size_t kMaxHashCount = 32;
 constexpr std::uint64_t kAnnouncedSeq = 1;
 constexpr std::uint64_t kConfirmedSeq = 2;
 
-bool is_legacy_import(std::string_view stream) {
-  return stream.starts_with(kStreamPrefix) && !stream.starts_with(kReservationPrefix) &&
-         stream.find(kRunInfix) == std::string_view::npos;
-}
-
-std::string format_shard_stream(const ImportFiles& files) {
-  return format_import_stream(files.compute_fingerprint() + "-shard", 1);
-}
-
 bool have_common_hash(const std::vector<std::uint32_t>& left,
                       const std::vector<std::uint32_t>& right) {
   return std::ranges::find_first_of(left, right) != left.end();
@@ -60,25 +51,6 @@ struct ImportStreams::Reservation {
     return std::string(kReservationPrefix) + absl::WebSafeBase64Escape(encode_to_string(*this));
   }
 };
-
-std::string format_import_stream(std::string_view fingerprint, int run) {
-  return fmt::format("{}{}{}{}", kStreamPrefix, fingerprint, kRunInfix, run);
-}
-
-ImportStreams::Reservation ImportStreams::make_reservation(const NumberedRows& rows,
-                                                           std::int64_t first_number) {
-  Reservation reservation{first_number, rows.number_count, rows.content_hash, rows.type_hashes};
-  if (reservation.type_hashes.size() > kMaxHashCount) reservation.type_hashes.clear();
-  for (const NumberedRows::SampledRow& row : rows.sampled_rows) {
-    if (reservation.row_hashes.size() < kMaxHashCount) reservation.row_hashes.push_back(row.hash);
-  }
-  return reservation;
-}
-
-StreamPosition ImportStreams::make_confirmed_reservation(const NumberedRows& rows,
-                                                         std::int64_t first_number) {
-  return {make_reservation(rows, first_number).format_stream_name(), kConfirmedSeq};
-}
 
 ImportStreams::ImportStreams(ApiClient& client, Duration retry_duration)
     : client_(client), retry_duration_(retry_duration) {
@@ -128,63 +100,20 @@ void ImportStreams::refuse_live_streams() const {
   }
 }
 
-std::string ImportStreams::find_run_stream(const ImportFiles& files, int run) const {
-  if (run == 1 && streams_.contains(format_shard_stream(files))) return format_shard_stream(files);
-  if (const std::optional<std::string> fingerprint = files.compute_legacy_fingerprint()) {
-    std::string stream = fmt::format("{}{}-{}", kStreamPrefix, *fingerprint, run);
-    if (streams_.contains(stream)) return stream;
-  }
-  return format_import_stream(files.compute_fingerprint(), run);
-}
-
-bool ImportStreams::has_later_write(const std::string& stream) const {
-  return std::ranges::any_of(streams_, [&](const auto& other) {
-    return other.first != stream && !other.first.starts_with(kReservationPrefix) &&
-           other.second.idle_ms <= streams_.at(stream).idle_ms;
-  });
-}
-
-// That version may have made other events of the same files.
-void ImportStreams::refuse_legacy_imports(const std::string& summed_property) const {
-  for (const auto& [name, state] : streams_) {
-    if (!is_legacy_import(name)) continue;
-    throw_error(kInvalid,
-                "the files add to the sum {}, and the import {} of version 0.1.0 may have loaded "
-                "them; pass --run 1 if it has not",
-                quote_text(summed_property), quote_text(name));
-  }
-}
-
-std::optional<std::string> ImportStreams::choose_stream(const ImportFiles& files,
-                                                        std::optional<int> requested_run) const {
-  int last_run = 0;
-  while (streams_.contains(find_run_stream(files, last_run + 1))) ++last_run;
-  const std::string last_stream = find_run_stream(files, last_run);
-  const bool is_interrupted = last_run > 0 && last_stream != format_shard_stream(files) &&
-                              get_accepted_seq(last_stream) < files.get_row_count();
-  const int max_run = is_interrupted ? last_run : last_run + 1;
-  const std::optional<std::string> summed_property = files.find_summed_property();
-  int run = requested_run.value_or(max_run);
-  if (run > max_run)
-    throw_error(kInvalid, "--run is {}, but run {} of these files is not complete", run, max_run);
-  if (!requested_run && last_run == 0) {
-    if (summed_property) refuse_legacy_imports(*summed_property);
-  } else if (!requested_run && !is_interrupted) {
-    if (summed_property) {
-      fmt::print(
-          stderr,
-          "note: these files are already imported; pass --run {} to add them to the sum {} again\n",
-          max_run, quote_text(*summed_property));
-    }
-    if (summed_property || !has_later_write(last_stream)) run = last_run;
-  }
-  std::string stream = find_run_stream(files, run);
-  if (stream == format_shard_stream(files)) return std::nullopt;
-  return stream;
-}
-
-void ImportStreams::record_shard_files(const ImportFiles& files) {
-  if (files.find_summed_property()) append_noop(format_shard_stream(files), 1);
+std::string ImportStreams::choose_stream(const ImportFiles& files) const {
+  const auto make_name = [fingerprint = files.compute_fingerprint()](int run) {
+    return fmt::format("{}{}{}{}", kStreamPrefix, fingerprint, kRunInfix, run);
+  };
+  int run = 1;
+  while (streams_.contains(make_name(run + 1))) ++run;
+  const auto previous = streams_.find(make_name(run));
+  const bool is_superseded =
+      previous != streams_.end() && previous->second.accepted_seq == files.get_row_count() &&
+      std::ranges::any_of(streams_, [&](const auto& stream) {
+        return stream.first != previous->first && !stream.first.starts_with(kReservationPrefix) &&
+               stream.second.idle_ms <= previous->second.idle_ms;
+      });
+  return make_name(is_superseded ? run + 1 : run);
 }
 
 std::uint64_t ImportStreams::get_accepted_seq(const std::string& stream) const {
@@ -234,7 +163,8 @@ std::int64_t ImportStreams::choose_first_number(const NumberedRows& rows,
     }
   }
   for (const auto& [name, state] : streams_) {
-    if (confirmed.empty() && is_legacy_import(name)) {
+    if (confirmed.empty() && name.starts_with(kStreamPrefix) &&
+        !name.starts_with(kReservationPrefix) && name.find(kRunInfix) == std::string::npos) {
       throw_error(kInvalid,
                   "the earlier import {} did not record its row numbers; pass a --first-row-number "
                   "above the ids that the edges already have",
@@ -246,7 +176,11 @@ std::int64_t ImportStreams::choose_first_number(const NumberedRows& rows,
 
 std::int64_t ImportStreams::reserve_row_numbers(const NumberedRows& rows,
                                                 std::optional<std::int64_t> requested_number) {
-  Reservation own = make_reservation(rows, 0);
+  Reservation own{0, rows.number_count, rows.content_hash, rows.type_hashes};
+  if (own.type_hashes.size() > kMaxHashCount) own.type_hashes.clear();
+  for (const NumberedRows::SampledRow& row : rows.sampled_rows) {
+    if (own.row_hashes.size() < kMaxHashCount) own.row_hashes.push_back(row.hash);
+  }
   const auto is_overlapping = [&](const Reservation& other) {
     return other.content_hash != own.content_hash && own.has_common_type(other) &&
            other.first_number < own.get_end_number() && own.first_number < other.get_end_number();

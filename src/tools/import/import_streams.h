@@ -10,20 +10,13 @@
 #include <optional>
 #include <string>
 
-#include "rpc/gateway_messages.h"
 #include "tools/api_client.h"
 #include "tools/import/import_files.h"
 
 namespace epochgraph {
 
-std::string format_import_stream(std::string_view fingerprint, int run);
-
 class ImportStreams {
  public:
-  // The stream position that records the numbers of `rows` as reserved.
-  static StreamPosition make_confirmed_reservation(const NumberedRows& rows,
-                                                   std::int64_t first_number);
-
   // Fetches the streams. `client` outlives this object.
   ImportStreams(ApiClient& client, Duration retry_duration);
 
@@ -34,12 +27,8 @@ class ImportStreams {
   std::int64_t reserve_row_numbers(const NumberedRows& rows,
                                    std::optional<std::int64_t> requested_number);
   // Continues the last import of the same contents. If that one is complete and another stream has
-  // written since, its rows may have been changed, so they are loaded again as the next run. Files
-  // that add to a sum need `requested_run` for that. Nullopt if a shard has loaded them.
-  std::optional<std::string> choose_stream(const ImportFiles& files,
-                                           std::optional<int> requested_run) const;
-  // Records the files of a shard, whose load is not named after them, if they add to a sum.
-  void record_shard_files(const ImportFiles& files);
+  // written since, its rows may have been changed, so they are loaded again as a new stream.
+  std::string choose_stream(const ImportFiles& files) const;
   std::uint64_t get_accepted_seq(const std::string& stream) const;
 
  private:
@@ -49,10 +38,6 @@ class ImportStreams {
   };
   struct Reservation;
 
-  static Reservation make_reservation(const NumberedRows& rows, std::int64_t first_number);
-  std::string find_run_stream(const ImportFiles& files, int run) const;
-  bool has_later_write(const std::string& stream) const;
-  void refuse_legacy_imports(const std::string& summed_property) const;
   void fetch_streams();
   void fetch_all_streams(const std::string& prefix);
   // Returns the number of listed streams.

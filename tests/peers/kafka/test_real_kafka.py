@@ -226,22 +226,6 @@ def test_backfill_orders_mapped_tombstones_across_partitions(kafka, source, topi
     assert fetch_person_ids(source.client) == list(range(-1, 100))
 
 
-def test_gateways_share_a_topic_with_suppressed_deletes(kafka, source, topic):
-    kafka.create_topic(topic, 6)
-    records = [{"key": f"edge-{index}", "value": {"person": index}} for index in range(5000)]
-    records += [{"key": str(index), "value": None} for index in range(100, 5000)]
-    edge = upsert_edge("KNOWS", ("Person", "value.person"), ("Person", -1))
-    delete = {**delete_node(("Person", "toInteger(key)")), "suppress_for": "P30D"}
-    source.put_definition(
-        mapping=[{"when": "value IS NOT NULL", **edge}, {"when": "value IS NULL", **delete}]
-    )
-    source.wait_for_status(
-        lambda status: len({entry["node"] for entry in status["partitions"]}) == 2, "2 consumers"
-    )
-    assert source.wait_for_offsets(kafka.produce_records(topic, records))["quarantined_count"] == 0
-    assert fetch_person_ids(source.client) == list(range(-1, 100))
-
-
 def test_retention_passes_a_partition_at_offset_zero(kafka, source, topic):
     kafka.create_topic(topic, config={"retention.ms": 1})
     source.put_definition()

@@ -1,0 +1,84 @@
+#include "query/coordinator/traversal.h"
+
+#include <algorithm>
+
+namespace epochgraph {
+namespace {
+
+// The (type, from, to) combinations that a link may match.
+std::set<std::tuple<EdgeTypeId, LabelId, LabelId>> list_edge_shapes(const Schema& schema,
+                                                                    const Link& link) {
+  std::set<std::tuple<EdgeTypeId, LabelId, LabelId>> shapes;
+  for (const AdjacencyAccess& list : list_adjacencies(schema, {&link})) {
+    const AdjacencyKey& key = list.key;
+    const LabelId source_label = list.source_label;
+    const bool is_outgoing = key.direction == EdgeDirection::kOutgoing;
+    shapes.emplace(key.edge_type, is_outgoing ? source_label : key.neighbor_label,
+                   is_outgoing ? key.neighbor_label : source_label);
+  }
+  return shapes;
+}
+
+}  // namespace
+
+std::vector<AdjacencyAccess> list_adjacencies(const Schema& schema, const Traversal& traversal) {
+  const EdgePattern& edge = *traversal.link->edge;
+  std::vector<AdjacencyAccess> lists;
+  const auto add_list = [&](EdgeTypeId type, EdgeDirection direction, LabelId source,
+                            LabelId target) {
+    const bool points_right = (direction == EdgeDirection::kOutgoing) != traversal.is_reversed;
+    if (edge.direction ==
+        (points_right ? PatternDirection::kIncoming : PatternDirection::kOutgoing)) {
+      return;
+    }
+    if (edge.variable_length ||
+        (std::ranges::binary_search(traversal.get_source().labels, source) &&
+         std::ranges::binary_search(traversal.get_target().labels, target))) {
+      lists.push_back({source, {type, direction, target}});
+    }
+  };
+  for (const EdgeTypeId type : edge.edge_types) {
+    for (const auto& [from, to] : schema.get_edge_type(type).endpoints) {
+      add_list(type, EdgeDirection::kOutgoing, from, to);
+      add_list(type, EdgeDirection::kIncoming, to, from);
+    }
+  }
+  return lists;
+}
+
+bool may_match_same_edge(const Schema& schema, const Link& first, const Link& second) {
+  const auto first_shapes = list_edge_shapes(schema, first);
+  return std::ranges::any_of(list_edge_shapes(schema, second),
+                             [&](const auto& shape) { return first_shapes.contains(shape); });
+}
+
+Slot add_degree_operator(PlanBuilder& builder, const Traversal& traversal, Slot node) {
+  const Slot degree = builder.add_slot("degree");
+  builder.add_remote_operator(
+      DegreeOperator{node, degree, list_adjacencies(builder.get_schema(), traversal)});
+  return degree;
+}
+
+PlanExpression test_neighbor_list(Slot node, Slot neighbors) {
+  return make_operation(
+      Opcode::kOr, make_unary(UnaryOperator::kIsNull, make_slot_reference(neighbors)),
+      make_operation(Opcode::kMemberOf, make_slot_reference(node), make_slot_reference(neighbors)));
+}
+
+void add_label_filter(PlanBuilder& builder, const NodePattern& node) {
+  PlanExpression test = make_operation(Opcode::kHasLabel, make_slot_reference(node.variable.value));
+  test.labels = node.labels;
+  builder.add_filter(std::move(test));
+}
+
+void add_path_assignment(PlanBuilder& builder, const PathPattern& path) {
+  if (!path.path_variable) return;
+  PlanExpression value =
+      make_operation(Opcode::kPath, make_slot_reference(path.nodes[0].variable.value));
+  for (const EdgePattern& edge : path.edges) {
+    value.operands.push_back(make_slot_reference(edge.variable.value));
+  }
+  builder.add_operator(AssignOperator{{{path.path_variable->value, std::move(value)}}});
+}
+
+}  // namespace epochgraph
