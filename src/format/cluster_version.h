@@ -11,8 +11,10 @@ using ClusterVersion = std::uint32_t;
 
 // Release 0.1.0, whose log entries, snapshots and catalogs carry no format version.
 inline constexpr ClusterVersion kFirstClusterVersion = 1;
+// The first with the formats of release 0.2.1; release 0.2.0 has the version 2.
+inline constexpr ClusterVersion kThirdClusterVersion = 3;
 // The highest that this build supports, and that of a cluster that it creates.
-inline constexpr ClusterVersion kNewestClusterVersion = 2;
+inline constexpr ClusterVersion kNewestClusterVersion = kThirdClusterVersion;
 
 struct VersionRange {
   ClusterVersion oldest = 0;

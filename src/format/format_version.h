@@ -4,6 +4,7 @@
 // 0x80 0x00, a two-byte varint of zero that ByteWriter never produces, and then its number.
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 
 #include "base/bytes.h"
@@ -19,10 +20,10 @@ void write_format_version(ByteWriter& writer, FormatVersion version);
 FormatVersion read_format_version(ByteReader& reader, FormatVersion newest_version);
 
 // Log entries, sequencer snapshots and catalogs pass between nodes, and share their version.
-inline constexpr FormatVersion kNewestReplicatedFormat = 2;
+inline constexpr FormatVersion kNewestReplicatedFormat = 3;
 // The newest version of these that every node of a cluster at `cluster_version` reads.
 constexpr FormatVersion select_replicated_format(ClusterVersion cluster_version) {
-  return cluster_version == kFirstClusterVersion ? 1 : 2;
+  return std::min(cluster_version, kNewestReplicatedFormat);
 }
 
 }  // namespace epochgraph::format
