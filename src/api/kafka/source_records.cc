@@ -66,8 +66,6 @@ std::string make_progress_key(std::string_view name) {
   return fmt::format("source/progress/{}", name);
 }
 
-std::string make_topic_key(std::string_view name) { return fmt::format("source/topic/{}", name); }
-
 std::string make_binding_key(std::string_view name) {
   return fmt::format("source/binding/{}", name);
 }

@@ -100,8 +100,7 @@ inline constexpr std::string_view kQuarantinePrefix = "source/quarantine/";
 
 std::string make_definition_key(std::string_view name);
 std::string make_progress_key(std::string_view name);
-// These three outlive the source, as its stream positions do.
-std::string make_topic_key(std::string_view name);
+// These two outlive the source, as its stream positions do.
 std::string make_binding_key(std::string_view name);
 std::string make_anchor_key(std::string_view name, std::size_t partition);
 std::string make_quarantine_prefix(std::string_view name);

@@ -1,5 +1,5 @@
 // What the gateway itself knows of sources, which api/kafka consumes: how far each has caught up,
-// which counts toward age_ms, and which streams are theirs.
+// which counts toward age_ms.
 #pragma once
 
 #include <cstdint>
@@ -11,6 +11,7 @@
 #include "base/codec.h"
 #include "gateway/view/freshness_tracker.h"
 #include "gateway/view/metadata_table.h"
+#include "rpc/source_streams.h"
 
 namespace epochgraph {
 
@@ -24,20 +25,10 @@ struct OldestWatermark {
   SourceWatermark watermark;
 };
 
-struct SourceStream {
-  std::string_view source;
-  std::size_t partition = 0;
-};
-
-inline constexpr std::string_view kSourceLeasePrefix = "source/lease/";
 inline constexpr char kSourceRecordVersion = 1;
 
-// Present while the source exists.
-std::string make_lease_key(std::string_view source);
 // Present while the source counts toward age_ms.
 std::string make_watermark_key(std::string_view source);
-// Splits a stream name of the form SOURCE/PARTITION.
-std::optional<SourceStream> parse_source_stream(std::string_view stream);
 
 std::shared_ptr<const OldestWatermark> find_oldest_watermark(const MetadataTable& metadata);
 // An upper bound on the time since the epoch `watermark` was committed, if this gateway has one.
