@@ -6,6 +6,7 @@
 
 #include "base/codec.h"
 #include "cli/commands.h"
+#include "model/schema_json.h"
 #include "rpc/stream_state_messages.h"
 #include "tools/backup/backup_contents.h"
 #include "tools/backup/backup_snapshot.h"
@@ -83,6 +84,7 @@ class Restore {
                                                           manifest_.sources});
     });
     if (epoch) return *epoch;
+    if (epoch.get_error().code == ErrorCode::kInvalidSchema) return get_or_throw(epoch);
     throw_error(epoch.get_error().code,
                 "{}\nThe restore is incomplete; run the same command again to resume it.",
                 epoch.get_error().message);
@@ -95,6 +97,21 @@ class Restore {
     const JsonDocument reply(get_or_throw(client_.send_with_retries(
         {"POST", fmt::format("/v1/restore/{}", name), encode_to_string(body)}, retry_duration_)));
     return Epoch(reply["epoch"].get_uint64());
+  }
+
+  // With `stream_` in it, the leader refuses `command` if another restore has replaced this one.
+  void advance_positions(AdvancePositions command) {
+    command.streams.push_back({stream_});
+    post_command("positions", command);
+  }
+
+  // A restore that began on 0.2.0 did not protect the schema, by whose ids records are stored.
+  void check_schema() {
+    const Schema schema = get_or_throw(parse_schema_json(
+        get_or_throw(client_.send_with_retries({"GET", "/v1/schema"}, retry_duration_))));
+    if (schema == get_or_throw(parse_schema_json(manifest_.schema_json))) return;
+    throw_error(ErrorCode::kInvalidSchema,
+                "the cluster's schema was changed during the restore; restore into a new cluster");
   }
 
   RestoreRecord begin_restore() {
@@ -118,8 +135,9 @@ class Restore {
     if (accepted_seq == 0) {
       get_or_throw(
           client_.send_with_retries({"PUT", "/v1/schema", manifest_.schema_json}, retry_duration_));
-      post_command("positions", AdvancePositions{first_epoch});
+      advance_positions({first_epoch});
     }
+    check_schema();
     std::vector<ApiClient> clients;
     for (std::size_t index = 0; index < options_.thread_count; ++index) {
       clients.emplace_back(options_.client, index);
@@ -161,13 +179,13 @@ class Restore {
     std::size_t byte_count = 0;
     for (const BackupStream& saved : manifest_.streams) {
       if (byte_count >= kStreamStatePageBytes) {
-        post_command("positions", std::exchange(command, {}));
+        advance_positions(std::exchange(command, {}));
         byte_count = 0;
       }
       command.streams.push_back({saved.stream, saved.position, saved.state});
       byte_count += sizeof(saved) + saved.stream.size() + saved.state.size();
     }
-    post_command("positions", command);
+    advance_positions(std::move(command));
   }
 
   const RestoreOptions& options_;

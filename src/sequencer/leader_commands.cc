@@ -6,6 +6,7 @@
 
 #include "base/text.h"
 #include "sequencer/admission/batch_checks.h"
+#include "sequencer/admission/write_preconditions.h"
 #include "sequencer/leader.h"
 #include "sequencer/membership/membership.h"
 #include "sequencer/membership/replica_mover.h"
@@ -37,6 +38,8 @@ void Leader::execute_commands() {
 Status Leader::execute_command(const ExtendSchema& command) {
   Result<Catalog> catalog = apply_schema(get_open_catalog(), command.schema);
   RETURN_IF_ERROR(catalog);
+  RETURN_IF_ERROR(WritePreconditions(batches_, metadata_)
+                      .check_schema_change(get_open_catalog().schema, catalog->schema));
   if (get_growth_bytes() == 0 &&
       count_indexes(catalog->schema) > count_indexes(get_open_catalog().schema)) {
     last_throttle_.emplace(limits_.growth, context.loop.get_time());
@@ -50,6 +53,8 @@ Status Leader::execute_command(const ExtendSchema& command) {
 Status Leader::execute_command(const UpdateMetadata& command) {
   RETURN_IF_ERROR(check_metadata_size(command.updates, history.get_state(), settings));
   RETURN_IF_ERROR(metadata_.check_condition(command.condition));
+  RETURN_IF_ERROR(WritePreconditions(batches_, metadata_)
+                      .check_metadata_update(command, get_open_catalog().schema));
   metadata_.admit_updates(command.updates);
   for (const MetadataUpdate& update : command.updates) {
     open_.byte_count += update.key.size() + (update.value ? update.value->size() : 0);
@@ -75,6 +80,8 @@ Status Leader::execute_command(const AdvancePositions& command) {
                         quote_text(stream));
     }
   }
+  RETURN_IF_ERROR(
+      WritePreconditions(batches_, metadata_).check_position_advance(command, get_open_epoch()));
   open_.min_epoch = std::max(open_.min_epoch, command.epoch);
   for (const auto& [stream, position, state] : command.streams) {
     if (!batches_.admit_jump(stream, position)) continue;

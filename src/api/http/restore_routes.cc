@@ -50,7 +50,9 @@ RouteHandler bind_synchronized(RestoreHandler handler, Gateway& gateway) {
   };
 }
 
-Status check_cluster_is_empty(const EpochTimeline& timeline, const RestoreRequest& request) {
+// A leader of 0.2.0 does not check this itself.
+Status check_cluster_is_empty(const EpochTimeline& timeline, const RestoreRequest& request,
+                              const Schema& backup_schema) {
   const auto refuse = [](std::string_view cause) {
     return make_error(kInvalid, "the cluster is not empty: {}; restore into a new one", cause);
   };
@@ -65,8 +67,8 @@ Status check_cluster_is_empty(const EpochTimeline& timeline, const RestoreReques
   }
   // Records and the hashes of events depend on the order of the schema's declarations.
   const Schema& schema = timeline.get_newest_catalog()->schema;
-  if (schema != Schema() && format_schema_json(schema) != request.schema_json) {
-    return refuse("it has another schema");
+  if (schema != Schema() && schema != backup_schema) {
+    return refuse("it has another schema, or another order of its declarations");
   }
   return {};
 }
@@ -88,14 +90,19 @@ Status begin_restore(RestoreCall& call) {
   const Result<RestoreRequest> request = decode_binary_body<RestoreRequest>(call.body);
   RETURN_IF_ERROR(request);
   const RestoreRecord& record = request->record;
-  if (!record.stream.starts_with(kRestoreStreamPrefix) ||
-      record.stream == kRestoreCompletionStream || record.gaps.empty()) {
+  if (!is_restore_stream(record.stream) || record.stream == kRestoreCompletionStream ||
+      record.gaps.empty()) {
     return make_error(kInvalid, "a restore needs an epoch gap and a stream with the prefix {}",
                       kRestoreStreamPrefix);
   }
-  RETURN_IF_ERROR(check_cluster_is_empty(call.timeline, *request));
+  const Result<Schema> schema =
+      request->schema_json.empty() ? Schema() : parse_schema_json(request->schema_json);
+  RETURN_IF_ERROR(schema);
+  RETURN_IF_ERROR(check_cluster_is_empty(call.timeline, *request, *schema));
   call.submit_command(
-      UpdateMetadata{{make_restore_update(record)}, make_restore_condition(call.timeline)});
+      UpdateMetadata{{make_restore_update(record),
+                      {make_restore_schema_key(record.stream), compute_schema_digest(*schema)}},
+                     make_restore_condition(call.timeline)});
   return {};
 }
 
@@ -103,7 +110,12 @@ Status cancel_restore(RestoreCall& call) {
   if (!call.timeline.get_streams().empty()) {
     return make_error(kInvalid, "a restore cannot be cancelled once the cluster has data");
   }
-  call.submit_command(UpdateMetadata{{make_restore_update(std::nullopt)}});
+  UpdateMetadata command{{make_restore_update(std::nullopt)},
+                         make_restore_condition(call.timeline)};
+  if (const std::optional<RestoreRecord> record = find_restore_record(call.timeline)) {
+    command.updates.push_back({make_restore_schema_key(record->stream)});
+  }
+  call.submit_command(std::move(command));
   return {};
 }
 
@@ -170,7 +182,8 @@ Status complete_restore(RestoreCall& call) {
     return make_error(kInvalid, "the restore has loaded {} of {} records", position,
                       completion->last_seq);
   }
-  AdvancePositions command{.streams = {{std::string(kRestoreCompletionStream), 1}}};
+  AdvancePositions command{
+      .streams = {{completion->stream}, {std::string(kRestoreCompletionStream), 1}}};
   // A repeated request must not halt a source that has been resumed since.
   if (find_first_readable_epoch(call.timeline)) {
     call.submit_command(std::move(command));
@@ -180,7 +193,7 @@ Status complete_restore(RestoreCall& call) {
   RETURN_IF_ERROR(updates);
   const Duration step_timeout = call.timeout / 2;
   call.gateway.submit_command(
-      UpdateMetadata{*std::move(updates)}, step_timeout,
+      UpdateMetadata{*std::move(updates), make_restore_condition(call.timeline)}, step_timeout,
       [&gateway = call.gateway, step_timeout, command = std::move(command),
        reply = make_epoch_callback(std::move(call.responder))](const Result<Epoch>& epoch) mutable {
         if (!epoch) return reply(epoch);

@@ -250,6 +250,11 @@ void Ingester::fetch_stream_progress(std::string stream, MonotonicTime deadline,
       deadline, [this, stream = std::move(stream), deadline,
                  callback = std::move(callback)](const Status& status) mutable {
         if (!status) return callback(status.get_error());
+        // The position of a stream that is yet to be restored would make its producer start over.
+        if (const Status restore = check_restore_is_complete(view_.get_timeline());
+            !restore && !is_restore_stream(stream)) {
+          return callback(restore.get_error());
+        }
         // A query may already have read the stream's last epoch as closed.
         const Epoch epoch = *view_.get_timeline().find_epoch_with_position(
             stream, get_stream_progress(stream).accepted_seq);

@@ -1,51 +1,27 @@
 #include "gateway/view/restore_state.h"
 
-#include "base/check.h"
-#include "base/codec.h"
-
 namespace epochgraph {
-namespace {
-
-constexpr std::string_view kRecordKey = "restore";
-constexpr char kRecordVersion = 1;
-
-}  // namespace
-
-MetadataUpdate make_restore_update(const std::optional<RestoreRecord>& record) {
-  MetadataUpdate update{std::string(kRecordKey)};
-  if (record) update.value = kRecordVersion + encode_to_string(*record);
-  return update;
-}
 
 MetadataCondition make_restore_condition(const EpochTimeline& timeline) {
-  return {std::string(kRecordKey),
-          std::optional<std::string>(timeline.get_metadata().find_value(kRecordKey))};
+  return {std::string(kRestoreRecordKey),
+          std::optional<std::string>(timeline.get_metadata().find_value(kRestoreRecordKey))};
 }
 
 std::optional<RestoreRecord> find_restore_record(const EpochTimeline& timeline) {
-  const std::optional<std::string_view> bytes = timeline.get_metadata().find_value(kRecordKey);
+  const std::optional<std::string_view> bytes =
+      timeline.get_metadata().find_value(kRestoreRecordKey);
   if (!bytes) return std::nullopt;
-  GRAPH_CHECK(bytes->starts_with(kRecordVersion), "the restore record lacks format version {}",
-              int{kRecordVersion});
-  Result<RestoreRecord> record = decode_from_string<RestoreRecord>(bytes->substr(1));
-  GRAPH_CHECK(record && !record->gaps.empty(), "the restore record of {} bytes is malformed",
-              bytes->size());
-  return *std::move(record);
+  return decode_restore_record(*bytes);
 }
 
 std::optional<Epoch> find_first_readable_epoch(const EpochTimeline& timeline) {
-  if (!timeline.get_metadata().find_value(kRecordKey)) return Epoch();
+  if (!timeline.get_metadata().find_value(kRestoreRecordKey)) return Epoch();
   return timeline.find_epoch_with_position(kRestoreCompletionStream, 1);
 }
 
 Status check_restore_is_complete(const EpochTimeline& timeline) {
   if (find_first_readable_epoch(timeline)) return {};
-  const Epoch backup_epoch = find_restore_record(timeline)->gaps.back().backup_epoch;
-  return Error{ErrorCode::kUnavailable,
-               fmt::format("the restore of the backup of epoch {} is incomplete; if `epochgraph "
-                           "restore` is not running, run it again",
-                           backup_epoch),
-               {{kRestoringErrorField, static_cast<std::int64_t>(backup_epoch.value)}}};
+  return make_incomplete_restore_error(*find_restore_record(timeline));
 }
 
 Status check_restore_allows_query(const EpochTimeline& timeline, const QueryOptions& options) {

@@ -4,6 +4,7 @@
 
 #include "base/defect.h"
 #include "sequencer/admission/batch_checks.h"
+#include "sequencer/admission/write_preconditions.h"
 
 namespace epochgraph {
 namespace {
@@ -81,6 +82,27 @@ std::uint64_t BatchQueue::get_position(const std::string& name) const {
                   stream == streams_.end() ? 0 : stream->second.admitted_position);
 }
 
+bool BatchQueue::ends_with_event(const std::string& name) const {
+  const auto stream = streams_.find(name);
+  return state_.get_stream(name).ends_with_event() ||
+         (stream != streams_.end() && stream->second.has_admitted_event);
+}
+
+std::optional<std::string> BatchQueue::find_stream(
+    const std::string& prefix, absl::FunctionRef<bool(const std::string&)> matches) const {
+  for (auto stream = streams_.lower_bound(prefix);
+       stream != streams_.end() && stream->first.starts_with(prefix); ++stream) {
+    if (stream->second.admitted_position > 0 && matches(stream->first)) return stream->first;
+  }
+  std::optional<std::string> found;
+  state_.streams.visit_entries_from(prefix, [&](const std::string& name, const StreamState&) {
+    if (!name.starts_with(prefix)) return false;
+    if (matches(name)) found = name;
+    return !found;
+  });
+  return found;
+}
+
 void BatchQueue::check_batches() {
   for (const std::string& name : std::exchange(unchecked_streams_, {})) {
     if (const auto stream = streams_.find(name); stream != streams_.end()) check_stream(stream);
@@ -136,6 +158,7 @@ std::optional<BatchQueue::BatchKey> BatchQueue::answer_replayed_batches(
 std::optional<Error> BatchQueue::find_refusal(const AdmittedBatch& batch,
                                               std::uint64_t previous_position) {
   RETURN_IF_ERROR(metadata_.check_condition(batch.condition));
+  RETURN_IF_ERROR(WritePreconditions(*this, metadata_).check_batch(batch.stream, batch.kind));
   const StreamState& committed = state_.get_stream(batch.stream);
   const std::uint64_t position = get_position(batch.stream);
   if (batch.kind == StreamKind::kOffset && previous_position != position) {
@@ -215,6 +238,7 @@ AdmittedBatch BatchQueue::take_new_events(StreamMap::iterator stream, const Batc
   }
   batch.last_position = std::max(batch.last_position, position);
   advance_stream(stream, batch.last_position);
+  stream->second.has_admitted_event = batch.kind == StreamKind::kSequence;
   return batch;
 }
 
@@ -253,8 +277,12 @@ void BatchQueue::expire_batches(std::string_view limit_reason, std::string_view 
     const std::uint64_t position = get_position(name);
     const bool is_blocked = blocked_streams_.contains(stream->second.block_number);
     const bool is_early = key.first > position;
+    const Status precondition = WritePreconditions(*this, metadata_)
+                                    .check_batch(name, stream->second.batches.at(key).batch.kind);
     Error error;
-    if (stream->second.is_queued || is_blocked) {
+    if (!precondition) {
+      error = precondition.get_error();
+    } else if (stream->second.is_queued || is_blocked) {
       last_throttle_time_ = now;
       last_refusal_reason_ = is_blocked ? growth_reason : limit_reason;
       error = make_error(ErrorCode::kThrottled, "ingestion is throttled: {}", last_refusal_reason_);

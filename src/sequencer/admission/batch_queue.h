@@ -9,6 +9,8 @@
 // Ownership: `state`, `settings` and `metadata` outlive the queue.
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <deque>
 #include <map>
 #include <optional>
@@ -73,6 +75,13 @@ class BatchQueue {
   // Why batches wait now, for the refusals of a full queue. May be empty.
   void set_throttle_reason(std::string reason) { throttle_reason_ = std::move(reason); }
 
+  // These three describe the streams as they will be once every admitted batch is committed.
+  std::uint64_t get_position(const std::string& name) const;
+  bool ends_with_event(const std::string& name) const;
+  // Returns a stream whose position is not 0, whose name has `prefix`, and that `matches` accepts.
+  std::optional<std::string> find_stream(const std::string& prefix,
+                                         absl::FunctionRef<bool(const std::string&)> matches) const;
+
   std::vector<AddressedReply> take_replies() { return std::exchange(replies_, {}); }
   std::vector<RequestOrigin> list_held_requests() const;
   bool has_admissible_batch() const { return !admissible_streams_.empty(); }
@@ -91,9 +100,10 @@ class BatchQueue {
   struct Stream {
     std::map<BatchKey, HeldBatch> batches;
     std::uint64_t admitted_position = 0;  // Ahead of `state` while batches are uncommitted.
-    bool is_queued = false;               // In admissible_streams_.
-    bool is_new = false;                  // Counted in new_stream_count_.
-    std::uint64_t block_number = 0;       // Its key in blocked_streams_, until a batch is admitted.
+    bool has_admitted_event = false;
+    bool is_queued = false;          // In admissible_streams_.
+    bool is_new = false;             // Counted in new_stream_count_.
+    std::uint64_t block_number = 0;  // Its key in blocked_streams_, until a batch is admitted.
   };
   using StreamMap = std::map<std::string, Stream>;
   struct BlockedStream {
@@ -102,7 +112,6 @@ class BatchQueue {
   };
 
   Status check_held_bytes(bool is_early, bool may_use_reserve, MonotonicTime now);
-  std::uint64_t get_position(const std::string& name) const;
   // Answers the stream's leading batches that have no new events. Returns the next batch that can
   // be admitted.
   std::optional<BatchKey> answer_replayed_batches(StreamMap::iterator stream);

@@ -1,6 +1,7 @@
 // Exactly-once ingestion, commands and throttling, through the gateway protocol.
 #include <gmock/gmock.h>
 
+#include "sequencer/admission/test_restore.h"
 #include "sequencer/test_cluster.h"
 
 namespace epochgraph {
@@ -179,7 +180,8 @@ TEST_F(IngestionTest, ExtendsSchemaAndRefusesRemoval) {
 
 TEST_F(IngestionTest, ContinuesAfterRestoredEpochAndPositions) {
   start_cluster();
-  const SubmitReply reply = cluster_->submit_command(AdvancePositions{Epoch(5000), {{"s", 40}}});
+  const SubmitReply reply =
+      restore_positions(*cluster_, AdvancePositions{Epoch(5000), {{"s", 40}}});
   EXPECT_EQ(reply.epoch, Epoch(5000));
   ASSERT_TRUE(cluster_->wait_for_close(cluster_->submit_events(39, 42).epoch));
   EXPECT_THAT(get_applied_ids(), testing::ElementsAre(41, 42));

@@ -1,6 +1,7 @@
 // Large batches and many streams, in the simulator.
 #include <gmock/gmock.h>
 
+#include "sequencer/admission/test_restore.h"
 #include "sequencer/test_cluster.h"
 
 namespace epochgraph {
@@ -39,13 +40,14 @@ TEST(LargeInputTest, ManyStreamsReachNewGatewaysThroughASnapshot) {
     restore.streams.push_back({std::to_string(number), number});
     expected_positions[std::to_string(number)] = number;
   }
-  cluster.submit_command(restore);
+  restore_positions(cluster, restore);
+  expected_positions[std::string(kRestoreCompletionStream)] = 1;
   EXPECT_EQ(get_error_code(cluster.submit_events(1, 1)), ErrorCode::kLimitExceeded);
   cluster.run_for(5s);
   ASSERT_TRUE(cluster.start_sequencer(follower));
   cluster.wait_for_leader();
   EXPECT_EQ(cluster.get_metric(follower, "sequencer_installed_snapshots_total"), 1);
-  EXPECT_EQ(cluster.get_metric(follower, "sequencer_streams"), kStreamCount);
+  EXPECT_EQ(cluster.get_metric(follower, "sequencer_streams"), kStreamCount + 1);
 
   for (ServerId id(50); id < ServerId(53); ++id)
     cluster.add_machine({.id = id, .is_gateway = true}, false);

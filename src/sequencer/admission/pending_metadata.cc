@@ -2,15 +2,30 @@
 
 namespace epochgraph {
 
-Status PendingMetadata::check_condition(const std::optional<MetadataCondition>& condition) const {
-  if (!condition) return {};
-  std::optional<std::string_view> value;
-  if (const auto pending = entries_.find(condition->key); pending != entries_.end()) {
-    value = pending->second.value;
-  } else if (const raft::SharedBytes* stored = state_.metadata.find_value(condition->key)) {
-    value = stored->get_view();
+std::optional<std::string_view> PendingMetadata::find_value(std::string_view key) const {
+  if (const auto pending = entries_.find(key); pending != entries_.end()) {
+    return pending->second.value;
   }
-  if (value == condition->value) return {};
+  const raft::SharedBytes* stored = state_.metadata.find_value(key);
+  return stored == nullptr ? std::nullopt : std::optional(stored->get_view());
+}
+
+std::optional<std::string> PendingMetadata::find_key_with_prefix(std::string_view prefix) const {
+  for (auto entry = entries_.lower_bound(prefix);
+       entry != entries_.end() && entry->first.starts_with(prefix); ++entry) {
+    if (entry->second.value) return entry->first;
+  }
+  std::optional<std::string> found;
+  state_.metadata.visit_entries_from(prefix, [&](const std::string& key, const raft::SharedBytes&) {
+    if (!key.starts_with(prefix)) return false;
+    if (find_value(key)) found = key;
+    return !found;
+  });
+  return found;
+}
+
+Status PendingMetadata::check_condition(const std::optional<MetadataCondition>& condition) const {
+  if (!condition || find_value(condition->key) == condition->value) return {};
   return make_error(ErrorCode::kSequenceConflict, "metadata key '{}' has changed", condition->key);
 }
 

@@ -5,6 +5,7 @@
 #include <map>
 #include <optional>
 #include <string>
+#include <string_view>
 #include <vector>
 
 #include "sequencer/log/replicated_state.h"
@@ -15,6 +16,10 @@ class PendingMetadata {
  public:
   explicit PendingMetadata(const ReplicatedState& state) : state_(state) {}
 
+  // The view is valid until the next update or commit.
+  std::optional<std::string_view> find_value(std::string_view key) const;
+  // Returns a key that has `prefix` and a value.
+  std::optional<std::string> find_key_with_prefix(std::string_view prefix) const;
   // Fails with kSequenceConflict.
   Status check_condition(const std::optional<MetadataCondition>& condition) const;
   void admit_updates(const std::vector<MetadataUpdate>& updates);
@@ -28,7 +33,7 @@ class PendingMetadata {
   };
 
   const ReplicatedState& state_;
-  std::map<std::string, Entry> entries_;
+  std::map<std::string, Entry, std::less<>> entries_;
 };
 
 }  // namespace epochgraph

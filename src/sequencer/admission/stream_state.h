@@ -46,6 +46,8 @@ class StreamState {
   static constexpr std::size_t kSampledEventCount = 1'000'000'000;
 
   std::uint64_t get_position() const { return position_; }
+  // True if the position is the seq of an event, and false if it is 0 or was reached by a jump.
+  bool ends_with_event() const { return recent_hashes_.get_size() > 0; }
 
   // Advances the position by one for each record of the record sequence `records`.
   void append_records(std::string_view records);

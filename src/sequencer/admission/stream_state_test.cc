@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include "sequencer/admission/test_restore.h"
 #include "sequencer/log/replicated_state.h"
 #include "sequencer/test_cluster.h"
 
@@ -36,7 +37,7 @@ TEST(StreamStateTest, RestoredStreamRefusesOldDifferentEventsAndCountsSkippedOne
   saved.append_records(make_records(1, 150'000));
   TestCluster cluster;
   cluster.wait_for_leader();
-  cluster.submit_command(AdvancePositions{Epoch(), {{"s", 150'000, encode_to_string(saved)}}});
+  restore_positions(cluster, AdvancePositions{Epoch(), {{"s", 150'000, encode_to_string(saved)}}});
   EXPECT_EQ(get_error_code(cluster.submit_events(20'001, 21'000, 7)), ErrorCode::kSequenceConflict);
   EXPECT_EQ(cluster.submit_events(20'001, 21'000).skipped_count, 1000U);
   EXPECT_EQ(cluster.submit_events(149'998, 150'010).skipped_count, 3U);

@@ -1,0 +1,153 @@
+#include "sequencer/admission/write_preconditions.h"
+
+#include <algorithm>
+
+#include "base/text.h"
+#include "rpc/source_streams.h"
+
+namespace epochgraph {
+namespace {
+
+constexpr ErrorCode kInvalid = ErrorCode::kInvalidRequest;
+
+Error make_nonempty_cluster_error(std::string_view cause) {
+  return make_error(kInvalid, "the cluster is not empty: {}; restore into a new one", cause);
+}
+
+Error make_inactive_restore_error(std::string_view stream) {
+  return make_error(kInvalid, "the restore with the stream {} is complete or was cancelled",
+                    quote_text(stream));
+}
+
+}  // namespace
+
+std::optional<RestoreRecord> WritePreconditions::find_incomplete_restore() const {
+  const std::optional<std::string_view> bytes = metadata_.find_value(kRestoreRecordKey);
+  if (!bytes || streams_.get_position(std::string(kRestoreCompletionStream)) > 0) return {};
+  return decode_restore_record(*bytes);
+}
+
+Status WritePreconditions::check_batch(const std::string& stream, StreamKind kind) const {
+  const std::optional<RestoreRecord> restore = find_incomplete_restore();
+  if (restore && restore->stream == stream) return {};
+  if (is_restore_stream(stream)) return make_inactive_restore_error(stream);
+  if (restore) return make_incomplete_restore_error(*restore);
+  return check_stream_owner(stream, kind);
+}
+
+Status WritePreconditions::check_stream_owner(const std::string& stream, StreamKind kind) const {
+  const std::optional<SourceStream> parsed = parse_source_stream(stream);
+  if (!parsed) return {};
+  const bool has_http_events = streams_.ends_with_event(stream);
+  if (kind == StreamKind::kOffset) {
+    if (!has_http_events) return {};
+    return make_error(kInvalid,
+                      "the position of stream {} is the seq of an HTTP event, not a Kafka offset; "
+                      "use another source name",
+                      quote_text(stream));
+  }
+  // A deleted source keeps its streams. A backup of 0.2.0 has only their positions.
+  const bool is_reserved =
+      !has_http_events &&
+      (metadata_.find_value(make_topic_key(parsed->source)) || streams_.get_position(stream) > 0);
+  if (!is_reserved && !metadata_.find_value(make_lease_key(parsed->source))) return {};
+  return make_error(kInvalid, "stream {} belongs to source {}", stream, parsed->source);
+}
+
+Status WritePreconditions::check_schema_change(const Schema& current,
+                                               const Schema& extended) const {
+  const std::optional<RestoreRecord> restore = find_incomplete_restore();
+  if (!restore || extended == current) return {};
+  const auto digest = metadata_.find_value(make_restore_schema_key(restore->stream));
+  // Without a digest, `epochgraph restore` compares the schemas before it loads a record.
+  if (digest ? *digest == compute_schema_digest(extended) : current == Schema()) return {};
+  return make_incomplete_restore_error(*restore);
+}
+
+Status WritePreconditions::check_metadata_update(const UpdateMetadata& command,
+                                                 const Schema& schema) const {
+  const auto record_update =
+      std::ranges::find(command.updates, kRestoreRecordKey, &MetadataUpdate::key);
+  if (record_update != command.updates.end()) {
+    if (!record_update->value) return check_restore_cancellation();
+    return check_restore_start(decode_restore_record(*record_update->value), command, schema);
+  }
+  const bool is_restore_step = command.condition && command.condition->key == kRestoreRecordKey;
+  if (const std::optional<RestoreRecord> restore = find_incomplete_restore()) {
+    // Only the restore steps of a gateway of 0.2.0 have no condition.
+    if (is_restore_step || !command.condition) return {};
+    return make_incomplete_restore_error(*restore);
+  }
+  if (is_restore_step) return make_error(kInvalid, "the restore is already complete");
+  for (const auto& [key, value] : command.updates) {
+    if (!value || !key.starts_with(kSourceTopicPrefix)) continue;
+    RETURN_IF_ERROR(check_source_streams(key.substr(kSourceTopicPrefix.size()), *value));
+  }
+  return {};
+}
+
+Status WritePreconditions::check_restore_start(const RestoreRecord& record,
+                                               const UpdateMetadata& command,
+                                               const Schema& schema) const {
+  const std::optional<std::string> stream =
+      streams_.find_stream("", [&](const std::string& name) { return name != record.stream; });
+  if (stream && is_restore_stream(*stream)) {
+    return make_nonempty_cluster_error("it has data of another restore");
+  }
+  if (stream) {
+    return make_nonempty_cluster_error(fmt::format(
+        "its stream {} is at position {}", quote_text(*stream), streams_.get_position(*stream)));
+  }
+  if (metadata_.find_key_with_prefix(kSourceLeasePrefix)) {
+    return make_nonempty_cluster_error("it has a Kafka source");
+  }
+  const auto digest = std::ranges::find(command.updates, make_restore_schema_key(record.stream),
+                                        &MetadataUpdate::key);
+  if (schema != Schema() && digest != command.updates.end() &&
+      digest->value != compute_schema_digest(schema)) {
+    return make_nonempty_cluster_error(
+        "it has another schema, or another order of its declarations");
+  }
+  return {};
+}
+
+Status WritePreconditions::check_restore_cancellation() const {
+  if (!streams_.find_stream("", [](const std::string&) { return true; })) return {};
+  return make_error(kInvalid, "a restore cannot be cancelled once the cluster has data");
+}
+
+Status WritePreconditions::check_source_streams(std::string_view source,
+                                                std::string_view topic) const {
+  const std::string_view previous_topic =
+      metadata_.find_value(make_topic_key(source)).value_or(topic);
+  const std::optional<std::string> stream =
+      streams_.find_stream(fmt::format("{}/", source), [&](const std::string& name) {
+        const std::optional<SourceStream> parsed = parse_source_stream(name);
+        return parsed && parsed->source == source &&
+               (previous_topic != topic || streams_.ends_with_event(name));
+      });
+  if (!stream) return {};
+  RETURN_IF_ERROR(check_stream_owner(*stream, StreamKind::kOffset));
+  return make_error(
+      kInvalid, "the saved offsets of source {} belong to topic {}; use another name for topic {}",
+      quote_text(source), quote_text(previous_topic), quote_text(topic));
+}
+
+Status WritePreconditions::check_position_advance(const AdvancePositions& command,
+                                                  Epoch open_epoch) const {
+  const std::optional<std::string_view> bytes = metadata_.find_value(kRestoreRecordKey);
+  const std::string recorded_stream = bytes ? decode_restore_record(*bytes).stream : "";
+  bool has_effect = command.epoch > open_epoch;
+  for (const auto& [stream, position, state] : command.streams) {
+    if (is_restore_stream(stream) && stream != kRestoreCompletionStream &&
+        stream != recorded_stream) {
+      return make_inactive_restore_error(stream);
+    }
+    has_effect = has_effect || position > streams_.get_position(stream);
+  }
+  // A command that is repeated after the completion has no effect.
+  if (!has_effect || find_incomplete_restore()) return {};
+  return make_error(kInvalid, "positions can be advanced only during a restore");
+}
+
+}  // namespace epochgraph
