@@ -36,6 +36,8 @@ Result<std::vector<Value>> resolve_parameters(const BoundQuery& query, const Val
   for (const ParameterCheck& check : query.parameter_checks) {
     const Status status = catch_error([&] {
       check_comparable_value(values[check.parameter_index], check.types, check.description);
+      check_comparable_members(values[check.parameter_index], check.member_types,
+                               check.description);
     });
     if (!status) {
       return make_error(ErrorCode::kEvaluationError, "parameter {}: {}",
@@ -79,6 +81,8 @@ UnionQuery QueryBinder::bind_union(const QuerySyntax& syntax, const Scope& impor
 SingleQuery QueryBinder::bind_branch(const BranchSyntax& syntax, const Scope& importable,
                                      std::vector<Column>& columns) {
   SingleQuery branch;
+  const VariableId first_variable = get_next_variable();
+  const std::size_t first_record = narrowing_records_.size();
   scope_ = outer_scope_;
   import_variables(syntax, importable);
   count_scope_entries(syntax.offset);
@@ -94,6 +98,7 @@ SingleQuery QueryBinder::bind_branch(const BranchSyntax& syntax, const Scope& im
       branch.clauses.emplace_back(bind_unwind(std::get<UnwindSyntax>(clause)));
     }
   }
+  revert_narrowing(first_record, first_variable);
   return branch;
 }
 
@@ -113,7 +118,9 @@ Subquery QueryBinder::bind_subquery_body(const QuerySyntax& syntax, Scope visibl
   Scope saved_outer_scope = std::exchange(outer_scope_, std::move(visible));
   Scope saved_scope = std::exchange(scope_, {});
   const bool saved_allows_aggregate = std::exchange(allows_aggregate_, false);
+  ++subquery_depth_;
   Subquery subquery{bind_union(syntax, importable, column_names)};
+  --subquery_depth_;
   allows_aggregate_ = saved_allows_aggregate;
   outer_scope_ = std::move(saved_outer_scope);
   scope_ = std::move(saved_scope);
@@ -151,7 +158,7 @@ Expression QueryBinder::bind_subquery(const ExpressionSyntax& syntax) {
       fail_at(syntax.offset, "COLLECT {} must return exactly one column");
     StaticType element = make_empty_type();
     for (const SingleQuery& branch : subquery.query.branches) {
-      element = unite_types(element, query_.variables[branch.result_variables[0].value].type);
+      element = unite_types(element, get_variable_type(branch.result_variables[0]));
     }
     expression = {.kind = ExpressionKind::kCollect, .type = make_list_type(element)};
   }
@@ -201,9 +208,26 @@ std::optional<VariableId> QueryBinder::use_variable(std::string_view name, std::
   return entry->second;
 }
 
+const StaticType& QueryBinder::get_variable_type(VariableId variable) const {
+  const std::optional<StaticType>& narrowed_type = notes_[variable.value].narrowed_type;
+  return narrowed_type ? *narrowed_type : query_.variables[variable.value].type;
+}
+
+void QueryBinder::narrow_variable(VariableId variable, StaticType type) {
+  narrowing_records_.push_back(
+      {variable, std::exchange(notes_[variable.value].narrowed_type, std::move(type))});
+}
+
+void QueryBinder::revert_narrowing(std::size_t first_record, VariableId end_variable) {
+  for (; narrowing_records_.size() > first_record; narrowing_records_.pop_back()) {
+    auto& [variable, previous_type] = narrowing_records_.back();
+    if (variable < end_variable) notes_[variable.value].narrowed_type = std::move(previous_type);
+  }
+}
+
 Expression QueryBinder::make_variable_expression(VariableId variable) const {
   return {.kind = ExpressionKind::kVariable,
-          .type = query_.variables[variable.value].type,
+          .type = get_variable_type(variable),
           .variable = variable};
 }
 

@@ -39,6 +39,9 @@ struct StaticType {
   std::optional<std::vector<LabelId>> labels;
   std::optional<std::vector<EdgeTypeId>> edge_types;
   std::optional<std::vector<LabelId>> endpoint_labels;  // Of the edge's two nodes.
+  // As `labels` and `edge_types`, but as the patterns name them, before inference narrowed them.
+  std::optional<std::vector<LabelId>> written_labels;
+  std::optional<std::vector<EdgeTypeId>> written_edge_types;
   // Follows from a property's declared type, or from `element` or `members`. As in Neo4j, such a
   // value causes a type error only at run time, and only where it is not null.
   bool defers_errors = false;
@@ -76,7 +79,9 @@ enum class ExpressionKind : std::uint8_t {
   kAnd,         // Two or more operands.
   kOr,          // Two or more operands.
   kCase,        // operands: (condition, result)..., default
-  kSimpleCase,  // operands: subject, (value compared by `=`, result)..., default
+  // operands: subject, (value compared by `=`, result)..., default. If `function` is set, it is
+  // kComparisonChainFunction, and each comparison must pass check_comparable_operands.
+  kSimpleCase,
   kFunction,    // call_function(*function, operands)
   kListComprehension,  // [variable IN operands[0] WHERE operands[1] | operands[2]]
   kQuantifier,         // quantifier(variable IN operands[0] WHERE operands[1])
@@ -240,6 +245,7 @@ struct ParameterCheck {
   std::uint32_t parameter_index = 0;
   ComparableTypes types;
   std::string description;  // Of the stored value.
+  Value member_types;       // See check_comparable_members.
 };
 
 enum class QueryMode : std::uint8_t { kExecute, kExplain, kProfile };

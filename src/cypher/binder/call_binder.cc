@@ -50,7 +50,7 @@ void QueryBinder::bind_call_clause(const CallSyntax& syntax, std::vector<Clause>
     bool is_imported = outer != scope_.end();
     StaticType type = make_empty_type();
     for (const SingleQuery& branch : subquery.query.branches) {
-      type = unite_types(type, query_.variables[branch.result_variables[index].value].type);
+      type = unite_types(type, get_variable_type(branch.result_variables[index]));
       is_imported = is_imported && outer->second == branch.result_variables[index];
     }
     if (is_imported) continue;

@@ -1,5 +1,7 @@
 #include "cypher/binder/comparable_types.h"
 
+#include <bit>
+
 #include "cypher/functions/conversion.h"
 
 namespace epochgraph {
@@ -36,6 +38,30 @@ std::string_view suggest_conversion(TypeSet stored_types, TypeSet other_types) {
 void check_comparable_value(const Value& value, const ComparableTypes& types,
                             std::string_view description) {
   check_value_at_depth(value, types, 0, description);
+}
+
+void check_comparable_members(const Value& value, const Value& member_types,
+                              std::string_view description) {
+  if (member_types.is_null()) return;
+  const auto check_member = [&](const Value& member, const Value* types) {
+    if (types == nullptr) return;
+    const std::span<const Value> pair = types->get_elements();
+    check_comparable_value(member, std::bit_cast<ComparableTypes>(pair[0].get_int()), description);
+    check_comparable_members(member, pair[1], description);
+  };
+  if (value.is_map()) {
+    for (const MapEntry& entry : value.get_entries()) {
+      check_member(entry.value, member_types.find_entry(entry.key));
+    }
+  } else if (value.is_list()) {
+    const Value* const element_types = member_types.find_entry(kEveryElementKey);
+    const std::span<const Value> elements = value.get_elements();
+    for (std::size_t index = 0; index < elements.size(); ++index) {
+      check_member(elements[index], element_types != nullptr
+                                        ? element_types
+                                        : member_types.find_entry(std::to_string(index)));
+    }
+  }
 }
 
 void check_comparable_operands(BinaryOperator comparison, const Value& left, const Value& right) {

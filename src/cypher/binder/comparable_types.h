@@ -28,6 +28,12 @@ inline TypeSet widen_numbers(TypeSet types) {
 // `description` names the stored value that `value` is compared with.
 void check_comparable_value(const Value& value, const ComparableTypes& types,
                             std::string_view description);
+// Checks the members of `value` against those of a stored tuple or map, at any depth.
+// `member_types` is null or a map. Its keys are map keys, list indexes or kEveryElementKey, and its
+// values are pairs of the bits of ComparableTypes and the `member_types` of that member.
+inline constexpr std::string_view kEveryElementKey = "*";
+void check_comparable_members(const Value& value, const Value& member_types,
+                              std::string_view description);
 // For a stored operand whose type depends on a parameter.
 void check_comparable_operands(BinaryOperator comparison, const Value& left, const Value& right);
 

@@ -75,13 +75,41 @@ Value encode_types(const ComparableTypes& comparable) {
   return Value::make_int(std::bit_cast<std::int64_t>(comparable));
 }
 
+// The `member_types` of check_comparable_members, for the members of `stored` that derive from
+// stored data. Null if the static type `other` passes that check.
+Value encode_member_types(const StaticType& stored, const StaticType& other, bool is_ordering) {
+  std::vector<MapEntry> entries;
+  const auto add_entry = [&](std::string_view key, ComparableTypes comparable, Value members) {
+    comparable.requires_whole_number &= is_ordering ? 0 : 1;
+    entries.push_back(
+        {std::string(key), Value::make_list({encode_types(comparable), std::move(members)})});
+  };
+  if (stored.members) {
+    for (const auto& [key, member] : *stored.members) {
+      if (member.source.empty()) continue;
+      const StaticType other_member = find_member_type(other, key).value_or(
+          other.types == kList ? get_element_type(other) : StaticType());
+      const ComparableTypes comparable = make_comparable_types(member);
+      Value members = encode_member_types(member, other_member, is_ordering);
+      if (!members.is_null() || may_fail_check(other_member, comparable)) {
+        add_entry(key, comparable, std::move(members));
+      }
+    }
+  } else if (stored.element) {
+    Value members = encode_member_types(*stored.element, get_element_type(other), is_ordering);
+    if (!members.is_null()) add_entry(kEveryElementKey, make_comparable_types({}), members);
+  }
+  return entries.empty() ? Value() : Value::make_map(std::move(entries));
+}
+
 // `types` gives a result of encode_types.
-void wrap_in_check(Expression& value, Expression types, std::string_view description) {
+void wrap_in_check(Expression& value, Expression types, std::string_view description,
+                   const Value& member_types = {}) {
   StaticType type = value.type;
-  value =
-      make_call_expression(kCheckComparableFunction,
-                           make_operands(std::move(value), std::move(types),
-                                         make_literal_expression(Value::make_string(description))));
+  std::vector<Expression> arguments = make_operands(
+      std::move(value), std::move(types), make_literal_expression(Value::make_string(description)));
+  if (!member_types.is_null()) arguments.push_back(make_literal_expression(member_types));
+  value = make_call_expression(kCheckComparableFunction, std::move(arguments));
   value.type = std::move(type);
 }
 
@@ -180,6 +208,12 @@ void QueryBinder::check_simple_case(Expression& expression, std::uint32_t offset
   if (!is_checked || !tested_type.source.empty()) {
     check_compared_value(tested_type, "the value after WHEN", operands[0], offset);
   }
+  // As for `=`: only the values of both operands together can show a type error.
+  const StaticType& subject_type = operands[0].type;
+  if (subject_type.source.empty() ? !tested_type.source.empty() && tested_type.types == kAnyType
+                                  : !is_checked && tested_type.source.empty()) {
+    expression.function = find_function(kComparisonChainFunction);
+  }
 }
 
 bool QueryBinder::check_comparison(BinaryOperator comparison, Expression& left, Expression& right,
@@ -211,7 +245,7 @@ bool QueryBinder::check_comparison(BinaryOperator comparison, Expression& left, 
       stored.types = kString;
     }
     if (!is_in || &operand == &right) {
-      check_compared_value(stored, description, other, offset);
+      check_compared_value(stored, description, other, offset, is_ordering_comparison(comparison));
       if (!is_in) add_keyed_check(operand, other, schema_);
     } else if (other.kind == ExpressionKind::kList) {
       for (Expression& element : other.operands)
@@ -227,14 +261,17 @@ bool QueryBinder::check_comparison(BinaryOperator comparison, Expression& left, 
 }
 
 void QueryBinder::check_compared_value(const StaticType& stored, const std::string& description,
-                                       Expression& other, std::uint32_t offset) {
+                                       Expression& other, std::uint32_t offset, bool is_ordering) {
   if (const auto mismatch = find_mismatch(stored, other.type)) {
     fail_at(offset, describe_impossible_comparison(description, mismatch->first, mismatch->second));
   }
   const ComparableTypes comparable = make_comparable_types(stored);
+  const Value member_types = encode_member_types(stored, other.type, is_ordering);
   if (other.kind == ExpressionKind::kLiteral) {
-    const Status status =
-        catch_error([&] { check_comparable_value(other.literal, comparable, description); });
+    const Status status = catch_error([&] {
+      check_comparable_value(other.literal, comparable, description);
+      check_comparable_members(other.literal, member_types, description);
+    });
     if (!status) fail_at(offset, status.get_error().message);
     return;
   }
@@ -243,9 +280,9 @@ void QueryBinder::check_compared_value(const StaticType& stored, const std::stri
   if (other.kind == ExpressionKind::kVariable)
     parameter_index = notes_[other.variable.value].parameter_index;
   if (parameter_index) {
-    query_.parameter_checks.push_back({*parameter_index, comparable, description});
-  } else if (may_fail_check(other.type, comparable)) {
-    wrap_in_check(other, make_literal_expression(encode_types(comparable)), description);
+    query_.parameter_checks.push_back({*parameter_index, comparable, description, member_types});
+  } else if (may_fail_check(other.type, comparable) || !member_types.is_null()) {
+    wrap_in_check(other, make_literal_expression(encode_types(comparable)), description, member_types);
   }
 }
 

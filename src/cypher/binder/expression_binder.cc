@@ -169,12 +169,16 @@ Expression QueryBinder::bind_map_projection(const ExpressionSyntax& syntax) {
     return make_call_expression(kMergeMapsFunction,
                                 make_operands(std::move(properties), std::move(entries)));
   }
+  StaticType type = entries.type;
+  for (const Expression& entry : entries.operands) {
+    if (type.source.empty()) type.source = entry.type.source;
+  }
   Expression is_null{.kind = ExpressionKind::kUnary,
                      .type = {.types = kBool},
                      .operands = make_operands(std::move(subject)),
                      .unary_operator = UnaryOperator::kIsNull};
   return {.kind = ExpressionKind::kCase,
-          .type = entries.type,
+          .type = std::move(type),
           .operands =
               make_operands(std::move(is_null), make_literal_expression({}), std::move(entries))};
 }
@@ -268,8 +272,10 @@ Expression QueryBinder::bind_call(const ExpressionSyntax& syntax) {
             fmt::format("type error: a subscript must be STRING or INTEGER, but is {}",
                         arguments[1].type.types.format_names()));
   }
-  if (function->name == "nullIf")
-    check_comparison(BinaryOperator::kEqual, arguments[0], arguments[1], syntax.offset);
+  if (function->name == "nullIf" &&
+      !check_comparison(BinaryOperator::kEqual, arguments[0], arguments[1], syntax.offset)) {
+    function = find_function(kCheckedNullIfFunction);
+  }
   volatile_call_count_ += function->is_volatile ? 1 : 0;
   Expression call = make_call_expression(function->name, std::move(arguments));
   if (function->name == "properties") {

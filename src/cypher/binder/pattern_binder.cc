@@ -15,6 +15,12 @@ void intersect_ids(std::vector<Id>& ids, const std::optional<std::vector<Id>>& a
   std::erase_if(ids, [&](Id id) { return !std::ranges::binary_search(*allowed_ids, id); });
 }
 
+template <typename Id>
+void narrow_ids(std::optional<std::vector<Id>>& ids, std::vector<Id> allowed_ids) {
+  intersect_ids(allowed_ids, ids);
+  ids = std::move(allowed_ids);
+}
+
 std::string describe_conflict(std::string_view name, std::string_view role, TypeSet types) {
   return fmt::format("the variable {} is used as {}, but is already declared as {}",
                      quote_text(name), role, types.format_names());
@@ -45,6 +51,8 @@ MatchClause QueryBinder::bind_match(const MatchSyntax& syntax) {
   }
   narrow_patterns(match.paths, schema_);
   record_inferred_types(match);
+  const std::size_t first_record = narrowing_records_.size();
+  narrow_bound_variables(syntax, match);
   has_pattern_ = true;
   for (VariableInfo& variable : std::span(query_.variables).subspan(first_variable.value)) {
     variable.type.source = kGraphSource;
@@ -66,6 +74,7 @@ MatchClause QueryBinder::bind_match(const MatchSyntax& syntax) {
     }
   }
   if (syntax.predicate) append_conjuncts(*syntax.predicate, match.predicates);
+  if (match.is_optional) revert_narrowing(first_record, first_variable);
   return match;
 }
 
@@ -93,15 +102,18 @@ NodePattern QueryBinder::declare_node(const ElementSyntax& syntax, VariableId fi
     if (is_mismatch(type.types, ValueType::kNode)) {
       fail_at(syntax.offset, describe_conflict(*syntax.variable, "a node", type.types));
     }
-    intersect_ids(node.labels, type.labels);
     node.variable = *existing;
     node.is_bound = *existing < first_variable;
+    if (!node.is_bound && syntax.labels) {
+      narrow_ids(query_.variables[existing->value].type.written_labels, node.labels);
+    }
+    intersect_ids(node.labels, type.labels);
     return node;
   }
-  const StaticType type{.types = ValueType::kNode, .labels = node.labels};
+  StaticType type{.types = ValueType::kNode, .labels = node.labels};
+  if (syntax.labels) type.written_labels = node.labels;
   node.variable = syntax.variable ? declare_variable(*syntax.variable, type, syntax.offset)
                                   : add_variable("", type, syntax.offset);
-  notes_[node.variable.value].written_type = type;
   return node;
 }
 
@@ -110,7 +122,8 @@ EdgePattern QueryBinder::declare_edge(const EdgeSyntax& syntax, MatchClause& mat
   EdgePattern edge{.direction = syntax.direction,
                    .edge_types = resolve_edge_types(element.labels),
                    .variable_length = syntax.variable_length};
-  const StaticType edge_type{.types = ValueType::kEdge, .edge_types = edge.edge_types};
+  StaticType edge_type{.types = ValueType::kEdge, .edge_types = edge.edge_types};
+  if (element.labels) edge_type.written_edge_types = edge.edge_types;
   const StaticType type = edge.variable_length ? make_list_type(edge_type) : edge_type;
   const std::optional<VariableId> existing =
       element.variable ? use_variable(*element.variable, element.offset) : std::nullopt;
@@ -133,12 +146,8 @@ EdgePattern QueryBinder::declare_edge(const EdgeSyntax& syntax, MatchClause& mat
   edge.variable = element.variable && !existing
                       ? declare_variable(*element.variable, type, element.offset)
                       : add_variable("", type, element.offset);
-  if (!edge.variable_length) {
-    notes_[edge.variable.value].written_type = type;
-    return edge;
-  }
+  if (!edge.variable_length) return edge;
   edge.variable_length->edge_variable = add_variable("", edge_type, element.offset);
-  notes_.back().written_type = edge_type;
   if (existing) {
     match.predicates.push_back(make_binary(BinaryOperator::kEqual,
                                            make_variable_expression(edge.variable),
@@ -177,6 +186,34 @@ void QueryBinder::record_inferred_types(const MatchClause& match) {
     }
     if (path.path_variable)
       query_.variables[path.path_variable->value].type = infer_path_type(path, schema_);
+  }
+}
+
+// The VariableInfo keeps its type, since it also describes the rows of the earlier clauses.
+void QueryBinder::narrow_bound_variables(const MatchSyntax& syntax, const MatchClause& match) {
+  for (std::size_t path_index = 0; path_index < match.paths.size(); ++path_index) {
+    const PathSyntax& path_syntax = syntax.paths[path_index];
+    const PathPattern& path = match.paths[path_index];
+    for (std::size_t index = 0; index < path.nodes.size(); ++index) {
+      const NodePattern& node = path.nodes[index];
+      if (!node.is_bound || get_variable_type(node.variable).types != ValueType::kNode) continue;
+      StaticType type = get_variable_type(node.variable);
+      narrow_ids(type.labels, node.labels);
+      if (const auto& labels = path_syntax.nodes[index].labels) {
+        narrow_ids(type.written_labels, resolve_labels(labels));
+      }
+      narrow_variable(node.variable, std::move(type));
+    }
+    for (std::size_t index = 0; index < path.edges.size(); ++index) {
+      const EdgePattern& edge = path.edges[index];
+      if (!edge.is_bound || get_variable_type(edge.variable).types != ValueType::kEdge) continue;
+      StaticType type = get_variable_type(edge.variable);
+      narrow_ids(type.edge_types, edge.edge_types);
+      if (const auto& labels = path_syntax.edges[index].element.labels) {
+        narrow_ids(type.written_edge_types, resolve_edge_types(labels));
+      }
+      narrow_variable(edge.variable, std::move(type));
+    }
   }
 }
 

@@ -64,6 +64,9 @@ std::vector<QueryBinder::Column> QueryBinder::bind_projection(const ProjectionSy
   if (has_aggregate) {
     state.aggregation.keys = remove_duplicates(keys);
     bind_aggregated_items(syntax, std::span(columns).last(syntax.items.size()), state, clauses);
+  } else if (syntax.is_distinct && keys.empty()) {
+    // Rows without columns are all equal. A grouping without keys would yield a row without input.
+    clauses.emplace_back(SliceClause{.limit = make_literal_expression(Value::make_int(1))});
   } else if (syntax.is_distinct) {
     clauses.emplace_back(DistinctClause{remove_duplicates(keys)});
   }
@@ -73,17 +76,38 @@ std::vector<QueryBinder::Column> QueryBinder::bind_projection(const ProjectionSy
     if (next_scope.emplace(column.name, column.variable).second) continue;
     fail_at(syntax.offset, fmt::format("the column name {} occurs twice", quote_text(column.name)));
   }
+  const ColumnsByShape repeatable_columns = list_repeatable_columns(syntax, columns);
   next_scope.insert(outer_scope_.begin(), outer_scope_.end());
   // Without aggregation or DISTINCT, ORDER BY and WHERE also see the previous variables.
   const Scope previous_scope = std::exchange(scope_, next_scope);
   if (projection_ != &state) scope_.insert(previous_scope.begin(), previous_scope.end());
-  bind_modifiers(syntax, clauses);
+  bind_modifiers(syntax, repeatable_columns, clauses);
   scope_ = std::move(next_scope);
   projection_ = enclosing_projection;
   return columns;
 }
 
+QueryBinder::ColumnsByShape QueryBinder::list_repeatable_columns(
+    const ProjectionSyntax& syntax, std::span<const Column> columns) const {
+  const bool has_shadowing_alias = std::ranges::any_of(columns, [&](const Column& column) {
+    const auto previous = scope_.find(column.name);
+    return previous != scope_.end() && previous->second != column.variable;
+  });
+  if (!has_shadowing_alias) return {};
+  ColumnsByShape repeatable_columns;
+  const std::span<const Column> item_columns = columns.last(syntax.items.size());
+  for (std::size_t index = 0; index < item_columns.size(); ++index) {
+    const ExpressionSyntax& expression = syntax.items[index].expression;
+    const VariableId variable = item_columns[index].variable;
+    if (expression.kind != SyntaxKind::kVariable && !notes_[variable.value].is_volatile) {
+      repeatable_columns.try_emplace(expression.shape_id, variable);
+    }
+  }
+  return repeatable_columns;
+}
+
 VariableId QueryBinder::bind_item(const ItemSyntax& item, ProjectClause& project) {
+  const std::size_t previous_volatile_count = volatile_call_count_;
   Expression expression = bind_expression(item.expression);
   if (expression.kind == ExpressionKind::kVariable) {
     std::string& name = query_.variables[expression.variable.value].name;
@@ -91,6 +115,7 @@ VariableId QueryBinder::bind_item(const ItemSyntax& item, ProjectClause& project
     return expression.variable;
   }
   const VariableId variable = add_variable(item.name, expression.type, item.expression.offset);
+  notes_.back().is_volatile = volatile_call_count_ != previous_volatile_count;
   if (expression.kind == ExpressionKind::kParameter) {
     notes_.back().parameter_index = expression.parameter_index;
   }
@@ -179,14 +204,24 @@ Expression QueryBinder::bind_aggregate(const ExpressionSyntax& syntax, Aggregate
   return make_variable_expression(variable);
 }
 
-void QueryBinder::bind_modifiers(const ProjectionSyntax& syntax, std::vector<Clause>& clauses) {
+void QueryBinder::bind_modifiers(const ProjectionSyntax& syntax,
+                                 const ColumnsByShape& repeatable_columns,
+                                 std::vector<Clause>& clauses) {
+  const auto find_column = [&](const ExpressionSyntax& expression) -> std::optional<Expression> {
+    const auto entry = repeatable_columns.find(expression.shape_id);
+    if (entry == repeatable_columns.end()) return std::nullopt;
+    references_.push_back({{}, entry->second, expression.offset});
+    return make_variable_expression(entry->second);
+  };
   const auto set_aggregate_context = [&](const ExpressionSyntax& expression) {
     if (projection_ != nullptr) projection_->is_beside_aggregate = expression.has_aggregate;
   };
   OrderClause order;
   for (const SortKeySyntax& key : syntax.sort_keys) {
     set_aggregate_context(key.expression);
-    order.keys.push_back({bind_expression(key.expression), key.is_descending});
+    std::optional<Expression> column = find_column(key.expression);
+    order.keys.push_back(
+        {column ? *std::move(column) : bind_expression(key.expression), key.is_descending});
   }
   if (!order.keys.empty()) clauses.emplace_back(std::move(order));
   if (syntax.skip || syntax.limit) {
@@ -196,7 +231,11 @@ void QueryBinder::bind_modifiers(const ProjectionSyntax& syntax, std::vector<Cla
   if (syntax.predicate) {
     set_aggregate_context(*syntax.predicate);
     FilterClause filter;
-    append_conjuncts(*syntax.predicate, filter.predicates);
+    if (std::optional<Expression> column = find_column(*syntax.predicate)) {
+      filter.predicates.push_back(*std::move(column));
+    } else {
+      append_conjuncts(*syntax.predicate, filter.predicates);
+    }
     clauses.emplace_back(std::move(filter));
   }
 }
@@ -207,6 +246,7 @@ std::optional<Expression> QueryBinder::bind_row_count(const std::optional<Expres
   const VariableId first_variable = get_next_variable();
   const std::size_t first_reference = references_.size();
   const std::size_t previous_subquery_count = subquery_count_;
+  const std::size_t previous_volatile_count = volatile_call_count_;
   ProjectionState* const saved_projection = std::exchange(projection_, nullptr);
   Expression count = bind_typed(*syntax, ValueType::kInt, clause_name);
   projection_ = saved_projection;
@@ -215,6 +255,11 @@ std::optional<Expression> QueryBinder::bind_row_count(const std::optional<Expres
       [&](const Reference& reference) { return reference.variable < first_variable; });
   if (reads_row || subquery_count_ != previous_subquery_count) {
     fail_at(syntax->offset, fmt::format("{} cannot read variables or the graph", clause_name));
+  }
+  // All executions of a subquery share one row count.
+  if (subquery_depth_ > 0 && volatile_call_count_ != previous_volatile_count) {
+    fail_at(syntax->offset,
+            fmt::format("rand() is not allowed in the {} of a subquery", clause_name));
   }
   if (count.kind == ExpressionKind::kLiteral) {
     const auto result =
@@ -227,6 +272,7 @@ std::optional<Expression> QueryBinder::bind_row_count(const std::optional<Expres
 void QueryBinder::add_substitution(ProjectionState& state, const ExpressionSyntax& syntax,
                                    VariableId variable, std::size_t first_reference) {
   if (syntax.kind == SyntaxKind::kLiteral || syntax.kind == SyntaxKind::kParameter) return;
+  if (syntax.kind != SyntaxKind::kVariable && notes_[variable.value].is_volatile) return;
   const ExpressionSyntax* root = &syntax;
   while (root->kind == SyntaxKind::kProperty) root = root->operands.data();
   Substitution substitution{.variable = variable,

@@ -48,8 +48,9 @@ class QueryBinder {
 
   // What the binder knows of a variable besides its VariableInfo.
   struct VariableNotes {
-    // With the labels or edge types as written, before inference narrowed them.
-    std::optional<StaticType> written_type;
+    // Set while a later pattern than the declaring one restricts its labels or edge types.
+    std::optional<StaticType> narrowed_type;
+    bool is_volatile = false;  // Its expression calls rand().
     // Set if the variable is an alias of a parameter.
     std::optional<std::uint32_t> parameter_index;
   };
@@ -63,6 +64,14 @@ class QueryBinder {
     bool is_allowed_beside_aggregate = false;
   };
   using Substitutions = absl::flat_hash_map<std::uint32_t, Substitution>;  // By shape_id.
+
+  using ColumnsByShape = absl::flat_hash_map<std::uint32_t, VariableId>;  // By shape_id.
+
+  // The undo record of narrow_variable.
+  struct NarrowingRecord {
+    VariableId variable;
+    std::optional<StaticType> previous_type;
+  };
 
   // The state of binding one WITH or RETURN.
   struct ProjectionState {
@@ -89,6 +98,11 @@ class QueryBinder {
   void count_scope_entries(std::uint32_t offset);
   VariableId declare_variable(std::string_view name, StaticType type, std::uint32_t offset);
   std::optional<VariableId> use_variable(std::string_view name, std::uint32_t offset);
+  // The type at the current clause, which may be narrower than that of its VariableInfo.
+  const StaticType& get_variable_type(VariableId variable) const;
+  void narrow_variable(VariableId variable, StaticType type);
+  // Reverts the records from `first_record` on, for the variables below `end_variable`.
+  void revert_narrowing(std::size_t first_record, VariableId end_variable);
   Expression make_variable_expression(VariableId variable) const;
   [[noreturn]] void fail_at(std::uint32_t offset, std::string_view message) const;
 
@@ -104,6 +118,7 @@ class QueryBinder {
   EdgePattern declare_edge(const EdgeSyntax& syntax, MatchClause& match);
   void check_shortest_path(const PathSyntax& syntax, const PathPattern& path) const;
   void record_inferred_types(const MatchClause& match);
+  void narrow_bound_variables(const MatchSyntax& syntax, const MatchClause& match);
   void bind_element_predicates(const ElementSyntax& syntax, VariableId variable,
                                std::vector<Expression>& predicates);
   void bind_length_predicates(const ElementSyntax& syntax, EdgePattern& edge,
@@ -112,11 +127,15 @@ class QueryBinder {
 
   // projection_binder.cc
   std::vector<Column> bind_projection(const ProjectionSyntax& syntax, std::vector<Clause>& clauses);
+  // Where an alias shadows a variable: the columns that a whole sort key or predicate reads by
+  // repeating their expression, as in Neo4j. Requires the scope before the projection.
+  ColumnsByShape list_repeatable_columns(const ProjectionSyntax& syntax,
+                                         std::span<const Column> columns) const;
   VariableId bind_item(const ItemSyntax& item, ProjectClause& project);
   void bind_aggregated_items(const ProjectionSyntax& syntax, std::span<Column> item_columns,
                              ProjectionState& state, std::vector<Clause>& clauses);
   Expression bind_aggregate(const ExpressionSyntax& syntax, AggregateFunction function);
-  void bind_modifiers(const ProjectionSyntax& syntax, std::vector<Clause>& clauses);
+  void bind_modifiers(const ProjectionSyntax& syntax, const ColumnsByShape& repeatable_columns, std::vector<Clause>& clauses);
   std::optional<Expression> bind_row_count(const std::optional<ExpressionSyntax>& syntax,
                                            std::string_view clause_name);
   void add_substitution(ProjectionState& state, const ExpressionSyntax& syntax, VariableId variable,
@@ -157,13 +176,14 @@ class QueryBinder {
   bool check_comparison(BinaryOperator comparison, Expression& left, Expression& right,
                         std::uint32_t offset);
   void check_compared_value(const StaticType& stored, const std::string& description,
-                            Expression& other, std::uint32_t offset);
+                            Expression& other, std::uint32_t offset, bool is_ordering = false);
 
   std::string_view text_;
   const Schema& schema_;
   BoundQuery query_;
   std::vector<VariableNotes> notes_;  // Indexed by VariableId.
   std::vector<Reference> references_;
+  std::vector<NarrowingRecord> narrowing_records_;
   absl::flat_hash_map<std::string_view, std::uint32_t> parameter_indexes_;
   std::deque<std::string> call_column_names_;  // Scopes also point into these.
   Scope scope_;
@@ -173,6 +193,7 @@ class QueryBinder {
   bool has_pattern_ = false;  // Aggregates and subqueries after a pattern derive from the graph.
   std::size_t volatile_call_count_ = 0;
   std::size_t subquery_count_ = 0;
+  std::size_t subquery_depth_ = 0;
   std::size_t scope_entry_count_ = 0;
 };
 

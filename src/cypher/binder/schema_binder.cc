@@ -98,10 +98,9 @@ Expression QueryBinder::make_property(Expression subject, const std::string& nam
             .is_id = name == "id",
             .source = "the property " + quote_text(name)};
     // Judged by the labels as written: a property that only inference rules out is null.
-    StaticType owners{.types = subject_types};
-    if (subject.kind == ExpressionKind::kVariable) {
-      owners = notes_[subject.variable.value].written_type.value_or(owners);
-    }
+    StaticType owners{.types = subject_types,
+                      .labels = subject.type.written_labels,
+                      .edge_types = subject.type.written_edge_types};
     if (owners.labels && owners.labels->empty()) owners.labels.reset();
     const bool is_node_id = name == "id" && subject_types.intersects(kNode);
     if (!is_node_id && get_declared_types(owners, name, schema_).is_empty()) {

@@ -31,12 +31,24 @@ std::optional<std::vector<Id>> unite_ids(const std::optional<std::vector<Id>>& l
 StaticType normalize_type(StaticType type) {
   if (!type.types.intersects(kList)) type.element_types = {};
   const TypeSet reachable_types = type.types | type.element_types;
-  if (!reachable_types.intersects(kNode | kPath)) type.labels.emplace();
+  if (!reachable_types.intersects(kNode | kPath)) {
+    type.labels.emplace();
+    type.written_labels.emplace();
+  }
   if (!reachable_types.intersects(kEdge | kPath)) {
     type.edge_types.emplace();
     type.endpoint_labels.emplace();
+    type.written_edge_types.emplace();
   }
   return type;
+}
+
+void copy_element_ids(const StaticType& source, StaticType& target) {
+  target.labels = source.labels;
+  target.edge_types = source.edge_types;
+  target.endpoint_labels = source.endpoint_labels;
+  target.written_labels = source.written_labels;
+  target.written_edge_types = source.written_edge_types;
 }
 
 void set_element(StaticType& list, StaticType element) {
@@ -180,6 +192,8 @@ StaticType unite_types(const StaticType& left, const StaticType& right) {
                   .labels = unite_ids(first.labels, second.labels),
                   .edge_types = unite_ids(first.edge_types, second.edge_types),
                   .endpoint_labels = unite_ids(first.endpoint_labels, second.endpoint_labels),
+                  .written_labels = unite_ids(first.written_labels, second.written_labels),
+                  .written_edge_types = unite_ids(first.written_edge_types, second.written_edge_types),
                   .defers_errors = first.defers_errors || second.defers_errors,
                   .is_id = first.is_id && second.is_id,
                   .source = first.source.empty() ? second.source : first.source};
@@ -211,9 +225,7 @@ StaticType make_list_type(const StaticType& element) {
   if (element.types.intersects(kList | kMap) && element.types != kAnyType)
     set_element(list, element);
   if (element.types.intersects(kList)) return list;
-  list.labels = element.labels;
-  list.edge_types = element.edge_types;
-  list.endpoint_labels = element.endpoint_labels;
+  copy_element_ids(element, list);
   return list;
 }
 
@@ -225,9 +237,7 @@ StaticType get_element_type(const StaticType& list) {
                      .is_id = list.is_id,
                      .source = list.source};
   if (element.types.intersects(kList)) return element;
-  element.labels = list.labels;
-  element.edge_types = list.edge_types;
-  element.endpoint_labels = list.endpoint_labels;
+  copy_element_ids(list, element);
   return element;
 }
 
@@ -365,7 +375,7 @@ StaticType infer_function_type(const FunctionDefinition& function,
       (name == "reverse" && arguments[0].type.types == kList)) {
     return make_list_type(get_element_type(arguments[0].type));
   }
-  if (name == "reverse" || name == "nullIf" || name == "abs") return arguments[0].type;
+  if (name == "reverse" || name == "nullIf" || name == kCheckedNullIfFunction || name == "abs") return arguments[0].type;
   if (name == "coalesce") {
     return std::accumulate(arguments.begin(), arguments.end(), make_empty_type(),
                            [](const StaticType& type, const Expression& argument) {

@@ -1,7 +1,6 @@
 // Functions of lists and maps, and those that accept any value.
 #include <algorithm>
 
-#include "base/text.h"
 #include "cypher/binder/comparable_types.h"
 #include "cypher/functions/conversion.h"
 #include "cypher/functions/function_tables.h"
@@ -86,26 +85,11 @@ Value make_range(FunctionArguments arguments, const FunctionContext& context) {
   return Value::make_list(std::move(elements));
 }
 
-// The binder's rule for a variable without a label: some label or type must declare the property.
-void check_property_declared(const Value& subject, std::string_view name, const Schema& schema) {
-  if (name == "id" || (!subject.is_node() && !subject.is_edge())) return;
-  const auto declares_property = [&](const auto& owner) {
-    return find_property(owner.properties, name).has_value();
-  };
-  if (subject.is_node() ? std::ranges::any_of(schema.labels, declares_property)
-                        : std::ranges::any_of(schema.edge_types, declares_property)) {
-    return;
-  }
-  throw_error(ErrorCode::kEvaluationError, "the property {} is not declared for any {}",
-              quote_text(name), subject.is_node() ? "label" : "relationship type");
-}
-
 Value apply_subscript(FunctionArguments arguments, const FunctionContext& context) {
   const Value& subject = arguments[0];
   const Value index = convert_whole_float(arguments[1]);
   if (subject.is_list() && index.is_int()) return get_element(subject, index.get_int());
   if (!subject.is_list() && index.is_string()) {
-    check_property_declared(subject, index.get_string(), *context.schema);
     return get_property(subject, index.get_string(), *context.schema);
   }
   throw_error(ErrorCode::kEvaluationError, "type error: cannot index {} with {}",
@@ -147,6 +131,11 @@ Value nullify_if_equal(FunctionArguments arguments, const FunctionContext&) {
   return test_equality(arguments[0], arguments[1]) == true ? Value() : arguments[0];
 }
 
+Value check_and_nullify_if_equal(FunctionArguments arguments, const FunctionContext& context) {
+  check_comparable_operands(BinaryOperator::kEqual, arguments[0], arguments[1]);
+  return nullify_if_equal(arguments, context);
+}
+
 Value test_comparison_chain(FunctionArguments arguments, const FunctionContext&) {
   QuantifierState state(Quantifier::kAll);
   for (std::size_t index = 1; index + 1 < arguments.size(); index += 2) {
@@ -184,6 +173,11 @@ std::vector<FunctionDefinition> list_collection_functions() {
        .parameter_types = {kAnyType, kAnyType},
        .result_type = kAnyType,
        .implementation = nullify_if_equal,
+       .accepts_null = true},
+      {.name = kCheckedNullIfFunction,
+       .parameter_types = {kAnyType, kAnyType},
+       .result_type = kAnyType,
+       .implementation = check_and_nullify_if_equal,
        .accepts_null = true},
       {.name = kSubscriptFunction,
        .parameter_types = {kAnyType, kAnyType},

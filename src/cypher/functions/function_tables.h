@@ -25,7 +25,10 @@ inline constexpr std::string_view kConcatenateFunction = "<concatenate>";  // a 
 inline constexpr std::string_view kComparisonChainFunction = "<chain>";
 // Added to an operator of the chain whose operands must pass check_comparable_operands.
 inline constexpr std::int64_t kCheckedComparisonBit = 0x100;
-// (value, bits of ComparableTypes, description): the value, if check_comparable_value accepts it.
+// nullIf(), for arguments that must pass check_comparable_operands.
+inline constexpr std::string_view kCheckedNullIfFunction = "<nullIf>";
+// (value, bits of ComparableTypes, description[, member types]): the value, if
+// check_comparable_value and check_comparable_members accept it.
 inline constexpr std::string_view kCheckComparableFunction = "<check>";
 // (list): the distinct nodes that occur in its element ids, of nodes or of edges. They may not
 // exist.

@@ -124,6 +124,9 @@ Value get_age_ms(FunctionArguments, const FunctionContext& context) {
 Value check_comparable_argument(FunctionArguments arguments, const FunctionContext&) {
   check_comparable_value(arguments[0], std::bit_cast<ComparableTypes>(arguments[1].get_int()),
                          arguments[2].get_string());
+  if (arguments.size() > 3) {
+    check_comparable_members(arguments[0], arguments[3], arguments[2].get_string());
+  }
   return arguments[0];
 }
 
@@ -163,7 +166,7 @@ std::vector<FunctionDefinition> list_graph_functions() {
       {kElementNodesFunction, {kList}, kList, list_element_nodes},
       {"epochgraph.epoch", {}, kInt, get_epoch},
       {"epochgraph.age_ms", {}, kInt, get_age_ms},
-      {kCheckComparableFunction, {kAnyType, kInt, kString}, kAnyType, check_comparable_argument},
+      {kCheckComparableFunction, {kAnyType, kInt, kString, kMap}, kAnyType, check_comparable_argument, 1},
   };
 }
 

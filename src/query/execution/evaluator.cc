@@ -287,6 +287,9 @@ Value Evaluator::evaluate_case(const PlanExpression& expression) {
   for (std::size_t index = has_subject ? 1 : 0; index + 1 < operands.size(); index += 2) {
     const Value tested = evaluate(operands[index]);
     if (miss_count_ != previous_miss_count) return {};  // The branch is unknown.
+    if (expression.function != nullptr) {
+      check_comparable_operands(BinaryOperator::kEqual, subject, tested);
+    }
     if ((has_subject ? test_equality(subject, tested) : convert_to_truth(tested)) == true) {
       return evaluate(operands[index + 1]);
     }

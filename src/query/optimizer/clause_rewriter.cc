@@ -64,6 +64,26 @@ bool binds_element(const MatchClause& match, Slot variable) {
   });
 }
 
+// True if `predicate` is `x.flag` or `NOT x.flag`, and `match` gives x a label or an edge type that
+// a later pattern excludes. There the property may be no boolean.
+bool has_narrowed_flag(const Expression& predicate, const MatchClause& match) {
+  if (predicate.kind == ExpressionKind::kBinary) return false;
+  const bool is_negated = predicate.kind == ExpressionKind::kUnary;
+  const Expression& subject = (is_negated ? predicate.operands[0] : predicate).operands[0];
+  const auto is_wider_node = [&](const NodePattern& node) {
+    return node.variable == subject.variable && subject.type.labels &&
+           !std::ranges::includes(*subject.type.labels, node.labels);
+  };
+  const auto is_wider_edge = [&](const EdgePattern& edge) {
+    return edge.variable == subject.variable && subject.type.edge_types &&
+           !std::ranges::includes(*subject.type.edge_types, edge.edge_types);
+  };
+  return std::ranges::any_of(match.paths, [&](const PathPattern& path) {
+    return std::ranges::any_of(path.nodes, is_wider_node) ||
+           std::ranges::any_of(path.edges, is_wider_edge);
+  });
+}
+
 // Returns true if `predicate`, which would follow the `earlier` clauses, is now part of one of
 // them. `is_only_test`: its clause has nothing else that could guard it against an error.
 bool try_move_predicate(const Expression& predicate, bool is_only_test, std::span<Clause> earlier) {
@@ -82,6 +102,7 @@ bool try_move_predicate(const Expression& predicate, bool is_only_test, std::spa
     if (std::holds_alternative<SliceClause>(clause)) return false;
     auto* match = std::get_if<MatchClause>(&clause);
     if (match == nullptr || !binds_element(*match, test->variable)) continue;
+    if (has_narrowed_flag(predicate, *match)) return false;
     if (!match->is_optional) match->predicates.push_back(predicate);
     return !match->is_optional;
   }

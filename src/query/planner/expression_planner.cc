@@ -185,6 +185,11 @@ class ExpressionPlanner {
     if (compiled.function != nullptr && compiled.function->is_volatile) {
       builder_.get_plan().is_volatile = true;
     }
+    // A storage server may evaluate a conditional constant again, and does not know the age.
+    if (builder_.conditional_depth > 0 && compiled.function != nullptr &&
+        compiled.function->name == "epochgraph.age_ms") {
+      return make_slot_reference(builder_.add_constant(std::move(compiled), false));
+    }
     compile_operands(expression, compiled);
     bound_compared_count(expression, compiled);
     if (compiled.opcode == Opcode::kBinary && compiled.binary_operator == BinaryOperator::kIn &&
