@@ -106,7 +106,10 @@ UnwindClause QueryBinder::bind_unwind(const UnwindSyntax& syntax) {
   Expression list = bind_expression(syntax.list);
   StaticType type = get_element_type(list.type);
   if (list.type.types != ValueType::kList) type = unite_types(type, list.type);
-  return {std::move(list), declare_variable(syntax.variable, std::move(type), syntax.list.offset)};
+  const VariableId variable =
+      declare_variable(syntax.variable, std::move(type), syntax.list.offset);
+  notes_.back().may_derive_from_parameter = may_derive_from_parameter(list);
+  return {std::move(list), variable};
 }
 
 Subquery QueryBinder::bind_subquery_body(const QuerySyntax& syntax, Scope visible,
@@ -226,9 +229,8 @@ void QueryBinder::revert_narrowing(std::size_t first_record, VariableId end_vari
 }
 
 Expression QueryBinder::make_variable_expression(VariableId variable) const {
-  return {.kind = ExpressionKind::kVariable,
-          .type = get_variable_type(variable),
-          .variable = variable};
+  return {
+      .kind = ExpressionKind::kVariable, .type = get_variable_type(variable), .variable = variable};
 }
 
 void QueryBinder::fail_at(std::uint32_t offset, std::string_view message) const {

@@ -67,22 +67,22 @@ struct Subquery;
 
 // What each kind uses besides `type`. A list operand that is null gives null.
 enum class ExpressionKind : std::uint8_t {
-  kLiteral,     // literal
-  kParameter,   // parameter_index
-  kVariable,    // variable
-  kProperty,    // operands[0].name: get_property(), which needs a node's data.
-  kHasLabel,    // operands[0] is a node with one of `labels` or an edge with one of `edge_types`.
-  kList,        // [operands...]
-  kMap,         // {keys[i]: operands[i]}
-  kUnary,       // unary_operator operands[0]
-  kBinary,      // operands[0] binary_operator operands[1]
-  kAnd,         // Two or more operands.
-  kOr,          // Two or more operands.
-  kCase,        // operands: (condition, result)..., default
+  kLiteral,    // literal
+  kParameter,  // parameter_index
+  kVariable,   // variable
+  kProperty,   // operands[0].name: get_property(), which needs a node's data.
+  kHasLabel,   // operands[0] is a node with one of `labels` or an edge with one of `edge_types`.
+  kList,       // [operands...]
+  kMap,        // {keys[i]: operands[i]}
+  kUnary,      // unary_operator operands[0]
+  kBinary,     // operands[0] binary_operator operands[1]
+  kAnd,        // Two or more operands.
+  kOr,         // Two or more operands.
+  kCase,       // operands: (condition, result)..., default
   // operands: subject, (value compared by `=`, result)..., default. If `function` is set, it is
   // kComparisonChainFunction, and each comparison must pass check_comparable_operands.
   kSimpleCase,
-  kFunction,    // call_function(*function, operands)
+  kFunction,           // call_function(*function, operands)
   kListComprehension,  // [variable IN operands[0] WHERE operands[1] | operands[2]]
   kQuantifier,         // quantifier(variable IN operands[0] WHERE operands[1])
   kReduce,             // reduce(accumulator = operands[1], variable IN operands[0] | operands[2])

@@ -62,6 +62,10 @@ void QueryBinder::bind_call_clause(const CallSyntax& syntax, std::vector<Clause>
     const std::string& name = call_column_names_.emplace_back(column_names[index]);
     unpack.assignments.push_back(
         {declare_variable(name, std::move(type), offset), std::move(column)});
+    notes_.back().may_derive_from_parameter =
+        std::ranges::any_of(subquery.query.branches, [&](const SingleQuery& branch) {
+          return notes_[branch.result_variables[index].value].may_derive_from_parameter;
+        });
   }
 
   for (SingleQuery& branch : subquery.query.branches) pack_columns(branch, offset);

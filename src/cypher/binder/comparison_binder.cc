@@ -87,8 +87,9 @@ Value encode_member_types(const StaticType& stored, const StaticType& other, boo
   if (stored.members) {
     for (const auto& [key, member] : *stored.members) {
       if (member.source.empty()) continue;
-      const StaticType other_member = find_member_type(other, key).value_or(
-          other.types == kList ? get_element_type(other) : StaticType());
+      const StaticType other_member =
+          find_member_type(other, key)
+              .value_or(other.types == kList ? get_element_type(other) : StaticType());
       const ComparableTypes comparable = make_comparable_types(member);
       Value members = encode_member_types(member, other_member, is_ordering);
       if (!members.is_null() || may_fail_check(other_member, comparable)) {
@@ -282,7 +283,8 @@ void QueryBinder::check_compared_value(const StaticType& stored, const std::stri
   if (parameter_index) {
     query_.parameter_checks.push_back({*parameter_index, comparable, description, member_types});
   } else if (may_fail_check(other.type, comparable) || !member_types.is_null()) {
-    wrap_in_check(other, make_literal_expression(encode_types(comparable)), description, member_types);
+    wrap_in_check(other, make_literal_expression(encode_types(comparable)), description,
+                  member_types);
   }
 }
 

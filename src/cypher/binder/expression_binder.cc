@@ -272,6 +272,15 @@ Expression QueryBinder::bind_call(const ExpressionSyntax& syntax) {
             fmt::format("type error: a subscript must be STRING or INTEGER, but is {}",
                         arguments[1].type.types.format_names()));
   }
+  for (std::size_t index = 0; index < count; ++index) {
+    const TypeSet types = function->get_parameter_type(index);
+    if (function->name == kSubscriptFunction && index == 1) {
+      reject_float_argument(arguments[index], "a subscript");
+    } else if (types.intersects(kInt) && !types.intersects(kFloat)) {
+      reject_float_argument(arguments[index],
+                            fmt::format("argument {} of {}()", index + 1, function->name));
+    }
+  }
   if (function->name == "nullIf" &&
       !check_comparison(BinaryOperator::kEqual, arguments[0], arguments[1], syntax.offset)) {
     function = find_function(kCheckedNullIfFunction);
@@ -289,6 +298,31 @@ Expression QueryBinder::bind_call(const ExpressionSyntax& syntax) {
   }
   fold_temporal_call(call, syntax.offset);
   return call;
+}
+
+bool QueryBinder::may_derive_from_parameter(const Expression& expression) const {
+  const auto is_derived_variable = [&](VariableId variable) {
+    return notes_[variable.value].may_derive_from_parameter;
+  };
+  if (expression.kind == ExpressionKind::kParameter) return true;
+  if (expression.kind == ExpressionKind::kVariable) return is_derived_variable(expression.variable);
+  if (expression.kind == ExpressionKind::kCollect) {
+    return std::ranges::any_of(expression.subquery->query.branches, [&](const SingleQuery& branch) {
+      return is_derived_variable(branch.result_variables[0]);
+    });
+  }
+  return std::ranges::any_of(expression.operands, [&](const Expression& operand) {
+    return may_derive_from_parameter(operand);
+  });
+}
+
+void QueryBinder::reject_float_argument(Expression& argument, std::string_view description) const {
+  if (!argument.type.types.intersects(kFloat) || may_derive_from_parameter(argument)) return;
+  StaticType type = argument.type;
+  argument = make_call_expression(
+      kRejectFloatFunction,
+      make_operands(std::move(argument), make_literal_expression(Value::make_string(description))));
+  argument.type = std::move(type);
 }
 
 // Parses the constant of duration('PT1H') or datetime('...') once per plan. An evaluation error is
@@ -323,9 +357,12 @@ Expression QueryBinder::bind_iteration(const ExpressionSyntax& syntax) {
   };
   const bool saved_allows_aggregate = std::exchange(allows_aggregate_, false);
   iteration.variable = declare_local(syntax.name, get_element_type(operands[0].type));
+  notes_.back().may_derive_from_parameter = may_derive_from_parameter(operands[0]);
   if (syntax.kind == SyntaxKind::kReduce) {
     iteration.kind = ExpressionKind::kReduce;
     iteration.accumulator = declare_local(syntax.names[0], {});
+    // The body is not bound yet, and may add any parameter.
+    notes_.back().may_derive_from_parameter = text_.find('$') != std::string_view::npos;
     operands.push_back(bind_expression(syntax.operands[2]));
     iteration.type = infer_reduce_type(iteration);
   } else if (syntax.kind == SyntaxKind::kQuantifier) {

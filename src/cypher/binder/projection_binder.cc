@@ -115,6 +115,7 @@ VariableId QueryBinder::bind_item(const ItemSyntax& item, ProjectClause& project
     return expression.variable;
   }
   const VariableId variable = add_variable(item.name, expression.type, item.expression.offset);
+  notes_.back().may_derive_from_parameter = may_derive_from_parameter(expression);
   notes_.back().is_volatile = volatile_call_count_ != previous_volatile_count;
   if (expression.kind == ExpressionKind::kParameter) {
     notes_.back().parameter_index = expression.parameter_index;
@@ -195,6 +196,8 @@ Expression QueryBinder::bind_aggregate(const ExpressionSyntax& syntax, Aggregate
   if (type.source.empty() && has_pattern_ && type.types.is_subset_of(kNumberType))
     type.source = kGraphSource;
   const VariableId variable = call.variable = add_variable("", std::move(type), syntax.offset);
+  notes_.back().may_derive_from_parameter =
+      !call.arguments.empty() && may_derive_from_parameter(call.arguments[0]);
   state.aggregation.aggregates.push_back(std::move(call));
   add_substitution(state, syntax, variable, first_reference);
   state.argument_references.insert(

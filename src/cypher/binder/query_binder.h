@@ -50,6 +50,7 @@ class QueryBinder {
   struct VariableNotes {
     // Set while a later pattern than the declaring one restricts its labels or edge types.
     std::optional<StaticType> narrowed_type;
+    bool may_derive_from_parameter = false;
     bool is_volatile = false;  // Its expression calls rand().
     // Set if the variable is an alias of a parameter.
     std::optional<std::uint32_t> parameter_index;
@@ -135,7 +136,8 @@ class QueryBinder {
   void bind_aggregated_items(const ProjectionSyntax& syntax, std::span<Column> item_columns,
                              ProjectionState& state, std::vector<Clause>& clauses);
   Expression bind_aggregate(const ExpressionSyntax& syntax, AggregateFunction function);
-  void bind_modifiers(const ProjectionSyntax& syntax, const ColumnsByShape& repeatable_columns, std::vector<Clause>& clauses);
+  void bind_modifiers(const ProjectionSyntax& syntax, const ColumnsByShape& repeatable_columns,
+                      std::vector<Clause>& clauses);
   std::optional<Expression> bind_row_count(const std::optional<ExpressionSyntax>& syntax,
                                            std::string_view clause_name);
   void add_substitution(ProjectionState& state, const ExpressionSyntax& syntax, VariableId variable,
@@ -158,6 +160,10 @@ class QueryBinder {
   Expression bind_case(const ExpressionSyntax& syntax);
   Expression bind_call(const ExpressionSyntax& syntax);
   Expression bind_iteration(const ExpressionSyntax& syntax);
+  bool may_derive_from_parameter(const Expression& expression) const;
+  // At run time a whole float counts as an integer. This denies that to an `argument` that derives
+  // from no parameter.
+  void reject_float_argument(Expression& argument, std::string_view description) const;
   void fold_temporal_call(Expression& call, std::uint32_t offset) const;
 
   // schema_binder.cc

@@ -187,16 +187,17 @@ StaticType unite_types(const StaticType& left, const StaticType& right) {
   if (right.types.is_empty()) return left;
   const StaticType first = normalize_type(left);
   const StaticType second = normalize_type(right);
-  StaticType type{.types = first.types | second.types,
-                  .element_types = first.element_types | second.element_types,
-                  .labels = unite_ids(first.labels, second.labels),
-                  .edge_types = unite_ids(first.edge_types, second.edge_types),
-                  .endpoint_labels = unite_ids(first.endpoint_labels, second.endpoint_labels),
-                  .written_labels = unite_ids(first.written_labels, second.written_labels),
-                  .written_edge_types = unite_ids(first.written_edge_types, second.written_edge_types),
-                  .defers_errors = first.defers_errors || second.defers_errors,
-                  .is_id = first.is_id && second.is_id,
-                  .source = first.source.empty() ? second.source : first.source};
+  StaticType type{
+      .types = first.types | second.types,
+      .element_types = first.element_types | second.element_types,
+      .labels = unite_ids(first.labels, second.labels),
+      .edge_types = unite_ids(first.edge_types, second.edge_types),
+      .endpoint_labels = unite_ids(first.endpoint_labels, second.endpoint_labels),
+      .written_labels = unite_ids(first.written_labels, second.written_labels),
+      .written_edge_types = unite_ids(first.written_edge_types, second.written_edge_types),
+      .defers_errors = first.defers_errors || second.defers_errors,
+      .is_id = first.is_id && second.is_id,
+      .source = first.source.empty() ? second.source : first.source};
   if (first.element == second.element && first.members == second.members) {
     type.element = first.element;
     type.members = first.members;
@@ -375,7 +376,8 @@ StaticType infer_function_type(const FunctionDefinition& function,
       (name == "reverse" && arguments[0].type.types == kList)) {
     return make_list_type(get_element_type(arguments[0].type));
   }
-  if (name == "reverse" || name == "nullIf" || name == kCheckedNullIfFunction || name == "abs") return arguments[0].type;
+  if (name == "reverse" || name == "nullIf" || name == kCheckedNullIfFunction || name == "abs")
+    return arguments[0].type;
   if (name == "coalesce") {
     return std::accumulate(arguments.begin(), arguments.end(), make_empty_type(),
                            [](const StaticType& type, const Expression& argument) {

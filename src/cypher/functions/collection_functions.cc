@@ -96,6 +96,12 @@ Value apply_subscript(FunctionArguments arguments, const FunctionContext& contex
               get_type_name(subject.get_type()), get_type_name(index.get_type()));
 }
 
+Value reject_float(FunctionArguments arguments, const FunctionContext&) {
+  if (!arguments[0].is_float()) return arguments[0];
+  throw_error(ErrorCode::kEvaluationError, "type error: {} must not be FLOAT",
+              arguments[1].get_string());
+}
+
 Value apply_slice(FunctionArguments arguments, const FunctionContext&) {
   const std::span<const Value> elements = arguments[0].get_elements();
   const auto resolve_bound = [size = std::ssize(elements)](std::int64_t bound) {
@@ -190,6 +196,7 @@ std::vector<FunctionDefinition> list_collection_functions() {
        .implementation = test_comparison_chain,
        .is_variadic = true,
        .accepts_null = true},
+      {kRejectFloatFunction, {kAnyType, kString}, kAnyType, reject_float},
       {kSliceFunction, {kList, kInt, kInt}, kList, apply_slice},
       {kConcatenateFunction,
        {kList | kString, kList | kString},

@@ -25,6 +25,8 @@ inline constexpr std::string_view kConcatenateFunction = "<concatenate>";  // a 
 inline constexpr std::string_view kComparisonChainFunction = "<chain>";
 // Added to an operator of the chain whose operands must pass check_comparable_operands.
 inline constexpr std::int64_t kCheckedComparisonBit = 0x100;
+// (value, description): the value, unless it is a float.
+inline constexpr std::string_view kRejectFloatFunction = "<no_float>";
 // nullIf(), for arguments that must pass check_comparable_operands.
 inline constexpr std::string_view kCheckedNullIfFunction = "<nullIf>";
 // (value, bits of ComparableTypes, description[, member types]): the value, if

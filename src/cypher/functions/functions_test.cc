@@ -169,6 +169,7 @@ TEST(FunctionsTest, EdgeCasesAgreeWithNeo4j) {
       {"'a' || [1]", "EVALUATION_ERROR"},
       {R"([round(-0.0, 2), size(trim('\u00a0a\u001f')), size(toLower('İ')), toLower('ΣΟΦΟΣ')])",
        R"([0.0,2,2,"σοφος"])"},
+      {"[round(-0.0), round(-0.0, 0), round(-0.4)]", "[0.0,0.0,0.0]"},
       {"toInteger('1e400')", "EVALUATION_ERROR"},
   });
 }

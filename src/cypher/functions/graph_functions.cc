@@ -166,7 +166,11 @@ std::vector<FunctionDefinition> list_graph_functions() {
       {kElementNodesFunction, {kList}, kList, list_element_nodes},
       {"epochgraph.epoch", {}, kInt, get_epoch},
       {"epochgraph.age_ms", {}, kInt, get_age_ms},
-      {kCheckComparableFunction, {kAnyType, kInt, kString, kMap}, kAnyType, check_comparable_argument, 1},
+      {kCheckComparableFunction,
+       {kAnyType, kInt, kString, kMap},
+       kAnyType,
+       check_comparable_argument,
+       1},
   };
 }
 

@@ -108,7 +108,7 @@ Value round_number(FunctionArguments arguments, const FunctionContext&) {
   if (!std::isfinite(number)) return arguments[0];
   if (precision == 0 && arguments.size() < 3) {  // Ties go toward positive infinity.
     const double lower = std::floor(number);
-    return Value::make_float(number - lower >= 0.5 ? lower + 1 : lower);
+    return Value::make_float(number - lower >= 0.5 ? lower + 1 : lower + 0.0);  // Never -0.0.
   }
   return Value::make_float(
       round_decimal(number, static_cast<std::size_t>(std::min(precision, 1000.0)),

@@ -262,13 +262,13 @@ Value get_property(const Value& subject, std::string_view name, const Schema& sc
     }
     case ValueType::kNode: {
       const NodeData& node = get_node_data(subject);
-      return get_stored_property(node.id, node.properties,
-                                 schema.labels, node.key.label.value, name);
+      return get_stored_property(node.id, node.properties, schema.labels, node.key.label.value,
+                                 name);
     }
     case ValueType::kEdge: {
       const EdgeData& edge = subject.get_edge();
-      return get_stored_property(edge.id, edge.properties,
-                                 schema.edge_types, edge.type.value, name);
+      return get_stored_property(edge.id, edge.properties, schema.edge_types, edge.type.value,
+                                 name);
     }
     case ValueType::kDateTime:
     case ValueType::kLocalDateTime:

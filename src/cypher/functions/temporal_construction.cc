@@ -50,9 +50,31 @@ class FieldSet {
   std::map<std::string, std::int64_t> fields_;
 };
 
+// Keeps the day of the month, as far as `month` has it.
+absl::CivilDay move_to_month(absl::CivilDay date, absl::CivilMonth month) {
+  return std::min(absl::CivilDay(month) + (date.day() - 1), absl::CivilDay(month + 1) - 1);
+}
+
+// True if the local time of `local` occurs twice in its zone, and its offset selects the second.
+bool is_second_occurrence(const LocalTime& local) {
+  const std::int64_t local_ms = (local.date - kUnixEpochDay) * kMillisPerDay + local.millis_of_day;
+  return local.zone.zone_id != 0 && find_local_offset({kUnresolvedOffset, local.zone.zone_id},
+                                                      local_ms) != local.zone.offset_seconds;
+}
+
 // Without a base, a missing field is the first of its range.
 absl::CivilDay take_date(FieldSet& fields, const std::optional<LocalTime>& base) {
-  const LocalTime defaults = base.value_or(LocalTime{absl::CivilDay(2001, 1, 1)});  // A Monday.
+  LocalTime defaults = base.value_or(LocalTime{absl::CivilDay(2001, 1, 1)});  // A Monday.
+  if (base && !fields.has_field("week")) {
+    // These apply first, and keep the month of the quarter and the day of the month.
+    const std::int64_t year = fields.take_field("year", base->date.year(), 1, 9999);
+    defaults.date = move_to_month(defaults.date, absl::CivilMonth(year, base->date.month()));
+    if (!fields.has_field("month") && !fields.has_field("day") && !fields.has_field("ordinalday")) {
+      const std::int64_t quarter = fields.take_field("quarter", base->get_quarter(), 1, 4);
+      defaults.date = move_to_month(
+          defaults.date, absl::CivilMonth(defaults.date) + 3 * (quarter - base->get_quarter()));
+    }
+  }
   if (fields.has_field("week") || fields.has_field("dayofweek")) {
     const std::int64_t year = fields.take_field("year", defaults.get_thursday().year(), 1, 9999);
     const absl::CivilDay start = get_week_year_start(year);
@@ -107,6 +129,7 @@ struct TemporalArguments {
   std::optional<std::int64_t> millis_of_day;
   std::optional<TimeZone> field_zone;  // The zone in which the fields are read, if not `zone`.
   std::optional<TimeZone> zone;
+  std::optional<LocalTime> time_source;  // The value from which `millis_of_day` derives.
 
   void add_entry(const MapEntry& entry) {
     const Value value = convert_whole_float(entry.value);
@@ -123,7 +146,8 @@ struct TemporalArguments {
     }
     if (name == "time" || name == "datetime") {
       require_type(kTypesWithTime);
-      millis_of_day = LocalTime::from_value(value).millis_of_day;
+      time_source = LocalTime::from_value(value);
+      millis_of_day = time_source->millis_of_day;
       if (kTypesWithZone.intersects(value.get_type())) field_zone = value.get_time_zone();
     } else if (name == "timezone") {
       require_type(kString);
@@ -144,6 +168,11 @@ struct TemporalArguments {
     if (kTypesWithTime.intersects(type))
       local.millis_of_day = take_millis_of_day(fields, millis_of_day.value_or(0));
     fields.check_all_used();
+    // The source's offset selects the second occurrence only within its own repeated interval.
+    if (type == kDateTime && local.zone.zone_id != 0 &&
+        !(time_source && time_source->date == local.date && is_second_occurrence(*time_source))) {
+      local.zone.offset_seconds = kUnresolvedOffset;
+    }
     Value temporal = local.to_value(type);
     if (!zone || !field_zone) return temporal;
     if (type == kDateTime) return make_checked_datetime(temporal.get_datetime(), *zone);
@@ -298,8 +327,16 @@ Value truncate_temporal(ValueType type, std::string_view unit, const Value& temp
     throw_error(ErrorCode::kEvaluationError,
                 "truncate() does not accept the keys date, time and datetime");
   }
-  const LocalTime local = truncate_local_time(type, absl::AsciiStrToLower(std::string(unit)),
-                                              LocalTime::from_value(temporal));
+  const std::string unit_name = absl::AsciiStrToLower(std::string(unit));
+  const LocalTime source = LocalTime::from_value(temporal);
+  const LocalTime local = truncate_local_time(type, unit_name, source);
+  const bool is_subsecond_unit = unit_name == "millisecond" || unit_name == "microsecond";
+  if (is_subsecond_unit || unit_name == "second" || unit_name == "minute" || unit_name == "hour") {
+    arguments.time_source = source;
+  }
+  if (is_subsecond_unit && !arguments.fields.has_field("millisecond")) {
+    arguments.fields.set_field("millisecond", local.millis_of_day % 1000);
+  }
   arguments.date = local;
   arguments.millis_of_day = local.millis_of_day;
   if (!arguments.zone) arguments.field_zone = local.zone;

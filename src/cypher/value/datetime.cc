@@ -169,6 +169,11 @@ DurationValue measure_duration(const Value& start, const Value& end, DurationUni
   Value position = complete_datetime(start, end);
   const Value target = complete_datetime(end, start);
   DurationValue duration;
+  // Two times of day are never a day apart, although their offsets can make it over 24 hours.
+  if (!kTypesWithDate.intersects(start.get_type()) && !kTypesWithDate.intersects(end.get_type())) {
+    if (units == kMonths || units == kDays) return duration;
+    units = kSeconds;
+  }
   if (units == kAll || units == kMonths) {
     const auto [first_day, last_day] = get_whole_day_range(position, target);
     constexpr int kDayRadix = 32;

@@ -34,6 +34,36 @@ TEST(DateTimeTest, SkippedAndRepeatedLocalTimes) {
   });
 }
 
+TEST(DateTimeTest, ARepeatedLocalTimeIsItsFirstOccurrence) {
+  expect_outcomes({
+      {"toString(datetime.truncate('day', datetime('2026-10-25T12:00[Atlantic/Azores]')))",
+       R"("2026-10-25T00:00Z[Atlantic/Azores]")"},
+      {"toString(datetime.truncate('day', datetime('2026-10-25T00:30-01:00[Atlantic/Azores]')))",
+       R"("2026-10-25T00:00Z[Atlantic/Azores]")"},
+      {"toString(datetime.truncate('month', datetime('2026-11-15T12:00[America/Havana]')))",
+       R"("2026-11-01T00:00-04:00[America/Havana]")"},
+      {"toString(datetime({datetime: datetime('2026-10-25T12:00[Europe/Paris]'), hour: 2}))",
+       R"("2026-10-25T02:00+02:00[Europe/Paris]")"},
+      {"toString(datetime({date: date('2026-10-25'), "
+       "time: datetime('2026-12-25T02:30[Europe/Paris]')}))",
+       R"("2026-10-25T02:30+02:00[Europe/Paris]")"},
+      // The source is a second occurrence.
+      {"toString(datetime.truncate('hour', datetime('2026-10-25T02:30+01:00[Europe/Paris]')))",
+       R"("2026-10-25T02:00+01:00[Europe/Paris]")"},
+  });
+}
+
+TEST(DateTimeTest, AnOverrideKeepsTheOtherFields) {
+  expect_outcomes({
+      {"date({date: date('2027-05-15'), quarter: 1})", R"("2027-02-15")"},
+      {"date({date: date('2027-05-31'), quarter: 1})", R"("2027-02-28")"},
+      {"date.truncate('month', date('2027-05-15'), {quarter: 1})", R"("2027-02-01")"},
+      {"date({date: date('2027-01-01'), year: 2028, dayOfWeek: 2})", R"("2027-12-28")"},
+      {"localtime.truncate('millisecond', localtime('09:30:15.250'), {microsecond: 0})",
+       R"("09:30:15.250")"},
+  });
+}
+
 TEST(DateTimeTest, DaysFollowTheCalendarAcrossTransitions) {
   expect_outcomes({
       {"(datetime('2027-03-27T12:00[Europe/Paris]') + duration('P1D')).hour", "12"},
@@ -42,6 +72,9 @@ TEST(DateTimeTest, DaysFollowTheCalendarAcrossTransitions) {
       {"duration.between(datetime('2027-03-27T12:00[Europe/Paris]'), "
        "datetime('2027-03-28T10:00Z'))",
        R"("P1D")"},
+      {"duration.between(time('00:00-03:30'), time('22:00-08:00'))", R"("PT26H30M")"},
+      {"duration.between(time('22:00-08:00'), time('00:00-03:30'))", R"("PT-26H-30M")"},
+      {"duration.inDays(time('00:00-03:30'), time('22:00-08:00'))", R"("PT0S")"},
       {"duration.inSeconds(datetime('2027-10-31T00:00[Europe/Paris]'), date('2027-11-01'))",
        R"("PT25H")"},
       {"duration.inDays(datetime('2027-10-31T00:00[Europe/Paris]'), datetime('2027-10-31T22:30Z'))",

@@ -188,10 +188,9 @@ class PatternGenerator(ExpressionGenerator):
             text = ", ".join(patterns) + self.generate_where(scope, 0.45)
         row_count = max(scope.row_count, clause_input.row_count)
         new_names = [variable.name for variable in scope.variables[len(clause_input.variables) :]]
-        text = differences.spell_match(f"MATCH {text}", new_names)
+        text = differences.spell_match(f"MATCH {text}", new_names, clause_input)
         if is_optional:
-            is_first = not clause_input.variables and not clause_input.outer_variables
-            text = differences.spell_optional_match(text, new_names, is_first)
+            text = differences.spell_optional_match(text, new_names, clause_input)
         return text, replace(scope, row_count=row_count)
 
 

@@ -145,6 +145,8 @@ class QueryGenerator(PatternGenerator):
             projection = Projection("*", scope, list(scope.variables), scope)
         else:
             projection = self.generate_items(scope, 0.7, self.draw_bool(0.4))
+        if scope.is_in_expression and not projection.key_variables:
+            raise MissingVariable  # Neo4j groups by the outer variables, so empty input has no row.
         order = self.generate_total_order(projection, 0.7) if self.draw_bool(0.35) else ""
         where = self.generate_where(projection.scope, 0.25)
         return f"WITH {projection.text}{order}{where}", replace(
@@ -208,7 +210,8 @@ class QueryGenerator(PatternGenerator):
     def generate_subquery_clauses(self, scope: Scope) -> tuple[str, Scope]:
         if scope.subquery_depth == MAX_SUBQUERY_DEPTH:
             raise MissingVariable
-        return self.generate_clauses(scope.enter_subquery(), self.random.choice([1] * 6 + [2, 3]))
+        inner = replace(scope.enter_subquery(), is_in_expression=True)
+        return self.generate_clauses(inner, self.random.choice([1] * 6 + [2, 3]))
 
     def generate_subquery_body(self, scope: Scope) -> str:
         if self.draw_bool(0.35) and scope.subquery_depth < MAX_SUBQUERY_DEPTH:

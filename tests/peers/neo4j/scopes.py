@@ -23,6 +23,7 @@ class Scope:
     selectivity: float = 1  # The estimated share of those rows that pass the predicates.
     is_sorted: bool = False  # The previous clause sorted the rows by all their values.
     subquery_depth: int = 0
+    is_in_expression: bool = False  # Inside EXISTS {}, COUNT {} or COLLECT {}.
 
     def add_variable(self, variable: Variable) -> "Scope":
         return replace(self, variables=(*self.variables, variable), is_sorted=False)
@@ -32,7 +33,8 @@ class Scope:
 
     def enter_subquery(self) -> "Scope":
         variables = self.outer_variables + self.variables
-        return Scope((), variables, self.row_count, subquery_depth=self.subquery_depth + 1)
+        inner = Scope((), variables, self.row_count, subquery_depth=self.subquery_depth + 1)
+        return replace(inner, is_in_expression=self.is_in_expression)
 
     def find_variables(self, *types: str) -> list[Variable]:
         variables = self.outer_variables + self.variables

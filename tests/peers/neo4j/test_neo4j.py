@@ -29,6 +29,9 @@ def test_random_queries_agree_with_neo4j(tmp_path) -> None:
 UNORDERED = Query("", ["int", "int"])
 SORTED = Query("", ["int", "int"], sorted_columns=[0])
 SECOND_ROW = Query("", ["int", "int"], sorted_columns=[0], row_range=(1, 1))
+MAP_UNION = Query("RETURN {a: $x} AS m UNION RETURN {b: $x} AS m", ["map"])
+TIME_TEXT = Query("RETURN toString($x)", ["string"])
+DURATION_FIELD = Query("RETURN (duration('P100Y') / 7).seconds AS v", ["int"])
 TIED_ROWS = [[1, 1], [1, 2], [2, 3]]
 
 
@@ -51,6 +54,19 @@ TIED_ROWS = [[1, 1], [1, 2], [2, 3]]
         (Query("", ["approximate"]), [[0.1]], [[0.10000000000000002]], True),
         (Query("", ["approximate"]), [[0.1]], [[0.1000001]], False),
         (Query("", ["float"]), [[0.1]], [[0.10000000000000002]], False),
+        (MAP_UNION, [[{"a": None}]], [[{"a": None}], [{"b": None}]], True),
+        (MAP_UNION, [[{"a": None}]], [[{"a": None}], [{"a": 1}]], False),
+        (MAP_UNION, [[{"a": None}]], [[{"a": None}], [{"a": None}]], False),
+        (Query("RETURN 2 * 3 AS v", ["int"]), [[6]], [[7]], False),
+        (TIME_TEXT, [["12:30:00Z"]], [["12:30Z"]], True),
+        (TIME_TEXT, [["12:30:00Z"]], [["12:31Z"]], False),
+        (Query("RETURN round(-0.0) AS v", ["float"]), [[0.0]], [[-0.0]], False),
+        (Query("RETURN range(2, 3, -5) AS v", ["list"]), [[[2]]], [[[]]], True),
+        (Query("RETURN range(2, 3, -5) AS v", ["list"]), [[[2]]], None, False),
+        (Query("RETURN range(2, 3, 5) AS v", ["list"]), [[[2]]], [[[]]], False),
+        (Query("RETURN rtrim('abc', 'c') AS v", ["string"]), [["ab"]], [["a"]], False),
+        (DURATION_FIELD, [[3833]], [[3834]], True),
+        (DURATION_FIELD, [[3833]], [[3835]], False),
         (Query("", ["int"], is_scalar=True), None, [[1]], False),
         (Query("", ["int"], is_scalar=True), None, None, True),
     ],
