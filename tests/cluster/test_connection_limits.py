@@ -55,7 +55,11 @@ def test_unread_metrics_stop_the_requests_behind_them(start_cluster):
 
     with connect_to(client.address) as connection:
         connection.sendall(b"GET /metrics HTTP/1.1\r\nHost: localhost\r\n\r\n" * request_count)
-        wait_until(lambda: fetch_value("http_unsent_bytes") > 4 << 20, "full buffer")
+        # Reading pauses at 4 MiB, of which the kernel may still take a part.
+        wait_until(
+            lambda: 3 << 20 < fetch_value("http_unsent_bytes") == fetch_value("http_unsent_bytes"),
+            "full buffer",
+        )
         for _ in range(20):
             assert fetch_value("http_unsent_bytes") < 5 << 20
 
@@ -78,8 +82,9 @@ def test_unread_responses_are_bounded(start_cluster):
         connection.sendall(request.encode() * request_count)
         wait_until(lambda: client.fetch_metric("queries_total", "local")[0] > 100, "replies")
         wait_until(lambda: client.fetch_metric("queries_pending", "local") == [0], "last reply")
+        # The limit is 64 MiB, of which the kernel may take about 4 MiB after the last reply.
         wait_until(
-            lambda: client.fetch_metric("http_unsent_bytes", "local")[0] > 64 << 20, "full buffer"
+            lambda: client.fetch_metric("http_unsent_bytes", "local")[0] > 56 << 20, "full buffer"
         )
         assert client.fetch_rows(query, timeout_ms=100_000) == [[text] * 4]
         assert client.fetch_metric("http_unsent_bytes", "local")[0] < 70 << 20

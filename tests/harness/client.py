@@ -95,8 +95,16 @@ class Client:
         return self.send_request("GET", "/v1/status").get_success_body()
 
     def fetch_metric(self, name: str, scope: str = "cluster") -> list[float]:
-        """Returns the values of epochgraph_`name` from the nodes that answered in time."""
-        text = self.send_request("GET", f"/metrics?scope={scope}").get_success_body()
+        """Returns the values of epochgraph_`name` from the nodes that answered in time.
+
+        A busy gateway misses its own timeout too. The request is repeated until it has answered.
+        """
+
+        def fetch_text() -> Optional[str]:
+            text = self.send_request("GET", f"/metrics?scope={scope}").get_success_body()
+            return text if "epochgraph_http_requests_total" in text else None
+
+        text = wait_until(fetch_text, "metrics of the gateway")
         pattern = rf"^epochgraph_{name}(?:{{.*}})? (\S+)$"
         return [float(value) for value in re.findall(pattern, text, re.MULTILINE)]
 
