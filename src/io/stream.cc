@@ -170,7 +170,7 @@ void Stream::read_input() {
     return;
   }
   if (size == 0) return handle_peer_shutdown();
-  if (static_cast<std::size_t>(size) == read_size_) {
+  if (static_cast<std::size_t>(size) == read_size_ && !is_read_size_limited_) {
     read_size_ = std::min(2 * read_size_, kMaxReadBytes);
   }
   if (state_ != State::kOpen) return;
@@ -190,7 +190,7 @@ void Stream::read_input() {
 
 Status Stream::decrypt_input(std::string_view wire_bytes) {
   const bool was_established = tls_->is_established();
-  tls_->add_received_bytes(wire_bytes);
+  RETURN_IF_ERROR(tls_->add_received_bytes(wire_bytes));
   while (true) {
     reserve_input(kMinReadBytes);
     const Result<std::size_t> size =

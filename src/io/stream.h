@@ -73,6 +73,8 @@ class Stream final : private DescriptorWatcher {
   }
   void consume_input(std::size_t size) { input_begin_ += size; }
   void set_reading_paused(bool is_paused);
+  // While limited, the input buffer does not grow with the peer's rate. For unauthenticated peers.
+  void set_read_size_limited(bool is_limited) { is_read_size_limited_ = is_limited; }
 
   // The buffer to append to; it is written with one system call at the end of the iteration.
   // Do not keep the reference, or change bytes appended in an earlier iteration.
@@ -131,6 +133,7 @@ class Stream final : private DescriptorWatcher {
 
   std::uint32_t watched_events_ = EPOLLIN;
   bool is_reading_paused_ = false;
+  bool is_read_size_limited_ = false;
   bool has_input_ended_ = false;
   bool is_write_blocked_ = false;
   bool is_flush_requested_ = false;

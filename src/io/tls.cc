@@ -86,8 +86,12 @@ TlsSession::TlsSession(SSL* session)
 
 TlsSession::~TlsSession() { SSL_free(session_); }
 
-void TlsSession::add_received_bytes(std::string_view wire_bytes) {
-  BIO_write(received_bytes_, wire_bytes.data(), static_cast<int>(wire_bytes.size()));
+Status TlsSession::add_received_bytes(std::string_view wire_bytes) {
+  // OpenSSL consumes nothing after close_notify, so the buffer would grow without a limit.
+  if ((SSL_get_shutdown(session_) & SSL_RECEIVED_SHUTDOWN) != 0) return {};
+  const int size = static_cast<int>(wire_bytes.size());
+  if (BIO_write(received_bytes_, wire_bytes.data(), size) == size) return {};
+  return take_tls_error("cannot buffer TLS input");
 }
 
 Result<std::size_t> TlsSession::read_plain_text(std::span<char> buffer) {

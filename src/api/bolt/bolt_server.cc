@@ -23,6 +23,7 @@ class BoltServer::Connection final : private StreamHandler, private bolt::Transp
         session_(std::make_shared<bolt::Session>(server.services_, static_cast<Transport&>(*this))),
         activity_time_(server.loop_.get_iteration_time()) {
     stream_->set_handler(*this);
+    stream_->set_read_size_limited(true);
     server_.connection_count_.add_amount(1);
   }
   ~Connection() override {
@@ -72,6 +73,7 @@ class BoltServer::Connection final : private StreamHandler, private bolt::Transp
     if (is_closing_) return;
     if (session_->is_authenticated()) activity_time_ = server_.loop_.get_iteration_time();
     stream_->consume_input(session_->consume_input(stream_->get_input()));
+    stream_->set_read_size_limited(!session_->is_authenticated());
     // Reading goes on during a query, so that a disconnection cancels it.
     stream_->set_reading_paused(
         !session_->is_closed() &&

@@ -36,8 +36,14 @@ class ApiSession final : public HttpSession {
     const Result<const Route*> route = router_.find_route(request);
     // Without a valid token, a client cannot tell which routes exist.
     const std::optional<AccessRole> role = route ? (*route)->required_role : AccessRole::kAny;
-    if (!role) return {};
-    return access_control_.authorize_token(find_bearer_token(request), *role);
+    const Status status =
+        role ? access_control_.authorize_token(find_bearer_token(request), *role) : Status();
+    has_valid_token_ = role && status;
+    return status;
+  }
+
+  bool is_authenticated() const override {
+    return has_valid_token_ || !access_control_.is_enabled();
   }
 
   void handle_request(HttpRequest& request, HttpResponder responder) override {
@@ -63,6 +69,7 @@ class ApiSession final : public HttpSession {
   const AccessControl& access_control_;
   const SessionPtr session_ = Gateway::create_session();
   bool is_served_locally_ = false;
+  bool has_valid_token_ = false;
 };
 
 }  // namespace

@@ -58,6 +58,9 @@ Error describe_parse_error(const boost::beast::error_code& error,
     return make_error(ErrorCode::kRequestTooLarge, "the body exceeds max_request_bytes ({})",
                       settings.max_request_bytes);
   }
+  if (error == http::error::bad_alloc) {
+    return make_error(ErrorCode::kThrottled, "this gateway has no memory for the request's body");
+  }
   return make_error(ErrorCode::kInvalidRequest, "malformed HTTP request: {}", error.message());
 }
 
@@ -70,6 +73,7 @@ HttpConnection::HttpConnection(HttpServerState& server, std::unique_ptr<Stream> 
       session_(std::move(session)),
       progress_time_(server.loop.get_iteration_time()) {
   stream_->set_handler(*this);
+  stream_->set_read_size_limited(!session_->is_authenticated());
 }
 
 void HttpConnection::handle_input() {
@@ -131,7 +135,10 @@ void HttpConnection::handle_headers() {
   if (is_head_request_) request_.method = "GET";
   const bool is_client_waiting =
       parser_->is_continue_expected() && !parser_->is_done() && !parser_->is_version_1_0();
-  if (const Status status = session_->check_headers(request_); !status) {
+  const Status status = session_->check_headers(request_);
+  stream_->set_read_size_limited(!session_->is_authenticated());
+  if (!session_->is_authenticated()) parser_->discard_body();
+  if (!status) {
     if (is_client_waiting) return fail_request(status.get_error());
     refusal_ = status.get_error();
     parser_->discard_body();
@@ -143,8 +150,7 @@ void HttpConnection::handle_headers() {
 
 void HttpConnection::account_body_bytes() {
   const std::int64_t growth = std::ssize(request_.body) - accounted_body_bytes_;
-  const std::int64_t limit =
-      std::max(server_.settings.max_buffered_request_bytes, server_.settings.max_request_bytes);
+  const std::int64_t limit = server_.max_buffered_body_bytes;
   if (parser_ && !parser_->is_done() && growth > 0 &&
       server_.buffered_body_bytes.get_total() + growth > limit) {
     refusal_ = make_error(ErrorCode::kThrottled,
@@ -255,7 +261,7 @@ std::int64_t HttpConnection::account_unsent_bytes() {
 bool HttpConnection::is_backlogged() const {
   return std::ssize(slots_) >= std::max<std::int64_t>(server_.settings.max_pipelined_requests, 1) ||
          held_bytes_ > static_cast<std::size_t>(server_.settings.max_request_bytes) ||
-         stream_->get_queued_bytes() > kMaxQueuedOutputBytes;
+         stream_->get_queued_bytes() > (session_->is_authenticated() ? kMaxQueuedOutputBytes : 0);
 }
 
 void HttpConnection::update_flow_control() {

@@ -24,6 +24,7 @@ struct HttpServerState {
   SharedCounter connection_count;
   SharedCounter buffered_body_bytes;  // Of requests that are not complete yet.
   SharedCounter unsent_bytes;         // Of responses that the kernel has not accepted yet.
+  std::int64_t max_buffered_body_bytes = 0;
   std::uint64_t request_count = 0;
   std::uint64_t refused_request_count = 0;
   std::uint64_t adopted_connection_count = 0;

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <boost/beast/http/basic_parser.hpp>
+#include <new>
 #include <string>
 
 #include "api/http/http_message.h"
@@ -43,9 +44,6 @@ class HttpParser final : public boost::beast::http::basic_parser<IsRequest> {
   using Text = boost::beast::string_view;
   using Field = boost::beast::http::field;
 
-  // A declared length is only a claim, so a larger body grows as it arrives.
-  static constexpr std::uint64_t kMaxReservedBodyBytes = 8 << 20;
-
   void on_request_impl(boost::beast::http::verb /*verb*/, Text method, Text target, int version,
                        ErrorValue& /*error*/) override {
     version_ = version;
@@ -73,12 +71,15 @@ class HttpParser final : public boost::beast::http::basic_parser<IsRequest> {
     lines.append(value.data(), value.size()).push_back('\n');
   }
   void on_header_impl(ErrorValue& /*error*/) override { has_all_headers_ = true; }
-  void on_body_init_impl(const boost::optional<std::uint64_t>& size,
-                         ErrorValue& /*error*/) override {
-    if (size && !is_discarding_body_) message_.body.reserve(std::min(*size, kMaxReservedBodyBytes));
-  }
-  std::size_t on_body_impl(Text bytes, ErrorValue& /*error*/) override {
-    if (!is_discarding_body_) message_.body.append(bytes.data(), bytes.size());
+  // A declared length is only a claim, so the body grows as it arrives.
+  void on_body_init_impl(const boost::optional<std::uint64_t>& /*size*/,
+                         ErrorValue& /*error*/) override {}
+  std::size_t on_body_impl(Text bytes, ErrorValue& error) override {
+    try {
+      if (!is_discarding_body_) message_.body.append(bytes.data(), bytes.size());
+    } catch (const std::bad_alloc&) {
+      error = boost::beast::http::error::bad_alloc;
+    }
     return bytes.size();
   }
   void on_chunk_header_impl(std::uint64_t /*size*/, Text /*extensions*/,

@@ -83,6 +83,9 @@ class HttpSession {
   virtual ~HttpSession() = default;
   // Called before the body is read. A failure is the response, and the body is not buffered.
   virtual Status check_headers(const HttpRequest& /*request*/) { return {}; }
+  // Whether the last check_headers found the credentials that this server needs, if it needs any.
+  // Otherwise the body is not buffered, and the connection holds one unsent response at most.
+  virtual bool is_authenticated() const { return true; }
   // Called in request order, without waiting for earlier responses. `request` is reused afterwards.
   virtual void handle_request(HttpRequest& request, HttpResponder responder) = 0;
   // Whether the last request was served by this loop, so that moving the connection moves load.
@@ -129,6 +132,7 @@ class HttpServer {
   HttpConnection& add_connection(std::unique_ptr<Stream> stream,
                                  std::shared_ptr<HttpSession> session);
   void close_expired_connections();
+  void update_body_limit();
 
   std::unique_ptr<HttpServerState> state_;
   SessionFactory session_factory_;
