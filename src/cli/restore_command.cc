@@ -3,8 +3,10 @@
 #include <xxhash.h>
 
 #include <atomic>
+#include <map>
 
 #include "base/codec.h"
+#include "base/text.h"
 #include "cli/commands.h"
 #include "model/schema_json.h"
 #include "rpc/stream_state_messages.h"
@@ -17,8 +19,10 @@
 namespace epochgraph {
 namespace {
 
-// Leaves room for the old cluster's later epochs even if this machine's clock is wrong.
+// Leaves room for the old cluster's later epochs if this machine's clock contradicts the backup.
 constexpr std::uint64_t kMinEpochJump = std::uint64_t{1} << 40;
+// Exceeds the epochs of 0.2.0, which added kMinEpochJump at each restore, for 16 generations.
+constexpr std::uint64_t kClockEpochOffset = 16 * kMinEpochJump;
 
 struct RestoreOptions {
   ClientOptions client;
@@ -27,17 +31,20 @@ struct RestoreOptions {
   std::uint32_t retry_seconds = 60;
 };
 
-// A cluster makes at most 1,000 epochs per second, and the result grows by one per microsecond. So
-// it exceeds every epoch of the old cluster and of an earlier restore of the same backup. It is
-// below 2^53, which JavaScript clients need, until about the year 2250.
+// The clock in microseconds plus a constant, so that a later restore has higher epochs whichever
+// backup it loads: a cluster makes at most one epoch per millisecond. The result is below 2^53,
+// which JavaScript clients need, until about the year 2250.
 Epoch choose_first_epoch(const BackupManifest& manifest) {
   const auto count_microseconds_since = [](TimestampMs time) {
     const auto elapsed = std::chrono::system_clock::now().time_since_epoch() / 1us - time * 1000;
     return static_cast<std::uint64_t>(std::max<std::int64_t>(elapsed, 0));
   };
-  const TimestampMs backup_time = get_or_throw(parse_timestamp(manifest.epoch_time));
-  return std::max(manifest.epoch + kMinEpochJump + count_microseconds_since(backup_time),
-                  Epoch(count_microseconds_since(0)));
+  const std::uint64_t backup_age_us =
+      count_microseconds_since(get_or_throw(parse_timestamp(manifest.epoch_time)));
+  const Epoch clock_epoch(count_microseconds_since(0) + kClockEpochOffset);
+  // Ten times the epochs that the old cluster can have made since the backup.
+  if (backup_age_us > 0 && clock_epoch > manifest.epoch + backup_age_us / 100) return clock_epoch;
+  return std::max(manifest.epoch + kMinEpochJump + backup_age_us, clock_epoch);
 }
 
 std::string get_stream_name(const BackupManifest& manifest) {
@@ -60,6 +67,7 @@ class Restore {
   Epoch run_steps() {
     const RestoreStatus status = fetch_restore_status(client_, retry_duration_);
     const bool is_resumed = status.record && status.record->stream == stream_;
+    if (is_resumed && status.is_complete) check_positions_are_unchanged();
     if (is_resumed) {
       fmt::print(stderr, "{}\n",
                  status.is_complete ? "This backup has already been restored."
@@ -105,6 +113,21 @@ class Restore {
     post_command("positions", command);
   }
 
+  // A repeated restore succeeds only while the cluster still has exactly the backup's graph.
+  void check_positions_are_unchanged() {
+    std::map<std::string_view, std::uint64_t> saved_positions;
+    for (const BackupStream& saved : manifest_.streams)
+      saved_positions[saved.stream] = saved.position;
+    const BackupManifest snapshot = fetch_closed_snapshot(client_, retry_duration_);
+    for (const BackupStream& current : snapshot.streams) {
+      if (current.position == saved_positions[current.stream]) continue;
+      throw_error(ErrorCode::kInvalidRequest,
+                  "the cluster is not empty: this backup was already restored into it, and its "
+                  "stream {} has since advanced from position {} to {}; restore into a new one",
+                  quote_text(current.stream), saved_positions[current.stream], current.position);
+    }
+  }
+
   // A restore that began on 0.2.0 did not protect the schema, by whose ids records are stored.
   void check_schema() {
     const Schema schema = get_or_throw(parse_schema_json(
@@ -140,7 +163,7 @@ class Restore {
     check_schema();
     std::vector<ApiClient> clients;
     for (std::size_t index = 0; index < options_.thread_count; ++index) {
-      clients.emplace_back(options_.client, index);
+      clients.emplace_back(options_.client, index).mark_urls_as_verified();
     }
     const std::uint64_t record_count = contents.get_record_count();
     ProgressBar progress("Loading", record_count - std::min(accepted_seq, record_count));

@@ -42,6 +42,8 @@ class ApiClient {
   // For idempotent requests: repeats after retryable failures, for up to `retry_duration`, unless
   // no server has ever answered this client.
   Result<std::string> send_with_retries(const ApiRequest& request, Duration retry_duration);
+  // Another client has had an answer from the same URLs, so this one retries from the start.
+  void mark_urls_as_verified() { has_received_response_ = true; }
 
  private:
   std::vector<std::unique_ptr<HttpClient>> clients_;

@@ -183,8 +183,10 @@ def test_killed_restore_serves_nothing_until_resumed(
     assert client.fetch_rows(COUNT_QUERY) == [[100, 4950]]
     wait_until(lambda: client.send_request("GET", "/readyz").status == 200, "readiness")
 
-    client.append_events([delete_node(HUB)])
     assert "already" in run_command(*arguments, "--url", target.get_url()).stderr
+    client.append_events([delete_node(HUB)])
+    result = run_command(*arguments, "--url", target.get_url(), check=False)
+    assert result.returncode == 1 and "has since advanced" in result.stderr and not result.stdout
     assert client.fetch_rows(COUNT_QUERY) == [[0, 0]]
 
 
