@@ -5,6 +5,7 @@
 #include "base/codec.h"
 #include "cli/commands.h"
 #include "tools/backup/backup_contents.h"
+#include "tools/backup/backup_directory.h"
 #include "tools/backup/backup_snapshot.h"
 #include "tools/backup/backup_sources.h"
 #include "tools/event_sender.h"
@@ -18,6 +19,7 @@ namespace {
 // A node that serves short reads exports in a fifth of its time, so a backup's speed comes from
 // using many nodes at once (journal/backup.md).
 constexpr std::size_t kDefaultExportThreadCount = 12;
+constexpr int kMaxAttemptCount = 5;
 constexpr std::size_t kVerifyThreadCount = 8;
 
 struct BackupOptions {
@@ -36,7 +38,9 @@ struct VerifyOptions {
 class ExportWorker {
  public:
   ExportWorker(const BackupOptions& options, std::size_t index, Epoch epoch)
-      : options_(options), client_(options.client, index), epoch_(epoch) {}
+      : options_(options), client_(options.client, index), epoch_(epoch) {
+    client_.mark_urls_as_verified();
+  }
 
   bool is_idle() const { return file_ == nullptr; }
   PartitionId get_partition() const { return partition_; }
@@ -79,9 +83,8 @@ class ExportWorker {
 };
 
 void export_partitions(const BackupOptions& options, std::uint32_t partition_count,
-                       ProgressBar& progress, BackupManifest& manifest) {
+                       BackupLease& lease, ProgressBar& progress, BackupManifest& manifest) {
   const Epoch epoch = manifest.epoch;
-  BackupLease lease(options.client, epoch, partition_count);
   std::deque<ExportWorker> workers;
   for (std::size_t index = 0; index < options.thread_count; ++index) {
     workers.emplace_back(options, index, epoch);
@@ -111,6 +114,26 @@ void export_partitions(const BackupOptions& options, std::uint32_t partition_cou
   });
 }
 
+void copy_newest_epoch(const BackupOptions& options, ApiClient& client,
+                       std::uint32_t partition_count) {
+  const Duration retry_duration = options.retry_seconds * 1s;
+  // Before the states of the streams, whose download may outlast the retention period.
+  BackupLease lease(options.client, fetch_restore_status(client, retry_duration).epoch,
+                    partition_count);
+  std::vector<SavedSource> sources = fetch_sources(client, retry_duration);
+  BackupManifest manifest = fetch_closed_snapshot(client, retry_duration);
+  manifest.sources = std::move(sources);
+  double seconds = 0;
+  {
+    ProgressBar progress("Copying", partition_count);
+    export_partitions(options, partition_count, lease, progress, manifest);
+    write_backup_manifest(options.directory, manifest);
+    seconds = progress.get_elapsed_seconds();
+  }
+  fmt::print("Backed up {} in {:.1f} s.\nStream positions:\n{}", manifest.format_summary(), seconds,
+             manifest.format_positions());
+}
+
 void create_backup(const BackupOptions& options) {
   if (options.verify_command->parsed()) return;
   if (options.directory.empty()) throw CLI::RequiredError("--to");
@@ -120,20 +143,19 @@ void create_backup(const BackupOptions& options) {
       get_or_throw(client.send_with_retries({"GET", "/v1/status"}, retry_duration)));
   const auto partition_count = static_cast<std::uint32_t>(get_array(status["partitions"]).size());
   if (partition_count == 0) throw_error(ErrorCode::kUnavailable, "the status lists no partition");
-  prepare_backup_directory(options.directory);
+  const BackupDirectory directory(options.directory);
 
-  std::vector<SavedSource> sources = fetch_sources(client, retry_duration);
-  BackupManifest manifest = fetch_closed_snapshot(client, retry_duration);
-  manifest.sources = std::move(sources);
-  double seconds = 0;
-  {
-    ProgressBar progress("Copying", partition_count);
-    export_partitions(options, partition_count, progress, manifest);
-    write_backup_manifest(options.directory, manifest);
-    seconds = progress.get_elapsed_seconds();
+  for (int attempt_count = 1;; ++attempt_count) {
+    directory.remove_unfinished_files();
+    const Status result = catch_error([&] { copy_newest_epoch(options, client, partition_count); });
+    if (result) return directory.remove_lock_file();
+    // A lease does not outlive the restart or the move of a replica.
+    if (result.get_error().code != ErrorCode::kSnapshotExpired || attempt_count == kMaxAttemptCount)
+      get_or_throw(result);
+    fmt::print(
+        stderr,
+        "The replicas of a partition have restarted or moved; starting over at a newer epoch.\n");
   }
-  fmt::print("Backed up {} in {:.1f} s.\nStream positions:\n{}", manifest.format_summary(), seconds,
-             manifest.format_positions());
 }
 
 void verify_backup(const VerifyOptions& options) {

@@ -244,9 +244,12 @@ void ReadDispatcher::handle_refusal(std::uint64_t read_id, Read& read, Attempt& 
   ++metrics_.refused_read_count;
   attempt.retry_time = now + std::min(kRetryDelayStep * read.send_count, kMaxRetryDelay);
   attempt.state = AttemptState::kRefused;
+  attempt.is_expired = status == ReadStatus::kExpired;
   // A replica may hold an epoch below the horizon for a backup although another does not.
-  const bool is_final = read.parameters.kind == ReadKind::kQuery ||
-                        read.attempts.size() >= selector_.get_replica_count(partition);
+  const bool is_final =
+      read.parameters.kind == ReadKind::kQuery ||
+      std::cmp_greater_equal(std::ranges::count(read.attempts, true, &Attempt::is_expired),
+                             selector_.get_replica_count(partition));
   if (status == ReadStatus::kExpired && is_final) {
     return fail_read(
         read_id, read,

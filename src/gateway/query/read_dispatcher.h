@@ -88,6 +88,7 @@ class ReadDispatcher {
     // The first check after `send_time`. Until then the request may be in the output buffer.
     std::optional<MonotonicTime> watch_time;
     bool is_declined = false;
+    bool is_expired = false;  // The server has answered kExpired.
   };
   struct Read {
     ReadParameters parameters;

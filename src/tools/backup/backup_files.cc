@@ -6,14 +6,13 @@
 
 #include "base/codec.h"
 #include "base/json_writer.h"
-#include "base/text.h"
+#include "tools/backup/backup_directory.h"
 
 namespace epochgraph {
 namespace {
 
 constexpr FileFormat kManifestFormat{"EGBACKUP", 1};
 constexpr FileFormat kDataFormat{"EGEXPORT", 1};
-constexpr std::string_view kManifestName = "manifest";
 
 std::string get_manifest_path(const std::string& directory) {
   return fmt::format("{}/{}", directory, kManifestName);
@@ -22,13 +21,6 @@ std::string get_manifest_path(const std::string& directory) {
 std::string get_data_path(const std::string& directory, const BackupFileSummary& file) {
   return fmt::format("{}/partition-{:05}.{}", directory, file.partition,
                      file.section == ExportSection::kNodes ? "nodes" : "edges");
-}
-
-bool is_unfinished_backup_file(std::string_view name) {
-  const bool is_temporary = name.ends_with(kTemporaryFileSuffix);
-  if (is_temporary) name.remove_suffix(kTemporaryFileSuffix.size());
-  if (name == kManifestName) return is_temporary;
-  return name.starts_with("partition-") && (name.ends_with(".nodes") || name.ends_with(".edges"));
 }
 
 void add_to_summary(const StoredPage& page, std::string_view chunk, BackupFileSummary& summary) {
@@ -90,20 +82,6 @@ std::string BackupManifest::format_sources() const {
     text += fmt::format("  {} {}\n", name, definition_json);
   }
   return text;
-}
-
-void prepare_backup_directory(const std::string& directory) {
-  PosixFileSystem file_system;
-  get_or_throw(file_system.create_directories(directory));
-  const std::vector<std::string> names = get_or_throw(file_system.list_directory(directory));
-  for (const std::string& name : names) {
-    if (is_unfinished_backup_file(name)) continue;
-    throw_error(ErrorCode::kInvalidRequest, "{} already contains {}; choose an empty directory",
-                directory, name == kManifestName ? "a backup" : quote_text(name));
-  }
-  for (const std::string& name : names) {
-    get_or_throw(file_system.remove_file(fmt::format("{}/{}", directory, name)));
-  }
 }
 
 void write_backup_manifest(const std::string& directory, const BackupManifest& manifest) {

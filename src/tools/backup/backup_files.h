@@ -66,9 +66,6 @@ struct BackupManifest {
   std::string format_sources() const;
 };
 
-// Creates `directory`. Fails if it holds anything but the files of an unfinished backup, which it
-// removes.
-void prepare_backup_directory(const std::string& directory);
 void write_backup_manifest(const std::string& directory, const BackupManifest& manifest);
 BackupManifest read_backup_manifest(const std::string& directory);
 

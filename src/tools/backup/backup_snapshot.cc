@@ -78,27 +78,40 @@ BackupManifest fetch_closed_snapshot(ApiClient& client, Duration retry_duration)
 }
 
 BackupLease::BackupLease(const ClientOptions& options, Epoch epoch, std::uint32_t partition_count)
-    : client_(options), lease_id_(generate_lease_id()), epoch_(epoch) {
+    : lease_id_(generate_lease_id()), epoch_(epoch) {
   for (PartitionId partition; partition.value < partition_count; ++partition) {
     partitions_.insert(partition);
   }
-  get_or_throw(send_lease());
-  renewal_thread_ = std::jthread([this](const std::stop_token& stop_token) {
-    while (!stop_token.stop_requested()) {
-      {
-        std::unique_lock lock(mutex_);
-        stop_condition_.wait_for(lock, stop_token, kRenewalInterval, [] { return false; });
-      }
-      // If renewals keep failing, the exports fail too and report it.
-      (void)send_lease();
-    }
-  });
+  ApiClient first_client(options);
+  // If it fails, a renewal can take the lease throughout the retention period.
+  (void)send_lease(first_client);
+  for (const std::string& url : options.urls) {
+    ClientOptions single_url_options = options;
+    single_url_options.urls = {url};
+    renewal_threads_.emplace_back(
+        [this, client = ApiClient(single_url_options)](const std::stop_token& stop_token) mutable {
+          renew_lease(client, stop_token);
+        });
+  }
 }
 
 BackupLease::~BackupLease() {
-  renewal_thread_ = {};
-  partitions_.clear();
-  (void)send_lease();
+  {
+    const std::lock_guard lock(mutex_);
+    partitions_.clear();
+  }
+  for (std::jthread& thread : renewal_threads_) thread.request_stop();
+}
+
+void BackupLease::renew_lease(ApiClient& client, const std::stop_token& stop_token) {
+  while (!stop_token.stop_requested()) {
+    // If renewals keep failing, the exports fail too and report it.
+    (void)send_lease(client);
+    std::unique_lock lock(mutex_);
+    stop_condition_.wait_for(lock, stop_token, kRenewalInterval, [] { return false; });
+  }
+  // It has no partitions by now, which ends it.
+  (void)send_lease(client);
 }
 
 void BackupLease::release_partition(PartitionId partition) {
@@ -106,7 +119,7 @@ void BackupLease::release_partition(PartitionId partition) {
   partitions_.erase(partition);
 }
 
-Status BackupLease::send_lease() {
+Status BackupLease::send_lease(ApiClient& client) {
   std::string body;
   JsonWriter writer(body);
   writer.begin_object().write_key("lease_id").write_unsigned(lease_id_);
@@ -116,7 +129,7 @@ Status BackupLease::send_lease() {
     for (const PartitionId partition : partitions_) writer.write_unsigned(partition.value);
   }
   writer.end_array().end_object();
-  RETURN_IF_ERROR(client_.send_request({"POST", "/v1/backup/lease", body, kRenewalTimeout}));
+  RETURN_IF_ERROR(client.send_request({"POST", "/v1/backup/lease", body, kRenewalTimeout}));
   return {};
 }
 

@@ -17,7 +17,8 @@ RestoreStatus fetch_restore_status(ApiClient& client, Duration retry_duration);
 // streams, and no files. Fails during a restore.
 BackupManifest fetch_closed_snapshot(ApiClient& client, Duration retry_duration);
 
-// Renews a lease on `epoch` from a thread of its own, for as long as it exists.
+// Keeps `epoch` and all later epochs readable for as long as it exists. A gateway does not confirm
+// that a renewal has reached the replicas, so each URL gets them, from a thread of its own.
 class BackupLease {
  public:
   BackupLease(const ClientOptions& options, Epoch epoch, std::uint32_t partition_count);
@@ -27,15 +28,15 @@ class BackupLease {
   void release_partition(PartitionId partition);
 
  private:
-  Status send_lease();
+  Status send_lease(ApiClient& client);
+  void renew_lease(ApiClient& client, const std::stop_token& stop_token);
 
-  ApiClient client_;
   const std::uint64_t lease_id_;
   const Epoch epoch_;
   std::mutex mutex_;
   std::condition_variable_any stop_condition_;
   std::set<PartitionId> partitions_;  // Guarded by mutex_.
-  std::jthread renewal_thread_;
+  std::vector<std::jthread> renewal_threads_;
 };
 
 }  // namespace epochgraph
