@@ -131,6 +131,13 @@ std::uint32_t get_count_or(std::uint32_t count, std::uint32_t default_count) {
   return count != 0 ? count : default_count;
 }
 
+// Two sequencers on one host fail together, so five on fewer hosts are no more available than
+// three.
+bool has_five_sequencer_hosts(const std::vector<HostDescriptor>& hosts) {
+  return std::ranges::count_if(hosts, &HostDescriptor::runs_sequencers) >= 5 ||
+         hosts.front().failure_domain.empty();
+}
+
 // If every partition has a replica in every failure domain, each server of a domain gets a range of
 // partitions. There are then fewer replica sets than servers, also if the domains differ in size.
 void align_replica_sets(const std::vector<ServerDescriptor>& servers,
@@ -167,7 +174,7 @@ void add_layout_options(CLI::App& command, LayoutOptions& options) {
   add_count("--storage-nodes", options.storage_node_count, kMaxPartitionCount * kMaxReplicaCount,
             "Storage processes (default: one per host; locally one per replica)");
   add_count("--sequencers", options.sequencer_count, kMaxSequencerCount,
-            "Sequencers (default 3; 5 from 20 partitions up)");
+            "Sequencers (default 3; 5 from 20 partitions on 5 hosts)");
   add_count("--gateways", options.gateway_count, kMaxGatewayCount,
             "Gateways (default: one per host; locally by partitions and cores, at least 2)");
   command.add_flag("--colocate-gateways", options.are_gateways_colocated,
@@ -190,7 +197,10 @@ Result<ClusterConfig> plan_cluster(const LayoutOptions& options,
     get_or_throw(parse_setting_assignments(options.setting_assignments, config.settings));
 
     const std::uint32_t sequencer_count =
-        options.partition_count >= kMinPartitionsForFiveSequencers ? 5 : 3;
+        options.partition_count >= kMinPartitionsForFiveSequencers &&
+                has_five_sequencer_hosts(hosts)
+            ? 5
+            : 3;
     const std::uint32_t gateway_count =
         get_count_or(options.gateway_count,
                      std::max(2U, std::min(options.partition_count / kPartitionsPerGateway,

@@ -131,6 +131,25 @@ void Member::set_learners(std::vector<ServerId> learners) {
   if (is_leader()) update_followers();
 }
 
+bool Member::set_recorded_nonces(NonceHistory nonces) {
+  members_.nonces = std::move(nonces);
+  if (!members_.is_superseded(self_)) return false;
+  if (is_leader()) resign_leadership();
+  self_.nonce = random_();
+  is_recovering_ = true;
+  follower_.rejoin_index = 0;
+  campaign_.reset();
+  return true;
+}
+
+void Member::set_applied_index(LogIndex index, bool requires_recorded_nonce) {
+  members_.applied_index = index;
+  members_.requires_recorded_nonce = requires_recorded_nonce;
+  if (!is_leader()) return;
+  get_replicator().update_activation_indexes();
+  check_rejoin();
+}
+
 LogIndex Member::append_entry(SharedBytes payload, std::vector<ServerId> voters) {
   GRAPH_CHECK(is_leader(), "append_entry on a member that is not the leader");
   const bool has_voters = !voters.empty();
@@ -198,7 +217,7 @@ void Member::advance_commit_index() {
 
 void Member::check_rejoin() {
   const LogIndex rejoin_index =
-      replicator_ ? replicator_->get_first_index() : follower_.rejoin_index;
+      replicator_ ? replicator_->get_activation_index() : follower_.rejoin_index;
   if (rejoin_index == 0 || std::min(commit_index_, durable_index_) < rejoin_index) return;
   is_recovering_ = false;
   if (std::exchange(hard_state_.may_begin_log, false)) is_hard_state_dirty_ = true;

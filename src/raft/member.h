@@ -3,6 +3,8 @@
 //
 // Every incarnation starts as recovering, and counts less in quorums (raft/quorum.h). It becomes
 // active once it durably holds a committed entry that a leader appended after seeing its nonce.
+// Two processes may run as one member. The driver therefore records nonces in the log, and an
+// incarnation that the log has superseded counts as recovering again (raft/member_table.h).
 // The member appends no entries by itself: a leader's driver must append one after the election,
 // and regularly afterwards.
 //
@@ -71,9 +73,28 @@ class Member {
   std::optional<ServerId> get_leader() const { return leader_; }
   bool is_leader() const { return replicator_.has_value(); }
   bool is_recovering() const { return is_recovering_; }
+  bool is_awaiting_first_entry() const {
+    return hard_state_.may_begin_log && log_.get_last_index() == 0;
+  }
 
   // Non-voters that a leader also replicates to.
   void set_learners(std::vector<ServerId> learners);
+
+  void set_failure_domains(FailureDomains domains) {
+    members_.failure_domains = std::move(domains);
+  }
+  void set_configured_members(std::vector<ServerId> members) {
+    members_.configured_members = std::move(members);
+  }
+  // The configured members that must answer before this one campaigns. A group of one or two has
+  // no voter to spare, so an old disk from before the group grew could otherwise form a quorum.
+  std::vector<ServerId> list_required_non_voters() const;
+
+  // Replaces the nonces that the state machine has recorded. If they supersede this incarnation,
+  // the member starts another, as recovering, and returns true.
+  bool set_recorded_nonces(NonceHistory nonces);
+  // A driver that records nonces calls this at the start, and after it has applied entries.
+  void set_applied_index(LogIndex index, bool requires_recorded_nonce);
 
   // The remaining calls are for a leader only.
   // `voters`, if not empty, differs from the current voters by at most one member, and requires
@@ -119,6 +140,8 @@ class Member {
   // member_election.cc
   Duration draw_delay(Duration minimum, Duration spread);
   void reset_election_deadline();
+  bool has_current_nonces() const;
+  bool has_won_campaign();
   void forget_leader();
   bool may_campaign() const;
   void start_campaign(bool is_pre_vote);
@@ -137,7 +160,7 @@ class Member {
   void process_message(ServerId sender, const Heartbeat& heartbeat);
   void process_message(ServerId sender, const SnapshotChunk& chunk);
 
-  const Incarnation self_;
+  Incarnation self_;
   const Options options_;
   std::mt19937_64 random_;
   MonotonicTime now_;
@@ -148,6 +171,7 @@ class Member {
   bool is_recovering_;
   bool has_withdrawn_ = false;
   std::vector<ServerId> learners_;
+  MemberTable members_;
   std::optional<std::string> failure_;
 
   std::optional<ServerId> leader_;

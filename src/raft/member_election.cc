@@ -8,6 +8,8 @@ namespace epochgraph::raft {
 namespace {
 
 constexpr unsigned kMaxBackoffExponent = 3;
+// A smaller group cannot outvote an old disk.
+constexpr std::size_t kMinRedundantVoterCount = 3;
 
 }  // namespace
 
@@ -39,6 +41,20 @@ bool Member::may_campaign() const {
          std::ranges::count(log_.get_voters(settled_index), self_.member) != 0;
 }
 
+std::vector<ServerId> Member::list_required_non_voters() const {
+  const std::vector<ServerId>& voters = log_.get_voters();
+  std::vector<ServerId> members;
+  if (voters.size() >= kMinRedundantVoterCount) return members;
+  std::ranges::copy_if(members_.configured_members, std::back_inserter(members), [&](ServerId id) {
+    return id != self_.member && std::ranges::count(voters, id) == 0;
+  });
+  return members;
+}
+
+bool Member::has_current_nonces() const {
+  return !members_.applied_index || (!is_recovering_ && *members_.applied_index >= commit_index_);
+}
+
 void Member::start_campaign(bool is_pre_vote) {
   leader_.reset();
   Campaign campaign{.is_pre_vote = is_pre_vote};
@@ -53,7 +69,10 @@ void Member::start_campaign(bool is_pre_vote) {
     ++failed_election_count_;
   }
   campaign_ = std::move(campaign);
-  for (const ServerId voter : log_.get_voters()) {
+  std::vector<ServerId> receivers =
+      is_pre_vote ? list_required_non_voters() : std::vector<ServerId>();
+  std::ranges::copy(log_.get_voters(), std::back_inserter(receivers));
+  for (const ServerId voter : receivers) {
     if (voter == self_.member) continue;
     send_message(
         voter, VoteRequest{get_header(), is_pre_vote, log_.get_last_index(), log_.get_last_term()});
@@ -66,20 +85,34 @@ void Member::start_campaign(bool is_pre_vote) {
   }
 }
 
+bool Member::has_won_campaign() {
+  std::map<ServerId, Support>& votes = campaign_->votes;
+  // The candidate's own vote arrives once its term is durable.
+  if (votes[self_.member] == Support::kNone ||
+      !has_quorum(log_.get_voters(), members_.failure_domains,
+                  [&](ServerId member) { return votes[member]; })) {
+    return false;
+  }
+  const auto is_active = [&](ServerId member) { return votes[member] == Support::kActive; };
+  const auto has_voted = [&](ServerId member) { return votes[member] != Support::kNone; };
+  return !campaign_->is_pre_vote || std::ranges::all_of(log_.get_voters(), is_active) ||
+         std::ranges::all_of(list_required_non_voters(), has_voted);
+}
+
 void Member::record_vote(ServerId voter, const MessageHeader& header) {
   if (!campaign_) return;
   if (campaign_->is_pre_vote) campaign_->nonces[voter] = header.nonce;
   const auto known = campaign_->nonces.find(voter);
-  if (header.is_recovering && (known == campaign_->nonces.end() || known->second != header.nonce)) {
+  const bool is_recovering =
+      header.is_recovering ||
+      (voter != self_.member &&
+       (!has_current_nonces() || members_.is_superseded({voter, header.nonce})));
+  if (is_recovering && (known == campaign_->nonces.end() || known->second != header.nonce)) {
     return;
   }
   std::map<ServerId, Support>& votes = campaign_->votes;
-  votes[voter] = std::max(votes[voter], to_support(true, header.is_recovering));
-  // The candidate's own vote arrives once its term is durable.
-  if (votes[self_.member] == Support::kNone ||
-      !has_quorum(log_.get_voters(), [&](ServerId member) { return votes[member]; })) {
-    return;
-  }
+  votes[voter] = std::max(votes[voter], to_support(true, is_recovering));
+  if (!has_won_campaign()) return;
   if (campaign_->is_pre_vote) {
     start_campaign(false);
     return;
@@ -87,14 +120,21 @@ void Member::record_vote(ServerId voter, const MessageHeader& header) {
   campaign_.reset();
   failed_election_count_ = 0;
   leader_ = self_.member;
-  replicator_.emplace(log_, options_);
+  replicator_.emplace(log_, options_, members_, self_, has_current_nonces());
   update_followers();
 }
 
 void Member::process_message(ServerId sender, const VoteRequest& request) {
   const auto candidate_log = std::pair(request.last_term, request.last_index);
   const auto own_log = std::pair(log_.get_last_term(), log_.get_last_index());
-  const bool is_eligible = request.header.term == hard_state_.term && candidate_log >= own_log;
+  // A learner of a small group only confirms that the group has not grown. It cannot campaign, so
+  // its uncommitted entries must not prevent the election.
+  const std::vector<ServerId>& voters = log_.get_voters();
+  const bool is_small_group_learner =
+      request.is_pre_vote && voters.size() < kMinRedundantVoterCount &&
+      std::ranges::count(voters, sender) != 0 && std::ranges::count(voters, self_.member) == 0;
+  const bool is_eligible = request.header.term == hard_state_.term &&
+                           (candidate_log >= own_log || is_small_group_learner);
   VoteReply reply{get_header(), request.header, request.is_pre_vote, false};
 
   if (request.is_pre_vote) {

@@ -4,6 +4,17 @@
 
 namespace epochgraph::raft {
 
+Replicator::Replicator(Log& log, const Options& options, const MemberTable& members,
+                       Incarnation leader, bool has_current_nonces)
+    : log_(log),
+      options_(options),
+      members_(members),
+      leader_(leader),
+      first_index_(log.get_last_index() + 1),
+      has_current_nonces_(has_current_nonces) {
+  update_activation_indexes();
+}
+
 void Replicator::set_followers(const std::vector<ServerId>& followers, MonotonicTime now) {
   std::erase_if(followers_,
                 [&](const auto& known) { return std::ranges::count(followers, known.first) == 0; });
@@ -24,8 +35,8 @@ std::vector<ServerId> Replicator::get_followers() const {
 
 bool Replicator::is_caught_up(ServerId follower, LogIndex index, MonotonicTime now) const {
   const auto found = followers_.find(follower);
-  return found != followers_.end() && found->second.nonce && !found->second.is_recovering &&
-         found->second.durable_index >= index &&
+  return found != followers_.end() && found->second.nonce &&
+         !counts_as_recovering(follower, found->second) && found->second.durable_index >= index &&
          now - found->second.reply_time < options_.election_timeout;
 }
 
@@ -40,6 +51,49 @@ std::optional<ServerId> Replicator::find_successor(MonotonicTime now) const {
   return successor;
 }
 
+bool Replicator::counts_as_recovering(ServerId id, const Follower& follower) const {
+  return follower.is_recovering || !has_current_nonces_ ||
+         (follower.nonce && members_.is_superseded({id, *follower.nonce}));
+}
+
+LogIndex Replicator::choose_activation_index(const Incarnation& incarnation,
+                                             LogIndex first_known_index) const {
+  if (members_.applied_index.value_or(first_index_) < first_index_) return 0;
+  if (!members_.requires_recorded_nonce) return first_known_index;
+  const bool is_latest = members_.is_recorded(incarnation) && !members_.is_superseded(incarnation);
+  return is_latest ? log_.get_last_index() + 1 : 0;
+}
+
+void Replicator::update_activation_indexes() {
+  if (members_.applied_index >= first_index_) has_current_nonces_ = true;
+  if (activation_index_ == 0) activation_index_ = choose_activation_index(leader_, first_index_);
+  for (auto& [id, follower] : followers_) {
+    if (follower.nonce && follower.activation_index == 0) {
+      follower.activation_index =
+          choose_activation_index({id, *follower.nonce}, follower.rejoin_index);
+    }
+  }
+}
+
+std::vector<Incarnation> Replicator::list_unrecorded_incarnations() const {
+  std::vector<Incarnation> incarnations;
+  if (!members_.is_recorded(leader_)) incarnations.push_back(leader_);
+  for (const auto& [id, follower] : followers_) {
+    if (follower.nonce && !members_.is_recorded({id, *follower.nonce})) {
+      incarnations.push_back({id, *follower.nonce});
+    }
+  }
+  return incarnations;
+}
+
+bool Replicator::needs_activation_entry(bool is_leader_recovering) const {
+  return (is_leader_recovering && activation_index_ > log_.get_last_index()) ||
+         std::ranges::any_of(followers_, [&](const auto& entry) {
+           return entry.second.is_recovering &&
+                  entry.second.activation_index > log_.get_last_index();
+         });
+}
+
 Replicator::Follower* Replicator::record_reply(ServerId sender, const MessageHeader& header,
                                                MonotonicTime now) {
   const auto found = followers_.find(sender);
@@ -51,6 +105,8 @@ Replicator::Follower* Replicator::record_reply(ServerId sender, const MessageHea
     follower.is_recovering = header.is_recovering;
     follower.rejoin_index = log_.get_last_index() + 1;
     follower.rejoin_round = read_round_ + 1;
+    follower.activation_index =
+        choose_activation_index({sender, header.nonce}, follower.rejoin_index);
     follower.matched_index = 0;
     follower.durable_index = 0;
     follower.confirmed_round = 0;
@@ -98,10 +154,11 @@ void Replicator::handle_reply(ServerId sender, const SnapshotReply& reply, Monot
 template <typename Predicate>
 bool Replicator::has_quorum_with(const LeaderState& leader, bool includes_leader,
                                  Predicate predicate) const {
-  return has_quorum(log_.get_voters(), [&](ServerId voter) {
+  return has_quorum(log_.get_voters(), members_.failure_domains, [&](ServerId voter) {
     if (voter == leader.id) return to_support(includes_leader, leader.header.is_recovering);
     const Follower& follower = followers_.at(voter);
-    return to_support(predicate(follower), follower.is_recovering);
+    const bool is_recovering = counts_as_recovering(voter, follower);
+    return to_support(predicate(follower, is_recovering), is_recovering);
   });
 }
 
@@ -109,10 +166,11 @@ LogIndex Replicator::compute_commit_index(const LeaderState& leader) const {
   LogIndex commit_index = leader.commit_index;
   const auto consider_index = [&](LogIndex index) {
     if (index > commit_index && index >= first_index_ &&
-        has_quorum_with(leader, leader.durable_index >= index, [&](const Follower& other) {
-          return other.durable_index >= index &&
-                 (!other.is_recovering || index >= other.rejoin_index);
-        })) {
+        has_quorum_with(leader, leader.durable_index >= index,
+                        [&](const Follower& other, bool is_recovering) {
+                          return other.durable_index >= index &&
+                                 (!is_recovering || index >= other.rejoin_index);
+                        })) {
       commit_index = index;
     }
   };
@@ -122,7 +180,7 @@ LogIndex Replicator::compute_commit_index(const LeaderState& leader) const {
 }
 
 bool Replicator::has_recent_quorum(const LeaderState& leader, MonotonicTime now) const {
-  return has_quorum_with(leader, true, [&](const Follower& follower) {
+  return has_quorum_with(leader, true, [&](const Follower& follower, bool) {
     return now - follower.reply_time < 2 * options_.election_timeout;
   });
 }
@@ -131,11 +189,13 @@ UplinkSample Replicator::sample_uplink(const LeaderState& leader, MonotonicTime 
   LogIndex received_index = leader.commit_index;
   for (const auto& [id, follower] : followers_) {
     const LogIndex index = follower.matched_index;
-    const auto has_index = [&](const Follower& other) { return other.matched_index >= index; };
+    const auto has_index = [&](const Follower& other, bool) {
+      return other.matched_index >= index;
+    };
     if (index > received_index && has_quorum_with(leader, true, has_index)) received_index = index;
   }
   return {log_.get_last_index(), received_index, log_.get_bytes_after(received_index),
-          has_quorum_with(leader, true, [&](const Follower& follower) {
+          has_quorum_with(leader, true, [&](const Follower& follower, bool) {
             return now - follower.reply_time < 4 * options_.heartbeat_interval;
           })};
 }
@@ -146,9 +206,8 @@ std::uint64_t Replicator::request_read_round() {
 }
 
 bool Replicator::is_round_confirmed(const LeaderState& leader, std::uint64_t round) const {
-  return has_quorum_with(leader, true, [&](const Follower& follower) {
-    return follower.confirmed_round >= round &&
-           (!follower.is_recovering || round >= follower.rejoin_round);
+  return has_quorum_with(leader, true, [&](const Follower& follower, bool is_recovering) {
+    return follower.confirmed_round >= round && (!is_recovering || round >= follower.rejoin_round);
   });
 }
 
@@ -228,7 +287,7 @@ AppendRequest Replicator::make_request(const LeaderState& leader, Follower& foll
           .commit_index = leader.commit_index,
           .read_round = read_round_,
           .generation = follower.generation,
-          .rejoin_index = follower.is_recovering ? follower.rejoin_index : 0,
+          .rejoin_index = follower.is_recovering ? follower.activation_index : 0,
           .rejoin_nonce = follower.is_recovering ? follower.nonce.value_or(0) : 0};
 }
 

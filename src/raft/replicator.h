@@ -1,5 +1,5 @@
 // What a leader knows about its followers during one term, and what it sends them.
-// Ownership: `log` and `options` outlive the replicator.
+// Ownership: `log`, `options` and `members` outlive the replicator.
 #pragma once
 
 #include <map>
@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "raft/log.h"
+#include "raft/member_table.h"
 #include "raft/options.h"
 #include "raft/quorum.h"
 #include "raft/uplink_monitor.h"
@@ -23,8 +24,9 @@ struct LeaderState {
 
 class Replicator {
  public:
-  Replicator(Log& log, const Options& options)
-      : log_(log), options_(options), first_index_(log.get_last_index() + 1) {}
+  // `has_current_nonces` says whether `members` had every committed nonce at the election.
+  Replicator(Log& log, const Options& options, const MemberTable& members, Incarnation leader,
+             bool has_current_nonces);
 
   // The index of this term's first entry.
   LogIndex get_first_index() const { return first_index_; }
@@ -34,6 +36,15 @@ class Replicator {
   bool is_caught_up(ServerId follower, LogIndex index, MonotonicTime now) const;
   // The active, responsive voter with the longest durable log.
   std::optional<ServerId> find_successor(MonotonicTime now) const;
+
+  // Call after a change of the MemberTable.
+  void update_activation_indexes();
+  // The entry whose commit makes the leader active; 0 while there is none.
+  LogIndex get_activation_index() const { return activation_index_; }
+  // Of the leader and its followers.
+  std::vector<Incarnation> list_unrecorded_incarnations() const;
+  // True if a recovering member waits for the next entry.
+  bool needs_activation_entry(bool is_leader_recovering) const;
 
   void handle_reply(ServerId sender, const AppendReply& reply, MonotonicTime now);
   void handle_reply(ServerId sender, const SnapshotReply& reply, MonotonicTime now);
@@ -59,6 +70,7 @@ class Replicator {
     // The first entry and the first read round since `nonce` is known.
     LogIndex rejoin_index = 0;
     std::uint64_t rejoin_round = 0;
+    LogIndex activation_index = 0;  // The entry whose commit makes it active, or 0.
     LogIndex matched_index = 0;
     LogIndex durable_index = 0;
     LogIndex next_index = 0;
@@ -78,6 +90,12 @@ class Replicator {
   };
 
   Follower* record_reply(ServerId sender, const MessageHeader& header, MonotonicTime now);
+  bool counts_as_recovering(ServerId id, const Follower& follower) const;
+  // `first_known_index` is the first entry since the nonce is known. Returns 0 if there is none
+  // yet.
+  LogIndex choose_activation_index(const Incarnation& incarnation,
+                                   LogIndex first_known_index) const;
+  // Calls `predicate(follower, is_recovering)`.
   template <typename Predicate>
   bool has_quorum_with(const LeaderState& leader, bool includes_leader, Predicate predicate) const;
   std::uint64_t count_bytes_sent_after(const Follower& follower, LogIndex index) const;
@@ -89,7 +107,11 @@ class Replicator {
 
   Log& log_;
   const Options& options_;
+  const MemberTable& members_;
+  const Incarnation leader_;
   LogIndex first_index_;
+  bool has_current_nonces_;
+  LogIndex activation_index_ = 0;
   std::map<ServerId, Follower> followers_;
   std::uint64_t read_round_ = 0;
   bool is_round_requested_ = false;

@@ -10,6 +10,7 @@
 namespace epochgraph {
 
 inline constexpr MessageType kHandshakeMessageType = 0;
+inline constexpr MessageType kLogClaimMessageType = 0xfffd;  // From wire version 3 on.
 inline constexpr MessageType kFragmentMessageType = 0xfffe;
 inline constexpr std::size_t kFrameHeaderBytes = sizeof(std::uint32_t) + sizeof(MessageType);
 

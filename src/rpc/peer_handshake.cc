@@ -75,6 +75,7 @@ Status PeerHandshake::handle_hello(std::string_view message) {
                       hello.sender, hello.receiver, identity_.server_id);
   }
   peer_hello_ = message;
+  wire_version_ = std::min(hello.newest_version, versions.newest);
   peer_worker_number_ = hello.worker_number;
   if (!is_initiator_) output_.push_back(compute_proof(identity_.cluster_secret, false));
   return {};

@@ -45,6 +45,8 @@ class PeerHandshake {
   // Authenticated only once the handshake is complete.
   ServerId get_peer() const { return peer_; }
   std::uint32_t get_peer_worker_number() const { return peer_worker_number_; }
+  // The newest version that both servers support.
+  ClusterVersion get_wire_version() const { return wire_version_; }
 
  private:
   Status handle_hello(std::string_view message);
@@ -56,6 +58,7 @@ class PeerHandshake {
   const bool is_initiator_;
   ServerId peer_;
   std::uint32_t peer_worker_number_ = 0;
+  ClusterVersion wire_version_ = 0;
   std::string own_hello_;
   std::string peer_hello_;
   std::vector<std::string> output_;

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/codec.h"
 #include "io/descriptor_limit.h"
 #include "io/socket_address.h"
 #include "io/tcp_probe.h"
@@ -98,6 +99,16 @@ struct TcpNetwork::Connection final : StreamHandler {
   FragmentReader fragment_reader;
   PacketLossMeter loss_meter;
   std::string refusal;
+  // Of the established connection. `server` is never an alias.
+  ServerId server;
+  ClusterVersion wire_version = 0;
+  std::optional<LogClaim> peer_claim;
+  PeerAccess access = PeerAccess::kNone;
+  // The generations of the LogBinding for `access`, and for the last claim that was sent.
+  std::uint64_t checked_generation = 0;
+  std::uint64_t sent_generation = 0;
+  std::uint64_t initial_commit_count = 0;
+  bool has_claimed_commit = false;
   bool has_sent = false;      // Since the kernel last reported everything as acknowledged.
   bool has_received = false;  // Since the last check.
 };
@@ -145,6 +156,7 @@ void TcpNetwork::send_message(ServerId peer_id, MessageType type, MessageChannel
   if (peer.is_overflowing || (is_alias(peer_id) && peer.sender == nullptr)) return;
   ++sent_message_count_;
   Connection* const sender = peer.sender;
+  if (sender != nullptr) send_log_claim(*sender);
   const bool is_own = peer_id == identity_.server_id;
   std::string pending_frame;
   std::string& unconnected_output = is_own ? own_frames_ : pending_frame;
@@ -347,20 +359,66 @@ void TcpNetwork::read_frames(Connection& connection) {
       connection.send_handshake_output();
       if (!status) return connection.refuse_peer(status.get_error());
       if (!connection.handshake->is_complete()) continue;
+      connection.server = connection.handshake->get_peer();
+      connection.wire_version = connection.handshake->get_wire_version();
       if (connection.peer == nullptr && connection.handshake->get_peer_worker_number() != 0)
         return route_worker_connection(connection);
       establish_connection(connection, get_peer(connection.handshake->get_peer()));
       continue;
     }
+    if (frame.type == kLogClaimMessageType) {
+      const Result<LogClaim> claim = decode_from_string<LogClaim>(frame.payload);
+      if (!claim) return fail_connection(connection, "the peer sent a malformed log id");
+      connection.peer_claim = *claim;
+      connection.checked_generation = 0;
+    }
+    const PeerAccess access = check_access(connection);
+    if (access == PeerAccess::kRefused) {
+      // The peer needs this server's claim to reach the same result.
+      send_log_claim(connection);
+      return connection.refuse_peer(
+          make_error(ErrorCode::kForbidden,
+                     "the peer has the data of another log; one of the two nodes is from before "
+                     "the cluster was created again"));
+    }
+    connection.peer->connect_backoff = Duration();
+    if (frame.type == kLogClaimMessageType) continue;
+    const auto deliver_allowed_frame = [&](const MessageFrame& complete) {
+      if (allows_message(access, complete.type)) deliver_frame(connection.peer->id, complete);
+    };
     if (frame.type == kFragmentMessageType) {
       const Status status = connection.fragment_reader.read_fragment(
-          frame.payload, loop_.get_iteration_time(),
-          [&](const MessageFrame& complete) { deliver_frame(connection.peer->id, complete); });
+          frame.payload, loop_.get_iteration_time(), deliver_allowed_frame);
       if (!status) return fail_connection(connection, status.get_error().message);
       continue;
     }
-    deliver_frame(connection.peer->id, frame);
+    deliver_allowed_frame(frame);
   }
+}
+
+void TcpNetwork::send_log_claim(Connection& connection) {
+  if (binding_ == nullptr || connection.wire_version < kThirdClusterVersion) return;
+  const std::uint64_t generation = binding_->get_generation();
+  const bool has_committed = binding_->get_commit_count() > connection.initial_commit_count;
+  if (connection.sent_generation == generation && connection.has_claimed_commit == has_committed)
+    return;
+  connection.sent_generation = generation;
+  connection.has_claimed_commit = has_committed;
+  LogClaim claim = binding_->get_claim();
+  claim.has_committed = has_committed;
+  append_frame(connection.stream->get_output(), kLogClaimMessageType,
+               [&](ByteWriter& writer) { encode_value(writer, claim); });
+}
+
+PeerAccess TcpNetwork::check_access(Connection& connection) {
+  if (binding_ == nullptr) return PeerAccess::kAll;
+  const std::uint64_t generation = binding_->get_generation();
+  if (std::exchange(connection.checked_generation, generation) != generation) {
+    // A release before cluster version 3 sends no claim.
+    connection.access = binding_->check_peer(
+        connection.server, connection.peer_claim.value_or(LogClaim{.has_unidentified_data = true}));
+  }
+  return connection.access;
 }
 
 void TcpNetwork::route_worker_connection(Connection& connection) {
@@ -368,6 +426,7 @@ void TcpNetwork::route_worker_connection(Connection& connection) {
   // Deferred, because a method of the stream is on the call stack.
   loop_.defer_task([this, routed = WorkerConnection{connection.handshake->get_peer(),
                                                     connection.handshake->get_peer_worker_number(),
+                                                    connection.wire_version,
                                                     std::move(connection.stream)}]() mutable {
     connection_router_(std::move(routed));
   });
@@ -380,11 +439,16 @@ void TcpNetwork::adopt_connection(WorkerConnection connection) {
       aliases_.try_emplace({connection.server, connection.worker_number}, unused_alias)
           .first->second;
   connection.stream->attach_to_loop(loop_);
-  establish_connection(add_connection(std::move(connection.stream)), get_peer(alias));
+  Connection& adopted = add_connection(std::move(connection.stream));
+  adopted.server = connection.server;
+  adopted.wire_version = connection.wire_version;
+  establish_connection(adopted, get_peer(alias));
 }
 
 void TcpNetwork::establish_connection(Connection& connection, Peer& peer) {
   connection.handshake.reset();
+  if (binding_ != nullptr) connection.initial_commit_count = binding_->get_commit_count();
+  send_log_claim(connection);
   connection.state_time = loop_.get_time();
   pacer_.record_round_trip(get_min_round_trip_time(connection.stream->get_descriptor()));
   bool has_replaced_connection = false;
@@ -402,7 +466,6 @@ void TcpNetwork::establish_connection(Connection& connection, Peer& peer) {
     connection.peer = &peer;
     peer.inbound = &connection;
   }
-  peer.connect_backoff = Duration();
   if (peer.sender == nullptr) {
     peer.sender = &connection;
     connection.has_sent = true;

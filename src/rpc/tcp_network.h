@@ -17,6 +17,7 @@
 #include "io/stream.h"
 #include "io/tls.h"
 #include "rpc/channel_multiplexer.h"
+#include "rpc/log_binding.h"
 #include "rpc/peer_handshake.h"
 #include "rpc/write_pacer.h"
 
@@ -37,6 +38,7 @@ struct NetworkSettings {
 struct WorkerConnection {
   ServerId server;
   std::uint32_t worker_number = 0;
+  ClusterVersion wire_version = 0;
   std::unique_ptr<Stream> stream;  // Detached.
 };
 
@@ -53,6 +55,8 @@ class TcpNetwork final : public Network {
   // An address from the configuration file. set_peer_address does not replace it, because the log
   // and stored files have the address with which the peer joined.
   void set_configured_address(ServerId peer, const std::string& address);
+  // Keeps this server apart from those of another log. `binding` outlives the network.
+  void set_log_binding(LogBinding& binding) { binding_ = &binding; }
   // Under load, messages of `type` wait for the WritePacer, or for another message to their peer.
   void set_batched_type(MessageType type) { batched_type_ = type; }
   // `router` passes each such connection to adopt_connection of some network. Default: this one.
@@ -105,6 +109,8 @@ class TcpNetwork final : public Network {
   // `peer` is null for an inbound connection.
   Connection& start_handshake(std::unique_ptr<Stream> stream, Peer* peer);
   void read_frames(Connection& connection);
+  void send_log_claim(Connection& connection);
+  PeerAccess check_access(Connection& connection);
   void route_worker_connection(Connection& connection);
   void establish_connection(Connection& connection, Peer& peer);
   void remove_connection(Connection& connection);
@@ -119,6 +125,7 @@ class TcpNetwork final : public Network {
   const NetworkSettings settings_;
   const TlsContextPtr tls_;
   NetworkHandler* handler_ = nullptr;
+  LogBinding* binding_ = nullptr;
   std::unique_ptr<Listener> listener_;
   absl::AnyInvocable<void(WorkerConnection)> connection_router_;
   // By server and worker number.

@@ -115,11 +115,14 @@ std::optional<MonotonicTime> Leader::run_pending_work() {
   const std::uint64_t start_offset = get_end_offset();
   while (is_last_entry_loaded_ || load_last_entry()) {
     if (is_ready()) {
+      identities_.append_updates(history.get_state(), raft.get_replicator(), context.loop,
+                                 open_.metadata);
       update_limits(now);
       execute_commands();
       admit_batches(now);
     }
-    const MonotonicTime seal_time = pacer_.get_seal_time(has_open_content(), now);
+    const MonotonicTime seal_time =
+        pacer_.get_seal_time(has_open_content() || has_rejoin_content(), now);
     if (now < seal_time && !is_epoch_full()) {
       next_seal_time = seal_time;
       break;
@@ -153,7 +156,10 @@ bool Leader::load_last_entry() {
     last_timestamp_ = entry->timestamp;
   }
   // The first entry holds the catalog, so that the log alone determines every later state.
-  if (last_epoch_ == Epoch()) open_.catalog = history.get_catalog();
+  if (last_epoch_ == Epoch()) {
+    open_.catalog = history.get_catalog();
+    identities_.append_first_updates(*open_.catalog, context.loop, open_.metadata);
+  }
   is_last_entry_loaded_ = true;
   return true;
 }
@@ -202,6 +208,11 @@ void Leader::admit_batches(MonotonicTime now) {
 }
 
 bool Leader::has_open_content() const { return !open_.requests.empty(); }
+
+bool Leader::has_rejoin_content() const {
+  return has_identity_update(open_.metadata) ||
+         raft.get_replicator().needs_activation_entry(raft.is_recovering());
+}
 
 bool Leader::is_epoch_full() const {
   return open_.byte_count + open_.broadcast_byte_count >= kFullEpochBytes ||

@@ -17,6 +17,7 @@
 #include "sequencer/feed/digest_comparer.h"
 #include "sequencer/indexes/index_backfill.h"
 #include "sequencer/log/epoch_pacer.h"
+#include "sequencer/membership/identity_records.h"
 #include "sequencer/membership/peer_exchange.h"
 #include "sequencer/membership/version_poll.h"
 #include "sequencer/metrics.h"
@@ -104,6 +105,8 @@ class Leader : private LeaderDependencies {
   Epoch get_open_epoch() const { return std::max(last_epoch_ + 1, open_.min_epoch); }
   bool has_open_content() const;
   bool is_epoch_full() const;
+  // True if a member waits for the open epoch to rejoin.
+  bool has_rejoin_content() const;
   void advance_timestamp(TimestampMs majority_time, MonotonicTime now);
   bool seal_epoch(MonotonicTime now);
   void answer_probes();
@@ -136,6 +139,7 @@ class Leader : private LeaderDependencies {
   IndexBackfill backfill_{context};
   DigestComparer digests_;
   VersionPoll version_poll_;
+  IdentityRecorder identities_;
 
   // Of the log's last entry, committed or not.
   bool is_last_entry_loaded_ = false;

@@ -45,8 +45,9 @@ Status trust_sequencer_directory(FileSystem& file_system, const std::string& dat
 }
 
 // NOLINTNEXTLINE(modernize-pass-by-value): every role has this constructor signature.
-Sequencer::Sequencer(const ServerContext& context, const SequencerSettings& settings)
-    : context_(context), settings_(settings) {}
+Sequencer::Sequencer(const ServerContext& context, const SequencerSettings& settings,
+                     LogBinding* binding)
+    : context_(context), settings_(settings), binding_(binding) {}
 
 Sequencer::~Sequencer() = default;
 
@@ -79,8 +80,9 @@ Status Sequencer::start() {
           ? decode_from_string<ReplicatedState>(loaded->snapshot_state.get_view())
           : ReplicatedState{.catalog = context_.initial_catalog};
   RETURN_IF_ERROR(state);
-  member_ = std::make_unique<SequencerMember>(context_, settings_, std::move(store),
-                                              std::move(loaded->raft_state), *std::move(state));
+  member_ =
+      std::make_unique<SequencerMember>(context_, settings_, std::move(store),
+                                        std::move(loaded->raft_state), *std::move(state), binding_);
   return {};
 }
 

@@ -6,6 +6,7 @@
 
 #include "base/metrics.h"
 #include "base/result.h"
+#include "rpc/log_binding.h"
 #include "rpc/server_context.h"
 #include "sequencer/settings.h"
 
@@ -27,7 +28,9 @@ class SequencerMember;
 // Threads: the event loop's. Files: the subdirectory "sequencer" of the data directory.
 class Sequencer {
  public:
-  Sequencer(const ServerContext& context, const SequencerSettings& settings);
+  // `binding` is that of the network, if it has one, and outlives the sequencer.
+  Sequencer(const ServerContext& context, const SequencerSettings& settings,
+            LogBinding* binding = nullptr);
   ~Sequencer();
   Sequencer(const Sequencer&) = delete;
   Sequencer& operator=(const Sequencer&) = delete;
@@ -47,6 +50,7 @@ class Sequencer {
  private:
   ServerContext context_;
   SequencerSettings settings_;
+  LogBinding* binding_;
   std::unique_ptr<SequencerMember> member_;
 };
 

@@ -23,9 +23,10 @@ void SequencerMember::register_handler(Handler handler) {
 
 SequencerMember::SequencerMember(const ServerContext& context, const SequencerSettings& settings,
                                  std::unique_ptr<LogStore> store, raft::StoredState stored_state,
-                                 ReplicatedState state)
+                                 ReplicatedState state, LogBinding* binding)
     : context_(context),
       settings_(settings),
+      binding_(binding),
       driver_(context, settings, std::move(store), std::move(stored_state),
               [this] { schedule_iteration(); }),
       raft_(driver_.get_member()),
@@ -41,7 +42,12 @@ SequencerMember::SequencerMember(const ServerContext& context, const SequencerSe
       next_trim_time_(context.loop.get_time()) {
   history_.reset_to(raft_.get_log().get_base().index, std::move(state), context.loop.get_time());
   adopt_catalog();
+  configure_group();
   register_handler<PeerUpdate>([this](ServerId sender, PeerUpdate& update) {
+    if (may_receive_foreign_epochs()) {
+      update.closed_epoch = Epoch();
+      update.reports.clear();
+    }
     peers_.handle_update(sender, std::move(update));
   });
   register_handler<VersionReply>([this](ServerId server, const VersionReply& reply) {
@@ -115,7 +121,7 @@ void SequencerMember::register_gateway_handlers() {
     }
   });
   register_handler<FeedSubscribe>([this](ServerId gateway, const FeedSubscribe& request) {
-    progress_.record_closed_epoch(request.closed_epoch);
+    if (!may_receive_foreign_epochs()) progress_.record_closed_epoch(request.closed_epoch);
     gateway_feed_.add_subscription(gateway, request);
     next_health_time_ = context_.loop.get_time();
   });
@@ -162,11 +168,14 @@ void SequencerMember::run_iteration() {
   const MonotonicTime now = context_.loop.get_time();
   raft_.advance_time(now);
   raft_.check_timeouts();
-  Leader* leader = update_leader();
+  update_leader();
   if (const Status status = apply_committed_entries(now); !status) {
     context_.loop.stop_with_failure("sequencer: " + status.get_error().message);
     return;
   }
+  update_log_binding(now);
+  // Applying an entry may have superseded this incarnation.
+  Leader* leader = update_leader();
   if (is_installing_snapshot_) {
     driver_.flush_output();
     return schedule_wakeup(now + kTickInterval);
@@ -232,6 +241,7 @@ void SequencerMember::install_snapshot(const raft::Snapshot& snapshot) {
         spdlog::info("installing the leader's snapshot of epoch {}", history_.get_last_epoch());
         ++counters_.installed_snapshot_count;
         adopt_catalog();
+        adopt_identity_records();
         is_installing_snapshot_ = false;
         schedule_iteration();
       });
@@ -261,6 +271,8 @@ Status SequencerMember::apply_committed_entries(MonotonicTime now) {
     counters_.committed_byte_count += entry->payload.get_size();
     adopt_catalog();
     if (leader_) leader_->handle_commit();
+    if (has_identity_update(history_.get_last_record().metadata)) adopt_identity_records();
+    report_applied_index();
   }
   if (!has_caught_up_ && !raft_.is_recovering() &&
       raft_.get_log().get_term(raft_.get_commit_index()) == raft_.get_term() &&
@@ -286,6 +298,8 @@ void SequencerMember::adopt_catalog() {
   slice_feed_.set_topology(catalog->topology);
   sequencers_ = catalog->topology.get_sequencers();
   raft_.set_learners(sequencers_);
+  raft_.set_failure_domains(
+      number_failure_domains(context_.initial_catalog->topology, catalog->topology));
 }
 
 }  // namespace epochgraph

@@ -21,7 +21,7 @@ class SequencerMember {
   // `state` is that at the base of the stored log. The references outlive the member.
   SequencerMember(const ServerContext& context, const SequencerSettings& settings,
                   std::unique_ptr<LogStore> store, raft::StoredState stored_state,
-                  ReplicatedState state);
+                  ReplicatedState state, LogBinding* binding);
 
   const raft::Member& get_raft() const { return raft_; }
   void withdraw_candidacy();
@@ -46,6 +46,15 @@ class SequencerMember {
   void adopt_catalog();
   LeaderHint get_hint() const { return {raft_.get_term(), raft_.get_leader()}; }
 
+  // sequencer_identity.cc
+  void configure_group();
+  // Call when the history has applied a snapshot, or an entry with identity records.
+  void adopt_identity_records();
+  void report_applied_index();
+  // True while this member has no log id, so that its peers' epochs may be those of another log.
+  bool may_receive_foreign_epochs() const;
+  void update_log_binding(MonotonicTime now);
+
   // sequencer_status.cc
   ClusterStatusReply make_status() const;
   void add_clock_status(ClusterStatusReply& status) const;
@@ -54,6 +63,7 @@ class SequencerMember {
 
   const ServerContext& context_;
   const SequencerSettings& settings_;
+  LogBinding* const binding_;  // May be null.
   SequencerCounters counters_;
   RaftDriver driver_;
   raft::Member& raft_;
@@ -80,6 +90,8 @@ class SequencerMember {
   std::optional<MonotonicTime> wakeup_time_;
   MonotonicTime next_health_time_;
   MonotonicTime next_trim_time_;
+  MonotonicTime next_claim_time_;
+  raft::LogIndex known_commit_index_ = 0;
 };
 
 }  // namespace epochgraph

@@ -10,6 +10,7 @@
 #include "io/thread_scheduling.h"
 #include "rpc/version_messages.h"
 #include "server/heap_tuning.h"
+#include "server/log_id_file.h"
 #include "server/process_metrics.h"
 
 namespace epochgraph {
@@ -58,7 +59,9 @@ NodeProcess::NodeProcess(const ClusterConfig& config, const NodeConfig& node,
                credentials_,
                file_system_,
                data_directory,
-               memory_},
+               memory_,
+               open_log_binding(loop_, file_system_, data_directory, node.server,
+                                config.make_bootstrap_catalog().topology)},
       endpoint_(loop_, process_, config, 0) {
   if (node.is_removed)
     throw_error(ErrorCode::kInvalidRequest, "node {} was removed from the cluster",
@@ -126,7 +129,8 @@ void NodeProcess::drain_gateway() {
 void NodeProcess::start_roles(const NodeConfig& node, const std::string& config_path) {
   const ServerContext& context = endpoint_.context;
   if (node.server.is_sequencer)
-    get_or_throw(sequencer_.emplace(context, settings_.sequencer).start());
+    get_or_throw(
+        sequencer_.emplace(context, settings_.sequencer, process_.log_binding.get()).start());
   if (node.server.is_storage) get_or_throw(storage_.emplace(context, settings_.storage).start());
   if (!node.server.is_gateway) return;
   get_or_throw(gateway_.emplace(context, settings_.gateway).start());

@@ -24,6 +24,7 @@ PeerEndpoint::PeerEndpoint(EpollEventLoop& event_loop, const ProcessContext& pro
               process.data_directory,
               process.bootstrap_catalog,
               process.memory} {
+  network.set_log_binding(*process.log_binding);
   network.set_batched_type(ReadRequest::kType);
   for (const NodeConfig& peer : config.nodes)
     network.set_configured_address(peer.server.id, peer.server.address);

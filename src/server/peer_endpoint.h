@@ -18,6 +18,7 @@ struct ProcessContext {
   FileSystem& file_system;
   std::string data_directory;
   const MemoryMonitor& memory;
+  std::unique_ptr<LogBinding> log_binding;
 };
 
 struct PeerEndpoint {

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "sequencer/membership/identity_records.h"
+
 namespace epochgraph {
 namespace {
 
@@ -60,6 +62,7 @@ void GatewayFeed::prepare_base() {
       WorkerQueue::kCompute,
       [summary, state = history_.capture_state(history_.find_index(history_.get_state().horizon))] {
         *summary = state.summarize_state();
+        std::erase_if(summary->metadata, is_identity_update);
       },
       [this, summary] {
         is_preparing_base_ = false;
@@ -81,6 +84,7 @@ void GatewayFeed::send_update(ServerId gateway, Subscription& subscription, Epoc
   for (std::size_t item_count = 0;
        index < history_.get_last_index() && item_count < kMaxItemCount;) {
     update.epochs.push_back(history_.summarize_epoch(++index));
+    std::erase_if(update.epochs.back().metadata, is_identity_update);
     item_count += 1 + update.epochs.back().positions.size();
   }
   const Epoch last_epoch = history_.get_record(index).position.epoch;

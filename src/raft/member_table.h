@@ -1,0 +1,41 @@
+// What a member's driver knows about the group from the configuration and the state machine.
+#pragma once
+
+#include <algorithm>
+#include <map>
+#include <optional>
+#include <vector>
+
+#include "raft/messages.h"
+#include "raft/quorum.h"
+
+namespace epochgraph::raft {
+
+// The nonces that the log has recorded for each member, the oldest first. No vector is empty.
+using NonceHistory = std::map<ServerId, std::vector<std::uint64_t>>;
+
+struct MemberTable {
+  bool is_recorded(const Incarnation& incarnation) const {
+    const auto found = nonces.find(incarnation.member);
+    return found != nonces.end() && (found->second.back() == incarnation.nonce ||
+                                     std::ranges::count(found->second, incarnation.nonce) != 0);
+  }
+  // True if the log has recorded a later start of the member. Both processes may still run.
+  bool is_superseded(const Incarnation& incarnation) const {
+    return is_recorded(incarnation) && nonces.at(incarnation.member).back() != incarnation.nonce;
+  }
+
+  FailureDomains failure_domains;
+  // The members in the configuration file, which an old log may not name yet.
+  std::vector<ServerId> configured_members;
+
+  // The fields below describe the state machine at this index. A driver that records no nonces
+  // leaves it unset.
+  std::optional<LogIndex> applied_index;
+  // If true, a member becomes active only through an entry that was appended after the record of
+  // its nonce was applied. Whoever holds that entry thus knows that the record is committed.
+  bool requires_recorded_nonce = false;
+  NonceHistory nonces;
+};
+
+}  // namespace epochgraph::raft

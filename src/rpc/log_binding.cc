@@ -1,0 +1,79 @@
+#include "rpc/log_binding.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <utility>
+
+namespace epochgraph {
+namespace {
+
+// Raft's messages, and PeerUpdate, whose clocks a leader needs for its first entry.
+constexpr MessageType kFirstConsensusType = 20;
+constexpr MessageType kLastConsensusType = 30;
+
+bool are_in_conflict(const LogClaim& first, const LogClaim& second) {
+  if (first.log_id && second.log_id) return first.log_id != second.log_id;
+  if (first.log_id) return first.log_id->is_from_first_entry && second.has_unidentified_data;
+  return second.log_id && second.log_id->is_from_first_entry && first.has_unidentified_data;
+}
+
+}  // namespace
+
+bool allows_message(PeerAccess access, MessageType type) {
+  return access == PeerAccess::kAll || (access == PeerAccess::kConsensusOnly &&
+                                        type >= kFirstConsensusType && type <= kLastConsensusType);
+}
+
+LogClaim LogBinding::get_claim() const {
+  const std::lock_guard lock(mutex_);
+  return claim_;
+}
+
+Status LogBinding::bind_log(const LogId& id) {
+  const std::lock_guard lock(mutex_);
+  if (!claim_.log_id) adopt_id(id);
+  if (claim_.log_id == id) return {};
+  return make_error(ErrorCode::kDataLoss,
+                    "the log has the id {:016x}, but the data directory belongs to the log {:016x}",
+                    id.value, claim_.log_id->value);
+}
+
+void LogBinding::set_awaiting_first_entry(bool is_awaiting) {
+  const std::lock_guard lock(mutex_);
+  if (std::exchange(is_awaiting_first_entry_, is_awaiting) != is_awaiting) ++generation_;
+}
+
+PeerAccess LogBinding::check_peer(ServerId peer, const LogClaim& claim) {
+  const std::lock_guard lock(mutex_);
+  if (are_in_conflict(claim_, claim)) {
+    const bool is_new = claim.log_id && std::ranges::count(sequencers_, peer) != 0 &&
+                        foreign_sequencers_.insert(peer).second;
+    if (is_new && foreign_sequencers_.size() == sequencers_.size() / 2 + 1) {
+      handlers_.handle_foreign_cluster(fmt::format(
+          "the cluster was created again: {} of {} sequencers have another log ({:016x}) than "
+          "this node",
+          foreign_sequencers_.size(), sequencers_.size(), claim.log_id->value));
+    }
+    return PeerAccess::kRefused;
+  }
+  foreign_sequencers_.erase(peer);
+  if (is_awaiting_first_entry_ && !claim_.log_id && !claim.has_committed &&
+      (claim.log_id || claim.has_unidentified_data)) {
+    return PeerAccess::kNone;
+  }
+  if (claim_.log_id || !claim.log_id) return PeerAccess::kAll;
+  if (claim.has_committed) adopt_id(*claim.log_id);
+  // During an upgrade the peers have the id a moment earlier.
+  return claim_.log_id || claim_.has_unidentified_data ? PeerAccess::kAll
+                                                       : PeerAccess::kConsensusOnly;
+}
+
+void LogBinding::adopt_id(const LogId& id) {
+  handlers_.store_id(id);
+  claim_.log_id = id;
+  claim_.has_unidentified_data = false;
+  ++generation_;
+}
+
+}  // namespace epochgraph

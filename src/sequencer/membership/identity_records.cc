@@ -1,0 +1,95 @@
+#include "sequencer/membership/identity_records.h"
+
+#include <absl/strings/numbers.h>
+
+#include <algorithm>
+#include <map>
+
+#include "base/codec.h"
+
+namespace epochgraph {
+namespace {
+
+constexpr std::string_view kKeyPrefix = "cluster/";
+constexpr std::string_view kLogIdKey = "cluster/log_id";
+// Followed by a member's number. The value is a vector of nonces.
+constexpr std::string_view kNonceKeyPrefix = "cluster/nonces/";
+// A process stays superseded for this many starts of its successor.
+constexpr std::size_t kMaxNonceCount = 256;
+
+MetadataUpdate make_log_id_update(EventLoop& loop, bool is_from_first_entry) {
+  return {std::string(kLogIdKey),
+          encode_to_string(LogId{loop.generate_random(), is_from_first_entry})};
+}
+
+}  // namespace
+
+bool is_identity_update(const MetadataUpdate& update) { return update.key.starts_with(kKeyPrefix); }
+
+bool has_identity_update(const std::vector<MetadataUpdate>& updates) {
+  return std::ranges::any_of(updates, is_identity_update);
+}
+
+std::optional<LogId> read_log_id(const ReplicatedState& state) {
+  const raft::SharedBytes* value = state.metadata.find_value(kLogIdKey);
+  if (value == nullptr) return std::nullopt;
+  const Result<LogId> id = decode_from_string<LogId>(value->get_view());
+  GRAPH_CHECK(id, "the metadata key '{}' is malformed", kLogIdKey);
+  return *id;
+}
+
+raft::NonceHistory read_nonce_history(const ReplicatedState& state) {
+  raft::NonceHistory history;
+  state.metadata.visit_entries_from(
+      kNonceKeyPrefix, [&](const std::string& key, const raft::SharedBytes& value) {
+        if (!key.starts_with(kNonceKeyPrefix)) return false;
+        ServerId member;
+        auto nonces = decode_from_string<std::vector<std::uint64_t>>(value.get_view());
+        GRAPH_CHECK(absl::SimpleAtoi(key.substr(kNonceKeyPrefix.size()), &member.value) && nonces &&
+                        !nonces->empty(),
+                    "the metadata key '{}' is malformed", key);
+        history[member] = *std::move(nonces);
+        return true;
+      });
+  return history;
+}
+
+raft::FailureDomains number_failure_domains(const Topology& configured, const Topology& logged) {
+  raft::FailureDomains domains;
+  std::map<std::string_view, std::uint32_t> numbers;
+  for (const Topology* topology : {&configured, &logged}) {
+    for (const ServerDescriptor& server : topology->servers) {
+      if (!server.is_sequencer || server.failure_domain.empty()) continue;
+      const auto next_number = static_cast<std::uint32_t>(numbers.size());
+      domains.try_emplace(server.id,
+                          numbers.try_emplace(server.failure_domain, next_number).first->second);
+    }
+  }
+  return domains;
+}
+
+void IdentityRecorder::append_first_updates(const Catalog& catalog, EventLoop& loop,
+                                            std::vector<MetadataUpdate>& updates) {
+  if (catalog.cluster_version < kThirdClusterVersion) return;
+  has_log_id_ = true;
+  updates.push_back(make_log_id_update(loop, true));
+}
+
+void IdentityRecorder::append_updates(const ReplicatedState& state,
+                                      const raft::Replicator& replicator, EventLoop& loop,
+                                      std::vector<MetadataUpdate>& updates) {
+  if (state.catalog->cluster_version < kThirdClusterVersion) return;
+  if (!std::exchange(has_log_id_, true) && !read_log_id(state)) {
+    updates.push_back(make_log_id_update(loop, false));
+  }
+  for (const auto& [member, nonce] : replicator.list_unrecorded_incarnations()) {
+    if (!nonces_) nonces_ = read_nonce_history(state);
+    std::vector<std::uint64_t>& nonces = (*nonces_)[member];
+    if (std::ranges::count(nonces, nonce) != 0) continue;
+    if (nonces.size() >= kMaxNonceCount) nonces.erase(nonces.begin());
+    nonces.push_back(nonce);
+    updates.push_back({fmt::format("{}{}", kNonceKeyPrefix, member), encode_to_string(nonces)});
+  }
+}
+
+}  // namespace epochgraph

@@ -1,0 +1,39 @@
+// The entries of the replicated metadata that identify the log and its members' processes. They
+// exist from cluster version 3 on.
+#pragma once
+
+#include <optional>
+#include <string_view>
+#include <vector>
+
+#include "io/event_loop.h"
+#include "raft/member.h"
+#include "rpc/log_binding.h"
+#include "sequencer/log/replicated_state.h"
+
+namespace epochgraph {
+
+bool is_identity_update(const MetadataUpdate& update);
+bool has_identity_update(const std::vector<MetadataUpdate>& updates);
+std::optional<LogId> read_log_id(const ReplicatedState& state);
+raft::NonceHistory read_nonce_history(const ReplicatedState& state);
+
+// The configuration file has the current failure domain of each server that it lists.
+raft::FailureDomains number_failure_domains(const Topology& configured, const Topology& logged);
+
+// Makes the records of one leader's term.
+class IdentityRecorder {
+ public:
+  // For the log's first entry, which holds `catalog`.
+  void append_first_updates(const Catalog& catalog, EventLoop& loop,
+                            std::vector<MetadataUpdate>& updates);
+  // Appends what is neither in `state`, which includes all earlier terms, nor already appended.
+  void append_updates(const ReplicatedState& state, const raft::Replicator& replicator,
+                      EventLoop& loop, std::vector<MetadataUpdate>& updates);
+
+ private:
+  bool has_log_id_ = false;
+  std::optional<raft::NonceHistory> nonces_;  // Including the uncommitted ones.
+};
+
+}  // namespace epochgraph

@@ -1,0 +1,71 @@
+#include "server/log_id_file.h"
+
+#include <spdlog/spdlog.h>
+
+#include "base/codec.h"
+#include "wal/chunk_file.h"
+
+namespace epochgraph {
+namespace {
+
+// Holds a std::optional<LogId>. A directory with data but without the file is from a release before
+// cluster version 3.
+constexpr FileFormat kLogIdFormat{"EGLOGIDF", 1};
+
+Status write_log_id(FileSystem& file_system, const std::string& path,
+                    const std::optional<LogId>& id) {
+  return write_checked_file(file_system, path, kLogIdFormat, encode_to_string(id));
+}
+
+bool has_role_data(FileSystem& file_system, const std::string& data_directory) {
+  return !get_or_throw(file_system.list_directory(data_directory + "/sequencer/log")).empty() ||
+         !get_or_throw(file_system.list_directory(data_directory + "/storage")).empty();
+}
+
+LogClaim load_claim(FileSystem& file_system, const std::string& path, bool has_data,
+                    bool keeps_data) {
+  const Result<std::string> bytes = read_checked_file(file_system, path, kLogIdFormat);
+  // The id of a directory whose data was removed is obsolete.
+  if (bytes && (has_data || !keeps_data)) {
+    return {.log_id = get_or_throw(decode_from_string<std::optional<LogId>>(*bytes))};
+  }
+  if (!bytes && bytes.get_error().code == ErrorCode::kDataLoss) {
+    spdlog::warn("taking the log's id from the sequencers: {}", bytes.get_error().message);
+    return {};
+  }
+  if (!bytes && bytes.get_error().code != ErrorCode::kNotFound) get_or_throw(bytes);
+  if (keeps_data && !has_data) get_or_throw(write_log_id(file_system, path, std::nullopt));
+  return {.has_unidentified_data = has_data};
+}
+
+}  // namespace
+
+std::unique_ptr<LogBinding> open_log_binding(EventLoop& loop, FileSystem& file_system,
+                                             const std::string& data_directory,
+                                             const ServerDescriptor& server,
+                                             const Topology& configured) {
+  const std::string path = data_directory + "/log-id";
+  const bool keeps_data = server.is_sequencer || server.is_storage;
+  const auto store_id = [&file_system, path](const LogId& id) {
+    spdlog::info("this node belongs to the log {:016x}", id.value);
+    // After a failure, the next start adopts the id again.
+    if (const Status status = write_log_id(file_system, path, id); !status) {
+      spdlog::warn("{}", status.get_error().message);
+    }
+  };
+  const auto stop_node = [&loop, &file_system, path, data_directory,
+                          keeps_data](const std::string& cause) {
+    if (!keeps_data) std::ignore = file_system.remove_file(path);
+    const std::string remedy =
+        keeps_data ? fmt::format("to join that cluster, move {} away and start the node again",
+                                 data_directory)
+                   : "start the node again to join that cluster";
+    loop.post_task([&loop, reason = cause + "; " + remedy] { loop.stop_with_failure(reason); });
+  };
+  const bool has_data = keeps_data && has_role_data(file_system, data_directory);
+  return std::make_unique<LogBinding>(load_claim(file_system, path, has_data, keeps_data),
+                                      configured.get_sequencers(),
+                                      LogBinding::Handlers{store_id, stop_node});
+}
+
+}  // namespace epochgraph

@@ -1,0 +1,21 @@
+// The file `log-id` of a data directory, which makes the node's LogBinding durable.
+#pragma once
+
+#include <memory>
+#include <string>
+
+#include "io/event_loop.h"
+#include "io/file_system.h"
+#include "model/catalog.h"
+#include "rpc/log_binding.h"
+
+namespace epochgraph {
+
+// Call before any role has started. `configured` lists `server`. The references outlive the result,
+// which stops `loop` if the cluster was created again. Throws an ErrorException.
+std::unique_ptr<LogBinding> open_log_binding(EventLoop& loop, FileSystem& file_system,
+                                             const std::string& data_directory,
+                                             const ServerDescriptor& server,
+                                             const Topology& configured);
+
+}  // namespace epochgraph
