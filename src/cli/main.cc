@@ -4,16 +4,21 @@
 
 #include "base/text.h"
 #include "cli/commands.h"
+#include "server/heap_tuning.h"
 
 // Defaults for jemalloc; the environment variable MALLOC_CONF overrides them. Without a background
 // thread, it returns an arena's free pages to the system only while a thread allocates from it.
 // Above the oversize threshold it would return a buffer at once, and fault in the next one again.
+// server/heap_tuning.cc decides which extents stay mapped. Each arena maps a few megabytes when
+// install_extent_hooks creates it.
 extern "C" {
-const char* malloc_conf = "background_thread:true,max_background_threads:1,oversize_threshold:0";
+const char* malloc_conf =
+    "background_thread:true,max_background_threads:1,oversize_threshold:0,narenas:4,retain:false";
 }
 
 int main(int argument_count, char** arguments) {
   using namespace epochgraph;
+  install_extent_hooks();
   GRAPH_CHECK(sodium_init() >= 0, "cannot initialize libsodium");
   spdlog::set_default_logger(spdlog::stderr_logger_mt("epochgraph"));
   spdlog::set_pattern("%Y-%m-%dT%H:%M:%S.%eZ %l %v", spdlog::pattern_time_type::utc);

@@ -64,20 +64,30 @@ MemoryLimit make_limit(ResourceKind kind, std::uint64_t limit_bytes, std::uint64
   return {kind, limit_bytes, limit_bytes - std::min(limit_bytes, used_bytes)};
 }
 
-// jemalloc never unmaps, so its free memory still counts against the limits of the process.
-std::uint64_t read_free_heap_bytes() {
-  if (mallctl == nullptr) return 0;
+// Of all arenas; 4096 is MALLCTL_ARENAS_ALL.
+std::uint64_t read_dirty_heap_bytes() {
   std::uint64_t epoch = 1;
   mallctl("epoch", nullptr, nullptr, &epoch, sizeof(epoch));
-  const auto read_statistic = [](const char* name) {
+  const auto read_size = [](const char* name) {
     std::size_t value = 0;
     std::size_t size = sizeof(value);
     mallctl(name, &value, &size, nullptr, 0);
     return value;
   };
-  const std::size_t heap_bytes = read_statistic("stats.mapped") + read_statistic("stats.retained");
-  return heap_bytes -
-         std::min(heap_bytes, read_statistic("stats.active") + read_statistic("stats.metadata"));
+  return read_size("stats.arenas.4096.pdirty") * read_size("arenas.page");
+}
+
+// Returns false if that would add too little to the available memory.
+bool try_purge_heap(const MemoryUsage& usage) {
+  constexpr std::uint64_t kMinPurgedDivisor = 16;
+  std::optional<std::uint64_t> available_bytes;
+  for (const MemoryLimit& limit : usage.limits) {
+    if (limit.available_bytes < limit.limit_bytes / 3 * 2)
+      available_bytes = std::min(available_bytes.value_or(UINT64_MAX), limit.available_bytes);
+  }
+  return mallctl != nullptr && available_bytes &&
+         read_dirty_heap_bytes() > *available_bytes / kMinPurgedDivisor &&
+         mallctl("arena.4096.purge", nullptr, nullptr, nullptr, 0) == 0;
 }
 
 }  // namespace
@@ -98,6 +108,11 @@ LinuxMemoryMonitor::LinuxMemoryMonitor(std::string root_directory)
 }
 
 MemoryUsage LinuxMemoryMonitor::read_usage() const {
+  const MemoryUsage usage = read_limits();
+  return try_purge_heap(usage) ? read_limits() : usage;
+}
+
+MemoryUsage LinuxMemoryMonitor::read_limits() const {
   const std::string status = read_text(root_directory_ + "/proc/self/status");
   MemoryUsage usage{.resident_bytes = find_kibibytes(status, "VmRSS:")};
 
@@ -115,8 +130,7 @@ MemoryUsage LinuxMemoryMonitor::read_usage() const {
   const auto append_process_limit = [&](ResourceKind kind, const char* limit_key,
                                         const char* usage_key) {
     if (const std::optional<std::uint64_t> limit = find_number(process_limits, limit_key)) {
-      usage.limits.push_back(
-          make_limit(kind, *limit, find_kibibytes(status, usage_key), read_free_heap_bytes()));
+      usage.limits.push_back(make_limit(kind, *limit, find_kibibytes(status, usage_key), 0));
     }
   };
   append_process_limit(ResourceKind::kAddressSpace, "Max address space", "VmSize:");

@@ -1,5 +1,7 @@
 // Reads the limits of the host, of the process's cgroup (v1 or v2) and its ancestors, and
 // RLIMIT_AS and RLIMIT_DATA. Every call reads them again, since they can change at run time.
+// The heap's free pages count as used, since only the threads of their arena can reuse them. When
+// they are a large part of what remains, a call first returns them to the system.
 #pragma once
 
 #include <string>
@@ -23,6 +25,7 @@ class LinuxMemoryMonitor final : public MemoryMonitor {
     std::string directory;
   };
 
+  MemoryUsage read_limits() const;
   void append_cgroup_limits(const CgroupMount& mount, std::uint64_t host_bytes,
                             std::vector<MemoryLimit>& limits) const;
 

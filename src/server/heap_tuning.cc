@@ -1,11 +1,21 @@
 #include "server/heap_tuning.h"
 
+#include <fcntl.h>
 #include <jemalloc/jemalloc.h>
 #include <spdlog/spdlog.h>
 #include <sys/mman.h>
+#include <sys/resource.h>
+#include <unistd.h>
 
+#include <algorithm>
+#include <array>
+#include <atomic>
 #include <limits>
 #include <mutex>
+#include <span>
+#include <string>
+#include <utility>
+#include <vector>
 
 // Only the executable links jemalloc.
 #pragma weak mallctl
@@ -13,36 +23,126 @@
 namespace epochgraph {
 namespace {
 
+// Without `retain`, jemalloc would map each slab separately. With it, jemalloc assumes that nothing
+// is ever unmapped, and would merge the extents of different arenas around a reused address range.
+constexpr std::size_t kChunkBytes = std::size_t{2} << 20;
+constexpr std::size_t kMaxChunkedExtentBytes = kChunkBytes / 8;
+// Unmapping an extent may split a mapping, and mmap fails at vm.max_map_count, by default 65,530.
+// So smaller extents stay mapped once the process has kMaxMappingCount mappings.
+constexpr std::size_t kMinLargeExtentBytes = std::size_t{1} << 20;
+constexpr std::size_t kMaxMappingCount = 32'768;
+constexpr std::uint64_t kExtentsPerMappingCount = 8192;
+
 // jemalloc keeps a pointer to the hooks for the life of the process.
 extent_hooks_t default_hooks;
+extent_hooks_t unmapping_hooks;
 extent_hooks_t huge_page_hooks;
 
+bool has_process_limit() {
+  return std::ranges::any_of(std::array{RLIMIT_DATA, RLIMIT_AS}, [](auto resource) {
+    rlimit limit{};
+    return getrlimit(resource, &limit) == 0 && limit.rlim_cur != RLIM_INFINITY;
+  });
+}
+
+// Runs inside the allocator, so it must not allocate.
+std::size_t count_mappings() {
+  const int descriptor = open("/proc/self/maps", O_RDONLY | O_CLOEXEC);
+  if (descriptor < 0) return kMaxMappingCount;
+  std::size_t count = 0;
+  std::array<char, 4096> buffer{};
+  for (ssize_t size = 0; (size = read(descriptor, buffer.data(), buffer.size())) > 0;)
+    count += static_cast<std::size_t>(std::count(buffer.begin(), buffer.begin() + size, '\n'));
+  close(descriptor);
+  return count;
+}
+
+bool may_split_mapping() {
+  static std::atomic<std::uint64_t> call_count = 0;
+  static std::atomic<bool> is_allowed = true;
+  if (++call_count % kExtentsPerMappingCount == 0) is_allowed = count_mappings() < kMaxMappingCount;
+  return is_allowed;
+}
+
+// Returns true if the extent stays mapped.
+bool unmap_extent(extent_hooks_t* /*hooks*/, void* address, std::size_t size, bool /*is_committed*/,
+                  unsigned /*arena*/) {
+  if (has_process_limit() && (size >= kMinLargeExtentBytes || may_split_mapping()))
+    return munmap(address, size) != 0;
+  return true;
+}
+
+template <bool kUsesHugePages>
 void* allocate_extent(extent_hooks_t* /*hooks*/, void* address, std::size_t size,
                       std::size_t alignment, bool* is_zeroed, bool* is_committed, unsigned arena) {
-  void* extent =
-      default_hooks.alloc(&default_hooks, address, size, alignment, is_zeroed, is_committed, arena);
-  if (extent != nullptr) madvise(extent, size, MADV_HUGEPAGE);
-  return extent;
+  const auto map_memory = [&](std::size_t mapped_size, std::size_t mapped_alignment) {
+    *is_committed = true;
+    void* memory = default_hooks.alloc(&default_hooks, address, mapped_size, mapped_alignment,
+                                       is_zeroed, is_committed, arena);
+    if (kUsesHugePages && memory != nullptr) madvise(memory, mapped_size, MADV_HUGEPAGE);
+    return static_cast<char*>(memory);
+  };
+  if (address != nullptr || size > kMaxChunkedExtentBytes ||
+      alignment > static_cast<std::size_t>(getpagesize())) {
+    return map_memory(size, alignment);
+  }
+  static std::mutex mutex;
+  static std::span<char> unused_bytes;  // The rest of the last chunk.
+  const std::lock_guard lock(mutex);
+  if (unused_bytes.size() < size) {
+    char* chunk = map_memory(kChunkBytes, kUsesHugePages ? kChunkBytes : alignment);
+    if (chunk == nullptr) return map_memory(size, alignment);
+    if (!unused_bytes.empty())
+      unmap_extent(nullptr, unused_bytes.data(), unused_bytes.size(), true, arena);
+    unused_bytes = {chunk, kChunkBytes};
+  }
+  *is_zeroed = *is_committed = true;
+  return std::exchange(unused_bytes, unused_bytes.subspan(size)).data();
 }
 
 bool try_bind_huge_page_arena() {
+  if (huge_page_hooks.alloc == nullptr) return false;
+  extent_hooks_t* hooks = &huge_page_hooks;
+  unsigned arena = 0;
+  std::size_t size = sizeof(arena);
+  if (mallctl("arenas.create", &arena, &size, static_cast<void*>(&hooks), sizeof(void*)) != 0)
+    return false;
+  return mallctl("thread.arena", nullptr, nullptr, &arena, sizeof(arena)) == 0;
+}
+
+bool try_install_extent_hooks() {
   extent_hooks_t* hooks = nullptr;
   std::size_t size = sizeof(void*);
   if (mallctl("arena.0.extent_hooks", static_cast<void*>(&hooks), &size, nullptr, 0) != 0)
     return false;
-  static std::once_flag initialization;
-  std::call_once(initialization, [&] {
-    default_hooks = huge_page_hooks = *hooks;
-    huge_page_hooks.alloc = allocate_extent;
-  });
-  hooks = &huge_page_hooks;
-  unsigned arena = 0;
-  size = sizeof(arena);
-  return mallctl("arenas.create", &arena, &size, static_cast<void*>(&hooks), sizeof(void*)) == 0 &&
-         mallctl("thread.arena", nullptr, nullptr, &arena, sizeof(arena)) == 0;
+  default_hooks = unmapping_hooks = *hooks;
+  bool retains_extents = true;
+  size = sizeof(retains_extents);
+  mallctl("opt.retain", &retains_extents, &size, nullptr, 0);
+  // MALLOC_CONF may have set it.
+  if (!retains_extents) unmapping_hooks.dalloc = unmap_extent;
+  huge_page_hooks = unmapping_hooks;
+  unmapping_hooks.alloc = allocate_extent<false>;
+  huge_page_hooks.alloc = allocate_extent<true>;
+  unsigned arena_count = 0;
+  size = sizeof(arena_count);
+  if (mallctl("opt.narenas", &arena_count, &size, nullptr, 0) != 0) return false;
+  hooks = &unmapping_hooks;
+  for (unsigned arena = 0; arena < arena_count; ++arena) {
+    if (mallctl(fmt::format("arena.{}.extent_hooks", arena).c_str(), nullptr, nullptr,
+                static_cast<void*>(&hooks), sizeof(void*)) != 0) {
+      return false;
+    }
+  }
+  return true;
 }
 
 }  // namespace
+
+void install_extent_hooks() {
+  if (mallctl != nullptr && !try_install_extent_hooks())
+    spdlog::warn("jemalloc refused extent hooks; free memory will count against RLIMIT_DATA");
+}
 
 void allocate_from_huge_pages() {
   if (mallctl != nullptr && !try_bind_huge_page_arena()) {
@@ -61,8 +161,14 @@ void shorten_free_page_retention() {
   if (mallctl == nullptr) return;
   ssize_t decay_ms = 1000;
   // The first is the default of the arenas that worker threads will create.
-  for (const char* name : {"arenas.dirty_decay_ms", "arena.0.dirty_decay_ms"}) {
-    if (mallctl(name, nullptr, nullptr, &decay_ms, sizeof(decay_ms)) != 0)
+  std::vector<std::string> names{"arenas.dirty_decay_ms"};
+  unsigned arena_count = 1;
+  std::size_t size = sizeof(arena_count);
+  mallctl("opt.narenas", &arena_count, &size, nullptr, 0);
+  for (unsigned arena = 0; arena < arena_count; ++arena)
+    names.push_back(fmt::format("arena.{}.dirty_decay_ms", arena));
+  for (const std::string& name : names) {
+    if (mallctl(name.c_str(), nullptr, nullptr, &decay_ms, sizeof(decay_ms)) != 0)
       spdlog::warn("jemalloc refused {} = {}; free memory will stay resident longer", name,
                    decay_ms);
   }

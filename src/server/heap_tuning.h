@@ -4,6 +4,11 @@
 
 namespace epochgraph {
 
+// Makes every arena unmap its free pages while the process has RLIMIT_DATA or RLIMIT_AS. By default
+// jemalloc keeps them mapped, so they count against the limit although only that arena can use
+// them. Call it once, before any other function of this file and before the first thread starts.
+void install_extent_hooks();
+
 // Makes the calling thread allocate from transparent huge pages, which can add a few megabytes to
 // the process. Call it at most once per thread. A saturated gateway touches the state of hundreds
 // of queries in turn, and waits for TLB misses. See journal/query-cpu-cost.md.
