@@ -51,6 +51,10 @@ void Partition::apply_replicated_step(WorkBudget budget) {
 
 bool Partition::apply_step(WorkBudget budget) { return components_->applier.apply_step(budget); }
 
+std::size_t Partition::count_step_record_bytes(WorkBudget budget) const {
+  return components_->applier.count_step_record_bytes(budget);
+}
+
 void Partition::apply_epoch(Epoch epoch, TimestampMs timestamp, CatalogPtr catalog,
                             std::string_view records) {
   begin_epoch(epoch, timestamp, std::move(catalog), records);
@@ -80,24 +84,37 @@ void Partition::advance_horizon(Epoch epoch) {
   store.log.advance_start(store.epochs.front().end);
 }
 
-bool Partition::has_maintenance_work() const {
+bool Partition::has_maintenance_work(const MaintenanceLimits& limits) const {
   const Store& store = components_->store;
-  return store.has_expired_versions() || components_->builder.has_work() ||
-         components_->sweeper.has_work() || components_->compactor.has_work() ||
-         std::ranges::any_of(store.indexes, [&](const auto& entry) {
-           return entry.second.has_expired_entries(store.epochs.front().end);
-         });
+  return store.has_expired_versions() || components_->builder.has_work(limits) ||
+         components_->sweeper.has_work(limits) || components_->compactor.has_work() ||
+         store.has_expired_index_entries();
 }
 
-void Partition::run_maintenance_step(WorkBudget budget) {
-  Store& store = components_->store;
+void Partition::run_maintenance_step(WorkBudget budget, const MaintenanceLimits& limits) {
+  auto& [store, applier, builder, compactor, sweeper] = *components_;
   budget = std::max<WorkBudget>(budget, 1);
   store.free_expired_versions(budget);
-  for (auto& [target, index] : store.indexes)
-    index.erase_expired_entries(store.epochs.front().end, budget);
-  if (budget > 0 && components_->builder.has_work()) components_->builder.run_step(budget);
-  if (budget > 0 && components_->compactor.has_work()) components_->compactor.run_step(budget);
-  if (budget > 0 && components_->sweeper.has_work()) components_->sweeper.run_step(budget);
+  store.erase_expired_index_entries(budget);
+  if (budget > 0 && builder.has_work(limits)) builder.run_step(budget, limits);
+  if (budget > 0 && compactor.has_work()) compactor.run_step(budget);
+  if (budget > 0 && sweeper.has_work(limits)) sweeper.run_step(budget, limits);
+}
+
+DeferredMaintenance Partition::get_deferred_maintenance(const MaintenanceLimits& limits) const {
+  return components_->builder.get_deferred_work(limits);
+}
+
+void Partition::request_immediate_sweep() { components_->sweeper.request_immediate_sweep(); }
+
+void Partition::discard_indexes() {
+  Store& store = components_->store;
+  if (std::ranges::all_of(store.indexes,
+                          [](const auto& entry) { return entry.second.estimate_bytes() == 0; })) {
+    return;
+  }
+  components_->builder.cancel_pass();
+  store.discard_indexes();
 }
 
 void Partition::release_expired_versions() {
@@ -106,6 +123,10 @@ void Partition::release_expired_versions() {
 }
 
 bool Partition::needs_region() const { return components_->store.arena.needs_region(); }
+
+bool Partition::may_create_region() const {
+  return needs_region() || !components_->store.arena.has_regions();
+}
 
 void Partition::add_region(MemoryRegion resident_region) {
   components_->store.arena.add_resident_region(std::move(resident_region));
@@ -134,6 +155,10 @@ std::vector<IndexStatistics> Partition::take_index_statistics() {
       statistics.push_back(index.take_statistics(get_id(), {target.first, target.second}));
   }
   return statistics;
+}
+
+std::uint64_t Partition::get_graph_used_bytes() const {
+  return components_->store.arena.get_used_bytes();
 }
 
 PartitionStatistics Partition::get_statistics() const {

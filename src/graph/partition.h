@@ -17,6 +17,7 @@
 #include "base/result.h"
 #include "base/shared_latch.h"
 #include "base/time.h"
+#include "graph/maintenance/maintenance_limits.h"
 #include "graph/memory/memory_region.h"
 #include "graph/nodes/replicated_store_pool.h"
 #include "graph/scan.h"
@@ -80,6 +81,8 @@ class Partition {
   // Returns true once the epoch is applied. A record costs about 50 units of `budget`, plus its
   // bytes.
   bool apply_step(WorkBudget budget);
+  // The size of the records that apply_step(budget) would apply, or more.
+  std::size_t count_step_record_bytes(WorkBudget budget) const;
   // begin_epoch and all its steps.
   void apply_epoch(Epoch epoch, TimestampMs timestamp, CatalogPtr catalog,
                    std::string_view records);
@@ -93,14 +96,21 @@ class Partition {
   // ignored. The caller keeps it at or below the epoch of every running scan and CheckpointWriter.
   void advance_horizon(Epoch epoch);
   // Maintenance purges dead and expired edges, compacts memory, and builds indexes and fragments.
-  // Work appears only through apply and advance_horizon.
-  bool has_maintenance_work() const;
-  void run_maintenance_step(WorkBudget budget);
+  // Work appears only through apply, advance_horizon, other `limits` and the functions below.
+  bool has_maintenance_work(const MaintenanceLimits& limits = {}) const;
+  void run_maintenance_step(WorkBudget budget, const MaintenanceLimits& limits = {});
+  DeferredMaintenance get_deferred_maintenance(const MaintenanceLimits& limits) const;
+  // Makes maintenance sweep the tombstones without waiting for the horizon or for further epochs.
+  void request_immediate_sweep();
+  // Frees all indexes; maintenance builds them again once they fit. Requires that no scan is open.
+  void discard_indexes();
 
   // Only frees the versions below the horizon, which is a small part of maintenance.
   void release_expired_versions();
   // True if the partition may soon stall to create a region, unless add_region gives it one.
   bool needs_region() const;
+  // Like needs_region, but also true before the first region, which add_region does not supply.
+  bool may_create_region() const;
   void add_region(MemoryRegion resident_region);
   // True once this replica has built its fragment of a node in Catalog::split_nodes.
   bool is_fragment_ready(const NodeKey& key) const;
@@ -111,6 +121,8 @@ class Partition {
   std::vector<HubCandidate> take_hub_candidates();
 
   PartitionStatistics get_statistics() const;
+  // PartitionStatistics::graph_used_bytes, in constant time.
+  std::uint64_t get_graph_used_bytes() const;
   // Omits the indexes that are being built.
   std::vector<IndexStatistics> take_index_statistics();
 

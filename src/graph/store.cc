@@ -38,6 +38,8 @@ void Store::adopt_catalog(CatalogPtr next) {
           indexes.try_emplace({label, property}, schema.get_label(label).id_type);
       if (is_new && get_table(NodeRole::kOwned, label).get_size() == 0) {
         index->second.ready_position = kBeforeAll;
+      } else if (is_new) {
+        unbuilt_indexes.insert(index->first);
       }
     }
   }
@@ -110,6 +112,23 @@ AdjacencyList& Store::ensure_list(NodeRole role, NodeRecord*& record, const Adja
 bool Store::is_fragment_ready(const NodeKey& key, UndoPosition end) const {
   const auto found = fragment_ready_positions.find(key);
   return found != fragment_ready_positions.end() ? found->second < end : is_owner(key);
+}
+
+void Store::discard_indexes() {
+  for (auto& [target, index] : indexes) {
+    if (index.estimate_bytes() == 0) continue;
+    index.discard_entries();
+    unbuilt_indexes.insert(target);
+  }
+}
+
+void Store::erase_expired_index_entries(WorkBudget& budget) {
+  if (!has_expired_index_entries()) return;
+  first_index_retirement = kNever;
+  for (auto& [target, index] : indexes) {
+    index.erase_expired_entries(epochs.front().end, budget);
+    first_index_retirement = std::min(first_index_retirement, index.get_first_retired_position());
+  }
 }
 
 bool Store::has_expired_versions() const {

@@ -9,6 +9,7 @@
 #include <deque>
 #include <map>
 #include <optional>
+#include <set>
 #include <span>
 #include <utility>
 #include <vector>
@@ -102,6 +103,11 @@ struct Store {
     unbuilt_fragments.erase(key);
   }
 
+  // Frees the entries of all indexes, which the Builder then builds again. No read may use them.
+  void discard_indexes();
+  bool has_expired_index_entries() const { return first_index_retirement < epochs.front().end; }
+  void erase_expired_index_entries(WorkBudget& budget);
+
   // True if no completed epoch can see a row of `edge_type` with `id`.
   bool is_new_edge_id(EdgeTypeId edge_type, std::int64_t id) const {
     return id > edge_ids[edge_type.value].find_max_id(epochs.back().end);
@@ -132,6 +138,8 @@ struct Store {
   std::vector<EdgeIdHistory> edge_ids;  // Indexed by EdgeTypeId.
   std::array<std::vector<NodeTable>, kNodeRoles.size()> tables;  // By role index and LabelId.
   std::map<std::pair<LabelId, PropertyId>, PropertyIndex> indexes;
+  std::set<std::pair<LabelId, PropertyId>> unbuilt_indexes;  // Their ready_position is kNever.
+  UndoPosition first_index_retirement = kNever;              // A lower bound over all indexes.
   // For each of Catalog::split_nodes that is owned elsewhere; kNever while it is being built.
   absl::flat_hash_map<NodeKey, UndoPosition> fragment_ready_positions;
   std::map<NodeKey, Epoch> unbuilt_fragments;  // Those that are being built, with prepare_epoch.

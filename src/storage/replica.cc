@@ -92,17 +92,19 @@ void Replica::record_checkpoint(const RetainedEpoch& epoch) {
 }
 
 std::uint64_t Replica::count_collectable_bytes() const {
+  constexpr std::uint64_t kTombstoneBytes = 48;
   const PartitionStatistics statistics = partition_->get_statistics();
-  return statistics.graph_used_bytes + statistics.index_bytes;
+  return statistics.graph_used_bytes + statistics.index_bytes +
+         kTombstoneBytes * statistics.tombstone_count;
 }
 
-bool Replica::is_collection_overdue() {
+bool Replica::is_collection_overdue(const MaintenanceLimits& limits) {
   constexpr std::uint64_t kMinGrowthBytes = std::uint64_t{1} << 20;
   const std::uint64_t byte_count = count_collectable_bytes();
   if (byte_count > collected_memory_bytes_ + collected_memory_bytes_ / 8 + kMinGrowthBytes) {
     is_collection_overdue_ = true;
   }
-  if (!partition_->has_maintenance_work()) {
+  if (!partition_->has_maintenance_work(limits)) {
     is_collection_overdue_ = false;
     collected_memory_bytes_ = byte_count;
   }

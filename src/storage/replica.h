@@ -71,7 +71,7 @@ class Replica {
   // True from the time that memory has grown by an eighth since maintenance was last idle until it
   // is idle again. A replay must then run maintenance before it applies more, or it
   // would accumulate garbage that the running node had collected.
-  bool is_collection_overdue();
+  bool is_collection_overdue(const MaintenanceLimits& limits);
 
   // True once the replica has caught up with the closed epoch.
   bool is_serving() const { return readable_.is_serving; }

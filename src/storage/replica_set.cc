@@ -11,6 +11,8 @@ namespace {
 // Readers of the partition wait for one step.
 constexpr WorkBudget kMaintenanceStepBudget = 2'000;
 constexpr WorkBudget kMaintenanceRoundBudget = 4'000;
+// Their memory is not measured until it exists.
+constexpr std::size_t kMaxAwaitedRegionCount = 16;
 
 }  // namespace
 
@@ -67,15 +69,37 @@ void ReplicaSet::advance_horizon(Replica& replica) const {
 void ReplicaSet::maintain_replica(const ReplicaPtr& replica) {
   if (replica->is_dropped()) return;
   if (std::ranges::find(maintenance_queue_, replica) == maintenance_queue_.end() &&
-      replica->get_partition().has_maintenance_work()) {
+      replica->get_partition().has_maintenance_work(
+          context_.memory_guard.get_maintenance_limits(replicas_.size()))) {
     maintenance_queue_.push_back(replica);
     post_maintenance_round();
   }
   if (replica->get_partition().needs_region()) supply_region(replica->get_id());
 }
 
+void ReplicaSet::handle_memory_shortage() {
+  const bool is_epoch_waiting = context_.waits.is_waiting(WaitingWork::kEpoch);
+  context_.memory_guard.set_epoch_waiting(is_epoch_waiting);
+  const MaintenanceLimits limits = context_.memory_guard.get_maintenance_limits(replicas_.size());
+  for (const auto& [id, replica] : replicas_) {
+    Partition& partition = replica->get_partition();
+    const DeferredMaintenance deferred = partition.get_deferred_maintenance(limits);
+    if (deferred.has_indexes) context_.waits.record_wait(WaitingWork::kIndexBuild);
+    if (deferred.has_fragments) context_.waits.record_wait(WaitingWork::kHubSplit);
+    if (is_epoch_waiting) {
+      const std::lock_guard lock(partition.get_latch());
+      partition.request_immediate_sweep();
+    }
+    maintain_replica(replica);
+  }
+}
+
 void ReplicaSet::supply_region(PartitionId partition) {
-  if (!partitions_awaiting_region_.insert(partition).second) return;
+  if (context_.memory_guard.get_spare_bytes() == 0 ||
+      partitions_awaiting_region_.size() >= kMaxAwaitedRegionCount ||
+      !partitions_awaiting_region_.insert(partition).second) {
+    return;
+  }
   run_for_result(context_.loop, WorkerQueue::kCompute, &MemoryRegion::create_resident_region,
                  [this, partition](MemoryRegion region) {
                    partitions_awaiting_region_.erase(partition);
@@ -105,11 +129,13 @@ void ReplicaSet::run_maintenance_round() {
   std::size_t started_count = run_parallel_steps(
       context_.loop, maintenance_queue_.size(), helper_count, budget, [&](std::size_t index) {
         Partition& partition = maintenance_queue_[index]->get_partition();
+        const MaintenanceLimits limits =
+            context_.memory_guard.charge_maintenance_step(kMaintenanceStepBudget, replicas_.size());
         const std::unique_lock lock(partition.get_latch(), std::try_to_lock);
         if (!lock) return false;
         has_progressed = true;
-        partition.run_maintenance_step(kMaintenanceStepBudget);
-        return partition.has_maintenance_work();
+        partition.run_maintenance_step(kMaintenanceStepBudget, limits);
+        return partition.has_maintenance_work(limits);
       });
   for (; started_count > 0; --started_count) {
     const ReplicaPtr replica = std::move(maintenance_queue_.front());

@@ -46,6 +46,9 @@ class ReplicaSet {
   void advance_horizon(Replica& replica) const;
   // Starts the replica's maintenance if it has work, and supplies its memory.
   void maintain_replica(const ReplicaPtr& replica);
+  // Called periodically. Records the maintenance that waits for memory, and sweeps the tombstones
+  // if an epoch waits.
+  void handle_memory_shortage();
   // Lets the next round of maintenance use as many threads as apply has, so that it keeps up.
   void request_maintenance_helpers(std::size_t helper_count) {
     maintenance_helper_count_ = std::max(maintenance_helper_count_, helper_count);

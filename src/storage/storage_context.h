@@ -7,7 +7,9 @@
 
 #include "base/metrics.h"
 #include "rpc/server_context.h"
+#include "storage/memory_guard.h"
 #include "storage/storage_settings.h"
+#include "storage/wait_tracker.h"
 
 namespace epochgraph::storage {
 
@@ -60,6 +62,8 @@ struct StorageContext : ServerContext {
   std::string directory;
   StorageMetrics metrics;
   std::optional<DiskSpace> disk_space;  // The last measurement.
+  MemoryGuard memory_guard{memory};
+  WaitTracker waits{loop};
 };
 
 }  // namespace epochgraph::storage

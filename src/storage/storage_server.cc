@@ -34,7 +34,8 @@ class StorageServer::Components final : private StorageEvents {
         reporter_(context_, hosting_, replica_set_,
                   [this](ProgressReport& report, std::vector<ServerId>& members) {
                     if (manager_) return manager_->append_progress(report, members);
-                    for (ReplicaProgress& replica : report.replicas) replica.is_progressing = true;
+                    for (ReplicaProgress& replica : report.replicas)
+                      replica.is_progressing = !context_.waits.is_waiting(WaitingWork::kEpoch);
                   }),
         leases_(context_.loop, replica_set_),
         transfer_source_(context_, replica_set_),
@@ -56,6 +57,7 @@ class StorageServer::Components final : private StorageEvents {
           "max_background_reads, read_work_per_iteration and wal_segment_bytes must be at least 1");
     }
     maintain_ballast(context_.file_system, context_.directory);
+    context_.memory_guard.record_usage(context_.memory.read_usage());
     RETURN_IF_ERROR(recovery_.start_recovery());
     get_shared_replicas().publish_hosted_partitions(hosting_.get_hosted_partitions());
     sampler_.start_sampling();
@@ -70,11 +72,16 @@ class StorageServer::Components final : private StorageEvents {
   void collect_metrics(MetricSamples& samples) const {
     context_.metrics.append_samples(samples);
     replica_set_.append_samples(samples);
+    collect_waiting_work(samples);
     samples.push_back({"storage_wal_bytes", "Size of the WAL's records on the disk.",
                        MetricType::kGauge, static_cast<double>(wal_ ? wal_->get_byte_count() : 0)});
     samples.push_back({"storage_epoch_leases", "Backups that hold back garbage collection.",
                        MetricType::kGauge, static_cast<double>(leases_.get_lease_count())});
     if (reader_) reader_->collect_metrics(samples);
+  }
+
+  void collect_waiting_work(MetricSamples& samples) const {
+    context_.waits.append_samples(samples);
   }
 
   std::vector<ReplicaProgress> list_replica_progress() const {
@@ -161,7 +168,9 @@ class StorageServer::Components final : private StorageEvents {
       const Epoch epoch = replica->get_durable_epoch();
       measured_epoch = std::min(measured_epoch.value_or(epoch), epoch);
     }
-    return [this, measured_epoch, is_loading = !manager_](const ResourceSample& sample) {
+    const bool is_loading = !recovery_.has_published_replicas();
+    return [this, measured_epoch, is_loading](const ResourceSample& sample) {
+      context_.memory_guard.record_usage(sample.memory);
       context_.disk_space = sample.disk;
       reporter_.record_headroom({compute_headroom(sample, hosting_.get_amplification(),
                                                   replica_set_.estimate_checkpoint_bytes()),
@@ -174,6 +183,7 @@ class StorageServer::Components final : private StorageEvents {
     leases_.expire_leases();
     transfer_source_.expire_sessions();
     replica_set_.destroy_dropped_replicas();
+    replica_set_.handle_memory_shortage();
     reporter_.send_statistics();
     if (!manager_) return;
     discovery_.send_request_if_silent();
@@ -238,6 +248,10 @@ Status StorageServer::start() { return components_->start_role(); }
 
 std::vector<ReplicaProgress> StorageServer::list_replica_progress() const {
   return components_->list_replica_progress();
+}
+
+void StorageServer::collect_waiting_work(MetricSamples& samples) const {
+  components_->collect_waiting_work(samples);
 }
 
 SharedReplicas& StorageServer::get_shared_replicas() { return components_->get_shared_replicas(); }

@@ -9,6 +9,7 @@
 #include "gateway/view/epoch_choice.h"
 #include "gateway/view/restore_state.h"
 #include "rpc/server_descriptor.h"
+#include "rpc/waiting_work.h"
 
 namespace epochgraph {
 namespace {
@@ -94,6 +95,7 @@ class ServerSummarizer {
             fmt::format("the network link of {} loses packets", server.name));
         worst_states_[server.id] = ReplicaState::kRecovering;
       }
+      add_waiting_work(server);
       const auto state = worst_states_.find(server.id);
       node.state = get_state_name(state != worst_states_.end()           ? state->second
                                   : reports_.servers.contains(server.id) ? ReplicaState::kServing
@@ -104,6 +106,21 @@ class ServerSummarizer {
   }
 
  private:
+  void add_waiting_work(const ServerDescriptor& server) {
+    const auto report = reports_.servers.find(server.id);
+    if (report == reports_.servers.end()) return;
+    for (const MetricSample& sample : report->second.metrics) {
+      const auto work = sample.labels.find(kWaitingWorkLabel);
+      const auto resource = sample.labels.find(kWaitingResourceLabel);
+      if (sample.name != kWaitingWorkMetric || work == sample.labels.end() ||
+          resource == sample.labels.end()) {
+        continue;
+      }
+      summary_.problems.push_back(fmt::format("node {} is low on {}: its {} waits", server.name,
+                                              resource->second, work->second));
+    }
+  }
+
   // The sequencers take a while to notice a failure, and this gateway has just asked the server.
   // But the connection to a server that has never answered may still be opening.
   std::string resolve_state(ServerId server, ReplicaState reported_state) {

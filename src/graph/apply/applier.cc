@@ -36,6 +36,16 @@ void Applier::begin_epoch(Epoch epoch, TimestampMs timestamp, CatalogPtr catalog
        ByteReader(replicated_records.empty() ? records : replicated_records)});
 }
 
+std::size_t Applier::count_step_record_bytes(WorkBudget budget) const {
+  std::size_t byte_count = 0;
+  for (ByteReader reader = records_; next_ && budget > 0 && !reader.is_at_end();) {
+    const std::size_t size = reader.read_string().size();
+    byte_count += size;
+    budget -= kRecordCost + 2 * compute_byte_cost(size);
+  }
+  return byte_count;
+}
+
 bool Applier::apply_step(WorkBudget budget) {
   if (!next_) return true;
   // The partitions of one thread share it, so that it stays in the cache.

@@ -29,6 +29,9 @@ class Applier {
                    std::string_view replicated_records);
   bool apply_step(WorkBudget budget);
 
+  // The size of the records that apply_step(budget) would decode, or more.
+  std::size_t count_step_record_bytes(WorkBudget budget) const;
+
   std::uint64_t get_record_count() const { return record_count_; }
   // See Partition::take_hub_candidates.
   std::vector<HubCandidate> take_hub_candidates();

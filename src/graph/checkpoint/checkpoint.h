@@ -4,6 +4,7 @@
 // thread for a loader.
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <string>
 #include <string_view>
@@ -40,6 +41,10 @@ class CheckpointLoader {
     // hash the graph, and an error in a chunk may be reported for a later one.
     std::size_t thread_count = 1;
     std::size_t min_run_bytes = std::size_t{4} << 20;
+    // Optional; any thread may call it with the size of the next index entries. If it returns
+    // false, the loader discards the indexes, which the partition's maintenance builds once they
+    // fit.
+    std::function<bool(std::uint64_t)> may_extend_indexes;
   };
 
   CheckpointLoader();
@@ -53,6 +58,8 @@ class CheckpointLoader {
   // Optional: memory that load_chunk uses before it creates any.
   void add_region(MemoryRegion resident_region) { regions_.push_back(std::move(resident_region)); }
   std::size_t get_spare_region_count() const { return regions_.size(); }
+  // As if Options::may_extend_indexes had returned false.
+  void discard_indexes();
   // Returns a partition whose horizon and applied epoch are the checkpoint's epoch. Fails with
   // kDataLoss if the last chunk is missing, or if the graph's hash, which this computes in one
   // blocking pass, differs from that of the writer's partition.

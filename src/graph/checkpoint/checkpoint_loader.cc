@@ -119,7 +119,12 @@ class CheckpointLoader::Implementation {
           require_valid(false, "tag");
       }
     }
-    if (node_loader_) node_loader_->insert_nodes(*store_);
+    if (node_loader_) node_loader_->insert_nodes(*store_, options_);
+  }
+
+  void discard_indexes() {
+    if (parallel_loader_) return parallel_loader_->discard_indexes();
+    if (store_ != nullptr) store_->discard_indexes();
   }
 
   std::unique_ptr<Partition> finish_loading() {
@@ -188,7 +193,7 @@ class CheckpointLoader::Implementation {
     if (std::exchange(has_all_nodes_, true)) return;
     if (parallel_loader_) return parallel_loader_->finish_loading();
     node_loader_->end_node();
-    node_loader_->insert_nodes(*store_);
+    node_loader_->insert_nodes(*store_, options_);
   }
 
   void load_replicated_value(ByteReader& reader) {
@@ -233,6 +238,8 @@ CheckpointLoader::~CheckpointLoader() = default;
 Status CheckpointLoader::load_chunk(std::string_view chunk) {
   return catch_error([&] { implementation_->load_chunk(chunk); });
 }
+
+void CheckpointLoader::discard_indexes() { implementation_->discard_indexes(); }
 
 Result<std::unique_ptr<Partition>> CheckpointLoader::finish_loading() {
   return catch_error([&] { return implementation_->finish_loading(); });

@@ -33,9 +33,21 @@ void NodeLoader::end_node() {
   if (last_node_.record != nullptr) complete_nodes_.push_back(std::exchange(last_node_, {}));
 }
 
-void NodeLoader::insert_nodes(Store& target) {
+void NodeLoader::insert_nodes(Store& target, const CheckpointLoader::Options& options) {
   constexpr std::size_t kPrefetchDistance = 8;
+  // An entry takes about 43 bytes, and its property at least 2.
+  constexpr std::uint64_t kIndexBytesPerPropertyByte = 24;
+  constexpr std::uint64_t kIndexBytesPerCheck = std::uint64_t{1} << 20;
+  const bool checks_memory = options.may_extend_indexes && !target.indexes.empty();
+  std::uint64_t index_bytes = 0;
   for (std::size_t index = 0; index < complete_nodes_.size(); ++index) {
+    index_bytes +=
+        kIndexBytesPerPropertyByte * complete_nodes_[index].record->get_properties().size();
+    if (checks_memory &&
+        (index_bytes >= kIndexBytesPerCheck || index + 1 == complete_nodes_.size()) &&
+        !options.may_extend_indexes(std::exchange(index_bytes, 0))) {
+      target.discard_indexes();
+    }
     if (index + kPrefetchDistance < complete_nodes_.size())
       prefetch_bytes(complete_nodes_[index + kPrefetchDistance].record, 3 * sizeof(NodeRecord));
     const auto [role, record] = complete_nodes_[index];

@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "graph/checkpoint/checkpoint.h"
 #include "graph/checkpoint/checkpoint_format.h"
 #include "graph/checkpoint/list_loader.h"
 
@@ -21,7 +22,7 @@ class NodeLoader {
   // Completes the last node.
   void end_node();
   // Moves the complete nodes into the tables and indexes of `target`.
-  void insert_nodes(Store& target);
+  void insert_nodes(Store& target, const CheckpointLoader::Options& options);
 
  private:
   struct LoadedNode {

@@ -85,7 +85,7 @@ void ParallelNodeLoader::load_run(Run& run, Store& store) {
     loader.load_item(read_item<CheckpointTag>(reader, "tag"), reader);
   loader.end_node();
   const std::scoped_lock lock(target_mutex_);
-  loader.insert_nodes(target_);
+  loader.insert_nodes(target_, options_);
 }
 
 void ParallelNodeLoader::join_threads() {

@@ -28,6 +28,10 @@ class ParallelNodeLoader {
   // Copies `items`. Blocks while all threads are busy. Throws the error of any earlier run.
   void add_items(std::string_view items);
   void finish_loading();
+  void discard_indexes() {
+    const std::scoped_lock lock(target_mutex_);
+    target_.discard_indexes();
+  }
   std::size_t get_thread_count() const { return threads_.size(); }
 
  private:

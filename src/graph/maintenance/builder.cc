@@ -7,23 +7,52 @@ namespace epochgraph::graph_internal {
 namespace {
 
 constexpr std::array kSourceRoles{NodeRole::kOwned};
+constexpr WorkBudget kColumnsPerWorkUnit = 32;  // Bounds the memory of one step.
+
+bool may_fit(const PropertyIndex& index, const MaintenanceLimits& limits) {
+  return limits.spare_bytes > index.get_discarded_bytes() + index.get_discarded_bytes() / 4;
+}
+
+bool may_build_fragments(const MaintenanceLimits& limits) {
+  return limits.spare_bytes > 0 || limits.requires_fragments;
+}
 
 }  // namespace
 
-bool Builder::has_work() const {
-  return walker_ ||
-         std::ranges::any_of(
-             store_.indexes,
-             [](const auto& entry) { return entry.second.ready_position == kNever; }) ||
-         !store_.unbuilt_fragments.empty();
+bool Builder::can_build_index(const MaintenanceLimits& limits) const {
+  return std::ranges::any_of(store_.unbuilt_indexes, [&](const auto& target) {
+    return may_fit(store_.indexes.at(target), limits);
+  });
 }
 
-void Builder::begin_pass() {
+bool Builder::has_work(const MaintenanceLimits& limits) const {
+  if (walker_) return !indexes_.empty() || may_build_fragments(limits);
+  return can_build_index(limits) ||
+         (!store_.unbuilt_fragments.empty() && may_build_fragments(limits));
+}
+
+DeferredMaintenance Builder::get_deferred_work(const MaintenanceLimits& limits) const {
+  return {.has_indexes = !store_.unbuilt_indexes.empty() && !can_build_index(limits),
+          .has_fragments = !store_.unbuilt_fragments.empty() && !may_build_fragments(limits)};
+}
+
+void Builder::begin_pass(const MaintenanceLimits& limits) {
   walker_.emplace(store_, kSourceRoles);
   incarnation_ = kNever;
   indexes_.clear();
-  for (const auto& [target, index] : store_.indexes) {
-    if (index.ready_position == kNever) indexes_.push_back(target);
+  std::optional<std::pair<LabelId, PropertyId>> discarded_target;
+  for (const auto& target : store_.unbuilt_indexes) {
+    const PropertyIndex& index = store_.indexes.at(target);
+    if (!may_fit(index, limits)) continue;
+    if (!index.is_suspended()) {
+      indexes_.push_back(target);
+    } else if (!discarded_target) {
+      discarded_target = target;
+    }
+  }
+  if (indexes_.empty() && discarded_target) {
+    store_.indexes.at(*discarded_target).resume_updates();
+    indexes_.push_back(*discarded_target);
   }
   hubs_ = {store_.unbuilt_fragments.begin(), store_.unbuilt_fragments.end()};
   hub_labels_.reset();
@@ -33,7 +62,10 @@ void Builder::begin_pass() {
 void Builder::finish_pass() {
   walker_.reset();
   const UndoPosition position = store_.log.advance_clock();
-  for (const auto& target : indexes_) store_.indexes.at(target).ready_position = position;
+  for (const auto& target : indexes_) {
+    store_.indexes.at(target).ready_position = position;
+    store_.unbuilt_indexes.erase(target);
+  }
   for (const auto& [key, prepare_epoch] : hubs_) store_.mark_fragment_ready(key, position);
 }
 
@@ -45,9 +77,15 @@ bool Builder::is_pass_obsolete() const {
   });
 }
 
-void Builder::run_step(WorkBudget& budget) {
+void Builder::run_step(WorkBudget& budget, const MaintenanceLimits& limits) {
+  if (walker_ && limits.spare_bytes == 0) {
+    for (const auto& target : std::exchange(indexes_, {}))
+      store_.indexes.at(target).discard_entries();
+    if (hubs_.empty()) walker_.reset();
+    if (!has_work(limits)) return;
+  }
   const bool has_new_catalog = std::exchange(catalog_, store_.catalog) != store_.catalog;
-  if (!walker_ || (has_new_catalog && is_pass_obsolete())) begin_pass();
+  if (!walker_ || (has_new_catalog && is_pass_obsolete())) begin_pass(limits);
   while (budget > 0) {
     const NodeWalker::Item* item = walker_->peek_item(budget);
     if (item == nullptr) return finish_pass();
@@ -95,7 +133,7 @@ void Builder::copy_block(const NodeRecord& record, const AdjacencyKey& list, con
     }
     block.decode_row(index, row);
     edge_writer_.mirror_row(record.key, list, row);
-    charge_work(budget, 50);
+    charge_work(budget, 50 + std::ssize(row) / kColumnsPerWorkUnit);
   }
 }
 

@@ -1,6 +1,8 @@
 // Builds new indexes and the fragments of split nodes from the existing owned nodes, in one pass.
 // Apply maintains both from the epoch that declares them, so the pass only has to copy the latest
 // state, and the result is complete for the epochs after the pass.
+// An index that does not fit is discarded, so that it takes no memory from the data. It is built
+// again, alone, once there is more spare memory than it had reached.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -11,6 +13,7 @@
 #include <vector>
 
 #include "graph/adjacency/edge_writer.h"
+#include "graph/maintenance/maintenance_limits.h"
 #include "graph/store.h"
 
 namespace epochgraph::graph_internal {
@@ -19,12 +22,16 @@ class Builder {
  public:
   explicit Builder(Store& store) : store_(store), edge_writer_(store) {}
 
-  bool has_work() const;
-  // Requires has_work().
-  void run_step(WorkBudget& budget);
+  bool has_work(const MaintenanceLimits& limits) const;
+  // Requires has_work(limits).
+  void run_step(WorkBudget& budget, const MaintenanceLimits& limits);
+  DeferredMaintenance get_deferred_work(const MaintenanceLimits& limits) const;
+  // Ends the current pass without a result.
+  void cancel_pass() { walker_.reset(); }
 
  private:
-  void begin_pass();
+  bool can_build_index(const MaintenanceLimits& limits) const;
+  void begin_pass(const MaintenanceLimits& limits);
   void finish_pass();
   bool is_pass_obsolete() const;
   // Returns false if the budget ran out first.

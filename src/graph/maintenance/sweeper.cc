@@ -12,13 +12,17 @@ namespace {
 constexpr TimestampMs kMaxSweepDurationMs = 30'000;
 constexpr TimestampMs kEvacuationSpeedup = 4;
 constexpr WorkBudget kIndexedRowCost = 80;
-constexpr std::uint64_t kRowsPerNode = 64;  // The cost of a node and its block headers.
+constexpr std::size_t kColumnsPerWorkUnit = 32;  // Bounds the undo records of one step.
+constexpr std::uint64_t kRowsPerNode = 64;       // The cost of a node and its block headers.
 
 }  // namespace
 
-bool Sweeper::has_work() const { return has_unpurged_tombstones(store_) || is_sweep_due(); }
+bool Sweeper::has_work(const MaintenanceLimits& limits) const {
+  return (limits.may_purge_early && has_unpurged_tombstones(store_)) || is_sweep_due();
+}
 
 bool Sweeper::is_sweep_due() const {
+  if (is_urgent_) return true;
   if (walker_) return !is_ahead_of_schedule();
   if (is_releasing_slabs_) return true;
   const EpochState& horizon = store_.epochs.front();
@@ -48,16 +52,20 @@ void Sweeper::begin_sweep() {
   store_.first_sweep_request = is_retained ? store_.last_sweep_request : kNever;
   store_.earliest_expiry = kMaxCell;
   store_.tombstones.begin_sweep();
+  is_repeated_ = std::exchange(has_kept_dead_rows_, false);
 }
 
-void Sweeper::run_step(WorkBudget& budget) {
+void Sweeper::run_step(WorkBudget& budget, const MaintenanceLimits& limits) {
+  may_purge_early_ = limits.may_purge_early;
   // Many deletes must not starve the sweep.
   WorkBudget purge_budget = budget - budget / 2;
   budget -= purge_budget;
-  purge_tombstones(store_, purge_budget,
-                   [&](const NodeRecord& record, AdjacencyList& list, EdgeTreeEditor& editor) {
-                     purge_rows(record, list, editor, purge_budget);
-                   });
+  if (may_purge_early_) {
+    purge_tombstones(store_, purge_budget,
+                     [&](const NodeRecord& record, AdjacencyList& list, EdgeTreeEditor& editor) {
+                       purge_rows(record, list, editor, purge_budget);
+                     });
+  }
   budget = std::max<WorkBudget>(budget + purge_budget, 1);
   if (!is_sweep_due()) return;
   if (!walker_ && !is_releasing_slabs_) begin_sweep();
@@ -77,7 +85,13 @@ void Sweeper::run_step(WorkBudget& budget) {
 
 void Sweeper::finish_sweep() {
   walker_.reset();
-  store_.tombstones.finish_sweep();
+  is_urgent_ = false;
+  if (!has_kept_dead_rows_) {
+    store_.tombstones.finish_sweep();
+    // A repeated sweep has not taken the tombstones that were pending at its start.
+    if (const Tombstone* first = store_.tombstones.find_next(kBeforeAll); first && is_repeated_)
+      store_.first_sweep_request = std::min(store_.first_sweep_request, first->position);
+  }
   if (store_.arena.is_evacuating()) {
     store_.arena.end_evacuation();
   } else if (store_.arena.begin_evacuation(get_reserve_bytes())) {
@@ -203,6 +217,11 @@ void Sweeper::purge_rows(const NodeRecord& record, AdjacencyList& list, EdgeTree
     const UndoPosition death =
         has_tombstones ? store_.tombstones.find_death(list_id, block, index) : kNever;
     if (death != kNever && death >= horizon.end) {
+      if (!may_purge_early_) {
+        has_kept_dead_rows_ |= store_.tombstones.is_swept(death);
+        return false;
+      }
+      charge_work(budget, static_cast<WorkBudget>(layout.get_column_count() / kColumnsPerWorkUnit));
       EdgeRow row(layout.get_column_count());
       block.decode_row(index, row);
       block.undo = edge_writer_.append_undo(block.undo, list_id, block.get_key(index), row, death);

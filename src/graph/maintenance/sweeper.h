@@ -12,6 +12,7 @@
 #include <optional>
 
 #include "graph/adjacency/edge_writer.h"
+#include "graph/maintenance/maintenance_limits.h"
 #include "graph/store.h"
 
 namespace epochgraph::graph_internal {
@@ -20,9 +21,11 @@ class Sweeper {
  public:
   explicit Sweeper(Store& store) : store_(store), edge_writer_(store) {}
 
-  bool has_work() const;
-  // Requires has_work().
-  void run_step(WorkBudget& budget);
+  bool has_work(const MaintenanceLimits& limits) const;
+  // Requires has_work(limits).
+  void run_step(WorkBudget& budget, const MaintenanceLimits& limits);
+  // See Partition::request_immediate_sweep.
+  void request_immediate_sweep() { is_urgent_ = walker_ || store_.tombstones.get_size() > 0; }
 
  private:
   bool is_sweep_due() const;
@@ -47,6 +50,11 @@ class Sweeper {
   RowBuffer scratch_rows_;
   std::optional<NodeWalker> walker_;  // Present during a sweep.
   bool is_releasing_slabs_ = false;
+  bool is_urgent_ = false;
+  bool may_purge_early_ = true;  // Of the running step.
+  // Whether this sweep, and the previous one, has left dead rows in place.
+  bool has_kept_dead_rows_ = false;
+  bool is_repeated_ = false;
   std::optional<Epoch> start_epoch_;  // The applied epoch at the start of the last sweep.
   TimestampMs start_timestamp_ = 0;
   TimestampMs planned_duration_ms_ = 0;

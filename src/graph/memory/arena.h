@@ -61,6 +61,7 @@ class Arena final : public std::pmr::memory_resource {
 
   // True if the arena may soon have to create a resident region itself, unless it is given one.
   bool needs_region() const;
+  bool has_regions() const { return !regions_.empty(); }
   void add_resident_region(MemoryRegion region) { add_region(std::move(region), empty_slabs_); }
 
   // Takes over the memory and the allocations of `other`. That stays valid only as the memory

@@ -38,6 +38,8 @@ void NodeWriter::record_change(NodeRecord& record, const PropertyUpdate& old, co
     const UndoPosition position = store_.log.advance_clock();
     index->second.retire_value(old.value, record.key, position, applied_end);
     index->second.add_value(value, record.key, position);
+    store_.first_index_retirement =
+        std::min(store_.first_index_retirement, index->second.get_first_retired_position());
   }
   const bool is_retained = store_.node_history.save_old_value(store_.log, record, old, applied_end);
   if (!is_external_text(old.value.text)) return;
@@ -56,10 +58,13 @@ void NodeWriter::delete_node(const NodeKey& key) {
   if (record == nullptr) return;
   store_.end_incarnation(role, record, position);
   if (role != NodeRole::kOwned) return;
-  for (auto& [target, index] : store_.indexes) {
-    if (target.first != key.label) continue;
+  for (auto entry = store_.indexes.lower_bound({key.label, PropertyId()});
+       entry != store_.indexes.end() && entry->first.first == key.label; ++entry) {
+    auto& [target, index] = *entry;
     index.retire_value(record->get_latest_property(target.second), key, position,
                        store_.epochs.back().end);
+    store_.first_index_retirement =
+        std::min(store_.first_index_retirement, index.get_first_retired_position());
   }
 }
 

@@ -2,6 +2,7 @@
 
 #include <xxhash.h>
 
+#include <algorithm>
 #include <limits>
 
 #include "graph/memory/cell.h"
@@ -44,7 +45,7 @@ std::pair<IndexKey, IndexKey> IndexKey::make_bounds(const ValueRange& range) {
 }
 
 void PropertyIndex::add_value(const Scalar& value, const NodeKey& node, UndoPosition position) {
-  if (value.is_null()) return;
+  if (value.is_null() || is_suspended_) return;
   const auto [entry, is_new] = entries_.try_emplace(IndexKey::make_key(value, node));
   if (is_new || entry->second.is_retired != 0)
     value_bytes_ += ReplicatedColumn::estimate_value_bytes(id_type_, value);
@@ -53,7 +54,7 @@ void PropertyIndex::add_value(const Scalar& value, const NodeKey& node, UndoPosi
 
 void PropertyIndex::retire_value(const Scalar& value, const NodeKey& node, UndoPosition position,
                                  UndoPosition applied_end) {
-  if (value.is_null()) return;
+  if (value.is_null() || is_suspended_) return;
   const IndexKey key = IndexKey::make_key(value, node);
   const auto [entry, is_new] = entries_.try_emplace(key);
   ++update_count_;
@@ -100,6 +101,15 @@ bool PropertyIndex::has_entries(const ValueRange& range, std::size_t count) cons
 std::size_t PropertyIndex::estimate_bytes() const {
   // The nodes of a B-tree are about three quarters full.
   return (entries_.size() * 4 / 3 + retired_.size()) * sizeof(Entries::value_type);
+}
+
+void PropertyIndex::discard_entries() {
+  discarded_bytes_ = std::max<std::uint64_t>(discarded_bytes_, estimate_bytes());
+  entries_.clear();
+  retired_.clear();
+  value_bytes_ = 0;
+  ready_position = kNever;
+  is_suspended_ = true;
 }
 
 void PropertyIndex::erase_expired_entries(UndoPosition horizon, WorkBudget& budget) {

@@ -60,6 +60,18 @@ class PropertyIndex {
   }
   void erase_expired_entries(UndoPosition horizon, WorkBudget& budget);
 
+  // Of the oldest retired entry, or kNever.
+  UndoPosition get_first_retired_position() const {
+    return retired_.empty() ? kNever : retired_.front().second;
+  }
+
+  // Frees all entries, and ignores values until resume_updates. Requires that no read uses it.
+  void discard_entries();
+  void resume_updates() { is_suspended_ = false; }
+  bool is_suspended() const { return is_suspended_; }
+  // The greatest size at which the index was discarded.
+  std::uint64_t get_discarded_bytes() const { return discarded_bytes_; }
+
   // The index is complete for the epochs that end after this position.
   UndoPosition ready_position = kNever;
 
@@ -76,6 +88,8 @@ class PropertyIndex {
   const ScalarType id_type_;
   std::uint64_t value_bytes_ = 0;  // Of the entries that are not retired.
   std::uint64_t update_count_ = 0;
+  std::uint64_t discarded_bytes_ = 0;
+  bool is_suspended_ = false;
   mutable std::atomic<std::uint64_t> read_count_ = 0;
 };
 

@@ -91,7 +91,9 @@ void TombstoneSet::record_write(const ListId& list, const EdgeKey& key, UndoPosi
   }
 }
 
-void TombstoneSet::begin_sweep() { swept_ = std::exchange(pending_, {}); }
+void TombstoneSet::begin_sweep() {
+  if (swept_.sequence.empty()) swept_ = std::exchange(pending_, {});
+}
 
 void TombstoneSet::finish_sweep() {
   swept_ = {};

@@ -41,11 +41,16 @@ class TombstoneSet {
   void add_tombstone(const NodeKey& key, UndoPosition position);
   // Called for every write of a row. `position` follows all tombstones so far.
   void record_write(const ListId& list, const EdgeKey& key, UndoPosition position);
-  // A sweep purges the rows of the tombstones that precede its start, then drops those.
+  // A sweep purges the rows of the tombstones that precede its start, then drops those. After a
+  // sweep without finish_sweep, the next one covers the same tombstones.
   void begin_sweep();
   void finish_sweep();
 
   std::size_t get_size() const { return swept_.sequence.size() + pending_.sequence.size(); }
+  // True if finish_sweep would drop the tombstone at `position`.
+  bool is_swept(UndoPosition position) const {
+    return !swept_.sequence.empty() && position <= swept_.sequence.back().position;
+  }
   // The first tombstone at or after `begin`, or null. Valid until a tombstone is added or dropped.
   const Tombstone* find_next(UndoPosition begin) const;
   // False if no row with a neighbor of `label` is dead.

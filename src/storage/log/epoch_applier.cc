@@ -48,6 +48,7 @@ WorkBudget EpochApplier::compute_slice_budget() const {
 void EpochApplier::apply_queued_epochs() {
   if (continuation_timer_.is_running() || queue_.empty()) return;
   bool has_applied = false;
+  is_waiting_for_memory_ = false;
   WorkBudget budget = compute_slice_budget();
   while (budget > 0 && !queue_.empty()) {
     if (tasks_.empty()) create_tasks();
@@ -58,9 +59,13 @@ void EpochApplier::apply_queued_epochs() {
     has_applied = true;
   }
   slice_end_time_ = context_.loop.get_time();
-  // With budget left, the remaining tasks wait for readers.
-  if (!queue_.empty())
+  if (is_waiting_for_memory_) {
+    context_.waits.record_wait(WaitingWork::kEpoch);
+    continuation_timer_.start_if_idle(kMemoryRetryDelay);
+  } else if (!queue_.empty()) {
+    // With budget left, the remaining tasks wait for readers.
     continuation_timer_.start_if_idle(budget > 0 ? kLatchRetryDelay : Duration());
+  }
   if (has_applied) on_applied_();
 }
 
@@ -71,9 +76,10 @@ void EpochApplier::create_tasks() {
     new_catalog_ = std::make_shared<const Catalog>(*record.epoch.catalog);
     events_.handle_catalog(new_catalog_);
   }
+  const bool has_replicated_records = !record.find_slice(kReplicatedSliceId).empty();
   for (const ReplicaPtr& replica : replicas_) {
     if (replica->is_dropped() || !record.is_next_epoch_of(*replica)) continue;
-    tasks_.push_back({&replica, record.find_slice(replica->get_id())});
+    tasks_.push_back({&replica, record.find_slice(replica->get_id()), has_replicated_records});
   }
 }
 
@@ -114,11 +120,27 @@ void EpochApplier::run_tasks(WorkBudget& budget) {
   if (helper_count > 0 && tasks_.empty()) budget = 0;  // One parallel round per iteration.
 }
 
-bool EpochApplier::run_task_step(ReplicaTask& task) const {
+bool EpochApplier::try_charge_step(const Partition& partition) {
+  if (!is_waiting_for_memory_ &&
+      context_.memory_guard.try_charge_apply_step(partition, kStepBudget))
+    return true;
+  is_waiting_for_memory_ = true;
+  return false;
+}
+
+bool EpochApplier::run_task_step(ReplicaTask& task) {
   const PendingEpoch& pending = queue_.front();
   const DeliveredEpoch& epoch = pending.record.epoch;
   Replica& replica = **task.replica;
   Partition& partition = replica.get_partition();
+  // An epoch without events always proceeds: it advances the horizon, which frees memory.
+  const bool lacks_fragment = task.state == ReplicaTask::State::kWaiting && new_catalog_ &&
+                              replica.lacks_fragment(*new_catalog_);
+  const bool allocates_memory =
+      lacks_fragment ||
+      (task.state == ReplicaTask::State::kApplying &&
+       (partition.has_replicated_work() ? task.has_replicated_records : !task.records.empty()));
+  if (allocates_memory && !try_charge_step(partition)) return false;
   if (partition.has_replicated_work()) {
     partition.apply_replicated_step(kStepBudget);
     return true;
@@ -126,14 +148,17 @@ bool EpochApplier::run_task_step(ReplicaTask& task) const {
   const std::unique_lock lock(partition.get_latch(), std::try_to_lock);
   if (!lock) return false;
   if (task.state == ReplicaTask::State::kWaiting) {
-    if (new_catalog_ && replica.lacks_fragment(*new_catalog_)) {
-      partition.run_maintenance_step(kStepBudget);
+    if (lacks_fragment) {
+      MaintenanceLimits limits =
+          context_.memory_guard.get_maintenance_limits(replica_set_.get_replicas().size());
+      limits.requires_fragments = true;
+      partition.run_maintenance_step(kStepBudget, limits);
       return true;
     }
     partition.begin_epoch(epoch.position.epoch, epoch.timestamp, new_catalog_, task.records,
                           pending.record.find_slice(kReplicatedSliceId));
     task.state = ReplicaTask::State::kApplying;
-    if (partition.has_replicated_work()) return true;
+    return true;
   }
   if (!partition.apply_step(kStepBudget)) return true;
   replica.record_applied_epoch({epoch.position, pending.wal_position},

@@ -1,10 +1,12 @@
 // Applies a queue of epochs to a fixed group of replicas, one bounded slice per loop iteration.
 // A large epoch is applied to several replicas in parallel.
+// A step that does not fit in memory waits, while the replica serves its earlier epochs.
 // Threads: the event loop's.
 // Invariants: a replica is in at most one applier. It applies the cutover of a split node only once
 // it has built its fragment, so it can answer every read of every epoch that it retains.
 #pragma once
 
+#include <atomic>
 #include <deque>
 #include <vector>
 
@@ -27,6 +29,7 @@ class EpochApplier {
   void apply_queued_epochs();
 
   bool is_idle() const { return queue_.empty(); }
+  bool is_waiting_for_memory() const { return is_waiting_for_memory_; }
   const std::vector<ReplicaPtr>& get_replicas() const { return replicas_; }
   // The last epoch that left the queue.
   Epoch get_completed_epoch() const { return completed_epoch_; }
@@ -37,6 +40,7 @@ class EpochApplier {
     enum class State : std::uint8_t { kWaiting, kApplying, kDone };
     const ReplicaPtr* replica = nullptr;  // In replicas_.
     std::string_view records;
+    bool has_replicated_records = false;
     State state = State::kWaiting;
   };
 
@@ -46,7 +50,8 @@ class EpochApplier {
   // Runs tasks_ and removes those that are done.
   void run_tasks(WorkBudget& budget);
   // An ItemStep, which may run on a helper thread.
-  bool run_task_step(ReplicaTask& task) const;
+  bool run_task_step(ReplicaTask& task);
+  bool try_charge_step(const Partition& partition);
 
   StorageContext& context_;
   ReplicaSet& replica_set_;
@@ -58,6 +63,7 @@ class EpochApplier {
   // The state of the epoch at the front of the queue.
   std::vector<ReplicaTask> tasks_;  // Empty before its start.
   CatalogPtr new_catalog_;
+  std::atomic<bool> is_waiting_for_memory_ = false;  // Since the start of the last slice.
   // A timer rather than a background task: apply must not wait behind scans and checkpoints.
   MonotonicTime slice_end_time_;
   OwnedTimer continuation_timer_;

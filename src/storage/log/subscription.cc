@@ -9,6 +9,8 @@ namespace {
 constexpr std::uint64_t kWindowBytes = std::uint64_t{4} << 20;
 constexpr Duration kMinTrialInterval = 100ms;
 constexpr Duration kPreferredMemberRetryInterval = 10s;
+// For the applier, for the WAL's queue and in the WAL's frame.
+constexpr std::uint64_t kCopiesPerEpoch = 3;
 
 }  // namespace
 
@@ -76,7 +78,7 @@ void Subscription::switch_to_next_member() {
 }
 
 void Subscription::handle_connection_loss(ServerId peer) {
-  if (is_closed_) return;
+  if (is_closed_ || awaited_memory_bytes_ > 0) return;
   if (trial_link_ && trial_link_->member == peer) trial_link_.reset();
   // After a round of failures, the timer paces further attempts.
   if (peer == link_.member &&
@@ -109,7 +111,7 @@ void Subscription::start_trial(ServerId member) {
 }
 
 void Subscription::suspect_member() {
-  if (is_closed_ || trial_link_ || !unconsumed_epochs_.empty()) return;
+  if (is_closed_ || trial_link_ || !unconsumed_epochs_.empty() || awaited_memory_bytes_ > 0) return;
   // A trial cannot take over an epoch that arrives in parts.
   if (link_.partial_epoch.part_count > 0) return;
   if (context_.loop.get_time() - last_trial_time_ < kMinTrialInterval) return;
@@ -129,8 +131,31 @@ void Subscription::handle_pending(const DeliveryPending& pending) {
     trial_link_->start_time = context_.loop.get_time();
 }
 
+bool Subscription::try_charge_epoch(std::uint64_t epoch_bytes, std::uint64_t buffered_bytes) {
+  const std::uint64_t byte_count = kCopiesPerEpoch * epoch_bytes;
+  if (byte_count == 0 || context_.memory_guard.try_charge_bytes(byte_count - buffered_bytes))
+    return true;
+  // An attempt that fails again has received more of the epoch, so the attempts are few.
+  awaited_memory_bytes_ = byte_count + (buffered_bytes > 0 ? byte_count / 8 : 0);
+  context_.waits.record_wait(WaitingWork::kEpoch);
+  close_link(link_);
+  if (trial_link_) close_link(*std::exchange(trial_link_, std::nullopt));
+  link_ = {link_.member};
+  return false;
+}
+
 void Subscription::handle_timer() {
   const MonotonicTime now = context_.loop.get_time();
+  if (awaited_memory_bytes_ > 0 || applier_.is_waiting_for_memory()) mark_serving_replicas();
+  if (awaited_memory_bytes_ > 0) {
+    if (context_.memory_guard.try_charge_bytes(awaited_memory_bytes_)) {
+      awaited_memory_bytes_ = 0;
+      reopen_link();
+    } else {
+      context_.waits.record_wait(WaitingWork::kEpoch);
+    }
+    last_activity_time_ = last_trial_time_ = now;
+  }
   // The member may be waiting for this server to open the window.
   if (!unconsumed_epochs_.empty() || is_receiving(link_)) last_activity_time_ = now;
   if (now - last_activity_time_ >= kSubscriptionTimeout) {
@@ -155,6 +180,8 @@ void Subscription::handle_part(const SlicePart& part) {
       (part.part_index > 0 && part.epoch != partial.epoch)) {
     return reopen_link();
   }
+  if (!try_charge_epoch(partial.byte_count + part.records.size(), partial.byte_count)) return;
+  partial.byte_count += part.records.size();
   // A switch of members would discard the parts.
   if (trial_link_) close_link(*std::exchange(trial_link_, std::nullopt));
   last_activity_time_ = last_trial_time_ = context_.loop.get_time();
@@ -184,16 +211,17 @@ void Subscription::handle_delivery(EpochDelivery& delivery) {
   bool needs_sync = false;
   for (DeliveredEpoch& epoch : delivery.epochs) {
     if (epoch.position.epoch <= position_.epoch) continue;
-    const PartialEpoch partial = std::exchange(link_.partial_epoch, {});
+    PartialEpoch partial = std::exchange(link_.partial_epoch, {});
     const bool lacks_parts = delivery.part_count != partial.part_count ||
                              (partial.part_count > 0 && partial.epoch != epoch.position.epoch);
     if (epoch.previous.epoch > position_.epoch || lacks_parts) {
       reopen_link();
       break;
     }
-    for (const auto& [partition, records] : partial.slices)
-      epoch.slices.push_back({partition, records});
-    if (!accept_epoch(std::move(epoch))) return;
+    std::uint64_t epoch_bytes = 0;
+    for (const PartitionSlice& slice : epoch.slices) epoch_bytes += slice.records.size();
+    if (!try_charge_epoch(epoch_bytes, 0)) break;
+    if (!accept_epoch(std::move(epoch), std::move(partial))) return;
     needs_sync = needs_sync || unconsumed_epochs_.back().required_position != WalPosition();
     last_activity_time_ = context_.loop.get_time();
     failed_member_count_ = 0;
@@ -203,7 +231,9 @@ void Subscription::handle_delivery(EpochDelivery& delivery) {
   applier_.apply_queued_epochs();
 }
 
-bool Subscription::accept_epoch(DeliveredEpoch epoch) {
+bool Subscription::accept_epoch(DeliveredEpoch epoch, PartialEpoch partial) {
+  for (const auto& [partition, records] : partial.slices)
+    epoch.slices.push_back({partition, records});
   // A replica that is ahead of the subscription is checked when the subscription reaches it.
   const auto contradicts_epoch = [&](const EpochPosition& position) {
     return position.epoch >= epoch.previous.epoch && position.epoch < epoch.position.epoch &&
@@ -223,6 +253,7 @@ bool Subscription::accept_epoch(DeliveredEpoch epoch) {
   const bool has_changes = !partitions_.empty() && (!epoch.slices.empty() || epoch.catalog);
   std::string bytes =
       encode_logged_epoch({partitions_, dependencies_.replica_set.get_horizon(), std::move(epoch)});
+  partial = {};
   const WalPosition wal_position =
       partitions_.empty() ? WalPosition() : dependencies_.wal.append_record(bytes);
   // Empty epochs too must not queue without bound behind a blocked disk.
@@ -232,13 +263,19 @@ bool Subscription::accept_epoch(DeliveredEpoch epoch) {
   return true;
 }
 
+void Subscription::mark_serving_replicas() {
+  for (const ReplicaPtr& replica : get_replicas()) {
+    if (replica->get_applied_epoch() >= member_closed_epoch_) replica->mark_serving();
+  }
+}
+
 void Subscription::handle_applied() {
   is_caught_up_ = applier_.get_completed_epoch() >= member_closed_epoch_;
   for (const ReplicaPtr& replica : get_replicas()) {
     // The sync may have finished before the apply.
     replica->record_wal_sync(dependencies_.wal.get_synced_position());
-    if (replica->get_applied_epoch() >= member_closed_epoch_) replica->mark_serving();
   }
+  mark_serving_replicas();
   update_consumed_epoch();
   dependencies_.events.handle_progress();
 }
@@ -259,8 +296,9 @@ void Subscription::append_progress(ProgressReport& report, std::vector<ServerId>
     report.subscriptions.push_back({link.id, consumed_epoch_});
     if (std::ranges::find(members, link.member) == members.end()) members.push_back(link.member);
   };
-  const bool is_progressing =
-      (failed_member_count_ <= 1 || is_receiving(link_)) && !dependencies_.wal.is_blocked();
+  const bool is_progressing = (failed_member_count_ <= 1 || is_receiving(link_)) &&
+                              !dependencies_.wal.is_blocked() &&
+                              !applier_.is_waiting_for_memory() && awaited_memory_bytes_ == 0;
   for (ReplicaProgress& replica : report.replicas) {
     if (std::ranges::binary_search(partitions_, replica.partition))
       replica.is_progressing = is_progressing;

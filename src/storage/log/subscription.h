@@ -66,6 +66,7 @@ class Subscription {
   struct PartialEpoch {
     Epoch epoch;
     std::uint32_t part_count = 0;
+    std::uint64_t byte_count = 0;
     std::vector<std::pair<PartitionId, std::string>> slices;
   };
   struct MemberLink {
@@ -89,8 +90,12 @@ class Subscription {
   // True if bytes of an incomplete message have arrived from the link's member within the timeout.
   bool is_receiving(const MemberLink& link) const;
   void handle_timer();
+  // Returns false, and ends the link, if the copies of an epoch of `epoch_bytes` do not fit in
+  // memory, where `buffered_bytes` of it are already. The timer subscribes again once they fit.
+  bool try_charge_epoch(std::uint64_t epoch_bytes, std::uint64_t buffered_bytes);
   // Returns false if it stopped the server.
-  bool accept_epoch(DeliveredEpoch epoch);
+  bool accept_epoch(DeliveredEpoch epoch, PartialEpoch partial);
+  void mark_serving_replicas();
   void handle_applied();
 
   SubscriptionDependencies dependencies_;
@@ -101,6 +106,7 @@ class Subscription {
   Epoch consumed_epoch_;
   std::deque<UnconsumedEpoch> unconsumed_epochs_;
   Epoch member_closed_epoch_;
+  std::uint64_t awaited_memory_bytes_ = 0;  // Above 0 while try_charge_epoch has ended the link.
 
   MemberLink link_;
   std::optional<MemberLink> trial_link_;

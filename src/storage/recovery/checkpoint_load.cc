@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <deque>
+#include <functional>
 #include <iterator>
 #include <thread>
 #include <utility>
@@ -17,23 +18,31 @@ constexpr std::size_t kMaxQueuedStepCount = 2;
 constexpr std::size_t kMaxRegionTaskCount = 3;
 constexpr std::size_t kMaxRegionsPerTask = 16;
 constexpr std::size_t kMaxSpareRegionCount = 2 * kMaxRegionTaskCount * kMaxRegionsPerTask;
+// Without the indexes. A node without properties takes this many times its size in the file.
+constexpr std::uint64_t kGraphBytesPerFileByte = 8;
 
 // Ownership: its pending tasks keep it alive. `reader_` and `loader_` belong to their tasks.
 class CheckpointLoad : public std::enable_shared_from_this<CheckpointLoad> {
  public:
-  CheckpointLoad(StorageContext& context, std::string path, std::size_t thread_count,
+  CheckpointLoad(StorageContext& context, std::string path, std::size_t thread_count, Task on_wait,
                  CheckpointLoadHandler handler)
-      : loop_(context.loop),
+      : context_(context),
+        loop_(context.loop),
         reader_(context.file_system, std::move(path)),
-        loader_({.thread_count = thread_count}),
+        loader_({.thread_count = thread_count,
+                 .may_extend_indexes =
+                     std::bind_front(&MemoryGuard::try_charge_index_bytes, &context.memory_guard)}),
+        on_wait_(std::move(on_wait)),
         handler_(std::move(handler)) {}
 
   void start_tasks() {
     if (!handler_) return;
     if (!is_loading_ && !steps_.empty()) load_step();
     if (!is_reading_ && !has_read_last_step_ && steps_.size() < kMaxQueuedStepCount) read_step();
-    const std::size_t target_count =
-        std::min<std::size_t>(kMaxSpareRegionCount, unread_bytes_ / MemoryRegion::kBytes);
+    const std::size_t target_count = std::min<std::size_t>(
+        kMaxSpareRegionCount,
+        std::min(unread_bytes_, context_.memory_guard.get_spare_bytes() / kMaxThreadCount) /
+            MemoryRegion::kBytes);
     const std::size_t task_size = std::min(kMaxRegionsPerTask, (target_count + 3) / 4);
     while (task_size > 0 && region_task_count_ < kMaxRegionTaskCount &&
            regions_.size() + loader_region_count_ + (region_task_count_ + 1) * task_size <=
@@ -76,33 +85,54 @@ class CheckpointLoad : public std::enable_shared_from_this<CheckpointLoad> {
     // The step takes about its own size from them.
     const std::size_t used_count = CheckpointFileReader::kStepBytes / MemoryRegion::kBytes;
     loader_region_count_ = std::max(loader_.get_spare_region_count(), used_count) - used_count;
-    CheckpointFileReader::Step step = std::move(steps_.front());
+    const auto step = std::make_shared<CheckpointFileReader::Step>(std::move(steps_.front()));
     steps_.pop_front();
+    load_batches(step);
+  }
+
+  // Removes the loaded batches from `step`.
+  void load_batches(const std::shared_ptr<CheckpointFileReader::Step>& step) {
     run_for_result(
         loop_, WorkerQueue::kCompute,
-        [self = shared_from_this(),
-         step = std::move(step)]() -> Result<std::unique_ptr<Partition>> {
-          for (const std::string& batch : step.batches) {
-            RETURN_IF_ERROR(load_checkpoint_batch(self->loader_, batch));
+        [self = shared_from_this(), step]() -> Result<std::unique_ptr<Partition>> {
+          for (std::vector<std::string>& batches = step->batches; !batches.empty();
+               batches.erase(batches.begin())) {
+            if (!self->context_.memory_guard.try_charge_bytes(kGraphBytesPerFileByte *
+                                                              batches.front().size())) {
+              self->loader_.discard_indexes();
+              return std::unique_ptr<Partition>();
+            }
+            RETURN_IF_ERROR(load_checkpoint_batch(self->loader_, batches.front()));
           }
-          if (!step.is_last) return std::unique_ptr<Partition>();
+          if (!step->is_last) return std::unique_ptr<Partition>();
           return finish_checkpoint(self->loader_, self->reader_.get_header());
         },
-        [self = shared_from_this()](Result<std::unique_ptr<Partition>> partition) {
-          self->is_loading_ = false;
+        [self = shared_from_this(), step](Result<std::unique_ptr<Partition>> partition) {
           if (!partition) return self->finish_load(partition.get_error());
+          if (!step->batches.empty()) return self->wait_for_memory(step);
+          self->is_loading_ = false;
           if (*partition == nullptr) return self->start_tasks();
           self->finish_load(LoadedCheckpoint{self->reader_.get_header(), *std::move(partition)});
         });
+  }
+
+  void wait_for_memory(const std::shared_ptr<CheckpointFileReader::Step>& step) {
+    if (!handler_) return;
+    context_.waits.record_wait(WaitingWork::kCheckpointLoad);
+    on_wait_();
+    loop_.start_timer(kMemoryRetryDelay,
+                      [self = shared_from_this(), step] { self->load_batches(step); });
   }
 
   void finish_load(Result<LoadedCheckpoint> result) {
     if (handler_) std::exchange(handler_, nullptr)(std::move(result));
   }
 
+  StorageContext& context_;
   EventLoop& loop_;
   CheckpointFileReader reader_;
   CheckpointLoader loader_;
+  Task on_wait_;
   CheckpointLoadHandler handler_;  // Empty once called.
   std::deque<CheckpointFileReader::Step> steps_;
   std::vector<MemoryRegion> regions_;
@@ -116,11 +146,13 @@ class CheckpointLoad : public std::enable_shared_from_this<CheckpointLoad> {
 
 }  // namespace
 
-void start_checkpoint_load(StorageContext& context, std::string path, std::size_t load_count,
+void start_checkpoint_load(StorageContext& context, std::string path,
+                           std::optional<std::size_t> load_count, Task on_wait,
                            CheckpointLoadHandler handler) {
-  const std::size_t thread_count =
-      std::clamp<std::size_t>(std::thread::hardware_concurrency() / load_count, 1, kMaxThreadCount);
-  std::make_shared<CheckpointLoad>(context, std::move(path), thread_count, std::move(handler))
+  const std::size_t thread_count = std::clamp<std::size_t>(
+      load_count ? std::thread::hardware_concurrency() / *load_count : 1, 1, kMaxThreadCount);
+  std::make_shared<CheckpointLoad>(context, std::move(path), thread_count, std::move(on_wait),
+                                   std::move(handler))
       ->start_tasks();
 }
 

@@ -6,6 +6,7 @@
 #include <absl/functional/any_invocable.h>
 
 #include <memory>
+#include <optional>
 #include <string>
 
 #include "storage/recovery/checkpoint_file.h"
@@ -21,7 +22,10 @@ struct LoadedCheckpoint {
 using CheckpointLoadHandler = absl::AnyInvocable<void(Result<LoadedCheckpoint>)>;
 
 // Calls `handler` once, from a later task. `load_count` loads run at once, and share the CPUs.
-void start_checkpoint_load(StorageContext& context, std::string path, std::size_t load_count,
+// Without it, the load uses one thread and as little memory as possible. While the next batch does
+// not fit in memory, the load waits, and calls `on_wait` periodically.
+void start_checkpoint_load(StorageContext& context, std::string path,
+                           std::optional<std::size_t> load_count, Task on_wait,
                            CheckpointLoadHandler handler);
 
 }  // namespace epochgraph::storage

@@ -13,60 +13,22 @@ namespace {
 
 constexpr std::size_t kReplayBatchBytesPerReplica = std::size_t{4} << 20;
 constexpr std::size_t kMaxReplayBatchBytes = std::size_t{64} << 20;
-constexpr WorkBudget kStepBudget = 50'000;
+// A batch is copied while it is read, and its empty epochs are larger in memory.
+constexpr std::uint64_t kSpareBytesPerBatchByte = 16;
+constexpr int kStepsPerSlice = 16;
+constexpr Duration kLatchRetryDelay = 50us;
 // For the growth by one batch.
 constexpr std::size_t kSpareRegionCount = 4;
-constexpr std::uint64_t kMaxLoadBufferBytes = std::uint64_t{256} << 20;
+constexpr std::uint64_t kMinSpareBytesForRegions = 16 * kSpareRegionCount * MemoryRegion::kBytes;
+// A parallel load buffers each node with all its edges, up to those of an unsplit hub.
+constexpr std::uint64_t kMaxLoadBufferBytes = std::uint64_t{2} << 30;
 
 // An upper estimate of a replica's memory and of the buffers of its load.
 std::uint64_t estimate_load_bytes(std::uint64_t file_bytes) {
-  return 2 * file_bytes + std::min(kMaxLoadBufferBytes, 4 * file_bytes);
+  return 2 * file_bytes + std::min(kMaxLoadBufferBytes, 5 * file_bytes);
 }
 
 }  // namespace
-
-struct DiskRecovery::ReplayedEpochs {
-  struct Entry {
-    PendingEpoch pending;
-    CatalogPtr new_catalog;
-  };
-
-  // Returns true if the replica needed more memory.
-  bool apply_epochs(Replica& replica, std::vector<MemoryRegion>& spare_regions) const;
-
-  std::vector<Entry> entries;
-  Epoch max_epoch;
-  Epoch final_horizon;
-};
-
-bool DiskRecovery::ReplayedEpochs::apply_epochs(Replica& replica,
-                                                std::vector<MemoryRegion>& spare_regions) const {
-  Partition& partition = replica.get_partition();
-  const std::uint64_t old_graph_bytes = partition.get_statistics().graph_bytes;
-  for (const auto& [pending, new_catalog] : entries) {
-    if (!pending.record.is_next_epoch_of(replica)) continue;
-    while (new_catalog && replica.lacks_fragment(*new_catalog)) {
-      partition.run_maintenance_step(kStepBudget);
-    }
-    const DeliveredEpoch& epoch = pending.record.epoch;
-    partition.begin_epoch(epoch.position.epoch, epoch.timestamp, new_catalog,
-                          pending.record.find_slice(replica.get_id()),
-                          pending.record.find_slice(kReplicatedSliceId));
-    do {
-      if (!partition.needs_region() || spare_regions.empty()) continue;
-      partition.add_region(std::move(spare_regions.back()));
-      spare_regions.pop_back();
-    } while (!partition.apply_step(kStepBudget));
-    replica.record_applied_epoch({epoch.position, pending.wal_position}, false);
-    replica.record_wal_sync(pending.wal_position);
-    replica.advance_horizon(final_horizon);
-    partition.release_expired_versions();
-  }
-  while (replica.is_collection_overdue()) partition.run_maintenance_step(kStepBudget);
-  // The replay's update rates say nothing about the stream's.
-  partition.take_hub_candidates();
-  return partition.get_statistics().graph_bytes >= old_graph_bytes + MemoryRegion::kBytes;
-}
 
 DiskRecovery::DiskRecovery(StorageContext& context, HostingCatalog& hosting,
                            ReplicaSet& replica_set, StorageEvents& events, Completion completion)
@@ -75,7 +37,8 @@ DiskRecovery::DiskRecovery(StorageContext& context, HostingCatalog& hosting,
       replica_set_(replica_set),
       events_(events),
       completion_(std::move(completion)),
-      last_batch_(std::make_shared<ReplayedEpochs>()) {}
+      last_batch_(std::make_shared<ReplayBatch>()),
+      replay_timer_(context.loop, [this] { replay_on_loop(); }) {}
 
 Status DiskRecovery::start_recovery() {
   RETURN_IF_ERROR(context_.check_divergence_marker());
@@ -169,10 +132,11 @@ void DiskRecovery::load_checkpoints() {
       deferred_checkpoints_.emplace(parse_checkpoint_epoch(path->second), partition);
     } else {
       ++pending_task_count_;
-      start_checkpoint_load(context_, path->second, checkpoint_paths_.size(),
-                            [this, partition](Result<LoadedCheckpoint> loaded) {
-                              if (add_loaded_replica(partition, std::move(loaded))) finish_load();
-                            });
+      start_checkpoint_load(
+          context_, path->second, checkpoint_paths_.size(), [this] { release_optional_memory(); },
+          [this, partition](Result<LoadedCheckpoint> loaded) {
+            if (add_loaded_replica(partition, std::move(loaded))) finish_load();
+          });
     }
   }
   finish_load();
@@ -181,17 +145,20 @@ void DiskRecovery::load_checkpoints() {
 void DiskRecovery::load_deferred_checkpoint() {
   const PartitionId partition =
       deferred_checkpoints_.extract(deferred_checkpoints_.begin()).mapped();
-  start_checkpoint_load(context_, checkpoint_paths_.at(partition), 1,
-                        [this, partition](Result<LoadedCheckpoint> loaded) {
-                          if (!add_loaded_replica(partition, std::move(loaded))) return;
-                          pending_task_count_ = 1;
-                          start_replay_tasks(partition);
-                          finish_replay_task();
-                        });
+  start_checkpoint_load(
+      context_, checkpoint_paths_.at(partition), std::nullopt,
+      [this] { release_optional_memory(); },
+      [this, partition](Result<LoadedCheckpoint> loaded) {
+        if (!add_loaded_replica(partition, std::move(loaded))) return;
+        pending_task_count_ = 1;
+        start_replay_tasks(partition);
+        finish_replay_task();
+      });
 }
 
 void DiskRecovery::add_replica(PartitionId partition, ReplicaPtr replica) {
   replica_set_.share_replicated_values(*replica);
+  if (has_published_replicas_) publish_replica(replica);
   replicas_[partition] = std::move(replica);
 }
 
@@ -237,8 +204,60 @@ void DiskRecovery::read_final_horizon() {
       });
 }
 
+void DiskRecovery::release_optional_memory() {
+  spare_regions_.clear();
+  if (has_published_replicas_) return;
+  for (const auto& [partition, replica] : replicas_) replica->get_partition().discard_indexes();
+}
+
+void DiskRecovery::publish_replica(const ReplicaPtr& replica) {
+  replica_set_.advance_horizon(*replica);
+  replica_set_.insert_replica(replica);
+  replica_set_.maintain_replica(replica);
+}
+
+void DiskRecovery::replay_on_loop() {
+  Duration delay{};
+  for (int count = 0; count < kStepsPerSlice && delay == Duration() && !cursors_.empty(); ++count) {
+    auto& [partition, cursor] = *cursors_.begin();
+    const ReplicaPtr& replica = replicas_.at(partition);
+    // Readers of other partitions may hold the shared replicated values, and then this latch.
+    const bool has_replicated_work = replica->get_partition().has_replicated_work();
+    std::unique_lock lock(replica->get_partition().get_latch(), std::defer_lock);
+    if (!has_replicated_work && !lock.try_lock()) {
+      delay = kLatchRetryDelay;
+      break;
+    }
+    const ReplayBatch::StepResult result =
+        last_batch_->run_step(*replica, cursor, context_.memory_guard);
+    if (result == ReplayBatch::StepResult::kAppliedEpoch) replica_set_.advance_horizon(*replica);
+    if (lock) lock.unlock();
+    replica_set_.maintain_replica(replica);
+    if (result == ReplayBatch::StepResult::kDone) cursors_.erase(cursors_.begin());
+    if (result == ReplayBatch::StepResult::kOutOfMemory) {
+      context_.waits.record_wait(WaitingWork::kEpoch);
+      // If the epoch has closed without this server, the sequencers report its replicas as lagging.
+      for (const auto& [id, published] : replicas_) published->mark_serving();
+      delay = kMemoryRetryDelay;
+    }
+  }
+  events_.handle_progress();
+  cursors_.empty() ? continue_replay() : replay_timer_.start_if_idle(delay);
+}
+
 void DiskRecovery::continue_replay() {
-  for (const auto& [partition, replica] : replicas_) replica_set_.share_replicated_values(*replica);
+  if (!has_published_replicas_) {
+    for (const auto& [partition, replica] : replicas_)
+      replica_set_.share_replicated_values(*replica);
+    if (!cursors_.empty() || !context_.memory_guard.has_room_for_indexes())
+      release_optional_memory();
+  }
+  if (!cursors_.empty()) {
+    if (!std::exchange(has_published_replicas_, true)) {
+      for (const auto& [partition, replica] : replicas_) publish_replica(replica);
+    }
+    return replay_timer_.start_if_idle({});
+  }
   const bool has_records = position_.next_index < log_->get_next_index();
   if (!deferred_checkpoints_.empty() &&
       (!has_records || deferred_checkpoints_.begin()->first < last_batch_->max_epoch)) {
@@ -247,18 +266,19 @@ void DiskRecovery::continue_replay() {
   last_batch_.reset();
   if (has_records) return read_wal_records();
   for (const auto& [partition, replica] : std::exchange(replicas_, {})) {
-    replica_set_.advance_horizon(*replica);
-    replica_set_.insert_replica(replica);
-    replica_set_.maintain_replica(replica);
+    if (!has_published_replicas_) publish_replica(replica);
   }
+  has_published_replicas_ = true;
   spare_regions_.clear();
   events_.handle_progress();
   completion_(std::move(log_), position_);
 }
 
 void DiskRecovery::read_wal_records() {
-  const std::size_t max_bytes = std::clamp(kReplayBatchBytesPerReplica * replicas_.size(),
-                                           kReplayBatchBytesPerReplica, kMaxReplayBatchBytes);
+  const std::size_t max_bytes =
+      std::clamp(std::min(kReplayBatchBytesPerReplica * replicas_.size(),
+                          context_.memory_guard.get_spare_bytes() / kSpareBytesPerBatchByte),
+                 kReplayBatchBytesPerReplica, kMaxReplayBatchBytes);
   run_for_result(
       context_.loop, WorkerQueue::kBulk,
       [log = log_, index = position_.next_index, max_bytes] {
@@ -272,7 +292,8 @@ void DiskRecovery::read_wal_records() {
 }
 
 void DiskRecovery::replay_records(std::vector<std::string> records) {
-  const auto epochs = std::make_shared<ReplayedEpochs>();
+  const auto epochs = std::make_shared<ReplayBatch>();
+  epochs->replica_count = partitions_.size();
   for (std::string& record : records) {
     position_ = {position_.next_index + 1, position_.byte_offset + record.size()};
     Result<PendingEpoch> pending = decode_logged_epoch(std::move(record), position_);
@@ -299,13 +320,16 @@ void DiskRecovery::replay_records(std::vector<std::string> records) {
 }
 
 void DiskRecovery::start_replay_tasks(PartitionId partition) {
+  ReplayBatch::Cursor& cursor = cursors_[partition];
+  if (has_published_replicas_) return;
   const auto keep_regions = [this, partition](std::vector<MemoryRegion>& regions) {
     std::ranges::move(regions, std::back_inserter(spare_regions_[partition]));
   };
   const auto regions = std::make_shared<std::vector<MemoryRegion>>();
   if (auto entry = spare_regions_.extract(partition)) {
     *regions = std::move(entry.mapped());
-    if (regions->size() < 2 * kSpareRegionCount) {
+    if (regions->size() < 2 * kSpareRegionCount &&
+        context_.memory_guard.get_spare_bytes() > kMinSpareBytesForRegions * partitions_.size()) {
       ++pending_task_count_;
       run_for_result(
           context_.loop, WorkerQueue::kCompute,
@@ -319,10 +343,12 @@ void DiskRecovery::start_replay_tasks(PartitionId partition) {
   ++pending_task_count_;
   run_for_result(
       context_.loop, WorkerQueue::kCompute,
-      [epochs = last_batch_, regions, replica = replicas_.at(partition)] {
-        return epochs->apply_epochs(*replica, *regions);
+      [epochs = last_batch_, regions, replica = replicas_.at(partition), &cursor,
+       &guard = context_.memory_guard] {
+        return epochs->run_steps(*replica, cursor, guard, *regions);
       },
-      [this, keep_regions, regions](bool has_grown) {
+      [this, partition, keep_regions, regions](bool has_grown) {
+        if (last_batch_->is_done(cursors_.at(partition))) cursors_.erase(partition);
         if (has_grown || !regions->empty()) keep_regions(*regions);
         finish_replay_task();
       });

@@ -5,6 +5,8 @@
 // Each checkpoint has its own copy of the replicated properties. If all copies might not fit in
 // memory, the checkpoints are deferred: each is loaded when the replay passes its epoch, and drops
 // its copy before the next one is loaded.
+// If an epoch of the WAL does not fit in memory, the replicas join the ReplicaSet early, and serve
+// the epochs that they have while the replay waits and goes on in steps on the event loop.
 // Threads: the event loop's.
 #pragma once
 
@@ -16,7 +18,9 @@
 
 #include "storage/hosting_catalog.h"
 #include "storage/recovery/checkpoint_load.h"
+#include "storage/recovery/replay_batch.h"
 #include "storage/replica_set.h"
+#include "storage/scheduling.h"
 #include "storage/storage_events.h"
 #include "wal/write_ahead_log.h"
 
@@ -33,10 +37,9 @@ class DiskRecovery {
   // Blocks briefly on the disk and continues on the loop. At completion, every partition that was
   // hosted at the start has a replica in the ReplicaSet.
   Status start_recovery();
+  bool has_published_replicas() const { return has_published_replicas_; }
 
  private:
-  struct ReplayedEpochs;
-
   // Succeeds if `error` is corruption that peers can repair for all of `partitions`.
   Status tolerate_corruption(const Error& error, const std::vector<PartitionId>& partitions);
   void open_wal();
@@ -54,6 +57,11 @@ class DiskRecovery {
   void start_replay_tasks(PartitionId partition);
   void finish_replay_task();
   void continue_replay();
+  // Frees the memory that the recovery can do without. Requires that no task uses the replicas.
+  void release_optional_memory();
+  void publish_replica(const ReplicaPtr& replica);
+  // One slice of the replay of last_batch_ to the published replicas.
+  void replay_on_loop();
 
   StorageContext& context_;
   HostingCatalog& hosting_;
@@ -63,7 +71,11 @@ class DiskRecovery {
   std::vector<PartitionId> partitions_;
   std::map<PartitionId, std::string> checkpoint_paths_;
   std::multimap<Epoch, PartitionId> deferred_checkpoints_;
-  std::shared_ptr<const ReplayedEpochs> last_batch_;
+  std::shared_ptr<const ReplayBatch> last_batch_;
+  // Of the replicas that have not finished last_batch_.
+  std::map<PartitionId, ReplayBatch::Cursor> cursors_;
+  bool has_published_replicas_ = false;
+  OwnedTimer replay_timer_;
   // Workers use them, so they join the ReplicaSet only after the replay.
   std::map<PartitionId, ReplicaPtr> replicas_;
   // Present for a replica that has grown in the replay, which may go on growing.

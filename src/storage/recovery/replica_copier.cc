@@ -3,6 +3,8 @@
 #include <spdlog/spdlog.h>
 #include <xxhash.h>
 
+#include <functional>
+
 namespace epochgraph::storage {
 namespace {
 
@@ -12,6 +14,8 @@ constexpr int kMaxUnansweredFirstRequests = 4;
 constexpr int kMaxUnansweredRequests = 20;
 // One batch is transferred while the previous one is stored.
 constexpr int kMaxUnstoredBatches = 2;
+// Without the indexes, which the loader charges.
+constexpr std::uint64_t kGraphBytesPerBatchByte = 8;
 
 }  // namespace
 
@@ -102,15 +106,22 @@ void ReplicaCopier::handle_batch(const TransferBatch& batch) {
       batch.checksum != XXH3_64bits(batch.bytes.data(), batch.bytes.size())) {
     return;
   }
+  // The timer requests the batch again, and gives up this attempt after some seconds.
+  if (!context_.memory_guard.try_charge_bytes(kGraphBytesPerBatchByte * batch.bytes.size())) {
+    has_peer_answered_ = true;
+    return context_.waits.record_wait(WaitingWork::kReplicaCopy);
+  }
   if (!sink_) {
     spdlog::info("copying partition {} at epoch {} from server {}", request_.partition,
                  batch.position.epoch, *peer_);
     position_ = batch.position;
     const CheckpointHeader header{request_.partition, position_};
-    sink_.reset(new Sink{header,
-                         {context_.file_system, context_.get_checkpoint_directory(), header},
-                         CheckpointLoader(),
-                         Status()});
+    sink_.reset(new Sink{
+        header,
+        {context_.file_system, context_.get_checkpoint_directory(), header},
+        CheckpointLoader({.may_extend_indexes = std::bind_front(
+                              &MemoryGuard::try_charge_index_bytes, &context_.memory_guard)}),
+        Status()});
     handlers_.on_first_batch();
   }
   // The source restarted and took a repeated first request as a new transfer.

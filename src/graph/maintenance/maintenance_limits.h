@@ -1,0 +1,26 @@
+// The memory that one step of a partition's maintenance may take for work that can wait.
+#pragma once
+
+#include <cstdint>
+#include <limits>
+
+namespace epochgraph {
+
+struct MaintenanceLimits {
+  // The partition's share of the memory for indexes and fragments. At 0, a build of fragments
+  // waits, and a build of indexes discards its entries.
+  std::uint64_t spare_bytes = std::numeric_limits<std::uint64_t>::max();
+  // The next epoch needs the fragments, so they are built whatever `spare_bytes` is.
+  bool requires_fragments = false;
+  // Whether the rows of a node delete above the horizon may move to the undo log, where they take
+  // several times their size. Otherwise they and their tombstones stay until a later sweep.
+  bool may_purge_early = true;
+};
+
+// The work that MaintenanceLimits hold back.
+struct DeferredMaintenance {
+  bool has_indexes = false;
+  bool has_fragments = false;
+};
+
+}  // namespace epochgraph
