@@ -24,9 +24,12 @@ Status HostingCatalog::load_file() {
   const Result<std::string> bytes =
       read_checked_file(context_.file_system, get_path(), kTopologyFormat);
   if (!bytes && bytes.get_error().code == ErrorCode::kNotFound) return {};
+  is_file_corrupt_ = true;
   RETURN_IF_ERROR(bytes);
   const auto stored = decode_from_string<format::StoredTopologyFile>(*bytes);
   RETURN_IF_ERROR(stored);
+  is_file_corrupt_ = false;
+  has_loaded_file_ = true;
   stored_ = format::convert_fields<KnownTopology>(*stored);
   derive_from_topology();
   // The stored sequencers may all have been replaced while this server was down.
@@ -41,7 +44,8 @@ Status HostingCatalog::load_file() {
 bool HostingCatalog::adopt_catalog(const Catalog& catalog) {
   if (catalog.version <= stored_.version) return false;
   stored_.version = catalog.version;
-  if (catalog.topology == stored_.topology) return false;
+  if (!std::exchange(is_file_corrupt_, false) && catalog.topology == stored_.topology) return false;
+  changed_version_ = catalog.version;
   stored_.topology = catalog.topology;
   derive_from_topology();
   publish_addresses();
@@ -57,8 +61,11 @@ void HostingCatalog::write_file() {
        bytes = encode_to_string(format::convert_fields<format::StoredTopologyFile>(stored_))] {
         return write_checked_file(file_system, path, kTopologyFormat, bytes);
       },
-      [this](Status status) {
-        if (status) return;
+      [this, version = stored_.version](Status status) {
+        if (status) {
+          written_version_ = std::max(written_version_, version);
+          return;
+        }
         if (!is_disk_full(status.get_error())) {
           return context_.loop.stop_with_failure(status.get_error().message);
         }
@@ -68,6 +75,19 @@ void HostingCatalog::write_file() {
 
 bool HostingCatalog::is_hosted(PartitionId partition) const {
   return std::ranges::find(hosted_partitions_, partition) != hosted_partitions_.end();
+}
+
+bool HostingCatalog::is_durably_hosted(PartitionId partition) const {
+  if (!is_hosted(partition)) return false;
+  const std::vector<ServerId>& replicas = stored_.topology.partitions[partition.value].replicas;
+  return written_version_ >= changed_version_ ||
+         std::ranges::find(replicas, context_.server_id) != replicas.end();
+}
+
+bool HostingCatalog::has_peer(PartitionId partition) const {
+  if (get_peers(partition).empty()) return false;
+  // The only replica of the initial placement may have moved here. No move changes their number.
+  return has_loaded_file_ || stored_.topology.partitions[partition.value].replicas.size() > 1;
 }
 
 std::vector<ServerId> HostingCatalog::get_peers(PartitionId partition) const {

@@ -1,5 +1,6 @@
 // The newest topology that the server knows. It decides which partitions the server hosts and who
-// its peers are, and is kept in a file so that a restart loads the right checkpoints.
+// its peers are. Its file may be missing, corrupt or old, so it never justifies deleting data
+// before the server has caught up with the log.
 // Threads: the event loop's.
 #pragma once
 
@@ -25,6 +26,11 @@ class HostingCatalog {
   const std::vector<ServerId>& get_sequencers() const { return sequencers_; }
   const std::vector<PartitionId>& get_hosted_partitions() const { return hosted_partitions_; }
   bool is_hosted(PartitionId partition) const;
+  // True if the server is a replica of `partition`, or a learner that would still know so after a
+  // restart.
+  bool is_durably_hosted(PartitionId partition) const;
+  // True if another server is known to hold `partition`, even without a valid file.
+  bool has_peer(PartitionId partition) const;
   // The other replicas of `partition`.
   std::vector<ServerId> get_peers(PartitionId partition) const;
   // Different for the replicas of one partition, and evenly spread over the servers.
@@ -44,6 +50,10 @@ class HostingCatalog {
 
   StorageContext& context_;
   KnownTopology stored_;
+  bool has_loaded_file_ = false;
+  bool is_file_corrupt_ = false;  // Until the next catalog replaces it.
+  Epoch changed_version_;         // Of the last catalog that had to be written.
+  Epoch written_version_;
   std::vector<ServerId> sequencers_;
   std::vector<PartitionId> hosted_partitions_;
   ServerId preferred_sequencer_;

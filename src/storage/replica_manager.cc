@@ -27,8 +27,10 @@ void ReplicaManager::reconcile_replicas() {
     }
     const Epoch removal_epoch =
         removal_epochs_.try_emplace(partition, dependencies_.hosting.get_version()).first->second;
+    // Until the replica has caught up, the log may still hold a catalog that assigns it here.
     const bool is_obsolete =
-        replica_set.get_horizon() >= removal_epoch || stalled_partitions_.contains(partition);
+        (replica->is_serving() && replica_set.get_horizon() >= removal_epoch) ||
+        stalled_partitions_.contains(partition);
     if (is_obsolete && !copiers_.contains(partition)) removed.push_back(partition);
   }
   for (const PartitionId partition : removed) remove_replica(partition);
@@ -53,7 +55,7 @@ void ReplicaManager::remove_replica(PartitionId partition) {
   dependencies_.replica_set.drop_replica(partition);
   removal_epochs_.erase(partition);
   StorageContext& context = dependencies_.context;
-  // The next start removes the files if this fails.
+  // If this fails, the next start loads the replica and removes it again.
   context.loop.run_on_worker(
       WorkerQueue::kBulk,
       [&file_system = context.file_system, directory = context.get_checkpoint_directory(),

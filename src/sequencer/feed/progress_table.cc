@@ -143,7 +143,9 @@ bool ProgressTable::is_far_behind(Epoch epoch, MonotonicTime now) const {
 
 bool ProgressTable::is_caught_up(PartitionId partition, ServerId server, MonotonicTime now) const {
   const ReplicaProgress replica = get_replica(partition, server, now);
-  return replica.state == ReplicaState::kServing && !is_lagging(replica.durable_epoch, now);
+  return replica.state == ReplicaState::kServing &&
+         replica.durable_epoch >= history_.get_catalog().version &&
+         !is_lagging(replica.durable_epoch, now);
 }
 
 bool ProgressTable::is_reporting(ServerId server, MonotonicTime now) const {

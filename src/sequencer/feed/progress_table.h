@@ -62,7 +62,8 @@ class ProgressTable {
   bool is_progressing(PartitionId partition, MonotonicTime now) const;
   // The state is kDown if `server` has not reported lately.
   ReplicaProgress get_replica(PartitionId partition, ServerId server, MonotonicTime now) const;
-  // Serving, and durable up to about the closed epoch.
+  // Serving, and durable up to about the closed epoch and at least up to the current catalog. An
+  // earlier report may be of a replica that had moved away, and that `server` has since deleted.
   bool is_caught_up(PartitionId partition, ServerId server, MonotonicTime now) const;
   bool is_reporting(ServerId server, MonotonicTime now) const;
   // Counted from the table's creation if `server` has never reported.

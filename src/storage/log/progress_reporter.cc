@@ -50,6 +50,10 @@ void ProgressReporter::build_report() {
   report_.subscriptions.clear();
   members_.clear();
   append_replicas(report_.replicas);
+  // The leader completes a move to a serving replica, after which the former host deletes its own.
+  for (ReplicaProgress& replica : report_.replicas) {
+    if (!hosting_.is_durably_hosted(replica.partition)) replica.state = ReplicaState::kRecovering;
+  }
   append_subscriptions_(report_, members_);
 }
 
