@@ -111,7 +111,7 @@ Status LogStore::load_log(LoadedState& loaded, std::uint64_t cache_bytes) {
   return {};
 }
 
-Status LogStore::write_changes(const raft::DiskWrite& write) {
+Status LogStore::write_changes(const raft::DiskWrite& write, bool is_only_voter) {
   if (write.hard_state) RETURN_IF_ERROR(write_state_file({*write.hard_state, false}));
   if (!write.snapshot && write.entries.empty()) return {};
   if (!wal_) RETURN_IF_ERROR(discard_corrupt_files());
@@ -130,7 +130,9 @@ Status LogStore::write_changes(const raft::DiskWrite& write) {
     records.push_back(encode_to_string(
         format::StoredLogRecord{entry.term, entry.voters, entry.payload.get_view()}));
   }
-  return wal_->append_records(write.first_index, records);
+  RETURN_IF_ERROR(wal_->append_records(write.first_index, records));
+  // An invalid last frame is dropped at start-up, so the only copy of an entry must not be in it.
+  return is_only_voter ? wal_->append_records(wal_->get_next_index(), {}) : Status();
 }
 
 Result<std::vector<raft::Entry>> LogStore::read_entries(raft::LogIndex first_index,

@@ -36,7 +36,8 @@ class LogStore {
   // Keeps up to `cache_bytes` of payloads in the returned log.
   Result<LoadedState> load_state(const std::vector<ServerId>& initial_voters,
                                  std::uint64_t cache_bytes);
-  Status write_changes(const raft::DiskWrite& write);
+  // With `is_only_voter`, a corruption of the entries can never pass for a torn write afterwards.
+  Status write_changes(const raft::DiskWrite& write, bool is_only_voter);
 
   // Both fail with kNotFound if the log has been trimmed or replaced meanwhile.
   Result<std::vector<raft::Entry>> read_entries(raft::LogIndex first_index, std::size_t max_bytes);

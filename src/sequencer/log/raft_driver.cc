@@ -96,9 +96,12 @@ RaftDriver::RaftDriver(const ServerContext& context, const SequencerSettings& se
 
 void RaftDriver::flush_output() {
   if (std::optional<raft::DiskWrite> write = member_.take_write()) {
+    const bool is_only_voter = member_.get_log().get_voters().size() == 1;
     run_disk_task(
         WorkerQueue::kLog, is_writing_,
-        [this, write = std::move(*write)] { return store_->write_changes(write); },
+        [this, write = std::move(*write), is_only_voter] {
+          return store_->write_changes(write, is_only_voter);
+        },
         [this](const Status& /*status*/) { member_.complete_write(); });
   }
   for (raft::OutgoingMessage& outgoing : member_.take_messages()) {
