@@ -113,8 +113,13 @@ Result<std::unique_ptr<File>> PosixFileSystem::open_file(const std::string& path
 
 Status PosixFileSystem::create_directories(const std::string& path) {
   std::error_code error;
-  if (std::filesystem::is_directory(path, error)) return {};
   const std::string parent = get_parent_directory(path);
+  if (std::filesystem::is_directory(path, error)) {
+    // An earlier process may have ended between mkdir and the sync. A parent that the operator
+    // created need not be readable.
+    (void)sync_directory(parent);
+    return {};
+  }
   if (parent != path) RETURN_IF_ERROR(create_directories(parent));
   if (mkdir(path.c_str(), kDirectoryPermissions) != 0) {
     const Error failure = make_system_error("create the directory", path);

@@ -1,7 +1,10 @@
 #include "io/posix_file_system.h"
 
 #include <gmock/gmock.h>
+#include <sys/inotify.h>
+#include <unistd.h>
 
+#include "io/file_descriptor.h"
 #include "io/temporary_directory.h"
 
 namespace epochgraph {
@@ -22,6 +25,19 @@ TEST(PosixFileSystemTest, ReadsWritesAndTruncates) {
   EXPECT_EQ(*file->read_at(100, 4), "");
   ASSERT_TRUE(file->truncate_to(3));
   EXPECT_EQ(*file->get_size(), 3);
+}
+
+// Only a sync opens the parent.
+TEST(PosixFileSystemTest, SyncsTheParentOfAnExistingDirectory) {
+  const TemporaryDirectory directory;
+  PosixFileSystem file_system;
+  ASSERT_TRUE(file_system.create_directories(directory.get_path("parent/child")));
+  const FileDescriptor watcher(inotify_init1(IN_NONBLOCK | IN_CLOEXEC));
+  if (inotify_add_watch(watcher.get_number(), directory.get_path("parent").c_str(), IN_OPEN) < 0)
+    GTEST_SKIP() << "inotify is unavailable";
+  ASSERT_TRUE(file_system.create_directories(directory.get_path("parent/child")));
+  inotify_event event{};
+  EXPECT_GT(read(watcher.get_number(), &event, sizeof(event)), 0);
 }
 
 TEST(PosixFileSystemTest, ManagesDirectories) {
