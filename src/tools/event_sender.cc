@@ -44,6 +44,12 @@ Status EventSender::send_lines(std::string_view lines) {
       continue;
     }
     Error error = reply.get_error();
+    // The input is one replay, whose last line wait_for_acknowledgement requires to be compared.
+    if (const std::optional<std::int64_t> count = find_error_field(error, "uncompared_count")) {
+      skipped_count_ += *count;
+      offset += body.size();
+      continue;
+    }
     if (error.code == ErrorCode::kRequestTooLarge && body.find('\n') < body.size() - 1) {
       max_request_bytes_ = body.size() / 2;
       continue;

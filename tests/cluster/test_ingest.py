@@ -153,7 +153,7 @@ def test_old_events_are_compared_and_skipped_events_are_counted(client, stream: 
     noops = [{"op": "noop"}] * 110_000
     assert client.post_events(stream, noops, 1).get_success_body()["skipped_count"] == 0
     reply = client.post_events(stream, make_updates(1000), 2001)
-    assert (reply.error_code, reply.body["error"]["seq"]) == ("SEQUENCE_CONFLICT", 3000)
+    assert (reply.error_code, reply.body["error"]["seq"]) == ("SEQUENCE_CONFLICT", 2001)
     assert client.post_events(stream, noops[:1000], 2001).body["skipped_count"] == 1000
     reply = client.post_events(stream, noops[:10], len(noops) - 2, wait="accepted")
     assert (reply.body["accepted_seq"], reply.body["skipped_count"]) == (len(noops) + 7, 3)

@@ -172,6 +172,20 @@ std::optional<Error> BatchQueue::find_refusal(const AdmittedBatch& batch,
     error.fields.push_back({"seq", static_cast<std::int64_t>(*seq)});
     return error;
   }
+  // Acknowledging it could drop new events under reused seqs. A restore's stream has one content.
+  if (committed.ends_with_event() && batch.last_position < committed.get_position() &&
+      batch.last_position > previous_position && !is_restore_stream(batch.stream) &&
+      !committed.can_compare_any_event(previous_position + 1, batch.last_position)) {
+    Error error = make_error(ErrorCode::kSequenceConflict,
+                             "stream '{}' has accepted seq {} to {}, but too long ago to compare "
+                             "these events with them; "
+                             "if they are a replay, continue with the next events or after seq {}",
+                             batch.stream, previous_position + 1, batch.last_position,
+                             committed.get_position());
+    error.fields.push_back(
+        {"uncompared_count", static_cast<std::int64_t>(batch.last_position - previous_position)});
+    return error;
+  }
   if (position == 0 && !batch.stream.starts_with(kRestoreStreamPrefix) &&
       std::cmp_greater_equal(state_.streams.get_size() + new_stream_count_,
                              settings_.max_stream_count)) {

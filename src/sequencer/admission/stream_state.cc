@@ -38,7 +38,7 @@ void HashWindow::append_hash(EventHash hash) {
   auto block = std::make_shared<Block>();
   std::ranges::copy(tail_, block->begin());
   tail_.clear();
-  if (blocks_.size() * kBlockSize >= min_count_) blocks_.erase(blocks_.begin());
+  while (blocks_.size() * kBlockSize >= min_count_) blocks_.erase(blocks_.begin());
   blocks_.push_back(std::move(block));
 }
 
@@ -47,7 +47,14 @@ void HashWindow::clear_hashes() {
   tail_.clear();
 }
 
+void StreamState::resize_recent_window() {
+  const std::uint64_t sample_count =
+      std::min<std::uint64_t>(position_ / kEventSampleInterval, kMaxSampleCount);
+  recent_hashes_.set_min_count(kComparedEventCount + kMaxSampleCount - sample_count);
+}
+
 void StreamState::append_records(std::string_view records) {
+  resize_recent_window();
   ByteReader reader(records);
   while (!reader.is_at_end()) {
     const EventHash hash = hash_record(reader.read_string());
@@ -82,6 +89,12 @@ std::optional<std::uint64_t> StreamState::find_conflict(std::uint64_t first_seq,
   return std::nullopt;
 }
 
+bool StreamState::can_compare_any_event(std::uint64_t first_seq, std::uint64_t last_seq) const {
+  const std::uint64_t sampled_seq = last_seq - last_seq % kEventSampleInterval;
+  return find_hash(first_seq) || find_hash(last_seq) ||
+         (sampled_seq >= first_seq && find_hash(sampled_seq));
+}
+
 void StreamState::encode(ByteWriter& writer) const {
   GRAPH_CHECK(recent_hashes_.get_size() <= position_ &&
                   sampled_hashes_.get_size() <= position_ / kEventSampleInterval,
@@ -97,6 +110,7 @@ void StreamState::decode(ByteReader& reader) {
   stored.decode(reader);
   position_ = stored.position;
   first_hash_ = stored.first_hash;
+  resize_recent_window();
   for (const EventHash hash : stored.recent_hashes) recent_hashes_.append_hash(hash);
   for (const EventHash hash : stored.sampled_hashes) sampled_hashes_.append_hash(hash);
 }

@@ -26,6 +26,8 @@ class HashWindow {
   // The oldest first.
   std::vector<EventHash> list_hashes() const;
 
+  // Applies from the next full block on.
+  void set_min_count(std::size_t min_count) { min_count_ = min_count; }
   void append_hash(EventHash hash);
   void clear_hashes();
 
@@ -38,8 +40,9 @@ class HashWindow {
   std::vector<EventHash> tail_;
 };
 
-// Compares the first event, each of the latest kComparedEventCount, and every
-// format::kEventSampleInterval-th of the latest kSampledEventCount. That takes at most 4.5 MB.
+// Compares the first event, every format::kEventSampleInterval-th of the latest kSampledEventCount,
+// and each of the latest kComparedEventCount. The space that the samples do not need yet holds up
+// to a million more of the latest events. That takes at most 4.5 MB.
 class StreamState {
  public:
   static constexpr std::size_t kComparedEventCount = 100'000;
@@ -56,18 +59,23 @@ class StreamState {
   // Returns the seq of the first record that is known to differ from the accepted event.
   std::optional<std::uint64_t> find_conflict(std::uint64_t first_seq,
                                              std::string_view records) const;
+  // True if find_conflict compares at least one of the accepted events `first_seq` to `last_seq`.
+  bool can_compare_any_event(std::uint64_t first_seq, std::uint64_t last_seq) const;
 
   // As a format::StoredStreamState.
   void encode(ByteWriter& writer) const;
   void decode(ByteReader& reader);
 
  private:
+  static constexpr std::size_t kMaxSampleCount = kSampledEventCount / format::kEventSampleInterval;
+
   std::optional<EventHash> find_hash(std::uint64_t seq) const;
+  void resize_recent_window();
 
   std::uint64_t position_ = 0;
   std::optional<EventHash> first_hash_;
   HashWindow recent_hashes_{kComparedEventCount};
-  HashWindow sampled_hashes_{kSampledEventCount / format::kEventSampleInterval};
+  HashWindow sampled_hashes_{kMaxSampleCount};
 };
 
 }  // namespace epochgraph

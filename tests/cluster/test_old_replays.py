@@ -1,0 +1,44 @@
+"""Events whose seq is far behind their stream's position."""
+
+from harness.client import format_events
+from harness.cluster import run_command
+from harness.events import upsert_node
+
+NOOP = {"op": "noop"}
+BATCH_SIZE = 100_000
+
+
+def test_old_seq_is_acknowledged_only_after_a_comparison(start_cluster, tmp_path):
+    cluster = start_cluster(partitions=1, replicas=1)
+    client = cluster.create_client(socket_timeout_s=120)
+    client.put_schema({"nodes": {"A": {"id": "int"}}})
+    other = upsert_node(("A", 1))
+
+    def format_noops(first_seq: int, last_seq: int) -> str:
+        return "".join(f'{{"seq":{seq},"op":"noop"}}\n' for seq in range(first_seq, last_seq + 1))
+
+    def append_noops(first_seq: int, last_seq: int) -> None:
+        for seq in range(first_seq, last_seq, BATCH_SIZE):
+            body = format_noops(seq, seq + BATCH_SIZE - 1)
+            client.send_request(
+                "POST", "/v1/streams/s/events?timeout_ms=100000", body
+            ).get_success_body()
+
+    append_noops(1, 1_000_000)
+    assert client.post_events("s", [NOOP, other], 2).body["error"]["seq"] == 3
+    assert client.post_events("s", [NOOP] * 10, 2).body["skipped_count"] == 10
+
+    append_noops(1_000_001, 1_200_000)
+    reply = client.post_events("s", [other] * 998, 2)
+    assert reply.status == 409 and reply.body["error"]["uncompared_count"] == 998
+    assert client.post_events("s", [other] * 1000, 2).body["error"]["seq"] == 1000
+    assert client.post_events("s", [NOOP] * 1000, 2).body["skipped_count"] == 1000
+
+    # `ingest` passes such events only on its way to one that is compared.
+    path = tmp_path / "events.jsonl"
+    arguments = ["ingest", "--url", cluster.get_url(), "--stream", "s", path]
+    path.write_text(format_events([other] * 10, 2))
+    assert run_command(*arguments, check=False).returncode == 1
+    path.write_text(format_noops(2, 1000).replace("\n", " " * 10_000 + "\n"))
+    assert '"skipped_count":999' in run_command(*arguments).stdout
+    assert client.fetch_rows("MATCH (a:A) RETURN count(a)") == [[0]]
