@@ -219,7 +219,8 @@ void Snapshot::scan_edges(const EdgeScan& scan, ScanCursor& cursor, WorkBudget& 
 
 std::optional<std::uint64_t> Snapshot::count_neighbors(const EdgeScan& scan,
                                                        std::size_t max_edge_count,
-                                                       WorkBudget& budget) const {
+                                                       WorkBudget& budget,
+                                                       WorkBudget max_work) const {
   constexpr WorkBudget kStepBudget = 1000;
   charge_work(budget, kNodeCost);
   const NodeRecord* record = find_edge_record(scan);
@@ -237,7 +238,8 @@ std::optional<std::uint64_t> Snapshot::count_neighbors(const EdgeScan& scan,
       return true;
     });
     budget -= kStepBudget - step_budget;
-    if (counter.get_row_count() > max_edge_count) return std::nullopt;
+    max_work -= kStepBudget - step_budget;
+    if (counter.get_row_count() > max_edge_count || (max_work < 0 && !is_done)) return std::nullopt;
   }
   return counter.count_distinct(budget);
 }

@@ -123,9 +123,11 @@ class Snapshot {
 
   // The number of distinct neighbors of the edges that scan_edges would visit. It cannot be
   // suspended, so it may overdraw `budget`, and returns nullopt if more than `max_edge_count` edges
-  // match. The fragments of a split node have disjoint neighbors. Ignores scan.batch.
+  // match or the scan needs more than `max_work`. The fragments of a split node have disjoint
+  // neighbors. Ignores scan.batch.
   std::optional<std::uint64_t> count_neighbors(const EdgeScan& scan, std::size_t max_edge_count,
-                                               WorkBudget& budget) const;
+                                               WorkBudget& budget,
+                                               WorkBudget max_work = kUnlimitedWork) const;
 
   // A constant-time estimate, from the latest state and including entries that await their purge.
   std::uint64_t estimate_degree(const NodeKey& key, const AdjacencyKey& list) const;

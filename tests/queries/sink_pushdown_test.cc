@@ -287,18 +287,29 @@ TEST_P(SinkPushdownTest, LongEvaluationsDoNotChangePushedResults) {
   const auto make_filter = [](std::string_view number) {
     return fmt::format("size(range(0, CASE {} % 500 WHEN 0 THEN 20000 ELSE 0 END)) > 0", number);
   };
-  // Before and after a grouping that each partition completes.
+  // Before a grouping that each partition completes.
   expect_equivalence("MATCH (a:Account)-[s]->() WHERE " + make_filter("s.id") +
                          " RETURN a.id{0} AS id, count(*) AS n ORDER BY n, id LIMIT 600",
                      " + 0", "in each partition");
-  expect_equivalence("MATCH (a:Account)-[s]->() WITH a.id{0} AS id, count(*) AS n WHERE " +
+  // In these places a storage server could not pass the row to the coordinator.
+  const auto expect_no_pushdown = [&](const std::string& text, std::string_view obstacle,
+                                      std::string_view plan_marker) {
+    const std::string candidate = fmt::format(fmt::runtime(text), "");
+    EXPECT_THAT(graph_.query_rows("EXPLAIN " + candidate),
+                testing::Not(testing::Contains(testing::HasSubstr(plan_marker))));
+    const std::vector<std::string> expected =
+        graph_.query_rows(fmt::format(fmt::runtime(text), obstacle));
+    EXPECT_FALSE(expected.empty());
+    EXPECT_EQ(graph_.query_rows(candidate), expected);
+  };
+  expect_no_pushdown("MATCH (a:Account)-[s]->() WITH a.id{0} AS id, count(*) AS n WHERE " +
                          make_filter("(id + n)") + " RETURN id, n ORDER BY n, id LIMIT 600",
                      " + 0", "in each partition");
-  expect_equivalence("MATCH (:Account {{id: 0}})-[s]->(b) WITH b.id AS id, count(*) AS n WHERE " +
+  expect_no_pushdown("MATCH (:Account {{id: 0}})-[s]->(b) WITH b.id AS id, count(*) AS n WHERE " +
                          make_filter("(id + n)") + " {0} RETURN id, n ORDER BY n, id LIMIT 600",
                      "AND rand() < 2", "best groups");
   // Behind an expansion that only counts its edges.
-  expect_equivalence("MATCH (a:Account)-[s]->(b) {0} WITH a, " + make_filter("a.id") +
+  expect_no_pushdown("MATCH (a:Account)-[s]->(b) {0} WITH a, " + make_filter("a.id") +
                          " AS key RETURN key, count(*)",
                      "WHERE s.id + b.id >= 0", "counting");
 }

@@ -76,7 +76,7 @@ Value make_range(FunctionArguments arguments, const FunctionContext& context) {
     throw_error(ErrorCode::kLimitExceeded, "range() of {} elements exceeds max_expression_steps",
                 static_cast<std::size_t>(count));
   }
-  context.check_loop_time(static_cast<std::size_t>(count) * sizeof(Value));
+  context.check_result_size("range()", static_cast<std::size_t>(count) * sizeof(Value));
   std::vector<Value> elements;
   elements.reserve(static_cast<std::size_t>(count));
   for (__int128 index = 0; index < count; ++index) {
@@ -116,7 +116,7 @@ Value concatenate_sequences(FunctionArguments arguments, const FunctionContext& 
   if (arguments[0].get_type() != arguments[1].get_type()) {
     throw_error(ErrorCode::kEvaluationError, "type error: || takes two strings or two lists");
   }
-  context.check_loop_time(arguments[0].get_byte_size() + arguments[1].get_byte_size());
+  context.check_result_size("||", arguments[0].get_byte_size() + arguments[1].get_byte_size());
   return apply_operator(BinaryOperator::kAdd, arguments[0], arguments[1]);
 }
 

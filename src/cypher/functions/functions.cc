@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_map.h>
 #include <absl/strings/ascii.h>
 
+#include "base/query_isolation.h"
 #include "cypher/functions/conversion.h"
 #include "cypher/functions/function_tables.h"
 
@@ -24,6 +25,24 @@ FunctionTable build_function_table() {
 }
 
 }  // namespace
+
+void FunctionContext::check_result_size(std::string_view function_name,
+                                        std::size_t byte_count) const {
+  check_value_size(byte_count);
+  if (byte_count > max_range_bytes) {
+    throw_error(ErrorCode::kLimitExceeded,
+                "the result of {} has {} bytes, which exceeds max_expression_steps", function_name,
+                byte_count);
+  }
+  check_loop_time(byte_count);
+  require_memory_for_value(byte_count);
+}
+
+void require_memory_for_value(std::size_t byte_count) {
+  constexpr std::size_t kMinCheckedBytes = 1 << 20;
+  // A string is copied once from the buffer in which it is built.
+  if (byte_count >= kMinCheckedBytes) require_spare_memory(2 * byte_count);
+}
 
 const FunctionDefinition* find_function(std::string_view name) {
   static const FunctionTable* const kTable = new FunctionTable(build_function_table());

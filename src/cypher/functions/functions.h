@@ -21,7 +21,7 @@ struct FunctionContext {
   std::int64_t age_ms = 0;
   // The state of rand(), which mixes it with the epoch. Seed it differently per sub-request.
   mutable std::uint64_t random_state = 0;
-  // range() refuses a longer list before it builds it.
+  // range(), replace() and split() refuse a larger result before they build it.
   std::size_t max_range_bytes = ValueLimits().max_bytes;
   // Set on a gateway's event loop, and inside Evaluator::try_evaluate on a storage server.
   bool can_move_to_worker = false;
@@ -32,7 +32,12 @@ struct FunctionContext {
     if (byte_count > kMaxLoopBytes && can_move_to_worker) [[unlikely]]
       throw LongEvaluation();
   }
+  // Call before `function_name` builds a result that may be far larger than its arguments.
+  void check_result_size(std::string_view function_name, std::size_t byte_count) const;
 };
+
+// Call before building a value of `byte_count`. See require_spare_memory.
+void require_memory_for_value(std::size_t byte_count);
 
 struct FunctionDefinition {
   using Implementation = Value (*)(std::span<const Value> arguments, const FunctionContext&);

@@ -10,40 +10,112 @@
 #include "base/result.h"
 #include "base/text.h"
 #include "cypher/functions/regex_translator.h"
+#include "cypher/limits.h"
 
 namespace epochgraph {
 namespace {
 
-constexpr std::size_t kMaxCachedRegexCount = 32;
 constexpr std::size_t kMaxRegexBytes = 16 << 10;
+// RE2's limits on a program together with its automaton, and their sum in one thread's cache.
 constexpr std::int64_t kMaxRegexMemoryBytes = 2 << 20;
+constexpr std::int64_t kSmallRegexMemoryBytes = 512 << 10;
+constexpr std::int64_t kMaxCacheBytes = 64 << 20;
+// Under this limit RE2 abandons a compilation after about 4,000 instructions. Such a program is
+// small.
+constexpr std::int64_t kProbeMemoryBytes = 48 << 10;
+constexpr WorkBudget kProbeCost = 20'000;
+constexpr WorkBudget kInstructionCost = 16;
+// The worst case of a match is the product of the text's bytes and the program's instructions.
+constexpr std::int64_t kMatchProductPerUnit = 64;
+constexpr std::int64_t kMaxMatchProduct = std::int64_t{1} << 34;
 
 struct CompiledRegex {
-  std::unique_ptr<RE2> matcher;
+  std::unique_ptr<RE2> matcher;  // Null if the program is large, and only an event loop wanted it.
   AnchorLimits limits;
+  std::int64_t byte_count = kSmallRegexMemoryBytes / 8;
 };
 
-// The cache is a memo: it changes no result.
-const CompiledRegex& compile_regex(std::string_view pattern) {
-  thread_local std::map<std::string, CompiledRegex, std::less<>> cache;
-  if (const auto entry = cache.find(pattern); entry != cache.end()) return entry->second;
+// A memo: it changes no result.
+class RegexCache {
+ public:
+  const CompiledRegex* find_regex(std::string_view pattern) const {
+    const auto entry = entries_.find(pattern);
+    return entry == entries_.end() ? nullptr : &entry->second;
+  }
+
+  // Evicts the neighbors of `pattern`. Evicting the oldest entries would miss on every pattern of
+  // a list that is slightly too long.
+  const CompiledRegex& insert_regex(std::string_view pattern, CompiledRegex regex) {
+    while (byte_count_ + regex.byte_count > kMaxCacheBytes || entries_.contains(pattern)) {
+      auto victim = entries_.lower_bound(pattern);
+      if (victim == entries_.end()) victim = entries_.begin();
+      byte_count_ -= victim->second.byte_count;
+      entries_.erase(victim);
+    }
+    const CompiledRegex& inserted = entries_.emplace(pattern, std::move(regex)).first->second;
+    byte_count_ += inserted.byte_count;
+    return inserted;
+  }
+
+ private:
+  std::map<std::string, CompiledRegex, std::less<>> entries_;
+  std::int64_t byte_count_ = 0;
+};
+
+// Unicode classes, and case folding of ranges, dominate the translation and the parsing.
+WorkBudget estimate_parsing_work(std::string_view pattern) {
+  constexpr WorkBudget kBaseCost = 500;
+  constexpr WorkBudget kByteCost = 16;
+  constexpr WorkBudget kClassCost = 8000;
+  const bool may_fold_case =
+      pattern.find("(?") != std::string_view::npos && pattern.find('u') != std::string_view::npos;
+  WorkBudget work = kBaseCost + std::ssize(pattern) * kByteCost;
+  for (std::size_t index = 1; index < pattern.size(); ++index) {
+    const bool is_class =
+        pattern[index - 1] == '\\' && (pattern[index] == 'p' || pattern[index] == 'P');
+    if (is_class || (may_fold_case && pattern[index] == '-')) work += kClassCost;
+  }
+  return work;
+}
+
+std::unique_ptr<RE2> build_matcher(const std::string& pattern, std::int64_t max_memory_bytes) {
+  RE2::Options options(RE2::Quiet);
+  options.set_never_capture(true);
+  options.set_max_mem(max_memory_bytes);
+  return std::make_unique<RE2>(pattern, options);
+}
+
+const CompiledRegex& compile_regex(std::string_view pattern, bool is_on_event_loop,
+                                   absl::FunctionRef<void(WorkBudget)> charge_work) {
+  thread_local RegexCache cache;
+  if (const CompiledRegex* cached = cache.find_regex(pattern)) {
+    if (cached->matcher) return *cached;
+    if (is_on_event_loop) throw LongEvaluation();
+  }
   if (pattern.size() > kMaxRegexBytes) {
     throw_error(ErrorCode::kLimitExceeded,
                 "a regular expression of {} bytes exceeds the limit of {} bytes", pattern.size(),
                 kMaxRegexBytes);
   }
-  RE2::Options options(RE2::Quiet);
-  options.set_never_capture(true);
-  options.set_max_mem(kMaxRegexMemoryBytes);
+  charge_work(estimate_parsing_work(pattern));
   const TranslatedRegex translated = translate_regex(pattern);
-  CompiledRegex regex{std::make_unique<RE2>(translated.pattern, options), translated.limits};
+  const bool is_large = build_matcher(translated.pattern, kProbeMemoryBytes)->error_code() ==
+                        RE2::ErrorPatternTooLarge;
+  if (is_large && is_on_event_loop) {
+    cache.insert_regex(pattern, {});
+    charge_work(kProbeCost);
+    throw LongEvaluation();
+  }
+  const std::int64_t byte_count = is_large ? kMaxRegexMemoryBytes : kSmallRegexMemoryBytes;
+  CompiledRegex regex{build_matcher(translated.pattern, byte_count), translated.limits, byte_count};
   if (!regex.matcher->ok()) {
     throw_error(ErrorCode::kEvaluationError,
                 "the regular expression {} is invalid or unsupported: {}", quote_text(pattern),
                 quote_text(regex.matcher->error()));
   }
-  if (cache.size() >= kMaxCachedRegexCount) cache.clear();
-  return cache.emplace(pattern, std::move(regex)).first->second;
+  const CompiledRegex& inserted = cache.insert_regex(pattern, std::move(regex));
+  charge_work(inserted.matcher->ProgramSize() * kInstructionCost);
+  return inserted;
 }
 
 bool exceeds_limits(std::string_view text, const AnchorLimits& limits) {
@@ -59,8 +131,22 @@ bool exceeds_limits(std::string_view text, const AnchorLimits& limits) {
 
 }  // namespace
 
+void prepare_regex_match(std::string_view text, std::string_view pattern, bool is_on_event_loop,
+                         absl::FunctionRef<void(WorkBudget)> charge_work) {
+  const std::int64_t instruction_count =
+      compile_regex(pattern, is_on_event_loop, charge_work).matcher->ProgramSize();
+  const std::int64_t product = std::ssize(text) * instruction_count;
+  if (product > kMaxMatchProduct) {
+    throw_error(ErrorCode::kLimitExceeded,
+                "a text of {} bytes times the {} instructions of the regular expression {} exceeds "
+                "the limit of {}",
+                text.size(), instruction_count, quote_text(pattern), kMaxMatchProduct);
+  }
+  charge_work(product / kMatchProductPerUnit);
+}
+
 bool match_regex(std::string_view text, std::string_view pattern) {
-  const CompiledRegex& regex = compile_regex(pattern);
+  const CompiledRegex& regex = compile_regex(pattern, false, [](WorkBudget /*cost*/) {});
   if (exceeds_limits(text, regex.limits)) {
     throw_error(
         ErrorCode::kEvaluationError,

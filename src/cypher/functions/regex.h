@@ -1,12 +1,22 @@
 // The `=~` operator: Java's regular expressions, matched in linear time by RE2.
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <string_view>
+
+#include "base/work_budget.h"
 
 namespace epochgraph {
 
 // True if `pattern` matches all of `text`. Throws kEvaluationError for an invalid pattern, and
 // wherever RE2 cannot give Java's answer.
 bool match_regex(std::string_view text, std::string_view pattern);
+
+// Compiles `pattern` for the following match_regex on this thread. Passes the estimated work of the
+// compilation and of the match to `charge_work` before each, so that it can throw. With
+// `is_on_event_loop`, throws LongEvaluation instead of compiling a large program.
+void prepare_regex_match(std::string_view text, std::string_view pattern, bool is_on_event_loop,
+                         absl::FunctionRef<void(WorkBudget)> charge_work);
 
 }  // namespace epochgraph

@@ -94,29 +94,41 @@ void visit_parts(std::string_view text, std::string_view delimiter, Visitor visi
   visit(text);
 }
 
+std::size_t count_parts(std::string_view text, std::string_view delimiter) {
+  std::size_t part_count = 0;
+  visit_parts(text, delimiter, [&](std::string_view /*part*/) { ++part_count; });
+  return part_count;
+}
+
 Value replace_substrings(FunctionArguments arguments, const FunctionContext& context) {
   const std::string_view text = arguments[0].get_string();
   const std::string_view pattern = arguments[1].get_string();
   const std::string_view replacement = arguments[2].get_string();
   // An empty pattern also matches at both ends.
   const std::string_view margin = pattern.empty() ? replacement : "";
+  const std::size_t match_count = count_parts(text, pattern) - 1;
+  const std::size_t byte_count = text.size() - match_count * pattern.size() +
+                                 match_count * replacement.size() + 2 * margin.size();
+  context.check_result_size("replace()", byte_count);
   std::string output;
+  output.reserve(byte_count);
   std::string_view separator = margin;
   visit_parts(text, pattern, [&](std::string_view part) {
-    check_value_size(output.size() + separator.size() + part.size());
-    context.check_loop_time(output.size());
     output.append(separator).append(part);
     separator = replacement;
   });
   return Value::make_string(text.empty() ? output : output.append(margin));
 }
 
-Value split_string(FunctionArguments arguments, const FunctionContext&) {
+Value split_string(FunctionArguments arguments, const FunctionContext& context) {
+  const std::string_view text = arguments[0].get_string();
+  const std::string_view delimiter = arguments[1].get_string();
+  const std::size_t part_count = count_parts(text, delimiter);
+  context.check_result_size("split()", part_count * sizeof(Value));
   std::vector<Value> parts;
-  visit_parts(arguments[0].get_string(), arguments[1].get_string(), [&](std::string_view part) {
-    check_value_size((parts.size() + 1) * sizeof(Value));
-    parts.push_back(Value::make_string(part));
-  });
+  parts.reserve(part_count);
+  visit_parts(text, delimiter,
+              [&](std::string_view part) { parts.push_back(Value::make_string(part)); });
   return Value::make_list(std::move(parts));
 }
 

@@ -13,6 +13,13 @@
 namespace epochgraph {
 namespace {
 
+constexpr std::size_t kComparedBytesPerUnit = 256;
+
+// Two elements cost one unit of work.
+void record_element_comparison(std::size_t index) {
+  thread_comparison_work += static_cast<std::int64_t>(index % 2);
+}
+
 template <typename T>
 int compare_totally(const T& left, const T& right) {
   return left < right ? -1 : (right < left ? 1 : 0);
@@ -60,6 +67,7 @@ int order_edges(const EdgeData& left, const EdgeData& right) {
 
 int order_sequences(std::span<const Value> left, std::span<const Value> right) {
   for (std::size_t index = 0; index < std::min(left.size(), right.size()); ++index) {
+    record_element_comparison(index);
     if (const int order = compare_for_ordering(left[index], right[index])) return order;
   }
   return compare_totally(left.size(), right.size());
@@ -68,6 +76,7 @@ int order_sequences(std::span<const Value> left, std::span<const Value> right) {
 int order_map_keys(std::span<const MapEntry> left, std::span<const MapEntry> right) {
   if (left.size() != right.size()) return compare_totally(left.size(), right.size());
   for (std::size_t index = 0; index < left.size(); ++index) {
+    ++thread_comparison_work;
     if (const int order = left[index].key.compare(right[index].key)) return order;
   }
   return 0;
@@ -94,6 +103,7 @@ std::optional<bool> test_pairwise_equality(std::span<const Element> left,
   if (left.size() != right.size()) return false;
   std::optional<bool> result = true;
   for (std::size_t index = 0; index < left.size(); ++index) {
+    record_element_comparison(index);
     const std::optional<bool> is_equal =
         test_equality(std::invoke(projection, left[index]), std::invoke(projection, right[index]));
     if (is_equal == false) return false;
@@ -105,6 +115,7 @@ std::optional<bool> test_pairwise_equality(std::span<const Element> left,
 std::optional<std::partial_ordering> compare_lists(std::span<const Value> left,
                                                    std::span<const Value> right) {
   for (std::size_t index = 0; index < std::min(left.size(), right.size()); ++index) {
+    record_element_comparison(index);
     const std::optional<std::partial_ordering> ordering = compare_values(left[index], right[index]);
     if (ordering != std::partial_ordering::equivalent) return ordering;
   }
@@ -223,6 +234,8 @@ int compare_for_ordering(const Value& left, const Value& right) {
     case ValueType::kDuration:
       return order_durations(left.get_duration(), right.get_duration());
     case ValueType::kString:
+      thread_comparison_work += static_cast<std::int64_t>(
+          std::min(left.get_byte_size(), right.get_byte_size()) / kComparedBytesPerUnit);
       return left.get_string().compare(right.get_string());
     case ValueType::kBool:
       return compare_totally(left.get_bool(), right.get_bool());

@@ -12,6 +12,10 @@
 
 namespace epochgraph {
 
+// The work of this thread's comparisons of lists, maps and long strings. It only increases, and is
+// no part of `thread_charged_work`; see ExecutionContext::charge_comparisons.
+constinit inline thread_local std::int64_t thread_comparison_work = 0;
+
 // The `=` operator. nullopt is Cypher's null.
 std::optional<bool> test_equality(const Value& left, const Value& right);
 

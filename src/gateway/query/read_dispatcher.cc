@@ -19,6 +19,8 @@ constexpr int kUnbudgetedDelayFactor = 8;
 // A server that runs a long read is pinged, and given up on after this much silence.
 constexpr Duration kPingInterval = 25ms;
 constexpr Duration kLongReadSilenceLimit = 200ms;
+// A query's read is not sent again after this many replicas have disconnected while they had it.
+constexpr int kMaxDisconnectionCount = 2;
 constexpr std::size_t kMaxRetainedPayloadBytes = 4096;
 // A server for which this much is queued gets no further reads.
 constexpr std::size_t kMaxQueuedBytes = std::size_t{64} << 20;
@@ -147,7 +149,10 @@ bool ReadDispatcher::send_attempt(std::uint64_t read_id, Read& read, MonotonicTi
   if (!server) return false;
   Attempt* attempt = find_attempt(read.attempts, *server);
   if (attempt == nullptr) attempt = &read.attempts.emplace_back();
-  *attempt = {*server, AttemptState::kSent, now, MonotonicTime::max()};
+  *attempt = {.server = *server,
+              .send_time = now,
+              .retry_time = MonotonicTime::max(),
+              .was_deferred = attempt->was_deferred};
   std::optional<ReadForwarding> forwarding;
   if (++read.send_count == 1 && read.parameters.priority == ReadPriority::kInteractive &&
       read.parameters.epoch <= closed_epoch_) {
@@ -269,6 +274,7 @@ void ReadDispatcher::handle_deferral(ServerId sender, std::uint64_t read_id) {
   Read* read = reads_.find_object(read_id);
   if (Attempt* attempt = read == nullptr ? nullptr : find_attempt(read->attempts, sender)) {
     attempt->state = AttemptState::kDeferred;
+    attempt->was_deferred = true;
     attempt->retry_time = MonotonicTime::max();
     read->is_stalled = false;
   } else {
@@ -290,10 +296,16 @@ void ReadDispatcher::handle_hold(ServerId sender, std::uint64_t read_id) {
 void ReadDispatcher::handle_connection_loss(ServerId peer) {
   const MonotonicTime now = context_.loop.get_time();
   selector_.avoid_server(peer, now);
+  const bool was_alive =
+      servers_[peer].activity_time > std::exchange(servers_[peer].disconnection_time, now);
   // check_read may start reads, which appends to watched_ids_.
   for (std::size_t index = 0, count = watched_ids_.size(); index < count; ++index) {
     Read* read = reads_.find_object(watched_ids_[index]);
     if (Attempt* attempt = read == nullptr ? nullptr : find_attempt(read->attempts, peer)) {
+      // Without a watch_time, the request was sent in the last millisecond, to a broken connection.
+      if (was_alive && attempt->state != AttemptState::kRefused && attempt->watch_time) {
+        ++read->disconnection_count;
+      }
       attempt->state = AttemptState::kRefused;
       attempt->retry_time = now + std::min(kRetryDelayStep * read->send_count, kMaxRetryDelay);
       check_read(watched_ids_[index], *read, now);
@@ -336,6 +348,14 @@ void ReadDispatcher::check_read(std::uint64_t read_id, Read& read, MonotonicTime
   if (is_answer_expected || now >= read.parameters.deadline) return;
   if (const Status status = check_partition(read.parameters, now); !status) {
     return fail_read(read_id, read, status.get_error());
+  }
+  if (read.disconnection_count >= kMaxDisconnectionCount &&
+      read.parameters.kind == ReadKind::kQuery) {
+    return fail_read(read_id, read,
+                     make_error(ErrorCode::kUnavailable,
+                                "{} replicas of partition {} disconnected while they ran the "
+                                "query, so it is not passed on to another",
+                                read.disconnection_count, read.parameters.partition));
   }
   const bool has_untried_replica =
       read.attempts.size() < selector_.get_replica_count(read.parameters.partition);
@@ -424,13 +444,13 @@ std::optional<PartitionId> ReadDispatcher::find_stalled_partition(std::uint64_t 
 
 void ReadDispatcher::release_read(std::uint64_t read_id, Read& read) {
   for (const Attempt& attempt : read.attempts) {
-    if (attempt.state == AttemptState::kDeferred) {
+    if (attempt.was_deferred) {
       context_.messenger.send_message(attempt.server, ReadCancel{read_id});
     }
   }
   read.attempts.clear();
   read.tree = {};
-  read.send_count = 0;
+  read.send_count = read.disconnection_count = 0;
   read.is_stalled = false;
   if (read.payload.capacity() > kMaxRetainedPayloadBytes) std::string().swap(read.payload);
   reads_.release_slot(read_id);

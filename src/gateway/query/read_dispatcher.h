@@ -88,13 +88,15 @@ class ReadDispatcher {
     // The first check after `send_time`. Until then the request may be in the output buffer.
     std::optional<MonotonicTime> watch_time;
     bool is_declined = false;
-    bool is_expired = false;  // The server has answered kExpired.
+    bool was_deferred = false;  // The replica may still run it, whatever the state.
+    bool is_expired = false;    // The server has answered kExpired.
   };
   struct Read {
     ReadParameters parameters;
     std::string payload;
     absl::InlinedVector<Attempt, 3> attempts;  // At most one per server.
     int send_count = 0;
+    int disconnection_count = 0;  // Of live replicas, while they had the read.
     bool is_stalled = false;
     ReplyTree tree;
     std::optional<MonotonicTime> tree_watch_time;  // The first check after its last reply.
@@ -103,6 +105,7 @@ class ReadDispatcher {
     MonotonicTime activity_time;
     MonotonicTime ping_time;
     MonotonicTime avoidance_time;
+    MonotonicTime disconnection_time;
   };
 
   void apply_view();

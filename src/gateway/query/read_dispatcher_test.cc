@@ -93,6 +93,21 @@ TEST_F(ReadDispatcherTest, DeclinedReadFailsOnlyIfEveryReplicaDeclines) {
   EXPECT_THAT(failures, testing::ElementsAre(ErrorCode::kUnavailable));
 }
 
+TEST_F(ReadDispatcherTest, DoesNotPassOnAReadAfterWhichTwoReplicasHaveEnded) {
+  for (const ServerId id : kReplicas) cluster.replicas[id] = {.delay = 1s, .defers_reads = true};
+  run_reads(1, 20ms);
+  for (std::size_t index = 0; index < 2; ++index) {
+    ASSERT_EQ(get_read_count(index), 1);
+    cluster.simulator.get_server(kReplicas[index]).kill_process();
+    cluster.run_for(20ms);
+  }
+  EXPECT_THAT(failures, testing::ElementsAre(ErrorCode::kUnavailable));
+  EXPECT_EQ(get_read_count(2), 0);
+
+  run_reads(3, 2s);
+  EXPECT_EQ(reply_count, 3);
+}
+
 TEST_F(ReadDispatcherTest, AvoidsASlowReplica) {
   cluster.replicas[kReplicas[0]].delay = 30ms;
   run_reads(1000);

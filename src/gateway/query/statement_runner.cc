@@ -1,5 +1,6 @@
 #include "gateway/query/statement_runner.h"
 
+#include "base/query_isolation.h"
 #include "gateway/deadline.h"
 #include "query/plan/plan.h"
 
@@ -138,11 +139,15 @@ void StatementRunner::move_to_worker(std::uint64_t id, Run& run) {
   // The next slice, once the statement has a low-priority slot, fails in the same way.
   if (run.phase != Phase::kLowRunning) return demote_run(id, run);
   ++metrics_.worker_query_count;
-  run.worker = std::make_unique<WorkerExecution>(
-      loop_, settings_.query, run.task.plan, run.task.parameters, run.task.snapshot,
-      [this, id](QueryExecution& execution, ExecutionState state, const QueryPlanPtr& plan) {
-        handle_slice_end(id, get_run(id), execution, state, plan, loop_.get_time());
-      });
+  const Status status = run_isolated([&] {
+    require_memory_for_value(run.task.parameters.get_byte_size());
+    run.worker = std::make_unique<WorkerExecution>(
+        loop_, settings_.query, run.task.plan, run.task.parameters, run.task.snapshot,
+        [this, id](QueryExecution& execution, ExecutionState state, const QueryPlanPtr& plan) {
+          handle_slice_end(id, get_run(id), execution, state, plan, loop_.get_time());
+        });
+  });
+  if (!status) finish_run(id, run, status.get_error());
 }
 
 bool StatementRunner::handle_slice_end(std::uint64_t id, Run& run, QueryExecution& execution,

@@ -1,11 +1,13 @@
 #include "gateway/query/worker_execution.h"
 
+#include <atomic>
 #include <limits>
 #include <optional>
 #include <string>
 #include <vector>
 
 #include "base/codec.h"
+#include "base/query_isolation.h"
 #include "query/planner/planner.h"
 
 namespace epochgraph {
@@ -57,10 +59,14 @@ class WorkerExecution::State : public std::enable_shared_from_this<State> {
   // On a worker.
   void run_slice(const std::vector<StoredReply>& replies) {
     if (!execution_) {
-      // Both were valid on the event loop, where only the text is subject to the settings' limits.
-      const Value parameters = *decode_from_string<Value>(std::exchange(encoded_parameters_, {}));
-      plan_ = *compile_plan(text_, catalog_, settings_);
-      execution_.emplace(settings_).start(plan_, parameters, snapshot_);
+      execution_.emplace(settings_).set_cancellation_flag(is_cancelled_);
+      execution_->fail_on_error(run_isolated([&] {
+        // Both were valid on the event loop, where only the text is subject to the settings'
+        // limits.
+        const Value parameters = *decode_from_string<Value>(std::exchange(encoded_parameters_, {}));
+        plan_ = get_or_throw(compile_plan(text_, catalog_, settings_));
+        execution_->start(plan_, parameters, snapshot_);
+      }));
     }
     for (const StoredReply& reply : replies) execution_->add_reply(reply.request_id, reply.bytes);
     state_ = execution_->run(kSliceBudget);
@@ -96,7 +102,8 @@ class WorkerExecution::State : public std::enable_shared_from_this<State> {
   SliceHandler handler_;
   std::vector<StoredReply> replies_;
   bool is_busy_ = false;  // From the start of a slice to the end of its handler.
-  bool is_cancelled_ = false;
+
+  std::atomic<bool> is_cancelled_ = false;  // A worker reads it during a long evaluation.
 
   // A worker owns these during a slice.
   const QuerySettings settings_;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/query_isolation.h"
 #include "cypher/binder/binder.h"
 #include "query/coordinator/subplan_run.h"
 #include "query/plan/explain.h"
@@ -24,6 +25,14 @@ class QueryExecution::Implementation {
  public:
   Implementation(const QuerySettings& settings, ExecutionThread thread)
       : context_(settings), thread_(thread) {}
+
+  // An object without a query, which has failed with `error`.
+  std::unique_ptr<Implementation> create_replacement(const Error& error) const {
+    auto replacement = std::make_unique<Implementation>(context_.settings, thread_);
+    replacement->error_ = error;
+    return replacement;
+  }
+  void set_cancellation_flag(const std::atomic<bool>& flag) { context_.is_cancelled = &flag; }
 
   void start(QueryPlanPtr plan, const Value& parameters, const QuerySnapshot& snapshot) {
     clear();
@@ -219,18 +228,22 @@ void QueryExecution::start(QueryPlanPtr plan, const Value& parameters,
   prefetch_object(*implementation_);
   inbox_.clear();
   awaited_count_ = 0;
-  implementation_->start(std::move(plan), parameters, snapshot);
+  fail_on_error(
+      run_isolated([&] { implementation_->start(std::move(plan), parameters, snapshot); }));
   is_expensive_ = implementation_->is_expensive();
 }
 ExecutionState QueryExecution::run(WorkBudget work_budget) {
   prefetch_object(*implementation_);
-  for (StoredReply& reply : inbox_) {
-    __builtin_prefetch(reply.bytes.data());
-    implementation_->store_reply(reply.request_id, std::move(reply.bytes));
-  }
-  inbox_.clear();
-  inbox_bytes_ = 0;
-  const ExecutionState state = implementation_->run(work_budget);
+  ExecutionState state = ExecutionState::kFailed;
+  fail_on_error(run_isolated([&] {
+    for (StoredReply& reply : inbox_) {
+      __builtin_prefetch(reply.bytes.data());
+      implementation_->store_reply(reply.request_id, std::move(reply.bytes));
+    }
+    inbox_.clear();
+    inbox_bytes_ = 0;
+    state = implementation_->run(work_budget);
+  }));
   is_expensive_ = implementation_->is_expensive();
   const RequestTable& requests = implementation_->get_requests();
   may_stop_early_ = requests.early_stop_count > 0;
@@ -242,7 +255,12 @@ std::span<SubRequest> QueryExecution::get_new_requests() {
   return implementation_->get_new_requests();
 }
 bool QueryExecution::add_reply(std::uint32_t request_id, std::string_view bytes) {
-  inbox_.push_back({request_id, std::string(bytes)});
+  const Status status = run_isolated([&] {
+    require_memory_for_value(bytes.size());
+    inbox_.push_back({request_id, std::string(bytes)});
+  });
+  fail_on_error(status);
+  if (!status) return true;
   inbox_bytes_ += bytes.size();
   return inbox_.size() >= awaited_count_ || inbox_bytes_ >= kMaxInboxBytes ||
          (may_stop_early_ ? has_reply_content(bytes)
@@ -250,7 +268,15 @@ bool QueryExecution::add_reply(std::uint32_t request_id, std::string_view bytes)
 }
 void QueryExecution::clear() {
   inbox_.clear();
-  implementation_->clear();
+  fail_on_error(run_isolated([&] { implementation_->clear(); }));
+}
+void QueryExecution::fail_on_error(const Status& status) {
+  if (status) return;
+  inbox_.clear();
+  implementation_ = implementation_->create_replacement(status.get_error());
+}
+void QueryExecution::set_cancellation_flag(const std::atomic<bool>& flag) {
+  implementation_->set_cancellation_flag(flag);
 }
 bool QueryExecution::free_garbage(WorkBudget work_budget) {
   return implementation_->free_garbage(work_budget);

@@ -13,6 +13,7 @@
 
 #include <absl/container/inlined_vector.h>
 
+#include <atomic>
 #include <cstdint>
 #include <memory>
 #include <span>
@@ -90,6 +91,10 @@ class QueryExecution {
   // false if the caller should skip run(): small replies are processed together, once their round
   // is complete, because the query's state has left the CPU cache by the time that each arrives.
   bool add_reply(std::uint32_t request_id, std::string_view bytes);
+  // Unless `status` is ok, discards the query's state. The next run() then reports that error.
+  void fail_on_error(const Status& status);
+  // Once another thread sets `flag`, a long evaluation ends early. It outlives this object.
+  void set_cancellation_flag(const std::atomic<bool>& flag);
   // Releases the query's plan, rows and large buffers.
   void clear();
   // After clear(), a query that held millions of rows has yet to free them. This frees some, and

@@ -8,6 +8,11 @@ namespace {
 // Most records have a node or a few numbers.
 constexpr std::size_t kTypicalRecordBytes = 14;
 
+// What a child run takes besides its object and its frame, for a few operators.
+constexpr std::size_t kChildBufferBytes = 4096;
+// A pooled run keeps its children only for this many subplans.
+constexpr std::size_t kMaxRetainedMemoCount = 16;
+
 void release_sink(std::unique_ptr<Sink>& sink) {
   if (sink) std::exchange(sink, nullptr)->clear();
 }
@@ -32,6 +37,8 @@ void SubplanRun::clear() {
     memo.is_running = false;
   }
   used_memos_.clear();
+  if (memos_.size() > kMaxRetainedMemoCount) memos_ = std::vector<SubqueryMemo>();
+  child_memory_.release_all();
   running_child_count_ = 0;
   current_reply_ = nullptr;
   reply_sink_ = nullptr;
@@ -43,7 +50,7 @@ void SubplanRun::clear() {
   release_sink(owned_sink_);
   release_sink(next_sink_);
   output_.clear();
-  frame_.clear();
+  reset_buffer(frame_);
   reset_buffer(encoded_arguments_);
 }
 
@@ -329,6 +336,7 @@ std::optional<Value> SubplanRun::resolve_subquery(std::uint32_t subplan) {
     if (!memo.child) memo.child = std::make_unique<SubplanRun>(context_, requests_);
     memo.results.reset(1);
     used_memos_.push_back(subplan);
+    child_memory_.add_bytes(sizeof(SubplanRun) + frame_.size() * sizeof(Value) + kChildBufferBytes);
   }
   encoded_arguments_.clear();
   ByteWriter writer(encoded_arguments_);

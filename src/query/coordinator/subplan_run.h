@@ -95,6 +95,7 @@ class SubplanRun final : private PipelineHost {
 
   std::vector<SubqueryMemo> memos_;        // By subplan.
   std::vector<std::uint32_t> used_memos_;  // The subplans that rows have asked for.
+  MemoryAccount child_memory_{context_};   // Of the children of `used_memos_`.
   std::size_t running_child_count_ = 0;
   std::string encoded_arguments_;
 };

@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <cmath>
 
+#include "cypher/functions/regex.h"
 #include "query/execution/graph_values.h"
 
 namespace epochgraph {
@@ -259,12 +260,18 @@ Value Evaluator::evaluate_binary(const PlanExpression& expression) {
     if (truth) return Value::make_bool(*truth);
   }
   count_steps((left.get_byte_size() + right.get_byte_size()) / kBytesPerStep);
-  if (expression.binary_operator == BinaryOperator::kMatchesRegex) {
-    // RE2's worst case is the product of the two lengths.
-    context_.functions.check_loop_time(left.get_byte_size() * right.get_byte_size() /
-                                       kBytesPerStep);
+  if (expression.binary_operator == BinaryOperator::kMatchesRegex) charge_regex(left, right);
+  if (expression.binary_operator == BinaryOperator::kAdd) {
+    require_memory_for_value(left.get_byte_size() + right.get_byte_size());
   }
   return apply_operator(expression.binary_operator, left, right);
+}
+
+void Evaluator::charge_regex(const Value& text, const Value& pattern) {
+  if (!text.is_string() || !pattern.is_string()) return;
+  prepare_regex_match(text.get_string(), pattern.get_string(),
+                      context_.functions.can_move_to_worker,
+                      [&](WorkBudget cost) { context_.charge_indivisible_work(cost); });
 }
 
 Value Evaluator::evaluate_connective(const PlanExpression& expression, bool deciding_truth) {
@@ -290,7 +297,10 @@ Value Evaluator::evaluate_case(const PlanExpression& expression) {
     if (expression.function != nullptr) {
       check_comparable_operands(BinaryOperator::kEqual, subject, tested);
     }
-    if ((has_subject ? test_equality(subject, tested) : convert_to_truth(tested)) == true) {
+    const std::optional<bool> truth =
+        has_subject ? context_.charge_comparisons([&] { return test_equality(subject, tested); })
+                    : convert_to_truth(tested);
+    if (truth == true) {
       return evaluate(operands[index + 1]);
     }
   }
@@ -316,7 +326,11 @@ Value Evaluator::evaluate_function(const PlanExpression& expression) {
   const std::size_t max_step_count =
       std::min<std::size_t>(context_.settings.max_expression_steps, SIZE_MAX / kBytesPerStep);
   context_.functions.max_range_bytes = max_step_count * kBytesPerStep;
-  Value result = call_function(*expression.function, arguments, context_.functions);
+  if (expression.function->is_variadic && is_checked_regex_match(expression)) {
+    charge_regex(arguments[0], arguments[2]);
+  }
+  Value result = context_.charge_comparisons(
+      [&] { return call_function(*expression.function, arguments, context_.functions); });
   count_steps(1 + result.get_byte_size() / kBytesPerStep);
   return result;
 }

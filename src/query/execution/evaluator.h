@@ -80,6 +80,8 @@ class Evaluator {
   // As borrow_value, for a list of which every element is hashed.
   const Value& read_list_operand(const PlanExpression& expression, Value& storage);
   Value evaluate_binary(const PlanExpression& expression);
+  // Call before `text =~ pattern`.
+  void charge_regex(const Value& text, const Value& pattern);
   Value evaluate_connective(const PlanExpression& expression, bool deciding_truth);
   Value evaluate_case(const PlanExpression& expression);
   Value evaluate_function(const PlanExpression& expression);

@@ -4,6 +4,7 @@
 #include <absl/functional/any_invocable.h>
 
 #include <algorithm>
+#include <atomic>
 #include <cstdint>
 #include <limits>
 #include <utility>
@@ -11,8 +12,10 @@
 
 #include "base/check.h"
 #include "base/hash.h"
+#include "base/query_isolation.h"
 #include "base/work_budget.h"
 #include "cypher/functions/functions.h"
+#include "cypher/value/comparison.h"
 #include "graph/scan.h"
 #include "query/plan/plan.h"
 #include "query/query_settings.h"
@@ -29,6 +32,9 @@ inline constexpr WorkBudget kCacheMissCost = 10;
 // A pooled object keeps buffers up to this size between queries.
 inline constexpr std::size_t kMaxRetainedBytes = 16 << 10;
 
+// A query up to this size runs however little memory the process has left.
+inline constexpr std::size_t kMemoryGrantBytes = 256 << 10;
+
 struct ExecutionContext {
   explicit ExecutionContext(const QuerySettings& query_settings) : settings(query_settings) {}
 
@@ -39,7 +45,9 @@ struct ExecutionContext {
   WorkBudget budget = 0;                  // Of the current slice.
   // The steps that expressions may still take in this slice, in which they cannot pause.
   WorkBudget step_allowance = std::numeric_limits<WorkBudget>::max();
-  std::size_t used_bytes = 0;  // The sum of all MemoryAccounts.
+  std::size_t used_bytes = 0;                       // The sum of all MemoryAccounts.
+  std::size_t granted_bytes = kMemoryGrantBytes;    // What require_spare_memory has accepted.
+  const std::atomic<bool>* is_cancelled = nullptr;  // Set on a worker thread.
   std::uint64_t edge_count = 0;
   std::uint64_t node_count = 0;
   // The first list that was read since a scan visited a node, also by a subquery.
@@ -60,6 +68,27 @@ struct ExecutionContext {
     return budget > 0;
   }
   void charge_bytes(std::size_t byte_count) { charge_work(compute_byte_cost(byte_count)); }
+  // For work that cannot pause, and that does not count toward max_expression_steps. Throws
+  // LongEvaluation where that applies, and kCancelled on the worker of a cancelled query.
+  void charge_indivisible_work(WorkBudget cost) {
+    if (functions.can_move_to_worker) {
+      if (cost > step_allowance) throw LongEvaluation();
+      step_allowance -= cost;
+    } else if (is_cancelled != nullptr && is_cancelled->load(std::memory_order_relaxed)) {
+      throw_error(ErrorCode::kCancelled, "the query was cancelled");
+    }
+    charge_work(cost);
+  }
+  // Returns the result of `compare`, and charges the list elements and bytes that it compared.
+  template <typename Function>
+  auto charge_comparisons(Function compare) {
+    const WorkBudget initial_work = thread_comparison_work;
+    auto result = compare();
+    if (thread_comparison_work != initial_work) {
+      charge_indivisible_work(thread_comparison_work - initial_work);
+    }
+    return result;
+  }
   // For work that is already part of `thread_charged_work`.
   void deduct_recorded_work(WorkBudget cost) { budget -= cost; }
 
@@ -91,6 +120,7 @@ struct ExecutionContext {
   void end_execution() {
     GRAPH_CHECK(used_bytes == 0, "{} bytes are accounted after all rows were released", used_bytes);
     shared_values.clear();
+    granted_bytes = kMemoryGrantBytes;
   }
 
   void begin_slice(WorkBudget slice_budget) {
@@ -102,13 +132,20 @@ struct ExecutionContext {
   WorkBudget get_max_row_steps() const {
     return 2 * std::min(settings.max_expression_steps, std::int64_t{1} << 60);
   }
-  // Throws kLimitExceeded if `extra_bytes` do not fit in settings.max_memory_bytes.
-  void check_memory(std::size_t extra_bytes = 0) const {
+  // Throws kLimitExceeded if `extra_bytes` do not fit in settings.max_memory_bytes, and kThrottled
+  // if they do not fit in the process's memory.
+  void check_memory(std::size_t extra_bytes = 0) {
     if (used_bytes + extra_bytes > static_cast<std::size_t>(settings.max_memory_bytes))
         [[unlikely]] {
       throw_error(ErrorCode::kLimitExceeded,
                   "the query needs more than max_memory_bytes ({}) of memory",
                   settings.max_memory_bytes);
+    }
+    if (used_bytes + extra_bytes > granted_bytes) [[unlikely]] {
+      const std::size_t byte_count = used_bytes + extra_bytes + kMemoryGrantBytes;
+      // A hash table or the result may be reallocated in one step.
+      require_spare_memory(byte_count - granted_bytes, byte_count / 2);
+      granted_bytes = byte_count;
     }
   }
 };

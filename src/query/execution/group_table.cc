@@ -25,10 +25,12 @@ std::pair<std::uint32_t, bool> KeyedRows::find_or_add(const Frame& frame,
     }
     result = index_.find_or_add(hash, [&](std::uint32_t index) {
       const std::span<const Value> row = rows_.get_row(index);
-      for (std::size_t column = 0; column < key_count; ++column) {
-        if (!are_equivalent(row[column], frame[slots[column]])) return false;
-      }
-      return true;
+      return memory_.get_context().charge_comparisons([&] {
+        for (std::size_t column = 0; column < key_count; ++column) {
+          if (!are_equivalent(row[column], frame[slots[column]])) return false;
+        }
+        return true;
+      });
     });
   }
   if (result.second) {
@@ -145,7 +147,8 @@ void GroupTable::count_distinct_value(std::size_t group, std::size_t column, con
   const auto state = static_cast<std::int64_t>(group * states_.get_width() + column);
   const auto is_equal = [&](std::uint32_t entry) {
     const std::span<const Value> row = rows.get_row(entry);
-    return row[0].get_int() == state && are_equivalent(row[1], value);
+    return row[0].get_int() == state &&
+           context_.charge_comparisons([&] { return are_equivalent(row[1], value); });
   };
   const std::uint64_t hash = hash_value(value) + state * kGoldenRatioBits;
   if (!counted_values_->index.find_or_add(hash, is_equal).second) return;
@@ -157,8 +160,10 @@ void GroupTable::count_distinct_value(std::size_t group, std::size_t column, con
 template <typename Update>
 void GroupTable::update_state(AggregateState& state, Update update) {
   const std::size_t previous_size = state.get_byte_size();
-  update();
-  const std::size_t size = state.get_byte_size();
+  const std::size_t size = context_.charge_comparisons([&] {
+    update();
+    return state.get_byte_size();
+  });
   if (size <= previous_size) return;
   memory_.add_bytes(size - previous_size);
   // The result of collect() or of a percentile is computed in one step.

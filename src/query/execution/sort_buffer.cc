@@ -60,7 +60,8 @@ int SortBuffer::compare_rows(GetValue get_left_value, std::uint32_t right) const
     const int order = left_value.is_int() && right_value.is_int()
                           ? (left_value.get_int() > right_value.get_int()) -
                                 (left_value.get_int() < right_value.get_int())
-                          : compare_for_ordering(left_value, right_value);
+                          : context_.charge_comparisons(
+                                [&] { return compare_for_ordering(left_value, right_value); });
     if (order != 0) return (order < 0) != is_descending_[column] ? -1 : 1;
   }
   return 0;

@@ -127,7 +127,7 @@ std::optional<std::uint32_t> find_grouped_scan(const Stage& stage) {
 }  // namespace
 
 bool is_independent(const PlanExpression& expression, const std::set<Slot>& excluded) {
-  return expression.opcode < Opcode::kLoadNode && !has_iteration(expression) &&
+  return expression.opcode < Opcode::kLoadNode && !may_run_long(expression) &&
          !excluded.contains(expression.slot) &&
          (expression.function == nullptr || !expression.function->is_volatile) &&
          std::ranges::all_of(

@@ -125,17 +125,13 @@ PlanExpression make_function_call(std::string_view name, Arguments... arguments)
   return expression;
 }
 
-// Only a filter, an assignment or UNWIND can pass a long iteration from a storage server to the
-// coordinator, so planners put such an expression nowhere else.
-inline bool has_iteration(const PlanExpression& expression) {
-  if (expression.opcode >= Opcode::kListComprehension && expression.opcode <= Opcode::kReduce) {
-    return true;
-  }
-  for (const PlanExpression& operand : expression.operands) {
-    if (has_iteration(operand)) return true;
-  }
-  return false;
-}
+// True for a `=~` that the binder has turned into a call of kComparisonChainFunction.
+bool is_checked_regex_match(const PlanExpression& expression);
+
+// True if the work of `expression` is not bounded by the size of its inputs. Only a filter, an
+// assignment or UNWIND can pass a long evaluation from a storage server to the coordinator, so
+// planners put such an expression nowhere else.
+bool may_run_long(const PlanExpression& expression);
 
 inline bool may_suspend(const PlanExpression& expression) {
   if (expression.opcode >= Opcode::kLoadNode) return true;

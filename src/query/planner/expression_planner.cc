@@ -50,9 +50,10 @@ PlanExpression fold_literals(PlanBuilder& builder, PlanExpression expression) {
                 expression.function->result_type.is_subset_of(kFoldedResults)
           : expression.opcode >= Opcode::kList && expression.opcode <= Opcode::kBinary;
   if (!is_foldable || !builder.is_enabled(PlannerRule::kConstantFolding) ||
-      !std::ranges::all_of(expression.operands, [](const PlanExpression& operand) {
-        return operand.opcode == Opcode::kLiteral;
-      })) {
+      !std::ranges::all_of(
+          expression.operands,
+          [](const PlanExpression& operand) { return operand.opcode == Opcode::kLiteral; }) ||
+      may_run_long(expression)) {
     return expression;
   }
   struct NoSubqueries : SubqueryResolver {

@@ -177,6 +177,11 @@ PlanExpression PlanBuilder::make_immediate(PlanExpression expression) {
   return make_slot_reference(store_in_slot(std::move(expression)));
 }
 
+PlanExpression PlanBuilder::make_scan_bound(PlanExpression expression) {
+  if (!may_run_long(expression)) return make_immediate(std::move(expression));
+  return make_slot_reference(store_in_slot(std::move(expression)));
+}
+
 PlanExpression PlanBuilder::make_repeatable(PlanExpression expression) {
   const Slot seed = store_in_slot(make_function_call("rand"));
   return make_operation(Opcode::kSeeded, make_slot_reference(seed), std::move(expression));

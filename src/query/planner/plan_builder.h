@@ -112,6 +112,8 @@ class PlanBuilder {
   Slot store_in_slot(PlanExpression expression);
   // Returns an equivalent expression that cannot suspend its row.
   PlanExpression make_immediate(PlanExpression expression);
+  // As make_immediate, and the result cannot run long either.
+  PlanExpression make_scan_bound(PlanExpression expression);
   // Returns an equivalent expression whose random values are the same if its row is suspended.
   PlanExpression make_repeatable(PlanExpression expression);
   void add_unwind(UnwindOperator unwind);

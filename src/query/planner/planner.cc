@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <map>
 
+#include "base/query_isolation.h"
 #include "cypher/binder/binder.h"
 #include "query/optimizer/liveness.h"
 #include "query/optimizer/pattern_narrowing.h"
@@ -55,8 +56,8 @@ std::size_t estimate_byte_size(const QueryPlan& plan) {
 Result<QueryPlanPtr> compile_plan(std::string_view query_text, const CatalogPtr& catalog,
                                   const QuerySettings& settings) {
   const ValueLimitScope limit_scope(settings.get_value_limits());
-  return catch_error([&]() -> QueryPlanPtr {
-    auto plan = std::make_shared<QueryPlan>();
+  const auto plan = std::make_shared<QueryPlan>();
+  RETURN_IF_ERROR(run_isolated([&] {
     plan->query =
         get_or_throw(bind_query(query_text, catalog->schema, settings.get_syntax_limits()));
     plan->text = query_text;
@@ -73,8 +74,8 @@ Result<QueryPlanPtr> compile_plan(std::string_view query_text, const CatalogPtr&
     push_down_sinks(*plan, settings.disabled_rules);
     plan->plan_hash = compute_plan_hash(*plan);
     plan->byte_size = estimate_byte_size(*plan);
-    return plan;
-  });
+  }));
+  return QueryPlanPtr(plan);
 }
 
 }  // namespace epochgraph

@@ -119,8 +119,9 @@ void add_scan(PlanBuilder& builder, const MatchProgress& progress, const Start& 
         {start.comparison.name, BinaryOperator::kEqual, make_slot_reference(element)});
   }
   if (start.kind == StartKind::kIndexPrefix) {
-    scan.ranges.push_back({start.comparison.name, BinaryOperator::kStartsWith,
-                           compile_expression(builder, *start.comparison.bound)});
+    scan.ranges.push_back(
+        {start.comparison.name, BinaryOperator::kStartsWith,
+         builder.make_scan_bound(compile_expression(builder, *start.comparison.bound))});
   }
   for (const auto& [predicate, comparison] : progress.list_comparisons(variable)) {
     const bool is_used =
@@ -128,8 +129,9 @@ void add_scan(PlanBuilder& builder, const MatchProgress& progress, const Start& 
             ? comparison.name == start.comparison.name
             : start.kind == StartKind::kIndexEquality && predicate == start.predicate;
     if (!is_used) continue;
-    scan.ranges.push_back({comparison.name, comparison.comparison,
-                           builder.make_immediate(compile_expression(builder, *comparison.bound))});
+    scan.ranges.push_back(
+        {comparison.name, comparison.comparison,
+         builder.make_scan_bound(compile_expression(builder, *comparison.bound))});
   }
   scan.has_single_input = builder.get_state().is_single_row;
   builder.add_remote_operator(std::move(scan));

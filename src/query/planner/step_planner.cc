@@ -48,11 +48,8 @@ bool StepPlanner::try_add_range(const ElementPredicate& entry) {
       !builder_.is_enabled(PlannerRule::kEdgeRangePushdown)) {
     return false;
   }
-  PlanExpression bound = compile_expression(builder_, *test->bound);
   expand_.ranges.push_back({test->name, test->comparison,
-                            has_iteration(bound)
-                                ? make_slot_reference(builder_.store_in_slot(std::move(bound)))
-                                : builder_.make_immediate(std::move(bound))});
+                            builder_.make_scan_bound(compile_expression(builder_, *test->bound))});
   return true;
 }
 

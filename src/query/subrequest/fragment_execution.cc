@@ -1,6 +1,7 @@
 #include "query/subrequest/fragment_execution.h"
 
 #include "base/codec.h"
+#include "base/query_isolation.h"
 #include "model/value_limits.h"
 #include "query/execution/group_table.h"
 #include "query/execution/pipeline.h"
@@ -46,19 +47,18 @@ Error make_compilation_decline(const Error& cause) {
 class FragmentExecution::Implementation final : public PipelineHost {
  public:
   Implementation(const QuerySettings& settings, PlanCache& plan_cache, PartitionProvider& provider)
-      : plan_cache_(plan_cache), partitions_(provider), context_(settings) {
+      : plan_cache_(plan_cache), provider_(provider), partitions_(provider), context_(settings) {
     context_.partitions = &partitions_;
   }
 
+  std::unique_ptr<Implementation> create_replacement() const {
+    return std::make_unique<Implementation>(context_.settings, plan_cache_, provider_);
+  }
+
+  // Requires clear().
   void start(std::string_view request, const FragmentTarget& target, const CatalogPtr& catalog) {
-    clear();
     const ValueLimitScope limit_scope(context_.settings.get_value_limits());
-    try {
-      const ReadLatchScope latch_scope;
-      load_request(request, target, catalog);
-    } catch (const ErrorException& exception) {
-      fail_request(exception.get_error());
-    }
+    run_guarded([&] { load_request(request, target, catalog); });
   }
 
   void begin_run(WorkBudget work_budget, bool shares_prefetching) {
@@ -72,12 +72,7 @@ class FragmentExecution::Implementation final : public PipelineHost {
     while (!is_done_ && remaining_budget_ > 0) {
       const WorkBudget step_budget = std::min(remaining_budget_, kPageCheckInterval);
       context_.begin_slice(step_budget);
-      try {
-        const ReadLatchScope latch_scope;
-        run_step();
-      } catch (const ErrorException& exception) {
-        fail_request(exception.get_error());
-      }
+      run_guarded([&] { run_step(); });
       remaining_budget_ -= step_budget - context_.budget;
       if (!is_done_ && pipeline_.is_stalled()) return true;
     }
@@ -109,12 +104,29 @@ class FragmentExecution::Implementation final : public PipelineHost {
   }
 
   bool is_done() const { return is_done_; }
+  // False after an exception that may have left the state inconsistent.
+  bool is_reusable() const { return is_reusable_; }
   WorkBudget get_slice_work() const { return slice_budget_ - remaining_budget_; }
   const Error* find_decline_reason() const { return decline_reason_.get(); }
   std::string_view get_reply() const { return reply_; }
 
  private:
   enum class Phase : std::uint8_t { kLoading, kRunning, kSelectingGroups, kEncoding };
+
+  template <typename Step>
+  void run_guarded(Step step) {
+    const Status status = run_isolated([&] {
+      try {
+        const ReadLatchScope latch_scope;
+        step();
+      } catch (const ErrorException& exception) {
+        fail_request(exception.get_error());
+      }
+    });
+    if (status) return;
+    is_reusable_ = false;
+    fail_request(status.get_error());
+  }
 
   void load_request(std::string_view request, const FragmentTarget& target,
                     const CatalogPtr& catalog) {
@@ -346,6 +358,7 @@ class FragmentExecution::Implementation final : public PipelineHost {
   }
 
   PlanCache& plan_cache_;
+  PartitionProvider& provider_;
   LocalPartitions partitions_;
   ExecutionContext context_;
   QueryPlanPtr plan_;
@@ -371,6 +384,7 @@ class FragmentExecution::Implementation final : public PipelineHost {
   std::string reply_;
   std::string sink_rows_;  // The end of the reply, if there is no `sink_`.
   bool is_done_ = false;
+  bool is_reusable_ = true;
   std::unique_ptr<Error> decline_reason_;
 };
 
@@ -381,6 +395,7 @@ FragmentExecution::~FragmentExecution() = default;
 
 void FragmentExecution::start(std::string_view request, const FragmentTarget& target,
                               const CatalogPtr& catalog) {
+  clear();
   implementation_->start(request, target, catalog);
 }
 bool FragmentExecution::run(WorkBudget work_budget) {
@@ -420,6 +435,9 @@ const Error* FragmentExecution::find_decline_reason() const {
   return implementation_->find_decline_reason();
 }
 std::string_view FragmentExecution::get_reply() const { return implementation_->get_reply(); }
-void FragmentExecution::clear() { implementation_->clear(); }
+void FragmentExecution::clear() {
+  if (implementation_->is_reusable() && run_isolated([&] { implementation_->clear(); })) return;
+  implementation_ = implementation_->create_replacement();
+}
 
 }  // namespace epochgraph

@@ -235,10 +235,12 @@ bool GraphReader::expand_edges(const ExpandOperator& expand, const Snapshot& sna
     const Value neighbor = evaluator_.evaluate_root(*expand.required_neighbor);
     if (neighbor.is_node()) scan.neighbor = neighbor.get_node_key();
   }
+  bool has_scanned_list = false;
   for (; cursor.index < expand.lists.size(); cursor.restart_at(cursor.index + 1)) {
     const AdjacencyAccess& list = expand.lists[cursor.index];
     if (list.source_label != scan.node.label) continue;
     if (scan.neighbor && scan.neighbor->label != list.key.neighbor_label) continue;
+    if (std::exchange(has_scanned_list, true) && context_.budget <= 0) return false;
     scan.list = list.key;
     if (!prepare_filters(expand, list)) continue;
     scan.edge_id = edge_id_range_;

@@ -9,8 +9,10 @@ namespace {
 
 using Kind = FieldAccess::Kind;
 
-// Counting distinct neighbors cannot pause, so more edges than this become rows instead.
+// Counting distinct neighbors cannot pause, so more matching edges than this, or those of a longer
+// scan, become rows instead.
 constexpr std::size_t kMaxDistinctEdges = 1 << 19;
+constexpr WorkBudget kMaxDistinctScanWork = 400'000;
 // From this degree, it is cheaper to subtract the row's matched edges than to test every edge.
 constexpr std::uint64_t kMinSubtractionDegree = 128;
 constexpr WorkBudget kMaxSubtractionWork = 20'000;
@@ -123,7 +125,8 @@ bool GraphReader::count_list(const ExpandOperator& expand, const AdjacencyAccess
     const std::optional<std::uint64_t> neighbor_count =
         is_at_start && !may_reject
             ? snapshot.count_neighbors(scan, context_.settings.scale_threshold(kMaxDistinctEdges),
-                                       budget)
+                                       budget,
+                                       context_.settings.scale_threshold(kMaxDistinctScanWork))
             : std::nullopt;
     if (!neighbor_count) {
       context_.deduct_recorded_work(initial_budget - budget);

@@ -21,12 +21,11 @@ std::uint64_t get_sufficient_row_count(const Subplan& subplan, const Frame& fram
   return kAllRows;
 }
 
-bool is_ordered_before(const Value& left, const Value& right) {
-  return compare_for_ordering(left, right) < 0;
-}
-
 // A merge sort that pauses whenever the budget is spent.
 ResumableTask sort_values(std::vector<Value>& values, ExecutionContext& context) {
+  const auto is_ordered_before = [&context](const Value& left, const Value& right) {
+    return context.charge_comparisons([&] { return compare_for_ordering(left, right); }) < 0;
+  };
   const std::size_t size = values.size();
   const std::size_t run_length = context.settings.scale_threshold(kSortRunLength);
   for (std::size_t begin = 0; begin < size; begin += run_length) {

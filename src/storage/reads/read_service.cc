@@ -171,6 +171,12 @@ WorkBudget ReadService::start_read(AcceptedRead read, bool joins_batch) {
     replier_.send_refusal(read, status);
     return kRefusalCost;
   };
+  // The gateway repeats a read after a silence. The running execution's reply answers both.
+  if (!read.request.is_branch() &&
+      deferred_reads_.contains(std::pair(read.sender, read.request.request_id))) {
+    send_deferral(read);
+    return kRefusalCost;
+  }
   if (replier_.is_connection_full(read.sender)) return refuse_read(ReadStatus::kOverloaded);
   ReadRequest& request = read.request;
   ReaderPin pin(replicas_, request.epoch);
@@ -306,7 +312,9 @@ void ReadService::queue_execution(ExecutionPtr execution) {
     return finish_execution(std::move(execution), ReadStatus::kOverloaded);
   }
   ++metrics_.background_read_count;
-  send_deferral(execution->get_read());
+  const AcceptedRead& read = execution->get_read();
+  if (!read.request.is_branch()) deferred_reads_.emplace(read.sender, read.request.request_id);
+  send_deferral(read);
   scheduler_.queue_execution(std::move(execution));
 }
 
@@ -322,6 +330,7 @@ void ReadService::handle_cancel(ServerId sender, const ReadCancel& cancel) {
 }
 
 void ReadService::remove_cancelled_reads() {
+  for (const auto& id : cancelled_reads_) deferred_reads_.erase(id);
   const auto is_cancelled = [ids = std::exchange(cancelled_reads_, {})](const AcceptedRead& read) {
     return ids.contains(std::pair(read.sender, read.request.request_id));
   };
@@ -340,6 +349,10 @@ void ReadService::run_periodic_tasks() {
 }
 
 void ReadService::finish_execution(ExecutionPtr execution, ReadStatus status) {
+  if (const AcceptedRead& read = execution->get_read();
+      !deferred_reads_.empty() && !read.request.is_branch()) {
+    deferred_reads_.erase(std::pair(read.sender, read.request.request_id));
+  }
   if (status == ReadStatus::kOk) {
     replier_.send_result(*execution);
   } else {

@@ -88,6 +88,8 @@ class ReadService {
   OwnedTimer hold_timer_;
 
   SliceScheduler scheduler_;
+  // The sender and the id of each read in `scheduler_`, other than the branches of forwarded reads.
+  absl::flat_hash_set<std::pair<ServerId, std::uint64_t>> deferred_reads_;
   OwnedTimer periodic_timer_;
 };
 

@@ -105,6 +105,29 @@ TEST_F(ReadServiceTest, BoundsCancelsAndTimesOutLongReads) {
   EXPECT_EQ(get_metric(kServer, "storage_queued_reads"), 0);
 }
 
+TEST_F(ReadServiceTest, DoesNotStartARunningReadAgain) {
+  start_cluster();
+  run_workload(10, 3000);
+  simulator_.network.conditions = {.min_latency = 1us, .max_latency = 1us};
+  const std::string payload = encode_to_string(ExportRequest{ExportSection::kEdges, {}});
+  const ReadRequest request{.request_id = 1'000'000,
+                            .partition = get_hub_partition(),
+                            .epoch = log_.closed_epoch,
+                            .is_epoch_closed = true,
+                            .timeout = 10s,
+                            .priority = ReadPriority::kBackground,
+                            .kind = ReadKind::kExport,
+                            .payload = payload};
+  for (int index = 0; index < 3; ++index) send_from_gateway(request);
+  EXPECT_EQ(wait_for_reply(request.request_id).status, ReadStatus::kOk);
+  EXPECT_EQ(get_metric(kServer, "storage_background_reads_total"), 1);
+
+  // Its reply may have been lost.
+  replies_.clear();
+  send_from_gateway(request);
+  EXPECT_EQ(wait_for_reply(request.request_id).status, ReadStatus::kOk);
+}
+
 // Reads that are sent together arrive in one iteration. A payload that is no sub-request still
 // costs its decoding, and its first bytes stand for the query text.
 class ReadOverloadTest : public ReadServiceTest {

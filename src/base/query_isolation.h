@@ -1,0 +1,50 @@
+// Keeps the failure of one query from ending the server: an exception, a failed allocation, a
+// failed check of its own state, or a growth that the process's memory cannot hold.
+// Threads: any.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+
+#include "base/result.h"
+
+namespace epochgraph {
+
+// Returns the bytes that queries may still allocate in this process.
+using SpareMemoryReader = std::uint64_t (*)();
+
+// Called once by a server. Without it, as in tests and fuzzers, require_spare_memory accepts
+// everything, and a failed check aborts also inside run_isolated.
+void enable_query_isolation(SpareMemoryReader read_spare_bytes);
+
+// Call before or just after a query grows by `growth_bytes`. Throws kThrottled unless
+// `headroom_bytes` then remain. A thread reads the process's memory once per few MiB of growth.
+void require_spare_memory(std::size_t growth_bytes, std::size_t headroom_bytes = 0);
+
+namespace isolation_internal {
+
+constinit inline thread_local int scope_depth = 0;
+
+// Only inside a handler.
+Error describe_current_exception();
+// Throws if a failed check with `message` should fail only the current query.
+void throw_if_isolated(std::string_view message);
+
+}  // namespace isolation_internal
+
+// Calls `function`, and returns any exception as an error. The state that `function` changes may
+// then be inconsistent: the caller must destroy it instead of reusing it.
+template <typename Function>
+Status run_isolated(Function&& function) {
+  ++isolation_internal::scope_depth;
+  try {
+    function();
+  } catch (...) {
+    --isolation_internal::scope_depth;
+    return isolation_internal::describe_current_exception();
+  }
+  --isolation_internal::scope_depth;
+  return {};
+}
+
+}  // namespace epochgraph

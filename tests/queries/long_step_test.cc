@@ -1,0 +1,68 @@
+// Work that cannot pause must leave the event loops.
+#include <gmock/gmock.h>
+
+#include "query/planner/planner.h"
+#include "tests/queries/transfer_graph.h"
+
+namespace epochgraph {
+namespace {
+
+// Whether a query without a pattern leaves a gateway's event loop.
+bool needs_worker(std::string_view text, const Value& parameters = {}) {
+  TransferGraph graph({});
+  const QuerySettings settings;
+  QueryExecution execution(settings, ExecutionThread::kEventLoop);
+  execution.start(get_or_throw(compile_plan(text, graph.get_cluster().get_catalog(), settings)),
+                  parameters, {});
+  while (execution.run(10'000) == ExecutionState::kRunnable) {
+  }
+  return execution.needs_worker();
+}
+
+Value make_list_parameters() {
+  const std::vector<Value> elements(100'000, Value::make_int(1));
+  return Value::make_map({{"a", Value::make_list(elements)}, {"b", Value::make_list(elements)}});
+}
+
+TEST(LongStep, LargeRegularExpressionsRunOnAWorker) {
+  EXPECT_FALSE(needs_worker(R"(RETURN 'ann@mail.example' =~ '\\w+@spam\\.example')"));
+  EXPECT_TRUE(needs_worker(R"(RETURN 'ann@mail.example' =~ '\\p{L}{1,64}@spam1\\.example')"));
+  EXPECT_TRUE(needs_worker("RETURN any(n IN range(1, 999) WHERE 'a' =~ '.{1,50}' + n)"));
+  EXPECT_TRUE(
+      needs_worker("RETURN $text =~ '.*[0-9].{200}z'",
+                   Value::make_map({{"text", Value::make_string(std::string(100'000, '1'))}})));
+}
+
+TEST(LongStep, ComparisonsOfLongListsRunOnAWorker) {
+  for (const char* text : {
+           "RETURN [n IN range(1, 50) | CASE [$a, n] WHEN [$b, 0] THEN 1 END IS NULL]",
+           "RETURN [n IN range(1, 50) | nullIf([$a, $b][n % 1], $b) IS NULL]",
+           "UNWIND range(1, 50) AS n WITH n, CASE WHEN n % 2 = 0 THEN $a ELSE $b END AS key "
+           "ORDER BY key RETURN count(n)",
+       }) {
+    EXPECT_TRUE(needs_worker(text, make_list_parameters())) << text;
+  }
+}
+
+TEST(LongStep, DistinctCountsOfAHubPause) {
+  TransferGraph graph({.work_budget = 1000, .settings = {.threshold_shift = 8}});
+  for (int index = 0; index < 40'000; ++index) graph.add_transfer(0, index + 1, index % 1000 * 2);
+  graph.apply_changes();
+  WorkBudget previous_work = thread_charged_work;
+  WorkBudget max_slice_work = 0;
+  const auto end_slice = [&] {
+    max_slice_work = std::max(
+        max_slice_work, thread_charged_work - std::exchange(previous_work, thread_charged_work));
+  };
+  graph.get_cluster().slice_callback = end_slice;
+  std::string text = "MATCH (:Account {id: 0})-[s:SENT]->(b) RETURN max(s.amount)";
+  for (int amount = 1000; amount < 1008; ++amount) {
+    text += fmt::format(", count(DISTINCT CASE WHEN s.amount = {} THEN b END)", amount);
+  }
+  EXPECT_THAT(graph.query_rows(text), testing::ElementsAre("[1998,40,0,40,0,40,0,40,0]"));
+  end_slice();
+  EXPECT_LT(max_slice_work, 10'000);
+}
+
+}  // namespace
+}  // namespace epochgraph
