@@ -43,17 +43,15 @@ DiskRecovery::DiskRecovery(StorageContext& context, HostingCatalog& hosting,
 Status DiskRecovery::start_recovery() {
   RETURN_IF_ERROR(context_.check_divergence_marker());
   if (const Status status = hosting_.load_file(); !status) {
-    RETURN_IF_ERROR(tolerate_corruption(status.get_error(), {PartitionId(0)}));
+    RETURN_IF_ERROR(tolerate_corruption(status.get_error(), {}));
   }
   partitions_ = hosting_.get_hosted_partitions();
   auto paths = collect_checkpoints(context_.file_system, context_.get_checkpoint_directory());
   RETURN_IF_ERROR(paths);
+  // The topology may be older than a checkpoint. ReplicaManager removes what the log moves away.
   for (auto& [partition, path] : *paths) {
-    if (std::ranges::find(partitions_, partition) != partitions_.end()) {
-      checkpoint_paths_[partition] = std::move(path);
-    } else {
-      RETURN_IF_ERROR(context_.file_system.remove_file(path));
-    }
+    if (std::ranges::count(partitions_, partition) == 0) partitions_.push_back(partition);
+    checkpoint_paths_[partition] = std::move(path);
   }
   open_wal();
   return {};
@@ -64,7 +62,7 @@ Status DiskRecovery::tolerate_corruption(const Error& error,
   if (error.code != ErrorCode::kDataLoss) return error;
   ++context_.metrics.corrupt_file_count;
   for (const PartitionId partition : partitions) {
-    if (!hosting_.get_peers(partition).empty()) continue;
+    if (hosting_.has_peer(partition)) continue;
     return make_error(error.code, "{}; partition {} has no other replica to repair it from",
                       error.message, partition);
   }
@@ -170,6 +168,7 @@ bool DiskRecovery::add_loaded_replica(PartitionId partition, Result<LoadedCheckp
   const WalPosition wal_start{log_->get_first_index(), 0};
   if (loaded) {
     spdlog::info("loaded the checkpoint of partition {}", partition);
+    events_.handle_catalog(loaded->partition->get_latest_snapshot().get_catalog());
     add_replica(partition,
                 std::make_shared<Replica>(std::move(loaded->partition),
                                           RetainedEpoch{loaded->header.position, wal_start}));
@@ -302,6 +301,16 @@ void DiskRecovery::replay_records(std::vector<std::string> records) {
                                                   position_.next_index - 1,
                                                   pending.get_error().message));
       return;
+    }
+    // A replica that has followed the log from its start may exist only in the WAL.
+    for (const PartitionId partition : pending->record.partitions) {
+      if (pending->record.epoch.previous != EpochPosition() ||
+          std::ranges::count(partitions_, partition) > 0) {
+        continue;
+      }
+      partitions_.push_back(partition);
+      add_replica(partition,
+                  replica_set_.create_empty_replica(partition, {log_->get_first_index(), 0}));
     }
     CatalogPtr new_catalog;
     if (const std::optional<Catalog>& catalog = pending->record.epoch.catalog) {

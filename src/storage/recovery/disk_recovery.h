@@ -35,7 +35,7 @@ class DiskRecovery {
                StorageEvents& events, Completion completion);
 
   // Blocks briefly on the disk and continues on the loop. At completion, every partition that was
-  // hosted at the start has a replica in the ReplicaSet.
+  // hosted at the start, or whose data is on the disk, has a replica in the ReplicaSet.
   Status start_recovery();
   bool has_published_replicas() const { return has_published_replicas_; }
 
