@@ -120,9 +120,15 @@ void copy_newest_epoch(const BackupOptions& options, ApiClient& client,
   // Before the states of the streams, whose download may outlast the retention period.
   BackupLease lease(options.client, fetch_restore_status(client, retry_duration).epoch,
                     partition_count);
-  std::vector<SavedSource> sources = fetch_sources(client, retry_duration);
-  BackupManifest manifest = fetch_closed_snapshot(client, retry_duration);
-  manifest.sources = std::move(sources);
+  // The gateway has synchronized its view for the lease, so it knows the cluster version.
+  const JsonDocument status(
+      get_or_throw(client.send_with_retries({"GET", "/v1/status"}, retry_duration)));
+  const bool includes_sources =
+      status["cluster_version"].get_uint64().value() >= kThirdClusterVersion;
+  std::vector<SavedSource> definitions;
+  if (!includes_sources) definitions = fetch_sources(client, retry_duration);
+  BackupManifest manifest = fetch_closed_snapshot(client, retry_duration, includes_sources);
+  if (!includes_sources) manifest.sources = std::move(definitions);
   double seconds = 0;
   {
     ProgressBar progress("Copying", partition_count);

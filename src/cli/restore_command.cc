@@ -87,6 +87,7 @@ class Restore {
       if (!status.is_complete) {
         load_graph(*contents, record.gaps.back().first_epoch);
         restore_streams();
+        restore_source_metadata();
       }
       return post_command("completion", RestoreCompletion{stream_, contents->get_record_count(),
                                                           manifest_.sources});
@@ -118,7 +119,7 @@ class Restore {
     std::map<std::string_view, std::uint64_t> saved_positions;
     for (const BackupStream& saved : manifest_.streams)
       saved_positions[saved.stream] = saved.position;
-    const BackupManifest snapshot = fetch_closed_snapshot(client_, retry_duration_);
+    const BackupManifest snapshot = fetch_closed_snapshot(client_, retry_duration_, false);
     for (const BackupStream& current : snapshot.streams) {
       if (current.position == saved_positions[current.stream]) continue;
       throw_error(ErrorCode::kInvalidRequest,
@@ -209,6 +210,20 @@ class Restore {
       byte_count += sizeof(saved) + saved.stream.size() + saved.state.size();
     }
     advance_positions(std::move(command));
+  }
+
+  void restore_source_metadata() {
+    RestoreSourceMetadata page{stream_};
+    std::size_t byte_count = 0;
+    for (const MetadataUpdate& entry : manifest_.extension.source_metadata) {
+      if (byte_count >= kStreamStatePageBytes) {
+        post_command("sources", std::exchange(page, {stream_}));
+        byte_count = 0;
+      }
+      page.metadata.push_back(entry);
+      byte_count += entry.key.size() + (entry.value ? entry.value->size() : 0);
+    }
+    if (!page.metadata.empty()) post_command("sources", page);
   }
 
   const RestoreOptions& options_;

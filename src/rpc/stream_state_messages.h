@@ -1,11 +1,13 @@
 // For backups: a gateway reads the schema and the state of all streams at one committed epoch from
 // a sequencer, in pages. The sequencer chooses its newest epoch when the first page is requested.
+// From cluster version 3 on, the metadata of Kafka sources at that epoch can follow the streams.
 #pragma once
 
 #include <optional>
 #include <string>
 #include <vector>
 
+#include "base/codec.h"
 #include "rpc/gateway_messages.h"
 
 namespace epochgraph {
@@ -13,18 +15,36 @@ namespace epochgraph {
 // The size of the states in one page, and so in one AdvancePositions of a restore.
 inline constexpr std::size_t kStreamStatePageBytes = std::size_t{1} << 20;
 
+inline constexpr std::string_view kSourceMetadataPrefix = "source/";
+
+// A message's last field, which has an empty encoding while it is absent.
+template <typename T>
+struct TrailingField {
+  std::optional<T> value;
+
+  void encode(ByteWriter& writer) const {
+    if (value) encode_value(writer, *value);
+  }
+  void decode(ByteReader& reader) {
+    if (!reader.is_at_end()) decode_value(reader, value.emplace());
+  }
+};
+
 struct StreamStateCursor {
   // For the first page, a lower bound. Afterwards, the first page's epoch.
   Epoch epoch;
   std::optional<std::string> last_stream;  // Absent for the first page.
+  // Requests the sources' metadata after this key, which is empty at first.
+  TrailingField<std::string> last_source_key;
 };
 
 struct StreamStatePage {
   Epoch epoch;
   TimestampMs timestamp = 0;
   Schema schema;                     // In the first page only.
-  std::vector<SavedStream> streams;  // Sorted by name. Empty only in the last page.
+  std::vector<SavedStream> streams;  // Sorted by name.
   bool is_last = false;
+  TrailingField<std::vector<MetadataUpdate>> source_metadata;  // Sorted by key; if requested.
 };
 
 struct StreamStateRequest {

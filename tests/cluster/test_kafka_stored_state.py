@@ -21,7 +21,11 @@ def test_source_of_a_release_resumes(release, stored_cluster):  # noqa: F811
             ids = [-100] * len(log) + [-1 - partition]
             kafka.produce_messages("orders", partition, [upsert_node(("Shop", id)) for id in ids])
         source = Source(stored_cluster.create_client(), "orders", kafka.brokers)
+        has_cluster_id = source.get_status()["cluster_id"] is not None
         source.put_definition()
+        if has_cluster_id:  # Since 0.2.0. Each mock cluster has another id.
+            source.wait_for_state("halted", "belong to the Kafka cluster")
+            return
         source.wait_for_offsets([len(log) + 1 for log in logs])
     rows = source.client.fetch_rows("MATCH (s:Shop) WHERE s.id < 0 RETURN s.id ORDER BY s.id DESC")
     assert rows == [[-1 - partition] for partition in range(len(logs))]

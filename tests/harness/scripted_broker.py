@@ -1,5 +1,6 @@
 """A one-topic Kafka broker for what neither Apache Kafka nor the mock cluster offers: corrupt
-batches, a protocol without topic ids and leader epochs, and any address. It serves consumers only.
+batches, a protocol without topic ids and leader epochs, outdated metadata, chosen timestamps, and
+any address. It serves consumers only.
 """
 
 import contextlib
@@ -17,6 +18,9 @@ FETCH, LIST_OFFSETS, METADATA, API_VERSIONS = 1, 2, 3, 18
 # sends the highest version of each request. Only that version is implemented.
 MAX_VERSIONS = {0: 3, FETCH: 4, LIST_OFFSETS: 2, METADATA: 2, 11: 0, API_VERSIONS: 0}
 OFFSET_OUT_OF_RANGE, UNKNOWN_TOPIC, UNSUPPORTED_VERSION = 1, 3, 35
+TRANSACTIONAL, CONTROL = 16, 32
+ATTRIBUTES_INDEX = 22  # Of the byte with these flags in a record batch.
+PRODUCER_ID = 7
 
 
 def pack_fields(layout: str, *values) -> bytes:
@@ -63,19 +67,50 @@ def compute_crc32c(data: bytes) -> int:
 
 @dataclass
 class PartitionLog:
-    batches: list[bytes] = field(default_factory=list)  # One record each.
+    batches: list[bytes] = field(default_factory=list)  # One record each; empty if compacted.
+    aborted_offsets: list[int] = field(default_factory=list)  # The first of each transaction.
 
-    def append_message(self, message) -> None:
-        value = encode_message(message)
-        record = bytes(3) + pack_varint(-1) + pack_varint(len(value)) + value + bytes(1)
-        body = pack_fields("hiqqqhii", 0, 0, 0, 0, -1, 0, 0, 1) + pack_varint(len(record)) + record
+    def append_record(
+        self, key: bytes | None, value: bytes, attributes: int = 0, timestamp_ms: int = 0
+    ) -> None:
+        record = bytes(3) + (pack_varint(-1) if key is None else pack_varint(len(key)) + key)
+        record += pack_varint(len(value)) + value + bytes(1)
+        producer_id = PRODUCER_ID if attributes & TRANSACTIONAL else -1
+        times = (timestamp_ms, timestamp_ms)
+        body = pack_fields("hiqqqhii", attributes, 0, *times, producer_id, 0, 0, 1)
+        body += pack_varint(len(record)) + record
         header = pack_fields("qiibI", len(self.batches), len(body) + 9, 0, 2, compute_crc32c(body))
         self.batches.append(header + body)
 
-    def pack_fetch_result(self, fetch_offset: int) -> bytes:
+    def append_message(self, message, timestamp_ms: int = 0) -> None:
+        self.append_record(None, encode_message(message), timestamp_ms=timestamp_ms)
+
+    def append_transaction(self, messages: list, is_committed: bool = True) -> None:
+        if not is_committed:
+            self.aborted_offsets.append(len(self.batches))
+        for message in messages:
+            self.append_record(None, encode_message(message), TRANSACTIONAL)
+        self.append_record(pack_fields("hh", 0, is_committed), bytes(6), TRANSACTIONAL | CONTROL)
+
+    def list_aborted_offsets(self, fetch_offset: int) -> list[int]:
+        """Of the transactions whose marker is not below `fetch_offset`."""
+
+        def is_marker(batch: bytes) -> bool:
+            return bool(batch and batch[ATTRIBUTES_INDEX] & CONTROL)
+
+        return [
+            offset
+            for offset in self.aborted_offsets
+            if not any(map(is_marker, self.batches[offset:fetch_offset]))
+        ]
+
+    def pack_fetch_result(self, fetch_offset: int, is_read_committed: bool) -> bytes:
         end_offset, records = len(self.batches), b"".join(self.batches[fetch_offset:])
         error = OFFSET_OUT_OF_RANGE * (fetch_offset > end_offset)
-        return pack_fields("hqqii", error, end_offset, end_offset, 0, len(records)) + records
+        offsets = self.list_aborted_offsets(fetch_offset) if is_read_committed else []
+        aborted = pack_array([pack_fields("qq", PRODUCER_ID, offset) for offset in offsets])
+        header = pack_fields("hqq", error, end_offset, end_offset)
+        return header + aborted + pack_fields("i", len(records)) + records
 
 
 class BrokerConnection(socketserver.StreamRequestHandler):
@@ -100,9 +135,9 @@ class BrokerConnection(socketserver.StreamRequestHandler):
             return self.build_metadata()
         logs = self.server.partitions
         if api_key == FETCH:
-            read_fields(request, "iiiib")
+            is_read_committed = read_fields(request, "iiiib")[-1]
             results = [
-                pack_fields("i", index) + logs[index].pack_fetch_result(offset)
+                pack_fields("i", index) + logs[index].pack_fetch_result(offset, is_read_committed)
                 for index, offset, _ in read_partition_requests(request, "iqi")
             ]
         else:
@@ -114,10 +149,16 @@ class BrokerConnection(socketserver.StreamRequestHandler):
         return bytes(4) + pack_array([pack_string(self.server.topic) + pack_array(results)])
 
     def build_metadata(self) -> bytes:
-        host, port = self.server.server_address
-        broker = pack_fields("i", 1) + pack_string(host) + pack_fields("ih", port, -1)
+        replicas = self.server.replicas
+        brokers = [
+            pack_fields("i", replica.broker_id)
+            + pack_string(replica.server_address[0])
+            + pack_fields("ih", replica.server_address[1], -1)
+            for replica in replicas
+        ]
+        replica_ids = pack_array([pack_fields("i", replica.broker_id) for replica in replicas])
         partitions = [
-            pack_fields("hiiiiii", 0, index, 1, 1, 1, 1, 1)
+            pack_fields("hii", 0, index, replicas[0].broker_id) + replica_ids + replica_ids
             for index in range(len(self.server.partitions))
         ]
         topic = pack_fields("h", 0 if partitions else UNKNOWN_TOPIC) + pack_string(
@@ -125,7 +166,7 @@ class BrokerConnection(socketserver.StreamRequestHandler):
         )
         topic += bytes(1) + pack_array(partitions)
         return (
-            pack_array([broker])
+            pack_array(brokers)
             + pack_string("scripted")
             + pack_fields("i", 1)
             + pack_array([topic])
@@ -137,9 +178,12 @@ class ScriptedBroker(socketserver.ThreadingTCPServer):
 
     daemon_threads = True
 
-    def __init__(self, topic: str, host: str = "127.0.0.1"):
+    def __init__(self, topic: str, host: str = "127.0.0.1", broker_id: int = 1):
         super().__init__((host, 0), BrokerConnection)
         self.topic = topic
+        self.broker_id = broker_id
+        # The in-sync replicas of every partition as this broker reports them, the leader first.
+        self.replicas = [self]
         self.partitions: list[PartitionLog] = []
         self.lock = threading.Lock()
         self.is_stopped = False

@@ -4,6 +4,7 @@
 #include "api/http/binary_body.h"
 #include "api/http/restore_routes.h"
 #include "api/http/routes.h"
+#include "api/kafka/source_backup.h"
 #include "model/json_fields.h"
 #include "rpc/gateway_messages.h"
 #include "rpc/read_messages.h"
@@ -83,9 +84,20 @@ void handle_streams(Gateway& gateway, RouteCall& call, HttpResponder responder) 
     return get_or_throw(decode_binary_body<StreamStateCursor>(call.request.body));
   });
   if (!cursor) return responder.send_error(cursor.get_error());
+  // A gateway that has just started may not know the cluster version yet.
+  if (cursor->last_source_key.value &&
+      gateway.get_catalog()->cluster_version < kThirdClusterVersion) {
+    return responder.send_error(make_error(ErrorCode::kUnavailable,
+                                           "the metadata of sources needs cluster version {}",
+                                           kThirdClusterVersion));
+  }
   gateway.export_streams(*std::move(cursor), *timeout,
                          [responder = std::move(responder)](Result<StreamStatePage> page) mutable {
                            if (!page) return responder.send_error(page.get_error());
+                           if (auto& metadata = page->source_metadata.value) {
+                             if (const Status status = redact_source_metadata(*metadata); !status)
+                               return responder.send_error(status.get_error());
+                           }
                            responder.send_response(make_binary_response(encode_to_string(*page)));
                          });
 }

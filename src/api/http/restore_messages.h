@@ -37,6 +37,12 @@ struct RestoreBatch {
   std::string_view records;  // A record sequence of upserts.
 };
 
+// The body of POST /v1/restore/sources.
+struct RestoreSourceMetadata {
+  std::string stream;
+  std::vector<MetadataUpdate> metadata;
+};
+
 // The body of POST /v1/restore/completion.
 struct RestoreCompletion {
   std::string stream;

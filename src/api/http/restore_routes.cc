@@ -3,7 +3,7 @@
 #include "api/http/binary_body.h"
 #include "api/http/restore_messages.h"
 #include "api/http/routes.h"
-#include "api/kafka/source_records.h"
+#include "api/kafka/source_backup.h"
 #include "base/text.h"
 #include "gateway/ingest/leader_submitter.h"
 #include "model/record_validation.h"
@@ -161,11 +161,28 @@ Status advance_positions(RestoreCall& call) {
   return {};
 }
 
+Status load_source_metadata(RestoreCall& call) {
+  Result<RestoreSourceMetadata> page = decode_binary_body<RestoreSourceMetadata>(call.body);
+  RETURN_IF_ERROR(page);
+  RETURN_IF_ERROR(check_restore_is_recorded(call.timeline, page->stream));
+  if (find_first_readable_epoch(call.timeline)) {
+    return make_error(kInvalid, "the restore is already complete");
+  }
+  std::erase_if(page->metadata,
+                [](const MetadataUpdate& entry) { return !is_restorable_source_key(entry.key); });
+  call.submit_command(
+      UpdateMetadata{std::move(page->metadata), make_restore_condition(call.timeline)});
+  return {};
+}
+
 // No source has caught up, so age_ms is unknown until each is resumed or deleted.
-Result<std::vector<MetadataUpdate>> make_source_updates(const std::vector<SavedSource>& sources) {
+Result<std::vector<MetadataUpdate>> make_source_updates(const EpochTimeline& timeline,
+                                                        const std::vector<SavedSource>& sources) {
   std::vector<MetadataUpdate> updates;
   for (const SavedSource& source : sources) {
-    auto source_updates = make_restored_source_updates(source.name, source.definition_json);
+    auto source_updates = make_restored_source_updates(
+        source.name, source.definition_json,
+        timeline.get_metadata().find_value(make_definition_key(source.name)));
     RETURN_IF_ERROR(source_updates);
     std::ranges::move(*source_updates, std::back_inserter(updates));
   }
@@ -189,7 +206,8 @@ Status complete_restore(RestoreCall& call) {
     call.submit_command(std::move(command));
     return {};
   }
-  Result<std::vector<MetadataUpdate>> updates = make_source_updates(completion->sources);
+  Result<std::vector<MetadataUpdate>> updates =
+      make_source_updates(call.timeline, completion->sources);
   RETURN_IF_ERROR(updates);
   const Duration step_timeout = call.timeout / 2;
   call.gateway.submit_command(
@@ -213,6 +231,7 @@ void add_restore_routes(Router& router, Gateway& gateway) {
   add_route("DELETE", "/v1/restore", cancel_restore);
   add_route("POST", "/v1/restore/records", load_records);
   add_route("POST", "/v1/restore/positions", advance_positions);
+  add_route("POST", "/v1/restore/sources", load_source_metadata);
   add_route("POST", "/v1/restore/completion", complete_restore);
 }
 

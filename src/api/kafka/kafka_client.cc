@@ -1,6 +1,7 @@
 #include "api/kafka/kafka_client.h"
 
 #include <absl/strings/ascii.h>
+#include <absl/strings/numbers.h>
 #include <absl/strings/str_replace.h>
 #include <poll.h>
 #include <spdlog/spdlog.h>
@@ -9,7 +10,11 @@
 
 #include <algorithm>
 #include <array>
+#include <bit>
+#include <functional>
+#include <limits>
 #include <span>
+#include <thread>
 
 #include "api/kafka/client_properties.h"
 #include "base/text.h"
@@ -20,6 +25,9 @@ namespace {
 using ErrorBuffer = std::array<char, 512>;
 using PartitionList = std::unique_ptr<rd_kafka_topic_partition_list_t,
                                       KafkaDeleter<rd_kafka_topic_partition_list_destroy>>;
+
+constexpr Duration kConfirmationRetryDelay = 20ms;
+constexpr Duration kMinInSyncLifetime = 10s;
 
 // The id of every topic before Kafka 2.8, and of a topic whose metadata has not arrived.
 constexpr std::string_view kZeroTopicId = "AAAAAAAAAAAAAAAAAAAAAA";
@@ -35,6 +43,47 @@ bool is_topic_id_change(std::string_view log_line) {
   const std::size_t index = log_line.find(kMarker);
   return index != std::string_view::npos &&
          !log_line.substr(index + kMarker.size()).starts_with(kZeroTopicId);
+}
+
+// Returns nullptr unless `event` describes one topic.
+const rd_kafka_TopicDescription_t* find_topic_description(rd_kafka_event_t* event) {
+  if (rd_kafka_event_error(event) != RD_KAFKA_RESP_ERR_NO_ERROR) return nullptr;
+  std::size_t count = 0;
+  const rd_kafka_TopicDescription_t** topics =
+      rd_kafka_DescribeTopics_result_topics(rd_kafka_event_DescribeTopics_result(event), &count);
+  return count == 1 && rd_kafka_TopicDescription_error(*topics) == nullptr ? *topics : nullptr;
+}
+
+// Also adds the live ones to `live_ids`. A broker that the controller has fenced has no host.
+std::vector<std::int32_t> list_brokers(const rd_kafka_TopicPartitionInfo_t* partition,
+                                       const auto& get_nodes, std::set<std::int32_t>& live_ids) {
+  std::size_t count = 0;
+  const rd_kafka_Node_t** nodes = get_nodes(partition, &count);
+  std::vector<std::int32_t> ids;
+  for (const rd_kafka_Node_t* node : std::span(nodes, count)) {
+    ids.push_back(rd_kafka_Node_id(node));
+    if (rd_kafka_Node_host(node) != nullptr) live_ids.insert(ids.back());
+  }
+  return ids;
+}
+
+// Also adds the live replicas to `replica_ids`.
+TopicLeadership convert_leadership(const rd_kafka_TopicDescription_t* topic,
+                                   std::set<std::int32_t>& replica_ids) {
+  std::size_t count = 0;
+  const rd_kafka_TopicPartitionInfo_t** partitions =
+      rd_kafka_TopicDescription_partitions(topic, &count);
+  TopicLeadership leadership(count);
+  for (const rd_kafka_TopicPartitionInfo_t* partition : std::span(partitions, count)) {
+    const auto index = static_cast<std::size_t>(rd_kafka_TopicPartitionInfo_partition(partition));
+    const rd_kafka_Node_t* leader = rd_kafka_TopicPartitionInfo_leader(partition);
+    if (index >= count || leader == nullptr) continue;
+    leadership[index] = {
+        rd_kafka_Node_id(leader),
+        list_brokers(partition, rd_kafka_TopicPartitionInfo_isr, replica_ids),
+        list_brokers(partition, rd_kafka_TopicPartitionInfo_replicas, replica_ids)};
+  }
+  return leadership;
 }
 
 }  // namespace
@@ -133,20 +182,104 @@ Result<std::size_t> KafkaClient::fetch_partition_count() {
                              static_cast<std::size_t>(metadata->topics->partition_cnt));
   live_broker_id_ = metadata->broker_cnt > 0 ? metadata->brokers->id : -1;
   for (const rd_kafka_metadata_partition_t& partition : partitions) {
-    if (partition.leader >= 0) live_broker_id_ = partition.leader;
+    if (partition.leader < 0) continue;
+    live_broker_id_ = partition.leader;
+    replica_ids_.insert(partition.leader);
   }
+  replica_ids_.insert(live_broker_id_);
   return partitions.size();
 }
 
-Result<KafkaClient::Event> KafkaClient::run_admin_request(std::string_view subject,
-                                                          const auto& send_request) {
+void KafkaClient::send_admin_request(std::int32_t broker_id, rd_kafka_queue_t* queue,
+                                     const auto& send_request) {
   const std::unique_ptr<rd_kafka_AdminOptions_t, KafkaDeleter<rd_kafka_AdminOptions_destroy>>
       options(rd_kafka_AdminOptions_new(handle_.get(), RD_KAFKA_ADMIN_OP_ANY));
   ErrorBuffer text{};
   rd_kafka_AdminOptions_set_request_timeout(options.get(), timeout_ms_, text.data(), text.size());
-  rd_kafka_AdminOptions_set_broker(options.get(), live_broker_id_, text.data(), text.size());
+  rd_kafka_AdminOptions_set_broker(options.get(), broker_id, text.data(), text.size());
+  rd_kafka_AdminOptions_set_opaque(options.get(), std::bit_cast<void*>(std::intptr_t{broker_id}));
+  send_request(options.get(), queue);
+}
+
+void KafkaClient::send_describe_topic(rd_kafka_AdminOptions_t* options, rd_kafka_queue_t* queue) {
+  const char* name = topic_name_.c_str();
+  rd_kafka_TopicCollection_t* topics = rd_kafka_TopicCollection_of_topic_names(&name, 1);
+  rd_kafka_DescribeTopics(handle_.get(), topics, options, queue);
+  rd_kafka_TopicCollection_destroy(topics);
+}
+
+// librdkafka also merges the answer into its own metadata, where the highest leader epoch wins.
+void KafkaClient::request_leadership(std::int32_t broker_id, rd_kafka_queue_t* queue) {
+  send_admin_request(broker_id, queue, std::bind_front(&KafkaClient::send_describe_topic, this));
+}
+
+void KafkaClient::refresh_leaders() {
   const Queue queue(rd_kafka_queue_new(handle_.get()));
-  send_request(options.get(), queue.get());
+  for (const std::int32_t broker_id : replica_ids_) request_leadership(broker_id, queue.get());
+}
+
+// Does not wait for a replica that is out of sync. Its late answer still reaches librdkafka.
+Result<std::size_t> KafkaClient::poll_replicas(std::chrono::steady_clock::time_point deadline) {
+  const Queue queue(rd_kafka_queue_new(handle_.get()));
+  std::set<std::int32_t> asked_ids = std::exchange(replica_ids_, {});
+  for (const std::int32_t broker_id : asked_ids) request_leadership(broker_id, queue.get());
+  LeadershipByBroker answers;
+  Result<std::size_t> partition_count = confirm_leadership(answers, false);
+  for (std::size_t event_count = 0; !partition_count && event_count < asked_ids.size();
+       ++event_count) {
+    const std::int64_t timeout_ms = (deadline - std::chrono::steady_clock::now()) / 1ms;
+    const Event event(
+        rd_kafka_queue_poll(queue.get(), static_cast<int>(std::max<std::int64_t>(timeout_ms, 0))));
+    if (!event) break;
+    const rd_kafka_TopicDescription_t* topic = find_topic_description(event.get());
+    if (topic == nullptr) continue;
+    const auto sender_id = std::bit_cast<std::intptr_t>(rd_kafka_event_opaque(event.get()));
+    answers[static_cast<std::int32_t>(sender_id)] = convert_leadership(topic, replica_ids_);
+    for (const std::int32_t broker_id : replica_ids_) {
+      if (asked_ids.insert(broker_id).second) request_leadership(broker_id, queue.get());
+    }
+    // Every broker with topic ids has leader epochs.
+    partition_count = confirm_leadership(
+        answers, !format_topic_id(rd_kafka_TopicDescription_topic_id(topic)).empty(),
+        min_in_sync_count_);
+  }
+  return partition_count;
+}
+
+// Without the setting's value, all in-sync replicas must answer. A broker that has no topic
+// settings at all does not maintain an in-sync set, so a majority decides there.
+void KafkaClient::update_min_in_sync_count() {
+  if (std::chrono::steady_clock::now() < min_in_sync_expiry_) return;
+  const Result<std::string> text = fetch_topic_setting("min.insync.replicas");
+  if (!text || !absl::SimpleAtoi(*text, &min_in_sync_count_))
+    min_in_sync_count_ = text && text->empty() ? std::numeric_limits<std::size_t>::max() : 1;
+  min_in_sync_expiry_ = std::chrono::steady_clock::now() + kMinInSyncLifetime;
+}
+
+Result<std::size_t> KafkaClient::confirm_leaders() {
+  if (replica_ids_.empty()) RETURN_IF_ERROR(fetch_partition_count());
+  update_min_in_sync_count();
+  const auto deadline = std::chrono::steady_clock::now() + timeout_ms_ * 1ms;
+  while (true) {
+    const Result<std::size_t> partition_count = poll_replicas(deadline);
+    if (partition_count) return partition_count;
+    if (std::chrono::steady_clock::now() + 2 * kConfirmationRetryDelay >= deadline) {
+      replica_ids_.clear();
+      poll_events();
+      return make_error(ErrorCode::kUnavailable, "cannot confirm the leaders of topic {}: {}{}{}",
+                        topic_name_, partition_count.get_error().message,
+                        connection_error_.empty() ? "" : "; ", connection_error_);
+    }
+    // The brokers disagree for a moment after each election.
+    std::this_thread::sleep_for(kConfirmationRetryDelay);
+    if (replica_ids_.empty()) RETURN_IF_ERROR(fetch_partition_count());
+  }
+}
+
+Result<KafkaClient::Event> KafkaClient::run_admin_request(std::string_view subject,
+                                                          const auto& send_request) {
+  const Queue queue(rd_kafka_queue_new(handle_.get()));
+  send_admin_request(live_broker_id_, queue.get(), send_request);
   // The request's timeout also produces an event.
   Event event(rd_kafka_queue_poll(queue.get(), -1));
   const rd_kafka_resp_err_t error = rd_kafka_event_error(event.get());
@@ -164,12 +297,8 @@ Result<TopicDescription> KafkaClient::describe_topic() {
     description.identity.cluster_id = sanitize_broker_text(cluster_id);
     rd_kafka_mem_free(handle_.get(), cluster_id);
   }
-  const Result<Event> event = run_admin_request("the id", [&](auto* options, auto* queue) {
-    const char* name = topic_name_.c_str();
-    rd_kafka_TopicCollection_t* topics = rd_kafka_TopicCollection_of_topic_names(&name, 1);
-    rd_kafka_DescribeTopics(handle_.get(), topics, options, queue);
-    rd_kafka_TopicCollection_destroy(topics);
-  });
+  const Result<Event> event =
+      run_admin_request("the id", std::bind_front(&KafkaClient::send_describe_topic, this));
   RETURN_IF_ERROR(event);
   if (!*event) return description;
   std::size_t count = 0;
@@ -183,10 +312,10 @@ Result<TopicDescription> KafkaClient::describe_topic() {
   return description;
 }
 
-Result<std::string> KafkaClient::fetch_cleanup_policy() {
-  constexpr std::string_view kSubject = "the cleanup.policy";
+Result<std::string> KafkaClient::fetch_topic_setting(std::string_view name) {
+  const std::string subject = fmt::format("the {}", name);
   RETURN_IF_ERROR(fetch_partition_count());
-  const Result<Event> event = run_admin_request(kSubject, [&](auto* options, auto* queue) {
+  const Result<Event> event = run_admin_request(subject, [&](auto* options, auto* queue) {
     rd_kafka_ConfigResource_t* resource =
         rd_kafka_ConfigResource_new(RD_KAFKA_RESOURCE_TOPIC, topic_name_.c_str());
     rd_kafka_DescribeConfigs(handle_.get(), &resource, 1, options, queue);
@@ -200,14 +329,14 @@ Result<std::string> KafkaClient::fetch_cleanup_policy() {
   const rd_kafka_resp_err_t code =
       count == 1 ? rd_kafka_ConfigResource_error(*resources) : RD_KAFKA_RESP_ERR__BAD_MSG;
   if (code != RD_KAFKA_RESP_ERR_NO_ERROR) {
-    Error error = make_request_error(kSubject, code);
+    Error error = make_request_error(subject, code);
     if (code == RD_KAFKA_RESP_ERR_TOPIC_AUTHORIZATION_FAILED) error.code = ErrorCode::kForbidden;
     return error;
   }
   const rd_kafka_ConfigEntry_t** entries = rd_kafka_ConfigResource_configs(*resources, &count);
   for (const rd_kafka_ConfigEntry_t* entry : std::span(entries, count)) {
     const char* value = rd_kafka_ConfigEntry_value(entry);
-    if (value != nullptr && std::string_view(rd_kafka_ConfigEntry_name(entry)) == "cleanup.policy")
+    if (value != nullptr && std::string_view(rd_kafka_ConfigEntry_name(entry)) == name)
       return sanitize_broker_text(value);
   }
   return std::string();

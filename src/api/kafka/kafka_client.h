@@ -7,9 +7,11 @@
 #include <atomic>
 #include <cstdint>
 #include <memory>
+#include <set>
 #include <string>
 #include <vector>
 
+#include "api/kafka/leader_confirmation.h"
 #include "api/kafka/source_definition.h"
 #include "base/time.h"
 #include "io/file_descriptor.h"
@@ -48,10 +50,17 @@ class KafkaClient {
   // kUnavailable.
   Result<std::size_t> fetch_partition_count();
   Result<TopicDescription> describe_topic();
+  // Asks the topic's replicas until they prove who leads each partition, and returns the partition
+  // count. Later requests go to those leaders or their successors, so an end offset then covers
+  // every message that was committed before this call.
+  Result<std::size_t> confirm_leaders();
   Result<PartitionOffsets> fetch_offsets(LogBoundary boundary, std::size_t partition_count);
   Result<std::int64_t> fetch_offset(LogBoundary boundary, std::size_t partition);
   // Empty if the broker has no topic configuration. Fails with kForbidden without the permission.
-  Result<std::string> fetch_cleanup_policy();
+  Result<std::string> fetch_topic_setting(std::string_view name);
+
+  // Lets librdkafka learn of newer leaders from the topic's replicas. Does not wait.
+  void refresh_leaders();
 
   // Starts the partitions in ascending order, each with a prefetch queue of its own.
   Status start_next_partition(std::int64_t offset);
@@ -77,6 +86,13 @@ class KafkaClient {
   static void handle_log_line(const rd_kafka_t* handle, int level, const char* facility,
                               const char* text);
   Error make_request_error(std::string_view subject, rd_kafka_resp_err_t error);
+  // The result's opaque value is `broker_id`.
+  void send_admin_request(std::int32_t broker_id, rd_kafka_queue_t* queue,
+                          const auto& send_request);
+  void send_describe_topic(rd_kafka_AdminOptions_t* options, rd_kafka_queue_t* queue);
+  void request_leadership(std::int32_t broker_id, rd_kafka_queue_t* queue);
+  void update_min_in_sync_count();
+  Result<std::size_t> poll_replicas(std::chrono::steady_clock::time_point deadline);
   // Calls send_request(options, queue) for the broker `live_broker_id_`, and waits for the result.
   // The event is null if the broker does not implement the request.
   Result<Event> run_admin_request(std::string_view subject, const auto& send_request);
@@ -86,7 +102,10 @@ class KafkaClient {
   // The newest cause of a connection failure since the last successful request. librdkafka's
   // results name only the symptom, such as a timeout.
   std::string connection_error_;
-  std::int32_t live_broker_id_ = -1;  // A partition's leader, as of fetch_partition_count.
+  std::int32_t live_broker_id_ = -1;    // A partition's leader, as of fetch_partition_count.
+  std::set<std::int32_t> replica_ids_;  // The live brokers with a replica, as last reported.
+  std::size_t min_in_sync_count_ = 1;
+  std::chrono::steady_clock::time_point min_in_sync_expiry_;
   std::atomic<bool> has_identity_changed_ = false;
   FileDescriptor message_event_;  // An eventfd.
   std::unique_ptr<rd_kafka_t, KafkaDeleter<rd_kafka_destroy>> handle_;

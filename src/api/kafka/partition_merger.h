@@ -26,6 +26,7 @@ class PartitionMerger {
   PartitionMerger(const PartitionOffsets& start_offsets, EntryPoller poll_entry,
                   AccessLister list_accesses, DeleteDetector may_delete_node);
 
+  std::size_t get_partition_count() const { return partitions_.size(); }
   // Polls the partitions that had no entry.
   void poll_partitions();
   // Returns nothing if a partition has to be polled again, or if needs_end_offsets().

@@ -26,6 +26,7 @@ struct PartitionBatch {
   std::optional<PartitionAnchor> anchor;  // Of next_offset.
   std::string records;
   std::vector<MetadataUpdate> quarantine_updates;
+  std::optional<SavedInvalidCounts> invalid_counts;  // Absent if they are unchanged.
 
   std::size_t get_quarantine_bytes() const;
   // What the batch counts toward max_source_pending_bytes.

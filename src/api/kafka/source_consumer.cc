@@ -154,6 +154,10 @@ void SourceConsumer::submit_batch(std::uint64_t id, PendingBatch& pending) {
   std::vector<MetadataUpdate> updates = batch.quarantine_updates;
   updates.push_back({make_anchor_key(source_.name, batch.partition)});
   if (batch.anchor) updates.back().value = encode_source_record(*batch.anchor);
+  if (batch.invalid_counts) {
+    updates.push_back({make_invalid_counts_key(source_.name, batch.partition),
+                       encode_source_record(*batch.invalid_counts)});
+  }
   append_binding_update(updates);
   context_.gateway.get_submitter().submit_batch(
       {.stream = make_stream_name(source_.name, batch.partition),
@@ -193,7 +197,7 @@ void SourceConsumer::complete_batch(std::uint64_t id) {
 void SourceConsumer::advance_watermark() {
   const EpochTimeline& timeline = context_.get_timeline();
   const PartitionOffsets next_offsets = compute_next_offsets(
-      source_.definition, read_positions(timeline, source_.name, timeline.get_newest_epoch()));
+      source_, read_positions(timeline, source_.name, timeline.get_newest_epoch()));
   while (!unreached_samples_.empty() &&
          compute_lag(next_offsets, unreached_samples_.front().end_offsets) == 0) {
     source_.progress.watermark = unreached_samples_.front().watermark;

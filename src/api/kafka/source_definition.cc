@@ -13,7 +13,9 @@ namespace {
 
 using simdjson::dom::element;
 constexpr ErrorCode kInvalid = ErrorCode::kInvalidRequest;
+// Of the mapping and the properties, so that the fields that a backup adds never exceed it.
 constexpr std::size_t kMaxDefinitionBytes = 256 << 10;
+constexpr std::size_t kMaxJsonBytes = std::size_t{4} << 20;
 constexpr std::size_t kMaxNameBytes = 128;
 constexpr std::size_t kMaxTopicBytes = 249;
 constexpr std::size_t kMaxBrokersBytes = 4096;
@@ -139,6 +141,13 @@ SourceDefinition parse_fields(const DefinitionFields& fields) {
                                   parse_optional_id(fields, kTopicId)};
   definition.saved_anchors = parse_optional_id(fields, kAnchors);
   if (fields.has_field(kMapping)) definition.mapping = simdjson::minify(fields.get_array(kMapping));
+  std::size_t byte_count = definition.mapping.size();
+  for (const auto& [name, value] : definition.properties) byte_count += value.size();
+  if (byte_count > kMaxDefinitionBytes) {
+    throw_error(ErrorCode::kRequestTooLarge,
+                "the source's mapping and properties have {} bytes; the limit is {}", byte_count,
+                kMaxDefinitionBytes);
+  }
   return definition;
 }
 
@@ -149,9 +158,9 @@ Status validate_source_name(std::string_view name) {
 }
 
 Result<SourceDefinition> parse_source_definition(std::string_view json) {
-  if (json.size() > kMaxDefinitionBytes) {
+  if (json.size() > kMaxJsonBytes) {
     return make_error(ErrorCode::kRequestTooLarge, "the source has {} bytes; the limit is {}",
-                      json.size(), kMaxDefinitionBytes);
+                      json.size(), kMaxJsonBytes);
   }
   simdjson::dom::parser parser;
   return catch_error([&] {

@@ -81,7 +81,8 @@ TEST(SourceDefinitionTest, RedactsSecretsAndRefusesTheRedactedValue) {
 }
 
 TEST(SourceRecordsTest, NextOffsetsNeverMoveBackwards) {
-  const PartitionOffsets next_offsets = compute_next_offsets({.start_offsets = {5, 5, 5}}, {9, 2});
+  const PartitionOffsets next_offsets =
+      compute_next_offsets({.definition = {.start_offsets = {5, 5, 5}}}, {9, 2});
   EXPECT_THAT(next_offsets, ElementsAre(9, 5, 5));
   EXPECT_EQ(compute_lag(next_offsets, {4, 6, 5, 3}), 4);
 }

@@ -41,21 +41,6 @@ Status read_record(const EpochTimeline& timeline, const std::string& key, Record
 
 using Anchors = std::vector<std::optional<PartitionAnchor>>;
 
-// An offset between two quarantined messages may be a transaction marker.
-std::size_t count_trailing_invalid_messages(const EpochTimeline& timeline, std::string_view name,
-                                            std::int64_t partition, std::int64_t last_offset) {
-  const auto is_quarantined = [&](std::int64_t offset) {
-    return timeline.get_metadata()
-        .find_value(make_quarantine_key(name, partition, offset))
-        .has_value();
-  };
-  std::size_t count = 0;
-  for (std::int64_t offset = last_offset; is_quarantined(offset); ++count) {
-    offset -= is_quarantined(offset - 1) ? 1 : 2;
-  }
-  return count;
-}
-
 }  // namespace
 
 std::string make_definition_key(std::string_view name) {
@@ -72,6 +57,14 @@ std::string make_binding_key(std::string_view name) {
 
 std::string make_anchor_key(std::string_view name, std::size_t partition) {
   return fmt::format("source/anchor/{}/{}", name, partition);
+}
+
+std::string make_invalid_counts_prefix(std::string_view name) {
+  return fmt::format("source/invalid/{}/", name);
+}
+
+std::string make_invalid_counts_key(std::string_view name, std::size_t partition) {
+  return make_invalid_counts_prefix(name) + std::to_string(partition);
 }
 
 std::string make_quarantine_prefix(std::string_view name) {
@@ -130,29 +123,6 @@ std::vector<MetadataUpdate> make_put_updates(const SourceState& source) {
   return updates;
 }
 
-Result<std::vector<MetadataUpdate>> make_restored_source_updates(const std::string& name,
-                                                                 std::string_view definition_json) {
-  RETURN_IF_ERROR(validate_source_name(name));
-  const Result<SourceDefinition> definition = parse_source_definition(definition_json);
-  RETURN_IF_ERROR(definition);
-  std::vector<MetadataUpdate> updates = make_put_updates(
-      {name,
-       *definition,
-       {.halt_cause = "restored from a backup; `epochgraph source put` resumes it"}});
-  if (definition->saved_anchors.empty()) return updates;
-  std::string bytes;
-  absl::Base64Unescape(definition->saved_anchors, &bytes);
-  Result<Anchors> anchors = decode_source_record<Anchors>(bytes);
-  RETURN_IF_ERROR(anchors);
-  for (std::size_t partition = 0; partition < anchors->size(); ++partition) {
-    std::optional<PartitionAnchor>& anchor = (*anchors)[partition];
-    if (!anchor) continue;
-    anchor->is_last = false;
-    updates.push_back({make_anchor_key(name, partition), encode_source_record(*anchor)});
-  }
-  return updates;
-}
-
 std::vector<std::string> list_source_names(const EpochTimeline& timeline) {
   std::vector<std::string> names;
   for (const auto& [key, value] : timeline.get_metadata().find_entries(kSourceLeasePrefix)) {
@@ -171,22 +141,28 @@ Result<SourceState> read_source(const EpochTimeline& timeline, const std::string
   SourceState source{name, *std::move(definition)};
   RETURN_IF_ERROR(read_record(timeline, make_lease_key(name), source.lease));
   RETURN_IF_ERROR(read_record(timeline, make_progress_key(name), source.progress));
-  if (const std::string key = make_binding_key(name); timeline.get_metadata().find_value(key))
-    RETURN_IF_ERROR(read_record(timeline, key, source.binding));
+  Result<TopicBinding> binding = read_binding(timeline, name);
+  RETURN_IF_ERROR(binding);
+  source.binding = *std::move(binding);
   return source;
+}
+
+Result<TopicBinding> read_binding(const EpochTimeline& timeline, std::string_view name) {
+  const auto bytes = timeline.get_metadata().find_value(make_binding_key(name));
+  return bytes ? decode_source_record<TopicBinding>(*bytes) : TopicBinding();
 }
 
 Result<std::vector<PartitionCursor>> read_cursors(const EpochTimeline& timeline,
                                                   std::string_view name) {
   std::vector<PartitionCursor> cursors;
   for (const std::int64_t position : read_positions(timeline, name, timeline.get_newest_epoch())) {
-    const std::string key = make_anchor_key(name, cursors.size());
-    cursors.push_back({position});
-    if (!timeline.get_metadata().find_value(key)) continue;
-    PartitionAnchor& anchor = cursors.back().anchor.emplace();
-    RETURN_IF_ERROR(read_record(timeline, key, anchor));
-    cursors.back().trailing_invalid_count =
-        count_trailing_invalid_messages(timeline, name, std::ssize(cursors) - 1, anchor.offset);
+    const std::string anchor_key = make_anchor_key(name, cursors.size());
+    const std::string counts_key = make_invalid_counts_key(name, cursors.size());
+    PartitionCursor& cursor = cursors.emplace_back(PartitionCursor{position});
+    if (timeline.get_metadata().find_value(anchor_key))
+      RETURN_IF_ERROR(read_record(timeline, anchor_key, cursor.anchor.emplace()));
+    if (timeline.get_metadata().find_value(counts_key))
+      RETURN_IF_ERROR(read_record(timeline, counts_key, cursor.invalid_counts));
   }
   return cursors;
 }
@@ -229,12 +205,13 @@ std::int64_t get_offset(const PartitionOffsets& offsets, std::size_t partition) 
   return partition < offsets.size() ? offsets[partition] : 0;
 }
 
-PartitionOffsets compute_next_offsets(const SourceDefinition& definition,
-                                      PartitionOffsets positions) {
-  positions.resize(std::max(positions.size(), definition.start_offsets.size()));
-  for (std::size_t partition = 0; partition < positions.size(); ++partition) {
-    positions[partition] =
-        std::max(positions[partition], get_offset(definition.start_offsets, partition));
+PartitionOffsets compute_next_offsets(const SourceState& source, PartitionOffsets positions) {
+  for (const PartitionOffsets& start_offsets :
+       {source.definition.start_offsets,
+        source.binding.earliest_offsets.value_or(PartitionOffsets())}) {
+    positions.resize(std::max(positions.size(), start_offsets.size()));
+    for (std::size_t partition = 0; partition < start_offsets.size(); ++partition)
+      positions[partition] = std::max(positions[partition], start_offsets[partition]);
   }
   return positions;
 }

@@ -8,6 +8,7 @@
 #include <string_view>
 #include <vector>
 
+#include "api/kafka/invalid_counts.h"
 #include "api/kafka/source_definition.h"
 #include "gateway/view/epoch_timeline.h"
 #include "gateway/view/source_watermark.h"
@@ -56,7 +57,7 @@ struct PartitionAnchor {
   std::int64_t offset = 0;
   std::int32_t leader_epoch = -1;
   std::uint64_t fingerprint = 0;  // Of the timestamp and the value.
-  bool is_last = true;            // False in a backup, whose position may be a few messages later.
+  bool is_last = true;            // False if the position may be a few messages later.
 };
 
 // A partition's log was found not to lead to `offset`, whatever it holds by now.
@@ -71,7 +72,8 @@ struct LogDivergence {
 // What a consumer has learned about the topic to which a source's positions belong.
 struct TopicBinding {
   TopicIdentity identity;
-  // The meaning of "earliest" at the first contact. Absent before it.
+  // Where each partition starts while it has no position: "earliest" as of the first contact,
+  // "latest" as of the first PUT, or a given offset. Absent before.
   std::optional<PartitionOffsets> earliest_offsets;
   std::optional<LogDivergence> divergence;
 
@@ -82,8 +84,7 @@ struct TopicBinding {
 struct PartitionCursor {
   std::int64_t position = 0;
   std::optional<PartitionAnchor> anchor;
-  // The quarantined messages directly before `position`, when it was read.
-  std::size_t trailing_invalid_count = 0;
+  SavedInvalidCounts invalid_counts;
 };
 
 struct SourceState {
@@ -100,9 +101,11 @@ inline constexpr std::string_view kQuarantinePrefix = "source/quarantine/";
 
 std::string make_definition_key(std::string_view name);
 std::string make_progress_key(std::string_view name);
-// These two outlive the source, as its stream positions do.
+// These outlive the source, as its stream positions do.
 std::string make_binding_key(std::string_view name);
 std::string make_anchor_key(std::string_view name, std::size_t partition);
+std::string make_invalid_counts_prefix(std::string_view name);
+std::string make_invalid_counts_key(std::string_view name, std::size_t partition);
 std::string make_quarantine_prefix(std::string_view name);
 // Sorts by partition, then offset.
 std::string make_quarantine_key(std::string_view name, std::int64_t partition, std::int64_t offset);
@@ -118,14 +121,13 @@ Result<QuarantinedMessage> decode_quarantined_message(std::string_view bytes);
 std::vector<MetadataUpdate> make_progress_updates(const SourceState& source);
 // The updates that store `source`, except its binding.
 std::vector<MetadataUpdate> make_put_updates(const SourceState& source);
-// The metadata of a source from a backup: halted until the next PUT, and never caught up.
-Result<std::vector<MetadataUpdate>> make_restored_source_updates(const std::string& name,
-                                                                 std::string_view definition_json);
 
 // The functions below read the newest committed epoch of `timeline`.
 std::vector<std::string> list_source_names(const EpochTimeline& timeline);
 // Fails with kNotFound.
 Result<SourceState> read_source(const EpochTimeline& timeline, const std::string& name);
+// Also of a deleted source. Empty if there is none.
+Result<TopicBinding> read_binding(const EpochTimeline& timeline, std::string_view name);
 Result<std::vector<PartitionCursor>> read_cursors(const EpochTimeline& timeline,
                                                   std::string_view name);
 // The source's anchors as text, for the field `anchors` of a backup's definition.
@@ -139,8 +141,7 @@ PartitionOffsets read_positions(const EpochTimeline& timeline, std::string_view 
 // 0 for a partition beyond `offsets`.
 std::int64_t get_offset(const PartitionOffsets& offsets, std::size_t partition);
 // The offsets at which consumption continues from `positions`. It never moves backwards.
-PartitionOffsets compute_next_offsets(const SourceDefinition& definition,
-                                      PartitionOffsets positions);
+PartitionOffsets compute_next_offsets(const SourceState& source, PartitionOffsets positions);
 // The number of offsets from `next_offsets` to `end_offsets`.
 std::int64_t compute_lag(const PartitionOffsets& next_offsets, const PartitionOffsets& end_offsets);
 

@@ -23,6 +23,19 @@ bool has_same_start(const SourceDefinition& current, const SourceDefinition& req
           current.start_offsets == requested.start_offsets);
 }
 
+// A start offset holds until another replaces it, also if no message of its partition was read. The
+// offset 0 replaces none, and one past the end may still be corrected.
+void record_start_offsets(const PartitionOffsets& start_offsets,
+                          const PartitionOffsets& end_offsets, TopicBinding& binding) {
+  PartitionOffsets offsets = binding.earliest_offsets.value_or(PartitionOffsets());
+  offsets.resize(std::max(offsets.size(), start_offsets.size()));
+  for (std::size_t partition = 0; partition < start_offsets.size(); ++partition) {
+    if (start_offsets[partition] > 0 && start_offsets[partition] <= end_offsets[partition])
+      offsets[partition] = start_offsets[partition];
+  }
+  binding.earliest_offsets = std::move(offsets);
+}
+
 Status validate_mapping(const SourceDefinition& definition, const CatalogPtr& catalog) {
   if (!definition.mapping.empty())
     RETURN_IF_ERROR(MessageMapper::compile_mapping(definition.mapping, catalog));
@@ -108,11 +121,35 @@ Result<Updates> SourceRegistry::build_put_updates(const std::string& name,
         "the saved offsets of source {} belong to topic {}; use another name for topic {}",
         quote_text(name), quote_text(previous_topic), quote_text(definition.topic));
   }
+  const bool is_topic_known = timeline.get_metadata().find_value(make_topic_key(name)).has_value();
+  if (has_positions && !is_topic_known && definition.start_mode != StartMode::kOffsets) {
+    return make_error(
+        ErrorCode::kInvalidRequest,
+        "the positions of the streams {}/P belong to no known topic: each is the seq of an HTTP "
+        "event, or an offset of a deleted source in a backup of 0.2.0; use another source name, "
+        "or confirm the offsets in \"start\"",
+        name);
+  }
+  if (name.starts_with(kRestoreStreamPrefix) && !is_topic_known) {
+    return make_error(ErrorCode::kInvalidRequest, "the name prefix {} is reserved for restores",
+                      kRestoreStreamPrefix);
+  }
+  Result<TopicBinding> binding = read_binding(timeline, name);
+  RETURN_IF_ERROR(binding);
+  // A source that has read nothing may start over on another topic or Kafka cluster.
+  const bool starts_over =
+      !has_positions &&
+      (previous_topic != definition.topic ||
+       (lookup.end_offsets && lookup.identity.cluster_id != binding->identity.cluster_id &&
+        !lookup.identity.cluster_id.empty() && !binding->identity.cluster_id.empty()));
+  if (starts_over) *binding = {};
+  const bool has_started = has_positions || binding->earliest_offsets.has_value();
+  bool is_binding_changed = starts_over;
   SourceState source{
       name, std::move(definition), {context_.server_id, context_.loop.generate_random()}};
-  if (current && previous_topic == source.definition.topic) {
+  // Other brokers may have another log, with a backlog of any age.
+  if (current && !starts_over && current->definition.brokers == source.definition.brokers)
     source.progress.watermark = current->progress.watermark;
-  }
   TopicIdentity start_identity = lookup.identity;
   if (current && has_same_start(current->definition, source.definition)) {
     if (!current->definition.start_offsets.empty())
@@ -123,21 +160,31 @@ Result<Updates> SourceRegistry::build_put_updates(const std::string& name,
   } else if (!lookup.end_offsets) {
     return make_error(ErrorCode::kUnavailable, "source {} was changed concurrently",
                       quote_text(name));
+  } else if (source.definition.start_mode == StartMode::kLatest && has_started) {
+    // "latest" is resolved once for a name. Only explicit offsets skip messages.
+    start_identity = {};
   } else if (source.definition.start_mode == StartMode::kLatest) {
     source.definition.start_offsets = *lookup.end_offsets;
     source.progress.watermark = lookup.watermark;
+    // Unlike the definition, the binding outlives a DELETE.
+    *binding = {lookup.identity, lookup.end_offsets};
+    is_binding_changed = true;
   } else if (source.definition.start_offsets.size() != lookup.end_offsets->size()) {
     return make_error(ErrorCode::kInvalidRequest,
                       "\"start\" has {} offsets, but topic {} has {} partitions",
                       source.definition.start_offsets.size(), quote_text(source.definition.topic),
                       lookup.end_offsets->size());
+  } else {
+    record_start_offsets(source.definition.start_offsets, *lookup.end_offsets, *binding);
+    if (binding->identity == TopicIdentity()) binding->identity = lookup.identity;
+    is_binding_changed = true;
   }
+  source.definition.saved_anchors.clear();
   if (source.definition.expected_identity == TopicIdentity())
     source.definition.expected_identity = std::move(start_identity);
   Updates updates = make_put_updates(source);
-  // A source that has read nothing may start over, but not by a repeated PUT.
-  if (!has_positions && (lookup.end_offsets || previous_topic != source.definition.topic))
-    updates.push_back({make_binding_key(name)});
+  if (is_binding_changed)
+    updates.push_back({make_binding_key(name), encode_source_record(*binding)});
   return updates;
 }
 
@@ -159,11 +206,18 @@ void SourceRegistry::clear_quarantine(std::string name, Duration timeout, Callba
   UpdateBuilder build_updates = [this, name]() -> Result<Updates> {
     const EpochTimeline& timeline = context_.get_timeline();
     Updates updates;
-    for (const auto& [key, value] :
-         timeline.get_metadata().find_entries(make_quarantine_prefix(name))) {
-      updates.push_back({key});
+    for (const std::string& prefix :
+         {make_quarantine_prefix(name), make_invalid_counts_prefix(name)}) {
+      for (const auto& [key, value] : timeline.get_metadata().find_entries(prefix))
+        updates.push_back({key});
     }
-    if (updates.empty()) RETURN_IF_ERROR(read_source(timeline, name));
+    Result<SourceState> source = read_source(timeline, name);
+    if (updates.empty()) RETURN_IF_ERROR(source);
+    if (source && !updates.empty()) {
+      // A new lease restarts the consumer, which has the old counts in memory.
+      source->lease.token = context_.loop.generate_random();
+      updates.push_back({make_lease_key(name), encode_source_record(source->lease)});
+    }
     return updates;
   };
   apply_change(std::make_shared<Change>(Change{std::move(name), context_.loop.get_time() + timeout,

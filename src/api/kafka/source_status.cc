@@ -18,7 +18,7 @@ SourceStatus compute_source_status(const ClusterView& view, const SourceState& s
     status = {"retrying", progress.error};
   }
   status.next_offsets = compute_next_offsets(
-      source.definition, read_positions(timeline, source.name, timeline.get_saved_epoch()));
+      source, read_positions(timeline, source.name, timeline.get_saved_epoch()));
   status.next_offsets.resize(std::max(status.next_offsets.size(), progress.end_offsets.size()));
   status.lag_offsets = compute_lag(status.next_offsets, progress.end_offsets);
   status.lag_ms = compute_watermark_age_ms(progress.watermark, view.get_freshness(), now);

@@ -100,7 +100,8 @@ class TopicReader {
     for (std::size_t index = 0; index < start_offsets->size(); ++index) {
       if ((*start_offsets)[index] > cursors_[index].position) cursors_[index].anchor.reset();
     }
-    BatchBuilder builder(source_, cursors_);
+    InvalidMessageGate gate(source_, cursors_);
+    BatchBuilder builder(cursors_);
     PartitionMerger merger(
         *start_offsets, [&](std::size_t partition) { return session.poll_entry(partition); },
         [&](const TopicEntry& message) {
@@ -110,12 +111,14 @@ class TopicReader {
         },
         [&](TopicEntry& message) { return detect_node_delete(message); });
     bool is_verified = false;
+    is_session_outdated_ = false;
     auto progress_time = std::chrono::steady_clock::now();
     for (Duration delay{};
          channel_.sleep_for(delay) && channel_.get_partition_count() <= start_offsets->size();) {
       const Result<std::vector<TopicEntry>> chunk = poll_chunk(session, merger);
       RETURN_IF_ERROR(chunk);
-      const Status status = add_entries(*chunk, builder);
+      if (is_session_outdated_) break;
+      const Status status = add_entries(*chunk, gate, builder);
       post_batches(builder);
       RETURN_IF_ERROR(status);
       if (!is_verified && session.is_verified()) {
@@ -138,6 +141,7 @@ class TopicReader {
     if (merger.needs_end_offsets()) {
       const Result<PartitionOffsets> end_offsets = session.fetch_end_offsets();
       RETURN_IF_ERROR(end_offsets);
+      if (end_offsets->size() > merger.get_partition_count()) return end_session();
       merger.add_end_offsets(*end_offsets);
     }
     merger.poll_partitions();
@@ -150,22 +154,38 @@ class TopicReader {
       entries.push_back(*std::move(entry));
       is_chunk_full_ = byte_count >= kMaxChunkBytes || entries.size() >= kMaxChunkMessages;
     }
+    // The merger releases the messages of a single partition without a sample.
+    if (may_delete_nodes_ && merger.get_partition_count() == 1 &&
+        std::ranges::count(entries, TopicEntry::Kind::kMessage, &TopicEntry::kind) > 0) {
+      const Result<std::size_t> partition_count = session.fetch_partition_count();
+      RETURN_IF_ERROR(partition_count);
+      if (*partition_count > 1) return end_session();
+    }
     return entries;
   }
 
-  Status add_entries(const std::vector<TopicEntry>& entries, BatchBuilder& builder) {
+  // An added partition may hold earlier messages than those that the session has prefetched.
+  std::vector<TopicEntry> end_session() {
+    is_session_outdated_ = true;
+    return {};
+  }
+
+  Status add_entries(const std::vector<TopicEntry>& entries, InvalidMessageGate& gate,
+                     BatchBuilder& builder) {
     for (const TopicEntry& entry : entries) {
       RETURN_IF_ERROR(entry.status);
       if (entry.kind == TopicEntry::Kind::kEndOfPartition) {
-        RETURN_IF_ERROR(builder.add_end_of_partition(entry));
+        RETURN_IF_ERROR(gate.add_end_of_partition(entry));
       } else {
-        RETURN_IF_ERROR(add_message(entry, builder));
+        RETURN_IF_ERROR(add_message(entry, gate));
       }
+      while (std::optional<PartitionStep> step = gate.pop_step())
+        RETURN_IF_ERROR(add_step(*std::move(step), builder));
     }
     return {};
   }
 
-  Status add_message(const TopicEntry& entry, BatchBuilder& builder) {
+  Status add_message(const TopicEntry& entry, InvalidMessageGate& gate) {
     // A costly mapping takes seconds for one chunk.
     if (mapper_ && channel_.is_stopped()) return make_stop_error();
     Result<EventBatch> events = convert_to_events(entry);
@@ -177,19 +197,24 @@ class TopicReader {
       is_catalog_confirmed_ = true;
       events = convert_to_events(entry);
     }
-    if (!events) return builder.add_invalid_message(entry, events.get_error().message);
+    if (!events) return gate.add_invalid_message(entry, events.get_error().message);
     if (events->event_count == 0 && (mapper_ || !entry.value)) {
-      builder.add_skipped_message(entry);
-      return {};
+      gate.add_skipped_message(entry);
+    } else {
+      gate.add_valid_message(entry, *std::move(events));
     }
+    return {};
+  }
+
+  Status add_step(PartitionStep step, BatchBuilder& builder) {
     if (may_delete_nodes_ && cursors_.size() > 1 &&
-        barrier_.add_message(entry.partition, list_node_accesses(events->records))) {
+        barrier_.add_message(step.partition, list_node_accesses(step.events.records))) {
       post_batches(builder);
       if (!channel_.wait_until_batches_are_accepted()) return make_stop_error();
     }
-    builder.add_valid_message(entry, *events);
     // A mapping's records can be far larger than its messages.
-    unposted_record_bytes_ += events->records.size();
+    unposted_record_bytes_ += step.get_byte_count() - sizeof(step);
+    builder.add_step(std::move(step));
     if (unposted_record_bytes_ >= kMaxChunkBytes) post_batches(builder);
     return {};
   }
@@ -214,12 +239,13 @@ class TopicReader {
   CatalogPtr catalog_;
   bool is_catalog_confirmed_ = false;
   bool is_chunk_full_ = false;
+  bool is_session_outdated_ = false;
   bool may_delete_nodes_ = true;
 };
 
 Result<EndOffsetSample> sample_end_offsets(KafkaClient& client, ReaderChannel& channel) {
   const SourceWatermark watermark = channel.get_newest_epoch();
-  const Result<std::size_t> partition_count = client.fetch_partition_count();
+  const Result<std::size_t> partition_count = client.confirm_leaders();
   RETURN_IF_ERROR(partition_count);
   channel.set_partition_count(*partition_count);
   Result<PartitionOffsets> end_offsets = client.fetch_offsets(LogBoundary::kEnd, *partition_count);

@@ -14,6 +14,8 @@ using Kind = TopicEntry::Kind;
 
 // A transactional topic has a gap after each transaction.
 constexpr Duration kCleanupPolicyLifetime = 5s;
+// A leader that is cut off from its controller reports no error, and no successor.
+constexpr Duration kLeaderRefreshInterval = 1s;
 
 TopicEntry convert_message(std::size_t partition, KafkaMessage message) {
   TopicEntry entry{.partition = partition, .next_offset = message->offset};
@@ -61,13 +63,15 @@ Result<TopicDescription> TopicSession::connect_clients() {
       KafkaClient::create_client(definition_, IsolationLevel::kReadUncommitted);
   RETURN_IF_ERROR(client);
   lookup_client_ = *std::move(client);
-  const Result<std::size_t> partition_count = lookup_client_->fetch_partition_count();
+  const Result<std::size_t> partition_count = lookup_client_->confirm_leaders();
   RETURN_IF_ERROR(partition_count);
   SourceDefinition definition = definition_;
   divide_queue_limits(definition.properties, std::max<std::size_t>(*partition_count, 1));
   client = KafkaClient::create_client(definition, IsolationLevel::kReadCommitted);
   RETURN_IF_ERROR(client);
   fetch_client_ = *std::move(client);
+  // A deposed leader would refuse the saved offsets, as if the log were truncated.
+  RETURN_IF_ERROR(fetch_client_->confirm_leaders());
   return fetch_client_->describe_topic();
 }
 
@@ -170,7 +174,7 @@ Status TopicSession::verify_repeated_entry(const TopicEntry& entry) {
 Status TopicSession::verify_gap(std::size_t partition, std::int64_t end_offset) {
   const auto now = std::chrono::steady_clock::now();
   if (definition_.allows_compaction || now < cleanup_policy_expiry_) return {};
-  const Result<std::string> policy = lookup_client_->fetch_cleanup_policy();
+  const Result<std::string> policy = lookup_client_->fetch_topic_setting("cleanup.policy");
   if (!policy && policy.get_error().code != ErrorCode::kForbidden) return policy.get_error();
   if (policy && policy->find("compact") == std::string::npos) {
     cleanup_policy_expiry_ = now + kCleanupPolicyLifetime;
@@ -222,18 +226,26 @@ Error TopicSession::record_divergence(std::size_t partition, std::string_view ev
 }
 
 void TopicSession::wait_for_entries(Duration timeout) {
+  if (const auto now = std::chrono::steady_clock::now();
+      now - leader_refresh_time_ >= kLeaderRefreshInterval) {
+    leader_refresh_time_ = now;
+    fetch_client_->refresh_leaders();
+  }
   fetch_client_->poll_events();
   lookup_client_->poll_events();
   fetch_client_->wait_for_messages(timeout);
 }
 
 Result<PartitionOffsets> TopicSession::fetch_end_offsets() {
-  Result<PartitionOffsets> offsets =
-      lookup_client_->fetch_offsets(LogBoundary::kEnd, partitions_.size());
-  if (offsets) return offsets;
-  // The cached leaders may be outdated.
-  RETURN_IF_ERROR(lookup_client_->fetch_partition_count());
-  return lookup_client_->fetch_offsets(LogBoundary::kEnd, partitions_.size());
+  const auto fetch_once = [&]() -> Result<PartitionOffsets> {
+    const Result<std::size_t> partition_count = lookup_client_->confirm_leaders();
+    RETURN_IF_ERROR(partition_count);
+    return lookup_client_->fetch_offsets(LogBoundary::kEnd,
+                                         std::max(*partition_count, partitions_.size()));
+  };
+  // A leader may change between the two requests.
+  Result<PartitionOffsets> offsets = fetch_once();
+  return offsets ? offsets : fetch_once();
 }
 
 bool TopicSession::is_verified() const {

@@ -21,7 +21,8 @@ class TopicSession {
   // Does not wait for messages. Destroy the result before the session.
   std::optional<TopicEntry> poll_entry(std::size_t partition);
   void wait_for_entries(Duration timeout);
-  // Includes the messages of open transactions.
+  Result<std::size_t> fetch_partition_count() { return lookup_client_->confirm_leaders(); }
+  // Includes the messages of open transactions, and the partitions that were added since the start.
   Result<PartitionOffsets> fetch_end_offsets();
   // True once every partition has delivered a new message or its end.
   bool is_verified() const;
@@ -51,6 +52,7 @@ class TopicSession {
   std::vector<Partition> partitions_;
   // Until when the topic is taken not to be compacted.
   std::chrono::steady_clock::time_point cleanup_policy_expiry_;
+  std::chrono::steady_clock::time_point leader_refresh_time_;
 };
 
 }  // namespace epochgraph

@@ -30,6 +30,21 @@ std::optional<StreamStatePage> StreamStatePager::read_page(const ReplicatedState
         byte_count += name.size() + page.streams.back().state.size();
         return true;
       });
+  if (const std::optional<std::string>& last_key = cursor.last_source_key.value) {
+    std::vector<MetadataUpdate>& entries = page.source_metadata.value.emplace();
+    bool is_page_full = false;
+    state.metadata.visit_entries_from(
+        std::max(*last_key + '\0', std::string(kSourceMetadataPrefix)),
+        [&](const std::string& key, const raft::SharedBytes& value) {
+          if (!key.starts_with(kSourceMetadataPrefix)) return false;
+          is_page_full = byte_count >= kStreamStatePageBytes;
+          if (is_page_full) return false;
+          entries.push_back({key, std::string(value.get_view())});
+          byte_count += key.size() + value.get_view().size();
+          return true;
+        });
+    page.is_last = page.is_last && !is_page_full;
+  }
 
   if (cursor.last_stream && page.is_last) {
     held_states_.erase(held);

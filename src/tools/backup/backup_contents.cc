@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "api/kafka/source_records.h"
+#include "api/kafka/source_backup.h"
 #include "model/record_validation.h"
 #include "model/schema_json.h"
 #include "tools/parallel_tasks.h"

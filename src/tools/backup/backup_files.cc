@@ -12,6 +12,7 @@ namespace epochgraph {
 namespace {
 
 constexpr FileFormat kManifestFormat{"EGBACKUP", 1};
+constexpr FileFormat kSourceManifestFormat{"EGBACKUP", 2};
 constexpr FileFormat kDataFormat{"EGEXPORT", 1};
 
 std::string get_manifest_path(const std::string& directory) {
@@ -32,15 +33,19 @@ void add_to_summary(const StoredPage& page, std::string_view chunk, BackupFileSu
 }  // namespace
 
 void ManifestExtension::encode(ByteWriter& writer) const {
-  if (gaps.empty() && continued_entry_counts == ManifestExtension().continued_entry_counts) return;
+  if (source_metadata.empty() && gaps.empty() &&
+      continued_entry_counts == ManifestExtension().continued_entry_counts)
+    return;
   encode_value(writer, gaps);
   encode_value(writer, continued_entry_counts);
+  if (!source_metadata.empty()) encode_value(writer, source_metadata);
 }
 
 void ManifestExtension::decode(ByteReader& reader) {
   if (reader.is_at_end()) return;
   decode_value(reader, gaps);
   decode_value(reader, continued_entry_counts);
+  if (!reader.is_at_end()) decode_value(reader, source_metadata);
 }
 
 std::uint64_t BackupManifest::count_entries(ExportSection section) const {
@@ -86,14 +91,18 @@ std::string BackupManifest::format_sources() const {
 
 void write_backup_manifest(const std::string& directory, const BackupManifest& manifest) {
   PosixFileSystem file_system;
-  get_or_throw(write_checked_file(file_system, get_manifest_path(directory), kManifestFormat,
+  const FileFormat format =
+      manifest.extension.source_metadata.empty() ? kManifestFormat : kSourceManifestFormat;
+  get_or_throw(write_checked_file(file_system, get_manifest_path(directory), format,
                                   encode_to_string(manifest)));
 }
 
 BackupManifest read_backup_manifest(const std::string& directory) {
   PosixFileSystem file_system;
-  const Result<std::string> bytes =
-      read_checked_file(file_system, get_manifest_path(directory), kManifestFormat);
+  const std::string path = get_manifest_path(directory);
+  Result<std::string> bytes = read_checked_file(file_system, path, kManifestFormat);
+  if (!bytes && bytes.get_error().code == ErrorCode::kIoError)
+    bytes = read_checked_file(file_system, path, kSourceManifestFormat);
   if (!bytes && bytes.get_error().code == ErrorCode::kNotFound) {
     throw_error(ErrorCode::kNotFound, "{} has no manifest: it is no backup, or an unfinished one",
                 directory);

@@ -42,6 +42,8 @@ struct ManifestExtension {
   std::vector<EpochGap> gaps;
   // For each section, the entries that continue a large node or edge.
   std::array<std::uint64_t, 2> continued_entry_counts{};
+  // The metadata of all sources, also deleted ones. Not empty only in format version 2.
+  std::vector<MetadataUpdate> source_metadata;
 
   void encode(ByteWriter& writer) const;
   void decode(ByteReader& reader);

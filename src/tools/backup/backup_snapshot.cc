@@ -2,6 +2,7 @@
 
 #include <sodium.h>
 
+#include "api/kafka/source_backup.h"
 #include "base/codec.h"
 #include "base/json_writer.h"
 #include "model/schema_json.h"
@@ -31,21 +32,35 @@ void wait_until_closed(ApiClient& client, Epoch epoch) {
 }
 
 // `min_epoch` keeps a deposed leader from supplying an old epoch.
-BackupManifest try_fetch_snapshot(ApiClient& client, Epoch min_epoch) {
+BackupManifest try_fetch_snapshot(ApiClient& client, Epoch min_epoch, bool includes_sources) {
   BackupManifest manifest;
   StreamStateCursor cursor{min_epoch};
+  if (includes_sources) cursor.last_source_key.value.emplace();
   for (bool is_last = false; !is_last;) {
     StreamStatePage page = get_or_throw(decode_from_string<StreamStatePage>(get_or_throw(
         client.send_request({"POST", "/v1/backup/streams", encode_to_string(cursor)}))));
     if (!cursor.last_stream) {
       manifest = {page.epoch, format_timestamp(page.timestamp), format_schema_json(page.schema)};
     }
-    is_last = page.is_last || page.streams.empty();
-    if (!is_last) cursor = {page.epoch, page.streams.back().stream};
+    is_last = page.is_last;
+    cursor.epoch = page.epoch;
+    cursor.last_stream =
+        page.streams.empty() ? cursor.last_stream.value_or("") : page.streams.back().stream;
+    if (page.source_metadata.value) {
+      for (MetadataUpdate& entry : *page.source_metadata.value) {
+        cursor.last_source_key.value = entry.key;
+        if (is_restorable_source_key(entry.key))
+          manifest.extension.source_metadata.push_back(std::move(entry));
+      }
+    }
     for (auto& [stream, position, state] : page.streams) {
-      if (stream.starts_with(kRestoreStreamPrefix)) continue;
+      if (is_restore_stream(stream)) continue;
       manifest.streams.push_back({std::move(stream), position, std::move(state)});
     }
+  }
+  for (const auto& [name, definition_json] :
+       get_or_throw(format_saved_definitions(manifest.extension.source_metadata))) {
+    manifest.sources.push_back({name, definition_json});
   }
   wait_until_closed(client, manifest.epoch);
   return manifest;
@@ -58,7 +73,8 @@ RestoreStatus fetch_restore_status(ApiClient& client, Duration retry_duration) {
       get_or_throw(client.send_with_retries({"GET", "/v1/restore"}, retry_duration))));
 }
 
-BackupManifest fetch_closed_snapshot(ApiClient& client, Duration retry_duration) {
+BackupManifest fetch_closed_snapshot(ApiClient& client, Duration retry_duration,
+                                     bool includes_sources) {
   const RestoreStatus status = fetch_restore_status(client, retry_duration);
   if (status.record && !status.is_complete) {
     throw_error(ErrorCode::kInvalidRequest,
@@ -67,7 +83,7 @@ BackupManifest fetch_closed_snapshot(ApiClient& client, Duration retry_duration)
   const auto deadline = std::chrono::steady_clock::now() + retry_duration;
   while (true) {
     Result<BackupManifest> manifest =
-        catch_error([&] { return try_fetch_snapshot(client, status.epoch); });
+        catch_error([&] { return try_fetch_snapshot(client, status.epoch, includes_sources); });
     if (manifest && status.record) manifest->extension.gaps = status.record->gaps;
     if (manifest || !is_retryable(manifest.get_error().code) ||
         std::chrono::steady_clock::now() > deadline) {

@@ -14,8 +14,9 @@ namespace epochgraph {
 RestoreStatus fetch_restore_status(ApiClient& client, Duration retry_duration);
 
 // Returns the epoch that is newest now, once it is closed, with its schema and the states of its
-// streams, and no files. Fails during a restore.
-BackupManifest fetch_closed_snapshot(ApiClient& client, Duration retry_duration);
+// streams, and no files. Fails during a restore. `includes_sources` needs cluster version 3.
+BackupManifest fetch_closed_snapshot(ApiClient& client, Duration retry_duration,
+                                     bool includes_sources);
 
 // Keeps `epoch` and all later epochs readable for as long as it exists. A gateway does not confirm
 // that a renewal has reached the replicas, so each URL gets them, from a thread of its own.

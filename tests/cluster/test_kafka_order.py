@@ -1,0 +1,75 @@
+"""A source keeps the order of node deletes, and claims freshness only with proof."""
+
+import time
+
+import pytest
+
+from cluster.test_kafka_protocol import append_person, broker, cluster, source  # noqa: F401
+from harness.client import wait_until
+from harness.events import delete_node, upsert_node
+from harness.kafka_source import Source, fetch_person_ids, wait_until_fresh
+from harness.model import SCHEMA
+from harness.scripted_broker import PartitionLog, ScriptedBroker
+
+STORE_SCHEMA = {**SCHEMA, "nodes": {**SCHEMA["nodes"], "Store": {"id": "int"}}}
+
+
+@pytest.mark.parametrize("is_successor_reachable", [True, False])
+def test_deposed_leader_does_not_prove_freshness(
+    broker: ScriptedBroker, source: Source, is_successor_reachable: bool  # noqa: F811
+) -> None:
+    with ScriptedBroker("orders", broker_id=2) as successor:
+        for replica in (broker, successor):
+            replica.replicas = [broker, successor]
+            replica.partitions.append(PartitionLog())
+            append_person(replica.partitions[0], 1)
+        source.put_definition()
+        wait_until_fresh(source.client)
+        with successor.lock:
+            successor.replicas = [successor]
+            successor.is_stopped = not is_successor_reachable
+            append_person(successor.partitions[0], 2)
+        produce_time = time.monotonic()
+
+        def has_message_or_reports_age() -> bool:
+            elapsed_ms = 1000 * (time.monotonic() - produce_time)
+            body = source.client.post_query("MATCH (p:Person) RETURN count(p)").get_success_body()
+            has_message = body["rows"] == [[2]]
+            assert has_message or elapsed_ms < 1000 or body["age_ms"] > elapsed_ms - 1000
+            return has_message or elapsed_ms > 3000
+
+        wait_until(has_message_or_reports_age, "message or growing age")
+
+
+def test_recovery_from_a_halt_keeps_the_order_of_node_deletes(
+    broker: ScriptedBroker, source: Source  # noqa: F811
+) -> None:
+    broker.partitions += [PartitionLog(), PartitionLog()]
+    for person_id in range(12):
+        events = [upsert_node(("Person", person_id)), upsert_node(("Store", 1))]
+        broker.partitions[0].append_message(events, 2 * person_id)
+        broker.partitions[1].append_message(delete_node(("Person", person_id)), 2 * person_id + 1)
+    source.put_definition()
+    source.wait_for_state("halted", "Store")
+    source.client.put_schema(STORE_SCHEMA)
+    source.put_definition()
+    source.wait_for_offsets([12, 12])
+    assert fetch_person_ids(source.client) == []
+
+
+@pytest.mark.parametrize("is_delete_first", [False, True])
+def test_added_partition_is_merged_with_later_messages(
+    broker: ScriptedBroker, source: Source, is_delete_first: bool  # noqa: F811
+) -> None:
+    broker.partitions.append(PartitionLog())
+    source.put_definition()
+    for person_id in range(5):
+        source.wait_for_offsets([person_id] + [1] * person_id)
+        wait_until_fresh(source.client)
+        events = [upsert_node(("Person", person_id)), delete_node(("Person", person_id))]
+        with broker.lock:
+            broker.partitions.append(PartitionLog())
+            broker.partitions[-1].append_message(events[is_delete_first], 2 * person_id)
+            broker.partitions[0].append_message(events[not is_delete_first], 2 * person_id + 1)
+    source.wait_for_offsets([5] + [1] * 5)
+    assert fetch_person_ids(source.client) == (list(range(5)) if is_delete_first else [])

@@ -1,0 +1,103 @@
+"""No PUT makes a source skip messages, or look fresh, unless it gives offsets."""
+
+import time
+
+import pytest
+
+from cluster.test_kafka import kafka, start_source_cluster  # noqa: F401
+from harness.client import wait_until
+from harness.kafka_mock import MockKafka
+from harness.kafka_source import Source, fetch_person_ids, make_people, wait_until_fresh
+
+
+@pytest.fixture
+def source(start_source_cluster) -> Source:  # noqa: F811
+    return start_source_cluster()[1]
+
+
+@pytest.mark.parametrize("read_count", [0, 2])
+def test_latest_is_resolved_once(
+    kafka: MockKafka, source: Source, read_count: int  # noqa: F811
+) -> None:
+    source.put_definition(start="latest")
+    kafka.produce_messages("orders", 0, make_people(range(read_count)))
+    source.wait_for_offsets([read_count])
+    source.delete_definition()
+    kafka.produce_messages("orders", 0, make_people(range(read_count, 5)))
+    source.put_definition(start="latest")
+    source.wait_for_offsets([5])
+    assert fetch_person_ids(source.client) == list(range(5))
+
+
+def test_unread_partition_keeps_its_start_offset(
+    kafka: MockKafka, start_source_cluster  # noqa: F811
+) -> None:
+    _, source = start_source_cluster(2)
+    kafka.produce_messages("orders", 0, [b"?"])
+    kafka.produce_messages("orders", 1, make_people(range(3)))
+    source.put_definition(start={"0": 0, "1": 2}, on_invalid="halt")
+    source.wait_for_state("halted")
+    source.delete_definition()
+    source.put_definition(start={"0": 1, "1": 0})
+    source.wait_for_offsets([1, 3])
+    assert fetch_person_ids(source.client) == [2]
+
+
+def test_other_brokers_reset_the_watermark(source: Source) -> None:
+    source.put_definition()
+    wait_until_fresh(source.client)
+    with MockKafka(1) as other:
+        other.create_topic("orders", 1)
+        other.produce_messages("orders", 0, [b"?"])
+        epoch = source.put_definition(brokers=other.brokers, start={"0": 0}, on_invalid="halt")
+        source.wait_for_state("halted", "is invalid")
+        assert source.client.post_query("RETURN 1", min_epoch=epoch).body["age_ms"] == 10**12
+
+
+def test_topic_change_never_inherits_an_offset(
+    kafka: MockKafka, start_source_cluster  # noqa: F811
+) -> None:
+    """Long epochs leave the first offset uncommitted while the second PUT is checked."""
+    _, first_source = start_source_cluster(settings={"min_epoch_interval_ms": 100})
+    kafka.create_topic("wrong", 1)
+    kafka.produce_messages("wrong", 0, [[]] * 3)
+    kafka.produce_messages("orders", 0, range(5))
+    for attempt in range(10):
+        source = Source(first_source.client, f"source{attempt}", kafka.brokers)
+        source.put_definition(topic="wrong", start="latest")
+        time.sleep(0.03 * attempt)
+        mapping = [{"op": "upsert_node", "label": "Person", "id": f"value + {10 * attempt}"}]
+        reply = source.send_definition(topic="orders", mapping=mapping)
+        if reply.status == 200:
+            source.wait_for_offsets([5])
+            assert {10 * attempt + id for id in range(5)} <= set(fetch_person_ids(source.client))
+        else:
+            assert "belong to topic" in reply.body["error"]["message"]
+        source.delete_definition()
+
+
+def test_excess_of_invalid_messages_survives_a_put(
+    kafka: MockKafka, source: Source  # noqa: F811
+) -> None:
+    kafka.produce_messages("orders", 0, [b"?"] * 80 + make_people([1]))
+    source.put_definition()
+    source.wait_for_offsets([81])
+    source.delete_definition()
+    kafka.produce_messages("orders", 0, [b"?"] * 80 + make_people([2]))
+    source.put_definition()
+    assert source.wait_for_state("halted", "too many invalid")["quarantined_count"] == 80
+
+
+def test_only_consecutive_invalid_messages_since_a_clear_count(
+    kafka: MockKafka, source: Source  # noqa: F811
+) -> None:
+    kafka.produce_messages("orders", 0, [[], b"?"] * 9)
+    source.put_definition()
+    source.wait_for_offsets([18])
+    source.put_definition()
+    kafka.produce_messages("orders", 0, [b"?"] * 8)
+    source.wait_for_offsets([26])
+    source.client.send_request("DELETE", f"{source.path}/quarantine").get_success_body()
+    kafka.produce_messages("orders", 0, [b"?"] * 2)
+    source.wait_for_offsets([28])
+    wait_until(lambda: source.get_quarantine()["count"] == 2, "quarantine")
