@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <map>
 #include <memory>
 #include <set>
 #include <tuple>
@@ -13,13 +14,6 @@ namespace {
 constexpr std::uint64_t kMinMemoryReserveBytes = std::uint64_t{256} << 20;
 // About an hour of empty epochs.
 constexpr std::uint64_t kMaxBallastBytes = std::uint64_t{8} << 20;
-
-// An edge between two new nodes.
-constexpr std::uint64_t kGraphBytesPerLogByte = 8;
-// An edge is in the slices of both of its nodes.
-constexpr std::uint64_t kWalBytesPerLogByte = 2;
-// Large values may all belong to one partition, and each is also in a buffer.
-constexpr std::uint64_t kMinAmplification = 2;
 
 std::string_view get_host(const ServerDescriptor& server) {
   return std::string_view(server.address).substr(0, server.address.rfind(':'));
@@ -69,6 +63,20 @@ LogAmplification estimate_amplification(const Topology& topology, ServerId serve
           scale_to_replicas(kWalBytesPerLogByte, host_replica_count) + host_sequencer_count};
 }
 
+std::uint64_t count_max_host_replicas(const Topology& topology) {
+  std::map<ServerId, std::string_view> hosts;
+  for (const ServerDescriptor& server : topology.servers) hosts[server.id] = get_host(server);
+  std::map<std::string_view, std::uint64_t> replica_counts;
+  std::uint64_t max_count = 0;
+  for (const PartitionPlacement& placement : topology.partitions) {
+    for (const ServerId replica : placement.replicas)
+      max_count = std::max(max_count, ++replica_counts[hosts[replica]]);
+  }
+  return max_count;
+}
+
+std::uint64_t get_min_free_disk_bytes(const DiskSpace& disk) { return get_ballast_bytes(disk) / 4; }
+
 std::uint64_t compute_memory_reserve(std::uint64_t limit_bytes, std::uint64_t resident_bytes) {
   return std::min(limit_bytes / 3,
                   std::max(limit_bytes / 20, kMinMemoryReserveBytes + resident_bytes / 8));
@@ -91,9 +99,10 @@ ResourceHeadroom compute_headroom(const ResourceSample& sample,
     }
   }
   if (const std::optional<DiskSpace>& disk = sample.disk) {
-    headroom.disk = limit_log_bytes({ResourceKind::kDisk, disk->size_bytes, disk->available_bytes,
-                                     disk->get_reserve_bytes() + checkpoint_bytes},
-                                    get_ballast_bytes(*disk) / 2, amplification.disk);
+    headroom.disk =
+        limit_log_bytes({ResourceKind::kDisk, disk->size_bytes, disk->available_bytes,
+                         disk->get_reserve_bytes() + checkpoint_bytes},
+                        get_ballast_bytes(*disk) / 2 + checkpoint_bytes, amplification.disk);
   }
   return headroom;
 }

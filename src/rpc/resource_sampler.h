@@ -17,12 +17,19 @@ namespace epochgraph {
 
 inline constexpr Duration kResourceSampleInterval = 250ms;
 
+// An edge between two new nodes.
+inline constexpr std::uint64_t kGraphBytesPerLogByte = 8;
+// An edge is in the slices of both of its nodes.
+inline constexpr std::uint64_t kWalBytesPerLogByte = 2;
+// Large values may all belong to one partition, and each is also in a buffer.
+inline constexpr std::uint64_t kMinAmplification = 2;
+
 struct ResourceSample {
   MemoryUsage memory;
   std::optional<DiskSpace> disk;
 };
 
-// Upper estimates of the bytes that one byte of the log takes.
+// The bytes that one byte of an ordinary batch takes. The leader charges other batches more.
 struct LogAmplification {
   std::uint64_t process_memory = 1;
   std::uint64_t host_memory = 1;  // In all servers of the host, which may also share a cgroup.
@@ -30,9 +37,14 @@ struct LogAmplification {
 };
 
 LogAmplification estimate_amplification(const Topology& topology, ServerId server);
+// Over all servers of one host.
+std::uint64_t count_max_host_replicas(const Topology& topology);
+// The space that a checkpoint leaves to the WAL, so that epochs go on closing.
+std::uint64_t get_min_free_disk_bytes(const DiskSpace& disk);
 // The memory that growth must leave for queries, deletes, buffers and the garbage of a replay.
 std::uint64_t compute_memory_reserve(std::uint64_t limit_bytes, std::uint64_t resident_bytes);
-// `checkpoint_bytes` of the disk are reserved too: only a new checkpoint frees disk space.
+// No batch may use `checkpoint_bytes` of the disk: only new checkpoints, or a sequencer's new
+// snapshot, free disk space.
 ResourceHeadroom compute_headroom(const ResourceSample& sample,
                                   const LogAmplification& amplification,
                                   std::uint64_t checkpoint_bytes = 0);

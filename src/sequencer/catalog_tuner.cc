@@ -24,6 +24,15 @@ std::optional<Catalog> cut_over_split(const Catalog& current, Epoch epoch, Epoch
   return std::nullopt;
 }
 
+std::optional<Catalog> abandon_splits(const Catalog& current) {
+  const auto is_unfinished = [](const SplitNode& node) { return node.cutover_epoch == Epoch(); };
+  if (std::ranges::none_of(current.split_nodes, is_unfinished)) return std::nullopt;
+  Catalog catalog = current;
+  spdlog::warn("abandoning the splits of {} hubs, because a storage node is low on memory",
+               std::erase_if(catalog.split_nodes, is_unfinished));
+  return catalog;
+}
+
 }  // namespace
 
 void CatalogTuner::record_statistics(const ReplicaStatistics& statistics) {
@@ -39,7 +48,9 @@ std::optional<Catalog> CatalogTuner::propose_catalog(const Catalog& current, Epo
           index_selector_.propose_catalog(current, settings_.max_replicated_index_bytes, now))
     return catalog;
   if (auto catalog = cut_over_split(current, epoch, prepared_epoch)) return catalog;
-  return prepare_splits(current, epoch);
+  if (spare_memory_bytes_ > 0) return prepare_splits(current, epoch);
+  hub_candidates_.clear();
+  return abandon_splits(current);
 }
 
 std::optional<Catalog> CatalogTuner::prepare_splits(const Catalog& current, Epoch epoch) {
@@ -52,6 +63,9 @@ std::optional<Catalog> CatalogTuner::prepare_splits(const Catalog& current, Epoc
     if (latest.find_split_node(key) != nullptr || key.label.value >= latest.schema.labels.size()) {
       continue;
     }
+    std::uint64_t& attempted_bytes = attempted_spare_bytes_[key];
+    if (spare_memory_bytes_ / 2 < attempted_bytes) continue;
+    attempted_bytes = spare_memory_bytes_;
     if (!catalog) catalog = current;
     std::vector<SplitNode>& nodes = catalog->split_nodes;
     nodes.insert(std::ranges::lower_bound(nodes, key, {}, &SplitNode::key), {key, epoch, Epoch()});

@@ -2,6 +2,7 @@
 // promotes and demotes indexes.
 #pragma once
 
+#include <map>
 #include <optional>
 #include <vector>
 
@@ -17,6 +18,8 @@ class CatalogTuner {
   explicit CatalogTuner(const SequencerSettings& settings) : settings_(settings) {}
 
   void record_statistics(const ReplicaStatistics& statistics);
+  // What every storage server has for fragments. At 0, a split that is not ready is abandoned.
+  void set_spare_memory(std::uint64_t byte_count) { spare_memory_bytes_ = byte_count; }
   // Returns the catalog for `epoch` if it should differ from `current`. A majority of every
   // partition has prepared the split nodes up to `prepared_epoch`.
   std::optional<Catalog> propose_catalog(const Catalog& current, Epoch epoch, Epoch prepared_epoch,
@@ -27,6 +30,9 @@ class CatalogTuner {
 
   const SequencerSettings& settings_;
   std::vector<NodeKey> hub_candidates_;
+  std::uint64_t spare_memory_bytes_ = kUnlimitedLogBytes;
+  // The spare memory at each prepare. A split that was abandoned needs twice as much.
+  std::map<NodeKey, std::uint64_t> attempted_spare_bytes_;
   IndexSelector index_selector_;
 };
 

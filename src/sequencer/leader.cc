@@ -6,6 +6,7 @@
 #include <algorithm>
 
 #include "model/record.h"
+#include "sequencer/admission/resource_limits.h"
 
 namespace epochgraph {
 namespace {
@@ -135,7 +136,12 @@ std::optional<MonotonicTime> Leader::run_pending_work() {
   }
   // Until then the positions are unknown, so a timeout could not be explained.
   if (is_ready() && get_held_bytes() > 0) {
-    batches_.expire_batches(describe_limit(limits_.any_batch), describe_limit(limits_.growth), now);
+    batches_.expire_batches(
+        describe_limit(limits_.any_batch),
+        [&](const BlockedBatch& batch) {
+          return describe_limit(limits_, batch.cost, batch.adds_data);
+        },
+        now);
   }
   for (AddressedReply& reply : batches_.take_replies()) send_reply(std::move(reply));
   return next_seal_time;
@@ -181,8 +187,12 @@ void Leader::update_limits(MonotonicTime now) {
   }
   limit_time_ = now;
   limits_ = throttle_.compute_limits(history, progress, get_end_offset(), now);
-  batches_.unblock_streams(get_growth_bytes());
-  if (batches_.has_blocked_stream()) last_throttle_.emplace(limits_.growth, now);
+  tuner_.set_spare_memory(find_min_spare_memory(history.get_catalog().topology, progress, now));
+  batches_.unblock_streams(limits_.compute_room(get_end_offset()));
+  if (batches_.has_blocked_stream()) {
+    const auto& [cost, adds_data] = batches_.get_oldest_blocked_batch();
+    last_throttle_.emplace(limits_.find_tightest(cost, adds_data), now);
+  }
   batches_.set_throttle_reason(get_throttle_reason());
 }
 
@@ -195,8 +205,10 @@ void Leader::admit_batches(MonotonicTime now) {
     }
     // The member's next iteration, within 10 ms, tries again.
     if (catch_up_pacer_.compute_admission_time(get_end_offset(), now) > now) return;
-    std::optional<AdmittedBatch> batch = batches_.admit_batch(get_growth_bytes());
+    std::optional<AdmittedBatch> batch =
+        batches_.admit_batch(limits_.compute_room(get_end_offset()));
     if (!batch) return;
+    throttle_.charge_batch(get_end_offset() - open_.byte_count, batch->cost, limits_);
     ++counters.admitted_batch_count;
     open_.byte_count += kBatchHeaderBytes + batch->stream.size() + batch->records.size();
     open_.broadcast_byte_count += kBroadcastWeight * count_node_record_bytes(batch->records);

@@ -12,6 +12,7 @@ Replica::Replica(std::unique_ptr<Partition> partition, const RetainedEpoch& star
               "partition is at epoch {}, expected {}", partition_->get_applied_epoch(),
               start.position.epoch);
   record_checkpoint(start);
+  graph_sizes_.emplace_back(start.position.epoch, get_graph_bytes());
   collected_memory_bytes_ = count_collectable_bytes();
   readable_.oldest_epoch = get_oldest_epoch();
 }
@@ -69,6 +70,10 @@ void Replica::record_applied_epoch(const RetainedEpoch& epoch, bool has_changes)
   if (has_changes) unsynced_changes_.push_back({get_applied_epoch(), epoch.wal_position});
   unsynced_epochs_.push_back(epoch);
   history_.push_back(epoch);
+  const std::uint64_t graph_bytes = get_graph_bytes();
+  while (!graph_sizes_.empty() && graph_sizes_.back().second <= graph_bytes)
+    graph_sizes_.pop_back();
+  graph_sizes_.emplace_back(epoch.position.epoch, graph_bytes);
   publish_progress();
 }
 
@@ -116,6 +121,7 @@ void Replica::advance_horizon(Epoch horizon) {
   if (history_.size() < 2 || history_[1].position.epoch > horizon) return;
   while (history_.size() > 1 && history_[1].position.epoch <= horizon) history_.pop_front();
   readable_.oldest_epoch = get_oldest_epoch();
+  while (graph_sizes_.front().first < get_oldest_epoch()) graph_sizes_.pop_front();
   partition_->advance_horizon(get_oldest_epoch());
 }
 

@@ -49,9 +49,15 @@ class Replica {
   Epoch get_oldest_epoch() const { return history_.front().position.epoch; }
   Epoch get_durable_epoch() const;
   const RetainedEpoch& get_checkpoint() const { return checkpoint_; }
-  std::uint64_t get_graph_bytes() const { return partition_->get_statistics().graph_used_bytes; }
+  std::uint64_t get_graph_bytes() const { return partition_->get_graph_used_bytes(); }
   // get_graph_bytes() when the checkpoint was written or loaded.
   std::uint64_t get_checkpoint_graph_bytes() const { return checkpoint_graph_bytes_; }
+  // The greatest get_graph_bytes() after a retained epoch, which bounds the graph's part of any
+  // checkpoint that the replica can write.
+  std::uint64_t get_peak_graph_bytes() const { return graph_sizes_.front().second; }
+  // 0 without a checkpoint.
+  std::uint64_t get_checkpoint_file_bytes() const { return checkpoint_file_bytes_; }
+  void set_checkpoint_file_bytes(std::uint64_t byte_count) { checkpoint_file_bytes_ = byte_count; }
   // The epoch time from the checkpoint, or from the first epoch if there is none, to `horizon`.
   TimestampMs get_checkpoint_age_ms(Epoch horizon) const;
   // The newest retained epoch that is at most `epoch`, or the oldest one if there is none.
@@ -102,6 +108,9 @@ class Replica {
   std::deque<UnsyncedChange> unsynced_changes_;
   RetainedEpoch checkpoint_;
   std::uint64_t checkpoint_graph_bytes_ = 0;
+  std::uint64_t checkpoint_file_bytes_ = 0;
+  // The retained epochs whose graph is larger than that of every later one. Never empty.
+  std::deque<std::pair<Epoch, std::uint64_t>> graph_sizes_;
   TimestampMs checkpoint_timestamp_ = 0;
   Epoch restart_epoch_;
   std::multiset<Epoch> pinned_epochs_;

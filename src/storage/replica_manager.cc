@@ -92,6 +92,9 @@ void ReplicaManager::finish_copy(PartitionId partition, std::unique_ptr<Partitio
   dependencies_.events.handle_catalog(copy->get_latest_snapshot().get_catalog());
   const auto replica = std::make_shared<Replica>(
       std::move(copy), RetainedEpoch{position, dependencies_.wal.get_end_position()});
+  replica->set_checkpoint_file_bytes(read_checkpoint_size(
+      dependencies_.context.file_system, dependencies_.context.get_checkpoint_directory(),
+      {partition, position}));
   dependencies_.replica_set.insert_replica(replica);
   copied_partitions_.insert(partition);
   follower_.follow_replicas({replica});

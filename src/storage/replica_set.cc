@@ -147,10 +147,16 @@ void ReplicaSet::run_maintenance_round() {
 }
 
 std::uint64_t ReplicaSet::estimate_checkpoint_bytes() const {
-  std::uint64_t byte_count = 0;
-  for (const auto& [partition, replica] : replicas_)
-    byte_count = std::max(byte_count, replica->get_graph_bytes());
-  return byte_count;
+  const std::uint64_t replicated_bytes = replicated_stores_->get_statistics().checkpoint_bytes;
+  std::uint64_t growth_bytes = 0;
+  std::uint64_t max_replaced_bytes = 0;
+  for (const auto& [partition, replica] : replicas_) {
+    const std::uint64_t byte_count = replica->get_peak_graph_bytes() + replicated_bytes;
+    const std::uint64_t replaced_bytes = std::min(byte_count, replica->get_checkpoint_file_bytes());
+    growth_bytes += byte_count - replaced_bytes;
+    max_replaced_bytes = std::max(max_replaced_bytes, replaced_bytes);
+  }
+  return growth_bytes + max_replaced_bytes;
 }
 
 void ReplicaSet::append_samples(MetricSamples& samples) const {

@@ -55,7 +55,8 @@ class ReplicaSet {
   }
   void record_wal_sync(WalPosition synced_position);
 
-  // The size of the largest checkpoint that a replica would write now.
+  // The disk space that a round of checkpoints needs before it releases any of the WAL: the growth
+  // of all files, and a second copy of the largest.
   std::uint64_t estimate_checkpoint_bytes() const;
   void append_samples(MetricSamples& samples) const;
 

@@ -62,6 +62,7 @@ struct StorageContext : ServerContext {
   std::string directory;
   StorageMetrics metrics;
   std::optional<DiskSpace> disk_space;  // The last measurement.
+  std::uint64_t checkpoint_bytes = 0;   // ReplicaSet::estimate_checkpoint_bytes at that time.
   MemoryGuard memory_guard{memory};
   WaitTracker waits{loop};
 };

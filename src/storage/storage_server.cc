@@ -172,9 +172,10 @@ class StorageServer::Components final : private StorageEvents {
     return [this, measured_epoch, is_loading](const ResourceSample& sample) {
       context_.memory_guard.record_usage(sample.memory);
       context_.disk_space = sample.disk;
-      reporter_.record_headroom({compute_headroom(sample, hosting_.get_amplification(),
-                                                  replica_set_.estimate_checkpoint_bytes()),
-                                 measured_epoch.value_or(Epoch()), is_loading});
+      context_.checkpoint_bytes = replica_set_.estimate_checkpoint_bytes();
+      reporter_.record_headroom(
+          {compute_headroom(sample, hosting_.get_amplification(), context_.checkpoint_bytes),
+           measured_epoch.value_or(Epoch()), is_loading});
     };
   }
 

@@ -78,6 +78,11 @@ std::uint64_t ReplicatedColumn::get_memory_bytes() const {
          replacements_.size() * kOldVersionBytes;
 }
 
+std::uint64_t ReplicatedColumn::estimate_checkpoint_bytes() const {
+  // A number takes 13 to 23 bytes with its key, and at least 28 in a shard.
+  return type_ == ScalarType::kString ? allocated_bytes_ : allocated_bytes_ / 3 * 2;
+}
+
 inline ReplicatedColumn::Slot ReplicatedColumn::get_slot(const Shard& shard,
                                                          std::size_t index) const {
   return {&shard.words[shard.capacity / kSlotsPerFilterWord + index * count_slot_words(id_type_)]};

@@ -51,6 +51,8 @@ class ReplicatedColumn {
 
   // Includes old versions.
   std::uint64_t get_memory_bytes() const;
+  // An upper estimate of the values' size in a checkpoint.
+  std::uint64_t estimate_checkpoint_bytes() const;
 
  private:
   struct Version {

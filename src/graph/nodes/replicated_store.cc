@@ -163,6 +163,13 @@ Epoch ReplicatedStore::get_applied_epoch() const {
   return applied_epoch_;
 }
 
+std::uint64_t ReplicatedStore::estimate_checkpoint_bytes() const {
+  const std::lock_guard lock(mutex_);
+  std::uint64_t byte_count = 0;
+  for (const Period& period : periods_) byte_count += period.column->estimate_checkpoint_bytes();
+  return byte_count;
+}
+
 std::uint64_t ReplicatedStore::get_memory_bytes() const {
   const std::lock_guard lock(mutex_);
   std::uint64_t byte_count = 0;

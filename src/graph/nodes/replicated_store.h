@@ -51,6 +51,7 @@ class ReplicatedStore {
 
   Epoch get_applied_epoch() const;
   std::uint64_t get_memory_bytes() const;
+  std::uint64_t estimate_checkpoint_bytes() const;
 
  private:
   static constexpr Epoch kNoEnd{std::numeric_limits<std::uint64_t>::max()};

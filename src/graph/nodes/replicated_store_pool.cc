@@ -1,5 +1,7 @@
 #include "graph/nodes/replicated_store_pool.h"
 
+#include <algorithm>
+
 #include "graph/nodes/replicated_view.h"
 
 namespace epochgraph {
@@ -13,6 +15,8 @@ ReplicatedStorePool::Statistics ReplicatedStorePool::get_statistics() const {
     const std::shared_ptr<ReplicatedStore> store = entry.lock();
     if (store == nullptr) continue;
     ++statistics.copy_count;
+    statistics.checkpoint_bytes =
+        std::max(statistics.checkpoint_bytes, store->estimate_checkpoint_bytes());
     statistics.byte_count += store->get_memory_bytes();
   }
   return statistics;

@@ -60,6 +60,8 @@ void BatchQueue::add_batch(ServerId gateway, SubmitBatch batch, MonotonicTime no
       last_upsert_position,
       byte_count,
       uses_reserve};
+  streams_[batch.stream].batches[key].batch.cost =
+      cost_estimator_.estimate_cost(batch.records, state_.catalog);
 }
 
 Status BatchQueue::check_held_bytes(bool is_early, bool may_use_reserve, MonotonicTime now) {
@@ -196,7 +198,7 @@ std::optional<Error> BatchQueue::find_refusal(const AdmittedBatch& batch,
   return status ? std::nullopt : std::optional(status.get_error());
 }
 
-std::optional<AdmittedBatch> BatchQueue::admit_batch(std::uint64_t growth_bytes) {
+std::optional<AdmittedBatch> BatchQueue::admit_batch(const BatchRoom& room) {
   while (!admissible_streams_.empty()) {
     const auto stream = streams_.find(admissible_streams_.front());
     GRAPH_CHECK(stream != streams_.end() && stream->second.is_queued,
@@ -207,10 +209,10 @@ std::optional<AdmittedBatch> BatchQueue::admit_batch(std::uint64_t growth_bytes)
     std::optional<AdmittedBatch> batch;
     if (const std::optional<BatchKey> key = answer_replayed_batches(stream)) {
       const HeldBatch& held = entry.batches.at(*key);
-      if (held.last_upsert_position > get_position(stream->first) &&
-          held.batch.records.size() >= growth_bytes) {
+      const bool adds_data = held.last_upsert_position > get_position(stream->first);
+      if (!room.has_room_for(held.batch.cost, adds_data)) {
         if (entry.block_number == 0) entry.block_number = ++last_block_number_;
-        blocked_streams_[entry.block_number] = {stream, held.batch.records.size()};
+        blocked_streams_[entry.block_number] = {stream, {held.batch.cost, adds_data}};
         continue;
       }
       entry.block_number = 0;
@@ -222,11 +224,11 @@ std::optional<AdmittedBatch> BatchQueue::admit_batch(std::uint64_t growth_bytes)
   return std::nullopt;
 }
 
-void BatchQueue::unblock_streams(std::uint64_t growth_bytes) {
+void BatchQueue::unblock_streams(const BatchRoom& room) {
   std::erase_if(blocked_streams_, [&](const auto& numbered) {
-    const auto& [stream, byte_count] = numbered.second;
+    const auto& [stream, batch] = numbered.second;
     GRAPH_CHECK(!stream->second.is_queued, "stream '{}' is blocked and queued", stream->first);
-    if (byte_count >= growth_bytes) return false;
+    if (!room.has_room_for(batch.cost, batch.adds_data)) return false;
     stream->second.is_queued = true;
     admissible_streams_.push_back(stream->first);
     return true;
@@ -282,7 +284,8 @@ void BatchQueue::handle_commit(const std::string& stream) {
   unchecked_streams_.insert(stream);
 }
 
-void BatchQueue::expire_batches(std::string_view limit_reason, std::string_view growth_reason,
+void BatchQueue::expire_batches(std::string_view limit_reason,
+                                absl::FunctionRef<std::string(const BlockedBatch&)> describe_block,
                                 MonotonicTime now) {
   while (!deadlines_.empty() && std::get<0>(*deadlines_.begin()) <= now) {
     const auto [deadline, name, key] = *deadlines_.begin();
@@ -298,7 +301,9 @@ void BatchQueue::expire_batches(std::string_view limit_reason, std::string_view 
       error = precondition.get_error();
     } else if (stream->second.is_queued || is_blocked) {
       last_throttle_time_ = now;
-      last_refusal_reason_ = is_blocked ? growth_reason : limit_reason;
+      last_refusal_reason_ =
+          is_blocked ? describe_block(blocked_streams_.at(stream->second.block_number).next_batch)
+                     : std::string(limit_reason);
       error = make_error(ErrorCode::kThrottled, "ingestion is throttled: {}", last_refusal_reason_);
     } else if (is_early && last_throttle_time_ && now - *last_throttle_time_ < kThrottleMemory) {
       error = make_error(ErrorCode::kThrottled,

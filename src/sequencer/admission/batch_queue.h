@@ -4,7 +4,7 @@
 // Only positions are tracked ahead of the committed state. A batch that overlaps uncommitted events
 // waits for their commit, so every comparison and every refusal rests on committed events.
 //
-// A stream whose next batch adds more data than the throttle allows is blocked. Other streams pass
+// A stream whose next batch costs more than the throttle allows is blocked. Other streams pass
 // it, and batches that add no data have a reserve of memory, so deletes continue in a full cluster.
 // Ownership: `state`, `settings` and `metadata` outlive the queue.
 #pragma once
@@ -19,6 +19,7 @@
 #include <tuple>
 #include <vector>
 
+#include "sequencer/admission/batch_cost.h"
 #include "sequencer/admission/pending_metadata.h"
 #include "sequencer/log/replicated_state.h"
 #include "sequencer/settings.h"
@@ -48,6 +49,12 @@ struct AdmittedBatch {
   std::optional<MetadataCondition> condition;
   std::string restored_state;
   std::uint64_t skipped_count = 0;  // Leading events that were removed from `records`.
+  BatchCost cost;
+};
+
+struct BlockedBatch {
+  BatchCost cost;
+  bool adds_data = false;
 };
 
 class BatchQueue {
@@ -61,16 +68,18 @@ class BatchQueue {
   // entry of earlier terms.
   void check_batches();
   // Returns the next batch with new events, taking the streams in turn. It must enter the log.
-  // A batch with a new upsert must be smaller than `growth_bytes`, or its stream is blocked.
-  std::optional<AdmittedBatch> admit_batch(std::uint64_t growth_bytes);
-  // Queues the blocked streams whose next batch is smaller than `growth_bytes`, oldest first.
-  void unblock_streams(std::uint64_t growth_bytes);
+  // It must fit in `room`, or its stream is blocked.
+  std::optional<AdmittedBatch> admit_batch(const BatchRoom& room);
+  // Queues the blocked streams whose next batch fits in `room`, oldest first.
+  void unblock_streams(const BatchRoom& room);
   // Returns false if `stream` is at or past `position`; otherwise the jump must enter the log.
   bool admit_jump(const std::string& stream, std::uint64_t position);
   // Call after `state` has advanced in `stream`.
   void handle_commit(const std::string& stream);
-  // Refuses the batches whose timeout has elapsed; those of blocked streams with `growth_reason`.
-  void expire_batches(std::string_view limit_reason, std::string_view growth_reason,
+  // Refuses the batches whose timeout has elapsed. `describe_block` gives the reason for those of a
+  // blocked stream.
+  void expire_batches(std::string_view limit_reason,
+                      absl::FunctionRef<std::string(const BlockedBatch&)> describe_block,
                       MonotonicTime now);
   // Why batches wait now, for the refusals of a full queue. May be empty.
   void set_throttle_reason(std::string reason) { throttle_reason_ = std::move(reason); }
@@ -86,6 +95,10 @@ class BatchQueue {
   std::vector<RequestOrigin> list_held_requests() const;
   bool has_admissible_batch() const { return !admissible_streams_.empty(); }
   bool has_blocked_stream() const { return !blocked_streams_.empty(); }
+  // Requires has_blocked_stream().
+  const BlockedBatch& get_oldest_blocked_batch() const {
+    return blocked_streams_.begin()->second.next_batch;
+  }
   std::uint64_t get_held_bytes() const { return held_bytes_ + reserve_bytes_; }
 
  private:
@@ -108,7 +121,7 @@ class BatchQueue {
   using StreamMap = std::map<std::string, Stream>;
   struct BlockedStream {
     StreamMap::iterator stream;
-    std::uint64_t byte_count = 0;  // Of its next batch.
+    BlockedBatch next_batch;
   };
 
   Status check_held_bytes(bool is_early, bool may_use_reserve, MonotonicTime now);
@@ -124,6 +137,7 @@ class BatchQueue {
   const ReplicatedState& state_;
   const SequencerSettings& settings_;
   const PendingMetadata& metadata_;
+  BatchCostEstimator cost_estimator_;
   StreamMap streams_;
   std::set<std::string> unchecked_streams_;
   std::deque<std::string> admissible_streams_;

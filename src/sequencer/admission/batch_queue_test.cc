@@ -30,10 +30,11 @@ class BatchQueueTest : public testing::Test {
   }
   // Returns the streams of the admitted batches.
   std::vector<std::string> admit_batches(std::uint64_t growth_bytes) {
-    queue.unblock_streams(growth_bytes);
+    const BatchRoom room{.growth = {growth_bytes, growth_bytes, growth_bytes}};
+    queue.unblock_streams(room);
     queue.check_batches();
     std::vector<std::string> streams;
-    while (const auto batch = queue.admit_batch(growth_bytes)) streams.push_back(batch->stream);
+    while (const auto batch = queue.admit_batch(room)) streams.push_back(batch->stream);
     return streams;
   }
   std::vector<std::string> take_throttle_messages() {
@@ -74,7 +75,8 @@ TEST_F(BatchQueueTest, BlockedBatchAndItsSuccessorExpireWithTheReasonAndDeletesR
   add_batch("s", 2, {kUpsertNode}, 2s);
   for (const Duration time : {1s, 2s}) {
     EXPECT_THAT(admit_batches(0), IsEmpty());
-    queue.expire_batches("slow commit", "memory is full", MonotonicTime(time));
+    queue.expire_batches(
+        "slow commit", [](const BlockedBatch&) { return "memory is full"; }, MonotonicTime(time));
     EXPECT_THAT(take_throttle_messages(), ElementsAre(HasSubstr("memory is full")));
   }
   add_batch("s", 1, {kDeleteNode});

@@ -34,7 +34,9 @@ void HeadroomExchange::publish_sample(const ResourceSample& sample, Epoch epoch)
   const Topology& topology = history_.get_catalog().topology;
   const LogAmplification amplification{kMemoryAmplification, kMemoryAmplification,
                                        estimate_amplification(topology, context_.server_id).disk};
-  const MemberHeadroom headroom{{compute_headroom(sample, amplification), epoch}};
+  const MemberHeadroom headroom{
+      {compute_headroom(sample, amplification, history_.get_state().estimate_snapshot_bytes()),
+       epoch}};
   progress_.record_member_headroom(context_.server_id, headroom.report, context_.loop.get_time());
   progress_.set_local_disk(sample.disk);
   for (const ServerId member : topology.get_sequencers()) {

@@ -11,6 +11,7 @@ struct ServerHeadroom {
   ServerId server;
   std::uint64_t base_offset = 0;
   ResourceHeadroom resources;
+  BatchCost surcharge;  // Of the batches after `base_offset`.
 };
 
 // The live replicas of a partition, or the live sequencers.
@@ -23,7 +24,11 @@ void lower_limit(ServerGroup& group, std::size_t required_count,
                  const Topology& topology, IngestLimit& limit) {
   if (group.empty()) return;
   const auto get_end_offset = [&](const ServerHeadroom& server) {
-    return server.base_offset + std::min(server.resources.*resource.*log_bytes, kUnlimitedLogBytes);
+    const std::uint64_t end_offset =
+        server.base_offset + std::min(server.resources.*resource.*log_bytes, kUnlimitedLogBytes);
+    return end_offset - std::min(end_offset, resource == &ResourceHeadroom::memory
+                                                 ? server.surcharge.memory_bytes
+                                                 : server.surcharge.disk_bytes);
   };
   std::ranges::sort(group, std::greater<>(), get_end_offset);
   const ServerHeadroom& limiting = group[std::min(required_count, group.size()) - 1];
@@ -36,22 +41,37 @@ void lower_limit(ServerGroup& group, std::size_t required_count,
            .headroom = limiting.resources.*resource};
 }
 
-void lower_limits(ServerGroup& group, std::size_t majority_count, std::size_t memory_required_count,
-                  const Topology& topology, IngestLimits& limits) {
-  lower_limit(group, memory_required_count, &ResourceHeadroom::memory, &Headroom::growth_log_bytes,
-              topology, limits.growth);
+void lower_storage_limits(ServerGroup& group, std::size_t replica_count, const Topology& topology,
+                          IngestLimits& limits) {
+  const std::size_t majority_count = replica_count / 2 + 1;
+  lower_limit(group, replica_count, &ResourceHeadroom::memory, &Headroom::growth_log_bytes,
+              topology, limits.growth_costs.memory);
   lower_limit(group, majority_count, &ResourceHeadroom::disk, &Headroom::growth_log_bytes, topology,
-              limits.growth);
-  for (const auto resource : {&ResourceHeadroom::memory, &ResourceHeadroom::disk}) {
-    lower_limit(group, majority_count, resource, &Headroom::total_log_bytes, topology,
-                limits.any_batch);
-  }
+              limits.growth_costs.disk);
+  lower_limit(group, majority_count, &ResourceHeadroom::memory, &Headroom::total_log_bytes,
+              topology, limits.any_batch_costs.memory);
+  lower_limit(group, majority_count, &ResourceHeadroom::disk, &Headroom::total_log_bytes, topology,
+              limits.any_batch_costs.disk);
 }
 
 }  // namespace
 
+std::uint64_t find_min_spare_memory(const Topology& topology, const ProgressTable& progress,
+                                    MonotonicTime now) {
+  std::uint64_t spare_bytes = kUnlimitedLogBytes;
+  for (const ServerDescriptor& server : topology.servers) {
+    const RecordedHeadroom* headroom = progress.find_storage_headroom(server.id);
+    if (headroom == nullptr || !headroom->is_current(now)) continue;
+    const Headroom& memory = headroom->resources.memory;
+    if (memory.limit_bytes == 0) continue;
+    const std::uint64_t kept_bytes = std::min(memory.available_bytes, memory.reserve_bytes / 4 * 5);
+    spare_bytes = std::min(spare_bytes, memory.available_bytes - kept_bytes);
+  }
+  return spare_bytes;
+}
+
 void apply_resource_limits(const EpochHistory& history, const ProgressTable& progress,
-                           MonotonicTime now, IngestLimits& limits) {
+                           const CostLedger& ledger, MonotonicTime now, IngestLimits& limits) {
   const Topology& topology = history.get_catalog().topology;
   for (PartitionId partition; partition.value < topology.partitions.size(); ++partition) {
     const std::vector<ServerId>& replicas = topology.partitions[partition.value].replicas;
@@ -68,7 +88,9 @@ void apply_resource_limits(const EpochHistory& history, const ProgressTable& pro
                          headroom->resources});
       }
     }
-    lower_limits(group, replicas.size() / 2 + 1, replicas.size(), topology, limits);
+    for (ServerHeadroom& server : group)
+      server.surcharge = ledger.compute_surcharge(server.base_offset);
+    lower_storage_limits(group, replicas.size(), topology, limits);
   }
 
   const std::vector<ServerId> members = topology.get_sequencers();
@@ -80,7 +102,15 @@ void apply_resource_limits(const EpochHistory& history, const ProgressTable& pro
     }
   }
   const std::size_t majority_count = members.size() / 2 + 1;
-  lower_limits(group, majority_count, majority_count, topology, limits);
+  for (const auto resource : {&ResourceHeadroom::memory, &ResourceHeadroom::disk}) {
+    lower_limit(group, majority_count, resource, &Headroom::growth_log_bytes, topology,
+                limits.growth_costs.log);
+    lower_limit(group, majority_count, resource, &Headroom::total_log_bytes, topology,
+                limits.any_batch_costs.log);
+  }
+  limits.growth = limits.growth_costs.find_tightest({});
+  const IngestLimit& tightest = limits.any_batch_costs.find_tightest({});
+  if (tightest.end_offset < limits.any_batch.end_offset) limits.any_batch = tightest;
 }
 
 }  // namespace epochgraph

@@ -11,6 +11,9 @@ namespace epochgraph {
 
 // Lowers `limits`.
 void apply_resource_limits(const EpochHistory& history, const ProgressTable& progress,
-                           MonotonicTime now, IngestLimits& limits);
+                           const CostLedger& ledger, MonotonicTime now, IngestLimits& limits);
+// The least memory that a storage server has beyond 5/4 of its reserve, for the fragments of hubs.
+std::uint64_t find_min_spare_memory(const Topology& topology, const ProgressTable& progress,
+                                    MonotonicTime now);
 
 }  // namespace epochgraph

@@ -49,6 +49,9 @@ class StreamState {
   static constexpr std::size_t kSampledEventCount = 1'000'000'000;
 
   std::uint64_t get_position() const { return position_; }
+  std::size_t count_hashes() const {
+    return recent_hashes_.get_size() + sampled_hashes_.get_size();
+  }
   // True if the position is the seq of an event, and false if it is 0 or was reached by a jump.
   bool ends_with_event() const { return recent_hashes_.get_size() > 0; }
 

@@ -18,6 +18,41 @@ constexpr std::uint64_t kCatchUpDivisor = 10;
 
 }  // namespace
 
+BatchCost CostLimits::compute_room(std::uint64_t end_offset) const {
+  const auto compute_bytes = [&](const IngestLimit& limit) {
+    return limit.end_offset - std::min(limit.end_offset, end_offset);
+  };
+  return {compute_bytes(log), compute_bytes(memory), compute_bytes(disk)};
+}
+
+const IngestLimit& CostLimits::find_tightest(const BatchCost& cost) const {
+  const auto compute_margin = [](const IngestLimit& limit, std::uint64_t byte_count) {
+    return std::pair(static_cast<std::int64_t>(limit.end_offset - byte_count), &limit);
+  };
+  return *std::ranges::min(
+              {compute_margin(memory, cost.memory_bytes), compute_margin(disk, cost.disk_bytes),
+               compute_margin(log, cost.log_bytes)},
+              {}, [](const auto& margin) { return margin.first; })
+              .second;
+}
+
+void CostLimits::charge_surcharge(const BatchCost& cost) {
+  memory.end_offset -= std::min(memory.end_offset, cost.memory_bytes - cost.log_bytes);
+  disk.end_offset -= std::min(disk.end_offset, cost.disk_bytes - cost.log_bytes);
+}
+
+std::string describe_limit(const IngestLimits& limits, const BatchCost& cost, bool adds_data) {
+  const CostLimits& costs = adds_data ? limits.growth_costs : limits.any_batch_costs;
+  const IngestLimit& limit = costs.find_tightest(cost);
+  const std::uint64_t charged_bytes = &limit == &costs.memory ? cost.memory_bytes
+                                      : &limit == &costs.disk ? cost.disk_bytes
+                                                              : cost.log_bytes;
+  std::string description = describe_limit(limit);
+  if (!adds_data)
+    description += fmt::format(" and {} KiB of deletes", limit.headroom.total_log_bytes >> 10);
+  return fmt::format("{}; the request counts as {} KiB", description, charged_bytes >> 10);
+}
+
 std::string describe_limit(const IngestLimit& limit) {
   switch (limit.reason) {
     case ThrottleReason::kSlowPartition:
@@ -60,8 +95,16 @@ IngestLimits Throttle::compute_limits(const EpochHistory& history, const Progres
                            last.end_offset, end_offset,
                            static_cast<double>(recent_bytes) * 1000 / kRecentRateIntervalMs};
   IngestLimits limits{compute_limit(loads, offsets, now)};
-  apply_resource_limits(history, progress, now, limits);
+  ledger_.trim_to(offsets.first);
+  apply_resource_limits(history, progress, ledger_, now, limits);
   return limits;
+}
+
+void Throttle::charge_batch(std::uint64_t epoch_offset, const BatchCost& cost,
+                            IngestLimits& limits) {
+  ledger_.record_batch(epoch_offset, cost);
+  limits.growth_costs.charge_surcharge(cost);
+  limits.any_batch_costs.charge_surcharge(cost);
 }
 
 IngestLimit Throttle::compute_limit(std::span<const PartitionLoad> loads, const LogOffsets& log,

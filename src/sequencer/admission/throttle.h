@@ -16,6 +16,7 @@
 #include "base/ids.h"
 #include "base/time.h"
 #include "rpc/resource_headroom.h"
+#include "sequencer/admission/batch_cost.h"
 #include "sequencer/feed/progress_table.h"
 #include "sequencer/settings.h"
 
@@ -44,13 +45,38 @@ struct IngestLimit {
   Headroom headroom;
 };
 
+// The limit of each field of a BatchCost. The surcharges of the admitted batches have lowered them.
+struct CostLimits {
+  BatchCost compute_room(std::uint64_t end_offset) const;
+  // The limit that leaves the least room after a batch of `cost`.
+  const IngestLimit& find_tightest(const BatchCost& cost) const;
+  void charge_surcharge(const BatchCost& cost);
+
+  IngestLimit log{kUnlimitedLogBytes};
+  IngestLimit memory{kUnlimitedLogBytes};
+  IngestLimit disk{kUnlimitedLogBytes};
+};
+
 struct IngestLimits {
+  BatchRoom compute_room(std::uint64_t end_offset) const {
+    return {growth_costs.compute_room(end_offset), any_batch_costs.compute_room(end_offset)};
+  }
+  // The limit that a batch of `cost` exceeds most.
+  const IngestLimit& find_tightest(const BatchCost& cost, bool adds_data) const {
+    return (adds_data ? growth_costs : any_batch_costs).find_tightest(cost);
+  }
+
   IngestLimit any_batch;
-  // A batch that adds data must also end before this limit.
+  // The tightest of `growth_costs` when they were computed.
   IngestLimit growth{kUnlimitedLogBytes};
+  // A batch must also end before these; the former apply only if it adds data.
+  CostLimits growth_costs;
+  CostLimits any_batch_costs;
 };
 
 std::string describe_limit(const IngestLimit& limit);
+// Why a batch of `cost` is not admitted.
+std::string describe_limit(const IngestLimits& limits, const BatchCost& cost, bool adds_data);
 
 struct LogOffsets {
   std::uint64_t first = 0;
@@ -67,6 +93,8 @@ class Throttle {
   // `end_offset` includes the uncommitted entries and the open epoch.
   IngestLimits compute_limits(const EpochHistory& history, const ProgressTable& progress,
                               std::uint64_t end_offset, MonotonicTime now);
+  // Lowers `limits` by the surcharge of a batch in the epoch that starts at `epoch_offset`.
+  void charge_batch(std::uint64_t epoch_offset, const BatchCost& cost, IngestLimits& limits);
   // The limit without memory and disk space. `loads` is indexed by PartitionId.
   IngestLimit compute_limit(std::span<const PartitionLoad> loads, const LogOffsets& log,
                             MonotonicTime now);
@@ -86,6 +114,7 @@ class Throttle {
 
   const SequencerSettings& settings_;
   std::vector<Window> windows_;
+  CostLedger ledger_;
 };
 
 }  // namespace epochgraph

@@ -171,12 +171,24 @@ Result<raft::Snapshot> LogStore::read_snapshot(raft::LogIndex index) {
 
 Result<std::size_t> LogStore::trim_log(const raft::LogPrefix& prefix,
                                        const ReplicatedState& state) {
-  const auto file = start_snapshot({prefix});
-  RETURN_IF_ERROR(file);
-  RETURN_IF_ERROR(
-      state.encode_in_parts([&](std::string_view part) { return (*file)->append_chunk(part); }));
-  const std::size_t byte_count = (*file)->get_byte_count();
-  RETURN_IF_ERROR((*file)->commit_file());
+  const auto write_snapshot = [&]() -> Result<std::size_t> {
+    const auto file = start_snapshot({prefix});
+    RETURN_IF_ERROR(file);
+    RETURN_IF_ERROR(
+        state.encode_in_parts([&](std::string_view part) { return (*file)->append_chunk(part); }));
+    const std::size_t size = (*file)->get_byte_count();
+    RETURN_IF_ERROR((*file)->commit_file());
+    return size;
+  };
+  Result<std::size_t> byte_count = write_snapshot();
+  const bool had_failed = std::exchange(has_snapshot_failed_, !byte_count);
+  if (!byte_count) {
+    if (!had_failed) spdlog::error("cannot trim the log: {}", byte_count.get_error().message);
+    // The incomplete file has taken the last space, which the log needs for further epochs.
+    (void)file_system_.remove_file(get_snapshot_path(prefix.index) +
+                                   std::string(kTemporaryFileSuffix));
+    return byte_count;
+  }
   RETURN_IF_ERROR(remove_snapshots_before(prefix.index));
   RETURN_IF_ERROR(wal_->trim_prefix(prefix.index + 1));
   return byte_count;

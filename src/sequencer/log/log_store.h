@@ -68,6 +68,7 @@ class LogStore {
   FileSystem& file_system_;
   const std::string directory_;
   const WalOptions wal_options_;
+  bool has_snapshot_failed_ = false;    // In the last trim_log.
   std::unique_ptr<WriteAheadLog> wal_;  // Null while corrupt files remain.
 };
 

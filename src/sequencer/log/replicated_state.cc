@@ -2,6 +2,8 @@
 
 #include <xxhash.h>
 
+#include <algorithm>
+
 #include "base/defect.h"
 #include "format/convert_fields.h"
 #include "format/sequencer_files.h"
@@ -36,6 +38,13 @@ void apply_metadata_update(const MetadataUpdate& update, ReplicatedState& state)
   if (!update.value) return state.metadata.erase_key(update.key);
   state.metadata_bytes += update.key.size() + update.value->size();
   state.metadata.edit_value(update.key) = raft::SharedBytes(*update.value);
+}
+
+std::uint64_t estimate_stream_bytes(std::string_view name, const StreamState& stream) {
+  constexpr std::uint64_t kHeaderBytes = 32;
+  return stream.get_position() == 0
+             ? 0
+             : kHeaderBytes + name.size() + sizeof(EventHash) * stream.count_hashes();
 }
 
 void apply_batch(const LoggedBatch& batch, StreamState& stream) {
@@ -74,7 +83,11 @@ void ReplicatedState::apply_entry(const EpochEntry& entry, std::string_view payl
   if (entry.catalog) apply_catalog(*entry.catalog, is_first_entry, *this);
   for (const MetadataUpdate& update : entry.metadata) apply_metadata_update(update, *this);
   for (const LoggedBatch& batch : entry.batches) {
-    if (!batch.is_backfill()) apply_batch(batch, streams.edit_value(batch.stream));
+    if (batch.is_backfill()) continue;
+    StreamState& stream = streams.edit_value(batch.stream);
+    stream_bytes -= std::min(stream_bytes, estimate_stream_bytes(batch.stream, stream));
+    apply_batch(batch, stream);
+    stream_bytes += estimate_stream_bytes(batch.stream, stream);
   }
 }
 
@@ -127,7 +140,10 @@ void ReplicatedState::decode(ByteReader& reader) {
            header.horizon,
            std::make_shared<const Catalog>(format::convert_fields<Catalog>(header.catalog))};
   for (std::uint64_t count = reader.read_varint(); count > 0 && reader.is_ok(); --count) {
-    streams.edit_value(reader.read_string()).decode(reader);
+    const std::string_view name = reader.read_string();
+    StreamState& stream = streams.edit_value(name);
+    stream.decode(reader);
+    stream_bytes += estimate_stream_bytes(name, stream);
   }
   format::StoredMetadata stored_metadata;
   decode_value(reader, stored_metadata);

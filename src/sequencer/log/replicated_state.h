@@ -23,11 +23,14 @@ struct ReplicatedState {
   CopyOnWriteMap<StreamState> streams;
   CopyOnWriteMap<raft::SharedBytes> metadata;
   std::uint64_t metadata_bytes = 0;
+  std::uint64_t stream_bytes = 0;  // An upper estimate of the encoding of `streams`.
 
   // `entry` is the decoded `payload`.
   void apply_entry(const EpochEntry& entry, std::string_view payload);
   // An unknown stream is at position 0.
   const StreamState& get_stream(std::string_view name) const;
+  // Without the catalog.
+  std::uint64_t estimate_snapshot_bytes() const { return metadata_bytes + stream_bytes; }
 
   // Passes the encoding to `write_part` in parts of about 1 MiB, until that fails.
   Status encode_in_parts(absl::FunctionRef<Status(std::string_view)> write_part) const;

@@ -78,7 +78,7 @@ void Subscription::switch_to_next_member() {
 }
 
 void Subscription::handle_connection_loss(ServerId peer) {
-  if (is_closed_ || awaited_memory_bytes_ > 0) return;
+  if (is_closed_ || is_paused_) return;
   if (trial_link_ && trial_link_->member == peer) trial_link_.reset();
   // After a round of failures, the timer paces further attempts.
   if (peer == link_.member &&
@@ -111,7 +111,7 @@ void Subscription::start_trial(ServerId member) {
 }
 
 void Subscription::suspect_member() {
-  if (is_closed_ || trial_link_ || !unconsumed_epochs_.empty() || awaited_memory_bytes_ > 0) return;
+  if (is_closed_ || trial_link_ || !unconsumed_epochs_.empty() || is_paused_) return;
   // A trial cannot take over an epoch that arrives in parts.
   if (link_.partial_epoch.part_count > 0) return;
   if (context_.loop.get_time() - last_trial_time_ < kMinTrialInterval) return;
@@ -138,17 +138,42 @@ bool Subscription::try_charge_epoch(std::uint64_t epoch_bytes, std::uint64_t buf
   // An attempt that fails again has received more of the epoch, so the attempts are few.
   awaited_memory_bytes_ = byte_count + (buffered_bytes > 0 ? byte_count / 8 : 0);
   context_.waits.record_wait(WaitingWork::kEpoch);
+  pause_link();
+  return false;
+}
+
+bool Subscription::try_charge_disk(Epoch epoch, std::uint64_t epoch_bytes,
+                                   const EpochDelivery& delivery) {
+  std::optional<DiskSpace>& disk = context_.disk_space;
+  if (!disk || epoch_bytes == 0) return true;
+  const bool blocks_closing = epoch > delivery.closed_epoch && epoch <= deferred_epoch_;
+  if (blocks_closing || disk->available_bytes >= epoch_bytes + context_.checkpoint_bytes +
+                                                     get_min_free_disk_bytes(*disk) +
+                                                     dependencies_.wal.get_unsynced_bytes()) {
+    disk->available_bytes -= std::min(disk->available_bytes, epoch_bytes);
+    return true;
+  }
+  // Each further attempt learns the horizon, up to which checkpoints release the WAL.
+  deferred_epoch_ = delivery.committed_epoch;
+  context_.waits.record_wait(WaitingWork::kCatchUp);
+  pause_link();
+  return false;
+}
+
+void Subscription::pause_link() {
+  is_paused_ = true;
   close_link(link_);
   if (trial_link_) close_link(*std::exchange(trial_link_, std::nullopt));
   link_ = {link_.member};
-  return false;
 }
 
 void Subscription::handle_timer() {
   const MonotonicTime now = context_.loop.get_time();
-  if (awaited_memory_bytes_ > 0 || applier_.is_waiting_for_memory()) mark_serving_replicas();
-  if (awaited_memory_bytes_ > 0) {
-    if (context_.memory_guard.try_charge_bytes(awaited_memory_bytes_)) {
+  if (is_paused_ || applier_.is_waiting_for_memory()) mark_serving_replicas();
+  if (is_paused_) {
+    if (awaited_memory_bytes_ == 0 ||
+        context_.memory_guard.try_charge_bytes(awaited_memory_bytes_)) {
+      is_paused_ = false;
       awaited_memory_bytes_ = 0;
       reopen_link();
     } else {
@@ -220,7 +245,10 @@ void Subscription::handle_delivery(EpochDelivery& delivery) {
     }
     std::uint64_t epoch_bytes = 0;
     for (const PartitionSlice& slice : epoch.slices) epoch_bytes += slice.records.size();
-    if (!try_charge_epoch(epoch_bytes, 0)) break;
+    if (!try_charge_epoch(epoch_bytes, 0) ||
+        !try_charge_disk(epoch.position.epoch, epoch_bytes + partial.byte_count, delivery)) {
+      break;
+    }
     if (!accept_epoch(std::move(epoch), std::move(partial))) return;
     needs_sync = needs_sync || unconsumed_epochs_.back().required_position != WalPosition();
     last_activity_time_ = context_.loop.get_time();
@@ -298,7 +326,7 @@ void Subscription::append_progress(ProgressReport& report, std::vector<ServerId>
   };
   const bool is_progressing = (failed_member_count_ <= 1 || is_receiving(link_)) &&
                               !dependencies_.wal.is_blocked() &&
-                              !applier_.is_waiting_for_memory() && awaited_memory_bytes_ == 0;
+                              !applier_.is_waiting_for_memory() && !is_paused_;
   for (ReplicaProgress& replica : report.replicas) {
     if (std::ranges::binary_search(partitions_, replica.partition))
       replica.is_progressing = is_progressing;

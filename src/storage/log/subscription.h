@@ -90,6 +90,11 @@ class Subscription {
   // True if bytes of an incomplete message have arrived from the link's member within the timeout.
   bool is_receiving(const MemberLink& link) const;
   void handle_timer();
+  // Returns false, and ends the link, if the WAL record of `epoch` would take the disk space of the
+  // next checkpoints, unless the epoch cannot close without this server.
+  bool try_charge_disk(Epoch epoch, std::uint64_t epoch_bytes, const EpochDelivery& delivery);
+  // The timer subscribes again.
+  void pause_link();
   // Returns false, and ends the link, if the copies of an epoch of `epoch_bytes` do not fit in
   // memory, where `buffered_bytes` of it are already. The timer subscribes again once they fit.
   bool try_charge_epoch(std::uint64_t epoch_bytes, std::uint64_t buffered_bytes);
@@ -106,7 +111,9 @@ class Subscription {
   Epoch consumed_epoch_;
   std::deque<UnconsumedEpoch> unconsumed_epochs_;
   Epoch member_closed_epoch_;
-  std::uint64_t awaited_memory_bytes_ = 0;  // Above 0 while try_charge_epoch has ended the link.
+  bool is_paused_ = false;
+  std::uint64_t awaited_memory_bytes_ = 0;  // While paused.
+  Epoch deferred_epoch_;                    // The committed epoch when try_charge_disk last failed.
 
   MemberLink link_;
   std::optional<MemberLink> trial_link_;

@@ -18,6 +18,10 @@ std::string format_name_prefix(PartitionId partition) {
   return fmt::format("{:0{}}-", partition.value, kPartitionDigitCount);
 }
 
+std::string format_name(const CheckpointHeader& header) {
+  return fmt::format("{}{:020}", format_name_prefix(header.partition), header.position.epoch);
+}
+
 }  // namespace
 
 Status load_checkpoint_batch(CheckpointLoader& loader, std::string_view batch) {
@@ -48,7 +52,7 @@ CheckpointFileWriter::CheckpointFileWriter(FileSystem& file_system, std::string 
     : file_system_(file_system),
       directory_(std::move(directory)),
       header_(header),
-      name_(fmt::format("{}{:020}", format_name_prefix(header.partition), header.position.epoch)) {}
+      name_(format_name(header)) {}
 
 Status CheckpointFileWriter::append_batch(std::string_view batch) {
   if (!file_) {
@@ -118,6 +122,14 @@ Result<std::map<PartitionId, std::string>> collect_checkpoints(FileSystem& file_
     }
   }
   return paths;
+}
+
+std::uint64_t read_checkpoint_size(FileSystem& file_system, const std::string& directory,
+                                   const CheckpointHeader& header) {
+  const auto file = file_system.open_file(directory + "/" + format_name(header), OpenMode::kRead);
+  if (!file) return 0;
+  const Result<std::uint64_t> size = (*file)->get_size();
+  return size ? *size : 0;
 }
 
 Epoch parse_checkpoint_epoch(const std::string& path) {

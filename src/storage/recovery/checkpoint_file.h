@@ -75,6 +75,9 @@ class CheckpointFileReader {
 // Returns the path of each partition's newest checkpoint, and removes all other files.
 Result<std::map<PartitionId, std::string>> collect_checkpoints(FileSystem& file_system,
                                                                const std::string& directory);
+// The size of the file of `header`, or 0 if it cannot be read.
+std::uint64_t read_checkpoint_size(FileSystem& file_system, const std::string& directory,
+                                   const CheckpointHeader& header);
 // Returns the epoch in the file name of `path`, or epoch 0 if it has none.
 Epoch parse_checkpoint_epoch(const std::string& path);
 // Removes the files of `partition`, except the one named `kept_name`.

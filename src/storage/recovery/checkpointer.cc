@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "rpc/resource_sampler.h"
+
 namespace epochgraph::storage {
 namespace {
 
@@ -25,9 +27,6 @@ constexpr std::uint64_t kMinFreedDivisor = 16;
 
 std::uint64_t draw_threshold_percent(EventLoop& loop) { return 100 + loop.generate_random() % 50; }
 
-// A checkpoint leaves this much to the WAL, so that epochs go on closing.
-std::uint64_t get_min_free_bytes(const DiskSpace& disk) { return disk.get_reserve_bytes() / 8; }
-
 // Early enough that a round normally ends before the throttle stops ingestion.
 bool is_near_reserve(const DiskSpace& disk, std::uint64_t checkpoint_bytes) {
   return disk.available_bytes < 2 * disk.get_reserve_bytes() + checkpoint_bytes;
@@ -36,9 +35,11 @@ bool is_near_reserve(const DiskSpace& disk, std::uint64_t checkpoint_bytes) {
 Status check_disk_space(FileSystem& file_system, const std::string& directory,
                         std::uint64_t byte_count) {
   const std::optional<DiskSpace> disk = file_system.read_disk_space(directory);
-  if (!disk || disk->available_bytes >= byte_count + get_min_free_bytes(*disk)) return {};
-  return make_error(ErrorCode::kIoError, "{} has only {} bytes of free disk space", directory,
-                    disk->available_bytes);
+  if (!disk || disk->available_bytes >= byte_count + get_min_free_disk_bytes(*disk)) return {};
+  Error error = make_error(ErrorCode::kIoError, "{} has only {} bytes of free disk space",
+                           directory, disk->available_bytes);
+  error.fields.push_back({std::string(kDiskFullField), 1});
+  return error;
 }
 
 }  // namespace
@@ -51,7 +52,13 @@ Checkpointer::Checkpointer(StorageContext& context, const ReplicaSet& replica_se
       threshold_percent_(draw_threshold_percent(context.loop)),
       earliest_start_time_(context.loop.get_time()),
       next_retirement_time_(context.loop.get_time()),
-      pause_timer_(context.loop, [this] { continue_after_pause(); }) {}
+      pause_timer_(context.loop, [this] { continue_after_pause(); }) {
+  for (const auto& [partition, replica] : replica_set.get_replicas()) {
+    replica->set_checkpoint_file_bytes(
+        read_checkpoint_size(context.file_system, context.get_checkpoint_directory(),
+                             {partition, replica->get_checkpoint().position}));
+  }
+}
 
 std::uint64_t Checkpointer::compute_graph_bytes() const {
   std::uint64_t graph_bytes = 0;
@@ -218,6 +225,8 @@ void Checkpointer::handle_written(const Status& status, bool is_last, Duration w
     spdlog::error("checkpoint of partition {} failed and will be retried: {}", replica.get_id(),
                   status.get_error().message);
     ++context_.metrics.checkpoint_failure_count;
+    if (is_disk_full(status.get_error()))
+      context_.waits.record_wait(WaitingWork::kCheckpointWrite, kRetryDelay + 2s);
     earliest_start_time_ = context_.loop.get_time() + kRetryDelay;
     remaining_partitions_.clear();
     abandon_checkpoint();
@@ -229,6 +238,7 @@ void Checkpointer::handle_written(const Status& status, bool is_last, Duration w
   } else {
     ++context_.metrics.checkpoint_count;
     replica.record_checkpoint(epoch_);
+    replica.set_checkpoint_file_bytes(written_bytes_);
     producer_.reset();
     file_.reset();
     schedule_next_checkpoint(earliest_start_time_ + checkpoint_spacing_ - context_.loop.get_time());

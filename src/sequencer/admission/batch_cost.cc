@@ -1,0 +1,121 @@
+#include "sequencer/admission/batch_cost.h"
+
+#include <algorithm>
+
+#include "model/record.h"
+#include "rpc/resource_sampler.h"
+
+namespace epochgraph {
+namespace {
+
+// The memory of src/graph, with the versions that an update leaves for one retention period.
+constexpr std::uint64_t kNodeBytes = 96;
+constexpr std::uint64_t kListBytes = 48;
+constexpr std::uint64_t kNodePropertyBytes = 16;
+// A block's descriptor of a column, or a cell of an undo record.
+constexpr std::uint64_t kColumnBytes = 12;
+constexpr std::uint64_t kUndoRecordBytes = 48;
+constexpr std::uint64_t kIndexEntryBytes = 48;
+constexpr std::uint64_t kRetiredIndexEntryBytes = 40;
+constexpr std::uint64_t kReplicatedValueBytes = 128;
+constexpr std::uint64_t kTombstoneBytes = 72;
+// A server holds each slice for the applier, for the WAL's queue and in the WAL's frame.
+constexpr std::uint64_t kCopiesPerSlice = 3;
+// In a checkpoint, beyond the size of the record.
+constexpr std::uint64_t kStoredElementBytes = 16;
+constexpr std::uint64_t kStoredColumnBytes = 8;
+
+}  // namespace
+
+void BatchCostEstimator::adopt_catalog(const CatalogPtr& catalog) {
+  catalog_ = catalog;
+  // The amplification follows a host's share of the partitions, but has a minimum.
+  const std::uint64_t replica_count = count_max_host_replicas(catalog->topology);
+  const auto compute_factor = [&](std::uint64_t amplification) {
+    return std::max<std::uint64_t>(
+        1, std::min<std::uint64_t>(catalog->get_partition_count(),
+                                   replica_count * amplification / kMinAmplification));
+  };
+  broadcast_memory_factor_ = compute_factor(kGraphBytesPerLogByte);
+  broadcast_disk_factor_ = compute_factor(kWalBytesPerLogByte);
+  server_factor_ =
+      std::min<std::uint64_t>(broadcast_memory_factor_, kGraphBytesPerLogByte / kMinAmplification);
+  index_counts_.clear();
+  for (const LabelDefinition& label : catalog->schema.labels) {
+    index_counts_.push_back(static_cast<std::uint64_t>(
+        std::ranges::count_if(label.properties, &PropertyDefinition::is_indexed)));
+  }
+}
+
+BatchCost BatchCostEstimator::estimate_cost(std::string_view records, const CatalogPtr& catalog) {
+  if (catalog != catalog_) adopt_catalog(catalog);
+  const Schema& schema = catalog->schema;
+  // Of a server that has a replica of every partition.
+  std::uint64_t memory_bytes = 0;
+  std::uint64_t disk_bytes = 0;
+  Record record;
+  for (ByteReader reader(records); !reader.is_at_end();) {
+    const std::string_view bytes = reader.read_string();
+    if (!decode_record(bytes, record) || record.operation == Operation::kNoop) continue;
+    const std::uint64_t size = bytes.size() + 1;
+    const LabelId label = record.node.label;
+    const bool is_declared = label.value < schema.labels.size();
+    if (record.is_edge_operation()) {
+      const std::uint64_t last_column =
+          record.properties.empty() ? 0 : record.properties.back().property.value;
+      const std::uint64_t column_count =
+          record.edge_type.value < schema.edge_types.size()
+              ? schema.get_edge_type(record.edge_type).properties.size()
+              : last_column;
+      memory_bytes += 2 * (size + kColumnBytes * column_count);
+      disk_bytes += 2 * size;
+      if (record.operation == Operation::kDeleteEdge) {
+        memory_bytes += 2 * kUndoRecordBytes;
+      } else {
+        memory_bytes += 2 * (kNodeBytes + kListBytes);
+        disk_bytes += 2 * (size + kStoredElementBytes + kStoredColumnBytes * last_column);
+      }
+    } else if (record.operation == Operation::kDeleteNode) {
+      memory_bytes += broadcast_memory_factor_ * (kTombstoneBytes + kCopiesPerSlice * size);
+      if (is_declared) {
+        memory_bytes += index_counts_[label.value] *
+                        (kRetiredIndexEntryBytes + server_factor_ * kReplicatedValueBytes);
+      }
+      disk_bytes += broadcast_disk_factor_ * size;
+    } else {
+      memory_bytes += kNodeBytes + size + kNodePropertyBytes * record.properties.size();
+      disk_bytes += 2 * size + kStoredElementBytes;
+      if (!is_declared || index_counts_[label.value] == 0) continue;
+      const std::vector<PropertyDefinition>& definitions = schema.get_label(label).properties;
+      for (const auto& [property, value] : record.properties) {
+        if (property.value >= definitions.size() || !definitions[property.value].is_indexed)
+          continue;
+        memory_bytes += kIndexEntryBytes + kRetiredIndexEntryBytes +
+                        server_factor_ * (kReplicatedValueBytes + value.text.size());
+      }
+    }
+  }
+  const std::uint64_t log_bytes = records.size();
+  return {log_bytes, std::max(log_bytes, memory_bytes / kGraphBytesPerLogByte),
+          std::max(log_bytes, disk_bytes / kWalBytesPerLogByte)};
+}
+
+void CostLedger::record_batch(std::uint64_t offset, const BatchCost& cost) {
+  if (cost.memory_bytes == cost.log_bytes && cost.disk_bytes == cost.log_bytes) return;
+  if (entries_.empty() || entries_.back().offset < offset) entries_.push_back({offset, total_});
+  total_.memory_bytes += cost.memory_bytes - cost.log_bytes;
+  total_.disk_bytes += cost.disk_bytes - cost.log_bytes;
+}
+
+BatchCost CostLedger::compute_surcharge(std::uint64_t offset) const {
+  const auto first = std::ranges::lower_bound(entries_, offset, {}, &Entry::offset);
+  if (first == entries_.end()) return {};
+  return {.memory_bytes = total_.memory_bytes - first->preceding_total.memory_bytes,
+          .disk_bytes = total_.disk_bytes - first->preceding_total.disk_bytes};
+}
+
+void CostLedger::trim_to(std::uint64_t offset) {
+  while (!entries_.empty() && entries_.front().offset < offset) entries_.pop_front();
+}
+
+}  // namespace epochgraph
