@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 
+#include <filesystem>
 #include <sstream>
 #include <thread>
 
@@ -12,7 +13,10 @@
 namespace epochgraph {
 namespace {
 
-constexpr int kDirectoryVersion = 1;
+// Releases 0.1.0 and 0.2.0 read only the first version. A directory keeps it for as long as a
+// rollback to 0.2.0 is possible. Version 2 was never written.
+constexpr int kFirstDirectoryVersion = 1;
+constexpr int kDirectoryVersion = 3;
 constexpr std::string_view kIdentityMagic = "epochgraph-data-directory";
 // A killed process keeps its lock until the kernel has freed its memory.
 constexpr Duration kLockTimeout = 5s;
@@ -42,18 +46,19 @@ Status check_identity(const std::string& directory, const ClusterConfig& config,
   const std::string expected_fingerprint = config.compute_fingerprint();
   const Result<std::string> text = read_whole_file(path);
   if (!text && text.get_error().code == ErrorCode::kNotFound) {
-    return replace_whole_file(path,
-                              fmt::format("{} {}\n{}\n{} {}\n", kIdentityMagic, kDirectoryVersion,
-                                          expected_fingerprint, node.server.name, node.server.id));
+    return replace_whole_file(
+        path, fmt::format("{} {}\n{}\n{} {}\n", kIdentityMagic, kFirstDirectoryVersion,
+                          expected_fingerprint, node.server.name, node.server.id));
   }
   RETURN_IF_ERROR(text);
   std::istringstream fields(*text);
   std::string magic;
   int version = 0;
-  if (fields >> magic >> version && magic == kIdentityMagic && version != kDirectoryVersion) {
+  if (fields >> magic >> version && magic == kIdentityMagic && version != kFirstDirectoryVersion &&
+      version != kDirectoryVersion) {
     return make_error(ErrorCode::kDataLoss,
-                      "{} has format version {}, and this release reads version {}", directory,
-                      version, kDirectoryVersion);
+                      "{} has format version {}, and this release reads versions {} and {}",
+                      directory, version, kFirstDirectoryVersion, kDirectoryVersion);
   }
   std::string fingerprint;
   std::string name;
@@ -81,7 +86,27 @@ Status check_identity(const std::string& directory, const ClusterConfig& config,
   return {};
 }
 
+// Later releases keep a ballast file in each role's directory.
+bool has_data_of_first_release(const std::string& directory) {
+  const auto has_file = [&](const char* name) {
+    std::error_code error;
+    return std::filesystem::exists(directory + name, error);
+  };
+  return (has_file("/sequencer/log") || has_file("/storage/wal")) &&
+         !has_file("/sequencer/ballast") && !has_file("/storage/ballast");
+}
+
 }  // namespace
+
+Status raise_directory_version(const std::string& directory) {
+  const std::string path = directory + "/identity";
+  const Result<std::string> text = read_whole_file(path);
+  RETURN_IF_ERROR(text);
+  const std::string old_line = fmt::format("{} {}\n", kIdentityMagic, kFirstDirectoryVersion);
+  if (!text->starts_with(old_line)) return {};
+  return replace_whole_file(path, fmt::format("{} {}\n{}", kIdentityMagic, kDirectoryVersion,
+                                              text->substr(old_line.size())));
+}
 
 Result<FileDescriptor> open_data_directory(const std::string& directory,
                                            const ClusterConfig& config, const NodeConfig& node) {
@@ -89,6 +114,8 @@ Result<FileDescriptor> open_data_directory(const std::string& directory,
   Result<FileDescriptor> lock = lock_directory(directory);
   RETURN_IF_ERROR(lock);
   RETURN_IF_ERROR(check_identity(directory, config, node));
+  // Release 0.1.0 would skip the index changes in a later release's WAL records.
+  if (has_data_of_first_release(directory)) RETURN_IF_ERROR(raise_directory_version(directory));
   return lock;
 }
 

@@ -16,6 +16,9 @@ namespace epochgraph {
 Result<FileDescriptor> open_data_directory(const std::string& directory,
                                            const ClusterConfig& config, const NodeConfig& node);
 
+// Makes releases before cluster version 3 refuse `directory`, which this process has open.
+Status raise_directory_version(const std::string& directory);
+
 // The process that has `directory` open. Must not be called by that process, which would lose the
 // lock.
 std::optional<pid_t> find_data_directory_owner(const std::string& directory);

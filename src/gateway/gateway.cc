@@ -128,12 +128,20 @@ void Gateway::put_schema(Schema schema, Duration timeout,
 void Gateway::submit_command(Command command, Duration timeout,
                              absl::AnyInvocable<void(Result<Epoch>)> callback) {
   const MonotonicTime deadline = components_->compute_deadline(timeout);
+  // Such a change may be what ends a stall of closing, so it cannot wait for that.
+  const bool changes_members = std::holds_alternative<AddServer>(command) ||
+                               std::holds_alternative<DrainServer>(command) ||
+                               std::holds_alternative<RemoveServer>(command) ||
+                               std::holds_alternative<RebalanceReplicas>(command);
+  const auto wait =
+      changes_members ? &ViewWaiters::wait_until_saved_or_stalled : &ViewWaiters::wait_until_saved;
   components_->submitter.submit_command(
       std::move(command), deadline,
-      [this, deadline, callback = std::move(callback)](Result<Acceptance> acceptance) mutable {
+      [this, deadline, wait,
+       callback = std::move(callback)](Result<Acceptance> acceptance) mutable {
         if (!acceptance) return callback(acceptance.get_error());
         const Epoch epoch = acceptance->epoch;
-        components_->waiters.wait_until_saved(
+        (components_->waiters.*wait)(
             epoch, deadline, [epoch, callback = std::move(callback)](const Status& status) mutable {
               status ? callback(epoch) : callback(status.get_error());
             });

@@ -32,22 +32,26 @@ void Member::check_timeouts() {
   }
   const bool is_disk_stalled = write_start_time_ && commit_index_ > durable_index_ &&
                                now_ - *write_start_time_ >= options_.disk_stall_timeout;
-  const bool is_removed = commit_index_ >= log_.get_last_voter_change() &&
-                          std::ranges::count(log_.get_voters(), self_.member) == 0;
+  const bool is_removed =
+      can_change_voters() && std::ranges::count(log_.get_voters(), self_.member) == 0;
   if (is_disk_stalled || is_removed ||
       !get_replicator().has_recent_quorum(get_leader_state(), now_)) {
     return resign_leadership();
   }
-  if (!uplink_monitor_.record_sample(get_replicator().sample_uplink(get_leader_state(), now_),
-                                     now_)) {
-    return;
+  if (uplink_monitor_.record_sample(get_replicator().sample_uplink(get_leader_state(), now_),
+                                    now_)) {
+    resign_for_slow_link();
   }
-  if (const std::optional<ServerId> successor = get_replicator().find_successor(now_)) {
-    uplink_monitor_.record_resignation(now_);
-    resign_leadership(successor);
-    // Its log is the longest, so it would win again.
-    election_deadline_ += 3 * options_.election_timeout;
-  }
+}
+
+bool Member::resign_for_slow_link() {
+  const std::optional<ServerId> successor = get_replicator().find_successor(now_);
+  if (!successor || !uplink_monitor_.may_resign(now_)) return false;
+  uplink_monitor_.record_resignation(now_);
+  resign_leadership(successor);
+  // Its log is the longest, so it would win again.
+  election_deadline_ += 3 * options_.election_timeout;
+  return true;
 }
 
 void Member::handle_message(ServerId sender, Message message) {

@@ -38,6 +38,9 @@ struct DiskWrite {
   std::vector<Entry> entries;
 };
 
+// What the driver demands of an election, beyond a quorum.
+enum class CampaignRestriction : std::uint8_t { kNone, kAllVoters, kNoElection };
+
 class Member {
  public:
   Member(Incarnation self, StoredState stored, const Options& options, MonotonicTime now);
@@ -54,6 +57,8 @@ class Member {
   // Before a planned stop. A leader resigns in favour of its most advanced follower. The member
   // still votes and stores entries, but never campaigns again.
   void withdraw_candidacy();
+  // Applies to this member's own pre-votes.
+  void restrict_campaigns(CampaignRestriction restriction) { restriction_ = restriction; }
 
   std::vector<OutgoingMessage> take_messages();
   // Returns nullopt until the previous write is complete. A leader's messages do not wait for it.
@@ -101,6 +106,9 @@ class Member {
   // can_change_voters().
   LogIndex append_entry(SharedBytes payload, std::vector<ServerId> voters = {});
   bool can_change_voters() const;
+  // Resigns in favour of a follower, unless there is none, or the member has just been elected or
+  // has recently done so. Returns true if it has resigned.
+  bool resign_for_slow_link();
   bool is_round_confirmed(std::uint64_t round) const;
   Replicator& get_replicator();
   const Replicator& get_replicator() const;
@@ -170,6 +178,9 @@ class Member {
   LogIndex commit_index_;
   bool is_recovering_;
   bool has_withdrawn_ = false;
+  CampaignRestriction restriction_ = CampaignRestriction::kNone;
+  // Since it last followed a leader, it has refused a candidate whose log is behind its own.
+  bool has_refused_candidate_ = false;
   std::vector<ServerId> learners_;
   MemberTable members_;
   std::optional<std::string> failure_;

@@ -34,6 +34,9 @@ void Member::forget_leader() {
 bool Member::may_campaign() const {
   if (failure_ || has_withdrawn_ || (log_.get_last_index() == 0 && !hard_state_.may_begin_log))
     return false;
+  // The candidate may need this member's vote, because its log has an uncommitted change of voters
+  // that this member's later log lacks. Only this member can then win.
+  if (has_refused_candidate_) return true;
   // A member whose removal is not yet committed may hold the only log that can win.
   const LogIndex change_index = log_.get_last_voter_change();
   const LogIndex settled_index = change_index > commit_index_ ? change_index - 1 : commit_index_;
@@ -95,7 +98,13 @@ bool Member::has_won_campaign() {
   }
   const auto is_active = [&](ServerId member) { return votes[member] == Support::kActive; };
   const auto has_voted = [&](ServerId member) { return votes[member] != Support::kNone; };
-  return !campaign_->is_pre_vote || std::ranges::all_of(log_.get_voters(), is_active) ||
+  if (!campaign_->is_pre_vote) return true;
+  if (restriction_ == CampaignRestriction::kNoElection ||
+      (restriction_ == CampaignRestriction::kAllVoters &&
+       !std::ranges::all_of(log_.get_voters(), has_voted))) {
+    return false;
+  }
+  return std::ranges::all_of(log_.get_voters(), is_active) ||
          std::ranges::all_of(list_required_non_voters(), has_voted);
 }
 
@@ -141,6 +150,8 @@ void Member::process_message(ServerId sender, const VoteRequest& request) {
     const bool has_live_leader =
         is_leader() || (leader_ && now_ - leader_contact_time_ < options_.election_timeout * 3 / 4);
     reply.is_granted = is_eligible && !has_live_leader;
+    if (!has_live_leader && candidate_log < own_log && !is_small_group_learner)
+      has_refused_candidate_ = true;
     if (reply.is_granted && (!campaign_ || candidate_log > own_log || sender < self_.member)) {
       // Yielding to one candidate avoids most split votes.
       if (campaign_ && campaign_->is_pre_vote) campaign_.reset();

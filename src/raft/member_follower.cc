@@ -23,6 +23,7 @@ bool Member::accept_leader(ServerId sender, const MessageHeader& header) {
   if (follower_.has_leader_resigned) return false;
   campaign_.reset();
   failed_election_count_ = 0;
+  has_refused_candidate_ = false;
   leader_ = sender;
   follower_.reply_receiver = sender;
   leader_contact_time_ = now_;

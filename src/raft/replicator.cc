@@ -124,6 +124,7 @@ void Replicator::handle_reply(ServerId sender, const AppendReply& reply, Monoton
   Follower* follower = record_reply(sender, reply.header, now);
   if (follower == nullptr) return;
   follower->confirmed_round = std::max(follower->confirmed_round, reply.read_round);
+  if (reply.matched_index > follower->matched_index) follower->advance_time = now;
   follower->matched_index = std::max(follower->matched_index, reply.matched_index);
   follower->durable_index = std::max(follower->durable_index, reply.durable_index);
   if (reply.rejected_generation == follower->generation) {
@@ -147,6 +148,7 @@ void Replicator::handle_reply(ServerId sender, const SnapshotReply& reply, Monot
     return;
   }
   follower->snapshot_offset = reply.received_bytes;
+  follower->advance_time = now;
   follower->next_chunk_time = now;
   follower->chunk_attempt_count = 0;
 }
@@ -177,6 +179,15 @@ LogIndex Replicator::compute_commit_index(const LeaderState& leader) const {
   consider_index(leader.durable_index);
   for (const auto& [id, follower] : followers_) consider_index(follower.durable_index);
   return commit_index;
+}
+
+LogIndex Replicator::compute_needed_index(MonotonicTime since) const {
+  LogIndex index = log_.get_last_index();
+  for (const auto& [id, follower] : followers_) {
+    if (follower.snapshot_index != 0 && follower.advance_time > since)
+      index = std::min(index, follower.matched_index);
+  }
+  return std::max(index, log_.get_base().index);
 }
 
 bool Replicator::has_recent_quorum(const LeaderState& leader, MonotonicTime now) const {

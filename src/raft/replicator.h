@@ -61,6 +61,9 @@ class Replicator {
 
   // True while a follower waits for the snapshot at the log's base.
   bool needs_snapshot() const { return needs_snapshot_; }
+  // The log after this index is needed by a follower that was sent a snapshot, and has advanced
+  // after `since`. Trimming past it would restart that follower's copy.
+  LogIndex compute_needed_index(MonotonicTime since) const;
   void provide_snapshot(Snapshot snapshot) { snapshot_ = std::move(snapshot); }
 
  private:
@@ -81,6 +84,7 @@ class Replicator {
     std::uint64_t sent_round = 0;
     LogIndex sent_commit_index = 0;
     MonotonicTime reply_time;
+    std::optional<MonotonicTime> advance_time;  // Of matched_index or snapshot_offset.
     MonotonicTime next_heartbeat_time;
     MonotonicTime next_bypass_time;  // Of the next Heartbeat message.
     LogIndex snapshot_index = 0;

@@ -37,9 +37,10 @@ class UplinkMonitor {
       transfer_ = {sample.last_index, now};
     }
     return transfer_ && now - transfer_->start_time > 5 * options_.heartbeat_interval &&
-           now >= min_resignation_time_;
+           may_resign(now);
   }
 
+  bool may_resign(MonotonicTime now) const { return now >= min_resignation_time_; }
   void record_resignation(MonotonicTime now) { min_resignation_time_ = now + kResignationInterval; }
 
  private:

@@ -140,10 +140,19 @@ void TcpNetwork::set_configured_address(ServerId peer, const std::string& addres
   get_peer(peer).is_address_configured = true;
 }
 
+void TcpNetwork::set_address_listener(
+    absl::AnyInvocable<void(ServerId, const std::string&)> listener) {
+  address_listener_ = std::move(listener);
+  for (const auto& [id, peer] : peers_) {
+    if (!peer.is_address_configured && !peer.address.empty()) address_listener_(id, peer.address);
+  }
+}
+
 void TcpNetwork::set_peer_address(ServerId peer_id, const std::string& address) {
   Peer& peer = get_peer(peer_id);
   if (peer.is_address_configured || peer.address == address) return;
   peer.address = address;
+  if (address_listener_) address_listener_(peer_id, address);
   if (peer.outbound == nullptr) return;
   loop_.defer_task([this, &peer] {
     if (peer.outbound != nullptr) fail_connection(*peer.outbound, "its address changed");

@@ -55,6 +55,8 @@ class TcpNetwork final : public Network {
   // An address from the configuration file. set_peer_address does not replace it, because the log
   // and stored files have the address with which the peer joined.
   void set_configured_address(ServerId peer, const std::string& address);
+  // Calls `listener` with each address that set_peer_address has accepted, or accepts later.
+  void set_address_listener(absl::AnyInvocable<void(ServerId, const std::string&)> listener);
   // Keeps this server apart from those of another log. `binding` outlives the network.
   void set_log_binding(LogBinding& binding) { binding_ = &binding; }
   // Under load, messages of `type` wait for the WritePacer, or for another message to their peer.
@@ -128,6 +130,7 @@ class TcpNetwork final : public Network {
   LogBinding* binding_ = nullptr;
   std::unique_ptr<Listener> listener_;
   absl::AnyInvocable<void(WorkerConnection)> connection_router_;
+  absl::AnyInvocable<void(ServerId, const std::string&)> address_listener_;
   // By server and worker number.
   absl::flat_hash_map<std::pair<ServerId, std::uint32_t>, ServerId> aliases_;
   absl::node_hash_map<ServerId, Peer> peers_;  // Never erased: tasks refer to the entries.

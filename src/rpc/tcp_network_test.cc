@@ -81,6 +81,20 @@ class TcpNetworkTest : public testing::TestWithParam<bool> {
 INSTANTIATE_TEST_SUITE_P(Transports, TcpNetworkTest, testing::Bool(),
                          [](const auto& info) { return info.param ? "Tls" : "Plain"; });
 
+TEST_P(TcpNetworkTest, PassesEarlierAndLaterAddressesToAWorker) {
+  const auto worker = start_server(loop_, 1, "127.0.0.1:0", 1);
+  const auto added_server = start_server(loop_, 3);
+  first_->learn_address(*second_);
+  first_->network.set_address_listener([&](ServerId peer, const std::string& address) {
+    worker->network.set_peer_address(peer, address);
+  });
+  first_->learn_address(*added_server);
+  worker->send_text(second_->id, "x");
+  worker->send_text(added_server->id, "x");
+  EXPECT_TRUE(
+      wait_until([&] { return !second_->messages.empty() && !added_server->messages.empty(); }));
+}
+
 TEST_P(TcpNetworkTest, RepliesOnTheSameConnectionWithoutKnowingTheAddress) {
   first_->learn_address(*second_);
   first_->send_text(second_->id, "");

@@ -9,6 +9,7 @@ namespace epochgraph {
 namespace {
 
 constexpr std::int64_t kMinElectionTimeoutMs = 50;
+constexpr Duration kDiskFullRetryDelay = 1s;
 
 Status validate_settings(const SequencerSettings& settings) {
   struct Minimum {
@@ -53,6 +54,18 @@ Sequencer::~Sequencer() = default;
 
 Status Sequencer::start() {
   RETURN_IF_ERROR(validate_settings(settings_));
+  Status status = start_member();
+  if (status || !is_disk_full(status.get_error())) return status;
+  spdlog::warn("the sequencer waits for disk space: {}", status.get_error().message);
+  context_.loop.start_timer(kDiskFullRetryDelay, [this] {
+    if (const Status retried = start(); !retried) {
+      context_.loop.stop_with_failure("sequencer: " + retried.get_error().message);
+    }
+  });
+  return {};
+}
+
+Status Sequencer::start_member() {
   maintain_ballast(context_.file_system, context_.data_directory + "/sequencer");
   auto store =
       std::make_unique<LogStore>(context_.file_system, context_.data_directory,

@@ -35,7 +35,8 @@ class Sequencer {
   Sequencer(const Sequencer&) = delete;
   Sequencer& operator=(const Sequencer&) = delete;
 
-  // Reads the log, blocking, and then joins the group in the background.
+  // Reads the log, blocking, and then joins the group in the background. If the disk is full, it
+  // repeats both until there is space.
   Status start();
   void collect_metrics(MetricSamples& samples) const;
 
@@ -48,6 +49,8 @@ class Sequencer {
   bool is_recovering() const;
 
  private:
+  Status start_member();
+
   ServerContext context_;
   SequencerSettings settings_;
   LogBinding* binding_;

@@ -64,6 +64,7 @@ SequencerMember::SequencerMember(const ServerContext& context, const SequencerSe
 
 void SequencerMember::register_storage_handlers() {
   register_handler<Subscribe>([this](ServerId server, Subscribe& request) {
+    campaign_guard_.record_subscription(server, request.after.epoch, context_.loop.get_time());
     slice_feed_.add_subscription(server, std::move(request));
   });
   register_handler<Unsubscribe>([this](ServerId server, const Unsubscribe& request) {
@@ -100,10 +101,14 @@ void SequencerMember::register_gateway_handlers() {
   };
   register_handler<SubmitBatch>([=, this](ServerId gateway, SubmitBatch& batch) {
     if (Leader* leader = update_leader()) {
+      inbound_link_.record_batch(batch.records.size());
       leader->handle_batch(gateway, std::move(batch));
     } else {
       redirect_request(gateway, batch.request_id);
     }
+  });
+  register_handler<SubmissionMark>([this](ServerId gateway, const SubmissionMark& mark) {
+    if (leader_) inbound_link_.record_mark(gateway, mark, context_.loop.get_time());
   });
   register_handler<SubmitCommand>([=, this](ServerId gateway, SubmitCommand& command) {
     if (Leader* leader = update_leader()) {
@@ -167,7 +172,12 @@ void SequencerMember::schedule_wakeup(MonotonicTime time) {
 void SequencerMember::run_iteration() {
   const MonotonicTime now = context_.loop.get_time();
   raft_.advance_time(now);
+  campaign_guard_.update_restriction(now);
   raft_.check_timeouts();
+  if (update_leader() != nullptr && inbound_link_.check_window(now) &&
+      raft_.resign_for_slow_link()) {
+    spdlog::warn("handing over the leadership, because the gateways' batches arrive late");
+  }
   update_leader();
   if (const Status status = apply_committed_entries(now); !status) {
     context_.loop.stop_with_failure("sequencer: " + status.get_error().message);
@@ -197,6 +207,8 @@ void SequencerMember::run_iteration() {
   wakeup_time = std::min(wakeup_time, slice_feed_.send_epochs(progress_.get_closed_epoch()));
   slice_cache_.evict_slices(settings_.cache_bytes);
   driver_.maintain_cache();
+  if (leader_)
+    inbound_link_.record_work(context_.loop.get_time() - context_.loop.get_iteration_time());
   schedule_wakeup(wakeup_time);
 }
 
@@ -220,6 +232,7 @@ Leader* SequencerMember::update_leader() {
   if (!leader_ && raft_.is_leader() && !is_installing_snapshot_) {
     spdlog::info("elected leader of term {}", raft_.get_term());
     ++counters_.won_election_count;
+    inbound_link_ = InboundLinkMonitor(context_.loop.get_time());
     leader_.emplace(
         LeaderDependencies{context_, settings_, raft_, history_, progress_, peers_, counters_});
   }

@@ -7,10 +7,12 @@
 
 #include "base/metrics.h"
 #include "sequencer/admission/headroom_exchange.h"
+#include "sequencer/admission/inbound_link_monitor.h"
 #include "sequencer/admission/stream_state_pager.h"
 #include "sequencer/feed/gateway_feed.h"
 #include "sequencer/feed/slice_feed.h"
 #include "sequencer/leader.h"
+#include "sequencer/log/campaign_guard.h"
 #include "sequencer/log/log_trimmer.h"
 #include "sequencer/log/raft_driver.h"
 
@@ -77,7 +79,9 @@ class SequencerMember {
   GatewayFeed gateway_feed_;
   LogTrimmer trimmer_;
   StreamStatePager stream_state_pager_;
+  CampaignGuard campaign_guard_{raft_, history_, context_.loop.get_time()};
   std::optional<Leader> leader_;
+  InboundLinkMonitor inbound_link_{MonotonicTime()};  // Of the term of `leader_`.
 
   CatalogPtr adopted_catalog_;
   std::vector<ServerId> sequencers_;

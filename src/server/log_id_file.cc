@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/codec.h"
+#include "config/data_directory.h"
 #include "wal/chunk_file.h"
 
 namespace epochgraph {
@@ -46,12 +47,12 @@ std::unique_ptr<LogBinding> open_log_binding(EventLoop& loop, FileSystem& file_s
                                              const Topology& configured) {
   const std::string path = data_directory + "/log-id";
   const bool keeps_data = server.is_sequencer || server.is_storage;
-  const auto store_id = [&file_system, path](const LogId& id) {
+  const auto store_id = [&file_system, path, data_directory, keeps_data](const LogId& id) {
     spdlog::info("this node belongs to the log {:016x}", id.value);
     // After a failure, the next start adopts the id again.
-    if (const Status status = write_log_id(file_system, path, id); !status) {
-      spdlog::warn("{}", status.get_error().message);
-    }
+    Status status = keeps_data ? raise_directory_version(data_directory) : Status();
+    if (status) status = write_log_id(file_system, path, id);
+    if (!status) spdlog::warn("{}", status.get_error().message);
   };
   const auto stop_node = [&loop, &file_system, path, data_directory,
                           keeps_data](const std::string& cause) {

@@ -150,6 +150,9 @@ void NodeProcess::create_workers(const ClusterConfig& config) {
     workers_.push_back(std::make_unique<Worker>(worker_loops_.emplace_back(), process_, config,
                                                 number, roles, http_api_ ? &*http_api_ : nullptr));
   }
+  endpoint_.network.set_address_listener([this](ServerId peer, const std::string& address) {
+    for (const auto& worker : workers_) worker->set_peer_address(peer, address);
+  });
   endpoint_.network.set_connection_router(
       [this, ranks = rank_gateways(process_.bootstrap_catalog->topology.servers,
                                    process_.server_id)](WorkerConnection connection) mutable {

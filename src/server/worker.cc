@@ -38,6 +38,11 @@ void Worker::adopt_connection(WorkerConnection connection) {
   });
 }
 
+void Worker::set_peer_address(ServerId peer, const std::string& address) {
+  endpoint_.loop.post_task(
+      [this, peer, address] { endpoint_.network.set_peer_address(peer, address); });
+}
+
 void Worker::collect_metrics(MetricSamples& samples) const {
   endpoint_.collect_metrics(samples);
   roles_.collect_metrics(samples);

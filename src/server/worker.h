@@ -26,6 +26,7 @@ class Worker {
   EventLoop& get_loop() const { return endpoint_.loop; }
   ClientServers& get_client_servers() { return *client_servers_; }
   void adopt_connection(WorkerConnection connection);
+  void set_peer_address(ServerId peer, const std::string& address);
 
   void collect_metrics(MetricSamples& samples) const;
 

@@ -2,6 +2,7 @@
 
 #include "gateway/deadline.h"
 #include "gateway/view/view_waiters.h"
+#include "rpc/link_messages.h"
 
 namespace epochgraph {
 namespace {
@@ -127,10 +128,25 @@ void LeaderSubmitter::send_submission(std::uint64_t id, Submission& submission) 
         context_.messenger.send_message(*view_.get_leader(), message);
       },
       submission.message);
+  send_mark(submission);
   sent_bytes_ += submission.records.size();
   submission.send_end_offset = sent_bytes_;
   if (submission.send_count > 0) ++resend_count_;
   schedule_resend(id, submission, kFirstResendDelay * std::min(++submission.send_count, 4));
+}
+
+void LeaderSubmitter::send_mark(const Submission& submission) {
+  const MonotonicTime now = context_.loop.get_time();
+  const Catalog& catalog = *view_.get_timeline().get_newest_catalog();
+  // The catalog of epoch 0 is the configuration file's, which does not know the cluster's version.
+  if (now < next_mark_time_ || submission.records.empty() ||
+      submission.records.size() > kMaxMarkedBatchBytes || catalog.version == Epoch() ||
+      catalog.cluster_version < kThirdClusterVersion) {
+    return;
+  }
+  next_mark_time_ = now + kSubmissionMarkInterval;
+  context_.messenger.send_message(*view_.get_leader(),
+                                  SubmissionMark{clock_id_, now.time_since_epoch()});
 }
 
 void LeaderSubmitter::schedule_resend(std::uint64_t id, Submission& submission, Duration delay) {

@@ -58,6 +58,7 @@ class LeaderSubmitter {
   void send_submissions();
   void shed_submission(std::uint64_t id, Duration wait_time);
   void send_submission(std::uint64_t id, Submission& submission);
+  void send_mark(const Submission& submission);
   void schedule_resend(std::uint64_t id, Submission& submission, Duration delay);
   // True if the last copy may not have left the connection's queue yet.
   bool is_being_sent(const Submission& submission) const;
@@ -77,6 +78,8 @@ class LeaderSubmitter {
   std::uint64_t resend_count_ = 0;
   std::string throttle_message_;
   MonotonicTime throttle_time_;
+  const std::uint64_t clock_id_ = next_id_;
+  MonotonicTime next_mark_time_;
 };
 
 }  // namespace epochgraph

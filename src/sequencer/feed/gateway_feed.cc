@@ -11,7 +11,16 @@ constexpr Duration kHeartbeatInterval = 90ms;
 constexpr std::size_t kMaxQueuedBytes = std::size_t{4} << 20;
 // Of epochs and stream positions in one update.
 constexpr std::size_t kMaxItemCount = 50'000;
+// Of catalogs and metadata in one update. One epoch is always sent whole.
+constexpr std::size_t kMaxUpdateBytes = std::size_t{1} << 20;
 constexpr Duration kBaseLifetime = 2s;
+
+std::size_t count_variable_bytes(const EpochSummary& summary) {
+  std::size_t byte_count = summary.catalog ? encode_to_string(*summary.catalog).size() : 0;
+  for (const auto& [key, value] : summary.metadata)
+    byte_count += key.size() + (value ? value->size() : 0);
+  return byte_count;
+}
 
 }  // namespace
 
@@ -81,10 +90,12 @@ void GatewayFeed::send_update(ServerId gateway, Subscription& subscription, Epoc
   raft::LogIndex index =
       history_.find_index(update.base ? update.base->epoch : *subscription.epoch);
   update.previous_epoch = history_.get_record(index).position.epoch;
-  for (std::size_t item_count = 0;
-       index < history_.get_last_index() && item_count < kMaxItemCount;) {
+  for (std::size_t item_count = 0, byte_count = 0; index < history_.get_last_index() &&
+                                                   item_count < kMaxItemCount &&
+                                                   byte_count < kMaxUpdateBytes;) {
     update.epochs.push_back(history_.summarize_epoch(++index));
     std::erase_if(update.epochs.back().metadata, is_identity_update);
+    byte_count += count_variable_bytes(update.epochs.back());
     item_count += 1 + update.epochs.back().positions.size();
   }
   const Epoch last_epoch = history_.get_record(index).position.epoch;

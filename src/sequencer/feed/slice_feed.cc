@@ -199,7 +199,7 @@ bool SliceFeed::send_delivery(const Key& key, Subscription& subscription, Epoch 
     }
     if (record.catalog != previous.catalog) {
       epoch.catalog = *record.catalog;
-      byte_count += kEpochOverheadBytes * record.catalog->topology.servers.size();
+      byte_count += encode_to_string(*record.catalog).size();
     }
     byte_count += kEpochOverheadBytes;
     delivery.epochs.push_back(std::move(epoch));

@@ -77,8 +77,12 @@ raft::LogIndex LogTrimmer::compute_retained_index(MonotonicTime now) {
     const std::uint64_t min_bytes = std::min(disk->available_bytes, disk->get_reserve_bytes()) / 4;
     return std::min(max_bytes, std::max(min_bytes, usable_bytes - free_bytes));
   };
-  const raft::LogIndex lease_index =
-      std::max(history_.find_index(renew_leases(now)), find_budget_index(compute_budget(75, 125)));
+  raft::LogIndex lease_index = history_.find_index(renew_leases(now));
+  if (const raft::Member& member = driver_.get_member(); member.is_leader()) {
+    lease_index =
+        std::min(lease_index, member.get_replicator().compute_needed_index(now - kLeaseDuration));
+  }
+  lease_index = std::max(lease_index, find_budget_index(compute_budget(75, 125)));
 
   Epoch oldest_restart_epoch = history_.get_last_epoch();
   progress_.visit_replicas(now, [&](ServerId /*server*/, const ReplicaProgress& replica) {

@@ -5,6 +5,7 @@
 
 #include <csignal>
 #include <filesystem>
+#include <thread>
 
 #include "base/json_writer.h"
 #include "config/data_directory.h"
@@ -18,6 +19,32 @@ namespace epochgraph {
 namespace {
 
 constexpr std::size_t kLogTailBytes = 1000;
+// A killed process may release its ports a moment after it has stopped running.
+constexpr Duration kPortReleaseTimeout = 2s;
+
+Status probe_ports(const ServerDescriptor& server) {
+  EpollEventLoop loop;
+  for (const std::string& address : {server.http_address, server.bolt_address, server.address}) {
+    if (!address.empty()) RETURN_IF_ERROR(Listener::listen_on(loop, address, nullptr));
+  }
+  return {};
+}
+
+// Otherwise the process that has the ports, such as another local cluster, would seem to be `node`.
+void wait_for_free_ports(const NodeConfig& node) {
+  ServerDescriptor server = node.server;
+  for (std::string* address : {&server.http_address, &server.bolt_address, &server.address}) {
+    *address = node.get_listen_address(*address);
+  }
+  const auto deadline = std::chrono::steady_clock::now() + kPortReleaseTimeout;
+  for (Status status = probe_ports(server); !status; status = probe_ports(server)) {
+    if (std::chrono::steady_clock::now() > deadline) {
+      throw_error(ErrorCode::kUnavailable, "cannot start node {}: {}", server.name,
+                  status.get_error().message);
+    }
+    std::this_thread::sleep_for(20ms);
+  }
+}
 
 std::string read_log_tail(const std::string& path) {
   const auto file = PosixFileSystem().open_file(path, OpenMode::kRead);
@@ -31,14 +58,9 @@ std::string read_log_tail(const std::string& path) {
 }  // namespace
 
 void check_ports_are_free(const ServerDescriptor& server) {
-  EpollEventLoop loop;
-  for (const std::string& address : {server.http_address, server.bolt_address, server.address}) {
-    if (address.empty()) continue;
-    const auto listener = Listener::listen_on(loop, address, nullptr);
-    if (!listener) {
-      throw_error(ErrorCode::kUnavailable, "{}; choose another --base-port",
-                  listener.get_error().message);
-    }
+  if (const Status status = probe_ports(server); !status) {
+    throw_error(ErrorCode::kUnavailable, "{}; choose another --base-port",
+                status.get_error().message);
   }
 }
 
@@ -86,6 +108,9 @@ void LocalCluster::store_config(ClusterConfig config) {
 std::vector<const NodeConfig*> LocalCluster::start_nodes(
     const std::vector<const NodeConfig*>& nodes) {
   get_or_throw(PosixFileSystem().create_directories(get_log_directory()));
+  for (const NodeConfig* node : nodes) {
+    if (!find_process(*node)) wait_for_free_ports(*node);
+  }
   std::vector<const NodeConfig*> started_nodes;
   for (const NodeConfig* node : nodes) {
     pid_t& pid = pids_[node->server.name];
@@ -137,7 +162,14 @@ std::string LocalCluster::get_gateway_url(const NodeConfig& node) const {
 ClientOptions LocalCluster::get_client_options() const {
   ClientOptions options{.urls = {}};
   for (const NodeConfig* node : get_all_nodes()) {
-    if (node->server.is_gateway) options.urls.push_back(get_gateway_url(*node));
+    // The port of a gateway that is down may belong to another cluster.
+    if (node->server.is_gateway && find_process(*node))
+      options.urls.push_back(get_gateway_url(*node));
+  }
+  if (options.urls.empty()) {
+    throw_error(ErrorCode::kUnavailable,
+                "no gateway of the cluster in {} is running; the logs are in {}", directory_,
+                get_log_directory());
   }
   return options;
 }

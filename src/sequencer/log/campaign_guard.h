@@ -1,0 +1,46 @@
+// Keeps a member from leading with a log that lacks epochs which storage servers have applied.
+// Raft alone ensures that only while at most one failure domain has old disks, and without the
+// operator's override. Otherwise such a leader would replace acknowledged epochs, although a
+// sequencer that is down may still have them.
+// Ownership: the constructor's arguments outlive the guard.
+#pragma once
+
+#include <map>
+
+#include "raft/member.h"
+#include "sequencer/log/epoch_history.h"
+
+namespace epochgraph {
+
+class CampaignGuard {
+ public:
+  CampaignGuard(raft::Member& raft, const EpochHistory& history, MonotonicTime now);
+
+  // `server` has subscribed after `epoch`, which is therefore committed.
+  void record_subscription(ServerId server, Epoch epoch, MonotonicTime now);
+  // Call before Member::check_timeouts.
+  void update_restriction(MonotonicTime now);
+
+ private:
+  struct Subscription {
+    Epoch epoch;
+    MonotonicTime time;
+  };
+
+  // The newest epoch of two servers, unless partitions have one replica. A single server with a
+  // foreign disk must not prevent elections.
+  Epoch compute_applied_epoch() const;
+  bool has_log_reached(Epoch epoch);
+
+  raft::Member& raft_;
+  const EpochHistory& history_;
+  // Until then, a running storage server may not have subscribed at this member yet.
+  const MonotonicTime settling_end_time_;
+  std::map<ServerId, Subscription> subscriptions_;  // Only those ahead of the history.
+  // The index and term of the last entry that was decoded, and its epoch.
+  std::pair<raft::LogIndex, raft::Term> decoded_entry_;
+  Epoch decoded_epoch_;
+  MonotonicTime next_log_time_;
+};
+
+}  // namespace epochgraph

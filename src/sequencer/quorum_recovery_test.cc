@@ -1,0 +1,146 @@
+// Elections and rejoins after damage to several disks, and over slow links. Durations are
+// simulated.
+#include <gmock/gmock.h>
+
+#include "raft/messages.h"
+#include "rpc/link_messages.h"
+#include "sequencer/test_cluster.h"
+
+namespace epochgraph {
+namespace {
+
+constexpr const char* kDirectory = SimulatedServer::kDataDirectory;
+
+SimulatedDisk& get_disk(TestCluster& cluster, ServerId id) {
+  return cluster.simulator.get_server(id).disk;
+}
+
+// Commits the events 1 to 10 while `down_members` are down, and then cuts the others' power.
+void commit_without(TestCluster& cluster, const std::vector<ServerId>& down_members) {
+  for (const ServerId id : down_members) cluster.cut_power(id);
+  cluster.wait_for_leader();
+  ASSERT_TRUE(cluster.wait_for_close(cluster.submit_events(1, 10).epoch));
+  cluster.run_for(1s);
+  while (!cluster.sequencers.empty()) cluster.cut_power(cluster.sequencers.begin()->first);
+}
+
+void expect_wait_for(TestCluster& cluster, ServerId intact_member) {
+  EXPECT_FALSE(cluster.run_until([&] { return cluster.find_leader().has_value(); }));
+  ASSERT_TRUE(cluster.start_sequencer(intact_member));
+  cluster.wait_for_leader();
+  EXPECT_EQ(cluster.submit_events(1, 1).position, 10U);
+  cluster.run_for(5s);
+  for (const auto& [id, storage] : cluster.storages) EXPECT_EQ(storage->last_failure, std::nullopt);
+}
+
+TEST(CampaignGuardTest, TwoEmptyDisksWaitForTheMemberThatHasTheLog) {
+  TestCluster cluster({.sequencer_count = 5});
+  cluster.wait_for_leader();
+  commit_without(cluster, {ServerId(1), ServerId(2)});
+  get_disk(cluster, ServerId(3)).restore_image({});
+  get_disk(cluster, ServerId(4)).restore_image({});
+  for (ServerId id(1); id.value <= 4; ++id) ASSERT_TRUE(cluster.start_sequencer(id));
+  expect_wait_for(cluster, ServerId(5));
+}
+
+TEST(CampaignGuardTest, OverrideOnOldDisksWaitsForTheMemberThatHasTheLog) {
+  TestCluster cluster;
+  cluster.wait_for_leader();
+  const SimulatedDisk::Image old_image = get_disk(cluster, ServerId(2)).take_image();
+  commit_without(cluster, {ServerId(1)});
+  get_disk(cluster, ServerId(2)).restore_image(old_image);
+  for (const ServerId id : {ServerId(1), ServerId(2)}) {
+    ASSERT_TRUE(trust_sequencer_directory(get_disk(cluster, id), kDirectory));
+    ASSERT_TRUE(cluster.start_sequencer(id));
+  }
+  expect_wait_for(cluster, ServerId(3));
+}
+
+TEST(RejoinTest, SnapshotTransferOutlastsTheTrimInterval) {
+  TestCluster cluster({}, {.retention_ms = 300, .snapshot_interval_ms = 100});
+  const ServerId leader = cluster.wait_for_leader();
+  for (int index = 0; index < 12; ++index) {
+    cluster.wait_for_reply(cluster.send_events(1, 100'000, 0, fmt::format("stream{}", index)));
+  }
+  cluster.run_for(3s);
+  const ServerId follower(leader.value % 3 + 1);
+  cluster.cut_power(follower);
+  get_disk(cluster, follower).restore_image({});
+  // The snapshot has 4.8 MB. Each chunk is delayed, and the log grows by that size meanwhile.
+  Duration next_chunk_time{};
+  cluster.simulator.network.message_filter = [&](ServerId, ServerId, MessageType type,
+                                                 std::string_view) {
+    const Duration now = cluster.simulator.scheduler.get_elapsed_time();
+    if (type != raft::SnapshotChunk::kType) return true;
+    if (now < next_chunk_time) return false;
+    next_chunk_time = now + 1s;
+    return true;
+  };
+  ASSERT_TRUE(cluster.start_sequencer(follower));
+  const std::string value(512 << 10, 'x');
+  for (int round = 0; round < 100 && cluster.sequencers[follower]->is_recovering(); ++round) {
+    cluster.submit_command(UpdateMetadata{.updates = {{"padding", value}}});
+    cluster.run_for(200ms);
+  }
+  EXPECT_FALSE(cluster.sequencers[follower]->is_recovering());
+  cluster.simulator.network.message_filter = nullptr;
+}
+
+TEST(RejoinTest, StartWaitsForDiskSpace) {
+  TestCluster cluster;
+  const ServerId follower(cluster.wait_for_leader().value % 3 + 1);
+  cluster.cut_power(follower);
+  SimulatedDisk& disk = get_disk(cluster, follower);
+  disk.restore_image({});
+  disk.set_capacity(0);
+  ASSERT_TRUE(cluster.start_sequencer(follower));
+  cluster.run_for(3s);
+  disk.set_capacity(std::nullopt);
+  cluster.wait_for_leader();
+}
+
+TEST(GatewayFeedTest, BoundsTheBytesOfAnUpdate) {
+  TestCluster cluster;
+  cluster.wait_for_leader();
+  const std::string padding(512 << 10, 'x');
+  for (int index = 0; index < 20; ++index) {
+    cluster.submit_command(UpdateMetadata{.updates = {{"key", padding + std::to_string(index)}}});
+  }
+  std::size_t max_update_bytes = 0;
+  cluster.simulator.network.message_filter = [&](ServerId, ServerId, MessageType type,
+                                                 std::string_view payload) {
+    if (type == FeedUpdate::kType) max_update_bytes = std::max(max_update_bytes, payload.size());
+    return true;
+  };
+  SimulatedServer& server = cluster.simulator.get_server(ServerId(5));
+  server.kill_process();
+  server.start_process();
+  FakeGateway& gateway = server.add_role<FakeGateway>();
+  EXPECT_TRUE(cluster.run_until([&] { return gateway.metadata["key"] == padding + "19"; }));
+  EXPECT_LT(max_update_bytes, 2U << 20);
+  cluster.simulator.network.message_filter = nullptr;
+}
+
+// Returns true if the leadership moves while the marks of so many of two gateways are 1 s late.
+bool does_leader_resign(std::size_t delayed_gateway_count) {
+  TestCluster cluster;
+  const ServerId leader = cluster.wait_for_leader();
+  for (int round = 0; round < 200 && cluster.sequencers[leader]->is_leader(); ++round) {
+    for (std::size_t index = 0; index < cluster.gateways.size(); ++index) {
+      const Duration delay = round >= 100 && index < delayed_gateway_count ? 1s : 0s;
+      cluster.gateways[index]->send_message(
+          leader, SubmissionMark{1, cluster.simulator.scheduler.get_elapsed_time() - delay});
+    }
+    cluster.run_for(kSubmissionMarkInterval);
+  }
+  return cluster.wait_for_leader() != leader;
+}
+
+TEST(InboundLinkTest, LeaderResignsIfMostGatewaysReachItLate) {
+  EXPECT_FALSE(does_leader_resign(0));
+  EXPECT_FALSE(does_leader_resign(1));
+  EXPECT_TRUE(does_leader_resign(2));
+}
+
+}  // namespace
+}  // namespace epochgraph

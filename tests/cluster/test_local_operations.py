@@ -1,0 +1,76 @@
+"""Commands and directories of a local cluster beside another cluster, release or stall."""
+
+import signal
+from pathlib import Path
+from typing import Callable
+
+from harness.client import wait_until
+from harness.cluster import Cluster, run_command
+
+StartCluster = Callable[..., Cluster]
+
+
+def list_member_ids(cluster: Cluster) -> list[str]:
+    reply = cluster.create_client().send_request("GET", "/v1/nodes")
+    return [node["id"] for node in reply.get_success_body()["nodes"]]
+
+
+def test_commands_leave_a_cluster_with_the_same_ports_alone(
+    start_cluster: StartCluster, tmp_path: Path
+) -> None:
+    cluster = start_cluster(partitions=1, storage_nodes=4)
+    member_ids = list_member_ids(cluster)
+    other_directory = tmp_path / "other"
+    other_directory.mkdir()
+    config_text = (cluster.directory / "cluster.toml").read_text()
+    (other_directory / "cluster.toml").write_text(config_text.replace('id = "', 'id = "x', 1))
+
+    for arguments, message in [
+        (["start"], "Address already in use"),
+        (["remove-node", "--node", member_ids[-1]], "no gateway of the cluster"),
+        (["add-node"], "no gateway of the cluster"),
+    ]:
+        result = run_command("cluster", *arguments, "--dir", other_directory, check=False)
+        assert result.returncode == 1 and message in result.stderr
+    assert list_member_ids(cluster) == member_ids
+
+
+def test_earlier_releases_refuse_directories_that_they_would_misread(
+    start_cluster: StartCluster,
+) -> None:
+    """Releases 0.1.0 and 0.2.0 accept only version 1 in the file `identity`."""
+    cluster = start_cluster(partitions=1)
+    cluster.wait_until_healthy()
+    cluster.stop_nodes()
+    directories = [
+        Path(node["data_dir"]) for node in cluster.get_nodes() if node["roles"] != ["gateway"]
+    ]
+
+    def read_version(directory: Path) -> str:
+        return (directory / "identity").read_text().split()[1]
+
+    assert {read_version(directory) for directory in directories} == {"3"}
+
+    # Without sequencers, neither node can learn of cluster version 3.
+    first_release_directory, second_release_directory = directories[-2:]
+    (first_release_directory / "storage/ballast").unlink()
+    for directory in directories[-2:]:
+        (directory / "log-id").unlink()
+        identity_path = directory / "identity"
+        identity_path.write_text(identity_path.read_text().replace(" 3\n", " 1\n", 1))
+        log_path = cluster.directory / f"logs/{directory.name}.log"
+        log_path.unlink()
+        cluster.start_node(directory.name)
+        wait_until(lambda: "starting node" in log_path.read_text(), "start of the node")
+    assert read_version(first_release_directory) == "3"
+    assert read_version(second_release_directory) == "1"
+
+
+def test_nodes_are_replaced_while_closing_is_stalled(start_cluster: StartCluster) -> None:
+    cluster = start_cluster(partitions=1)
+    cluster.wait_until_healthy()
+    dead_ids = [node["id"] for node in cluster.get_nodes("storage")[:2]]
+    cluster.signal_nodes(dead_ids, signal.SIGKILL)
+    run_command("cluster", "add-node", "--dir", cluster.directory)
+    run_command("cluster", "remove-node", "--dir", cluster.directory, "--node", dead_ids[0])
+    cluster.create_client().append_events([{"op": "noop"}])
