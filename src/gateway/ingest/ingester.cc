@@ -34,11 +34,11 @@ bool has_upsert(const Result<EventBatch>& batch) {
   return batch && summarize_records(batch->records).last_upsert_number > 0;
 }
 
-// Spares an overloaded gateway the parsing of most bodies that may not use the reserve.
-bool starts_with_upsert(std::string_view body, const Schema& schema) {
+// Spares an overloaded gateway the parsing of most bodies that it refuses.
+Result<EventBatch> parse_first_line(std::string_view body, const Schema& schema) {
   const std::string_view start = body.substr(0, kMaxInlineParseBytes);
   std::string first_line(start.substr(0, start.find('\n')));
-  return has_upsert(parse_event_lines(first_line, schema));
+  return parse_event_lines(first_line, schema);
 }
 
 }  // namespace
@@ -55,6 +55,7 @@ struct Ingester::Job {
   Result<EventBatch> batch = EventBatch();
   // Not 0 if the request arrived beyond max_ingest_bytes, so it must have no upsert.
   std::size_t reserved_bytes = 0;
+  bool is_unblocking = false;  // See may_unblock_early_requests.
   std::uint64_t last_seq = 0;
   std::uint64_t skipped_count = 0;
 };
@@ -82,10 +83,15 @@ void Ingester::ingest_events(IngestRequest request, StreamCallback callback) {
   const auto job =
       std::make_shared<Job>(Job{std::move(request), std::move(callback), now, deadline});
   const std::size_t pending_bytes = get_pending_bytes();
-  if (pending_bytes > 0 &&
-      std::cmp_greater(pending_bytes + job->request.body.size(), settings_.max_ingest_bytes)) {
+  const bool is_full =
+      pending_bytes > 0 &&
+      std::cmp_greater(pending_bytes + job->request.body.size(), settings_.max_ingest_bytes);
+  if (is_full && may_unblock_early_requests(job->request)) {
+    job->is_unblocking = has_unblocking_job_ = true;
+  } else if (is_full) {
     if (std::cmp_greater(reserved_bytes_, settings_.max_ingest_bytes / kReserveDivisor) ||
-        starts_with_upsert(job->request.body, view_.get_timeline().get_newest_catalog()->schema)) {
+        has_upsert(parse_first_line(job->request.body,
+                                    view_.get_timeline().get_newest_catalog()->schema))) {
       return refuse_job(job);
     }
     job->reserved_bytes = job->request.body.size();
@@ -95,10 +101,26 @@ void Ingester::ingest_events(IngestRequest request, StreamCallback callback) {
   parse_body(job);
 }
 
+// Early requests must not lock out the one for which they wait. So one request at a time that waits
+// for no other may exceed max_ingest_bytes.
+bool Ingester::may_unblock_early_requests(const IngestRequest& request) const {
+  if (early_job_count_ == 0 || has_unblocking_job_) return false;
+  const Result<EventBatch> first_event =
+      parse_first_line(request.body, view_.get_timeline().get_newest_catalog()->schema);
+  // A long first line is cut off. handle_parsed_body then decides.
+  return !first_event || !is_early(request.stream, first_event->first_seq);
+}
+
+bool Ingester::is_early(std::string_view stream, std::uint64_t first_seq) const {
+  const EpochTimeline& timeline = view_.get_timeline();
+  return first_seq > timeline.get_position(stream, timeline.get_newest_epoch()) + 1;
+}
+
 // The delay keeps a producer that retries at once from spinning. The body is not kept for it.
 void Ingester::refuse_job(const JobPtr& job) {
   std::string().swap(job->request.body);
   job->batch = EventBatch();
+  release_unblocking_slot(*job);
   reserved_bytes_ -= std::exchange(job->reserved_bytes, 0);
   Error error =
       make_error(ErrorCode::kThrottled,
@@ -148,6 +170,9 @@ void Ingester::handle_parsed_body(const JobPtr& job) {
                                        "the events take {} bytes when encoded; the limit is {}",
                                        batch.records.size(), kMaxBatchBytes));
   }
+  const bool is_early_job = is_early(job->request.stream, batch.first_seq);
+  if (is_early_job && job->is_unblocking) return refuse_job(job);
+  early_job_count_ += is_early_job ? 1 : 0;
   job->last_seq = batch.first_seq + batch.event_count - 1;
   GRAPH_CHECK(batch.first_seq > 0 && job->last_seq >= batch.first_seq,
               "the parser accepted {} events from seq {}", batch.event_count, batch.first_seq);
@@ -155,7 +180,9 @@ void Ingester::handle_parsed_body(const JobPtr& job) {
                            .previous_position = batch.first_seq - 1,
                            .last_position = job->last_seq},
                           std::move(batch.records), job->deadline,
-                          [this, job](Result<Acceptance> acceptance) {
+                          [this, job, is_early_job](Result<Acceptance> acceptance) {
+                            early_job_count_ -= is_early_job ? 1 : 0;
+                            release_unblocking_slot(*job);
                             if (!acceptance) return finish_job(*job, acceptance.get_error());
                             handle_acceptance(job, *acceptance);
                           });
@@ -175,6 +202,10 @@ void Ingester::retry_with_newest_schema(const JobPtr& job) {
         job->catalog->schema == view_.get_timeline().get_newest_catalog()->schema;
     is_current ? handle_parsed_body(job) : parse_body(job);
   });
+}
+
+void Ingester::release_unblocking_slot(Job& job) {
+  if (std::exchange(job.is_unblocking, false)) has_unblocking_job_ = false;
 }
 
 void Ingester::release_body(Job& job) {
@@ -211,6 +242,7 @@ void Ingester::finish_job(Job& job, Result<StreamProgress> result) {
   GRAPH_CHECK(job.callback && job_count_ > 0, "a request of stream '{}' is answered twice",
               job.request.stream);
   --job_count_;
+  release_unblocking_slot(job);
   reserved_bytes_ -= std::exchange(job.reserved_bytes, 0);
   GRAPH_CHECK(job_count_ > 0 || reserved_bytes_ == 0, "{} bytes are reserved without a request",
               reserved_bytes_);

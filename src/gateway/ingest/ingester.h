@@ -42,10 +42,13 @@ class Ingester {
   struct Job;
   using JobPtr = std::shared_ptr<Job>;
 
+  bool may_unblock_early_requests(const IngestRequest& request) const;
+  bool is_early(std::string_view stream, std::uint64_t first_seq) const;
   void refuse_job(const JobPtr& job);
   void parse_body(const JobPtr& job);
   void handle_parsed_body(const JobPtr& job);
   void retry_with_newest_schema(const JobPtr& job);
+  void release_unblocking_slot(Job& job);
   void release_body(Job& job);
   void handle_acceptance(const JobPtr& job, const Acceptance& acceptance);
   void finish_job(Job& job, Result<StreamProgress> result);
@@ -60,6 +63,9 @@ class Ingester {
   std::size_t body_bytes_ = 0;
   // Of requests without upserts that arrived while others filled max_ingest_bytes.
   std::size_t reserved_bytes_ = 0;
+  // Submitted requests that the leader may be holding for their predecessors.
+  std::size_t early_job_count_ = 0;
+  bool has_unblocking_job_ = false;
   std::size_t job_count_ = 0;  // Requests that have no reply yet.
   StreamErrors stream_errors_;
 };

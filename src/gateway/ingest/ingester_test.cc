@@ -123,6 +123,22 @@ TEST_F(IngesterTest, OnlyDeletesPassTheMemoryLimitUntilItRecovers) {
   EXPECT_TRUE(ingest_events({"upserts", make_event(1, "upsert_node") + make_noops(2, 6000)}));
 }
 
+TEST_F(IngesterTest, EarlyRequestsDoNotLockOutTheirPredecessor) {
+  cluster.commit_schema(*parse_schema_json(R"({"nodes": {"A": {"id": "int"}}})"));
+  cluster.run_for(200ms);
+  const auto make_upsert = [](int seq) {
+    return fmt::format(R"({{"seq": {}, "op": "upsert_node", "label": "A", "id": 1}})", seq);
+  };
+  // Keeps the requests in the gateway, as a leader does that waits for their predecessor.
+  cluster.batch_refusal = make_error(ErrorCode::kThrottled, "held");
+  for (int seq = 2; seq < 110; ++seq) send_request({"s", make_upsert(seq)});
+  Outcome<StreamProgress>& predecessor = send_request({"s", make_upsert(1)});
+  EXPECT_EQ(ingest_events({"other", make_upsert(1)}).get_error().code, ErrorCode::kThrottled);
+  cluster.run_for(1s);
+  cluster.batch_refusal.reset();
+  EXPECT_TRUE(predecessor.wait_for_result(cluster));
+}
+
 TEST_F(IngesterTest, BoundsTheRequestsThatWaitForARefusal) {
   cluster.get_loop(ServerId(1)).pause_tasks();
   for (std::size_t count = 0; count < Ingester::kMaxJobCount; ++count) {
