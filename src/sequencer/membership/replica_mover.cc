@@ -83,7 +83,7 @@ class MovePlanner {
                      get_name(*placement.leaving_replica), get_name(learner));
         std::ranges::replace(placement.replicas, *placement.leaving_replica, learner);
       } else if (progress_.get_silence(learner, now_) >= kLearnerTimeout ||
-                 topology_.find_server(learner)->is_draining) {
+                 topology_.find_server(learner)->is_draining || has_better_target(placement)) {
         spdlog::warn("cancelling the move of partition {} to {}", partition, get_name(learner));
       } else {
         busy_targets_.insert(learner);
@@ -130,8 +130,11 @@ class MovePlanner {
       for (const ServerId source : placement.replicas) {
         const int limit = get_target_limit(source);
         if (limit == 0 || !placement.learners.empty() || !has_serving_replica(partition)) continue;
-        const std::optional<ServerId> target = loads.choose_target(
-            placement, source, [&](ServerId server) { return is_live(server); });
+        std::optional<ServerId> target = choose_target_with_disk_space(loads, placement, source);
+        if (!target) {
+          target = loads.choose_target(placement, source,
+                                       [&](ServerId server) { return is_live(server); });
+        }
         // Waiting for the least loaded server keeps the result balanced.
         if (!target || loads.get_replica_count(*target) >= limit ||
             !busy_targets_.insert(*target).second) {
@@ -146,6 +149,23 @@ class MovePlanner {
     }
   }
 
+  std::optional<ServerId> choose_target_with_disk_space(const LoadTable& loads,
+                                                        const PartitionPlacement& placement,
+                                                        ServerId source) const {
+    return loads.choose_target(placement, source, [&](ServerId server) {
+      return is_live(server) && !lacks_disk_space(server);
+    });
+  }
+  bool has_better_target(const PartitionPlacement& placement) const {
+    return lacks_disk_space(placement.learners.front()) &&
+           choose_target_with_disk_space(LoadTable(topology_), placement,
+                                         *placement.leaving_replica);
+  }
+  bool lacks_disk_space(ServerId server) const {
+    const RecordedHeadroom* headroom = progress_.find_storage_headroom(server);
+    return headroom != nullptr &&
+           headroom->resources.disk.available_bytes < headroom->resources.disk.reserve_bytes;
+  }
   bool is_live(ServerId server) const { return progress_.is_reporting(server, now_); }
   bool has_serving_replica(PartitionId partition) const {
     return std::ranges::any_of(topology_.partitions[partition.value].replicas, [&](ServerId id) {
