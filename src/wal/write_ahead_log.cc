@@ -117,6 +117,13 @@ Status WriteAheadLog::recover_segments() {
     }
     writer_ = std::make_unique<SegmentWriter>(*std::move(file), segment->salt, segment->end_offset);
   }
+  const Result<std::uint64_t> synced_frame_count = end_file_.read_frame_count();
+  RETURN_IF_ERROR(synced_frame_count);
+  if (next_frame_number_ < *synced_frame_count) {
+    return make_error(ErrorCode::kDataLoss,
+                      "{}: the last {} of {} synced frames are corrupt or missing", directory_,
+                      *synced_frame_count - next_frame_number_, *synced_frame_count);
+  }
   return file_system_.sync_directory(directory_);
 }
 

@@ -2,10 +2,12 @@
 //
 // Each append writes one checksummed frame and syncs it before the next frame is written. So an
 // invalid frame that no valid frame follows is a torn tail, which is dropped, and any other
-// invalid frame is corruption. Corruption of the last frame cannot be told from a torn tail.
+// invalid frame is corruption. Damage to the last frames looks like a torn tail, unless record_end
+// was called after them.
 // Nothing valid is overwritten: a frame that repeats an index supersedes the earlier records.
 //
-// Threads: every call except the getters blocks on the disk. append_records and reset_to are
+// Threads: every call except the getters blocks on the disk. append_records, reset_to and
+// record_end are
 // called from one thread at a time (WorkerQueue::kLog). The other calls
 // may run concurrently with them (WorkerQueue::kBulk) and never block them
 // on I/O. The getters may be called from any thread.
@@ -23,6 +25,7 @@
 
 #include "base/result.h"
 #include "io/file_system.h"
+#include "wal/log_end_file.h"
 #include "wal/log_segment.h"
 
 namespace epochgraph {
@@ -51,6 +54,8 @@ class WriteAheadLog {
   Status append_records(std::uint64_t first_index, std::span<const std::string> records);
   // Atomically and durably drops all records, and continues at `next_index`.
   Status reset_to(std::uint64_t next_index);
+  // With one more sync, makes open_directory report the loss of any frame so far as corruption.
+  Status record_end() { return end_file_.write_frame_count(next_frame_number_); }
 
   // Returns records from `first_index` on: at least one, and more while their total size is at
   // most `max_bytes`. Fails with kNotFound if the log does not hold `first_index`, and with
@@ -109,6 +114,7 @@ class WriteAheadLog {
   // Used only by the appending thread.
   std::unique_ptr<SegmentWriter> writer_;
   std::uint64_t next_frame_number_ = 0;
+  LogEndFile end_file_{file_system_, directory_};
 
   // Held during the I/O of reads and trims, so that no segment is reused under a reader.
   std::mutex maintenance_mutex_;
