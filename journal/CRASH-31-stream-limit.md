@@ -1,0 +1,14 @@
+# CRASH-31: new streams fail once `max_stream_count` is reached (open)
+
+**Found by** the project's records.
+
+**Cause.** Positions never expire, because they are what makes a replay safe, and no route deletes a stream.
+
+**Fix.** None yet. Raising `max_stream_count` and restarting the sequencers one at a time ends the refusals.
+
+**Rejected.** Expiry would apply a late replay twice. An explicit deletion needs a new log entry, and a fence
+against requests that a paused gateway still holds. The checks of `import` and `restore` would also take a cluster
+without streams for an empty one. It was not attempted.
+
+**Test.** `test_stream_limit_leaves_a_way_to_add_streams` in `tests/cluster/test_blocked_streams.py` is marked as
+expected to fail.

@@ -1,0 +1,23 @@
+# LOSS-24: different events under old seqs were acknowledged and dropped
+
+**Found by** the project's records, and confirmed by a model tester of histories. At position 110,000, 998 new
+events with seq 2 to 999 got 200.
+
+**Cause.** A skipped event without a stored hash counted as equal.
+
+**Fix.** The leader refuses a request of which no event can be compared, with the field `uncompared_count`. That
+covers any number of events beyond the last billion or from before an upgrade. So that ordinary replays are still
+skipped, the space that the samples need only after a billion events now holds the hashes of up to a million more
+recent events. `ingest` and `import` pass such refusals, but their last line must be compared. **What remains:** a
+request that is older than that window, equal at all its sampled seqs and different between them, is still skipped.
+Detecting any one differing event takes some bits for every event ever accepted, which no bounded state has.
+
+**Rejected.** Refusing every request with an uncompared event would fail all deep replays, such as a repeated
+`ingest` of a large file. Accepting a request because its predecessor was compared brings back the loss of 999
+events.
+
+**Test.** `tests/cluster/test_old_replays.py` fails with 0.2.0.
+
+**Cost.** A true replay of under 1,000 events that is over a million events old can get 409, which the interface did
+not foresee. Directly after the upgrade that distance is 100,000. A stream reaches its bound of 4.5 MB after a
+million events instead of a billion. No format changes.
