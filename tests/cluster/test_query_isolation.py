@@ -1,5 +1,6 @@
 """One query neither ends a node nor stops the other clients."""
 
+import json
 import re
 import resource
 from concurrent.futures import ThreadPoolExecutor
@@ -7,7 +8,7 @@ from pathlib import Path
 
 import pytest
 
-from harness.client import Client
+from harness.client import Client, wait_until
 from harness.events import upsert_edge, upsert_node
 
 SCHEMA = {
@@ -29,6 +30,13 @@ def limit_memory(cluster, spare_bytes: int) -> None:
 def assert_cluster_serves(client: Client) -> None:
     client.append_events([upsert_node(("Account", -1), name="probe")])
     assert client.fetch_rows("MATCH (a:Account {id: -1}) RETURN a.name") == [["probe"]]
+
+
+def send_query(client: Client, query: str) -> None:
+    """Does not wait for the reply. Closing the connection cancels the query."""
+    client.connection.request(
+        "POST", "/v1/query", json.dumps({"query": query, "timeout_ms": 10 * TIMEOUT_MS})
+    )
 
 
 def test_large_regular_expressions_do_not_stop_ingestion(start_cluster) -> None:
@@ -88,3 +96,51 @@ def test_profile_above_max_value_bytes_fails_alone(start_cluster) -> None:
     query = f"PROFILE UNWIND [1] AS {name} WITH {name} AS x RETURN [{', '.join('x' * 1500)}]"
     assert client.post_query(query, timeout_ms=TIMEOUT_MS).error_code == "LIMIT_EXCEEDED"
     assert_cluster_serves(client)
+
+
+def test_reply_text_beyond_the_memory_fails_alone(start_cluster) -> None:
+    cluster = start_cluster(partitions=1, replicas=1, gateways=1)
+    client = cluster.create_client()
+    client.put_schema(SCHEMA)
+    limit_memory(cluster, 400 << 20)
+    query = "UNWIND range(1, 2000) AS n RETURN $text"
+    reply = client.post_query(query, {"text": "\x01" * 100_000}, timeout_ms=TIMEOUT_MS)
+    assert reply.error_code in ("THROTTLED", "LIMIT_EXCEEDED")
+    assert_cluster_serves(client)
+
+
+def test_parameter_beyond_the_memory_fails_alone(start_cluster) -> None:
+    cluster = start_cluster(partitions=1, replicas=1, gateways=1)
+    client = cluster.create_client()
+    client.put_schema(SCHEMA)
+    limit_memory(cluster, 700 << 20)
+    body = b'{"query": "RETURN size($list)", "params": {"list": [' + b"0," * 17_000_000 + b"0]}}"
+    reply = client.send_request("POST", "/v1/query", body)
+    assert reply.error_code in ("THROTTLED", "LIMIT_EXCEEDED")
+    assert_cluster_serves(client)
+
+
+def test_subquery_state_counts_toward_max_memory_bytes(start_cluster) -> None:
+    settings = {"max_memory_bytes": 1 << 20}
+    client = start_cluster(partitions=1, replicas=1, settings=settings).create_client()
+    client.put_schema(SCHEMA)
+    counts = ", ".join(f"COUNT {{ UNWIND [{index}] AS x RETURN x }}" for index in range(300))
+    reply = client.post_query(f"RETURN [{counts}]", timeout_ms=TIMEOUT_MS)
+    assert "max_memory_bytes" in reply.body["error"]["message"]
+
+
+def test_scan_runs_beside_endless_traversals(start_cluster) -> None:
+    cluster = start_cluster(partitions=1, replicas=1, settings={"worker_threads": 0})
+    client = cluster.create_client()
+    client.put_schema(SCHEMA)
+    client.append_events(
+        upsert_edge("SENT", ("Account", index // 30), ("Account", index % 30), amount=1)
+        for index in range(900)
+    )
+    analysts = [cluster.create_client() for _ in range(4)]
+    for analyst in analysts:
+        send_query(analyst, "MATCH (:Account)-[:SENT*1..12]->() RETURN count(*)")
+    wait_until(lambda: sum(client.fetch_metric("storage_queued_reads")) >= 4, "long reads")
+    assert client.fetch_rows("MATCH (a:Account) RETURN count(a)", timeout_ms=30_000) == [[30]]
+    for analyst in analysts:
+        analyst.connection.close()

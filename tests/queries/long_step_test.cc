@@ -44,6 +44,36 @@ TEST(LongStep, ComparisonsOfLongListsRunOnAWorker) {
   }
 }
 
+TEST(LongStep, LoadingAResultTakesNoExpressionSteps) {
+  TransferGraph graph({.settings = {.max_expression_steps = 1000}});
+  for (int id = 0; id < 900; ++id) graph.add_account(id);
+  graph.apply_changes();
+  EXPECT_EQ(graph.query_rows("MATCH (a:Account) RETURN collect(a)").size(), 1);
+}
+
+TEST(LongStep, BoundListOfEdgesRestrictsTheSearch) {
+  TransferGraph graph({});
+  for (int index = 0; index < 16; ++index) {
+    if (index / 4 != index % 4) graph.add_transfer(index / 4, index % 4);
+  }
+  graph.apply_changes();
+  EXPECT_THAT(graph.query_rows("MATCH ()-[r*2]->() WITH r MATCH ()-[r*]->() RETURN count(*)"),
+              testing::ElementsAre("[36]"));
+  EXPECT_LT(graph.get_counters().edge_count, 2000);
+}
+
+TEST(LongStep, PlanSizeGrowsWithTheSchema) {
+  std::string labels;
+  for (int index = 0; index < 1000; ++index) {
+    labels += fmt::format(R"({}"L{}": {{"id": "int", "props": {{"p": "int"}}}})",
+                          index > 0 ? "," : "", index);
+  }
+  const auto cluster = *InProcessCluster::create(R"({"nodes": {)" + labels + "}}", {});
+  const QueryPlanPtr plan =
+      *compile_plan("MATCH (n {id: 1}) RETURN n.p", cluster->get_catalog(), {});
+  EXPECT_GT(plan->byte_size, 1000 * sizeof(LoadNodeOperator::LabelAccess));
+}
+
 TEST(LongStep, DistinctCountsOfAHubPause) {
   TransferGraph graph({.work_budget = 1000, .settings = {.threshold_shift = 8}});
   for (int index = 0; index < 40'000; ++index) graph.add_transfer(0, index + 1, index % 1000 * 2);

@@ -70,5 +70,11 @@ TEST_F(QueryJsonTest, WritesTheSameBatchReplyWithAnyBudget) {
   }
 }
 
+TEST(PeekTimeoutTest, FindsTheTimeoutOfAnUnparsedRequest) {
+  EXPECT_EQ(peek_timeout(R"({"query": "RETURN 1", "timeout_ms" : 600000})"), 600s);
+  EXPECT_EQ(peek_timeout(R"({"query": "RETURN 1"})"), QueryOptions().timeout);
+  EXPECT_EQ(peek_timeout(R"({"params": {"timeout_ms": 50}, "timeout_ms": 900})"), std::nullopt);
+}
+
 }  // namespace
 }  // namespace epochgraph

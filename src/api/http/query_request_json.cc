@@ -1,5 +1,7 @@
 #include "api/http/query_request_json.h"
 
+#include <charconv>
+
 #include "cypher/value/value_json.h"
 #include "gateway/query/query_options.h"
 #include "model/json_fields.h"
@@ -55,6 +57,18 @@ void parse_document(element document, bool is_batch, QueryRequest& request) {
 
 }  // namespace
 
+std::optional<Duration> peek_timeout(std::string_view body) {
+  constexpr std::string_view kKey = R"("timeout_ms")";
+  const std::size_t key_offset = body.find(kKey);
+  if (key_offset == std::string_view::npos) return QueryOptions().timeout;
+  body.remove_prefix(key_offset + kKey.size());
+  if (body.find(kKey) != std::string_view::npos) return std::nullopt;
+  body.remove_prefix(std::min(body.find_first_not_of(": \t\r\n"), body.size()));
+  std::uint32_t timeout_ms = 0;
+  std::from_chars(body.data(), body.data() + body.size(), timeout_ms);
+  return std::chrono::milliseconds(timeout_ms);
+}
+
 QueryRequestParser::QueryRequestParser() : parser_(std::make_unique<simdjson::dom::parser>()) {}
 
 QueryRequestParser::~QueryRequestParser() = default;
@@ -67,6 +81,10 @@ Status QueryRequestParser::parse_request(std::string& body, bool is_batch, Query
   if (error == simdjson::DEPTH_ERROR) {
     return make_error(ErrorCode::kLimitExceeded, "the request is nested more than {} levels deep",
                       kMaxValueDepth);
+  }
+  if (error == simdjson::MEMALLOC) {
+    return make_error(ErrorCode::kThrottled, "the gateway lacks the memory to parse {} bytes",
+                      json.size());
   }
   if (error != simdjson::SUCCESS) {
     return make_error(kInvalid, "{}", describe_json_error(json, error));

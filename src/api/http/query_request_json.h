@@ -13,6 +13,9 @@ class parser;
 namespace epochgraph {
 
 // Keeps its buffers between requests.
+// The `timeout_ms` of an unparsed request, if a search of its text determines it.
+std::optional<Duration> peek_timeout(std::string_view body);
+
 class QueryRequestParser {
  public:
   QueryRequestParser();

@@ -1,6 +1,7 @@
 #include "api/http/query_response_json.h"
 
 #include "api/http/http_message.h"
+#include "base/query_isolation.h"
 #include "cypher/value/value_json.h"
 
 namespace epochgraph {
@@ -14,6 +15,17 @@ std::string_view format_epoch_time(TimestampMs timestamp) {
     cached_text = format_timestamp(timestamp);
   }
   return cached_text;
+}
+
+// Grows a large `output` for `row`, or throws if the process's memory cannot hold it.
+void reserve_row_text(std::string& output, std::span<const Value> row) {
+  constexpr std::size_t kMinCheckedBytes = 1 << 20;
+  std::size_t byte_count = output.size();
+  for (const Value& value : row) byte_count += 2 * value.get_byte_size();
+  if (byte_count < kMinCheckedBytes || byte_count + kMinCheckedBytes <= output.capacity()) return;
+  const std::size_t capacity = std::max(byte_count + kMinCheckedBytes, 2 * output.capacity());
+  require_spare_memory(capacity);
+  output.reserve(capacity);
 }
 
 }  // namespace
@@ -54,6 +66,7 @@ bool QueryResponseWriter::write_result(const StatementResult& result, std::size_
   }
   const Schema& schema = response_.label.catalog->schema;
   for (const std::size_t row_count = result.get_row_count(); row_index_ < row_count;) {
+    reserve_row_text(output_, result.get_row(row_index_));
     writer_.begin_array();
     for (const Value& value : result.get_row(row_index_)) write_value_json(writer_, value, schema);
     writer_.end_array();

@@ -2,6 +2,8 @@
 #include "api/http/query_request_json.h"
 #include "api/http/query_response_json.h"
 #include "api/http/routes.h"
+#include "base/query_isolation.h"
+#include "gateway/query/session.h"
 
 namespace epochgraph {
 namespace {
@@ -11,6 +13,8 @@ constexpr std::size_t kBytesPerSlice = 32 << 10;
 // About a millisecond of parsing.
 constexpr std::size_t kMaxInlineParseBytes = 128 << 10;
 constexpr std::int64_t kMaxUnparsedBytes = std::int64_t{256} << 20;
+// What simdjson allocates for a document.
+constexpr std::size_t kParserBytesPerInputByte = 15;
 // Of the results that wait to be encoded.
 constexpr std::int64_t kMaxUnencodedBytes = std::int64_t{256} << 20;
 
@@ -27,11 +31,14 @@ struct LargeRequest {
   Status status;
 
   void parse_body(bool is_batch) {
-    QueryRequestParser parser;
-    status = parser.parse_request(body, is_batch, request);
-    texts.reserve(request.statements.size());
-    for (Statement& statement : request.statements)
-      statement.text = texts.emplace_back(statement.text);
+    status = run_isolated([&] {
+      require_spare_memory(body.size() * kParserBytesPerInputByte);
+      QueryRequestParser parser;
+      get_or_throw(parser.parse_request(body, is_batch, request));
+      texts.reserve(request.statements.size());
+      for (Statement& statement : request.statements)
+        statement.text = texts.emplace_back(statement.text);
+    });
     std::string().swap(body);
   }
 };
@@ -60,12 +67,26 @@ std::size_t count_result_bytes(const QueryResponse& response) {
   return byte_count;
 }
 
+// As QueryResponseWriter::write_next_part. Fails if the process's memory cannot hold `body`, or
+// the connection's copy of it.
+Result<bool> write_reply_part(QueryResponseWriter& writer, const std::string& body) {
+  bool is_complete = false;
+  RETURN_IF_ERROR(run_isolated([&] {
+    is_complete = writer.write_next_part(kBytesPerSlice);
+    if (is_complete && body.size() > kBytesPerSlice) require_spare_memory(body.size());
+  }));
+  return is_complete;
+}
+
 // Returns true once the reply needs no further slice.
 bool encode_next_slice(LargeReply& reply, MonotonicTime now) {
   if (!reply.responder.is_awaited()) return true;
   if (const Status capacity = reply.responder.check_output_capacity(); !capacity) {
     reply.responder.send_error(capacity.get_error());
-  } else if (reply.writer.write_next_part(kBytesPerSlice)) {
+  } else if (const Result<bool> is_complete = write_reply_part(reply.writer, reply.body);
+             !is_complete) {
+    reply.responder.send_error(is_complete.get_error());
+  } else if (*is_complete) {
     reply.responder.send_json(reply.body);
   } else if (now >= reply.response.deadline) {
     reply.responder.send_error(make_error(
@@ -80,8 +101,12 @@ class QueryHandler {
   QueryHandler(Gateway& gateway, QueryBufferUsage& usage) : gateway_(gateway), usage_(usage) {}
 
   void handle_request(RouteCall& call, HttpResponder responder, bool is_batch) {
-    if (gateway_.refuse_before_parsing(*call.session))
+    // The refusal goes by the timeout of the connection's previous request.
+    if (call.request.body.size() <= kMaxInlineParseBytes &&
+        peek_timeout(call.request.body) == call.session->get_last_timeout() &&
+        gateway_.refuse_before_parsing(*call.session)) {
       return responder.send_response(overload_response_);
+    }
     if (!call.request.query.empty()) {
       return responder.send_error(make_error(
           ErrorCode::kInvalidRequest, "query options belong in the JSON body, not in the URL"));
@@ -136,10 +161,11 @@ class QueryHandler {
     }
     buffer_.clear();
     QueryResponseWriter writer(*response, format.is_batch, format.includes_positions, buffer_);
-    const bool is_complete = writer.write_next_part(kBytesPerSlice);
-    if (is_complete) responder.send_json(buffer_);
+    const Result<bool> is_complete = write_reply_part(writer, buffer_);
+    if (is_complete && *is_complete) responder.send_json(buffer_);
     if (buffer_.capacity() > 4 * kBytesPerSlice) std::string().swap(buffer_);
-    if (is_complete) return;
+    if (!is_complete) return responder.send_error(is_complete.get_error());
+    if (*is_complete) return;
     const auto result_bytes = static_cast<std::int64_t>(count_result_bytes(*response));
     const std::int64_t unencoded_bytes = usage_.unencoded_bytes.get_total();
     if (unencoded_bytes > 0 && unencoded_bytes + result_bytes > kMaxUnencodedBytes) {

@@ -149,6 +149,13 @@ EdgePattern QueryBinder::declare_edge(const EdgeSyntax& syntax, MatchClause& mat
   if (!edge.variable_length) return edge;
   edge.variable_length->edge_variable = add_variable("", edge_type, element.offset);
   if (existing) {
+    // The equality implies this test, which keeps the search within the edges of the list.
+    edge.variable_length->edge_predicates.push_back(
+        {.kind = ExpressionKind::kBinary,
+         .type = {.types = ValueType::kBool},
+         .operands = make_operands(make_variable_expression(edge.variable_length->edge_variable),
+                                   make_variable_expression(*existing)),
+         .binary_operator = BinaryOperator::kIn});
     match.predicates.push_back(make_binary(BinaryOperator::kEqual,
                                            make_variable_expression(edge.variable),
                                            make_variable_expression(*existing), element.offset));

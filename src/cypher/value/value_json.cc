@@ -2,6 +2,7 @@
 
 #include <simdjson.h>
 
+#include "base/query_isolation.h"
 #include "cypher/value/datetime.h"
 #include "cypher/value/duration.h"
 
@@ -56,8 +57,19 @@ Value convert_element(const simdjson::dom::element& json, std::size_t depth) {
   switch (json.type()) {
     case Type::ARRAY: {
       const simdjson::dom::array array = json.get_array().value_unsafe();
+      constexpr std::size_t kSaturatedSize = 0xFFFFFF;  // Of array.size().
+      constexpr std::size_t kMinCheckedElementCount = 1 << 20;
+      std::size_t element_count = array.size();
+      if (element_count == kSaturatedSize) {
+        element_count = 0;
+        for (auto element = array.begin(); element != array.end(); ++element) ++element_count;
+      }
+      check_value_size(element_count * sizeof(Value));
+      if (element_count >= kMinCheckedElementCount) {
+        require_spare_memory(element_count * sizeof(Value));
+      }
       std::vector<Value> elements;
-      elements.reserve(array.size());
+      elements.reserve(element_count);
       for (const simdjson::dom::element element : array) elements.push_back(convert_child(element));
       return Value::make_list(std::move(elements));
     }

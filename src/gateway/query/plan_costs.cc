@@ -11,6 +11,8 @@ constexpr int kMinBalance = -32;
 // Small, so that a plan that has become cheap soon regains its priority.
 constexpr int kMaxBalance = 8;
 constexpr int kMinExpensiveBalance = 3;
+// Between the probes of one text, unless the last execution was not expensive.
+constexpr Duration kProbeInterval = 250ms;
 
 }  // namespace
 
@@ -35,8 +37,17 @@ void PlanCosts::record_cost(std::uint64_t text_hash, CostClass cost) {
   const auto update_balance = [&](int balance, CostClass min_cost) {
     return std::clamp(balance + (cost >= min_cost ? 1 : -1), kMinBalance, kMaxBalance);
   };
-  recent_plans_[text_hash] = {update_balance(previous.costly, CostClass::kCostly),
-                              update_balance(previous.expensive, CostClass::kExpensive)};
+  recent_plans_[text_hash] = {
+      update_balance(previous.costly, CostClass::kCostly),
+      update_balance(previous.expensive, CostClass::kExpensive),
+      cost == CostClass::kExpensive ? previous.next_probe_time : MonotonicTime()};
+}
+
+bool PlanCosts::try_begin_probe(std::uint64_t text_hash, MonotonicTime now) {
+  const Balances* found = find_balances(text_hash);
+  if (found == nullptr || now < found->next_probe_time) return false;
+  recent_plans_[text_hash] = Balances{found->costly, found->expensive, now + kProbeInterval};
+  return true;
 }
 
 }  // namespace epochgraph

@@ -6,6 +6,8 @@
 
 #include <cstdint>
 
+#include "base/time.h"
+
 namespace epochgraph {
 
 enum class CostClass : std::uint8_t {
@@ -20,12 +22,16 @@ class PlanCosts {
   // The class of most recent executions, so that an occasional hub changes nothing.
   CostClass predict_cost(std::uint64_t text_hash) const;
   void record_cost(std::uint64_t text_hash, CostClass cost);
+  // Returns true if one execution of a text that is predicted to be expensive may start at normal
+  // priority. Otherwise the prediction could not fall while all low-priority slots are taken.
+  bool try_begin_probe(std::uint64_t text_hash, MonotonicTime now);
 
  private:
   // Saturating counts of the executions of at least that class, minus the others.
   struct Balances {
     int costly = 0;
     int expensive = 0;
+    MonotonicTime next_probe_time;
   };
   const Balances* find_balances(std::uint64_t text_hash) const;
 

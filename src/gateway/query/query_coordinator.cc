@@ -43,6 +43,12 @@ bool exceeds_max_staleness(const QueryOptions& options, std::int64_t age_ms) {
   return options.max_staleness && age_ms > *options.max_staleness / 1ms;
 }
 
+// See get_property.
+bool has_undeclared_property(const Result<StatementResult>& result) {
+  return !result && result.get_error().code == ErrorCode::kEvaluationError &&
+         result.get_error().message.find(" is not declared for any ") != std::string::npos;
+}
+
 }  // namespace
 
 QueryCoordinator::QueryCoordinator(EventLoop& loop, const GatewaySettings& settings,
@@ -226,7 +232,7 @@ void QueryCoordinator::compile_statements(std::uint64_t id, Request& request,
     if (statement.plan) continue;
     compiled_bytes += statement.text.size();
     // A text above the limit is refused without being read.
-    if ((compiled_bytes <= kMaxInlineCompileBytes &&
+    if ((compiled_bytes <= compute_max_inline_bytes(catalog->schema) &&
          !runner_.is_iteration_full(loop_.get_time())) ||
         std::cmp_greater(statement.text.size(), settings_.query.max_query_bytes)) {
       store_compilation(request, index, compiler_.compile_inline(statement.text, catalog));
@@ -283,7 +289,10 @@ void QueryCoordinator::start_statements(std::uint64_t id, Request& request,
   GRAPH_CHECK(choice.age_ms >= 0, "epoch {} has age_ms {}", epoch, choice.age_ms);
   end_waiting(request);
   request.outcome = EpochOutcome::kChosen;
-  if (request.is_ordered()) request.session->begin_request(choice.entry->epoch);
+  if (request.is_ordered()) {
+    request.session->begin_request(choice.entry->epoch);
+    request.session_index = request.session->get_begun_count();
+  }
   SnapshotLabel& label = request.response.label;
   label.epoch = choice.entry->epoch;
   label.epoch_time = choice.entry->timestamp;
@@ -393,7 +402,34 @@ std::optional<std::int64_t> QueryCoordinator::cross_check_age(const Request& req
       std::max(dispatcher_.get_newest_applied_time(), timeline.get_closed_entry().timestamp));
 }
 
+bool QueryCoordinator::try_restart_request(std::uint64_t id, Request& request) {
+  if (request.is_restarted || request.options.at_epoch ||
+      std::ranges::none_of(request.response.results, has_undeclared_property)) {
+    return false;
+  }
+  if (request.is_ordered()) {
+    Session& session = *request.session;
+    // A later request of the connection must not read an older epoch than this one.
+    if (session.get_begun_count() != request.session_index || session.has_waiting_requests()) {
+      return false;
+    }
+    session.end_request(request.response.label.epoch, false);
+    session.begin_waiting();
+  }
+  for (PendingStatement& statement : request.statements) {
+    statement.plan = std::move(statement.started_plan);
+  }
+  request.is_restarted = request.is_waiting = request.has_invalid_statement = true;
+  request.outcome = EpochOutcome::kAwaitingContact;
+  request.result_bytes = 0;
+  view_.request_probe();
+  waiting_ids_.push_back(id);
+  loop_.defer_task([this] { retry_waiting_requests(); });
+  return true;
+}
+
 void QueryCoordinator::complete_statements(std::uint64_t id, Request& request) {
+  if (try_restart_request(id, request)) return;
   SnapshotLabel& label = request.response.label;
   const std::optional<std::int64_t> age_ms =
       cross_check_age(request, label.age_ms, label.epoch_time);
@@ -541,7 +577,7 @@ void QueryCoordinator::finish_request(std::uint64_t id, Request& request, const 
   request.outcome = EpochOutcome::kAwaitingContact;
   request.result_bytes = 0;
   request.compiling_count = 0;
-  request.is_age_corrected = false;
+  request.is_age_corrected = request.is_restarted = false;
   QueryCallback callback = std::move(request.callback);
   QueryResponse response = std::move(request.response);
   request.response.results.clear();

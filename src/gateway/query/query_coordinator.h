@@ -56,6 +56,8 @@ class QueryCoordinator {
     EpochOutcome outcome = EpochOutcome::kAwaitingContact;
     bool is_waiting = false;
     bool is_age_corrected = false;
+    bool is_restarted = false;           // See try_restart_request.
+    std::uint64_t session_index = 0;     // Session::get_begun_count after its start.
     bool has_invalid_statement = false;  // Under response.label.catalog.
     std::size_t compiling_count = 0;     // Statements that a worker compiles under that catalog.
     std::size_t unfinished_count = 0;
@@ -82,6 +84,9 @@ class QueryCoordinator {
   void end_waiting(Request& request);
   void retry_waiting_requests();
   void handle_statement_result(std::uint64_t id, std::size_t index, Result<StatementResult> result);
+  // If a statement has met an undeclared property, which a newer schema may declare, lets the
+  // request wait for that schema and run again, and returns true.
+  bool try_restart_request(std::uint64_t id, Request& request);
   // Replies, unless the age that the statements used has turned out to be too small.
   void complete_statements(std::uint64_t id, Request& request);
   std::optional<std::int64_t> cross_check_age(const Request& request, std::int64_t age_ms,

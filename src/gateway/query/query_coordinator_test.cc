@@ -236,6 +236,37 @@ TEST_F(QueryCoordinatorTest, ValidatesAtEpoch) {
             ErrorCode::kInvalidRequest);
 }
 
+TEST_F(QueryCoordinatorTest, ShortTextIsCompiledOnAWorkerUnderALargeSchema) {
+  std::string labels = R"("A": {"id": "int"})";
+  std::string endpoints = R"(["A", "A"])";
+  for (int index = 0; index < 40 * 100; ++index) {
+    if (index < 100) labels += fmt::format(R"(, "L{}": {{"id": "int"}})", index);
+    endpoints += fmt::format(R"(, ["L{}", "L{}"])", index / 100, index % 100);
+  }
+  cluster.commit_schema(*parse_schema_json(fmt::format(
+      R"({{"nodes": {{{}}}, "edges": {{"T": {{"endpoints": [{}]}}}}}})", labels, endpoints)));
+  cluster.run_for(50ms);
+  std::string text = "EXPLAIN MATCH (:L0 {id: 1})";
+  for (int hop = 0; hop < 30; ++hop) text += "--()";
+  auto& outcome = send_query(text + " RETURN count(*)");
+  EXPECT_FALSE(outcome.result);
+  EXPECT_TRUE(outcome.wait_for_result(cluster)->results.at(0));
+}
+
+TEST_F(QueryCoordinatorTest, ComputedKeyOfANewerSchemaRunsAgain) {
+  const Value parameters =
+      Value::make_map({{"node", Value::make_node(NodeData{{}, Value::make_int(1), {}})},
+                       {"key", Value::make_string("added")}});
+  const auto run_lookup = [&]() -> Result<QueryResponse>& {
+    return send_request({{{"RETURN $node[$key]", parameters}}, {}, session})
+        .wait_for_result(cluster);
+  };
+  EXPECT_EQ(get_error(run_lookup()).code, ErrorCode::kEvaluationError);
+  cluster.commit_schema(
+      *parse_schema_json(R"({"nodes": {"A": {"id": "int", "props": {"added": "int"}}}})"));
+  EXPECT_TRUE(run_lookup()->results.at(0));
+}
+
 TEST_F(QueryCoordinatorTest, BatchKeepsItsFinishedResultsAtTheDeadline) {
   auto& outcome =
       send_request({{{kLocalQuery}, {kStorageQuery}, {"RETURN 1 / 0"}}, {.timeout = 200ms}});

@@ -21,8 +21,10 @@ class Session {
     GRAPH_CHECK(epoch >= get_min_epoch(), "a session reads epoch {} after epoch {}", epoch,
                 get_min_epoch());
     ++running_count_;
+    ++begun_count_;
     running_epoch_ = epoch;
   }
+  std::uint64_t get_begun_count() const { return begun_count_; }
   // An epoch that the client never saw does not bind the session, so one failed attempt at an
   // unclosed epoch does not keep later queries from the closed one.
   void end_request(Epoch epoch, bool is_epoch_reported) {
@@ -54,6 +56,7 @@ class Session {
   Epoch running_epoch_;
   std::uint32_t running_count_ = 0;
   std::uint32_t waiting_count_ = 0;
+  std::uint64_t begun_count_ = 0;
   std::uint64_t blocked_pass_ = 0;
   Duration last_timeout_{};
   bool is_closed_ = false;

@@ -13,6 +13,7 @@ constexpr WorkBudget kLowPriorityBudget = 7500;
 // The time of one iteration for slices in I/O handlers, and for those that had to wait.
 constexpr Duration kFullIterationDuration = 3ms;
 constexpr Duration kMaxReadySliceDuration = 2ms;
+constexpr Duration kSlotPollInterval = 10ms;
 constexpr std::size_t kMaxIdleExecutionCount = 2048;
 constexpr std::size_t kMaxRetainedReadIdCount = 256;
 constexpr std::array kInteractiveClasses{CostClass::kCheap, CostClass::kUnknown,
@@ -75,6 +76,14 @@ bool StatementRunner::is_iteration_full(MonotonicTime now) const {
   return now - loop_.get_iteration_time() >= kFullIterationDuration;
 }
 
+CostClass StatementRunner::choose_cost_class(const Run& run, MonotonicTime now) {
+  if (run.task.plan->has_label_scan) return CostClass::kExpensive;
+  const CostClass cost = plan_costs_.predict_cost(run.text_hash);
+  const bool is_probe = cost == CostClass::kExpensive && !has_low_priority_slot() &&
+                        plan_costs_.try_begin_probe(run.text_hash, now);
+  return is_probe ? CostClass::kCostly : cost;
+}
+
 std::uint64_t StatementRunner::start_statement(StatementTask task, bool may_run_now,
                                                MonotonicTime now) {
   const auto [id, run] = runs_.acquire_slot();
@@ -82,9 +91,7 @@ std::uint64_t StatementRunner::start_statement(StatementTask task, bool may_run_
   run.queue_time = now;
   run.phase = Phase::kQueued;
   run.text_hash = std::hash<std::string_view>()(run.task.plan->text);
-  const CostClass cost = run.predicted_cost = run.task.plan->has_label_scan
-                                                  ? CostClass::kExpensive
-                                                  : plan_costs_.predict_cost(run.text_hash);
+  const CostClass cost = run.predicted_cost = choose_cost_class(run, now);
   ++get_phase_count(run);
   std::deque<std::uint64_t>& queue = get_admission(cost).queue;
   if (cost == CostClass::kExpensive) {
@@ -360,10 +367,13 @@ void StatementRunner::admit_runs_of(CostClass cost, MonotonicTime now) {
 }
 
 // A worker may always run one statement. Otherwise another worker's backlog would starve it.
+bool StatementRunner::has_low_priority_slot() const {
+  return low_running_count_.get_own_amount() == 0 ||
+         low_running_count_.get_total() < settings_.max_low_priority_queries;
+}
+
 void StatementRunner::admit_low_priority_runs() {
-  while (!low_priority_queue_.empty() &&
-         (low_running_count_.get_own_amount() == 0 ||
-          low_running_count_.get_total() < settings_.max_low_priority_queries)) {
+  while (!low_priority_queue_.empty() && has_low_priority_slot()) {
     const std::uint64_t id = low_priority_queue_.front();
     low_priority_queue_.pop_front();
     if (Run* run = runs_.find_object(id)) {
@@ -373,6 +383,12 @@ void StatementRunner::admit_low_priority_runs() {
       post_slice(id, *run);
     }
   }
+  // Another worker does not announce the slots that it frees.
+  if (get_count(Phase::kLowQueued) == 0 || std::exchange(is_slot_poll_scheduled_, true)) return;
+  loop_.start_timer(kSlotPollInterval, [this] {
+    is_slot_poll_scheduled_ = false;
+    admit_low_priority_runs();
+  });
 }
 
 Error StatementRunner::describe_timeout(std::uint64_t id) const {

@@ -114,6 +114,7 @@ class StatementRunner final : private ReadListener {
   void handle_read_failure(const ReadParameters& read, Error error) override;
   void handle_read_stall(const ReadParameters& read) override;
 
+  CostClass choose_cost_class(const Run& run, MonotonicTime now);
   void create_execution(Run& run);
   void begin_execution(std::uint64_t id, Run& run, MonotonicTime now);
   // Runs a slice now, later, or once the statement has a low-priority slot.
@@ -136,6 +137,7 @@ class StatementRunner final : private ReadListener {
   void schedule_admission();
   void admit_queued_runs();
   void admit_runs_of(CostClass cost, MonotonicTime now);
+  bool has_low_priority_slot() const;
   void admit_low_priority_runs();
   std::int64_t get_count(Phase phase) const;
   bool has_free_slot(CostClass cost) const;
@@ -160,6 +162,7 @@ class StatementRunner final : private ReadListener {
   std::deque<ReadyRun> ready_runs_;  // Their replies arrived in a full iteration.
   std::deque<std::uint64_t> low_priority_queue_;
   bool is_admission_scheduled_ = false;
+  bool is_slot_poll_scheduled_ = false;
 };
 
 }  // namespace epochgraph

@@ -5,18 +5,17 @@
 namespace epochgraph {
 namespace {
 
-// The (type, from, to) combinations that a link may match.
-std::set<std::tuple<EdgeTypeId, LabelId, LabelId>> list_edge_shapes(const Schema& schema,
-                                                                    const Link& link) {
-  std::set<std::tuple<EdgeTypeId, LabelId, LabelId>> shapes;
-  for (const AdjacencyAccess& list : list_adjacencies(schema, {&link})) {
-    const AdjacencyKey& key = list.key;
-    const LabelId source_label = list.source_label;
-    const bool is_outgoing = key.direction == EdgeDirection::kOutgoing;
-    shapes.emplace(key.edge_type, is_outgoing ? source_label : key.neighbor_label,
-                   is_outgoing ? key.neighbor_label : source_label);
-  }
-  return shapes;
+// True if `link` may match an edge of one of its types between these labels.
+bool may_match_endpoints(const Link& link, LabelId from, LabelId to) {
+  const EdgePattern& edge = *link.edge;
+  if (edge.variable_length) return true;
+  const Traversal traversal{&link};
+  const auto has_labels = [&](LabelId left, LabelId right) {
+    return std::ranges::binary_search(traversal.get_source().labels, left) &&
+           std::ranges::binary_search(traversal.get_target().labels, right);
+  };
+  return (edge.direction != PatternDirection::kIncoming && has_labels(from, to)) ||
+         (edge.direction != PatternDirection::kOutgoing && has_labels(to, from));
 }
 
 }  // namespace
@@ -47,9 +46,14 @@ std::vector<AdjacencyAccess> list_adjacencies(const Schema& schema, const Traver
 }
 
 bool may_match_same_edge(const Schema& schema, const Link& first, const Link& second) {
-  const auto first_shapes = list_edge_shapes(schema, first);
-  return std::ranges::any_of(list_edge_shapes(schema, second),
-                             [&](const auto& shape) { return first_shapes.contains(shape); });
+  for (const EdgeTypeId type : first.edge->edge_types) {
+    if (!std::ranges::binary_search(second.edge->edge_types, type)) continue;
+    for (const auto& [from, to] : schema.get_edge_type(type).endpoints) {
+      if (may_match_endpoints(first, from, to) && may_match_endpoints(second, from, to))
+        return true;
+    }
+  }
+  return false;
 }
 
 Slot add_degree_operator(PlanBuilder& builder, const Traversal& traversal, Slot node) {

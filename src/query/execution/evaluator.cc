@@ -147,6 +147,9 @@ bool Evaluator::try_evaluate(const PlanExpression& expression, Value& result) {
 }
 
 void Evaluator::count_steps(std::size_t step_count) {
+  if (is_materializing_) {
+    return context_.charge_indivisible_work(static_cast<WorkBudget>(step_count));
+  }
   step_count_ += step_count;
   context_.charge_work(static_cast<WorkBudget>(step_count));
   if (step_count_ > static_cast<std::size_t>(context_.settings.max_expression_steps)) [[unlikely]] {
@@ -235,8 +238,12 @@ Value Evaluator::evaluate(const PlanExpression& expression) {
       Value loaded = load_node(get_first(), expression.name == "id");
       return miss_count_ == previous_miss_count ? loaded : Value();
     }
-    case Opcode::kMaterialize:
-      return materialize_value(get_first());
+    case Opcode::kMaterialize: {
+      const Value& value = get_first();
+      is_materializing_ = true;
+      const absl::Cleanup end_materializing = [&] { is_materializing_ = false; };
+      return materialize_value(value);
+    }
     case Opcode::kSubquery:
       if (expression.slot != kNoSlot) {
         frame_[expression.slot] =

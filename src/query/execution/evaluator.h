@@ -101,6 +101,8 @@ class Evaluator {
   std::uint64_t miss_count_ = 0;
   bool has_yielded_ = false;
   std::size_t step_count_ = 0;
+  // Loading the nodes of a result takes no steps of max_expression_steps: its size bounds it.
+  bool is_materializing_ = false;
   ShortestPathFinder shortest_paths_;
   absl::flat_hash_map<const Value*, MemberSet> member_sets_;
   std::size_t row_list_bytes_ = 0;  // Of the lists in `member_sets_` that rows carry.

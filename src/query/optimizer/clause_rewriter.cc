@@ -12,6 +12,10 @@ namespace {
 // These keep the rewriting linear in the length of the query.
 constexpr std::size_t kMaxPassedClauses = 16;
 constexpr std::size_t kMaxMergedNodes = 16;
+constexpr std::size_t kMaxGuardCount = 8;
+constexpr std::size_t kMaxGuardSize = 16;
+// A longer OR becomes a list even if it then loses its guards: no other start serves its keys.
+constexpr std::size_t kMaxGuardedAlternatives = 8;
 
 // Matches `variable.name` `comparison` `constant`, for any variable.
 std::optional<PropertyComparison> match_constant_comparison(const Expression& predicate) {
@@ -27,6 +31,45 @@ std::optional<PropertyComparison> match_outer_comparison(const Expression& predi
   return subjects.size() == 1 ? match_comparison(predicate, subjects[0]) : std::nullopt;
 }
 
+std::size_t count_subexpressions(const Expression& expression) {
+  std::size_t count = 1;
+  for (const Expression& operand : expression.operands) count += count_subexpressions(operand);
+  return count;
+}
+
+bool may_fail(const Expression& constant) {
+  return constant.kind == ExpressionKind::kList ? std::ranges::any_of(constant.operands, may_fail)
+                                                : constant.kind > ExpressionKind::kVariable;
+}
+
+// Replaces each constant of `expression` that may fail by `CASE WHEN guard THEN constant END`.
+void guard_constants(Expression& expression, const Expression& guard) {
+  if (expression.kind == ExpressionKind::kList || !is_invariant(expression)) {
+    for (Expression& operand : expression.operands) guard_constants(operand, guard);
+  } else if (may_fail(expression)) {
+    Expression guarded{.kind = ExpressionKind::kCase, .type = expression.type};
+    guarded.operands.push_back(guard);
+    guarded.operands.push_back(std::move(expression));
+    guarded.operands.emplace_back();
+    expression = std::move(guarded);
+  }
+}
+
+// The planner places the conjuncts of a clause separately, and evaluates their constants first. So
+// a conjunct that reads no variable becomes part of the later constants, which it guards.
+void apply_invariant_guards(std::vector<Expression>& conjuncts) {
+  Expression guard{.kind = ExpressionKind::kAnd, .type = {.types = ValueType::kBool}};
+  for (Expression& conjunct : conjuncts) {
+    const bool is_guard = guard.operands.size() < kMaxGuardCount && is_invariant(conjunct) &&
+                          count_subexpressions(conjunct) <= kMaxGuardSize;
+    std::optional<Expression> next_guard = is_guard ? std::optional(conjunct) : std::nullopt;
+    if (!guard.operands.empty()) {
+      guard_constants(conjunct, guard.operands.size() == 1 ? guard.operands[0] : guard);
+    }
+    if (next_guard) guard.operands.push_back(*std::move(next_guard));
+  }
+}
+
 void convert_alternatives_to_list(Expression& predicate) {
   if (predicate.kind != ExpressionKind::kOr) return;
   const Expression* property = nullptr;
@@ -39,6 +82,11 @@ void convert_alternatives_to_list(Expression& predicate) {
     const Expression& side = operand.operands[test->bound == operand.operands.data() ? 1 : 0];
     if (property == nullptr) property = &side;
     if (match_property_access(*property) != test->variable || property->name != test->name) return;
+    // The earlier alternatives guard this one.
+    if (!list.operands.empty() && may_fail(*test->bound) &&
+        predicate.operands.size() <= kMaxGuardedAlternatives) {
+      return;
+    }
     list.operands.push_back(*test->bound);
   }
   Expression membership{.kind = ExpressionKind::kBinary,
@@ -206,6 +254,9 @@ std::vector<Clause> rewrite_clauses(const PlannerRuleSet& disabled_rules,
   for (Clause& clause : clauses) {
     auto* match = std::get_if<MatchClause>(&clause);
     std::vector<Expression>* predicates = find_filter_predicates(clause);
+    if (match != nullptr || predicates != nullptr) {
+      apply_invariant_guards(match != nullptr ? match->predicates : *predicates);
+    }
     if ((match != nullptr || predicates != nullptr) && is_enabled(PlannerRule::kOrToIn)) {
       std::ranges::for_each(match != nullptr ? match->predicates : *predicates,
                             convert_alternatives_to_list);

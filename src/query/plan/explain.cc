@@ -103,6 +103,12 @@ class PlanPrinter {
     });
   }
   std::string format_lists(const std::vector<AdjacencyAccess>& lists) const {
+    constexpr std::ptrdiff_t kMaxListCount = 64;
+    if (std::ssize(lists) > kMaxListCount) {
+      return fmt::format("{} and {} more",
+                         format_lists({lists.begin(), lists.begin() + kMaxListCount}),
+                         std::ssize(lists) - kMaxListCount);
+    }
     return join_formatted(lists, [&](const AdjacencyAccess& list) {
       const bool is_outgoing = list.key.direction == EdgeDirection::kOutgoing;
       return fmt::format("(:{}){}[:{}]{}(:{}){}", schema_.get_label(list.source_label).name,

@@ -18,6 +18,13 @@ Compilation describe_result(Result<QueryPlanPtr> plan, std::string_view text,
 
 }  // namespace
 
+std::size_t compute_max_inline_bytes(const Schema& schema) {
+  constexpr std::size_t kSmallSchemaSize = 256;
+  std::size_t schema_size = schema.labels.size();
+  for (const auto& edge_type : schema.edge_types) schema_size += edge_type.endpoints.size();
+  return kMaxInlineCompileBytes * kSmallSchemaSize / std::max(schema_size, kSmallSchemaSize);
+}
+
 Compilation PlanCompiler::compile_inline(std::string_view text, const CatalogPtr& catalog) {
   return describe_result(cache_.get_plan(text, catalog), text, cache_.get_settings());
 }
@@ -29,19 +36,21 @@ void PlanCompiler::compile_on_worker(std::string_view text, const CatalogPtr& ca
     found->second->callbacks.push_back(std::move(callback));
     return;
   }
-  Job& job = *queue_.emplace_back(std::make_unique<Job>(Job{std::string(text), catalog, deadline}));
+  JobQueue& queue = text.size() > kBytesPerTask ? long_queue_ : short_queue_;
+  Job& job =
+      *queue.jobs.emplace_back(std::make_unique<Job>(Job{std::string(text), catalog, deadline}));
   job.callbacks.push_back(std::move(callback));
   jobs_[{job.text, catalog->version}] = &job;
-  if (!is_busy_) start_jobs();
+  if (!queue.is_busy) start_jobs(queue);
 }
 
-void PlanCompiler::start_jobs() {
-  is_busy_ = !queue_.empty();
-  if (!is_busy_) return;
+void PlanCompiler::start_jobs(JobQueue& queue) {
+  queue.is_busy = !queue.jobs.empty();
+  if (!queue.is_busy) return;
   const auto jobs = std::make_shared<JobList>();
-  for (std::size_t byte_count = 0; !queue_.empty() && byte_count < kBytesPerTask;
-       queue_.pop_front()) {
-    Job& job = *jobs->emplace_back(std::move(queue_.front()));
+  for (std::size_t byte_count = 0; !queue.jobs.empty() && byte_count < kBytesPerTask;
+       queue.jobs.pop_front()) {
+    Job& job = *jobs->emplace_back(std::move(queue.jobs.front()));
     job.is_expired = loop_.get_time() >= job.deadline;
     if (job.is_expired) {
       job.result.plan = make_error(ErrorCode::kDeadlineExceeded,
@@ -61,11 +70,13 @@ void PlanCompiler::start_jobs() {
               describe_result(compile_plan(job->text, job->catalog, settings), job->text, settings);
         }
       },
-      [this, jobs] { finish_jobs(*jobs); });
+      [this, jobs, &queue] {
+        start_jobs(queue);
+        finish_jobs(*jobs);
+      });
 }
 
 void PlanCompiler::finish_jobs(const JobList& jobs) {
-  start_jobs();
   for (const std::unique_ptr<Job>& job : jobs) {
     if (!job->is_expired) {
       jobs_.erase(std::pair(std::string_view(job->text), job->catalog->version));

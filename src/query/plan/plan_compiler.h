@@ -1,6 +1,7 @@
 // Compiles long query texts on a worker thread, so that the event loop keeps its deadlines, and
-// adds the plans to a cache. It uses one worker at a time, and requests for one text share the
-// result. Threads: the event loop's. Ownership: the constructor's arguments outlive the compiler.
+// adds the plans to a cache. It uses one worker at a time for the longest texts and one for the
+// others, and requests for one text share the result.
+// Threads: the event loop's. Ownership: the constructor's arguments outlive the compiler.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -17,6 +18,10 @@ namespace epochgraph {
 
 // Compiling this much text takes about a millisecond at most (journal/deadlines.md).
 inline constexpr std::size_t kMaxInlineCompileBytes = 2048;
+
+// The text that may be compiled on an event loop. It is below kMaxInlineCompileBytes for a large
+// schema, since each pattern element may visit all of its labels and endpoint pairs.
+std::size_t compute_max_inline_bytes(const Schema& schema);
 
 struct Compilation {
   Result<QueryPlanPtr> plan = QueryPlanPtr();
@@ -49,13 +54,18 @@ class PlanCompiler {
 
   using JobList = std::vector<std::unique_ptr<Job>>;
 
-  void start_jobs();
+  struct JobQueue {
+    std::deque<std::unique_ptr<Job>> jobs;
+    bool is_busy = false;
+  };
+
+  void start_jobs(JobQueue& queue);
   void finish_jobs(const JobList& jobs);
 
   EventLoop& loop_;
   PlanCache& cache_;
-  std::deque<std::unique_ptr<Job>> queue_;
-  bool is_busy_ = false;
+  JobQueue short_queue_;
+  JobQueue long_queue_;
   absl::flat_hash_map<std::pair<std::string_view, Epoch>, Job*> jobs_;
 };
 

@@ -9,6 +9,7 @@
 #include "query/optimizer/pattern_narrowing.h"
 #include "query/optimizer/sink_pushdown.h"
 #include "query/plan/plan_hash.h"
+#include "query/plan/plan_size.h"
 #include "query/planner/clause_planner.h"
 #include "query/planner/plan_builder.h"
 #include "query/subrequest/shared_values.h"
@@ -35,22 +36,6 @@ void plan_node_loading(PlanBuilder& builder) {
   builder.end_subplan(scope);
 }
 
-// The syntax trees dominate, at roughly one node per four characters of text.
-std::size_t estimate_byte_size(const QueryPlan& plan) {
-  std::size_t byte_count = sizeof(QueryPlan) + plan.text.size() * sizeof(Expression) / 4 +
-                           plan.catalog->topology.servers.size() * sizeof(ServerDescriptor);
-  for (const Stage& stage : plan.stages) {
-    for (const Operator& entry : stage.operators) {
-      const auto* expand = std::get_if<ExpandOperator>(&entry.action);
-      byte_count +=
-          sizeof(Operator) + (expand ? expand->lists.size() * sizeof(AdjacencyAccess) : 0);
-    }
-    for (const auto& slots : stage.row_slots) byte_count += slots.size() * sizeof(Slot);
-    for (const auto& slots : stage.global_slots) byte_count += slots.size() * sizeof(Slot);
-  }
-  return byte_count;
-}
-
 }  // namespace
 
 Result<QueryPlanPtr> compile_plan(std::string_view query_text, const CatalogPtr& catalog,
@@ -73,7 +58,7 @@ Result<QueryPlanPtr> compile_plan(std::string_view query_text, const CatalogPtr&
     analyze_liveness(*plan);
     push_down_sinks(*plan, settings.disabled_rules);
     plan->plan_hash = compute_plan_hash(*plan);
-    plan->byte_size = estimate_byte_size(*plan);
+    plan->byte_size = measure_plan_bytes(*plan);
   }));
   return QueryPlanPtr(plan);
 }

@@ -202,8 +202,7 @@ WorkBudget ReadService::start_read(AcceptedRead read, bool joins_batch) {
   WorkBudget work =
       kReadCost + static_cast<WorkBudget>(request.payload.size() / kPayloadBytesPerRow) * kRowCost;
   record_work(work);
-  if (request.payload.size() > kMaxInlineCompileBytes && request.kind == ReadKind::kQuery &&
-      wait_for_plan(read, snapshot->get_catalog())) {
+  if (request.kind == ReadKind::kQuery && wait_for_plan(read, snapshot->get_catalog())) {
     return work;
   }
 
@@ -234,7 +233,8 @@ WorkBudget ReadService::start_read(AcceptedRead read, bool joins_batch) {
 
 bool ReadService::wait_for_plan(const AcceptedRead& read, const CatalogPtr& catalog) {
   const std::string_view text = find_query_text(read.request.payload);
-  if (text.size() <= kMaxInlineCompileBytes || plan_cache_.find_plan(text, catalog->version)) {
+  if (text.empty() || text.size() <= compute_max_inline_bytes(catalog->schema) ||
+      plan_cache_.find_plan(text, catalog->version)) {
     return false;
   }
   if (held_bytes_ >= kMaxHeldBytes) {

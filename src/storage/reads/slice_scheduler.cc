@@ -9,8 +9,11 @@ namespace {
 constexpr WorkBudget kBackgroundSliceBudget = 5'000;
 // An interactive read moves to the background after this many slices.
 constexpr std::int64_t kMaxShortSliceCount = 32;
-// Only the first reads of a queue take turns, which bounds the memory of partial results.
+// Only the first reads of a queue take turns by slice, which keeps their state in the CPU cache.
 constexpr std::size_t kMaxInterleavedReads = 4;
+// After this many slices a long read goes to the back of its queue. One that aggregates never fills
+// its page, and would otherwise keep its turn until its deadline.
+constexpr std::int64_t kLongSlicesPerTurn = 64;
 constexpr Duration kInteractiveLoadTimeout = 100ms;
 constexpr Duration kMaxBackgroundPause = 20ms;
 constexpr std::size_t kMaxQueuedBytes = std::size_t{128} << 20;
@@ -110,6 +113,8 @@ WorkBudget SliceScheduler::run_next_slice(std::deque<ExecutionPtr>& queue) {
     } else {
       on_end_(std::move(execution), ReadStatus::kOverloaded);
     }
+  } else if (&queue == &long_reads_ && execution->get_slice_count() % kLongSlicesPerTurn == 0) {
+    queue.push_back(std::move(execution));
   } else {
     const auto position =
         static_cast<std::ptrdiff_t>(std::min(queue.size(), kMaxInterleavedReads - 1));
