@@ -131,8 +131,8 @@ Status LogStore::write_changes(const raft::DiskWrite& write, bool is_only_voter)
         format::StoredLogRecord{entry.term, entry.voters, entry.payload.get_view()}));
   }
   RETURN_IF_ERROR(wal_->append_records(write.first_index, records));
-  // An invalid last frame is dropped at start-up, so the only copy of an entry must not be in it.
-  return is_only_voter ? wal_->append_records(wal_->get_next_index(), {}) : Status();
+  // Otherwise, damage to the only copy of these entries would be dropped as a torn write.
+  return is_only_voter ? wal_->record_end() : Status();
 }
 
 Result<std::vector<raft::Entry>> LogStore::read_entries(raft::LogIndex first_index,
