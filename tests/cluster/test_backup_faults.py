@@ -1,6 +1,7 @@
 """Backups that overlap, lose a gateway's links or lose their lease, and the epochs of restores."""
 
 import contextlib
+import resource
 import signal
 import subprocess
 import time
@@ -149,3 +150,16 @@ def test_later_restore_has_higher_epochs(start_cluster, tmp_path):
     lost_epoch = targets[0].create_client().append_events([{"op": "noop"}])["epoch"]
     reply = targets[1].create_client().post_query("RETURN 1", min_epoch=lost_epoch)
     assert reply.error_code == "SNAPSHOT_EXPIRED"
+
+
+def test_verify_opens_more_files_than_the_soft_limit(start_cluster, tmp_path):
+    cluster = start_cluster(partitions=64, replicas=1, storage_nodes=1)
+    load_nodes(cluster)
+    run_command("backup", "--url", cluster.get_url(), "--to", tmp_path / "backup")
+    limits = (48, resource.getrlimit(resource.RLIMIT_NOFILE)[1])
+    run_command(
+        "backup",
+        "verify",
+        tmp_path / "backup",
+        preexec_fn=lambda: resource.setrlimit(resource.RLIMIT_NOFILE, limits),
+    )

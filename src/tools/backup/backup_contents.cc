@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "api/kafka/source_backup.h"
+#include "io/file_descriptor.h"
 #include "model/record_validation.h"
 #include "model/schema_json.h"
 #include "tools/parallel_tasks.h"
@@ -49,6 +50,8 @@ BackupContents::BackupContents(std::string directory, const BackupManifest& mani
   for (const auto& [name, definition_json] : manifest_.sources) {
     get_or_throw(make_restored_source_updates(name, definition_json));
   }
+  // process_pages opens one file for each partition.
+  raise_descriptor_limit();
   ProgressBar progress("Verifying", manifest_.count_entries());
   for (const ExportSection section : {ExportSection::kNodes, ExportSection::kEdges}) {
     process_pages(section, [&](const PageTask& task) {
