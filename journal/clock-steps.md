@@ -34,7 +34,8 @@ pause. Beyond a week it grows again, because such a step is rarely right and exp
 - Epoch time that was ahead advanced by 1 ms per epoch. At 20 idle epochs a second, that stretched retention
   and TTLs 50 times. It now runs at half speed.
 
-## What remains
+## What remained
 
-After a reboot of all hosts there is no evidence but the wall clock, so an error below 180 days is accepted.
-So is any error at the first start on data of 0.1.0, and a wrong step that outlasts its delay.
+After a reboot of all hosts there was no evidence but the wall clock, so an error below 180 days was accepted.
+So was any error at the first start on data of 0.1.0, and a wrong step that outlasted its delay.
+[LOSS-7](LOSS-7-large-clock-steps.md) replaced those rules.

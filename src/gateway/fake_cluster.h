@@ -11,6 +11,7 @@
 #include "rpc/gateway_messages.h"
 #include "rpc/read_messages.h"
 #include "rpc/status_messages.h"
+#include "rpc/uptime_messages.h"
 #include "simulator/simulator.h"
 
 namespace epochgraph {
@@ -32,7 +33,10 @@ class FakeCluster {
     int cancel_count = 0;
   };
 
-  FakeCluster() {
+  explicit FakeCluster(ClusterVersion cluster_version = kNewestClusterVersion) {
+    Catalog catalog = *catalog_;
+    catalog.cluster_version = cluster_version;
+    catalog_ = std::make_shared<Catalog>(std::move(catalog));
     log_.push_back({Epoch(0), 0, {}, *catalog_, {}});
     for (const ServerDescriptor& server : catalog_->topology.servers) {
       ServerContext& context = simulator.add_server(server.id, catalog_).start_process();
@@ -40,6 +44,7 @@ class FakeCluster {
           [&context](ServerId sender, ServerReportRequest&& request) {
             context.messenger.send_message(sender, ServerReport{request.request_id, "9.9", {}});
           });
+      serve_uptime_requests(context);
       if (server.is_sequencer) add_sequencer(context);
       if (server.is_storage) add_storage(context);
     }

@@ -26,7 +26,8 @@ struct Gateway::Components {
   ClusterView view{context, settings, primary != nullptr ? &primary->components_->view : nullptr};
   ConcurrencyLimit concurrency_limit{settings};
   ReadDispatcher dispatcher{context, settings, view, metrics};
-  QueryCoordinator coordinator{context.loop, settings,          view,
+  PauseDetector pause_detector{context, view};
+  QueryCoordinator coordinator{context.loop, settings,          view,   pause_detector,
                                dispatcher,   concurrency_limit, metrics};
   PartitionExporter exporter{context.loop, view, dispatcher};
   StreamStateReader stream_state_reader{context, view};

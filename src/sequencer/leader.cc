@@ -8,6 +8,8 @@
 #include "model/record.h"
 #include "sequencer/admission/resource_limits.h"
 
+#include "rpc/unconfirmed_time.h"
+
 namespace epochgraph {
 namespace {
 
@@ -122,9 +124,11 @@ std::optional<MonotonicTime> Leader::run_pending_work() {
       execute_commands();
       admit_batches(now);
     }
-    const MonotonicTime seal_time =
-        pacer_.get_seal_time(has_open_content() || has_rejoin_content(), now);
-    if (now < seal_time && !is_epoch_full()) {
+    const MonotonicTime seal_time = std::max(
+        is_epoch_full() ? now
+                        : pacer_.get_seal_time(has_open_content() || has_rejoin_content(), now),
+        clock_.get_min_seal_time());
+    if (now < seal_time) {
       next_seal_time = seal_time;
       break;
     }
@@ -149,7 +153,7 @@ std::optional<MonotonicTime> Leader::run_pending_work() {
 
 bool Leader::load_last_entry() {
   last_epoch_ = history.get_last_epoch();
-  last_timestamp_ = history.get_state().timestamp;
+  clock_.set_timestamp(history.get_state().timestamp);
   if (raft.get_log().get_last_index() > history.get_last_index()) {
     const auto stored = raft.get_log().find_entry(raft.get_log().get_last_index());
     if (!stored) return false;
@@ -159,7 +163,7 @@ bool Leader::load_last_entry() {
       return false;
     }
     last_epoch_ = entry->epoch;
-    last_timestamp_ = entry->timestamp;
+    clock_.set_timestamp(entry->timestamp);
   }
   // The first entry holds the catalog, so that the log alone determines every later state.
   if (last_epoch_ == Epoch()) {
@@ -231,19 +235,20 @@ bool Leader::is_epoch_full() const {
          open_.batches.size() >= kFullEpochBatchCount;
 }
 
-void Leader::advance_timestamp(TimestampMs majority_time, MonotonicTime now) {
-  // Epoch time that is ahead of the clocks runs at half speed, so that they catch up while edges
-  // and old epochs still expire.
-  const std::int64_t min_advance_ms = last_seal_time_ ? (now - *last_seal_time_) / 2ms : 0;
-  last_timestamp_ = std::max({last_timestamp_ + std::max<std::int64_t>(min_advance_ms, 1),
-                              majority_time, open_.min_timestamp});
-  last_seal_time_ = now;
+void Leader::record_time_confirmation() {
+  const bool was_unconfirmed = metadata_.find_value(kUnconfirmedTimeKey).has_value();
+  const bool is_unconfirmed = clock_.is_unconfirmed(was_unconfirmed);
+  // Until the leader is ready, the metadata may lack entries of earlier terms.
+  if (is_unconfirmed == was_unconfirmed && (is_ready() || !is_unconfirmed)) return;
+  MetadataUpdate update{std::string(kUnconfirmedTimeKey)};
+  if (is_unconfirmed) update.value.emplace();
+  metadata_.admit_updates({update});
+  open_.metadata.push_back(std::move(update));
 }
 
 bool Leader::seal_epoch(MonotonicTime now) {
-  const std::optional<TimestampMs> majority_time =
-      peers.compute_majority_time(raft.get_log().get_voters(), &PeerClock::filtered_time);
-  if (!majority_time || sealed_.size() >= kMaxUncommittedEpochCount) return false;
+  const std::optional<GroupTime> group_time = peers.compute_group_time(raft.get_log().get_voters());
+  if (!group_time || sealed_.size() >= kMaxUncommittedEpochCount) return false;
   GRAPH_CHECK(raft.is_leader() && raft.get_term() == term_,
               "the leader of term {} seals an epoch in term {}", term_, raft.get_term());
   GRAPH_CHECK(is_ready() || !has_open_content(),
@@ -257,13 +262,18 @@ bool Leader::seal_epoch(MonotonicTime now) {
   const TimestampMs closed_time = history.get_record(history.find_index(closed_epoch)).timestamp;
   const Epoch horizon = history.find_epoch_at_time(closed_time - settings.retention_ms);
   last_epoch_ = get_open_epoch();
-  advance_timestamp(*majority_time, now);
+  const TimestampMs timestamp = clock_.advance_timestamp(*group_time, open_.min_timestamp, now);
+  record_time_confirmation();
   if (open_.catalog) {
     open_.catalog->version = last_epoch_;
     catalog_ = std::make_shared<const Catalog>(*open_.catalog);
   }
-  EpochEntry entry{last_epoch_, last_timestamp_,          closed_epoch,
-                   horizon,     std::move(open_.catalog), std::move(open_.metadata)};
+  EpochEntry entry{last_epoch_,
+                   timestamp,
+                   closed_epoch,
+                   horizon,
+                   std::move(open_.catalog),
+                   std::move(open_.metadata)};
   for (const AdmittedBatch& batch : open_.batches) {
     entry.batches.push_back(
         {batch.stream, batch.kind, batch.last_position, batch.records, batch.restored_state});

@@ -107,7 +107,8 @@ class Leader : private LeaderDependencies {
   bool is_epoch_full() const;
   // True if a member waits for the open epoch to rejoin.
   bool has_rejoin_content() const;
-  void advance_timestamp(TimestampMs majority_time, MonotonicTime now);
+  // Makes the open epoch set or remove kUnconfirmedTimeKey, as `clock_` requires.
+  void record_time_confirmation();
   bool seal_epoch(MonotonicTime now);
   void answer_probes();
   void send_reply(AddressedReply reply);
@@ -144,7 +145,7 @@ class Leader : private LeaderDependencies {
   // Of the log's last entry, committed or not.
   bool is_last_entry_loaded_ = false;
   Epoch last_epoch_;
-  TimestampMs last_timestamp_ = 0;
+  EpochClock clock_;
   CatalogPtr catalog_;  // Valid once is_ready().
 
   // Holding a batch copies it and so does sealing. A large one gets an iteration for each.
@@ -155,7 +156,6 @@ class Leader : private LeaderDependencies {
   std::deque<WaitingProbe> probes_;
   IngestLimits limits_;
   std::optional<MonotonicTime> limit_time_;
-  std::optional<MonotonicTime> last_seal_time_;
   MonotonicTime next_planning_time_;
   std::optional<std::pair<IngestLimit, MonotonicTime>> last_throttle_;
 };

@@ -121,19 +121,19 @@ Status Leader::execute_command(const RebalanceReplicas& /*command*/) {
 }
 
 Status Leader::execute_command(const ConfirmTime& command) {
-  const std::optional<TimestampMs> wall_time =
-      peers.compute_majority_time(raft.get_log().get_voters(), &PeerClock::wall_time);
-  if (!wall_time) {
+  const std::optional<GroupTime> group = peers.compute_group_time(raft.get_log().get_voters());
+  if (!group) {
     return make_error(ErrorCode::kUnavailable, "the clocks of most sequencers are unknown");
   }
   const TimestampMs time = std::clamp(command.time, kMinTimestampMs, kMaxTimestampMs);
-  if (std::abs(time - *wall_time) > kConfirmationToleranceMs) {
+  if (std::abs(time - group->majority_wall_time) > kConfirmationToleranceMs) {
     return make_error(
         ErrorCode::kInvalidRequest,
         "time is {}, but the sequencers' clocks show {}; they must agree within {} ms",
-        format_timestamp(time), format_timestamp(*wall_time), kConfirmationToleranceMs);
+        format_timestamp(time), format_timestamp(group->majority_wall_time),
+        kConfirmationToleranceMs);
   }
-  open_.min_timestamp = *wall_time;
+  open_.min_timestamp = group->majority_wall_time;
   return {};
 }
 

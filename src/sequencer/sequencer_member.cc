@@ -191,7 +191,7 @@ void SequencerMember::run_iteration() {
     return schedule_wakeup(now + kTickInterval);
   }
   progress_.advance_closed_epoch();
-  clock_.update_offset(history_.get_state().timestamp);
+  clock_.update_offset(history_.get_state().timestamp, history_.get_catalog().schema);
   run_periodic_work(now);
 
   // After a restart, the voters of the log's end can be newer than the applied catalog.

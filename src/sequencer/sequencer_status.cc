@@ -1,13 +1,8 @@
 // The status and the metrics of SequencerMember.
+#include "rpc/unconfirmed_time.h"
 #include "sequencer/sequencer_member.h"
 
 namespace epochgraph {
-namespace {
-
-// Leaves room for a delayed update of a peer's clock.
-constexpr std::int64_t kMaxHealthySkewMs = 2 * kClockToleranceMs;
-
-}  // namespace
 
 ClusterStatusReply SequencerMember::make_status() const {
   const MonotonicTime now = context_.loop.get_time();
@@ -50,14 +45,19 @@ ClusterStatusReply SequencerMember::make_status() const {
 }
 
 TimestampMs SequencerMember::estimate_epoch_time() const {
-  return std::max(
-      history_.get_state().timestamp,
-      peers_.compute_majority_time(raft_.get_log().get_voters(), &PeerClock::filtered_time)
-          .value_or(clock_.get_filtered_time()));
+  const GroupTime group =
+      peers_.compute_group_time(raft_.get_log().get_voters()).value_or(GroupTime());
+  return std::max(history_.get_state().timestamp,
+                  group.majority_time.value_or(clock_.get_filtered_time()));
 }
 
 void SequencerMember::add_clock_status(ClusterStatusReply& status) const {
   const TimestampMs epoch_time = estimate_epoch_time();
+  if (history_.get_state().metadata.find_value(kUnconfirmedTimeKey) != nullptr) {
+    status.clock_problems.push_back(
+        fmt::format("epoch time is unconfirmed, so queries that read the current time fail; {}",
+                    kTimeConfirmationAdvice));
+  }
   for (SequencerStatus& member : status.sequencers) {
     member.clock = peers_.get_clock_status(member.server, epoch_time);
     const std::int64_t skew_ms = member.clock.skew_ms;

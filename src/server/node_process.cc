@@ -8,6 +8,7 @@
 #include "api/http/source_routes.h"
 #include "io/loop_visit.h"
 #include "io/thread_scheduling.h"
+#include "rpc/uptime_messages.h"
 #include "rpc/version_messages.h"
 #include "server/heap_tuning.h"
 #include "server/log_id_file.h"
@@ -76,6 +77,7 @@ NodeProcess::NodeProcess(const ClusterConfig& config, const NodeConfig& node,
         send_report(sender, request);
       });
   serve_version_requests(endpoint_.messenger);
+  serve_uptime_requests(endpoint_.context);
   try {
     start_roles(node, config_path);
     if (thread_counts_.worker_count > 0) create_workers(config);

@@ -1,6 +1,7 @@
 #include "server/worker_roles.h"
 
 #include "rpc/status_messages.h"
+#include "rpc/uptime_messages.h"
 
 namespace epochgraph {
 
@@ -12,6 +13,7 @@ WorkerRoles::WorkerRoles(const ServerContext& context, MainRoles main_roles,
       [&context](ServerId sender, const ServerReportRequest& request) {
         context.messenger.send_message(sender, ServerReport{request.request_id});
       });
+  serve_uptime_requests(context);
   if (main_roles.storage != nullptr)
     reader_.emplace(context, storage_settings, main_roles.storage->get_shared_replicas());
   if (main_roles.gateway != nullptr)

@@ -62,3 +62,40 @@ def test_step_has_no_effect_until_it_is_confirmed(start_cluster, tmp_path: Path)
     client.send_request("POST", "/v1/clock", confirmation).get_success_body()
     assert_state(YEAR_S, 0)
     wait_until(lambda: not client.get_status()["problems"], "end of the skew")
+
+
+def test_wrong_clocks_after_a_reboot_expire_nothing(start_cluster, tmp_path: Path) -> None:
+    cluster = start_cluster(partitions=1, replicas=1)
+    client = cluster.create_client()
+    client.put_schema(SCHEMA)
+    client.append_events([upsert_edge("E", ("A", 1), ("A", 2), at=get_time_ms())])
+    sequencers = cluster.get_nodes("sequencer")
+    cluster.signal_nodes([node["id"] for node in sequencers], signal.SIGKILL)
+    for node in sequencers:
+        (Path(node["data_dir"]) / "sequencer/clock").unlink()
+    clocks = NodeClocks(tmp_path / "clocks")
+    clocks.set_offset("host", YEAR_S)
+    run_command(
+        "cluster", "start", "--dir", cluster.directory, env=clocks.build_environment("host")
+    )
+    cluster.wait_until_healthy()
+
+    epoch = client.append_events([{"op": "noop"}])["epoch"]
+    count_query = "MATCH ()-[r]->() WHERE r.at > datetime('2020-01-01T00:00Z') RETURN count(r)"
+    assert client.fetch_rows(count_query, min_epoch=epoch) == [[1]]
+    assert any("unconfirmed" in problem for problem in client.get_status()["problems"])
+    for call in (
+        "datetime()",
+        "timestamp()",
+        "date.statement()",
+        "localtime.truncate('hour')",
+        "datetime({timezone: 'UTC'})",
+        "datetime({timezone: $zone})",
+    ):
+        reply = client.post_query(f"RETURN {call}", {"zone": "UTC"})
+        assert reply.error_code == "UNAVAILABLE" and "/v1/clock" in reply.body["error"]["message"]
+
+    clocks.set_offset("host", 0)
+    wait_until(lambda: client.post_query("RETURN datetime()").status == 200, "confirmed time")
+    assert abs(client.fetch_rows("RETURN timestamp()")[0][0] - get_time_ms()) < 60_000
+    assert client.fetch_rows(count_query) == [[1]]

@@ -98,6 +98,41 @@ TEST_F(SingleFaultTest, StalenessBoundHoldsAfterAPauseWithAFrozenClock) {
   EXPECT_LT(run_query(kAgeQuery, {.max_staleness = 2s})->label.age_ms, 100);
 }
 
+constexpr std::string_view kLocalAgeQuery = "RETURN epochgraph.age_ms()";
+
+TEST_F(SingleFaultTest, QueryWithoutReadsCountsAShortPauseWithAFrozenClock) {
+  run_for(1s);
+  const Epoch epoch = run_query(kLocalAgeQuery)->label.epoch;
+  freeze_gateway(250ms);
+  EXPECT_FALSE(run_query(kLocalAgeQuery, {.timeout = 20ms, .max_staleness = 200ms}));
+  simulator.network.unblock_links();
+  run_for(1s);
+  const Result<QueryResponse> response = run_query(kLocalAgeQuery, {.at_epoch = epoch});
+  EXPECT_GE(response->label.age_ms, 1250);
+  EXPECT_LT(response->label.age_ms, 1500);
+  EXPECT_EQ(response->results[0]->values.at(0).get_int(), response->label.age_ms);
+}
+
+TEST_F(SingleFaultTest, FrozenGatewayLearnsOfItsPauseFromAReplicaThatIsCutOffToo) {
+  run_for(1s);
+  for (const ServerId member : sequencers) cluster.pause_server(member);
+  freeze_gateway(6s);
+  const std::int64_t age_ms = run_query(kAgeQuery)->label.age_ms;
+  EXPECT_GE(age_ms, 6000);
+  EXPECT_LT(age_ms, 7000);
+}
+
+TEST_F(SingleFaultTest, FrozenGatewayThatReachesNoServerClaimsNoAge) {
+  for (const ServerDescriptor& server : cluster.get_topology().servers) {
+    if (server.id != gateways[0]) simulator.network.block_link(server.id, gateways[0]);
+  }
+  freeze_gateway(6s);
+  const Result<QueryResponse> bounded = run_query(kLocalAgeQuery, {.max_staleness = 2s});
+  ASSERT_FALSE(bounded);
+  EXPECT_EQ(bounded.get_error().code, ErrorCode::kStaleSnapshot);
+  EXPECT_GE(run_query(kLocalAgeQuery)->label.age_ms, 6000);
+}
+
 TEST_F(SingleFaultTest, StatusShowsReplicasWhileTheSequencersArePaused) {
   const Epoch closed_epoch = fetch_status().closed_epoch;
   for (const ServerId member : sequencers) cluster.pause_server(member);

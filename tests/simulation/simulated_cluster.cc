@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "rpc/status_messages.h"
+#include "rpc/uptime_messages.h"
 #include "rpc/version_messages.h"
 
 namespace epochgraph::simulation {
@@ -135,6 +136,7 @@ void SimulatedCluster::restart_server(ServerId id) {
         context.messenger.send_message(sender, report);
       });
   serve_version_requests(context.messenger);
+  serve_uptime_requests(context);
   const ServerDescriptor& descriptor = *get_topology().find_server(id);
   Status status;
   if (descriptor.is_sequencer) {

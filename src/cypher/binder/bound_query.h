@@ -257,6 +257,7 @@ struct BoundQuery {
   std::vector<VariableInfo> variables;
   std::vector<std::string> parameter_names;
   std::vector<ParameterCheck> parameter_checks;
+  bool reads_epoch_time = false;  // As the current time.
 };
 
 }  // namespace epochgraph

@@ -17,6 +17,20 @@ bool is_literal(const Expression& expression) {
   return expression.kind == ExpressionKind::kLiteral;
 }
 
+// Whether `call` may return the current time, or a part of it.
+bool is_clock_call(const Expression& call) {
+  const std::string_view name = call.function->name;
+  const std::string_view type_name = name.substr(0, name.find('.'));
+  if (!type_name.ends_with("time") && type_name != "date") return name == "timestamp";
+  if (name.ends_with(".truncate")) return call.operands.size() < 2;
+  if (name != type_name) return name.ends_with(".statement") || name.ends_with(".transaction");
+  if (call.operands.empty()) return true;
+  // A map that has only a time zone means the current time there.
+  const Expression& argument = call.operands[0];
+  if (!is_literal(argument)) return argument.type.types == kMap && argument.operands.size() < 2;
+  return argument.literal.is_map() && argument.literal.get_entries().size() == 1;
+}
+
 std::string describe_unknown_function(std::string_view name) {
   return fmt::format("the function {} is unknown or unsupported{}", quote_text(name),
                      name == "id" ? "; use the property id, or elementId()" : "");
@@ -296,6 +310,7 @@ Expression QueryBinder::bind_call(const ExpressionSyntax& syntax) {
   } else if (count == 0 && function->result_type != kFloat) {  // All but pi(), e() and rand().
     call.type.source = "the epoch";
   }
+  query_.reads_epoch_time = query_.reads_epoch_time || is_clock_call(call);
   fold_temporal_call(call, syntax.offset);
   return call;
 }

@@ -6,6 +6,8 @@
 #include "gateway/query/age_cross_check.h"
 #include "gateway/view/restore_state.h"
 #include "gateway/view/view_waiters.h"
+#include "query/plan/plan.h"
+#include "rpc/unconfirmed_time.h"
 
 namespace epochgraph {
 namespace {
@@ -52,11 +54,13 @@ bool has_undeclared_property(const Result<StatementResult>& result) {
 }  // namespace
 
 QueryCoordinator::QueryCoordinator(EventLoop& loop, const GatewaySettings& settings,
-                                   ClusterView& view, ReadDispatcher& dispatcher,
-                                   ConcurrencyLimit& concurrency_limit, GatewayMetrics& metrics)
+                                   ClusterView& view, PauseDetector& pause_detector,
+                                   ReadDispatcher& dispatcher, ConcurrencyLimit& concurrency_limit,
+                                   GatewayMetrics& metrics)
     : loop_(loop),
       settings_(settings),
       view_(view),
+      pause_detector_(pause_detector),
       dispatcher_(dispatcher),
       metrics_(metrics),
       plan_cache_(settings.query),
@@ -65,6 +69,7 @@ QueryCoordinator::QueryCoordinator(EventLoop& loop, const GatewaySettings& setti
                 handle_statement_result(id, index, std::move(result));
               }) {
   view_.add_listener([this] { retry_waiting_requests(); });
+  pause_detector_.set_listener([this] { resume_witnessed_requests(); });
 }
 
 void QueryCoordinator::share_limits_with(const QueryCoordinator& other) {
@@ -151,6 +156,7 @@ void QueryCoordinator::execute_queries(QueryRequest& input, QueryCallback& callb
   request.is_label_always_reported = input.is_label_always_reported;
   // Not `arrival_time`, which the caller may have read before this process was paused.
   request.receive_time = now;
+  request.witness_round = pause_detector_.request_round();
   request.input_bytes = input_bytes;
   request.statement_count = input.statements.size();
   request.statements.resize(std::max(request.statements.size(), request.statement_count));
@@ -297,7 +303,9 @@ void QueryCoordinator::start_statements(std::uint64_t id, Request& request,
   label.epoch = choice.entry->epoch;
   label.epoch_time = choice.entry->timestamp;
   label.age_ms = choice.age_ms;
+  request.lost_ms = view_.get_freshness().get_lost_ms();
   label.is_closed = choice.is_closed;
+  request.is_time_unconfirmed = choice.entry->is_time_unconfirmed;
   if (!choice.is_closed) ++metrics_.unclosed_query_count;
   if (request.options.include_positions) {
     label.positions = view_.get_timeline().list_positions(label.epoch);
@@ -327,6 +335,14 @@ void QueryCoordinator::continue_statements(std::uint64_t id, Request& request, s
     }
     PendingStatement& statement = request.statements[index];
     if (!statement.plan) continue;
+    if (statement.plan->query.reads_epoch_time && request.is_time_unconfirmed) {
+      statement.plan = nullptr;
+      request.response.results[index] =
+          make_error(ErrorCode::kUnavailable,
+                     "the query reads the current time, but epoch time ({}) is unconfirmed; {}",
+                     format_timestamp(label.epoch_time), kTimeConfirmationAdvice);
+      continue;
+    }
     const std::size_t count = ++request.unfinished_count;
     statement.started_plan = statement.plan;
     const std::uint64_t run_id =
@@ -421,6 +437,7 @@ bool QueryCoordinator::try_restart_request(std::uint64_t id, Request& request) {
   }
   request.is_restarted = request.is_waiting = request.has_invalid_statement = true;
   request.outcome = EpochOutcome::kAwaitingContact;
+  request.is_age_corrected = false;
   request.result_bytes = 0;
   view_.request_probe();
   waiting_ids_.push_back(id);
@@ -430,18 +447,28 @@ bool QueryCoordinator::try_restart_request(std::uint64_t id, Request& request) {
 
 void QueryCoordinator::complete_statements(std::uint64_t id, Request& request) {
   if (try_restart_request(id, request)) return;
-  SnapshotLabel& label = request.response.label;
-  const std::optional<std::int64_t> age_ms =
-      cross_check_age(request, label.age_ms, label.epoch_time);
-  if (!age_ms || std::exchange(request.is_age_corrected, true)) {
+  if (request.is_age_corrected || !request.is_label_reported()) {
     return finish_request(id, request, nullptr);
   }
+  const bool is_verified = pause_detector_.is_verified(request.witness_round);
+  if (!is_verified && (request.options.max_staleness || !pause_detector_.is_isolated())) {
+    return witness_waiting_ids_.push_back(id);
+  }
+
+  SnapshotLabel& label = request.response.label;
+  std::optional<std::int64_t> age_ms = cross_check_age(request, label.age_ms, label.epoch_time);
+  if (!is_age_proven(request)) {
+    const std::int64_t lost_ms = view_.get_freshness().get_lost_ms() - request.lost_ms;
+    age_ms = is_verified ? std::max(label.age_ms + lost_ms, age_ms.value_or(0)) : kUnknownAgeMs;
+  }
+  if (!age_ms) return finish_request(id, request, nullptr);
+  request.is_age_corrected = true;
   label.age_ms = *age_ms;
   if (exceeds_max_staleness(request.options, *age_ms)) {
-    const Error error = make_error(
-        ErrorCode::kStaleSnapshot,
-        "epoch {} is up to {} ms older than the replicas' newest; max_staleness_ms is {}",
-        label.epoch, *age_ms, *request.options.max_staleness / 1ms);
+    const Error error =
+        make_error(ErrorCode::kStaleSnapshot,
+                   "epoch {} is up to {} ms old by another server's clock; max_staleness_ms is {}",
+                   label.epoch, *age_ms, *request.options.max_staleness / 1ms);
     return finish_request(id, request, &error);
   }
   // The statements run again, because they may have read epochgraph.age_ms().
@@ -449,6 +476,22 @@ void QueryCoordinator::complete_statements(std::uint64_t id, Request& request) {
   request.result_bytes = 0;
   request.unfinished_count = 1;
   continue_statements(id, request, 0, false, loop_.get_time());
+}
+
+void QueryCoordinator::resume_witnessed_requests() {
+  for (const std::uint64_t id : std::exchange(witness_waiting_ids_, {})) {
+    if (Request* request = requests_.find_object(id)) complete_statements(id, *request);
+  }
+}
+
+bool QueryCoordinator::is_age_proven(const Request& request) const {
+  return request.is_age_corrected || (pause_detector_.is_verified(request.witness_round) &&
+                                      request.lost_ms == view_.get_freshness().get_lost_ms());
+}
+
+bool QueryCoordinator::Request::is_label_reported() const {
+  return is_label_always_reported || statement_count == 0 ||
+         std::ranges::any_of(response.results, [](const auto& result) { return result.is_ok(); });
 }
 
 void QueryCoordinator::schedule_expiry(MonotonicTime time, MonotonicTime now) {
@@ -532,22 +575,27 @@ void QueryCoordinator::abort_request(std::uint64_t id, Request& request,
     request.response.results[index] = error ? *error : runner_.describe_timeout(run_id);
     runner_.cancel_statement(run_id);
   }
-  finish_request(id, request, nullptr);
+  if (is_age_proven(request) || !request.is_label_reported()) {
+    return finish_request(id, request, nullptr);
+  }
+  const Error request_error = error.value_or(make_error(
+      request.options.max_staleness ? ErrorCode::kStaleSnapshot : ErrorCode::kUnavailable,
+      "no other server confirmed the age of epoch {} within the timeout",
+      request.response.label.epoch));
+  finish_request(id, request, &request_error);
 }
 
 void QueryCoordinator::finish_request(std::uint64_t id, Request& request, const Error* error) {
   end_waiting(request);
-  bool is_label_reported = request.is_label_always_reported || request.statement_count == 0;
   for (std::size_t index = 0; index < request.statement_count; ++index) {
-    if (error == nullptr && request.response.results[index]) {
-      is_label_reported = true;
-    } else {
+    if (error != nullptr || !request.response.results[index]) {
       const Error& cause = error != nullptr ? *error : request.response.results[index].get_error();
       ++metrics_.query_error_counts[get_error_name(cause.code)];
     }
   }
   if (request.outcome == EpochOutcome::kChosen && request.is_ordered()) {
-    request.session->end_request(request.response.label.epoch, is_label_reported);
+    request.session->end_request(request.response.label.epoch,
+                                 error == nullptr && request.is_label_reported());
   }
   const MonotonicTime now = loop_.get_time();
   const Duration elapsed = now - request.receive_time;

@@ -11,6 +11,7 @@
 #include "gateway/query/slow_query_log.h"
 #include "gateway/query/statement_runner.h"
 #include "gateway/view/epoch_choice.h"
+#include "gateway/view/pause_detector.h"
 #include "query/plan/plan_compiler.h"
 
 namespace epochgraph {
@@ -20,8 +21,8 @@ inline constexpr std::size_t kMaxListedQueryCount = 1000;
 class QueryCoordinator {
  public:
   QueryCoordinator(EventLoop& loop, const GatewaySettings& settings, ClusterView& view,
-                   ReadDispatcher& dispatcher, ConcurrencyLimit& concurrency_limit,
-                   GatewayMetrics& metrics);
+                   PauseDetector& pause_detector, ReadDispatcher& dispatcher,
+                   ConcurrencyLimit& concurrency_limit, GatewayMetrics& metrics);
 
   // See SharedCounter::share_total_with.
   void share_limits_with(const QueryCoordinator& other);
@@ -55,7 +56,10 @@ class QueryCoordinator {
     // kChosen once the statements run; until then, what the request waits for.
     EpochOutcome outcome = EpochOutcome::kAwaitingContact;
     bool is_waiting = false;
+    std::uint64_t witness_round = 0;  // See PauseDetector::request_round.
+    std::int64_t lost_ms = 0;         // The pauses that the label's age includes.
     bool is_age_corrected = false;
+    bool is_time_unconfirmed = false;
     bool is_restarted = false;           // See try_restart_request.
     std::uint64_t session_index = 0;     // Session::get_begun_count after its start.
     bool has_invalid_statement = false;  // Under response.label.catalog.
@@ -64,6 +68,8 @@ class QueryCoordinator {
     std::size_t result_bytes = 0;
 
     bool is_ordered() const { return session && !options.at_epoch; }
+    // Whether the response, unless the whole request fails, states the epoch and its age.
+    bool is_label_reported() const;
   };
 
   Status check_request(const QueryRequest& input, std::size_t input_bytes, MonotonicTime now);
@@ -89,6 +95,9 @@ class QueryCoordinator {
   bool try_restart_request(std::uint64_t id, Request& request);
   // Replies, unless the age that the statements used has turned out to be too small.
   void complete_statements(std::uint64_t id, Request& request);
+  void resume_witnessed_requests();
+  // False if this gateway's clock may have stood still for longer than the label's age includes.
+  bool is_age_proven(const Request& request) const;
   std::optional<std::int64_t> cross_check_age(const Request& request, std::int64_t age_ms,
                                               TimestampMs epoch_time) const;
 
@@ -102,6 +111,7 @@ class QueryCoordinator {
   EventLoop& loop_;
   const GatewaySettings& settings_;
   ClusterView& view_;
+  PauseDetector& pause_detector_;
   const ReadDispatcher& dispatcher_;
   GatewayMetrics& metrics_;
   PlanCache plan_cache_;
@@ -112,7 +122,8 @@ class QueryCoordinator {
   SharedCounter pending_statement_count_;
   SharedCounter pending_bytes_;
 
-  std::vector<std::uint64_t> waiting_ids_;  // In arrival order; may include ended requests.
+  std::vector<std::uint64_t> witness_waiting_ids_;  // May include ended requests.
+  std::vector<std::uint64_t> waiting_ids_;          // In arrival order; may include ended requests.
   std::uint64_t pass_number_ = 0;
   MonotonicTime next_pass_time_;
 

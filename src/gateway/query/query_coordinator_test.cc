@@ -46,7 +46,8 @@ class QueryCoordinatorTest : public testing::Test {
   }
 
   std::deque<Outcome<QueryResponse>> outcomes;
-  FakeCluster cluster;
+  // At this version no reply waits for a witness, so one that is not immediate has another cause.
+  FakeCluster cluster{kThirdClusterVersion - 1};
   Gateway& gateway =
       cluster.start_gateway({.max_concurrent_queries = 4, .max_pending_queries = 53});
   SessionPtr session = Gateway::create_session();

@@ -55,6 +55,11 @@ class ClusterView {
   // after reading `time`, and ask again from a listener.
   bool is_synchronized_since(MonotonicTime time) const;
 
+  // See FreshnessTracker::record_pause. Each mirror learns of a pause by itself.
+  void record_pause(Duration lost_time) {
+    freshness_.record_pause(context_.loop.get_time(), lost_time);
+  }
+
   // Why epochs do not advance, for error messages and the status; empty if they do.
   std::string describe_problem() const;
 

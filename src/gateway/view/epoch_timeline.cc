@@ -6,6 +6,7 @@
 #include <ranges>
 
 #include "base/defect.h"
+#include "rpc/unconfirmed_time.h"
 
 namespace epochgraph {
 namespace {
@@ -46,8 +47,9 @@ void EpochTimeline::append_epoch(EpochSummary& summary, MonotonicTime now) {
   auto oldest_watermark = has_history() ? entries_.back().oldest_watermark : nullptr;
   for (MetadataUpdate& update : summary.metadata) metadata_.apply_update(std::move(update));
   if (!summary.metadata.empty()) oldest_watermark = find_oldest_watermark(metadata_);
-  entries_.push_back(
-      {summary.epoch, summary.timestamp, newest_catalog_, now, std::move(oldest_watermark)});
+  entries_.push_back({summary.epoch, summary.timestamp, newest_catalog_, now,
+                      std::move(oldest_watermark),
+                      metadata_.find_value(kUnconfirmedTimeKey).has_value()});
   for (StreamPosition& position : summary.positions) {
     // A base is sorted, so the hint saves its searches.
     const auto stream = streams_.try_emplace(streams_.end(), std::move(position.stream));

@@ -27,6 +27,7 @@ struct TimelineEntry {
   MonotonicTime receive_time;
   // Of the sources that count toward age_ms; nullptr if there is none.
   std::shared_ptr<const OldestWatermark> oldest_watermark;
+  bool is_time_unconfirmed = false;  // See kUnconfirmedTimeKey.
 };
 
 struct StreamChange {

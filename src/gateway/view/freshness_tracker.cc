@@ -10,14 +10,30 @@ namespace {
 
 constexpr Duration kOldConfirmationInterval = 2s;
 constexpr std::size_t kMaxOldConfirmations = 50'000;
-
-// The margin of 0.1% is twice the largest rate at which Linux slews a clock.
-std::int64_t compute_elapsed_ms(MonotonicTime start_time, MonotonicTime now) {
-  const Duration elapsed = std::max(now - start_time, Duration::zero());
-  return convert_to_milliseconds(elapsed + elapsed / 1000);
-}
+constexpr std::size_t kMaxPauseCount = 64;
 
 }  // namespace
+
+std::int64_t FreshnessTracker::compute_elapsed_ms(MonotonicTime start_time,
+                                                  MonotonicTime now) const {
+  const Duration elapsed = std::max(now - start_time, Duration::zero());
+  // The margin of 0.1% is twice the largest rate at which Linux slews a clock.
+  std::int64_t elapsed_ms = convert_to_milliseconds(elapsed + elapsed / 1000);
+  for (auto pause = pauses_.rbegin();
+       pause != pauses_.rend() && pause->detection_time >= start_time; ++pause) {
+    elapsed_ms += pause->lost_ms;
+  }
+  return elapsed_ms;
+}
+
+void FreshnessTracker::record_pause(MonotonicTime detection_time, Duration lost_time) {
+  if (pauses_.size() == kMaxPauseCount) {
+    pauses_[1].lost_ms += pauses_[0].lost_ms;
+    pauses_.erase(pauses_.begin());
+  }
+  pauses_.push_back({detection_time, convert_to_milliseconds(lost_time)});
+  lost_ms_ += pauses_.back().lost_ms;
+}
 
 void FreshnessTracker::add_confirmation(const Confirmation& confirmation) {
   if (!confirmations_.empty() && confirmations_.back().probe_time >= confirmation.probe_time) {

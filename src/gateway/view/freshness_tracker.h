@@ -8,6 +8,7 @@
 #include <cstdint>
 #include <deque>
 #include <optional>
+#include <vector>
 
 #include "base/ids.h"
 #include "base/time.h"
@@ -26,6 +27,11 @@ class FreshnessTracker {
   // dates the watermark of a source that is down.
   void discard_before(Epoch horizon);
 
+  // The monotonic clock has lost up to `lost_time` at some time before `detection_time`.
+  void record_pause(MonotonicTime detection_time, Duration lost_time);
+  // The sum of all pauses.
+  std::int64_t get_lost_ms() const { return lost_ms_; }
+
   // Absent if every confirmation is of a newer epoch.
   std::optional<std::int64_t> compute_age_ms(Epoch epoch, MonotonicTime now) const;
   // The oldest epoch whose age is at most `max_age_ms`.
@@ -37,9 +43,18 @@ class FreshnessTracker {
   }
 
  private:
+  struct Pause {
+    MonotonicTime detection_time;
+    std::int64_t lost_ms = 0;
+  };
+
+  std::int64_t compute_elapsed_ms(MonotonicTime start_time, MonotonicTime now) const;
+
   // Strictly ascending in both fields.
   std::deque<Confirmation> confirmations_;
   std::deque<Confirmation> old_confirmations_;  // The sample; precedes confirmations_.
+  std::vector<Pause> pauses_;                   // Ascending in time.
+  std::int64_t lost_ms_ = 0;
 };
 
 }  // namespace epochgraph

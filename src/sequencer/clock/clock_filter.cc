@@ -6,18 +6,24 @@
 namespace epochgraph {
 namespace {
 
-constexpr std::int64_t kStepDelayMs = 30'000;
-// A larger step forward expires more edges, so it waits longer: 26 minutes for a year.
-constexpr std::int64_t kLargeStepDelayDivisor = 20'000;
+// Covers the reboot of a host.
+constexpr std::int64_t kMaxStepMs = 600'000;
+// A wrong step takes at most this fraction of an edge's lifetime.
+constexpr std::int64_t kTtlDivisor = 100;
 constexpr std::int64_t kStepReportMs = 600'000;
 
 }  // namespace
 
-std::int64_t compute_step_delay_ms(std::int64_t step_ms) {
-  return std::min(std::abs(step_ms), std::max(kStepDelayMs, step_ms / kLargeStepDelayDivisor));
+std::int64_t compute_max_step_ms(const Schema& schema) {
+  std::int64_t max_step_ms = kMaxStepMs;
+  for (const auto& type : schema.edge_types) {
+    if (type.ttl) max_step_ms = std::min(max_step_ms, type.ttl->duration_ms / kTtlDivisor);
+  }
+  return std::max(max_step_ms, kMinLargeStepMs);
 }
 
-void ClockFilter::record_reading(const ClockReading& reading, TimestampMs epoch_time) {
+void ClockFilter::record_reading(const ClockReading& reading, TimestampMs epoch_time,
+                                 std::int64_t max_step_ms) {
   const auto& [uptime_ms, wall_time] = reading;
   if (uptime_ms - recent_step_uptime_ms_ > kStepReportMs) recent_step_ms_ = 0;
   const std::int64_t offset_ms = wall_time - uptime_ms;
@@ -34,7 +40,14 @@ void ClockFilter::record_reading(const ClockReading& reading, TimestampMs epoch_
   }
   const std::int64_t effective_step_ms =
       step_ms < 0 ? step_ms : std::clamp<std::int64_t>(wall_time - epoch_time, 0, step_ms);
-  if (uptime_ms - pending_step_->start_uptime_ms < compute_step_delay_ms(effective_step_ms)) return;
+  if (effective_step_ms > max_step_ms) {
+    // The other members' time is no guess, so this one need not stay behind it.
+    if (epoch_time - uptime_ms - offset_ms_ > kClockToleranceMs)
+      offset_ms_ = epoch_time - uptime_ms;
+    return;
+  }
+  const std::int64_t delay_ms = std::min(std::abs(effective_step_ms), kStepDelayMs);
+  if (uptime_ms - pending_step_->start_uptime_ms < delay_ms) return;
   offset_ms_ = offset_ms;
   pending_step_.reset();
 }

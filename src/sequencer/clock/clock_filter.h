@@ -1,20 +1,27 @@
 // One sequencer's time: its monotonic clock plus an offset, which follows the wall clock only after
 // a step has persisted (journal/clock-steps.md). Epoch time cannot decrease and expires edges, so a
-// wrong step forward could never be undone.
+// wrong step forward could never be undone. A large one therefore needs the operator.
 #pragma once
 
 #include <cstdint>
 #include <optional>
 
 #include "base/time.h"
+#include "model/schema.h"
 
 namespace epochgraph {
 
 // Smaller differences between clocks are not reported.
 inline constexpr std::int64_t kClockToleranceMs = 1000;
+// Leaves room for a delayed update of a peer's clock.
+inline constexpr std::int64_t kMaxHealthySkewMs = 2 * kClockToleranceMs;
+// A step is adopted once it has persisted for its own length, or for this long.
+inline constexpr std::int64_t kStepDelayMs = 30'000;
+// No smaller step forward counts as large, whatever the schema.
+inline constexpr std::int64_t kMinLargeStepMs = 60'000;
 
-// How long a step of the wall clock by `step_ms` must persist before it is adopted.
-std::int64_t compute_step_delay_ms(std::int64_t step_ms);
+// The largest step forward that is adopted without a confirmation.
+std::int64_t compute_max_step_ms(const Schema& schema);
 
 struct ClockReading {
   std::int64_t uptime_ms = 0;
@@ -27,7 +34,8 @@ class ClockFilter {
   explicit ClockFilter(std::int64_t offset_ms = 0) : offset_ms_(offset_ms) {}
 
   // `epoch_time` is that of a committed epoch. The part of a step up to it can do no harm.
-  void record_reading(const ClockReading& reading, TimestampMs epoch_time);
+  void record_reading(const ClockReading& reading, TimestampMs epoch_time,
+                      std::int64_t max_step_ms);
 
   std::int64_t get_offset_ms() const { return offset_ms_; }
   // See ClockStatus::recent_step_ms.

@@ -4,7 +4,9 @@
 #include <span>
 
 #include "format/sequencer_files.h"
+#include "rpc/unconfirmed_time.h"
 #include "sequencer/clock/clock_filter.h"
+#include "sequencer/clock/epoch_clock.h"
 #include "sequencer/test_cluster.h"
 #include "wal/chunk_file.h"
 
@@ -49,6 +51,10 @@ class ClockTest : public testing::Test {
     EXPECT_TRUE(write_checked_file(
         cluster.simulator.get_server(id).disk, kClockPath, {"EGSEQCLK"},
         encode_to_string(format::StoredClockFile{"earlier", 0, get_true_time()})));
+  }
+  bool is_time_unconfirmed() {
+    return testing::Value(cluster.fetch_status().clock_problems,
+                          testing::Contains(HasSubstr(std::string(kTimeConfirmationAdvice))));
   }
 
   TestCluster cluster;
@@ -96,14 +102,42 @@ TEST_F(ClockTest, RestartDuringBackwardStepChangesNothing) {
 }
 
 // A virtual machine that was paused with its clocks frozen sees such a step.
-TEST_F(ClockTest, PersistentStepIsAdoptedAndSurvivesRestart) {
-  set_offset(1h);
+TEST_F(ClockTest, PersistentSmallStepIsAdoptedAndSurvivesRestart) {
+  set_offset(55s);
   cluster.run_for(29s);
   expect_epoch_time(0s);
   cluster.run_for(2s);
-  expect_epoch_time(1h);
+  expect_epoch_time(55s);
   restart_sequencers();
-  expect_epoch_time(1h);
+  expect_epoch_time(55s);
+  EXPECT_FALSE(is_time_unconfirmed());
+}
+
+TEST_F(ClockTest, PersistentLargeStepIsUnconfirmedUntilTheClocksReturn) {
+  set_offset(1h);
+  cluster.run_for(29s);
+  EXPECT_FALSE(is_time_unconfirmed());
+  cluster.run_for(15s);
+  expect_epoch_time(0s);
+  EXPECT_TRUE(is_time_unconfirmed());
+  restart_sequencers();
+  expect_epoch_time(0s);
+  EXPECT_TRUE(is_time_unconfirmed());
+  set_offset(0s);
+  cluster.run_for(1s);
+  expect_epoch_time(0s);
+  EXPECT_THAT(cluster.fetch_status().clock_problems, IsEmpty());
+}
+
+TEST_F(ClockTest, StoppedMemberDoesNotVoteForItsStep) {
+  const ServerId leader = cluster.wait_for_leader();
+  const ServerId follower(leader.value % 3 + 1);
+  cluster.simulator.get_server(follower).conditions.wall_clock_offset = 55s;
+  cluster.run_for(33s);
+  cluster.cut_power(follower);
+  cluster.simulator.get_server(leader).conditions.wall_clock_offset = 55s;
+  cluster.run_for(33s);
+  expect_epoch_time(0s);
 }
 
 TEST_F(ClockTest, OperatorConfirmsStepWithTheTime) {
@@ -119,24 +153,57 @@ TEST_F(ClockTest, OperatorConfirmsStepWithTheTime) {
   EXPECT_THAT(cluster.fetch_status().clock_problems, IsEmpty());
 }
 
-TEST_F(ClockTest, DowntimeAcrossRebootIsTrustedUpToALimit) {
-  for (const Duration offset : {kWeek, kWeek + kYear}) {
-    for (const ServerId id : kMembers) write_clock_file_of_earlier_boot(id);
-    set_offset(offset);
-    restart_sequencers();
-    // While the step is pending, the time of the restart itself is unknown.
-    expect_epoch_time(kWeek, offset == kWeek ? 100ms : 2s);
-  }
+TEST_F(ClockTest, ShortDowntimeAcrossRebootIsTrusted) {
+  for (const ServerId id : kMembers) write_clock_file_of_earlier_boot(id);
+  restart_sequencers(kMembers, 40s);
+  expect_epoch_time(0s);
+  EXPECT_THAT(cluster.fetch_status().clock_problems, IsEmpty());
 }
 
-TEST_F(ClockTest, DirectoryWithoutClockFileTrustsTheWallClock) {
+TEST_F(ClockTest, LongDowntimeAcrossRebootNeedsConfirmation) {
+  for (const ServerId id : kMembers) write_clock_file_of_earlier_boot(id);
+  set_offset(kWeek);
+  restart_sequencers();
+  // The duration of the restart itself is unknown.
+  expect_epoch_time(0s, 2s);
+  EXPECT_TRUE(is_time_unconfirmed());
+  cluster.run_for(35s);
+  expect_epoch_time(0s, 2s);
+  EXPECT_EQ(get_error_code(cluster.submit_command(ConfirmTime{get_true_time() + kWeek / 1ms})),
+            std::nullopt);
+  cluster.run_for(1s);
+  expect_epoch_time(kWeek);
+  EXPECT_THAT(cluster.fetch_status().clock_problems, IsEmpty());
+}
+
+// Also the first start on data of release 0.1.0.
+TEST_F(ClockTest, WrongClocksAtAStartWithoutClockFilesChangeNothing) {
   for (const ServerId id : kMembers) {
     SimulatedDisk& disk = cluster.simulator.get_server(id).disk;
     ASSERT_TRUE(disk.remove_file(kClockPath) && disk.sync_directory("/data/sequencer"));
   }
   set_offset(kYear);
   restart_sequencers();
-  expect_epoch_time(kYear);
+  EXPECT_TRUE(is_time_unconfirmed());
+  set_offset(0s);
+  cluster.run_for(5s);
+  expect_epoch_time(0s);
+  EXPECT_THAT(cluster.fetch_status().clock_problems, IsEmpty());
+}
+
+TEST_F(ClockTest, RestartBeforeJoiningDoesNotVerifyAClock) {
+  set_offset(kWeek);
+  for (const ServerId id : kMembers) write_clock_file_of_earlier_boot(id);
+  for (const ServerId id : kMembers) cluster.cut_power(id);
+  for (const ServerId id : kMembers) {
+    ASSERT_TRUE(cluster.start_sequencer(id));
+    cluster.run_for(100ms);
+    cluster.cut_power(id);
+  }
+  for (const ServerId id : kMembers) ASSERT_TRUE(cluster.start_sequencer(id));
+  cluster.wait_for_leader();
+  cluster.run_for(2s);
+  expect_epoch_time(0s, 3s);
 }
 
 TEST_F(ClockTest, MembersThatRebootDuringStepTakeTheTimeOfTheGroup) {
@@ -160,21 +227,36 @@ TEST_F(ClockTest, EpochTimeAheadOfTheClocksRunsAtHalfSpeedAndRecovers) {
   expect_epoch_time(0s);
 }
 
+TEST(EpochClockTest, FrequentEpochsDoNotOutrunTheClocks) {
+  constexpr TimestampMs kStartTime = SimulatedLoop::kStartWallTime;
+  EpochClock clock;
+  for (MonotonicTime now; now < MonotonicTime(10s);
+       now = std::max(now + 500us, clock.get_min_seal_time())) {
+    const TimestampMs time = kStartTime + now.time_since_epoch() / 1ms;
+    ASSERT_LT(clock.advance_timestamp({time, time, time}, 0, now) - time, 25);
+  }
+}
+
 TEST(ClockFilterTest, FollowsDriftButNotARunawayClock) {
   for (const auto& [speed_percent, expected_offset_ms] :
        {std::pair(110, 1000), {90, -1000}, {1000, 0}}) {
     ClockFilter filter;
     for (std::int64_t uptime_ms = 0; uptime_ms <= 10'000; uptime_ms += 10) {
       filter.record_reading({uptime_ms, uptime_ms * speed_percent / 100},
-                            uptime_ms + filter.get_offset_ms());
+                            uptime_ms + filter.get_offset_ms(), kMinLargeStepMs);
     }
     EXPECT_LE(std::abs(filter.get_offset_ms() - expected_offset_ms), 2) << speed_percent;
   }
 }
 
-TEST(ClockFilterTest, OnlyLargeStepsForwardWaitLonger) {
-  EXPECT_EQ(compute_step_delay_ms(kYear / 1ms) * 1ms / 1min, 26);
-  EXPECT_EQ(compute_step_delay_ms(-kYear / 1ms) * 1ms, 30s);
+TEST(ClockFilterTest, ShortestTtlLimitsTheStep) {
+  Schema schema;
+  EXPECT_EQ(compute_max_step_ms(schema) * 1ms, 10min);
+  for (const auto& [ttl, expected_step] :
+       {std::pair<Duration, Duration>(kWeek, 10min), {200min, 2min}, {1min, 1min}}) {
+    schema.edge_types.push_back({.ttl = TtlDefinition{.duration_ms = ttl / 1ms}});
+    EXPECT_EQ(compute_max_step_ms(schema) * 1ms, expected_step);
+  }
 }
 
 }  // namespace

@@ -1,5 +1,6 @@
 // Connects a ClockFilter to the host's clocks and to a file, which carries the filter's offset
-// across restarts of the process. The file is advisory: without it, the wall clock is trusted.
+// across restarts of the process. Without a file of this boot, the clock is *unverified*: it has no
+// time until the member joins the group.
 // Threads: the event loop's. Ownership: `context` outlives the clock.
 #pragma once
 
@@ -16,18 +17,20 @@ class MemberClock {
   // Blocks on the disk.
   explicit MemberClock(const ServerContext& context);
 
-  // Call it often. `epoch_time` is that of the last committed epoch.
-  void update_offset(TimestampMs epoch_time);
-  // Call it on joining the group. A member that started with an unverified wall clock that is
-  // ahead of `epoch_time` treats the difference as a step.
+  // Call it often, with the time and the schema of the last committed epoch.
+  void update_offset(TimestampMs epoch_time, const Schema& schema);
+  // Call it on joining the group. An unverified clock takes `epoch_time`, and treats the
+  // difference to the wall clock as a step.
   void join_group(TimestampMs epoch_time);
 
+  // kMinTimestampMs while the clock is unverified.
   TimestampMs get_filtered_time() const;
   TimestampMs get_wall_time() const;
   std::int64_t get_recent_step_ms() const { return filter_.get_recent_step_ms(); }
 
  private:
   std::int64_t get_uptime_ms() const { return context_.loop.get_boot_time().uptime / 1ms; }
+  std::string make_boot_label(bool is_verified) const;
   // Returns the task that writes the file.
   Task prepare_write();
 

@@ -28,7 +28,8 @@ void PeerExchange::handle_update(ServerId sender, PeerUpdate update) {
   if (!peers_.contains(sender) && find_server(sender) == nullptr && !update.address.empty()) {
     context_.messenger.get_network().set_peer_address(sender, update.address);
   }
-  peers_[sender] = {update.clock, now, {sender, state, update.committed_epoch}};
+  peers_[sender] = {
+      update.clock, now, {sender, state, update.committed_epoch}, history_.get_state().timestamp};
   progress_.record_closed_epoch(update.closed_epoch);
   for (StorageReport& report : update.reports) progress_.record_report(std::move(report), now);
 }
@@ -70,10 +71,13 @@ std::optional<PeerClock> PeerExchange::estimate_clock(ServerId member) const {
   }
   const auto found = peers_.find(member);
   if (found == peers_.end()) return std::nullopt;
-  // Extrapolating a silent member's clock keeps time moving when another clock is behind.
   const std::int64_t elapsed_ms = (context_.loop.get_time() - found->second.receive_time) / 1ms;
   PeerClock clock = found->second.clock;
   for (TimestampMs* time : {&clock.filtered_time, &clock.wall_time}) {
+    if (*time <= kMinTimestampMs) continue;
+    // A silent member keeps time moving when another clock is behind. Its clock may have been
+    // corrected since, so it never votes for a step.
+    if (elapsed_ms * 1ms >= kPeerTimeout) *time = std::min(*time, found->second.epoch_time);
     *time = std::clamp(*time, kMinTimestampMs, kMaxTimestampMs - elapsed_ms) + elapsed_ms;
   }
   return clock;
@@ -86,15 +90,24 @@ ClockStatus PeerExchange::get_clock_status(ServerId member, TimestampMs epoch_ti
   return {clock.wall_time - epoch_time, clock.recent_step_ms};
 }
 
-std::optional<TimestampMs> PeerExchange::compute_majority_time(
-    const std::vector<ServerId>& voters, TimestampMs PeerClock::* time) const {
+std::optional<GroupTime> PeerExchange::compute_group_time(
+    const std::vector<ServerId>& voters) const {
   std::vector<TimestampMs> times;
+  std::vector<TimestampMs> wall_times;
   for (const ServerId voter : voters) {
-    if (const std::optional<PeerClock> clock = estimate_clock(voter)) times.push_back(*clock.*time);
+    const std::optional<PeerClock> clock = estimate_clock(voter);
+    if (!clock) continue;
+    wall_times.push_back(clock->wall_time);
+    if (clock->filtered_time > kMinTimestampMs) times.push_back(clock->filtered_time);
   }
-  if (times.size() <= voters.size() / 2) return std::nullopt;
+  const std::size_t majority_index = voters.size() / 2;
+  if (wall_times.size() <= majority_index) return std::nullopt;
   std::ranges::sort(times, std::greater<>());
-  return times[voters.size() / 2];
+  std::ranges::sort(wall_times, std::greater<>());
+  GroupTime group{.majority_wall_time = wall_times[majority_index]};
+  if (times.size() > majority_index) group.majority_time = times[majority_index];
+  if (!times.empty()) group.latest_time = times.front();
+  return group;
 }
 
 const ServerDescriptor* PeerExchange::find_server(ServerId id) const {

@@ -8,13 +8,14 @@
 #include <vector>
 
 #include "rpc/server_context.h"
+#include "sequencer/clock/epoch_clock.h"
 #include "sequencer/clock/member_clock.h"
 #include "sequencer/feed/progress_table.h"
 
 namespace epochgraph {
 
 struct PeerClock {
-  TimestampMs filtered_time = 0;  // See ClockFilter.
+  TimestampMs filtered_time = 0;  // See MemberClock::get_filtered_time.
   TimestampMs wall_time = 0;
   std::int64_t recent_step_ms = 0;
 };
@@ -49,9 +50,8 @@ class PeerExchange {
   // that a leader gets the clocks of followers that do not know it yet. Returns the next due time.
   MonotonicTime send_updates(const std::vector<ServerId>& members, bool is_recovering);
 
-  // The latest time that a majority of the clocks of `voters` has reached, if so many are known.
-  std::optional<TimestampMs> compute_majority_time(const std::vector<ServerId>& voters,
-                                                   TimestampMs PeerClock::* time) const;
+  // Absent unless the clocks of a majority of `voters` are known.
+  std::optional<GroupTime> compute_group_time(const std::vector<ServerId>& voters) const;
   // `epoch_time` is the time that a new epoch would have. All zero for a member that is down.
   ClockStatus get_clock_status(ServerId member, TimestampMs epoch_time) const;
   SequencerStatus get_peer_status(ServerId peer) const;
@@ -61,6 +61,7 @@ class PeerExchange {
     PeerClock clock;
     MonotonicTime receive_time;
     SequencerStatus status;
+    TimestampMs epoch_time = 0;  // Of the last committed epoch, at `receive_time`.
   };
 
   std::optional<PeerClock> estimate_clock(ServerId member) const;

@@ -1,0 +1,163 @@
+#include "gateway/view/pause_detector.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+namespace epochgraph {
+namespace {
+
+constexpr std::size_t kWitnessesPerRole = 3;
+constexpr Duration kSampleInterval = 1s;
+constexpr int kRetryRoundTrips = 3;
+constexpr Duration kMinRetryDelay = 2ms;
+constexpr Duration kMaxRetryDelay = 50ms;
+constexpr Duration kIsolationTimeout = 500ms;
+// Two clocks drift apart by at most 0.1%, twice the largest rate at which Linux slews one.
+constexpr std::int64_t kDriftDivisor = 1000;
+
+std::string_view get_host(const ServerDescriptor& server) {
+  return std::string_view(server.address).substr(0, server.address.rfind(':'));
+}
+
+// Storage servers, then sequencers. One storage server is in the failure domain of `own`, so that
+// a domain that is cut off keeps a witness.
+std::vector<ServerId> list_witnesses(const Topology& topology, const ServerDescriptor& own) {
+  std::vector<ServerDescriptor> servers = topology.servers;
+  // Each gateway starts with the servers after itself, which spreads the requests.
+  std::ranges::stable_partition(servers, [&](const auto& server) { return server.id > own.id; });
+  std::erase_if(servers, [&](const ServerDescriptor& server) {
+    return server.id == own.id || !(server.is_storage || server.is_sequencer);
+  });
+  // The processes of a cluster on one host may still have separate clocks, in sandboxes.
+  const auto is_local = [&](const auto& server) { return get_host(server) == get_host(own); };
+  if (!std::ranges::all_of(servers, is_local)) std::erase_if(servers, is_local);
+  const auto neighbor = std::ranges::find_if(servers, [&](const ServerDescriptor& server) {
+    return server.is_storage && server.failure_domain == own.failure_domain;
+  });
+  if (neighbor != servers.end()) std::rotate(servers.begin(), neighbor, neighbor + 1);
+
+  std::vector<ServerId> witnesses;
+  for (const bool is_sequencer : {false, true}) {
+    const std::size_t max_count = witnesses.size() + kWitnessesPerRole;
+    for (const ServerDescriptor& server : servers) {
+      if (server.is_sequencer == is_sequencer && witnesses.size() < max_count) {
+        witnesses.push_back(server.id);
+      }
+    }
+  }
+  return witnesses;
+}
+
+}  // namespace
+
+PauseDetector::PauseDetector(const ServerContext& context, ClusterView& view)
+    : context_(context), view_(view), requester_id_(context.loop.generate_random()) {
+  context.messenger.register_handler<UptimeReply>(
+      [this](ServerId sender, const UptimeReply& reply) { handle_reply(sender, reply); });
+  view.add_listener([this] {
+    if (!view_.get_timeline().has_history()) return;
+    if (view_.get_timeline().get_newest_catalog() != catalog_) select_witnesses();
+    // A witness needs a sample from before the pause.
+    if (context_.loop.get_iteration_time() < next_sample_time_) return;
+    next_sample_time_ = context_.loop.get_iteration_time() + kSampleInterval;
+    send_requests(witnesses_);
+  });
+}
+
+void PauseDetector::select_witnesses() {
+  catalog_ = view_.get_timeline().get_newest_catalog();
+  if (catalog_->cluster_version < kThirdClusterVersion) return;
+  const Topology& topology = view_.get_configured_catalog()->topology;
+  const ServerDescriptor* own = topology.find_server(context_.server_id);
+  witnesses_ = list_witnesses(topology, own != nullptr ? *own : ServerDescriptor());
+  absl::erase_if(offsets_, [&](const auto& entry) {
+    return std::ranges::find(witnesses_, entry.first) == witnesses_.end();
+  });
+  next_sample_time_ = {};
+  if (!is_round_running_ && requested_round_ > verified_round_) start_round();
+}
+
+std::uint64_t PauseDetector::request_round() {
+  requested_round_ = sent_round_ + 1;
+  if (!witnesses_.empty() && !std::exchange(is_round_running_, true)) {
+    // Deferred, so that the queries of one iteration share a round.
+    context_.loop.defer_task([this] { start_round(); });
+  }
+  return requested_round_;
+}
+
+void PauseDetector::start_round() {
+  context_.loop.cancel_timer(retry_timer_);
+  is_round_running_ = !witnesses_.empty();
+  if (!is_round_running_) return;
+  send_requests(std::span(witnesses_).first(1));
+  silence_ = std::clamp(kRetryRoundTrips * round_trip_time_, kMinRetryDelay, kMaxRetryDelay);
+  retry_timer_ = context_.loop.start_timer(silence_, [this] { retry_round(); });
+}
+
+void PauseDetector::send_requests(std::span<const ServerId> servers) {
+  const UptimeRequest request{requester_id_, ++sent_round_,
+                              context_.loop.get_time().time_since_epoch()};
+  for (const ServerId server : servers) context_.messenger.send_message(server, request);
+}
+
+void PauseDetector::retry_round() {
+  send_requests(witnesses_);
+  is_isolated_ = silence_ >= kIsolationTimeout;
+  const Duration delay = std::min(silence_, kMaxRetryDelay);
+  silence_ += delay;
+  retry_timer_ = context_.loop.start_timer(delay, [this] { retry_round(); });
+  listener_();
+}
+
+void PauseDetector::handle_reply(ServerId sender, const UptimeReply& reply) {
+  const auto witness = std::ranges::find(witnesses_, sender);
+  if (reply.request.requester_id != requester_id_ || witness == witnesses_.end()) return;
+  if (!compare_clocks(sender, reply) || reply.request.round <= verified_round_) return;
+  verified_round_ = reply.request.round;
+  const Duration round_trip_time =
+      context_.loop.get_time().time_since_epoch() - reply.request.send_time;
+  round_trip_time_ += (std::min(round_trip_time, kMaxRetryDelay) - round_trip_time_) / 8;
+  // All gateways share the sequencers, so those are asked only after a delay.
+  if (!catalog_->topology.find_server(sender)->is_sequencer) {
+    std::iter_swap(witnesses_.begin(), witness);
+  }
+  is_isolated_ = false;
+  is_round_running_ = false;
+  context_.loop.cancel_timer(retry_timer_);
+  if (requested_round_ > verified_round_) start_round();
+  listener_();
+}
+
+bool PauseDetector::compare_clocks(ServerId sender, const UptimeReply& reply) {
+  const MonotonicTime now = context_.loop.get_time();
+  const ClockOffset sample{reply.boot_id, reply.uptime - now.time_since_epoch(),
+                           reply.uptime - reply.request.send_time, now};
+  const auto [entry, is_new] = offsets_.try_emplace(sender, sample);
+  ClockOffset& known = entry->second;
+  if (is_new || known.boot_id != reply.boot_id) {
+    known = sample;
+    return false;
+  }
+  const Duration drift = (now - known.update_time) / kDriftDivisor + 1us;
+  const Duration lower_bound = known.lower_bound - drift;
+  const Duration upper_bound = known.upper_bound + drift;
+  if (sample.lower_bound > upper_bound) {
+    const Duration lost_time = sample.upper_bound - lower_bound;
+    spdlog::debug("gateway: this host's clock has lost up to {} ms against {}", lost_time / 1ms,
+                  view_.get_server_name(sender));
+    view_.record_pause(lost_time);
+    // The other witnesses would report the same pause again.
+    for (auto& [server, offset] : offsets_) offset.upper_bound += lost_time;
+  }
+  known = sample;
+  // Otherwise one of the two clocks has stood still.
+  if (sample.lower_bound <= upper_bound && sample.upper_bound >= lower_bound) {
+    known.lower_bound = std::max(sample.lower_bound, lower_bound);
+    known.upper_bound = std::min(sample.upper_bound, upper_bound);
+  }
+  return true;
+}
+
+}  // namespace epochgraph

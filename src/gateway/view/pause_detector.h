@@ -1,0 +1,75 @@
+// Detects that this gateway's monotonic clock has stood still, as in a paused virtual machine.
+//
+// Nothing on that machine shows the pause, and messages that were buffered during it look new. So
+// the detector compares the clock with those of *witnesses*, servers on other hosts, and adds the
+// lost time to the view's ages. An age is proven once a witness has answered a request that was
+// sent after the query arrived. Threads: the event loop's.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <span>
+#include <string>
+#include <vector>
+
+#include "gateway/view/cluster_view.h"
+#include "rpc/uptime_messages.h"
+
+namespace epochgraph {
+
+class PauseDetector {
+ public:
+  // The arguments outlive this object.
+  PauseDetector(const ServerContext& context, ClusterView& view);
+
+  // `listener` runs after each change of is_verified or is_isolated, and often during a silence.
+  void set_listener(Task listener) { listener_ = std::move(listener); }
+
+  // Returns the number of a round of requests that starts after this call.
+  std::uint64_t request_round();
+  // Whether the view accounts for every pause before the request of `round`.
+  bool is_verified(std::uint64_t round) const {
+    return round <= verified_round_ || witnesses_.empty();
+  }
+  // True while no witness answers.
+  bool is_isolated() const { return is_isolated_; }
+
+ private:
+  // Bounds on a witness's uptime minus this server's time.
+  struct ClockOffset {
+    std::string boot_id;
+    Duration lower_bound{};
+    Duration upper_bound{};
+    MonotonicTime update_time;
+  };
+
+  void select_witnesses();
+  void start_round();
+  void send_requests(std::span<const ServerId> servers);
+  void retry_round();
+  void handle_reply(ServerId sender, const UptimeReply& reply);
+  // Returns false if `reply` is the first of that boot of `sender`, which proves nothing.
+  bool compare_clocks(ServerId sender, const UptimeReply& reply);
+
+  const ServerContext& context_;
+  ClusterView& view_;
+  const std::uint64_t requester_id_;
+  Task listener_;
+
+  CatalogPtr catalog_;
+  std::vector<ServerId> witnesses_;  // The first has answered fastest, and is asked first.
+  absl::flat_hash_map<ServerId, ClockOffset> offsets_;
+  MonotonicTime next_sample_time_;
+
+  std::uint64_t requested_round_ = 0;
+  std::uint64_t sent_round_ = 0;
+  std::uint64_t verified_round_ = 0;
+  bool is_round_running_ = false;
+  TimerId retry_timer_;
+  Duration round_trip_time_{};  // A moving average.
+  // The sum of the running round's retry delays, so a stall of this process does not count.
+  Duration silence_{};
+  bool is_isolated_ = false;
+};
+
+}  // namespace epochgraph

@@ -1,0 +1,46 @@
+#include "sequencer/clock/epoch_clock.h"
+
+#include <algorithm>
+
+#include "sequencer/clock/clock_filter.h"
+
+namespace epochgraph {
+namespace {
+
+// The members adopt a small step after kStepDelayMs, so a gap that outlasts this is a large one.
+constexpr Duration kMaxStepDuration = (kStepDelayMs + 2 * kClockToleranceMs) * 1ms;
+// A burst of epochs may take epoch time this far ahead of the clocks.
+constexpr std::int64_t kMaxLeadMs = 20;
+
+}  // namespace
+
+TimestampMs EpochClock::advance_timestamp(const GroupTime& group, TimestampMs min_timestamp,
+                                          MonotonicTime now) {
+  TimestampMs time = timestamp_;
+  if (group.majority_time) {
+    time = *group.majority_time;
+  } else if (group.latest_time) {
+    time = std::min(*group.latest_time, group.majority_wall_time);
+  } else if (timestamp_ == 0 || group.majority_wall_time - timestamp_ <= kMinLargeStepMs) {
+    // No monotonic clock has measured the downtime.
+    time = group.majority_wall_time;
+  }
+  // Epoch time that is ahead of the clocks runs at half speed, so that they catch up while edges
+  // and old epochs still expire.
+  const std::int64_t min_advance_ms = advance_time_ ? (now - *advance_time_) / 2ms : 0;
+  timestamp_ =
+      std::max({timestamp_ + std::max<std::int64_t>(min_advance_ms, 1), time, min_timestamp});
+  advance_time_ = now;
+  min_seal_time_ = timestamp_ - time > kMaxLeadMs ? now + 2ms : now;
+
+  if (group.majority_wall_time - timestamp_ <= kMaxHealthySkewMs) {
+    gap_start_time_.reset();
+  } else if (!gap_start_time_) {
+    gap_start_time_ = now;
+  }
+  has_unexplained_gap_ =
+      gap_start_time_ && (!group.latest_time || now - *gap_start_time_ > kMaxStepDuration);
+  return timestamp_;
+}
+
+}  // namespace epochgraph

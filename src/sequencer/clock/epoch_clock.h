@@ -1,0 +1,44 @@
+// The leader's choice of epoch timestamps, and its judgement of whether they are right.
+#pragma once
+
+#include <optional>
+
+#include "base/time.h"
+
+namespace epochgraph {
+
+// What the voters' clocks show. A majority time is the latest that a majority has reached.
+struct GroupTime {
+  // Absent unless a majority has a verified clock; see MemberClock.
+  std::optional<TimestampMs> majority_time;
+  // The latest time of a verified clock.
+  std::optional<TimestampMs> latest_time;
+  TimestampMs majority_wall_time = 0;
+};
+
+class EpochClock {
+ public:
+  // `timestamp` is that of the log's last entry, or 0 in a new cluster.
+  void set_timestamp(TimestampMs timestamp) { timestamp_ = timestamp; }
+
+  // Returns the next epoch's timestamp, which is at least `min_timestamp`.
+  TimestampMs advance_timestamp(const GroupTime& group, TimestampMs min_timestamp,
+                                MonotonicTime now);
+  // Each epoch adds at least 1 ms, so epochs are spaced while their time is ahead of the clocks.
+  MonotonicTime get_min_seal_time() const { return min_seal_time_; }
+  // Whether the last timestamp may be far behind the true time. `was_unconfirmed` is the log's
+  // judgement of the previous one.
+  bool is_unconfirmed(bool was_unconfirmed) const {
+    return has_unexplained_gap_ || (was_unconfirmed && gap_start_time_);
+  }
+
+ private:
+  TimestampMs timestamp_ = 0;
+  std::optional<MonotonicTime> advance_time_;
+  MonotonicTime min_seal_time_ = MonotonicTime::min();
+  // Since when the wall clocks have been ahead of the timestamps.
+  std::optional<MonotonicTime> gap_start_time_;
+  bool has_unexplained_gap_ = false;
+};
+
+}  // namespace epochgraph
