@@ -27,9 +27,14 @@ function(add_module name)
   if(test_sources)
     add_executable(${name}_test ${test_sources})
     target_link_libraries(${name}_test PRIVATE epochgraph_${name} epochgraph_unit_test_main)
+    # ctest starts the greatest cost first. These modules have the longest cases.
+    set(cost 0)
+    if(name MATCHES "^(graph|queries|sequencer|simulation|storage)$")
+      set(cost 1)
+    endif()
     # One ctest entry per test case, so that the cases of a slow module run in parallel.
     gtest_discover_tests(${name}_test TEST_PREFIX ${name}. NO_PRETTY_VALUES
                          WORKING_DIRECTORY ${PROJECT_SOURCE_DIR}
-                         DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 120)
+                         DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 120 PROPERTIES COST ${cost})
   endif()
 endfunction()

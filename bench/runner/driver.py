@@ -51,6 +51,7 @@ def open_driver_steps(state_directory: Path, cpu_list: str) -> Iterator[Callable
 
         def run_step(arguments: list) -> dict:
             print(shlex.join(map(str, arguments)), file=process.stdin, flush=True)
+            assert process.stdout is not None
             for previous_line, line in itertools.pairwise(process.stdout):
                 if line == "finished\n":
                     return json.loads(previous_line)

@@ -31,7 +31,7 @@ def select_best_trial(trials: list[dict]) -> dict:
 
 def search_concurrency(run_trial: Callable[[int], dict]) -> dict:
     """Returns the best trial of a search over the number of queries in flight."""
-    trials = []
+    trials: list[dict] = []
     for concurrency in CONCURRENCIES:
         previous_rate = trials[-1]["queries_per_second"] if trials else 0
         trials.append(trial := run_trial(concurrency))

@@ -1,0 +1,22 @@
+# The time of CI
+
+## Problem
+
+`.ci/run` took 1,395 s on 32 cores with its stages in sequence. The tests of the bug fixes would have taken it past 40 minutes. These are single runs on a loaded host.
+
+| Stage | Measured | Use of the cores |
+| --- | --- | --- |
+| clang-tidy | 8 and 14 CPU seconds for two of 656 files; no check has over 15% | Full |
+| Unit tests under AddressSanitizer | 237 s; five cases took 129 to 189 s each | A third, because of that tail |
+| Cluster tests, 8 workers | 151 s for release, 261 s under AddressSanitizer | 0.8 cores per release worker |
+| Peer tests, 4 workers | 206 s | Not measured |
+
+## Choice
+
+There are four phases. In the first, downloads run beside the builds, the fuzzers and the linters, most of which
+have the lowest priority. In the second, the unit tests of all presets share the host, and the modules with long cases start first.
+In the third, the cluster tests of all presets run with 16 workers in total, and nothing else runs. The fourth has the
+peer tests and the expected failures.
+
+Running cluster tests beside low-priority builds would save more, but they measure staleness, and priorities cover neither disks
+nor memory bandwidth. Unity builds were not tried, because many files define the same names in anonymous namespaces.
