@@ -10,5 +10,5 @@
 against requests that a paused gateway still holds. The checks of `import` and `restore` would also take a cluster
 without streams for an empty one. It was not attempted.
 
-**Test.** `test_stream_limit_leaves_a_way_to_add_streams` in `tests/cluster/test_blocked_streams.py` is marked as
-expected to fail.
+**Test.** `test_stream_limit_leaves_a_way_to_add_streams` in `tests/known_bugs/test_streams_and_restores.py` is
+marked as expected to fail.

@@ -16,7 +16,8 @@ Detecting any one differing event takes some bits for every event ever accepted,
 `ingest` of a large file. Accepting a request because its predecessor was compared brings back the loss of 999
 events.
 
-**Test.** `tests/cluster/test_old_replays.py` fails with 0.2.0.
+**Test.** `tests/cluster/test_old_replays.py` fails with 0.2.0. `tests/known_bugs/test_streams_and_restores.py`
+shows what remains.
 
 **Cost.** A true replay of under 1,000 events that is over a million events old can get 409, which the interface did
 not foresee. Directly after the upgrade that distance is 100,000. A stream reaches its bound of 4.5 MB after a

@@ -9,8 +9,7 @@ did not retry if its first request lost its connection.
 
 **Fix.** The lease comes first, and goes through every URL. A page fails only once every replica has answered that
 it lacks the epoch. The backup then starts over at a newer epoch, at most four times. All threads of `backup` and
-`restore` retry from the start. **What remains:** if the only replica with the lease stays down while the others
-have restarted, the command fails after `--retry-seconds`.
+`restore` retry from the start. If the replica with the lease stays down, it starts over after `--retry-seconds`.
 
 **Rejected.** A lease in the log would survive restarts and moves, but it would hold back the horizon, the
 checkpoints and the trimming of the whole cluster for as long as a backup takes.

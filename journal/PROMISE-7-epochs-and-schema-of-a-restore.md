@@ -14,5 +14,6 @@ named. Ties follow `id_hash_key`, which Cypher allows and the manual now says.
 Replacing the empty cluster's schema would let a gateway with the old one encode events under wrong ids.
 
 **Test.** `test_later_restore_has_higher_epochs` in `tests/cluster/test_backup_faults.py` fails with 0.2.0.
+`tests/known_bugs/test_streams_and_restores.py` shows the refused schema.
 
 **Cost.** None.

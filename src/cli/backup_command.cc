@@ -55,10 +55,7 @@ class ExportWorker {
 
   // Returns the page's entry count.
   std::uint64_t export_page() {
-    const std::string reply = get_or_throw(client_.send_with_retries(
-        {"POST", fmt::format("/v1/backup/export?epoch={}&partition={}", epoch_, partition_),
-         encode_to_string(ExportRequest{section_, cursor_})},
-        options_.retry_seconds * 1s));
+    const std::string reply = get_or_throw(fetch_page());
     const ExportPage page = get_or_throw(decode_from_string<ExportPage>(reply));
     file_->append_page(page);
     continued_entry_counts_[static_cast<std::size_t>(section_)] += page.continued_entry_count;
@@ -71,6 +68,18 @@ class ExportWorker {
   }
 
  private:
+  Result<std::string> fetch_page() {
+    Result<std::string> reply = client_.send_with_retries(
+        {"POST", fmt::format("/v1/backup/export?epoch={}&partition={}", epoch_, partition_),
+         encode_to_string(ExportRequest{section_, cursor_})},
+        options_.retry_seconds * 1s);
+    if (reply || !is_retryable(reply.get_error().code)) return reply;
+    // The only replica that still has an expired epoch may be down, while the others can serve.
+    Result<std::string> probe = client_.send_request(
+        {"POST", "/v1/query", fmt::format(R"({{"query":"RETURN 1","at_epoch":{}}})", epoch_)});
+    return !probe && probe.get_error().code == ErrorCode::kSnapshotExpired ? probe : reply;
+  }
+
   const BackupOptions& options_;
   ApiClient client_;
   Epoch epoch_;

@@ -26,8 +26,11 @@ def load_nodes(cluster: Cluster) -> Client:
 
 
 @contextlib.contextmanager
-def start_backup(directory: Path, *urls: str) -> Iterator[subprocess.Popen]:
+def start_backup(
+    directory: Path, *urls: str, retry_seconds: int = 60
+) -> Iterator[subprocess.Popen]:
     command = [BINARY, "backup", "--to", directory, "--threads", "1", "--url", ",".join(urls)]
+    command += ["--retry-seconds", str(retry_seconds)]
     with subprocess.Popen(
         command, stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True
     ) as run:
@@ -135,6 +138,26 @@ def test_backup_starts_over_only_if_no_replica_has_its_epoch(
             cluster.signal_nodes(paused_ids, signal.SIGCONT)
         has_started_over = finish_backup(backup, tmp_path / "backup")
         assert restart_count == 3 or not has_started_over
+
+
+def test_backup_starts_over_if_the_replica_with_its_epoch_stays_down(start_cluster, tmp_path):
+    cluster = start_cluster(partitions=1, storage_nodes=3, settings=SHORT_RETENTION)
+    client = load_nodes(cluster)
+    storage_ids = [node["id"] for node in cluster.get_nodes("storage")]
+    with (
+        HoldingProxy(client.address, "/v1/backup/export", 0) as proxy,
+        start_backup(tmp_path / "backup", proxy.url, retry_seconds=5) as backup,
+    ):
+        proxy.wait_for_held_reply()
+        wait_for_retention_period(client)
+        client.append_events([{"op": "noop"}])  # Puts the new horizon into the WALs.
+        # A slow restart must not use up its retries.
+        backup.send_signal(signal.SIGSTOP)
+        restart_nodes(cluster, storage_ids[:2])
+        cluster.signal_nodes(storage_ids[2:], signal.SIGKILL)
+        proxy.drop_held_replies()
+        backup.send_signal(signal.SIGCONT)
+        finish_backup(backup, tmp_path / "backup")
 
 
 def test_later_restore_has_higher_epochs(start_cluster, tmp_path):

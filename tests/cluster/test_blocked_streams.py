@@ -1,8 +1,7 @@
-"""Streams that cannot advance: behind a paused gateway, and at max_stream_count."""
+"""A stream whose next request is inside a paused gateway."""
 
 import signal
 
-import pytest
 from harness.client import format_events
 
 NOOP = {"op": "noop"}
@@ -21,12 +20,3 @@ def test_resend_through_another_gateway_unblocks_the_stream(start_cluster):
         cluster.signal_nodes(paused_ids, signal.SIGCONT)
     assert paused_client.connection.getresponse().status == 200
     assert client.get_stream("s")["acknowledged_seq"] == 2
-
-
-@pytest.mark.xfail(reason="CRASH-31: no route deletes a stream", strict=True)
-def test_stream_limit_leaves_a_way_to_add_streams(start_cluster):
-    cluster = start_cluster(partitions=1, replicas=1, settings={"max_stream_count": 1})
-    client = cluster.create_client()
-    client.append_events([NOOP], "finished")
-    client.send_request("DELETE", "/v1/streams/finished")
-    assert client.post_events("new", [NOOP], 1).status == 200
