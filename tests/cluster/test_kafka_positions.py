@@ -8,6 +8,7 @@ from cluster.test_kafka import kafka, start_source_cluster  # noqa: F401
 from harness.client import wait_until
 from harness.kafka_mock import MockKafka
 from harness.kafka_source import Source, fetch_person_ids, make_people, wait_until_fresh
+from harness.scripted_broker import ScriptedBroker
 
 
 @pytest.fixture
@@ -40,6 +41,21 @@ def test_unread_partition_keeps_its_start_offset(
     source.delete_definition()
     source.put_definition(start={"0": 1, "1": 0})
     source.wait_for_offsets([1, 3])
+    assert fetch_person_ids(source.client) == [2]
+
+
+@pytest.mark.parametrize("is_deleted", [False, True])
+def test_corrected_brokers_resolve_latest(
+    kafka: MockKafka, source: Source, is_deleted: bool  # noqa: F811
+) -> None:
+    kafka.produce_messages("orders", 0, make_people([1]))
+    with ScriptedBroker("orders") as wrong_broker:
+        source.put_definition(brokers=wrong_broker.brokers, start="latest")
+    if is_deleted:
+        source.delete_definition()
+    source.put_definition(start="latest")
+    kafka.produce_messages("orders", 0, make_people([2]))
+    source.wait_for_offsets([2])
     assert fetch_person_ids(source.client) == [2]
 
 

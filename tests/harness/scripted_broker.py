@@ -13,7 +13,7 @@ from dataclasses import dataclass, field
 
 from harness.kafka_mock import encode_message
 
-FETCH, LIST_OFFSETS, METADATA, API_VERSIONS = 1, 2, 3, 18
+FETCH, LIST_OFFSETS, METADATA, API_VERSIONS, DESCRIBE_CONFIGS = 1, 2, 3, 18, 32
 # librdkafka enables features by the ranges that a broker advertises, Produce (0) included, and
 # sends the highest version of each request. Only that version is implemented.
 MAX_VERSIONS = {0: 3, FETCH: 4, LIST_OFFSETS: 2, METADATA: 2, 11: 0, API_VERSIONS: 0}
@@ -127,12 +127,15 @@ class BrokerConnection(socketserver.StreamRequestHandler):
 
     def build_response(self, api_key: int, version: int, request) -> bytes:
         if api_key == API_VERSIONS:
-            ranges = [pack_fields("hhh", key, 0, limit) for key, limit in MAX_VERSIONS.items()]
+            versions = MAX_VERSIONS | ({DESCRIBE_CONFIGS: 0} if self.server.cleanup_policy else {})
+            ranges = [pack_fields("hhh", key, 0, limit) for key, limit in versions.items()]
             if version > 0:
                 return pack_fields("h", UNSUPPORTED_VERSION) + pack_array([])
             return pack_fields("h", 0) + pack_array(ranges)
         if api_key == METADATA:
             return self.build_metadata()
+        if api_key == DESCRIBE_CONFIGS:
+            return self.build_topic_settings()
         logs = self.server.partitions
         if api_key == FETCH:
             is_read_committed = read_fields(request, "iiiib")[-1]
@@ -147,6 +150,14 @@ class BrokerConnection(socketserver.StreamRequestHandler):
                 for index, timestamp in read_partition_requests(request, "iq")
             ]
         return bytes(4) + pack_array([pack_string(self.server.topic) + pack_array(results)])
+
+    def build_topic_settings(self) -> bytes:
+        settings = {"cleanup.policy": self.server.cleanup_policy, "min.insync.replicas": "1"}
+        entries = [
+            pack_string(name) + pack_string(value) + bytes(3) for name, value in settings.items()
+        ]
+        topic = pack_fields("hhb", 0, -1, 2) + pack_string(self.server.topic) + pack_array(entries)
+        return bytes(4) + pack_array([topic])
 
     def build_metadata(self) -> bytes:
         replicas = self.server.replicas
@@ -185,6 +196,7 @@ class ScriptedBroker(socketserver.ThreadingTCPServer):
         # The in-sync replicas of every partition as this broker reports them, the leader first.
         self.replicas = [self]
         self.partitions: list[PartitionLog] = []
+        self.cleanup_policy = ""  # While it is empty, the broker has no topic settings.
         self.lock = threading.Lock()
         self.is_stopped = False
         self.brokers = "{}:{}".format(*self.server_address)

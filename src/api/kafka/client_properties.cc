@@ -55,8 +55,14 @@ constexpr auto kDefaultProperties = std::to_array<Property>(
      {"socket.keepalive.enable", "true"},
      {"socket.nagle.disable", "true"},
      {"fetch.queue.backoff.ms", "5"},
-     // librdkafka would reduce this to the size of one partition's queue.
-     {"fetch.max.bytes", "52428800"}});
+     // A response is decompressed at once, and has to arrive within socket.timeout.ms.
+     {"fetch.max.bytes", "2097152"}});
+
+// librdkafka tests its queue limits only before a fetch, so each partition exceeds them by one
+// decompressed response. A broker always returns a first batch, whatever its size.
+constexpr std::size_t kTotalFetchBytes = std::size_t{2} << 20;
+constexpr std::size_t kMinPartitionFetchBytes = 16 << 10;
+constexpr std::size_t kMaxPartitionFetchBytes = std::size_t{1} << 20;
 
 // Totals over all partitions. librdkafka applies these properties to each partition's queue.
 constexpr auto kDefaultQueueLimits = std::to_array<std::pair<std::string_view, std::size_t>>(
@@ -136,6 +142,14 @@ void divide_queue_limits(ClientProperties& properties, std::size_t partition_cou
     if (!absl::SimpleAtoi(value, &total)) total = default_total;
     value = std::to_string((total + partition_count - 1) / partition_count);
   }
+  if (!properties.contains("fetch.message.max.bytes")) {
+    properties.emplace(
+        "max.partition.fetch.bytes",
+        std::to_string(std::clamp(kTotalFetchBytes / partition_count, kMinPartitionFetchBytes,
+                                  kMaxPartitionFetchBytes)));
+  }
+  // After this timeout, librdkafka discards a partial response and repeats the same fetch.
+  properties.emplace("socket.timeout.ms", "60000");
 }
 
 bool is_secret_property(std::string_view name) {

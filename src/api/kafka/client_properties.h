@@ -13,7 +13,8 @@ inline constexpr std::string_view kRedactedValue = "<redacted>";
 // reviewed. librdkafka checks the values when a client is created.
 Status validate_client_properties(const ClientProperties& properties);
 Status check_properties_are_unredacted(const ClientProperties& properties);
-// Replaces the source's prefetch limits with one partition's share. `partition_count` is positive.
+// Gives the properties of a fetching client: each partition gets its share of the source's prefetch
+// limits and of a fetch. `partition_count` is positive.
 void divide_queue_limits(ClientProperties& properties, std::size_t partition_count);
 bool is_secret_property(std::string_view name);
 // The defaults, overridden by the source's properties, and the properties that are fixed.

@@ -7,6 +7,7 @@
 #include <spdlog/spdlog.h>
 #include <sys/eventfd.h>
 #include <syslog.h>
+#include <xxhash.h>
 
 #include <algorithm>
 #include <array>
@@ -43,6 +44,15 @@ bool is_topic_id_change(std::string_view log_line) {
   const std::size_t index = log_line.find(kMarker);
   return index != std::string_view::npos &&
          !log_line.substr(index + kMarker.size()).starts_with(kZeroTopicId);
+}
+
+// Negative before the first record.
+std::int64_t read_position(rd_kafka_t* handle, const std::string& topic, std::int32_t partition) {
+  const PartitionList list(rd_kafka_topic_partition_list_new(1));
+  const rd_kafka_topic_partition_t* entry =
+      rd_kafka_topic_partition_list_add(list.get(), topic.c_str(), partition);
+  rd_kafka_position(handle, list.get());
+  return entry->offset;
 }
 
 // Returns nullptr unless `event` describes one topic.
@@ -95,6 +105,11 @@ std::string sanitize_broker_text(std::string_view text) {
   return result;
 }
 
+std::uint64_t compute_fingerprint(const rd_kafka_message_t& message) {
+  const std::int64_t timestamp = rd_kafka_message_timestamp(&message, nullptr);
+  return XXH3_64bits_withSeed(message.payload, message.len, static_cast<std::uint64_t>(timestamp));
+}
+
 Result<std::unique_ptr<KafkaClient>> KafkaClient::create_client(const SourceDefinition& definition,
                                                                 IsolationLevel isolation_level,
                                                                 Duration request_timeout) {
@@ -135,6 +150,8 @@ KafkaClient::~KafkaClient() {
   for (std::int32_t partition = 0; partition < std::ssize(partition_queues_); ++partition) {
     rd_kafka_consume_stop(topic_.get(), partition);
   }
+  for (const auto& [partition, position] : scan_positions_)
+    rd_kafka_consume_stop(topic_.get(), partition);
 }
 
 // Runs inside poll_events.
@@ -288,15 +305,20 @@ Result<KafkaClient::Event> KafkaClient::run_admin_request(std::string_view subje
   return event;
 }
 
+std::string KafkaClient::fetch_cluster_id() {
+  char* text = rd_kafka_clusterid(handle_.get(), timeout_ms_);
+  if (text == nullptr) return {};
+  std::string cluster_id = sanitize_broker_text(text);
+  rd_kafka_mem_free(handle_.get(), text);
+  return cluster_id;
+}
+
 Result<TopicDescription> KafkaClient::describe_topic() {
   // From this request on, has_identity_changed covers a change.
   const Result<std::size_t> partition_count = fetch_partition_count();
   RETURN_IF_ERROR(partition_count);
   TopicDescription description{.partition_count = *partition_count};
-  if (char* cluster_id = rd_kafka_clusterid(handle_.get(), timeout_ms_)) {
-    description.identity.cluster_id = sanitize_broker_text(cluster_id);
-    rd_kafka_mem_free(handle_.get(), cluster_id);
-  }
+  description.identity.cluster_id = fetch_cluster_id();
   const Result<Event> event =
       run_admin_request("the id", std::bind_front(&KafkaClient::send_describe_topic, this));
   RETURN_IF_ERROR(event);
@@ -413,6 +435,56 @@ Status KafkaClient::seek_partition(std::size_t partition, std::int64_t offset,
 
 KafkaMessage KafkaClient::poll_message(std::size_t partition) {
   return KafkaMessage(rd_kafka_consume_queue(partition_queues_[partition].get(), 0));
+}
+
+Status KafkaClient::restart_record_scan(std::size_t partition, std::int64_t offset) {
+  const auto index = static_cast<std::int32_t>(partition);
+  if (scan_positions_.erase(index) > 0) {
+    rd_kafka_consume_stop(topic_.get(), index);
+    // librdkafka discards outdated messages, but an outdated marker would move the position.
+    const auto ignore_message = [](rd_kafka_message_t*, void*) {};
+    while (rd_kafka_consume_callback(topic_.get(), index, 0, ignore_message, nullptr) > 0) {
+    }
+  }
+  if (rd_kafka_consume_start(topic_.get(), index, offset) != 0)
+    return make_request_error("the messages", rd_kafka_last_error());
+  scan_positions_[index] = read_position(handle_.get(), topic_name_, index);
+  return {};
+}
+
+// librdkafka handles one queue element for each call. For a marker, it only moves the position.
+Result<std::optional<LogRecord>> KafkaClient::poll_record(std::size_t partition, Duration timeout) {
+  using Outcome = Result<std::optional<LogRecord>>;
+  const auto convert_message = [](rd_kafka_message_t* message, void* opaque) {
+    Outcome& outcome = *static_cast<Outcome*>(opaque);
+    if (message->err == RD_KAFKA_RESP_ERR_NO_ERROR) {
+      *outcome = {LogRecord::Kind::kMessage, message->offset, message->len,
+                  compute_fingerprint(*message)};
+    } else if (message->err == RD_KAFKA_RESP_ERR__PARTITION_EOF) {
+      *outcome = {LogRecord::Kind::kEndOfPartition, message->offset};
+    } else {
+      outcome =
+          make_error(ErrorCode::kUnavailable, "cannot read partition {}: {}", message->partition,
+                     sanitize_broker_text(rd_kafka_message_errstr(message)));
+    }
+  };
+  const auto index = static_cast<std::int32_t>(partition);
+  Outcome outcome = std::optional<LogRecord>();
+  if (rd_kafka_consume_callback(topic_.get(), index, static_cast<int>(timeout / 1ms),
+                                convert_message, &outcome) < 0) {
+    return make_request_error("the messages", rd_kafka_last_error());
+  }
+  RETURN_IF_ERROR(outcome);
+  std::int64_t& position = scan_positions_[index];
+  if (const std::optional<LogRecord>& record = *outcome) {
+    if (record->kind == LogRecord::Kind::kMessage) position = record->offset + 1;
+    return outcome;
+  }
+  const std::int64_t old_position =
+      std::exchange(position, read_position(handle_.get(), topic_name_, index));
+  if (position != old_position && position > 0)
+    *outcome = {LogRecord::Kind::kTransactionMarker, position - 1};
+  return outcome;
 }
 
 void KafkaClient::wait_for_messages(Duration timeout) {

@@ -6,7 +6,9 @@
 
 #include <atomic>
 #include <cstdint>
+#include <map>
 #include <memory>
+#include <optional>
 #include <set>
 #include <string>
 #include <vector>
@@ -36,6 +38,16 @@ struct TopicDescription {
   std::size_t partition_count = 0;
 };
 
+// One offset of a partition, including those that a consumer does not see.
+struct LogRecord {
+  enum class Kind : std::uint8_t { kMessage, kTransactionMarker, kEndOfPartition };
+
+  Kind kind = Kind::kMessage;
+  std::int64_t offset = 0;
+  std::size_t value_size = 0;
+  std::uint64_t fingerprint = 0;  // Of a message.
+};
+
 inline constexpr Duration kKafkaRequestTimeout = 2s;
 
 class KafkaClient {
@@ -50,6 +62,8 @@ class KafkaClient {
   // kUnavailable.
   Result<std::size_t> fetch_partition_count();
   Result<TopicDescription> describe_topic();
+  // Call after a metadata request. Empty if the brokers report none.
+  std::string fetch_cluster_id();
   // Asks the topic's replicas until they prove who leads each partition, and returns the partition
   // count. Later requests go to those leaders or their successors, so an end offset then covers
   // every message that was committed before this call.
@@ -70,6 +84,10 @@ class KafkaClient {
   KafkaMessage poll_message(std::size_t partition);
   // Returns early once a partition for which poll_message has returned nullptr has a message.
   void wait_for_messages(Duration timeout);
+  // These two replace the four above. They need consume.callback.max.messages to be 1.
+  Status restart_record_scan(std::size_t partition, std::int64_t offset);
+  // May return nothing before `timeout`.
+  Result<std::optional<LogRecord>> poll_record(std::size_t partition, Duration timeout);
   // librdkafka follows a new topic id or cluster id at the old offsets, and reports no error. This
   // is true before the first message of such another topic can be polled.
   bool has_identity_changed() const { return has_identity_changed_; }
@@ -111,7 +129,12 @@ class KafkaClient {
   std::unique_ptr<rd_kafka_t, KafkaDeleter<rd_kafka_destroy>> handle_;
   std::unique_ptr<rd_kafka_topic_t, KafkaDeleter<rd_kafka_topic_destroy>> topic_;
   std::vector<Queue> partition_queues_;
+  // For each scanned partition, librdkafka's position: the offset after the last polled record.
+  std::map<std::int32_t, std::int64_t> scan_positions_;
 };
+
+// Of the timestamp and the value.
+std::uint64_t compute_fingerprint(const rd_kafka_message_t& message);
 
 // Replaces every byte that is not printable ASCII, so that a broker's text is safe in JSON and
 // logs.

@@ -47,6 +47,13 @@ void PartitionMerger::add_end_offsets(const PartitionOffsets& end_offsets) {
   }
 }
 
+bool PartitionMerger::has_end_above(const PartitionOffsets& end_offsets) const {
+  for (std::size_t index = 0; index < partitions_.size(); ++index) {
+    if (partitions_[index].sampled_end > end_offsets.at(index)) return true;
+  }
+  return false;
+}
+
 std::optional<TopicEntry> PartitionMerger::pop_entry() {
   const std::optional<std::size_t> index = select_partition();
   if (!index) return std::nullopt;

@@ -33,6 +33,8 @@ class PartitionMerger {
   std::optional<TopicEntry> pop_entry();
   // True if a partition has no entry, although it has not reached its sampled end.
   bool is_waiting() const { return is_waiting_; }
+  // True if a sampled end is above its element of `end_offsets`, so the log was truncated.
+  bool has_end_above(const PartitionOffsets& end_offsets) const;
   bool needs_end_offsets() const { return needs_end_offsets_; }
   // `end_offsets` were requested after the last call of any other method.
   void add_end_offsets(const PartitionOffsets& end_offsets);

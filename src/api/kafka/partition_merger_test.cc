@@ -107,5 +107,14 @@ TEST(DeleteBarrierTest, SeparatesADeleteFromUpsertsOfItsNodeInOtherPartitions) {
   EXPECT_TRUE(barrier.add_message(1, {.upserted = {2}}));
 }
 
+TEST(PartitionMergerTest, OnlyATruncationInvalidatesASampledEnd) {
+  PartitionMerger merger(
+      {0, 0}, [](std::size_t) { return std::optional<TopicEntry>(); },
+      [](const TopicEntry&) { return NodeAccesses(); }, is_node_delete);
+  merger.add_end_offsets({5, 9});
+  EXPECT_FALSE(merger.has_end_above({5, 12, 1}));
+  EXPECT_TRUE(merger.has_end_above({7, 8}));
+}
+
 }  // namespace
 }  // namespace epochgraph

@@ -49,11 +49,16 @@ struct ReaderReport {
 struct HaltRequest {
   std::string cause;
 };
+// For a position that was saved without an anchor.
+struct AnchorReport {
+  std::size_t partition = 0;
+  PartitionAnchor anchor;
+};
 // Asks for a call of confirm_catalog.
 struct CatalogRequest {};
 
 using ReaderEvent = std::variant<PartitionBatch, MonitorReport, ReaderReport, TopicBinding,
-                                 HaltRequest, CatalogRequest>;
+                                 HaltRequest, AnchorReport, CatalogRequest>;
 
 class ReaderChannel {
  public:

@@ -74,6 +74,7 @@ void SourceConsumer::request_handover() {
 }
 
 void SourceConsumer::handle_event(PartitionBatch batch) {
+  unsaved_anchors_.erase(batch.partition);
   const std::uint64_t id = next_batch_id_++;
   PendingBatch& pending = batches_[id] = {std::move(batch)};
   if (!is_quarantine_full_ && pending.batch.quarantine_updates.empty())
@@ -112,6 +113,19 @@ void SourceConsumer::append_binding_update(std::vector<MetadataUpdate>& updates)
   if (context_.get_timeline().get_metadata().find_value(key) == unsaved_binding_)
     return unsaved_binding_.reset();
   updates.push_back({std::move(key), unsaved_binding_});
+}
+
+void SourceConsumer::append_anchor_updates(std::vector<MetadataUpdate>& updates) {
+  std::erase_if(unsaved_anchors_, [&](const auto& entry) {
+    return context_.get_timeline()
+        .get_metadata()
+        .find_value(make_anchor_key(source_.name, entry.first))
+        .has_value();
+  });
+  for (auto& [partition, anchor] : unsaved_anchors_) {
+    anchor.is_last = false;  // A later batch may overtake the heartbeat.
+    updates.push_back({make_anchor_key(source_.name, partition), encode_source_record(anchor)});
+  }
 }
 
 void SourceConsumer::submit_batches() {
@@ -227,6 +241,7 @@ void SourceConsumer::send_heartbeat() {
   source_.progress.heartbeat_id = context_.loop.generate_random();
   UpdateMetadata command{make_progress_updates(source_), lease_condition_};
   append_binding_update(command.updates);
+  append_anchor_updates(command.updates);
   if (!halt_cause_.empty() && batches_.empty()) {
     const SourceLease lease{context_.server_id, context_.loop.generate_random(), halt_cause_};
     command.updates.push_back({lease_condition_.key, encode_source_record(lease)});

@@ -72,9 +72,11 @@ class SourceConsumer : public std::enable_shared_from_this<SourceConsumer> {
     unsaved_binding_ = encode_source_record(binding);
   }
   void handle_event(HaltRequest request) { halt_cause_ = std::move(request.cause); }
+  void handle_event(AnchorReport report) { unsaved_anchors_[report.partition] = report.anchor; }
   void handle_event(CatalogRequest request);
 
   void append_binding_update(std::vector<MetadataUpdate>& updates);
+  void append_anchor_updates(std::vector<MetadataUpdate>& updates);
   void submit_batches();
   bool has_quarantine_space(const PartitionBatch& batch) const;
   void submit_batch(std::uint64_t id, PendingBatch& pending);
@@ -96,6 +98,7 @@ class SourceConsumer : public std::enable_shared_from_this<SourceConsumer> {
   std::deque<EndOffsetSample> unreached_samples_;  // Oldest first.
   PartitionOffsets end_offsets_;
   std::optional<std::string> unsaved_binding_;
+  std::map<std::size_t, PartitionAnchor> unsaved_anchors_;
 
   std::string monitor_error_;
   std::string reader_error_;

@@ -80,6 +80,16 @@ TEST(SourceDefinitionTest, RedactsSecretsAndRefusesTheRedactedValue) {
   EXPECT_EQ(build_client_properties(definition).at("fetch.wait.max.ms"), "7");
 }
 
+TEST(ClientPropertiesTest, OneFetchOfEveryPartitionIsSmall) {
+  SourceDefinition definition;
+  divide_queue_limits(definition.properties, 32);
+  const ClientProperties properties = build_client_properties(definition);
+  EXPECT_EQ(properties.at("max.partition.fetch.bytes"), "65536");
+  // It arrives in time at 1 Mbit/s.
+  EXPECT_LT(std::stoi(properties.at("fetch.max.bytes")) / 125,
+            std::stoi(properties.at("socket.timeout.ms")));
+}
+
 TEST(SourceRecordsTest, NextOffsetsNeverMoveBackwards) {
   const PartitionOffsets next_offsets =
       compute_next_offsets({.definition = {.start_offsets = {5, 5, 5}}}, {9, 2});

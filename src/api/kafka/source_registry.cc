@@ -23,6 +23,12 @@ bool has_same_start(const SourceDefinition& current, const SourceDefinition& req
           current.start_offsets == requested.start_offsets);
 }
 
+// The PUT that resolved the start found no topic, possibly because its brokers were wrong.
+bool is_topic_unseen(const TopicBinding& binding) {
+  return binding.identity.topic_id.empty() && binding.earliest_offsets &&
+         binding.earliest_offsets->empty();
+}
+
 // A start offset holds until another replaces it, also if no message of its partition was read. The
 // offset 0 replaces none, and one past the end may still be corrected.
 void record_start_offsets(const PartitionOffsets& start_offsets,
@@ -53,7 +59,11 @@ Status SourceRegistry::fetch_topic_state(const SourceDefinition& definition, boo
   if (!needs_end_offsets) return {};
   lookup.end_offsets.emplace();
   const Result<TopicDescription> topic = (*client)->describe_topic();
-  if (!topic) return topic.get_error().code == ErrorCode::kNotFound ? Status() : topic.get_error();
+  if (!topic) {
+    if (topic.get_error().code != ErrorCode::kNotFound) return topic.get_error();
+    lookup.identity.cluster_id = (*client)->fetch_cluster_id();
+    return {};
+  }
   Result<PartitionOffsets> offsets =
       (*client)->fetch_offsets(LogBoundary::kEnd, topic->partition_count);
   RETURN_IF_ERROR(offsets);
@@ -84,8 +94,10 @@ void SourceRegistry::look_up_topic(std::shared_ptr<Change> change, SourceDefinit
         ErrorCode::kThrottled, "{} sources are already being checked", kMaxConcurrentLookups));
   }
   const Result<SourceState> current = read_source(context_.get_timeline(), change->name);
-  const bool needs_end_offsets = definition.start_mode != StartMode::kEarliest &&
-                                 !(current && has_same_start(current->definition, definition));
+  const bool needs_end_offsets =
+      definition.start_mode != StartMode::kEarliest &&
+      (!current || !has_same_start(current->definition, definition) ||
+       (is_topic_unseen(current->binding) && current->definition.brokers != definition.brokers));
   const Duration timeout = std::min(get_remaining_time(*change) / 4, kMaxLookupRequestTimeout);
   TopicLookup lookup{context_.get_timeline().get_newest_epoch()};
   // `change` moves back to the event loop, whose thread must destroy its callback.
@@ -151,12 +163,16 @@ Result<Updates> SourceRegistry::build_put_updates(const std::string& name,
   if (current && !starts_over && current->definition.brokers == source.definition.brokers)
     source.progress.watermark = current->progress.watermark;
   TopicIdentity start_identity = lookup.identity;
-  if (current && has_same_start(current->definition, source.definition)) {
+  if (current && !starts_over && has_same_start(current->definition, source.definition)) {
     if (!current->definition.start_offsets.empty())
       start_identity = current->definition.expected_identity;
     source.definition.start_offsets = current->definition.start_offsets;
   } else if (source.definition.start_mode == StartMode::kEarliest) {
     // The stream positions decide where the source starts.
+    if (!has_positions && is_topic_unseen(*binding)) {
+      binding->identity = {};
+      is_binding_changed = true;
+    }
   } else if (!lookup.end_offsets) {
     return make_error(ErrorCode::kUnavailable, "source {} was changed concurrently",
                       quote_text(name));

@@ -19,6 +19,8 @@ struct TopicEntry {
   std::optional<std::string_view> value;  // Absent in a tombstone. Points into `message`.
   std::optional<std::string_view> key;    // Points into `message`.
   PartitionAnchor anchor;
+  // At the first end of a partition that had no anchor: the last message before its start offset.
+  std::optional<PartitionAnchor> preceding_anchor;
   Status status;  // Of kError.
   KafkaMessage message;
   std::optional<EventBatch> cached_events;  // If the message was mapped for the merge.

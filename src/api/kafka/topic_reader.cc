@@ -18,6 +18,8 @@ constexpr Duration kMergeTimeout = 30s;
 // Lets a trickle of messages share a batch; an epoch lasts at least as long.
 constexpr Duration kLingerTime = 2ms;
 constexpr std::size_t kMaxChunkBytes = std::size_t{1} << 20;
+// A message is atomic, and its batch, with what precedes it, must fit the sequencers' 128 MiB.
+constexpr std::size_t kMaxMessageRecordBytes = std::size_t{120} << 20;
 constexpr std::size_t kMaxChunkMessages = 4096;
 // The merge holds thousands of messages, whose events may be much larger.
 constexpr std::size_t kMaxExtraCachedBytes = 256;
@@ -89,10 +91,11 @@ class TopicReader {
     return deletes_node;
   }
 
-  // Succeeds once the consumer stops, the topic has more partitions, or kMergeTimeout elapses.
+  // Succeeds once the consumer stops, the topic has more partitions, or a sampled end is lost.
   Status run_session() {
     RETURN_IF_ERROR(compile_mapping());
-    TopicSession session(source_.definition, source_.binding);
+    TopicSession session(source_.definition, source_.binding,
+                         [this] { return channel_.is_stopped(); });
     const Result<PartitionOffsets> start_offsets = session.start_partitions(cursors_);
     RETURN_IF_ERROR(start_offsets);
     post_binding();
@@ -122,12 +125,19 @@ class TopicReader {
       post_batches(builder);
       RETURN_IF_ERROR(status);
       if (!is_verified && session.is_verified()) {
+        post_binding();
         is_verified = true;
         channel_.post_event(ReaderReport());
       }
       const auto now = std::chrono::steady_clock::now();
       if (!chunk->empty() || !merger.is_waiting()) progress_time = now;
-      if (now - progress_time > kMergeTimeout) break;
+      if (now - progress_time > kMergeTimeout) {
+        // librdkafka delivers nothing while it passes an aborted transaction, however large.
+        const Result<PartitionOffsets> end_offsets = session.fetch_end_offsets();
+        RETURN_IF_ERROR(end_offsets);
+        if (merger.has_end_above(*end_offsets)) break;
+        progress_time = now;
+      }
       session.wait_for_entries(chunk->empty() && !merger.needs_end_offsets() ? kPollTimeout
                                                                              : Duration());
       delay = is_chunk_full_ || chunk->empty() ? Duration() : kLingerTime;
@@ -175,6 +185,7 @@ class TopicReader {
     for (const TopicEntry& entry : entries) {
       RETURN_IF_ERROR(entry.status);
       if (entry.kind == TopicEntry::Kind::kEndOfPartition) {
+        adopt_anchor(entry);
         RETURN_IF_ERROR(gate.add_end_of_partition(entry));
       } else {
         RETURN_IF_ERROR(add_message(entry, gate));
@@ -183,6 +194,14 @@ class TopicReader {
         RETURN_IF_ERROR(add_step(*std::move(step), builder));
     }
     return {};
+  }
+
+  void adopt_anchor(const TopicEntry& entry) {
+    PartitionCursor& cursor = cursors_[entry.partition];
+    if (!entry.preceding_anchor || cursor.anchor) return;
+    cursor.anchor = entry.preceding_anchor;
+    if (entry.next_offset <= cursor.position)
+      channel_.post_event(AnchorReport{entry.partition, *entry.preceding_anchor});
   }
 
   Status add_message(const TopicEntry& entry, InvalidMessageGate& gate) {
@@ -198,6 +217,13 @@ class TopicReader {
       events = convert_to_events(entry);
     }
     if (!events) return gate.add_invalid_message(entry, events.get_error().message);
+    if (events->records.size() > kMaxMessageRecordBytes) {
+      return make_error(kHaltCode,
+                        "the events of the message at offset {} of partition {} have {} bytes; the "
+                        "limit is {}",
+                        entry.anchor.offset, entry.partition, events->records.size(),
+                        kMaxMessageRecordBytes);
+    }
     if (events->event_count == 0 && (mapper_ || !entry.value)) {
       gate.add_skipped_message(entry);
     } else {

@@ -1,7 +1,5 @@
 #include "api/kafka/topic_session.h"
 
-#include <xxhash.h>
-
 #include <algorithm>
 
 #include "api/kafka/client_properties.h"
@@ -12,8 +10,8 @@ namespace {
 
 using Kind = TopicEntry::Kind;
 
-// A transactional topic has a gap after each transaction.
-constexpr Duration kCleanupPolicyLifetime = 5s;
+// The search for an anchor starts this far before a position, to pass transaction markers.
+constexpr std::int64_t kAnchorSearchDistance = 64;
 // A leader that is cut off from its controller reports no error, and no successor.
 constexpr Duration kLeaderRefreshInterval = 1s;
 
@@ -27,8 +25,7 @@ TopicEntry convert_message(std::size_t partition, KafkaMessage message) {
     if (message->key != nullptr)
       entry.key.emplace(static_cast<const char*>(message->key), message->key_len);
     entry.anchor = {message->offset, rd_kafka_message_leader_epoch(message.get()),
-                    XXH3_64bits_withSeed(message->payload, message->len,
-                                         static_cast<std::uint64_t>(entry.timestamp))};
+                    compute_fingerprint(*message)};
   } else {
     entry.kind =
         message->err == RD_KAFKA_RESP_ERR__PARTITION_EOF ? Kind::kEndOfPartition : Kind::kError;
@@ -67,6 +64,7 @@ Result<TopicDescription> TopicSession::connect_clients() {
   RETURN_IF_ERROR(partition_count);
   SourceDefinition definition = definition_;
   divide_queue_limits(definition.properties, std::max<std::size_t>(*partition_count, 1));
+  gap_verifier_.emplace(definition, std::move(is_stopped_));
   client = KafkaClient::create_client(definition, IsolationLevel::kReadCommitted);
   RETURN_IF_ERROR(client);
   fetch_client_ = *std::move(client);
@@ -96,11 +94,9 @@ Result<PartitionOffsets> TopicSession::start_partitions(
   const Result<TopicDescription> topic = connect_clients();
   RETURN_IF_ERROR(topic);
   RETURN_IF_ERROR(bind_identity(topic->identity));
-  if (const std::optional<LogDivergence>& divergence = binding_.divergence;
-      divergence && get_start_offset(cursors, divergence->partition) == divergence->offset) {
-    return Error{kHaltCode, divergence->cause};
-  }
-  binding_.divergence.reset();
+  std::optional<LogDivergence>& divergence = binding_.divergence;
+  if (divergence && get_start_offset(cursors, divergence->partition) != divergence->offset)
+    divergence.reset();
   const Result<PartitionOffsets> earliest_offsets =
       lookup_client_->fetch_offsets(LogBoundary::kEarliest, topic->partition_count);
   RETURN_IF_ERROR(earliest_offsets);
@@ -113,8 +109,13 @@ Result<PartitionOffsets> TopicSession::start_partitions(
     if (index < cursors.size() && cursors[index].position == offset) anchor = cursors[index].anchor;
     if (anchor && (anchor->offset < (*earliest_offsets)[index] || anchor->offset >= offset))
       anchor.reset();
-    partitions_.push_back({offset, anchor});
-    RETURN_IF_ERROR(fetch_client_->start_next_partition(anchor ? anchor->offset : offset));
+    // Only the anchor can show that an earlier verdict came from a deposed leader.
+    if (divergence && has_diverged(index) && !(anchor && anchor->is_last))
+      return Error{kHaltCode, divergence->cause};
+    const std::int64_t search_offset =
+        std::min(offset, std::max(offset - kAnchorSearchDistance, (*earliest_offsets)[index]));
+    partitions_.push_back({offset, anchor, anchor ? anchor->offset : search_offset});
+    RETURN_IF_ERROR(fetch_client_->start_next_partition(partitions_.back().first_fetch_offset));
     if (anchor)
       RETURN_IF_ERROR(fetch_client_->seek_partition(index, anchor->offset, anchor->leader_epoch));
   }
@@ -140,7 +141,11 @@ std::optional<TopicEntry> TopicSession::poll_entry(std::size_t partition) {
   }
 }
 
-Result<bool> TopicSession::verify_entry(const TopicEntry& entry) {
+bool TopicSession::has_diverged(std::size_t partition) const {
+  return binding_.divergence && binding_.divergence->partition == partition;
+}
+
+Result<bool> TopicSession::verify_entry(TopicEntry& entry) {
   if (entry.kind == Kind::kError) return diagnose_fetch_error(entry.partition, *entry.message);
   Partition& partition = partitions_[entry.partition];
   const std::int64_t offset = entry.message->offset;
@@ -148,52 +153,61 @@ Result<bool> TopicSession::verify_entry(const TopicEntry& entry) {
     RETURN_IF_ERROR(verify_repeated_entry(entry));
     return false;
   }
-  if (offset > partition.next_offset) RETURN_IF_ERROR(verify_gap(entry.partition, offset));
-  partition = {.next_offset = entry.next_offset, .is_verified = true};
+  if (binding_.divergence && has_diverged(entry.partition)) {
+    if (!partition.has_matched_anchor) return Error{kHaltCode, binding_.divergence->cause};
+    binding_.divergence.reset();
+  }
+  if (offset > partition.next_offset && !definition_.allows_compaction && gap_verifier_)
+    RETURN_IF_ERROR(gap_verifier_->verify_gap(partition.next_offset, entry));
+  entry.preceding_anchor = partition.preceding_anchor;
+  partition = {.next_offset = entry.next_offset,
+               .first_fetch_offset = entry.next_offset,
+               .is_verified = true};
   return true;
 }
 
 // Between its last anchor and the position, the source has read no other message.
 Status TopicSession::verify_repeated_entry(const TopicEntry& entry) {
-  const std::optional<PartitionAnchor>& anchor = partitions_[entry.partition].anchor;
-  if (!anchor) return {};
+  Partition& partition = partitions_[entry.partition];
+  const bool is_end = entry.kind == Kind::kEndOfPartition;
+  if (partition.is_verified) {
+    if (is_end) return {};
+    return make_error(ErrorCode::kUnavailable, "partition {} returned offset {} after offset {}",
+                      entry.partition, entry.anchor.offset, partition.next_offset - 1);
+  }
+  const std::optional<PartitionAnchor>& anchor = partition.anchor;
+  if (!anchor) {
+    // The leader decides whether the start offset is past its log, or only past a lagging end.
+    if (is_end) return fetch_client_->seek_partition(entry.partition, partition.next_offset, -1);
+    partition.preceding_anchor = entry.anchor;
+    return {};
+  }
   const bool is_at_anchor = entry.message->offset == anchor->offset;
-  if (entry.kind == Kind::kEndOfPartition) {
+  if (is_end) {
     // The anchor was truncated, or a new leader's high watermark lags. Its epoch decides.
     if (!is_at_anchor) return {};
     return fetch_client_->seek_partition(entry.partition, anchor->offset + 1, anchor->leader_epoch);
   }
-  if (is_at_anchor && entry.anchor.fingerprint == anchor->fingerprint) return {};
+  if (is_at_anchor && entry.anchor.fingerprint == anchor->fingerprint) {
+    partition.has_matched_anchor = entry.anchor.leader_epoch == anchor->leader_epoch;
+    return {};
+  }
   if (!is_at_anchor && !anchor->is_last) return {};
   return record_divergence(
       entry.partition, fmt::format("the message at offset {} is not the one that the source read",
                                    entry.anchor.offset));
 }
 
-// librdkafka delivers no transaction markers, so these cannot be told from compacted messages.
-Status TopicSession::verify_gap(std::size_t partition, std::int64_t end_offset) {
-  const auto now = std::chrono::steady_clock::now();
-  if (definition_.allows_compaction || now < cleanup_policy_expiry_) return {};
-  const Result<std::string> policy = lookup_client_->fetch_topic_setting("cleanup.policy");
-  if (!policy && policy.get_error().code != ErrorCode::kForbidden) return policy.get_error();
-  if (policy && policy->find("compact") == std::string::npos) {
-    cleanup_policy_expiry_ = now + kCleanupPolicyLifetime;
-    return {};
-  }
-  return make_error(
-      kHaltCode,
-      "offsets {} to {} of partition {} have no message, and compaction may have removed their "
-      "events: {}. If each message fully replaces the earlier ones of its key, set "
-      "\"allow_compaction\": true",
-      partitions_[partition].next_offset, end_offset - 1, partition,
-      policy
-          ? "the topic's cleanup.policy is " + *policy
-          : "the source lacks the permission DescribeConfigs to read the topic's cleanup.policy");
-}
-
 Error TopicSession::diagnose_fetch_error(std::size_t partition, const rd_kafka_message_t& message) {
   Error error = make_error(ErrorCode::kUnavailable, "cannot read partition {}: {}", partition,
                            sanitize_broker_text(rd_kafka_message_errstr(&message)));
+  // The batch has passed its checksum, so a retry would fail in the same way.
+  if (message.err == RD_KAFKA_RESP_ERR__BAD_COMPRESSION) {
+    return make_error(kHaltCode,
+                      "{}; if the batch at offset {} is larger than the property "
+                      "receive.message.max.bytes after decompression, raise that",
+                      error.message, message.offset);
+  }
   // This code means an offset out of range, or a leader epoch that ends before the offset.
   if (message.err != RD_KAFKA_RESP_ERR__AUTO_OFFSET_RESET) return error;
   const Partition& state = partitions_[partition];
@@ -205,7 +219,7 @@ Error TopicSession::diagnose_fetch_error(std::size_t partition, const rd_kafka_m
                       "the broker has deleted offset {} of partition {}; its earliest offset is {}",
                       state.next_offset, partition, *earliest_offset);
   }
-  if (state.anchor && state.anchor->offset < *earliest_offset) return error;
+  if (state.first_fetch_offset < *earliest_offset) return error;
   const Result<std::int64_t> end_offset =
       lookup_client_->fetch_offset(LogBoundary::kEnd, partition);
   return record_divergence(

@@ -6,15 +6,17 @@
 
 #include <chrono>
 
+#include "api/kafka/gap_verifier.h"
 #include "api/kafka/topic_entry.h"
 
 namespace epochgraph {
 
 class TopicSession {
  public:
-  // Records what it learns about the topic in `binding`. Both arguments outlive it.
-  TopicSession(const SourceDefinition& definition, TopicBinding& binding)
-      : definition_(definition), binding_(binding) {}
+  // Records what it learns about the topic in `binding`. The first two arguments outlive it.
+  TopicSession(const SourceDefinition& definition, TopicBinding& binding,
+               absl::AnyInvocable<bool()> is_stopped)
+      : definition_(definition), binding_(binding), is_stopped_(std::move(is_stopped)) {}
 
   // Starts every partition, and returns the first offset that each of them will deliver.
   Result<PartitionOffsets> start_partitions(const std::vector<PartitionCursor>& cursors);
@@ -31,6 +33,9 @@ class TopicSession {
   struct Partition {
     std::int64_t next_offset = 0;
     std::optional<PartitionAnchor> anchor;  // Present while it is being read again.
+    std::int64_t first_fetch_offset = 0;
+    std::optional<PartitionAnchor> preceding_anchor;  // Collected if there is no `anchor`.
+    bool has_matched_anchor = false;
     bool is_verified = false;
   };
 
@@ -39,19 +44,19 @@ class TopicSession {
   std::int64_t get_start_offset(const std::vector<PartitionCursor>& cursors,
                                 std::size_t partition) const;
   // Returns whether `entry` is new, as opposed to read again.
-  Result<bool> verify_entry(const TopicEntry& entry);
+  Result<bool> verify_entry(TopicEntry& entry);
   Status verify_repeated_entry(const TopicEntry& entry);
-  Status verify_gap(std::size_t partition, std::int64_t end_offset);
+  bool has_diverged(std::size_t partition) const;
   Error diagnose_fetch_error(std::size_t partition, const rd_kafka_message_t& message);
   Error record_divergence(std::size_t partition, std::string_view evidence);
 
   const SourceDefinition& definition_;
   TopicBinding& binding_;
+  absl::AnyInvocable<bool()> is_stopped_;  // Until it moves to `gap_verifier_`.
+  std::optional<GapVerifier> gap_verifier_;
   std::unique_ptr<KafkaClient> fetch_client_;
   std::unique_ptr<KafkaClient> lookup_client_;  // Its requests never wait behind a fetch.
   std::vector<Partition> partitions_;
-  // Until when the topic is taken not to be compacted.
-  std::chrono::steady_clock::time_point cleanup_policy_expiry_;
   std::chrono::steady_clock::time_point leader_refresh_time_;
 };
 

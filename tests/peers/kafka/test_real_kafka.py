@@ -149,7 +149,7 @@ def test_transactions(kafka, source, topic):
     restricted = Source(source.client, "restricted", kafka.sasl_ssl_brokers)
     kafka.run_command("allow_operation", topic=topic, operation="READ")
     restricted.put_definition(topic=topic, properties=make_credentials(kafka))
-    restricted.wait_for_state("halted", "lacks the permission DescribeConfigs")
+    restricted.wait_for_offsets([7, 4])
 
 
 def test_compaction_of_unread_messages_halts(kafka, source, topic):

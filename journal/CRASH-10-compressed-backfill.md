@@ -1,0 +1,18 @@
+# CRASH-10: a compressed backfill exhausted a gateway's memory
+
+**Found by.** A model tester of the Kafka source.
+
+**Symptom.** 24 partitions of zstd messages took a gateway to 1,423 MiB, and aborted three servers of 1 GiB in
+turn.
+
+**Cause.** librdkafka tests its queue limits before a fetch, and then decompresses 1 MiB for each partition.
+
+**Fix.** The partitions share 2 MiB for each fetch. In the same run, the consuming server now peaked at 369
+MiB.
+
+**Open.** The bound is still a multiple of the compression ratio, since librdkafka decompresses a whole
+response.
+
+**Test.** `ClientPropertiesTest.OneFetchOfEveryPartitionIsSmall`.
+
+**Cost.** More round trips in a backfill.
