@@ -1,11 +1,8 @@
 #include "io/input_file.h"
 
-#include <zlib.h>
-
 #include <array>
 
 #include "base/text.h"
-#include "io/file_descriptor.h"
 
 namespace epochgraph {
 namespace {
@@ -40,24 +37,17 @@ void refuse_binary_format(const std::string& path, std::string_view bytes) {
 }  // namespace
 
 InputFile::InputFile(std::string path, const std::string& encoding)
-    : path_(std::move(path)), encoding_(encoding), file_(gzopen(path_.c_str(), "rbe")) {
-  if (file_ == nullptr) throw ErrorException(make_system_error("open", path_));
-  gzbuffer(file_, kReadBufferBytes);
-}
+    : path_(std::move(path)), encoding_(encoding), reader_(path_) {}
 
 InputFile::~InputFile() {
-  gzclose(file_);
   if (converter_ != nullptr) iconv_close(converter_);
 }
 
 bool InputFile::read_text(std::size_t size, std::string& text) {
   const std::size_t old_size = text.size();
   text.resize(old_size + size);
-  const int read_size = gzread(file_, text.data() + old_size, static_cast<unsigned>(size));
-  int error_number = Z_OK;
-  const char* message = gzerror(file_, &error_number);
-  if (read_size < 0 || error_number != Z_OK)
-    throw_error(ErrorCode::kIoError, "cannot read {}", message);
+  const std::size_t read_size = reader_.read_bytes(text.data() + old_size, size);
+  decompressed_byte_count_ += read_size;
   text.resize(old_size + read_size);
 
   const bool is_first_read = std::exchange(is_at_start_, false);
@@ -80,7 +70,7 @@ bool InputFile::read_text(std::size_t size, std::string& text) {
   return read_size > 0;
 }
 
-std::uint64_t InputFile::get_offset() const { return std::max<z_off_t>(gzoffset(file_), 0); }
+std::uint64_t InputFile::get_offset() const { return reader_.get_offset(); }
 
 void InputFile::open_converter(const std::string& encoding) {
   iconv_t converter = iconv_open("UTF-8", encoding.c_str());
@@ -100,7 +90,7 @@ void InputFile::convert_bytes(bool is_at_end, std::string& text) {
   if (iconv(converter_, &input, &input_size, &output, &output_size) == SIZE_MAX &&
       (errno != EINVAL || is_at_end)) {
     throw_error(ErrorCode::kInvalidRequest, "{} is not valid {} near byte {}", path_, encoding_,
-                gztell(file_) - static_cast<z_off_t>(input_size));
+                decompressed_byte_count_ - input_size);
   }
   text.resize(text.size() - output_size);
   unconverted_bytes_.erase(0, unconverted_bytes_.size() - input_size);

@@ -7,7 +7,7 @@
 #include <cstdint>
 #include <string>
 
-struct gzFile_s;
+#include "io/gzip_reader.h"
 
 namespace epochgraph {
 
@@ -31,7 +31,8 @@ class InputFile {
 
   std::string path_;
   std::string encoding_;
-  gzFile_s* file_ = nullptr;
+  GzipReader reader_;
+  std::uint64_t decompressed_byte_count_ = 0;
   iconv_t converter_ = nullptr;
   std::string unconverted_bytes_;
   bool is_at_start_ = true;
