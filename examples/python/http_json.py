@@ -14,6 +14,16 @@ class RequestError(Exception):
         self.is_retryable = is_retryable
 
 
+def decode_error(response: urllib.error.HTTPError) -> RequestError:
+    try:
+        error = json.load(response)["error"]
+        return RequestError(error["message"], error["retryable"])
+    except (OSError, ValueError, LookupError, TypeError, http.client.HTTPException):
+        # The error page of a proxy or a load balancer.
+        is_retryable = response.code >= 500 or response.code in (408, 429)
+        return RequestError(f"HTTP status {response.code}", is_retryable)
+
+
 def send_request(url: str, body: Optional[str] = None) -> dict:
     """Sends a POST with `body`, or a GET without. The token is $EPOCHGRAPH_TOKEN."""
     headers = {"Authorization": "Bearer " + os.environ.get("EPOCHGRAPH_TOKEN", "")}
@@ -22,7 +32,6 @@ def send_request(url: str, body: Optional[str] = None) -> dict:
         with urllib.request.urlopen(request, timeout=15) as response:
             return json.load(response)
     except urllib.error.HTTPError as response:
-        error = json.load(response)["error"]
-        raise RequestError(error["message"], error["retryable"]) from None
-    except (OSError, http.client.HTTPException) as error:
+        raise decode_error(response) from None
+    except (OSError, ValueError, http.client.HTTPException) as error:
         raise RequestError(str(error), is_retryable=True) from None

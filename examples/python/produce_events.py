@@ -13,6 +13,8 @@ from typing import Iterator, Optional
 from http_json import RequestError, send_request
 
 BATCH_SIZE = 100
+# The cluster compares this many of a stream's latest events with their replays.
+REPLAYED_EVENT_COUNT = 100_000
 
 
 def send_with_retries(gateways: Iterator[str], path: str, body: Optional[str] = None) -> dict:
@@ -30,13 +32,17 @@ def send_with_retries(gateways: Iterator[str], path: str, body: Optional[str] = 
 def produce_events(file_path: str, stream: str, urls: list[str]) -> None:
     gateways = itertools.cycle(urls)
     saved_seq = send_with_retries(gateways, f"/v1/streams/{stream}")["acknowledged_seq"]
-    with open(file_path, encoding="utf-8") as file:
-        # The last saved event is sent again, so that a different file is a SEQUENCE_CONFLICT.
-        lines = itertools.islice(enumerate(file, 1), max(0, saved_seq - 1), None)
+    last_seq = 0
+    with open(file_path, encoding="utf-8-sig") as file:
+        # Saved events are sent again, so that a different file is a SEQUENCE_CONFLICT.
+        lines = itertools.islice(enumerate(file, 1), max(0, saved_seq - REPLAYED_EVENT_COUNT), None)
         while batch := list(itertools.islice(lines, BATCH_SIZE)):
             body = "\n".join(json.dumps({"seq": seq, **json.loads(line)}) for seq, line in batch)
             reply = send_with_retries(gateways, f"/v1/streams/{stream}/events", body)
             print(f"saved up to {reply['acknowledged_seq']}", flush=True)
+            last_seq = batch[-1][0]
+    if last_seq < saved_seq:
+        sys.exit(f"SEQUENCE_CONFLICT: {file_path} has fewer than the stream's {saved_seq} events")
 
 
 if __name__ == "__main__":

@@ -29,6 +29,7 @@ LineEditor::LineEditor(std::string history_path)
   el_set(editor_, EL_EDITOR, "emacs");
   el_set(editor_, EL_SIGNAL, 1);
   el_set(editor_, EL_HIST, history, history_);
+  el_set(editor_, EL_BIND, "^I", "ed-insert", nullptr);
   el_set(editor_, EL_BIND, "^R", "em-inc-search-prev", nullptr);
   el_set(editor_, EL_BIND, "^W", "ed-delete-prev-word", nullptr);
   el_set(editor_, EL_BIND, "\033[3~", "ed-delete-next-char", nullptr);

@@ -1,4 +1,7 @@
 // `query` and `shell`.
+#include <charconv>
+
+#include "base/text.h"
 #include "cli/commands.h"
 #include "cli/shell.h"
 #include "io/input_file.h"
@@ -18,6 +21,16 @@ void run_query(const QueryOptions& options) {
   fmt::print("{}", QuerySession(options.session).execute_query(query));
 }
 
+// CLI11 would read "" as absent, -1 as 2^64 - 1, and 010 as octal. Returns an error message or "".
+std::string normalize_unsigned_integer(std::string& text) {
+  std::uint64_t number = 0;
+  const auto [end, error] = std::from_chars(text.data(), text.data() + text.size(), number);
+  if (error != std::errc() || end != text.data() + text.size())
+    return fmt::format("expected a non-negative integer, not {}", quote_text(text));
+  text = std::to_string(number);
+  return {};
+}
+
 void add_session_options(CLI::App& command, QuerySessionOptions& options) {
   add_client_options(command, options.client);
   command
@@ -35,7 +48,9 @@ void add_session_options(CLI::App& command, QuerySessionOptions& options) {
       ->check(CLI::IsMember(get_output_formats()).description(""))
       ->type_name("FORMAT");
   const auto add_number = [&](const char* name, auto& value, const char* help) {
-    command.add_option(name, value, help)->type_name("N");
+    command.add_option(name, value, help)
+        ->type_name("N")
+        ->transform(CLI::Validator(normalize_unsigned_integer, ""));
   };
   add_number("--timeout-ms", options.timeout_ms, "Timeout of a query (default 30000)");
   add_number("--max-staleness-ms", options.max_staleness_ms, "Fail instead of reading older data");

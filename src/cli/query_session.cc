@@ -32,6 +32,11 @@ void QuerySession::set_parameter(std::string_view assignment) {
     throw_error(ErrorCode::kInvalidRequest, "a parameter is NAME=VALUE, not {}",
                 quote_text(assignment));
   }
+  if (assignment.substr(name_size).starts_with("=>")) {
+    throw_error(ErrorCode::kInvalidRequest,
+                "a parameter is NAME=VALUE, not NAME => VALUE; a string that starts with > takes "
+                "double quotes");
+  }
   std::string_view name = trim_spaces(assignment.substr(0, name_size));
   if (name.starts_with('$')) name.remove_prefix(1);
   const std::string value(trim_spaces(assignment.substr(name_size + 1)));
@@ -49,7 +54,7 @@ void QuerySession::set_parameter(std::string_view assignment) {
 
 std::string QuerySession::execute_query(std::string_view query) {
   const std::string request = format_request(query);
-  const Result<std::string> reply = client_.send_request(
+  const Result<std::string> reply = client_.send_with_failover(
       {"POST", "/v1/query", request, options_.timeout_ms * 1ms + kReplyMargin});
   if (!reply)
     throw ErrorException(

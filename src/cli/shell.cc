@@ -66,6 +66,9 @@ class Shell {
   void run_script() {
     for (std::string line; !is_finished_ && std::getline(std::cin, line);)
       handle_line(strip_byte_order_mark(line));
+    if (splitter_.is_in_block_comment()) {
+      throw_error(ErrorCode::kInvalidRequest, "unterminated comment: the script ends before */");
+    }
     if (const std::string statement = splitter_.take_remainder(); !statement.empty())
       execute_statement(statement);
   }
@@ -89,7 +92,7 @@ class Shell {
       }
       entry += (entry.empty() ? "" : "\n") + line;
       if (const Status status = catch_error([&] { handle_line(line); }); !status) {
-        fmt::print(stderr, "error: {}\n", status.get_error().message);
+        print_error(status.get_error().message);
       }
       if (!splitter_.is_continuing() && !entry.empty())
         editor.add_history_entry(std::exchange(entry, {}));
@@ -122,7 +125,7 @@ class Shell {
       fmt::print("{}", kHelp);
     } else if (name == "schema") {
       const std::string json =
-          get_or_throw(session_.get_client().send_request({"GET", "/v1/schema"}));
+          get_or_throw(session_.get_client().send_with_failover({"GET", "/v1/schema"}));
       fmt::print("{}", format_schema_table(get_or_throw(parse_schema_json(json))));
     } else if (name == "param") {
       session_.set_parameter(argument);

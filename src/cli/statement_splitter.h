@@ -13,6 +13,7 @@ class StatementSplitter {
   std::vector<std::string> add_line(std::string_view line);
   // True inside a statement or a comment.
   bool is_continuing() const { return !statement_.empty() || !terminator_.empty(); }
+  bool is_in_block_comment() const { return terminator_ == "*/"; }
   // Returns the unterminated statement, which may be empty, and resets the splitter.
   std::string take_remainder();
 

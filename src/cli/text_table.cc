@@ -75,6 +75,16 @@ std::string escape_control_characters(std::string_view text) {
   return escaped;
 }
 
+void print_error(std::string_view message) {
+  std::string text;
+  for (std::size_t begin = 0; begin <= message.size();) {
+    const std::size_t end = std::min(message.find('\n', begin), message.size());
+    text += escape_control_characters(message.substr(begin, end - begin)) + '\n';
+    begin = end + 1;
+  }
+  fmt::print(stderr, "error: {}", text);
+}
+
 std::size_t measure_display_width(std::string_view text) {
   // fmt pads by display width, so the padding that it adds reveals that width.
   const std::size_t padded_width = text.size() + 1;

@@ -9,6 +9,8 @@ namespace epochgraph {
 
 // Replaces control characters by escapes, so that stored text cannot drive the terminal.
 std::string escape_control_characters(std::string_view text);
+// Prints "error: " and `message` on standard error, escaped except for its line feeds.
+void print_error(std::string_view message);
 // The number of terminal columns that UTF-8 `text` occupies.
 std::size_t measure_display_width(std::string_view text);
 

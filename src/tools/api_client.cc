@@ -14,6 +14,8 @@ namespace {
 
 constexpr Duration kMinRetryDelay = 20ms;
 constexpr Duration kMaxRetryDelay = 1s;
+// A proxy may buffer a body of this size, and hide the progress of a slow link behind it.
+constexpr std::size_t kMinSlowUploadBytes = 64 << 10;
 
 std::string load_token(const ClientOptions& options) {
   std::string token;
@@ -113,21 +115,46 @@ Result<std::string> ApiClient::send_request(const ApiRequest& request) {
       return decode_error(*response);
     }
     client_index_ = (client_index_ + 1) % clients_.size();
-    if (attempt_count < clients_.size()) continue;
-    Error error = response.get_error();
-    if (!has_received_response_) error.message += "; --url must name a running gateway's HTTP port";
-    return error;
+    if (attempt_count == clients_.size()) return add_url_hint(response.get_error());
   }
+}
+
+Result<std::string> ApiClient::send_with_failover(const ApiRequest& request) {
+  std::optional<Error> server_error;
+  for (std::size_t attempt_count = 1;; ++attempt_count) {
+    Result<HttpResponse> response = clients_[client_index_]->send_request(
+        request.method, request.target, request.body, request.timeout);
+    if (response) {
+      has_received_response_ = true;
+      if (response->status / 100 == 2) return std::move(response->body);
+      server_error = decode_error(*response);
+      if (response->status < 500 || !is_retryable(server_error->code)) return *server_error;
+    }
+    client_index_ = (client_index_ + 1) % clients_.size();
+    if (attempt_count < clients_.size()) continue;
+    return server_error ? *server_error : add_url_hint(response.get_error());
+  }
+}
+
+Error ApiClient::add_url_hint(Error error) const {
+  if (!has_received_response_) error.message += "; --url must name a running gateway's HTTP port";
+  return error;
 }
 
 Result<std::string> ApiClient::send_with_retries(const ApiRequest& request,
                                                  Duration retry_duration) {
   const auto deadline = std::chrono::steady_clock::now() + retry_duration;
+  ApiRequest attempt = request;
   for (Duration delay = kMinRetryDelay;; delay = std::min(2 * delay, kMaxRetryDelay)) {
-    Result<std::string> body = send_request(request);
+    const auto start_time = std::chrono::steady_clock::now();
+    Result<std::string> body = send_request(attempt);
+    const bool may_be_slow_upload =
+        request.body.size() >= kMinSlowUploadBytes &&
+        std::chrono::steady_clock::now() - start_time >= attempt.timeout;
+    if (may_be_slow_upload) attempt.timeout *= 4;
     // A server that has never answered is probably a wrong URL. A gap needs the missing events.
-    if (body || !has_received_response_ || !is_retryable(body.get_error().code) ||
-        body.get_error().code == ErrorCode::kSequenceGap ||
+    if (body || (!has_received_response_ && !may_be_slow_upload) ||
+        !is_retryable(body.get_error().code) || body.get_error().code == ErrorCode::kSequenceGap ||
         std::chrono::steady_clock::now() + delay > deadline) {
       return body;
     }

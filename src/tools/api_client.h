@@ -26,7 +26,7 @@ struct ApiRequest {
   std::string_view method;
   std::string target;
   std::string_view body;
-  // Of one attempt; longer than the server's timeout for the request.
+  // Of one attempt, while no bytes are transferred; longer than the server's timeout.
   Duration timeout = 15s;
 };
 
@@ -39,6 +39,8 @@ class ApiClient {
   // Returns the body of a 2xx response. A server's error keeps its code and integer fields, and its
   // message is prefixed with the code's name. If a URL is unreachable, the others are tried once.
   Result<std::string> send_request(const ApiRequest& request);
+  // For idempotent requests: also tries the other URLs once after a retryable server error.
+  Result<std::string> send_with_failover(const ApiRequest& request);
   // For idempotent requests: repeats after retryable failures, for up to `retry_duration`, unless
   // no server has ever answered this client.
   Result<std::string> send_with_retries(const ApiRequest& request, Duration retry_duration);
@@ -46,6 +48,8 @@ class ApiClient {
   void mark_urls_as_verified() { has_received_response_ = true; }
 
  private:
+  Error add_url_hint(Error error) const;
+
   std::vector<std::unique_ptr<HttpClient>> clients_;
   std::size_t client_index_;
   bool has_received_response_ = false;

@@ -11,6 +11,8 @@ namespace epochgraph {
 namespace {
 
 constexpr std::size_t kInitialMaxRequestBytes = 8 << 20;
+constexpr Duration kMinAcknowledgementTimeout = 10s;
+constexpr Duration kAcknowledgementPollInterval = 20ms;
 
 // Whole lines of at most `max_size` bytes in total, or else the first line.
 std::string_view take_leading_lines(std::string_view lines, std::size_t max_size) {
@@ -38,8 +40,11 @@ Status EventSender::send_lines(std::string_view lines) {
             : client_.send_with_retries({"POST", target_ + "?wait=accepted", body},
                                         retry_duration_);
     if (reply) {
-      if (!reply->empty())
-        skipped_count_ += JsonDocument(*reply)["skipped_count"].get_uint64().value();
+      if (!reply->empty()) {
+        const JsonDocument document(*reply);
+        skipped_count_ += document["skipped_count"].get_uint64().value();
+        accepted_seq_ = std::max(accepted_seq_, document["accepted_seq"].get_uint64().value());
+      }
       offset += body.size();
       continue;
     }
@@ -79,11 +84,25 @@ Status EventSender::send_block(std::string_view lines, std::atomic<bool>& has_fa
 }
 
 Result<Acknowledgement> EventSender::wait_for_acknowledgement(std::string_view last_line) {
-  const Result<std::string> reply =
-      client_.send_with_retries({"POST", target_, last_line}, retry_duration_);
-  RETURN_IF_ERROR(reply);
-  const JsonDocument document(*reply);
-  return Acknowledgement{document["acknowledged_seq"].get_uint64(), document["epoch"].get_uint64()};
+  const auto deadline =
+      std::chrono::steady_clock::now() + std::max(retry_duration_, kMinAcknowledgementTimeout);
+  // `last_line` may repeat an earlier event. A request without events returns the positions.
+  for (std::string_view body = last_line;; body = {}) {
+    const Result<std::string> reply =
+        client_.send_with_retries({"POST", target_, body}, retry_duration_);
+    RETURN_IF_ERROR(reply);
+    const JsonDocument document(*reply);
+    const Acknowledgement result{document["acknowledged_seq"].get_uint64(),
+                                 document["epoch"].get_uint64()};
+    if (result.acknowledged_seq >= accepted_seq_) return result;
+    if (std::chrono::steady_clock::now() > deadline) {
+      return make_error(ErrorCode::kDeadlineExceeded,
+                        "DEADLINE_EXCEEDED: the stream has accepted seq {}, but has saved only "
+                        "seq {}; sending the events again is safe",
+                        accepted_seq_, result.acknowledged_seq);
+    }
+    std::this_thread::sleep_for(kAcknowledgementPollInterval);
+  }
 }
 
 void append_json_value(const Scalar& value, std::string& json) {

@@ -29,7 +29,7 @@ class EventSender {
   Status send_lines(std::string_view lines);
   // send_lines within send_after_predecessors.
   Status send_block(std::string_view lines, std::atomic<bool>& has_failed);
-  // Replays `last_line`, the stream's last accepted event, which returns when it is acknowledged.
+  // Replays `last_line`, and returns once it and all events of send_lines are acknowledged.
   Result<Acknowledgement> wait_for_acknowledgement(std::string_view last_line);
   // The events of send_lines that the stream already had, also from a request that was repeated.
   std::uint64_t get_skipped_count() const { return skipped_count_; }
@@ -40,6 +40,7 @@ class EventSender {
   Duration retry_duration_;
   std::size_t max_request_bytes_;
   std::uint64_t skipped_count_ = 0;
+  std::uint64_t accepted_seq_ = 0;  // The highest in a reply to send_lines.
 };
 
 // For the concurrent senders of one stream, which share `has_failed`: repeats `send_block` while

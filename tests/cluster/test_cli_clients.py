@@ -162,3 +162,9 @@ def test_interactive_shell_edits_lines_and_keeps_history(cluster, tmp_path):
     terminal = Terminal(cluster.get_url(), tmp_path / "history")
     terminal.type_keys("\x1b[A\x1b[A\n", "\n42\r\n")
     terminal.quit_shell()
+
+
+def test_interactive_shell_keeps_pasted_tabs(cluster, tmp_path) -> None:
+    terminal = Terminal(cluster.get_url(), tmp_path / "history")
+    terminal.type_keys("RETURN\tsize('a\tb') * 14 AS product;\n", "\n42\r\n")
+    terminal.quit_shell()

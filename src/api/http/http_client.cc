@@ -1,6 +1,8 @@
 #include "api/http/http_client.h"
 
+#include <linux/sockios.h>
 #include <poll.h>
+#include <sys/ioctl.h>
 
 #include "api/http/http_parser.h"
 #include "io/socket_address.h"
@@ -33,7 +35,7 @@ class HttpClient::Connection final : private StreamHandler {
     parser_.emplace(message_);
     parser_->body_limit(UINT64_MAX);
     stream_->get_output().append(head).append(body);
-    loop_.run_until([this] { return failure_ || parser_->is_done(); }, timeout);
+    wait_for_response(timeout);
     if (parser_->is_done()) return HttpResponse{parser_->get_status(), std::move(message_.body)};
     if (!failure_) {
       return make_error(ErrorCode::kDeadlineExceeded, "no response within {} ms", timeout / 1ms);
@@ -43,11 +45,31 @@ class HttpClient::Connection final : private StreamHandler {
   }
 
  private:
+  // `timeout` starts again whenever the peer has acknowledged or sent further bytes.
+  void wait_for_response(Duration timeout) {
+    constexpr Duration kProgressCheckInterval = 250ms;
+    std::optional<std::pair<std::size_t, std::size_t>> last_progress;
+    for (Duration remaining = timeout; remaining > Duration();) {
+      const Duration interval = std::min(remaining, kProgressCheckInterval);
+      if (loop_.run_until([this] { return failure_ || parser_->is_done(); }, interval)) return;
+      const std::pair progress(count_unacknowledged_bytes(), parsed_byte_count_);
+      remaining = last_progress.value_or(progress) == progress ? remaining - interval : timeout;
+      last_progress = progress;
+    }
+  }
+
+  std::size_t count_unacknowledged_bytes() const {
+    int kernel_byte_count = 0;
+    ioctl(stream_->get_descriptor(), SIOCOUTQ, &kernel_byte_count);
+    return stream_->get_queued_bytes() + kernel_byte_count;
+  }
+
   void handle_input() override {
     while (!failure_ && !parser_->is_done() && !stream_->get_input().empty()) {
       boost::beast::error_code error;
       const std::size_t size = parser_->parse_bytes(stream_->get_input(), error);
       stream_->consume_input(size);
+      parsed_byte_count_ += size;
       if (error) failure_ = "the response is not HTTP: " + error.message();
       if (size == 0) return;
     }
@@ -65,6 +87,7 @@ class HttpClient::Connection final : private StreamHandler {
   HttpRequest message_;
   std::optional<HttpParser<false>> parser_;
   std::optional<std::string> failure_;
+  std::size_t parsed_byte_count_ = 0;
 };
 
 Result<HttpEndpoint> parse_endpoint(std::string_view url, const std::string& ca_path) {
