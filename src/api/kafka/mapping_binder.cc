@@ -3,6 +3,8 @@
 #include <absl/strings/match.h>
 
 #include "cypher/binder/binder.h"
+#include "cypher/binder/query_binder.h"
+#include "cypher/functions/function_tables.h"
 #include "cypher/syntax/lexer.h"
 
 namespace epochgraph {
@@ -70,6 +72,55 @@ void check_determinism(const Expression& expression) {
   for (const Expression& operand : expression.operands) check_determinism(operand);
 }
 
+Value check_temporal_source(std::span<const Value> arguments, const FunctionContext&) {
+  const Value& source = arguments[0];
+  if (source.is_map() && source.get_entries().size() == 1 &&
+      absl::EqualsIgnoreCase(source.get_entries()[0].key, "timezone")) {
+    throw_error(ErrorCode::kEvaluationError,
+                "a map with only a timezone means the current time, which a mapping cannot read");
+  }
+  return source;
+}
+
+const FunctionDefinition& get_temporal_source_check() {
+  static const FunctionDefinition kDefinition{
+      "<check temporal source>", {kAnyType}, kAnyType, check_temporal_source};
+  return kDefinition;
+}
+
+Expression make_checked_operator(std::int64_t comparison) {
+  return make_literal_expression(Value::make_int(comparison | kCheckedComparisonBit));
+}
+
+// A message's types are known only at run time. As for stored values in a query, a comparison that
+// can never match then fails, instead of skipping the message.
+void add_runtime_checks(Expression& expression) {
+  std::vector<Expression>& operands = expression.operands;
+  for (Expression& operand : operands) add_runtime_checks(operand);
+  const FunctionDefinition* function = expression.function;
+  const BinaryOperator binary_operator = expression.binary_operator;
+  if (expression.kind == ExpressionKind::kBinary &&
+      (binary_operator < BinaryOperator::kAdd || binary_operator > BinaryOperator::kXor)) {
+    expression = make_call_expression(
+        kComparisonChainFunction,
+        make_operands(std::move(operands[0]),
+                      make_checked_operator(static_cast<std::int64_t>(binary_operator)),
+                      std::move(operands[1])));
+  } else if (expression.kind == ExpressionKind::kSimpleCase) {
+    expression.function = find_function(kComparisonChainFunction);
+  } else if (function != nullptr && function->name == kComparisonChainFunction) {
+    for (std::size_t index = 1; index < operands.size(); index += 2)
+      operands[index] = make_checked_operator(operands[index].literal.get_int());
+  } else if (function != nullptr && function->result_type.is_subset_of(kTemporalType) &&
+             operands.size() == 1 && operands[0].type.types.intersects(ValueType::kMap)) {
+    Expression check{.kind = ExpressionKind::kFunction,
+                     .type = operands[0].type,
+                     .function = &get_temporal_source_check()};
+    check.operands.push_back(std::move(operands[0]));
+    operands[0] = std::move(check);
+  }
+}
+
 }  // namespace
 
 BoundMappingExpression bind_mapping_expression(std::string_view text, const Schema& schema) {
@@ -93,6 +144,7 @@ BoundMappingExpression bind_mapping_expression(std::string_view text, const Sche
                        .variable = result}
           : std::get<ProjectClause>(query.clauses.back()).assignments.at(0).expression;
   check_determinism(bound.expression);
+  add_runtime_checks(bound.expression);
   return bound;
 }
 

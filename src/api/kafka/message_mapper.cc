@@ -9,6 +9,8 @@ namespace epochgraph {
 struct MappedField {
   std::string description;  // Its path in the mapping, and its text.
   PlanExpression expression;
+  ExpressionInputs inputs;
+  std::string property_key;    // For a property, its name as JSON and a colon.
   std::string preceding_json;  // The event's text since the previous expression.
   Value placeholder;           // For an id, a value of its type. Null for a property.
 };
@@ -45,13 +47,18 @@ std::string_view get_text_field(element json, std::string_view name) {
 }
 
 // Writes the event to `json`, with `compute_value(field)` for each expression, and validates it.
+// Omits a property without a value.
 template <typename Function>
 EventBatch build_event(const MappingEntry& entry, const Schema& schema, std::size_t max_bytes,
                        std::string& json, const Function& compute_value) {
   json.clear();
   for (const MappedField& field : entry.fields) {
-    JsonWriter writer(json += field.preceding_json);
-    write_value_json(writer, compute_value(field), schema);
+    json += field.preceding_json;
+    const std::optional<Value> value = compute_value(field);
+    if (!value) continue;
+    if (!field.property_key.empty() && json.back() != '{') json += ',';
+    JsonWriter writer(json += field.property_key);
+    write_value_json(writer, *value, schema);
     if (json.size() > max_bytes) break;
   }
   json += entry.trailing_json;
@@ -102,8 +109,10 @@ class EntryCompiler {
       add_id(event, value, path);
     } else if (name == "props") {
       visit_object(value, path, [&](std::string_view key, element text, const auto& key_path) {
-        writer_.write_key(key);
-        add_field(compile_field(text, key_path, kPrintableType));
+        MappedField& field =
+            entry_.fields.emplace_back(compile_field(text, key_path, kPrintableType));
+        field.preceding_json = std::exchange(text_, {});
+        JsonWriter(field.property_key).write_key(key);
       });
     } else if (name == "from" || name == "to") {
       visit_object(value, path, [&](std::string_view key, element text, const auto& key_path) {
@@ -123,8 +132,9 @@ class EntryCompiler {
     const std::string text =
         json.is_string() ? std::string(json.get_string().value_unsafe()) : simdjson::minify(json);
     MappedField field{fmt::format("{} ({})", path, quote_text(text))};
-    field.expression = prefix_errors(field.description,
-                                     [&] { return evaluator_.compile_text(text, expected_types); });
+    field.expression = prefix_errors(field.description, [&] {
+      return evaluator_.compile_text(text, expected_types, field.inputs);
+    });
     return field;
   }
 
@@ -183,34 +193,56 @@ Result<std::unique_ptr<MessageMapper>> MessageMapper::compile_mapping(std::strin
   });
 }
 
-bool MessageMapper::test_condition(const MappingEntry& entry) {
+std::optional<bool> MessageMapper::test_condition(const MappingEntry& entry) {
   if (!entry.condition) return true;
   const MappedField& condition = *entry.condition;
   return prefix_errors(condition.description, [&] {
-    return convert_to_truth(evaluator_->evaluate_expression(condition.expression)).value_or(false);
+    return convert_to_truth(evaluator_->evaluate_expression(condition.expression));
+  });
+}
+
+// A null removes the stored value, so it has to come from the message or from the mapping's text.
+std::optional<Value> MessageMapper::evaluate_field(const MappedField& field) {
+  return prefix_errors(field.description, [&]() -> std::optional<Value> {
+    Value value = evaluator_->evaluate_expression(field.expression);
+    if (!value.is_null()) return value;
+    if (!field.placeholder.is_null()) throw_error(kInvalid, "the id is null");
+    const PathState state = evaluator_->find_input_state(field.inputs);
+    if (state == PathState::kMissing) return std::nullopt;
+    if (state == PathState::kPresent && !field.inputs.has_own_null) {
+      throw_error(kInvalid,
+                  "the result is null although no field is, as after a failed conversion; "
+                  "coalesce(..., null) removes the property in that case");
+    }
+    return value;
   });
 }
 
 Result<EventBatch> MessageMapper::map_message(const SourceMessage& message, const Schema& schema,
                                               JsonWriter* event_writer) {
-  const auto evaluate_field = [&](const MappedField& field) {
-    return prefix_errors(field.description, [&] {
-      Value value = evaluator_->evaluate_expression(field.expression);
-      if (value.is_null() && !field.placeholder.is_null()) throw_error(kInvalid, "the id is null");
-      return value;
-    });
-  };
+  const auto compute_value = [&](const MappedField& field) { return evaluate_field(field); };
   return catch_error([&] {
     evaluator_->load_message(message);
     EventBatch batch;
     std::size_t remaining_bytes = kMaxEventBytes;
+    // The first condition that neither matches the message nor rules it out.
+    const MappedField* undecided_condition = nullptr;
     for (const MappingEntry& entry : entries_) {
-      if (!test_condition(entry)) continue;
+      const std::optional<bool> matches = test_condition(entry);
+      if (!matches && undecided_condition == nullptr && message.value && entry.condition &&
+          evaluator_->find_input_state(entry.condition->inputs) == PathState::kMissing) {
+        undecided_condition = &*entry.condition;
+      }
+      if (!matches.value_or(false)) continue;
       batch.records +=
-          build_event(entry, schema, remaining_bytes, event_json_, evaluate_field).records;
+          build_event(entry, schema, remaining_bytes, event_json_, compute_value).records;
       ++batch.event_count;
       remaining_bytes -= event_json_.size();
       if (event_writer != nullptr) event_writer->write_raw(event_json_);
+    }
+    if (batch.event_count == 0 && undecided_condition != nullptr) {
+      throw_error(kInvalid, "{}: it reads a field that the message lacks, and no entry matches",
+                  undecided_condition->description);
     }
     return batch;
   });

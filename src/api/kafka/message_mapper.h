@@ -4,17 +4,20 @@
 #pragma once
 
 #include <memory>
+#include <optional>
 #include <string>
 #include <vector>
 
 #include "api/kafka/source_message.h"
 #include "base/json_writer.h"
+#include "cypher/value/value.h"
 #include "model/catalog.h"
 #include "model/event_parser.h"
 
 namespace epochgraph {
 
 class MessageEvaluator;
+struct MappedField;
 struct MappingEntry;
 
 class MessageMapper {
@@ -32,7 +35,10 @@ class MessageMapper {
   bool has_node_deletes() const;
 
  private:
-  bool test_condition(const MappingEntry& entry);
+  // Returns nothing if the condition is null.
+  std::optional<bool> test_condition(const MappingEntry& entry);
+  // Returns nothing for a property that the message leaves unchanged.
+  std::optional<Value> evaluate_field(const MappedField& field);
 
   std::unique_ptr<MessageEvaluator> evaluator_;
   std::vector<MappingEntry> entries_;

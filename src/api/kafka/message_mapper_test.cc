@@ -47,6 +47,7 @@ class MessageMapperTest : public testing::Test {
                                          R"("props":{"email":)";
     const std::string output =
         map_message(fmt::format(R"({}"{}"}}}})", kPrefix, expression), message);
+    if (output.ends_with(R"("props":{}})")) return "omitted";
     if (!output.starts_with(kPrefix)) return output;
     return output.substr(kPrefix.size(), output.size() - kPrefix.size() - 2);
   }
@@ -67,7 +68,7 @@ TEST_F(MessageMapperTest, ReadsKeysAsJsonOrText) {
   EXPECT_EQ(evaluate_text("key", {R"("x")"}), R"("x")");
   for (const char* key : {"c-9", "007", "17", "1e5", "true", "null", "", "{a}"})
     EXPECT_EQ(evaluate_text("key", {key}), quote_text(key));
-  EXPECT_EQ(evaluate_text("key"), "null");
+  EXPECT_EQ(evaluate_text("key"), "omitted");
   EXPECT_EQ(evaluate_text("key", {"\xff"}), "invalid: the key is not UTF-8");
   EXPECT_EQ(evaluate_text("value", {"\xff", R"("x")"}), R"("x")");
 }
@@ -88,7 +89,7 @@ TEST_F(MessageMapperTest, EvaluatesExpressionsOverSelectedFields) {
     EXPECT_EQ(evaluate_text(expression, message), quote_text(expected)) << expression;
   }
   EXPECT_EQ(evaluate_text("value.a", {{}, R"({"a": "x", "b": 18446744073709551615})"}), R"("x")");
-  EXPECT_EQ(evaluate_text("timestamp"), "null");
+  EXPECT_EQ(evaluate_text("timestamp"), "omitted");
 }
 
 TEST_F(MessageMapperTest, SelectsAmongManyFields) {
@@ -142,7 +143,7 @@ TEST_F(MessageMapperTest, InvalidMessageNamesTheCause) {
   };
   EXPECT_EQ(map_value(R"({"on": true, "n": 2})"),
             R"({"op":"delete_node","label":"Account","id":3})");
-  EXPECT_EQ(map_value(R"({"n": 0})"), "");
+  EXPECT_EQ(map_value(R"({"on": null, "n": 0})"), "");
   EXPECT_EQ(map_value(R"({"on": true})"),
             R"(invalid: mapping[0].id ("6/value.n"): the id is null)");
   EXPECT_THAT(map_value(R"({"on": true, "n": 0})"), HasSubstr("zero"));
@@ -151,6 +152,71 @@ TEST_F(MessageMapperTest, InvalidMessageNamesTheCause) {
   EXPECT_THAT(map_value("7"), HasSubstr("cannot read the property"));
   EXPECT_THAT(map_value("{"), HasSubstr("malformed JSON"));
   EXPECT_THAT(map_value(""), HasSubstr("malformed JSON"));
+}
+
+TEST_F(MessageMapperTest, OnlyAnExplicitNullRemovesAProperty) {
+  const SourceMessage message{R"({"a": null})", R"({"a": null, "b": {}, "c": "x", "d": [null]})"};
+  for (const char* expression : {"value.a", "toLower(value['a'])", "value.d[-1]", "key.a", "null",
+                                 "nullIf(value.c, 'x')", "CASE WHEN value.c = 'y' THEN 'y' END"})
+    EXPECT_EQ(evaluate_text(expression, message), "null") << expression;
+  for (const char* expression :
+       {"value.x", "value.a.x", "toLower(value.b.x)", "value.d[1]", "key.c", "value.c + value['x']",
+        "CASE WHEN value.x = 'y' THEN 'y' END"})
+    EXPECT_EQ(evaluate_text(expression, message), "omitted") << expression;
+  EXPECT_THAT(evaluate_text("toString(toInteger(value.c))", message), HasSubstr("conversion"));
+
+  const std::string entry = R"({"op":"upsert_node","label":"Account","id":1,"props":)";
+  const std::string mapping = entry + R"({"email":"value.email","flagged_at":"value.at"}})";
+  EXPECT_EQ(map_message(mapping, {{}, R"({"at": 5})"}), entry + R"({"flagged_at":5}})");
+  EXPECT_EQ(map_message(mapping, {{}, R"({"email": "x"})"}), entry + R"({"email":"x"}})");
+  EXPECT_EQ(map_message(mapping, {"1"}), entry + "{}}");
+}
+
+TEST_F(MessageMapperTest, MissingTtlFieldIsInvalid) {
+  auto catalog = std::make_shared<Catalog>();
+  catalog->schema =
+      *parse_schema_json(R"({"nodes": {"Card": {"id": "string"}, "Device": {"id": "string"}},
+      "edges": {"USED": {"endpoints": [["Card", "Device"]], "props": {"at": "timestamp"},
+                         "ttl": {"property": "at", "duration": "P1D"}}}})");
+  catalog_ = catalog;
+  EXPECT_THAT(map_message(R"({"op":"upsert_edge","type":"USED","from":{"label":"Card","id":"key"},)"
+                          R"("to":{"label":"Device","id":"key"},"props":{"at":"value.at"}})",
+                          {"1", "{}"}),
+              HasSubstr("must carry its ttl property"));
+}
+
+TEST_F(MessageMapperTest, ConditionSkipsOnlyWhatItRulesOut) {
+  const auto test_condition = [&](std::string_view condition) {
+    return map_message(fmt::format(R"({{"op":"noop","when":"{}"}})", condition),
+                       {{}, R"({"kind": "a", "amount": "500", "at": "2027-01-06T09:30:00Z"})"});
+  };
+  for (const char* condition : {"value.kind = 'b'", "value.kind = 'b' AND value.type = 'a'",
+                                "value.type IS NOT NULL", "value.kind = 'b' AND value.amount > 1"})
+    EXPECT_EQ(test_condition(condition), "") << condition;
+  EXPECT_THAT(test_condition("value.type = 'a'"), HasSubstr("a field that the message lacks"));
+  for (const char* condition :
+       {"value.amount > 100", "value.amount = 500", "value.amount IN [500]",
+        "1 < value.amount + '' < 900", "value.at > datetime('2020-01-01T00:00Z')",
+        "CASE value.amount WHEN 500 THEN true ELSE false END"})
+    EXPECT_THAT(test_condition(condition), HasSubstr("type error")) << condition;
+}
+
+TEST_F(MessageMapperTest, TemporalFunctionOfAMapNeverReadsTheMessageTime) {
+  const SourceMessage message{{}, R"({"zone": {"timezone": "UTC"}, "year": {"year": 2020}})", 1500};
+  for (const char* function : {"datetime", "date", "localtime"}) {
+    EXPECT_THAT(evaluate_text(fmt::format("toString({}(value.zone))", function), message),
+                HasSubstr("current time"));
+  }
+  EXPECT_EQ(evaluate_text("toString(date(value.year))", message), R"("2020-01-01")");
+}
+
+TEST_F(MessageMapperTest, DebeziumExampleRefusesATruncation) {
+  simdjson::dom::parser parser;
+  const std::string mapping =
+      simdjson::minify(parser.parse(read_example("debezium.json"))["mapping"].value());
+  EXPECT_THAT(map_message(mapping.substr(1, mapping.size() - 2),
+                          {{}, R"({"op": "t", "before": null, "after": null})"}),
+              StartsWith("invalid"));
 }
 
 TEST_F(MessageMapperTest, EnforcesLimits) {

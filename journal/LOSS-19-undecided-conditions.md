@@ -1,0 +1,18 @@
+# LOSS-19: a mapping skipped every message and looked healthy
+
+**Found by.** A model reader of the project's records. A model tester of the connectors found the comparisons.
+
+**Symptom.** After a renamed field, 10 of 5,000 messages were applied. `value.amount > 100` skipped every
+`"500"`.
+
+**Cause.** A null condition counted as false, and a comparison of different types is null or false.
+
+**Fix.** Each comparison of a mapping checks its operands' types. A message that matches no entry is invalid
+if a condition was null and read a missing field.
+
+**Open.** A condition such as `value.field IS NOT NULL` declares the field optional, so its renaming still
+goes unnoticed.
+
+**Test.** `ConditionSkipsOnlyWhatItRulesOut`.
+
+**Cost.** A topic with messages that lack a tested field needs a guard in `when`.
