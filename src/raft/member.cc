@@ -10,7 +10,7 @@
 namespace epochgraph::raft {
 
 Member::Member(Incarnation self, StoredState stored, const Options& options, MonotonicTime now)
-    : self_(self),
+    : self_{self.member, begin_lineage(self.nonce)},
       options_(options),
       random_(self.nonce),
       now_(now),
@@ -20,6 +20,13 @@ Member::Member(Incarnation self, StoredState stored, const Options& options, Mon
       is_recovering_(!stored.is_trusted && !is_defect_injected(Defect::kOrdinaryVoteAfterRollback)),
       written_index_(log_.get_last_index()),
       durable_index_(log_.get_last_index()) {
+  durable_state_ = describe_stored_state();
+  if (const auto& record = stored.restart_record;
+      record && record->is_satisfied_by(hard_state_, log_)) {
+    self_.nonce = continue_lineage(record->nonce, random_());
+    is_recovering_ = false;
+    commit_index_ = std::max(commit_index_, record->commit_index);
+  }
   if (hard_state_.term < log_.get_last_term()) adopt_term(log_.get_last_term());
   forget_leader();
 }
@@ -44,8 +51,11 @@ void Member::check_timeouts() {
   }
 }
 
-bool Member::resign_for_slow_link() {
-  const std::optional<ServerId> successor = get_replicator().find_successor(now_);
+bool Member::resign_for_slow_link(std::optional<ServerId> preferred_successor) {
+  const std::optional<ServerId> successor =
+      preferred_successor && get_replicator().is_caught_up(*preferred_successor, 0, now_)
+          ? preferred_successor
+          : get_replicator().find_successor(now_);
   if (!successor || !uplink_monitor_.may_resign(now_)) return false;
   uplink_monitor_.record_resignation(now_);
   resign_leadership(successor);
@@ -77,6 +87,23 @@ void Member::withdraw_candidacy() {
   resign_leadership(replicator_->find_successor(now_));
 }
 
+RestartRecord Member::describe_stored_state() const {
+  return {.term = hard_state_.term,
+          .voted_for = hard_state_.voted_for,
+          .last_index = log_.get_last_index(),
+          .last_term = log_.get_last_term()};
+}
+
+RestartRecord Member::get_restart_record() const {
+  RestartRecord record = durable_state_;
+  // Only a recorded nonce is superseded if the member meanwhile runs on another host.
+  record.is_active =
+      !is_recovering_ && !failure_ && (!members_.applied_index || members_.is_recorded(self_));
+  record.nonce = self_.nonce;
+  record.commit_index = std::min(commit_index_, durable_index_);
+  return record;
+}
+
 std::vector<OutgoingMessage> Member::take_messages() {
   if (replicator_) replicator_->append_messages(get_leader_state(), now_, messages_);
   if (auto reply = std::exchange(follower_.pending_reply, std::nullopt)) {
@@ -104,11 +131,13 @@ std::optional<DiskWrite> Member::take_write() {
   }
   votes_after_current_write_ = std::exchange(votes_after_next_write_, {});
   write_start_time_ = now_;
+  written_state_ = describe_stored_state();
   return write;
 }
 
 void Member::complete_write() {
   write_start_time_.reset();
+  durable_state_ = written_state_;
   if (!unwritten_snapshot_) durable_index_ = written_index_;
   if (is_hard_state_in_write_ && !votes_after_current_write_.empty()) reset_election_deadline();
   for (OutgoingMessage& vote : std::exchange(votes_after_current_write_, {})) {
@@ -139,7 +168,7 @@ bool Member::set_recorded_nonces(NonceHistory nonces) {
   members_.nonces = std::move(nonces);
   if (!members_.is_superseded(self_)) return false;
   if (is_leader()) resign_leadership();
-  self_.nonce = random_();
+  self_.nonce = begin_lineage(random_());
   is_recovering_ = true;
   follower_.rejoin_index = 0;
   campaign_.reset();

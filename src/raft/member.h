@@ -3,6 +3,7 @@
 //
 // Every incarnation starts as recovering, and counts less in quorums (raft/quorum.h). It becomes
 // active once it durably holds a committed entry that a leader appended after seeing its nonce.
+// The exception is a start that a RestartRecord shows to have forgotten nothing.
 // Two processes may run as one member. The driver therefore records nonces in the log, and an
 // incarnation that the log has superseded counts as recovering again (raft/member_table.h).
 // The member appends no entries by itself: a leader's driver must append one after the election,
@@ -28,6 +29,7 @@ struct StoredState {
   HardState hard_state;
   Log log;
   bool is_trusted = false;  // The operator's override: the member starts as active.
+  std::optional<RestartRecord> restart_record;  // The previous start's last one.
 };
 
 // To be made durable in the order of the fields.
@@ -60,6 +62,8 @@ class Member {
   // Applies to this member's own pre-votes.
   void restrict_campaigns(CampaignRestriction restriction) { restriction_ = restriction; }
 
+  // A driver that keeps it stores it before it sends the result of take_messages.
+  RestartRecord get_restart_record() const;
   std::vector<OutgoingMessage> take_messages();
   // Returns nullopt until the previous write is complete. A leader's messages do not wait for it.
   std::optional<DiskWrite> take_write();
@@ -108,7 +112,7 @@ class Member {
   bool can_change_voters() const;
   // Resigns in favour of a follower, unless there is none, or the member has just been elected or
   // has recently done so. Returns true if it has resigned.
-  bool resign_for_slow_link();
+  bool resign_for_slow_link(std::optional<ServerId> preferred_successor = std::nullopt);
   bool is_round_confirmed(std::uint64_t round) const;
   Replicator& get_replicator();
   const Replicator& get_replicator() const;
@@ -136,6 +140,7 @@ class Member {
   MessageHeader get_header() const { return {hard_state_.term, self_.nonce, is_recovering_}; }
   LeaderState get_leader_state() const;
   LogIndex get_acknowledged_index() const;
+  RestartRecord describe_stored_state() const;
   void send_message(ServerId receiver, Message message);
   void adopt_term(Term term);
   void update_followers();
@@ -202,6 +207,9 @@ class Member {
   std::optional<Snapshot> installed_snapshot_;
   std::optional<MonotonicTime> write_start_time_;
   bool is_hard_state_in_write_ = false;
+  // The disk's state after the write in progress, and after the last complete one.
+  RestartRecord written_state_;
+  RestartRecord durable_state_;
 
   std::vector<OutgoingMessage> messages_;
   // Granted votes, the member's own included, wait for the write of the hard state.

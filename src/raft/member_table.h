@@ -8,6 +8,7 @@
 
 #include "raft/messages.h"
 #include "raft/quorum.h"
+#include "raft/restart_record.h"
 
 namespace epochgraph::raft {
 
@@ -20,9 +21,16 @@ struct MemberTable {
     return found != nonces.end() && (found->second.back() == incarnation.nonce ||
                                      std::ranges::count(found->second, incarnation.nonce) != 0);
   }
-  // True if the log has recorded a later start of the member. Both processes may still run.
+  // True if the log has recorded a start of the member that this one does not continue. Both
+  // processes may still run.
   bool is_superseded(const Incarnation& incarnation) const {
-    return is_recorded(incarnation) && nonces.at(incarnation.member).back() != incarnation.nonce;
+    const auto found = nonces.find(incarnation.member);
+    if (found == nonces.end() || found->second.back() == incarnation.nonce) return false;
+    const std::uint64_t lineage = get_lineage(incarnation.nonce);
+    if (const std::uint64_t latest = found->second.back(); get_lineage(latest) == lineage) {
+      return get_restart_count(latest) >= get_restart_count(incarnation.nonce);
+    }
+    return std::ranges::count(found->second, lineage, get_lineage) != 0;
   }
 
   FailureDomains failure_domains;

@@ -14,13 +14,14 @@ namespace {
 
 class RandomSchedule {
  public:
-  RandomSchedule(std::uint32_t voter_count, std::uint64_t seed)
+  RandomSchedule(std::uint32_t voter_count, std::uint64_t seed, bool keeps_restart_records = false)
       : random_(seed),
         // Groups of one or two tolerate no old disk, so larger ones never shrink below three.
         has_old_disks_(voter_count >= 3),
         group_(voter_count, voter_count + (seed % 3 == 0 ? 2 : 0),
                Options{.max_message_bytes = 16, .max_in_flight_bytes = 64}) {
     group_.last_nonce = seed << 20;
+    group_.keeps_restart_records = keeps_restart_records;
     for (const ServerId id : group_.ids) group_.start_server(id);
   }
 
@@ -129,6 +130,7 @@ class RandomSchedule {
       return;
     }
     group_.stop_server(id);
+    if (group_.keeps_restart_records && draw_below(4) == 0) server.restart_record.reset();
     if (choice < 8 && has_old_disks_ && old_disk_.value_or(id) == id && !committed_.empty()) {
       old_disk_ = id;
       server.disk =
@@ -213,6 +215,28 @@ class RaftScheduleTest : public testing::TestWithParam<std::uint32_t> {};
 TEST_P(RaftScheduleTest, KeepsCommittedEntriesAndConverges) {
   for (std::uint64_t seed = 1; seed <= get_seed_count(); ++seed) {
     ASSERT_EQ(RandomSchedule(GetParam(), seed).run_schedule(), "") << "seed " << seed;
+  }
+}
+
+TEST_P(RaftScheduleTest, RestartRecordsAdmitNoOldDisk) {
+  for (std::uint64_t seed = 1; seed <= get_seed_count() / 2; ++seed) {
+    ASSERT_EQ(RandomSchedule(GetParam(), seed, true).run_schedule(), "") << "seed " << seed;
+  }
+}
+
+TEST(MemberTableTest, OnlyAContinuationOfTheLatestStartIsCurrent) {
+  const ServerId id(1);
+  const std::uint64_t replaced = 1;
+  const std::uint64_t first = 2;
+  const std::uint64_t second = continue_lineage(first, 7);
+  const MemberTable table{.nonces = {{id, {replaced, first, second}}}};
+  // The last is the start of a machine whose memory and disk were both rolled back.
+  for (const std::uint64_t nonce :
+       {replaced, continue_lineage(replaced, 7), first, continue_lineage(first, 8)}) {
+    EXPECT_TRUE(table.is_superseded({id, nonce})) << nonce;
+  }
+  for (const std::uint64_t nonce : {second, continue_lineage(second, 7), std::uint64_t{3}}) {
+    EXPECT_FALSE(table.is_superseded({id, nonce})) << nonce;
   }
 }
 

@@ -77,11 +77,13 @@ void Replicator::update_activation_indexes() {
 
 std::vector<Incarnation> Replicator::list_unrecorded_incarnations() const {
   std::vector<Incarnation> incarnations;
-  if (!members_.is_recorded(leader_)) incarnations.push_back(leader_);
+  const auto add_if_new = [&](const Incarnation& incarnation) {
+    if (!members_.is_recorded(incarnation) && !members_.is_superseded(incarnation))
+      incarnations.push_back(incarnation);
+  };
+  add_if_new(leader_);
   for (const auto& [id, follower] : followers_) {
-    if (follower.nonce && !members_.is_recorded({id, *follower.nonce})) {
-      incarnations.push_back({id, *follower.nonce});
-    }
+    if (follower.nonce) add_if_new({id, *follower.nonce});
   }
   return incarnations;
 }

@@ -33,6 +33,7 @@ struct TestServer {
   TestDisk disk;
   std::unique_ptr<Member> member;  // Null while the server is down.
   std::optional<DiskWrite> pending_write;
+  std::optional<RestartRecord> restart_record;  // Only with TestGroup::keeps_restart_records.
 
   void complete_write() {
     if (!pending_write) return;
@@ -81,7 +82,8 @@ struct TestGroup {
   void start_server(ServerId id, bool is_trusted = false) {
     stop_server(id);
     TestServer& server = servers[id];
-    StoredState stored{server.disk.hard_state, Log(server.disk.snapshot.prefix), is_trusted};
+    StoredState stored{server.disk.hard_state, Log(server.disk.snapshot.prefix), is_trusted,
+                       server.restart_record};
     for (const Entry& entry : server.disk.entries) stored.log.append_entry(entry);
     server.member =
         std::make_unique<Member>(Incarnation{id, ++last_nonce}, std::move(stored), options, now);
@@ -108,6 +110,7 @@ struct TestGroup {
       member.get_replicator().provide_snapshot(server.disk.snapshot);
     }
     if (auto write = member.take_write()) server.pending_write = std::move(write);
+    if (keeps_restart_records) server.restart_record = member.get_restart_record();
     for (OutgoingMessage& outgoing : member.take_messages()) {
       messages.push_back({id, outgoing.receiver, std::move(outgoing.message)});
     }
@@ -142,6 +145,7 @@ struct TestGroup {
   std::deque<SentMessage> messages;
   MonotonicTime now;
   std::uint64_t last_nonce = 0;
+  bool keeps_restart_records = false;
 };
 
 }  // namespace epochgraph::raft

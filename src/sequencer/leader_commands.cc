@@ -8,6 +8,7 @@
 #include "sequencer/admission/batch_checks.h"
 #include "sequencer/admission/write_preconditions.h"
 #include "sequencer/leader.h"
+#include "sequencer/membership/member_updates.h"
 #include "sequencer/membership/membership.h"
 #include "sequencer/membership/replica_mover.h"
 
@@ -161,6 +162,16 @@ void Leader::plan_changes(MonotonicTime now) {
   if (raft.can_change_voters()) {
     open_.voters = plan_voter_change(catalog_->topology, raft.get_log().get_voters(),
                                      [&](ServerId member) { return is_member_caught_up(member); });
+    const std::vector<MetadataUpdate> updates =
+        plan_drained_votes(*catalog_, raft.get_log().get_voters(), metadata_);
+    metadata_.admit_updates(updates);
+    std::ranges::copy(updates, std::back_inserter(open_.metadata));
+  }
+  if (auto topology =
+          adopt_failure_domains(catalog_->topology, context.initial_catalog->topology)) {
+    open_.catalog = *catalog_;
+    open_.catalog->topology = std::move(*topology);
+    return;
   }
   if (const ClusterVersion version = version_poll_.poll_servers(*catalog_);
       version > catalog_->cluster_version) {

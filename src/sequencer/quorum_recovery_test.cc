@@ -4,6 +4,7 @@
 
 #include "raft/messages.h"
 #include "rpc/link_messages.h"
+#include "sequencer/membership/round_trip_monitor.h"
 #include "sequencer/test_cluster.h"
 
 namespace epochgraph {
@@ -87,11 +88,17 @@ TEST(RejoinTest, SnapshotTransferOutlastsTheTrimInterval) {
 }
 
 TEST(RejoinTest, StartWaitsForDiskSpace) {
-  TestCluster cluster;
+  TestCluster cluster({}, {.retention_ms = 300, .snapshot_interval_ms = 100});
   const ServerId follower(cluster.wait_for_leader().value % 3 + 1);
+  cluster.submit_events(1, 5000);
+  cluster.run_for(3s);
   cluster.cut_power(follower);
+  // As after a crash during the installation of a snapshot, so that the start must write.
   SimulatedDisk& disk = get_disk(cluster, follower);
-  disk.restore_image({});
+  SimulatedDisk::Image image = disk.take_image();
+  std::erase_if(image.files,
+                [](const auto& file) { return file.first.find("/log/") != std::string::npos; });
+  disk.restore_image(image);
   disk.set_capacity(0);
   ASSERT_TRUE(cluster.start_sequencer(follower));
   cluster.run_for(3s);
@@ -134,6 +141,35 @@ bool does_leader_resign(std::size_t delayed_gateway_count) {
     cluster.run_for(kSubmissionMarkInterval);
   }
   return cluster.wait_for_leader() != leader;
+}
+
+// Returns true if the leadership moves while the round trips with one member seem 300 ms longer.
+bool does_delay_move_leader(bool is_leader_delayed) {
+  TestCluster cluster;
+  const ServerId leader = cluster.wait_for_leader();
+  const ServerId delayed = is_leader_delayed ? leader : ServerId(leader.value % 3 + 1);
+  bool is_resending = false;
+  Simulator& simulator = cluster.simulator;
+  simulator.network.message_filter = [&](ServerId sender, ServerId receiver, MessageType type,
+                                         std::string_view payload) {
+    if (is_resending || type != MemberPong::kType || (sender != delayed && receiver != delayed))
+      return true;
+    simulator.scheduler.schedule_task(
+        300ms, [&, sender, receiver, pong = *decode_from_string<MemberPong>(payload)] {
+          is_resending = true;
+          simulator.get_server(sender).get_context().messenger.send_message(receiver, pong);
+          is_resending = false;
+        });
+    return false;
+  };
+  cluster.run_for(20s);
+  simulator.network.message_filter = nullptr;
+  return cluster.wait_for_leader() != leader;
+}
+
+TEST(RoundTripTest, LeaderResignsIfAnotherMemberIsMuchCloserToAMajority) {
+  EXPECT_FALSE(does_delay_move_leader(false));
+  EXPECT_TRUE(does_delay_move_leader(true));
 }
 
 TEST(InboundLinkTest, LeaderResignsIfMostGatewaysReachItLate) {

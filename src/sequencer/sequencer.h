@@ -6,6 +6,7 @@
 
 #include "base/metrics.h"
 #include "base/result.h"
+#include "io/volatile_file.h"
 #include "rpc/log_binding.h"
 #include "rpc/server_context.h"
 #include "sequencer/settings.h"
@@ -35,6 +36,9 @@ class Sequencer {
   Sequencer(const Sequencer&) = delete;
   Sequencer& operator=(const Sequencer&) = delete;
 
+  // Call before start. Lets the next start on this host skip its recovery if its disk is current
+  // (raft/restart_record.h). `file` may be null.
+  void set_restart_file(std::unique_ptr<VolatileFile> file) { restart_file_ = std::move(file); }
   // Reads the log, blocking, and then joins the group in the background. If the disk is full, it
   // repeats both until there is space.
   Status start();
@@ -54,6 +58,7 @@ class Sequencer {
   ServerContext context_;
   SequencerSettings settings_;
   LogBinding* binding_;
+  std::unique_ptr<VolatileFile> restart_file_;
   std::unique_ptr<SequencerMember> member_;
 };
 

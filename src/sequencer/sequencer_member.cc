@@ -174,10 +174,7 @@ void SequencerMember::run_iteration() {
   raft_.advance_time(now);
   campaign_guard_.update_restriction(now);
   raft_.check_timeouts();
-  if (update_leader() != nullptr && inbound_link_.check_window(now) &&
-      raft_.resign_for_slow_link()) {
-    spdlog::warn("handing over the leadership, because the gateways' batches arrive late");
-  }
+  check_links(now);
   update_leader();
   if (const Status status = apply_committed_entries(now); !status) {
     context_.loop.stop_with_failure("sequencer: " + status.get_error().message);
@@ -210,6 +207,21 @@ void SequencerMember::run_iteration() {
   if (leader_)
     inbound_link_.record_work(context_.loop.get_time() - context_.loop.get_iteration_time());
   schedule_wakeup(wakeup_time);
+}
+
+void SequencerMember::check_links(MonotonicTime now) {
+  // The catalog of epoch 0 is the configuration file's, which does not know the cluster's version.
+  const bool may_ping = history_.get_last_epoch() != Epoch() &&
+                        history_.get_catalog().cluster_version >= kThirdClusterVersion;
+  const std::optional<ServerId> closer_voter =
+      may_ping ? round_trips_.find_closer_voter(raft_.get_log().get_voters()) : std::nullopt;
+  if (update_leader() == nullptr) return;
+  if ((inbound_link_.check_window(now) || closer_voter) &&
+      raft_.resign_for_slow_link(closer_voter)) {
+    spdlog::warn("handing over the leadership, because {}",
+                 closer_voter ? "another sequencer reaches a majority much sooner"
+                              : "the gateways' batches arrive late");
+  }
 }
 
 void SequencerMember::run_periodic_work(MonotonicTime now) {

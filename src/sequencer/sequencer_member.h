@@ -15,6 +15,7 @@
 #include "sequencer/log/campaign_guard.h"
 #include "sequencer/log/log_trimmer.h"
 #include "sequencer/log/raft_driver.h"
+#include "sequencer/membership/round_trip_monitor.h"
 
 namespace epochgraph {
 
@@ -26,6 +27,7 @@ class SequencerMember {
                   ReplicatedState state, LogBinding* binding);
 
   const raft::Member& get_raft() const { return raft_; }
+  void set_restart_file(VolatileFile* file) { driver_.set_restart_file(file); }
   void withdraw_candidacy();
   void collect_metrics(MetricSamples& samples) const;
 
@@ -39,6 +41,8 @@ class SequencerMember {
   void schedule_iteration();
   void schedule_wakeup(MonotonicTime time);
   void run_iteration();
+  // Resigns if this member leads over a slow link.
+  void check_links(MonotonicTime now);
   void run_periodic_work(MonotonicTime now);
   // Returns null unless this member leads the current term.
   Leader* update_leader();
@@ -80,6 +84,7 @@ class SequencerMember {
   LogTrimmer trimmer_;
   StreamStatePager stream_state_pager_;
   CampaignGuard campaign_guard_{raft_, history_, context_.loop.get_time()};
+  RoundTripMonitor round_trips_{context_};
   std::optional<Leader> leader_;
   InboundLinkMonitor inbound_link_{MonotonicTime()};  // Of the term of `leader_`.
 

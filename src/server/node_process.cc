@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <filesystem>
 #include <thread>
 
 #include "api/http/source_routes.h"
@@ -130,9 +131,14 @@ void NodeProcess::drain_gateway() {
 
 void NodeProcess::start_roles(const NodeConfig& node, const std::string& config_path) {
   const ServerContext& context = endpoint_.context;
-  if (node.server.is_sequencer)
-    get_or_throw(
-        sequencer_.emplace(context, settings_.sequencer, process_.log_binding.get()).start());
+  if (node.server.is_sequencer) {
+    sequencer_.emplace(context, settings_.sequencer, process_.log_binding.get());
+    // The key starts with the record's format version.
+    sequencer_->set_restart_file(VolatileFile::open_file(fmt::format(
+        "1 {} {} {}", process_.cluster_fingerprint, node.server.id,
+        std::filesystem::absolute(process_.data_directory).lexically_normal().string())));
+    get_or_throw(sequencer_->start());
+  }
   if (node.server.is_storage) get_or_throw(storage_.emplace(context, settings_.storage).start());
   if (!node.server.is_gateway) return;
   get_or_throw(gateway_.emplace(context, settings_.gateway).start());

@@ -225,3 +225,26 @@ def test_processes_that_outlive_their_cluster_stop(start_cluster: StartCluster) 
     client.put_schema(SCHEMA)
     client.append_events(make_events(2))
     assert fetch_ids(cluster) == [2]
+
+
+def test_restart_with_a_current_disk_keeps_a_bare_majority(
+    start_cluster: StartCluster, tmp_path: Path
+) -> None:
+    cluster = start_cluster(partitions=1)
+    cluster.wait_until_healthy()
+    client = cluster.create_client()
+    client.put_schema(SCHEMA)
+    cluster.signal_nodes(["n1"], signal.SIGKILL)
+    for node_id in (1, 2):
+        client.append_events(make_events(node_id))
+        cluster.signal_nodes(["n2"], signal.SIGKILL)
+        shutil.copytree(get_directory(cluster, "n2"), tmp_path / f"copy-{node_id}")
+        cluster.start_node("n2")
+    client.append_events(make_events(3))
+
+    erase_nodes(cluster, ["n2"])
+    shutil.copytree(tmp_path / "copy-2", get_directory(cluster, "n2"))
+    cluster.start_node("n2")
+    assert_no_quorum(client)
+    cluster.start_nodes()
+    assert fetch_ids(cluster) == [1, 2, 3]

@@ -74,3 +74,30 @@ def test_nodes_are_replaced_while_closing_is_stalled(start_cluster: StartCluster
     run_command("cluster", "add-node", "--dir", cluster.directory)
     run_command("cluster", "remove-node", "--dir", cluster.directory, "--node", dead_ids[0])
     cluster.create_client().append_events([{"op": "noop"}])
+
+
+def test_drain_waits_for_the_vote_to_move(start_cluster: StartCluster) -> None:
+    cluster = start_cluster(partitions=1, sequencers=1)
+    run_command("cluster", "add-node", "--dir", cluster.directory, "--role", "sequencer")
+    cluster.wait_until_healthy()
+    client = cluster.create_client()
+    wait_until(
+        lambda: run_command("nodes", "drain", "n1", "--url", cluster.get_url(), check=False).stdout,
+        "drain",
+    )
+    cluster.signal_nodes(["n1"], signal.SIGKILL)
+    client.append_events([{"op": "noop"}])
+
+
+def test_failure_domain_follows_the_configuration(start_cluster: StartCluster) -> None:
+    cluster = start_cluster(partitions=1)
+    cluster.stop_nodes()
+    config_path = cluster.directory / "cluster.toml"
+    config_path.write_text(config_path.read_text().replace('domain = "n6"', 'domain = "zone-b"'))
+    cluster.start_nodes()
+
+    def fetch_domain() -> str:
+        nodes = cluster.create_client().send_request("GET", "/v1/nodes").get_success_body()["nodes"]
+        return next(node["failure_domain"] for node in nodes if node["id"] == "n6")
+
+    wait_until(lambda: fetch_domain() == "zone-b", "new failure domain", timeout_s=20)

@@ -31,6 +31,7 @@ void FaultInjector::start_faults() {
       {"slow_disk", &FaultInjector::degrade_disk},
       {"fail_disk", &FaultInjector::fail_disk},
       {"erase_disk", &FaultInjector::erase_disk},
+      {"erase_failure_domain", &FaultInjector::erase_failure_domain},
       {"roll_back_disk", &FaultInjector::roll_back_disk},
       {"corrupt_disk", &FaultInjector::corrupt_disk},
       {"skew_clock", &FaultInjector::skew_clock},
@@ -317,6 +318,30 @@ bool FaultInjector::fail_disk() {
 
 bool FaultInjector::erase_disk() {
   return damage_disk(draw_server(), [](SimulatedDisk::Image& image) { image = {}; });
+}
+
+// The other domain with two sequencers is down meanwhile, and then starts with the erased one.
+bool FaultInjector::erase_failure_domain() {
+  std::map<std::string, std::vector<ServerId>> domains;
+  for (const ServerDescriptor& server : cluster_.get_topology().servers) {
+    if (server.is_sequencer) domains[server.failure_domain].push_back(server.id);
+  }
+  std::erase_if(domains, [](const auto& domain) { return domain.second.size() < 2; });
+  if (domains.size() < 2 || is_disk_damaged_) return false;
+  is_disk_damaged_ = true;
+  const std::vector<ServerId> lagging = domains.begin()->second;
+  const std::vector<ServerId> erased = domains.rbegin()->second;
+  for (const ServerId id : lagging) simulator_.get_server(id).cut_power();
+  schedule_repair([=, this] {
+    for (const ServerId id : erased) {
+      simulator_.get_server(id).cut_power();
+      simulator_.get_server(id).disk.restore_image({});
+      cluster_.restart_server(id);
+    }
+    for (const ServerId id : lagging) cluster_.restart_server(id);
+    wait_for_disk_recovery(erased.front());
+  });
+  return true;
 }
 
 bool FaultInjector::roll_back_disk() {

@@ -65,6 +65,7 @@ class FaultInjector {
   bool degrade_disk();
   bool fail_disk();
   bool erase_disk();
+  bool erase_failure_domain();
   bool roll_back_disk();
   bool corrupt_disk();
   bool skew_clock();

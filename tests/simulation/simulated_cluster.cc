@@ -31,6 +31,7 @@ ClusterSettings draw_settings(Random& random) {
   if (random.draw_bool(0.15)) settings.link_bytes_per_second = draw_bytes(20, 22);
   if (random.draw_bool(0.3)) settings.initial_version = kFirstClusterVersion;
   if (random.draw_bool(0.7)) settings.max_worker_count = 3;
+  settings.has_paired_sequencers = random.draw_bool();
   return settings;
 }
 
@@ -43,6 +44,12 @@ SimulatedCluster::SimulatedCluster(Simulator& simulator, History& history,
       settings_(std::move(settings)) {
   Catalog catalog = *catalog_;
   catalog.cluster_version = settings_.initial_version;
+  if (settings_.has_paired_sequencers && shape.sequencer_count == 5) {
+    std::vector<ServerDescriptor>& servers = catalog.topology.servers;
+    servers[3].failure_domain = servers[0].failure_domain;
+    servers[4].failure_domain = servers[1].failure_domain;
+    topology_ = catalog.topology;
+  }
   catalog_ = std::make_shared<const Catalog>(std::move(catalog));
   for (const ServerDescriptor& descriptor : get_topology().servers) {
     SimulatedServer& server = simulator_.add_server(descriptor.id, catalog_);

@@ -2,7 +2,9 @@
 // POST /v1/rebalance.
 #include "api/http/routes.h"
 #include "base/json_writer.h"
+#include "gateway/view/cluster_view.h"
 #include "model/json_fields.h"
+#include "rpc/drained_votes.h"
 #include "rpc/server_descriptor.h"
 
 namespace epochgraph {
@@ -41,7 +43,8 @@ ServerDescriptor parse_node(const std::string& name, const std::string& body) {
   return server;
 }
 
-std::string format_nodes(const Topology& topology) {
+std::string format_nodes(const Catalog& catalog, const MetadataTable& metadata) {
+  const Topology& topology = catalog.topology;
   std::map<ServerId, std::vector<std::size_t>> replicas;
   std::map<ServerId, std::vector<std::size_t>> learners;
   for (std::size_t index = 0; index < topology.partitions.size(); ++index) {
@@ -61,6 +64,10 @@ std::string format_nodes(const Topology& topology) {
     writer.begin_object().write_key("id").write_string(server.name);
     write_server_fields(writer, server);
     writer.write_key("draining").write_bool(server.is_draining);
+    if (server.is_sequencer && server.is_draining &&
+        catalog.cluster_version >= kThirdClusterVersion) {
+      writer.write_key("voting").write_bool(!metadata.find_value(make_drained_vote_key(server.id)));
+    }
     write_partitions("partitions", replicas[server.id]);
     write_partitions("incoming_partitions", learners[server.id]);
     writer.end_object();
@@ -74,8 +81,13 @@ void submit_change(Gateway& gateway, Command command, Duration timeout, HttpResp
 }
 
 void handle_get_nodes(Gateway& gateway, RouteCall& call, HttpResponder responder) {
-  send_catalog_json(gateway, call, std::move(responder),
-                    [](const Catalog& catalog) { return format_nodes(catalog.topology); });
+  const Result<Duration> timeout = parse_timeout_parameter(call.request, kDefaultLookupTimeout);
+  if (!timeout) return responder.send_error(timeout.get_error());
+  gateway.fetch_catalog(*timeout, [&gateway, responder = std::move(responder)](
+                                      const Result<CatalogPtr>& catalog) mutable {
+    if (!catalog) return responder.send_error(catalog.get_error());
+    responder.send_json(format_nodes(**catalog, gateway.get_view().get_timeline().get_metadata()));
+  });
 }
 
 void handle_put_node(Gateway& gateway, RouteCall& call, HttpResponder responder) {

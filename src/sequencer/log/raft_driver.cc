@@ -95,6 +95,13 @@ RaftDriver::RaftDriver(const ServerContext& context, const SequencerSettings& se
 }
 
 void RaftDriver::flush_output() {
+  if (restart_file_ != nullptr) {
+    const raft::RestartRecord record = member_.get_restart_record();
+    if (std::exchange(stored_restart_record_, record) != record &&
+        !restart_file_->write_contents(encode_to_string(record))) {
+      return context_.loop.stop_with_failure("sequencer: cannot update its record in /dev/shm");
+    }
+  }
   if (std::optional<raft::DiskWrite> write = member_.take_write()) {
     const bool is_only_voter = member_.get_log().get_voters().size() == 1;
     run_disk_task(

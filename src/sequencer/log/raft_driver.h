@@ -7,6 +7,7 @@
 #include <deque>
 #include <memory>
 
+#include "io/volatile_file.h"
 #include "raft/member.h"
 #include "rpc/server_context.h"
 #include "sequencer/log/log_store.h"
@@ -22,6 +23,10 @@ class RaftDriver {
 
   raft::Member& get_member() { return member_; }
   const raft::Member& get_member() const { return member_; }
+
+  // Keeps the member's RestartRecord in `file`, which outlives the driver. Call before
+  // flush_output.
+  void set_restart_file(VolatileFile* file) { restart_file_ = file; }
 
   // Sends the member's messages and starts its write.
   void flush_output();
@@ -53,6 +58,8 @@ class RaftDriver {
   std::unique_ptr<LogStore> store_;
   raft::Member member_;
   Task on_change_;
+  VolatileFile* restart_file_ = nullptr;
+  raft::RestartRecord stored_restart_record_;
   bool is_writing_ = false;
   bool is_reading_ = false;
   bool is_trimming_ = false;

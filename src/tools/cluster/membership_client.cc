@@ -41,7 +41,8 @@ Membership MembershipClient::fetch_membership() {
     membership.nodes.push_back(
         {get_text(node["id"]), roles, get_text(node["address"]), get_text(node["failure_domain"]),
          node["draining"].get_bool().value(), read_numbers(get_array(node["partitions"])),
-         read_numbers(get_array(node["incoming_partitions"]))});
+         read_numbers(get_array(node["incoming_partitions"])),
+         node["voting"].is_bool() && node["voting"].get_bool().value()});
   }
   return membership;
 }
@@ -57,12 +58,16 @@ void MembershipClient::add_node(const ServerDescriptor& server) {
 
 void MembershipClient::drain_node(const std::string& name, bool should_wait) {
   send_request({"POST", get_node_path(name) + "/drain"});
+  bool has_printed_vote = false;
   for (std::size_t printed_count = 0; should_wait; std::this_thread::sleep_for(kPollInterval)) {
     const std::vector<NodeListing> nodes = fetch_membership().nodes;
     const auto node = std::ranges::find(nodes, name, &NodeListing::name);
-    if (node == nodes.end() || node->partitions.empty()) break;
+    if (node == nodes.end() || (node->partitions.empty() && !node->has_vote_to_move)) break;
     if (!node->is_draining)
       throw_error(ErrorCode::kUnavailable, "the drain of {} was cancelled", name);
+    if (node->has_vote_to_move && !std::exchange(has_printed_vote, true)) {
+      fmt::print(stderr, "Waiting for the vote of {} to move\n", name);
+    }
     if (std::exchange(printed_count, node->partitions.size()) != node->partitions.size()) {
       fmt::print(stderr, "Replicas left on {}: {}\n", name, printed_count);
     }

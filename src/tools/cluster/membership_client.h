@@ -18,6 +18,7 @@ struct NodeListing {
   bool is_draining = false;
   std::vector<std::uint64_t> partitions;
   std::vector<std::uint64_t> incoming_partitions;
+  bool has_vote_to_move = false;
 };
 
 struct Membership {

@@ -1,0 +1,19 @@
+// What the leader records about the members by itself.
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "sequencer/admission/pending_metadata.h"
+
+namespace epochgraph {
+
+// Sets and removes the keys of rpc/drained_votes.h. `voters` is committed.
+std::vector<MetadataUpdate> plan_drained_votes(const Catalog& catalog,
+                                               const std::vector<ServerId>& voters,
+                                               const PendingMetadata& metadata);
+
+// Returns `logged` with the failure domains of the configuration file, if any differs.
+std::optional<Topology> adopt_failure_domains(const Topology& logged, const Topology& configured);
+
+}  // namespace epochgraph
