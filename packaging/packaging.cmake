@@ -3,7 +3,10 @@ include(GNUInstallDirs)
 
 # The release archive keeps its shared libraries in this directory. Unlike DT_RUNPATH, DT_RPATH
 # also applies to the libraries' own dependencies.
-set_target_properties(epochgraph PROPERTIES INSTALL_RPATH "$ORIGIN/../lib/epochgraph")
+# Without BUILD_WITH_INSTALL_RPATH, CMake pads the built binary's RPATH with empty entries, which the
+# loader takes for the working directory.
+set_target_properties(epochgraph PROPERTIES INSTALL_RPATH "$ORIGIN/../lib/epochgraph"
+                                            BUILD_WITH_INSTALL_RPATH ON)
 target_link_options(epochgraph PRIVATE LINKER:--disable-new-dtags)
 
 install(TARGETS epochgraph)
