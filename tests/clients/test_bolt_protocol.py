@@ -29,14 +29,14 @@ def pack_message(tag: int, *fields: str | dict) -> bytes:
 
 
 class BoltConnection(contextlib.ExitStack):
-    def __init__(self, cluster: Cluster):
+    def __init__(self, cluster: Cluster, hello: dict | None = None, gateway_index: int = 0):
         super().__init__()
-        host, port = cluster.get_nodes("gateway")[0]["bolt"].split(":")
+        host, port = cluster.get_nodes("gateway")[gateway_index]["bolt"].split(":")
         self.socket = self.enter_context(socket.create_connection((host, int(port)), timeout=60))
         self.input = self.enter_context(self.socket.makefile("rb"))
         self.socket.sendall(bytes.fromhex("6060b017 00000005") + bytes(12))
         assert self.input.read(4) == bytes.fromhex("00000005")
-        assert self.send_request(HELLO, {})[1] == SUCCESS
+        assert self.send_request(HELLO, hello or {})[1] == SUCCESS
 
     def send_request(self, tag: int, *fields: str | dict) -> bytes:
         """Returns the next message from the server."""
@@ -94,6 +94,14 @@ def test_timeout_while_awaiting_freshness_is_not_transient(start_cluster):
     wait_until(is_timeout_reported, "a stale snapshot")
 
 
+def test_stale_snapshot_is_transient_without_a_client_timeout(start_cluster):
+    cluster = start_cluster(partitions=1, replicas=1)
+    cluster.signal_nodes([node["id"] for node in cluster.get_nodes("sequencer")], signal.SIGKILL)
+    with BoltConnection(cluster) as connection:
+        extra = {"tx_metadata": {"max_staleness_ms": 0}}
+        assert b"Neo.TransientError" in connection.send_request(RUN, "RETURN 1", {}, extra)
+
+
 def test_immediate_failure_within_a_short_timeout_is_not_transient(start_cluster):
     cluster = start_cluster(partitions=1, replicas=1)
     client = cluster.create_client()
@@ -104,6 +112,21 @@ def test_immediate_failure_within_a_short_timeout_is_not_transient(start_cluster
     with BoltConnection(cluster) as connection:
         reply = connection.send_request(RUN, "MATCH (a:A {id: 1}) RETURN a", {}, extra)
     assert b"ClientError.Transaction.TransactionTimedOut" in reply
+
+
+def test_later_query_of_a_transaction_does_not_wait_for_a_silent_partition(start_cluster):
+    cluster = start_cluster(partitions=1, replicas=1)
+    cluster.create_client().put_schema({"nodes": {"A": {"id": "int"}}})
+    with BoltConnection(cluster) as connection:
+        connection.send_request(
+            BEGIN, {"tx_timeout": 12_000, "tx_metadata": {"max_staleness_ms": 9000}}
+        )
+        assert connection.send_request(RUN, "RETURN 1", {}, {})[1] == SUCCESS
+        storage_ids = [cluster.get_nodes("storage")[0]["id"]]
+        cluster.signal_nodes(storage_ids, signal.SIGSTOP)
+        reply = connection.send_request(RUN, "MATCH (a:A {id: 1}) RETURN a", {}, {})
+        cluster.signal_nodes(storage_ids, signal.SIGKILL)
+    assert b"TransientError.General.Unavailable" in reply
 
 
 def test_server_stops_reading_from_a_client_that_never_reads(cluster):

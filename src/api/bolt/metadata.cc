@@ -87,6 +87,7 @@ std::string_view get_text(const Value& map, std::string_view key, std::string_vi
 TransactionOptions parse_transaction_options(const Value& extra) {
   TransactionOptions options;
   if (const Value& timeout = get_entry(extra, "tx_timeout"); !timeout.is_null()) {
+    options.has_client_timeout = true;
     // 0 asks for no timeout, which becomes the longest one.
     const std::uint64_t milliseconds = convert_to_unsigned(timeout, "tx_timeout");
     options.query.timeout =
@@ -99,6 +100,7 @@ TransactionOptions parse_transaction_options(const Value& extra) {
     }
     for (const MapEntry& entry : metadata.get_entries()) {
       check_option_spelling(entry.key);
+      options.has_client_timeout |= entry.key == "timeout_ms" && !entry.value.is_null();
       set_query_option(entry.key, entry.value, options.query);
     }
   }

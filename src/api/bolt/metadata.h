@@ -16,7 +16,8 @@ std::string_view get_text(const Value& map, std::string_view key, std::string_vi
 
 struct TransactionOptions {
   QueryOptions query;
-  Epoch bookmark_epoch;  // The newest of the client's bookmarks.
+  bool has_client_timeout = false;  // Otherwise `query.timeout` is the default.
+  Epoch bookmark_epoch;             // The newest of the client's bookmarks.
 };
 
 // Reads the extra field of BEGIN or of an auto-commit RUN. Throws ErrorException.

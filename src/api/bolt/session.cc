@@ -1,6 +1,7 @@
 #include "api/bolt/session.h"
 
 #include "api/bolt/routing_table.h"
+#include "gateway/query/session.h"
 
 namespace epochgraph::bolt {
 namespace {
@@ -51,6 +52,11 @@ std::size_t Session::consume_input(std::string_view input) {
   const std::size_t input_size = input.size();
   if (state_ == State::kHandshake) negotiate_version(input);
   is_consuming_ = true;
+  // The token may have been revoked while the client did not read.
+  if (const Status status = fetch_ ? authorize_read() : Status(); !status) {
+    fetch_.reset();
+    send_failure(status.get_error());
+  }
   while (state_ != State::kHandshake && !is_closed() && !is_waiting_ &&
          !transport_.is_output_full()) {
     if (fetch_) {
@@ -196,9 +202,15 @@ void Session::authenticate_client(const Value& credentials) {
   state_ = State::kReady;
 }
 
+Status Session::authorize_read() const {
+  return services_.access_control.authorize_token(token_, AccessRole::kRead);
+}
+
 void Session::begin_transaction(const Value& extra, bool is_explicit) {
   if (transaction_) throw_error(kInvalid, "a transaction or an auto-commit result is still open");
   transaction_ = {parse_transaction_options(extra), is_explicit, select_database(extra, false)};
+  // Drivers share connections among sessions, and keep no bookmark of an uncommitted transaction.
+  gateway_session_->require_synchronization();
 }
 
 void Session::end_transaction(bool is_commit) {
@@ -212,7 +224,7 @@ void Session::end_transaction(bool is_commit) {
 }
 
 void Session::run_query(const Message& message) {
-  get_or_throw(services_.access_control.authorize_token(token_, AccessRole::kRead));
+  get_or_throw(authorize_read());
   if (!transaction_ || !transaction_->is_explicit) {
     begin_transaction(get_field(message, 2, ValueType::kMap), false);
   }
@@ -237,12 +249,13 @@ void Session::handle_query_response(Result<QueryResponse> response) {
   if (!response || !response->results[0]) {
     const Error& error = response ? response->results[0].get_error() : response.get_error();
     // A retry would overrun the client's timeout, whatever the query was waiting for.
-    const std::optional<Duration> timeout = transaction_->options.query.timeout;
+    const Duration timeout = transaction_->options.query.timeout;
     constexpr Duration kDriverRetryDelay = 1s;
     const Duration elapsed =
         services_.gateway.get_loop().get_time() - transaction_->query_start_time;
-    const bool has_timed_out = is_retryable(error.code) && timeout &&
-                               (elapsed >= *timeout / 2 || elapsed + kDriverRetryDelay >= *timeout);
+    const bool has_timed_out = is_retryable(error.code) &&
+                               transaction_->options.has_client_timeout &&
+                               (elapsed >= timeout / 2 || elapsed + kDriverRetryDelay >= timeout);
     return send_failure(error, has_timed_out);
   }
   const std::int64_t query_id = transaction_->query_count++;
@@ -255,9 +268,11 @@ void Session::handle_query_response(Result<QueryResponse> response) {
   // The first query fixes the transaction's epoch.
   TransactionOptions& options = transaction_->options;
   options.bookmark_epoch = std::max(options.bookmark_epoch, result.label.epoch);
-  options.query = {.timeout = options.query.timeout,
-                   .at_epoch = result.label.epoch,
-                   .include_positions = options.query.include_positions};
+  options.query = {
+      .timeout = options.query.timeout,
+      .at_epoch = result.label.epoch,
+      .include_positions = options.query.include_positions,
+      .had_max_staleness = options.query.max_staleness || options.query.had_max_staleness};
   send_message(Tag::kSuccess, [&](PackStreamWriter& writer) {
     writer.begin_map(transaction_->is_explicit ? 3 : 2).write_string("t_first").write_integer(0);
     writer.write_string("fields").begin_list(result.rows.columns.size());
@@ -267,6 +282,7 @@ void Session::handle_query_response(Result<QueryResponse> response) {
 }
 
 void Session::begin_fetch(const Value& extra, bool is_discard) {
+  get_or_throw(authorize_read());
   // -1 means all rows, and the last query.
   const auto get_number = [&](std::string_view key) {
     const Value& value = get_entry(extra, key);

@@ -103,6 +103,7 @@ class Session : public std::enable_shared_from_this<Session> {
   void begin_fetch(const Value& extra, bool is_discard);
   void fetch_routing_table(const Value& extra);
 
+  Status authorize_read() const;
   void handle_query_response(Result<QueryResponse> response);
   void continue_fetch();
   void send_summary(const OpenResult& result);

@@ -28,7 +28,9 @@ bool has_large_reply(const Route& route) {
 class ApiSession final : public HttpSession {
  public:
   ApiSession(const Router& router, const AccessControl& access_control)
-      : router_(router), access_control_(access_control) {}
+      : router_(router), access_control_(access_control) {
+    session_->require_synchronization();
+  }
   ~ApiSession() override { Gateway::close_session(*session_); }
 
   Status check_headers(const HttpRequest& request) override {
@@ -49,6 +51,11 @@ class ApiSession final : public HttpSession {
   void handle_request(HttpRequest& request, HttpResponder responder) override {
     const Result<const Route*> route = router_.find_route(request);
     if (!route) return responder.send_error(route.get_error());
+    // The token may have been revoked while the body arrived.
+    if (const std::optional<AccessRole> role = (*route)->required_role) {
+      const Status status = access_control_.authorize_token(find_bearer_token(request), *role);
+      if (!status) return responder.send_error(status.get_error());
+    }
     Result<std::vector<std::string>> parameters = Router::extract_parameters(**route, request.path);
     if (!parameters) return responder.send_error(parameters.get_error());
     is_served_locally_ = !(*route)->is_forwarded;
@@ -60,7 +67,7 @@ class ApiSession final : public HttpSession {
   bool is_served_locally() const override { return is_served_locally_; }
   std::uint64_t export_state() const override { return session_->get_min_epoch().value; }
   void import_state(std::uint64_t state) override {
-    session_->require_epoch(Epoch(state));
+    if (state != 0) session_->require_epoch(Epoch(state));
     is_served_locally_ = true;
   }
 

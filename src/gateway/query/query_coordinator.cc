@@ -21,6 +21,8 @@ constexpr Duration kPassSpacingPerRequest = 1us;
 // A query with a staleness bound waits this fraction of its timeout for a silent partition.
 constexpr int kSilenceDivisor = 3;
 constexpr Duration kMinSilence = 50ms;
+// A session's first query waits at most this fraction of its timeout for the leader's closed epoch.
+constexpr int kSynchronizationDivisor = 3;
 constexpr Duration kMinExpiryInterval = 1ms;
 // Also the longest that the query of a disconnected client keeps running.
 constexpr Duration kMaxExpiryInterval = 1s;
@@ -167,6 +169,7 @@ void QueryCoordinator::execute_queries(QueryRequest& input, QueryCallback& callb
   pending_statement_count_.add_amount(std::max<std::int64_t>(std::ssize(input.statements), 1));
   pending_bytes_.add_amount(static_cast<std::int64_t>(input_bytes));
   schedule_expiry(request.response.deadline, now);
+  begin_synchronization(request, now);
 
   const bool is_held_back = request.is_ordered() && request.session->has_waiting_requests();
   if (!is_held_back && try_start_request(id, request, now)) return;
@@ -175,7 +178,28 @@ void QueryCoordinator::execute_queries(QueryRequest& input, QueryCallback& callb
   waiting_ids_.push_back(id);
 }
 
+void QueryCoordinator::begin_synchronization(Request& request, MonotonicTime now) {
+  request.process_closed_epoch = view_.get_process_closed_epoch();
+  request.synchronization_deadline = now;
+  if (!request.is_ordered() || !request.session->needs_synchronization()) return;
+  Duration max_wait = request.options.timeout / kSynchronizationDivisor;
+  // Queries continue without a quorum. The short wait is for a process that has just been resumed.
+  if (!view_.is_synchronized_since(now - settings_.max_ready_age_ms * 1ms))
+    max_wait = std::min<Duration>(max_wait, settings_.leader_timeout_ms * 1ms);
+  request.synchronization_deadline +=
+      std::min<Duration>(max_wait, settings_.max_ready_age_ms * 1ms);
+  schedule_expiry(request.synchronization_deadline, now);
+  view_.request_probe();
+}
+
+bool QueryCoordinator::is_view_behind(const Request& request, MonotonicTime now) const {
+  return view_.get_timeline().get_closed_epoch() < request.process_closed_epoch ||
+         (now < request.synchronization_deadline &&
+          !view_.is_synchronized_since(request.receive_time));
+}
+
 bool QueryCoordinator::try_start_request(std::uint64_t id, Request& request, MonotonicTime now) {
+  if (is_view_behind(request, now)) return false;
   if (request.compiling_count > 0) return false;
   const EpochTimeline& timeline = view_.get_timeline();
   const Epoch session_epoch = request.is_ordered() ? request.session->get_min_epoch() : Epoch();
@@ -322,7 +346,7 @@ void QueryCoordinator::continue_statements(std::uint64_t id, Request& request, s
   // A client that sets a staleness bound is on a hot path. Waiting out its timeout on a silent
   // partition would also delay the replies behind this one.
   const Duration max_silence =
-      request.options.max_staleness
+      request.options.max_staleness || request.options.had_max_staleness
           ? std::max<Duration>(request.options.timeout / kSilenceDivisor, kMinSilence)
           : Duration::max();
   for (const std::size_t first_index = index; index < request.statement_count; ++index) {
@@ -513,6 +537,8 @@ void QueryCoordinator::expire_requests() {
       abort_request(id, request, make_error(ErrorCode::kCancelled, "the client disconnected"));
     } else {
       earliest_deadline = std::min(earliest_deadline, request.response.deadline);
+      if (request.is_waiting && request.synchronization_deadline > now)
+        earliest_deadline = std::min(earliest_deadline, request.synchronization_deadline);
     }
   });
   schedule_expiry(earliest_deadline, now);

@@ -52,6 +52,9 @@ class QueryCoordinator {
     std::size_t input_bytes = 0;
     bool is_label_always_reported = false;
     MonotonicTime receive_time;
+    Epoch process_closed_epoch;  // At `receive_time`.
+    // Until then, the request waits for a probe that was sent after `receive_time`.
+    MonotonicTime synchronization_deadline;
     QueryResponse response;
     // kChosen once the statements run; until then, what the request waits for.
     EpochOutcome outcome = EpochOutcome::kAwaitingContact;
@@ -75,6 +78,9 @@ class QueryCoordinator {
   Status check_request(const QueryRequest& input, std::size_t input_bytes, MonotonicTime now);
   Status check_load(CostClass cost, Duration timeout, std::size_t input_bytes,
                     MonotonicTime now) const;
+  void begin_synchronization(Request& request, MonotonicTime now);
+  // Whether the view may lack a closed epoch that the client has already seen.
+  bool is_view_behind(const Request& request, MonotonicTime now) const;
   // Starts or fails the request and returns true, or returns false if it must wait.
   bool try_start_request(std::uint64_t id, Request& request, MonotonicTime now);
   void compile_statements(std::uint64_t id, Request& request, const CatalogPtr& catalog);

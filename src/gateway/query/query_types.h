@@ -39,6 +39,8 @@ struct QueryOptions {
   std::optional<Duration> max_staleness;
   std::optional<Epoch> at_epoch;
   bool include_positions = false;
+  // With `at_epoch`: `max_staleness` chose that epoch, for an earlier query of the transaction.
+  bool had_max_staleness = false;
 };
 
 struct Statement {

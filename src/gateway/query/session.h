@@ -15,7 +15,15 @@ class Session {
   // No later request of the session may read an older epoch.
   Epoch get_min_epoch() const { return std::max(reported_epoch_, running_epoch_); }
   // For a session that continues one of another worker.
-  void require_epoch(Epoch epoch) { reported_epoch_ = std::max(reported_epoch_, epoch); }
+  void require_epoch(Epoch epoch) {
+    reported_epoch_ = std::max(reported_epoch_, epoch);
+    needs_synchronization_ = false;
+  }
+
+  // The client may have read an epoch on another connection. Until one is reported on this one,
+  // requests first learn the leader's closed epoch.
+  void require_synchronization() { needs_synchronization_ = true; }
+  bool needs_synchronization() const { return needs_synchronization_; }
 
   void begin_request(Epoch epoch) {
     GRAPH_CHECK(epoch >= get_min_epoch(), "a session reads epoch {} after epoch {}", epoch,
@@ -59,6 +67,7 @@ class Session {
   std::uint64_t begun_count_ = 0;
   std::uint64_t blocked_pass_ = 0;
   Duration last_timeout_{};
+  bool needs_synchronization_ = false;
   bool is_closed_ = false;
 };
 

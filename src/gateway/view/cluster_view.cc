@@ -78,6 +78,7 @@ void ClusterView::send_probe() {
 
 void ClusterView::handle_probe_reply(ServerId sender, const FreshnessReply& reply) {
   timeline_.advance_closed_epoch(reply.closed_epoch);
+  probed_closed_epoch_ = std::max(probed_closed_epoch_, reply.closed_epoch);
   if (!reply.committed_epoch) return handle_leader_refusal(sender, reply.hint);
   if (reply.hint.term >= leader_term_) set_leader(sender, reply.hint.term);
 
@@ -218,8 +219,11 @@ void ClusterView::notify_listeners(std::optional<FeedUpdate> feed_update,
     synchronized_time_ = undelivered_confirmations_.front().probe_time;
     undelivered_confirmations_.pop_front();
   }
-  // Before the listeners, so that every worker learns of an epoch before its acknowledgement.
+  timeline_.advance_closed_epoch(probed_closed_epoch_);
   if (!mirrors_.empty()) {
+    // Before any loop can acknowledge or read the epoch. A worker may read a request before it runs
+    // the task that is posted here.
+    published_closed_epoch_ = timeline_.get_closed_epoch().value;
     const auto update = std::make_shared<const MirrorUpdate>(
         MirrorUpdate{std::move(feed_update), confirmation, timeline_.get_closed_epoch(), leader_,
                      synchronized_time_});
@@ -232,6 +236,11 @@ void ClusterView::notify_listeners(std::optional<FeedUpdate> feed_update,
 bool ClusterView::is_synchronized_since(MonotonicTime time) const {
   // A probe with an equal time may have been sent before `time` was read.
   return synchronized_time_ && *synchronized_time_ > time;
+}
+
+Epoch ClusterView::get_process_closed_epoch() const {
+  return primary_ != nullptr ? Epoch(primary_->published_closed_epoch_.load())
+                             : timeline_.get_closed_epoch();
 }
 
 bool ClusterView::is_leader_responsive() const {

@@ -6,6 +6,7 @@
 
 #include <absl/functional/any_invocable.h>
 
+#include <atomic>
 #include <cstdint>
 #include <deque>
 #include <optional>
@@ -54,6 +55,9 @@ class ClusterView {
   // Whether the timeline holds every epoch that was committed before `time`. Call request_probe
   // after reading `time`, and ask again from a listener.
   bool is_synchronized_since(MonotonicTime time) const;
+  // The newest closed epoch on any loop of this process. A mirror's timeline may be behind it, and
+  // then has an update pending.
+  Epoch get_process_closed_epoch() const;
 
   // See FreshnessTracker::record_pause. Each mirror learns of a pause by itself.
   void record_pause(Duration lost_time) {
@@ -103,11 +107,13 @@ class ClusterView {
   CatalogPtr configured_catalog_;
   FreshnessTracker freshness_;
   std::vector<Task> listeners_;
+  std::atomic<std::uint64_t> published_closed_epoch_ = 0;  // Written by the primary.
 
   std::optional<ServerId> leader_;
   std::uint64_t leader_term_ = 0;  // The highest term whose leader is known.
   std::uint64_t leader_generation_ = 0;
   std::optional<MonotonicTime> last_confirmation_time_;
+  Epoch probed_closed_epoch_;  // May be newer than the timeline.
 
   std::uint64_t next_probe_id_;
   std::deque<Probe> pending_probes_;  // Ascending.
