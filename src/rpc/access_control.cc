@@ -29,8 +29,31 @@ std::array<unsigned char, 32> compute_digest(std::string_view token) {
 
 }  // namespace
 
+// Messages never quote the line, which may hold a token.
+Result<AccessControl::Grant> AccessControl::parse_grant(const std::vector<std::string>& words) {
+  const std::optional<AccessRole> role = parse_access_role(words[0]);
+  if (!role || words.size() != 2) {
+    return make_error(ErrorCode::kInvalidRequest,
+                      "expected a role (read, ingest or admin) and a token");
+  }
+  Grant grant{compute_digest(words[1]), *role};
+  if (words[1].starts_with(kDigestPrefix)) {
+    const std::string_view hex = std::string_view(words[1]).substr(kDigestPrefix.size());
+    if (hex.size() != 2 * grant.digest.size() ||
+        sodium_hex2bin(grant.digest.data(), grant.digest.size(), hex.data(), hex.size(), nullptr,
+                       nullptr, nullptr) != 0) {
+      return make_error(ErrorCode::kInvalidRequest, "expected 64 hexadecimal digits after sha256:");
+    }
+  } else if (words[1].size() < kMinTokenBytes) {
+    return make_error(ErrorCode::kInvalidRequest, "a token has at least {} characters",
+                      kMinTokenBytes);
+  }
+  return grant;
+}
+
 Status AccessControl::load_tokens(std::string_view file_contents) {
   std::vector<Grant> grants;
+  Status status;
   int line_number = 0;
   const std::string text = absl::StrReplaceAll(std::string(strip_byte_order_mark(file_contents)),
                                                {{"\r\n", "\n"}, {"\r", "\n"}});
@@ -39,31 +62,17 @@ Status AccessControl::load_tokens(std::string_view file_contents) {
     const std::vector<std::string> words =
         absl::StrSplit(line.substr(0, line.find('#')), absl::ByAnyChar(" \t"), absl::SkipEmpty());
     if (words.empty()) continue;
-    // Messages never quote the line, which may hold a token.
-    const std::optional<AccessRole> role = parse_access_role(words[0]);
-    if (!role || words.size() != 2) {
-      return make_error(ErrorCode::kInvalidRequest,
-                        "line {}: expected a role (read, ingest or admin) and a token",
-                        line_number);
-    }
-    Grant& grant = grants.emplace_back(Grant{compute_digest(words[1]), *role});
-    if (words[1].starts_with(kDigestPrefix)) {
-      const std::string_view hex = std::string_view(words[1]).substr(kDigestPrefix.size());
-      if (hex.size() != 2 * grant.digest.size() ||
-          sodium_hex2bin(grant.digest.data(), grant.digest.size(), hex.data(), hex.size(), nullptr,
-                         nullptr, nullptr) != 0) {
-        return make_error(ErrorCode::kInvalidRequest,
-                          "line {}: expected 64 hexadecimal digits after sha256:", line_number);
-      }
-    } else if (words[1].size() < kMinTokenBytes) {
-      return make_error(ErrorCode::kInvalidRequest, "line {}: a token has at least {} characters",
-                        line_number, kMinTokenBytes);
+    if (const Result<Grant> grant = parse_grant(words)) {
+      grants.push_back(*grant);
+    } else if (status) {
+      status = make_error(ErrorCode::kInvalidRequest, "line {}: {}", line_number,
+                          grant.get_error().message);
     }
   }
   const std::lock_guard lock(mutex_);
   grants_ = std::move(grants);
   is_enabled_ = true;
-  return {};
+  return status;
 }
 
 Status AccessControl::authorize_token(std::string_view token, AccessRole required_role) const {

@@ -24,8 +24,9 @@ class AccessControl {
   // Whether tokens are checked. False by default, for a server on loopback.
   bool is_enabled() const { return is_enabled_; }
 
-  // Enables checks and replaces the tokens by those of a token file; on failure nothing changes.
-  // Each line is "ROLE sha256:HEX" or "ROLE TOKEN"; "#" starts a comment.
+  // Enables checks and replaces the tokens by those of a token file. It fails with the first
+  // invalid line, but still applies the valid ones, so that a typing error cannot undo a
+  // revocation. Each line is "ROLE sha256:HEX" or "ROLE TOKEN"; "#" starts a comment.
   Status load_tokens(std::string_view file_contents);
 
   // Fails with kUnauthenticated or kForbidden. An empty `token` is a missing one. Call it for
@@ -38,6 +39,8 @@ class AccessControl {
     TokenDigest digest{};
     AccessRole role = AccessRole::kRead;
   };
+
+  static Result<Grant> parse_grant(const std::vector<std::string>& words);
 
   std::atomic<bool> is_enabled_ = false;
   mutable std::shared_mutex mutex_;

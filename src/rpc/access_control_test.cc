@@ -41,7 +41,7 @@ TEST(AccessControlTest, ReadsEveryLineEndingAndAByteOrderMark) {
   }
 }
 
-TEST(AccessControlTest, InvalidFileKeepsTheTokensAndIsNotQuoted) {
+TEST(AccessControlTest, InvalidLineIsNotQuotedAndDoesNotUndoARevocation) {
   AccessControl access;
   ASSERT_TRUE(access.load_tokens(format_token_line(AccessRole::kRead, "reader")));
   for (const char* line :
@@ -50,6 +50,9 @@ TEST(AccessControlTest, InvalidFileKeepsTheTokensAndIsNotQuoted) {
     EXPECT_THAT(message, HasSubstr("line 2"));
     EXPECT_THAT(message, Not(HasSubstr("secret")));
   }
+  EXPECT_FALSE(access.authorize_token("reader", AccessRole::kRead));
+  EXPECT_FALSE(access.authorize_token("secret", AccessRole::kAny));
+  EXPECT_FALSE(access.load_tokens("raed x\n" + format_token_line(AccessRole::kRead, "reader")));
   EXPECT_TRUE(access.authorize_token("reader", AccessRole::kRead));
   ASSERT_TRUE(access.load_tokens(""));
   EXPECT_FALSE(access.authorize_token("reader", AccessRole::kRead));

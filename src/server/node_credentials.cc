@@ -4,9 +4,12 @@
 #include <absl/strings/str_split.h>
 #include <spdlog/spdlog.h>
 
+#include <condition_variable>
 #include <filesystem>
+#include <mutex>
 
 #include "base/text.h"
+#include "base/time.h"
 #include "io/posix_file_system.h"
 
 namespace epochgraph {
@@ -14,6 +17,8 @@ namespace {
 
 constexpr std::size_t kMinSecretBytes = 32;
 constexpr Duration kTokenReloadInterval = 1s;
+// An unreadable file may hide a revocation. Fewer failures are tolerated, for its replacement.
+constexpr int kMaxReadFailureCount = 10;
 
 const std::string& warn_if_world_readable(const std::string& path) {
   using std::filesystem::perms;
@@ -49,8 +54,7 @@ std::vector<std::string> read_cluster_secrets(const std::string& path) {
 }  // namespace
 
 NodeCredentials::NodeCredentials(EventLoop& loop, const SecurityConfig& security,
-                                 const std::string& config_path, bool is_gateway)
-    : loop_(loop) {
+                                 const std::string& config_path, bool is_gateway) {
   if (!security.cluster_secret_file.empty()) {
     const std::string path = resolve_config_path(config_path, security.cluster_secret_file);
     const std::vector<std::string> secrets = read_cluster_secrets(path);
@@ -68,35 +72,43 @@ NodeCredentials::NodeCredentials(EventLoop& loop, const SecurityConfig& security
   }
   if (!security.token_file.empty()) {
     token_path_ = resolve_config_path(config_path, security.token_file);
-    get_or_throw(load_tokens(read_whole_file(token_path_)));
-    schedule_token_reload();
+    get_or_throw(load_tokens(get_or_throw(read_whole_file(token_path_))));
+    loop.post_task([this] {
+      reload_thread_ = std::jthread(
+          [this](const std::stop_token& stop_token) { reload_tokens_until(stop_token); });
+    });
   }
 }
 
-void NodeCredentials::schedule_token_reload() {
-  loop_.start_timer(kTokenReloadInterval, [this] {
-    const auto contents = std::make_shared<Result<std::string>>(std::string());
-    loop_.run_on_worker(
-        WorkerQueue::kBulk, [contents, path = token_path_] { *contents = read_whole_file(path); },
-        [this, contents] {
-          const Status status = load_tokens(*contents);
-          const std::string error = status ? "" : status.get_error().message;
-          if (std::exchange(last_token_error_, error) != error && !status) {
-            spdlog::error("keeping the previous tokens: {}", error);
-          }
-          schedule_token_reload();
-        });
-  });
+void NodeCredentials::reload_tokens_until(const std::stop_token& stop_token) {
+  std::mutex mutex;
+  std::unique_lock lock(mutex);
+  std::condition_variable_any condition;
+  std::int64_t failure_count = 0;
+  while (!condition.wait_for(lock, stop_token, kTokenReloadInterval,
+                             [&] { return stop_token.stop_requested(); })) {
+    const Result<std::string> contents = read_whole_file(token_path_);
+    failure_count = contents ? 0 : failure_count + 1;
+    if (contents) {
+      if (const Status status = load_tokens(*contents); !status)
+        spdlog::error("ignoring invalid lines: {}", status.get_error().message);
+    } else if (failure_count == 1) {
+      spdlog::error("keeping the previous tokens for {} s: {}",
+                    kMaxReadFailureCount * kTokenReloadInterval / 1s, contents.get_error().message);
+    } else if (failure_count == kMaxReadFailureCount + 1) {
+      spdlog::error("refusing all tokens: {}", contents.get_error().message);
+      token_file_contents_.reset();
+      get_or_throw(access_control_.load_tokens(""));
+    }
+  }
 }
 
-Status NodeCredentials::load_tokens(const Result<std::string>& contents) {
-  RETURN_IF_ERROR(contents);
-  if (access_control_.is_enabled() && *contents == token_file_contents_) return {};
-  if (const Status status = access_control_.load_tokens(*contents); !status) {
+Status NodeCredentials::load_tokens(const std::string& contents) {
+  if (std::exchange(token_file_contents_, contents) == contents) return {};
+  if (const Status status = access_control_.load_tokens(contents); !status) {
     return make_error(ErrorCode::kInvalidRequest, "{}: {}", token_path_,
                       status.get_error().message);
   }
-  token_file_contents_ = *contents;
   spdlog::info("loaded the tokens of {}", token_path_);
   return {};
 }

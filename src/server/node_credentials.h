@@ -1,9 +1,10 @@
 // The secrets and TLS contexts of a running node, loaded from the files of its SecurityConfig.
-// Threads: the loop's.
+// Threads: any. The token file is reread on a thread of its own, which no stalled data disk delays.
 #pragma once
 
 #include <optional>
 #include <string>
+#include <thread>
 
 #include "config/cluster_config.h"
 #include "io/event_loop.h"
@@ -15,7 +16,7 @@ namespace epochgraph {
 class NodeCredentials {
  public:
   // Throws an ErrorException if a file is missing or invalid. A gateway rereads the token file
-  // every second. Other nodes read only the cluster secret.
+  // every second, once `loop` runs. Other nodes read only the cluster secret.
   NodeCredentials(EventLoop& loop, const SecurityConfig& security, const std::string& config_path,
                   bool is_gateway);
   NodeCredentials(const NodeCredentials&) = delete;
@@ -30,18 +31,17 @@ class NodeCredentials {
   const AccessControl& get_access_control() const { return access_control_; }
 
  private:
-  void schedule_token_reload();
-  Status load_tokens(const Result<std::string>& contents);
+  void reload_tokens_until(const std::stop_token& stop_token);
+  Status load_tokens(const std::string& contents);
 
-  EventLoop& loop_;
   std::string cluster_secret_;
   std::optional<std::string> alternate_secret_;
   TlsContextPtr peer_tls_;
   TlsContextPtr client_tls_;
   AccessControl access_control_;
   std::string token_path_;
-  std::string token_file_contents_;
-  std::string last_token_error_;
+  std::optional<std::string> token_file_contents_;  // As last loaded.
+  std::jthread reload_thread_;
 };
 
 // Resolves `path`, from the configuration file at `config_path`, against that file's directory.

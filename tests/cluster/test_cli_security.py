@@ -155,7 +155,7 @@ def test_tokens_rotate_on_open_connections(deployment):
     wait_until(lambda: client.post_query("RETURN 1").status == 200, "acceptance of the new token")
     with open(path, "a") as file:
         file.write("mistyped line\n")
-    wait_until(lambda: "keeping the previous tokens" in deployment.read_logs(), "error in the log")
+    wait_until(lambda: "ignoring invalid lines" in deployment.read_logs(), "error in the log")
     assert client.post_query("RETURN 1").status == 200
     # An empty file, as in the middle of a write, would revoke the other tests' tokens too.
     path.with_suffix(".new").write_text(original_text)
