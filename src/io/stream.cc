@@ -1,8 +1,10 @@
 #include "io/stream.h"
 
+#include <linux/sockios.h>
 #include <netinet/in.h>
 #include <netinet/tcp.h>
 #include <spdlog/spdlog.h>
+#include <sys/ioctl.h>
 
 #include <cstring>
 
@@ -19,7 +21,7 @@ constexpr std::size_t kMaxReadBytes = 512 << 10;
 constexpr std::size_t kMaxProducedBytes = 1 << 20;
 // An empty buffer with a larger capacity is freed.
 constexpr std::size_t kMaxRetainedBytes = 2 << 20;
-constexpr Duration kCloseTimeout = 30s;
+constexpr std::size_t kMaxLimitedRetainedBytes = 32 << 10;
 constexpr Duration kAcceptRetryDelay = 100ms;
 constexpr int kMaxAcceptsPerIteration = 64;
 
@@ -134,15 +136,33 @@ void Stream::limit_kernel_queue(int byte_count) {
   set_socket_option(socket_, IPPROTO_TCP, TCP_NOTSENT_LOWAT, byte_count);
 }
 
-void Stream::close_after_flush() {
+std::size_t Stream::count_undelivered_bytes() const {
+  int kernel_bytes = 0;
+  ioctl(get_descriptor(), SIOCOUTQ, &kernel_bytes);
+  return get_queued_bytes() + kernel_bytes;
+}
+
+std::size_t Stream::get_max_retained_bytes() const {
+  return are_retained_buffers_limited_ ? kMaxLimitedRetainedBytes : kMaxRetainedBytes;
+}
+
+void Stream::close_after_flush(Duration stall_timeout) {
   if (state_ != State::kOpen) return;
   state_ = State::kFlushingBeforeClose;
   is_reading_paused_ = false;
   loop_->cancel_timer(resume_timer_);
   update_watched_events();
   request_flush();
-  close_timer_ =
-      loop_->start_timer(kCloseTimeout, [this] { close_now("timed out while closing"); });
+  start_close_timer(stall_timeout);
+}
+
+void Stream::start_close_timer(Duration stall_timeout) {
+  close_timer_ = loop_->start_timer(
+      stall_timeout, [this, stall_timeout, previous_bytes = count_undelivered_bytes()] {
+        // Encryption can increase the count.
+        if (count_undelivered_bytes() != previous_bytes) return start_close_timer(stall_timeout);
+        close_now("timed out while closing");
+      });
 }
 
 std::string Stream::get_peer_address() const {
@@ -172,8 +192,14 @@ void Stream::read_input() {
   if (size == 0) return handle_peer_shutdown();
   if (static_cast<std::size_t>(size) == read_size_ && !is_read_size_limited_) {
     read_size_ = std::min(2 * read_size_, kMaxReadBytes);
+  } else if (are_retained_buffers_limited_ && static_cast<std::size_t>(size) < read_size_ / 4) {
+    read_size_ = std::max(read_size_ / 2, kMinReadBytes);
   }
-  if (state_ != State::kOpen) return;
+  // A closing stream completes its handshake, without which it cannot send its output.
+  if (state_ != State::kOpen &&
+      (state_ != State::kFlushingBeforeClose || !tls_ || tls_->is_established())) {
+    return;
+  }
   if (tls_) {
     if (const Status status = decrypt_input({buffer, static_cast<std::size_t>(size)}); !status) {
       // The alert tells the peer the cause.
@@ -185,7 +211,7 @@ void Stream::read_input() {
   } else {
     input_end_ += size;
   }
-  if (!get_input().empty()) deliver_input();
+  if (state_ == State::kOpen && !get_input().empty()) deliver_input();
 }
 
 Status Stream::decrypt_input(std::string_view wire_bytes) {
@@ -199,6 +225,7 @@ Status Stream::decrypt_input(std::string_view wire_bytes) {
     if (*size == 0) break;
     input_end_ += *size;
   }
+  if (are_retained_buffers_limited_) tls_->release_buffers(kMaxLimitedRetainedBytes);
   if (!was_established || tls_->has_pending_records()) request_flush();
   return {};
 }
@@ -211,7 +238,7 @@ void Stream::deliver_input() {
   destruction_flag_ = nullptr;
   if (input_begin_ != input_end_) return;
   input_begin_ = input_end_ = 0;
-  if (input_capacity_ > kMaxRetainedBytes) {
+  if (input_capacity_ > get_max_retained_bytes()) {
     input_.reset();
     input_capacity_ = 0;
   }
@@ -220,7 +247,7 @@ void Stream::deliver_input() {
 void Stream::handle_peer_shutdown() {
   has_input_ended_ = true;
   update_watched_events();
-  if (state_ == State::kFlushingBeforeClose) return;
+  if (state_ == State::kFlushingBeforeClose) return request_flush();
   if (state_ == State::kOpen) {
     bool is_destroyed = false;
     destruction_flag_ = &is_destroyed;
@@ -255,7 +282,8 @@ void Stream::flush_output() {
   update_watched_events();
   if (is_write_blocked_) return;
   if (state_ == State::kFlushingBeforeClose) {
-    finish_output();
+    // Output remains only if it awaits the TLS handshake.
+    if (output_.empty() || has_input_ended_) finish_output();
   } else if (had_backlog || is_reading_paused_) {
     handler_->handle_output_drained();
   }
@@ -267,7 +295,7 @@ Status Stream::write_output() {
     if (unsent_offset_ == unsent_.size()) {
       unsent_offset_ = 0;
       unsent_.clear();
-      if (unsent_.capacity() > kMaxRetainedBytes) unsent_.shrink_to_fit();
+      if (unsent_.capacity() > get_max_retained_bytes()) unsent_.shrink_to_fit();
       // A blocked stream continues in the next iteration in which its socket is writable.
       is_write_blocked_ = produced_bytes >= kMaxProducedBytes;
       if (is_write_blocked_) return {};
@@ -277,7 +305,9 @@ Status Stream::write_output() {
       }
       if (tls_) {
         RETURN_IF_ERROR(tls_->write_records(output_, unsent_));
-        if (output_.empty() && output_.capacity() > kMaxRetainedBytes) output_.shrink_to_fit();
+        if (output_.empty() && output_.capacity() > get_max_retained_bytes())
+          output_.shrink_to_fit();
+        if (are_retained_buffers_limited_) tls_->release_buffers(kMaxLimitedRetainedBytes);
       } else {
         unsent_.swap(output_);
       }
@@ -314,6 +344,7 @@ void Stream::update_watched_events() {
 void Stream::close_now(std::string_view reason) {
   state_ = State::kClosed;
   stop_watching();
+  forbid_eviction();
   socket_ = FileDescriptor();
   handler_->handle_close(reason);
 }

@@ -6,11 +6,13 @@
 
 #include <cstdint>
 #include <memory>
+#include <optional>
 #include <string>
 #include <string_view>
 
 #include "base/result.h"
 #include "io/epoll_event_loop.h"
+#include "io/evictable_sockets.h"
 
 namespace epochgraph {
 
@@ -75,6 +77,13 @@ class Stream final : private DescriptorWatcher {
   void set_reading_paused(bool is_paused);
   // While limited, the input buffer does not grow with the peer's rate. For unauthenticated peers.
   void set_read_size_limited(bool is_limited) { is_read_size_limited_ = is_limited; }
+  // Only small buffers are kept while they are empty. For clients, of which there may be thousands.
+  void limit_retained_buffers() { are_retained_buffers_limited_ = true; }
+  // Lists the socket in `sockets` until it closes, or until forbid_eviction is called.
+  void allow_eviction(std::shared_ptr<EvictableSockets> sockets) {
+    eviction_registration_.emplace(std::move(sockets), get_descriptor());
+  }
+  void forbid_eviction() { eviction_registration_.reset(); }
 
   // The buffer to append to; it is written with one system call at the end of the iteration.
   // Do not keep the reference, or change bytes appended in an earlier iteration.
@@ -85,13 +94,16 @@ class Stream final : private DescriptorWatcher {
   // Like get_output, but the bytes may wait until the next call of get_output.
   std::string& get_delayed_output() { return output_; }
   std::size_t get_queued_bytes() const { return output_.size() + unsent_.size() - unsent_offset_; }
+  // Also counts the bytes in the kernel that the peer has not acknowledged, with a system call.
+  std::size_t count_undelivered_bytes() const;
 
   // Limits the bytes that wait in the kernel for transmission, and so the delay of later output.
   void limit_kernel_queue(int byte_count);
 
   // Writes the queued output, then discards input until the peer closes (for a bounded time), so
   // that a peer that is still sending receives the output instead of a reset. Then handle_close.
-  void close_after_flush();
+  // It gives up once the peer has received nothing for `stall_timeout`.
+  void close_after_flush(Duration stall_timeout = 30s);
 
   std::string get_peer_address() const;
   int get_descriptor() const { return socket_.get_number(); }
@@ -110,6 +122,8 @@ class Stream final : private DescriptorWatcher {
   void deliver_input();
   void handle_peer_shutdown();
   void finish_output();
+  void start_close_timer(Duration stall_timeout);
+  std::size_t get_max_retained_bytes() const;
   void reserve_input(std::size_t size);
   Status write_output();
   void update_watched_events();
@@ -118,6 +132,7 @@ class Stream final : private DescriptorWatcher {
 
   EpollEventLoop* loop_;  // Null while the stream is detached.
   FileDescriptor socket_;
+  std::optional<EvictableSockets::Registration> eviction_registration_;  // Ends before socket_.
   std::unique_ptr<TlsSession> tls_;
   StreamHandler* handler_ = nullptr;
   State state_ = State::kOpen;
@@ -134,6 +149,7 @@ class Stream final : private DescriptorWatcher {
   std::uint32_t watched_events_ = EPOLLIN;
   bool is_reading_paused_ = false;
   bool is_read_size_limited_ = false;
+  bool are_retained_buffers_limited_ = false;
   bool has_input_ended_ = false;
   bool is_write_blocked_ = false;
   bool is_flush_requested_ = false;

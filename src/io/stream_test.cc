@@ -113,6 +113,29 @@ TEST_P(StreamTest, CarriesLargePayloadsInBothDirections) {
   EXPECT_TRUE(server_.received == payload);
 }
 
+TEST_P(StreamTest, ClosingStreamOutlastsItsStallTimeoutWhileThePeerReads) {
+  const std::string payload = make_payload(32 << 20);
+  client_.input_action = [&] { client_.stream->set_reading_paused(true); };
+  server_.stream->get_output() += payload;
+  server_.stream->close_after_flush(1s);
+  for (int count = 0; count < 20 && client_.stream; ++count) {
+    client_.stream->set_reading_paused(false);
+    loop_.run_until([] { return false; }, 100ms);
+  }
+  client_.input_action = nullptr;
+  if (client_.stream) client_.stream->set_reading_paused(false);
+  ASSERT_TRUE(wait_until([&] { return client_.close_reason.has_value(); }));
+  EXPECT_EQ(client_.received.size(), payload.size());
+}
+
+TEST_P(StreamTest, ClosingStreamGivesUpOnAPeerThatDoesNotRead) {
+  client_.stream->set_reading_paused(true);
+  server_.stream->get_output() += make_payload(32 << 20);
+  server_.stream->close_after_flush(50ms);
+  ASSERT_TRUE(wait_until([&] { return server_.close_reason.has_value(); }));
+  EXPECT_EQ(server_.close_reason, "timed out while closing");
+}
+
 TEST_P(StreamTest, PausedReaderBacksUpTheWriter) {
   const std::string payload = make_payload(48 << 20);
   client_.drain_count = 0;

@@ -1,5 +1,6 @@
 #include "io/tls.h"
 
+#include <openssl/buffer.h>
 #include <openssl/err.h>
 #include <openssl/hmac.h>
 #include <openssl/ssl.h>
@@ -130,6 +131,16 @@ void TlsSession::write_shutdown(std::string& wire_bytes) {
 bool TlsSession::is_established() const { return SSL_is_init_finished(session_) == 1; }
 
 bool TlsSession::has_pending_records() const { return BIO_ctrl_pending(pending_records_) > 0; }
+
+void TlsSession::release_buffers(std::size_t max_retained_bytes) {
+  for (BIO* const bio : {received_bytes_, pending_records_}) {
+    if (BIO_ctrl_pending(bio) > 0) continue;
+    BUF_MEM* buffer = nullptr;
+    BIO_get_mem_ptr(bio, &buffer);
+    if (buffer->max <= max_retained_bytes) continue;
+    if (BUF_MEM* const empty_buffer = BUF_MEM_new()) BIO_set_mem_buf(bio, empty_buffer, BIO_CLOSE);
+  }
+}
 
 void TlsSession::take_records(std::string& wire_bytes) {
   const std::size_t size = BIO_ctrl_pending(pending_records_);

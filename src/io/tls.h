@@ -43,6 +43,8 @@ class TlsSession {
 
   bool is_established() const;
   bool has_pending_records() const;
+  // Frees each empty buffer whose capacity exceeds `max_retained_bytes`.
+  void release_buffers(std::size_t max_retained_bytes);
 
  private:
   void take_records(std::string& wire_bytes);

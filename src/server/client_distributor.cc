@@ -1,6 +1,7 @@
 #include "server/client_distributor.h"
 
 #include "base/metric_writer.h"
+#include "io/descriptor_limit.h"
 #include "io/loop_visit.h"
 #include "io/thread_scheduling.h"
 
@@ -10,6 +11,19 @@ namespace {
 constexpr Duration kDrainCheckInterval = 2ms;
 // A loop that sleeps less than this is saturated, however little CPU time its host gives it.
 constexpr double kMinIdleShare = 0.1;
+
+// The kernel assigns the lowest free descriptor, so that of `socket` shows how many are in use. An
+// evicted socket is closed a moment later, so the eviction starts below the limit.
+void evict_if_descriptors_are_short(const ClientServers& servers, const FileDescriptor& socket) {
+  const std::size_t limit = get_client_descriptor_limit();
+  if (std::cmp_less(socket.get_number(), limit - limit / 8)) return;
+  for (EvictableSockets* sockets :
+       {&servers.http.get_unauthenticated_sockets(), &servers.bolt.get_unauthenticated_sockets()}) {
+    // The newest ones stay, because they may be clients in their handshakes.
+    for (std::size_t count = 0; count < limit / 8 && sockets->count_sockets() > limit / 16; ++count)
+      sockets->evict_oldest_socket(0ms);
+  }
+}
 
 }  // namespace
 
@@ -33,6 +47,7 @@ template <typename Server>
 void ClientDistributor::pass_socket(std::size_t index, Server ClientServers::* server,
                                     FileDescriptor socket) {
   ClientServers& target = *servers_[index];
+  evict_if_descriptors_are_short(target, socket);
   target.loop.post_task([&target, server, tls = tls_.get(), socket = std::move(socket)]() mutable {
     (target.*server).accept_connection(Stream::adopt_socket(target.loop, std::move(socket), tls));
   });

@@ -17,22 +17,24 @@ constexpr std::int64_t kMaxFullTransactionCount = 2;
 
 class BoltServer::Connection final : private StreamHandler, private bolt::Transport {
  public:
-  Connection(BoltServer& server, std::unique_ptr<Stream> stream)
+  Connection(BoltServer& server, std::uint64_t id, std::unique_ptr<Stream> stream)
       : server_(server),
+        id_(id),
         stream_(std::move(stream)),
         session_(std::make_shared<bolt::Session>(server.services_, static_cast<Transport&>(*this))),
         activity_time_(server.loop_.get_iteration_time()) {
     stream_->set_handler(*this);
     stream_->set_read_size_limited(true);
+    stream_->limit_retained_buffers();
+    stream_->allow_eviction(server_.unauthenticated_sockets_);
     server_.connection_count_.add_amount(1);
   }
   ~Connection() override {
-    server_.buffered_bytes_.add_amount(-charged_bytes_);
+    if (charged_bytes_ > 0) server_.buffer_ledger_->set_usage({&server_, id_}, 0, {});
     server_.connection_count_.add_amount(-1);
   }
 
   std::int64_t get_charged_bytes() const { return charged_bytes_; }
-  MonotonicTime get_activity_time() const { return activity_time_; }
 
   void send_keep_alive() {
     if (!is_closing_ && session_->needs_keep_alive() && !has_unsent_output())
@@ -50,6 +52,7 @@ class BoltServer::Connection final : private StreamHandler, private bolt::Transp
     return !is_closing_ && (session_->is_waiting() || session_->has_transaction());
   }
   bool has_unsent_output() const { return stream_->get_queued_bytes() > 0; }
+  bool has_undelivered_output() const { return stream_->count_undelivered_bytes() > 0; }
 
   void begin_drain() {
     is_draining_ = true;
@@ -65,7 +68,7 @@ class BoltServer::Connection final : private StreamHandler, private bolt::Transp
 
   void handle_input() override { resume_input(); }
   void handle_output_drained() override { resume_input(); }
-  void handle_close(std::string_view) override { server_.connections_.erase(this); }
+  void handle_close(std::string_view) override { server_.connections_.erase(std::uint64_t{id_}); }
   std::string& get_output() override { return stream_->get_output(); }
   bool is_output_full() const override { return stream_->get_queued_bytes() >= kMaxBufferedBytes; }
 
@@ -74,6 +77,7 @@ class BoltServer::Connection final : private StreamHandler, private bolt::Transp
     if (session_->is_authenticated()) activity_time_ = server_.loop_.get_iteration_time();
     stream_->consume_input(session_->consume_input(stream_->get_input()));
     stream_->set_read_size_limited(!session_->is_authenticated());
+    if (session_->is_authenticated()) stream_->forbid_eviction();
     // Reading goes on during a query, so that a disconnection cancels it.
     stream_->set_reading_paused(
         !session_->is_closed() &&
@@ -87,7 +91,8 @@ class BoltServer::Connection final : private StreamHandler, private bolt::Transp
     const std::int64_t previous_bytes = std::exchange(
         charged_bytes_,
         byte_count > 2 * kMaxBufferedBytes ? static_cast<std::int64_t>(byte_count) : 0);
-    server_.buffered_bytes_.add_amount(charged_bytes_ - previous_bytes);
+    if (charged_bytes_ == 0 && previous_bytes == 0) return;
+    server_.buffer_ledger_->set_usage({&server_, id_}, charged_bytes_, activity_time_);
     if (charged_bytes_ <= previous_bytes) return;
     // Deferred, because a connection on the call stack must not be destroyed.
     server_.loop_.cancel_timer(server_.limit_timer_);
@@ -96,6 +101,7 @@ class BoltServer::Connection final : private StreamHandler, private bolt::Transp
   }
 
   BoltServer& server_;
+  const std::uint64_t id_;
   std::unique_ptr<Stream> stream_;
   std::shared_ptr<bolt::Session> session_;
   MonotonicTime activity_time_;
@@ -116,14 +122,17 @@ BoltServer::~BoltServer() {
 
 void BoltServer::share_limits_with(const BoltServer& other) {
   connection_count_.share_total_with(other.connection_count_);
-  buffered_bytes_.share_total_with(other.buffered_bytes_);
+  buffer_ledger_ = other.buffer_ledger_;
+  unauthenticated_sockets_ = other.unauthenticated_sockets_;
 }
 
 void BoltServer::accept_connection(std::unique_ptr<Stream> stream) {
-  if (connection_count_.get_total() >= services_.settings.bolt_max_connections) return;
-  auto connection = std::make_unique<Connection>(*this, std::move(stream));
-  Connection* key = connection.get();
-  connections_[key] = std::move(connection);
+  if (connection_count_.get_total() >= services_.settings.bolt_max_connections &&
+      !unauthenticated_sockets_->evict_oldest_socket()) {
+    return;
+  }
+  const std::uint64_t id = next_connection_id_++;
+  connections_[id] = std::make_unique<Connection>(*this, id, std::move(stream));
 }
 
 void BoltServer::close_connections() {
@@ -132,7 +141,7 @@ void BoltServer::close_connections() {
 
 bool BoltServer::has_unfinished_requests() const {
   return std::ranges::any_of(connections_, [](const auto& entry) {
-    return entry.second->is_busy() || entry.second->has_unsent_output();
+    return entry.second->is_busy() || entry.second->has_undelivered_output();
   });
 }
 
@@ -148,23 +157,25 @@ void BoltServer::check_connections() {
   check_timer_ = loop_.start_timer(bolt::kKeepAliveInterval, [this] { check_connections(); });
 }
 
-// Closes the connections that have held the most memory for the longest time without progress.
 void BoltServer::enforce_buffer_limit() {
   const auto max_bytes = kMaxFullTransactionCount * services_.settings.bolt_max_open_result_bytes;
-  const auto compute_cost = [now = loop_.get_time()](const auto& entry) {
-    return static_cast<double>(entry.first->get_charged_bytes()) *
-           (now - entry.first->get_activity_time() + 1ms);
-  };
-  while (buffered_bytes_.get_total() > max_bytes && buffered_bytes_.get_own_amount() > 0) {
-    const auto entry = std::ranges::max_element(connections_, {}, compute_cost);
-    // The limits of a transaction and of a result bound a single connection.
-    if (entry->first->get_charged_bytes() == buffered_bytes_.get_total()) return;
-    spdlog::warn(
-        "closing a Bolt connection that buffers {} bytes: all connections exceed {} times "
-        "bolt_max_open_result_bytes",
-        entry->first->get_charged_bytes(), kMaxFullTransactionCount);
-    connections_.erase(entry);
+  while (const auto key = buffer_ledger_->take_excess_connection(max_bytes, loop_.get_time())) {
+    if (key->first == this) {
+      close_excess_connection(key->second);
+    } else {
+      key->first->loop_.post_task([key = *key] { key.first->close_excess_connection(key.second); });
+    }
   }
+}
+
+void BoltServer::close_excess_connection(std::uint64_t id) {
+  const auto entry = connections_.find(id);
+  if (entry == connections_.end() || entry->second->get_charged_bytes() == 0) return;
+  spdlog::warn(
+      "closing a Bolt connection that buffers {} bytes: all connections exceed {} times "
+      "bolt_max_open_result_bytes",
+      entry->second->get_charged_bytes(), kMaxFullTransactionCount);
+  connections_.erase(entry);
 }
 
 }  // namespace epochgraph

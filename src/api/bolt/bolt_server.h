@@ -5,6 +5,7 @@
 #include <memory>
 #include <string>
 
+#include "api/bolt/buffer_ledger.h"
 #include "api/bolt/session.h"
 #include "base/shared_counter.h"
 #include "io/stream.h"
@@ -21,6 +22,8 @@ class BoltServer {
   // The limits then apply to the connections of both servers together. Call it before the first.
   void share_limits_with(const BoltServer& other);
   void accept_connection(std::unique_ptr<Stream> stream);
+  // May be called from any thread.
+  EvictableSockets& get_unauthenticated_sockets() const { return *unauthenticated_sockets_; }
   // Closes each existing connection once it has no transaction. New connections are accepted.
   void close_connections();
   // True while a connection has a transaction or unsent output.
@@ -32,12 +35,15 @@ class BoltServer {
   // Sends keep-alives and closes idle connections.
   void check_connections();
   void enforce_buffer_limit();
+  void close_excess_connection(std::uint64_t id);
 
   EpollEventLoop& loop_;
   bolt::Services services_;
   SharedCounter connection_count_;
-  SharedCounter buffered_bytes_;  // The sum of the connections' charged bytes.
-  std::map<Connection*, std::unique_ptr<Connection>> connections_;
+  std::shared_ptr<BufferLedger> buffer_ledger_ = std::make_shared<BufferLedger>();
+  std::shared_ptr<EvictableSockets> unauthenticated_sockets_ = std::make_shared<EvictableSockets>();
+  std::uint64_t next_connection_id_ = 0;
+  std::map<std::uint64_t, std::unique_ptr<Connection>> connections_;  // By id.
   TimerId check_timer_;
   TimerId limit_timer_;
 };

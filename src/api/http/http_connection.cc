@@ -73,6 +73,7 @@ HttpConnection::HttpConnection(HttpServerState& server, std::unique_ptr<Stream> 
       session_(std::move(session)),
       progress_time_(server.loop.get_iteration_time()) {
   stream_->set_handler(*this);
+  stream_->limit_retained_buffers();
   stream_->set_read_size_limited(!session_->is_authenticated());
 }
 
@@ -137,7 +138,7 @@ void HttpConnection::handle_headers() {
       parser_->is_continue_expected() && !parser_->is_done() && !parser_->is_version_1_0();
   const Status status = session_->check_headers(request_);
   stream_->set_read_size_limited(!session_->is_authenticated());
-  if (!session_->is_authenticated()) parser_->discard_body();
+  session_->is_authenticated() ? stream_->forbid_eviction() : parser_->discard_body();
   if (!status) {
     if (is_client_waiting) return fail_request(status.get_error());
     refusal_ = status.get_error();
@@ -256,6 +257,14 @@ std::int64_t HttpConnection::account_unsent_bytes() {
   }
   server_.unsent_bytes.add_amount(byte_count - std::exchange(accounted_unsent_bytes_, byte_count));
   return byte_count;
+}
+
+void HttpConnection::sample_delivery_progress() {
+  const std::size_t byte_count =
+      is_open() && stream_->get_queued_bytes() > 0 ? stream_->count_undelivered_bytes() : 0;
+  if (byte_count < std::exchange(sampled_undelivered_bytes_, byte_count) &&
+      (!parser_ || is_paused_))
+    progress_time_ = server_.loop.get_iteration_time();
 }
 
 bool HttpConnection::is_backlogged() const {

@@ -24,6 +24,7 @@ struct HttpServerState {
   SharedCounter connection_count;
   SharedCounter buffered_body_bytes;  // Of requests that are not complete yet.
   SharedCounter unsent_bytes;         // Of responses that the kernel has not accepted yet.
+  std::shared_ptr<EvictableSockets> unauthenticated_sockets = std::make_shared<EvictableSockets>();
   std::int64_t max_buffered_body_bytes = 0;
   std::uint64_t request_count = 0;
   std::uint64_t refused_request_count = 0;
@@ -53,6 +54,9 @@ class HttpConnection final : public std::enable_shared_from_this<HttpConnection>
   Status check_output_capacity() const override;
   // Updates the server's total, and returns this connection's part.
   std::int64_t account_unsent_bytes();
+  // Counts it as progress if the client has received bytes since the last call. The kernel reports
+  // a socket as writable only after megabytes have left.
+  void sample_delivery_progress();
   // See HttpServer::count_active_connections and transfer_connections.
   bool is_active() const;
   bool try_begin_transfer(const HttpTransferHandler& handler);
@@ -62,7 +66,7 @@ class HttpConnection final : public std::enable_shared_from_this<HttpConnection>
   MonotonicTime get_progress_time() const { return progress_time_; }
   bool is_open() const override { return stream_ != nullptr; }
   bool has_unfinished_requests() const {
-    return parser_ || !slots_.empty() || stream_->get_queued_bytes() > 0;
+    return parser_ || !slots_.empty() || stream_->count_undelivered_bytes() > 0;
   }
 
  private:
@@ -110,6 +114,7 @@ class HttpConnection final : public std::enable_shared_from_this<HttpConnection>
   std::size_t held_bytes_ = 0;
   std::size_t completed_slot_bytes_ = 0;
   std::int64_t accounted_unsent_bytes_ = 0;
+  std::size_t sampled_undelivered_bytes_ = 0;
   bool is_draining_ = false;
   bool is_accepting_requests_ = true;
   bool is_paused_ = false;

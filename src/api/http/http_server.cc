@@ -76,6 +76,11 @@ void HttpServer::share_limits_with(const HttpServer& other) {
   state_->connection_count.share_total_with(other.state_->connection_count);
   state_->buffered_body_bytes.share_total_with(other.state_->buffered_body_bytes);
   state_->unsent_bytes.share_total_with(other.state_->unsent_bytes);
+  state_->unauthenticated_sockets = other.state_->unauthenticated_sockets;
+}
+
+EvictableSockets& HttpServer::get_unauthenticated_sockets() const {
+  return *state_->unauthenticated_sockets;
 }
 
 std::size_t HttpServer::count_active_connections() const {
@@ -121,9 +126,13 @@ bool HttpServer::has_unfinished_requests() const {
 void HttpServer::accept_connection(std::unique_ptr<Stream> stream) {
   const std::int64_t excess_count =
       state_->connection_count.get_total() - state_->settings.max_connections;
-  if (excess_count >= kMaxRefusedConnections) return;
-  HttpConnection& connection = add_connection(std::move(stream), session_factory_());
-  if (excess_count >= 0) {
+  const bool is_admitted = excess_count < 0 || get_unauthenticated_sockets().evict_oldest_socket();
+  if (!is_admitted && excess_count >= kMaxRefusedConnections) return;
+  std::shared_ptr<HttpSession> session = session_factory_();
+  if (is_admitted && !session->is_authenticated())
+    stream->allow_eviction(state_->unauthenticated_sockets);
+  HttpConnection& connection = add_connection(std::move(stream), std::move(session));
+  if (!is_admitted) {
     connection.fail_request(make_error(ErrorCode::kUnavailable,
                                        "this gateway has reached max_connections ({})",
                                        state_->settings.max_connections));
@@ -145,6 +154,7 @@ void HttpServer::close_expired_connections() {
   std::vector<std::shared_ptr<HttpConnection>> connections;
   for (const auto& [key, connection] : state_->connections) {
     connection->account_unsent_bytes();
+    connection->sample_delivery_progress();
     connections.push_back(connection);
   }
   const MonotonicTime now = state_->loop.get_iteration_time();

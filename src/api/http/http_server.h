@@ -112,6 +112,8 @@ class HttpServer {
   // The limits then apply to the connections of both servers together. Call it before the first.
   void share_limits_with(const HttpServer& other);
   void accept_connection(std::unique_ptr<Stream> stream);
+  // May be called from any thread.
+  EvictableSockets& get_unauthenticated_sockets() const;
 
   // Connections that this loop has served within the last second.
   std::size_t count_active_connections() const;
