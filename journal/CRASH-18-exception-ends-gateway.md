@@ -19,9 +19,14 @@ Starting, running and clearing a query or a sub-request, and compiling a plan, r
 There a failed check of a server is logged and thrown, and fails the query with `INTERNAL`. Unit tests,
 fuzzers and the simulator still abort, so that they keep finding such defects.
 
+Threads start on demand, and a failure to start one was not caught either. A worker pool and the checkpoint
+loader now continue with the threads that they have, or on the calling thread
+(`WorkerPoolTest.RunsTasksWhileNoThreadCanStart`).
+
 ## Rejected and open
 
-A failed creation of a thread still ends the process. So does a check that fails inside a destructor.
+A check that fails inside a destructor still ends the process. The fallbacks of the checkpoint loader have no
+test.
 
 ## Test
 

@@ -20,8 +20,8 @@ a float where an integer is required is checked at run time.
 
 ## Rejected and open
 
-A whole float is still accepted as a field of a temporal constructor, in a row count, and in an expression
-that mixes it with a parameter.
+A whole float is still accepted as a field of a temporal constructor, and in an expression that mixes it with
+a parameter. It then has the value of that integer.
 
 ## Test
 

@@ -31,8 +31,7 @@ Each of the queries below returned a count of 0, which reads as "no fraud".
 
 ## Rejected and open
 
-A list of more than 8 elements is no tuple: only the union of its types is checked. The same holds for values
-with more than 64 nested types.
+A value with more than 64 nested types loses its members, and only the union of their types is checked.
 
 ## Test
 

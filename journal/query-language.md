@@ -31,8 +31,8 @@ of the epoch. Adding 100,000 amounts with two decimals in 100 random orders:
 | Non-overlapping expansion, rounded once (chosen) | 1 | 21 to 28 ns |
 
 Only floats pay this; integers go into 128 bits, so that overflow also depends on the total alone.
-What remains order-dependent: a float sum whose intermediate value passes 1.8e308, and whether `1` or
-`1.0` represents both in `DISTINCT`. Deviations and percentiles keep their values instead of merging
+What remains order-dependent: a float sum whose intermediate value passes 1.8e308.
+Deviations and percentiles keep their values instead of merging
 moments, for the same reason.
 
 ## A parser without backtracking

@@ -24,6 +24,7 @@ void enable_query_isolation(SpareMemoryReader read_spare_bytes) {
 }
 
 void require_spare_memory(std::size_t growth_bytes, std::size_t headroom_bytes) {
+  if (isolation_internal::scope_depth == 0) return;
   if (growth_bytes <= credit_bytes) {
     credit_bytes -= growth_bytes;
     return;
@@ -50,6 +51,7 @@ Error isolation_internal::describe_current_exception() {
   } catch (const std::bad_alloc&) {
     return make_error(ErrorCode::kLimitExceeded, "the query does not fit in a server's memory");
   } catch (const std::exception& exception) {
+    if (spare_memory_reader == nullptr) throw;
     return make_error(ErrorCode::kInternal, "the query failed: {}", exception.what());
   } catch (...) {
     return make_error(ErrorCode::kInternal, "the query failed with an unknown exception");

@@ -14,11 +14,14 @@ namespace epochgraph {
 using SpareMemoryReader = std::uint64_t (*)();
 
 // Called once by a server. Without it, as in tests and fuzzers, require_spare_memory accepts
-// everything, and a failed check aborts also inside run_isolated.
+// everything, and a failed check or a standard exception other than std::bad_alloc ends the
+// process also inside run_isolated.
 void enable_query_isolation(SpareMemoryReader read_spare_bytes);
 
 // Call before or just after a query grows by `growth_bytes`. Throws kThrottled unless
 // `headroom_bytes` then remain. A thread reads the process's memory once per few MiB of growth.
+// Does nothing outside run_isolated: a mapping evaluates expressions too, and must not take a
+// shortage of memory for an invalid message.
 void require_spare_memory(std::size_t growth_bytes, std::size_t headroom_bytes = 0);
 
 namespace isolation_internal {

@@ -27,6 +27,7 @@ TEST_F(QueryIsolationTest, GrowthBeyondTheSpareMemoryIsRefused) {
   EXPECT_TRUE(run_isolated([] { require_spare_memory(60 << 20, 30 << 20); }));
   EXPECT_EQ(run_isolated([] { require_spare_memory(80 << 20, 30 << 20); }).get_error().code,
             ErrorCode::kThrottled);
+  EXPECT_NO_THROW(require_spare_memory(200 << 20));
 }
 
 }  // namespace

@@ -2,6 +2,8 @@
 
 #include <pthread.h>
 
+#include <system_error>
+
 #include "io/thread_scheduling.h"
 
 namespace epochgraph {
@@ -23,10 +25,15 @@ WorkerPool::~WorkerPool() {
 void WorkerPool::submit_task(Task task) {
   {
     const std::lock_guard lock(mutex_);
-    tasks_.push_back(std::move(task));
-    if (tasks_.size() > idle_thread_count_ && threads_.size() < max_thread_count_) {
-      threads_.emplace_back([this] { run_tasks(); });
+    if (tasks_.size() >= idle_thread_count_ && threads_.size() < max_thread_count_) {
+      try {
+        threads_.emplace_back([this] { run_tasks(); });
+      } catch (const std::system_error&) {
+        // The process is at a limit of threads or memory. The lock keeps the tasks in order.
+        if (threads_.empty()) return task();
+      }
     }
+    tasks_.push_back(std::move(task));
   }
   condition_.notify_one();
 }

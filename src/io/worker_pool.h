@@ -1,4 +1,5 @@
 // Threads that run tasks in submission order. A thread starts only when no other one is idle.
+// If none can start, submit_task runs the task itself, so a task must not submit to its own pool.
 // Threads: submit_task may be called from any thread.
 #pragma once
 

@@ -264,6 +264,7 @@ std::optional<Expression> QueryBinder::bind_row_count(const std::optional<Expres
     fail_at(syntax->offset,
             fmt::format("rand() is not allowed in the {} of a subquery", clause_name));
   }
+  reject_float_argument(count, clause_name);
   if (count.kind == ExpressionKind::kLiteral) {
     const auto result =
         catch_error([&] { return convert_to_row_count(count.literal, clause_name); });

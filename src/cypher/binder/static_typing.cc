@@ -15,7 +15,7 @@ using MemberTypes = std::map<std::string, StaticType>;
 
 // A type with more detail loses it, which bounds the time and the stack of each operation on types.
 constexpr std::size_t kMaxNestedTypeCount = 64;
-// A longer list is not a tuple, so only the union of its elements' types is kept.
+// A longer list of constants is not a tuple, so only the union of its elements' types is kept.
 constexpr std::size_t kMaxTupleSize = 8;
 
 template <typename Id>
@@ -426,7 +426,7 @@ StaticType infer_list_type(std::span<const Expression> elements) {
   StaticType element_type = make_empty_type();
   for (const Expression& element : elements) element_type = unite_types(element_type, element.type);
   StaticType list = make_list_type(element_type);
-  if (elements.size() > kMaxTupleSize) return list;
+  if (elements.size() > (list.source.empty() ? kMaxTupleSize : kMaxNestedTypeCount)) return list;
   MemberTypes members;
   for (const Expression& element : elements)
     members.emplace(std::to_string(members.size()), element.type);

@@ -1,6 +1,6 @@
 #include "cypher/functions/aggregates.h"
 
-#include <absl/container/flat_hash_set.h>
+#include <absl/container/flat_hash_map.h>
 
 #include <algorithm>
 #include <array>
@@ -44,10 +44,10 @@ void check_percentile(const Value& percentile) {
   }
 }
 
-// Equivalent numbers are ordered by type, so that a result does not depend on arrival order.
+// Equivalent values are ordered too, so that a result does not depend on arrival order.
 bool is_ordered_before(const Value& left, const Value& right) {
   const int order = compare_for_ordering(left, right);
-  return order != 0 ? order < 0 : left.get_type() < right.get_type();
+  return (order != 0 ? order : compare_representations(left, right)) < 0;
 }
 
 bool is_finite(const Value& number) { return std::isfinite(number.get_number()); }
@@ -147,17 +147,21 @@ struct AggregateState::Sum {
 
 struct AggregateState::Collection {
   std::vector<Value> values;  // In arrival order.
-  absl::flat_hash_set<Value, ValueHash, ValueEquivalence> index;
+  absl::flat_hash_map<Value, std::size_t, ValueHash, ValueEquivalence> index;
   std::size_t byte_size = 0;
 
-  // The caller appends `value` if it is new.
-  bool register_value(const Value& value) {
+  // Returns the kept value that is equivalent to `value`. If there is none, the caller appends it.
+  Value* register_value(const Value& value) {
     if (values.size() < kMaxUnindexedCount) {
-      return std::ranges::none_of(values,
-                                  [&](const Value& kept) { return are_equivalent(kept, value); });
+      const auto kept = std::ranges::find_if(
+          values, [&](const Value& candidate) { return are_equivalent(candidate, value); });
+      return kept == values.end() ? nullptr : &*kept;
     }
-    if (index.empty()) index.insert(values.begin(), values.end());
-    return index.insert(value).second;
+    for (std::size_t position = index.size(); position < values.size(); ++position) {
+      index.emplace(values[position], position);
+    }
+    const auto [entry, is_new] = index.try_emplace(value, values.size());
+    return is_new ? nullptr : &values[entry->second];
   }
 };
 
@@ -191,7 +195,11 @@ void AggregateState::keep_value(const Value& value) {
     collection_ = std::make_unique<Collection>();
     collection_->values.reserve(kMaxUnindexedCount);
   }
-  if (is_distinct_ && !collection_->register_value(value)) return;
+  if (Value* const kept = is_distinct_ ? collection_->register_value(value) : nullptr) {
+    // The rows of collect() arrive in a defined order.
+    if (function_ != kCollect && compare_representations(value, *kept) < 0) *kept = value;
+    return;
+  }
   collection_->values.push_back(value);
   collection_->byte_size += value.get_byte_size();
 }
@@ -246,10 +254,10 @@ void AggregateState::add_scalars(ScalarType type, std::span<const std::int64_t> 
       return function_ == kMin ? std::ranges::min(values, {}, get_key)
                                : std::ranges::max(values, {}, get_key);
     };
-    const std::int64_t extreme =
-        type == ScalarType::kFloat
-            ? find_extreme([](std::int64_t bits) { return std::bit_cast<double>(bits); })
-            : find_extreme(std::identity());
+    const std::int64_t extreme = type == ScalarType::kFloat ? find_extreme([](std::int64_t bits) {
+      return std::pair(std::bit_cast<double>(bits), bits);
+    })
+                                                            : find_extreme(std::identity());
     add_value(Value::from_scalar({type, extreme, {}}));
   } else if (function_ == kCount && !is_distinct_) {
     count_ += std::ssize(values);

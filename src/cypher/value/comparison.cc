@@ -9,6 +9,7 @@
 
 #include "base/hash.h"
 #include "cypher/value/duration.h"
+#include "cypher/value/time_zone.h"
 
 namespace epochgraph {
 namespace {
@@ -239,6 +240,41 @@ int compare_for_ordering(const Value& left, const Value& right) {
       return left.get_string().compare(right.get_string());
     case ValueType::kBool:
       return compare_totally(left.get_bool(), right.get_bool());
+    default:
+      return 0;
+  }
+}
+
+int compare_representations(const Value& left, const Value& right) {
+  if (left.has_same_bits(right)) return 0;
+  if (const int order = compare_totally(left.get_type(), right.get_type())) return order;
+  switch (left.get_type()) {
+    case ValueType::kFloat:
+      return compare_totally(!std::signbit(left.get_float()), !std::signbit(right.get_float()));
+    case ValueType::kDateTime:
+    case ValueType::kTime: {
+      // The id of a named zone differs between processes.
+      const auto make_sort_key = [](TimeZone zone) {
+        return std::pair(zone.offset_seconds, format_time_zone(zone));
+      };
+      return compare_totally(make_sort_key(left.get_time_zone()),
+                             make_sort_key(right.get_time_zone()));
+    }
+    case ValueType::kList:
+      for (std::size_t index = 0; index < left.get_elements().size(); ++index) {
+        record_element_comparison(index);
+        const int order =
+            compare_representations(left.get_elements()[index], right.get_elements()[index]);
+        if (order != 0) return order;
+      }
+      return 0;
+    case ValueType::kMap:
+      for (std::size_t index = 0; index < left.get_entries().size(); ++index) {
+        const int order = compare_representations(left.get_entries()[index].value,
+                                                  right.get_entries()[index].value);
+        if (order != 0) return order;
+      }
+      return 0;
     default:
       return 0;
   }

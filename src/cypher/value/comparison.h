@@ -24,6 +24,9 @@ std::optional<std::partial_ordering> compare_values(const Value& left, const Val
 
 // The total order of ORDER BY, min() and max(): negative, zero or positive. Null is last.
 int compare_for_ordering(const Value& left, const Value& right);
+// Orders two equivalent values by what else distinguishes them: 1 before 1.0, -0.0 before 0.0, and
+// the zones of one instant. It makes a result independent of the order in which rows arrive.
+int compare_representations(const Value& left, const Value& right);
 
 // For DISTINCT and grouping: like `=`, but null is equivalent to null and NaN to NaN.
 inline bool are_equivalent(const Value& left, const Value& right) {

@@ -57,8 +57,13 @@ std::uint64_t compute_graph_hash(const Snapshot& snapshot, std::size_t thread_co
     for (std::uint64_t round = next_round++; round < GraphSample::kShardCount; round = next_round++)
       hash += finish_hash(GraphHasher(snapshot, {.round = round}));
   };
-  std::vector<std::jthread> threads(thread_count);
-  for (std::jthread& thread : threads) thread = std::jthread(hash_shards);
+  std::vector<std::jthread> threads(thread_count - 1);
+  try {
+    for (std::jthread& thread : threads) thread = std::jthread(hash_shards);
+  } catch (const std::system_error&) {
+    // The threads that have started share the work.
+  }
+  hash_shards();
   threads.clear();
   return hash;
 }

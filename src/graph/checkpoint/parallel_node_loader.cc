@@ -43,6 +43,10 @@ void ParallelNodeLoader::finish_loading() {
 void ParallelNodeLoader::submit_run() {
   if (run_count_++ % kMinRunsPerThread == 0 && threads_.size() < options_.thread_count)
     start_thread();
+  if (threads_.empty()) {
+    load_run(open_run_, target_);
+    return open_run_.items.clear();
+  }
   while (!spare_regions_.empty() &&
          open_run_.regions.size() < open_run_.items.size() / MemoryRegion::kBytes) {
     open_run_.regions.push_back(std::move(spare_regions_.back()));
@@ -58,7 +62,13 @@ void ParallelNodeLoader::submit_run() {
 void ParallelNodeLoader::start_thread() {
   Store& scratch =
       *scratch_stores_.emplace_back(std::make_shared<Store>(target_.id, target_.epochs.back()));
-  threads_.emplace_back([this, &scratch] { load_runs(scratch); });
+  try {
+    threads_.emplace_back([this, &scratch] { load_runs(scratch); });
+  } catch (const std::system_error&) {
+    // The process is at a limit of threads or memory.
+    scratch_stores_.pop_back();
+    options_.thread_count = threads_.size();
+  }
 }
 
 void ParallelNodeLoader::load_runs(Store& scratch) {

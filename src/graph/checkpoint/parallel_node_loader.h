@@ -47,7 +47,7 @@ class ParallelNodeLoader {
   void join_threads();
 
   Store& target_;
-  const CheckpointLoader::Options options_;
+  CheckpointLoader::Options options_;
   std::vector<MemoryRegion>& spare_regions_;
   Run open_run_;
   std::size_t run_count_ = 0;

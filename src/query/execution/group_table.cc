@@ -36,6 +36,16 @@ std::pair<std::uint32_t, bool> KeyedRows::find_or_add(const Frame& frame,
   if (result.second) {
     rows_.append_row(frame, slots);
     memory_.add_bytes(HashIndex::kBytesPerEntry);
+    return result;
+  }
+  ExecutionContext& context = memory_.get_context();
+  for (std::size_t column = 0; column < key_count; ++column) {
+    const Value& value = frame[slots[column]];
+    const Value& kept = rows_.get_row(result.first)[column];
+    if (!value.has_same_bits(kept) && context.plan->has_pattern &&
+        context.charge_comparisons([&] { return compare_representations(value, kept); }) < 0) {
+      rows_.replace_value(result.first, column, value);
+    }
   }
   return result;
 }

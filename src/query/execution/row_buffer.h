@@ -56,11 +56,11 @@ class RowBuffer {
   void swap_rows(std::size_t first, std::size_t second) {
     std::ranges::swap_ranges(rows_.get_row(first), rows_.get_row(second));
   }
-  // `value` has the byte size of the one that it replaces.
   void replace_value(std::size_t index, std::size_t column, const Value& value) {
-    GRAPH_CHECK(value.get_byte_size() == get_row(index)[column].get_byte_size(),
-                "column {} of row {} would change its size", column, index);
-    rows_.get_row(index)[column] = value;
+    Value& stored = rows_.get_row(index)[column];
+    memory_.release_bytes(count_removed_bytes(stored));
+    stored = value;
+    memory_.add_bytes(count_added_bytes(stored));
   }
   // Copies the row's first values into `slots`.
   void load_row(std::size_t index, std::span<const Slot> slots, Frame& frame) const {

@@ -64,6 +64,11 @@ int SortBuffer::compare_rows(GetValue get_left_value, std::uint32_t right) const
                                 [&] { return compare_for_ordering(left_value, right_value); });
     if (order != 0) return (order < 0) != is_descending_[column] ? -1 : 1;
   }
+  for (std::size_t column = 0; column < compared_column_count_ && !keeps_ties_; ++column) {
+    const int order = context_.charge_comparisons(
+        [&] { return compare_representations(get_left_value(column), right_row[column]); });
+    if (order != 0) return order;
+  }
   return 0;
 }
 

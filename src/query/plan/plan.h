@@ -340,6 +340,7 @@ struct QueryPlan {
   std::vector<Stage> stages;
   // By partition: the first partition with the same replicas. Such partitions share sub-requests.
   std::vector<PartitionId> partition_groups;
+  bool has_pattern = false;  // Rows may arrive in any order.
   bool has_label_scan = false;
   bool is_volatile = false;   // It calls rand().
   std::size_t byte_size = 0;  // An estimate.

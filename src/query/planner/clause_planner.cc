@@ -66,6 +66,7 @@ class BranchPlanner {
   }
 
   void plan_clause(const MatchClause& match) {
+    builder_.get_plan().has_pattern = true;
     assigned_variables_.merge(list_match_variables(match).assigned);
     if (!match.is_optional) {
       return plan_match(builder_, match,

@@ -24,7 +24,10 @@ std::uint64_t get_sufficient_row_count(const Subplan& subplan, const Frame& fram
 // A merge sort that pauses whenever the budget is spent.
 ResumableTask sort_values(std::vector<Value>& values, ExecutionContext& context) {
   const auto is_ordered_before = [&context](const Value& left, const Value& right) {
-    return context.charge_comparisons([&] { return compare_for_ordering(left, right); }) < 0;
+    return context.charge_comparisons([&] {
+      const int order = compare_for_ordering(left, right);
+      return order != 0 ? order : compare_representations(left, right);
+    }) < 0;
   };
   const std::size_t size = values.size();
   const std::size_t run_length = context.settings.scale_threshold(kSortRunLength);

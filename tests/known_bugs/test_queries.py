@@ -1,0 +1,40 @@
+"""Open bugs of queries. Each test passes once its bug is fixed."""
+
+import pytest
+
+from harness.client import Client
+from harness.events import upsert_node
+
+SCHEMA = {"nodes": {"Account": {"id": "int", "props": {"score": "int", "born": "timestamp"}}}}
+
+
+@pytest.fixture
+def client(start_cluster) -> Client:
+    client = start_cluster(partitions=1, replicas=1, sequencers=1).create_client()
+    client.put_schema(SCHEMA)
+    return client
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="PROMISE-2")
+def test_conjunct_of_the_row_guards_a_constant(client: Client) -> None:
+    client.append_events([upsert_node(("Account", 1), score=10)])
+    query = "MATCH (a:Account) WHERE a.score > 100 AND a.score > 1 / $zero RETURN count(*)"
+    assert client.post_query(query, {"zero": 0}).error_code is None
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="WRONG-23")
+def test_seconds_before_2001_are_refused(client: Client) -> None:
+    reply = client.post_events("events", [upsert_node(("Account", 1), born=631_152_000)], 1)
+    assert reply.error_code == "INVALID_EVENT"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="WRONG-23")
+def test_digits_below_a_millisecond_are_kept_or_refused(client: Client) -> None:
+    query = "RETURN datetime('2027-01-06T09:30:00.0009Z') > datetime('2027-01-06T09:30:00.0001Z')"
+    assert client.post_query(query).body.get("rows") != [[False]]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="WRONG-23")
+def test_order_of_durations_agrees_with_their_equality(client: Client) -> None:
+    query = "WITH duration('P1D') AS a, duration('PT24H') AS b RETURN (a <= b AND a >= b) = (a = b)"
+    assert client.fetch_rows(query) == [[True]]
