@@ -9,6 +9,7 @@
 #include "tools/event_sender.h"
 #include "tools/import/import_files.h"
 #include "tools/import/import_streams.h"
+#include "tools/import/row_numbering.h"
 #include "tools/progress_bar.h"
 
 namespace epochgraph {
@@ -129,9 +130,15 @@ void import_files(const ImportOptions& options) {
   }
 
   ImportStreams streams(client, retry_duration);
-  if (!options.is_forced) streams.refuse_live_streams();
-  if (const NumberedRows rows = files.describe_numbered_rows(); rows.number_count > 0) {
-    const std::int64_t first_number = streams.reserve_row_numbers(rows, options.first_row_number);
+  RowNumbering numbering(streams, files);
+  if (!options.is_forced) {
+    streams.refuse_live_streams();
+    numbering.refuse_reserved_ids();
+  }
+  if (numbering.has_numbered_rows()) {
+    if (options.first_row_number && !options.is_forced)
+      numbering.check_requested_number(*options.first_row_number);
+    const std::int64_t first_number = numbering.reserve_row_numbers(options.first_row_number);
     files.set_first_row_number(first_number);
     fmt::print(stderr, "Rows are numbered from {}.\n", first_number);
   }
@@ -145,7 +152,7 @@ void import_files(const ImportOptions& options) {
       catch_error([&] { return load_events(options, files, stream, accepted_seq); });
   if (!result) {
     throw_error(result.get_error().code,
-                "{}\nThe import is incomplete; run the same command again to resume it.",
+                "{}\nThe import is incomplete; run the same command again to complete it.",
                 result.get_error().message);
   }
   const double seconds =
@@ -207,7 +214,8 @@ void add_import_command(CLI::App& app) {
       ->type_name("TYPE:FROM_LABEL:TO_LABEL=FILE");
   add_client_options(command, options.client);
   command.add_flag("--dry-run", options.is_dry_run, "Only validate the files");
-  command.add_flag("--force", options.is_forced, "Import although live streams feed the graph");
+  command.add_flag("--force", options.is_forced,
+                   "Import although rows may overwrite live streams' values or other edges");
   add_thread_option(command, options.thread_count, "Blocks in flight");
   add_retry_option(command, options.retry_seconds);
   add_format_options(command, options);

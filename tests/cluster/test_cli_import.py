@@ -101,7 +101,7 @@ def test_row_numbers_continue_past_the_stream_limit_of_the_status(cluster, tmp_p
     def add_streams(group: int) -> None:
         client = cluster.create_client()
         for index in range(21):
-            reply = client.post_events(f"import-{group}x{index}-run1", [{"op": "noop"}], 1)
+            reply = client.post_events(f"import-{group:08}{index:08}-run1", [{"op": "noop"}], 1)
             reply.get_success_body()
 
     run_import(cluster, *write_numbered_file(tmp_path / "a.csv", [1]))

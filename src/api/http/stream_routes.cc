@@ -1,5 +1,8 @@
-// POST /v1/streams/{stream}/events and GET /v1/streams/{stream}.
+// POST /v1/streams/{stream}/events, GET /v1/streams/{stream} and GET /v1/streams.
 #include "api/http/routes.h"
+#include "base/json_writer.h"
+#include "gateway/view/cluster_view.h"
+#include "gateway/view/restore_state.h"
 
 namespace epochgraph {
 namespace {
@@ -57,9 +60,45 @@ void handle_get_stream(Gateway& gateway, RouteCall& call, HttpResponder responde
       });
 }
 
+std::string format_stream_page(const EpochTimeline::StreamMap& streams, std::string_view after) {
+  constexpr std::size_t kMaxPageSize = 1000;
+  std::string body;
+  JsonWriter writer(body);
+  writer.begin_object().write_key("streams").begin_array();
+  auto stream = streams.upper_bound(after);
+  for (std::size_t count = 0; stream != streams.end() && count < kMaxPageSize; ++stream) {
+    if (is_restore_stream(stream->first)) continue;
+    writer.begin_object().write_key("name").write_string(stream->first);
+    writer.write_key("accepted_seq").write_unsigned(stream->second.back().position).end_object();
+    ++count;
+  }
+  writer.end_array().write_key("has_more").write_bool(stream != streams.end()).end_object();
+  return body;
+}
+
+void handle_list_streams(Gateway& gateway, RouteCall& call, HttpResponder responder) {
+  const Result<UrlParameters> parameters =
+      UrlParameters::parse_request(call.request, {"after", "timeout_ms"});
+  if (!parameters) return responder.send_error(parameters.get_error());
+  const Result<Duration> timeout = parameters->get_timeout(kDefaultLookupTimeout);
+  if (!timeout) return responder.send_error(timeout.get_error());
+  // fetch_catalog waits until the view has every committed epoch.
+  gateway.fetch_catalog(
+      *timeout, [&gateway, after = std::string(parameters->get_text("after", "")),
+                 responder = std::move(responder)](const Result<CatalogPtr>& catalog) mutable {
+        if (!catalog) return responder.send_error(catalog.get_error());
+        const EpochTimeline& timeline = gateway.get_view().get_timeline();
+        if (const Status status = check_restore_is_complete(timeline); !status)
+          return responder.send_error(status.get_error());
+        responder.send_json(format_stream_page(timeline.get_streams(), after));
+      });
+}
+
 }  // namespace
 
 void add_stream_routes(Router& router, Gateway& gateway) {
+  router.add_route(
+      {"GET", "/v1/streams", AccessRole::kAny, bind_gateway(handle_list_streams, gateway)});
   router.add_route({"POST", "/v1/streams/*/events", AccessRole::kIngest,
                     bind_gateway(handle_post_events, gateway)});
   router.add_route(

@@ -1,7 +1,5 @@
 #include "gateway/view/epoch_timeline.h"
 
-#include <absl/container/flat_hash_set.h>
-
 #include <algorithm>
 #include <ranges>
 
@@ -9,11 +7,6 @@
 #include "rpc/unconfirmed_time.h"
 
 namespace epochgraph {
-namespace {
-
-constexpr std::size_t kScannedChangesPerStream = 8;
-
-}  // namespace
 
 std::uint64_t get_position_at(const EpochTimeline::StreamHistory& history, Epoch epoch) {
   if (history.back().epoch <= epoch) return history.back().position;
@@ -24,6 +17,7 @@ std::uint64_t get_position_at(const EpochTimeline::StreamHistory& history, Epoch
 bool EpochTimeline::apply_update(FeedUpdate update, MonotonicTime now) {
   if (update.base && (!has_history() || update.base->epoch > get_newest_epoch())) {
     entries_.clear();
+    last_changes_.clear();
     streams_.clear();
     metadata_ = {};
     changes_.clear();
@@ -54,6 +48,8 @@ void EpochTimeline::append_epoch(EpochSummary& summary, MonotonicTime now) {
     // A base is sorted, so the hint saves its searches.
     const auto stream = streams_.try_emplace(streams_.end(), std::move(position.stream));
     changes_.emplace_back(summary.epoch, stream);
+    if (!stream->second.empty()) last_changes_.erase({stream->second.back().epoch, stream->first});
+    last_changes_.emplace(summary.epoch, stream->first);
     stream->second.push_back({summary.epoch, position.position, now});
   }
 }
@@ -110,17 +106,11 @@ std::vector<StreamSeq> EpochTimeline::list_positions(Epoch epoch) const {
 
 std::vector<const EpochTimeline::StreamMap::value_type*> EpochTimeline::list_recent_streams(
     std::size_t max_count) const {
-  absl::flat_hash_set<const StreamMap::value_type*> selected;
-  if (streams_.size() <= max_count) {
-    for (const auto& stream : streams_) selected.insert(&stream);
-  } else {
-    for (const auto& [epoch, stream] :
-         changes_ | std::views::reverse | std::views::take(max_count * kScannedChangesPerStream)) {
-      selected.insert(&*stream);
-      if (selected.size() == max_count) break;
-    }
+  std::vector<const StreamMap::value_type*> streams;
+  for (auto change = last_changes_.rbegin();
+       change != last_changes_.rend() && streams.size() < max_count; ++change) {
+    streams.push_back(&*streams_.find(change->second));
   }
-  std::vector streams(selected.begin(), selected.end());
   std::ranges::sort(streams, {}, &StreamMap::value_type::first);
   return streams;
 }

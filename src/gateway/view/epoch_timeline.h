@@ -5,6 +5,8 @@
 // decreases.
 #pragma once
 
+#include <absl/container/btree_set.h>
+
 #include <boost/container/devector.hpp>
 #include <cstdint>
 #include <deque>
@@ -98,6 +100,8 @@ class EpochTimeline {
   MetadataTable metadata_;
   // The epoch and the stream of each change after the horizon, in epoch order.
   std::deque<std::pair<Epoch, StreamMap::iterator>> changes_;
+  // The epoch of the last change and the name of each stream.
+  absl::btree_set<std::pair<Epoch, std::string_view>> last_changes_;
   ClusterHealth health_;
 };
 

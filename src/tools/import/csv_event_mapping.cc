@@ -83,8 +83,8 @@ bool CsvEventMapping::has_row_numbers() const {
 }
 
 std::uint64_t CsvEventMapping::convert_block(const CsvBlock& block, std::uint64_t first_seq,
-                                             std::int64_t first_row_number,
-                                             std::string& events) const {
+                                             std::int64_t first_row_number, std::string& events,
+                                             const RowVisitor& visitor) const {
   const bool is_valid_utf8 = simdjson::validate_utf8(block.text);
   CsvParser parser(block.text, header_.get_dialect());
   std::vector<CsvCell> cells;
@@ -105,11 +105,13 @@ std::uint64_t CsvEventMapping::convert_block(const CsvBlock& block, std::uint64_
       if (simdjson::validate_utf8(cells[index].text)) continue;
       fail_record(index, "the text is not UTF-8; pass the file's --encoding, such as windows-1252");
     }
+    const std::size_t event_offset = events.size();
     events += R"({"seq":)";
     JsonWriter(events).write_unsigned(first_seq + row_count);
     const Status status = append_event(
         cells, first_row_number + static_cast<std::int64_t>(row_count), events, column_index);
     if (!status) fail_record(column_index, status.get_error().message);
+    if (visitor) visitor(cells, std::string_view(events).substr(event_offset));
     ++row_count;
   }
   return row_count;

@@ -4,6 +4,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <optional>
 #include <string>
 #include <vector>
@@ -18,6 +19,8 @@ struct CsvBlock {
   std::uint64_t first_line = 1;
 };
 
+using RowVisitor = std::function<void(const std::vector<CsvCell>& cells, std::string_view event)>;
+
 class CsvEventMapping {
  public:
   // `file_start` is the beginning of the file's text. `schema` and `options` outlive the mapping.
@@ -31,7 +34,8 @@ class CsvEventMapping {
   // Appends one JSON line per data row to `events`, and returns their number. The first one has
   // `first_seq`, and the id `first_row_number` if rows are numbered.
   std::uint64_t convert_block(const CsvBlock& block, std::uint64_t first_seq,
-                              std::int64_t first_row_number, std::string& events) const;
+                              std::int64_t first_row_number, std::string& events,
+                              const RowVisitor& visitor = nullptr) const;
 
  private:
   // One value of an event, and the JSON text before it.

@@ -211,8 +211,15 @@ void ImportFiles::validate_rows() {
     events.clear();
     BlockSummary summary{task.file_index};
     const CsvEventMapping& mapping = mappings_[task.file_index];
-    summary.row_count = mapping.convert_block(task.block, 1, 1, events);
-    if (summary.row_count > 0 && mapping.has_row_numbers()) {
+    const bool has_row_numbers = mapping.has_row_numbers();
+    const bool is_edge_file = sources_[task.file_index].is_edge_file();
+    const auto add_row = [&](const std::vector<CsvCell>& cells, std::string_view event) {
+      if (has_row_numbers) return summary.sample.add_row(hash_numbered_row(cells, event));
+      if (const auto id = is_edge_file ? find_numeric_edge_id(event) : std::nullopt)
+        summary.id_range.add_range({.min_id = *id, .max_id = *id});
+    };
+    summary.row_count = mapping.convert_block(task.block, 1, 1, events, add_row);
+    if (summary.row_count > 0 && has_row_numbers) {
       summary.outer_row_hashes = {hash_numbered_event(events.substr(0, events.find('\n'))),
                                   hash_numbered_event(find_last_line(events))};
     }
@@ -238,25 +245,60 @@ void ImportFiles::validate_rows() {
 
 NumberedRows ImportFiles::describe_numbered_rows() const {
   NumberedRows rows;
-  std::optional<std::size_t> previous_file_index;
   for (const BlockSummary& block : blocks_) {
     if (block.row_count == 0 || !mappings_[block.file_index].has_row_numbers()) continue;
     rows.number_count =
         std::max(rows.number_count, block.row_offset + static_cast<std::int64_t>(block.row_count));
     rows.content_hash = XXH3_64bits_withSeed(&block.event_hash, sizeof(block.event_hash),
                                              rows.content_hash + block.row_offset);
-    if (std::exchange(previous_file_index, block.file_index) != block.file_index) {
+    if (rows.files.empty() || rows.files.back().file_index != block.file_index) {
       const ImportSource& source = sources_[block.file_index];
       const auto type_hash = static_cast<std::uint32_t>(hash_bytes(source.name));
       if (std::ranges::count(rows.type_hashes, type_hash) == 0)
         rows.type_hashes.push_back(type_hash);
-      rows.sampled_rows.push_back({block.outer_row_hashes[0], source.path + ": the first row"});
-      rows.sampled_rows.push_back({0, source.path + ": the last row"});
+      rows.files.push_back(
+          {block.file_index, source.path, type_hash, block.row_offset, 0, block.outer_row_hashes});
     }
-    // Inverted, so that a first row is compared only with first rows.
-    rows.sampled_rows.back().hash = ~block.outer_row_hashes[1];
+    NumberedRows::File& file = rows.files.back();
+    file.row_count += static_cast<std::int64_t>(block.row_count);
+    file.outer_row_hashes[1] = ~block.outer_row_hashes[1];
+    file.sample.add_sample(block.sample);
   }
   return rows;
+}
+
+std::vector<EdgeIdRange> ImportFiles::list_id_ranges() const {
+  std::vector<EdgeIdRange> ranges;
+  for (const BlockSummary& block : blocks_) {
+    if (block.id_range.is_empty()) continue;
+    const auto type_hash = static_cast<std::uint32_t>(hash_bytes(sources_[block.file_index].name));
+    auto range = std::ranges::find(ranges, type_hash, &EdgeIdRange::type_hash);
+    if (range == ranges.end()) range = ranges.insert(range, {type_hash});
+    range->add_range(block.id_range);
+  }
+  return ranges;
+}
+
+absl::flat_hash_map<std::uint64_t, std::size_t> ImportFiles::find_numbered_rows(
+    const absl::flat_hash_set<std::uint64_t>& hashes) const {
+  absl::flat_hash_map<std::uint64_t, std::size_t> file_indexes;
+  if (hashes.empty()) return file_indexes;
+  std::mutex mutex;
+  process_blocks([&](const BlockTask& task, std::size_t /*thread_index*/) {
+    if (!mappings_[task.file_index].has_row_numbers()) return;
+    const auto look_up_row = [&](const std::vector<CsvCell>& cells, std::string_view event) {
+      const NumberedRowHashes row = hash_numbered_row(cells, event);
+      for (const std::uint64_t hash : {row.cell_hash, row.event_hash}) {
+        if (!hashes.contains(hash)) continue;
+        const std::lock_guard lock(mutex);
+        std::size_t& file_index = file_indexes.emplace(hash, task.file_index).first->second;
+        file_index = std::min(file_index, task.file_index);
+      }
+    };
+    std::string events;
+    mappings_[task.file_index].convert_block(task.block, 1, 1, events, look_up_row);
+  });
+  return file_indexes;
 }
 
 std::string ImportFiles::compute_fingerprint() const {

@@ -3,6 +3,8 @@
 // ErrorException of the earliest block that fails.
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 #include <absl/functional/function_ref.h>
 
 #include <array>
@@ -12,6 +14,7 @@
 #include <vector>
 
 #include "tools/import/csv_event_mapping.h"
+#include "tools/import/edge_rows.h"
 
 namespace epochgraph {
 
@@ -24,14 +27,20 @@ struct ImportedEvents {
 
 // The rows whose ids are row numbers.
 struct NumberedRows {
-  struct SampledRow {
-    std::uint32_t hash = 0;
-    std::string location;  // Such as "a.csv: the first row".
+  struct File {
+    std::size_t file_index = 0;
+    std::string path;
+    std::uint32_t type_hash = 0;
+    std::int64_t row_offset = 0;  // The earlier rows of the same edge type.
+    std::int64_t row_count = 0;
+    // Of the first and last row. The last is inverted, so that it equals only last rows.
+    std::array<std::uint32_t, 2> outer_row_hashes{};
+    RowSample sample;
   };
   std::int64_t number_count = 0;  // Of the edge type with the most rows.
   std::uint64_t content_hash = 0;
   std::vector<std::uint32_t> type_hashes;
-  std::vector<SampledRow> sampled_rows;  // The first and last row of each file.
+  std::vector<File> files;
 };
 
 class ImportFiles {
@@ -46,6 +55,12 @@ class ImportFiles {
   // The methods below require validate_rows.
   std::uint64_t get_row_count() const { return row_count_; }
   NumberedRows describe_numbered_rows() const;
+  // One for each edge type whose id columns hold numbers.
+  std::vector<EdgeIdRange> list_id_ranges() const;
+  // Reads the files again. Maps each of `hashes` that is the cell_hash or event_hash of a numbered
+  // row to the index of the first such file.
+  absl::flat_hash_map<std::uint64_t, std::size_t> find_numbered_rows(
+      const absl::flat_hash_set<std::uint64_t>& hashes) const;
   void set_first_row_number(std::int64_t number) { first_row_number_ = number; }
   // Equal for two imports exactly if they produce the same events from the same blocks.
   std::string compute_fingerprint() const;
@@ -63,6 +78,8 @@ class ImportFiles {
     std::uint64_t first_seq = 0;
     std::int64_t row_offset = 0;  // The earlier rows of the same label or edge type.
     std::array<std::uint32_t, 2> outer_row_hashes{};  // Of the first and last row, if numbered.
+    RowSample sample;                                 // If numbered.
+    EdgeIdRange id_range;                             // If not numbered.
   };
   struct BlockTask;
   class BlockReader;

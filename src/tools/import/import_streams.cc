@@ -1,206 +1,127 @@
 #include "tools/import/import_streams.h"
 
-#include <absl/strings/ascii.h>
-#include <absl/strings/escaping.h>
-#include <sodium.h>
-
-#include <thread>
-
-#include "base/codec.h"
 #include "base/text.h"
 #include "tools/json_document.h"
 
 namespace epochgraph {
 namespace {
 
-constexpr ErrorCode kInvalid = ErrorCode::kInvalidRequest;
 constexpr std::string_view kStreamPrefix = "import-";
-constexpr std::string_view kRunInfix = "-run";
-constexpr std::string_view kReservationPrefix = "import-rows-v1-";
-// A status lists at most this many streams.
-constexpr std::size_t kMaxStatusStreamCount = 1000;
-// Two lists of this length fit in a stream's name.
-constexpr std::size_t kMaxHashCount = 32;
-// A reservation's first event announces it. The second says that no concurrent one overlaps it.
-constexpr std::uint64_t kAnnouncedSeq = 1;
-constexpr std::uint64_t kConfirmedSeq = 2;
+constexpr std::size_t kFingerprintSize = 16;
+// This many fit in a stream's name.
+constexpr std::size_t kMaxIdRangeCount = 12;
 
-bool have_common_hash(const std::vector<std::uint32_t>& left,
-                      const std::vector<std::uint32_t>& right) {
-  return std::ranges::find_first_of(left, right) != left.end();
+// Returns the text after the run's number, or nullopt if `name` is not that of an import's events.
+// Version 0.1.0 wrote import-FINGERPRINT-N, and 0.2.0 import-FINGERPRINT-runN.
+std::optional<std::string> find_import_suffix(std::string_view name) {
+  if (!name.starts_with(kStreamPrefix)) return std::nullopt;
+  name.remove_prefix(kStreamPrefix.size());
+  if (name.find_first_not_of("0123456789abcdef") != kFingerprintSize ||
+      name[kFingerprintSize] != '-') {
+    return std::nullopt;
+  }
+  name.remove_prefix(kFingerprintSize + 1);
+  if (name.starts_with("run")) name.remove_prefix(3);
+  const std::size_t digit_count = std::min(name.find_first_not_of("0123456789"), name.size());
+  if (digit_count == 0) return std::nullopt;
+  return std::string(name.substr(digit_count));
+}
+
+std::optional<std::vector<EdgeIdRange>> decode_id_ranges(std::string_view name) {
+  return decode_stream_name<std::vector<EdgeIdRange>>("-", find_import_suffix(name).value_or(""));
+}
+
+bool is_record_stream(const std::string& name) {
+  return decode_stream_name<Reservation>(kReservationPrefix, name) ||
+         decode_stream_name<NumberedFileRecord>(kNumberedFilePrefix, name);
 }
 
 }  // namespace
-
-// Stored in a stream's name.
-struct ImportStreams::Reservation {
-  std::int64_t first_number = 0;
-  std::int64_t number_count = 0;
-  std::uint64_t content_hash = 0;
-  std::vector<std::uint32_t> type_hashes;  // Empty if there are too many, which stands for all.
-  std::vector<std::uint32_t> row_hashes;
-
-  std::int64_t get_end_number() const { return first_number + number_count; }
-
-  bool has_common_type(const Reservation& other) const {
-    return type_hashes.empty() || other.type_hashes.empty() ||
-           have_common_hash(type_hashes, other.type_hashes);
-  }
-
-  std::string format_stream_name() const {
-    return std::string(kReservationPrefix) + absl::WebSafeBase64Escape(encode_to_string(*this));
-  }
-};
 
 ImportStreams::ImportStreams(ApiClient& client, Duration retry_duration)
     : client_(client), retry_duration_(retry_duration) {
   fetch_streams();
 }
 
-// Of the other streams, the most recently active ones suffice.
 void ImportStreams::fetch_streams() {
-  fetch_recent_streams("");
-  fetch_all_streams(std::string(kStreamPrefix));
-}
-
-void ImportStreams::fetch_all_streams(const std::string& prefix) {
-  if (fetch_recent_streams(prefix) < kMaxStatusStreamCount) return;
-  for (char next = '-'; next <= 'z'; ++next) {
-    if (absl::ascii_isalnum(next) || next == '-' || next == '_') fetch_all_streams(prefix + next);
-  }
-}
-
-// A gateway that has no leader lists no streams, which must not pass for an unused graph.
-std::size_t ImportStreams::fetch_recent_streams(const std::string& prefix) {
-  const auto deadline = std::chrono::steady_clock::now() + retry_duration_;
-  while (true) {
-    const JsonDocument status(get_or_throw(
-        client_.send_with_retries({"GET", "/v1/status?stream_prefix=" + prefix}, retry_duration_)));
-    if (status["leader"].is_string()) {
-      for (const JsonElement stream : get_array(status["streams"])) {
-        const StreamState state{stream["accepted_seq"].get_uint64(), stream["idle_ms"].get_int64()};
-        if (state.accepted_seq > 0) streams_[get_text(stream["name"])] = state;
-      }
-      return get_array(status["streams"]).size();
+  std::string last_name;
+  for (bool has_more = true; has_more;) {
+    const Result<std::string> reply = client_.send_with_retries(
+        {"GET", "/v1/streams?after=" + encode_percent_escapes(last_name)}, retry_duration_);
+    if (!reply && reply.get_error().message.starts_with("NOT_FOUND")) {
+      throw_error(reply.get_error().code, "{}; import needs a gateway of version 0.2.1 or later",
+                  reply.get_error().message);
     }
-    if (std::chrono::steady_clock::now() > deadline) {
-      throw_error(ErrorCode::kUnavailable, "the cluster has no leader");
+    const JsonDocument page(get_or_throw(reply));
+    for (const JsonElement stream : get_array(page["streams"])) {
+      last_name = get_text(stream["name"]);
+      const std::uint64_t accepted_seq = stream["accepted_seq"].get_uint64();
+      if (accepted_seq > 0) accepted_seqs_[last_name] = accepted_seq;
     }
-    std::this_thread::sleep_for(200ms);
+    has_more = page["has_more"].get_bool();
   }
 }
 
 void ImportStreams::refuse_live_streams() const {
-  for (const auto& [name, state] : streams_) {
-    if (name.starts_with(kStreamPrefix)) continue;
-    throw_error(kInvalid,
-                "the graph is fed by the live stream {} (last event {} s ago), and the files could "
+  for (const auto& [name, accepted_seq] : accepted_seqs_) {
+    if (find_import_suffix(name) == "" || decode_id_ranges(name) || is_record_stream(name))
+      continue;
+    throw_error(ErrorCode::kInvalidRequest,
+                "the graph is fed by the live stream {} (at seq {}), and the files could "
                 "overwrite its newer values; pass --force to import anyway",
-                quote_text(name), state.idle_ms / 1000);
+                quote_text(name), accepted_seq);
   }
 }
 
+// Positions only increase, so their sum is unchanged exactly if no stream has written. Unlike times
+// and epochs, they are the same on every gateway and after a restore.
 std::string ImportStreams::choose_stream(const ImportFiles& files) const {
-  const auto make_name = [fingerprint = files.compute_fingerprint()](int run) {
-    return fmt::format("{}{}{}{}", kStreamPrefix, fingerprint, kRunInfix, run);
+  std::vector<EdgeIdRange> id_ranges = files.list_id_ranges();
+  while (id_ranges.size() > kMaxIdRangeCount) {
+    id_ranges.front().type_hash = EdgeIdRange::kAnyType;
+    id_ranges.front().add_range(id_ranges.back());
+    id_ranges.pop_back();
+  }
+  const std::string prefix = fmt::format("{}{}-run", kStreamPrefix, files.compute_fingerprint());
+  const auto make_name = [&](std::uint64_t other_event_count) {
+    return encode_stream_name(fmt::format("{}{}-", prefix, other_event_count + 1), id_ranges);
   };
-  int run = 1;
-  while (streams_.contains(make_name(run + 1))) ++run;
-  const auto previous = streams_.find(make_name(run));
-  const bool is_superseded =
-      previous != streams_.end() && previous->second.accepted_seq == files.get_row_count() &&
-      std::ranges::any_of(streams_, [&](const auto& stream) {
-        return stream.first != previous->first && !stream.first.starts_with(kReservationPrefix) &&
-               stream.second.idle_ms <= previous->second.idle_ms;
-      });
-  return make_name(is_superseded ? run + 1 : run);
+  std::uint64_t event_count = 0;
+  for (const auto& [name, accepted_seq] : accepted_seqs_) {
+    if (!is_record_stream(name)) event_count += accepted_seq;
+  }
+  for (const auto& [name, accepted_seq] : accepted_seqs_) {
+    if (name.starts_with(prefix) && name == make_name(event_count - accepted_seq)) return name;
+  }
+  return make_name(event_count);
 }
 
 std::uint64_t ImportStreams::get_accepted_seq(const std::string& stream) const {
-  const auto entry = streams_.find(stream);
-  return entry == streams_.end() ? 0 : entry->second.accepted_seq;
+  const auto entry = accepted_seqs_.find(stream);
+  return entry == accepted_seqs_.end() ? 0 : entry->second;
 }
 
 void ImportStreams::append_noop(const std::string& stream, std::uint64_t seq) {
-  get_or_throw(client_.send_with_retries({"POST", fmt::format("/v1/streams/{}/events", stream),
-                                          fmt::format(R"({{"seq":{},"op":"noop"}})", seq)},
-                                         retry_duration_));
+  get_or_throw(
+      client_.send_with_retries({"POST", fmt::format("/v1/streams/{}/events?wait=accepted", stream),
+                                 fmt::format(R"({{"seq":{},"op":"noop"}})", seq)},
+                                retry_duration_));
 }
 
-std::vector<ImportStreams::Reservation> ImportStreams::list_reservations() const {
-  std::vector<Reservation> reservations;
-  for (const auto& [name, state] : streams_) {
-    std::string bytes;
-    if (name.starts_with(kReservationPrefix) &&
-        absl::WebSafeBase64Unescape(name.substr(kReservationPrefix.size()), &bytes)) {
-      if (auto decoded = decode_from_string<Reservation>(bytes)) reservations.push_back(*decoded);
-    }
+std::vector<EdgeIdRange> ImportStreams::list_id_ranges() const {
+  std::vector<EdgeIdRange> ranges;
+  for (const auto& [name, accepted_seq] : accepted_seqs_) {
+    if (const auto decoded = decode_id_ranges(name))
+      ranges.insert(ranges.end(), decoded->begin(), decoded->end());
   }
-  return reservations;
+  return ranges;
 }
 
-std::int64_t ImportStreams::choose_first_number(const NumberedRows& rows,
-                                                const Reservation& own) const {
-  std::int64_t next_number = 1;
-  std::vector<Reservation> confirmed;
-  for (const Reservation& other : list_reservations()) {
-    if (!own.has_common_type(other)) continue;
-    next_number = std::max(next_number, other.get_end_number());
-    if (get_accepted_seq(other.format_stream_name()) < kConfirmedSeq) continue;
-    if (other.content_hash == own.content_hash) return other.first_number;
-    confirmed.push_back(other);
+std::optional<std::string> ImportStreams::find_import_without_id_ranges() const {
+  for (const auto& [name, accepted_seq] : accepted_seqs_) {
+    if (find_import_suffix(name) == "") return name;
   }
-  // A corrected or extended file would otherwise add its unchanged rows a second time.
-  for (const Reservation& other : confirmed) {
-    for (const NumberedRows::SampledRow& row : rows.sampled_rows) {
-      if (std::ranges::count(other.row_hashes, row.hash) == 0) continue;
-      throw_error(kInvalid,
-                  "{} equals that of an earlier import, whose rows have the numbers {} to {}; pass "
-                  "--first-row-number {} if these files repeat those rows in the same order, or "
-                  "--first-row-number {} if all their rows are new edges",
-                  row.location, other.first_number, other.get_end_number() - 1, other.first_number,
-                  next_number);
-    }
-  }
-  for (const auto& [name, state] : streams_) {
-    if (confirmed.empty() && name.starts_with(kStreamPrefix) &&
-        !name.starts_with(kReservationPrefix) && name.find(kRunInfix) == std::string::npos) {
-      throw_error(kInvalid,
-                  "the earlier import {} did not record its row numbers; pass a --first-row-number "
-                  "above the ids that the edges already have",
-                  quote_text(name));
-    }
-  }
-  return next_number;
-}
-
-std::int64_t ImportStreams::reserve_row_numbers(const NumberedRows& rows,
-                                                std::optional<std::int64_t> requested_number) {
-  Reservation own{0, rows.number_count, rows.content_hash, rows.type_hashes};
-  if (own.type_hashes.size() > kMaxHashCount) own.type_hashes.clear();
-  for (const NumberedRows::SampledRow& row : rows.sampled_rows) {
-    if (own.row_hashes.size() < kMaxHashCount) own.row_hashes.push_back(row.hash);
-  }
-  const auto is_overlapping = [&](const Reservation& other) {
-    return other.content_hash != own.content_hash && own.has_common_type(other) &&
-           other.first_number < own.get_end_number() && own.first_number < other.get_end_number();
-  };
-  // Of two concurrent imports, the one that announces later sees the other.
-  for (std::uint32_t max_delay_ms = 100;; max_delay_ms = std::min(2 * max_delay_ms, 5000U)) {
-    own.first_number = requested_number ? *requested_number : choose_first_number(rows, own);
-    const std::string stream = own.format_stream_name();
-    if (get_accepted_seq(stream) >= kConfirmedSeq) return own.first_number;
-    append_noop(stream, kAnnouncedSeq);
-    do {
-      fetch_streams();
-    } while (!streams_.contains(stream));
-    if (requested_number || std::ranges::none_of(list_reservations(), is_overlapping)) {
-      append_noop(stream, kConfirmedSeq);
-      return own.first_number;
-    }
-    std::this_thread::sleep_for(randombytes_uniform(max_delay_ms) * 1ms);
-    fetch_streams();
-  }
+  return std::nullopt;
 }
 
 }  // namespace epochgraph

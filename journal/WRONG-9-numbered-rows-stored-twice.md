@@ -1,0 +1,22 @@
+# WRONG-9: `--number-rows` stored every edge twice
+
+**Found by** the records and two model testers. It took a corrected option, corrected first and last rows, a corrected
+17th file, or two overlapping runs of one command.
+
+**Cause.** An earlier import was recognized only by the converted first and last rows of its first 16 files, and only
+once its reservation was confirmed.
+
+**Fix.** Each file has a record of its own, with the 20 smallest hashes of its rows, both as cells and as events, and
+a hash of its name and endpoints. A new import looks up all of its rows in these samples, and asks for
+`--first-row-number` if a quarter of one recurs. A run adopts an announced reservation of the same contents.
+
+**Rejected.** Reusing the numbers of the same text automatically: two imports may take different columns of one file.
+Refusing at one common row: unrelated files without timestamps share some.
+
+**Limit.** Rows have no identity, so a short excerpt of an earlier file, or a renamed file in which nearly every row
+changed, counts as new. Files that 0.2.0 imported have only their old record.
+
+**Tests.** `test_corrected_rows_and_options_are_not_added_again`, `test_every_file_of_a_directory_is_remembered` and
+`test_overlapping_runs_share_their_row_numbers` in `tests/cluster/test_import_history.py`.
+
+**Cost.** One more stream per numbered file, and a third pass over the files if their type has earlier ones.

@@ -1,0 +1,303 @@
+#include "tools/import/row_numbering.h"
+
+#include <sodium.h>
+#include <xxhash.h>
+
+#include <filesystem>
+#include <thread>
+
+#include "base/text.h"
+
+namespace epochgraph {
+namespace {
+
+constexpr ErrorCode kInvalid = ErrorCode::kInvalidRequest;
+// Two lists of this length fit in a stream's name.
+constexpr std::size_t kMaxHashCount = 32;
+// A reservation's first event announces it. The second says that no concurrent one overlaps it.
+constexpr std::uint64_t kAnnouncedSeq = 1;
+constexpr std::uint64_t kConfirmedSeq = 2;
+// Files are similar if one of this many sampled rows recurs. Unrelated files may share a few rows.
+constexpr std::size_t kSimilarityDivisor = 4;
+
+using FileIndexes = absl::flat_hash_map<std::uint64_t, std::size_t>;
+
+std::vector<EdgeIdRange> list_number_ranges(const Reservation& reservation) {
+  std::vector<EdgeIdRange> ranges;
+  EdgeIdRange range{.min_id = reservation.first_number, .max_id = reservation.get_end_number() - 1};
+  for (const std::uint32_t type_hash : reservation.type_hashes) {
+    range.type_hash = type_hash;
+    ranges.push_back(range);
+  }
+  if (ranges.empty()) ranges.push_back(range);
+  return ranges;
+}
+
+bool have_overlap(const std::vector<EdgeIdRange>& left, const std::vector<EdgeIdRange>& right) {
+  return std::ranges::find_first_of(left, right, &EdgeIdRange::has_overlap) != left.end();
+}
+
+EdgeIdRange compute_file_numbers(const NumberedRows::File& file, std::int64_t first_number) {
+  const std::int64_t min_id = first_number + file.row_offset;
+  return {file.type_hash, min_id, min_id + file.row_count - 1};
+}
+
+// Survives a correction of every row's properties.
+std::uint64_t hash_name_and_endpoints(const NumberedRows::File& file) {
+  const std::string name = std::filesystem::path(file.path).filename();
+  return XXH3_64bits_withSeed(name.data(), name.size(), file.sample.endpoint_hash_sum);
+}
+
+// Returns the index of the first file with a row of `sample`, if enough of its rows recur.
+std::optional<std::size_t> match_sample(const std::vector<std::uint64_t>& sample,
+                                        const FileIndexes& file_indexes) {
+  std::vector<std::size_t> matches;
+  for (const std::uint64_t hash : sample) {
+    if (file_indexes.contains(hash)) matches.push_back(file_indexes.at(hash));
+  }
+  if (matches.empty() || matches.size() * kSimilarityDivisor < sample.size()) return std::nullopt;
+  return std::ranges::min(matches);
+}
+
+const NumberedRows::File* find_similar_file(const NumberedRows& rows,
+                                            const NumberedFileRecord& record,
+                                            const FileIndexes& file_indexes) {
+  const std::optional<std::size_t> cell_match = match_sample(record.cell_hashes, file_indexes);
+  const std::optional<std::size_t> event_match = match_sample(record.event_hashes, file_indexes);
+  for (const NumberedRows::File& file : rows.files) {
+    if (file.file_index == cell_match || file.file_index == event_match ||
+        file.outer_row_hashes[0] == record.first_row_hash ||
+        file.outer_row_hashes[1] == record.last_row_hash ||
+        hash_name_and_endpoints(file) == record.name_and_endpoint_hash) {
+      return &file;
+    }
+  }
+  return nullptr;
+}
+
+}  // namespace
+
+RowNumbering::RowNumbering(ImportStreams& streams, const ImportFiles& files)
+    : streams_(streams), files_(files), rows_(files.describe_numbered_rows()) {}
+
+Reservation RowNumbering::make_reservation(std::int64_t first_number) const {
+  Reservation own{first_number, rows_.number_count, rows_.content_hash, rows_.type_hashes};
+  if (own.type_hashes.size() > kMaxHashCount) own.type_hashes.clear();
+  for (const NumberedRows::File& file : rows_.files) {
+    for (const std::uint32_t hash : file.outer_row_hashes) {
+      if (own.row_hashes.size() < kMaxHashCount) own.row_hashes.push_back(hash);
+    }
+  }
+  return own;
+}
+
+std::string RowNumbering::format_file_stream(const NumberedRows::File& file,
+                                             std::int64_t first_number) const {
+  return encode_stream_name(
+      kNumberedFilePrefix,
+      NumberedFileRecord{rows_.content_hash, compute_file_numbers(file, first_number),
+                         file.outer_row_hashes[0], file.outer_row_hashes[1],
+                         hash_name_and_endpoints(file), file.sample.cell_hashes.get_hashes(),
+                         file.sample.event_hashes.get_hashes()});
+}
+
+bool RowNumbering::is_confirmed(const Reservation& reservation) const {
+  return streams_.get_accepted_seq(reservation.format_stream_name()) >= kConfirmedSeq;
+}
+
+std::vector<Reservation> RowNumbering::list_reservations() const {
+  std::vector<Reservation> reservations = streams_.list_records<Reservation>(kReservationPrefix);
+  std::erase_if(reservations, [&](const Reservation& other) {
+    return !other.type_hashes.empty() &&
+           std::ranges::find_first_of(other.type_hashes, rows_.type_hashes) ==
+               other.type_hashes.end();
+  });
+  std::ranges::sort(reservations, {}, &Reservation::first_number);
+  return reservations;
+}
+
+std::vector<EdgeIdRange> RowNumbering::list_id_ranges() const {
+  std::vector<EdgeIdRange> ranges = streams_.list_id_ranges();
+  std::ranges::copy(files_.list_id_ranges(), std::back_inserter(ranges));
+  std::ranges::sort(ranges, {}, &EdgeIdRange::min_id);
+  return ranges;
+}
+
+std::vector<RowNumbering::EarlierRows> RowNumbering::list_earlier_rows(
+    bool is_similarity_needed) const {
+  const auto records = streams_.list_records<NumberedFileRecord>(kNumberedFilePrefix);
+  absl::flat_hash_set<std::uint64_t> content_hashes;
+  absl::flat_hash_set<std::uint64_t> row_hashes;
+  for (const NumberedFileRecord& record : records) {
+    content_hashes.insert(record.content_hash);
+    if (!is_similarity_needed ||
+        std::ranges::count(rows_.type_hashes, record.numbers.type_hash) == 0)
+      continue;
+    row_hashes.insert(record.cell_hashes.begin(), record.cell_hashes.end());
+    row_hashes.insert(record.event_hashes.begin(), record.event_hashes.end());
+  }
+  const FileIndexes file_indexes = files_.find_numbered_rows(row_hashes);
+  std::vector<EarlierRows> earlier_rows;
+  for (const NumberedFileRecord& record : records) {
+    const NumberedRows::File* file = find_similar_file(rows_, record, file_indexes);
+    earlier_rows.push_back({record.numbers, file, file != nullptr ? file->row_offset : 0});
+  }
+  for (const Reservation& other : streams_.list_records<Reservation>(kReservationPrefix)) {
+    if (!is_confirmed(other) || content_hashes.contains(other.content_hash)) continue;
+    const auto file = std::ranges::find_if(rows_.files, [&](const NumberedRows::File& candidate) {
+      return std::ranges::find_first_of(other.row_hashes, candidate.outer_row_hashes) !=
+             other.row_hashes.end();
+    });
+    for (const EdgeIdRange& numbers : list_number_ranges(other))
+      earlier_rows.push_back({numbers, file != rows_.files.end() ? &*file : nullptr});
+  }
+  std::ranges::stable_sort(earlier_rows, {},
+                           [](const EarlierRows& rows) { return rows.numbers.min_id; });
+  return earlier_rows;
+}
+
+void RowNumbering::refuse_reserved_ids() const {
+  const std::vector<EdgeIdRange> id_ranges = files_.list_id_ranges();
+  if (id_ranges.empty()) return;
+  for (const EarlierRows& earlier : list_earlier_rows(false)) {
+    if (!have_overlap(id_ranges, {earlier.numbers})) continue;
+    throw_error(kInvalid,
+                "the range of the files' edge ids overlaps the row numbers {} to {} of an earlier "
+                "import, whose edges they could overwrite; pass --force to import anyway",
+                earlier.numbers.min_id, earlier.numbers.max_id);
+  }
+}
+
+// The user has named the rows at `first_number`. Others may be replaced only by their own file.
+std::optional<EdgeIdRange> RowNumbering::find_replaced_ids(
+    const std::vector<EarlierRows>& earlier_rows, std::int64_t first_number) const {
+  std::vector<EdgeIdRange> own_numbers;
+  own_numbers.reserve(rows_.files.size());
+  for (const NumberedRows::File& file : rows_.files)
+    own_numbers.push_back(compute_file_numbers(file, first_number));
+  for (const EarlierRows& earlier : earlier_rows) {
+    const bool is_repeated = earlier.similar_file != nullptr &&
+                             first_number + earlier.row_offset == earlier.numbers.min_id;
+    if (earlier.numbers.min_id > first_number && !is_repeated &&
+        have_overlap(own_numbers, {earlier.numbers})) {
+      return earlier.numbers;
+    }
+  }
+  for (const EdgeIdRange& range : list_id_ranges()) {
+    if (have_overlap(own_numbers, {range})) return range;
+  }
+  return std::nullopt;
+}
+
+void RowNumbering::check_requested_number(std::int64_t first_number) const {
+  const std::optional<EdgeIdRange> ids = find_replaced_ids(list_earlier_rows(true), first_number);
+  if (!ids) return;
+  throw_error(kInvalid,
+              "--first-row-number {} reaches the ids {} to {} of another file, whose edges it "
+              "could overwrite; import the additional rows as a file of their own, or pass --force",
+              first_number, ids->min_id, ids->max_id);
+}
+
+// An announced reservation is adopted, since its import may still confirm it.
+std::optional<std::int64_t> RowNumbering::find_own_first_number() const {
+  const std::vector<Reservation> reservations = list_reservations();
+  std::vector<std::int64_t> confirmed_numbers;
+  std::optional<std::int64_t> announced_number;
+  for (const Reservation& own : reservations) {
+    if (own.content_hash != rows_.content_hash) continue;
+    const auto is_overlapping = [&](const Reservation& other) {
+      return other.content_hash != own.content_hash &&
+             have_overlap(list_number_ranges(own), list_number_ranges(other));
+    };
+    if (is_confirmed(own)) {
+      confirmed_numbers.push_back(own.first_number);
+    } else if (!announced_number && std::ranges::none_of(reservations, is_overlapping) &&
+               !have_overlap(list_number_ranges(own), list_id_ranges())) {
+      announced_number = own.first_number;
+    }
+  }
+  if (confirmed_numbers.empty()) return announced_number;
+  if (confirmed_numbers.size() == 1) return confirmed_numbers.front();
+  // An import records its files before it loads a row.
+  for (const auto& record : streams_.list_records<NumberedFileRecord>(kNumberedFilePrefix)) {
+    for (const std::int64_t number : confirmed_numbers) {
+      if (record.content_hash == rows_.content_hash &&
+          record.numbers.min_id == number + rows_.files.front().row_offset) {
+        return number;
+      }
+    }
+  }
+  throw_error(kInvalid,
+              "these rows have reserved the numbers from both {} and {}; pass the "
+              "--first-row-number that their edges have, or either if they have none",
+              confirmed_numbers[0], confirmed_numbers[1]);
+}
+
+std::int64_t RowNumbering::find_unused_number() const {
+  Reservation own = make_reservation(1);
+  for (const Reservation& other : list_reservations())
+    own.first_number = std::max(own.first_number, other.get_end_number());
+  for (const EdgeIdRange& range : list_id_ranges()) {
+    if (have_overlap(list_number_ranges(own), {range})) own.first_number = range.max_id + 1;
+  }
+  return own.first_number;
+}
+
+// A corrected or extended file would otherwise add its unchanged rows a second time.
+void RowNumbering::refuse_ambiguous_rows() const {
+  const std::vector<EarlierRows> earlier_rows = list_earlier_rows(true);
+  for (const EarlierRows& earlier : earlier_rows) {
+    if (earlier.similar_file == nullptr) continue;
+    const std::int64_t first_number = earlier.numbers.min_id - earlier.row_offset;
+    const std::string advice =
+        first_number >= 0 && !find_replaced_ids(earlier_rows, first_number)
+            ? fmt::format(
+                  "pass --first-row-number {} if these files repeat those rows in the same "
+                  "order",
+                  first_number)
+            : "import that file by itself, with any additional rows in a file of their own";
+    throw_error(kInvalid,
+                "{} has rows of an earlier import, whose rows have the numbers {} to {}; {}, or "
+                "pass --first-row-number {} if all rows are new edges",
+                earlier.similar_file->path, earlier.numbers.min_id, earlier.numbers.max_id, advice,
+                find_unused_number());
+  }
+  const std::optional<std::string> stream = streams_.find_import_without_id_ranges();
+  if (stream && std::ranges::none_of(list_reservations(), [&](const Reservation& other) {
+        return is_confirmed(other);
+      })) {
+    throw_error(kInvalid,
+                "the earlier import {} did not record its edge ids; pass a --first-row-number "
+                "above the ids that the edges already have",
+                quote_text(*stream));
+  }
+}
+
+// Of two concurrent imports, the one that announces or confirms later sees the other.
+std::int64_t RowNumbering::reserve_row_numbers(std::optional<std::int64_t> requested_number) {
+  std::optional<std::int64_t> number = requested_number;
+  for (std::uint32_t max_delay_ms = 1;; max_delay_ms = std::min(8 * max_delay_ms, 5000U)) {
+    if (!requested_number) number = find_own_first_number();
+    if (!number) {
+      if (max_delay_ms > 1) {
+        std::this_thread::sleep_for(randombytes_uniform(max_delay_ms) * 1ms);
+        streams_.fetch_streams();
+        if (find_own_first_number()) continue;
+      }
+      refuse_ambiguous_rows();
+    }
+    const Reservation own = make_reservation(number ? *number : find_unused_number());
+    const std::string stream = own.format_stream_name();
+    const std::uint64_t accepted_seq = streams_.get_accepted_seq(stream);
+    if (accepted_seq >= kConfirmedSeq) break;
+    streams_.append_noop(stream, accepted_seq == 0 ? kAnnouncedSeq : kConfirmedSeq);
+    streams_.fetch_streams();
+  }
+  for (const NumberedRows::File& file : rows_.files) {
+    const std::string stream = format_file_stream(file, *number);
+    if (streams_.get_accepted_seq(stream) == 0) streams_.append_noop(stream, 1);
+  }
+  return *number;
+}
+
+}  // namespace epochgraph

@@ -1,0 +1,54 @@
+// Chooses and reserves the row numbers of an import, so that it neither replaces other edges nor
+// adds earlier rows a second time. Errors are thrown as ErrorException.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "tools/import/import_streams.h"
+
+namespace epochgraph {
+
+class RowNumbering {
+ public:
+  // `files` are validated. Both arguments outlive this object.
+  RowNumbering(ImportStreams& streams, const ImportFiles& files);
+
+  bool has_numbered_rows() const { return rows_.number_count > 0; }
+  // Fails if the files' id columns may hold row numbers of an earlier import.
+  void refuse_reserved_ids() const;
+  // Fails if numbering from `first_number` may replace edges that the files do not repeat.
+  void check_requested_number(std::int64_t first_number) const;
+  // Returns the first number: `requested_number`, or else the one that the same rows had before, or
+  // else the next unused one.
+  std::int64_t reserve_row_numbers(std::optional<std::int64_t> requested_number);
+
+ private:
+  // A numbered file of an earlier import, or one edge type of an import that recorded no files.
+  struct EarlierRows {
+    EdgeIdRange numbers;
+    const NumberedRows::File* similar_file = nullptr;  // Of `rows_`.
+    std::int64_t row_offset = 0;  // Of the row of `rows_` that corresponds to the first number.
+  };
+
+  Reservation make_reservation(std::int64_t first_number) const;
+  std::string format_file_stream(const NumberedRows::File& file, std::int64_t first_number) const;
+  bool is_confirmed(const Reservation& reservation) const;
+  // Those with one of the edge types of `rows_`.
+  std::vector<Reservation> list_reservations() const;
+  std::vector<EdgeIdRange> list_id_ranges() const;
+  std::vector<EarlierRows> list_earlier_rows(bool is_similarity_needed) const;
+  std::optional<EdgeIdRange> find_replaced_ids(const std::vector<EarlierRows>& earlier_rows,
+                                               std::int64_t first_number) const;
+  std::optional<std::int64_t> find_own_first_number() const;
+  std::int64_t find_unused_number() const;
+  void refuse_ambiguous_rows() const;
+
+  ImportStreams& streams_;
+  const ImportFiles& files_;
+  const NumberedRows rows_;
+};
+
+}  // namespace epochgraph

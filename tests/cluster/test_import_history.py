@@ -1,0 +1,181 @@
+"""`import` into a graph that earlier imports and live streams have written."""
+
+import subprocess
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+from typing import Iterable
+
+import pytest
+
+from harness.client import wait_until
+from harness.cluster import BINARY, Cluster, run_command
+from harness.holding_proxy import HoldingProxy
+
+SCHEMA = {
+    "nodes": {"Account": {"id": "int", "props": {"name": "string"}}},
+    "edges": {
+        "SENT": {
+            "endpoints": [["Account", "Account"]],
+            "id": "int",
+            "props": {"amount": "int", "note": "string"},
+        }
+    },
+}
+
+
+@pytest.fixture
+def cluster(start_cluster) -> Cluster:
+    cluster = start_cluster(partitions=2, storage_nodes=3, settings={"retention_ms": 5000})
+    cluster.create_client().put_schema(SCHEMA)
+    return cluster
+
+
+def run_import(cluster: Cluster, *arguments: object) -> None:
+    run_command("import", "--url", cluster.get_url(), *arguments)
+
+
+def get_refusal(cluster: Cluster, *arguments: object) -> str:
+    result = run_command("import", "--url", cluster.get_url(), *arguments, check=False)
+    assert result.returncode == 1, result.stderr
+    return result.stderr
+
+
+def interrupt_import(cluster: Cluster, arguments: list[str], passed_count: int) -> None:
+    """Kills the import once the gateway has executed `passed_count` + 1 requests with events."""
+    with HoldingProxy(cluster.create_client().address, "/events", passed_count) as proxy:
+        command = [BINARY, "import", "--url", proxy.url, "--threads", "1", *arguments]
+        with subprocess.Popen(command) as process:
+            proxy.wait_for_held_reply()
+            process.kill()
+
+
+def write_accounts(directory: Path, name: str, row_count: int) -> list[str]:
+    path = directory / f"{name[:10]}.csv"
+    path.write_text("id,name\n" + "".join(f"{index},{name}\n" for index in range(row_count)))
+    return ["--nodes", f"Account={path}"]
+
+
+def write_edges(path: Path, values: Iterable[object], columns: str = "amount") -> list[str]:
+    path.write_text(f"from,to,{columns}\n" + "".join(f"1,2,{value}\n" for value in values))
+    return ["--number-rows", "--edges", f"SENT:Account:Account={path}"]
+
+
+def fetch_column(cluster: Cluster, query: str) -> list:
+    return sorted(row[0] for row in cluster.create_client().fetch_rows(query, max_staleness_ms=0))
+
+
+def fetch_amounts(cluster: Cluster) -> list[int]:
+    return fetch_column(cluster, "MATCH ()-[s:SENT]->() RETURN s.amount")
+
+
+def test_interrupted_import_reloads_overwritten_rows(cluster: Cluster, tmp_path: Path) -> None:
+    first = write_accounts(tmp_path, "a" * 1000, 3000)
+    interrupt_import(cluster, first, passed_count=0)
+    run_import(cluster, *write_accounts(tmp_path, "b", 10))
+    run_import(cluster, *first)
+    assert fetch_column(cluster, "MATCH (a:Account) RETURN DISTINCT size(a.name)") == [1000]
+
+
+def test_repeated_import_reloads_rows_overwritten_during_it(
+    cluster: Cluster, tmp_path: Path
+) -> None:
+    first = write_accounts(tmp_path, "a" * 1000, 3000)
+    with HoldingProxy(cluster.create_client().address, "/events", 0) as proxy:
+        with subprocess.Popen([BINARY, "import", "--url", proxy.url, "--threads", "1", *first]):
+            proxy.wait_for_held_reply()
+            run_import(cluster, *write_accounts(tmp_path, "b", 10))
+            proxy.drop_held_replies()
+    run_import(cluster, *first)
+    assert fetch_column(cluster, "MATCH (a:Account) RETURN DISTINCT size(a.name)") == [1000]
+
+
+def test_live_stream_may_have_the_prefix_of_imports(cluster: Cluster, tmp_path: Path) -> None:
+    cluster.create_client().append_events([{"op": "noop"}], "import-feed")
+    assert '"import-feed"' in get_refusal(cluster, *write_accounts(tmp_path, "a", 1))
+
+
+def test_idle_live_stream_is_found_among_many(cluster: Cluster, tmp_path: Path) -> None:
+    def add_streams(group: int) -> None:
+        client = cluster.create_client()
+        for index in range(21):
+            reply = client.post_events(f"import-{group:08}{index:08}-run1", [{"op": "noop"}], 1)
+            reply.get_success_body()
+
+    cluster.create_client().append_events([{"op": "noop"}], "payments")
+    with ThreadPoolExecutor(50) as executor:
+        list(executor.map(add_streams, range(50)))
+    client = cluster.create_client()
+    epoch = client.get_status()["committed_epoch"]
+    wait_until(lambda: client.get_status()["oldest_readable_epoch"] > epoch, "end of retention")
+    assert '"payments"' in get_refusal(cluster, *write_accounts(tmp_path, "a", 1))
+    assert len(client.get_status()["streams"]) == 1000
+
+
+def test_row_numbers_and_id_columns_do_not_collide(cluster: Cluster, tmp_path: Path) -> None:
+    run_import(cluster, *write_edges(tmp_path / "a.csv", ["1,10", "2,20"], "id,amount"))
+    numbered = write_edges(tmp_path / "b.csv", [30, 40])
+    assert "ids 1 to 2" in get_refusal(cluster, *numbered, "--first-row-number", 2)
+    run_import(cluster, *numbered)
+    with_ids = write_edges(tmp_path / "c.csv", ["4,50"], "id,amount")
+    assert "row numbers 3 to 4" in get_refusal(cluster, *with_ids)
+    assert fetch_amounts(cluster) == [10, 20, 30, 40]
+    run_import(cluster, *with_ids, "--force")
+    assert fetch_amounts(cluster) == [10, 20, 30, 50]
+
+
+def test_corrected_rows_and_options_are_not_added_again(cluster: Cluster, tmp_path: Path) -> None:
+    rows = [f"{amount},NA" for amount in range(100)]
+    original = write_edges(tmp_path / "a.csv", rows, "amount,note")
+    run_import(cluster, *original)
+    corrected = write_edges(tmp_path / "b.csv", ["-1,", *rows[1:-1], "-2,"], "amount,note")
+    for arguments in (corrected, [*corrected, "--null", "NA"], [*original, "--column", "note="]):
+        assert "--first-row-number 1 if" in get_refusal(cluster, *arguments)
+    rescaled = write_edges(tmp_path / "a.csv", range(1000, 1100))
+    assert "--first-row-number 1 if" in get_refusal(cluster, *rescaled)
+    run_import(cluster, *rescaled, "--first-row-number", 1)
+    assert fetch_amounts(cluster) == list(range(1000, 1100))
+
+
+def test_every_file_of_a_directory_is_remembered(cluster: Cluster, tmp_path: Path) -> None:
+    directory = tmp_path / "parts"
+    directory.mkdir()
+    for index in range(20):
+        write_edges(directory / f"{index:02}.csv", [index, 100 + index])
+    arguments = ["--number-rows", "--edges", f"SENT:Account:Account={directory}"]
+    run_import(cluster, *arguments)
+    corrected = write_edges(directory / "18.csv", [18, 500])
+    assert "--first-row-number 37 if" in get_refusal(cluster, *corrected)
+    run_import(cluster, *corrected, "--first-row-number", 37)
+    run_import(cluster, *arguments, "--first-row-number", 1)
+    assert fetch_amounts(cluster) == [*range(20), *range(100, 118), 119, 500]
+
+
+def test_extended_file_does_not_overwrite_a_later_import(cluster: Cluster, tmp_path: Path) -> None:
+    run_import(cluster, *write_edges(tmp_path / "monday.csv", [1, 2]))
+    run_import(cluster, *write_edges(tmp_path / "tuesday.csv", [11, 12]))
+    extended = write_edges(tmp_path / "monday.csv", [1, 2, 3])
+    assert "--first-row-number 1 " not in get_refusal(cluster, *extended)
+    assert "ids 3 to 4" in get_refusal(cluster, *extended, "--first-row-number", 1)
+    run_import(cluster, *write_edges(tmp_path / "late.csv", [3]))
+    assert fetch_amounts(cluster) == [1, 2, 3, 11, 12]
+
+
+def test_overlapping_runs_share_their_row_numbers(cluster: Cluster, tmp_path: Path) -> None:
+    arguments = write_edges(tmp_path / "a.csv", [1, 2])
+    with HoldingProxy(cluster.create_client().address, "/events", 0) as proxy:
+        with subprocess.Popen([BINARY, "import", "--url", proxy.url, *arguments]) as process:
+            proxy.wait_for_held_reply()
+            run_import(cluster, *arguments)
+            proxy.drop_held_replies()
+    assert process.returncode == 0 and fetch_amounts(cluster) == [1, 2]
+
+
+def test_late_confirmation_changes_no_row_numbers(cluster: Cluster, tmp_path: Path) -> None:
+    client = cluster.create_client()
+    arguments = write_edges(tmp_path / "a.csv", [1, 2])
+    interrupt_import(cluster, arguments, passed_count=0)
+    (stream,) = wait_until(lambda: client.get_status()["streams"], "announced reservation")
+    run_import(cluster, *arguments)
+    client.post_events(stream["name"], [{"op": "noop"}], 2).get_success_body()
+    run_import(cluster, *arguments)
+    assert fetch_amounts(cluster) == [1, 2]
