@@ -194,7 +194,11 @@ void NodeProcess::send_report(ServerId receiver, const ServerReportRequest& requ
                    {},
                    storage_ ? storage_->list_replica_progress() : std::vector<ReplicaProgress>(),
                    gateway_ && gateway_->is_link_faulty()});
-  if (request.include_metrics) report->metrics = collect_main_metrics();
+  if (request.include_metrics) {
+    report->metrics = collect_main_metrics();
+  } else if (storage_) {
+    storage_->collect_waiting_work(report->metrics);
+  }
   if (!request.include_metrics || workers_.empty())
     return endpoint_.messenger.send_message(receiver, *report);
   visit_on_loops(

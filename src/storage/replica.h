@@ -84,6 +84,7 @@ class Replica {
   void mark_serving() {
     if (!is_serving()) readable_.is_serving = true;
   }
+  void mark_recovering() { readable_.is_serving = false; }
   // A dropped replica is no longer in the ReplicaSet. It stays readable through its pins.
   bool is_dropped() const { return is_dropped_; }
   void mark_dropped() { is_dropped_ = true; }

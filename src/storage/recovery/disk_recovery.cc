@@ -266,6 +266,8 @@ void DiskRecovery::continue_replay() {
   if (has_records) return read_wal_records();
   for (const auto& [partition, replica] : std::exchange(replicas_, {})) {
     if (!has_published_replicas_) publish_replica(replica);
+    // It has yet to catch up with the log, although it has served while the replay waited.
+    replica->mark_recovering();
   }
   has_published_replicas_ = true;
   spare_regions_.clear();
