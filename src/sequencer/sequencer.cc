@@ -32,6 +32,12 @@ Status validate_settings(const SequencerSettings& settings) {
                         "the sequencer setting {} is {}; the minimum is {}", name, value, minimum);
     }
   }
+  if (settings.retention_ms > settings.erasure.erasure_delay_ms / 4) {
+    return make_error(ErrorCode::kInvalidRequest,
+                      "retention_ms ({}) exceeds a quarter of erasure_delay_ms ({}), so deleted "
+                      "data would not be erased in time; raise erasure_delay_ms on all nodes",
+                      settings.retention_ms, settings.erasure.erasure_delay_ms);
+  }
   return {};
 }
 

@@ -190,6 +190,9 @@ class StorageServer::Components final : private StorageEvents {
     discovery_.send_request_if_silent();
     manager_->reconcile_replicas();
     checkpointer_->check_wal_size();
+    // Without a replica, no checkpoint would ever release the WAL.
+    if (replica_set_.get_replicas().empty() && hosting_.get_hosted_partitions().empty())
+      wal_->erase_all_records();
   }
 
   void handle_divergence(const ReplicaDigest& reported) {

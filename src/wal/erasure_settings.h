@@ -20,7 +20,7 @@ struct ErasureSettings {
   void visit_settings(SettingVisitor& visitor) {
     visitor.visit("erasure_delay_ms", erasure_delay_ms,
                   "Deleted, overwritten and expired data leaves the files of running nodes within "
-                  "this time, if retention_ms is at most a quarter of it.");
+                  "this time. It must be at least four times retention_ms.");
   }
 };
 

@@ -110,6 +110,26 @@ void WalAppender::retire_segments() {
   release_files([log = log_] { return log->retire_segments(); });
 }
 
+void WalAppender::erase_all_records() {
+  if (synced_position_ != end_position_ || erased_position_ == end_position_) return;
+  erased_position_ = end_position_;
+  // The queue orders this before any later append.
+  run_for_result(
+      context_.loop, WorkerQueue::kLog,
+      [log = log_]() -> Status {
+        if (log->get_byte_count() == 0) return {};
+        RETURN_IF_ERROR(log->retire_segments());
+        RETURN_IF_ERROR(log->reset_to(log->get_next_index()));
+        return log->trim_prefix(log->get_next_index());
+      },
+      [this](Status status) {
+        if (status) return;
+        erased_position_.reset();
+        if (is_disk_full(status.get_error())) return;
+        context_.loop.stop_with_failure("WAL erasure failed: " + status.get_error().message);
+      });
+}
+
 void WalAppender::release_files(absl::AnyInvocable<Status()> work) {
   run_for_result(context_.loop, WorkerQueue::kBulk, std::move(work), [this](Status status) {
     if (status) return;

@@ -4,6 +4,7 @@
 #pragma once
 
 #include <memory>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -30,6 +31,9 @@ class WalAppender {
   // See WriteAheadLog::retire_segments.
   void retire_segments();
 
+  // Removes every record, also from the active segment. Requires that no replica needs any of them.
+  void erase_all_records();
+
   WalPosition get_end_position() const { return end_position_; }
   WalPosition get_synced_position() const { return synced_position_; }
   std::uint64_t get_byte_count() const { return log_->get_byte_count(); }
@@ -55,6 +59,7 @@ class WalAppender {
   WalPosition end_position_;
   WalPosition synced_position_;
   MonotonicTime sync_start_time_;
+  std::optional<WalPosition> erased_position_;  // The end at the last erase_all_records.
   bool is_disk_full_ = false;
   bool is_syncing_ = false;
   bool is_sync_requested_ = false;
