@@ -57,6 +57,7 @@ class Leader : private LeaderDependencies {
   raft::Term get_term() const { return term_; }
   // Empty unless a batch has recently waited for the throttle.
   std::string get_throttle_reason() const;
+  const DigestComparer& get_digests() const { return digests_; }
   std::uint64_t get_held_bytes() const { return batches_.get_held_bytes(); }
   Duration get_epoch_interval() const { return pacer_.get_interval(); }
 

@@ -16,6 +16,12 @@ ClusterStatusReply SequencerMember::make_status() const {
   if (leader_) {
     status.throttle_reason = leader_->get_throttle_reason();
     status.held_bytes = leader_->get_held_bytes();
+    // Gateways of all versions show this field's entries as problems.
+    for (const auto& [partition, epoch] : leader_->get_digests().list_disputed_partitions()) {
+      status.clock_problems.push_back(fmt::format(
+          "the replicas of partition {} have diverged at epoch {}, and no majority agrees",
+          partition, epoch));
+    }
   }
   const SequencerStatus own_status{
       context_.server_id, has_caught_up_ ? ReplicaState::kServing : ReplicaState::kRecovering,

@@ -9,6 +9,8 @@ namespace epochgraph {
 namespace {
 
 constexpr std::size_t kRetainedEpochCount = 16;
+// This many consecutive samples cover a partition of any size.
+constexpr std::size_t kSamplesPerCycle = 512;
 
 }  // namespace
 
@@ -34,6 +36,7 @@ std::vector<DivergedReplica> DigestComparer::record_digest(ServerId server,
   if (!majority_digest && reported_count == placement.replicas.size()) {
     spdlog::error("the replicas of partition {} have diverged at epoch {}, and no majority agrees",
                   digest.partition, digest.epoch);
+    disputes_[digest.partition] = {digest.epoch};
   } else if (majority_digest) {
     for (const auto& [reporter, value] : digests) {
       if (value != majority_digest) {
@@ -42,10 +45,22 @@ std::vector<DivergedReplica> DigestComparer::record_digest(ServerId server,
       }
     }
   }
+  if (const auto dispute = disputes_.find(digest.partition);
+      dispute != disputes_.end() && majority_digest && digest.kind == DigestKind::kGraph &&
+      reported_count == placement.replicas.size() &&
+      ++dispute->second.agreed_sample_count >= kSamplesPerCycle) {
+    disputes_.erase(dispute);
+  }
   // Each is told once, so that a rebuilt replica is not stopped for its predecessor's digest.
   for (const DivergedReplica& replica : diverged) digests.erase(replica.server);
   if (epochs.size() > kRetainedEpochCount) epochs.erase(epochs.begin());
   return diverged;
+}
+
+std::map<PartitionId, Epoch> DigestComparer::list_disputed_partitions() const {
+  std::map<PartitionId, Epoch> partitions;
+  for (const auto& [partition, dispute] : disputes_) partitions[partition] = dispute.epoch;
+  return partitions;
 }
 
 }  // namespace epochgraph

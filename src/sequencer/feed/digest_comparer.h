@@ -17,14 +17,22 @@ struct DivergedReplica {
 class DigestComparer {
  public:
   // Returns the servers that contradict a majority of `placement.replicas`. Only digests of the
-  // same kind and version are compared. Without a majority, it logs an error and returns none.
+  // same kind and version are compared. Without a majority, it returns none, and lists the
+  // partition until a majority has agreed on a full cycle of samples.
   std::vector<DivergedReplica> record_digest(ServerId server, const ReplicaDigest& digest,
                                              const PartitionPlacement& placement);
+  // The partitions without a majority, each with the last epoch at which that was seen.
+  std::map<PartitionId, Epoch> list_disputed_partitions() const;
 
  private:
+  struct Dispute {
+    Epoch epoch;
+    std::size_t agreed_sample_count = 0;  // Since then.
+  };
   using ServerDigests = std::map<ServerId, std::uint64_t>;
   using Series = std::tuple<PartitionId, DigestKind, std::uint32_t>;
   std::map<Series, std::map<Epoch, ServerDigests>> series_;
+  std::map<PartitionId, Dispute> disputes_;
 };
 
 }  // namespace epochgraph

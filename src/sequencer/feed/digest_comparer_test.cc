@@ -37,6 +37,19 @@ TEST(DigestComparerTest, StopsNoReplicaWithoutMajority) {
   EXPECT_TRUE(find_diverged_servers({make_digest(7), make_digest(8), make_digest(9)}).empty());
 }
 
+TEST(DigestComparerTest, ListsDisputeUntilAFullCycleOfSamplesAgrees) {
+  const PartitionPlacement placement{.replicas = {ServerId(1), ServerId(2)}};
+  DigestComparer comparer;
+  for (Epoch epoch(1); epoch <= Epoch(513); ++epoch) {
+    for (const ServerId server : placement.replicas) {
+      const std::uint64_t value = epoch == Epoch(1) ? server.value : 7;
+      comparer.record_digest(server, {PartitionId(), epoch, value, DigestKind::kGraph, 1},
+                             placement);
+    }
+    ASSERT_EQ(comparer.list_disputed_partitions().size(), epoch < Epoch(513) ? 1U : 0U);
+  }
+}
+
 TEST(DigestComparerTest, ComparesOnlyEqualKindsAndVersions) {
   for (const ReplicaDigest& other :
        {make_digest(8, DigestKind::kRecords), make_digest(8, DigestKind::kGraph, 2)}) {
