@@ -1,6 +1,8 @@
 // Real sequencers and storage servers in the simulator, with limited memory, disks and links.
 #include <gmock/gmock.h>
 
+#include <random>
+#include <set>
 #include <span>
 
 #include "sequencer/test_cluster.h"
@@ -87,6 +89,18 @@ class ResourceLimitsTest : public testing::Test {
     return "";
   }
 
+  // Returns the message of the refusal. Each delete has 12 bytes.
+  std::string delete_absent_nodes_until_throttled() {
+    std::string message;
+    for (std::int64_t event_count = 20'000; event_count > 0;) {
+      const SubmitReply reply = submit_events(Operation::kDeleteNode, 1LL << 60, event_count);
+      if (!reply.error) continue;
+      message = reply.error->message;
+      event_count /= 100;
+    }
+    return message;
+  }
+
   void update_nodes_for(Duration duration) {
     for (Duration elapsed{}; elapsed < duration && !HasFailure(); elapsed += 100ms) {
       expect_closed(submit_events(Operation::kUpsertNode, 0));
@@ -123,9 +137,22 @@ class ResourceLimitsTest : public testing::Test {
   std::int64_t node_count_ = 0;
 };
 
-TEST_F(ResourceLimitsTest, MemoryOfOneReplicaStopsGrowthUntilDeletesFreeIt) {
+TEST_F(ResourceLimitsTest, ReplicaWithoutMemoryFallsBehindAndCatchesUp) {
   start_cluster();
   limit_memory(kReplicas[1], 6 * kMebibyte);
+  for (; node_count_ < 10'000 && !HasFailure(); node_count_ += kBatchEventCount)
+    expect_closed(submit_events(Operation::kUpsertNode, node_count_));
+  EXPECT_LT(get_machine(kReplicas[1]).memory.get_used_bytes(), 6 * kMebibyte);
+  EXPECT_EQ(get_metric(kReplicas[1], "storage_waiting_work"), 1U);
+  get_machine(kReplicas[1]).memory.limit_bytes.reset();
+  cluster_->run_for(10s);
+  EXPECT_EQ(get_metric(kReplicas[1], "replica_nodes"), 10'000U);
+}
+
+TEST_F(ResourceLimitsTest, MemoryOfMajorityStopsGrowthUntilDeletesFreeIt) {
+  start_cluster();
+  limit_memory(kReplicas[1], 6 * kMebibyte);
+  limit_memory(kReplicas[2], 5 * kMebibyte);
   EXPECT_THAT(add_nodes_until_throttled(), HasSubstr("node n7 is low on memory"));
   EXPECT_NEAR(get_machine(kReplicas[1]).memory.get_used_bytes(), 3.5 * kMebibyte, 0.5 * kMebibyte);
   expect_closed(submit_events(Operation::kDeleteNode, 0, node_count_ / 2));
@@ -154,6 +181,82 @@ TEST_F(ResourceLimitsTest, DisksOfReplicasStopGrowthUntilDeletesFreeThem) {
   cluster_->run_for(10s);
   expect_closed(submit_events(Operation::kUpsertNode, 0, 4 * kBatchEventCount));
 }
+
+TEST_F(ResourceLimitsTest, DeletesLeaveRoomForTheCheckpointsOfReplicas) {
+  start_cluster({.retention_ms = 60'000});
+  set_free_space(kReplicas, 16 * kMebibyte);
+  expect_closed(submit_events(Operation::kUpsertNode, 0, 1000));
+  EXPECT_THAT(delete_absent_nodes_until_throttled(), HasSubstr("is low on disk space"));
+  cluster_->run_for(80s);
+  expect_closed(submit_events(Operation::kUpsertNode, 0));
+}
+
+TEST_F(ResourceLimitsTest, DeletesLeaveRoomForTheSnapshotsOfSequencers) {
+  start_cluster({.retention_ms = 60'000});
+  set_free_space(kSequencers, 4 * kMebibyte);
+  // The hashes of the stream's events take 400 KB.
+  EXPECT_THAT(delete_absent_nodes_until_throttled(), HasSubstr("is low on disk space"));
+  cluster_->run_for(80s);
+  expect_closed(submit_events(Operation::kUpsertNode, 0));
+}
+
+TEST_F(ResourceLimitsTest, MinorityWithSmallDiskKeepsRoomForItsCheckpoints) {
+  start_cluster({.retention_ms = 10'000});
+  set_free_space(std::array{kReplicas[0]}, 4 * kMebibyte);
+  expect_closed(submit_events(Operation::kUpsertNode, 0, 1000));
+  update_nodes_for(10s);
+  cluster_->run_for(60s);
+  const Epoch epoch = submit_events(Operation::kUpsertNode, 0).epoch;
+  cluster_->run_for(5s);
+  EXPECT_GE(get_metric(kReplicas[0], "replica_durable_epoch"), epoch.value);
+}
+
+class RandomResourceLimitsTest : public ResourceLimitsTest,
+                                 public testing::WithParamInterface<std::uint64_t> {};
+
+TEST_P(RandomResourceLimitsTest, IngestionResumesOnSmallDisksOnceDataIsDeleted) {
+  std::mt19937_64 random(GetParam());
+  start_cluster({.retention_ms = GetParam() % 2 == 0 ? 1000 : 10'000});
+  set_free_space(kSequencers, (3 + random() % 6) * kMebibyte);
+  set_free_space(kReplicas, (4 + random() % 6) * kMebibyte);
+  std::set<std::int64_t> live_ids;
+  const auto submit_range = [&](Operation operation, std::int64_t first_id, std::int64_t count) {
+    const SubmitReply reply = submit_events(operation, first_id, count);
+    if (reply.error) {
+      EXPECT_EQ(reply.error->code, ErrorCode::kThrottled) << reply.error->message;
+      return;
+    }
+    expect_closed(reply, 30s);
+    live_ids.erase(live_ids.lower_bound(first_id), live_ids.lower_bound(first_id + count));
+    for (std::int64_t index = 0; operation == Operation::kUpsertNode && index < count; ++index)
+      live_ids.insert(first_id + index);
+  };
+  constexpr std::int64_t kIdCount = 4000;
+  for (int step = 0; step < 80 && !HasFailure(); ++step) {
+    const auto first_id = static_cast<std::int64_t>(random() % (kIdCount - 200));
+    const auto count = static_cast<std::int64_t>(1 + random() % 200);
+    if (const std::uint64_t choice = random() % 20; choice < 12) {
+      submit_range(Operation::kUpsertNode, first_id, count);
+    } else if (choice < 14) {
+      submit_range(Operation::kDeleteNode, first_id, count);
+    } else if (choice < 17) {
+      submit_range(Operation::kDeleteNode, std::int64_t{1} << 60, 100 * count);
+    } else if (choice < 19) {
+      restart_storage(kReplicas.at(random() % kReplicas.size()));
+    } else {
+      Schema schema = cluster_->catalog->schema;
+      schema.labels[0].properties.push_back({"note", ScalarType::kString, true});
+      cluster_->submit_command(ExtendSchema{schema});
+    }
+  }
+  cluster_->run_for(40s);
+  for (const ServerId id : kReplicas) EXPECT_EQ(get_metric(id, "replica_nodes"), live_ids.size());
+  expect_closed(submit_events(Operation::kDeleteNode, 0, kIdCount));
+  cluster_->run_for(40s);
+  expect_closed(submit_events(Operation::kUpsertNode, 0));
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, RandomResourceLimitsTest, testing::Range<std::uint64_t>(0, 6));
 
 TEST_F(ResourceLimitsTest, LogsShrinkToFitSmallDisks) {
   start_cluster();

@@ -44,7 +44,7 @@ void lower_limit(ServerGroup& group, std::size_t required_count,
 void lower_storage_limits(ServerGroup& group, std::size_t replica_count, const Topology& topology,
                           IngestLimits& limits) {
   const std::size_t majority_count = replica_count / 2 + 1;
-  lower_limit(group, replica_count, &ResourceHeadroom::memory, &Headroom::growth_log_bytes,
+  lower_limit(group, majority_count, &ResourceHeadroom::memory, &Headroom::growth_log_bytes,
               topology, limits.growth_costs.memory);
   lower_limit(group, majority_count, &ResourceHeadroom::disk, &Headroom::growth_log_bytes, topology,
               limits.growth_costs.disk);
