@@ -2,12 +2,23 @@
 
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
+
 namespace epochgraph::storage {
+namespace {
+
+// Well below the sequencers' lease on their log.
+constexpr Duration kMaxFollowDelay = 3s;
+// The default of max_replicated_index_bytes, with room for old versions.
+constexpr std::uint64_t kAssumedReplicatedBytes = std::uint64_t{256} << 20;
+constexpr std::uint64_t kCopyBufferBytes = std::uint64_t{8} << 20;
+
+}  // namespace
 
 ReplicaManager::ReplicaManager(const SubscriptionDependencies& dependencies)
     : dependencies_(dependencies),
       follower_(dependencies, [this](const ReplicaPtr& replica, Epoch oldest_epoch) {
-        start_copy(replica->get_id(), oldest_epoch);
+        request_copy(replica->get_id(), oldest_epoch);
       }) {
   std::vector<ReplicaPtr> replicas;
   for (const auto& [partition, replica] : dependencies.replica_set.get_replicas()) {
@@ -31,13 +42,14 @@ void ReplicaManager::reconcile_replicas() {
     const bool is_obsolete =
         (replica->is_serving() && replica_set.get_horizon() >= removal_epoch) ||
         stalled_partitions_.contains(partition);
-    if (is_obsolete && !copiers_.contains(partition)) removed.push_back(partition);
+    if (is_obsolete && !copiers_.contains(partition) && !queued_copies_.contains(partition))
+      removed.push_back(partition);
   }
   for (const PartitionId partition : removed) remove_replica(partition);
 
   std::vector<ReplicaPtr> unfollowed;
   for (const PartitionId partition : dependencies_.hosting.get_hosted_partitions()) {
-    if (copiers_.contains(partition)) continue;
+    if (copiers_.contains(partition) || queued_copies_.contains(partition)) continue;
     if (replica_set.find_replica(partition) == nullptr) {
       unfollowed.push_back(
           replica_set.insert_empty_replica(partition, dependencies_.wal.get_end_position()));
@@ -47,6 +59,8 @@ void ReplicaManager::reconcile_replicas() {
   }
   stalled_partitions_.clear();
   follower_.follow_replicas(unfollowed);
+  start_queued_copies();
+  follow_finished_copies();
   follower_.regroup_subscriptions();
 }
 
@@ -61,6 +75,39 @@ void ReplicaManager::remove_replica(PartitionId partition) {
       [&file_system = context.file_system, directory = context.get_checkpoint_directory(),
        partition] { (void)remove_checkpoints(file_system, directory, partition); },
       [] {});
+}
+
+void ReplicaManager::request_copy(PartitionId partition, Epoch min_epoch) {
+  queued_copies_[partition] = min_epoch;
+  start_queued_copies();
+}
+
+bool ReplicaManager::has_memory_for_copy() const {
+  const ReplicaSet& replica_set = dependencies_.replica_set;
+  const bool is_any_catching_up = std::ranges::any_of(copied_partitions_, [&](PartitionId id) {
+    const Replica* replica = replica_set.find_replica(id);
+    return replica != nullptr && !replica->is_serving() && !queued_copies_.contains(id) &&
+           !stalled_partitions_.contains(id);
+  });
+  // A single copy waits for memory batch by batch.
+  if (copiers_.empty() && !is_any_catching_up) return true;
+  const std::uint64_t copy_bytes =
+      2 * replicated_bytes_.value_or(kAssumedReplicatedBytes) + kCopyBufferBytes;
+  return dependencies_.context.memory_guard.get_spare_bytes() / (copiers_.size() + 1) > copy_bytes;
+}
+
+void ReplicaManager::start_queued_copies() {
+  while (!queued_copies_.empty() && has_memory_for_copy()) {
+    const auto queued = queued_copies_.extract(queued_copies_.begin());
+    start_copy(queued.key(), queued.mapped());
+  }
+}
+
+void ReplicaManager::follow_finished_copies() {
+  if (copiers_.empty() ||
+      dependencies_.context.loop.get_time() - first_finish_time_ >= kMaxFollowDelay) {
+    follower_.follow_replicas_together(std::exchange(finished_copies_, {}));
+  }
 }
 
 void ReplicaManager::start_copy(PartitionId partition, Epoch min_epoch) {
@@ -97,12 +144,20 @@ void ReplicaManager::finish_copy(PartitionId partition, std::unique_ptr<Partitio
       {partition, position}));
   dependencies_.replica_set.insert_replica(replica);
   copied_partitions_.insert(partition);
-  follower_.follow_replicas({replica});
+  replicated_bytes_ = dependencies_.replica_set.get_replicated_statistics().max_copy_bytes;
+  StorageContext& context = dependencies_.context;
+  if (finished_copies_.empty()) first_finish_time_ = context.loop.get_time();
+  finished_copies_.push_back(replica);
+  if (!queued_copies_.empty()) context.memory_guard.record_usage(context.memory.read_usage());
+  start_queued_copies();
+  follow_finished_copies();
 }
 
 void ReplicaManager::append_progress(ProgressReport& report, std::vector<ServerId>& members) const {
   follower_.append_progress(report, members);
   for (ReplicaProgress& replica : report.replicas) {
+    if (std::ranges::count(finished_copies_, replica.partition, &Replica::get_id) > 0)
+      replica.is_progressing = true;
     const auto copier = copiers_.find(replica.partition);
     if (copier == copiers_.end()) continue;
     // The copier abandons a peer that is silent.

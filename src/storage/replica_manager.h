@@ -6,7 +6,9 @@
 
 #include <map>
 #include <memory>
+#include <optional>
 #include <set>
+#include <vector>
 
 #include "storage/log/log_follower.h"
 #include "storage/recovery/replica_copier.h"
@@ -28,13 +30,25 @@ class ReplicaManager {
   void handle_refusal(const TransferRefusal& refusal);
 
  private:
+  void request_copy(PartitionId partition, Epoch min_epoch);
+  // Each copy has its own replicated indexes until it has caught up, so the memory limits their
+  // number.
+  bool has_memory_for_copy() const;
+  void start_queued_copies();
   void start_copy(PartitionId partition, Epoch min_epoch);
+  // Copies that finish within a few seconds share one subscription.
+  void follow_finished_copies();
   void finish_copy(PartitionId partition, std::unique_ptr<Partition> copy, EpochPosition position);
   void remove_replica(PartitionId partition);
 
   SubscriptionDependencies dependencies_;
   LogFollower follower_;
   std::map<PartitionId, std::unique_ptr<ReplicaCopier>> copiers_;
+  std::map<PartitionId, Epoch> queued_copies_;  // With their TransferRequest::min_epoch.
+  std::vector<ReplicaPtr> finished_copies_;     // In no subscription yet.
+  MonotonicTime first_finish_time_;
+  // Of one copy of the replicated indexes; absent until a copy has finished.
+  std::optional<std::uint64_t> replicated_bytes_;
   // Partitions in no subscription, after a failed copy. reconcile_replicas starts them over.
   std::set<PartitionId> stalled_partitions_;
   // Partitions that were copied and have not caught up since.

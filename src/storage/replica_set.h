@@ -58,6 +58,9 @@ class ReplicaSet {
   // The disk space that a round of checkpoints needs before it releases any of the WAL: the growth
   // of all files, and a second copy of the largest.
   std::uint64_t estimate_checkpoint_bytes() const;
+  ReplicatedStorePool::Statistics get_replicated_statistics() const {
+    return replicated_stores_->get_statistics();
+  }
   void append_samples(MetricSamples& samples) const;
 
  private:

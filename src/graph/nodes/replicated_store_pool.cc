@@ -17,7 +17,9 @@ ReplicatedStorePool::Statistics ReplicatedStorePool::get_statistics() const {
     ++statistics.copy_count;
     statistics.checkpoint_bytes =
         std::max(statistics.checkpoint_bytes, store->estimate_checkpoint_bytes());
-    statistics.byte_count += store->get_memory_bytes();
+    const std::uint64_t byte_count = store->get_memory_bytes();
+    statistics.byte_count += byte_count;
+    statistics.max_copy_bytes = std::max(statistics.max_copy_bytes, byte_count);
   }
   return statistics;
 }

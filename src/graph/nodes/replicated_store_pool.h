@@ -22,7 +22,8 @@ class ReplicatedStorePool {
   struct Statistics {
     std::uint64_t copy_count = 0;
     std::uint64_t checkpoint_bytes = 0;  // Of the largest copy, in each checkpoint.
-    std::uint64_t byte_count = 0;        // Of all copies, with their old versions.
+    std::uint64_t max_copy_bytes = 0;
+    std::uint64_t byte_count = 0;  // Of all copies, with their old versions.
   };
 
   Statistics get_statistics() const;

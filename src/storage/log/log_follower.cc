@@ -18,6 +18,12 @@ void LogFollower::follow_replicas(const std::vector<ReplicaPtr>& replicas) {
   }
 }
 
+void LogFollower::follow_replicas_together(std::vector<ReplicaPtr> replicas) {
+  std::erase_if(replicas, [](const ReplicaPtr& replica) { return replica->is_dropped(); });
+  if (!replicas.empty())
+    start_subscription(std::move(replicas), dependencies_.hosting.get_preferred_sequencer());
+}
+
 void LogFollower::start_subscription(std::vector<ReplicaPtr> replicas, ServerId member) {
   const EpochPosition after =
       replicas.empty()

@@ -22,6 +22,8 @@ class LogFollower {
 
   // Starts one subscription for each distinct position among `replicas`.
   void follow_replicas(const std::vector<ReplicaPtr>& replicas);
+  // Starts one subscription for all of `replicas`, so that the WAL has each replicated slice once.
+  void follow_replicas_together(std::vector<ReplicaPtr> replicas);
   // Merges subscriptions, and removes dropped and trimmed replicas from them. Must not be called
   // from a StorageEvents handler.
   void regroup_subscriptions();
