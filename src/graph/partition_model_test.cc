@@ -73,12 +73,13 @@ std::uint64_t sum_replicated_bytes(Partition& partition) {
 
 class ModelCheck {
  public:
-  ModelCheck(std::uint64_t seed, Coverage& coverage)
+  ModelCheck(std::uint64_t seed, Coverage& coverage, bool is_memory_short = false)
       : partition_count_(1 + seed % 3),
         workload_(seed, partition_count_),
         coverage_(coverage),
         min_retained_epoch_count_(seed % 4 == 0 ? 60 : 0),
-        maintenance_period_(seed % 5 == 2 ? 20 : 1) {
+        maintenance_period_(seed % 5 == 2 ? 20 : 1),
+        is_memory_short_(is_memory_short) {
     const auto catalog = std::make_shared<const Catalog>(workload_.get_catalog());
     log_.push_back({Epoch(), 0, catalog, {}, std::make_shared<ReferenceGraph>()});
     replicas_.resize(2 * partition_count_);
@@ -144,13 +145,22 @@ class ModelCheck {
     log_.push_back(std::move(next));
   }
 
+  void run_maintenance_step(Partition& partition) {
+    MaintenanceLimits limits;
+    if (is_memory_short_) {
+      limits.may_purge_early = workload_.choose_one_in(4);
+      if (workload_.choose_one_in(20)) limits.spare_bytes = 0;
+      if (workload_.choose_one_in(50)) partition.request_immediate_sweep();
+    }
+    partition.run_maintenance_step(choose_budget(), limits);
+  }
+
   void run_random_step(Replica& replica) {
     const std::size_t choice = workload_.choose_index(100);
     if (choice < 25) {
       run_apply_step(replica);
     } else if (choice < 45) {
-      if (workload_.choose_one_in(maintenance_period_))
-        replica.partition->run_maintenance_step(choose_budget());
+      if (workload_.choose_one_in(maintenance_period_)) run_maintenance_step(*replica.partition);
     } else if (choice < 50) {
       advance_horizon(replica);
     } else if (choice < 85) {
@@ -448,6 +458,7 @@ class ModelCheck {
   Coverage& coverage_;
   const std::size_t min_retained_epoch_count_;  // With many, undo chains become indexed.
   const std::size_t maintenance_period_;        // If it is long, reads meet pending maintenance.
+  const bool is_memory_short_;
   std::deque<LoggedEpoch> log_;
   std::shared_ptr<ReplicatedStorePool> pool_ = std::make_shared<ReplicatedStorePool>();
   std::vector<Replica> replicas_;
@@ -469,6 +480,13 @@ TEST(PartitionModelTest, ReadsEqualReferenceGraph) {
   EXPECT_GT(coverage.declined_scan_count, 0U);
   EXPECT_GT(coverage.restart_count, 10U);
   EXPECT_GT(coverage.compared_hash_count, 500U);
+}
+
+TEST(PartitionModelTest, ReadsEqualReferenceGraphWhileMemoryIsShort) {
+  Coverage coverage;
+  for (std::uint64_t seed = 100; seed < 115; ++seed) {
+    ASSERT_EQ(ModelCheck(seed, coverage, true).run_check(), "") << "seed " << seed;
+  }
 }
 
 TEST(PartitionModelTest, DetectsSkippedReverseDelete) {

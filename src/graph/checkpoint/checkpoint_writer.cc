@@ -160,7 +160,7 @@ class CheckpointWriter::Implementation {
   // Returns false if there is none left.
   bool write_replicated_value(WorkBudget& budget) {
     const std::optional<ReplicatedCursor::Item> item = replicated_values_.read_item(budget);
-    if (!item) return false;
+    if (!item) return !replicated_values_.is_at_end();
     const std::size_t old_size = chunk_.get_size();
     write_tag(CheckpointTag::kReplicatedValue);
     writer_.write_fixed(item->key.low);

@@ -120,7 +120,7 @@ class GraphHasher::Implementation {
   bool hash_replicated_value(WorkBudget& budget) {
     const std::optional<ReplicatedCursor::Item> item = replicated_values_.read_item(budget);
     if (item) add_element(hash_key(item->key) + hash_property(item->update, budget));
-    return item.has_value();
+    return item.has_value() || !replicated_values_.is_at_end();
   }
 
   // Hashes rows of the block at `position_`, and advances it.

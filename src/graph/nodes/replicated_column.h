@@ -37,6 +37,8 @@ class ReplicatedColumn {
   static std::uint64_t estimate_value_bytes(ScalarType id_type, const Scalar& value);
 
   ScalarType get_type() const { return type_; }
+  // True until the first value.
+  bool is_unused() const { return shards_.empty(); }
   Scalar get_value(const NodeKey& key, Epoch epoch) const;
   // Appends the non-null values of one shard, in no specified order.
   void read_shard(std::size_t shard_index, Epoch epoch, std::vector<Entry>& entries) const;

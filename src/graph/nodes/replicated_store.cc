@@ -64,6 +64,15 @@ void ReplicatedStore::read_shard(const ReplicatedProperty& property, std::size_t
   find_column(property, epoch)->read_shard(shard_index, epoch, entries);
 }
 
+void ReplicatedStore::erase_unused_properties(std::vector<ReplicatedProperty>& properties,
+                                              Epoch epoch) const {
+  const ReadLatchScope scope;
+  latch_.hold_shared();
+  std::erase_if(properties, [&](const ReplicatedProperty& property) {
+    return find_column(property, epoch)->is_unused();
+  });
+}
+
 bool ReplicatedStore::load_value(const NodeKey& key, const PropertyUpdate& update) {
   ReplicatedColumn* column = find_column({key.label, update.property}, applied_epoch_);
   if (column == nullptr || column->get_type() != update.value.type) return false;

@@ -51,6 +51,8 @@ class ReplicatedStore {
 
   Epoch get_applied_epoch() const;
   std::uint64_t get_memory_bytes() const;
+  // Removes those of `properties`, which are copied at `epoch`, that have never had a value.
+  void erase_unused_properties(std::vector<ReplicatedProperty>& properties, Epoch epoch) const;
   std::uint64_t estimate_checkpoint_bytes() const;
 
  private:

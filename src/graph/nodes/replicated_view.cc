@@ -44,6 +44,13 @@ bool ReplicatedView::apply_step(WorkBudget& budget) {
   return !next_;
 }
 
+std::vector<ReplicatedProperty> ReplicatedCursor::list_used_properties(
+    const Catalog& catalog) const {
+  std::vector<ReplicatedProperty> properties = catalog.list_copied_properties();
+  pin_.get_store()->erase_unused_properties(properties, pin_.get_epoch());
+  return properties;
+}
+
 void ReplicatedCursor::select_hashes(std::uint64_t first_hash, std::uint64_t last_hash) {
   constexpr int kShift = 64 - ReplicatedColumn::kShardBits;
   position_ = (first_hash >> kShift) * properties_.size();
@@ -52,8 +59,15 @@ void ReplicatedCursor::select_hashes(std::uint64_t first_hash, std::uint64_t las
 }
 
 std::optional<ReplicatedCursor::Item> ReplicatedCursor::read_item(WorkBudget& budget) {
-  for (; entries_.empty(); ++position_) {
+  constexpr WorkBudget kShardCost = 10;
+  // The shards of a few indexes are not worth a step of their own.
+  constexpr std::size_t kMinChargedPropertyCount = 8;
+  for (const std::size_t first_position = position_; entries_.empty(); ++position_) {
     if (position_ == end_position_) return std::nullopt;
+    if (properties_.size() >= kMinChargedPropertyCount) {
+      if (budget <= 0 && position_ > first_position) return std::nullopt;
+      charge_work(budget, kShardCost);
+    }
     const ReplicatedProperty& property = properties_[position_ % properties_.size()];
     property_ = property.property;
     pin_.get_store()->read_shard(property, position_ / properties_.size(), pin_.get_epoch(),

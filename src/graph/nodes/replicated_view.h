@@ -68,14 +68,17 @@ class ReplicatedCursor {
 
   // `catalog` is that of `epoch`.
   ReplicatedCursor(const ReplicatedView& view, const Catalog& catalog, Epoch epoch)
-      : pin_(view.get_store(), epoch), properties_(catalog.list_copied_properties()) {}
+      : pin_(view.get_store(), epoch), properties_(list_used_properties(catalog)) {}
 
   // Restarts with the part of the nodes that an inclusive range of hashes selects on every server.
   void select_hashes(std::uint64_t first_hash, std::uint64_t last_hash);
-  // Null at the end.
+  // Null at the end, or if `budget` runs out among empty shards.
   std::optional<Item> read_item(WorkBudget& budget);
+  bool is_at_end() const { return entries_.empty() && position_ == end_position_; }
 
  private:
+  std::vector<ReplicatedProperty> list_used_properties(const Catalog& catalog) const;
+
   ReplicatedPin pin_;
   std::vector<ReplicatedProperty> properties_;
   // The next shard is position_ / properties_.size(), and the remainder indexes its property.
