@@ -23,7 +23,9 @@ struct ImportOptions {
   std::vector<std::string> edge_arguments;
   std::vector<std::string> column_arguments;
   std::vector<std::string> format_arguments;
+  std::vector<std::string> encoding_arguments;
   CsvOptions csv;
+  std::string quoting;
   std::string delimiter;
   std::string time_zone;
   std::string summary_rows;
@@ -76,6 +78,24 @@ CsvOptions resolve_csv_options(const ImportOptions& options) {
            get_or_throw(TimestampFormat::parse_format(argument.substr(name_size + 1)))});
     }
   }
+  for (const std::string& argument : options.encoding_arguments) {
+    const std::size_t scope_size = argument.rfind('=');
+    if (scope_size == std::string::npos &&
+        options.node_arguments.size() + options.edge_arguments.size() > 1) {
+      throw_error(kInvalid,
+                  "--encoding {0} would garble any UTF-8 file of this command; pass --encoding "
+                  "FILE={0} for each file that has it, or --encoding '*={0}' if all have",
+                  argument);
+    }
+    if (scope_size == std::string::npos || argument.starts_with("*=")) {
+      csv.encoding = argument.substr(scope_size + 1);
+    } else {
+      csv.file_encodings.push_back(
+          {argument.substr(0, scope_size), argument.substr(scope_size + 1)});
+    }
+  }
+  csv.has_quoting = options.quoting != "none";
+  csv.is_quoting_confirmed = options.quoting == "csv";
   if (options.delimiter == "tab" || options.delimiter == "\\t") {
     csv.delimiter = '\t';
   } else if (options.delimiter.size() == 1 &&
@@ -191,13 +211,16 @@ void add_format_options(CLI::App& command, ImportOptions& options) {
       ->group("File format");
   command.add_flag("--decimal-comma", format.has_decimal_comma, "Floats are written as 12,5")
       ->group("File format");
-  add_option("--null", format.null_texts, "TEXT", "An unquoted cell that means null, such as NA");
+  add_option("--null", format.null_texts, "TEXT", "A cell that means null, such as NA");
+  add_option("--quoting", options.quoting, "csv|none",
+             "Whether quotes enclose cells (default: csv, unless a cell seems to hold rows)")
+      ->check(CLI::IsMember({"csv", "none"}).description(""));
   add_option("--summary-rows", options.summary_rows, "skip|load",
              "Rows such as `Total,,1250` (default: an error)")
       ->check(CLI::IsMember({"skip", "load"}).description(""));
   add_option("--delimiter", options.delimiter, "CHARACTER",
              "Default: comma, semicolon, tab or |, as in the header");
-  add_option("--encoding", options.csv.encoding, "NAME",
+  add_option("--encoding", options.encoding_arguments, "[FILE=]NAME",
              "Default: UTF-8, or UTF-16 with a byte order mark");
 }
 

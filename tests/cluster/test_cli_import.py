@@ -229,3 +229,14 @@ def test_amlsim_loads_unchanged_and_its_patterns_match(start_cluster):
         "MATCH (s:A)-[:T]->(t:A) WITH t, count(DISTINCT s) AS source_count "
         "WHERE source_count >= 20 RETURN t.id, source_count ORDER BY t.id"
     )
+
+
+def test_encoding_of_one_file_does_not_garble_another(cluster, tmp_path) -> None:
+    (tmp_path / "a.csv").write_text("id,name\n1,Zoë\n", "windows-1252")
+    (tmp_path / "b.tsv").write_text('id\tname\n2\t"Zoë\n', "utf-8")
+    arguments = ["--nodes", f"Account={tmp_path}/a.csv", f"Account={tmp_path}/b.tsv"]
+    result = run_import(cluster, *arguments, "--encoding", "windows-1252", check=False)
+    assert result.returncode == 1 and "--encoding FILE=windows-1252" in result.stderr
+    run_import(cluster, *arguments, "--encoding", "a.csv=windows-1252", "--quoting", "none")
+    rows = cluster.create_client().fetch_rows("MATCH (a:Account) RETURN a.name ORDER BY a.id")
+    assert rows == [["Zoë"], ['"Zoë']]

@@ -16,6 +16,16 @@ constexpr auto kNeo4jTypes =
     std::to_array<std::string_view>({"int", "long", "short", "byte", "float", "double", "boolean",
                                      "char", "string", "date", "datetime", "localdatetime"});
 
+// Removes the bracketed part of `text`, and returns its contents.
+std::string extract_bracketed_text(std::string& text, char opening, char closing) {
+  const std::size_t begin = text.find(opening);
+  const std::size_t end = text.find(closing, begin);
+  if (end == std::string::npos) return {};
+  std::string contents = text.substr(begin + 1, end - begin - 1);
+  text.erase(begin, end + 1 - begin);
+  return contents;
+}
+
 class ColumnMatcher {
  public:
   ColumnMatcher(const ImportSource& source, std::span<const PropertyDefinition> targets,
@@ -57,8 +67,11 @@ class ColumnMatcher {
     if (!column.name.empty() || colon_index == std::string::npos) return;
 
     const std::string property = find_target(column.header.substr(0, colon_index));
-    std::string suffix = absl::AsciiStrToLower(column.header.substr(colon_index + 1));
-    if (suffix.ends_with(')')) suffix.erase(std::min(suffix.find('('), suffix.size()));
+    std::string suffix = column.header.substr(colon_index + 1);
+    column.neo4j_options = extract_bracketed_text(suffix, '{', '}');
+    const std::string id_space = extract_bracketed_text(suffix, '(', ')');
+    absl::AsciiStrToLower(&suffix);
+    if (suffix == "id" || suffix == "start_id" || suffix == "end_id") column.id_space = id_space;
     if (suffix == "id") {
       column.name = find_target("id");
       column.second_name = property;
@@ -122,6 +135,7 @@ class ColumnMatcher {
       const std::string& target = rules_[*column.applied_rule].target;
       column.name = target.empty() ? "" : find_target(target);
       column.second_name.clear();
+      column.id_space.clear();
       column.is_skipped = target.empty();
       column.has_source_name = false;
       column.has_conflicting_rules = rule_indexes.size() > columns.size();

@@ -18,6 +18,7 @@ struct ImportSource {
   std::string from_label;  // Empty for nodes.
   std::string to_label;
   bool has_backslash_escapes = false;  // Another part file of its directory has shown that.
+  std::string encoding;                // Empty for the default of InputFile.
 
   bool is_edge_file() const { return !from_label.empty(); }
 };
@@ -32,8 +33,10 @@ struct ColumnRule {
 
 struct CsvColumn {
   std::string header;
-  std::string name;         // The key or property that it holds; empty if it is not loaded.
-  std::string second_name;  // A property that an id column, such as `email:ID`, also holds.
+  std::string name;           // The key or property that it holds; empty if it is not loaded.
+  std::string second_name;    // A property that an id column, such as `email:ID`, also holds.
+  std::string id_space;       // Of Neo4j's `:ID(Card)`.
+  std::string neo4j_options;  // Of `at:datetime{timezone:UTC}`, without the braces.
   bool is_skipped = false;
   bool has_source_name = false;              // Neo4j's :LABEL or :TYPE.
   std::vector<std::size_t> selecting_rules;  // Indexes of the rules whose selector matches.

@@ -62,19 +62,21 @@ void CsvEventMapping::plan_event_fields() {
     }
     fields_.push_back({std::exchange(prefix, is_endpoint ? "}" : ""), column_index, target.type,
                        is_key, max_text_bytes});
-    if (column_index)
-      fields_.back().format = select_value_format(header_.get_columns()[*column_index]);
+    if (column_index) fields_.back().format = select_value_format(*column_index);
   }
   event_suffix_ = prefix + (has_properties ? "}}\n" : "}\n");
 }
 
-CsvValueFormat CsvEventMapping::select_value_format(const CsvColumn& column) const {
+CsvValueFormat CsvEventMapping::select_value_format(std::size_t column_index) const {
+  const CsvColumn& column = header_.get_columns()[column_index];
   std::vector<TimestampFormat> formats;
   for (const ColumnTimestampFormat& entry : options_.column_formats) {
     if (entry.is_for_column(column)) formats.push_back(entry.format);
   }
   CsvValueFormat value_format = options_.value_format;
   if (!formats.empty()) value_format.timestamps.formats = std::move(formats);
+  if (const auto zone = header_.find_time_zone(column_index))
+    value_format.timestamps.time_zone = zone;
   return value_format;
 }
 
@@ -84,26 +86,57 @@ bool CsvEventMapping::has_row_numbers() const {
 
 std::uint64_t CsvEventMapping::convert_block(const CsvBlock& block, std::uint64_t first_seq,
                                              std::int64_t first_row_number, std::string& events,
-                                             const RowVisitor& visitor) const {
+                                             const RowVisitor& visitor,
+                                             CsvBlockObservations* observations) const {
   const bool is_valid_utf8 = simdjson::validate_utf8(block.text);
   CsvParser parser(block.text, header_.get_dialect());
   std::vector<CsvCell> cells;
   std::uint64_t row_count = 0;
+  CsvBlockObservations observed;
+  std::optional<std::size_t> title_offset;  // Of the previous row, if it may be a title.
+  const auto find_line = [&](std::size_t offset) {
+    return block.first_line + count_line_breaks(std::string_view(block.text).substr(0, offset));
+  };
   while (!parser.is_at_end()) {
     const std::size_t record_offset = parser.get_offset();
     const auto fail_record = [&](std::size_t column_index, std::string_view message) {
-      const std::string_view earlier_text = std::string_view(block.text).substr(0, record_offset);
-      header_.throw_at(block.first_line + count_line_breaks(earlier_text), column_index, message);
+      header_.throw_at(find_line(record_offset), column_index, message);
     };
     if (const Status status = parser.parse_record(cells); !status)
       fail_record(cells.size(), status.get_error().message);
+    for (std::size_t index = 0; index < cells.size(); ++index) {
+      if (!cells[index].is_quoted) continue;
+      const std::string_view text = cells[index].text;
+      if (observed.double_backslash_line == 0 && !header_.get_dialect().has_backslash_escapes &&
+          text.find(R"(\\)") != text.npos) {
+        observed.double_backslash_line = find_line(record_offset);
+      }
+      if ((text.find('\n') != text.npos || text.find('\r') != text.npos) &&
+          may_hold_several_rows(std::string_view(block.text)
+                                    .substr(record_offset, parser.get_offset() - record_offset))) {
+        fail_record(index,
+                    "the quoted cell spans lines that look like rows; pass --quoting none if "
+                    "quotes are ordinary text, or --quoting csv if it is one value");
+      }
+    }
     std::size_t column_index = 0;
     const Result<bool> is_data = is_data_row(cells, column_index);
     if (!is_data) fail_record(column_index, is_data.get_error().message);
-    if (!*is_data) continue;
+    if (!*is_data) {
+      if (options_.is_text_literal || header_.compare_with_row(cells) != HeaderMatch::kRepeated)
+        continue;
+      if (title_offset) refuse_title(find_line(*title_offset));
+      observed.starts_with_header |= row_count == 0;
+      continue;
+    }
+    title_offset = header_.may_be_title(cells) ? std::optional(record_offset) : std::nullopt;
     for (std::size_t index = 0; !is_valid_utf8 && index < cells.size(); ++index) {
       if (simdjson::validate_utf8(cells[index].text)) continue;
-      fail_record(index, "the text is not UTF-8; pass the file's --encoding, such as windows-1252");
+      fail_record(
+          index,
+          fmt::format(
+              "the text is not UTF-8; pass the file's encoding, as in --encoding {}=windows-1252",
+              header_.get_source().path));
     }
     const std::size_t event_offset = events.size();
     events += R"({"seq":)";
@@ -113,8 +146,57 @@ std::uint64_t CsvEventMapping::convert_block(const CsvBlock& block, std::uint64_
     if (!status) fail_record(column_index, status.get_error().message);
     if (visitor) visitor(cells, std::string_view(events).substr(event_offset));
     ++row_count;
+    if (!header_.is_quoted() || options_.value_format.null_texts.empty()) continue;
+    observed.has_unquoted_null |= has_unquoted_null_text(cells, options_.value_format);
+    if (observed.quoted_null_line == 0 &&
+        std::ranges::any_of(fields_, [&](const EventField& field) {
+          return field.column_index && is_quoted_null(field, cells[*field.column_index]);
+        })) {
+      observed.quoted_null_line = find_line(record_offset);
+    }
   }
+  if (title_offset) observed.final_title_line = find_line(*title_offset);
+  if (observations != nullptr) *observations = observed;
   return row_count;
+}
+
+void CsvEventMapping::refuse_title(std::uint64_t line) const {
+  header_.throw_at(line, std::nullopt,
+                   "the row may be the title of the header below it; remove it, or pass "
+                   "--literal-text if it is data");
+}
+
+// A writer without quoting may put a quote at the start of one cell and at the end of a later one.
+// That is common with tabs. With RFC 4180's delimiters, two lines suffice only if both are valid.
+bool CsvEventMapping::may_hold_several_rows(std::string_view record) const {
+  if (options_.is_quoting_confirmed || header_.is_quoted()) return false;
+  const char delimiter = header_.get_dialect().delimiter;
+  const std::size_t column_count = header_.get_columns().size();
+  std::size_t line_count = 0;
+  std::size_t row_count = 0;
+  bool are_rows_valid = std::ranges::any_of(fields_, [](const EventField& field) {
+    return field.column_index && field.type != ScalarType::kString;
+  });
+  std::vector<CsvCell> cells;
+  for (CsvParser parser(record, {.delimiter = delimiter, .has_quoting = false});
+       !parser.is_at_end() && parser.parse_record(cells);) {
+    if (is_empty_record(cells)) continue;
+    if (++line_count == 1 && cells.size() < column_count) return false;
+    row_count += cells.size() >= column_count ? 1 : 0;
+    std::string event;
+    std::size_t column_index = 0;
+    are_rows_valid = are_rows_valid && append_event(cells, 1, event, column_index);
+  }
+  const bool has_rfc_delimiter = column_count > 1 && (delimiter == ',' || delimiter == ';');
+  return 2 * row_count > line_count &&
+         row_count >= (has_rfc_delimiter && !are_rows_valid ? 3U : 2U);
+}
+
+// Some programs quote every cell, their null text included. R leaves only that text unquoted.
+bool CsvEventMapping::is_quoted_null(const EventField& field, const CsvCell& cell) const {
+  return field.type == ScalarType::kString && cell.is_quoted && header_.is_quoted() &&
+         !header_.has_unquoted_null() && !options_.is_text_literal &&
+         std::ranges::count(field.format.null_texts, cell.text) > 0;
 }
 
 // Quotes mark text only where the file's writer had no other reason for them.
@@ -127,6 +209,12 @@ bool CsvEventMapping::is_literal_text(const CsvCell& cell) const {
 Result<bool> CsvEventMapping::is_data_row(const std::vector<CsvCell>& cells,
                                           std::size_t& column_index) const {
   if (is_empty_record(cells)) return false;
+  if (!options_.is_text_literal && header_.is_repeated_title(cells)) return false;
+  if (!options_.is_text_literal && is_separator_record(cells)) {
+    return make_error(kInvalid,
+                      "the row looks like a table's separator line; remove it, or pass "
+                      "--literal-text if it is data");
+  }
   const HeaderMatch match = header_.compare_with_row(cells);
   if (match == HeaderMatch::kRepeated) return false;
   if (match == HeaderMatch::kDifferent && !options_.is_text_literal) {
@@ -198,6 +286,7 @@ Status CsvEventMapping::append_event(const std::vector<CsvCell>& cells, std::int
 
 Result<Scalar> CsvEventMapping::parse_field(const EventField& field, CsvCell cell) const {
   if (header_.is_space_padded() && !cell.is_quoted) cell.text = trim_spaces(cell.text);
+  if (is_quoted_null(field, cell)) cell.is_quoted = false;
   Result<Scalar> value = parse_csv_value(cell, field.type, field.format);
   RETURN_IF_ERROR(value);
   if (field.is_key && value->is_null()) return make_error(kInvalid, "an id must not be empty");
@@ -206,7 +295,8 @@ Result<Scalar> CsvEventMapping::parse_field(const EventField& field, CsvCell cel
     return make_error(kInvalid, "the text has {} bytes; the limit is {}", value->text.size(),
                       field.max_text_bytes);
   }
-  if (!is_literal_text(cell)) {
+  // Programs quote an empty or missing value by themselves.
+  if (!is_literal_text(cell) || (cell.text.empty() && !options_.is_text_literal)) {
     RETURN_IF_ERROR(field.is_key ? check_id_text(cell.text) : check_property_text(cell.text));
   }
   return value;

@@ -19,6 +19,15 @@ struct CsvBlock {
   std::uint64_t first_line = 1;
 };
 
+// What can only be judged together with other blocks. Each line is that of the first such record.
+struct CsvBlockObservations {
+  std::uint64_t double_backslash_line = 0;  // In a quoted cell, read as two backslashes.
+  std::uint64_t quoted_null_line = 0;  // A quoted --null text in a string column, read as null.
+  bool has_unquoted_null = false;
+  bool starts_with_header = false;
+  std::uint64_t final_title_line = 0;  // The last row, if CsvHeader::may_be_title.
+};
+
 using RowVisitor = std::function<void(const std::vector<CsvCell>& cells, std::string_view event)>;
 
 class CsvEventMapping {
@@ -35,7 +44,9 @@ class CsvEventMapping {
   // `first_seq`, and the id `first_row_number` if rows are numbered.
   std::uint64_t convert_block(const CsvBlock& block, std::uint64_t first_seq,
                               std::int64_t first_row_number, std::string& events,
-                              const RowVisitor& visitor = nullptr) const;
+                              const RowVisitor& visitor = nullptr,
+                              CsvBlockObservations* observations = nullptr) const;
+  [[noreturn]] void refuse_title(std::uint64_t line) const;
 
  private:
   // One value of an event, and the JSON text before it.
@@ -49,8 +60,10 @@ class CsvEventMapping {
   };
 
   void plan_event_fields();
-  CsvValueFormat select_value_format(const CsvColumn& column) const;
+  CsvValueFormat select_value_format(std::size_t column_index) const;
   bool is_literal_text(const CsvCell& cell) const;
+  bool is_quoted_null(const EventField& field, const CsvCell& cell) const;
+  bool may_hold_several_rows(std::string_view record) const;
   // On failure, these three set `column_index`.
   Result<bool> is_data_row(const std::vector<CsvCell>& cells, std::size_t& column_index) const;
   Status check_cells(const std::vector<CsvCell>& cells, std::size_t& column_index) const;

@@ -1,6 +1,7 @@
 #include "tools/import/csv_header.h"
 
 #include <absl/strings/ascii.h>
+#include <absl/strings/str_split.h>
 #include <fmt/format.h>
 
 #include <algorithm>
@@ -23,16 +24,43 @@ LabelId get_declared_label(const Schema& schema, const ImportSource& source,
   return *label;
 }
 
-// The byte order mark of a concatenated file also hides the quotes of its first cell.
-std::string_view strip_inner_byte_order_mark(std::string_view text) {
-  const std::string_view rest = strip_byte_order_mark(text);
-  const bool is_quoted = rest.size() > 1 && rest.starts_with('"') && rest.ends_with('"');
-  return rest.size() < text.size() && is_quoted ? rest.substr(1, rest.size() - 2) : rest;
+std::vector<std::string> list_non_blank_texts(const std::vector<CsvCell>& cells) {
+  std::vector<std::string> texts;
+  for (const CsvCell& cell : cells) {
+    if (!is_blank_cell(cell)) texts.emplace_back(trim_spaces(cell.text));
+  }
+  return texts;
+}
+
+// The first character decides nearly all comparisons, which run for every cell.
+bool is_similar_to_name(std::string_view text, const std::string& name) {
+  const bool has_other_start = !text.empty() && absl::ascii_isalnum(text[0]) &&
+                               absl::ascii_isalnum(name[0]) &&
+                               absl::ascii_tolower(text[0]) != absl::ascii_tolower(name[0]);
+  return !has_other_start && are_names_similar(text, name);
 }
 
 }  // namespace
 
 bool is_blank_cell(const CsvCell& cell) { return trim_spaces(cell.text).empty(); }
+
+bool is_separator_record(const std::vector<CsvCell>& cells) {
+  bool has_dashes = false;
+  for (const CsvCell& cell : cells) {
+    if (cell.is_quoted || cell.text.find_first_not_of("-+=:| ") != std::string_view::npos)
+      return false;
+    for (const char* dashes : {"--", "==", ":-", "-:"})
+      has_dashes |= cell.text.find(dashes) != std::string_view::npos;
+  }
+  return has_dashes;
+}
+
+bool has_unquoted_null_text(const std::vector<CsvCell>& cells, const CsvValueFormat& format) {
+  return !format.null_texts.empty() && std::ranges::any_of(cells, [&](const CsvCell& cell) {
+    return !cell.is_quoted && !cell.text.empty() &&
+           std::ranges::count(format.null_texts, cell.text) > 0;
+  });
+}
 
 // A single `""` is a row whose only value is the empty string.
 bool is_empty_record(const std::vector<CsvCell>& cells) {
@@ -43,13 +71,82 @@ CsvHeader::CsvHeader(ImportSource source, const Schema& schema, const CsvOptions
                      std::string_view file_start)
     : source_(std::move(source)), options_(options) {
   resolve_source(schema);
-  const std::uint64_t line = find_header(file_start);
-  check_key_columns(line);
-  check_columns(line);
+  dialect_.has_quoting = options.has_quoting;
+  line_ = find_header(file_start);
+  check_key_columns(line_);
+  check_columns(line_);
+  check_neo4j_columns(line_, schema);
   first_key_header_ = columns_[*find_column(targets_.front().name)].header;
   dialect_.has_backslash_escapes =
       options.has_backslash_escapes || source_.has_backslash_escapes ||
-      needs_backslash_escapes(file_start.substr(size_), dialect_.delimiter);
+      (options.has_quoting &&
+       needs_backslash_escapes(file_start.substr(size_), dialect_.delimiter, columns_.size()));
+  read_first_rows(file_start);
+}
+
+void CsvHeader::read_titles(std::string_view text) {
+  std::vector<CsvCell> cells;
+  for (CsvParser parser(text, dialect_); !parser.is_at_end() && parser.parse_record(cells);) {
+    if (!is_empty_record(cells)) titles_.push_back(list_non_blank_texts(cells));
+  }
+}
+
+void CsvHeader::read_first_rows(std::string_view file_start) {
+  std::vector<CsvCell> cells;
+  CsvParser parser(file_start.substr(size_), dialect_);
+  // The line that underlines the header of Markdown, psql and sqlcmd belongs to the header.
+  if (parser.parse_record(cells) && is_separator_record(cells) && !options_.is_text_literal &&
+      (columns_.size() > 1 || is_space_padded_)) {
+    size_ += parser.get_offset();
+  }
+  if (!is_quoted_ || options_.value_format.null_texts.empty()) return;
+  do {
+    has_unquoted_null_ = has_unquoted_null_text(cells, options_.value_format);
+  } while (!has_unquoted_null_ && !parser.is_at_end() && parser.parse_record(cells));
+}
+
+std::optional<std::string> CsvHeader::find_id_label(const CsvColumn& column) const {
+  if (!source_.is_edge_file())
+    return column.name == "id" ? std::optional(source_.name) : std::nullopt;
+  if (column.name == "from") return source_.from_label;
+  return column.name == "to" ? std::optional(source_.to_label) : std::nullopt;
+}
+
+void CsvHeader::check_neo4j_columns(std::uint64_t line, const Schema& schema) const {
+  for (std::size_t index = 0; index < columns_.size(); ++index) {
+    const CsvColumn& column = columns_[index];
+    const std::optional<std::string> label = find_id_label(column);
+    if (!label || are_names_similar(column.id_space, *label)) continue;
+    for (const LabelDefinition& other : schema.labels) {
+      if (column.id_space.empty() || !are_names_similar(column.id_space, other.name)) continue;
+      throw_at(line, index,
+               fmt::format("the id space names the label {0}, but the command gives {1}; correct "
+                           "the labels, or pass --column '#{2}={3}' if these are ids of {1}",
+                           other.name, *label, index + 1, column.name));
+    }
+  }
+}
+
+std::optional<absl::TimeZone> CsvHeader::find_time_zone(std::size_t column_index) const {
+  std::optional<absl::TimeZone> zone;
+  const std::vector<std::string> options =
+      absl::StrSplit(columns_[column_index].neo4j_options, ',', absl::SkipWhitespace());
+  for (const std::string& option : options) {
+    std::pair<std::string, std::string> parts = absl::StrSplit(option, absl::MaxSplits(':', 1));
+    const std::string_view name = trim_spaces(parts.first);
+    std::erase_if(parts.second,
+                  [](char character) { return character == '\'' || character == ' '; });
+    // The schema's type replaces id-type.
+    if (name == "id-type" || (name == "label" && parts.second == source_.name)) continue;
+    if (name != "timezone") {
+      throw_at(line_, column_index,
+               fmt::format("the Neo4j option {} is not supported", quote_text(option)));
+    }
+    const Result<absl::TimeZone> parsed = parse_time_zone(parts.second);
+    if (!parsed) throw_at(line_, column_index, parsed.get_error().message);
+    zone = *parsed;
+  }
+  return zone;
 }
 
 void CsvHeader::resolve_source(const Schema& schema) {
@@ -98,7 +195,8 @@ std::uint64_t CsvHeader::find_header(std::string_view file_start) {
     std::size_t record_size = file_start.size() - offset;
     bool is_empty = false;
     for (const char delimiter : delimiters) {
-      CsvParser parser(file_start.substr(offset), {delimiter, options_.has_backslash_escapes});
+      CsvParser parser(file_start.substr(offset),
+                       {delimiter, options_.has_backslash_escapes, options_.has_quoting});
       if (!parser.parse_record(cells)) continue;
       record_size = std::min(record_size, parser.get_offset());
       is_empty |= is_empty_record(cells);
@@ -126,6 +224,7 @@ std::uint64_t CsvHeader::find_header(std::string_view file_start) {
     record_count += is_empty ? 0 : 1;
   }
   if (columns_.empty()) throw_at(1, std::nullopt, "expected a header row");
+  read_titles(file_start.substr(0, header_offset.value_or(0)));
   return 1 + count_line_breaks(file_start.substr(0, header_offset.value_or(0)));
 }
 
@@ -179,6 +278,12 @@ void CsvHeader::check_key_columns(std::uint64_t line) const {
                            "--column {}:FILE_COLUMN=NAME",
                            source_.name));
     }
+    if (column.header.find('\0') != std::string::npos) {
+      throw_at(line, std::nullopt,
+               fmt::format("the header has NUL bytes; for UTF-16 without a byte order mark, pass "
+                           "--encoding {}=UTF-16LE or UTF-16BE",
+                           source_.path));
+    }
     headers.push_back(quote_text(column.header));
   }
   headers.resize(std::min<std::size_t>(headers.size(), 30));
@@ -204,21 +309,15 @@ std::optional<std::size_t> CsvHeader::find_column(std::string_view target_name) 
 
 HeaderMatch CsvHeader::compare_with_row(const std::vector<CsvCell>& cells) const {
   const auto is_first_key_name = [&](const CsvCell& cell) {
-    // This runs for every cell, and the first character decides nearly all of them.
-    const bool has_other_start =
-        !cell.text.empty() && absl::ascii_isalnum(cell.text[0]) &&
-        absl::ascii_isalnum(first_key_header_[0]) &&
-        absl::ascii_tolower(cell.text[0]) != absl::ascii_tolower(first_key_header_[0]);
-    return !has_other_start &&
-           are_names_similar(strip_inner_byte_order_mark(cell.text), first_key_header_);
+    return is_similar_to_name(cell.text, first_key_header_) ||
+           is_similar_to_name(cell.text, targets_.front().name);
   };
   if (std::ranges::none_of(cells, is_first_key_name)) return HeaderMatch::kNone;
 
   bool is_same_order = true;
   std::set<const CsvColumn*> named_columns;
   for (std::size_t index = 0; index < std::max(cells.size(), columns_.size()); ++index) {
-    const std::string_view name =
-        index < cells.size() ? trim_spaces(strip_inner_byte_order_mark(cells[index].text)) : "";
+    const std::string_view name = index < cells.size() ? trim_spaces(cells[index].text) : "";
     const auto has_name = [&](const CsvColumn& column) {
       return are_names_similar(name, column.header);
     };
@@ -228,7 +327,32 @@ HeaderMatch CsvHeader::compare_with_row(const std::vector<CsvCell>& cells) const
   }
   if (is_same_order)
     return named_columns.size() > 1 ? HeaderMatch::kRepeated : HeaderMatch::kAmbiguous;
-  return named_columns.size() > 1 ? HeaderMatch::kDifferent : HeaderMatch::kNone;
+  if (named_columns.size() > 1) return HeaderMatch::kDifferent;
+
+  // Another file's header may name other properties, or columns that the schema lacks.
+  std::set<std::string> names;
+  for (const CsvColumn& column : match_columns(cells, source_, targets_, options_.column_rules)) {
+    if (!column.name.empty()) names.insert(column.name);
+  }
+  const std::size_t key_index = *find_column(targets_.front().name);
+  const bool has_header_as_id = !source_.is_edge_file() && key_index < cells.size() &&
+                                (is_quoted_ || !cells[key_index].is_quoted) &&
+                                trim_spaces(cells[key_index].text) == first_key_header_;
+  return names.size() > 1 || has_header_as_id ? HeaderMatch::kDifferent : HeaderMatch::kNone;
+}
+
+bool CsvHeader::is_repeated_title(const std::vector<CsvCell>& cells) const {
+  if (cells.size() == 2 && cells[0].text == "sep=" && !cells[0].is_quoted && cells[1].text.empty())
+    return true;
+  return !titles_.empty() && std::ranges::count(titles_, list_non_blank_texts(cells)) > 0;
+}
+
+bool CsvHeader::may_be_title(const std::vector<CsvCell>& cells) const {
+  const std::size_t count = cells.size() - std::ranges::count_if(cells, is_blank_cell);
+  return (count == 1 && trim_spaces(cells[0].text).find(' ') != std::string_view::npos) ||
+         std::ranges::any_of(titles_, [&](const auto& title) {
+           return count <= title.size() && title.front() != "sep=";
+         });
 }
 
 void CsvHeader::throw_at(std::uint64_t line, std::optional<std::size_t> column_index,

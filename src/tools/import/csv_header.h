@@ -22,8 +22,16 @@ struct ColumnTimestampFormat {
   }
 };
 
-struct CsvOptions {
+struct FileEncoding {
+  std::string scope;  // A label, an edge type, or the path or name of a file or directory.
   std::string encoding;
+};
+
+struct CsvOptions {
+  std::string encoding;  // Of the files that `file_encodings` lacks.
+  std::vector<FileEncoding> file_encodings;
+  bool has_quoting = true;
+  bool is_quoting_confirmed = false;   // A quoted cell may span lines that look like rows.
   std::optional<char> delimiter;       // Detected from the header if absent.
   bool has_backslash_escapes = false;  // Otherwise detected from the start of each file.
   std::vector<ColumnRule> column_rules;
@@ -63,7 +71,18 @@ class CsvHeader {
   // Non-empty records above the header, such as a title.
   std::size_t get_skipped_record_count() const { return skipped_record_count_; }
 
+  // Whether the start of the file has a --null text without quotes.
+  bool has_unquoted_null() const { return has_unquoted_null_; }
+  // The label of the nodes whose ids `column` holds, if any.
+  std::optional<std::string> find_id_label(const CsvColumn& column) const;
+  // The zone that the column's Neo4j options name.
+  std::optional<absl::TimeZone> find_time_zone(std::size_t column_index) const;
+
   HeaderMatch compare_with_row(const std::vector<CsvCell>& cells) const;
+  // Whether `cells` equal a record above the header, such as a title or `sep=;`.
+  bool is_repeated_title(const std::vector<CsvCell>& cells) const;
+  // Whether `cells` could be the title of a concatenated file, if a header follows them.
+  bool may_be_title(const std::vector<CsvCell>& cells) const;
 
   [[noreturn]] void throw_at(std::uint64_t line, std::optional<std::size_t> column_index,
                              std::string_view message) const;
@@ -75,6 +94,9 @@ class CsvHeader {
   std::size_t count_key_columns(const std::vector<CsvColumn>& columns) const;
   void check_key_columns(std::uint64_t line) const;
   void check_columns(std::uint64_t line) const;
+  void check_neo4j_columns(std::uint64_t line, const Schema& schema) const;
+  void read_titles(std::string_view text);
+  void read_first_rows(std::string_view file_start);
 
   const ImportSource source_;
   const CsvOptions& options_;
@@ -85,6 +107,9 @@ class CsvHeader {
   CsvDialect dialect_;
   bool is_space_padded_ = false;
   bool is_quoted_ = false;
+  bool has_unquoted_null_ = false;
+  std::uint64_t line_ = 1;
+  std::vector<std::vector<std::string>> titles_;  // The non-blank cells of each.
   std::size_t size_ = 0;
   std::size_t skipped_record_count_ = 0;
   std::vector<CsvColumn> columns_;
@@ -92,6 +117,9 @@ class CsvHeader {
 };
 
 bool is_blank_cell(const CsvCell& cell);
+// Whether `cells` are a line that draws a table, such as `| --- | --- |` or `----+----`.
+bool is_separator_record(const std::vector<CsvCell>& cells);
+bool has_unquoted_null_text(const std::vector<CsvCell>& cells, const CsvValueFormat& format);
 bool is_empty_record(const std::vector<CsvCell>& cells);
 
 }  // namespace epochgraph

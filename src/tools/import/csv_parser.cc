@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/text.h"
+
 namespace epochgraph {
 namespace {
 
@@ -30,17 +32,22 @@ std::size_t find_closing_quote(std::string_view text, std::size_t opening_offset
   }
 }
 
-bool are_records_valid(std::string_view text, CsvDialect dialect) {
+bool are_records_valid(std::string_view text, CsvDialect dialect, std::size_t column_count) {
   std::vector<CsvCell> cells;
   for (CsvParser parser(text, dialect); !parser.is_at_end();) {
     if (!parser.parse_record(cells)) return false;
+    for (std::size_t index = column_count; index < cells.size(); ++index) {
+      if (!trim_spaces(cells[index].text).empty()) return false;
+    }
   }
   return true;
 }
 
 bool is_opening_quote(std::string_view text, std::size_t offset, char delimiter) {
   while (offset > 0 && text[offset - 1] == ' ') --offset;
-  return offset == 0 || text[offset - 1] == delimiter || is_line_break(text[offset - 1]);
+  if (offset > 0 && text[offset - 1] == delimiter) return true;
+  if (offset >= 3 && strip_byte_order_mark(text.substr(offset - 3, 3)).empty()) offset -= 3;
+  return offset == 0 || is_line_break(text[offset - 1]);
 }
 
 }  // namespace
@@ -48,10 +55,11 @@ bool is_opening_quote(std::string_view text, std::size_t offset, char delimiter)
 Status CsvParser::parse_record(std::vector<CsvCell>& cells) {
   cells.clear();
   if (!unescaped_texts_.empty()) unescaped_texts_.clear();
+  offset_ = text_.size() - strip_byte_order_mark(text_.substr(offset_)).size();
   while (true) {
     std::size_t end = offset_;
     while (end < text_.size() && text_[end] == ' ') ++end;
-    if (end < text_.size() && text_[end] == '"') {
+    if (end < text_.size() && text_[end] == '"' && dialect_.has_quoting) {
       const Result<CsvCell> cell = parse_quoted_cell(end);
       RETURN_IF_ERROR(cell);
       cells.push_back(*cell);
@@ -72,12 +80,15 @@ Status CsvParser::parse_record(std::vector<CsvCell>& cells) {
 Result<CsvCell> CsvParser::parse_quoted_cell(std::size_t quote_offset) {
   const std::size_t closing_offset = find_closing_quote(text_, quote_offset, dialect_);
   if (closing_offset == kNotFound)
-    return make_error(ErrorCode::kInvalidRequest, "the opening quote is never closed");
+    return make_error(
+        ErrorCode::kInvalidRequest,
+        "the opening quote is never closed; pass --quoting none if quotes are ordinary text");
   offset_ = std::min(text_.find_first_not_of(' ', closing_offset + 1), text_.size());
   if (!is_at_end() && text_[offset_] != dialect_.delimiter && !is_line_break(text_[offset_])) {
     return make_error(ErrorCode::kInvalidRequest,
                       "text follows the closing quote; a quote inside a quoted cell is written "
-                      "twice, or after a backslash with --backslash-escapes");
+                      "twice, or after a backslash with --backslash-escapes; pass --quoting none "
+                      "if quotes are ordinary text");
   }
   const std::string_view contents =
       text_.substr(quote_offset + 1, closing_offset - quote_offset - 1);
@@ -97,7 +108,7 @@ std::size_t find_last_record_end(std::string_view text, CsvDialect dialect) {
   if (text.ends_with('\r')) text.remove_suffix(1);
   std::size_t record_end = 0;
   for (std::size_t unquoted_begin = 0; unquoted_begin < text.size();) {
-    std::size_t quote_offset = text.find('"', unquoted_begin);
+    std::size_t quote_offset = dialect.has_quoting ? text.find('"', unquoted_begin) : kNotFound;
     while (quote_offset != kNotFound && !is_opening_quote(text, quote_offset, dialect.delimiter)) {
       quote_offset = text.find('"', quote_offset + 1);
     }
@@ -112,13 +123,14 @@ std::size_t find_last_record_end(std::string_view text, CsvDialect dialect) {
   return record_end;
 }
 
-bool needs_backslash_escapes(std::string_view text, char delimiter) {
+bool needs_backslash_escapes(std::string_view text, char delimiter, std::size_t column_count) {
   if (text.find(R"(\")") == kNotFound) return false;
   const CsvDialect escaping{delimiter, true};
   // The last record may be cut off.
-  if (!are_records_valid(text, escaping))
+  if (!are_records_valid(text, escaping, column_count))
     text = text.substr(0, find_last_record_end(text, escaping));
-  return are_records_valid(text, escaping) && !are_records_valid(text, {delimiter});
+  return are_records_valid(text, escaping, column_count) &&
+         !are_records_valid(text, {delimiter}, column_count);
 }
 
 std::uint64_t count_line_breaks(std::string_view text) {

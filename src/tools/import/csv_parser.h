@@ -1,6 +1,7 @@
 // RFC 4180 records with any one-byte delimiter, and LF, CRLF or CR line endings. A quote is special
 // only at the start of a cell, after optional spaces. The text can be cut into blocks of whole
-// records, which are then parsed in parallel.
+// records, which are then parsed in parallel. A byte order mark before a record, as concatenated
+// files have, is skipped.
 #pragma once
 
 #include <cstdint>
@@ -17,6 +18,7 @@ struct CsvDialect {
   char delimiter = ',';
   // In a quoted cell, a backslash escapes a quote or a backslash, as Spark writes them.
   bool has_backslash_escapes = false;
+  bool has_quoting = true;  // Otherwise a quote is an ordinary character.
 };
 
 struct CsvCell {
@@ -49,7 +51,8 @@ class CsvParser {
 // follows.
 std::size_t find_last_record_end(std::string_view text, CsvDialect dialect);
 // Whether the whole records of `text` are malformed without backslash escapes, and valid with them.
-bool needs_backslash_escapes(std::string_view text, char delimiter);
+// A value beyond `column_count` cells makes a record malformed.
+bool needs_backslash_escapes(std::string_view text, char delimiter, std::size_t column_count);
 std::uint64_t count_line_breaks(std::string_view text);
 // Removes spaces, tabs and no-break spaces from both ends.
 std::string_view trim_spaces(std::string_view text);

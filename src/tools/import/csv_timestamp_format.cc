@@ -76,6 +76,37 @@ std::string find_pattern_problem(std::string_view pattern) {
   return count_any("I") == count_any("p") ? "" : "%I and %p need each other";
 }
 
+// `literal` is the text between two directives. Returns its zone, offset or zone abbreviation.
+std::string_view find_zone_in_literal(std::string_view literal, bool is_after_hour) {
+  constexpr std::string_view kSeparators = " ,()[]";
+  while (!literal.empty()) {
+    const std::size_t begin = std::min(literal.find_first_not_of(" ,()[].0"), literal.size());
+    const std::size_t end = std::min(literal.find_first_of(kSeparators, begin), literal.size());
+    const std::string_view word = literal.substr(begin, end - begin);
+    const bool is_offset = is_after_hour && word.size() > 2 && contains_character("+-", word[0]) &&
+                           contains_character(kDigits, word[1]);
+    const bool is_name = word.size() > 2 && absl::ascii_isupper(word[0]) &&
+                         (contains_character(word, '/') ||
+                          (word.ends_with('T') && std::ranges::all_of(word, absl::ascii_isupper)));
+    if (word == "Z" || word.starts_with("UTC") || word.starts_with("GMT") || is_offset || is_name)
+      return word;
+    literal.remove_prefix(end);
+  }
+  return {};
+}
+
+// Returns the zone that `pattern` spells out, as in "%FT%TZ", or an empty string.
+std::string_view find_literal_zone(std::string_view pattern) {
+  bool is_after_hour = false;
+  while (true) {
+    const std::size_t index = pattern.find('%');
+    const std::string_view zone = find_zone_in_literal(pattern.substr(0, index), is_after_hour);
+    if (!zone.empty() || index == pattern.npos) return zone;
+    is_after_hour |= contains_character("HI", pattern[index + 1]);
+    pattern.remove_prefix(index + 2);
+  }
+}
+
 // Reads a count of `unit_ms` with an optional fraction, which is rounded down to milliseconds.
 std::optional<TimestampMs> read_count(std::string_view text, std::int64_t unit_ms) {
   long double count = 0;
@@ -284,6 +315,7 @@ Result<std::optional<TimestampReading>> TimestampFormat::read_timestamp(
                         "{} is not a valid time under --timestamp-format {}", quote_text(text),
                         quote_text(pattern_));
     }
+    if (reading->zone.empty()) reading->zone = find_literal_zone(pattern_);
   }
   return reading;
 }

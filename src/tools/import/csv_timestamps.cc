@@ -116,10 +116,14 @@ Result<TimestampMs> parse_default_spelling(std::string_view text, const Timestam
                               "%Y%m%d, or %Q for milliseconds");
     }
   }
-  const std::string iso = normalize_timestamp(text);
+  // Neo4j appends the zone's name, as in 09:30+01:00[Europe/Paris]. An offset takes precedence.
+  const std::size_t zone_offset = text.ends_with(']') ? text.find('[') : text.npos;
+  const std::string_view zone =
+      zone_offset == text.npos ? "" : text.substr(zone_offset + 1, text.size() - zone_offset - 2);
+  const std::string iso = normalize_timestamp(text.substr(0, zone_offset));
   if (Result<TimestampMs> timestamp = parse_timestamp(iso)) return timestamp;
   if (const Result<TimestampMs> reading = parse_timestamp(iso + "Z")) {
-    return resolve_reading(text, {*reading}, options);
+    return resolve_reading(text, {*reading, zone}, options);
   }
   // A month's name and a year of four digits leave no doubt about the order.
   static const std::vector<TimestampFormat> named_month_formats = list_named_month_formats();

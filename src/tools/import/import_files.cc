@@ -26,11 +26,67 @@ std::vector<std::string> list_data_files(const std::string& path) {
   if (!std::filesystem::is_directory(path)) return {path};
   std::vector<std::string> paths;
   for (const std::filesystem::directory_entry& entry : std::filesystem::directory_iterator(path)) {
-    if (entry.path().filename().string().find_first_of("._") != 0) paths.push_back(entry.path());
+    if (entry.path().filename().string().find_first_of("._") == 0) continue;
+    if (entry.is_directory()) {
+      throw_error(ErrorCode::kInvalidRequest,
+                  "{} is a directory inside a directory of part files; name each such directory, "
+                  "or export without partitionBy, which omits its columns from the files",
+                  entry.path().string());
+    }
+    paths.push_back(entry.path());
   }
   if (paths.empty()) throw_error(ErrorCode::kInvalidRequest, "{} has no data files", path);
   std::ranges::sort(paths);
   return paths;
+}
+
+bool is_in_scope(const std::string& scope, const ImportSource& source, const std::string& path) {
+  return scope == source.name || scope == source.path || scope == path ||
+         scope == std::filesystem::path(source.path).filename() ||
+         scope == std::filesystem::path(path).filename();
+}
+
+// `path` is the file of `source`, or one in its directory. The last matching option counts.
+std::string select_encoding(const CsvOptions& options, const ImportSource& source,
+                            const std::string& path) {
+  std::string encoding = options.encoding;
+  for (const FileEncoding& entry : options.file_encodings) {
+    if (is_in_scope(entry.scope, source, path)) encoding = entry.encoding;
+  }
+  return encoding;
+}
+
+void check_encoding_scopes(const CsvOptions& options, const std::vector<ImportSource>& sources) {
+  std::vector<FileEncoding> unused = options.file_encodings;
+  for (const ImportSource& source : sources) {
+    for (const std::string& path : list_data_files(source.path)) {
+      std::erase_if(unused, [&](const FileEncoding& entry) {
+        return is_in_scope(entry.scope, source, path);
+      });
+    }
+  }
+  if (unused.empty()) return;
+  throw_error(ErrorCode::kInvalidRequest, "--encoding: the command has no file, label or type {}",
+              quote_text(unused.front().scope));
+}
+
+// Equal ids of two of Neo4j's id spaces name different nodes, but would be one node of a label.
+void check_id_spaces(const std::deque<CsvEventMapping>& mappings) {
+  std::map<std::string, std::string> id_spaces;  // By label.
+  for (const CsvEventMapping& mapping : mappings) {
+    const CsvHeader& header = mapping.get_header();
+    for (const CsvColumn& column : header.get_columns()) {
+      const std::optional<std::string> label = header.find_id_label(column);
+      if (!label || column.id_space.empty()) continue;
+      const std::string& id_space = id_spaces.emplace(*label, column.id_space).first->second;
+      if (id_space == column.id_space) continue;
+      throw_error(ErrorCode::kInvalidRequest,
+                  "{}: the id spaces {} and {} would both become the label {}; correct the labels, "
+                  "or pass --column '{}={}' if equal ids name the same node",
+                  header.get_source().path, quote_text(id_space), quote_text(column.id_space),
+                  *label, column.header, column.name);
+    }
+  }
 }
 
 // An option that has no effect on any file is probably misspelled.
@@ -80,7 +136,7 @@ class ImportFiles::BlockReader {
     const CsvHeader& header = files_.mappings_[file_index_].get_header();
     const std::uint64_t old_offset = file_ ? file_->get_offset() : 0;
     if (!file_) {
-      file_.emplace(files_.sources_[file_index_].path, files_.options_.encoding)
+      file_.emplace(files_.sources_[file_index_].path, files_.sources_[file_index_].encoding)
           .read_text(kBlockBytes, text_);
       line_ = 1 + count_line_breaks(text_.substr(0, header.get_size()));
       text_.erase(0, header.get_size());
@@ -122,12 +178,14 @@ class ImportFiles::BlockReader {
 ImportFiles::ImportFiles(const std::vector<ImportSource>& sources, const Schema& schema,
                          const CsvOptions& options, std::size_t thread_count)
     : options_(options), thread_count_(thread_count) {
+  check_encoding_scopes(options, sources);
   for (const ImportSource& source : sources) add_source(source, schema);
   if (sources_.empty()) {
     throw_error(ErrorCode::kInvalidRequest, "{}: line 1: expected a header row",
                 sources.at(0).path);
   }
   check_column_options(options, mappings_);
+  check_id_spaces(mappings_);
 }
 
 void ImportFiles::add_source(ImportSource source, const Schema& schema) {
@@ -135,6 +193,7 @@ void ImportFiles::add_source(ImportSource source, const Schema& schema) {
   for (const std::string& path : list_data_files(source.path)) {
     ImportSource part = source;
     part.path = path;
+    part.encoding = select_encoding(options_, source, path);
     add_file(part, schema);
     if (source.has_backslash_escapes || path == source.path || sources_.size() == first_index ||
         !mappings_.back().get_header().get_dialect().has_backslash_escapes) {
@@ -154,7 +213,7 @@ void ImportFiles::add_file(const ImportSource& source, const Schema& schema) {
                 "{} is not a regular file; an import reads each file twice", source.path);
   }
   std::string file_start;
-  InputFile file(source.path, options_.encoding);
+  InputFile file(source.path, source.encoding);
   file.read_text(kBlockBytes, file_start);
   if (std::string rest; find_last_line(file_start).empty() && !file.read_text(1, rest)) {
     fmt::print(stderr, "note: {} is empty\n", source.path);
@@ -218,7 +277,8 @@ void ImportFiles::validate_rows() {
       if (const auto id = is_edge_file ? find_numeric_edge_id(event) : std::nullopt)
         summary.id_range.add_range({.min_id = *id, .max_id = *id});
     };
-    summary.row_count = mapping.convert_block(task.block, 1, 1, events, add_row);
+    summary.row_count =
+        mapping.convert_block(task.block, 1, 1, events, add_row, &summary.observations);
     if (summary.row_count > 0 && has_row_numbers) {
       summary.outer_row_hashes = {hash_numbered_event(events.substr(0, events.find('\n'))),
                                   hash_numbered_event(find_last_line(events))};
@@ -231,6 +291,8 @@ void ImportFiles::validate_rows() {
     blocks_[task.index] = summary;
   });
 
+  check_observations();
+
   // Row numbers continue across the files of one edge type.
   std::map<std::pair<bool, std::string>, std::int64_t> row_counts;
   for (BlockSummary& block : blocks_) {
@@ -240,6 +302,38 @@ void ImportFiles::validate_rows() {
     block.first_seq = row_count_ + 1;
     earlier_row_count += static_cast<std::int64_t>(block.row_count);
     row_count_ += block.row_count;
+  }
+}
+
+void ImportFiles::check_observations() const {
+  const auto escaping_file = std::ranges::find_if(mappings_, [](const CsvEventMapping& mapping) {
+    return mapping.get_header().get_dialect().has_backslash_escapes;
+  });
+  absl::flat_hash_set<std::size_t> files_with_unquoted_null;
+  for (const BlockSummary& block : blocks_) {
+    if (block.observations.has_unquoted_null) files_with_unquoted_null.insert(block.file_index);
+  }
+  const BlockSummary* previous = nullptr;  // With a row.
+  for (const BlockSummary& block : blocks_) {
+    const CsvEventMapping& mapping = mappings_[block.file_index];
+    const CsvBlockObservations& observed = block.observations;
+    if (observed.double_backslash_line > 0 && escaping_file != mappings_.end()) {
+      mapping.get_header().throw_at(
+          observed.double_backslash_line, std::nullopt,
+          fmt::format(R"(a quoted cell has \\, which is one backslash in {}; pass )"
+                      "--backslash-escapes if it is here too, or import this file by itself",
+                      escaping_file->get_header().get_source().path));
+    }
+    if (observed.quoted_null_line > 0 && files_with_unquoted_null.contains(block.file_index)) {
+      mapping.get_header().throw_at(observed.quoted_null_line, std::nullopt,
+                                    "a --null text is quoted here, but unquoted in a later row; "
+                                    "pass --literal-text if only the unquoted one means null");
+    }
+    if (observed.starts_with_header && previous != nullptr &&
+        previous->file_index == block.file_index && previous->observations.final_title_line > 0) {
+      mapping.refuse_title(previous->observations.final_title_line);
+    }
+    if (block.row_count > 0) previous = &block;
   }
 }
 

@@ -80,12 +80,14 @@ class ImportFiles {
     std::array<std::uint32_t, 2> outer_row_hashes{};  // Of the first and last row, if numbered.
     RowSample sample;                                 // If numbered.
     EdgeIdRange id_range;                             // If not numbered.
+    CsvBlockObservations observations;
   };
   struct BlockTask;
   class BlockReader;
 
   void add_source(ImportSource source, const Schema& schema);
   void add_file(const ImportSource& source, const Schema& schema);
+  void check_observations() const;
   void process_blocks(
       absl::FunctionRef<void(const BlockTask&, std::size_t thread_index)> process) const;
 

@@ -43,7 +43,8 @@ class ImportFilesTest : public testing::Test {
   }
 
   const Schema schema_ = *parse_schema_json(R"({
-      "nodes": {"Card": {"id": "string", "props": {"full_name": "string", "limit": "int"}}},
+      "nodes": {"Card": {"id": "string", "props": {"full_name": "string", "limit": "int"}},
+                "Device": {"id": "string"}},
       "edges": {"LINK": {"endpoints": [["Card", "Card"]]},
                 "SENT": {"endpoints": [["Card", "Card"]], "id": "int", "props": {"at": "timestamp"},
                          "ttl": {"property": "at", "duration": "P1D"}}}})");
@@ -192,6 +193,106 @@ TEST_F(ImportFilesTest, ReadsNeo4jHeaders) {
   EXPECT_THAT(convert_edges(":START_ID,:END_ID,:TYPE\na,b,SENT\n"),
               HasSubstr(R"(line 2, column 3 ":TYPE": "SENT" is not LINK)"));
   EXPECT_THAT(convert_nodes("id:ID,full_name:string[]\n"), HasSubstr("no such property"));
+}
+
+TEST_F(ImportFilesTest, StrayQuotesDoNotAbsorbRows) {
+  const std::string tabs = "id\tfull_name\na\t\"Big Al\nb\tx\nc\t15\"\n";
+  for (const std::string& text : std::vector<std::string>{
+           tabs, "id|full_name\na|\"x\nb|y\"\n", "id,full_name\na,\"x\nb,y\nc,z\"\n",
+           "id,full_name,limit\na,\"x,1\nb,y\",2\n", "id\n\"a\nb\"\n"}) {
+    options_ = {};
+    EXPECT_THAT(convert_nodes(text), testing::ContainsRegex("line 2, .* --quoting none")) << text;
+    options_.is_quoting_confirmed = true;
+    EXPECT_EQ(std::ranges::count(convert_nodes(text), '\n'), 1);
+  }
+  options_ = {.has_quoting = false};
+  EXPECT_EQ(convert_nodes(tabs), convert_nodes("id,full_name\na,\"Big Al\nb,x\nc,15\""));
+  EXPECT_EQ(std::ranges::count(convert_nodes(tabs), '\n'), 3);
+  options_ = {};
+  for (const char* text : {"id,full_name\na,\"Main St\nTown, NY\"\n", "id\tfull_name\na\t\"x\ny\""})
+    EXPECT_THAT(convert_nodes(text), HasSubstr("upsert_node")) << text;
+}
+
+TEST_F(ImportFilesTest, QuotedEmptyIdIsMissing) {
+  EXPECT_THAT(convert_edges("from,to\na,\"\"\n"), HasSubstr("missing id"));
+  EXPECT_THAT(convert_nodes("id\n\"\"\n"), HasSubstr("missing id"));
+}
+
+TEST_F(ImportFilesTest, NullTextMayBeQuotedIfEveryCellIs) {
+  options_.value_format.null_texts = {"NA"};
+  const std::string quoted = "\"id\",\"full_name\"\n\"a\",\"NA\"\n";
+  EXPECT_THAT(convert_nodes(quoted), HasSubstr(R"("full_name":null)"));
+  EXPECT_THAT(convert_nodes(quoted + "\"b\",NA\n"), HasSubstr(R"("full_name":"NA")"));
+  EXPECT_THAT(convert_nodes("id,full_name\na,\"NA\"\n"), HasSubstr(R"("full_name":"NA")"));
+  EXPECT_THAT(convert_nodes(quoted + std::string(1 << 20, '\n') + "\"b\",NA\n"),
+              HasSubstr("line 2: a --null text is quoted here"));
+}
+
+TEST_F(ImportFilesTest, TitlesAndSeparatorsAreNotData) {
+  const std::string expected = convert_nodes("id,full_name\na,x\nb,y\n");
+  for (const char* text : {"Cards,\nid,full_name\na,x\nCards,\nid,full_name\nb,y\n",
+                           "sep=;\nid;full_name\na;x\nsep=;\nid;full_name\nb;y\n",
+                           "id,full_name\na,x\n\ufeff\"b\",y\n",
+                           "| id | full_name |\n| :-- | --- |\n| a | x |\n| b | y |\n",
+                           " id | full_name\n----+-----------\n a  | x\n b  | y\n"}) {
+    EXPECT_EQ(convert_nodes(text), expected) << text;
+  }
+  for (const char* text : {"id,full_name\na,x\nid,limit\n", "id,full_name\na,x\nid,colour\n",
+                           "full_name,id\nx,a\nid,limit\n"}) {
+    EXPECT_THAT(convert_nodes(text), HasSubstr("looks like a header")) << text;
+  }
+  EXPECT_THAT(convert_nodes("id\n-----\na\n"), HasSubstr("separator line"));
+  for (const std::size_t line_count : {0, 1 << 20}) {
+    EXPECT_THAT(convert_nodes("May,\nid,full_name\na,x\nJune,\n" + std::string(line_count, '\n') +
+                              "id,full_name\nb,y\n"),
+                HasSubstr("line 4: the row may be the title"));
+  }
+}
+
+TEST_F(ImportFilesTest, FilesOfOneCommandAgreeOnTheirIds) {
+  const auto convert_pair = [&](std::string_view nodes, std::string_view edges) {
+    return convert_files({{directory_.write_file("n.csv", nodes), "Card"},
+                          {directory_.write_file("l.csv", edges), "LINK", "Card", "Card"}});
+  };
+  EXPECT_THAT(convert_pair("id,full_name\n\"a\\\\\",\"\\\"x\"\n", "from,to\n\"a\\\\\",b\n"),
+              testing::ContainsRegex("l.csv: line 2: .* --backslash-escapes"));
+  EXPECT_THAT(convert_pair(":ID(Visa)\na\n", ":START_ID(Visa),:END_ID(Amex)\na,a\n"),
+              HasSubstr(R"(the id spaces "Visa" and "Amex")"));
+  EXPECT_THAT(convert_edges(":START_ID(Device),:END_ID(Card)\na,b\n"),
+              HasSubstr("names the label Device"));
+  const std::string expected = convert_pair("id\n\u00fc\n", "from,to\n\u00fc,b\n");
+  options_.file_encodings = {{"n.csv", "windows-1252"}};
+  EXPECT_EQ(convert_pair("id\n\xfc\n", "from,to\n\u00fc,b\n"), expected);
+  EXPECT_THAT(convert_nodes("id\na\n"), HasSubstr(R"(no file, label or type "n.csv")"));
+}
+
+TEST_F(ImportFilesTest, OrdinaryExportsLoadOrNameTheCause) {
+  EXPECT_THAT(convert_nodes("id,full_name\na,\"15\\\", black\"\n"), HasSubstr(R"("15\", black")"));
+  EXPECT_EQ(convert_nodes("id:ID(Card){id-type:string}\na\n"), convert_nodes("id\na\n"));
+  EXPECT_THAT(convert_nodes("id:ID{crs:WGS-84}\na\n"), HasSubstr("Neo4j option"));
+  EXPECT_THAT(convert_nodes(std::string("i\0d\0\n\0", 6)), HasSubstr("UTF-16LE"));
+  std::filesystem::create_directories(directory_.get_path("parts/day=1"));
+  EXPECT_THAT(convert_files({{directory_.get_path("parts"), "Card"}}), HasSubstr("partitionBy"));
+}
+
+TEST_F(ImportFilesTest, ZonesOfValuesHeadersAndFormatsPrecedeTheOption) {
+  const auto convert_time = [&](std::string_view header, std::string_view time) {
+    const std::string text = fmt::format("from,to,id,{}\na,b,1,{}\n", header, time);
+    return convert_files({{directory_.write_file("e.csv", text), "SENT", "Card", "Card"}});
+  };
+  options_.value_format.timestamps.time_zone = *parse_time_zone("+05:00");
+  const std::string expected = convert_time("at", "2027-01-06T09:30:00Z");
+  EXPECT_EQ(convert_time("at", "2027-01-06T10:30+01:00[Europe/Paris]"), expected);
+  EXPECT_EQ(convert_time("at", "2027-01-06T10:30[Europe/Paris]"), expected);
+  EXPECT_EQ(convert_time("at:datetime{timezone:Europe/Paris}", "2027-01-06T10:30"), expected);
+  for (const auto& [format, time] :
+       std::vector<std::pair<const char*, const char*>>{{"%d/%m/%Y %R UTC", "06/01/2027 09:30 UTC"},
+                                                        {"%FT%T.000Z", "2027-01-06T09:30:00.000Z"},
+                                                        {"%F %R+01:00", "2027-01-06 10:30+01:00"},
+                                                        {"%FT%R", "2027-01-06T14:30"}}) {
+    options_.value_format.timestamps.formats = {*TimestampFormat::parse_format(format)};
+    EXPECT_EQ(convert_time("at", time), expected) << format;
+  }
 }
 
 TEST_F(ImportFilesTest, ColumnRulesSelectByOrderPositionAndScope) {
