@@ -1,4 +1,5 @@
 // `source`: creates, shows and deletes Kafka sources, previews mappings and reads quarantines.
+#include <random>
 #include <sstream>
 
 #include "base/json_writer.h"
@@ -6,6 +7,7 @@
 #include "io/input_file.h"
 #include "model/json_fields.h"
 #include "tools/api_client.h"
+#include "tools/backup/backup_snapshot.h"
 #include "tools/json_document.h"
 
 namespace epochgraph {
@@ -30,9 +32,24 @@ void print_response(const SourceOptions& options, const ApiRequest& request) {
   fmt::print("{}\n", get_or_throw(client.send_with_retries(request, kRetryDuration)));
 }
 
+// A gateway that has not answered may still execute its copy of `request`, at any later time.
+void send_change(const SourceOptions& options, ApiRequest request) {
+  ApiClient client(options.client);
+  const Epoch committed_epoch = fetch_restore_status(client, kRetryDuration).epoch;
+  const JsonDocument status(
+      get_or_throw(client.send_with_retries({"GET", "/v1/status"}, kRetryDuration)));
+  if (status["cluster_version"].get_uint64().value() >= kThirdClusterVersion) {
+    std::random_device device;
+    request.target +=
+        fmt::format("?command_id={}&command_epoch={}",
+                    std::uniform_int_distribution<std::uint64_t>(1)(device), committed_epoch);
+  }
+  fmt::print("{}\n", get_or_throw(client.send_with_retries(request, kRetryDuration)));
+}
+
 void run_put_command(const SourceOptions& options) {
   const std::string definition = read_text_file(options.path);
-  print_response(options, {"PUT", options.get_target(), definition});
+  send_change(options, {"PUT", options.get_target(), definition});
 }
 
 std::string build_preview_request(const SourceOptions& options) {
@@ -83,12 +100,12 @@ void run_show_command(const SourceOptions& options) {
 }
 
 void run_delete_command(const SourceOptions& options) {
-  print_response(options, {"DELETE", options.get_target()});
+  send_change(options, {"DELETE", options.get_target()});
 }
 
 void run_quarantine_command(const SourceOptions& options) {
   const std::string target = options.get_target() + "/quarantine";
-  if (options.clears_quarantine) return print_response(options, {"DELETE", target});
+  if (options.clears_quarantine) return send_change(options, {"DELETE", target});
   ApiClient client(options.client);
   std::string cursor;
   do {

@@ -1,13 +1,17 @@
 """No PUT makes a source skip messages, or look fresh, unless it gives offsets."""
 
+import os
+import resource
 import time
 
 import pytest
 
 from cluster.test_kafka import kafka, start_source_cluster  # noqa: F401
-from harness.client import wait_until
+from harness.client import Reply, wait_until
+from harness.events import upsert_node
 from harness.kafka_mock import MockKafka
 from harness.kafka_source import Source, fetch_person_ids, make_people, wait_until_fresh
+from harness.model import SCHEMA
 from harness.scripted_broker import ScriptedBroker
 
 
@@ -117,3 +121,64 @@ def test_only_consecutive_invalid_messages_since_a_clear_count(
     kafka.produce_messages("orders", 0, [b"?"] * 2)
     source.wait_for_offsets([28])
     wait_until(lambda: source.get_quarantine()["count"] == 2, "quarantine")
+
+
+def test_late_copy_of_a_command_has_no_effect(
+    kafka: MockKafka, source: Source  # noqa: F811
+) -> None:
+    def send_delete(path: str, command_id: int, epoch: int) -> Reply:
+        query_string = f"?command_id={command_id}&command_epoch={epoch}"
+        return source.client.send_request("DELETE", path + query_string)
+
+    epoch = source.put_definition()
+    for _ in range(2):
+        send_delete(source.path, 1, epoch).get_success_body()
+    new_epoch = source.put_definition()
+    assert "another command" in send_delete(source.path, 1, epoch).body["error"]["message"]
+
+    send_delete(f"{source.path}/quarantine", 2, new_epoch).get_success_body()
+    kafka.produce_messages("orders", 0, [b"?", []])
+    source.wait_for_offsets([2])
+    send_delete(f"{source.path}/quarantine", 2, new_epoch).get_success_body()
+    assert source.get_quarantine()["count"] == 1
+
+
+def test_source_is_not_fresh_while_it_lacks_a_valid_message(
+    kafka: MockKafka, source: Source  # noqa: F811
+) -> None:
+    kafka.produce_messages("orders", 0, [upsert_node(("Store", 1)), b"?", []])
+    source.put_definition()
+    wait_until_fresh(source.client)
+    source.client.put_schema({**SCHEMA, "nodes": {**SCHEMA["nodes"], "Store": {"id": "int"}}})
+    source.wait_for_state("retrying", "offset 0 of partition 0 is valid now")
+    kafka.produce_messages("orders", 0, make_people([1]))
+    source.wait_for_offsets([4])
+    assert source.client.post_query("RETURN 1").body["age_ms"] == 10**12
+    source.client.send_request("DELETE", f"{source.path}/quarantine").get_success_body()
+    wait_until_fresh(source.client)
+
+
+def test_well_formed_message_is_never_cut(kafka: MockKafka, source: Source) -> None:  # noqa: F811
+    message = upsert_node(("Store", "x" * (1 << 20)))
+    kafka.produce_messages("orders", 0, [message], "-X", "message.max.bytes=2000000")
+    source.put_definition()
+    assert source.wait_for_state("halted", "cannot be quarantined")["quarantined_count"] == 0
+
+
+def test_sources_leave_file_descriptors_free(
+    kafka: MockKafka, start_source_cluster  # noqa: F811
+) -> None:
+    cluster, first_source = start_source_cluster(3)
+    gateways = cluster.get_nodes("gateway")
+    for gateway in gateways:
+        resource.prlimit(gateway["pid"], resource.RLIMIT_NOFILE, (512, 512))
+    sources = [Source(first_source.client, f"source{index}", kafka.brokers) for index in range(16)]
+    for source in sources:
+        source.put_definition(topic="orders")
+    sources[0].wait_for_state("running")
+    sources[-1].wait_for_state("retrying", "ulimit -n")
+    for gateway in gateways:
+        assert len(os.listdir(f"/proc/{gateway['pid']}/fd")) < 384
+    for source in sources[:-1]:
+        source.delete_definition()
+    sources[-1].wait_for_state("running")

@@ -48,3 +48,24 @@ def test_secrets_follow_a_rotation_of_the_cluster_secret(tmp_path: Path):
     stored = b"".join(path.read_bytes() for path in tmp_path.rglob("*") if path.is_file())
     assert stored.count(b"ssl.key.password") > 0 and stored.count(b"secret-1") == 0
     assert not path.with_name("source.secret").exists()
+
+
+def test_only_an_admin_reads_the_values_of_invalid_messages(tmp_path: Path) -> None:
+    card_number = "4111111111111111"
+    with MockKafka() as kafka, run_deployment(tmp_path) as deployment:
+        kafka.create_topic("orders", 1)
+        admin, reader = (
+            Source(deployment.create_client(deployment.read_token(role)), "orders", kafka.brokers)
+            for role in ("admin", "read")
+        )
+        admin.client.put_schema(SCHEMA)
+        message = upsert_node(("Person", card_number))
+        kafka.produce_messages("orders", 0, [message, []] + [message] * 10)
+        admin.put_definition()
+        admin.wait_for_state("halted", card_number)
+        assert card_number in str(admin.get_quarantine())
+        assert reader.wait_for_state("halted", "is invalid")["quarantined_count"] == 1
+        for path in ("/v1/status", "/v1/sources", reader.path, f"{reader.path}/quarantine"):
+            assert card_number not in str(
+                reader.client.send_request("GET", path).get_success_body()
+            )

@@ -30,10 +30,10 @@ RouteHandler make_forwarding_handler(EventLoop& loop, const Route& route, EventL
     HttpResponder forwarding_responder(std::make_shared<ForwardingSink>(loop, std::move(responder)),
                                        0);
     main_loop.post_task([&route, request = std::exchange(call.request, {}),
-                         parameters = std::move(call.path_parameters),
+                         parameters = std::move(call.path_parameters), is_admin = call.is_admin,
                          responder = std::move(forwarding_responder)]() mutable {
       const SessionPtr session;
-      RouteCall forwarded_call{request, std::move(parameters), session};
+      RouteCall forwarded_call{request, std::move(parameters), session, is_admin};
       route.handler(forwarded_call, std::move(responder));
     });
   };

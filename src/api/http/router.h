@@ -24,6 +24,7 @@ struct RouteCall {
   // The decoded path segments that matched each "*" of the pattern.
   std::vector<std::string> path_parameters;
   const SessionPtr& session;  // Null in a forwarded call.
+  bool is_admin = false;      // Set only for the routes of sources. True if tokens are not checked.
 };
 
 using RouteHandler = absl::AnyInvocable<void(RouteCall& call, HttpResponder responder) const>;

@@ -23,7 +23,8 @@ void write_optional_text(JsonWriter& writer, std::string_view text) {
   text.empty() ? writer.write_null() : writer.write_string(text);
 }
 
-void write_source(JsonWriter& writer, const SourceContext& context, const SourceState& source) {
+void write_source(JsonWriter& writer, const SourceContext& context, const SourceState& source,
+                  bool is_admin) {
   const ClusterView& view = context.gateway.get_view();
   const SourceStatus status = compute_source_status(view, source, context.loop.get_time());
   writer.begin_object().write_key("name").write_string(source.name);
@@ -35,7 +36,9 @@ void write_source(JsonWriter& writer, const SourceContext& context, const Source
   write_optional_text(writer.write_key("topic_id"), identity.topic_id);
   writer.write_key("anchors").write_string(export_anchors(view.get_timeline(), source.name));
   writer.write_key("state").write_string(status.state);
-  write_optional_text(writer.write_key("error"), status.error);
+  write_optional_text(writer.write_key("error"), is_admin || source.lease.halt_cause.empty()
+                                                     ? status.error
+                                                     : remove_message_values(status.error));
   writer.write_key("node").write_string(view.get_server_name(source.lease.gateway));
   writer.write_key("lag_ms");
   status.lag_ms ? writer.write_integer(*status.lag_ms) : writer.write_null();
@@ -66,11 +69,17 @@ void write_bytes_field(JsonWriter& writer, const std::string& name,
   }
 }
 
-void write_quarantined_message(JsonWriter& writer, const QuarantinedMessage& message) {
+// The graph may have deleted what a message holds, so a read token does not get it.
+void write_quarantined_message(JsonWriter& writer, const QuarantinedMessage& message,
+                               bool is_admin) {
   writer.begin_object().write_key("partition").write_integer(message.partition);
   writer.write_key("offset").write_integer(message.offset);
-  writer.write_key("cause").write_string(message.cause);
   writer.write_key("size").write_unsigned(message.value_size);
+  if (!is_admin) {
+    writer.end_object();
+    return;
+  }
+  writer.write_key("cause").write_string(message.cause);
   writer.write_key("truncated").write_bool(message.value_size > message.value.size());
   std::optional<std::string> value = message.value;
   if (const std::optional<MappingInputs>& inputs = message.mapping_inputs) {
@@ -83,7 +92,8 @@ void write_quarantined_message(JsonWriter& writer, const QuarantinedMessage& mes
 }
 
 Result<std::string> format_quarantine(const EpochTimeline& timeline, const std::string& name,
-                                      const std::string& after_key, std::int64_t limit) {
+                                      const std::string& after_key, std::int64_t limit,
+                                      bool is_admin) {
   const std::int64_t total_count = count_quarantined_messages(timeline, name);
   if (total_count == 0) RETURN_IF_ERROR(read_source(timeline, name));
   std::string body;
@@ -101,7 +111,7 @@ Result<std::string> format_quarantine(const EpochTimeline& timeline, const std::
     if (has_next_page) break;
     const Result<QuarantinedMessage> message = decode_quarantined_message(value);
     RETURN_IF_ERROR(message);
-    write_quarantined_message(writer, *message);
+    write_quarantined_message(writer, *message, is_admin);
     cursor = fmt::format("{}:{}", message->partition, message->offset);
   }
   writer.end_array().write_key("next");
@@ -129,45 +139,65 @@ void send_synchronized(KafkaSources& sources, Duration timeout, HttpResponder re
 Status handle_list_sources(KafkaSources& sources, RouteCall& call, HttpResponder& responder) {
   const Result<Duration> timeout = parse_timeout_parameter(call.request, kDefaultLookupTimeout);
   RETURN_IF_ERROR(timeout);
-  send_synchronized(sources, *timeout, std::move(responder),
-                    [&context = sources.context]() -> Result<std::string> {
-                      std::string body;
-                      JsonWriter writer(body);
-                      writer.begin_object().write_key("sources").begin_array();
-                      for (const std::string& name : list_source_names(context.get_timeline())) {
-                        const Result<SourceState> source =
-                            read_source(context.get_timeline(), name);
-                        RETURN_IF_ERROR(source);
-                        write_source(writer, context, *source);
-                      }
-                      writer.end_array().end_object();
-                      return body;
-                    });
+  send_synchronized(
+      sources, *timeout, std::move(responder),
+      [&context = sources.context, is_admin = call.is_admin]() -> Result<std::string> {
+        std::string body;
+        JsonWriter writer(body);
+        writer.begin_object().write_key("sources").begin_array();
+        for (const std::string& name : list_source_names(context.get_timeline())) {
+          const Result<SourceState> source = read_source(context.get_timeline(), name);
+          RETURN_IF_ERROR(source);
+          write_source(writer, context, *source, is_admin);
+        }
+        writer.end_array().end_object();
+        return body;
+      });
   return {};
 }
 
 Status handle_get_source(KafkaSources& sources, RouteCall& call, HttpResponder& responder) {
   const Result<Duration> timeout = parse_timeout_parameter(call.request, kDefaultLookupTimeout);
   RETURN_IF_ERROR(timeout);
-  send_synchronized(
-      sources, *timeout, std::move(responder),
-      [&context = sources.context, name = call.path_parameters[0]]() -> Result<std::string> {
-        const Result<SourceState> source = read_source(context.get_timeline(), name);
-        RETURN_IF_ERROR(source);
-        std::string body;
-        JsonWriter writer(body);
-        write_source(writer, context, *source);
-        return body;
-      });
+  send_synchronized(sources, *timeout, std::move(responder),
+                    [&context = sources.context, name = call.path_parameters[0],
+                     is_admin = call.is_admin]() -> Result<std::string> {
+                      const Result<SourceState> source = read_source(context.get_timeline(), name);
+                      RETURN_IF_ERROR(source);
+                      std::string body;
+                      JsonWriter writer(body);
+                      write_source(writer, context, *source, is_admin);
+                      return body;
+                    });
   return {};
 }
 
-Status handle_put_source(KafkaSources& sources, RouteCall& call, HttpResponder& responder) {
-  const Result<Duration> timeout = parse_timeout_parameter(call.request, kDefaultWriteTimeout);
+// Returns the identity and the timeout.
+Result<std::pair<CommandIdentity, Duration>> parse_command_parameters(const HttpRequest& request) {
+  const Result<UrlParameters> parameters =
+      UrlParameters::parse_request(request, {"command_id", "command_epoch", "timeout_ms"});
+  RETURN_IF_ERROR(parameters);
+  const Result<Duration> timeout = parameters->get_timeout(kDefaultWriteTimeout);
   RETURN_IF_ERROR(timeout);
+  CommandIdentity command;
+  if (!absl::SimpleAtoi(std::string(parameters->get_text("command_id", "0")), &command.id) ||
+      !absl::SimpleAtoi(std::string(parameters->get_text("command_epoch", "0")),
+                        &command.epoch.value) ||
+      (command.id == 0) != (command.epoch == Epoch())) {
+    return make_error(
+        ErrorCode::kInvalidRequest,
+        "command_id and command_epoch must both be positive integers, or both absent");
+  }
+  return std::pair(command, *timeout);
+}
+
+Status handle_put_source(KafkaSources& sources, RouteCall& call, HttpResponder& responder) {
+  const auto parameters = parse_command_parameters(call.request);
+  RETURN_IF_ERROR(parameters);
+  const auto [command, timeout] = *parameters;
   Result<SourceDefinition> definition = parse_source_definition(call.request.body);
   RETURN_IF_ERROR(definition);
-  sources.registry.put_source(call.path_parameters[0], *std::move(definition), *timeout,
+  sources.registry.put_source(call.path_parameters[0], *std::move(definition), command, timeout,
                               make_epoch_callback(std::move(responder)));
   return {};
 }
@@ -196,9 +226,10 @@ Status handle_preview(KafkaSources& sources, RouteCall& call, HttpResponder& res
 
 template <auto Remove>
 Status handle_delete(KafkaSources& sources, RouteCall& call, HttpResponder& responder) {
-  const Result<Duration> timeout = parse_timeout_parameter(call.request, kDefaultWriteTimeout);
-  RETURN_IF_ERROR(timeout);
-  (sources.registry.*Remove)(call.path_parameters[0], *timeout,
+  const auto parameters = parse_command_parameters(call.request);
+  RETURN_IF_ERROR(parameters);
+  const auto [command, timeout] = *parameters;
+  (sources.registry.*Remove)(call.path_parameters[0], command, timeout,
                              make_epoch_callback(std::move(responder)));
   return {};
 }
@@ -232,10 +263,11 @@ Status handle_get_quarantine(KafkaSources& sources, RouteCall& call, HttpRespond
       (!absl::SimpleAtoi(limit_text, &limit) || limit < 1 || limit > kMaxPageEntries)) {
     return make_error(ErrorCode::kInvalidRequest, "limit must be from 1 to {}", kMaxPageEntries);
   }
-  send_synchronized(
-      sources, *timeout, std::move(responder), [&sources, name, after_key = *after_key, limit] {
-        return format_quarantine(sources.context.get_timeline(), name, after_key, limit);
-      });
+  send_synchronized(sources, *timeout, std::move(responder),
+                    [&sources, name, after_key = *after_key, limit, is_admin = call.is_admin] {
+                      return format_quarantine(sources.context.get_timeline(), name, after_key,
+                                               limit, is_admin);
+                    });
   return {};
 }
 

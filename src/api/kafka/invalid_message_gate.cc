@@ -1,5 +1,7 @@
 #include "api/kafka/invalid_message_gate.h"
 
+#include <simdjson.h>
+
 #include "base/text.h"
 
 namespace epochgraph {
@@ -14,6 +16,11 @@ constexpr std::size_t kOnlyInvalidLimit = 3;
 constexpr std::size_t kExcessInvalidLimit = 100;
 // A busy partition reports no end, and its next relevant message may be hours away.
 constexpr std::size_t kMaxUndecidedSkipCount = 32;
+
+bool is_json(std::string_view text) {
+  simdjson::dom::parser parser;
+  return parser.parse(text.data(), text.size()).error() == simdjson::SUCCESS;
+}
 
 MetadataUpdate make_quarantine_update(const SourceState& source, const TopicEntry& entry,
                                       const std::string& cause) {
@@ -90,9 +97,15 @@ void InvalidMessageGate::add_skipped_message(const TopicEntry& entry) {
 
 Status InvalidMessageGate::add_invalid_message(const TopicEntry& entry, const std::string& cause) {
   const std::string description =
-      fmt::format("the message at offset {} of partition {} is invalid: {}", entry.anchor.offset,
-                  entry.partition, cause);
+      fmt::format("the message at offset {} of partition {}{}: {}", entry.anchor.offset,
+                  entry.partition, kInvalidMessageMarker, cause);
   if (source_.definition.halts_on_invalid) return Error{kHaltCode, description};
+  // The quarantine would cut a message that another schema or mapping may accept.
+  if (const std::string_view value = entry.value.value_or("");
+      value.size() > kMaxQuarantinedValueBytes && is_json(value)) {
+    return make_error(kHaltCode, "JSON of over {} bytes cannot be quarantined; {}",
+                      kMaxQuarantinedValueBytes, description);
+  }
   Partition& partition = partitions_[entry.partition];
   partition.skipped_count = 0;
   ++count_version_;

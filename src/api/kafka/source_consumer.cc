@@ -30,7 +30,7 @@ SourceConsumer::~SourceConsumer() {
   if (channel_) channel_->request_stop();
 }
 
-void SourceConsumer::start_threads(ThreadGroup& threads) {
+void SourceConsumer::start_threads(ThreadGroup& threads, const Status& admission) {
   auto post_event = [&loop = context_.loop, self = weak_from_this()](ReaderEvent event) {
     loop.post_task([self, event = std::move(event)]() mutable {
       const std::shared_ptr<SourceConsumer> consumer = self.lock();
@@ -41,14 +41,15 @@ void SourceConsumer::start_threads(ThreadGroup& threads) {
   channel_ =
       std::make_shared<ReaderChannel>(context_.settings.max_source_pending_bytes, post_event);
   // The previous consumer's error stands until this one has reached the brokers.
-  monitor_error_ = source_.progress.error;
+  if (source_.progress.has_client_error) monitor_error_ = source_.progress.error;
   SourceState source = source_;
   const Status decryption = decrypt_secrets(context_.keyring, source.definition);
   const auto cursors = read_cursors(context_.get_timeline(), source.name);
   if (!decryption) monitor_error_ = decryption.get_error().message;
+  if (!admission) monitor_error_ = admission.get_error().message;
   if (!cursors) halt_cause_ = cursors.get_error().message;
   run_tick();
-  if (!decryption || !cursors) return;
+  if (!decryption || !admission || !cursors) return;
   threads.start_thread([source, cursors = *cursors, channel = channel_] {
     run_topic_reader(source, cursors, *channel);
   });
@@ -62,7 +63,9 @@ void SourceConsumer::run_tick() {
   channel_->publish_view(timeline.get_newest_catalog(), timeline.get_newest_epoch());
   submit_batches();
   if (!is_heartbeat_pending_ && context_.loop.get_time() - heartbeat_time_ >= kHeartbeatInterval) {
-    if (are_positions_verified_ && halt_cause_.empty()) advance_watermark();
+    check_quarantine();
+    if (are_positions_verified_ && halt_cause_.empty() && quarantine_error_.empty())
+      advance_watermark();
     send_heartbeat();
   }
 }
@@ -204,11 +207,53 @@ void SourceConsumer::complete_batch(std::uint64_t id) {
   const PartitionBatch& batch = node.mapped().batch;
   counters_->event_count += batch.event_count;
   counters_->tombstone_count += batch.tombstone_count;
+  for (const MetadataUpdate& update : batch.quarantine_updates)
+    unchecked_messages_.push_back(update.value.value_or(""));
   channel_->release_bytes(batch.get_byte_count());
   if (batches_.empty() || batches_.begin()->first > id) submit_error_.clear();
 }
 
+void SourceConsumer::check_quarantine() {
+  if (is_quarantine_check_pending_ || !quarantine_error_.empty()) return;
+  const EpochTimeline& timeline = context_.get_timeline();
+  const CatalogPtr& catalog = timeline.get_newest_catalog();
+  if (!checked_catalog_ ||
+      (checked_catalog_ != catalog && checked_catalog_->schema != catalog->schema)) {
+    is_schema_checked_ = false;
+    for (const auto& [key, value] :
+         timeline.get_metadata().find_entries(make_quarantine_prefix(source_.name))) {
+      unchecked_messages_.push_back(value);
+    }
+  }
+  checked_catalog_ = catalog;
+  is_quarantine_check_pending_ = !unchecked_messages_.empty();
+  if (!is_quarantine_check_pending_) {
+    is_schema_checked_ = true;
+    return;
+  }
+  const auto valid_message = std::make_shared<std::optional<QuarantinedMessage>>();
+  context_.loop.run_on_worker(
+      WorkerQueue::kLargeInput,
+      [valid_message, catalog, mapping = source_.definition.mapping,
+       records = std::exchange(unchecked_messages_, {})] {
+        *valid_message = find_valid_message(records, mapping, catalog);
+      },
+      bind_weakly([this, valid_message] {
+        is_quarantine_check_pending_ = false;
+        is_schema_checked_ = true;
+        const std::optional<QuarantinedMessage>& message = *valid_message;
+        if (!message) return;
+        // The graph lacks that message, however old it is.
+        source_.progress.watermark = {};
+        quarantine_error_ = fmt::format(
+            "the quarantined message at offset {} of partition {} is valid now, and the graph "
+            "lacks its events; send them again if they still apply, and clear the quarantine",
+            message->offset, message->partition);
+      }));
+}
+
 void SourceConsumer::advance_watermark() {
+  if (!is_schema_checked_) return;
   const EpochTimeline& timeline = context_.get_timeline();
   const PartitionOffsets next_offsets = compute_next_offsets(
       source_, read_positions(timeline, source_.name, timeline.get_newest_epoch()));
@@ -225,7 +270,8 @@ std::string SourceConsumer::describe_error() const {
                        context_.settings.max_quarantine_bytes);
   }
   if (!submit_error_.empty()) return submit_error_;
-  return monitor_error_.empty() ? reader_error_ : monitor_error_;
+  if (!monitor_error_.empty()) return monitor_error_;
+  return reader_error_.empty() ? quarantine_error_ : reader_error_;
 }
 
 void SourceConsumer::send_heartbeat() {
@@ -245,7 +291,7 @@ void SourceConsumer::send_heartbeat() {
   if (!halt_cause_.empty() && batches_.empty()) {
     const SourceLease lease{context_.server_id, context_.loop.generate_random(), halt_cause_};
     command.updates.push_back({lease_condition_.key, encode_source_record(lease)});
-    spdlog::error("source {} halts: {}", source_.name, halt_cause_);
+    spdlog::error("source {} halts: {}", source_.name, remove_message_values(halt_cause_));
   }
   heartbeat_time_ = context_.loop.get_time();
   is_heartbeat_pending_ = true;

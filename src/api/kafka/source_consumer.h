@@ -7,6 +7,7 @@
 #include <map>
 #include <memory>
 
+#include "api/kafka/quarantine_check.h"
 #include "api/kafka/reader_channel.h"
 #include "api/kafka/source_keyring.h"
 #include "api/kafka/source_settings.h"
@@ -40,7 +41,8 @@ class SourceConsumer : public std::enable_shared_from_this<SourceConsumer> {
                  std::shared_ptr<SourceCounters> counters);
   ~SourceConsumer();
 
-  void start_threads(ThreadGroup& threads);
+  // If `admission` is an error, only reports it in heartbeats.
+  void start_threads(ThreadGroup& threads, const Status& admission);
   // Call every few milliseconds.
   void run_tick();
   // The next heartbeat asks the other gateways to take over. Consumption goes on until one does.
@@ -82,6 +84,7 @@ class SourceConsumer : public std::enable_shared_from_this<SourceConsumer> {
   void submit_batch(std::uint64_t id, PendingBatch& pending);
   void handle_outcome(std::uint64_t id, const Status& status);
   void complete_batch(std::uint64_t id);
+  void check_quarantine();
   void advance_watermark();
   std::string describe_error() const;
   void send_heartbeat();
@@ -99,6 +102,13 @@ class SourceConsumer : public std::enable_shared_from_this<SourceConsumer> {
   PartitionOffsets end_offsets_;
   std::optional<std::string> unsaved_binding_;
   std::map<std::size_t, PartitionAnchor> unsaved_anchors_;
+
+  // The quarantine is checked against each schema, and each new entry against the current one.
+  CatalogPtr checked_catalog_;
+  std::vector<std::string> unchecked_messages_;
+  bool is_schema_checked_ = false;
+  bool is_quarantine_check_pending_ = false;
+  std::string quarantine_error_;  // Names a quarantined message that has become valid.
 
   std::string monitor_error_;
   std::string reader_error_;

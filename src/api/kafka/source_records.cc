@@ -43,6 +43,13 @@ using Anchors = std::vector<std::optional<PartitionAnchor>>;
 
 }  // namespace
 
+std::string_view remove_message_values(std::string_view halt_cause) {
+  const std::size_t index = halt_cause.find(kInvalidMessageMarker);
+  return index == std::string_view::npos
+             ? halt_cause
+             : halt_cause.substr(0, index + kInvalidMessageMarker.size());
+}
+
 std::string make_definition_key(std::string_view name) {
   return fmt::format("source/definition/{}", name);
 }
@@ -57,6 +64,10 @@ std::string make_binding_key(std::string_view name) {
 
 std::string make_anchor_key(std::string_view name, std::size_t partition) {
   return fmt::format("source/anchor/{}/{}", name, partition);
+}
+
+std::string make_command_key(std::string_view name) {
+  return fmt::format("source/command/{}", name);
 }
 
 std::string make_invalid_counts_prefix(std::string_view name) {

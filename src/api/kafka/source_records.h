@@ -87,6 +87,14 @@ struct PartitionCursor {
   SavedInvalidCounts invalid_counts;
 };
 
+// Identifies one invocation of a client, which may send its request to several gateways.
+struct CommandIdentity {
+  std::uint64_t id = 0;  // Random. 0 for a request without an identity.
+  // In a request, a committed epoch from before its first copy was sent. In the record of a
+  // source's last command, the newest epoch when that was submitted.
+  Epoch epoch;
+};
+
 struct SourceState {
   std::string name;
   SourceDefinition definition;
@@ -99,11 +107,18 @@ struct SourceState {
 
 inline constexpr std::string_view kQuarantinePrefix = "source/quarantine/";
 
+// In a halt cause, the text after this marker may quote a message's values.
+inline constexpr std::string_view kInvalidMessageMarker = " is invalid";
+
+// For logs, and for tokens without the role admin.
+std::string_view remove_message_values(std::string_view halt_cause);
+
 std::string make_definition_key(std::string_view name);
 std::string make_progress_key(std::string_view name);
 // These outlive the source, as its stream positions do.
 std::string make_binding_key(std::string_view name);
 std::string make_anchor_key(std::string_view name, std::size_t partition);
+std::string make_command_key(std::string_view name);
 std::string make_invalid_counts_prefix(std::string_view name);
 std::string make_invalid_counts_key(std::string_view name, std::size_t partition);
 std::string make_quarantine_prefix(std::string_view name);

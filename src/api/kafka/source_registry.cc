@@ -76,10 +76,10 @@ Duration SourceRegistry::get_remaining_time(const Change& change) const {
   return std::max(change.deadline - context_.loop.get_time(), Duration());
 }
 
-void SourceRegistry::put_source(std::string name, SourceDefinition definition, Duration timeout,
-                                Callback callback) {
+void SourceRegistry::put_source(std::string name, SourceDefinition definition,
+                                CommandIdentity command, Duration timeout, Callback callback) {
   auto change = std::make_shared<Change>(
-      Change{std::move(name), context_.loop.get_time() + timeout, std::move(callback)});
+      Change{std::move(name), command, context_.loop.get_time() + timeout, std::move(callback)});
   context_.gateway.fetch_catalog(timeout, [this, change, definition = std::move(definition)](
                                               const Result<CatalogPtr>& catalog) mutable {
     if (!catalog) return change->callback(catalog.get_error());
@@ -204,7 +204,8 @@ Result<Updates> SourceRegistry::build_put_updates(const std::string& name,
   return updates;
 }
 
-void SourceRegistry::delete_source(std::string name, Duration timeout, Callback callback) {
+void SourceRegistry::delete_source(std::string name, CommandIdentity command, Duration timeout,
+                                   Callback callback) {
   // A repetition may find the source removed by the first attempt.
   UpdateBuilder build_updates = [this, name, is_repetition = false]() mutable -> Result<Updates> {
     if (!std::exchange(is_repetition, true))
@@ -214,11 +215,13 @@ void SourceRegistry::delete_source(std::string name, Duration timeout, Callback 
                    {make_progress_key(name)},
                    {make_watermark_key(name)}};
   };
-  apply_change(std::make_shared<Change>(Change{std::move(name), context_.loop.get_time() + timeout,
-                                               std::move(callback), std::move(build_updates)}));
+  apply_change(
+      std::make_shared<Change>(Change{std::move(name), command, context_.loop.get_time() + timeout,
+                                      std::move(callback), std::move(build_updates)}));
 }
 
-void SourceRegistry::clear_quarantine(std::string name, Duration timeout, Callback callback) {
+void SourceRegistry::clear_quarantine(std::string name, CommandIdentity command, Duration timeout,
+                                      Callback callback) {
   UpdateBuilder build_updates = [this, name]() -> Result<Updates> {
     const EpochTimeline& timeline = context_.get_timeline();
     Updates updates;
@@ -229,15 +232,42 @@ void SourceRegistry::clear_quarantine(std::string name, Duration timeout, Callba
     }
     Result<SourceState> source = read_source(timeline, name);
     if (updates.empty()) RETURN_IF_ERROR(source);
-    if (source && !updates.empty()) {
+    if (source) {
       // A new lease restarts the consumer, which has the old counts in memory.
       source->lease.token = context_.loop.generate_random();
       updates.push_back({make_lease_key(name), encode_source_record(source->lease)});
     }
     return updates;
   };
-  apply_change(std::make_shared<Change>(Change{std::move(name), context_.loop.get_time() + timeout,
-                                               std::move(callback), std::move(build_updates)}));
+  apply_change(
+      std::make_shared<Change>(Change{std::move(name), command, context_.loop.get_time() + timeout,
+                                      std::move(callback), std::move(build_updates)}));
+}
+
+Result<UpdateMetadata> SourceRegistry::build_command(Change& change) const {
+  const EpochTimeline& timeline = context_.get_timeline();
+  MetadataCondition last_command{make_command_key(change.name)};
+  last_command.value = timeline.get_metadata().find_value(last_command.key);
+  if (change.command.id != 0 && last_command.value) {
+    const auto last = decode_source_record<CommandIdentity>(*last_command.value);
+    RETURN_IF_ERROR(last);
+    if (last->id == change.command.id)
+      return UpdateMetadata{{{last_command.key, last_command.value}}, last_command};
+    if (last->epoch >= change.command.epoch) {
+      return make_error(ErrorCode::kInvalidRequest,
+                        "another command has changed source {} since this one started, at epoch {}",
+                        quote_text(change.name), change.command.epoch);
+    }
+  }
+  Result<Updates> updates = change.build_updates();
+  RETURN_IF_ERROR(updates);
+  updates->push_back({last_command.key, encode_source_record(CommandIdentity{
+                                            change.command.id, timeline.get_newest_epoch()})});
+  // A lease may be absent again after a PUT and a DELETE. Gateways of 0.2.0 record no command.
+  const MetadataCondition lease = make_lease_condition(timeline, change.name);
+  const bool uses_lease =
+      lease.value || timeline.get_newest_catalog()->cluster_version < kThirdClusterVersion;
+  return UpdateMetadata{*std::move(updates), uses_lease ? lease : last_command};
 }
 
 void SourceRegistry::apply_change(const std::shared_ptr<Change>& change) {
@@ -246,12 +276,10 @@ void SourceRegistry::apply_change(const std::shared_ptr<Change>& change) {
         if (!catalog) return change->callback(catalog.get_error());
         if (const Status status = check_restore_is_complete(context_.get_timeline()); !status)
           return change->callback(status.get_error());
-        Result<Updates> updates = change->build_updates();
-        if (!updates) return change->callback(updates.get_error());
+        Result<UpdateMetadata> command = build_command(*change);
+        if (!command) return change->callback(command.get_error());
         context_.gateway.submit_command(
-            UpdateMetadata{*std::move(updates),
-                           make_lease_condition(context_.get_timeline(), change->name)},
-            get_remaining_time(*change), [this, change](Result<Epoch> epoch) {
+            *std::move(command), get_remaining_time(*change), [this, change](Result<Epoch> epoch) {
               if (epoch || epoch.get_error().code != ErrorCode::kSequenceConflict) {
                 return change->callback(std::move(epoch));
               }

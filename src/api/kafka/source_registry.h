@@ -18,12 +18,16 @@ class SourceRegistry {
 
   explicit SourceRegistry(const SourceContext& context) : context_(context) {}
 
+  // Of the requests with one `command` id, only the first has an effect, and none after a later
+  // command for the source.
   // Also resumes a halted source. This gateway becomes the consumer.
-  void put_source(std::string name, SourceDefinition definition, Duration timeout,
-                  Callback callback);
+  void put_source(std::string name, SourceDefinition definition, CommandIdentity command,
+                  Duration timeout, Callback callback);
   // Keeps the source's positions and its quarantine.
-  void delete_source(std::string name, Duration timeout, Callback callback);
-  void clear_quarantine(std::string name, Duration timeout, Callback callback);
+  void delete_source(std::string name, CommandIdentity command, Duration timeout,
+                     Callback callback);
+  void clear_quarantine(std::string name, CommandIdentity command, Duration timeout,
+                        Callback callback);
   void join_threads() { lookup_threads_.join_threads(); }
 
  private:
@@ -31,6 +35,7 @@ class SourceRegistry {
   using UpdateBuilder = absl::AnyInvocable<Result<std::vector<MetadataUpdate>>()>;
   struct Change {
     std::string name;
+    CommandIdentity command;
     MonotonicTime deadline;
     Callback callback;
     UpdateBuilder build_updates;
@@ -51,6 +56,7 @@ class SourceRegistry {
   Result<std::vector<MetadataUpdate>> build_put_updates(const std::string& name,
                                                         SourceDefinition definition,
                                                         const TopicLookup& lookup) const;
+  Result<UpdateMetadata> build_command(Change& change) const;
   // Repeats while the source's lease changes concurrently.
   void apply_change(const std::shared_ptr<Change>& change);
   Duration get_remaining_time(const Change& change) const;

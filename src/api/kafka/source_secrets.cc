@@ -145,7 +145,13 @@ Status decrypt_secrets(const SourceKeyring& keyring, SourceDefinition& definitio
 bool needs_encryption(const SourceKeyring& keyring, const SourceDefinition& definition) {
   if (definition.encrypted_secrets.empty())
     return std::ranges::any_of(definition.properties, is_clear_text_secret);
-  return !keyring.cluster_secret.empty() &&
+  if (keyring.cluster_secret.empty()) return false;
+  // A ciphertext under a retired secret would stay readable for whoever has that secret.
+  const auto current_count =
+      std::ranges::count_if(list_cluster_secrets(keyring), [&](const std::string& secret) {
+        return definition.encrypted_secrets.contains(derive_key_id(secret));
+      });
+  return current_count < std::ssize(definition.encrypted_secrets) ||
          !definition.encrypted_secrets.contains(derive_key_id(keyring.cluster_secret));
 }
 

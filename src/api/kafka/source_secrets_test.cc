@@ -62,5 +62,14 @@ TEST(SourceSecretsTest, LocalSecretIsCreatedOnDemandAndReplacedByAClusterSecret)
   EXPECT_FALSE(can_decrypt({"new"}, stored));
 }
 
+TEST(SourceSecretsTest, RetiredSecretDecryptsNothing) {
+  SourceDefinition stored = make_definition();
+  ASSERT_TRUE(encrypt_secrets({"new", "old"}, stored));
+  ASSERT_TRUE(needs_encryption({"new"}, stored) && encrypt_secrets({"new"}, stored));
+  EXPECT_FALSE(can_decrypt({"old"}, stored));
+  EXPECT_FALSE(needs_encryption({"new"}, stored));
+  EXPECT_FALSE(needs_encryption({"new", "old"}, stored));
+}
+
 }  // namespace
 }  // namespace epochgraph

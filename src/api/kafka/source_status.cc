@@ -35,7 +35,9 @@ void append_source_problems(const ClusterView& view, MonotonicTime now,
     }
     const SourceStatus status = compute_source_status(view, *source, now);
     if (!status.error.empty()) {
-      problems.push_back(fmt::format("source {} is {}: {}", name, status.state, status.error));
+      problems.push_back(fmt::format(
+          "source {} is {}: {}", name, status.state,
+          !source->lease.halt_cause.empty() ? remove_message_values(status.error) : status.error));
     } else if (source->definition.counts_toward_age && !status.lag_ms) {
       problems.push_back(
           fmt::format("source {} has not caught up since it or this gateway started", name));

@@ -18,6 +18,7 @@ constexpr Duration kTakeoverTimeout = 1s;
 // A consumer that cannot read for this long moves, in case only its gateway is affected.
 constexpr Duration kClientErrorTimeout = 10s;
 constexpr Duration kEncryptionRetryDelay = 5s;
+constexpr Duration kAdmissionRetryDelay = 1s;
 
 }  // namespace
 
@@ -86,18 +87,36 @@ void SourceSupervisor::supervise_source(const SourceState& source, Watch& watch)
                delay + std::chrono::milliseconds(context_.settings.source_failover_timeout_ms)) {
       request_takeover(source, watch, "its consumer sends no heartbeat");
     } else if (now - watch.healthy_time > delay + kClientErrorTimeout) {
-      request_takeover(source, watch, "its consumer cannot read the topic");
+      if (descriptor_budget_.check_capacity(now)) {
+        request_takeover(source, watch, "its consumer cannot read the topic");
+      } else {
+        watch.healthy_time = now;
+      }
     }
-  } else if (!watch.consumer) {
-    spdlog::info("source {}: consuming topic {}", source.name, source.definition.topic);
-    watch.consumer = std::make_shared<SourceConsumer>(context_, source, watch.counters);
-    watch.consumer->start_threads(threads_);
+  } else if (!watch.consumer ||
+             (watch.refusal_time && now - *watch.refusal_time > kAdmissionRetryDelay)) {
+    start_consumer(source, watch);
   } else if (watch.consumer->has_diverged()) {
     request_takeover(source, watch, "another writer has moved its positions");
   } else {
     if (drain_start_time_) watch.consumer->request_handover();
     watch.consumer->run_tick();
   }
+}
+
+// A consumer that was refused has submitted no batch, so its successor needs no new lease.
+void SourceSupervisor::start_consumer(const SourceState& source, Watch& watch) {
+  const MonotonicTime now = context_.loop.get_time();
+  const Status admission = descriptor_budget_.check_capacity(now);
+  watch.refusal_time = admission ? std::nullopt : std::optional(now);
+  if (admission) {
+    spdlog::info("source {}: consuming topic {}", source.name, source.definition.topic);
+    descriptor_budget_.record_start(now);
+  } else if (watch.consumer) {
+    return;
+  }
+  watch.consumer = std::make_shared<SourceConsumer>(context_, source, watch.counters);
+  watch.consumer->start_threads(threads_, admission);
 }
 
 // Encrypts the secrets that version 0.1.0 stored, and follows a rotation of the cluster secret.

@@ -8,6 +8,7 @@
 #include <memory>
 #include <string>
 
+#include "api/kafka/descriptor_budget.h"
 #include "api/kafka/source_consumer.h"
 #include "base/metrics.h"
 
@@ -40,10 +41,12 @@ class SourceSupervisor {
     std::optional<MonotonicTime> encryption_time;
     std::shared_ptr<SourceCounters> counters = std::make_shared<SourceCounters>();
     std::shared_ptr<SourceConsumer> consumer;
+    std::optional<MonotonicTime> refusal_time;  // Set while `consumer` lacks descriptors.
   };
 
   void run_tick();
   void supervise_source(const SourceState& source, Watch& watch);
+  void start_consumer(const SourceState& source, Watch& watch);
   void update_encryption(const SourceState& source, Watch& watch);
   Duration compute_takeover_delay(const SourceLease& lease) const;
   void request_takeover(const SourceState& source, Watch& watch, std::string_view reason);
@@ -52,6 +55,7 @@ class SourceSupervisor {
   // Destroyed after the consumers, which tell the threads to stop.
   ThreadGroup threads_;
   std::map<std::string, Watch> watches_;
+  DescriptorBudget descriptor_budget_;
   Epoch newest_epoch_;
   MonotonicTime newest_epoch_time_;
   MonotonicTime feed_start_time_;  // Since when epochs have arrived without interruption.
