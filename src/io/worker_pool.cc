@@ -1,12 +1,40 @@
 #include "io/worker_pool.h"
 
 #include <pthread.h>
+#include <sys/resource.h>
+#include <unistd.h>
 
+#include <cstdint>
+#include <fstream>
 #include <system_error>
 
 #include "io/thread_scheduling.h"
 
 namespace epochgraph {
+namespace {
+
+constexpr std::size_t kMinThreadCount = 2;
+
+// A stack of 8 MiB counts against RLIMIT_DATA and RLIMIT_AS for good. So further threads start only
+// while the process has mapped under a third of such a limit, and never take the memory reserve.
+bool has_memory_for_thread() {
+  rlimit data_limit{RLIM_INFINITY, RLIM_INFINITY};
+  rlimit address_limit = data_limit;
+  getrlimit(RLIMIT_DATA, &data_limit);
+  getrlimit(RLIMIT_AS, &address_limit);
+  if (data_limit.rlim_cur == RLIM_INFINITY && address_limit.rlim_cur == RLIM_INFINITY) return true;
+  // Fields: size, resident, shared, text, library and data, in pages.
+  std::ifstream file("/proc/self/statm");
+  std::uint64_t mapped_pages = 0;
+  std::uint64_t data_pages = 0;
+  file >> mapped_pages;
+  for (int index = 0; index < 5; ++index) file >> data_pages;
+  const auto page_bytes = static_cast<std::uint64_t>(getpagesize());
+  return mapped_pages * page_bytes < address_limit.rlim_cur / 3 &&
+         data_pages * page_bytes < data_limit.rlim_cur / 3;
+}
+
+}  // namespace
 
 WorkerPool::WorkerPool(std::string thread_name, std::size_t max_thread_count, Scheduling scheduling)
     : thread_name_(std::move(thread_name)),
@@ -25,7 +53,8 @@ WorkerPool::~WorkerPool() {
 void WorkerPool::submit_task(Task task) {
   {
     const std::lock_guard lock(mutex_);
-    if (tasks_.size() >= idle_thread_count_ && threads_.size() < max_thread_count_) {
+    if (tasks_.size() >= idle_thread_count_ && threads_.size() < max_thread_count_ &&
+        (threads_.size() < kMinThreadCount || has_memory_for_thread())) {
       try {
         threads_.emplace_back([this] { run_tasks(); });
       } catch (const std::system_error&) {
