@@ -1,6 +1,7 @@
 #include "sequencer/admission/batch_cost.h"
 
 #include <algorithm>
+#include <map>
 
 #include "model/record.h"
 #include "rpc/resource_sampler.h"
@@ -25,6 +26,17 @@ constexpr std::uint64_t kCopiesPerSlice = 3;
 constexpr std::uint64_t kStoredElementBytes = 16;
 constexpr std::uint64_t kStoredColumnBytes = 8;
 
+// Of the servers that have any; at least 1.
+std::uint64_t count_min_server_replicas(const Topology& topology) {
+  std::map<ServerId, std::uint64_t> replica_counts;
+  for (const PartitionPlacement& placement : topology.partitions) {
+    for (const ServerId server : placement.replicas) ++replica_counts[server];
+  }
+  std::uint64_t min_count = std::max<std::uint64_t>(topology.partitions.size(), 1);
+  for (const auto& [server, count] : replica_counts) min_count = std::min(min_count, count);
+  return min_count;
+}
+
 }  // namespace
 
 void BatchCostEstimator::adopt_catalog(const CatalogPtr& catalog) {
@@ -38,8 +50,9 @@ void BatchCostEstimator::adopt_catalog(const CatalogPtr& catalog) {
   };
   broadcast_memory_factor_ = compute_factor(kGraphBytesPerLogByte);
   broadcast_disk_factor_ = compute_factor(kWalBytesPerLogByte);
-  server_factor_ =
-      std::min<std::uint64_t>(broadcast_memory_factor_, kGraphBytesPerLogByte / kMinAmplification);
+  server_factor_ = std::clamp<std::uint64_t>(
+      catalog->get_partition_count() / count_min_server_replicas(catalog->topology), 1,
+      kGraphBytesPerLogByte / kMinAmplification);
   index_counts_.clear();
   for (const LabelDefinition& label : catalog->schema.labels) {
     index_counts_.push_back(static_cast<std::uint64_t>(
