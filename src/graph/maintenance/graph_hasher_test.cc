@@ -116,5 +116,31 @@ TEST(RecordDigestTest, OlderVersionIsNotComparedUntilTheNextWindow) {
   }
 }
 
+TEST(GraphHasherTest, EmptyShardsOfManyIndexesAreChargedOrSkipped) {
+  constexpr std::uint16_t kIndexCount = 100;
+  std::vector<std::string> names;
+  for (int index = 0; index < kIndexCount; ++index) names.push_back(fmt::format("\"p{}\"", index));
+  const auto catalog = std::make_shared<const Catalog>(make_catalog(
+      fmt::format(R"({{"nodes": {{"A": {{"id": "int", "props": {{{}: "int"}}, "index": [{}]}}}}}})",
+                  fmt::join(names, R"(: "int", )"), fmt::join(names, ", ")),
+      1));
+  Partition partition(PartitionId(), catalog);
+  const auto count_steps = [&] {
+    GraphHasher hasher(partition.get_latest_snapshot());
+    int step_count = 1;
+    for (WorkBudget budget = 10'000; !hasher.run_step(budget); budget = 10'000) ++step_count;
+    return step_count;
+  };
+  EXPECT_EQ(count_steps(), 1);
+  Record record{.operation = Operation::kUpsertNode, .node = {LabelId(), Scalar::make_int(1)}};
+  for (PropertyId property; property.value < kIndexCount; ++property)
+    record.properties.push_back({property, Scalar::make_int(1)});
+  std::string records;
+  append_record(record, records);
+  partition.apply_epoch(Epoch(1), 1, nullptr, records);
+  EXPECT_GT(count_steps(), 20);
+  EXPECT_TRUE(load_checkpoint(write_checkpoint(partition, Epoch(1))));
+}
+
 }  // namespace
 }  // namespace epochgraph::graph_test

@@ -128,11 +128,13 @@ bool ReplicatedStore::apply_slice(ReplicatedEpoch& next, WorkBudget& budget) {
 }
 
 void ReplicatedStore::update_periods(const Catalog& catalog, Epoch epoch) {
+  std::vector<ReplicatedProperty> properties = catalog.list_copied_properties();
+  std::ranges::sort(properties);
   for (Period& period : periods_) {
-    if (!catalog.is_copied(period.property.label, period.property.property))
+    if (!std::ranges::binary_search(properties, period.property))
       period.end_epoch = std::min(period.end_epoch, epoch);
   }
-  for (const ReplicatedProperty& property : catalog.list_copied_properties()) {
+  for (const ReplicatedProperty& property : properties) {
     if (find_column(property, epoch) != nullptr) continue;
     periods_.insert(std::ranges::upper_bound(periods_, property, {}, &Period::property),
                     {property, kNoEnd, std::make_unique<ReplicatedColumn>(catalog, property)});

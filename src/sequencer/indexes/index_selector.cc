@@ -78,11 +78,13 @@ std::vector<IndexSelector::Estimate> IndexSelector::compute_estimates(
   const auto server_count = static_cast<double>(
       std::ranges::count(topology.servers, true, &ServerDescriptor::is_storage));
   const auto replica_count = static_cast<double>(topology.partitions.front().replicas.size());
+  std::vector<ReplicatedProperty> copied = catalog.list_copied_properties();
+  std::ranges::sort(copied);
   std::vector<Estimate> estimates;
   for (const auto& [index, measurement] : measurements_) {
     if (!is_declared(catalog.schema, index)) continue;
     Estimate& estimate = estimates.emplace_back(
-        Estimate{index, catalog.is_copied(index.label, index.property),
+        Estimate{index, std::ranges::binary_search(copied, index),
                  measurement.value_bytes.size() == catalog.get_partition_count()});
     for (const auto& [partition, byte_count] : measurement.value_bytes)
       estimate.byte_count += static_cast<double>(byte_count);
