@@ -9,6 +9,7 @@ from pathlib import Path
 import pytest
 
 from harness.client import wait_until
+from harness.cluster import run_command
 from harness.events import delete_node, upsert_edge, upsert_node
 
 SCHEMA = {
@@ -122,6 +123,33 @@ def test_removed_values_leave_all_files(start_cluster) -> None:
         return any(text in path.read_bytes() for path in paths)
 
     wait_until(lambda: is_in_any_file(b"retained") and not is_in_any_file(b"removed:"), "erasure")
+
+
+def test_drained_node_erases_its_wal(start_cluster) -> None:
+    settings = {"retention_ms": 500, "erasure_delay_ms": 6000}
+    cluster = start_cluster(
+        partitions=1, replicas=1, storage_nodes=2, sequencers=1, settings=settings
+    )
+    client = cluster.create_client()
+    client.put_schema(SCHEMA)
+    client.append_events([upsert_node(("Account", 0), note="removed: drained")])
+    node_id = client.get_status()["partitions"][0]["replicas"][0]["node"]
+    run_command("nodes", "drain", node_id, "--url", cluster.get_url())
+    directory = Path(cluster.get_node(node_id)["data_dir"])
+
+    def is_erased() -> bool:
+        paths = [path for path in directory.glob("**/*") if path.is_file()]
+        return not any(b"removed: drained" in path.read_bytes() for path in paths)
+
+    wait_until(is_erased, "erasure")
+    cluster.signal_nodes([node_id], signal.SIGKILL)
+    cluster.start_nodes()
+    assert client.fetch_rows("MATCH (a:Account) RETURN a.note") == [["removed: drained"]]
+
+
+def test_retention_beyond_the_erasure_bound_is_refused(start_cluster) -> None:
+    with pytest.raises(AssertionError, match="exceeds a quarter of erasure_delay_ms"):
+        start_cluster(partitions=1, replicas=1, settings={"retention_ms": 7 * 3_600_000})
 
 
 def test_long_retention_does_not_stop_a_burst_above_max_log_bytes(start_cluster):

@@ -1,0 +1,43 @@
+# CRASH-1: node deletes aborted every server, and again at each restart
+
+**Found by** model testers of the core and of the storage structures.
+
+## How it showed
+
+With 60 partitions on three servers under `RLIMIT_DATA` of 1 GiB, one request that deleted 600,000
+nodes ended all three servers. The epoch was committed, so each restart applied it and aborted
+again.
+
+## Cause
+
+Every replica stores a tombstone for each node delete, and receives its own copy of the record.
+Admission charged 8 times the encoded size, once, and let a batch of deletes pass if the log merely
+ended below the limit. Nothing on the storage node looked at the memory before it allocated.
+
+## Fix
+
+- `BatchCostEstimator` charges a node delete for each replica of a host, and every batch must fit
+  whole. `CostLedger` keeps the surcharge until the servers' measurements include the batch.
+- `MemoryGuard` is the backstop, since no estimate is exact. Receiving an epoch, applying it and
+  replaying it proceed step by step, only while measured memory remains. An epoch that does not fit
+  waits, the node serves its earlier epochs, and the status names the node.
+- While an epoch waits, the node sweeps at once, in the middle of the epoch. That drops the
+  tombstones so far, so an epoch of deletes that an earlier release committed is applied in several
+  parts under the same limit.
+
+## Failed attempts
+
+The first guard required room for the whole estimate of each step, 128 KB at least.
+`RecoveryTest.LoadsCheckpointsDuringReplayWhenMemoryIsLow` then never loaded. The estimate of a
+small step now decides only when to measure.
+
+## Tests
+
+In `tests/cluster/test_storage_memory.py`: `test_node_deletes_are_charged_for_each_replica` and
+`test_committed_node_deletes_are_applied_in_parts`. Both fail with 0.2.0.
+
+## Cost
+
+A request of deletes that cannot fit gets `THROTTLED`, and must be divided. The leader decodes each
+record once more. An epoch still needs three times the size of its slices on a server while it is
+received. No format changes.

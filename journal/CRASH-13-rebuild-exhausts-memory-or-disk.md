@@ -1,0 +1,36 @@
+# CRASH-13: a rebuild after a replaced disk aborted or filled the disk
+
+**Found by** model testers of the core and of histories.
+
+## How it showed
+
+A server on an empty disk copied 24 partitions at once and aborted at 1.4 GiB, with 100 MiB of
+replicated indexes. With 60 partitions and updates of an indexed property, its WAL grew to 245 MiB
+beside 12 MiB on its peers, and filled the disk.
+
+## Cause
+
+Each copy has its own replicated indexes until it has caught up, and all copies started at once.
+Each finished copy got its own subscription, which logged the whole replicated slice again.
+
+## Fix
+
+`ReplicaManager` queues copies, and starts another only if the spare memory covers twice the
+replicated indexes of each running one. Copies that finish within 3 s share one subscription. A
+catch-up also stops before it takes the space of the checkpoints
+([CRASH-6](CRASH-6-deletes-fill-disk.md)).
+
+Still open: a copy that lasts longer than the sequencers keep their log, at three quarters of
+`max_log_bytes`, starts again without end. Holding the log would throttle all ingestion for one slow
+replica.
+
+## Tests
+
+`test_rebuild_fits_without_one_replicated_index_per_copy` and
+`test_rebuild_logs_each_indexed_update_once` in `tests/cluster/test_storage_memory.py`. Both fail
+with 0.2.0.
+
+## Cost
+
+With under 520 MiB of spare memory per partition, the first copies run one or a few at a time. A
+copied replica may start its catch-up 3 to 4 s later.

@@ -1,0 +1,32 @@
+# CRASH-21: thousands of empty indexes blocked an idle cluster
+
+**Found by** a model tester of overload.
+
+## How it showed
+
+With 24 partitions and 10,000 indexes without data, upserts and lookups waited for seconds, every 4
+s.
+
+## Cause
+
+The graph hash visited 512 shards of each replicated index, and charged work only for entries. Each
+check for maintenance walked all indexes. With those fixed, upserts still waited 2.5 s: the leader
+searched the list of replicated indexes once for each index, five times a second.
+
+## Fix
+
+The cursor skips indexes that never had a value, and suspends among empty shards. A partition tracks
+its unbuilt indexes and its oldest retired entry. The leader and the replicated store search a
+sorted list. The longest upsert of the script then took 0.2 s.
+
+Still open: one request of 300,000 node deletes on 60 partitions delays other streams by seconds. A
+request is applied in one epoch, and each replica stores each tombstone.
+
+## Tests
+
+`EmptyShardsOfManyIndexesAreChargedOrSkipped` in `src/graph/maintenance/graph_hasher_test.cc` fails
+without the fix.
+
+## Cost
+
+None measured.

@@ -1,0 +1,38 @@
+# CRASH-6: deletes left no room for a checkpoint or a snapshot
+
+**Found by** a model tester of the core.
+
+## How it showed
+
+On small disks, upserts were throttled, and the producer sent deletes as the manual advised. They
+were admitted until 1 to 3 MiB were free. No checkpoint or snapshot fitted any more, so no log was
+ever released and all ingestion stopped for good.
+
+## Cause
+
+Deletes could use the space that was reserved for a checkpoint. That reserve covered only the
+largest partition, although a round must write the growth of all partitions, each with the
+replicated indexes, before it releases any of the WAL. Sequencers reserved nothing for their
+snapshot, and its incomplete file kept the last free bytes.
+
+## Fix
+
+- No batch may use the space of a whole round of checkpoints, or of the next snapshot. A node delete
+  is charged for each replica's slice in the WAL.
+- The throttle protects only a majority. So a replica stops following the log before it would use
+  that space, unless the epoch cannot close without it, and goes on after its checkpoints.
+- A sequencer removes an incomplete snapshot, and logs the failure.
+
+A disk that an earlier release has already filled still needs space for one round of checkpoints, or
+for one snapshot. A minority of sequencers on smaller disks is not protected.
+
+## Tests
+
+In `src/storage/resource_limits_test.cc`: `DeletesLeaveRoomForTheCheckpointsOfReplicas`,
+`DeletesLeaveRoomForTheSnapshotsOfSequencers` and `MinorityWithSmallDiskKeepsRoomForItsCheckpoints`.
+Each fails without its part of the fix.
+
+## Cost
+
+Upserts stop earlier on a small disk, because a checkpoint is estimated by the size of the graph in
+memory. No format changes.
