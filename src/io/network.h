@@ -21,8 +21,8 @@ using MessageChannel = std::uint16_t;
 inline constexpr std::size_t kMaxMessageBytes = std::size_t{256} << 20;
 
 struct PacketLoss {
-  int active_connection_count = 0;
-  int lossy_connection_count = 0;  // Active ones that lose a noticeable share of what they send.
+  int active_host_count = 0;
+  int lossy_host_count = 0;  // Active ones with a connection that loses a noticeable share.
 };
 
 class NetworkHandler {

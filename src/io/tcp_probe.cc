@@ -23,7 +23,8 @@ tcp_info read_tcp_info(int descriptor) {
 
 TcpSegmentCounts count_tcp_segments(int descriptor) {
   const tcp_info info = read_tcp_info(descriptor);
-  return {info.tcpi_data_segs_out, info.tcpi_total_retrans - info.tcpi_dsack_dups};
+  return {info.tcpi_data_segs_out, info.tcpi_total_retrans - info.tcpi_dsack_dups,
+          info.tcpi_data_segs_in, info.tcpi_rcv_ooopack};
 }
 
 Duration get_min_round_trip_time(int descriptor) {

@@ -23,6 +23,8 @@ Duration get_min_round_trip_time(int descriptor);
 struct TcpSegmentCounts {
   std::uint32_t sent = 0;
   std::uint32_t lost = 0;  // Retransmitted, and not reported by the peer as duplicates.
+  std::uint32_t received = 0;
+  std::uint32_t reordered = 0;  // Received after a gap, which usually is a lost segment.
 };
 
 TcpSegmentCounts count_tcp_segments(int descriptor);

@@ -233,15 +233,17 @@ bool TcpNetwork::is_receiving(ServerId peer, MessageChannel channel, MonotonicTi
 }
 
 PacketLoss TcpNetwork::sample_packet_loss() {
-  // Each connection costs a system call, and this many are representative.
+  // Each connection costs a system call, and this many hosts are representative.
   constexpr int kMaxActiveCount = 32;
-  PacketLoss loss;
+  HostLossTally tally;
   for (const auto& [connection, owner] : connections_) {
-    connection->loss_meter.record_sample(count_tcp_segments(connection->stream->get_descriptor()),
-                                         loss);
-    if (loss.active_connection_count == kMaxActiveCount) break;
+    const Stream& stream = *connection->stream;
+    if (const auto is_lossy =
+            connection->loss_meter.record_sample(count_tcp_segments(stream.get_descriptor())))
+      tally.add_connection(stream.get_peer_address(), *is_lossy);
+    if (tally.get_loss().active_host_count == kMaxActiveCount) break;
   }
-  return loss;
+  return tally.get_loss();
 }
 
 TcpNetwork::Peer& TcpNetwork::get_peer(ServerId id) {

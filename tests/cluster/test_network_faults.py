@@ -68,3 +68,21 @@ def test_gateway_that_loses_packets_is_not_ready(cluster):
             )
             assert "loses packets" not in str(fetch_readiness(other_client).body)
         wait_until(lambda: fetch_readiness(lossy_client).status == 200, "readiness")
+
+
+def test_gateway_that_loses_inbound_packets_is_not_ready(cluster):
+    gateway, client = cluster.get_nodes("gateway")[0], cluster.create_client(0)
+    peer_hosts = ", ".join(node["host"] for node in cluster.nodes if node != gateway)
+    rules = f"""table ip cut {{
+        chain input {{
+            type filter hook input priority 0;
+            ip saddr {{ {peer_hosts} }} numgen random mod 100 < 15 drop;
+        }}
+    }}"""
+    with CheckedLoad(cluster):
+        with cluster.filter_packets([gateway], rules):
+            wait_until(
+                lambda: "loses packets" in str(client.send_request("GET", "/readyz").body),
+                "failure of /readyz",
+            )
+        wait_until(lambda: client.send_request("GET", "/readyz").status == 200, "readiness")

@@ -35,11 +35,11 @@ void LinkMonitor::check_link() {
   if (now < next_sample_time_) return;
   next_sample_time_ = now + kSampleInterval;
   loss_ = context_.messenger.get_network().sample_packet_loss();
-  if (loss_.lossy_connection_count > 0) suspicion_end_time_ = now + kRecoveryDelay;
+  if (loss_.lossy_host_count > 0) suspicion_end_time_ = now + kRecoveryDelay;
   if (!is_lossy() || !are_other_gateways_healthy(now)) return;
   if (!is_link_faulty()) {
-    spdlog::warn("gateway: {} of {} connections to other nodes lose packets; /readyz fails",
-                 loss_.lossy_connection_count, loss_.active_connection_count);
+    spdlog::warn("gateway: the connections to {} of {} hosts lose packets; /readyz fails",
+                 loss_.lossy_host_count, loss_.active_host_count);
   }
   fault_end_time_ = now + kRecoveryDelay;
   if (now < next_handler_time_ || !fault_handler_) return;
@@ -48,8 +48,7 @@ void LinkMonitor::check_link() {
 }
 
 bool LinkMonitor::is_lossy() const {
-  return loss_.lossy_connection_count >= 2 &&
-         2 * loss_.lossy_connection_count > loss_.active_connection_count;
+  return loss_.lossy_host_count >= 2 && 2 * loss_.lossy_host_count > loss_.active_host_count;
 }
 
 bool LinkMonitor::are_other_gateways_healthy(MonotonicTime now) const {

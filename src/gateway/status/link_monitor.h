@@ -1,5 +1,5 @@
 // Decides whether this gateway's own link is faulty, so that its clients are better served
-// elsewhere. That takes packet loss on most of its connections, and other gateways without it:
+// elsewhere. That takes packet loss to or from most peer hosts, and other gateways without it:
 // a fault of one peer or of the whole network must not remove every gateway from a load balancer.
 // Threads: the event loop's.
 #pragma once
