@@ -31,6 +31,7 @@ class FakeCluster {
     bool holds_reads = false;
     std::vector<Epoch> read_epochs;
     int cancel_count = 0;
+    std::optional<Epoch> last_durable_epoch;
   };
 
   explicit FakeCluster(ClusterVersion cluster_version = kNewestClusterVersion) {
@@ -162,20 +163,20 @@ class FakeCluster {
           messenger.send_message(sender,
                                  SubmitReply{request.request_id, SubmitOutcome::kAccepted, epoch});
         });
-    messenger.register_handler<ClusterStatusRequest>([this, &messenger](
-                                                         ServerId sender,
-                                                         ClusterStatusRequest&& request) {
-      ClusterStatusReply reply{request.request_id, hint, get_committed_epoch(), closed_epoch};
-      if (!health.stalled_partitions.empty()) reply.blocking_partition = PartitionId(0);
-      for (const ServerId member : catalog_->topology.get_sequencers()) {
-        reply.sequencers.push_back({member, ReplicaState::kServing, get_committed_epoch()});
-      }
-      for (const ServerId server : kReplicas) {
-        reply.replicas.push_back(
-            {server, false, {PartitionId(0), ReplicaState::kServing, closed_epoch, closed_epoch}});
-      }
-      messenger.send_message(sender, reply);
-    });
+    messenger.register_handler<ClusterStatusRequest>(
+        [this, &messenger](ServerId sender, ClusterStatusRequest&& request) {
+          ClusterStatusReply reply{request.request_id, hint, get_committed_epoch(), closed_epoch};
+          if (!health.stalled_partitions.empty()) reply.blocking_partition = PartitionId(0);
+          for (const ServerId member : catalog_->topology.get_sequencers()) {
+            reply.sequencers.push_back({member, ReplicaState::kServing, get_committed_epoch()});
+          }
+          for (const ServerId server : kReplicas) {
+            const Epoch epoch = replicas[server].last_durable_epoch.value_or(closed_epoch);
+            reply.replicas.push_back(
+                {server, false, {PartitionId(0), ReplicaState::kServing, epoch, epoch}});
+          }
+          messenger.send_message(sender, reply);
+        });
   }
 
   // A reply's payload is the request's.

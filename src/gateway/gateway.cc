@@ -5,6 +5,7 @@
 #include "gateway/ingest/stream_state_reader.h"
 #include "gateway/query/partition_exporter.h"
 #include "gateway/query/query_coordinator.h"
+#include "gateway/status/gateway_directory.h"
 #include "gateway/status/link_monitor.h"
 #include "gateway/status/status_summary.h"
 #include "gateway/status/storage_connector.h"
@@ -33,13 +34,14 @@ struct Gateway::Components {
   StreamStateReader stream_state_reader{context, view};
   ViewWaiters waiters{context.loop, view};
   LeaderSubmitter submitter{context, view};
-  Ingester ingester{context.loop, settings, view, waiters, submitter, metrics};
+  Ingester ingester{context.loop, settings, view, waiters, submitter, metrics, context.memory};
   StorageConnector connector{context, view};
   StatusCollector collector{context, view, [this](ServerId server) {
                               dispatcher.record_activity(server, context.loop.get_time());
                               connector.finish_attempt(server);
                             }};
-  // Only the primary has these two.
+  // Only the primary has these three.
+  std::optional<GatewayDirectory> directory;
   std::optional<LinkMonitor> link_monitor;
   std::optional<SequencerDiscovery> discovery;
   bool is_stopping = false;
@@ -71,6 +73,8 @@ Gateway::Gateway(const ServerContext& context, const GatewaySettings& settings, 
   if (primary == nullptr) {
     parts.link_monitor.emplace(parts.context, parts.view);
     parts.discovery.emplace(parts.context, parts.view);
+    parts.directory.emplace(parts.context, parts.view,
+                            [this] { return check_readiness().is_ok(); });
     return;
   }
   Components& primary_parts = *primary->components_;
@@ -244,6 +248,26 @@ void Gateway::fetch_status(absl::AnyInvocable<void(ClusterSummary)> callback,
         if (components_->problem_reporter) components_->problem_reporter(summary.problems);
         callback(std::move(summary));
       });
+}
+
+void Gateway::fetch_bolt_routes(absl::AnyInvocable<void(BoltRoutes)> callback) {
+  if (Gateway* primary = components_->primary) {
+    auto return_routes = [&loop = get_loop(),
+                          callback = std::move(callback)](BoltRoutes routes) mutable {
+      loop.post_task([callback = std::move(callback), routes = std::move(routes)]() mutable {
+        callback(std::move(routes));
+      });
+    };
+    return primary->get_loop().post_task(
+        [primary, return_routes = std::move(return_routes)]() mutable {
+          primary->fetch_bolt_routes(std::move(return_routes));
+        });
+  }
+  const GatewayDirectory& directory = *components_->directory;
+  if (directory.is_enabled()) return callback(directory.list_bolt_routes());
+  fetch_status([&directory, callback = std::move(callback)](const ClusterSummary& summary) mutable {
+    callback(directory.list_bolt_routes(summary));
+  });
 }
 
 void Gateway::fetch_metrics(bool is_local_only, absl::AnyInvocable<void(MetricSamples)> callback) {

@@ -2,8 +2,8 @@
 // that every client protocol shares. It keeps no durable state.
 //
 // A process has one primary gateway, on its main loop. Each worker has a further one, which serves
-// only execute_queries, refuse_before_parsing, fetch_status and get_catalog, and shares the
-// primary's view of the cluster and its limits.
+// only execute_queries, refuse_before_parsing, fetch_status, fetch_bolt_routes and get_catalog,
+// and shares the primary's view of the cluster and its limits.
 //
 // Threads: the event loop's.
 // Callbacks: each is called exactly once, before the request's timeout, possibly from inside the
@@ -83,6 +83,7 @@ class Gateway {
   // It lists only streams whose names start with `stream_prefix`.
   void fetch_status(absl::AnyInvocable<void(ClusterSummary)> callback,
                     std::string stream_prefix = {});
+  void fetch_bolt_routes(absl::AnyInvocable<void(BoltRoutes)> callback);
   // The metrics of every server that answers, or only of this one, each with the label "node".
   void fetch_metrics(bool is_local_only, absl::AnyInvocable<void(MetricSamples)> callback);
   // Succeeds if this gateway can answer queries with fresh data; the error names the cause.

@@ -363,10 +363,10 @@ void Session::send_summary(const OpenResult& result) {
 
 void Session::fetch_routing_table(const Value& extra) {
   get_or_throw(services_.access_control.authorize_token(token_, AccessRole::kAny));
-  services_.gateway.fetch_status(await_callback(
-      [this, database = select_database(extra, true)](const ClusterSummary& summary) {
+  services_.gateway.fetch_bolt_routes(
+      await_callback([this, database = select_database(extra, true)](const BoltRoutes& routes) {
         send_message(Tag::kSuccess, [&](PackStreamWriter& writer) {
-          write_routing_table(writer, services_.gateway.get_catalog()->topology, summary, database);
+          write_routing_table(writer, routes, database);
         });
       }));
 }

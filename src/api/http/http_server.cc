@@ -16,6 +16,8 @@ constexpr std::int64_t kMaxRefusedConnections = 256;
 // Partly received bodies take this share of the process's memory limit, and allocate up to twice
 // it.
 constexpr std::uint64_t kBodyMemoryDivisor = 8;
+// And at most this share of the available memory, which is little on a full storage node.
+constexpr std::uint64_t kAvailableMemoryDivisor = 4;
 
 }  // namespace
 
@@ -143,8 +145,9 @@ void HttpServer::update_body_limit() {
   static const LinuxMemoryMonitor memory_monitor;
   std::int64_t limit_bytes = state_->settings.max_buffered_request_bytes;
   for (const MemoryLimit& limit : memory_monitor.read_usage().limits) {
-    limit_bytes =
-        std::min(limit_bytes, static_cast<std::int64_t>(limit.limit_bytes / kBodyMemoryDivisor));
+    limit_bytes = std::min(limit_bytes, static_cast<std::int64_t>(std::min(
+                                            limit.limit_bytes / kBodyMemoryDivisor,
+                                            limit.available_bytes / kAvailableMemoryDivisor)));
   }
   state_->max_buffered_body_bytes = std::max(limit_bytes, state_->settings.max_request_bytes);
 }

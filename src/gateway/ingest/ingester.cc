@@ -18,6 +18,10 @@ constexpr Duration kMaxRefusalDelay = 250ms;
 constexpr std::size_t kMaxStreamErrorCount = 1024;
 // The reserve for deletes is this fraction of max_ingest_bytes, in addition to it.
 constexpr std::int64_t kReserveDivisor = 4;
+// Waiting requests take at most this fraction of the memory that would be available without them.
+// The rest is for parsing them, for bodies that are still arriving, and for the node's other roles.
+constexpr std::uint64_t kAvailableMemoryDivisor = 6;
+constexpr Duration kMemorySampleInterval = 250ms;
 
 Status validate_stream_name(std::string_view name) {
   const auto is_control = [](unsigned char byte) { return byte < 0x20 || byte == 0x7f; };
@@ -85,11 +89,11 @@ void Ingester::ingest_events(IngestRequest request, StreamCallback callback) {
   const std::size_t pending_bytes = get_pending_bytes();
   const bool is_full =
       pending_bytes > 0 &&
-      std::cmp_greater(pending_bytes + job->request.body.size(), settings_.max_ingest_bytes);
+      std::cmp_greater(pending_bytes + job->request.body.size(), compute_byte_limit());
   if (is_full && may_unblock_early_requests(job->request)) {
     job->is_unblocking = has_unblocking_job_ = true;
   } else if (is_full) {
-    if (std::cmp_greater(reserved_bytes_, settings_.max_ingest_bytes / kReserveDivisor) ||
+    if (std::cmp_greater(reserved_bytes_, compute_byte_limit() / kReserveDivisor) ||
         has_upsert(parse_first_line(job->request.body,
                                     view_.get_timeline().get_newest_catalog()->schema))) {
       return refuse_job(job);
@@ -99,6 +103,20 @@ void Ingester::ingest_events(IngestRequest request, StreamCallback callback) {
   }
   body_bytes_ += job->request.body.size();
   parse_body(job);
+}
+
+// Requests wait because of throttling, often for the memory of this very process.
+std::int64_t Ingester::compute_byte_limit() {
+  const MonotonicTime now = loop_.get_iteration_time();
+  if (now < next_memory_sample_time_) return byte_limit_;
+  next_memory_sample_time_ = now + kMemorySampleInterval;
+  byte_limit_ = settings_.max_ingest_bytes;
+  for (const MemoryLimit& limit : memory_.read_usage().limits) {
+    const std::uint64_t share =
+        (limit.available_bytes + get_pending_bytes()) / kAvailableMemoryDivisor;
+    byte_limit_ = std::min(byte_limit_, static_cast<std::int64_t>(share));
+  }
+  return byte_limit_;
 }
 
 // Early requests must not lock out the one for which they wait. So one request at a time that waits
@@ -126,6 +144,8 @@ void Ingester::refuse_job(const JobPtr& job) {
       make_error(ErrorCode::kThrottled,
                  "{} bytes of events already wait in this gateway; max_ingest_bytes is {}",
                  get_pending_bytes(), settings_.max_ingest_bytes);
+  if (byte_limit_ < settings_.max_ingest_bytes)
+    error.message += fmt::format(", and its available memory allows {}", byte_limit_);
   if (const std::string_view reason = submitter_.get_throttle_message(); !reason.empty()) {
     error.message += fmt::format("; {}", reason);
   }

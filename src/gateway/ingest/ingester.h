@@ -22,13 +22,15 @@ class Ingester {
   static constexpr std::size_t kMaxJobCount = 65'536;
 
   Ingester(EventLoop& loop, const GatewaySettings& settings, const ClusterView& view,
-           ViewWaiters& waiters, LeaderSubmitter& submitter, GatewayMetrics& metrics)
+           ViewWaiters& waiters, LeaderSubmitter& submitter, GatewayMetrics& metrics,
+           const MemoryMonitor& memory)
       : loop_(loop),
         settings_(settings),
         view_(view),
         waiters_(waiters),
         submitter_(submitter),
-        metrics_(metrics) {}
+        metrics_(metrics),
+        memory_(memory) {}
 
   void ingest_events(IngestRequest request, StreamCallback callback);
   void fetch_stream_progress(std::string stream, MonotonicTime deadline, StreamCallback callback);
@@ -42,6 +44,8 @@ class Ingester {
   struct Job;
   using JobPtr = std::shared_ptr<Job>;
 
+  // max_ingest_bytes, or less while the process is short of memory.
+  std::int64_t compute_byte_limit();
   bool may_unblock_early_requests(const IngestRequest& request) const;
   bool is_early(std::string_view stream, std::uint64_t first_seq) const;
   void refuse_job(const JobPtr& job);
@@ -60,6 +64,9 @@ class Ingester {
   ViewWaiters& waiters_;
   LeaderSubmitter& submitter_;
   GatewayMetrics& metrics_;
+  const MemoryMonitor& memory_;
+  std::int64_t byte_limit_ = 0;  // Valid until next_memory_sample_time_.
+  MonotonicTime next_memory_sample_time_ = MonotonicTime::min();
   std::size_t body_bytes_ = 0;
   // Of requests without upserts that arrived while others filled max_ingest_bytes.
   std::size_t reserved_bytes_ = 0;

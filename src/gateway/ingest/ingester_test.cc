@@ -123,6 +123,18 @@ TEST_F(IngesterTest, OnlyDeletesPassTheMemoryLimitUntilItRecovers) {
   EXPECT_TRUE(ingest_events({"upserts", make_event(1, "upsert_node") + make_noops(2, 6000)}));
 }
 
+TEST_F(IngesterTest, WaitingRequestsTakeAFractionOfTheAvailableMemory) {
+  cluster.simulator.get_server(FakeCluster::kGateway).memory.limit_bytes = 60'000;
+  cluster.batch_refusal = make_error(ErrorCode::kThrottled, "memory is full");
+  for (int index = 0; index < 20; ++index)
+    send_request({fmt::format("s{}", index), make_noops(1, 300)});
+  cluster.run_for(300ms);
+  ASSERT_TRUE(outcomes.back().result);
+  EXPECT_THAT(outcomes.back().result->get_error().message, HasSubstr("available memory"));
+  cluster.batch_refusal.reset();
+  EXPECT_TRUE(outcomes.front().wait_for_result(cluster));
+}
+
 TEST_F(IngesterTest, EarlyRequestsDoNotLockOutTheirPredecessor) {
   cluster.commit_schema(*parse_schema_json(R"({"nodes": {"A": {"id": "int"}}})"));
   cluster.run_for(200ms);

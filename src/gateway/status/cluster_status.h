@@ -46,6 +46,13 @@ struct StreamSummary {
   std::string last_error;
 };
 
+// The Bolt addresses of the gateways that a client should use.
+struct BoltRoutes {
+  std::vector<std::string> routers;  // For the next table.
+  std::vector<std::string> readers;
+  bool are_ready = false;  // Otherwise no gateway is known to be ready.
+};
+
 struct ClusterSummary {
   // What is wrong, the cause first. Empty if the cluster is healthy.
   std::vector<std::string> problems;

@@ -15,6 +15,7 @@ namespace epochgraph {
 namespace {
 
 constexpr std::size_t kMaxListedNameCount = 10;
+constexpr Duration kMaxHealthyLag = 2s;
 // In the status, and in the metrics, where each stream has four series.
 constexpr std::size_t kMaxListedStreamCount = 1000;
 
@@ -233,6 +234,34 @@ void list_problems(const ClusterView& view, ClusterSummary& summary) {
   }
 }
 
+// A member that has stopped following the log still reports `serving`, but adds no fault tolerance.
+void list_lagging_nodes(const ClusterView& view, const ClusterStatusReply& status,
+                        MonotonicTime now, std::vector<std::string>& problems) {
+  const EpochTimeline& timeline = view.get_timeline();
+  std::map<ServerId, Epoch> oldest_epochs;
+  const auto check_member = [&](ServerId server, ReplicaState state, Epoch epoch) {
+    if (state != ReplicaState::kServing || epoch >= timeline.get_closed_epoch()) return;
+    if (epoch + 1 >= timeline.get_horizon() &&
+        now - timeline.find_entry_from(epoch + 1)->receive_time <= kMaxHealthyLag) {
+      return;
+    }
+    Epoch& oldest_epoch = oldest_epochs.try_emplace(server, epoch).first->second;
+    oldest_epoch = std::min(oldest_epoch, epoch);
+  };
+  for (const SequencerStatus& member : status.sequencers)
+    check_member(member.server, member.state, member.committed_epoch);
+  for (const auto& [server, is_learner, progress] : status.replicas) {
+    if (!is_learner) check_member(server, progress.state, progress.durable_epoch);
+  }
+  std::vector<std::string> names;
+  names.reserve(oldest_epochs.size());
+  for (const auto& [server, epoch] : oldest_epochs)
+    names.push_back(fmt::format("{} (at epoch {})", view.get_server_name(server), epoch));
+  if (names.empty()) return;
+  problems.push_back(fmt::format("lagging behind epoch {}: {}; check the disks and links",
+                                 timeline.get_closed_epoch(), join_names(std::move(names))));
+}
+
 // The age that a query without options would be told.
 std::optional<std::int64_t> find_closed_age_ms(const ClusterView& view, MonotonicTime now) {
   const EpochChoice choice =
@@ -260,6 +289,8 @@ ClusterSummary summarize_cluster(const ClusterView& view, const ClusterReports& 
   }
   ServerSummarizer(view, reports, summary).add_servers();
   list_problems(view, summary);
+  if (reports.sequencer_status && view.is_leader_responsive())
+    list_lagging_nodes(view, *reports.sequencer_status, now, summary.problems);
   if (reports.sequencer_status) {
     std::ranges::copy(reports.sequencer_status->clock_problems,
                       std::back_inserter(summary.problems));

@@ -62,6 +62,21 @@ TEST_F(StatusSummaryTest, NamesTheBlockingPartitionAndItsReplicas) {
   EXPECT_LT(elapsed, 10ms);
 }
 
+TEST_F(StatusSummaryTest, NamesAServingReplicaThatHasStoppedFollowingTheLog) {
+  cluster.replicas[ServerId(6)].last_durable_epoch = cluster.closed_epoch;
+  cluster.run_for(1s);
+  EXPECT_THAT(fetch_status().problems, testing::IsEmpty());
+  cluster.run_for(2s);
+  EXPECT_THAT(fetch_status().problems, ElementsAre(ContainsRegex("^lagging .*: n6 ")));
+}
+
+TEST_F(StatusSummaryTest, BoltRoutesWaitForNoOtherServer) {
+  cluster.get_loop(ServerId(5)).pause_tasks();
+  std::optional<BoltRoutes> routes;
+  gateway.fetch_bolt_routes([&](BoltRoutes result) { routes = std::move(result); });
+  EXPECT_TRUE(routes);
+}
+
 TEST_F(StatusSummaryTest, CutOffGatewayStillAnswers) {
   cluster.simulator.isolate_servers({FakeCluster::kGateway});
   cluster.run_for(3s);

@@ -1,0 +1,89 @@
+#include "gateway/status/gateway_directory.h"
+
+#include <algorithm>
+
+namespace epochgraph {
+namespace {
+
+constexpr Duration kAnnouncementInterval = 500ms;
+constexpr Duration kAnnouncementLifetime = 2s;
+
+}  // namespace
+
+GatewayDirectory::GatewayDirectory(const ServerContext& context, ClusterView& view,
+                                   absl::AnyInvocable<bool() const> is_ready)
+    : context_(context), view_(view), is_ready_(std::move(is_ready)) {
+  context.messenger.register_handler<ReadinessAnnouncement>(
+      [this](ServerId sender, ReadinessAnnouncement announcement) {
+        peers_[sender] = {announcement.is_ready, context_.loop.get_time()};
+        if (announcement.needs_reply)
+          context_.messenger.send_message(sender, ReadinessAnnouncement{is_ready_()});
+      });
+  context.messenger.register_connection_loss_handler([this](ServerId peer) { peers_.erase(peer); });
+  view.add_listener([this] { announce_if_due(); });
+}
+
+bool GatewayDirectory::is_enabled() const {
+  return view_.get_timeline().get_newest_catalog()->cluster_version >= kThirdClusterVersion;
+}
+
+void GatewayDirectory::announce_if_due() {
+  if (!is_enabled()) return;
+  const MonotonicTime now = context_.loop.get_iteration_time();
+  const bool is_ready = is_ready_();
+  if (std::exchange(was_ready_, is_ready) == is_ready && now < next_announcement_time_) return;
+  next_announcement_time_ = now + kAnnouncementInterval;
+  const ReadinessMap peers = list_running_peers();
+  for (const ServerDescriptor& server : view_.get_topology().servers) {
+    if (!server.is_gateway || server.id == context_.server_id) continue;
+    context_.messenger.send_message(server.id,
+                                    ReadinessAnnouncement{is_ready, !peers.contains(server.id)});
+  }
+}
+
+GatewayDirectory::ReadinessMap GatewayDirectory::list_running_peers() const {
+  const MonotonicTime min_time = context_.loop.get_time() - kAnnouncementLifetime;
+  ReadinessMap readiness;
+  for (const auto& [id, peer] : peers_) {
+    if (peer.receive_time > min_time) readiness[id] = peer.is_ready;
+  }
+  return readiness;
+}
+
+BoltRoutes GatewayDirectory::list_bolt_routes() const {
+  return select_routes(list_running_peers());
+}
+
+BoltRoutes GatewayDirectory::list_bolt_routes(const ClusterSummary& summary) const {
+  ReadinessMap readiness;
+  for (const ServerDescriptor& server : view_.get_topology().servers) {
+    const auto node = std::ranges::find(summary.nodes, server.name, &NodeSummary::node);
+    if (node != summary.nodes.end() && node->state != "down")
+      readiness[server.id] = node->state == "serving";
+  }
+  return select_routes(std::move(readiness));
+}
+
+BoltRoutes GatewayDirectory::select_routes(ReadinessMap readiness) const {
+  readiness[context_.server_id] = is_ready_();
+  std::vector<std::string> ready_addresses;
+  std::vector<std::string> running_addresses;
+  std::vector<std::string> silent_addresses;
+  for (const ServerDescriptor& server : view_.get_configured_catalog()->topology.servers) {
+    if (!server.is_gateway || server.bolt_address.empty()) continue;
+    const auto entry = readiness.find(server.id);
+    if (entry == readiness.end()) {
+      silent_addresses.push_back(server.bolt_address);
+    } else {
+      (entry->second && !server.is_draining ? ready_addresses : running_addresses)
+          .push_back(server.bolt_address);
+    }
+  }
+  if (!ready_addresses.empty()) return {ready_addresses, ready_addresses, true};
+  // This gateway may be on the wrong side of a partition, so the next table comes from the other
+  // side. A driver keeps using a router that answers, whatever its position in the list.
+  return {silent_addresses.empty() ? running_addresses : silent_addresses,
+          running_addresses.empty() ? silent_addresses : running_addresses, false};
+}
+
+}  // namespace epochgraph

@@ -1,0 +1,49 @@
+// Which gateways are ready, for clients that choose among them. Each gateway announces its own
+// readiness to all others, at an interval and after each change, from cluster version 3 on.
+// Threads: the event loop's.
+#pragma once
+
+#include <map>
+
+#include "gateway/status/cluster_status.h"
+#include "gateway/view/cluster_view.h"
+
+namespace epochgraph {
+
+struct ReadinessAnnouncement {
+  static constexpr MessageType kType = 15;
+  bool is_ready = false;
+  bool needs_reply = false;  // The sender has no current announcement of the receiver.
+};
+
+class GatewayDirectory {
+ public:
+  GatewayDirectory(const ServerContext& context, ClusterView& view,
+                   absl::AnyInvocable<bool() const> is_ready);
+
+  bool is_enabled() const;
+  BoltRoutes list_bolt_routes() const;
+  // For use unless is_enabled(): takes the other gateways' states from `summary`.
+  BoltRoutes list_bolt_routes(const ClusterSummary& summary) const;
+
+ private:
+  // Whether each gateway that is known to run is ready.
+  using ReadinessMap = std::map<ServerId, bool>;
+  struct Peer {
+    bool is_ready = false;
+    MonotonicTime receive_time;
+  };
+
+  void announce_if_due();
+  ReadinessMap list_running_peers() const;
+  BoltRoutes select_routes(ReadinessMap readiness) const;
+
+  const ServerContext& context_;
+  const ClusterView& view_;
+  absl::AnyInvocable<bool() const> is_ready_;
+  std::map<ServerId, Peer> peers_;
+  bool was_ready_ = false;
+  MonotonicTime next_announcement_time_;
+};
+
+}  // namespace epochgraph
