@@ -1,1 +1,5 @@
 add_module(server epochgraph_config)
+if(NOT EPOCHGRAPH_SANITIZERS)
+  pkg_check_modules(jemalloc REQUIRED IMPORTED_TARGET jemalloc)
+  target_link_libraries(server_test PRIVATE PkgConfig::jemalloc)
+endif()

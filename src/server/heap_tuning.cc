@@ -33,8 +33,9 @@ constexpr std::size_t kMinLargeExtentBytes = std::size_t{1} << 20;
 constexpr std::size_t kMaxMappingCount = 32'768;
 constexpr std::uint64_t kExtentsPerMappingCount = 8192;
 
-// jemalloc keeps a pointer to the hooks for the life of the process.
-extent_hooks_t default_hooks;
+// jemalloc keeps a pointer to the hooks for the life of the process. It calls them with its locks
+// held, so they must not allocate. Its default hooks `alloc` and `merge` do, on a thread that has
+// only freed memory so far: they create that thread's cache.
 extent_hooks_t unmapping_hooks;
 extent_hooks_t huge_page_hooks;
 
@@ -72,31 +73,46 @@ bool unmap_extent(extent_hooks_t* /*hooks*/, void* address, std::size_t size, bo
   return true;
 }
 
+// Returns false: all extents are anonymous mappings, which can be merged.
+bool merge_extents(extent_hooks_t* /*hooks*/, void* /*first*/, std::size_t /*first_size*/,
+                   void* /*second*/, std::size_t /*second_size*/, bool /*is_committed*/,
+                   unsigned /*arena*/) {
+  return false;
+}
+
+// Returns null if the system refuses. `size` is a multiple of the page size.
+char* map_memory(std::size_t size, std::size_t alignment, bool uses_huge_pages) {
+  const auto page_size = static_cast<std::size_t>(getpagesize());
+  const std::size_t padding = std::max(alignment, page_size) - page_size;
+  void* mapping =
+      mmap(nullptr, size + padding, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+  if (mapping == MAP_FAILED) return nullptr;
+  const std::size_t head_size = -reinterpret_cast<std::uintptr_t>(mapping) % (padding + page_size);
+  char* address = static_cast<char*>(mapping) + head_size;
+  if (head_size > 0) munmap(mapping, head_size);
+  if (padding > head_size) munmap(address + size, padding - head_size);
+  if (uses_huge_pages) madvise(address, size, MADV_HUGEPAGE);
+  return address;
+}
+
 template <bool kUsesHugePages>
 void* allocate_extent(extent_hooks_t* /*hooks*/, void* address, std::size_t size,
                       std::size_t alignment, bool* is_zeroed, bool* is_committed, unsigned arena) {
-  const auto map_memory = [&](std::size_t mapped_size, std::size_t mapped_alignment) {
-    *is_committed = true;
-    void* memory = default_hooks.alloc(&default_hooks, address, mapped_size, mapped_alignment,
-                                       is_zeroed, is_committed, arena);
-    if (kUsesHugePages && memory != nullptr) madvise(memory, mapped_size, MADV_HUGEPAGE);
-    return static_cast<char*>(memory);
-  };
-  if (address != nullptr || size > kMaxChunkedExtentBytes ||
-      alignment > static_cast<std::size_t>(getpagesize())) {
-    return map_memory(size, alignment);
-  }
+  // jemalloc may ask to extend an extent in place, and moves it otherwise.
+  if (address != nullptr) return nullptr;
+  *is_zeroed = *is_committed = true;
+  if (size > kMaxChunkedExtentBytes || alignment > static_cast<std::size_t>(getpagesize()))
+    return map_memory(size, alignment, kUsesHugePages);
   static std::mutex mutex;
   static std::span<char> unused_bytes;  // The rest of the last chunk.
   const std::lock_guard lock(mutex);
   if (unused_bytes.size() < size) {
-    char* chunk = map_memory(kChunkBytes, kUsesHugePages ? kChunkBytes : alignment);
-    if (chunk == nullptr) return map_memory(size, alignment);
+    char* chunk = map_memory(kChunkBytes, kUsesHugePages ? kChunkBytes : alignment, kUsesHugePages);
+    if (chunk == nullptr) return map_memory(size, alignment, kUsesHugePages);
     if (!unused_bytes.empty())
       unmap_extent(nullptr, unused_bytes.data(), unused_bytes.size(), true, arena);
     unused_bytes = {chunk, kChunkBytes};
   }
-  *is_zeroed = *is_committed = true;
   return std::exchange(unused_bytes, unused_bytes.subspan(size)).data();
 }
 
@@ -115,7 +131,8 @@ bool try_install_extent_hooks() {
   std::size_t size = sizeof(void*);
   if (mallctl("arena.0.extent_hooks", static_cast<void*>(&hooks), &size, nullptr, 0) != 0)
     return false;
-  default_hooks = unmapping_hooks = *hooks;
+  unmapping_hooks = *hooks;
+  unmapping_hooks.merge = merge_extents;
   bool retains_extents = true;
   size = sizeof(retains_extents);
   mallctl("opt.retain", &retains_extents, &size, nullptr, 0);
