@@ -73,3 +73,16 @@ def test_added_partition_is_merged_with_later_messages(
             broker.partitions[0].append_message(events[not is_delete_first], 2 * person_id + 1)
     source.wait_for_offsets([5] + [1] * 5)
     assert fetch_person_ids(source.client) == (list(range(5)) if is_delete_first else [])
+
+
+def test_open_transaction_does_not_stop_a_source_without_node_deletes(
+    broker: ScriptedBroker, source: Source  # noqa: F811
+) -> None:
+    broker.partitions += [PartitionLog(stable_offset=0), PartitionLog()]
+    broker.partitions[0].append_transaction([1])
+    broker.partitions[1].append_message(2)
+    source.put_definition(mapping=[upsert_node(("Person", "value"))])
+    assert source.wait_for_offsets([0, 1])["lag_ms"] is None
+    broker.partitions[0].stable_offset = None
+    source.wait_for_offsets([2, 1])
+    assert fetch_person_ids(source.client) == [1, 2]

@@ -182,3 +182,16 @@ def test_sources_leave_file_descriptors_free(
     for source in sources[:-1]:
         source.delete_definition()
     sources[-1].wait_for_state("running")
+
+
+@pytest.mark.parametrize("messages", [[b"?"], [b"?"] * 30 + [[]]], ids=["only", "most"])
+def test_mostly_invalid_topic_is_not_fresh(
+    kafka: MockKafka, source: Source, messages: list  # noqa: F811
+) -> None:
+    kafka.produce_messages("orders", 0, messages)
+    source.put_definition()
+    source.wait_for_offsets([len(messages)])
+    reply = source.client.post_query("RETURN 1", max_staleness_ms=600_000, timeout_ms=1500)
+    assert reply.error_code == "STALE_SNAPSHOT"
+    kafka.produce_messages("orders", 0, [[]] * 30)
+    wait_until_fresh(source.client)

@@ -69,6 +69,7 @@ def compute_crc32c(data: bytes) -> int:
 class PartitionLog:
     batches: list[bytes] = field(default_factory=list)  # One record each; empty if compacted.
     aborted_offsets: list[int] = field(default_factory=list)  # The first of each transaction.
+    stable_offset: int | None = None  # The first offset of an open transaction.
 
     def append_record(
         self, key: bytes | None, value: bytes, attributes: int = 0, timestamp_ms: int = 0
@@ -105,11 +106,14 @@ class PartitionLog:
         ]
 
     def pack_fetch_result(self, fetch_offset: int, is_read_committed: bool) -> bytes:
-        end_offset, records = len(self.batches), b"".join(self.batches[fetch_offset:])
+        end_offset = len(self.batches)
+        stable_offset = end_offset if self.stable_offset is None else self.stable_offset
+        limit = stable_offset if is_read_committed else end_offset
+        records = b"".join(self.batches[fetch_offset:limit])
         error = OFFSET_OUT_OF_RANGE * (fetch_offset > end_offset)
         offsets = self.list_aborted_offsets(fetch_offset) if is_read_committed else []
         aborted = pack_array([pack_fields("qq", PRODUCER_ID, offset) for offset in offsets])
-        header = pack_fields("hqq", error, end_offset, end_offset)
+        header = pack_fields("hqq", error, end_offset, stable_offset)
         return header + aborted + pack_fields("i", len(records)) + records
 
 

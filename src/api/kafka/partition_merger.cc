@@ -99,7 +99,7 @@ std::optional<std::size_t> PartitionMerger::select_partition() {
   // Every unreleased message was appended after an overdue one, whatever their timestamps say. So a
   // timestamp in the future does not starve its partition.
   std::optional<std::size_t> selected = has_overdue_message ? earliest_released : earliest;
-  if (is_waiting_ || !selected) return std::nullopt;
+  if ((is_waiting_ && !passes_stalled_partitions_) || !selected) return std::nullopt;
   if (partitions_[*selected].buffer.front().may_delete_node) selected = break_delete_tie(*selected);
   needs_end_offsets_ = selected && !partitions_[*selected].is_head_released();
   return needs_end_offsets_ ? std::nullopt : selected;

@@ -33,6 +33,8 @@ class PartitionMerger {
   std::optional<TopicEntry> pop_entry();
   // True if a partition has no entry, although it has not reached its sampled end.
   bool is_waiting() const { return is_waiting_; }
+  // While set, the other partitions pass one for which the merger is waiting.
+  void set_passes_stalled_partitions(bool passes) { passes_stalled_partitions_ = passes; }
   // True if a sampled end is above its element of `end_offsets`, so the log was truncated.
   bool has_end_above(const PartitionOffsets& end_offsets) const;
   bool needs_end_offsets() const { return needs_end_offsets_; }
@@ -71,6 +73,7 @@ class PartitionMerger {
   DeleteDetector may_delete_node_;
   bool is_waiting_ = false;
   bool needs_end_offsets_ = false;
+  bool passes_stalled_partitions_ = false;
 };
 
 }  // namespace epochgraph

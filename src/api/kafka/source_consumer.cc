@@ -13,6 +13,22 @@ constexpr Duration kHeartbeatInterval = 100ms;
 constexpr Duration kSubmitTimeout = 5s;
 constexpr Duration kResubmitDelay = 200ms;
 constexpr std::size_t kMaxUnreachedSamples = 256;
+constexpr std::uint64_t kMaxFreshExcessCount = 9;
+
+// The graph then lacks most of the topic, or of its recent part, although the source has not
+// halted.
+bool are_invalid_messages_prevalent(const std::vector<PartitionCursor>& cursors) {
+  SavedInvalidCounts newest_counts;
+  bool has_only_invalid_messages = true;
+  for (const auto& [position, anchor, counts] : cursors) {
+    if (counts.partition_counts.excess_count > kMaxFreshExcessCount) return true;
+    if (counts.version > newest_counts.version) newest_counts = counts;
+    if (std::cmp_greater(position, counts.partition_counts.consecutive_count))
+      has_only_invalid_messages = false;
+  }
+  return has_only_invalid_messages ||
+         newest_counts.topic_counts.excess_count > kMaxFreshExcessCount;
+}
 
 }  // namespace
 
@@ -255,6 +271,10 @@ void SourceConsumer::check_quarantine() {
 void SourceConsumer::advance_watermark() {
   if (!is_schema_checked_) return;
   const EpochTimeline& timeline = context_.get_timeline();
+  if (!timeline.get_metadata().find_entries(make_quarantine_prefix(source_.name)).empty()) {
+    const Result<std::vector<PartitionCursor>> cursors = read_cursors(timeline, source_.name);
+    if (!cursors || are_invalid_messages_prevalent(*cursors)) return;
+  }
   const PartitionOffsets next_offsets = compute_next_offsets(
       source_, read_positions(timeline, source_.name, timeline.get_newest_epoch()));
   while (!unreached_samples_.empty() &&

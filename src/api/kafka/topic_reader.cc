@@ -15,6 +15,9 @@ constexpr Duration kSampleInterval = 100ms;
 constexpr Duration kPollTimeout = 50ms;
 // A partition never reaches a sampled end that was truncated; a new session samples it again.
 constexpr Duration kMergeTimeout = 30s;
+// Without node deletes no order across partitions is promised, so an open transaction holds up the
+// other partitions only for this long.
+constexpr Duration kUnorderedWaitTimeout = 1s;
 // Lets a trickle of messages share a batch; an epoch lasts at least as long.
 constexpr Duration kLingerTime = 2ms;
 constexpr std::size_t kMaxChunkBytes = std::size_t{1} << 20;
@@ -131,6 +134,11 @@ class TopicReader {
       }
       const auto now = std::chrono::steady_clock::now();
       if (!chunk->empty() || !merger.is_waiting()) progress_time = now;
+      if (!merger.is_waiting()) {
+        merger.set_passes_stalled_partitions(false);
+      } else if (!may_delete_nodes_ && now - progress_time > kUnorderedWaitTimeout) {
+        merger.set_passes_stalled_partitions(true);
+      }
       if (now - progress_time > kMergeTimeout) {
         // librdkafka delivers nothing while it passes an aborted transaction, however large.
         const Result<PartitionOffsets> end_offsets = session.fetch_end_offsets();
