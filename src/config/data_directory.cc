@@ -2,7 +2,6 @@
 
 #include <fcntl.h>
 
-#include <filesystem>
 #include <sstream>
 #include <thread>
 
@@ -86,16 +85,6 @@ Status check_identity(const std::string& directory, const ClusterConfig& config,
   return {};
 }
 
-// Later releases keep a ballast file in each role's directory.
-bool has_data_of_first_release(const std::string& directory) {
-  const auto has_file = [&](const char* name) {
-    std::error_code error;
-    return std::filesystem::exists(directory + name, error);
-  };
-  return (has_file("/sequencer/log") || has_file("/storage/wal")) &&
-         !has_file("/sequencer/ballast") && !has_file("/storage/ballast");
-}
-
 }  // namespace
 
 Status raise_directory_version(const std::string& directory) {
@@ -114,8 +103,6 @@ Result<FileDescriptor> open_data_directory(const std::string& directory,
   Result<FileDescriptor> lock = lock_directory(directory);
   RETURN_IF_ERROR(lock);
   RETURN_IF_ERROR(check_identity(directory, config, node));
-  // Release 0.1.0 would skip the index changes in a later release's WAL records.
-  if (has_data_of_first_release(directory)) RETURN_IF_ERROR(raise_directory_version(directory));
   return lock;
 }
 

@@ -20,6 +20,7 @@ Member::Member(Incarnation self, StoredState stored, const Options& options, Mon
       is_recovering_(!stored.is_trusted && !is_defect_injected(Defect::kOrdinaryVoteAfterRollback)),
       written_index_(log_.get_last_index()),
       durable_index_(log_.get_last_index()) {
+  members_.ignores_failure_domains = stored.is_trusted;
   durable_state_ = describe_stored_state();
   if (const auto& record = stored.restart_record;
       record && record->is_satisfied_by(hard_state_, log_)) {
@@ -243,7 +244,17 @@ void Member::update_followers() {
   get_replicator().set_followers(followers, now_);
 }
 
+bool Member::is_on_other_host(ServerId member) const {
+  return !is_colocated(members_.failure_domains, &MemberLocation::host, member, self_.member);
+}
+
 void Member::advance_commit_index() {
+  if (members_.ignores_failure_domains &&
+      std::ranges::any_of(log_.get_voters(), [&](ServerId voter) {
+        return is_on_other_host(voter) && get_replicator().is_caught_up(voter, commit_index_, now_);
+      })) {
+    members_.ignores_failure_domains = false;
+  }
   commit_index_ = get_replicator().compute_commit_index(get_leader_state());
   check_rejoin();
 }

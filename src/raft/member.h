@@ -146,6 +146,7 @@ class Member {
   void update_followers();
   void advance_commit_index();
   void check_rejoin();
+  bool is_on_other_host(ServerId member) const;
   void resign_leadership(std::optional<ServerId> successor = std::nullopt);
   void process_message(ServerId sender, const AppendReply& reply);
   void process_message(ServerId sender, const SnapshotReply& reply);

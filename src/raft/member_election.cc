@@ -92,7 +92,7 @@ bool Member::has_won_campaign() {
   std::map<ServerId, Support>& votes = campaign_->votes;
   // The candidate's own vote arrives once its term is durable.
   if (votes[self_.member] == Support::kNone ||
-      !has_quorum(log_.get_voters(), members_.failure_domains,
+      !has_quorum(log_.get_voters(), members_.get_quorum_domains(),
                   [&](ServerId member) { return votes[member]; })) {
     return false;
   }

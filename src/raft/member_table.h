@@ -33,7 +33,14 @@ struct MemberTable {
     return std::ranges::count(found->second, lineage, get_lineage) != 0;
   }
 
+  const FailureDomains& get_quorum_domains() const {
+    static const FailureDomains kNoDomains;
+    return ignores_failure_domains ? kNoDomains : failure_domains;
+  }
+
   FailureDomains failure_domains;
+  // Part of the operator's override, until a voter on another host is back.
+  bool ignores_failure_domains = false;
   // The members in the configuration file, which an old log may not name yet.
   std::vector<ServerId> configured_members;
 

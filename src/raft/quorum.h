@@ -19,51 +19,64 @@ constexpr Support to_support(bool is_supporting, bool is_recovering) {
   return is_recovering ? Support::kRecovering : Support::kActive;
 }
 
-// A number for each member's failure domain. A member without an entry has a domain of its own.
-using FailureDomains = std::map<ServerId, std::uint32_t>;
+// Numbers that are equal for members that may lose their disks together.
+struct MemberLocation {
+  std::uint32_t domain = 0;
+  std::uint32_t host = 0;  // Within one domain.
+};
+// A member without an entry has a domain and a host of its own.
+using FailureDomains = std::map<ServerId, MemberLocation>;
 
-inline bool is_same_domain(const FailureDomains& domains, ServerId first, ServerId second) {
+inline bool is_colocated(const FailureDomains& domains, std::uint32_t MemberLocation::* scope,
+                         ServerId first, ServerId second) {
   if (first == second) return true;
   const auto first_entry = domains.find(first);
   const auto second_entry = domains.find(second);
   return first_entry != domains.end() && second_entry != domains.end() &&
-         first_entry->second == second_entry->second;
+         first_entry->second.*scope == second_entry->second.*scope;
 }
 
-// All disks of one failure domain may be old or empty at once. A quorum is therefore a set of
-// voters from at least two domains that is still a majority without the recovering members of any
-// one domain, or the set of all voters. So two quorums share a member that has forgotten nothing.
-// With one member per domain, that is a majority of active members, or one more than a majority of
-// any members. A group within one domain cannot survive its loss, and counts each member as a
-// domain.
+inline bool are_colocated(const FailureDomains& domains, std::uint32_t MemberLocation::* scope,
+                          std::span<const ServerId> members) {
+  return std::ranges::all_of(members, [&](ServerId member) {
+    return is_colocated(domains, scope, member, members.front());
+  });
+}
+
+// The members of one host may lose their disks at once, and so may those of one failure domain,
+// unless they are a majority. A quorum is therefore a set of voters from at least two hosts that is
+// still a majority without the recovering members of any one domain, or the set of all voters. So
+// two quorums share a member that has forgotten nothing. With one member per domain, that is a
+// majority of active members, or one more than a majority of any members. A group within one domain
+// counts each host as a domain, and a group on one host each member as a host.
 // Callers count a recovering member only if they knew its nonce before they created the campaign,
 // entry or read round. Otherwise one tally could collect several members that lost their disks
 // one after another.
 template <typename GetSupport>
 bool has_quorum(std::span<const ServerId> voters, const FailureDomains& domains,
                 GetSupport get_support) {
-  absl::InlinedVector<std::pair<ServerId, Support>, 9> supporters;
-  bool has_several_domains = false;
+  absl::InlinedVector<ServerId, 9> supporters;
+  absl::InlinedVector<ServerId, 9> recovering_members;
   for (const ServerId voter : voters) {
     const Support support = get_support(voter);
-    if (support != Support::kNone) supporters.emplace_back(voter, support);
-    has_several_domains = has_several_domains || !is_same_domain(domains, voter, voters.front());
+    if (support != Support::kNone) supporters.push_back(voter);
+    if (support == Support::kRecovering) recovering_members.push_back(voter);
   }
   if (supporters.size() == voters.size()) return true;
   const std::size_t majority = voters.size() / 2 + 1;
   if (supporters.size() < majority) return false;
-  return std::ranges::all_of(supporters, [&](const auto& supporter) {
-    std::size_t domain_size = 0;
-    std::size_t recovering_count = 0;
-    for (const auto& [other, support] : supporters) {
-      if (other != supporter.first &&
-          !(has_several_domains && is_same_domain(domains, supporter.first, other))) {
-        continue;
-      }
-      ++domain_size;
-      if (support == Support::kRecovering) ++recovering_count;
-    }
-    return domain_size < supporters.size() && supporters.size() - recovering_count >= majority;
+  if (are_colocated(domains, &MemberLocation::host, voters)) {
+    return recovering_members.empty() || supporters.size() > majority;
+  }
+  if (are_colocated(domains, &MemberLocation::host, supporters)) return false;
+  const auto scope = are_colocated(domains, &MemberLocation::domain, voters)
+                         ? &MemberLocation::host
+                         : &MemberLocation::domain;
+  return std::ranges::all_of(recovering_members, [&](ServerId member) {
+    const auto lost_count = std::ranges::count_if(recovering_members, [&](ServerId other) {
+      return is_colocated(domains, scope, member, other);
+    });
+    return supporters.size() - static_cast<std::size_t>(lost_count) >= majority;
   });
 }
 

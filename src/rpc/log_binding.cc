@@ -39,6 +39,15 @@ Status LogBinding::bind_log(const LogId& id) {
                     id.value, claim_.log_id->value);
 }
 
+void LogBinding::join_unidentified_log(ClusterVersion version) {
+  const std::lock_guard lock(mutex_);
+  if (is_empty()) adopt_unidentified_state();
+  const bool is_first_version = version == kFirstClusterVersion;
+  if (is_first_version) exclude_first_release();
+  if (std::exchange(claim_.has_first_cluster_version, is_first_version) != is_first_version)
+    ++generation_;
+}
+
 void LogBinding::set_awaiting_first_entry(bool is_awaiting) {
   const std::lock_guard lock(mutex_);
   if (std::exchange(is_awaiting_first_entry_, is_awaiting) != is_awaiting) ++generation_;
@@ -62,6 +71,16 @@ PeerAccess LogBinding::check_peer(ServerId peer, const LogClaim& claim) {
       (claim.log_id || claim.has_unidentified_data)) {
     return PeerAccess::kNone;
   }
+  if (claim.has_first_cluster_version) exclude_first_release();
+  if (is_empty() && claim.has_unidentified_data) {
+    // Release 0.2.0 does not say whether it commits. A majority of such sequencers are no
+    // survivors.
+    if (std::ranges::count(sequencers_, peer) != 0) unidentified_sequencers_.insert(peer);
+    if (!claim.has_committed && unidentified_sequencers_.size() <= sequencers_.size() / 2) {
+      return PeerAccess::kConsensusOnly;
+    }
+    adopt_unidentified_state();
+  }
   if (claim_.log_id || !claim.log_id) return PeerAccess::kAll;
   if (claim.has_committed) adopt_id(*claim.log_id);
   // During an upgrade the peers have the id a moment earlier.
@@ -69,10 +88,21 @@ PeerAccess LogBinding::check_peer(ServerId peer, const LogClaim& claim) {
                                                        : PeerAccess::kConsensusOnly;
 }
 
+void LogBinding::adopt_unidentified_state() {
+  handlers_.store_unidentified_state();
+  claim_.has_unidentified_data = true;
+  ++generation_;
+}
+
+void LogBinding::exclude_first_release() {
+  if (!std::exchange(has_excluded_first_release_, true)) handlers_.exclude_first_release();
+}
+
 void LogBinding::adopt_id(const LogId& id) {
   handlers_.store_id(id);
   claim_.log_id = id;
   claim_.has_unidentified_data = false;
+  claim_.has_first_cluster_version = false;
   ++generation_;
 }
 

@@ -18,6 +18,7 @@
 
 #include "base/ids.h"
 #include "base/result.h"
+#include "format/cluster_version.h"
 #include "io/network.h"
 
 namespace epochgraph {
@@ -37,13 +38,15 @@ struct LogClaim {
   // The server is a sequencer whose commit index has advanced since the connection was opened, so
   // it is no survivor of an earlier cluster.
   bool has_committed = false;
+  // The server is a sequencer of a cluster that is still at the version of release 0.1.0.
+  bool has_first_cluster_version = false;
   bool operator==(const LogClaim&) const = default;
 };
 
 // Which messages a server accepts from a peer.
 enum class PeerAccess : std::uint8_t {
   kAll,
-  // This server has no id yet, and the peer's may be that of an earlier cluster. The sequencers may
+  // This server has no data yet, and the peer may be from an earlier cluster. The sequencers may
   // need this server's vote to get a leader.
   kConsensusOnly,
   // This server is about to begin a new log, and must not elect the holder of an earlier one.
@@ -59,6 +62,10 @@ class LogBinding {
   struct Handlers {
     // Makes the id durable. Called at most once, before the server acts on the id.
     absl::AnyInvocable<void(const LogId&)> store_id;
+    // Records that an empty server has joined a cluster whose log has no id yet.
+    absl::AnyInvocable<void()> store_unidentified_state;
+    // Prevents a return to release 0.1.0. Called before the server accepts new epochs.
+    absl::AnyInvocable<void()> exclude_first_release;
     // Stops the server, because most sequencers have another log. The argument says so.
     absl::AnyInvocable<void(const std::string&)> handle_foreign_cluster;
   };
@@ -77,6 +84,8 @@ class LogBinding {
   // For a sequencer whose commit index has advanced.
   void record_commit() { commit_count_.fetch_add(1, std::memory_order_relaxed); }
   std::uint64_t get_commit_count() const { return commit_count_.load(std::memory_order_relaxed); }
+  // For a sequencer that has applied all that is committed, at a version without log ids.
+  void join_unidentified_log(ClusterVersion version);
   // True for a formatted sequencer with an empty log.
   void set_awaiting_first_entry(bool is_awaiting);
 
@@ -85,6 +94,9 @@ class LogBinding {
 
  private:
   void adopt_id(const LogId& id);
+  bool is_empty() const { return !claim_.log_id && !claim_.has_unidentified_data; }
+  void adopt_unidentified_state();
+  void exclude_first_release();
 
   mutable std::mutex mutex_;
   std::atomic<std::uint64_t> generation_ = 1;
@@ -93,6 +105,8 @@ class LogBinding {
   bool is_awaiting_first_entry_ = false;
   const std::vector<ServerId> sequencers_;
   std::set<ServerId> foreign_sequencers_;
+  std::set<ServerId> unidentified_sequencers_;
+  bool has_excluded_first_release_ = false;
   Handlers handlers_;
 };
 

@@ -56,6 +56,13 @@ void SequencerMember::update_log_binding(MonotonicTime now) {
   if (std::exchange(known_commit_index_, raft_.get_commit_index()) < raft_.get_commit_index()) {
     binding_->record_commit();
   }
+  // An earlier entry may have a version that a later one has raised.
+  if (const ClusterVersion version = history_.get_catalog().cluster_version;
+      version < kThirdClusterVersion && history_.get_last_index() == raft_.get_commit_index() &&
+      raft_.get_leader() &&
+      raft_.get_log().get_term(raft_.get_commit_index()) == raft_.get_term()) {
+    binding_->join_unidentified_log(version);
+  }
   binding_->set_awaiting_first_entry(raft_.is_awaiting_first_entry());
   if (!raft_.is_leader() || now < next_claim_time_) return;
   next_claim_time_ = now + kClaimInterval;

@@ -54,6 +54,15 @@ std::unique_ptr<LogBinding> open_log_binding(EventLoop& loop, FileSystem& file_s
     if (status) status = write_log_id(file_system, path, id);
     if (!status) spdlog::warn("{}", status.get_error().message);
   };
+  const auto store_unidentified_state = [&file_system, path, data_directory] {
+    if (file_system.remove_file(path)) std::ignore = file_system.sync_directory(data_directory);
+  };
+  // Release 0.1.0 would skip the index changes in this release's WAL records.
+  const auto exclude_first_release = [&loop, data_directory, keeps_data] {
+    const Status status = keeps_data ? raise_directory_version(data_directory) : Status();
+    if (!status)
+      loop.post_task([&loop, status] { loop.stop_with_failure(status.get_error().message); });
+  };
   const auto stop_node = [&loop, &file_system, path, data_directory,
                           keeps_data](const std::string& cause) {
     if (!keeps_data) std::ignore = file_system.remove_file(path);
@@ -64,9 +73,9 @@ std::unique_ptr<LogBinding> open_log_binding(EventLoop& loop, FileSystem& file_s
     loop.post_task([&loop, reason = cause + "; " + remedy] { loop.stop_with_failure(reason); });
   };
   const bool has_data = keeps_data && has_role_data(file_system, data_directory);
-  return std::make_unique<LogBinding>(load_claim(file_system, path, has_data, keeps_data),
-                                      configured.get_sequencers(),
-                                      LogBinding::Handlers{store_id, stop_node});
+  return std::make_unique<LogBinding>(
+      load_claim(file_system, path, has_data, keeps_data), configured.get_sequencers(),
+      LogBinding::Handlers{store_id, store_unidentified_state, exclude_first_release, stop_node});
 }
 
 }  // namespace epochgraph

@@ -248,3 +248,21 @@ def test_restart_with_a_current_disk_keeps_a_bare_majority(
     assert_no_quorum(client)
     cluster.start_nodes()
     assert fetch_ids(cluster) == [1, 2, 3]
+
+
+def test_one_host_is_a_quorum_only_with_the_override(start_cluster: StartCluster) -> None:
+    cluster = start_cluster(partitions=1)
+    cluster.stop_nodes()
+    config_path = cluster.directory / "cluster.toml"
+    config_path.write_text(config_path.read_text().replace('domain = "n2"', 'domain = "n1"'))
+    cluster.start_nodes()
+    cluster.wait_until_healthy()
+    client = cluster.create_client()
+    cluster.signal_nodes(["n3"], signal.SIGKILL)
+    assert_no_quorum(client)
+
+    cluster.signal_nodes(["n1", "n2"], signal.SIGKILL)
+    for node_id in ("n1", "n2"):
+        run_command("trust-sequencer", *list_node_flags(cluster, node_id))
+        cluster.start_node(node_id)
+    client.post_events("events", [{"op": "noop"}], 1, timeout_ms=30_000).get_success_body()

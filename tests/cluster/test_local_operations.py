@@ -51,20 +51,6 @@ def test_earlier_releases_refuse_directories_that_they_would_misread(
 
     assert {read_version(directory) for directory in directories} == {"3"}
 
-    # Without sequencers, neither node can learn of cluster version 3.
-    first_release_directory, second_release_directory = directories[-2:]
-    (first_release_directory / "storage/ballast").unlink()
-    for directory in directories[-2:]:
-        (directory / "log-id").unlink()
-        identity_path = directory / "identity"
-        identity_path.write_text(identity_path.read_text().replace(" 3\n", " 1\n", 1))
-        log_path = cluster.directory / f"logs/{directory.name}.log"
-        log_path.unlink()
-        cluster.start_node(directory.name)
-        wait_until(lambda: "starting node" in log_path.read_text(), "start of the node")
-    assert read_version(first_release_directory) == "3"
-    assert read_version(second_release_directory) == "1"
-
 
 def test_nodes_are_replaced_while_closing_is_stalled(start_cluster: StartCluster) -> None:
     cluster = start_cluster(partitions=1)

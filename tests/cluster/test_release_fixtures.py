@@ -152,8 +152,7 @@ def release(request, tmp_path: Path) -> Release:
     return Release(request.param, tmp_path)
 
 
-@pytest.fixture
-def stored_cluster(release: Release) -> Iterator[Cluster]:
+def prepare_stored_cluster(release: Release) -> Cluster:
     cluster = Cluster(release.directory / "cluster")
     cluster.flags = []
     port_offset = cluster.base_port - release.history["base_port"]
@@ -162,7 +161,12 @@ def stored_cluster(release: Release) -> Iterator[Cluster]:
             r"(?<=127\.0\.0\.1:)\d+", lambda port: str(int(port[0]) + port_offset), path.read_text()
         )
         path.write_text(text.replace("DIRECTORY", str(cluster.directory)))
-    with cluster:
+    return cluster
+
+
+@pytest.fixture
+def stored_cluster(release: Release) -> Iterator[Cluster]:
+    with prepare_stored_cluster(release) as cluster:
         yield cluster
 
 
@@ -196,6 +200,39 @@ def test_data_directories_open_whole(release: Release, stored_cluster: Cluster) 
     assert_source_is_intact(client, release)
     release.assert_cluster_is_usable(stored_cluster)
     assert_source_is_intact(stored_cluster.create_client(), release)
+
+
+def test_partial_upgrade_permits_only_a_safe_rollback(release: Release) -> None:
+    """Earlier releases accept only version 1 in `identity`. 0.1.0 would misread the new WAL."""
+    cluster = prepare_stored_cluster(release)
+    absent_id = cluster.get_nodes("storage")[-1]["id"]
+    started_nodes = [node for node in cluster.get_nodes() if node["id"] != absent_id]
+    # A node that is short of disk space has no ballast, and neither has one of 0.1.0.
+    for path in cluster.directory.glob("*/*/ballast"):
+        path.unlink()
+
+    def is_ready() -> bool:
+        try:
+            return cluster.create_client().send_request("GET", "/readyz").status == 200
+        except OSError:
+            return False
+
+    def has_expected_versions() -> bool:
+        paths = [
+            Path(n["data_dir"]) / "identity" for n in started_nodes if n["roles"] != ["gateway"]
+        ]
+        return {path.read_text().split()[1] for path in paths} == {expected_version}
+
+    try:
+        for node in started_nodes:
+            cluster.start_node(node["id"])
+        wait_until(is_ready, "readiness")
+        is_first_release = cluster.create_client().get_status()["cluster_version"] == 1
+        expected_version = "3" if is_first_release else "1"
+        wait_until(has_expected_versions, f"directories of version {expected_version}")
+    finally:
+        cluster.stop_nodes()
+        cluster.port_lock.close()
 
 
 def test_backup_restores_whole(release: Release, start_cluster) -> None:

@@ -56,13 +56,19 @@ raft::NonceHistory read_nonce_history(const ReplicatedState& state) {
 
 raft::FailureDomains number_failure_domains(const Topology& configured, const Topology& logged) {
   raft::FailureDomains domains;
-  std::map<std::string_view, std::uint32_t> numbers;
+  // By domain and host name. A domain's own number has no host name.
+  std::map<std::pair<std::string_view, std::string_view>, std::uint32_t> numbers;
+  const auto get_number = [&](std::string_view domain, std::string_view host) {
+    return numbers.try_emplace({domain, host}, static_cast<std::uint32_t>(numbers.size()))
+        .first->second;
+  };
   for (const Topology* topology : {&configured, &logged}) {
     for (const ServerDescriptor& server : topology->servers) {
       if (!server.is_sequencer || server.failure_domain.empty()) continue;
-      const auto next_number = static_cast<std::uint32_t>(numbers.size());
-      domains.try_emplace(server.id,
-                          numbers.try_emplace(server.failure_domain, next_number).first->second);
+      const std::string_view host =
+          std::string_view(server.address).substr(0, server.address.rfind(':'));
+      domains.try_emplace(server.id, raft::MemberLocation{get_number(server.failure_domain, {}),
+                                                          get_number(server.failure_domain, host)});
     }
   }
   return domains;

@@ -18,7 +18,7 @@ bool has_identity_update(const std::vector<MetadataUpdate>& updates);
 std::optional<LogId> read_log_id(const ReplicatedState& state);
 raft::NonceHistory read_nonce_history(const ReplicatedState& state);
 
-// The configuration file has the current failure domain of each server that it lists.
+// The configuration file has the current failure domain and address of each server that it lists.
 raft::FailureDomains number_failure_domains(const Topology& configured, const Topology& logged);
 
 // Makes the records of one leader's term.

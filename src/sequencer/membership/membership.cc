@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "rpc/server_descriptor.h"
+#include "sequencer/membership/identity_records.h"
 #include "sequencer/membership/replica_mover.h"
 
 namespace epochgraph {
@@ -19,8 +20,11 @@ std::vector<ServerId> list_intended_voters(const Topology& topology) {
   return voters;
 }
 
-bool has_majority(const std::vector<ServerId>& voters, ServerPredicate predicate) {
-  return static_cast<std::size_t>(std::ranges::count_if(voters, predicate)) > voters.size() / 2;
+bool has_quorum(const Topology& topology, const std::vector<ServerId>& voters,
+                ServerPredicate predicate) {
+  return raft::has_quorum(voters, number_failure_domains(topology, topology), [&](ServerId voter) {
+    return raft::to_support(predicate(voter), false);
+  });
 }
 
 Status check_drain(const Topology& topology, const ServerDescriptor& server,
@@ -34,8 +38,8 @@ Status check_drain(const Topology& topology, const ServerDescriptor& server,
     if (voters.empty() || voters.size() + 1 == kMinVoterCount) {
       return refuse_drain("too few sequencers would remain; add one first");
     }
-    if (!has_majority(voters, is_sequencer_live)) {
-      return refuse_drain("no majority of the remaining sequencers is up");
+    if (!has_quorum(topology, voters, is_sequencer_live)) {
+      return refuse_drain("no majority of the remaining sequencers is up, or it is on one host");
     }
   }
   if (server.is_gateway && std::ranges::none_of(topology.servers, [](const auto& other) {
@@ -111,14 +115,14 @@ std::vector<ServerId> plan_voter_change(const Topology& topology,
     if (std::ranges::count(voters, candidate) != 0 || !is_caught_up(candidate)) continue;
     std::vector<ServerId> changed = voters;
     changed.insert(std::ranges::lower_bound(changed, candidate), candidate);
-    if (has_majority(changed, is_caught_up)) return changed;
+    if (has_quorum(topology, changed, is_caught_up)) return changed;
   }
   if (voters.size() <= std::min(kMinVoterCount, intended.size())) return {};
   for (const ServerId voter : voters) {
     if (std::ranges::count(intended, voter) != 0) continue;
     std::vector<ServerId> changed = voters;
     std::erase(changed, voter);
-    if (has_majority(changed, is_caught_up)) return changed;
+    if (has_quorum(topology, changed, is_caught_up)) return changed;
   }
   return {};
 }

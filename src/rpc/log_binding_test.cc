@@ -1,0 +1,38 @@
+#include "rpc/log_binding.h"
+
+#include <gtest/gtest.h>
+
+namespace epochgraph {
+namespace {
+
+constexpr LogId kNewId{1, true};
+const LogClaim kOldRelease{.has_unidentified_data = true};
+
+LogBinding make_empty_binding() {
+  return {{},
+          {ServerId(1), ServerId(2), ServerId(3)},
+          {[](const LogId&) {}, [] {}, [] {}, [](const std::string&) {}}};
+}
+
+TEST(LogBindingTest, EmptyServerTakesNoDataFromASurvivorOfAnOldRelease) {
+  LogBinding binding = make_empty_binding();
+  EXPECT_EQ(binding.check_peer(ServerId(3), kOldRelease), PeerAccess::kConsensusOnly);
+  EXPECT_EQ(binding.check_peer(ServerId(9), kOldRelease), PeerAccess::kConsensusOnly);
+  EXPECT_EQ(binding.check_peer(ServerId(1), {.log_id = kNewId, .has_committed = true}),
+            PeerAccess::kAll);
+  EXPECT_EQ(binding.check_peer(ServerId(3), kOldRelease), PeerAccess::kRefused);
+}
+
+TEST(LogBindingTest, EmptyServerThatJoinsAnOldReleaseRefusesALaterCluster) {
+  LogBinding binding = make_empty_binding();
+  binding.check_peer(ServerId(1), kOldRelease);
+  EXPECT_EQ(binding.check_peer(ServerId(2), kOldRelease), PeerAccess::kAll);
+  EXPECT_EQ(binding.check_peer(ServerId(9), kOldRelease), PeerAccess::kAll);
+  EXPECT_EQ(binding.check_peer(ServerId(1), {.log_id = kNewId, .has_committed = true}),
+            PeerAccess::kRefused);
+  EXPECT_EQ(binding.check_peer(ServerId(1), {.log_id = LogId{2, false}, .has_committed = true}),
+            PeerAccess::kAll);
+}
+
+}  // namespace
+}  // namespace epochgraph
