@@ -8,7 +8,7 @@ events with seq 2 to 999 got 200.
 **Fix.** The leader refuses a request of which no event can be compared, with the field `uncompared_count`. That
 covers any number of events beyond the last billion or from before an upgrade. So that ordinary replays are still
 skipped, the space that the samples need only after a billion events now holds the hashes of up to a million more
-recent events. `ingest` and `import` pass such refusals, but their last line must be compared. **What remains:** a
+recent events. `ingest` and `import` pass such refusals, but a part of their input must be compared. **What remains:** a
 request that is older than that window, equal at all its sampled seqs and different between them, is still skipped.
 Detecting any one differing event takes some bits for every event ever accepted, which no bounded state has.
 

@@ -34,6 +34,5 @@ tests that asserted the adoption of a large step.
 **Cost.** After all sequencers' hosts were off for over a minute, queries with `datetime()` fail for 30 s. Beyond the step limit they
 fail until an operator confirms the time, and edges past their TTL stay visible until then.
 
-**What remains.** A wrong step within the limit is still adopted. A constructor whose argument is a parameter, such as
-`datetime($fields)`, is not refused, although a map with only a time zone yields the current time. Refusing it would
-refuse every `datetime($text)`.
+**What remains.** A wrong step within the limit is still adopted. A tester of this fix found
+[LOSS-41](LOSS-41-epoch-time-ahead.md), [WRONG-34](WRONG-34-clocks-behind-the-log.md) and [PROMISE-28](PROMISE-28-clock-usage.md).

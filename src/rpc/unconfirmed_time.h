@@ -5,8 +5,8 @@
 
 namespace epochgraph {
 
-// The replicated metadata has this key while most sequencers' wall clocks are ahead of epoch time
-// by a gap that may be a wrong clock, or real time that no monotonic clock has measured.
+// The replicated metadata has this key while most sequencers' wall clocks differ from epoch time by
+// a gap that no monotonic clock explains, so that either may be wrong.
 inline constexpr std::string_view kUnconfirmedTimeKey = "clock/unconfirmed";
 
 inline constexpr std::string_view kTimeConfirmationAdvice =

@@ -49,7 +49,7 @@ Status EventSender::send_lines(std::string_view lines) {
       continue;
     }
     Error error = reply.get_error();
-    // The input is one replay, whose last line wait_for_acknowledgement requires to be compared.
+    // The input is one replay, of which wait_for_acknowledgement requires a part to be compared.
     if (const std::optional<std::int64_t> count = find_error_field(error, "uncompared_count")) {
       skipped_count_ += *count;
       offset += body.size();
@@ -90,6 +90,10 @@ Result<Acknowledgement> EventSender::wait_for_acknowledgement(std::string_view l
   for (std::string_view body = last_line;; body = {}) {
     const Result<std::string> reply =
         client_.send_with_retries({"POST", target_, body}, retry_duration_);
+    // An earlier request of this replay was compared.
+    if (!reply && accepted_seq_ > 0 && find_error_field(reply.get_error(), "uncompared_count")) {
+      continue;
+    }
     RETURN_IF_ERROR(reply);
     const JsonDocument document(*reply);
     const Acknowledgement result{document["acknowledged_seq"].get_uint64(),

@@ -91,11 +91,36 @@ def test_wrong_clocks_after_a_reboot_expire_nothing(start_cluster, tmp_path: Pat
         "localtime.truncate('hour')",
         "datetime({timezone: 'UTC'})",
         "datetime({timezone: $zone})",
+        "datetime($fields)",
+        "datetime(coalesce(null, {timezone: $zone}))",
     ):
-        reply = client.post_query(f"RETURN {call}", {"zone": "UTC"})
+        reply = client.post_query(f"RETURN {call}", {"zone": "UTC", "fields": {"timezone": "UTC"}})
         assert reply.error_code == "UNAVAILABLE" and "/v1/clock" in reply.body["error"]["message"]
+    for call in ("datetime({epochMillis: $n})", "date({year: 2020})", "datetime($text)"):
+        assert client.fetch_rows(f"RETURN {call}", {"n": 1, "text": "2020-01-01T00:00Z"})
 
     clocks.set_offset("host", 0)
     wait_until(lambda: client.post_query("RETURN datetime()").status == 200, "confirmed time")
     assert abs(client.fetch_rows("RETURN timestamp()")[0][0] - get_time_ms()) < 60_000
     assert client.fetch_rows(count_query) == [[1]]
+
+
+def test_epoch_time_far_ahead_of_the_clocks_drops_no_new_edge(
+    start_cluster, tmp_path: Path
+) -> None:
+    cluster = start_cluster(partitions=1, replicas=1)
+    client = cluster.create_client()
+    client.put_schema(SCHEMA)
+    sequencers = cluster.get_nodes("sequencer")
+    cluster.signal_nodes([node["id"] for node in sequencers], signal.SIGKILL)
+    for node in sequencers:
+        (Path(node["data_dir"]) / "sequencer/clock").unlink()
+    clocks = NodeClocks(tmp_path / "clocks")
+    clocks.set_offset("host", -YEAR_S)
+    run_command(
+        "cluster", "start", "--dir", cluster.directory, env=clocks.build_environment("host")
+    )
+    wait_until(lambda: "unconfirmed" in str(client.get_status()["problems"]), "unconfirmed time")
+    edge = upsert_edge("E", ("A", 1), ("A", 2), at=get_time_ms(-YEAR_S))
+    error = client.post_events("s", [edge], 1).body["error"]
+    assert error["code"] == "UNAVAILABLE" and "expire early" in error["message"]

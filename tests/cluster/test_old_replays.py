@@ -41,4 +41,6 @@ def test_old_seq_is_acknowledged_only_after_a_comparison(start_cluster, tmp_path
     assert run_command(*arguments, check=False).returncode == 1
     path.write_text(format_noops(2, 1000).replace("\n", " " * 10_000 + "\n"))
     assert '"skipped_count":999' in run_command(*arguments).stdout
+    path.write_text(format_noops(2, 1500))
+    assert '"skipped_count":1499' in run_command(*arguments).stdout
     assert client.fetch_rows("MATCH (a:A) RETURN count(a)") == [[0]]

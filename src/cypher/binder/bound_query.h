@@ -250,6 +250,16 @@ struct ParameterCheck {
 
 enum class QueryMode : std::uint8_t { kExecute, kExplain, kProfile };
 
+// A temporal constructor returns the current time for a map that has only this key.
+inline constexpr std::string_view kTimeZoneKey = "timezone";
+
+// When a query reads the current time.
+enum class ClockUsage : std::uint8_t {
+  kNone,
+  kWithZoneMap,  // If a computed argument turns out to be such a map.
+  kAlways,
+};
+
 struct BoundQuery {
   QueryMode mode = QueryMode::kExecute;
   UnionQuery query;
@@ -257,7 +267,7 @@ struct BoundQuery {
   std::vector<VariableInfo> variables;
   std::vector<std::string> parameter_names;
   std::vector<ParameterCheck> parameter_checks;
-  bool reads_epoch_time = false;  // As the current time.
+  ClockUsage clock_usage = ClockUsage::kNone;
 };
 
 }  // namespace epochgraph

@@ -1,4 +1,5 @@
 // Expressions: their variables, parameters, functions and static types.
+#include <absl/strings/ascii.h>
 #include <algorithm>
 #include <cmath>
 #include <limits>
@@ -17,18 +18,32 @@ bool is_literal(const Expression& expression) {
   return expression.kind == ExpressionKind::kLiteral;
 }
 
-// Whether `call` may return the current time, or a part of it.
-bool is_clock_call(const Expression& call) {
+ClockUsage get_constructor_clock_usage(const Expression& argument) {
+  std::string_view only_key;
+  if (argument.kind == ExpressionKind::kMap) {
+    if (argument.keys.size() == 1) only_key = argument.keys[0];
+  } else if (!is_literal(argument)) {
+    return argument.type.types.intersects(kMap) ? ClockUsage::kWithZoneMap : ClockUsage::kNone;
+  } else if (argument.literal.is_map() && argument.literal.get_entries().size() == 1) {
+    only_key = argument.literal.get_entries()[0].key;
+  }
+  return absl::AsciiStrToLower(std::string(only_key)) == kTimeZoneKey ? ClockUsage::kAlways
+                                                                      : ClockUsage::kNone;
+}
+
+ClockUsage get_clock_usage(const Expression& call) {
   const std::string_view name = call.function->name;
   const std::string_view type_name = name.substr(0, name.find('.'));
-  if (!type_name.ends_with("time") && type_name != "date") return name == "timestamp";
-  if (name.ends_with(".truncate")) return call.operands.size() < 2;
-  if (name != type_name) return name.ends_with(".statement") || name.ends_with(".transaction");
-  if (call.operands.empty()) return true;
-  // A map that has only a time zone means the current time there.
-  const Expression& argument = call.operands[0];
-  if (!is_literal(argument)) return argument.type.types == kMap && argument.operands.size() < 2;
-  return argument.literal.is_map() && argument.literal.get_entries().size() == 1;
+  bool is_clock = name == "timestamp";
+  if (type_name.ends_with("time") || type_name == "date") {
+    if (name == type_name && !call.operands.empty()) {
+      return get_constructor_clock_usage(call.operands[0]);
+    }
+    is_clock = name == type_name || name.ends_with(".statement") ||
+               name.ends_with(".transaction") ||
+               (name.ends_with(".truncate") && call.operands.size() < 2);
+  }
+  return is_clock ? ClockUsage::kAlways : ClockUsage::kNone;
 }
 
 std::string describe_unknown_function(std::string_view name) {
@@ -310,7 +325,7 @@ Expression QueryBinder::bind_call(const ExpressionSyntax& syntax) {
   } else if (count == 0 && function->result_type != kFloat) {  // All but pi(), e() and rand().
     call.type.source = "the epoch";
   }
-  query_.reads_epoch_time = query_.reads_epoch_time || is_clock_call(call);
+  query_.clock_usage = std::max(query_.clock_usage, get_clock_usage(call));
   fold_temporal_call(call, syntax.offset);
   return call;
 }

@@ -4,6 +4,7 @@
 
 #include "gateway/deadline.h"
 #include "gateway/query/age_cross_check.h"
+#include "gateway/query/clock_usage.h"
 #include "gateway/view/restore_state.h"
 #include "gateway/view/view_waiters.h"
 #include "query/plan/plan.h"
@@ -359,7 +360,8 @@ void QueryCoordinator::continue_statements(std::uint64_t id, Request& request, s
     }
     PendingStatement& statement = request.statements[index];
     if (!statement.plan) continue;
-    if (statement.plan->query.reads_epoch_time && request.is_time_unconfirmed) {
+    if (request.is_time_unconfirmed &&
+        reads_current_time(statement.plan->query, statement.text, statement.parameters)) {
       statement.plan = nullptr;
       request.response.results[index] =
           make_error(ErrorCode::kUnavailable,

@@ -191,6 +191,17 @@ TEST_F(ClockTest, WrongClocksAtAStartWithoutClockFilesChangeNothing) {
   EXPECT_THAT(cluster.fetch_status().clock_problems, IsEmpty());
 }
 
+TEST_F(ClockTest, ClocksBehindTheLogAfterARebootLeaveTheTimeUnconfirmed) {
+  for (const ServerId id : kMembers) write_clock_file_of_earlier_boot(id);
+  set_offset(-kYear);
+  restart_sequencers();
+  EXPECT_TRUE(is_time_unconfirmed());
+  set_offset(0s);
+  cluster.run_for(5s);
+  expect_epoch_time(0s);
+  EXPECT_FALSE(is_time_unconfirmed());
+}
+
 TEST_F(ClockTest, RestartBeforeJoiningDoesNotVerifyAClock) {
   set_offset(kWeek);
   for (const ServerId id : kMembers) write_clock_file_of_earlier_boot(id);

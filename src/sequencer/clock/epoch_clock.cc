@@ -33,7 +33,8 @@ TimestampMs EpochClock::advance_timestamp(const GroupTime& group, TimestampMs mi
   advance_time_ = now;
   min_seal_time_ = timestamp_ - time > kMaxLeadMs ? now + 2ms : now;
 
-  if (group.majority_wall_time - timestamp_ <= kMaxHealthySkewMs) {
+  lead_ms_ = timestamp_ - group.majority_wall_time;
+  if (lead_ms_ >= -kMaxHealthySkewMs && lead_ms_ <= kMinLargeStepMs) {
     gap_start_time_.reset();
   } else if (!gap_start_time_) {
     gap_start_time_ = now;
@@ -41,6 +42,19 @@ TimestampMs EpochClock::advance_timestamp(const GroupTime& group, TimestampMs mi
   has_unexplained_gap_ =
       gap_start_time_ && (!group.latest_time || now - *gap_start_time_ > kMaxStepDuration);
   return timestamp_;
+}
+
+Status EpochClock::check_edge_lifetimes(const Schema& schema) const {
+  for (const auto& type : schema.edge_types) {
+    // At half speed, the lead lasts for twice its length.
+    if (!type.ttl || type.ttl->duration_ms >= 2 * lead_ms_) continue;
+    return make_error(ErrorCode::kUnavailable,
+                      "epoch time is {} s ahead of most sequencers' clocks, so new {} edges would "
+                      "expire early; correct the clocks or, if they are right, restore a backup "
+                      "into a new cluster",
+                      lead_ms_ / 1000, type.name);
+  }
+  return {};
 }
 
 }  // namespace epochgraph

@@ -3,7 +3,9 @@
 
 #include <optional>
 
+#include "base/result.h"
 #include "base/time.h"
+#include "model/schema.h"
 
 namespace epochgraph {
 
@@ -26,17 +28,21 @@ class EpochClock {
                                 MonotonicTime now);
   // Each epoch adds at least 1 ms, so epochs are spaced while their time is ahead of the clocks.
   MonotonicTime get_min_seal_time() const { return min_seal_time_; }
-  // Whether the last timestamp may be far behind the true time. `was_unconfirmed` is the log's
+  // Whether the last timestamp may be far from the true time. `was_unconfirmed` is the log's
   // judgement of the previous one.
   bool is_unconfirmed(bool was_unconfirmed) const {
     return has_unexplained_gap_ || (was_unconfirmed && gap_start_time_);
   }
+  // For an unconfirmed time. Fails if it is so far ahead of the clocks that an edge of the present
+  // would expire before they have caught up.
+  Status check_edge_lifetimes(const Schema& schema) const;
 
  private:
   TimestampMs timestamp_ = 0;
+  std::int64_t lead_ms_ = 0;  // `timestamp_` minus the wall clocks.
   std::optional<MonotonicTime> advance_time_;
   MonotonicTime min_seal_time_ = MonotonicTime::min();
-  // Since when the wall clocks have been ahead of the timestamps.
+  // Since when the wall clocks have differed from the timestamps.
   std::optional<MonotonicTime> gap_start_time_;
   bool has_unexplained_gap_ = false;
 };
