@@ -67,25 +67,29 @@ PeerAccess LogBinding::check_peer(ServerId peer, const LogClaim& claim) {
     return PeerAccess::kRefused;
   }
   foreign_sequencers_.erase(peer);
-  if (is_awaiting_first_entry_ && !claim_.log_id && !claim.has_committed &&
-      (claim.log_id || claim.has_unidentified_data)) {
-    return PeerAccess::kNone;
-  }
+  // A majority of the sequencers are no survivors, although they may need this server's vote before
+  // they can commit, or run release 0.2.0, which does not say whether it commits.
+  const bool may_be_survivor = is_empty() && (claim.log_id || claim.has_unidentified_data) &&
+                               !claim.has_committed && !record_sequencer_log(peer, claim.log_id);
+  if (may_be_survivor)
+    return is_awaiting_first_entry_ ? PeerAccess::kNone : PeerAccess::kConsensusOnly;
   if (claim.has_first_cluster_version) exclude_first_release();
-  if (is_empty() && claim.has_unidentified_data) {
-    // Release 0.2.0 does not say whether it commits. A majority of such sequencers are no
-    // survivors.
-    if (std::ranges::count(sequencers_, peer) != 0) unidentified_sequencers_.insert(peer);
-    if (!claim.has_committed && unidentified_sequencers_.size() <= sequencers_.size() / 2) {
-      return PeerAccess::kConsensusOnly;
-    }
-    adopt_unidentified_state();
-  }
+  if (is_empty() && claim.has_unidentified_data) adopt_unidentified_state();
   if (claim_.log_id || !claim.log_id) return PeerAccess::kAll;
   if (claim.has_committed) adopt_id(*claim.log_id);
   // During an upgrade the peers have the id a moment earlier.
   return claim_.log_id || claim_.has_unidentified_data ? PeerAccess::kAll
                                                        : PeerAccess::kConsensusOnly;
+}
+
+bool LogBinding::record_sequencer_log(ServerId peer, const std::optional<LogId>& id) {
+  std::set<ServerId>& holders = log_holders_[id ? std::optional(id->value) : std::nullopt];
+  const std::size_t majority = sequencers_.size() / 2 + 1;
+  if (std::ranges::count(sequencers_, peer) != 0 && holders.insert(peer).second &&
+      holders.size() == majority) {
+    ++generation_;
+  }
+  return holders.size() >= majority;
 }
 
 void LogBinding::adopt_unidentified_state() {

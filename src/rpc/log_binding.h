@@ -10,6 +10,7 @@
 
 #include <atomic>
 #include <cstdint>
+#include <map>
 #include <mutex>
 #include <optional>
 #include <set>
@@ -95,6 +96,8 @@ class LogBinding {
  private:
   void adopt_id(const LogId& id);
   bool is_empty() const { return !claim_.log_id && !claim_.has_unidentified_data; }
+  // Returns true if a majority of the sequencers have shown `id`.
+  bool record_sequencer_log(ServerId peer, const std::optional<LogId>& id);
   void adopt_unidentified_state();
   void exclude_first_release();
 
@@ -105,7 +108,8 @@ class LogBinding {
   bool is_awaiting_first_entry_ = false;
   const std::vector<ServerId> sequencers_;
   std::set<ServerId> foreign_sequencers_;
-  std::set<ServerId> unidentified_sequencers_;
+  // The sequencers that have shown each log id, or data without one, while this server was empty.
+  std::map<std::optional<std::uint64_t>, std::set<ServerId>> log_holders_;
   bool has_excluded_first_release_ = false;
   Handlers handlers_;
 };

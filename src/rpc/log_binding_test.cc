@@ -34,5 +34,17 @@ TEST(LogBindingTest, EmptyServerThatJoinsAnOldReleaseRefusesALaterCluster) {
             PeerAccess::kAll);
 }
 
+TEST(LogBindingTest, FormattedSequencerVotesInALogThatAMajorityHas) {
+  for (const LogClaim& claim : {LogClaim{.log_id = kNewId}, kOldRelease}) {
+    LogBinding binding = make_empty_binding();
+    binding.set_awaiting_first_entry(true);
+    EXPECT_EQ(binding.check_peer(ServerId(1), claim), PeerAccess::kNone);
+    const std::uint64_t generation = binding.get_generation();
+    EXPECT_NE(binding.check_peer(ServerId(2), claim), PeerAccess::kNone);
+    EXPECT_GT(binding.get_generation(), generation);
+    EXPECT_NE(binding.check_peer(ServerId(1), claim), PeerAccess::kNone);
+  }
+}
+
 }  // namespace
 }  // namespace epochgraph

@@ -227,6 +227,9 @@ def test_processes_that_outlive_their_cluster_stop(start_cluster: StartCluster) 
     assert fetch_ids(cluster) == [2]
 
 
+@pytest.mark.skipif(
+    " /dev/shm tmpfs rw" not in Path("/proc/mounts").read_text(), reason="needs /dev/shm"
+)
 def test_restart_with_a_current_disk_keeps_a_bare_majority(
     start_cluster: StartCluster, tmp_path: Path
 ) -> None:

@@ -40,16 +40,10 @@ def test_earlier_releases_refuse_directories_that_they_would_misread(
 ) -> None:
     """Releases 0.1.0 and 0.2.0 accept only version 1 in the file `identity`."""
     cluster = start_cluster(partitions=1)
-    cluster.wait_until_healthy()
-    cluster.stop_nodes()
-    directories = [
-        Path(node["data_dir"]) for node in cluster.get_nodes() if node["roles"] != ["gateway"]
+    paths = [
+        Path(n["data_dir"]) / "identity" for n in cluster.get_nodes() if n["roles"] != ["gateway"]
     ]
-
-    def read_version(directory: Path) -> str:
-        return (directory / "identity").read_text().split()[1]
-
-    assert {read_version(directory) for directory in directories} == {"3"}
+    wait_until(lambda: all(path.read_text().split()[1] == "3" for path in paths), "version 3")
 
 
 def test_nodes_are_replaced_while_closing_is_stalled(start_cluster: StartCluster) -> None:
