@@ -135,12 +135,12 @@ def test_http_events_never_move_the_offset_of_a_source(start_cluster):
     client.put_schema(make_schema("risk"))
     events = [upsert_node(("Account", index)) for index in range(5)]
     with MockKafka(1) as kafka:
+        kafka.create_topic("cards", 1)
         client.append_events(events, "taken%2F0")
         definition = {"brokers": kafka.brokers, "topic": "cards", "start": "earliest"}
         reply = client.send_request("PUT", "/v1/sources/taken", definition)
         assert reply.error_code == "INVALID_REQUEST" and "HTTP event" in str(reply.body)
 
-        kafka.create_topic("cards", 1)
         Source(client, "cards", kafka.brokers).put_definition()
         reply = post_to_starting_gateway(cluster, "cards%2F0", events)
         assert reply.status == 400 and "belongs to source" in reply.body

@@ -15,7 +15,8 @@ constexpr std::string_view kStorageQuery = "MATCH (a:A {id: 1}) RETURN a.id";
 // The fake replicas cannot execute a sub-request, so they stay paused: kStorageQuery never ends.
 class QueryCoordinatorTest : public testing::Test {
  protected:
-  QueryCoordinatorTest() {
+  explicit QueryCoordinatorTest(ClusterVersion cluster_version = kNewestClusterVersion)
+      : cluster(cluster_version) {
     for (const ServerId server : FakeCluster::kReplicas) cluster.get_loop(server).pause_tasks();
     cluster.commit_schema(*parse_schema_json(R"({"nodes": {"A": {"id": "int"}}})"));
     cluster.run_for(50ms);
@@ -46,11 +47,16 @@ class QueryCoordinatorTest : public testing::Test {
   }
 
   std::deque<Outcome<QueryResponse>> outcomes;
-  // At this version no reply waits for a witness, so one that is not immediate has another cause.
-  FakeCluster cluster{kThirdClusterVersion - 1};
+  FakeCluster cluster;
   Gateway& gateway =
       cluster.start_gateway({.max_concurrent_queries = 4, .max_pending_queries = 53});
   SessionPtr session = Gateway::create_session();
+};
+
+// At this version no reply waits for a witness, so one that is not immediate has another cause.
+class ImmediateReplyTest : public QueryCoordinatorTest {
+ protected:
+  ImmediateReplyTest() : QueryCoordinatorTest(kThirdClusterVersion - 1) {}
 };
 
 TEST_F(QueryCoordinatorTest, LabelsAResult) {
@@ -63,7 +69,7 @@ TEST_F(QueryCoordinatorTest, LabelsAResult) {
   EXPECT_LT(response->label.age_ms, 50);
 }
 
-TEST_F(QueryCoordinatorTest, LongTextIsCompiledOnceAndOffTheLoop) {
+TEST_F(ImmediateReplyTest, LongTextIsCompiledOnceAndOffTheLoop) {
   const std::string text = std::string(kMaxInlineCompileBytes, ' ') + "RETURN 7";
   auto& first = send_query(text);
   auto& other_client = send_request({{{text}}});
@@ -106,7 +112,7 @@ TEST_F(QueryCoordinatorTest, LongEvaluationMovesToAWorker) {
               HasSubstr("max_expression_steps"));
 }
 
-TEST_F(QueryCoordinatorTest, FullIterationOnlyQueuesCompilationsAndStatements) {
+TEST_F(ImmediateReplyTest, FullIterationOnlyQueuesCompilationsAndStatements) {
   EXPECT_TRUE(send_query(kLocalQuery).result);
   fill_iterations();
   auto& compiled = send_query(kLocalQuery);
@@ -153,7 +159,7 @@ TEST_F(QueryCoordinatorTest, StatementOnAWorkerEndsAtItsDeadlineAndFreesItsSlot)
   EXPECT_TRUE(run_query("RETURN size(range(1, 100000))")->results.at(0));
 }
 
-TEST_F(QueryCoordinatorTest, PipelinedQueryWaitsForTheEpochOfItsPredecessor) {
+TEST_F(ImmediateReplyTest, PipelinedQueryWaitsForTheEpochOfItsPredecessor) {
   const Epoch old_epoch = run_query(kLocalQuery)->label.epoch;
   const Epoch future_epoch = cluster.get_committed_epoch() + 20;
   const auto& first = send_query(kLocalQuery, {.min_epoch = future_epoch});
@@ -319,7 +325,7 @@ TEST_F(QueryCoordinatorTest, RefusesBeforeParsingWhenEvenCheapQueriesWaitTooLong
   EXPECT_FALSE(gateway.refuse_before_parsing(*session));
 }
 
-TEST_F(QueryCoordinatorTest, OtherQueriesCannotGetACheapOneRefusedOrQueued) {
+TEST_F(ImmediateReplyTest, OtherQueriesCannotGetACheapOneRefusedOrQueued) {
   run_query(kLocalQuery);
   for (const std::string_view text : {kStorageQuery, {"MATCH (a:A) RETURN count(*)"}}) {
     for (int index = 0; index < 100; ++index) send_query(text);

@@ -140,6 +140,29 @@ TEST_F(ClockTest, StoppedMemberDoesNotVoteForItsStep) {
   expect_epoch_time(0s);
 }
 
+TEST_F(ClockTest, MemberWithACorrectedClockDoesNotVoteForItsFormerStep) {
+  for (const bool is_restarted : {true, false}) {
+    const ServerId leader = cluster.wait_for_leader();
+    SimulatedServer& follower = cluster.simulator.get_server(ServerId(leader.value % 3 + 1));
+    follower.conditions.wall_clock_offset = 55s;
+    cluster.run_for(33s);
+    is_restarted ? cluster.cut_power(ServerId(leader.value % 3 + 1))
+                 : follower.get_loop().pause_tasks();
+    follower.conditions.wall_clock_offset = 0s;
+    cluster.simulator.get_server(leader).conditions.wall_clock_offset = 55s;
+    cluster.run_for(33s);
+    if (is_restarted) {
+      ASSERT_TRUE(cluster.start_sequencer(ServerId(leader.value % 3 + 1)));
+    } else {
+      follower.get_loop().resume_tasks();
+    }
+    cluster.run_for(3s);
+    expect_epoch_time(0s);
+    set_offset(0s);
+    cluster.run_for(33s);
+  }
+}
+
 TEST_F(ClockTest, OperatorConfirmsStepWithTheTime) {
   set_offset(kYear);
   cluster.run_for(1s);

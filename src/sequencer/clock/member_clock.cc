@@ -45,7 +45,10 @@ void MemberClock::update_offset(TimestampMs epoch_time, const Schema& schema) {
   const bool is_file_current =
       stored_.boot_id == make_boot_label(true) &&
       std::abs(filter_.get_offset_ms() - stored_.offset_ms) <= kClockToleranceMs;
-  if (is_file_current || std::exchange(is_writing_, true)) return;
+  // The file holds no step that only this member has adopted.
+  const bool is_ahead_of_group =
+      get_uptime_ms() + filter_.get_offset_ms() - epoch_time > kClockToleranceMs;
+  if (is_file_current || is_ahead_of_group || std::exchange(is_writing_, true)) return;
   context_.loop.run_on_worker(WorkerQueue::kBulk, prepare_write(), [this] { is_writing_ = false; });
 }
 
@@ -59,7 +62,13 @@ void MemberClock::join_group(TimestampMs epoch_time) {
 
 TimestampMs MemberClock::get_filtered_time() const {
   if (!is_verified_) return kMinTimestampMs;
-  return std::clamp(get_uptime_ms() + filter_.get_offset_ms(), kMinTimestampMs, kMaxTimestampMs);
+  const std::int64_t uptime_ms = get_uptime_ms();
+  TimestampMs time = uptime_ms + filter_.get_offset_ms();
+  // A step that the wall clock has taken back counts only if the group has adopted it.
+  if (const TimestampMs wall_time = get_wall_time(); time - wall_time > kClockToleranceMs) {
+    time = std::min(time, std::max(wall_time, uptime_ms + stored_.offset_ms));
+  }
+  return std::clamp(time, kMinTimestampMs, kMaxTimestampMs);
 }
 
 TimestampMs MemberClock::get_wall_time() const {
