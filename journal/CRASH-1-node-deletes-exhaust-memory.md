@@ -39,5 +39,5 @@ In `tests/cluster/test_storage_memory.py`: `test_node_deletes_are_charged_for_ea
 ## Cost
 
 A request of deletes that cannot fit gets `THROTTLED`, and must be divided. The leader decodes each
-record once more. An epoch still needs three times the size of its slices on a server while it is
+record once more. An epoch still needs twice the size of its slices on a server while it is
 received. No format changes.

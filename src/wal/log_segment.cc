@@ -5,7 +5,9 @@
 #include <cstddef>
 #include <cstring>
 #include <limits>
+#include <memory>
 #include <optional>
+#include <utility>
 
 #include "base/bytes.h"
 
@@ -39,6 +41,20 @@ static_assert(sizeof(FrameHeader) == 48);
 template <typename Header>
 auto compute_header_checksum(const Header& header) {
   return static_cast<decltype(header.checksum)>(XXH3_64bits(&header, offsetof(Header, checksum)));
+}
+
+// `parts` are a whole frame; the first one includes the header.
+std::uint64_t compute_payload_checksum(std::span<const std::string_view> parts) {
+  const std::string_view first = parts.front().substr(sizeof(FrameHeader));
+  if (parts.size() == 1) return XXH3_64bits(first.data(), first.size());
+  const std::unique_ptr<XXH3_state_t, decltype(&XXH3_freeState)> state(XXH3_createState(),
+                                                                       &XXH3_freeState);
+  GRAPH_CHECK(state != nullptr, "cannot allocate the state of a checksum");
+  XXH3_64bits_reset(state.get());
+  XXH3_64bits_update(state.get(), first.data(), first.size());
+  for (const std::string_view part : parts.subspan(1))
+    XXH3_64bits_update(state.get(), part.data(), part.size());
+  return XXH3_64bits_digest(state.get());
 }
 
 std::optional<FrameHeader> parse_frame_header(std::string_view bytes, std::uint64_t salt) {
@@ -145,26 +161,47 @@ Result<FrameSummary> SegmentWriter::write_frame(std::uint64_t frame_number, Fram
   for (const std::string& record : records) {
     GRAPH_CHECK(record.size() <= std::numeric_limits<std::uint32_t>::max(),
                 "WAL record of {} bytes", record.size());
-    capacity += kMaxSizeFieldBytes + record.size();
+    capacity += kMaxSizeFieldBytes + (record.size() > kMaxCopiedRecordBytes ? 0 : record.size());
   }
+  // `bytes` is never reallocated, so `parts` can point into it.
   std::string bytes;
   bytes.reserve(capacity);
   bytes.resize(sizeof(FrameHeader));
-  for (const std::string& record : records) ByteWriter(bytes).write_string(record);
+  std::vector<std::string_view> parts;
+  std::size_t part_offset = 0;
+  FrameSummary frame{.kind = kind, .first_index = first_index, .start_offset = end_offset_};
+  std::uint64_t uncopied_bytes = 0;
+  for (const std::string& record : records) {
+    ByteWriter(bytes).write_varint(record.size());
+    frame.records.push_back({end_offset_ + bytes.size() + uncopied_bytes,
+                             static_cast<std::uint32_t>(record.size()),
+                             compute_record_checksum(record)});
+    if (record.size() <= kMaxCopiedRecordBytes) {
+      bytes += record;
+      continue;
+    }
+    parts.push_back(std::string_view(bytes).substr(std::exchange(part_offset, bytes.size())));
+    parts.emplace_back(record);
+    uncopied_bytes += record.size();
+  }
+  if (part_offset < bytes.size()) parts.push_back(std::string_view(bytes).substr(part_offset));
+  frame.end_offset = end_offset_ + bytes.size() + uncopied_bytes;
 
-  const std::string_view payload = std::string_view(bytes).substr(sizeof(FrameHeader));
   FrameHeader header{.salt = salt_,
                      .frame_number = frame_number,
                      .first_index = first_index,
-                     .payload_size = payload.size(),
-                     .payload_checksum = XXH3_64bits(payload.data(), payload.size()),
+                     .payload_size = frame.end_offset - end_offset_ - sizeof(FrameHeader),
+                     .payload_checksum = compute_payload_checksum(parts),
                      .kind = kind};
   header.checksum = compute_header_checksum(header);
   std::memcpy(bytes.data(), &header, sizeof(header));
 
-  RETURN_IF_ERROR(file_->write_at(end_offset_, bytes));
+  std::uint64_t offset = end_offset_;
+  for (const std::string_view part : parts) {
+    RETURN_IF_ERROR(file_->write_at(offset, part));
+    offset += part.size();
+  }
   RETURN_IF_ERROR(file_->sync_data());
-  FrameSummary frame = summarize_frame(header, payload, end_offset_).value();
   end_offset_ = frame.end_offset;
   return frame;
 }

@@ -14,6 +14,9 @@
 
 namespace epochgraph {
 
+// A larger record is written from the caller's buffer instead of being copied into its frame.
+inline constexpr std::size_t kMaxCopiedRecordBytes = std::size_t{8} << 20;
+
 // The numeric values are part of the file format.
 enum class FrameKind : std::uint32_t { kAppend, kReset };
 

@@ -54,6 +54,17 @@ class WriteAheadLogTest : public testing::Test {
   std::uint64_t open_count_ = 0;
 };
 
+TEST_F(WriteAheadLogTest, WritesLargeRecordsWithoutCopyingThem) {
+  ASSERT_TRUE(reopen_log());
+  const std::string large(kMaxCopiedRecordBytes + 1, 'x');
+  ASSERT_TRUE(log_->append_records(1, std::vector<std::string>{"a", large, "c"}));
+  ASSERT_TRUE(log_->append_records(4, std::vector<std::string>{large}));
+  const RecordMap expected{{1, "a"}, {2, large}, {3, "c"}, {4, large}};
+  EXPECT_TRUE(read_all_records() == expected);
+  ASSERT_TRUE(reopen_log());
+  EXPECT_TRUE(read_all_records() == expected);
+}
+
 TEST_F(WriteAheadLogTest, ReplacesSuffixAndResets) {
   ASSERT_TRUE(reopen_log());
   ASSERT_TRUE(log_->append_records(1, std::vector<std::string>{"a", "", "c"}));

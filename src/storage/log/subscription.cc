@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "wal/log_segment.h"
+
 namespace epochgraph::storage {
 namespace {
 
@@ -9,8 +11,8 @@ namespace {
 constexpr std::uint64_t kWindowBytes = std::uint64_t{4} << 20;
 constexpr Duration kMinTrialInterval = 100ms;
 constexpr Duration kPreferredMemberRetryInterval = 10s;
-// For the applier, for the WAL's queue and in the WAL's frame.
-constexpr std::uint64_t kCopiesPerEpoch = 3;
+// For the applier and for the WAL's queue. The frame of a small epoch is a third one.
+constexpr std::uint64_t kCopiesPerEpoch = 2;
 
 }  // namespace
 
@@ -132,7 +134,8 @@ void Subscription::handle_pending(const DeliveryPending& pending) {
 }
 
 bool Subscription::try_charge_epoch(std::uint64_t epoch_bytes, std::uint64_t buffered_bytes) {
-  const std::uint64_t byte_count = kCopiesPerEpoch * epoch_bytes;
+  const std::uint64_t byte_count =
+      kCopiesPerEpoch * epoch_bytes + std::min<std::uint64_t>(epoch_bytes, kMaxCopiedRecordBytes);
   if (byte_count == 0 || context_.memory_guard.try_charge_bytes(byte_count - buffered_bytes))
     return true;
   // An attempt that fails again has received more of the epoch, so the attempts are few.
