@@ -178,11 +178,13 @@ class Restore {
         });
   }
 
-  // Halves `block` until it fits the gateway's max_request_bytes.
+  // Halves `block` until it fits the gateway's max_request_bytes, and the memory that remains.
   Status send_records(ApiClient& client, const BackupRecords& block) const {
     const Result<std::string> reply = client.send_with_retries(
-        {"POST", "/v1/restore/records",
-         encode_to_string(RestoreBatch{stream_, block.first_seq, block.records})},
+        {.method = "POST",
+         .target = "/v1/restore/records",
+         .body = encode_to_string(RestoreBatch{stream_, block.first_seq, block.records}),
+         .is_divisible = block.record_count > 1},
         retry_duration_);
     if (reply) return {};
     if (reply.get_error().code != ErrorCode::kRequestTooLarge || block.record_count == 1) {

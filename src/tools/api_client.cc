@@ -148,6 +148,8 @@ Result<std::string> ApiClient::send_with_retries(const ApiRequest& request,
   for (Duration delay = kMinRetryDelay;; delay = std::min(2 * delay, kMaxRetryDelay)) {
     const auto start_time = std::chrono::steady_clock::now();
     Result<std::string> body = send_request(attempt);
+    if (!body && request.is_divisible && find_error_field(body.get_error(), "charged_bytes"))
+      return make_error(ErrorCode::kRequestTooLarge, "{}", body.get_error().message);
     const bool may_be_slow_upload =
         request.body.size() >= kMinSlowUploadBytes &&
         std::chrono::steady_clock::now() - start_time >= attempt.timeout;

@@ -28,6 +28,9 @@ struct ApiRequest {
   std::string_view body;
   // Of one attempt, while no bytes are transferred; longer than the server's timeout.
   Duration timeout = 15s;
+  // If set, send_with_retries fails with kRequestTooLarge when the request is throttled for its own
+  // cost, so that the caller sends it in parts.
+  bool is_divisible = false;
 };
 
 class ApiClient {

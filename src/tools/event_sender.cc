@@ -37,7 +37,10 @@ Status EventSender::send_lines(std::string_view lines) {
     const Result<std::string> reply =
         find_last_line(body).empty()
             ? std::string()
-            : client_.send_with_retries({"POST", target_ + "?wait=accepted", body},
+            : client_.send_with_retries({.method = "POST",
+                                         .target = target_ + "?wait=accepted",
+                                         .body = body,
+                                         .is_divisible = body.find('\n') < body.size() - 1},
                                         retry_duration_);
     if (reply) {
       if (!reply->empty()) {

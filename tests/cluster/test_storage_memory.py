@@ -8,8 +8,8 @@ from typing import Callable, Optional
 
 import pytest
 
-from harness.client import Reply, wait_until
-from harness.cluster import is_process_running
+from harness.client import Reply, format_events, wait_until
+from harness.cluster import is_process_running, run_command
 from harness.events import delete_edge, delete_node, upsert_edge, upsert_node
 from harness.memory_limits import (
     compute_limit_bytes,
@@ -132,6 +132,17 @@ def test_node_deletes_are_charged_for_each_replica(start_limited_cluster) -> Non
     assert reply.error_code == "THROTTLED" and "KiB of deletes" in reply.body["error"]["message"]
     limited.append_events(make_node_deletes(0, 20_000), batch_size=5000)
     limited.wait_for_count("(a:A) WHERE a.id >= 0", 0)
+
+
+def test_ingest_divides_requests_that_do_not_fit(start_limited_cluster, tmp_path) -> None:
+    limited = start_limited_cluster(2)
+    limited.limit_growth(100 * MIB)
+    path = tmp_path / "edges.jsonl"
+    # They take little memory, but are charged 150 MB.
+    edges = [upsert_edge("WIDE", ("A", index), ("A", -2), p0=1) for index in range(6000)]
+    path.write_text(format_events(edges, 1))
+    run_command("ingest", "--url", limited.cluster.get_url(), "--stream", "file", path)
+    limited.wait_for_count("()-[:WIDE]->()", 6000)
 
 
 def test_committed_node_deletes_are_applied_in_parts(start_limited_cluster) -> None:

@@ -12,6 +12,8 @@ namespace {
 constexpr Duration kMaxHoldTime = 10min;
 // For this long after a refusal for overload, a missing predecessor may be the refused batch.
 constexpr Duration kThrottleMemory = 15s;
+// From this cost on, a refusal tells the client that a smaller batch may fit.
+constexpr std::uint64_t kMinReportedCostBytes = std::uint64_t{2} << 20;
 // The reserve is this fraction of max_held_bytes, in addition to it.
 constexpr std::int64_t kReserveDivisor = 4;
 
@@ -305,6 +307,11 @@ void BatchQueue::expire_batches(std::string_view limit_reason,
           is_blocked ? describe_block(blocked_streams_.at(stream->second.block_number).next_batch)
                      : std::string(limit_reason);
       error = make_error(ErrorCode::kThrottled, "ingestion is throttled: {}", last_refusal_reason_);
+      const BatchCost& cost = stream->second.batches.at(key).batch.cost;
+      if (const std::uint64_t byte_count = std::max(cost.memory_bytes, cost.disk_bytes);
+          is_blocked && !is_early && byte_count >= kMinReportedCostBytes) {
+        error.fields.push_back({"charged_bytes", static_cast<std::int64_t>(byte_count)});
+      }
     } else if (is_early && last_throttle_time_ && now - *last_throttle_time_ < kThrottleMemory) {
       error = make_error(ErrorCode::kThrottled,
                          "ingestion is throttled, and stream '{}' has not received seq {}{}", name,
