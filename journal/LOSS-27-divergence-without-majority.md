@@ -1,30 +1,38 @@
-# LOSS-27: replicas that disagreed without a majority left the status healthy
+# LOSS-27: diverged replicas kept answering, or outvoted the intact one
 
 **Found by** the project's records.
 
 ## How it showed
 
-By reading: with two replicas, or three different hashes, the leader only logged an error, and all
-replicas kept answering.
+With two replicas, a string was overwritten in the memory of one. The leader logged that no majority
+agreed, the status stayed healthy, and queries returned the damaged value. By reading, a copy of a
+damaged replica formed a majority with it, so the intact replica was stopped.
 
 ## Cause
 
-`DigestComparer` kept no state for a disagreement that it could not resolve.
+`DigestComparer` did nothing about a disagreement that it could not resolve, and counted a copy as
+an independent vote.
 
 ## Fix
 
-The leader lists the partition under `problems` until 512 later samples, which cover any partition,
-have a majority. This makes the fault visible, and does not stop the wrong answers.
+- Without a majority, the leader sends `DisputeNotice`. Each replica then refuses reads and copies,
+  and writes no checkpoint, since its files may be its only undamaged state. A restart loads it from
+  those files. The status names the partition.
+- A node reports the source of each copy (`CopyOrigins`) until two cycles of samples have covered
+  it. A copy that agrees with its source adds no vote.
 
-Still open: such replicas keep answering, since nothing shows which is right. A damaged replica that
-is copied before a sample reaches the damage outvotes the intact one. Indexes are not hashed. All
-need an earlier defect or memory corruption. A new leader forgets the dispute until a sample shows
-it again.
+Still open: a damaged replica answers until a sample reaches the damage, for up to 34 minutes.
+Indexes are not hashed. A node forgets the source of a copy when it restarts. All need an earlier
+defect or memory corruption.
 
 ## Tests
 
-`ListsDisputeUntilAFullCycleOfSamplesAgrees` in `src/sequencer/feed/digest_comparer_test.cc`.
+`tests/cluster/test_divergence.py` fails with 0.2.0. `CopyDoesNotOutvoteAPeerTogetherWithItsSource`
+and `ListsDisputeUntilAFullCycleOfSamplesAgrees` are in
+`src/sequencer/feed/digest_comparer_test.cc`. `tests/known_bugs/test_storage.py` shows the
+undetected damage of an index.
 
 ## Cost
 
-None measured.
+A disputed partition is unreadable until its nodes restart. Two new message types, which 0.2.0
+ignores.

@@ -86,6 +86,8 @@ void Leader::handle_statistics(ServerId server, const ReplicaStatistics& statist
       context.messenger.send_message(replica.server, DivergenceNotice{replica.digest});
     }
   }
+  for (const DivergedReplica& replica : digests_.take_disputed_replicas())
+    context.messenger.send_message(replica.server, DisputeNotice{replica.digest});
 }
 
 void Leader::handle_commit() {

@@ -42,6 +42,9 @@ class Leader : private LeaderDependencies {
   void handle_command(ServerId gateway, SubmitCommand command);
   void handle_probe(ServerId gateway, const FreshnessProbe& probe);
   void handle_statistics(ServerId server, const ReplicaStatistics& statistics);
+  void handle_copy_origins(ServerId server, const CopyOrigins& copies) {
+    for (const CopyOrigin& origin : copies.origins) digests_.record_copy_origin(server, origin);
+  }
   void handle_version(ServerId server, const VersionReply& reply) {
     version_poll_.record_reply(server, reply);
   }

@@ -78,6 +78,9 @@ void SequencerMember::register_storage_handlers() {
   register_handler<ReplicaStatistics>([this](ServerId server, ReplicaStatistics& statistics) {
     forward_statistics(server, std::move(statistics));
   });
+  register_handler<CopyOrigins>([this](ServerId server, const CopyOrigins& copies) {
+    if (Leader* leader = update_leader()) leader->handle_copy_origins(server, copies);
+  });
   register_handler<IndexPage>([this](ServerId, IndexPage& page) {
     if (Leader* leader = update_leader()) leader->handle_index_page(std::move(page));
   });

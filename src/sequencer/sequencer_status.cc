@@ -18,9 +18,10 @@ ClusterStatusReply SequencerMember::make_status() const {
     status.held_bytes = leader_->get_held_bytes();
     // Gateways of all versions show this field's entries as problems.
     for (const auto& [partition, epoch] : leader_->get_digests().list_disputed_partitions()) {
-      status.clock_problems.push_back(fmt::format(
-          "the replicas of partition {} have diverged at epoch {}, and no majority agrees",
-          partition, epoch));
+      status.clock_problems.push_back(
+          fmt::format("the replicas of partition {} have diverged at epoch {}, and no majority "
+                      "agrees; restart their nodes if they are recovering",
+                      partition, epoch));
     }
   }
   const SequencerStatus own_status{

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/defect.h"
+#include "graph/maintenance/graph_hasher.h"
 
 namespace epochgraph::storage {
 
@@ -49,12 +50,13 @@ TimestampMs Replica::get_checkpoint_age_ms(Epoch horizon) const {
 }
 
 ReplicaProgress Replica::get_progress() const {
-  return {.partition = get_id(),
-          .state = is_serving() ? ReplicaState::kServing : ReplicaState::kRecovering,
-          .applied_epoch = get_applied_epoch(),
-          .durable_epoch = get_durable_epoch(),
-          .restart_epoch = restart_epoch_,
-          .prepared_epoch = partition_->get_prepared_epoch()};
+  return {
+      .partition = get_id(),
+      .state = is_serving() && !is_disputed() ? ReplicaState::kServing : ReplicaState::kRecovering,
+      .applied_epoch = get_applied_epoch(),
+      .durable_epoch = get_durable_epoch(),
+      .restart_epoch = restart_epoch_,
+      .prepared_epoch = partition_->get_prepared_epoch()};
 }
 
 bool Replica::lacks_fragment(const Catalog& next_catalog) const {
@@ -94,6 +96,11 @@ void Replica::record_checkpoint(const RetainedEpoch& epoch) {
   checkpoint_timestamp_ = find_timestamp(epoch.position.epoch);
   restart_epoch_ = std::max(restart_epoch_, epoch.position.epoch);
   publish_progress();
+}
+
+void Replica::record_hashed_sample() {
+  // A replica may miss a round, so it waits for two cycles.
+  if (++hashed_sample_count_ >= 2 * GraphSample::kShardCount) copy_source_.reset();
 }
 
 std::uint64_t Replica::count_collectable_bytes() const {

@@ -8,6 +8,7 @@
 #include <cstdint>
 #include <deque>
 #include <memory>
+#include <optional>
 #include <set>
 
 #include "graph/partition.h"
@@ -34,6 +35,7 @@ struct ReadableEpochs {
   std::atomic<Epoch> durable_epoch;
   std::atomic<Epoch> applied_epoch;
   std::atomic<bool> is_serving = false;
+  std::atomic<bool> is_disputed = false;
 };
 
 class Replica {
@@ -85,6 +87,14 @@ class Replica {
     if (!is_serving()) readable_.is_serving = true;
   }
   void mark_recovering() { readable_.is_serving = false; }
+  // See DisputeNotice. It still applies epochs, but is neither read, copied nor checkpointed.
+  bool is_disputed() const { return readable_.is_disputed; }
+  void mark_disputed() { readable_.is_disputed = true; }
+  // The peer from which this run has copied the replica, until the samples have covered it.
+  std::optional<ServerId> get_copy_source() const { return copy_source_; }
+  void set_copy_source(std::optional<ServerId> source) { copy_source_ = source; }
+  // Called after each graph hash of a sample.
+  void record_hashed_sample();
   // A dropped replica is no longer in the ReplicaSet. It stays readable through its pins.
   bool is_dropped() const { return is_dropped_; }
   void mark_dropped() { is_dropped_ = true; }
@@ -116,6 +126,8 @@ class Replica {
   Epoch restart_epoch_;
   std::multiset<Epoch> pinned_epochs_;
   std::uint64_t collected_memory_bytes_ = 0;
+  std::optional<ServerId> copy_source_;
+  std::uint64_t hashed_sample_count_ = 0;
   bool is_collection_overdue_ = false;
   bool is_dropped_ = false;
 };

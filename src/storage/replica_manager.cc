@@ -129,6 +129,7 @@ void ReplicaManager::start_copy(PartitionId partition, Epoch min_epoch) {
 
 void ReplicaManager::finish_copy(PartitionId partition, std::unique_ptr<Partition> copy,
                                  EpochPosition position) {
+  const std::optional<ServerId> source = copiers_.at(partition)->get_peer();
   copiers_.erase(partition);
   if (!copy) {
     spdlog::warn("partition {} is behind the start of the log, and no peer can send it; retrying",
@@ -139,6 +140,7 @@ void ReplicaManager::finish_copy(PartitionId partition, std::unique_ptr<Partitio
   dependencies_.events.handle_catalog(copy->get_latest_snapshot().get_catalog());
   const auto replica = std::make_shared<Replica>(
       std::move(copy), RetainedEpoch{position, dependencies_.wal.get_end_position()});
+  replica->set_copy_source(source);
   replica->set_checkpoint_file_bytes(read_checkpoint_size(
       dependencies_.context.file_system, dependencies_.context.get_checkpoint_directory(),
       {partition, position}));

@@ -4,6 +4,7 @@
 
 #include <optional>
 
+#include "rpc/dispute_messages.h"
 #include "rpc/resource_sampler.h"
 #include "storage/log/digest_producer.h"
 #include "storage/log/index_page_reader.h"
@@ -124,6 +125,8 @@ class StorageServer::Components final : private StorageEvents {
         });
     messenger.register_handler<DivergenceNotice>(
         [this](ServerId, DivergenceNotice&& notice) { handle_divergence(notice.reported); });
+    messenger.register_handler<DisputeNotice>(
+        [this](ServerId, DisputeNotice&& notice) { handle_dispute(notice.reported); });
     messenger.register_connection_loss_handler([this](ServerId peer) {
       if (manager_) manager_->get_follower().handle_connection_loss(peer);
     });
@@ -201,6 +204,17 @@ class StorageServer::Components final : private StorageEvents {
     context_.stop_on_divergence(
         fmt::format("the digest {:016x} of partition {} at epoch {} differs from its peers'",
                     reported.digest, reported.partition, reported.epoch));
+  }
+
+  void handle_dispute(const ReplicaDigest& reported) {
+    Replica* replica = replica_set_.find_replica(reported.partition);
+    if (replica == nullptr || replica->is_disputed() || !reporter_.has_reported_digest(reported))
+      return;
+    spdlog::error(
+        "the replicas of partition {} differ at epoch {}, and no majority agrees; this one answers "
+        "no reads until a restart has loaded it from the disk again",
+        reported.partition, reported.epoch);
+    replica->mark_disputed();
   }
 
   void handle_catalog(const CatalogPtr& catalog) override {

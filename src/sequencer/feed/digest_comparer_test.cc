@@ -50,6 +50,25 @@ TEST(DigestComparerTest, ListsDisputeUntilAFullCycleOfSamplesAgrees) {
   }
 }
 
+TEST(DigestComparerTest, CopyDoesNotOutvoteAPeerTogetherWithItsSource) {
+  const PartitionPlacement placement{.replicas = {ServerId(1), ServerId(2), ServerId(3)}};
+  // Server 3 is a copy of server 1. Returns the numbers of stopped and of disputed replicas.
+  const auto compare_digests = [&](const std::vector<std::uint64_t>& values) {
+    DigestComparer comparer;
+    comparer.record_copy_origin(ServerId(3), {PartitionId(), ServerId(1)});
+    std::size_t stopped_count = 0;
+    for (const ServerId server : placement.replicas) {
+      stopped_count +=
+          comparer.record_digest(server, make_digest(values[server.value - 1]), placement).size();
+    }
+    return std::pair<int, int>(stopped_count, comparer.take_disputed_replicas().size());
+  };
+  EXPECT_EQ(compare_digests({8, 7, 8}), std::pair(0, 3));
+  EXPECT_EQ(compare_digests({8, 7, 7}), std::pair(1, 0));
+  EXPECT_EQ(compare_digests({7, 7, 8}), std::pair(1, 0));
+  EXPECT_EQ(compare_digests({7, 7, 7}), std::pair(0, 0));
+}
+
 TEST(DigestComparerTest, ComparesOnlyEqualKindsAndVersions) {
   for (const ReplicaDigest& other :
        {make_digest(8, DigestKind::kRecords), make_digest(8, DigestKind::kGraph, 2)}) {

@@ -52,13 +52,14 @@ void DigestProducer::post_slice() {
 
 void DigestProducer::run_slice() {
   HashJob& job = jobs_.front();
-  const Replica& replica = job.pin.get_replica();
+  Replica& replica = job.pin.get_replica();
   WorkBudget budget = kSliceBudget;
   if (replica.is_dropped()) {
     jobs_.pop_front();
   } else if (job.hasher.run_step(budget)) {
     handler_({replica.get_id(), job.epoch, job.hasher.get_hash(), DigestKind::kGraph,
               GraphHasher::kVersion});
+    replica.record_hashed_sample();
     jobs_.pop_front();
   } else {
     jobs_.splice(jobs_.end(), jobs_, jobs_.begin());

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "rpc/dispute_messages.h"
+
 namespace epochgraph::storage {
 namespace {
 
@@ -104,6 +106,14 @@ void ProgressReporter::send_statistics() {
   }
   statistics.hub_candidates =
       hub_detector_.select_hubs(candidates, now - std::exchange(last_statistics_time_, now));
+  CopyOrigins copies;
+  for (const auto& [partition, replica] : replica_set_.get_replicas()) {
+    if (const auto source = replica->get_copy_source())
+      copies.origins.push_back({partition, *source});
+  }
+  for (const ServerId member : hosting_.get_sequencers()) {
+    if (!copies.origins.empty()) context_.messenger.send_message(member, copies);
+  }
   if (members_.empty() || (statistics.digests.empty() && statistics.hub_candidates.empty())) return;
   context_.messenger.send_message(members_.front(), statistics);
 }

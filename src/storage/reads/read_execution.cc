@@ -6,6 +6,7 @@ namespace epochgraph::storage {
 
 ReadStatus check_readable(const Replica& replica, Epoch epoch, bool is_epoch_closed) {
   const ReadableEpochs& readable = replica.get_readable_epochs();
+  if (readable.is_disputed) return ReadStatus::kRecovering;
   if (epoch > (is_epoch_closed ? readable.applied_epoch : readable.durable_epoch).load()) {
     return ReadStatus::kNotYetApplied;
   }

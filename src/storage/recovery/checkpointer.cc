@@ -163,7 +163,8 @@ void Checkpointer::start_next_checkpoint() {
   while (!remaining_partitions_.empty()) {
     const auto entry = replica_set_.get_replicas().find(remaining_partitions_.front());
     remaining_partitions_.pop_front();
-    if (entry == replica_set_.get_replicas().end()) continue;
+    // The files of a disputed replica may be its only undamaged state.
+    if (entry == replica_set_.get_replicas().end() || entry->second->is_disputed()) continue;
     const ReplicaPtr& replica = entry->second;
     epoch_ = replica->find_retained_epoch(replica_set_.get_horizon());
     const Epoch epoch = epoch_.position.epoch;
@@ -185,7 +186,7 @@ void Checkpointer::start_next_checkpoint() {
 
 void Checkpointer::write_next_batch() {
   producer_->produce_batch([this](std::string batch, bool is_last) {
-    if (producer_->get_replica().is_dropped()) {
+    if (producer_->get_replica().is_dropped() || producer_->get_replica().is_disputed()) {
       abandon_checkpoint();
       start_next_checkpoint();
       return;

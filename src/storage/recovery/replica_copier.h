@@ -33,6 +33,7 @@ class ReplicaCopier {
   void handle_batch(const TransferBatch& batch);
   void handle_pending(const TransferPending& pending);
   void handle_refusal(const TransferRefusal& refusal);
+  std::optional<ServerId> get_peer() const { return peer_; }
   // The epoch that is being copied; 0 before the first batch.
   Epoch get_epoch() const { return sink_ ? position_.epoch : Epoch(); }
 

@@ -25,6 +25,7 @@ TransferSource::Session* TransferSource::start_session(ServerId sender,
     return nullptr;
   }
   const ReplicaPtr& replica = entry->second;
+  if (replica->is_disputed()) return nullptr;
   const Epoch preferred_epoch = request.kind == TransferKind::kCheckpointAtHorizon
                                     ? replica_set_.get_horizon()
                                     : replica_set_.get_closed_epoch();
