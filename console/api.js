@@ -5,6 +5,10 @@ import { parseExactJson } from "./values.js";
 
 const TOKEN_KEY = "epochgraph-token";
 const LOOKUP_TIMEOUT_MS = 5000;
+const DEFAULT_QUERY_TIMEOUT_MS = 5000;
+// A running gateway responds within timeout_ms; this covers the network.
+const RESPONSE_MARGIN_MS = 5000;
+const MAX_TIMER_DELAY_MS = 2 ** 31 - 1;
 
 /** Has the fields of the API's error object: code, message, and possibly line and column. */
 export class ApiError extends Error {
@@ -55,13 +59,18 @@ function parseError(status, text) {
   return new ApiError({ code: `HTTP ${status}`, message: "the response is not an API error" });
 }
 
-/** Returns the response body, or throws an ApiError. */
-async function sendRequest(path, options) {
+/** Returns the response body, or throws an ApiError. `timeoutMs` ends with the headers. */
+async function sendRequest(path, options, timeoutMs) {
   const token = sessionStorage.getItem(TOKEN_KEY);
   const headers = token ? { Authorization: `Bearer ${token}` } : {};
   let response, text;
+  const controller = new AbortController();
+  const abortRequest = () => controller.abort(new Error(`timeout after ${timeoutMs} ms`));
+  const timer = timeoutMs && setTimeout(abortRequest, Math.min(timeoutMs, MAX_TIMER_DELAY_MS));
+  const signal = AbortSignal.any([controller.signal, options.signal].filter(Boolean));
   try {
-    response = await fetch(path, { ...options, headers, cache: "no-store" });
+    response = await fetch(path, { ...options, signal, headers, cache: "no-store" });
+    clearTimeout(timer);
     text = await response.text();
   } catch (error) {
     throw new ApiError({
@@ -80,14 +89,16 @@ async function sendRequest(path, options) {
   throw parseError(response.status, text);
 }
 
-export async function fetchJson(path) {
-  return JSON.parse(await sendRequest(path, { signal: AbortSignal.timeout(LOOKUP_TIMEOUT_MS) }));
+export async function fetchJson(path, signal) {
+  const signals = [AbortSignal.timeout(LOOKUP_TIMEOUT_MS), signal].filter(Boolean);
+  return JSON.parse(await sendRequest(path, { signal: AbortSignal.any(signals) }));
 }
 
 /** Numbers in the reply are exact; see parseExactJson. */
 async function postJson(path, request, signal) {
   const body = JSON.stringify(request);
-  return parseExactJson(await sendRequest(path, { method: "POST", body, signal }));
+  const timeoutMs = (request.timeout_ms ?? DEFAULT_QUERY_TIMEOUT_MS) + RESPONSE_MARGIN_MS;
+  return parseExactJson(await sendRequest(path, { method: "POST", body, signal }, timeoutMs));
 }
 
 export function postQuery(request, signal) {

@@ -28,6 +28,12 @@ function formatCsvField(value) {
   return `"${FORMULA_START.test(text) ? "'" : ""}${text.replaceAll('"', '""')}"`;
 }
 
+/** Readers drop a blank line, so a record's only null is quoted. */
+function formatCsvRecord(record) {
+  const line = record.map(formatCsvField).join(",");
+  return `${line === "" && record.length > 0 ? '""' : line}\r\n`;
+}
+
 export function exportCsv({ request, reply }) {
   const records = [
     ["query", request.query],
@@ -38,7 +44,7 @@ export function exportCsv({ request, reply }) {
     reply.columns,
     ...reply.rows,
   ];
-  const text = records.map((record) => `${record.map(formatCsvField).join(",")}\r\n`).join("");
+  const text = records.map(formatCsvRecord).join("");
   downloadFile(`result-epoch-${formatValue(reply.epoch)}.csv`, "text/csv", BYTE_ORDER_MARK + text);
 }
 
@@ -47,10 +53,11 @@ export function exportJson({ request, reply: { epoch, epoch_time, columns, rows,
 }
 
 /** JSON.stringify omits the fields that `element` lacks, which leaves the API's node or edge. */
-function describeElement(element) {
+function describeElement(element, model) {
   const { label, type, from, to, id, props, baselineProps } = element;
   const description = { label, type, from, to, id, props, change: element.getChange() };
   if (element.listChangedProperties().length > 0) description.baseline_props = baselineProps;
+  if (model.hasLaterBaseline(element)) description.baseline_epoch = element.baselineEpoch;
   return description;
 }
 
@@ -58,11 +65,13 @@ export function exportGraph({ request, model }) {
   downloadJson("graph", request, {
     epoch: model.epoch,
     epoch_time: model.epochTime,
+    query_epoch: model.queryEpoch,
     baseline_epoch: model.baselineEpoch,
+    incomplete: model.isTruncated,
     nodes: [...model.nodes.values()].map((node) => ({
-      ...describeElement(node),
+      ...describeElement(node, model),
       degree: node.getDegree(),
     })),
-    edges: [...model.edges.values()].map(describeElement),
+    edges: [...model.edges.values()].map((edge) => describeElement(edge, model)),
   });
 }

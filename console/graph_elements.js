@@ -29,6 +29,8 @@ class GraphElement {
   /** Absent on a node that is known only as an endpoint. */
   props;
   baselineProps;
+  /** The epoch that the element is compared with. */
+  baselineEpoch;
   /** Whether a run of the query returned the element, as opposed to only an expansion. */
   isFromQuery = false;
   isAdded = false;

@@ -3,7 +3,7 @@
 
 import { getEdgeKey, getNodeKey, GraphEdge, GraphNode } from "./graph_elements.js";
 import { computeHopCounts, groupNeighbors } from "./graph_layout.js";
-import { isEdge, isMap, isNode } from "./values.js";
+import { convertToNumber, formatValue, isEdge, isMap, isNode } from "./values.js";
 
 export const MAX_NODE_COUNT = 300;
 export const MAX_EDGE_COUNT = 1000;
@@ -11,6 +11,16 @@ export const EXPANSION_EDGE_COUNT = 25;
 
 function deleteValues(map, shouldDelete) {
   for (const [key, value] of map) if (shouldDelete(value)) map.delete(key);
+}
+
+/** Adds the keys of all nodes and edges in `value` to the set `keys`. */
+function collectKeys(value, keys) {
+  if (isNode(value)) keys.add(getNodeKey(value));
+  else if (isEdge(value))
+    keys.add(getEdgeKey(value)).add(getNodeKey(value.from)).add(getNodeKey(value.to));
+  else if (Array.isArray(value) || isMap(value))
+    for (const member of Object.values(value)) collectKeys(member, keys);
+  return keys;
 }
 
 export class GraphModel {
@@ -25,11 +35,22 @@ export class GraphModel {
   baselineEpoch;
   /** The epoch of the query's last run, which the table shows. */
   resultEpoch;
+  /** The epoch of the last run whose rows the model has. */
+  queryEpoch;
+  /** The reply of a later run, until its rows are merged. */
+  pendingResult;
+  /** A schema that is valid at `epoch`. Absent until it is read. */
+  schema;
+  /** Likewise for `baselineEpoch`. */
+  baselineSchema;
+  /** Measures the age of `epoch`. Absent without a move. */
+  getAgeMs;
+  #resultRows = [];
 
   constructor(reply) {
     this.#setEpoch(reply);
     this.resultEpoch = reply.epoch;
-    this.#addResult(reply.rows);
+    this.#addResult(reply);
   }
 
   listElements() {
@@ -37,8 +58,11 @@ export class GraphModel {
   }
 
   /** `rows` has those of the model's elements that exist at the epoch of `reply`. */
-  moveToEpoch(reply, rows) {
+  moveToEpoch(reply, rows, getElapsedMs) {
+    if (!this.baselineEpoch) this.baselineSchema = this.schema;
     this.baselineEpoch ??= this.epoch;
+    this.schema = undefined;
+    this.getAgeMs = () => convertToNumber(reply.age_ms) + getElapsedMs();
     this.#setEpoch(reply);
     for (const element of this.listElements()) element.isDeleted = true;
     for (const node of this.nodes.values()) node.degrees = undefined;
@@ -46,10 +70,16 @@ export class GraphModel {
   }
 
   /** Adds the rows of another run of the query, and marks the differences from the earlier runs. */
-  mergeResult(rows) {
-    const previousElements = new Set(this.listElements().filter((element) => element.isFromQuery));
-    for (const element of previousElements) element.isUnmatched = true;
-    for (const element of this.#addResult(rows)) element.isAdded ||= !previousElements.has(element);
+  mergeResult(reply) {
+    const previousElements = new Set(this.listElements());
+    // The previous rows include those that did not fit.
+    const previousKeys = collectKeys(this.#resultRows, new Set());
+    for (const element of previousElements) element.isUnmatched ||= element.isFromQuery;
+    for (const element of this.#addResult(reply)) {
+      const key = element instanceof GraphNode ? getNodeKey(element) : getEdgeKey(element);
+      element.isAdded ||= !previousElements.has(element) && !previousKeys.has(key);
+    }
+    if (this.pendingResult === reply) this.pendingResult = undefined;
   }
 
   /** Adds up to EXPANSION_EDGE_COUNT of the [edge, neighbor] `rows` that the model lacks. */
@@ -59,6 +89,27 @@ export class GraphModel {
     for (const element of this.#addRows(newRows.slice(0, EXPANSION_EDGE_COUNT))) {
       if (!previousElements.has(element)) element.isAdded = isAdded;
       if (element instanceof GraphEdge) element.expandedNode = node;
+    }
+  }
+
+  /** Whether `element` was first read after `baselineEpoch`, and its state then is unknown. */
+  hasLaterBaseline(element) {
+    if (!this.baselineEpoch || element.isAdded) return false;
+    return formatValue(element.baselineEpoch) !== formatValue(this.baselineEpoch);
+  }
+
+  /** `baseline` is a model with those of `elements` that exist at `baselineEpoch`. */
+  setBaselines(elements, baseline) {
+    for (const element of elements) {
+      const earlier =
+        element instanceof GraphNode
+          ? baseline.nodes.get(getNodeKey(element))
+          : baseline.edges.get(getEdgeKey(element));
+      element.baselineEpoch = this.baselineEpoch;
+      element.isAdded = !earlier;
+      if (!earlier) continue;
+      element.baselineProps = earlier.props;
+      if (earlier.degrees) element.baselineDegrees = earlier.degrees;
     }
   }
 
@@ -80,7 +131,10 @@ export class GraphModel {
     this.#removeElements(
       (element) => element.isDeleted || (element instanceof GraphEdge && element.isUnmatched),
     );
-    for (const element of this.listElements()) element.resetBaseline();
+    for (const element of this.listElements()) {
+      element.resetBaseline();
+      element.baselineEpoch = this.epoch;
+    }
     const connectedNodes = this.#findConnectedNodes((node) => node.isFromQuery);
     for (const node of connectedNodes.keys()) node.isRetained = false;
   }
@@ -111,7 +165,9 @@ export class GraphModel {
     for (const edge of this.edges.values()) if (!edge.isDeleted) edge.incrementShownCounts();
   }
 
-  #addResult(rows) {
+  #addResult({ rows, epoch }) {
+    this.queryEpoch = epoch;
+    this.#resultRows = rows;
     this.isTruncated = false;
     const elements = this.#addRows(rows);
     this.#isResultTruncated = this.isTruncated;
@@ -124,6 +180,7 @@ export class GraphModel {
   #addRows(rows) {
     const elements = new Set();
     this.#addValue(rows, elements);
+    for (const element of elements) element.baselineEpoch ??= this.epoch;
     this.#updateShownCounts();
     return elements;
   }

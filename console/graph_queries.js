@@ -40,13 +40,19 @@ export function createDegreeStatements(nodes, schema) {
 /** Each row has one of `edges` that exists. */
 export function createEdgeStatements(edges) {
   const formatQuery = ({ type, from, to, id }) =>
-    `UNWIND $keys AS key MATCH (:${quoteName(from.label)} {id: key[0]})` +
+    `UNWIND $keys AS key MATCH (:${quoteName(from.label)} {id: $ids[key[0]]})` +
     `-[r:${quoteName(type)}${id === null ? "" : " {id: key[2]}"}]->` +
-    `(:${quoteName(to.label)} {id: key[1]}) RETURN r`;
-  return [...Map.groupBy(edges, formatQuery)].map(([query, group]) => ({
-    query,
-    params: { keys: group.map(({ from, to, id }) => [from.id, to.id, id]) },
-  }));
+    `(:${quoteName(to.label)} {id: $ids[key[1]]}) RETURN r`;
+  return [...Map.groupBy(edges, formatQuery)].map(([query, group]) => {
+    // A node's id may be long, so it is sent once.
+    const nodes = [...new Set(group.flatMap(({ source, target }) => [source, target]))];
+    const keys = group.map(({ source, target, id }) => [
+      nodes.indexOf(source),
+      nodes.indexOf(target),
+      id,
+    ]);
+    return { query, params: { ids: nodes.map((node) => node.id), keys } };
+  });
 }
 
 /** Each row has an edge of `node` that matches `pattern`, and its other endpoint. */

@@ -1,15 +1,16 @@
 // The SVG elements of nodes and edges.
 
+import { escapeBidiControls } from "./bidi.js";
 import { createSvgElement, setAttributes } from "./dom.js";
+import { MAX_CAPTION_LENGTH } from "./graph_captions.js";
 import { getColorClass } from "./schema_view.js";
 import { formatPlainValue, truncateText } from "./values.js";
 
-const NODE_RADIUS = 15;
-const MAX_CAPTION_LENGTH = 20;
-const PARALLEL_EDGE_SPACING = 26;
+export const NODE_RADIUS = 15;
+const MAX_TITLE_LENGTH = 2000;
 
 export function createNodeShape(node) {
-  const caption = formatPlainValue(node.id);
+  const caption = truncateText(formatPlainValue(node.id), MAX_TITLE_LENGTH);
   return createSvgElement(
     "g",
     {
@@ -21,18 +22,20 @@ export function createNodeShape(node) {
     createSvgElement("title", {}, `${node.label} ${caption}`),
     createSvgElement("circle", { class: "change-ring", r: NODE_RADIUS + 2.5 }),
     createSvgElement("circle", { class: "disc", r: NODE_RADIUS }),
-    createSvgElement(
-      "text",
-      { class: "caption", y: NODE_RADIUS + 16 },
-      truncateText(caption, MAX_CAPTION_LENGTH),
-    ),
-    createSvgElement("text", { class: "degree", y: NODE_RADIUS + 28 }),
+    // The gap above the caption leaves room for an arrowhead.
+    createSvgElement("text", { class: "caption", y: NODE_RADIUS + 23 }),
+    createSvgElement("text", { class: "degree", y: NODE_RADIUS + 35 }),
   );
 }
 
-export function updateDegreeCaption(shape, node) {
-  const isRelevant = node.degrees && (node.isExpandable() || node.getDegreeDelta() !== 0);
-  shape.lastChild.textContent = isRelevant ? node.formatDegree() : "";
+function formatDegreeCaption(node) {
+  if (!node.degrees) return node.isDeleted ? "" : `${node.getShownCount()} of ?`;
+  return node.isExpandable() || node.getDegreeDelta() !== 0 ? node.formatDegree() : "";
+}
+
+export function updateCaptions(shape, node) {
+  shape.querySelector(".caption").textContent = escapeBidiControls(node.caption);
+  shape.querySelector(".degree").textContent = formatDegreeCaption(node);
 }
 
 export function positionNodeShape(shape, { position }) {
@@ -43,20 +46,6 @@ export function createEdgeShape(edge) {
   const caption = createSvgElement("text", { dy: 3 }, truncateText(edge.type, MAX_CAPTION_LENGTH));
   const paths = ["hit-area", "line"].map((name) => createSvgElement("path", { class: name }));
   return createSvgElement("g", { class: "edge" }, ...paths, caption);
-}
-
-/** Sets `curvature` on each edge, so that edges between the same two nodes do not overlap. */
-export function assignCurvatures(nodes, edges) {
-  const indexByNode = new Map(nodes.map((node, index) => [node, index]));
-  const countByPair = new Map();
-  for (const edge of edges) {
-    const [from, to] = [indexByNode.get(edge.source), indexByNode.get(edge.target)];
-    const pair = `${Math.min(from, to)} ${Math.max(from, to)}`;
-    const rank = countByPair.get(pair) ?? 0;
-    countByPair.set(pair, rank + 1);
-    const side = (rank % 2 === 0) === from < to ? 1 : -1;
-    edge.curvature = PARALLEL_EDGE_SPACING * (from === to ? rank : side * Math.ceil(rank / 2));
-  }
 }
 
 function getBoundaryPoint(center, toward) {

@@ -1,23 +1,24 @@
 // Draws a GraphModel, and handles selection, expansion and the move to a newer epoch.
 
 import { createElement, getElement } from "./dom.js";
+import { assignCaptions } from "./graph_captions.js";
+import { assignCurvatures } from "./graph_curves.js";
 import { CHANGE_CAPTIONS, GraphNode } from "./graph_elements.js";
 import { computeLayout } from "./graph_layout.js";
-import { expandNode, loadDegrees, moveToLatestEpoch } from "./graph_loader.js";
+import { expandNode, loadBaselines, loadDegrees, moveToLatestEpoch } from "./graph_loader.js";
 import { MAX_EDGE_COUNT, MAX_NODE_COUNT } from "./graph_model.js";
 import {
-  assignCurvatures,
   createEdgeShape,
   createNodeShape,
   positionEdgeShape,
   positionNodeShape,
-  updateDegreeCaption,
+  updateCaptions,
 } from "./graph_shapes.js";
 import { GraphViewport } from "./graph_viewport.js";
 import { showInspector } from "./inspector_view.js";
-import { hideError, showError } from "./query_editor.js";
+import { hideError, showError, updateCancelButton } from "./query_editor.js";
 import { createLabelCaption } from "./schema_view.js";
-import { formatCount, formatValue } from "./values.js";
+import { formatAge, formatCount, formatValue } from "./values.js";
 
 export class GraphView {
   #viewport = new GraphViewport(getElement("graph"), getElement("graph-content"));
@@ -27,6 +28,10 @@ export class GraphView {
   #shapes = new Map();
   #transformByModel = new WeakMap();
   #lastUpdateByModel = new WeakMap();
+  /** The AbortController of a model's running and queued updates. */
+  #controllerByModel = new WeakMap();
+  // A screen reader would otherwise announce every update.
+  #age = createElement("span", { "aria-live": "off" });
 
   constructor() {
     const clickHandlers = {
@@ -34,6 +39,7 @@ export class GraphView {
       "arrange-graph": () => this.#arrangeGraph(),
       "refresh-graph": () => this.#runAction(moveToLatestEpoch),
       "clear-marks": () => this.#runAction((model) => model.clearMarks()),
+      cancel: () => this.#cancelUpdates(this.#model),
     };
     for (const [id, handler] of Object.entries(clickHandlers))
       getElement(id).addEventListener("click", handler);
@@ -54,8 +60,18 @@ export class GraphView {
     else this.#viewport.fitContent();
   }
 
-  /** Calls `modifyModel(model)` after the earlier updates of `model`, then reads missing degrees. */
+  updateAge() {
+    const getAgeMs = this.#model?.getAgeMs;
+    this.#age.textContent = getAgeMs ? ` (age ${formatAge(getAgeMs())})` : "";
+  }
+
+  /**
+   * Calls `modifyModel(model, signal)` after the earlier updates of `model`, unless one of them
+   * fails or is cancelled. Then reads missing degrees and baselines.
+   */
   async updateModel(model, modifyModel = () => {}) {
+    if (!this.#controllerByModel.has(model))
+      this.#controllerByModel.set(model, new AbortController());
     const update = this.#runUpdate(model, modifyModel, this.#lastUpdateByModel.get(model));
     this.#lastUpdateByModel.set(model, update);
     this.#showBusyState();
@@ -64,16 +80,26 @@ export class GraphView {
     this.#showBusyState();
   }
 
+  #cancelUpdates(model) {
+    this.#controllerByModel.get(model)?.abort();
+    this.#controllerByModel.delete(model);
+  }
+
   async #runUpdate(model, modifyModel, previousUpdate) {
+    const { signal } = this.#controllerByModel.get(model);
     await previousUpdate;
     const steps = [
       [modifyModel, "the graph was not updated"],
       [loadDegrees, "the graph lacks edge counts"],
+      [loadBaselines, "the graph lacks some marks"],
     ];
     for (const [runStep, failureText] of steps) {
       try {
-        await runStep(model);
+        signal.throwIfAborted();
+        await runStep(model, signal);
       } catch ({ code, name, message }) {
+        if (signal.aborted) return;
+        this.#cancelUpdates(model);
         if (model === this.#model) showError({ code, name, message: `${failureText}: ${message}` });
         return;
       } finally {
@@ -89,6 +115,7 @@ export class GraphView {
 
   #showBusyState() {
     getElement("graph-view").setAttribute("aria-busy", this.#lastUpdateByModel.has(this.#model));
+    updateCancelButton();
   }
 
   #arrangeGraph() {
@@ -101,7 +128,7 @@ export class GraphView {
     const nodes = [...this.#model.nodes.values()];
     const edges = [...this.#model.edges.values()];
     if (nodes.some((node) => !node.position)) computeLayout(nodes, edges);
-    assignCurvatures(nodes, edges);
+    assignCaptions(nodes);
     this.#updateShapes();
     this.#positionShapes();
     const labels = [...new Set(nodes.map((node) => node.label))];
@@ -126,7 +153,7 @@ export class GraphView {
       const [shape, change] = [this.#shapes.get(element), element.getChange()];
       for (const name of Object.keys(CHANGE_CAPTIONS))
         shape.classList.toggle(name, name === change);
-      if (isNode) updateDegreeCaption(shape, element);
+      if (isNode) updateCaptions(shape, element);
     }
   }
 
@@ -159,6 +186,7 @@ export class GraphView {
   }
 
   #positionShapes() {
+    assignCurvatures([...this.#model.nodes.values()], this.#model.edges.values());
     for (const [element, shape] of this.#shapes) {
       if (element instanceof GraphNode) positionNodeShape(shape, element);
       else positionEdgeShape(shape, element);
@@ -166,7 +194,7 @@ export class GraphView {
   }
 
   #expandNode(node, pattern) {
-    this.#runAction((model) => expandNode(model, node, pattern));
+    this.#runAction((model, signal) => expandNode(model, node, pattern, signal));
   }
 
   #collapseNode(node) {
@@ -198,12 +226,13 @@ export class GraphView {
       notes.push(`Incomplete: the view holds ${MAX_NODE_COUNT} nodes and ${MAX_EDGE_COUNT} edges.`);
     const hint = notes.join(" ") || "Double-click a node to expand it.";
     const message = getElement("graph-message");
-    message.textContent = `${counts} at epoch ${formatValue(epoch)}. ${hint}`;
+    this.updateAge();
+    message.replaceChildren(`${counts} at epoch ${formatValue(epoch)}`, this.#age, `. ${hint}`);
     message.title = `Epoch time: ${epochTime}`;
   }
 
   #showChanges() {
-    const { epoch, baselineEpoch } = this.#model;
+    const { epoch, baselineEpoch, queryEpoch } = this.#model;
     const elementsByChange = Map.groupBy(this.#model.listElements(), (element) =>
       element.getChange(),
     );
@@ -218,9 +247,20 @@ export class GraphView {
       );
     getElement("graph-changes").hidden = !baselineEpoch;
     if (!baselineEpoch) return;
+    const notes = [];
+    const laterCount = this.#model
+      .listElements()
+      .filter((element) => this.#model.hasLaterBaseline(element)).length;
+    if (laterCount > 0)
+      notes.push(` · ${formatCount(laterCount, "element")} compared only since a later epoch`);
+    if (formatValue(queryEpoch) !== formatValue(epoch))
+      notes.push(
+        ` · matches are from epoch ${formatValue(queryEpoch)}; run the query for new ones`,
+      );
     getElement("change-summary").replaceChildren(
       `The graph moved from epoch ${formatValue(baselineEpoch)} to ${formatValue(epoch)}: `,
-      ...(badges.length > 0 ? badges : ["no changes"]),
+      ...(badges.length > 0 ? badges : ["no changes to the shown elements"]),
+      ...notes,
     );
   }
 }

@@ -3,12 +3,13 @@
 import { isolateText } from "./bidi.js";
 import { createButton, createDefinitions, createElement, getElement } from "./dom.js";
 import { CHANGE_CAPTIONS, GraphNode } from "./graph_elements.js";
+import { appendLongText } from "./long_text.js";
 import { createLabelCaption } from "./schema_view.js";
 import { formatPlainValue, listProperties } from "./values.js";
 
 function createValue(tag, value = null) {
   const attributes = value === null ? { class: "muted" } : {};
-  return createElement(tag, attributes, isolateText(formatPlainValue(value)));
+  return appendLongText(createElement(tag, attributes), formatPlainValue(value), isolateText);
 }
 
 function listPropertyRows(element) {

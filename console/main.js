@@ -4,11 +4,17 @@ import { fetchJson, initializeTokenEntry, postQuery } from "./api.js";
 import { getElement } from "./dom.js";
 import { addHistoryEntry, initializeHistory } from "./history_view.js";
 import { checkPatterns } from "./pattern_check.js";
-import { createRequest, hideError, initializeEditor, showError } from "./query_editor.js";
+import {
+  createRequest,
+  hideError,
+  initializeEditor,
+  showError,
+  updateCancelButton,
+} from "./query_editor.js";
 import { ResultView } from "./result_view.js";
 import { showSchema } from "./schema_view.js";
 import { showStatus, showStatusError } from "./status_view.js";
-import { supportsExactNumbers } from "./values.js";
+import { startStopwatch, supportsExactNumbers } from "./values.js";
 
 const POLL_INTERVAL_MS = 1000;
 const resultView = new ResultView();
@@ -16,15 +22,8 @@ let queryController = null;
 
 function setRunning(isRunning) {
   getElement("result").setAttribute("aria-busy", isRunning);
-  getElement("cancel").disabled = !isRunning;
+  updateCancelButton();
   getElement("run-status").textContent = isRunning ? "Running…" : "Ctrl+Enter";
-}
-
-/** Returns a function that measures the milliseconds since this call. */
-function startStopwatch() {
-  // The monotonic clock may stop while the machine sleeps, and the wall clock may be set back.
-  const [monotonicStart, wallStart] = [performance.now(), Date.now()];
-  return () => Math.max(performance.now() - monotonicStart, Date.now() - wallStart);
 }
 
 function cancelQuery() {

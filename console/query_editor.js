@@ -9,10 +9,26 @@ const DRAFT_KEY = "epochgraph-draft";
 const DRAFT_FIELDS = ["query", "parameters", "timeout"];
 const EXCERPT_CONTEXT_LENGTH = 60;
 
+/** The drafts before and after the last call of setDraft. */
+let replacement = null;
+
+function checkNumbers(name, value) {
+  if (JSON.isRawJSON(value)) {
+    const text = value.rawJSON;
+    const isInRange = /^-?\d+$/.test(text)
+      ? BigInt.asIntN(64, BigInt(text)) === BigInt(text)
+      : Number.isFinite(Number(text));
+    if (!isInRange) throw new RangeError(`${text} in $${name} does not fit 64 bits`);
+  } else if (typeof value === "object" && value !== null) {
+    for (const member of Object.values(value)) checkNumbers(name, member);
+  }
+}
+
 function parseParameters(text) {
   try {
-    const parameters = parseExactJson(text.trim() || "{}");
+    const parameters = parseExactJson(text.trim() ? text : "{}");
     if (!isMap(parameters)) throw new TypeError("the value is not an object");
+    for (const [name, value] of Object.entries(parameters)) checkNumbers(name, value);
     return parameters;
   } catch (error) {
     throw new ApiError({
@@ -26,6 +42,23 @@ function readDraft() {
   return Object.fromEntries(DRAFT_FIELDS.map((id) => [id, getElement(id).value]));
 }
 
+function writeDraft({ query, parameters }) {
+  getElement("query").value = query;
+  getElement("parameters").value = parameters;
+  storeValue("sessionStorage", DRAFT_KEY, readDraft());
+}
+
+/** The browser's own undo would restore only one field. */
+function undoReplacement(event) {
+  const isUndo = (event.ctrlKey || event.metaKey) && !event.shiftKey && event.key === "z";
+  if (!isUndo || !replacement) return;
+  const { query, parameters } = readDraft();
+  if (query !== replacement.after.query || parameters !== replacement.after.parameters) return;
+  event.preventDefault();
+  writeDraft(replacement.before);
+  replacement = null;
+}
+
 /** Restores this tab's draft. `onSubmit` receives the text of each of DRAFT_FIELDS. */
 export function initializeEditor(onSubmit) {
   const draft = loadValue("sessionStorage", DRAFT_KEY);
@@ -36,6 +69,7 @@ export function initializeEditor(onSubmit) {
     event.preventDefault();
     onSubmit(readDraft());
   });
+  form.addEventListener("keydown", undoReplacement);
   form.addEventListener("keydown", (event) => {
     if (event.key !== "Enter" || !(event.ctrlKey || event.metaKey)) return;
     event.preventDefault();
@@ -43,13 +77,15 @@ export function initializeEditor(onSubmit) {
   });
 }
 
-export function setDraft({ query, parameters }) {
-  for (const [id, text] of Object.entries({ parameters, query })) {
-    getElement(id).focus();
-    getElement(id).select();
-    // Unlike an assignment to `value`, this can be undone with Ctrl+Z.
-    document.execCommand("insertText", false, text);
-  }
+export function setDraft(draft) {
+  const before = readDraft();
+  writeDraft(draft);
+  replacement = { before, after: readDraft() };
+  getElement("query").focus();
+}
+
+export function updateCancelButton() {
+  getElement("cancel").disabled = !document.querySelector("[aria-busy=true]");
 }
 
 /** Returns undefined, which selects the gateway's default, if the field is invalid. */

@@ -48,8 +48,10 @@ export class ResultView {
     const model = keepsGraph ? previous.model : new GraphModel(result.reply);
     if (isRepeated) this.#results.pop();
     this.#results = [...this.#results, { ...result, model }].slice(-MAX_RESULT_COUNT);
+    if (keepsGraph)
+      Object.assign(model, { resultEpoch: result.reply.epoch, pendingResult: result.reply });
     this.#showResult(keepsGraph && getElement("graph-view").hidden ? "table" : "graph");
-    if (keepsGraph) this.#graphView.updateModel(model, () => moveToResult(model, result.reply));
+    if (keepsGraph) this.#graphView.updateModel(model, moveToResult);
     else this.#graphView.updateModel(model);
   }
 
@@ -68,6 +70,7 @@ export class ResultView {
   }
 
   #updateAge() {
+    this.#graphView.updateAge();
     if (this.#results.length === 0) return;
     const { reply, getElapsedMs } = this.#results.at(-1);
     this.#age.replaceChildren(formatAge(convertToNumber(reply.age_ms) + getElapsedMs()));

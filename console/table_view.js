@@ -2,23 +2,15 @@
 
 import { isolateText } from "./bidi.js";
 import { createElement, getElement } from "./dom.js";
-import { formatCount, formatPlainValue, formatValue, truncateText } from "./values.js";
+import { appendLongText } from "./long_text.js";
+import { formatCount, formatPlainValue, formatValue } from "./values.js";
 
 const PAGE_ROW_COUNT = 200;
-const MAX_CELL_LENGTH = 2000;
 
 function createCell(value) {
   const type = value === null ? "null" : JSON.isRawJSON(value) ? "number" : typeof value;
-  const text = formatPlainValue(value);
-  const createCellWith = (shownText) =>
-    createElement("td", { class: type }, type === "string" ? isolateText(shownText) : shownText);
-  const cell = createCellWith(truncateText(text, MAX_CELL_LENGTH));
-  if (text.length > MAX_CELL_LENGTH) {
-    const button = createElement("button", { type: "button" }, "Show all");
-    button.addEventListener("click", () => cell.replaceWith(createCellWith(text)));
-    cell.append(" ", button);
-  }
-  return cell;
+  const cell = createElement("td", { class: type });
+  return appendLongText(cell, formatPlainValue(value), type === "string" ? isolateText : undefined);
 }
 
 export function showTable({ columns, rows, profile }) {

@@ -106,12 +106,25 @@ export function formatPlainValue(value) {
   return typeof value === "string" ? value : formatValue(value);
 }
 
+/** Returns `index`, or the one before it if it is inside a surrogate pair. */
+export function alignToCodePoint(text, index) {
+  return text.codePointAt(index - 1) > 0xffff ? index - 1 : index;
+}
+
 export function truncateText(text, maxLength) {
-  return text.length > maxLength ? `${text.slice(0, maxLength - 1).toWellFormed()}…` : text;
+  if (text.length <= maxLength) return text;
+  return `${text.slice(0, alignToCodePoint(text, maxLength - 1))}…`;
 }
 
 export function formatCount(count, noun) {
   return `${count.toLocaleString("en")} ${noun}${count === 1 ? "" : "s"}`;
+}
+
+/** Returns a function that measures the milliseconds since this call. */
+export function startStopwatch() {
+  // The monotonic clock may stop while the machine sleeps, and the wall clock may be set back.
+  const [monotonicStart, wallStart] = [performance.now(), Date.now()];
+  return () => Math.max(performance.now() - monotonicStart, Date.now() - wallStart);
 }
 
 export function formatAge(ageMs) {
