@@ -25,7 +25,16 @@ ended below the limit. Nothing on the storage node looked at the memory before i
   tombstones so far, so an epoch of deletes that an earlier release committed is applied in several
   parts under the same limit.
 
+A cluster that 0.2.0 had aborted with that request was started with the fix under the same limit. It
+answered queries at once, and acknowledged the deletes after about 35 s.
+
 ## Failed attempts
+
+With three copies of the epoch in memory, that cluster started but never received the epoch. The WAL
+now writes a large record without copying it.
+
+The stacks of the apply helpers, 8 MiB each, took the reserve for good. A pool now starts its third
+and later threads only below a third of `RLIMIT_DATA` or `RLIMIT_AS`.
 
 The first guard required room for the whole estimate of each step, 128 KB at least.
 `RecoveryTest.LoadsCheckpointsDuringReplayWhenMemoryIsLow` then never loaded. The estimate of a
@@ -35,6 +44,9 @@ small step now decides only when to measure.
 
 In `tests/cluster/test_storage_memory.py`: `test_node_deletes_are_charged_for_each_replica` and
 `test_committed_node_deletes_are_applied_in_parts`. Both fail with 0.2.0.
+
+`tests/cluster/test_random_memory_pressure.py` sends seeded mixes of requests with restarts under a
+memory limit, and `RandomResourceLimitsTest` does so on small disks in the simulator.
 
 ## Cost
 
