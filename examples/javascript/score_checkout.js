@@ -11,11 +11,13 @@ const [url, card, stream, seq] = process.argv.slice(2);
 const driver = neo4j.driver(url, neo4j.auth.bearer(process.env.EPOCHGRAPH_TOKEN ?? ""), {
   disableLosslessIntegers: true,
   maxTransactionRetryTime: 1000,
+  connectionAcquisitionTimeout: 5000,
 });
 const metadata = { max_staleness_ms: 2000, min_positions: stream ? { [stream]: Number(seq) } : {} };
 try {
-  const transactionConfig = { timeout: 1000, metadata };
-  const { records } = await driver.executeQuery(SHARED_DEVICE, { card }, { transactionConfig });
+  // Without the database's name, the driver depends on the URL's gateway.
+  const config = { database: "neo4j", transactionConfig: { timeout: 1000, metadata } };
+  const { records } = await driver.executeQuery(SHARED_DEVICE, { card }, config);
   const { shared, epoch, age_ms } = records[0].toObject();
   console.log(JSON.stringify({ decision: shared ? "decline" : "approve", epoch, age_ms }));
 } catch (error) {
