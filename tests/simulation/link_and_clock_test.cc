@@ -1,5 +1,6 @@
 // Single faults of links and of a gateway's clock, on the production roles with default settings.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "gateway/view/cluster_view.h"
 #include "model/schema_json.h"
@@ -131,6 +132,23 @@ TEST_F(SingleFaultTest, FrozenGatewayThatReachesNoServerClaimsNoAge) {
   ASSERT_FALSE(bounded);
   EXPECT_EQ(bounded.get_error().code, ErrorCode::kStaleSnapshot);
   EXPECT_GE(run_query(kLocalAgeQuery)->label.age_ms, 6000);
+}
+
+// An expected failure: the open part of WRONG-2.
+TEST_F(SingleFaultTest, AgeCoversAPauseThatTheWitnessShares) {
+  run_for(1s);
+  std::vector<ServerId> storage_servers;
+  for (const ServerDescriptor& server : cluster.get_topology().servers) {
+    if (server.is_storage) storage_servers.push_back(server.id);
+  }
+  for (const ServerId server : storage_servers) cluster.pause_server(server);
+  freeze_gateway(6s);
+  for (const ServerId server : storage_servers) {
+    simulator.get_server(server).conditions.monotonic_clock_offset -= 6s;
+    cluster.resume_server(server);
+  }
+  const std::int64_t age_ms = run_query(kLocalAgeQuery)->label.age_ms;
+  EXPECT_NONFATAL_FAILURE(EXPECT_GE(age_ms, 6000), "age_ms");
 }
 
 TEST_F(SingleFaultTest, StatusShowsReplicasWhileTheSequencersArePaused) {

@@ -1,0 +1,48 @@
+"""Open bugs of the clocks, the query interface and the tests themselves."""
+
+from pathlib import Path
+
+import pytest
+
+from cluster.test_clock import SCHEMA, YEAR_S, get_time_ms
+from harness.cluster import Cluster, run_command
+from harness.events import upsert_edge
+from history import test_history
+from history.clocks import NodeClocks
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="LOSS-41")
+def test_edge_survives_wrong_clocks_of_a_new_cluster(tmp_path: Path) -> None:
+    clocks = NodeClocks(tmp_path / "clocks")
+    clocks.set_offset("host", YEAR_S)
+    cluster = Cluster(tmp_path / "cluster", partitions=1, replicas=1)
+    arguments = ["cluster", "start", "--dir", cluster.directory, *cluster.flags]
+    run_command(*arguments, env=clocks.build_environment("host"))
+    cluster.flags = []
+    with cluster:
+        client = cluster.create_client()
+        client.put_schema(SCHEMA)
+        reply = client.post_events("s", [upsert_edge("E", ("A", 1), ("A", 2), at=get_time_ms())], 1)
+        clocks.set_offset("host", 0)
+        assert reply.status != 200 or client.fetch_rows("MATCH ()-[r]->() RETURN count(r)") == [[1]]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="CRASH-32")
+def test_copies_of_a_shared_list_are_counted_once(start_cluster) -> None:
+    client = start_cluster(partitions=1, replicas=1).create_client()
+    query = "WITH range(1, 100000) AS xs UNWIND range(1, 2000) AS i RETURN size(collect(xs))"
+    assert client.fetch_rows(query, timeout_ms=30_000) == [[2000]]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="PROMISE-12")
+def test_parameter_accepts_a_large_whole_number(start_cluster) -> None:
+    client = start_cluster(partitions=1, replicas=1).create_client()
+    assert client.fetch_rows("RETURN $x", {"x": 10**20}) == [[1e20]]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="TEST-3")
+def test_recorded_history_checks_timing_and_every_kind_of_fault() -> None:
+    options = test_history.RUN_OPTIONS
+    scenarios = set(options[options.index("--scenarios") + 1].split(","))
+    assert "--skip-timing" not in options
+    assert {"power_loss", "corruption", "replace_sequencer", "memory_limit"} <= scenarios
