@@ -23,8 +23,7 @@ MessageEvaluator::MessageEvaluator(CatalogPtr catalog) : frame_(kMessageVariable
   context_.begin_slice(0);
 }
 
-PlanExpression MessageEvaluator::compile_text(std::string_view text, TypeSet expected_types,
-                                              ExpressionInputs& inputs) {
+PlanExpression MessageEvaluator::compile_text(std::string_view text, TypeSet expected_types) {
   const ValueLimitScope limit_scope(kValueLimits);
   BoundMappingExpression bound = bind_mapping_expression(text, context_.get_schema());
   const TypeSet types = bound.expression.type.types;
@@ -33,7 +32,7 @@ PlanExpression MessageEvaluator::compile_text(std::string_view text, TypeSet exp
                 expected_types.format_names(), types.format_names());
   }
   select_fields(bound.expression);
-  inputs = list_expression_inputs(bound.expression);
+  add_null_tracking(bound.expression);
   QueryPlan plan{.catalog = empty_plan_.catalog, .query = std::move(bound.query)};
   PlanBuilder builder(plan, settings_);
   PlanExpression compiled = compile_expression(builder, bound.expression);
@@ -81,8 +80,7 @@ void MessageEvaluator::inline_constants(PlanExpression& expression, const QueryP
 Value MessageEvaluator::convert_key(std::string_view key) {
   simdjson::dom::element json;
   if (key_projection_ && (key.starts_with('{') || key.starts_with('[') || key.starts_with('"')) &&
-      key_parser_.parse(key.data(), key.size()).get(json) == simdjson::SUCCESS) {
-    json_roots_[kKeyVariable] = json;
+      parser_.parse(key.data(), key.size()).get(json) == simdjson::SUCCESS) {
     return key_projection_->convert_json(json);
   }
   if (!simdjson::validate_utf8(key)) throw_error(ErrorCode::kInvalidEvent, "the key is not UTF-8");
@@ -97,15 +95,10 @@ void MessageEvaluator::load_message(const SourceMessage& message) {
     throw_error(ErrorCode::kInvalidEvent, "the message has {} bytes; the limit of a mapping is {}",
                 byte_count, kValueLimits.max_bytes);
   }
-  json_roots_ = {};
   frame_[kKeyVariable] = message.key && key_projection_ ? convert_key(*message.key) : Value();
-  frame_[kValueVariable] = Value();
-  if (message.value) {
-    const simdjson::dom::element json =
-        parse_json(parser_, *message.value, ErrorCode::kInvalidEvent);
-    json_roots_[kValueVariable] = json;
-    frame_[kValueVariable] = value_projection_.convert_json(json);
-  }
+  frame_[kValueVariable] = message.value ? value_projection_.convert_json(parse_json(
+                                               parser_, *message.value, ErrorCode::kInvalidEvent))
+                                         : Value();
   const bool has_timestamp = message.timestamp >= 0 && message.timestamp <= kMaxTimestampMs;
   frame_[kTimestampVariable] = has_timestamp ? Value::make_datetime(message.timestamp) : Value();
   // It gives the offset of a time of day in a named zone.
@@ -113,20 +106,9 @@ void MessageEvaluator::load_message(const SourceMessage& message) {
   context_.begin_slice(0);
 }
 
-PathState MessageEvaluator::find_input_state(const ExpressionInputs& inputs) const {
-  PathState state = PathState::kPresent;
-  for (const MessagePath& path : inputs.paths) {
-    if (const std::optional<simdjson::dom::element>& root = json_roots_[path.variable]) {
-      state = std::max(state, find_path_state(*root, path));
-    } else if (frame_[path.variable].is_null()) {
-      state = PathState::kMissing;
-    }
-  }
-  return state;
-}
-
 Value MessageEvaluator::evaluate_expression(const PlanExpression& expression) {
   const ValueLimitScope limit_scope(kValueLimits);
+  get_null_causes() = {};
   try {
     return evaluator_.evaluate_root(expression);
   } catch (const ErrorException& exception) {

@@ -4,8 +4,8 @@
 #pragma once
 
 #include "api/kafka/mapping_binder.h"
-#include "api/kafka/message_paths.h"
 #include "api/kafka/message_projection.h"
+#include "api/kafka/null_causes.h"
 #include "api/kafka/source_message.h"
 #include "query/execution/evaluator.h"
 
@@ -16,14 +16,11 @@ class MessageEvaluator : private SubqueryResolver {
   explicit MessageEvaluator(CatalogPtr catalog);
 
   // Fails if the value can have none of `expected_types`. Call it before the first load_message.
-  PlanExpression compile_text(std::string_view text, TypeSet expected_types,
-                              ExpressionInputs& inputs);
+  PlanExpression compile_text(std::string_view text, TypeSet expected_types);
   // The bytes of `message` stay valid until its last evaluation.
   void load_message(const SourceMessage& message);
-  // `expression` is a result of compile_text.
+  // `expression` is a result of compile_text. Afterwards, get_null_causes() describes it.
   Value evaluate_expression(const PlanExpression& expression);
-  // Over the paths of `inputs` in the loaded message: kMissing if any is, else kNull if any is.
-  PathState find_input_state(const ExpressionInputs& inputs) const;
 
  private:
   std::optional<Value> resolve_subquery(std::uint32_t) override { return std::nullopt; }
@@ -41,9 +38,6 @@ class MessageEvaluator : private SubqueryResolver {
   std::optional<MessageProjection> key_projection_;  // Absent if no expression reads the key.
   MessageProjection value_projection_;
   simdjson::dom::parser parser_;
-  simdjson::dom::parser key_parser_;
-  // Indexed by MessageVariable. Absent unless that part of the loaded message is JSON.
-  std::array<std::optional<simdjson::dom::element>, kMessageVariableCount> json_roots_;
 };
 
 }  // namespace epochgraph

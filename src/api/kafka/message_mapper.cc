@@ -9,7 +9,6 @@ namespace epochgraph {
 struct MappedField {
   std::string description;  // Its path in the mapping, and its text.
   PlanExpression expression;
-  ExpressionInputs inputs;
   std::string property_key;    // For a property, its name as JSON and a colon.
   std::string preceding_json;  // The event's text since the previous expression.
   Value placeholder;           // For an id, a value of its type. Null for a property.
@@ -38,6 +37,13 @@ auto prefix_errors(std::string_view prefix, const Function& function) {
   } catch (const ErrorException& exception) {
     throw_error(kInvalid, "{}: {}", prefix, exception.what());
   }
+}
+
+// Call after an expression has given null.
+void throw_recorded_error() {
+  const NullCauses& causes = get_null_causes();
+  if (!causes.comparison_error.empty()) throw_error(kInvalid, "{}", causes.comparison_error);
+  if (!causes.conversion_error.empty()) throw_error(kInvalid, "{}", causes.conversion_error);
 }
 
 // Returns "" unless `json` is an object whose field `name` is a string.
@@ -132,9 +138,8 @@ class EntryCompiler {
     const std::string text =
         json.is_string() ? std::string(json.get_string().value_unsafe()) : simdjson::minify(json);
     MappedField field{fmt::format("{} ({})", path, quote_text(text))};
-    field.expression = prefix_errors(field.description, [&] {
-      return evaluator_.compile_text(text, expected_types, field.inputs);
-    });
+    field.expression = prefix_errors(field.description,
+                                     [&] { return evaluator_.compile_text(text, expected_types); });
     return field;
   }
 
@@ -197,7 +202,10 @@ std::optional<bool> MessageMapper::test_condition(const MappingEntry& entry) {
   if (!entry.condition) return true;
   const MappedField& condition = *entry.condition;
   return prefix_errors(condition.description, [&] {
-    return convert_to_truth(evaluator_->evaluate_expression(condition.expression));
+    const std::optional<bool> truth =
+        convert_to_truth(evaluator_->evaluate_expression(condition.expression));
+    if (!truth) throw_recorded_error();
+    return truth;
   });
 }
 
@@ -207,13 +215,8 @@ std::optional<Value> MessageMapper::evaluate_field(const MappedField& field) {
     Value value = evaluator_->evaluate_expression(field.expression);
     if (!value.is_null()) return value;
     if (!field.placeholder.is_null()) throw_error(kInvalid, "the id is null");
-    const PathState state = evaluator_->find_input_state(field.inputs);
-    if (state == PathState::kMissing) return std::nullopt;
-    if (state == PathState::kPresent && !field.inputs.has_own_null) {
-      throw_error(kInvalid,
-                  "the result is null although no field is, as after a failed conversion; "
-                  "coalesce(..., null) removes the property in that case");
-    }
+    throw_recorded_error();
+    if (get_null_causes().has_missing_field) return std::nullopt;
     return value;
   });
 }
@@ -230,7 +233,7 @@ Result<EventBatch> MessageMapper::map_message(const SourceMessage& message, cons
     for (const MappingEntry& entry : entries_) {
       const std::optional<bool> matches = test_condition(entry);
       if (!matches && undecided_condition == nullptr && message.value && entry.condition &&
-          evaluator_->find_input_state(entry.condition->inputs) == PathState::kMissing) {
+          get_null_causes().has_missing_field) {
         undecided_condition = &*entry.condition;
       }
       if (!matches.value_or(false)) continue;

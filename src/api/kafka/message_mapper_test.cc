@@ -159,9 +159,8 @@ TEST_F(MessageMapperTest, OnlyAnExplicitNullRemovesAProperty) {
   for (const char* expression : {"value.a", "toLower(value['a'])", "value.d[-1]", "key.a", "null",
                                  "nullIf(value.c, 'x')", "CASE WHEN value.c = 'y' THEN 'y' END"})
     EXPECT_EQ(evaluate_text(expression, message), "null") << expression;
-  for (const char* expression :
-       {"value.x", "value.a.x", "toLower(value.b.x)", "value.d[1]", "key.c", "value.c + value['x']",
-        "CASE WHEN value.x = 'y' THEN 'y' END"})
+  for (const char* expression : {"value.x", "toLower(value.b.x)", "key.c", "value.c + value['x']",
+                                 "CASE WHEN value.x = 'y' THEN 'y' END"})
     EXPECT_EQ(evaluate_text(expression, message), "omitted") << expression;
   EXPECT_THAT(evaluate_text("toString(toInteger(value.c))", message), HasSubstr("conversion"));
 
@@ -170,6 +169,36 @@ TEST_F(MessageMapperTest, OnlyAnExplicitNullRemovesAProperty) {
   EXPECT_EQ(map_message(mapping, {{}, R"({"at": 5})"}), entry + R"({"flagged_at":5}})");
   EXPECT_EQ(map_message(mapping, {{}, R"({"email": "x"})"}), entry + R"({"email":"x"}})");
   EXPECT_EQ(map_message(mapping, {"1"}), entry + "{}}");
+}
+
+TEST_F(MessageMapperTest, NullIsJudgedByWhatWasEvaluated) {
+  const SourceMessage message{
+      {}, R"({"a": null, "b": {}, "c": "x", "k": "a", "e": [], "items": [{"note": null}]})"};
+  for (const char* expression :
+       {"value.a.x", "value.e[0]", "head(value.e)", "last(value.items).note", "value[value.k]",
+        "coalesce(value.x, null)", "toString(toIntegerOrNull(value.c))",
+        "CASE WHEN value.c = 'y' THEN value.x ELSE null END",
+        "CASE WHEN value.x = 'y' THEN 'y' ELSE value.a END",
+        "CASE WHEN value.x IS NOT NULL THEN value.x END"})
+    EXPECT_EQ(evaluate_text(expression, message), "null") << expression;
+  for (const char* expression :
+       {"coalesce(value.a, value.b).x", "last(value.items).x", "value[value.c]"})
+    EXPECT_EQ(evaluate_text(expression, message), "omitted") << expression;
+  EXPECT_THAT(evaluate_text("CASE WHEN value.c = 'x' THEN toString(toFloat(value.c)) END", message),
+              HasSubstr("conversion"));
+  EXPECT_EQ(evaluate_text("toString(coalesce(toInteger(value.c), 7))", message), R"("7")");
+
+  const auto test_condition = [&](std::string_view condition) {
+    return map_message(fmt::format(R"({{"op":"noop","when":"{}"}})", condition), message);
+  };
+  for (const char* condition :
+       {"value.a.x = 'y'", "value.b > 100 AND value.c = 'y'", "value.c = true OR value.c = 'true'"})
+    EXPECT_EQ(test_condition(condition), "") << condition;
+  EXPECT_EQ(test_condition("value.b = 1 OR value.c = 'x'"), R"({"op":"noop"})");
+  for (const char* condition :
+       {"toFloat(value.c) > 100", "any(item IN value.items WHERE item.x = 1)",
+        "value.c > 100 AND value.k = 'a'", "value.c = 1 OR value.c = 2"})
+    EXPECT_THAT(test_condition(condition), StartsWith("invalid")) << condition;
 }
 
 TEST_F(MessageMapperTest, MissingTtlFieldIsInvalid) {

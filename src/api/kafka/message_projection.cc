@@ -1,5 +1,7 @@
 #include "api/kafka/message_projection.h"
 
+#include <absl/container/inlined_vector.h>
+
 #include <algorithm>
 
 #include "cypher/value/value_json.h"
@@ -24,6 +26,7 @@ Value MessageProjection::convert_json(simdjson::dom::element json) const {
   std::vector<MapEntry> entries;
   entries.reserve(fields_.size());
   for (const MessageProjection& field : fields_) entries.push_back({field.name_, Value()});
+  absl::InlinedVector<bool, kMaxLinearFieldCount> is_present(fields_.size());
   std::size_t byte_count = 0;
   for (const auto [name, value] : object) {
     const auto field =
@@ -31,9 +34,14 @@ Value MessageProjection::convert_json(simdjson::dom::element json) const {
             ? std::ranges::find(fields_, name, &MessageProjection::name_)
             : std::ranges::lower_bound(fields_, name, std::less<>(), &MessageProjection::name_);
     if (field == fields_.end() || field->name_ != name) continue;
-    Value& converted = entries[static_cast<std::size_t>(field - fields_.begin())].value;
+    const auto index = static_cast<std::size_t>(field - fields_.begin());
+    is_present[index] = true;
+    Value& converted = entries[index].value;
     converted = field->convert_json(value);
     check_value_size(byte_count += converted.get_byte_size());
+  }
+  for (std::size_t index = entries.size(); index-- > 0;) {
+    if (!is_present[index]) entries.erase(entries.begin() + static_cast<std::ptrdiff_t>(index));
   }
   return Value::make_map(std::move(entries));
 }

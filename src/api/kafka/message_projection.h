@@ -18,7 +18,7 @@ class MessageProjection {
   MessageProjection& add_field(std::string_view name);
   void select_whole_value() { is_whole_ = true; }
 
-  // A selected field that `json` lacks is null. Throws ErrorException.
+  // Omits a selected field that `json` lacks. Throws ErrorException.
   Value convert_json(simdjson::dom::element json) const;
 
  private:

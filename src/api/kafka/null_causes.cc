@@ -1,0 +1,179 @@
+#include "api/kafka/null_causes.h"
+
+#include "cypher/binder/query_binder.h"
+#include "cypher/functions/function_tables.h"
+
+namespace epochgraph {
+namespace {
+
+using Arguments = std::span<const Value>;
+
+void record_missing_field(const Value& subject, const Value& key) {
+  if (subject.is_map() && key.is_string() && subject.find_entry(key.get_string()) == nullptr)
+    get_null_causes().has_missing_field = true;
+}
+
+// (variable): a tombstone's value, or an absent key or timestamp.
+Value track_variable(Arguments arguments, const FunctionContext&) {
+  if (arguments[0].is_null()) get_null_causes().has_missing_field = true;
+  return arguments[0];
+}
+
+// (subject, field name): returns the subject.
+Value track_field(Arguments arguments, const FunctionContext&) {
+  record_missing_field(arguments[0], arguments[1]);
+  return arguments[0];
+}
+
+// (subject, index or key)
+Value track_subscript(Arguments arguments, const FunctionContext& context) {
+  static const FunctionDefinition& kFunction = *find_function(kSubscriptFunction);
+  record_missing_field(arguments[0], arguments[1]);
+  return call_function(kFunction, arguments, context);
+}
+
+// (value, function name)
+Value track_conversion(Arguments arguments, const FunctionContext& context) {
+  const std::string_view name = arguments[1].get_string();
+  Value result = call_function(*find_function(name), arguments.first(1), context);
+  if (result.is_null() && !arguments[0].is_null()) {
+    get_null_causes().conversion_error =
+        fmt::format("the conversion {0}() has failed; {0}OrNull() gives null in that case", name);
+  }
+  return result;
+}
+
+// (left, operator, right)
+Value track_comparison(Arguments arguments, const FunctionContext& context) {
+  static const FunctionDefinition& kFunction = *find_function(kComparisonChainFunction);
+  const auto comparison =
+      static_cast<BinaryOperator>(arguments[1].get_int() & ~kCheckedComparisonBit);
+  const Status status =
+      catch_error([&] { check_comparable_operands(comparison, arguments[0], arguments[2]); });
+  if (status) return call_function(kFunction, arguments, context);
+  get_null_causes().comparison_error = status.get_error().message;
+  return {};
+}
+
+template <FunctionDefinition::Implementation kImplementation>
+const FunctionDefinition* get_tracker() {
+  static const FunctionDefinition kDefinition{.name = "<track null>",
+                                              .parameter_types = {kAnyType},
+                                              .result_type = kAnyType,
+                                              .implementation = kImplementation,
+                                              .is_variadic = true,
+                                              .accepts_null = true};
+  return &kDefinition;
+}
+
+void wrap_in_call(Expression& expression, const FunctionDefinition* function) {
+  Expression call{.kind = ExpressionKind::kFunction, .type = expression.type, .function = function};
+  call.operands.push_back(std::move(expression));
+  expression = std::move(call);
+}
+
+bool is_call_of(const Expression& expression, std::string_view name) {
+  return expression.kind == ExpressionKind::kFunction && expression.function->name == name;
+}
+
+bool is_comparison(const Expression& expression) {
+  return is_call_of(expression, kComparisonChainFunction) && expression.operands.size() == 3;
+}
+
+// The evaluator charges its cost only under the comparison's own function.
+bool is_regex_match(const Expression& comparison) {
+  return (comparison.operands[1].literal.get_int() & ~kCheckedComparisonBit) ==
+         static_cast<std::int64_t>(BinaryOperator::kMatchesRegex);
+}
+
+bool is_same_path(const Expression& left, const Expression& right) {
+  if (left.kind != right.kind) return false;
+  if (left.kind == ExpressionKind::kVariable) return left.variable == right.variable;
+  return left.kind == ExpressionKind::kProperty && left.name == right.name &&
+         is_same_path(left.operands[0], right.operands[0]);
+}
+
+// As in `value.f = true OR value.f = 'true'`, which expects a field of several types.
+bool expects_another_type(const Expression& disjunction, const Expression& comparison) {
+  return std::ranges::any_of(disjunction.operands, [&](const Expression& other) {
+    return is_comparison(other) && is_same_path(other.operands[0], comparison.operands[0]) &&
+           !other.operands[2].type.types.intersects(comparison.operands[2].type.types);
+  });
+}
+
+void defer_comparison_errors(Expression& expression) {
+  const bool is_negation =
+      expression.kind == ExpressionKind::kUnary && expression.unary_operator == UnaryOperator::kNot;
+  if (expression.kind != ExpressionKind::kAnd && expression.kind != ExpressionKind::kOr &&
+      !is_negation)
+    return;
+  std::vector<Expression*> deferred_comparisons;
+  for (Expression& operand : expression.operands) {
+    if (!is_comparison(operand)) {
+      defer_comparison_errors(operand);
+    } else if (expression.kind == ExpressionKind::kOr &&
+               expects_another_type(expression, operand)) {
+      Value& comparison = operand.operands[1].literal;
+      comparison = Value::make_int(comparison.get_int() & ~kCheckedComparisonBit);
+    } else if (!is_regex_match(operand)) {
+      deferred_comparisons.push_back(&operand);
+    }
+  }
+  for (Expression* comparison : deferred_comparisons)
+    comparison->function = get_tracker<track_comparison>();
+}
+
+// True if `expression` gives a value of its own when its operand `index` is null.
+bool handles_null_operand(const Expression& expression, std::size_t index) {
+  const bool is_last = index + 1 == expression.operands.size();
+  if (expression.kind == ExpressionKind::kUnary)
+    return expression.unary_operator >= UnaryOperator::kIsNull;
+  if (expression.kind == ExpressionKind::kCase || expression.kind == ExpressionKind::kSimpleCase) {
+    // A test that is null selects the default, which removes the property if it is null.
+    const Expression& fallback = expression.operands.back();
+    const bool is_test =
+        expression.kind == ExpressionKind::kCase ? index % 2 == 0 : index == 0 || index % 2 == 1;
+    return is_test && !is_last &&
+           !(fallback.kind == ExpressionKind::kLiteral && fallback.literal.is_null());
+  }
+  return is_call_of(expression, "coalesce") && !is_last;
+}
+
+void track_nulls(Expression& expression) {
+  for (std::size_t index = 0; index < expression.operands.size(); ++index) {
+    if (!handles_null_operand(expression, index)) track_nulls(expression.operands[index]);
+  }
+  if (expression.kind == ExpressionKind::kVariable) {
+    if (expression.variable.value < kMessageVariableCount)
+      wrap_in_call(expression, get_tracker<track_variable>());
+  } else if (expression.kind == ExpressionKind::kProperty) {
+    Expression& subject = expression.operands[0];
+    wrap_in_call(subject, get_tracker<track_field>());
+    subject.operands.push_back(make_literal_expression(Value::make_string(expression.name)));
+  } else if (is_call_of(expression, kSubscriptFunction)) {
+    expression.function = get_tracker<track_subscript>();
+  } else if (is_call_of(expression, "toInteger") || is_call_of(expression, "toFloat") ||
+             is_call_of(expression, "toBoolean")) {
+    expression.operands.push_back(
+        make_literal_expression(Value::make_string(expression.function->name)));
+    expression.function = get_tracker<track_conversion>();
+  }
+}
+
+}  // namespace
+
+void add_null_tracking(Expression& expression) {
+  defer_comparison_errors(expression);
+  // The tracking costs steps, so it runs only in a second evaluation, after a null.
+  Expression tracked = expression;
+  track_nulls(tracked);
+  wrap_in_call(expression, find_function("coalesce"));
+  expression.operands.push_back(std::move(tracked));
+}
+
+NullCauses& get_null_causes() {
+  thread_local NullCauses causes;
+  return causes;
+}
+
+}  // namespace epochgraph

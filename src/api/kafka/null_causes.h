@@ -1,0 +1,24 @@
+// Tells why an expression of a mapping is null. The query language has one null for an explicit
+// null, a missing field and a failed conversion, so the expression records the last two as it runs.
+#pragma once
+
+#include <string>
+
+#include "api/kafka/mapping_binder.h"
+
+namespace epochgraph {
+
+struct NullCauses {
+  bool has_missing_field = false;
+  std::string conversion_error;
+  // Of a comparison in the outermost AND or OR, which gives null so that another operand can
+  // decide.
+  std::string comparison_error;
+};
+
+// Makes `expression` record its causes, except where it handles a null itself, as in coalesce().
+void add_null_tracking(Expression& expression);
+// Where the calling thread's evaluations record them.
+NullCauses& get_null_causes();
+
+}  // namespace epochgraph
