@@ -27,7 +27,7 @@ Each of the queries below returned a count of 0, which reads as "no fraud".
   its own predicates. The planner still sees the declared type, which also describes the earlier rows. So
   `WHERE b.flag` no longer moves to an earlier clause in which the property may be no boolean.
 - The written labels and edge types are part of the static type.
-- Every read of a property that the element lacks checks that some label or type declares it.
+- A key that nothing declares is refused at run time for a node or an edge of unknown type (see PROMISE-27).
 
 ## Rejected and open
 

@@ -2,8 +2,12 @@
 
 #include <algorithm>
 #include <atomic>
+#include <chrono>
+#include <mutex>
 #include <new>
 #include <stdexcept>
+#include <thread>
+#include <vector>
 
 namespace epochgraph {
 namespace {
@@ -15,6 +19,38 @@ constexpr std::uint64_t kCreditDivisor = 32;
 std::atomic<SpareMemoryReader> spare_memory_reader = nullptr;
 // The growth that this thread accepts before it reads the process's memory again.
 constinit thread_local std::uint64_t credit_bytes = 0;
+
+// Large growths that were accepted so recently that the process's memory may not show them yet.
+class RecentGrants {
+ public:
+  // Returns the spare bytes without those grants, and adds `growth_bytes` to them if it fits.
+  std::uint64_t reserve_bytes(SpareMemoryReader read_spare_bytes, std::uint64_t growth_bytes,
+                              std::uint64_t required_bytes) {
+    constexpr std::chrono::milliseconds kGrantLifetime(100);
+    std::uint64_t spare_bytes = read_spare_bytes();
+    const auto now = std::chrono::steady_clock::now();
+    const std::lock_guard lock(mutex_);
+    // This thread has completed its earlier growth.
+    std::erase_if(grants_, [&](const Grant& grant) {
+      return grant.thread == std::this_thread::get_id() || now - grant.time > kGrantLifetime;
+    });
+    for (const Grant& grant : grants_) spare_bytes -= std::min(spare_bytes, grant.byte_count);
+    if (spare_bytes >= required_bytes && growth_bytes > kMaxCreditBytes) {
+      grants_.push_back({std::this_thread::get_id(), now, growth_bytes});
+    }
+    return spare_bytes;
+  }
+
+ private:
+  struct Grant {
+    std::thread::id thread;
+    std::chrono::steady_clock::time_point time;
+    std::uint64_t byte_count = 0;
+  };
+
+  std::mutex mutex_;
+  std::vector<Grant> grants_;
+};
 
 }  // namespace
 
@@ -31,8 +67,10 @@ void require_spare_memory(std::size_t growth_bytes, std::size_t headroom_bytes) 
   }
   const SpareMemoryReader read_spare_bytes = spare_memory_reader;
   if (read_spare_bytes == nullptr) return;
-  const std::uint64_t spare_bytes = read_spare_bytes();
+  static RecentGrants* const kRecentGrants = new RecentGrants();
   const std::uint64_t required_bytes = growth_bytes + headroom_bytes;
+  const std::uint64_t spare_bytes =
+      kRecentGrants->reserve_bytes(read_spare_bytes, growth_bytes, required_bytes);
   credit_bytes = 0;
   if (spare_bytes < required_bytes) {
     throw_error(ErrorCode::kThrottled,
@@ -41,6 +79,12 @@ void require_spare_memory(std::size_t growth_bytes, std::size_t headroom_bytes) 
                 required_bytes, spare_bytes);
   }
   credit_bytes = std::min(kMaxCreditBytes, (spare_bytes - required_bytes) / kCreditDivisor);
+}
+
+Status check_message_memory(std::size_t message_bytes, std::size_t buffered_bytes) {
+  constexpr std::size_t kMinCheckedBytes = 1 << 20;
+  if (message_bytes < kMinCheckedBytes) return {};
+  return run_isolated([&] { require_spare_memory(3 * message_bytes + 2 * buffered_bytes); });
 }
 
 Error isolation_internal::describe_current_exception() {

@@ -24,6 +24,10 @@ void enable_query_isolation(SpareMemoryReader read_spare_bytes);
 // shortage of memory for an invalid message.
 void require_spare_memory(std::size_t growth_bytes, std::size_t headroom_bytes = 0);
 
+// Fails with kThrottled unless a buffer of `buffered_bytes` can take a query's message of
+// `message_bytes`, for which it may double. Accepts every small message.
+Status check_message_memory(std::size_t message_bytes, std::size_t buffered_bytes = 0);
+
 namespace isolation_internal {
 
 constinit inline thread_local int scope_depth = 0;

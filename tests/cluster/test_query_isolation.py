@@ -144,3 +144,27 @@ def test_scan_runs_beside_endless_traversals(start_cluster) -> None:
     assert client.fetch_rows("MATCH (a:Account) RETURN count(a)", timeout_ms=30_000) == [[30]]
     for analyst in analysts:
         analyst.connection.close()
+
+
+def test_large_sub_requests_beyond_the_memory_fail_alone(start_cluster) -> None:
+    cluster = start_cluster(partitions=1, settings={"worker_threads": 2})
+    client = cluster.create_client()
+    client.put_schema(SCHEMA)
+    source = ("Account", 1)
+    client.append_events(
+        [upsert_node(source, name="é" * 400_000), upsert_edge("SENT", source, source, amount=1)]
+    )
+    limit_memory(cluster, 250 << 20)
+    query = (
+        "MATCH (a:Account {id: 1}) WITH a, a.name AS text "
+        + "WITH a, text + text AS text " * 5
+        + "MATCH (a)-[t:SENT]->() WHERE t.amount < size(toUpper(text)) RETURN count(*)"
+    )
+
+    def run_query(_: int) -> str:
+        return cluster.create_client().post_query(query, timeout_ms=2000).error_code
+
+    for client_count in (1, 1, 2, 3, 4):
+        with ThreadPoolExecutor(client_count) as executor:
+            assert "INTERNAL" not in list(executor.map(run_query, range(client_count)))
+    assert_cluster_serves(client)

@@ -44,6 +44,13 @@ TEST(LongStep, ComparisonsOfLongListsRunOnAWorker) {
   }
 }
 
+TEST(LongStep, StringFunctionsStayOutOfScanBounds) {
+  TransferGraph graph({});
+  EXPECT_THAT(graph.query_rows("EXPLAIN MATCH (a:Account {id: 1})-[s:SENT]->() "
+                               "WHERE s.amount > size(toUpper(toString(a.tier))) RETURN s.id"),
+              testing::Contains(testing::ContainsRegex("Assign .*toUpper")));
+}
+
 TEST(LongStep, LoadingAResultTakesNoExpressionSteps) {
   TransferGraph graph({.settings = {.max_expression_steps = 1000}});
   for (int id = 0; id < 900; ++id) graph.add_account(id);

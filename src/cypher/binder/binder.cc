@@ -57,7 +57,10 @@ BoundQuery QueryBinder::bind_statement(const QuerySyntax& syntax) {
 UnionQuery QueryBinder::bind_union(const QuerySyntax& syntax, const Scope& importable,
                                    std::vector<std::string>& column_names) {
   UnionQuery query{.is_distinct = syntax.is_distinct};
+  std::vector<StaticType> column_types;
   for (const BranchSyntax& branch_syntax : syntax.branches) {
+    const VariableId first_variable = get_next_variable();
+    const std::size_t first_record = narrowing_records_.size();
     std::vector<Column> columns;
     SingleQuery& branch =
         query.branches.emplace_back(bind_branch(branch_syntax, importable, columns));
@@ -74,15 +77,20 @@ UnionQuery QueryBinder::bind_union(const QuerySyntax& syntax, const Scope& impor
       fail_at(branch_syntax.offset, "all parts of a UNION must return the same column names");
     }
     if (columns.empty() && syntax.is_distinct) query.is_distinct = false;
+    column_types.resize(columns.size(), make_empty_type());
+    for (std::size_t index = 0; index < columns.size(); ++index) {
+      column_types[index] =
+          unite_types(column_types[index], get_variable_type(branch.result_variables[index]));
+    }
+    revert_narrowing(first_record, first_variable);
   }
+  column_types_ = std::move(column_types);
   return query;
 }
 
 SingleQuery QueryBinder::bind_branch(const BranchSyntax& syntax, const Scope& importable,
                                      std::vector<Column>& columns) {
   SingleQuery branch;
-  const VariableId first_variable = get_next_variable();
-  const std::size_t first_record = narrowing_records_.size();
   scope_ = outer_scope_;
   import_variables(syntax, importable);
   count_scope_entries(syntax.offset);
@@ -98,7 +106,6 @@ SingleQuery QueryBinder::bind_branch(const BranchSyntax& syntax, const Scope& im
       branch.clauses.emplace_back(bind_unwind(std::get<UnwindSyntax>(clause)));
     }
   }
-  revert_narrowing(first_record, first_variable);
   return branch;
 }
 
@@ -159,11 +166,7 @@ Expression QueryBinder::bind_subquery(const ExpressionSyntax& syntax) {
   } else if (syntax.kind == SyntaxKind::kCollect) {
     if (column_names.size() != 1)
       fail_at(syntax.offset, "COLLECT {} must return exactly one column");
-    StaticType element = make_empty_type();
-    for (const SingleQuery& branch : subquery.query.branches) {
-      element = unite_types(element, get_variable_type(branch.result_variables[0]));
-    }
-    expression = {.kind = ExpressionKind::kCollect, .type = make_list_type(element)};
+    expression = {.kind = ExpressionKind::kCollect, .type = make_list_type(column_types_[0])};
   }
   if (expression.type.source.empty() && has_pattern_) expression.type.source = kGraphSource;
   expression.subquery = std::make_shared<const Subquery>(std::move(subquery));

@@ -47,6 +47,8 @@ struct StaticType {
   bool defers_errors = false;
   // The value, or each list element, is an `id` property.
   bool is_id = false;
+  // The value is a map of a node's or an edge's properties, perhaps with written entries.
+  bool is_property_map = false;
   // The stored data that the value derives from, such as `the property "at"`. Empty if it depends
   // only on literals and parameters.
   std::string source;

@@ -48,9 +48,8 @@ void QueryBinder::bind_call_clause(const CallSyntax& syntax, std::vector<Clause>
   for (std::size_t index = 0; index < column_names.size(); ++index) {
     const auto outer = scope_.find(column_names[index]);
     bool is_imported = outer != scope_.end();
-    StaticType type = make_empty_type();
+    StaticType type = column_types_[index];
     for (const SingleQuery& branch : subquery.query.branches) {
-      type = unite_types(type, get_variable_type(branch.result_variables[index]));
       is_imported = is_imported && outer->second == branch.result_variables[index];
     }
     if (is_imported) continue;

@@ -1,5 +1,6 @@
 #include "cypher/binder/comparable_types.h"
 
+#include <algorithm>
 #include <bit>
 
 #include "cypher/functions/conversion.h"
@@ -23,6 +24,20 @@ void check_value_at_depth(const Value& value, const ComparableTypes& types, std:
     return;
   for (const Value& element : value.get_elements())
     check_value_at_depth(element, types, depth, description);
+}
+
+// False if the values differ in type, at any depth. Null matches any type.
+bool have_matching_types(const Value& left, const Value& right) {
+  if (left.is_null() || right.is_null()) return true;
+  if (!widen_numbers(left.get_type()).intersects(right.get_type())) return false;
+  if (left.is_map()) {
+    return std::ranges::all_of(left.get_entries(), [&](const MapEntry& entry) {
+      const Value* other = right.find_entry(entry.key);
+      return other == nullptr || have_matching_types(entry.value, *other);
+    });
+  }
+  return !left.is_list() || left.get_elements().size() != right.get_elements().size() ||
+         std::ranges::equal(left.get_elements(), right.get_elements(), have_matching_types);
 }
 
 std::string_view suggest_conversion(TypeSet stored_types, TypeSet other_types) {
@@ -74,7 +89,20 @@ void check_comparable_operands(BinaryOperator comparison, const Value& left, con
   }
   if (left.is_null() || right_types.is_empty()) return;
   const TypeSet operator_types = is_string_comparison(comparison) ? ValueType::kString : kAnyType;
-  if ((widen_numbers(right_types) & operator_types).intersects(left.get_type())) return;
+  if ((widen_numbers(right_types) & operator_types).intersects(left.get_type())) {
+    const auto matches = [&](const Value& other) {
+      return !other.is_null() && have_matching_types(left, other);
+    };
+    if ((!left.is_list() && !left.is_map()) ||
+        (comparison == BinaryOperator::kIn ? std::ranges::any_of(right.get_elements(), matches)
+                                           : matches(right))) {
+      return;
+    }
+    throw_error(
+        ErrorCode::kEvaluationError,
+        "type error: the operands of {} can never match, because their members differ in type",
+        get_operator_text(comparison));
+  }
   throw_error(ErrorCode::kEvaluationError, "type error: {} {} {} can never match{}",
               get_type_name(left.get_type()), get_operator_text(comparison),
               right_types.format_names(), suggest_conversion(left.get_type(), right_types));

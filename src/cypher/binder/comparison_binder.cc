@@ -103,6 +103,24 @@ Value encode_member_types(const StaticType& stored, const StaticType& other, boo
   return entries.empty() ? Value() : Value::make_map(std::move(entries));
 }
 
+// Whether a stored member of `type`, at any depth, has types that satisfy `predicate`.
+bool has_stored_member(const StaticType& type, bool (*predicate)(TypeSet)) {
+  return type.members && std::ranges::any_of(*type.members, [&](const auto& entry) {
+           const StaticType& member = entry.second;
+           return (!member.source.empty() && predicate(member.types)) ||
+                  has_stored_member(member, predicate);
+         });
+}
+
+// True if only the values can show a type error in a member. As in may_fail_check, a member of
+// several known types is exempt.
+bool needs_member_values(const StaticType& stored) {
+  return has_stored_member(stored, [](TypeSet types) { return types == kAnyType; }) &&
+         !has_stored_member(stored, [](TypeSet types) {
+           return types != kAnyType && types != kNumberType && std::popcount(types.get_bits()) > 1;
+         });
+}
+
 // `types` gives a result of encode_types.
 void wrap_in_check(Expression& value, Expression types, std::string_view description,
                    const Value& member_types = {}) {
@@ -229,12 +247,14 @@ bool QueryBinder::check_comparison(BinaryOperator comparison, Expression& left, 
   }
   bool has_known_type = false;
   bool has_unknown_type = false;
+  bool has_unknown_member = false;
   for (const auto& [operand, other] : {std::tie(left, right), std::tie(right, left)}) {
     const bool is_in = comparison == BinaryOperator::kIn;
     StaticType stored = is_in && &operand == &right ? get_element_type(operand.type) : operand.type;
     if (stored.source.empty()) continue;
     (stored.types == kAnyType ? has_unknown_type : has_known_type) = true;
     if (stored.types == kAnyType) continue;
+    has_unknown_member |= needs_member_values(stored);
     const std::string description = describe_stored_value(operand);
     stored.is_id &= !is_ordering_comparison(comparison);
     if (is_string_comparison(comparison)) {
@@ -258,7 +278,7 @@ bool QueryBinder::check_comparison(BinaryOperator comparison, Expression& left, 
       check_compared_value(list, description, other, offset);
     }
   }
-  return has_known_type || !has_unknown_type;
+  return (has_known_type || !has_unknown_type) && !has_unknown_member;
 }
 
 void QueryBinder::check_compared_value(const StaticType& stored, const std::string& description,

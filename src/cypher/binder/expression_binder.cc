@@ -169,6 +169,7 @@ Expression QueryBinder::bind_collection(const ExpressionSyntax& syntax) {
   for (const ExpressionSyntax& operand : syntax.operands)
     operands.push_back(bind_expression(operand));
   const bool is_map = syntax.kind == SyntaxKind::kMap;
+  if (is_map) map_keys_.insert(syntax.names.begin(), syntax.names.end());
   StaticType type = is_map ? infer_map_type(syntax.names, operands) : infer_list_type(operands);
   if (!std::ranges::all_of(operands, is_literal)) {
     return {.kind = is_map ? ExpressionKind::kMap : ExpressionKind::kList,
@@ -394,6 +395,7 @@ Expression QueryBinder::bind_iteration(const ExpressionSyntax& syntax) {
     // The body is not bound yet, and may add any parameter.
     notes_.back().may_derive_from_parameter = text_.find('$') != std::string_view::npos;
     operands.push_back(bind_expression(syntax.operands[2]));
+    notes_[iteration.accumulator.value].may_derive_from_parameter = false;  // The operands tell.
     iteration.type = infer_reduce_type(iteration);
   } else if (syntax.kind == SyntaxKind::kQuantifier) {
     iteration.kind = ExpressionKind::kQuantifier;

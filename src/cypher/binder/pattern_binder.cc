@@ -268,8 +268,28 @@ void QueryBinder::bind_length_predicates(const ElementSyntax& syntax, EdgePatter
       add_variable("", query_.variables[length.edge_variable.value].type, syntax.offset);
 }
 
+void QueryBinder::narrow_by_label_tests(const ExpressionSyntax& condition) {
+  if (condition.kind == SyntaxKind::kAnd) {
+    for (const ExpressionSyntax& operand : condition.operands) narrow_by_label_tests(operand);
+  }
+  if (condition.kind != SyntaxKind::kLabelTest ||
+      condition.operands[0].kind != SyntaxKind::kVariable) {
+    return;
+  }
+  const auto entry = scope_.find(condition.operands[0].name);
+  if (entry == scope_.end()) return;
+  StaticType type = get_variable_type(entry->second);
+  if (type.types == ValueType::kNode) {
+    narrow_ids(type.labels, resolve_labels(condition.operands[1]));
+  } else if (type.types == ValueType::kEdge) {
+    narrow_ids(type.edge_types, resolve_edge_types(condition.operands[1]));
+  }
+  narrow_variable(entry->second, std::move(type));
+}
+
 void QueryBinder::append_conjuncts(const ExpressionSyntax& syntax,
                                    std::vector<Expression>& conjuncts) {
+  narrow_by_label_tests(syntax);
   flatten_conjunction(bind_condition(syntax), conjuncts);
 }
 

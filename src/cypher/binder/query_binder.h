@@ -9,6 +9,7 @@
 
 #include <deque>
 #include <map>
+#include <set>
 #include <string>
 
 #include "cypher/binder/bound_query.h"
@@ -124,6 +125,7 @@ class QueryBinder {
                                std::vector<Expression>& predicates);
   void bind_length_predicates(const ElementSyntax& syntax, EdgePattern& edge,
                               VariableId first_variable, std::vector<Expression>& predicates);
+  void narrow_by_label_tests(const ExpressionSyntax& condition);
   void append_conjuncts(const ExpressionSyntax& syntax, std::vector<Expression>& conjuncts);
 
   // projection_binder.cc
@@ -190,6 +192,8 @@ class QueryBinder {
   std::vector<VariableNotes> notes_;  // Indexed by VariableId.
   std::vector<Reference> references_;
   std::vector<NarrowingRecord> narrowing_records_;
+  std::vector<StaticType> column_types_;  // Of the union that was bound last.
+  std::set<std::string> map_keys_;        // Of all maps that the text has written so far.
   absl::flat_hash_map<std::string_view, std::uint32_t> parameter_indexes_;
   std::deque<std::string> call_column_names_;  // Scopes also point into these.
   Scope scope_;

@@ -4,6 +4,7 @@
 #include "base/text.h"
 #include "cypher/binder/query_binder.h"
 #include "cypher/binder/static_typing.h"
+#include "cypher/functions/function_tables.h"
 #include "cypher/value/unicode.h"
 
 namespace epochgraph {
@@ -113,6 +114,22 @@ Expression QueryBinder::make_property(Expression subject, const std::string& nam
     type = {.types = is_text ? kString : kInt, .source = subject.type.source};
   } else {
     type = find_member_type(subject.type, name).value_or(StaticType{.source = subject.type.source});
+    const auto is_undeclared = [&] {
+      return name != "id" && !map_keys_.contains(name) &&
+             get_declared_types({.types = kNode | kEdge}, name, schema_).is_empty();
+    };
+    if (subject.type.is_property_map && is_undeclared()) {
+      fail_at(offset, fmt::format("the property {} is not declared for any label or type",
+                                  quote_text(name)));
+    }
+    // Unless the name may be the key of a map, a subscript refuses it for a node or an edge.
+    if (subject_types == kAnyType && !may_derive_from_parameter(subject) && is_undeclared()) {
+      Expression subscript = make_call_expression(
+          kSubscriptFunction,
+          make_operands(std::move(subject), make_literal_expression(Value::make_string(name))));
+      subscript.type = std::move(type);
+      return subscript;
+    }
   }
   if (subject_types.is_empty()) type = make_empty_type();
   return {.kind = ExpressionKind::kProperty,

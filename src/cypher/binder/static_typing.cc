@@ -197,6 +197,7 @@ StaticType unite_types(const StaticType& left, const StaticType& right) {
       .written_edge_types = unite_ids(first.written_edge_types, second.written_edge_types),
       .defers_errors = first.defers_errors || second.defers_errors,
       .is_id = first.is_id && second.is_id,
+      .is_property_map = first.is_property_map && second.is_property_map,
       .source = first.source.empty() ? second.source : first.source};
   if (first.element == second.element && first.members == second.members) {
     type.element = first.element;
@@ -262,7 +263,8 @@ TypeSet get_declared_types(const StaticType& subject, std::string_view name, con
 
 StaticType get_properties_type(const StaticType& subject, const Schema& schema) {
   if (subject.types == kMap) return subject;
-  StaticType map{.types = kMap, .source = subject.source};
+  StaticType map{
+      .types = kMap, .is_property_map = is_graph_element(subject.types), .source = subject.source};
   if (is_graph_element(subject.types)) set_members(map, list_property_types(subject, schema));
   return map;
 }
@@ -368,7 +370,7 @@ StaticType infer_function_type(const FunctionDefinition& function,
   if (name == kMergeMapsFunction && arguments[0].type.members && arguments[1].type.members) {
     MemberTypes members = *arguments[1].type.members;
     members.insert(arguments[0].type.members->begin(), arguments[0].type.members->end());
-    StaticType map{.types = kMap};
+    StaticType map{.types = kMap, .is_property_map = arguments[0].type.is_property_map};
     set_members(map, std::move(members));
     return map;
   }

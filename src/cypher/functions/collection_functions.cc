@@ -1,6 +1,7 @@
 // Functions of lists and maps, and those that accept any value.
 #include <algorithm>
 
+#include "base/text.h"
 #include "cypher/binder/comparable_types.h"
 #include "cypher/functions/conversion.h"
 #include "cypher/functions/function_tables.h"
@@ -85,11 +86,26 @@ Value make_range(FunctionArguments arguments, const FunctionContext& context) {
   return Value::make_list(std::move(elements));
 }
 
+// The binder's rule for a variable without a label: some label or type must declare the property.
+void check_property_declared(const Value& subject, std::string_view name, const Schema& schema) {
+  if (name == "id" || (!subject.is_node() && !subject.is_edge())) return;
+  const auto declares_property = [&](const auto& owner) {
+    return find_property(owner.properties, name).has_value();
+  };
+  if (subject.is_node() ? std::ranges::any_of(schema.labels, declares_property)
+                        : std::ranges::any_of(schema.edge_types, declares_property)) {
+    return;
+  }
+  throw_error(ErrorCode::kEvaluationError, "the property {} is not declared for any {}",
+              quote_text(name), subject.is_node() ? "label" : "relationship type");
+}
+
 Value apply_subscript(FunctionArguments arguments, const FunctionContext& context) {
   const Value& subject = arguments[0];
   const Value index = convert_whole_float(arguments[1]);
   if (subject.is_list() && index.is_int()) return get_element(subject, index.get_int());
   if (!subject.is_list() && index.is_string()) {
+    check_property_declared(subject, index.get_string(), *context.schema);
     return get_property(subject, index.get_string(), *context.schema);
   }
   throw_error(ErrorCode::kEvaluationError, "type error: cannot index {} with {}",

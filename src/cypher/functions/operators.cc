@@ -1,6 +1,5 @@
 #include "cypher/functions/operators.h"
 
-#include <algorithm>
 #include <array>
 #include <cmath>
 #include <limits>
@@ -161,27 +160,11 @@ Value negate_truth(std::optional<bool> truth) {
   return truth ? Value::make_bool(!*truth) : Value();
 }
 
-// The binder's rule for a variable without a label: some label or type must declare the property.
-template <typename Owner>
-void check_property_declared(const std::vector<Owner>& owners, std::string_view name) {
-  if (std::ranges::any_of(owners, [&](const Owner& owner) {
-        return find_property(owner.properties, name).has_value();
-      })) {
-    return;
-  }
-  throw_error(ErrorCode::kEvaluationError, "the property {} is not declared for any {}",
-              quote_text(name),
-              std::is_same_v<Owner, LabelDefinition> ? "label" : "relationship type");
-}
-
-// `owners` are the schema's labels or edge types, and `owner_index` is that of the element.
-template <typename Owner>
 Value get_stored_property(const Value& id, const std::vector<Value>& properties,
-                          const std::vector<Owner>& owners, std::size_t owner_index,
+                          const std::vector<PropertyDefinition>& definitions,
                           std::string_view name) {
   if (name == "id") return id;
-  const std::optional<PropertyId> property = find_property(owners[owner_index].properties, name);
-  if (!property) check_property_declared(owners, name);
+  const std::optional<PropertyId> property = find_property(definitions, name);
   return property && property->value < properties.size() ? properties[property->value] : Value();
 }
 
@@ -262,13 +245,13 @@ Value get_property(const Value& subject, std::string_view name, const Schema& sc
     }
     case ValueType::kNode: {
       const NodeData& node = get_node_data(subject);
-      return get_stored_property(node.id, node.properties, schema.labels, node.key.label.value,
-                                 name);
+      return get_stored_property(node.id, node.properties,
+                                 schema.get_label(node.key.label).properties, name);
     }
     case ValueType::kEdge: {
       const EdgeData& edge = subject.get_edge();
-      return get_stored_property(edge.id, edge.properties, schema.edge_types, edge.type.value,
-                                 name);
+      return get_stored_property(edge.id, edge.properties,
+                                 schema.get_edge_type(edge.type).properties, name);
     }
     case ValueType::kDateTime:
     case ValueType::kLocalDateTime:

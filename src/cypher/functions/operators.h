@@ -57,8 +57,7 @@ inline Value make_truth_value(std::optional<bool> truth) {
 }
 
 // `subject.name` for null, a map, a loaded node, an edge, a datetime or a duration. `id` is a
-// property of nodes and edges. A property that the label or edge type lacks is null, unless
-// no label, or no edge type, declares it: that is an error.
+// property of nodes and edges. A property that the label or edge type lacks is null.
 Value get_property(const Value& subject, std::string_view name, const Schema& schema);
 
 // The elements that a comprehension, quantifier or reduce() iterates over. Throws unless `list` is

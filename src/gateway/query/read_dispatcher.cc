@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/query_isolation.h"
 #include "rpc/status_messages.h"
 
 namespace epochgraph {
@@ -21,6 +22,7 @@ constexpr Duration kPingInterval = 25ms;
 constexpr Duration kLongReadSilenceLimit = 200ms;
 // A query's read is not sent again after this many replicas have disconnected while they had it.
 constexpr int kMaxDisconnectionCount = 2;
+constexpr std::size_t kMaxTrialBytes = 1 << 20;
 constexpr std::size_t kMaxRetainedPayloadBytes = 4096;
 // A server for which this much is queued gets no further reads.
 constexpr std::size_t kMaxQueuedBytes = std::size_t{64} << 20;
@@ -111,6 +113,7 @@ Result<std::uint64_t> ReadDispatcher::start_read(const ReadParameters& parameter
     send_trial(parameters, payload, ServerId(), now);
     return status.get_error();
   }
+  RETURN_IF_ERROR(check_message_memory(payload.size()));
   const auto [read_id, read] = reads_.acquire_slot();
   GRAPH_CHECK(parameters.listener != nullptr, "a read of partition {} has no listener",
               parameters.partition);
@@ -129,7 +132,7 @@ Result<std::uint64_t> ReadDispatcher::start_read(const ReadParameters& parameter
 
 void ReadDispatcher::send_trial(const ReadParameters& parameters, std::string_view payload,
                                 ServerId excluded_server, MonotonicTime now) {
-  if (parameters.priority != ReadPriority::kInteractive) return;
+  if (parameters.priority != ReadPriority::kInteractive || payload.size() > kMaxTrialBytes) return;
   const std::uint64_t trial_id = reads_.generate_unused_id();
   if (const auto server =
           selector_.begin_trial(parameters.partition, excluded_server, trial_id, now)) {
@@ -147,6 +150,11 @@ bool ReadDispatcher::send_attempt(std::uint64_t read_id, Read& read, MonotonicTi
                 context_.messenger.get_network().get_queued_bytes(candidate) < kMaxQueuedBytes);
       });
   if (!server) return false;
+  if (read.payload.size() > kMaxRetainedPayloadBytes &&
+      !check_message_memory(read.payload.size(),
+                            context_.messenger.get_network().get_queued_bytes(*server))) {
+    return false;
+  }
   Attempt* attempt = find_attempt(read.attempts, *server);
   if (attempt == nullptr) attempt = &read.attempts.emplace_back();
   *attempt = {.server = *server,

@@ -5,6 +5,17 @@
 #include "cypher/functions/function_tables.h"
 
 namespace epochgraph {
+namespace {
+
+// True if the function builds a string or a list from a whole other one, or from nothing.
+bool is_bulk_function(const FunctionDefinition& function) {
+  constexpr TypeSet kSequences = ValueType::kString | ValueType::kList;
+  return function.name == "range" || (!function.parameter_types.empty() &&
+                                      function.parameter_types[0].is_subset_of(kSequences) &&
+                                      function.result_type.is_subset_of(kSequences));
+}
+
+}  // namespace
 
 bool is_checked_regex_match(const PlanExpression& expression) {
   return expression.opcode == Opcode::kFunction &&
@@ -14,12 +25,12 @@ bool is_checked_regex_match(const PlanExpression& expression) {
 }
 
 bool may_run_long(const PlanExpression& expression) {
-  const std::string_view name = expression.function != nullptr ? expression.function->name : "";
   return (expression.opcode >= Opcode::kListComprehension &&
           expression.opcode <= Opcode::kReduce) ||
          expression.binary_operator == BinaryOperator::kMatchesRegex ||
-         is_checked_regex_match(expression) || name == "range" || name == "replace" ||
-         name == "split" || std::ranges::any_of(expression.operands, may_run_long);
+         is_checked_regex_match(expression) ||
+         (expression.function != nullptr && is_bulk_function(*expression.function)) ||
+         std::ranges::any_of(expression.operands, may_run_long);
 }
 
 }  // namespace epochgraph

@@ -128,7 +128,7 @@ PlanExpression make_function_call(std::string_view name, Arguments... arguments)
 // True for a `=~` that the binder has turned into a call of kComparisonChainFunction.
 bool is_checked_regex_match(const PlanExpression& expression);
 
-// True if the work of `expression` is not bounded by the size of its inputs. Only a filter, an
+// True if the work of `expression` may far exceed one copy of its inputs. Only a filter, an
 // assignment or UNWIND can pass a long evaluation from a storage server to the coordinator, so
 // planners put such an expression nowhere else.
 bool may_run_long(const PlanExpression& expression);

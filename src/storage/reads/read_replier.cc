@@ -1,5 +1,6 @@
 #include "storage/reads/read_replier.h"
 
+#include "base/query_isolation.h"
 #include "query/subrequest/hop_forwarding.h"
 
 namespace epochgraph::storage {
@@ -26,9 +27,19 @@ void ReadReplier::send_result(const ReadExecution& execution) {
     send_error(read, ReadStatus::kDeclined, *reason);
   } else if (execution.get_reply().size() > kLargeReplyBytes && is_connection_full(read.sender)) {
     send_refusal(read, ReadStatus::kOverloaded);
+  } else if (const Status status = check_reply_memory(execution); !status) {
+    send_error(read, ReadStatus::kQueryError, status.get_error());
   } else if (!try_forward_rows(execution)) {
     send_reply(read, {.payload = execution.get_reply()});
   }
+}
+
+Status ReadReplier::check_reply_memory(const ReadExecution& execution) const {
+  const AcceptedRead& read = execution.get_read();
+  const std::size_t reply_bytes = execution.get_reply().size();
+  if (reply_bytes <= kLargeReplyBytes || read.request.kind != ReadKind::kQuery) return {};
+  return check_message_memory(reply_bytes,
+                              context_.messenger.get_network().get_queued_bytes(read.sender));
 }
 
 bool ReadReplier::try_forward_rows(const ReadExecution& execution) {

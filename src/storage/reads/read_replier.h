@@ -35,6 +35,7 @@ class ReadReplier {
     TimestampMs timestamp = 0;
   };
 
+  Status check_reply_memory(const ReadExecution& execution) const;
   // Returns false, and sends nothing, if the rows of the result must go through the gateway.
   bool try_forward_rows(const ReadExecution& execution);
   AppliedEpoch find_applied_epoch(PartitionId partition);

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/defect.h"
+#include "base/query_isolation.h"
 #include "query/execution/execution_context.h"
 
 namespace epochgraph::storage {
@@ -66,6 +67,9 @@ void ReadService::handle_request(ServerId sender, const ReadRequest& request) {
   if (request.priority == ReadPriority::kInteractive) scheduler_.record_interactive_read(now);
   const AcceptedRead read{sender, request, now + std::clamp(request.timeout, 0us, kMaxTimeout)};
   if (!can_join_batch(request) || !backlog_.is_empty()) {
+    if (const Status status = check_message_memory(request.payload.size()); !status) {
+      return replier_.send_error(read, ReadStatus::kQueryError, status.get_error());
+    }
     if (!try_admit_read(read)) hold_read(read);
     return;
   }
