@@ -34,6 +34,23 @@ def test_markers_and_aborted_messages_pass_on_a_compacted_topic(
     assert fetch_person_ids(source.client) == [id for id in range(20) if id % 3 != 0]
 
 
+def test_distant_marker_passes(broker: ScriptedBroker, source: Source) -> None:  # noqa: F811
+    """The scan of gaps restarts for the second marker, which it has already prefetched."""
+    log = PartitionLog()
+    log.append_transaction(make_people([1]))
+    log.append_message([])
+    batch_tail = log.batches[-1][8:]
+    log.batches += [struct.pack(">q", offset) + batch_tail for offset in range(3, 100_100)]
+    log.append_transaction(make_people([2]))
+    broker.partitions.append(log)
+    source.put_definition()
+    status = source.wait_for_status(
+        lambda status: status["state"] == "halted" or status["lag_ms"] is not None, "halt or end"
+    )
+    assert status["state"] != "halted", status["error"]
+    assert fetch_person_ids(source.client) == [1, 2]
+
+
 @pytest.mark.parametrize("removed_offset", [2, 4])
 def test_removed_message_halts_whatever_the_cleanup_policy(
     broker: ScriptedBroker, source: Source, removed_offset: int  # noqa: F811

@@ -7,7 +7,7 @@ constexpr Duration kCleanupPolicyLifetime = 5s;
 constexpr Duration kPollTimeout = 100ms;
 constexpr Duration kRecordTimeout = 60s;
 // To a gap within this many offsets, reading on is faster than starting a new fetch.
-constexpr std::int64_t kMaxReadAheadCount = 10'000;
+constexpr std::int64_t kMaxReadAheadCount = 100'000;
 // Unless the topic is compacted, the rest of a larger aborted transaction is not fetched twice.
 constexpr std::size_t kMaxScannedBytes = std::size_t{8} << 20;
 
@@ -19,13 +19,25 @@ GapVerifier::GapVerifier(SourceDefinition definition, absl::AnyInvocable<bool()>
   definition_.properties["consume.callback.max.messages"] = "1";
 }
 
+Status GapVerifier::connect_client() {
+  client_.reset();
+  next_offsets_.clear();
+  auto client = KafkaClient::create_client(definition_, IsolationLevel::kReadUncommitted);
+  RETURN_IF_ERROR(client);
+  client_ = *std::move(client);
+  RETURN_IF_ERROR(client_->confirm_leaders());
+  return {};
+}
+
+Result<GapVerifier::GapScan> GapVerifier::restart_scan(std::int64_t first_offset,
+                                                       const TopicEntry& next_entry) {
+  RETURN_IF_ERROR(client_->restart_record_scan(next_entry.partition, first_offset));
+  next_offsets_[next_entry.partition] = first_offset;
+  return scan_gap(first_offset, next_entry);
+}
+
 Status GapVerifier::verify_gap(std::int64_t first_offset, const TopicEntry& next_entry) {
-  if (!client_) {
-    auto client = KafkaClient::create_client(definition_, IsolationLevel::kReadUncommitted);
-    RETURN_IF_ERROR(client);
-    client_ = *std::move(client);
-    RETURN_IF_ERROR(client_->confirm_leaders());
-  }
+  if (!client_) RETURN_IF_ERROR(connect_client());
   client_->poll_events();
   RETURN_IF_ERROR(update_cleanup_policy());
   const std::size_t partition = next_entry.partition;
@@ -36,9 +48,14 @@ Status GapVerifier::verify_gap(std::int64_t first_offset, const TopicEntry& next
     const Result<GapScan> scan = scan_gap(first_offset, next_entry);
     if (scan && !scan->missing_offset && !(scan->has_messages && may_be_compacted())) return {};
   }
-  RETURN_IF_ERROR(client_->restart_record_scan(partition, first_offset));
-  next_offsets_[partition] = first_offset;
-  const Result<GapScan> scan = scan_gap(first_offset, next_entry);
+  const bool was_scanned = next_offsets_.contains(partition);
+  Result<GapScan> scan = restart_scan(first_offset, next_entry);
+  // A marker shows only as a change of librdkafka's position, which an earlier scan may have left
+  // just behind that marker. So only a partition's first scan proves that a record is missing.
+  if (scan && scan->missing_offset && was_scanned) {
+    RETURN_IF_ERROR(connect_client());
+    scan = restart_scan(first_offset, next_entry);
+  }
   RETURN_IF_ERROR(scan);
   if (!scan->missing_offset) return {};
   return make_error(

@@ -27,6 +27,8 @@ class GapVerifier {
     bool has_messages = false;
   };
 
+  Status connect_client();
+  Result<GapScan> restart_scan(std::int64_t first_offset, const TopicEntry& next_entry);
   // Continues the partition's current read, which has not passed `first_offset`.
   Result<GapScan> scan_gap(std::int64_t first_offset, const TopicEntry& next_entry);
   Result<LogRecord> wait_for_record(std::size_t partition);
