@@ -235,30 +235,39 @@ void KafkaClient::refresh_leaders() {
   for (const std::int32_t broker_id : replica_ids_) request_leadership(broker_id, queue.get());
 }
 
-// Does not wait for a replica that is out of sync. Its late answer still reaches librdkafka.
+// Does not wait for a replica that is out of sync. Its late answer still reaches librdkafka, where
+// without leader epochs it would replace the confirmed leaders. So in that case it waits for the
+// brokers that answered last time.
 Result<std::size_t> KafkaClient::poll_replicas(std::chrono::steady_clock::time_point deadline) {
   const Queue queue(rd_kafka_queue_new(handle_.get()));
   std::set<std::int32_t> asked_ids = std::exchange(replica_ids_, {});
   for (const std::int32_t broker_id : asked_ids) request_leadership(broker_id, queue.get());
   LeadershipByBroker answers;
   Result<std::size_t> partition_count = confirm_leadership(answers, false);
-  for (std::size_t event_count = 0; !partition_count && event_count < asked_ids.size();
+  std::set<std::int32_t> awaited_ids = std::exchange(responsive_ids_, {});
+  std::erase_if(awaited_ids, [&](std::int32_t id) { return !asked_ids.contains(id); });
+  for (std::size_t event_count = 0;
+       (!partition_count || !awaited_ids.empty()) && event_count < asked_ids.size();
        ++event_count) {
     const std::int64_t timeout_ms = (deadline - std::chrono::steady_clock::now()) / 1ms;
     const Event event(
         rd_kafka_queue_poll(queue.get(), static_cast<int>(std::max<std::int64_t>(timeout_ms, 0))));
     if (!event) break;
+    const auto sender_id =
+        static_cast<std::int32_t>(std::bit_cast<std::intptr_t>(rd_kafka_event_opaque(event.get())));
+    awaited_ids.erase(sender_id);
     const rd_kafka_TopicDescription_t* topic = find_topic_description(event.get());
     if (topic == nullptr) continue;
-    const auto sender_id = std::bit_cast<std::intptr_t>(rd_kafka_event_opaque(event.get()));
-    answers[static_cast<std::int32_t>(sender_id)] = convert_leadership(topic, replica_ids_);
+    responsive_ids_.insert(sender_id);
+    answers[sender_id] = convert_leadership(topic, replica_ids_);
     for (const std::int32_t broker_id : replica_ids_) {
       if (asked_ids.insert(broker_id).second) request_leadership(broker_id, queue.get());
     }
     // Every broker with topic ids has leader epochs.
-    partition_count = confirm_leadership(
-        answers, !format_topic_id(rd_kafka_TopicDescription_topic_id(topic)).empty(),
-        min_in_sync_count_);
+    const bool has_leader_epochs =
+        !format_topic_id(rd_kafka_TopicDescription_topic_id(topic)).empty();
+    if (has_leader_epochs) awaited_ids.clear();
+    partition_count = confirm_leadership(answers, has_leader_epochs, min_in_sync_count_);
   }
   return partition_count;
 }

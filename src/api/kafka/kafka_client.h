@@ -120,8 +120,9 @@ class KafkaClient {
   // The newest cause of a connection failure since the last successful request. librdkafka's
   // results name only the symptom, such as a timeout.
   std::string connection_error_;
-  std::int32_t live_broker_id_ = -1;    // A partition's leader, as of fetch_partition_count.
-  std::set<std::int32_t> replica_ids_;  // The live brokers with a replica, as last reported.
+  std::int32_t live_broker_id_ = -1;       // A partition's leader, as of fetch_partition_count.
+  std::set<std::int32_t> replica_ids_;     // The live brokers with a replica, as last reported.
+  std::set<std::int32_t> responsive_ids_;  // The brokers that answered the last poll_replicas.
   std::size_t min_in_sync_count_ = 1;
   std::chrono::steady_clock::time_point min_in_sync_expiry_;
   std::atomic<bool> has_identity_changed_ = false;
