@@ -14,5 +14,6 @@ while the other two committed.
 **Tests.** `test_restart_with_a_current_disk_keeps_a_bare_majority` failed before the fix; it also checks that an old copy gets no quorum.
 `RestartRecordsAdmitNoOldDisk` runs random schedules, and found a violation when the check of the last entry was weakened.
 
-**Cost and limit.** One small write to memory per changed iteration, and one file per sequencer until the next boot. After a reboot or in a new container the
+**Cost and limit.** One small write to memory per changed iteration, and one file per sequencer until the next boot or `cluster stop`. (The first version never
+removed them, and the tests left thousands.) After a reboot or in a new container the
 member still recovers, since nothing local can tell its disk from an old one; three members then stall while one is down.

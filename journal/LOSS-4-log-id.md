@@ -16,6 +16,9 @@ from a peer with one, because a group may need an empty member's vote before it 
 failed: a survivor still believed in a leader a few hundred milliseconds after the others were erased, and the new sequencers took the
 old id. Now the sequencer's commit index must have advanced since the connection was opened.
 
+A model tester then noted that `lost+found` on a new volume counted as data without an id. It is now ignored
+(`test_new_file_system_counts_as_empty`).
+
 **Tests.** `test_disks_of_an_earlier_cluster_are_refused` and `test_processes_that_outlive_their_cluster_stop` in
 `tests/cluster/test_identity.py` fail with 0.2.0.
 

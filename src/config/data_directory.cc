@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 
+#include <filesystem>
 #include <sstream>
 #include <thread>
 
@@ -104,6 +105,13 @@ Result<FileDescriptor> open_data_directory(const std::string& directory,
   RETURN_IF_ERROR(lock);
   RETURN_IF_ERROR(check_identity(directory, config, node));
   return lock;
+}
+
+std::string make_restart_record_key(const std::string& directory, std::string_view fingerprint,
+                                    ServerId id) {
+  // It starts with the record's format version.
+  return fmt::format("1 {} {} {}", fingerprint, id,
+                     std::filesystem::absolute(directory).lexically_normal().string());
 }
 
 std::optional<pid_t> find_data_directory_owner(const std::string& directory) {

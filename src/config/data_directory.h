@@ -19,6 +19,10 @@ Result<FileDescriptor> open_data_directory(const std::string& directory,
 // Makes releases before cluster version 3 refuse `directory`, which this process has open.
 Status raise_directory_version(const std::string& directory);
 
+// Selects the VolatileFile with the restart record of the sequencer `id` in `directory`.
+std::string make_restart_record_key(const std::string& directory, std::string_view fingerprint,
+                                    ServerId id);
+
 // The process that has `directory` open. Must not be called by that process, which would lose the
 // lock.
 std::optional<pid_t> find_data_directory_owner(const std::string& directory);

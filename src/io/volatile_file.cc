@@ -17,11 +17,17 @@ namespace {
 
 constexpr std::size_t kMaxFileBytes = 256;
 
+std::string make_path(std::string_view key) {
+  return fmt::format("/dev/shm/epochgraph-{}-{:016x}", geteuid(),
+                     XXH3_64bits(key.data(), key.size()));
+}
+
 }  // namespace
 
+void VolatileFile::remove_file(std::string_view key) { unlink(make_path(key).c_str()); }
+
 std::unique_ptr<VolatileFile> VolatileFile::open_file(std::string_view key) {
-  const std::string path =
-      fmt::format("/dev/shm/epochgraph-{}-{:016x}", geteuid(), XXH3_64bits(key.data(), key.size()));
+  const std::string path = make_path(key);
   FileDescriptor file(open(path.c_str(), O_RDWR | O_CREAT | O_NOFOLLOW | O_CLOEXEC, 0600));
   struct stat status{};
   struct statfs file_system{};

@@ -16,6 +16,7 @@ class VolatileFile {
   // `key` selects the file among those of this user. Returns null if there is no such storage, or
   // if another user could write the file.
   static std::unique_ptr<VolatileFile> open_file(std::string_view key);
+  static void remove_file(std::string_view key);
 
   // Returns nullopt if nothing was stored, or if the contents are damaged.
   std::optional<std::string> read_contents() const;

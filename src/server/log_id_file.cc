@@ -19,8 +19,14 @@ Status write_log_id(FileSystem& file_system, const std::string& path,
 }
 
 bool has_role_data(FileSystem& file_system, const std::string& data_directory) {
-  return !get_or_throw(file_system.list_directory(data_directory + "/sequencer/log")).empty() ||
-         !get_or_throw(file_system.list_directory(data_directory + "/storage")).empty();
+  // Each of these may be the root of a new file system.
+  for (const char* subdirectory : {"/sequencer/log", "/storage", "/storage/wal"}) {
+    for (const std::string& name :
+         get_or_throw(file_system.list_directory(data_directory + subdirectory))) {
+      if (name != "lost+found" && name != "wal") return true;
+    }
+  }
+  return false;
 }
 
 LogClaim load_claim(FileSystem& file_system, const std::string& path, bool has_data,

@@ -3,10 +3,10 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
-#include <filesystem>
 #include <thread>
 
 #include "api/http/source_routes.h"
+#include "config/data_directory.h"
 #include "io/loop_visit.h"
 #include "io/thread_scheduling.h"
 #include "rpc/uptime_messages.h"
@@ -133,10 +133,8 @@ void NodeProcess::start_roles(const NodeConfig& node, const std::string& config_
   const ServerContext& context = endpoint_.context;
   if (node.server.is_sequencer) {
     sequencer_.emplace(context, settings_.sequencer, process_.log_binding.get());
-    // The key starts with the record's format version.
-    sequencer_->set_restart_file(VolatileFile::open_file(fmt::format(
-        "1 {} {} {}", process_.cluster_fingerprint, node.server.id,
-        std::filesystem::absolute(process_.data_directory).lexically_normal().string())));
+    sequencer_->set_restart_file(VolatileFile::open_file(make_restart_record_key(
+        process_.data_directory, process_.cluster_fingerprint, node.server.id)));
     get_or_throw(sequencer_->start());
   }
   if (node.server.is_storage) get_or_throw(storage_.emplace(context, settings_.storage).start());

@@ -1,5 +1,7 @@
 """Commands and directories of a local cluster beside another cluster, release or stall."""
 
+import os
+import shutil
 import signal
 from pathlib import Path
 from typing import Callable
@@ -81,3 +83,31 @@ def test_failure_domain_follows_the_configuration(start_cluster: StartCluster) -
         return next(node["failure_domain"] for node in nodes if node["id"] == "n6")
 
     wait_until(lambda: fetch_domain() == "zone-b", "new failure domain", timeout_s=20)
+
+
+def test_new_file_system_counts_as_empty(start_cluster: StartCluster) -> None:
+    cluster = start_cluster(partitions=1)
+    node = cluster.get_nodes("storage")[0]
+    cluster.signal_nodes([node["id"]], signal.SIGKILL)
+    shutil.rmtree(node["data_dir"])
+    (Path(node["data_dir"]) / "storage/lost+found").mkdir(parents=True)
+    cluster.start_node(node["id"])
+    wait_until((Path(node["data_dir"]) / "identity").exists, "start of the node")
+    wait_until(lambda: " 3\n" in (Path(node["data_dir"]) / "identity").read_text(), "join", 20)
+    cluster.wait_until_healthy()
+
+
+def read_link(path: Path) -> str:
+    try:
+        return os.readlink(path)
+    except FileNotFoundError:
+        return ""  # The descriptor was closed meanwhile.
+
+
+def test_stop_removes_the_restart_records(start_cluster: StartCluster) -> None:
+    cluster = start_cluster(partitions=1)
+    descriptors = Path(f"/proc/{cluster.get_node('n1')['pid']}/fd").iterdir()
+    paths = [Path(target) for target in map(read_link, descriptors)]
+    records = [path for path in paths if path.parent == Path("/dev/shm")]
+    cluster.stop_nodes()
+    assert not any(path.exists() for path in records)

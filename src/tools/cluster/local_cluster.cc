@@ -11,6 +11,7 @@
 #include "config/data_directory.h"
 #include "config/node_settings.h"
 #include "io/posix_file_system.h"
+#include "io/volatile_file.h"
 #include "tools/cluster/child_process.h"
 #include "tools/cluster/membership_client.h"
 #include "tools/json_document.h"
@@ -138,6 +139,12 @@ std::size_t LocalCluster::stop_nodes(const std::vector<const NodeConfig*>& nodes
   // A drain is useful only if other nodes take over.
   if (nodes.size() == get_all_nodes().size()) {
     get_or_throw(stop_processes(pids, SIGINT, {}));
+    // The cluster may never start again, and its next start has all sequencers anyway.
+    const std::string fingerprint = config_.compute_fingerprint();
+    for (const NodeConfig& node : config_.nodes) {
+      VolatileFile::remove_file(
+          make_restart_record_key(get_data_directory(node), fingerprint, node.server.id));
+    }
   } else {
     const ProcessSettings settings = get_or_throw(resolve_settings(config_.settings)).process;
     get_or_throw(stop_processes(pids, SIGTERM,
