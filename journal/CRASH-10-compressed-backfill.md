@@ -15,4 +15,5 @@ response.
 
 **Test.** `ClientPropertiesTest.OneFetchOfEveryPartitionIsSmall`.
 
-**Cost.** More round trips in a backfill.
+**Cost.** More round trips in a backfill. A model tester measured 5.6 to 6.1 s instead of 0.7 s for 120 MB in 100
+partitions with batches of 100 KB (PROMISE-32).
