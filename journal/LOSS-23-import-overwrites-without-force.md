@@ -13,6 +13,7 @@ but a live stream already requires `--force`. An id range is visible from its im
 import that starts within that round trip does not see it.
 
 **Tests.** `test_live_stream_may_have_the_prefix_of_imports` and `test_row_numbers_and_id_columns_do_not_collide` in
-`tests/cluster/test_import_history.py`. The restart race has no test of its own; `import` no longer reads the status.
+`tests/cluster/test_import_history.py`. `test_restarted_gateway_lists_no_streams_before_it_has_them` there covers the route
+that replaces the status.
 
 **Cost.** `import` needs a gateway of 0.2.1. After an import by 0.2.0, a type's first numbered file needs `--first-row-number`.

@@ -179,3 +179,15 @@ def test_late_confirmation_changes_no_row_numbers(cluster: Cluster, tmp_path: Pa
     client.post_events(stream["name"], [{"op": "noop"}], 2).get_success_body()
     run_import(cluster, *arguments)
     assert fetch_amounts(cluster) == [1, 2]
+
+
+def test_restarted_gateway_lists_no_streams_before_it_has_them(cluster: Cluster) -> None:
+    cluster.create_client().append_events([{"op": "noop"}], "payments")
+    cluster.stop_nodes()
+    cluster.start_node(cluster.get_nodes("gateway")[0]["id"])
+    client = cluster.create_client()
+    reply = wait_until(lambda: [client.send_request("GET", "/v1/streams?timeout_ms=200")], "reply")
+    assert reply[0].status >= 500
+    cluster.start_nodes()
+    page = wait_until(lambda: client.send_request("GET", "/v1/streams").body.get("streams"), "list")
+    assert page == [{"name": "payments", "accepted_seq": 1}]
