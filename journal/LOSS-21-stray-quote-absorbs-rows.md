@@ -6,9 +6,8 @@ cell of everything between them. 110 of 1,000 rows loaded, with exit status 0.
 **Cause.** Such a file is valid CSV too, and `import` had no other reading of it.
 
 **Fix.** A record with a quoted line break is refused if its first line and most of its lines have the header's number
-of cells. `--quoting none` or `--quoting csv` then selects the reading. With a comma or semicolon it takes three such
-lines, or two that also pass the schema's types, since a two-line address often has a comma. A quoted header shows
-that the writer quotes, and turns the check off.
+of cells. `--quoting none` or `--quoting csv` then selects the reading. With a comma or semicolon the rule is
+narrower; see PROMISE-31.
 
 **Limit.** In a comma-separated file of only string columns, stray quotes on two adjacent lines are still one cell, as RFC 4180 says.
 

@@ -5,7 +5,7 @@ rows of Monday's file replaced 20 of Tuesday's edges.
 
 **Cause.** A requested number skipped the test for overlaps, and the suggestion did not make it either.
 
-**Fix.** A requested range may cover the rows at its first number, and files that it repeats at their old numbers.
+**Fix.** A requested range may cover only files that it repeats at their old numbers (see LOSS-44).
 Any other overlap needs `--force`, and such a number is no longer suggested.
 
 **Test.** `test_extended_file_does_not_overwrite_a_later_import` in `tests/cluster/test_import_history.py`.

@@ -13,8 +13,8 @@ a hash of its name and endpoints. A new import looks up all of its rows in these
 **Rejected.** Reusing the numbers of the same text automatically: two imports may take different columns of one file.
 Refusing at one common row: unrelated files without timestamps share some.
 
-**Limit.** Rows have no identity, so a short excerpt of an earlier file, or a renamed file in which nearly every row
-changed, counts as new. Files that 0.2.0 imported have only their old record.
+**Limit.** Rows have no identity, so a short excerpt of an earlier file, or a file in which nearly every row
+and some endpoints changed, counts as new. Files that 0.2.0 imported have only their old record.
 
 **Tests.** `test_corrected_rows_and_options_are_not_added_again`, `test_every_file_of_a_directory_is_remembered` and
 `test_overlapping_runs_share_their_row_numbers` in `tests/cluster/test_import_history.py`.

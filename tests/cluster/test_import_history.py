@@ -191,3 +191,24 @@ def test_restarted_gateway_lists_no_streams_before_it_has_them(cluster: Cluster)
     cluster.start_nodes()
     page = wait_until(lambda: client.send_request("GET", "/v1/streams").body.get("streams"), "list")
     assert page == [{"name": "payments", "accepted_seq": 1}]
+
+
+def test_first_number_does_not_overwrite_another_file(cluster: Cluster, tmp_path: Path) -> None:
+    run_import(cluster, *write_edges(tmp_path / "monday.csv", [1, 2]))
+    unrelated = write_edges(tmp_path / "tuesday.csv", [11, 12])
+    for number in (1, 2):
+        assert "ids 1 to 2" in get_refusal(cluster, *unrelated, "--first-row-number", number)
+    for _ in range(2):
+        run_import(cluster, *unrelated, "--first-row-number", 3)
+    assert fetch_amounts(cluster) == [1, 2, 11, 12]
+
+
+def test_renamed_file_with_another_column_is_recognized(cluster: Cluster, tmp_path: Path) -> None:
+    def write_export(name: str, header: str, suffix: str) -> list[str]:
+        rows = "".join(f"{index},{index + 1}{suffix}\n" for index in range(50))
+        (tmp_path / name).write_text(f"{header}\n{rows}")
+        return ["--number-rows", "--edges", f"SENT:Account:Account={tmp_path / name}"]
+
+    run_import(cluster, *write_export("a.csv", "from,to", ""))
+    extended = write_export("b.csv", "from,to,amount", ",5")
+    assert "--first-row-number 1 if" in get_refusal(cluster, *extended)

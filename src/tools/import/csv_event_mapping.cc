@@ -123,12 +123,15 @@ std::uint64_t CsvEventMapping::convert_block(const CsvBlock& block, std::uint64_
     const Result<bool> is_data = is_data_row(cells, column_index);
     if (!is_data) fail_record(column_index, is_data.get_error().message);
     if (!*is_data) {
-      if (options_.is_text_literal || header_.compare_with_row(cells) != HeaderMatch::kRepeated)
-        continue;
+      if (options_.is_text_literal) continue;
+      if (header_.is_repeated_title(cells)) observed.skipped_title_line = find_line(record_offset);
+      if (header_.compare_with_row(cells) != HeaderMatch::kRepeated) continue;
+      observed.skipped_title_line = 0;
       if (title_offset) refuse_title(find_line(*title_offset));
       observed.starts_with_header |= row_count == 0;
       continue;
     }
+    if (observed.skipped_title_line > 0) refuse_title(observed.skipped_title_line);
     title_offset = header_.may_be_title(cells) ? std::optional(record_offset) : std::nullopt;
     for (std::size_t index = 0; !is_valid_utf8 && index < cells.size(); ++index) {
       if (simdjson::validate_utf8(cells[index].text)) continue;
@@ -162,34 +165,40 @@ std::uint64_t CsvEventMapping::convert_block(const CsvBlock& block, std::uint64_
 
 void CsvEventMapping::refuse_title(std::uint64_t line) const {
   header_.throw_at(line, std::nullopt,
-                   "the row may be the title of the header below it; remove it, or pass "
+                   "the row may be the title of a concatenated file; remove it, or pass "
                    "--literal-text if it is data");
 }
 
 // A writer without quoting may put a quote at the start of one cell and at the end of a later one.
-// That is common with tabs. With RFC 4180's delimiters, two lines suffice only if both are valid.
+// That is common with tabs. With RFC 4180's delimiters a line must also be a valid row, and without
+// a typed column to confirm that, it takes three lines.
 bool CsvEventMapping::may_hold_several_rows(std::string_view record) const {
-  if (options_.is_quoting_confirmed || header_.is_quoted()) return false;
+  if (options_.is_quoting_confirmed) return false;
   const char delimiter = header_.get_dialect().delimiter;
   const std::size_t column_count = header_.get_columns().size();
+  const bool has_rfc_delimiter = delimiter == ',' || delimiter == ';';
+  // Both show a writer that quotes.
+  if (has_rfc_delimiter && (header_.is_quoted() || record.find(R"("")") != record.npos))
+    return false;
   std::size_t line_count = 0;
   std::size_t row_count = 0;
-  bool are_rows_valid = std::ranges::any_of(fields_, [](const EventField& field) {
-    return field.column_index && field.type != ScalarType::kString;
-  });
   std::vector<CsvCell> cells;
   for (CsvParser parser(record, {.delimiter = delimiter, .has_quoting = false});
        !parser.is_at_end() && parser.parse_record(cells);) {
     if (is_empty_record(cells)) continue;
     if (++line_count == 1 && cells.size() < column_count) return false;
-    row_count += cells.size() >= column_count ? 1 : 0;
     std::string event;
     std::size_t column_index = 0;
-    are_rows_valid = are_rows_valid && append_event(cells, 1, event, column_index);
+    if (has_rfc_delimiter ? append_event(cells, 1, event, column_index).is_ok()
+                          : cells.size() >= column_count) {
+      ++row_count;
+    }
   }
-  const bool has_rfc_delimiter = column_count > 1 && (delimiter == ',' || delimiter == ';');
-  return 2 * row_count > line_count &&
-         row_count >= (has_rfc_delimiter && !are_rows_valid ? 3U : 2U);
+  const bool has_only_strings = std::ranges::none_of(fields_, [](const EventField& field) {
+    return field.column_index && field.type != ScalarType::kString;
+  });
+  const bool needs_three_lines = has_rfc_delimiter && has_only_strings && column_count > 1;
+  return 2 * row_count > line_count && row_count >= (needs_three_lines ? 3U : 2U);
 }
 
 // Some programs quote every cell, their null text included. R leaves only that text unquoted.

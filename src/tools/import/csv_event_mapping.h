@@ -25,7 +25,8 @@ struct CsvBlockObservations {
   std::uint64_t quoted_null_line = 0;  // A quoted --null text in a string column, read as null.
   bool has_unquoted_null = false;
   bool starts_with_header = false;
-  std::uint64_t final_title_line = 0;  // The last row, if CsvHeader::may_be_title.
+  std::uint64_t skipped_title_line = 0;  // A repeated title that no header follows in the block.
+  std::uint64_t final_title_line = 0;    // The last row, if CsvHeader::may_be_title.
 };
 
 using RowVisitor = std::function<void(const std::vector<CsvCell>& cells, std::string_view event)>;

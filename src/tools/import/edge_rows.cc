@@ -46,8 +46,10 @@ std::optional<std::int64_t> find_numeric_edge_id(std::string_view event) {
   return id;
 }
 
+bool HashSample::is_full() const { return hashes_.size() == kSampleSize; }
+
 void HashSample::add_hash(std::uint64_t hash) {
-  if (hashes_.size() == kSampleSize && hash >= hashes_.back()) return;
+  if (is_full() && hash >= hashes_.back()) return;
   const auto position = std::ranges::lower_bound(hashes_, hash);
   if (position != hashes_.end() && *position == hash) return;
   hashes_.insert(position, hash);
@@ -56,12 +58,15 @@ void HashSample::add_hash(std::uint64_t hash) {
 
 void RowSample::add_row(const NumberedRowHashes& row) {
   endpoint_hash_sum += row.endpoint_hash;
+  endpoint_hashes.add_hash(row.endpoint_hash);
   cell_hashes.add_hash(row.cell_hash);
   event_hashes.add_hash(row.event_hash);
 }
 
 void RowSample::add_sample(const RowSample& other) {
   endpoint_hash_sum += other.endpoint_hash_sum;
+  for (const std::uint64_t hash : other.endpoint_hashes.get_hashes())
+    endpoint_hashes.add_hash(hash);
   for (const std::uint64_t hash : other.cell_hashes.get_hashes()) cell_hashes.add_hash(hash);
   for (const std::uint64_t hash : other.event_hashes.get_hashes()) event_hashes.add_hash(hash);
 }

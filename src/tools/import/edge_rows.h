@@ -28,6 +28,7 @@ std::optional<std::int64_t> find_numeric_edge_id(std::string_view event);
 class HashSample {
  public:
   void add_hash(std::uint64_t hash);
+  bool is_full() const;
   const std::vector<std::uint64_t>& get_hashes() const { return hashes_; }
 
  private:
@@ -36,6 +37,7 @@ class HashSample {
 
 struct RowSample {
   std::uint64_t endpoint_hash_sum = 0;
+  HashSample endpoint_hashes;
   HashSample cell_hashes;
   HashSample event_hashes;
 

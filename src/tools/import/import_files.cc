@@ -333,6 +333,13 @@ void ImportFiles::check_observations() const {
         previous->file_index == block.file_index && previous->observations.final_title_line > 0) {
       mapping.refuse_title(previous->observations.final_title_line);
     }
+    if (observed.skipped_title_line > 0) {
+      const BlockSummary* next = &block == &blocks_.back() ? nullptr : &block + 1;
+      if (next == nullptr || next->file_index != block.file_index ||
+          !next->observations.starts_with_header) {
+        mapping.refuse_title(observed.skipped_title_line);
+      }
+    }
     if (block.row_count > 0) previous = &block;
   }
 }

@@ -213,6 +213,16 @@ TEST_F(ImportFilesTest, StrayQuotesDoNotAbsorbRows) {
     EXPECT_THAT(convert_nodes(text), HasSubstr("upsert_node")) << text;
 }
 
+TEST_F(ImportFilesTest, QuotedLinesThatCannotBeRowsAreOneValue) {
+  for (const char* text :
+       {"limit,id\n1,\"Ann\n12 Main St, Apt 4\nTown, NY\"\n",
+        "id,full_name\na,\"{\n\"\"x\"\": 1,\n\"\"y\"\": 2,\n\"\"z\"\": 3}\"\n"}) {
+    EXPECT_THAT(convert_nodes(text), HasSubstr("upsert_node")) << text;
+  }
+  EXPECT_THAT(convert_nodes("\"id\"\t\"full_name\"\na\t\"x\nb\t5\"\n"),
+              HasSubstr("--quoting none"));
+}
+
 TEST_F(ImportFilesTest, QuotedEmptyIdIsMissing) {
   EXPECT_THAT(convert_edges("from,to\na,\"\"\n"), HasSubstr("missing id"));
   EXPECT_THAT(convert_nodes("id\n\"\"\n"), HasSubstr("missing id"));
@@ -242,6 +252,8 @@ TEST_F(ImportFilesTest, TitlesAndSeparatorsAreNotData) {
     EXPECT_THAT(convert_nodes(text), HasSubstr("looks like a header")) << text;
   }
   EXPECT_THAT(convert_nodes("id\n-----\na\n"), HasSubstr("separator line"));
+  for (const char* text : {"Visa\nid\na\nVisa\n", "Visa\nid\na\nVisa\nb\n"})
+    EXPECT_THAT(convert_nodes(text), HasSubstr("line 4: the row may be the title"));
   for (const std::size_t line_count : {0, 1 << 20}) {
     EXPECT_THAT(convert_nodes("May,\nid,full_name\na,x\nJune,\n" + std::string(line_count, '\n') +
                               "id,full_name\nb,y\n"),

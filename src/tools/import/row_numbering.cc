@@ -42,8 +42,9 @@ EdgeIdRange compute_file_numbers(const NumberedRows::File& file, std::int64_t fi
   return {file.type_hash, min_id, min_id + file.row_count - 1};
 }
 
-// Survives a correction of every row's properties.
+// Survives a correction of every row's properties. Few endpoints are no evidence without the name.
 std::uint64_t hash_name_and_endpoints(const NumberedRows::File& file) {
+  if (file.sample.endpoint_hashes.is_full()) return file.sample.endpoint_hash_sum;
   const std::string name = std::filesystem::path(file.path).filename();
   return XXH3_64bits_withSeed(name.data(), name.size(), file.sample.endpoint_hash_sum);
 }
@@ -168,17 +169,23 @@ void RowNumbering::refuse_reserved_ids() const {
   }
 }
 
-// The user has named the rows at `first_number`. Others may be replaced only by their own file.
+// Rows may be replaced only by a similar file at the same numbers.
 std::optional<EdgeIdRange> RowNumbering::find_replaced_ids(
     const std::vector<EarlierRows>& earlier_rows, std::int64_t first_number) const {
   std::vector<EdgeIdRange> own_numbers;
   own_numbers.reserve(rows_.files.size());
   for (const NumberedRows::File& file : rows_.files)
     own_numbers.push_back(compute_file_numbers(file, first_number));
+  // The earlier versions of a repeated file start at the same number.
+  absl::flat_hash_set<std::pair<std::uint32_t, std::int64_t>> repeated_starts;
   for (const EarlierRows& earlier : earlier_rows) {
-    const bool is_repeated = earlier.similar_file != nullptr &&
-                             first_number + earlier.row_offset == earlier.numbers.min_id;
-    if (earlier.numbers.min_id > first_number && !is_repeated &&
+    if (earlier.similar_file != nullptr &&
+        first_number + earlier.row_offset == earlier.numbers.min_id) {
+      repeated_starts.emplace(earlier.numbers.type_hash, earlier.numbers.min_id);
+    }
+  }
+  for (const EarlierRows& earlier : earlier_rows) {
+    if (!repeated_starts.contains(std::pair(earlier.numbers.type_hash, earlier.numbers.min_id)) &&
         have_overlap(own_numbers, {earlier.numbers})) {
       return earlier.numbers;
     }
@@ -190,6 +197,7 @@ std::optional<EdgeIdRange> RowNumbering::find_replaced_ids(
 }
 
 void RowNumbering::check_requested_number(std::int64_t first_number) const {
+  if (is_confirmed(make_reservation(first_number))) return;
   const std::optional<EdgeIdRange> ids = find_replaced_ids(list_earlier_rows(true), first_number);
   if (!ids) return;
   throw_error(kInvalid,
