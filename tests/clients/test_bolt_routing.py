@@ -11,11 +11,11 @@ from harness.cluster import Cluster
 ROUTE = 0x66
 
 
-def fetch_routers(cluster: Cluster, gateway_index: int = 0) -> list[str]:
+def fetch_routers(cluster: Cluster, gateway_index: int = 0, role: bytes = b"ROUTE") -> list[str]:
     with BoltConnection(cluster, gateway_index=gateway_index) as connection:
         reply = connection.send_request(ROUTE, {}, {}, {})
     # A short list of short strings, each of which starts with a marker byte.
-    marker, entries = re.search(rb"ROUTE\x89addresses(.)(.*?)\xa2", reply, re.DOTALL).groups()
+    marker, entries = re.search(role + rb"\x89addresses(.)(.*?)\xa2", reply, re.DOTALL).groups()
     addresses = [address.decode() for address in re.findall(rb"127[\d.]+:\d+", entries)]
     return addresses + [""] * (marker[0] - 0x90 - len(addresses))
 
@@ -34,13 +34,18 @@ def test_stopping_gateway_is_not_listed(start_cluster: Callable) -> None:
     cluster = start_cluster(partitions=1, replicas=1, gateways=2)
     first, second = cluster.get_nodes("gateway")
     cluster.signal_nodes([second["id"]], signal.SIGKILL)
+    wait_until(lambda: fetch_routers(cluster) == [first["bolt"]], "removal of the killed gateway")
     path = cluster.directory / "cluster.toml"
     original_text = path.read_text()
     text = re.sub(r"shutdown_delay_ms = .*\n", "", original_text)
     path.write_text(text.replace("[settings]", "[settings]\nshutdown_delay_ms = 600000"))
     cluster.start_node(second["id"])
+    wait_until(
+        lambda: fetch_routers(cluster, 1) == [first["bolt"], second["bolt"]],
+        "table of two gateways",
+    )
+    # Only now has the node read the file.
     path.write_text(original_text)
-    wait_until(lambda: len(fetch_routers(cluster)) == 2, "table of two gateways")
     cluster.signal_nodes([second["id"]], signal.SIGTERM)
     try:
         for index in (0, 1):
@@ -55,4 +60,5 @@ def test_isolated_gateway_refers_to_the_others(start_cluster: Callable) -> None:
     cluster.signal_nodes(
         [node["id"] for node in cluster.get_nodes() if node != first], signal.SIGKILL
     )
-    wait_until(lambda: fetch_routers(cluster) == [second["bolt"]], "referral", 20)
+    wait_until(lambda: fetch_routers(cluster, role=b"READ") == [second["bolt"]], "referral", 20)
+    assert fetch_routers(cluster) == [second["bolt"], first["bolt"]]

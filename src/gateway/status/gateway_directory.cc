@@ -80,10 +80,13 @@ BoltRoutes GatewayDirectory::select_routes(ReadinessMap readiness) const {
     }
   }
   if (!ready_addresses.empty()) return {ready_addresses, ready_addresses, true};
-  // This gateway may be on the wrong side of a partition, so the next table comes from the other
-  // side. A driver keeps using a router that answers, whatever its position in the list.
-  return {silent_addresses.empty() ? running_addresses : silent_addresses,
-          running_addresses.empty() ? silent_addresses : running_addresses, false};
+  // A driver forgets the routers that a table omits, so this one stays, in case the others are
+  // down.
+  std::vector<std::string> all_addresses = silent_addresses;
+  std::ranges::copy(running_addresses, std::back_inserter(all_addresses));
+  // A gateway that hears no other one is probably cut off, and must not keep the queries.
+  const bool is_isolated = running_addresses.size() == 1 && !silent_addresses.empty();
+  return {all_addresses, is_isolated ? silent_addresses : all_addresses, false};
 }
 
 }  // namespace epochgraph
