@@ -1,6 +1,7 @@
 // Work that cannot pause must leave the event loops.
 #include <gmock/gmock.h>
 
+#include "cypher/functions/regex.h"
 #include "query/planner/planner.h"
 #include "tests/queries/transfer_graph.h"
 
@@ -49,6 +50,36 @@ TEST(LongStep, StringFunctionsStayOutOfScanBounds) {
   EXPECT_THAT(graph.query_rows("EXPLAIN MATCH (a:Account {id: 1})-[s:SENT]->() "
                                "WHERE s.amount > size(toUpper(toString(a.tier))) RETURN s.id"),
               testing::Contains(testing::ContainsRegex("Assign .*toUpper")));
+}
+
+TEST(LongStep, RowsForALargePatternAreForwardedUntried) {
+  TransferGraph graph({});
+  constexpr int kEdgeCount = 2000;
+  for (int index = 0; index < kEdgeCount; ++index) graph.add_transfer(0, index + 1);
+  graph.apply_changes();
+  const WorkBudget initial_work = thread_charged_work;
+  EXPECT_THAT(graph.query_rows(R"(MATCH (:Account {id: 0})-[s]->() WHERE toString(s.id) =~ )"
+                               R"('x|[0-9]|[a-z]{999}[a-z]{999}[a-z]{999}[a-z]{999}[a-z]{999}' )"
+                               "RETURN count(*)"),
+              testing::ElementsAre("[10]"));
+  // The matches take about 270 units for each row, and an exception 500 more.
+  EXPECT_LT(thread_charged_work - initial_work, kEdgeCount * 650);
+}
+
+TEST(LongStep, OnlyOneLongMatchRunsAtATime) {
+  TransferGraph graph({});
+  const Value parameters =
+      Value::make_map({{"text", Value::make_string(std::string(1'000'000, '1'))}});
+  const auto run_match = [&] {
+    return graph.get_cluster().run_query("RETURN $text =~ '[a-z]{500}'", parameters);
+  };
+  {
+    const LongMatchSlot slot;
+    const Result<QueryOutcome> outcome = run_match();
+    ASSERT_FALSE(outcome);
+    EXPECT_EQ(outcome.get_error().code, ErrorCode::kThrottled);
+  }
+  EXPECT_TRUE(run_match());
 }
 
 TEST(LongStep, LoadingAResultTakesNoExpressionSteps) {

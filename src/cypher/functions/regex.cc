@@ -4,9 +4,14 @@
 
 #include <algorithm>
 #include <array>
+#include <atomic>
+#include <chrono>
 #include <map>
 #include <memory>
+#include <optional>
+#include <thread>
 
+#include "base/query_isolation.h"
 #include "base/result.h"
 #include "base/text.h"
 #include "cypher/functions/regex_translator.h"
@@ -28,6 +33,9 @@ constexpr WorkBudget kInstructionCost = 16;
 // The worst case of a match is the product of the text's bytes and the program's instructions.
 constexpr std::int64_t kMatchProductPerUnit = 64;
 constexpr std::int64_t kMaxMatchProduct = std::int64_t{1} << 34;
+constexpr std::int64_t kLongMatchProduct = std::int64_t{1} << 28;
+
+std::atomic<bool> is_long_match_running = false;
 
 struct CompiledRegex {
   std::unique_ptr<RE2> matcher;  // Null if the program is large, and only an event loop wanted it.
@@ -131,6 +139,20 @@ bool exceeds_limits(std::string_view text, const AnchorLimits& limits) {
 
 }  // namespace
 
+LongMatchSlot::LongMatchSlot() {
+  constexpr std::chrono::milliseconds kPollInterval(5);
+  const auto deadline = std::chrono::steady_clock::now() + std::chrono::seconds(1);
+  while (is_long_match_running.exchange(true)) {
+    if (std::chrono::steady_clock::now() >= deadline) {
+      throw_error(ErrorCode::kThrottled,
+                  "overloaded: another query is matching a long text with a regular expression");
+    }
+    std::this_thread::sleep_for(kPollInterval);
+  }
+}
+
+LongMatchSlot::~LongMatchSlot() { is_long_match_running = false; }
+
 void prepare_regex_match(std::string_view text, std::string_view pattern, bool is_on_event_loop,
                          absl::FunctionRef<void(WorkBudget)> charge_work) {
   const std::int64_t instruction_count =
@@ -152,6 +174,12 @@ bool match_regex(std::string_view text, std::string_view pattern) {
         ErrorCode::kEvaluationError,
         R"(^ or $ in the regular expression {} is unsupported for the line breaks of {}; use \A, \z or \R)",
         quote_text(pattern), quote_text(text));
+  }
+  // A mapping is no query, and would take the error for an invalid message.
+  std::optional<LongMatchSlot> slot;
+  if (std::ssize(text) * regex.matcher->ProgramSize() > kLongMatchProduct &&
+      isolation_internal::scope_depth > 0) {
+    slot.emplace();
   }
   return RE2::FullMatch(text, *regex.matcher);
 }

@@ -9,6 +9,17 @@
 
 namespace epochgraph {
 
+// The right to run a match whose worst case takes seconds. A match cannot be interrupted, so the
+// queries of a process run one such match at a time, and leave the other workers free.
+class LongMatchSlot {
+ public:
+  // Waits up to a second for the slot, and then throws kThrottled.
+  LongMatchSlot();
+  ~LongMatchSlot();
+  LongMatchSlot(const LongMatchSlot&) = delete;
+  LongMatchSlot& operator=(const LongMatchSlot&) = delete;
+};
+
 // True if `pattern` matches all of `text`. Throws kEvaluationError for an invalid pattern, and
 // wherever RE2 cannot give Java's answer.
 bool match_regex(std::string_view text, std::string_view pattern);

@@ -36,6 +36,7 @@ void Pipeline::start(const Stage& stage, Sink* sink) {
   stage_ = &stage;
   sink_ = sink;
   forwards_long_rows_ = false;
+  long_expression_ = nullptr;
   while (states_.size() <= stage.get_sink_index()) {
     states_.emplace_back(context_);
     state_numbers_.push_back(kNoState);

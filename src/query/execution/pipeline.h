@@ -68,6 +68,8 @@ class Pipeline {
 
  private:
   static constexpr std::uint32_t kNoState = ~std::uint32_t{0};
+  // An attempt that fails costs an exception. After this many in a row, rows are forwarded untried.
+  static constexpr std::uint32_t kMaxLongRowAttempts = 128;
 
   // A queued row is its live values, then its partition, then its encoded cursor or null.
   struct OperatorState {
@@ -105,7 +107,15 @@ class Pipeline {
   bool evaluate_in_operator(const PlanExpression& expression, std::uint32_t index, Value& result,
                             std::span<const SlotAssignment> assigned = {}) {
     if (forwards_long_rows_) {
-      if (evaluator_.try_evaluate(expression, result)) return true;
+      const bool is_repeated = &expression == long_expression_;
+      if (!is_repeated || long_row_count_ < kMaxLongRowAttempts) {
+        if (evaluator_.try_evaluate(expression, result)) {
+          if (is_repeated) long_row_count_ = 0;
+          return true;
+        }
+        long_expression_ = &expression;
+        long_row_count_ = is_repeated ? long_row_count_ + 1 : 1;
+      }
       if (can_restart_operator(index, assigned)) return false;
     }
     result = evaluator_.evaluate_root(expression);
@@ -152,6 +162,9 @@ class Pipeline {
   const Stage* stage_ = nullptr;
   Sink* sink_ = nullptr;
   bool forwards_long_rows_ = false;
+  // The last expression that was too long, and for how many consecutive rows.
+  const PlanExpression* long_expression_ = nullptr;
+  std::uint32_t long_row_count_ = 0;
   // Rows visit few of a plan's operators, so states are assigned in the order of their first use.
   std::vector<OperatorState> states_;
   std::vector<std::uint32_t> state_numbers_;  // By operator index, and one for the sink.
