@@ -17,3 +17,6 @@ trimmed.
 **Test.** `test_only_an_admin_reads_the_values_of_invalid_messages` and `RetiredSecretDecryptsNothing`.
 
 **Cost.** `problems` and the log name the offset, but not the reason.
+
+**The same in the status.** A stream's `last_error` quoted the refused value to every token. Other roles than `admin` now get only its time and code
+(`test_only_an_admin_reads_the_value_of_a_refused_event`).

@@ -222,3 +222,15 @@ def test_documented_command_renews_the_certificate(tmp_path):
         client.get_status()
         certificate = client.connection.sock.getpeercert()
         assert ("DNS", "renewed.example") in certificate["subjectAltName"]
+
+
+def test_only_an_admin_reads_the_value_of_a_refused_event(deployment):
+    card_number = 4111111111111111
+    admin, reader = (deployment.create_client(deployment.read_token(r)) for r in ("admin", "read"))
+    admin.put_schema(SCHEMA)
+    admin.post_events("refused", [{"op": "noop"}], 1).get_success_body()
+    event = {"op": "upsert_node", "label": "Card", "id": card_number}
+    error_code = admin.post_events("refused", [event], 2).error_code
+    assert str(card_number) in str(admin.get_status())
+    status_text = str(reader.get_status())
+    assert error_code in status_text and str(card_number) not in status_text

@@ -1,10 +1,13 @@
 """Ambiguous input that `import` still loads in one of its readings, without an error."""
 
+import json
+import subprocess
+import sys
 from pathlib import Path
 
 import pytest
 
-from harness.cluster import Cluster, run_command
+from harness.cluster import REPOSITORY, Cluster, run_command
 from harness.events import upsert_edge
 
 SCHEMA = {
@@ -57,3 +60,21 @@ def test_stray_quotes_on_adjacent_lines_absorb_no_row(cluster: Cluster, tmp_path
     text = 'id,holder\na,"Big Al\nb,Screens 15"\n'
     is_loaded = import_text(cluster, tmp_path / "a.csv", text, ["--nodes", "Card="])
     assert not is_loaded or count_matches(cluster, "(:Card)") == 2
+
+
+@pytest.mark.xfail(strict=True, reason="WRONG-16")
+def test_lone_spark_backslash_is_not_doubled(cluster: Cluster, tmp_path: Path) -> None:
+    text = 'id,holder\n"a,b\\\\c",Ann\n'
+    is_loaded = import_text(cluster, tmp_path / "part-00000.csv", text, ["--nodes", "Card="])
+    assert not is_loaded or count_matches(cluster, "(c:Card) WHERE size(c.id) = 5") == 1
+
+
+@pytest.mark.xfail(strict=True, reason="LOSS-25")
+def test_example_producer_notices_an_early_difference(cluster: Cluster, tmp_path: Path) -> None:
+    noops = [{"op": "noop"}] * 100_001
+    cluster.create_client().post_events("p", noops, 1, timeout_ms=60_000).get_success_body()
+    events = [{"op": "upsert_node", "label": "Card", "id": "a"}, *noops[1:]]
+    path = tmp_path / "events.jsonl"
+    path.write_text("".join(json.dumps(event) + "\n" for event in events))
+    command = [sys.executable, REPOSITORY / "examples/python/produce_events.py", path, "p"]
+    assert subprocess.run([*command, cluster.get_url()], capture_output=True).returncode != 0

@@ -38,3 +38,10 @@ def test_digits_below_a_millisecond_are_kept_or_refused(client: Client) -> None:
 def test_order_of_durations_agrees_with_their_equality(client: Client) -> None:
     query = "WITH duration('P1D') AS a, duration('PT24H') AS b RETURN (a <= b AND a >= b) = (a = b)"
     assert client.fetch_rows(query) == [[True]]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="WRONG-33")
+def test_later_label_reveals_a_typing_error(client: Client) -> None:
+    query = "MATCH (n {id: $id}) MATCH (n:Account) RETURN count(*)"
+    client.put_schema({"nodes": {**SCHEMA["nodes"], "Card": {"id": "string"}}})
+    assert client.post_query(query, {"id": "1"}).error_code is not None

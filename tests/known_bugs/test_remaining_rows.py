@@ -1,10 +1,11 @@
-"""Open bugs of the clocks, the query interface and the tests themselves."""
+"""Open bugs of the clocks, the query interface, stored secrets and the tests themselves."""
 
 from pathlib import Path
 
 import pytest
 
 from cluster.test_clock import SCHEMA, YEAR_S, get_time_ms
+from cluster.test_release_fixtures import ARCHIVES, release, stored_cluster  # noqa: F401
 from harness.cluster import Cluster, run_command
 from harness.events import upsert_edge
 from history import test_history
@@ -46,3 +47,12 @@ def test_recorded_history_checks_timing_and_every_kind_of_fault() -> None:
     scenarios = set(options[options.index("--scenarios") + 1].split(","))
     assert "--skip-timing" not in options
     assert {"power_loss", "corruption", "replace_sequencer", "memory_limit"} <= scenarios
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="SEC-6")
+@pytest.mark.parametrize("release", ARCHIVES[:1], ids=lambda path: path.name, indirect=True)
+def test_upgrade_erases_a_plain_password(stored_cluster: Cluster) -> None:  # noqa: F811
+    stored_cluster.wait_until_healthy()
+    stored_cluster.stop_nodes()
+    paths = [path for path in stored_cluster.directory.glob("*/sequencer/**/*") if path.is_file()]
+    assert not [path for path in paths if b"fixture-password" in path.read_bytes()]

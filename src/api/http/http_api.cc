@@ -62,7 +62,7 @@ class ApiSession final : public HttpSession {
     if (has_large_reply(**route)) responder.pause_until_response();
     RouteCall call{request, *std::move(parameters), session_};
     call.is_admin =
-        (*route)->pattern.starts_with("/v1/sources") &&
+        ((*route)->pattern.starts_with("/v1/sources") || (*route)->pattern == "/v1/status") &&
         (!access_control_.is_enabled() ||
          access_control_.authorize_token(find_bearer_token(request), AccessRole::kAdmin));
     (*route)->handler(call, std::move(responder));

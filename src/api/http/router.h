@@ -24,7 +24,7 @@ struct RouteCall {
   // The decoded path segments that matched each "*" of the pattern.
   std::vector<std::string> path_parameters;
   const SessionPtr& session;  // Null in a forwarded call.
-  bool is_admin = false;      // Set only for the routes of sources. True if tokens are not checked.
+  bool is_admin = false;      // Set only for the status and sources. True without tokens.
 };
 
 using RouteHandler = absl::AnyInvocable<void(RouteCall& call, HttpResponder responder) const>;

@@ -96,7 +96,12 @@ void handle_get_status(Gateway& gateway, RouteCall& call, HttpResponder responde
       UrlParameters::parse_request(call.request, {"stream_prefix"});
   if (!parameters) return responder.send_error(parameters.get_error());
   gateway.fetch_status(
-      [responder = std::move(responder)](const ClusterSummary& summary) mutable {
+      [responder = std::move(responder), is_admin = call.is_admin](ClusterSummary summary) mutable {
+        // After its time and code, an error may quote the values of a refused event.
+        for (StreamSummary& stream : summary.streams) {
+          if (!is_admin)
+            stream.last_error = stream.last_error.substr(0, stream.last_error.find(": "));
+        }
         responder.send_json(format_summary(summary));
       },
       std::string(parameters->get_text("stream_prefix", "")));
