@@ -73,7 +73,7 @@ Gateway::Gateway(const ServerContext& context, const GatewaySettings& settings, 
   if (primary == nullptr) {
     parts.link_monitor.emplace(parts.context, parts.view);
     parts.discovery.emplace(parts.context, parts.view);
-    parts.directory.emplace(parts.context, parts.view,
+    parts.directory.emplace(parts.context, parts.view, parts.pause_detector,
                             [this] { return check_readiness().is_ok(); });
     return;
   }

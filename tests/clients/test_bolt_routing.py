@@ -62,3 +62,12 @@ def test_isolated_gateway_refers_to_the_others(start_cluster: Callable) -> None:
     )
     wait_until(lambda: fetch_routers(cluster, role=b"READ") == [second["bolt"]], "referral", 20)
     assert fetch_routers(cluster) == [second["bolt"], first["bolt"]]
+
+
+def test_last_gateway_keeps_the_queries_while_it_reaches_replicas(start_cluster) -> None:
+    cluster = start_cluster(partitions=1, replicas=1, gateways=2)
+    first, second = cluster.get_nodes("gateway")
+    stopped_ids = [node["id"] for node in [second, *cluster.get_nodes("sequencer")]]
+    cluster.signal_nodes(stopped_ids, signal.SIGKILL)
+    wait_until(lambda: fetch_routers(cluster) == [second["bolt"], first["bolt"]], "silent gateway")
+    wait_until(lambda: first["bolt"] in fetch_routers(cluster, role=b"READ"), "reader", 20)

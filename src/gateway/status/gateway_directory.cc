@@ -11,8 +11,12 @@ constexpr Duration kAnnouncementLifetime = 2s;
 }  // namespace
 
 GatewayDirectory::GatewayDirectory(const ServerContext& context, ClusterView& view,
+                                   const PauseDetector& pause_detector,
                                    absl::AnyInvocable<bool() const> is_ready)
-    : context_(context), view_(view), is_ready_(std::move(is_ready)) {
+    : context_(context),
+      view_(view),
+      pause_detector_(pause_detector),
+      is_ready_(std::move(is_ready)) {
   context.messenger.register_handler<ReadinessAnnouncement>(
       [this](ServerId sender, ReadinessAnnouncement announcement) {
         peers_[sender] = {announcement.is_ready, context_.loop.get_time()};
@@ -84,8 +88,9 @@ BoltRoutes GatewayDirectory::select_routes(ReadinessMap readiness) const {
   // down.
   std::vector<std::string> all_addresses = silent_addresses;
   std::ranges::copy(running_addresses, std::back_inserter(all_addresses));
-  // A gateway that hears no other one is probably cut off, and must not keep the queries.
-  const bool is_isolated = running_addresses.size() == 1 && !silent_addresses.empty();
+  // A gateway that hears no other server is probably cut off, and must not keep the queries.
+  const bool is_isolated = running_addresses.size() == 1 && !silent_addresses.empty() &&
+                           !pause_detector_.has_recent_reply();
   return {all_addresses, is_isolated ? silent_addresses : all_addresses, false};
 }
 

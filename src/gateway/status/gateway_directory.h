@@ -7,6 +7,7 @@
 
 #include "gateway/status/cluster_status.h"
 #include "gateway/view/cluster_view.h"
+#include "gateway/view/pause_detector.h"
 
 namespace epochgraph {
 
@@ -19,7 +20,7 @@ struct ReadinessAnnouncement {
 class GatewayDirectory {
  public:
   GatewayDirectory(const ServerContext& context, ClusterView& view,
-                   absl::AnyInvocable<bool() const> is_ready);
+                   const PauseDetector& pause_detector, absl::AnyInvocable<bool() const> is_ready);
 
   bool is_enabled() const;
   BoltRoutes list_bolt_routes() const;
@@ -40,6 +41,7 @@ class GatewayDirectory {
 
   const ServerContext& context_;
   const ClusterView& view_;
+  const PauseDetector& pause_detector_;
   absl::AnyInvocable<bool() const> is_ready_;
   std::map<ServerId, Peer> peers_;
   bool was_ready_ = false;

@@ -87,6 +87,12 @@ std::uint64_t PauseDetector::request_round() {
   return requested_round_;
 }
 
+bool PauseDetector::has_recent_reply() const {
+  const MonotonicTime min_time = context_.loop.get_time() - kSampleInterval - kIsolationTimeout;
+  return std::ranges::any_of(
+      offsets_, [&](const auto& entry) { return entry.second.update_time >= min_time; });
+}
+
 void PauseDetector::start_round() {
   context_.loop.cancel_timer(retry_timer_);
   is_round_running_ = !witnesses_.empty();

@@ -33,6 +33,8 @@ class PauseDetector {
   }
   // True while no witness answers.
   bool is_isolated() const { return is_isolated_; }
+  // Whether a witness has answered one of the last samples. Unlike is_isolated, it needs no query.
+  bool has_recent_reply() const;
 
  private:
   // Bounds on a witness's uptime minus this server's time.
