@@ -86,3 +86,183 @@ figures are those of the commits that they describe; [docs/](../docs) has the cu
 | [Named time zones](time-zones.md) | Zone rules in temporal values |
 | [The cost of large values and hot elements](update-costs.md) | Making an event cost its own size |
 | [Workers: one server per host](workers.md) | Replacing pinned processes with threads |
+| [The time of CI](ci-time.md) | Four parallel phases |
+| [Three failing simulation seeds](simulation-seeds-of-0.2.0.md) | Found while fixing the bugs below |
+| [The work that was set aside after 0.2.0](unreleased-work.md) | Where it is, and the bugs that it named |
+
+## Bugs
+
+One entry for each bug of 0.2.0, and for each that a fix caused: who found it, its cause, the fix and its test. The README lists the
+[open ones](../README.md#known-issues).
+
+- [LOSS-1: one host's disk held two sequencers](LOSS-1-quorum-of-failure-domains.md)
+- [LOSS-2: a starting gateway acknowledged events during a restore](LOSS-2-events-during-restore.md)
+- [LOSS-3: a schema applied during a restore swapped the restored properties](LOSS-3-schema-during-restore.md)
+- [LOSS-4: survivors of a re-created cluster joined the new one](LOSS-4-log-id.md)
+- [LOSS-5: a replaced host gave a minority a quorum](LOSS-5-superseded-sequencer.md)
+- [LOSS-6: a stopped sequencer kept voting for its wrong time](LOSS-6-stopped-sequencer-clock.md)
+- [LOSS-7: wrong clocks expired edges for good](LOSS-7-large-clock-steps.md)
+- [LOSS-8: a move back to a former host deleted the only replica](LOSS-8-move-back.md)
+- [LOSS-9: a corrupt `topology` file deleted the only checkpoint](LOSS-9-corrupt-topology.md)
+- [LOSS-10: two backups into one directory left a corrupt one](LOSS-10-overlapping-backups.md)
+- [LOSS-11: an old disk forked a group that grew from one member](LOSS-11-disk-from-before-growth.md)
+- [LOSS-12: HTTP events moved a Kafka source's offset](LOSS-12-http-events-move-offset.md)
+- [LOSS-13: a backup omitted most of a Kafka source's state](LOSS-13-source-state-in-backups.md)
+- [LOSS-14: a truncation before a partition's first message went unnoticed](LOSS-14-anchor-before-start.md)
+- [LOSS-15: changing `cleanup.policy` hid compacted messages](LOSS-15-gaps-need-proof.md)
+- [LOSS-16: `"latest"` skipped messages after a `DELETE` or a restore](LOSS-16-latest-after-delete.md)
+- [LOSS-17: a change of topic raced with the first saved offset](LOSS-17-topic-change-race.md)
+- [LOSS-18: a missing field erased a stored property](LOSS-18-missing-mapping-field.md)
+- [LOSS-19: a mapping skipped every message and looked healthy](LOSS-19-undecided-conditions.md)
+- [LOSS-20: data after a gzip member was dropped](LOSS-20-data-after-gzip.md)
+- [LOSS-21: a stray quote absorbed rows](LOSS-21-stray-quote-absorbs-rows.md)
+- [LOSS-22: `import` took overwritten rows as loaded](LOSS-22-import-skips-overwritten-rows.md)
+- [LOSS-23: `import` overwrote other data without `--force`](LOSS-23-import-overwrites-without-force.md)
+- [LOSS-24: different events under old seqs were acknowledged and dropped](LOSS-24-different-events-under-old-seq.md)
+- [LOSS-25: two producers reported success for events that were not saved](LOSS-25-early-success-of-producers.md)
+- [LOSS-26: a flipped bit in a sole sequencer's last frame dropped an accepted event](LOSS-26-corrupt-last-frame.md)
+- [LOSS-27: diverged replicas kept answering, or outvoted the intact one](LOSS-27-divergence-without-majority.md)
+- [LOSS-28: fresh results lacked an event that preceded its schema change](LOSS-28-quarantine-before-schema-change.md)
+- [LOSS-29: two old sequencer disks, or the override, replaced acknowledged epochs](LOSS-29-storage-ahead-of-log.md)
+- [LOSS-30: tombstones and truncations were skipped silently (partly open)](LOSS-30-silent-skips.md)
+- [LOSS-31: a full disk could cost a checkpoint, and a power loss a new directory](LOSS-31-unsynced-topology-and-directory.md)
+- [LOSS-32: an abandoned source command ran later](LOSS-32-late-source-commands.md)
+- [LOSS-33: an extended file overwrote a later import's edges](LOSS-33-extended-file-overwrites-later-import.md)
+- [LOSS-34: above 1,000 streams, idle ones were invisible](LOSS-34-idle-streams-above-1000.md)
+- [LOSS-35: a corrupt base offset made a source skip messages](LOSS-35-corrupt-base-offset.md)
+- [LOSS-36: a network delay during a move back deleted the only replica](LOSS-36-delayed-move-back.md)
+- [LOSS-37: cutting off the target of a move back deleted the only replica](LOSS-37-cut-off-move-back.md)
+- [LOSS-38: one large source made a backup unrestorable](LOSS-38-large-source-in-backup.md)
+- [LOSS-39: a zeroed last block of a sole sequencer's log dropped acknowledged events](LOSS-39-zeroed-last-block.md)
+- [LOSS-40: empty nodes copied a surviving sequencer of 0.2.0](LOSS-40-survivor-of-old-release.md)
+- [LOSS-41: with epoch time days ahead of the clocks, new TTL edges were acknowledged and never visible](LOSS-41-epoch-time-ahead.md)
+- [LOSS-42: a sequencer with a corrected clock voted for its former step](LOSS-42-corrected-clock-vote.md)
+- [LOSS-43: failed conversions and renamed nested fields still went unnoticed](LOSS-43-nested-fields-and-conversions.md)
+- [LOSS-44: `--first-row-number` inside another file's ids overwrote its edges](LOSS-44-first-number-inside-another-file.md)
+- [WRONG-1: a deposed Kafka leader made stale data look fresh](WRONG-1-deposed-kafka-leader.md)
+- [WRONG-2: a gateway whose clocks stood still served old data as fresh](WRONG-2-frozen-gateway.md)
+- [WRONG-3: deleted nodes returned after a halt or an added partition](WRONG-3-node-deletes-after-halt.md)
+- [WRONG-4: `WITH DISTINCT *` without variables made a row from no rows](WRONG-4-distinct-without-variables.md)
+- [WRONG-5: `ORDER BY` applied an expression twice if its alias shadowed its variable](WRONG-5-shadowed-sort-key.md)
+- [WRONG-6: A storage node evaluated `epochgraph.age_ms()` as 0](WRONG-6-age-on-storage-node.md)
+- [WRONG-7: Seven kinds of typing error matched nothing](WRONG-7-typing-errors.md)
+- [WRONG-8: `""` was an id, and `--null` ignored quoted cells](WRONG-8-quoted-empty-ids-and-nulls.md)
+- [WRONG-9: `--number-rows` stored every edge twice](WRONG-9-numbered-rows-stored-twice.md)
+- [WRONG-10: a Bolt session's epoch decreased after an uncommitted transaction](WRONG-10-bolt-session-after-rollback.md)
+- [WRONG-11: an HTTP client's epoch decreased on a new connection](WRONG-11-epoch-after-reconnect.md)
+- [WRONG-12: a query missed a write that the same gateway had acknowledged](WRONG-12-worker-misses-acknowledged-write.md)
+- [WRONG-13: corrected `brokers` kept the old watermark](WRONG-13-watermark-after-broker-change.md)
+- [WRONG-14: a topic of almost only invalid messages counted as fresh](WRONG-14-invalid-counts.md)
+- [WRONG-15: skewed timestamps reorder a node delete (open)](WRONG-15-order-across-partitions.md)
+- [WRONG-16: file structure became data, and ids changed between files](WRONG-16-file-structure-becomes-data.md)
+- [WRONG-17: release 0.1.0 started on a newer WAL](WRONG-17-directory-version.md)
+- [WRONG-18: local commands acted on another cluster with the same ports](WRONG-18-local-cluster-ports.md)
+- [WRONG-19: the console and its exports stated wrong facts](WRONG-19-console-states-wrong-facts.md)
+- [WRONG-20: `query` and `shell` ignored parts of their input](WRONG-20-command-line-ignores-input.md)
+- [WRONG-20: a repeated `restore` reported a graph that the cluster no longer had](WRONG-20-repeated-restore.md)
+- [WRONG-21: a mapping's `datetime()` of a map was the message's time](WRONG-21-mapping-datetime-of-map.md)
+- [WRONG-21: Truncation selected the second midnight, and an override changed other fields](WRONG-21-temporal-truncation-and-overrides.md)
+- [WRONG-22: Calls of `rand()` were not independent](WRONG-22-dependent-rand-calls.md)
+- [WRONG-23: Results that depended on the order of replies, and undocumented differences](WRONG-23-equal-values-and-accepted-differences.md)
+- [WRONG-24: A whole float that is no parameter counted as an integer](WRONG-24-whole-floats.md)
+- [WRONG-25: `round(-0.0)` was negative](WRONG-25-round-negative-zero.md)
+- [WRONG-26: The duration between two times of day had days](WRONG-26-duration-between-times.md)
+- [WRONG-27: the recovery from a halt moved an unread partition back to offset 0](WRONG-27-forgotten-start-offset.md)
+- [WRONG-28: frequent epochs took epoch time ahead of correct clocks](WRONG-28-epochs-outrun-clocks.md)
+- [WRONG-29: corrected `brokers` ignored `"latest"`](WRONG-29-latest-on-corrected-brokers.md)
+- [WRONG-30: a literal zone in `--timestamp-format` was ignored](WRONG-30-literal-zone-in-format.md)
+- [WRONG-31: `:param card => 'c-9'` set the wrong text](WRONG-31-arrow-parameter.md)
+- [WRONG-32: a late confirmation duplicated numbered edges](WRONG-32-late-confirmation.md)
+- [WRONG-33: Six variants of WRONG-7 still matched nothing](WRONG-33-further-typing-errors.md)
+- [WRONG-34: after a reboot with clocks behind the log, a late time was answered as right](WRONG-34-clocks-behind-the-log.md)
+- [WRONG-35: a mapping ignored an explicit null (never released)](WRONG-35-explicit-null-ignored.md)
+- [WRONG-36: a renamed export with one more column was stored twice](WRONG-36-added-column-duplicates-edges.md)
+- [CRASH-1: node deletes aborted every server, and again at each restart](CRASH-1-node-deletes-exhaust-memory.md)
+- [CRASH-2: deleting a hub while memory was short aborted all replicas](CRASH-2-hub-delete-exhausts-memory.md)
+- [CRASH-3: a schema change that added indexes aborted every server](CRASH-3-new-index-exhausts-memory.md)
+- [CRASH-4: upserts of an edge type with many properties aborted every server](CRASH-4-wide-edges-exhaust-memory.md)
+- [CRASH-5: a hub split aborted its node, also at restart](CRASH-5-hub-split-exhausts-memory.md)
+- [CRASH-6: deletes left no room for a checkpoint or a snapshot](CRASH-6-deletes-fill-disk.md)
+- [CRASH-7: One query with regular expressions stopped ingestion and all queries](CRASH-7-regular-expressions-block-event-loops.md)
+- [CRASH-8: One distinct count on a hub stalled all replicas of its partition](CRASH-8-distinct-count-stalls-partition.md)
+- [CRASH-9: One read query aborted every replica of a partition](CRASH-9-one-query-aborts-all-replicas.md)
+- [CRASH-10: a compressed backfill exhausted a gateway's memory](CRASH-10-compressed-backfill.md)
+- [CRASH-11: after a backfill or a large query, the throttle never started](CRASH-11-free-heap-disables-throttle.md)
+- [CRASH-12: a server could not restart under the limit that it ran under](CRASH-12-restart-exceeds-limit.md)
+- [CRASH-13: a rebuild after a replaced disk aborted or filled the disk](CRASH-13-rebuild-exhausts-memory-or-disk.md)
+- [CRASH-14: an empty sequencer never rejoined over a slow link](CRASH-14-snapshot-lease.md)
+- [CRASH-15: throttled requests waited in the memory that was short](CRASH-15-throttled-requests.md)
+- [CRASH-16: Sorts, replies, subqueries, parameters and plans each exhausted a server's memory](CRASH-16-queries-exhaust-memory.md)
+- [CRASH-17: idle connections kept their reply buffers](CRASH-17-idle-reply-buffers.md)
+- [CRASH-18: An exception or a failed check in one query's state ended the server](CRASH-18-exception-ends-gateway.md)
+- [CRASH-19: a source halted on an intact log](CRASH-19-halts-on-intact-logs.md)
+- [CRASH-20: a source never passed a slow link, an aborted transaction or a large message](CRASH-20-sources-without-progress.md)
+- [CRASH-21: thousands of empty indexes blocked an idle cluster](CRASH-21-empty-indexes-block-servers.md)
+- [CRASH-21: Planning on a large schema and comparing long lists blocked other clients](CRASH-21-planning-and-comparisons-block-event-loops.md)
+- [CRASH-22: Cheap queries starved in five ways](CRASH-22-cheap-queries-starve.md)
+- [CRASH-23: Bolt drivers did not fail over](CRASH-23-driver-failover.md)
+- [CRASH-24: a leader that received slowly never handed over](CRASH-24-slow-inbound-link.md)
+- [CRASH-25: a restarted gateway could not catch up with many large catalogs](CRASH-25-feed-update-bytes.md)
+- [CRASH-26: adding a node failed while closing was stalled](CRASH-26-membership-while-stalled.md)
+- [CRASH-27: one replica that was short of memory stopped all upserts](CRASH-27-one-replica-short-of-memory.md)
+- [CRASH-27: one sequencer down and another restarted stopped all writes](CRASH-27-sequencer-restart-record.md)
+- [CRASH-28: the console froze or failed](CRASH-28-console-freezes.md)
+- [CRASH-29: a request inside a paused gateway holds up its stream](CRASH-29-request-in-paused-gateway.md)
+- [CRASH-30: one stalled partition stopped a whole source](CRASH-30-stalled-partition.md)
+- [CRASH-31: new streams fail once `max_stream_count` is reached (open)](CRASH-31-stream-limit.md)
+- [CRASH-32: limits per worker, slow restarts and legal queries that do not fit (open)](CRASH-32-large-work.md)
+- [CRASH-33: early requests locked out their predecessor](CRASH-33-early-requests.md)
+- [CRASH-34: sources took all file descriptors](CRASH-34-source-descriptors.md)
+- [CRASH-35: Large values in sub-requests aborted a gateway](CRASH-35-large-sub-requests.md)
+- [CRASH-36: a restart sometimes deadlocked inside jemalloc](CRASH-36-start-deadlocks-in-jemalloc.md)
+- [CRASH-37: String functions in the bound of an edge scan blocked all replicas](CRASH-37-string-functions-in-scan-bounds.md)
+- [CRASH-38: Matches of timed-out queries occupied all of a gateway's query workers](CRASH-38-long-matches-occupy-workers.md)
+- [CRASH-39: large transactions halted a source as compacted (never released)](CRASH-39-marker-after-restart.md)
+- [CRASH-40: a routing table named only dead routers](CRASH-40-dead-routers.md)
+- [CRASH-42: without a leader, the last gateway routed drivers only to dead ones](CRASH-42-last-gateway-routing.md)
+- [SEC-1: input after a TLS `close_notify` was buffered without a limit](SEC-1-input-after-close-notify.md)
+- [SEC-2: request headers alone made a gateway allocate gigabytes](SEC-2-declared-body-size.md)
+- [SEC-3: clients without a token blocked other clients](SEC-3-clients-without-a-token.md)
+- [SEC-4: a revoked token kept working](SEC-4-revoked-token.md)
+- [SEC-5: deleted data stayed on a drained node](SEC-5-deleted-data-stays-on-drained-node.md)
+- [SEC-6: error messages printed control characters](SEC-6-control-characters-in-errors.md)
+- [SEC-6: halt causes showed refused values, and a retired secret decrypted Kafka passwords](SEC-6-kafka-causes-and-secrets.md)
+- [SEC-7: a routing table listed an empty address](SEC-7-empty-bolt-address.md)
+- [SEC-8: a `read` token read deleted values in the quarantine](SEC-8-quarantine-contents.md)
+- [SEC-9: the built binary loaded libraries from the working directory](SEC-9-libraries-from-working-directory.md)
+- [PROMISE-1: a backup failed although the cluster could serve it](PROMISE-1-backup-through-faults.md)
+- [PROMISE-2: `AND` in `WHERE` did not guard a constant](PROMISE-2-guarded-constants-in-where.md)
+- [PROMISE-3: steady readers lost the end of a response](PROMISE-3-truncated-responses.md)
+- [PROMISE-4: four broken promises of Bolt](PROMISE-4-bolt-errors-and-routing.md)
+- [PROMISE-5: /readyz passed with inbound packet loss, and failed on a healthy gateway](PROMISE-5-readiness-and-packet-loss.md)
+- [PROMISE-6: replies come after their deadline under overload (open)](PROMISE-6-late-replies.md)
+- [PROMISE-7: a later restore had lower epochs](PROMISE-7-epochs-and-schema-of-a-restore.md)
+- [PROMISE-8: clients gave up on ordinary faults](PROMISE-8-clients-give-up.md)
+- [PROMISE-9: A new property failed as a computed key on another gateway](PROMISE-9-computed-key-of-newer-schema.md)
+- [PROMISE-10: over TLS, the connection limit sent no 503](PROMISE-10-connection-limit-over-tls.md)
+- [PROMISE-10: workers never learned an added node's address](PROMISE-10-worker-addresses.md)
+- [PROMISE-11: refusals of ordinary files did not name the cause](PROMISE-11-refusals-without-cause.md)
+- [PROMISE-12: the documents contradicted each other and the brief](PROMISE-12-contradictions.md)
+- [PROMISE-13: the status hid a replica that had stopped following the log](PROMISE-13-status-hides-lagging-replica.md)
+- [PROMISE-14: a changed failure domain was ignored](PROMISE-14-changed-failure-domain.md)
+- [PROMISE-15: `backup verify` and `restore` failed on about 1,020 partitions](PROMISE-15-descriptor-limit.md)
+- [PROMISE-16: later queries of a transaction waited their whole timeout for a silent partition](PROMISE-16-staleness-in-transaction.md)
+- [PROMISE-17: a leader with a long link delay never handed over](PROMISE-17-delayed-leader.md)
+- [PROMISE-18: a drain returned while the sequencer still voted](PROMISE-18-drain-waits-for-vote.md)
+- [PROMISE-19: A variable-length pattern with a bound list enumerated all paths](PROMISE-19-bound-edge-list.md)
+- [PROMISE-20: `collect` of 170,000 nodes exceeded `max_expression_steps`](PROMISE-20-collect-of-nodes-exceeds-steps.md)
+- [PROMISE-21: a spare with a full disk blocked a rebuild](PROMISE-21-full-spare.md)
+- [PROMISE-22: a drain left no quorum](PROMISE-22-drain-quorum.md)
+- [PROMISE-23: with sequencers in two zones, one dead member stopped writes](PROMISE-23-two-zones.md)
+- [PROMISE-24: `ingest` failed on a file that the stream had accepted a million events before](PROMISE-24-old-file-replay.md)
+- [PROMISE-25: a 0.2.0 node on a full disk could not roll back](PROMISE-25-rollback-without-ballast.md)
+- [PROMISE-26: a formatted sequencer that missed the first entry never voted](PROMISE-26-late-formatted-sequencer.md)
+- [PROMISE-27: A declared property of a value of mixed kinds was refused](PROMISE-27-mixed-elements-refused.md)
+- [PROMISE-28: an unconfirmed time refused queries that do not read it, and passed some that do](PROMISE-28-clock-usage.md)
+- [PROMISE-29: A scan with a large pattern missed the default timeout](PROMISE-29-regex-scan-slowdown.md)
+- [PROMISE-30: ordinary mappings halted their source (never released)](PROMISE-30-ordinary-mappings-halt.md)
+- [PROMISE-31: valid multi-line cells were refused](PROMISE-31-multi-line-cells-refused.md)
+- [PROMISE-32: a backfill of large batches in many partitions is 8 times slower (open)](PROMISE-32-large-batches-in-many-partitions.md)
+- [TEST-1: `test_unread_responses_are_bounded` failed once in CI](TEST-1-unread-responses.md)
+- [TEST-2: The comparison with Neo4j accepted wrong results](TEST-2-neo4j-comparison-accepted-wrong-results.md)
+- [TEST-3: CI's recorded history checks no deadline or freshness (open)](TEST-3-history-coverage.md)
