@@ -2,6 +2,7 @@
 
 #include <xxhash.h>
 
+#include <algorithm>
 #include <cstring>
 
 #include "graph/nodes/bloom_filter.h"
@@ -12,6 +13,7 @@ namespace {
 constexpr std::size_t kSlotsPerFilterWord = 4;
 constexpr WorkBudget kSlotCost = 15;
 constexpr WorkBudget kOldVersionCost = 30;
+constexpr std::uint64_t kMaxEncodedNumberBytes = 10;
 
 using TextSize = std::uint32_t;  // Precedes the bytes of a string.
 
@@ -79,8 +81,12 @@ std::uint64_t ReplicatedColumn::get_memory_bytes() const {
 }
 
 std::uint64_t ReplicatedColumn::estimate_checkpoint_bytes() const {
-  // A number takes 13 to 23 bytes with its key, and at least 28 in a shard.
-  return type_ == ScalarType::kString ? allocated_bytes_ : allocated_bytes_ / 3 * 2;
+  // The tag, the key and the property's id.
+  const std::uint64_t head_bytes = id_type_ == ScalarType::kString ? 17 : 13;
+  if (type_ != ScalarType::kString) return key_count_ * (head_bytes + kMaxEncodedNumberBytes);
+  // A checkpoint has one version of each key, and `text_bytes_` includes the others.
+  return key_count_ * (head_bytes + sizeof(TextSize)) +
+         std::min(text_bytes_, key_count_ * max_text_bytes_);
 }
 
 inline ReplicatedColumn::Slot ReplicatedColumn::get_slot(const Shard& shard,
@@ -137,6 +143,7 @@ void ReplicatedColumn::rebuild_shard(Shard& shard, WorkBudget& budget) {
 
 void ReplicatedColumn::expire_slot(Shard& shard, const Slot& slot, WorkBudget& budget) {
   slot.set_version({}, Epoch());
+  --key_count_;
   if (++shard.expired_count > shard.used_count / 4) rebuild_shard(shard, budget);
 }
 
@@ -163,12 +170,16 @@ ReplicatedColumn::Version ReplicatedColumn::create_version(const Scalar& value) 
   std::memcpy(bytes, &size, sizeof(size));
   value.text.copy(bytes + sizeof(size), size);
   allocated_bytes_ += sizeof(size) + size;
+  text_bytes_ += size;
+  max_text_bytes_ = std::max<std::uint64_t>(max_text_bytes_, size);
   return {reinterpret_cast<std::intptr_t>(bytes), false};
 }
 
 void ReplicatedColumn::free_version(const Version& version) {
   if (version.is_null || type_ != ScalarType::kString) return;
-  allocated_bytes_ -= sizeof(TextSize) + decode_version(version).text.size();
+  const std::size_t size = decode_version(version).text.size();
+  allocated_bytes_ -= sizeof(TextSize) + size;
+  text_bytes_ -= size;
   delete[] reinterpret_cast<char*>(version.bits);
 }
 
@@ -215,8 +226,10 @@ void ReplicatedColumn::set_value(const NodeKey& key, const Scalar& value, Epoch 
   const Slot slot = find_slot(shard, key, hash);
   if (slot.is_empty()) {
     insert_slot(shard, key, hash);
+    ++key_count_;
   } else if (slot.is_expired()) {
     --shard.expired_count;
+    ++key_count_;
   } else if (slot.get_epoch() == epoch) {
     free_version(slot.get_version());
     if (value.is_null() && find_old_version(key, epoch) == nullptr)

@@ -102,6 +102,9 @@ class ReplicatedColumn {
   absl::btree_map<VersionKey, Version> old_versions_;
   std::deque<Replacement> replacements_;  // One for each of `old_versions_`, in epoch order.
   std::uint64_t allocated_bytes_ = 0;     // Of shards and strings.
+  std::uint64_t key_count_ = 0;           // Slots that are neither empty nor expired.
+  std::uint64_t text_bytes_ = 0;          // Of the strings of all versions.
+  std::uint64_t max_text_bytes_ = 0;      // Of the longest string so far.
 };
 
 }  // namespace epochgraph::graph_internal

@@ -82,6 +82,21 @@ TEST_F(ReplicatedStoreTest, SharedCopyGrowsAndShrinksWithValues) {
   EXPECT_LT(pool_->get_statistics().byte_count, 3U * kNodeCount);
 }
 
+TEST_F(ReplicatedStoreTest, CheckpointEstimateExcludesEmptySlotsAndOldVersions) {
+  constexpr std::int64_t kNodeCount = 500;
+  for (std::int64_t score = 1; score <= 5; ++score)
+    append_epoch(kNodeCount, Scalar::make_int(score));
+  for (const auto& partition : partitions_) apply_log(*partition);
+  EXPECT_GE(pool_->get_statistics().checkpoint_bytes, 22U * kNodeCount);
+  EXPECT_LE(pool_->get_statistics().checkpoint_bytes, 28U * kNodeCount);
+  append_epoch(kNodeCount, {});
+  for (int round = 0; round < 30; ++round) {
+    apply_log_and_advance_horizons();
+    append_epoch(0, {});
+  }
+  EXPECT_EQ(pool_->get_statistics().checkpoint_bytes, 0U);
+}
+
 TEST_F(ReplicatedStoreTest, LaggingReplicaKeepsOwnCopyUntilItCatchesUp) {
   append_epoch(10, Scalar::make_int(1));
   apply_log_and_advance_horizons();
