@@ -7,7 +7,7 @@
 // In terms of the throttle's reserve R, with less than this much available memory:
 //   9/8 R  indexes and fragments are not built, and dead rows are not purged before the horizon
 //   R      the sequencers admit no upserts
-//   R/2    a restart or a copy leaves the indexes out
+//   R/2    a restart or a copy leaves the indexes out, and upserts that can close elsewhere wait
 //   R/4    the sequencers admit no deletes
 //   R/8    epochs with events, checkpoint loads and copies wait; the rest is for sweeps and reads
 // Threads: any. `monitor` outlives the guard.

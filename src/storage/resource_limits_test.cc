@@ -149,6 +149,27 @@ TEST_F(ResourceLimitsTest, ReplicaWithoutMemoryFallsBehindAndCatchesUp) {
   EXPECT_EQ(get_metric(kReplicas[1], "replica_nodes"), 10'000U);
 }
 
+TEST_F(ResourceLimitsTest, MinorityLeavesMemoryForTheOtherRolesOfItsProcess) {
+  start_cluster();
+  // The reserve is 2 MiB.
+  limit_memory(kReplicas[1], 6 * kMebibyte);
+  for (; node_count_ < 8000 && !HasFailure(); node_count_ += kBatchEventCount)
+    expect_closed(submit_events(Operation::kUpsertNode, node_count_));
+  EXPECT_NEAR(get_machine(kReplicas[1]).memory.get_used_bytes(), 5 * kMebibyte, 0.25 * kMebibyte);
+}
+
+TEST_F(ResourceLimitsTest, ReplicasBelowHalfOfTheReserveApplyDeletes) {
+  start_cluster();
+  for (; node_count_ < 5000 && !HasFailure(); node_count_ += kBatchEventCount)
+    expect_closed(submit_events(Operation::kUpsertNode, node_count_));
+  cluster_->run_for(5s);
+  // A tenth of the limit is 0.3 reserves.
+  limit_memory(kReplicas[1], get_metric(kReplicas[1], "replica_graph_used_bytes") * 10 / 9);
+  expect_closed(submit_events(Operation::kDeleteNode, 0, 1000));
+  cluster_->run_for(5s);
+  EXPECT_EQ(get_metric(kReplicas[1], "replica_nodes"), 4000U);
+}
+
 TEST_F(ResourceLimitsTest, MemoryOfMajorityStopsGrowthUntilDeletesFreeIt) {
   start_cluster();
   limit_memory(kReplicas[1], 6 * kMebibyte);

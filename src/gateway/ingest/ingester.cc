@@ -3,6 +3,7 @@
 #include <simdjson.h>
 
 #include <algorithm>
+#include <new>
 
 #include "gateway/deadline.h"
 #include "gateway/view/restore_state.h"
@@ -22,6 +23,25 @@ constexpr std::int64_t kReserveDivisor = 4;
 // The rest is for parsing them, for bodies that are still arriving, and for the node's other roles.
 constexpr std::uint64_t kAvailableMemoryDivisor = 6;
 constexpr Duration kMemorySampleInterval = 250ms;
+// A smaller body is not worth a measurement of the memory.
+constexpr std::size_t kMinMeasuredBodyBytes = 256 << 10;
+// For the growing buffer of the encoded events, and their copies in a message to the leader.
+constexpr std::uint64_t kMemoryBytesPerBodyByte = 4;
+
+Status check_body_memory(std::size_t body_bytes, const MemoryMonitor& memory) {
+  if (body_bytes < kMinMeasuredBodyBytes) return {};
+  const std::uint64_t required_bytes = kMemoryBytesPerBodyByte * body_bytes;
+  for (const MemoryLimit& limit : memory.read_usage().limits) {
+    if (limit.available_bytes >= required_bytes) continue;
+    Error error = make_error(
+        ErrorCode::kThrottled,
+        "this gateway is low on memory: {} KiB are available ({}); the request counts as {} KiB",
+        limit.available_bytes >> 10, get_resource_name(limit.kind), required_bytes >> 10);
+    error.fields.push_back({"charged_bytes", static_cast<std::int64_t>(required_bytes)});
+    return error;
+  }
+  return {};
+}
 
 Status validate_stream_name(std::string_view name) {
   const auto is_control = [](unsigned char byte) { return byte < 0x20 || byte == 0x7f; };
@@ -80,6 +100,9 @@ void Ingester::ingest_events(IngestRequest request, StreamCallback callback) {
   if (job_count_ >= kMaxJobCount) {
     return callback(make_error(ErrorCode::kThrottled,
                                "{} ingestion requests already wait in this gateway", job_count_));
+  }
+  if (const Status status = check_body_memory(request.body.size(), memory_); !status) {
+    return callback(status.get_error());
   }
   ++job_count_;
   const MonotonicTime now = loop_.get_time();
@@ -157,7 +180,14 @@ void Ingester::refuse_job(const JobPtr& job) {
 void Ingester::parse_body(const JobPtr& job) {
   job->catalog = view_.get_timeline().get_newest_catalog();
   auto parse_events = [job] {
-    job->batch = parse_event_lines(job->request.body, job->catalog->schema);
+    try {
+      job->batch = parse_event_lines(job->request.body, job->catalog->schema);
+    } catch (const std::bad_alloc&) {
+      job->batch =
+          make_error(ErrorCode::kThrottled,
+                     "this gateway is low on memory: it could not parse {} bytes of events",
+                     job->request.body.size());
+    }
   };
   if (job->request.body.size() <= kMaxInlineParseBytes) {
     parse_events();

@@ -135,6 +135,18 @@ TEST_F(IngesterTest, WaitingRequestsTakeAFractionOfTheAvailableMemory) {
   EXPECT_TRUE(outcomes.front().wait_for_result(cluster));
 }
 
+TEST_F(IngesterTest, RefusesASingleRequestThatExceedsTheAvailableMemory) {
+  auto& memory = cluster.simulator.get_server(FakeCluster::kGateway).memory;
+  memory.limit_bytes = 1'000'000;
+  const Result<StreamProgress>& result = ingest_events({"s", make_noops(1, 20'000)});
+  ASSERT_FALSE(result);
+  EXPECT_EQ(result.get_error().code, ErrorCode::kThrottled);
+  EXPECT_THAT(result.get_error().message, HasSubstr("low on memory"));
+  EXPECT_TRUE(ingest_events({"s", make_noops(1, 1000)}));
+  memory.limit_bytes.reset();
+  EXPECT_TRUE(ingest_events({"s", make_noops(1, 20'000)}));
+}
+
 TEST_F(IngesterTest, EarlyRequestsDoNotLockOutTheirPredecessor) {
   cluster.commit_schema(*parse_schema_json(R"({"nodes": {"A": {"id": "int"}}})"));
   cluster.run_for(200ms);

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "model/record_summary.h"
 #include "wal/log_segment.h"
 
 namespace epochgraph::storage {
@@ -145,14 +146,38 @@ bool Subscription::try_charge_epoch(std::uint64_t epoch_bytes, std::uint64_t buf
   return false;
 }
 
+bool Subscription::try_admit_upserts(const DeliveredEpoch& epoch, const PartialEpoch& partial,
+                                     const EpochDelivery& delivery) {
+  if (context_.memory_guard.has_room_for_indexes() ||
+      is_blocking_close(epoch.position.epoch, delivery)) {
+    return true;
+  }
+  const auto has_upsert = [](std::string_view records) {
+    return summarize_records(records).last_upsert_number > 0;
+  };
+  if (std::ranges::none_of(epoch.slices, has_upsert, &PartitionSlice::records) &&
+      std::ranges::none_of(partial.slices,
+                           [&](const auto& slice) { return has_upsert(slice.second); })) {
+    return true;
+  }
+  deferred_epoch_ = delivery.committed_epoch;
+  context_.waits.record_wait(WaitingWork::kEpoch);
+  pause_link();
+  return false;
+}
+
+bool Subscription::is_blocking_close(Epoch epoch, const EpochDelivery& delivery) const {
+  return epoch > delivery.closed_epoch && epoch <= deferred_epoch_;
+}
+
 bool Subscription::try_charge_disk(Epoch epoch, std::uint64_t epoch_bytes,
                                    const EpochDelivery& delivery) {
   std::optional<DiskSpace>& disk = context_.disk_space;
   if (!disk || epoch_bytes == 0) return true;
-  const bool blocks_closing = epoch > delivery.closed_epoch && epoch <= deferred_epoch_;
-  if (blocks_closing || disk->available_bytes >= epoch_bytes + context_.checkpoint_bytes +
-                                                     get_min_free_disk_bytes(*disk) +
-                                                     dependencies_.wal.get_unsynced_bytes()) {
+  if (is_blocking_close(epoch, delivery) ||
+      disk->available_bytes >= epoch_bytes + context_.checkpoint_bytes +
+                                   get_min_free_disk_bytes(*disk) +
+                                   dependencies_.wal.get_unsynced_bytes()) {
     disk->available_bytes -= std::min(disk->available_bytes, epoch_bytes);
     return true;
   }
@@ -248,7 +273,7 @@ void Subscription::handle_delivery(EpochDelivery& delivery) {
     }
     std::uint64_t epoch_bytes = 0;
     for (const PartitionSlice& slice : epoch.slices) epoch_bytes += slice.records.size();
-    if (!try_charge_epoch(epoch_bytes, 0) ||
+    if (!try_charge_epoch(epoch_bytes, 0) || !try_admit_upserts(epoch, partial, delivery) ||
         !try_charge_disk(epoch.position.epoch, epoch_bytes + partial.byte_count, delivery)) {
       break;
     }

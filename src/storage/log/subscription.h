@@ -93,6 +93,13 @@ class Subscription {
   // Returns false, and ends the link, if the WAL record of `epoch` would take the disk space of the
   // next checkpoints, unless the epoch cannot close without this server.
   bool try_charge_disk(Epoch epoch, std::uint64_t epoch_bytes, const EpochDelivery& delivery);
+  // Returns false, and ends the link, if `epoch` has an upsert and less than half of the memory
+  // reserve is available, unless the epoch cannot close without this server. The throttle protects
+  // only a majority, and the other roles of this process need that memory.
+  bool try_admit_upserts(const DeliveredEpoch& epoch, const PartialEpoch& partial,
+                         const EpochDelivery& delivery);
+  // True if `epoch` was deferred, and has not closed since.
+  bool is_blocking_close(Epoch epoch, const EpochDelivery& delivery) const;
   // The timer subscribes again.
   void pause_link();
   // Returns false, and ends the link, if the copies of an epoch of `epoch_bytes` do not fit in
@@ -113,7 +120,7 @@ class Subscription {
   Epoch member_closed_epoch_;
   bool is_paused_ = false;
   std::uint64_t awaited_memory_bytes_ = 0;  // While paused.
-  Epoch deferred_epoch_;                    // The committed epoch when try_charge_disk last failed.
+  Epoch deferred_epoch_;                    // The committed epoch at the last deferral.
 
   MemberLink link_;
   std::optional<MemberLink> trial_link_;
