@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <new>
+
 #include "base/codec.h"
 #include "io/descriptor_limit.h"
 #include "io/socket_address.h"
@@ -172,7 +174,12 @@ void TcpNetwork::send_message(ServerId peer_id, MessageType type, MessageChannel
   std::string& output =
       sender != nullptr ? sender->stream->get_delayed_output() : unconnected_output;
   const std::size_t frame_offset = output.size();
-  if (!append_frame(output, type, write_payload)) return drop_queued_messages(peer, type);
+  try {
+    if (!append_frame(output, type, write_payload)) return drop_queued_messages(peer, type);
+  } catch (const std::bad_alloc&) {
+    output.resize(frame_offset);
+    return drop_queued_messages(peer, type);
+  }
   if (is_own) {
     if (frame_offset == 0) loop_.defer_task([this] { deliver_own_messages(); });
   } else if (sender == nullptr) {
@@ -206,8 +213,8 @@ void TcpNetwork::drop_queued_messages(Peer& peer, MessageType type) {
     peer.is_overflowing = false;
     if (peer.sender != nullptr) remove_connection(*peer.sender);
     peer.pending_frames = {};
-    report_loss(peer, fmt::format("a message of type {} exceeds the message size limit or "
-                                  "peer_queue_limit_bytes",
+    report_loss(peer, fmt::format("a message of type {} exceeds the message size limit, "
+                                  "peer_queue_limit_bytes or the available memory",
                                   type));
   });
 }

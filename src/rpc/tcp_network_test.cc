@@ -107,6 +107,20 @@ TEST_P(TcpNetworkTest, RepliesOnTheSameConnectionWithoutKnowingTheAddress) {
   EXPECT_EQ(second_->get_metric("peer_connections"), 1);
 }
 
+TEST_P(TcpNetworkTest, FailedAllocationForAMessageIsAConnectionLoss) {
+  first_->learn_address(*second_);
+  first_->send_text(second_->id, "before");
+  ASSERT_TRUE(wait_until([&] { return second_->messages.size() == 1; }));
+  first_->network.send_message(second_->id, kType, kType, [](ByteWriter& writer) {
+    writer.write_raw("incomplete");
+    throw std::bad_alloc();
+  });
+  ASSERT_TRUE(wait_until([&] { return first_->loss_count > 0; }));
+  first_->send_text(second_->id, "after");
+  ASSERT_TRUE(wait_until([&] { return second_->messages.size() == 2; }));
+  EXPECT_THAT(second_->messages, ElementsAre("1:before", "1:after"));
+}
+
 TEST_P(TcpNetworkTest, LargeMessageDelaysOnlyItsOwnChannel) {
   constexpr MessageChannel kControlChannel = 8;
   const std::string large_text(24 << 20, 'x');
