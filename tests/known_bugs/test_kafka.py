@@ -93,3 +93,18 @@ def test_deleted_value_leaves_the_quarantine(
     orders.put_definition()
     orders.wait_for_offsets([3])
     wait_until(lambda: "Ada" not in str(orders.get_quarantine()), "erasure", 6)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="LOSS-43")
+def test_coalesce_of_renamed_nested_fields_keeps_the_property(
+    broker: ScriptedBroker, source: Source  # noqa: F811
+) -> None:
+    log = PartitionLog()
+    log.append_message({"before": None, "after": {"risk": 7}})
+    log.append_message({"before": None, "after": {"risk2": 1}})
+    broker.partitions.append(log)
+    expression = "coalesce(value.after.risk, value.before.risk)"
+    source.put_definition(mapping=[upsert_node(("Person", 1), score=expression)])
+    wait_until_settled(source, [2])
+    rows = source.client.fetch_rows("MATCH (p:Person) RETURN p.score", max_staleness_ms=0)
+    assert rows == [[7]]

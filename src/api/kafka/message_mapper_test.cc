@@ -201,6 +201,26 @@ TEST_F(MessageMapperTest, NullIsJudgedByWhatWasEvaluated) {
     EXPECT_THAT(test_condition(condition), StartsWith("invalid")) << condition;
 }
 
+TEST_F(MessageMapperTest, ExplicitNullOverridesAMissingFieldInCaseAndCoalesce) {
+  const SourceMessage message{{}, R"({"a": null, "b": {}, "c": "x"})"};
+  for (const char* expression :
+       {"CASE WHEN value.x > 90 THEN 'y' WHEN value.c = 'x' THEN null END",
+        "CASE WHEN value.x > 90 THEN 'y' WHEN value.c = 'x' THEN value.a END",
+        "CASE value.c WHEN value.x THEN 'y' WHEN 'x' THEN null END",
+        "CASE WHEN value.x > 90 AND value.c = 'y' THEN 'y' ELSE null END",
+        "coalesce(value.a, value.x)", "coalesce(value.x, value.a)",
+        "coalesce(value.x, toLower(value['a']), value.y)",
+        "toString(coalesce(toInteger(value.c), null))"})
+    EXPECT_EQ(evaluate_text(expression, message), "null") << expression;
+  for (const char* expression :
+       {"CASE WHEN value.a > 90 THEN 'y' WHEN value.c = 'x' THEN value.x END",
+        "CASE WHEN value.x > 90 THEN 'y' WHEN value.c = 'y' THEN null END",
+        "coalesce(value.x, value.y)", "coalesce(value.a.x, value.b.x)",
+        "coalesce(toString(toInteger(value.c)), value.x)", "value.x + coalesce(value.a, value.y)",
+        "coalesce(value.a, value.c) + value.x"})
+    EXPECT_EQ(evaluate_text(expression, message), "omitted") << expression;
+}
+
 TEST_F(MessageMapperTest, MissingTtlFieldIsInvalid) {
   auto catalog = std::make_shared<Catalog>();
   catalog->schema =

@@ -9,6 +9,7 @@ namespace {
 using Arguments = std::span<const Value>;
 
 void record_missing_field(const Value& subject, const Value& key) {
+  if (subject.is_null()) get_null_causes().has_null_subject = true;
   if (subject.is_map() && key.is_string() && subject.find_entry(key.get_string()) == nullptr)
     get_null_causes().has_missing_field = true;
 }
@@ -55,6 +56,40 @@ Value track_comparison(Arguments arguments, const FunctionContext& context) {
   return {};
 }
 
+// (any variable, which prevents constant folding): starts a scope without causes.
+Value open_scope(Arguments, const FunctionContext&) {
+  auto outer_scope = std::make_unique<NullCauses>(std::exchange(get_null_causes(), {}));
+  get_null_causes().outer_scope = std::move(outer_scope);
+  return {};
+}
+
+enum class ScopeKind : std::uint8_t {
+  kPlain,            // A CASE, one of its tests, or a coalesce().
+  kBranch,           // The result of a THEN.
+  kCoalesceOperand,  // Any but the last.
+};
+
+// (open_scope(), value): returns the value. Only a null passes causes to the enclosing scope.
+template <ScopeKind kKind>
+Value close_scope(Arguments arguments, const FunctionContext&) {
+  NullCauses& causes = get_null_causes();
+  const NullCauses inner = std::exchange(causes, {});
+  causes = std::move(*inner.outer_scope);
+  if (!arguments[1].is_null()) return arguments[1];
+  const bool is_missing = inner.has_missing_field && !inner.has_explicit_null;
+  if constexpr (kKind == ScopeKind::kCoalesceOperand) {
+    // A null subject, as in `coalesce(value.before.f, value.after.f)`, only selects the next one.
+    causes.has_explicit_null |=
+        !is_missing && !inner.has_null_subject && inner.conversion_error.empty();
+  } else {
+    causes.has_explicit_null |= kKind == ScopeKind::kBranch && !is_missing;
+    causes.has_missing_field |= is_missing;
+    causes.has_null_subject |= inner.has_null_subject;
+    if (!inner.conversion_error.empty()) causes.conversion_error = inner.conversion_error;
+  }
+  return {};
+}
+
 template <FunctionDefinition::Implementation kImplementation>
 const FunctionDefinition* get_tracker() {
   static const FunctionDefinition kDefinition{.name = "<track null>",
@@ -70,6 +105,14 @@ void wrap_in_call(Expression& expression, const FunctionDefinition* function) {
   Expression call{.kind = ExpressionKind::kFunction, .type = expression.type, .function = function};
   call.operands.push_back(std::move(expression));
   expression = std::move(call);
+}
+
+template <ScopeKind kKind>
+void wrap_in_scope(Expression& expression) {
+  Expression opening{.kind = ExpressionKind::kVariable, .variable = VariableId(kTimestampVariable)};
+  wrap_in_call(opening, get_tracker<open_scope>());
+  wrap_in_call(expression, get_tracker<close_scope<kKind>>());
+  expression.operands.insert(expression.operands.begin(), std::move(opening));
 }
 
 bool is_call_of(const Expression& expression, std::string_view name) {
@@ -123,27 +166,43 @@ void defer_comparison_errors(Expression& expression) {
     comparison->function = get_tracker<track_comparison>();
 }
 
+bool is_case(const Expression& expression) {
+  return expression.kind == ExpressionKind::kCase || expression.kind == ExpressionKind::kSimpleCase;
+}
+
+bool is_case_test(const Expression& expression, std::size_t index) {
+  if (!is_case(expression) || index + 1 == expression.operands.size()) return false;
+  return expression.kind == ExpressionKind::kCase ? index % 2 == 0 : index == 0 || index % 2 == 1;
+}
+
 // True if `expression` gives a value of its own when its operand `index` is null.
 bool handles_null_operand(const Expression& expression, std::size_t index) {
-  const bool is_last = index + 1 == expression.operands.size();
   if (expression.kind == ExpressionKind::kUnary)
     return expression.unary_operator >= UnaryOperator::kIsNull;
-  if (expression.kind == ExpressionKind::kCase || expression.kind == ExpressionKind::kSimpleCase) {
-    // A test that is null selects the default, which removes the property if it is null.
-    const Expression& fallback = expression.operands.back();
-    const bool is_test =
-        expression.kind == ExpressionKind::kCase ? index % 2 == 0 : index == 0 || index % 2 == 1;
-    return is_test && !is_last &&
-           !(fallback.kind == ExpressionKind::kLiteral && fallback.literal.is_null());
-  }
-  return is_call_of(expression, "coalesce") && !is_last;
+  if (!is_case_test(expression, index)) return false;
+  // A test that is null selects the default, which removes the property if it is null.
+  const Expression& fallback = expression.operands.back();
+  return fallback.kind != ExpressionKind::kLiteral || !fallback.literal.is_null();
 }
 
 void track_nulls(Expression& expression) {
+  const bool is_coalesce = is_call_of(expression, "coalesce");
   for (std::size_t index = 0; index < expression.operands.size(); ++index) {
-    if (!handles_null_operand(expression, index)) track_nulls(expression.operands[index]);
+    if (handles_null_operand(expression, index)) continue;
+    Expression& operand = expression.operands[index];
+    track_nulls(operand);
+    if (index + 1 == expression.operands.size()) break;
+    if (is_coalesce) {
+      wrap_in_scope<ScopeKind::kCoalesceOperand>(operand);
+    } else if (is_case_test(expression, index)) {
+      wrap_in_scope<ScopeKind::kPlain>(operand);
+    } else if (is_case(expression)) {
+      wrap_in_scope<ScopeKind::kBranch>(operand);
+    }
   }
-  if (expression.kind == ExpressionKind::kVariable) {
+  if (is_coalesce || is_case(expression)) {
+    wrap_in_scope<ScopeKind::kPlain>(expression);
+  } else if (expression.kind == ExpressionKind::kVariable) {
     if (expression.variable.value < kMessageVariableCount)
       wrap_in_call(expression, get_tracker<track_variable>());
   } else if (expression.kind == ExpressionKind::kProperty) {

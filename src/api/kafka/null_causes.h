@@ -2,6 +2,7 @@
 // null, a missing field and a failed conversion, so the expression records the last two as it runs.
 #pragma once
 
+#include <memory>
 #include <string>
 
 #include "api/kafka/mapping_binder.h"
@@ -14,6 +15,12 @@ struct NullCauses {
   // Of a comparison in the outermost AND or OR, which gives null so that another operand can
   // decide.
   std::string comparison_error;
+  // The expression has read a field of a null.
+  bool has_null_subject = false;
+  // Overrides has_missing_field in the scope of one CASE or coalesce().
+  bool has_explicit_null = false;
+  // The causes of the enclosing expression, while a subexpression records its own.
+  std::unique_ptr<NullCauses> outer_scope;
 };
 
 // Makes `expression` record its causes, except where it handles a null itself, as in coalesce().
