@@ -89,6 +89,7 @@ figures are those of the commits that they describe; [docs/](../docs) has the cu
 | [The time of CI](ci-time.md) | Four parallel phases |
 | [Three failing simulation seeds](simulation-seeds-of-0.2.0.md) | Found while fixing the bugs below |
 | [The work that was set aside after 0.2.0](unreleased-work.md) | Where it is, and the bugs that it named |
+| [What the fixes of 0.2.1 cost](cost-of-the-fixes.md) | The checkout workload on 0.2.0 and 0.2.1 |
 
 ## Bugs
 
@@ -177,6 +178,7 @@ One entry for each bug of 0.2.0, and for each that a fix caused: who found it, i
 - [WRONG-34: after a reboot with clocks behind the log, a late time was answered as right](WRONG-34-clocks-behind-the-log.md)
 - [WRONG-35: a mapping ignored an explicit null (never released)](WRONG-35-explicit-null-ignored.md)
 - [WRONG-36: a renamed export with one more column was stored twice](WRONG-36-added-column-duplicates-edges.md)
+- [WRONG-38: one verified clock made a late time count as right for 32 s](WRONG-38-one-verified-clock.md)
 - [CRASH-1: node deletes aborted every server, and again at each restart](CRASH-1-node-deletes-exhaust-memory.md)
 - [CRASH-2: deleting a hub while memory was short aborted all replicas](CRASH-2-hub-delete-exhausts-memory.md)
 - [CRASH-3: a schema change that added indexes aborted every server](CRASH-3-new-index-exhausts-memory.md)
@@ -219,7 +221,10 @@ One entry for each bug of 0.2.0, and for each that a fix caused: who found it, i
 - [CRASH-38: Matches of timed-out queries occupied all of a gateway's query workers](CRASH-38-long-matches-occupy-workers.md)
 - [CRASH-39: large transactions halted a source as compacted (never released)](CRASH-39-marker-after-restart.md)
 - [CRASH-40: a routing table named only dead routers](CRASH-40-dead-routers.md)
+- [CRASH-41: one request aborted a node that alone was short of memory](CRASH-41-minority-node-aborts.md)
 - [CRASH-42: without a leader, the last gateway routed drivers only to dead ones](CRASH-42-last-gateway-routing.md)
+- [CRASH-43: small indexes stopped all writes on an almost empty disk](CRASH-43-empty-index-capacity.md)
+- [CRASH-44: with one sequencer down, a second restart of another stops all writes (open)](CRASH-44-second-restart.md)
 - [SEC-1: input after a TLS `close_notify` was buffered without a limit](SEC-1-input-after-close-notify.md)
 - [SEC-2: request headers alone made a gateway allocate gigabytes](SEC-2-declared-body-size.md)
 - [SEC-3: clients without a token blocked other clients](SEC-3-clients-without-a-token.md)
@@ -263,6 +268,8 @@ One entry for each bug of 0.2.0, and for each that a fix caused: who found it, i
 - [PROMISE-30: ordinary mappings halted their source (never released)](PROMISE-30-ordinary-mappings-halt.md)
 - [PROMISE-31: valid multi-line cells were refused](PROMISE-31-multi-line-cells-refused.md)
 - [PROMISE-32: a backfill of large batches in many partitions is 8 times slower (open)](PROMISE-32-large-batches-in-many-partitions.md)
+- [PROMISE-33: with one sequencer down and the leader restarted, one wrong clock stops ingestion (open)](PROMISE-33-unheard-sequencer.md)
 - [TEST-1: `test_unread_responses_are_bounded` failed once in CI](TEST-1-unread-responses.md)
 - [TEST-2: The comparison with Neo4j accepted wrong results](TEST-2-neo4j-comparison-accepted-wrong-results.md)
 - [TEST-3: CI's recorded history checks no deadline or freshness (open)](TEST-3-history-coverage.md)
+- [TEST-4: a simulation seed did not always give the same run](TEST-4-simulation-depends-on-addresses.md)

@@ -18,5 +18,7 @@ have the lowest priority. In the second, the unit tests of all presets share the
 In the third, the cluster tests of all presets run with 16 workers in total, and nothing else runs. The fourth has the
 peer tests and the expected failures.
 
+The search for planted defects runs only in the release build, since it tests the checkers. Under ThreadSanitizer one case took over five minutes.
+
 Running cluster tests beside low-priority builds would save more, but they measure staleness, and priorities cover neither disks
 nor memory bandwidth. Unity builds were not tried, because many files define the same names in anonymous namespaces.

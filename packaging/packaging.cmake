@@ -7,6 +7,10 @@ include(GNUInstallDirs)
 # loader takes for the working directory.
 set_target_properties(epochgraph PROPERTIES INSTALL_RPATH "$ORIGIN/../lib/epochgraph"
                                             BUILD_WITH_INSTALL_RPATH ON)
+if(EPOCHGRAPH_SANITIZERS STREQUAL "thread")
+  # Only this build links librdkafka dynamically, and must not load the system's older one.
+  set_property(TARGET epochgraph APPEND PROPERTY INSTALL_RPATH "$ORIGIN/../librdkafka")
+endif()
 target_link_options(epochgraph PRIVATE LINKER:--disable-new-dtags)
 
 install(TARGETS epochgraph)

@@ -10,7 +10,7 @@ from pathlib import Path
 
 import pytest
 
-from harness.client import wait_until
+from harness.client import Reply, wait_until
 from harness.cluster import BINARY, REPOSITORY, is_process_running, reserve_port_range, run_command
 
 
@@ -138,15 +138,25 @@ def test_one_node_runs_every_role(tmp_path):
     assert node.returncode == 0
 
 
-def test_trust_sequencer_ends_the_stall_of_a_bare_majority(cluster):
+def test_trust_sequencer_ends_the_stall_of_a_bare_majority(cluster, tmp_path):
     client = cluster.create_client()
     client.append_events([{"op": "noop"}])
     cluster.signal_nodes(["n1", "n2"], signal.SIGKILL)
+    # Under another path, the member finds no restart record, as after a reboot.
+    (tmp_path / "rebooted").symlink_to(cluster.get_node("n2")["data_dir"])
     flags = ["--config", cluster.directory / "cluster.toml", "--id", "n2"]
-    run_command("trust-sequencer", *flags, "--data-dir", cluster.get_node("n2")["data_dir"])
-    cluster.start_node("n2")
-    reply = client.post_events("events", [{"op": "noop"}], 2, timeout_ms=30_000)
-    assert reply.get_success_body()["acknowledged_seq"] == 2
+    flags += ["--data-dir", tmp_path / "rebooted"]
+
+    def post_beside_rebooted_member(timeout_ms: int) -> Reply:
+        with subprocess.Popen([BINARY, "node", *flags]) as node:
+            try:
+                return client.post_events("events", [{"op": "noop"}], 2, timeout_ms=timeout_ms)
+            finally:
+                node.kill()
+
+    assert post_beside_rebooted_member(3000).error_code == "UNAVAILABLE"
+    run_command("trust-sequencer", *flags)
+    assert post_beside_rebooted_member(30_000).get_success_body()["acknowledged_seq"] == 2
 
 
 @pytest.mark.parametrize(

@@ -3,6 +3,7 @@
 #include <spdlog/sinks/base_sink.h>
 #include <spdlog/spdlog.h>
 
+#include "graph/adjacency/address_width.h"
 #include "tests/simulation/fault_injector.h"
 
 namespace epochgraph::simulation {
@@ -154,6 +155,7 @@ class Scenario {
 }  // namespace
 
 ScenarioResult run_scenario(const ScenarioOptions& options) {
+  has_full_width_addresses = true;
   injected_defect = options.defect;
   Simulator simulator(options.seed);
   if (options.is_verbose) {

@@ -3,6 +3,8 @@
 #include <bit>
 #include <new>
 
+#include "graph/adjacency/address_width.h"
+
 namespace epochgraph::graph_internal {
 namespace {
 
@@ -20,6 +22,9 @@ void set_bits(char* row, std::size_t bit_offset, std::uint64_t bits) {
 constexpr std::size_t kMaxUnalignedWidth = 56;
 // The base of a single value holds its leading bits; this many others mean that it is as wide.
 constexpr std::size_t kMaxSingleValueWidth = 24;
+
+// Linux places the heap and mappings in the upper half of a 47-bit address space.
+bool may_be_address(std::int64_t value) { return value >> 46 == 1; }
 
 CellRange compute_cell_range(const RowBuffer::Column& cells, std::size_t begin, std::size_t end,
                              bool has_nulls) {
@@ -88,6 +93,9 @@ EdgeBlock::Column EdgeBlock::Column::make_column(const CellRange& range, bool ha
   if (range.is_empty()) return descriptor;
   descriptor.set_base(range.min);
   descriptor.width = std::bit_width(static_cast<std::uint64_t>(range.max) - descriptor.get_base());
+  if (has_full_width_addresses && (may_be_address(range.min) || may_be_address(range.max))) {
+    descriptor.width = 64;
+  }
   return descriptor;
 }
 

@@ -225,6 +225,20 @@ TEST_F(ClockTest, ClocksBehindTheLogAfterARebootLeaveTheTimeUnconfirmed) {
   EXPECT_FALSE(is_time_unconfirmed());
 }
 
+TEST_F(ClockTest, OneVerifiedClockDoesNotHideALateTime) {
+  const auto rebooted_members = std::span(kMembers).first(2);
+  for (const ServerId id : rebooted_members) cluster.cut_power(id);
+  cluster.run_for(5min);
+  for (const ServerId id : rebooted_members) {
+    write_clock_file_of_earlier_boot(id);
+    cluster.simulator.get_server(id).conditions.wall_clock_offset = -kYear;
+  }
+  for (const ServerId id : rebooted_members) ASSERT_TRUE(cluster.start_sequencer(id));
+  cluster.wait_for_leader();
+  cluster.run_for(2s);
+  EXPECT_TRUE(is_time_unconfirmed());
+}
+
 TEST_F(ClockTest, RestartBeforeJoiningDoesNotVerifyAClock) {
   set_offset(kWeek);
   for (const ServerId id : kMembers) write_clock_file_of_earlier_boot(id);

@@ -40,7 +40,7 @@ TimestampMs EpochClock::advance_timestamp(const GroupTime& group, TimestampMs mi
     gap_start_time_ = now;
   }
   has_unexplained_gap_ =
-      gap_start_time_ && (!group.latest_time || now - *gap_start_time_ > kMaxStepDuration);
+      gap_start_time_ && (!group.majority_time || now - *gap_start_time_ > kMaxStepDuration);
   return timestamp_;
 }
 
