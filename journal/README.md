@@ -178,6 +178,7 @@ One entry for each bug of 0.2.0, and for each that a fix caused: who found it, i
 - [WRONG-34: after a reboot with clocks behind the log, a late time was answered as right](WRONG-34-clocks-behind-the-log.md)
 - [WRONG-35: a mapping ignored an explicit null (never released)](WRONG-35-explicit-null-ignored.md)
 - [WRONG-36: a renamed export with one more column was stored twice](WRONG-36-added-column-duplicates-edges.md)
+- [WRONG-37: a mapping ignored an explicit null in CASE and coalesce (never released)](WRONG-37-explicit-null-in-case-and-coalesce.md)
 - [WRONG-38: one verified clock made a late time count as right for 32 s](WRONG-38-one-verified-clock.md)
 - [CRASH-1: node deletes aborted every server, and again at each restart](CRASH-1-node-deletes-exhaust-memory.md)
 - [CRASH-2: deleting a hub while memory was short aborted all replicas](CRASH-2-hub-delete-exhausts-memory.md)
