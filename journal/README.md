@@ -226,6 +226,7 @@ One entry for each bug of 0.2.0, and for each that a fix caused: who found it, i
 - [CRASH-42: without a leader, the last gateway routed drivers only to dead ones](CRASH-42-last-gateway-routing.md)
 - [CRASH-43: small indexes stopped all writes on an almost empty disk](CRASH-43-empty-index-capacity.md)
 - [CRASH-44: with one sequencer down, a second restart of another stops all writes (open)](CRASH-44-second-restart.md)
+- [CRASH-45: `cluster start` failed on a busy host with "no gateway is running"](CRASH-45-start-misses-its-gateways.md)
 - [SEC-1: input after a TLS `close_notify` was buffered without a limit](SEC-1-input-after-close-notify.md)
 - [SEC-2: request headers alone made a gateway allocate gigabytes](SEC-2-declared-body-size.md)
 - [SEC-3: clients without a token blocked other clients](SEC-3-clients-without-a-token.md)

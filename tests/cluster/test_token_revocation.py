@@ -79,21 +79,23 @@ def test_stalled_checkpoint_does_not_delay_a_revocation(cluster: Cluster) -> Non
     node = cluster.get_nodes("gateway")[0]
     client = Client(node["http"], token=ADMIN_TOKEN)
     client.put_schema({"nodes": {"A": {"id": "int"}}})
-    first_epoch = client.append_events([{"op": "upsert_node", "label": "A", "id": 1}])["epoch"]
     signal_numbers = []
     with contextlib.ExitStack() as stack:
         handler = signal.signal(signal.SIGIO, lambda number, _: signal_numbers.append(number))
         stack.callback(signal.signal, signal.SIGIO, handler)
-        # A read lease blocks the node's open() for 45 s, and raises SIGIO here.
-        for epoch in range(first_epoch + 40, first_epoch + 440):
-            path = Path(node["data_dir"]) / f"storage/checkpoints/{0:010}-{epoch:020}.tmp"
-            descriptor = os.open(path, os.O_RDONLY | os.O_CREAT, 0o600)
-            stack.callback(os.close, descriptor)
-            with contextlib.suppress(BlockingIOError):
-                fcntl.fcntl(descriptor, fcntl.F_SETLEASE, fcntl.F_RDLCK)
 
         def is_checkpoint_stalled() -> bool:
-            client.append_events([{"op": "upsert_node", "label": "A", "id": 1}])
+            reply = client.append_events([{"op": "upsert_node", "label": "A", "id": 1}])
+            # A read lease blocks the node's open() for 45 s, and raises SIGIO here. The leases
+            # follow the current epoch, since the next checkpoint's epoch is not known.
+            for epoch in range(reply["epoch"], reply["epoch"] + 40):
+                path = Path(node["data_dir"]) / f"storage/checkpoints/{0:010}-{epoch:020}.tmp"
+                if path.exists():
+                    continue
+                descriptor = os.open(path, os.O_RDONLY | os.O_CREAT, 0o600)
+                stack.callback(os.close, descriptor)
+                with contextlib.suppress(BlockingIOError):
+                    fcntl.fcntl(descriptor, fcntl.F_SETLEASE, fcntl.F_RDLCK)
             time.sleep(0.2)
             return bool(signal_numbers)
 

@@ -81,6 +81,10 @@ Result<pid_t> spawn_detached(const std::vector<std::string>& arguments,
   posix_spawnattr_destroy(&attributes);
   posix_spawn_file_actions_destroy(&actions);
   if (error != 0) return make_system_error("start", executable, error);
+  // posix_spawn returns before the kernel has published the arguments, which identify the process.
+  while (!has_process_argument(pid, arguments.back()) && is_process_running(pid)) {
+    std::this_thread::sleep_for(1ms);
+  }
   return pid;
 }
 
