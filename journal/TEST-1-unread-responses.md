@@ -14,3 +14,6 @@ had no sample. Six other assertions indexed such a result.
 race is possible too, so the test waits for 56 MiB instead of 64. It still requires fewer than 70 MiB, and both
 200 and 429 among the replies. `test_unread_metrics_stop_the_requests_behind_them` waits for a steady gauge above 3 MiB
 for the same reason, and keeps its upper bound.
+
+**A second cause.** A repeat of the cluster tests failed again under ThreadSanitizer, with `UNAVAILABLE`. The 400 queries advance steadily, but the test takes 37 to 65 s there,
+and their epoch was retained for 60 s. The test measures memory, not time, so its retention and its timeouts now exceed that. Its workload and assertions are unchanged.

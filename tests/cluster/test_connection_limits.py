@@ -65,14 +65,16 @@ def test_unread_metrics_stop_the_requests_behind_them(start_cluster):
 
 
 def test_unread_responses_are_bounded(start_cluster):
-    cluster = start_cluster(partitions=1)
+    # Under ThreadSanitizer the queries take about a minute, for which their epoch must be retained.
+    timeout_s = 240
+    cluster = start_cluster({"retention_ms": 2 * timeout_s * 1000}, partitions=1)
     client = cluster.create_client()
     client.put_schema({"nodes": {"A": {"id": "int", "props": {"text": "string"}}}})
     text = "x" * 500_000
     client.append_events([{"op": "upsert_node", "label": "A", "id": 1, "props": {"text": text}}])
     request_count = 400
     query = "MATCH (a:A {id: 1}) RETURN a.text AS b, a.text AS c, a.text AS d, a.text AS e"
-    body = json.dumps({"query": query, "timeout_ms": 100_000})
+    body = json.dumps({"query": query, "timeout_ms": timeout_s * 1000})
     request = (
         f"POST /v1/query HTTP/1.1\r\nHost: localhost\r\nContent-Length: {len(body)}\r\n\r\n{body}"
     )
@@ -80,8 +82,12 @@ def test_unread_responses_are_bounded(start_cluster):
         # Raises the gateway's read size, so that it reads all the later requests at once.
         connection.sendall(b"\r\n" * 1_000_000)
         connection.sendall(request.encode() * request_count)
-        wait_until(lambda: client.fetch_metric("queries_total", "local")[0] > 100, "replies")
-        wait_until(lambda: client.fetch_metric("queries_pending", "local") == [0], "last reply")
+        wait_until(
+            lambda: client.fetch_metric("queries_total", "local")[0] > 100, "replies", timeout_s
+        )
+        wait_until(
+            lambda: client.fetch_metric("queries_pending", "local") == [0], "last reply", timeout_s
+        )
         # The limit is 64 MiB, of which the kernel may take about 4 MiB after the last reply.
         wait_until(
             lambda: client.fetch_metric("http_unsent_bytes", "local")[0] > 56 << 20, "full buffer"
