@@ -29,7 +29,11 @@ def encode_message(message) -> bytes:
 
 
 class MockKafka:
-    """A context manager. Broker ids start at 1. A partition retains only about 5 MB."""
+    """A context manager. Broker ids start at 1. A partition retains only about 5 MB.
+
+    The brokers listen only once a topic exists: a metadata request creates the topic that it names,
+    and another test's gateway may still retry a former owner of these ephemeral ports.
+    """
 
     def __init__(self, broker_count: int = 3):
         self.broker_ids = range(1, broker_count + 1)
@@ -38,6 +42,8 @@ class MockKafka:
         self.handle = LIBRARY.rd_kafka_new(0, config, None, 0)
         self.cluster = LIBRARY.rd_kafka_mock_cluster_new(self.handle, broker_count)
         self.brokers = LIBRARY.rd_kafka_mock_cluster_bootstraps(self.cluster).decode()
+        self.has_topic = False
+        self.stop_brokers(self.broker_ids)
 
     def __enter__(self) -> "MockKafka":
         return self
@@ -53,6 +59,9 @@ class MockKafka:
         )
         for partition in range(partition_count):
             self.set_leader(topic, partition, self.broker_ids[partition % replica_count])
+        if not self.has_topic:
+            self.has_topic = True
+            self.start_brokers(self.broker_ids)
 
     def set_leader(self, topic: str, partition: int, broker_id: int) -> None:
         assert not LIBRARY.rd_kafka_mock_partition_set_leader(
