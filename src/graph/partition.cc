@@ -92,7 +92,7 @@ bool Partition::has_maintenance_work(const MaintenanceLimits& limits) const {
 }
 
 void Partition::run_maintenance_step(WorkBudget budget, const MaintenanceLimits& limits) {
-  auto& [store, applier, builder, compactor, sweeper] = *components_;
+  auto& [store, applier, builder, compactor, sweeper, verifier] = *components_;
   budget = std::max<WorkBudget>(budget, 1);
   store.free_expired_versions(budget);
   store.erase_expired_index_entries(budget);
@@ -115,6 +115,12 @@ void Partition::discard_indexes() {
   }
   components_->builder.cancel_pass();
   store.discard_indexes();
+}
+
+Result<IndexVerification> Partition::verify_indexes(WorkBudget budget) {
+  const Result<std::uint64_t> element_count = components_->verifier.run_step(budget);
+  RETURN_IF_ERROR(element_count);
+  return IndexVerification{*element_count, !components_->verifier.has_open_pass()};
 }
 
 void Partition::release_expired_versions() {

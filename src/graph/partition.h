@@ -49,6 +49,11 @@ struct HubCandidate {
   std::uint64_t degree_growth = 0;  // 0 if the degree has fallen.
 };
 
+struct IndexVerification {
+  std::uint64_t element_count = 0;  // Nodes and half-edges.
+  bool is_pass_complete = false;
+};
+
 class Partition {
  public:
   // The empty graph at epoch 0.
@@ -104,6 +109,9 @@ class Partition {
   void request_immediate_sweep();
   // Frees all indexes; maintenance builds them again once they fit. Requires that no scan is open.
   void discard_indexes();
+  // One step of a pass that checks the indexes against the nodes and edges; kDataLoss if they
+  // differ. The next call after a complete pass starts another. The writer needs no latch for it.
+  Result<IndexVerification> verify_indexes(WorkBudget budget);
 
   // Only frees the versions below the horizon, which is a small part of maintenance.
   void release_expired_versions();

@@ -4,6 +4,7 @@
 #include "graph/apply/applier.h"
 #include "graph/maintenance/builder.h"
 #include "graph/maintenance/compactor.h"
+#include "graph/maintenance/index_verifier.h"
 #include "graph/maintenance/sweeper.h"
 #include "graph/partition.h"
 #include "graph/store.h"
@@ -19,6 +20,7 @@ struct Partition::Components {
   graph_internal::Builder builder{store};
   graph_internal::Compactor compactor{store};
   graph_internal::Sweeper sweeper{store};
+  graph_internal::IndexVerifier verifier{store};
 };
 
 }  // namespace epochgraph

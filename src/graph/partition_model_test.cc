@@ -153,6 +153,8 @@ class ModelCheck {
       if (workload_.choose_one_in(50)) partition.request_immediate_sweep();
     }
     partition.run_maintenance_step(choose_budget(), limits);
+    if (const auto step = partition.verify_indexes(1000); !step)
+      ADD_FAILURE() << step.get_error().message;
   }
 
   void run_random_step(Replica& replica) {

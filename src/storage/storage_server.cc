@@ -8,6 +8,7 @@
 #include "rpc/resource_sampler.h"
 #include "storage/log/digest_producer.h"
 #include "storage/log/index_page_reader.h"
+#include "storage/log/index_scrubber.h"
 #include "storage/log/progress_reporter.h"
 #include "storage/log/sequencer_discovery.h"
 #include "storage/reads/epoch_leases.h"
@@ -244,6 +245,7 @@ class StorageServer::Components final : private StorageEvents {
   ProgressReporter reporter_;
   DigestProducer digests_{context_.loop, replica_set_,
                           [this](const ReplicaDigest& digest) { reporter_.record_digest(digest); }};
+  IndexScrubber scrubber_{context_.loop, replica_set_};
   std::optional<StorageReader> reader_;  // For the reads that arrive on the main loop.
   EpochLeases leases_;
   TransferSource transfer_source_;

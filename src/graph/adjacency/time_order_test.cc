@@ -433,6 +433,8 @@ int TimeOrderTest::check_changing_list() {
     for (const auto& replica : replicas_) {
       replica->advance_horizon(history.front().first);
       if (draw_below(3) == 0) replica->run_maintenance_step(draw_below(2) == 0 ? 100 : 20'000);
+      if (const auto step = replica->verify_indexes(100'000); !step)
+        ADD_FAILURE() << step.get_error().message;
     }
     for (int read = 0; read < 4; ++read) {
       const auto& [epoch, edges] = history[draw_below(std::ssize(history))];

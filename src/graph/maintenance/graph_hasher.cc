@@ -119,7 +119,12 @@ class GraphHasher::Implementation {
   // Returns false if there is none left.
   bool hash_replicated_value(WorkBudget& budget) {
     const std::optional<ReplicatedCursor::Item> item = replicated_values_.read_item(budget);
-    if (item) add_element(hash_key(item->key) + hash_property(item->update, budget));
+    // A damaged Bloom filter or probe sequence hides a value from lookups, but not from the cursor.
+    if (item && !store_.replicated.get_store()
+                     ->get_value(item->key, item->update.property, state_.epoch)
+                     .is_null()) {
+      add_element(hash_key(item->key) + hash_property(item->update, budget));
+    }
     return item.has_value() || !replicated_values_.is_at_end();
   }
 

@@ -98,6 +98,14 @@ bool PropertyIndex::has_entries(const ValueRange& range, std::size_t count) cons
   return count == 0;
 }
 
+bool PropertyIndex::has_current_entry(const Scalar& value, const NodeKey& node) const {
+  const auto entry = entries_.find(IndexKey::make_key(value, node));
+  if (entry == entries_.end() || entry->second.is_retired != 0) return false;
+  const auto next = std::next(entry);
+  return (entry == entries_.begin() || std::prev(entry)->first < entry->first) &&
+         (next == entries_.end() || entry->first < next->first);
+}
+
 std::size_t PropertyIndex::estimate_bytes() const {
   // The nodes of a B-tree are about three quarters full.
   return (entries_.size() * 4 / 3 + retired_.size()) * sizeof(Entries::value_type);

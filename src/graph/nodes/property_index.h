@@ -44,6 +44,8 @@ class PropertyIndex {
                         bool is_descending, std::span<IndexKey> keys) const;
   // True if there are at least `count` keys that a value in `range` can have.
   bool has_entries(const ValueRange& range, std::size_t count) const;
+  // True if `value` of `node` has an entry that is not retired, and in order with its neighbors.
+  bool has_current_entry(const Scalar& value, const NodeKey& node) const;
   std::size_t estimate_bytes() const;
 
   // Any thread may call it. See IndexStatistics::read_count.

@@ -1,0 +1,36 @@
+// Verifies the indexes of each replica in the background, and stops the server if one is damaged.
+// Indexes are not stored, so the next start rebuilds them.
+// Threads: the event loop's.
+#pragma once
+
+#include <deque>
+#include <memory>
+
+#include "storage/replica_set.h"
+#include "storage/scheduling.h"
+
+namespace epochgraph::storage {
+
+class IndexScrubber {
+ public:
+  IndexScrubber(EventLoop& loop, const ReplicaSet& replica_set);
+
+ private:
+  struct Job {
+    std::weak_ptr<Replica> replica;
+    std::uint64_t remaining_element_count;
+  };
+
+  void start_round();
+  void post_slice();
+  void run_slice();
+
+  EventLoop& loop_;
+  const ReplicaSet& replica_set_;
+  std::deque<Job> jobs_;
+  OwnedTimer round_timer_;
+  OwnedTimer pause_timer_;
+  TaskScope scope_;
+};
+
+}  // namespace epochgraph::storage
