@@ -7,7 +7,7 @@ import ssl
 from pathlib import Path
 
 from harness.client import Client
-from harness.cluster import Cluster, run_command
+from harness.cluster import Cluster, is_process_running, run_command
 
 ROLES = ["read", "ingest", "admin"]
 SECURITY_FILES = {
@@ -31,9 +31,16 @@ class SecurableCluster(Cluster):
 
     def enable_security(self) -> None:
         """Takes effect when the nodes start."""
+        self.generate_credentials()
+        keys = [f'{key} = "credentials/nodes/{name}"\n' for key, name in SECURITY_FILES.items()]
+        config_path, header = self.directory / "cluster.toml", "[security]\n"
+        config_path.write_text(config_path.read_text().replace(header, header + "".join(keys)))
+
+    def generate_credentials(self, *flags) -> None:
+        """Runs `config generate` for three hosts, with further `flags`."""
         directory, hosts_path = self.directory / "credentials", self.directory / "hosts"
         hosts_path.write_text("127.0.0.1 a\n127.0.0.2 b\n127.0.0.3 c\n")
-        run_command("config", "generate", "--hosts", hosts_path, "--out", directory)
+        run_command("config", "generate", "--hosts", hosts_path, "--out", directory, *flags)
         self.ca_path = directory / "clients/ca.crt"
         self.token_path = directory / "nodes/tokens"
         self.secret_path = directory / "nodes/cluster.secret"
@@ -44,12 +51,12 @@ class SecurableCluster(Cluster):
         # The subcommands that manage the cluster are its clients too.
         os.environ["EPOCHGRAPH_TOKEN"] = self.tokens["admin"]
         os.environ["EPOCHGRAPH_CA_FILE"] = str(self.ca_path)
-        keys = [f'{key} = "credentials/nodes/{name}"\n' for key, name in SECURITY_FILES.items()]
-        config_path, header = self.directory / "cluster.toml", "[security]\n"
-        config_path.write_text(config_path.read_text().replace(header, header + "".join(keys)))
 
     def create_client(self, gateway_index: int = 0, socket_timeout_s: float = 60) -> Client:
-        address = self.get_nodes("gateway")[gateway_index]["http"]
+        """`gateway_index` counts the running gateways first."""
+        gateways = self.get_nodes("gateway")
+        gateways.sort(key=lambda node: not is_process_running(node["pid"]))
+        address = gateways[gateway_index]["http"]
         context = self.ca_path and ssl.create_default_context(cafile=self.ca_path)
         return Client(address, socket_timeout_s, self.tokens.get("admin"), context)
 

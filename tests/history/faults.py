@@ -8,11 +8,13 @@ import contextlib
 import json
 import os
 import random
+import re
 import resource
 import shutil
 import signal
 import subprocess
 import time
+import tomllib
 from pathlib import Path
 from typing import Optional
 
@@ -56,13 +58,22 @@ class FaultInjector:
         self.disks, self.config_path = {}, cluster.directory / "cluster.toml"
         self.load_nodes()
         self.last_number = max(map(parse_number, self.nodes))
-        self.last_port = max(map(int, self.ports.values()))
+        self.last_port = max(map(int, re.findall(r':(\d+)"', self.config_path.read_text())))
 
     def load_nodes(self) -> None:
         self.nodes = {node["id"]: node for node in self.cluster.get_nodes()}
         listing = run_command("config", "nodes", "--config", self.config_path)
         rows = [line.split("\t") for line in listing.stdout.splitlines()]
         self.ports = {row[0]: row[2].split(":")[1] for row in rows}
+        tables = tomllib.loads(self.config_path.read_text())["nodes"]
+        self.failure_domains = {table["id"]: table["failure_domain"] for table in tables}
+
+    def list_hosts(self) -> list[list[str]]:
+        """Returns the node ids of each failure domain."""
+        return [
+            [node_id for node_id in self.nodes if self.failure_domains[node_id] == domain]
+            for domain in sorted({self.failure_domains[node_id] for node_id in self.nodes})
+        ]
 
     def list_ids(self, role: str) -> list[str]:
         return [name for name, node in self.nodes.items() if role in node["roles"]]
@@ -116,12 +127,13 @@ class FaultInjector:
         urls = [f"{scheme}://{node['http']}" for node in self.cluster.get_nodes("gateway")]
         run_command("nodes", *arguments, "--url", ",".join(urls))
 
-    def add_node(self, role: str) -> str:
+    def add_node(self, roles: list[str], failure_domain: str = "") -> str:
         """Follows "On real hosts" in docs/membership.md, as does remove_node."""
         self.last_number += 1
         node_id = f"n{self.last_number}"
-        fields = {"id": node_id, "number": self.last_number, "roles": [role], "initial": False}
-        for key in ["http", "bolt"] * (role == "gateway") + ["address"]:
+        fields = {"id": node_id, "number": self.last_number, "roles": roles, "initial": False}
+        fields["failure_domain"] = failure_domain or node_id
+        for key in ["http", "bolt"] * ("gateway" in roles) + ["address"]:
             self.last_port += 1
             fields[key] = f"127.0.0.1:{self.last_port}"
         table = "".join(f"{key} = {json.dumps(value)}\n" for key, value in fields.items())
@@ -301,7 +313,7 @@ class FaultInjector:
         self.fill_disks(node_ids, duration_s)
         self.restart_nodes(node_ids, 0)
 
-    def inject_fault(self, fault: str, node_id: str, duration_s: float, seed: int) -> None:
+    def inject_fault(self, fault: str, node_ids: list[str], duration_s: float, seed: int) -> None:
         functions = {
             "pause": self.pause_nodes,
             "cut_off": self.cut_off_nodes,
@@ -312,8 +324,8 @@ class FaultInjector:
             "power_loss": self.cut_power,
         }
         if fault in functions:
-            functions[fault]([node_id], duration_s)
+            functions[fault](node_ids, duration_s)
         elif fault == "corrupt_disk":
-            self.corrupt_disks([node_id], duration_s, seed)
+            self.corrupt_disks(node_ids, duration_s, seed)
         else:
-            self.restart_nodes([node_id], duration_s, fault)
+            self.restart_nodes(node_ids, duration_s, fault)

@@ -22,6 +22,7 @@ from history.clocks import NodeClocks
 from history.credentials import SecurableCluster
 from history.disks import DISK_TYPES, Ext4Disk
 from history.faults import FaultInjector
+from history.generated_cluster import GeneratedCluster
 from history.recorder import Connection, Recorder, load_history
 from history.scenarios import SCENARIOS, ScenarioRunner
 from peers.kafka.brokers import KafkaCluster
@@ -51,6 +52,11 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--sequencers", type=int, default=3)
     parser.add_argument("--storage-nodes", type=int, default=6)
     parser.add_argument("--colocate-gateways", action="store_true")
+    parser.add_argument(
+        "--generated-layout",
+        action="store_true",
+        help="as `config generate` plans three hosts; implies --colocate-gateways and --tls",
+    )
     parser.add_argument("--file-system", choices=DISK_TYPES, default="tmpfs", help="of each node")
     parser.add_argument("--separate-clocks", action="store_true", help="for wrong_clocks")
     parser.add_argument("--tls", action="store_true", help="on every link, with tokens")
@@ -63,6 +69,8 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--skip-timing", action="store_true", help="for a slow or busy machine")
     parser.add_argument("--check-only", action="store_true", help="check an existing history")
     arguments = parser.parse_args()
+    if arguments.generated_layout:
+        arguments.colocate_gateways = arguments.tls = True
     if unknown_names := set(arguments.scenarios.split(",")) - set(SCENARIOS):
         parser.error(f"--scenarios has unknown names: {sorted(unknown_names)}")
     return arguments
@@ -146,8 +154,8 @@ def select_scenarios(arguments: argparse.Namespace, injector: FaultInjector) -> 
     }
     for name in ("disk_limit", "full_disks", "slow_links", "packet_loss"):
         missing_options[name] = not injector.is_isolated and "root"
-    for name in ("paused_partition", "replace_storage", "replace_gateway", "rebalance"):
-        missing_options[name] = arguments.colocate_gateways and "separate gateways"
+    missing_options["paused_partition"] = arguments.colocate_gateways and "separate gateways"
+    missing_options["host_faults"] = not arguments.generated_layout and "--generated-layout"
     scenarios = arguments.scenarios.split(",")
     for name in sorted(set(filter(missing_options.get, scenarios))):
         print(f"SKIPPED: the scenario {name} needs {missing_options[name]}.")
@@ -165,11 +173,18 @@ def start_cluster(
     if arguments.colocate_gateways:
         shape["colocate_gateways"] = True
     directory = recorder.directory.parent
-    cluster = SecurableCluster(directory / "cluster", settings, partitions=6, gateways=3, **shape)
+    if arguments.generated_layout:
+        cluster = GeneratedCluster(directory / "cluster", settings, partitions=6)
+    else:
+        cluster = SecurableCluster(
+            directory / "cluster", settings, partitions=6, gateways=3, **shape
+        )
     stack.enter_context(cluster)
+    cluster.wait_until_healthy()
     cluster.stop_nodes()
     if arguments.tls:
-        cluster.enable_security()
+        if not arguments.generated_layout:
+            cluster.enable_security()
         stack.callback(cluster.assert_no_secret_in_logs)
     disk_type = DISK_TYPES[arguments.file_system] if is_isolated else None
     clocks = NodeClocks(directory / "clocks") if arguments.separate_clocks else None

@@ -27,7 +27,7 @@ SCENARIOS += ["rolling_restart", "restart_without_partition", "query_overload", 
 SCENARIOS += ["corruption", "wrong_clocks", "power_loss", "token_rotation", "secret_rotation"]
 SCENARIOS += ["replace_storage", "replace_sequencer", "replace_gateway", "rebalance"]
 SCENARIOS += ["memory_limit", "disk_limit", "full_disks", "slow_links", "packet_loss"]
-SCENARIOS += ["brief_clock_steps", "broker_restart"]
+SCENARIOS += ["brief_clock_steps", "broker_restart", "host_faults"]
 OVERLOAD_CLIENT_COUNT = 4
 CLOCK_OFFSETS_S = [-315_000_000, -172_800, -3, 3, 172_800, 315_000_000]
 # A gateway rereads the token file every second.
@@ -87,7 +87,7 @@ class ScenarioRunner:
 
         def inject_fault(node_id: str, delay_s: float, duration_s: float, seed: int) -> None:
             time.sleep(delay_s)
-            self.injector.inject_fault(faults[node_id], node_id, duration_s, seed)
+            self.injector.inject_fault(faults[node_id], [node_id], duration_s, seed)
 
         generator, durations_s = self.generator, [0.1, 0.5, 1.5, 3, 7]
         calls = [
@@ -123,6 +123,23 @@ class ScenarioRunner:
             faults[node_id] = self.generator.choice(names)
             loss_budget[role] -= faults[node_id] in self.loss_faults
         self.inject_faults(faults)
+
+    def run_host_faults(self) -> None:
+        """Faults hit all nodes of a host. Then one host loses its disk while another is down."""
+        injector, generator = self.injector, self.generator
+        for fault in ["pause", *generator.sample(self.list_transient_faults(), 2), "old_disk"]:
+            node_ids = generator.choice(injector.list_hosts())
+            injector.inject_fault(fault, node_ids, generator.choice([0.5, 3]), generator.random())
+            self.cluster.wait_until_healthy()
+        stopped_ids, erased_ids = generator.sample(injector.list_hosts(), 2)
+        for node_id in stopped_ids:
+            injector.kill_node(node_id)
+        with injector.record_fault("kill", stopped_ids):
+            time.sleep(1)
+            injector.restart_nodes(erased_ids, 0.1, "no_disk")
+            time.sleep(3)
+        for node_id in stopped_ids:
+            injector.start_node(node_id)
 
     def run_paused_partition(self) -> None:
         replica_ids = self.generator.choice(self.fetch_placement())
@@ -282,9 +299,10 @@ class ScenarioRunner:
             is_dead = self.generator.random() < 0.5
             if is_dead:
                 self.injector.kill_node(old_id)
-            new_id = self.injector.add_node(role)
+            roles = self.injector.nodes[old_id]["roles"]
+            new_id = self.injector.add_node(roles, self.injector.failure_domains[old_id])
             self.publish_client_config()
-            if role != "gateway":
+            if roles != ["gateway"]:
                 self.injector.run_nodes_command("drain", old_id, "--no-wait")
                 self.inject_faults_during_moves(new_id, old_id * is_dead)
             self.injector.remove_node(old_id)
@@ -309,7 +327,7 @@ class ScenarioRunner:
             return reply.status == 200 and not reply.body["rebalancing"]
 
         with self.change_membership("rebalance"):
-            new_id = self.injector.add_node("storage")
+            new_id = self.injector.add_node(["storage"])
             self.injector.run_nodes_command("rebalance", "--no-wait")
             self.inject_faults_during_moves(new_id)
             wait_until(is_rebalanced, "end of the rebalance")

@@ -4,16 +4,24 @@ import functools
 import json
 import subprocess
 import sys
+from pathlib import Path
 
 from harness.cluster import REPOSITORY
 from history import checker
 from history.index import History, Report
 from history.recorder import load_history
-from history.timing import check_deadlines
+from history.timing import FRESHNESS_MS, check_deadlines, check_timing, is_unconditional
 
-RUN_OPTIONS = ["--skip-timing", "--scenarios", "paused_partition,minority,overlap,restart_all"]
-RUN_OPTIONS += ["--seconds", "0", "--storage-nodes", "4", "--readers", "2"]
-RUN_OPTIONS += ["--bulk-request-size", "100", "--client-delay-ms", "50"]
+LIGHT_LOAD = ["--readers", "2", "--bulk-request-size", "100", "--client-delay-ms", "50"]
+
+
+def run_history(output_directory: Path, scenarios: str, options: list[str]) -> str:
+    """Runs each of `scenarios` once, requires a history without violations, returns the report."""
+    command = [sys.executable, "-m", "history.run", "--output-directory", output_directory]
+    command += ["--seconds", "0", "--scenarios", scenarios, *options]
+    result = subprocess.run(command, cwd=REPOSITORY / "tests", capture_output=True, text=True)
+    assert result.returncode == 0, result.stdout + result.stderr
+    return result.stdout
 
 
 def find_read(history: History, condition=lambda read: True) -> dict:
@@ -128,6 +136,14 @@ def omit_the_throttle_reason(history: History) -> None:
     history.records.append({**limit, "start": 1, "end": history.reads[-1]["end"]})
 
 
+def age_a_healthy_read(history: History) -> None:
+    fault = next(fault for fault in history.select("fault") if fault["fault"] == "none")
+    read = find_read(history, is_unconditional)
+    read["start"] = read["end"] = fault["end"]
+    read["reply"]["age_ms"] = FRESHNESS_MS + 1
+    history.records[:] = [history.config, fault, read]
+
+
 check_generous_deadlines = functools.partial(check_deadlines, slack_ms=20_000)
 FALSIFICATIONS = [
     (hide_one_half_of_an_edge, checker.check_rows, "rows"),
@@ -147,6 +163,7 @@ FALSIFICATIONS = [
     ),
     (reply_late, check_generous_deadlines, "deadline"),
     (reply_late_over_bolt, check_generous_deadlines, "bolt_deadline"),
+    (age_a_healthy_read, functools.partial(check_timing, slack_ms=0), "healthy_is_fresh"),
     (use_a_fast_clock, checker.check_labels, "epoch_time_not_ahead"),
     (answer_without_a_token, checker.check_tokens, "token"),
     (quarantine_a_valid_message, checker.check_quarantine, "quarantine"),
@@ -159,9 +176,8 @@ FALSIFICATIONS = [
 
 # One test, because parallel workers would each repeat the run of a shared fixture.
 def test_history_passes_and_falsified_histories_fail(tmp_path):
-    command = [sys.executable, "-m", "history.run", "--output-directory", tmp_path, *RUN_OPTIONS]
-    result = subprocess.run(command, cwd=REPOSITORY / "tests", capture_output=True, text=True)
-    assert result.returncode == 0, result.stdout + result.stderr
+    options = ["--skip-timing", "--storage-nodes", "4", *LIGHT_LOAD]
+    run_history(tmp_path, "paused_partition,minority,overlap,restart_all", options)
 
     text = json.dumps(load_history(tmp_path / "history"))
     for falsify_history, run_check, promise in FALSIFICATIONS:

@@ -1,4 +1,4 @@
-"""Open bugs of the clocks, the query interface, stored secrets and the tests themselves."""
+"""Open bugs of the clocks, the query interface and stored secrets."""
 
 from pathlib import Path
 
@@ -8,7 +8,6 @@ from cluster.test_clock import SCHEMA, YEAR_S, get_time_ms
 from cluster.test_release_fixtures import ARCHIVES, release, stored_cluster  # noqa: F401
 from harness.cluster import Cluster, run_command
 from harness.events import upsert_edge
-from history import test_history
 from history.clocks import NodeClocks
 
 
@@ -39,14 +38,6 @@ def test_copies_of_a_shared_list_are_counted_once(start_cluster) -> None:
 def test_parameter_accepts_a_large_whole_number(start_cluster) -> None:
     client = start_cluster(partitions=1, replicas=1).create_client()
     assert client.fetch_rows("RETURN $x", {"x": 10**20}) == [[1e20]]
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="TEST-3")
-def test_recorded_history_checks_timing_and_every_kind_of_fault() -> None:
-    options = test_history.RUN_OPTIONS
-    scenarios = set(options[options.index("--scenarios") + 1].split(","))
-    assert "--skip-timing" not in options
-    assert {"power_loss", "corruption", "replace_sequencer", "memory_limit"} <= scenarios
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="SEC-6")

@@ -1,0 +1,40 @@
+"""Recorded histories of each kind of fault, in the layout that `config generate` creates."""
+
+import subprocess
+from pathlib import Path
+
+import pytest
+
+from history.test_history import LIGHT_LOAD, run_history
+
+MOUNT_LOOP_DEVICE = (
+    "truncate -s 16M image && mkfs.ext4 -q image && mkdir disk && mount -o loop image disk"
+)
+# Name: scenarios, further options, and a shell command that needs the same kernel features.
+RUNS = {
+    "disks": (
+        "power_loss,corruption,host_faults,restart_all",
+        ["--file-system", "ext4"],
+        MOUNT_LOOP_DEVICE,
+    ),
+    "membership": ("replace_sequencer,replace_storage,replace_gateway,rebalance", [], "true"),
+    "limits": ("memory_limit,disk_limit,full_disks", [], "true"),
+    "links": ("slow_links,packet_loss", [], "tc qdisc add dev lo root handle 1: htb"),
+    "clocks": (
+        "wrong_clocks,brief_clock_steps",
+        ["--separate-clocks"],
+        "unshare --time --fork true",
+    ),
+    "credentials": ("token_rotation,secret_rotation", [], "true"),
+}
+
+
+@pytest.mark.parametrize("name", RUNS)
+def test_history_keeps_the_promises(tmp_path: Path, name: str) -> None:
+    scenarios, options, probe = RUNS[name]
+    command = ["unshare", "--net", "--mount", "sh", "-c", probe]
+    result = subprocess.run(command, cwd=tmp_path, capture_output=True, text=True)
+    if result.returncode != 0:
+        pytest.skip(f"`{probe}` fails in private namespaces: {result.stderr}")
+    options = [*options, "--generated-layout", "--skip-timing", *LIGHT_LOAD]
+    assert "SKIPPED" not in run_history(tmp_path, scenarios, options)
