@@ -10,6 +10,10 @@ whether or not they were evaluated.
 
 **Fix.** The expression records missing fields and failed conversions as it runs (`null_causes.h`).
 
-**Test.** `NullIsJudgedByWhatWasEvaluated`.
+**Second fix.** `coalesce(value.after.risk, value.before.risk)` still erased the property, because only its last operand
+counted; now a missing field in any operand does. `size([i IN value.items WHERE i.kind = 'x']) > 0` is false, not null,
+after a renaming; a message that matches no entry is now evaluated again to find such a filter.
+
+**Test.** `NullIsJudgedByWhatWasEvaluated` and `RenamedNestedFieldNeitherErasesNorSkips`.
 
 **Cost.** That of WRONG-35.

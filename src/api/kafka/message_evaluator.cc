@@ -33,6 +33,17 @@ PlanExpression MessageEvaluator::compile_text(std::string_view text, TypeSet exp
   }
   select_fields(bound.expression);
   add_null_tracking(bound.expression);
+  return compile_bound_expression(std::move(bound));
+}
+
+std::optional<PlanExpression> MessageEvaluator::compile_filter_check(std::string_view text) {
+  const ValueLimitScope limit_scope(kValueLimits);
+  BoundMappingExpression bound = bind_mapping_expression(text, context_.get_schema());
+  if (!add_filter_tracking(bound.expression)) return std::nullopt;
+  return compile_bound_expression(std::move(bound));
+}
+
+PlanExpression MessageEvaluator::compile_bound_expression(BoundMappingExpression bound) {
   QueryPlan plan{.catalog = empty_plan_.catalog, .query = std::move(bound.query)};
   PlanBuilder builder(plan, settings_);
   PlanExpression compiled = compile_expression(builder, bound.expression);

@@ -17,6 +17,9 @@ class MessageEvaluator : private SubqueryResolver {
 
   // Fails if the value can have none of `expected_types`. Call it before the first load_message.
   PlanExpression compile_text(std::string_view text, TypeSet expected_types);
+  // For the text of a compiled condition. The result sets NullCauses::has_undecided_filter, and is
+  // absent if the condition has no list comprehension.
+  std::optional<PlanExpression> compile_filter_check(std::string_view text);
   // The bytes of `message` stay valid until its last evaluation.
   void load_message(const SourceMessage& message);
   // `expression` is a result of compile_text. Afterwards, get_null_causes() describes it.
@@ -26,6 +29,7 @@ class MessageEvaluator : private SubqueryResolver {
   std::optional<Value> resolve_subquery(std::uint32_t) override { return std::nullopt; }
   // Returns nullptr unless `expression` is `key` or `value`, followed by any number of fields.
   MessageProjection* select_path(const Expression& expression);
+  PlanExpression compile_bound_expression(BoundMappingExpression bound);
   void select_fields(const Expression& expression);
   void inline_constants(PlanExpression& expression, const QueryPlan& plan);
   Value convert_key(std::string_view key);

@@ -17,6 +17,7 @@ struct MappedField {
 struct MappingEntry {
   std::string path;
   std::optional<MappedField> condition;
+  std::optional<PlanExpression> filter_check;  // Of `condition`.
   std::vector<MappedField> fields;
   std::string trailing_json;
   bool deletes_node = false;
@@ -89,6 +90,8 @@ class EntryCompiler {
       if (name != "when") return compile_event_field(json, name, value, path);
       if (entry_.condition) throw_error(kInvalid, "{} repeats the field \"when\"", entry_.path);
       entry_.condition = compile_field(value, path, ValueType::kBool);
+      if (value.is_string())
+        entry_.filter_check = evaluator_.compile_filter_check(value.get_string().value_unsafe());
     });
     entry_.trailing_json = text_;
     build_event(entry_, schema_, kMaxEventBytes, text_,
@@ -209,6 +212,18 @@ std::optional<bool> MessageMapper::test_condition(const MappingEntry& entry) {
   });
 }
 
+void MessageMapper::check_filters() {
+  for (const MappingEntry& entry : entries_) {
+    if (!entry.condition || !entry.filter_check) continue;
+    // The tracking may exceed the step limit, which alone must not make the message invalid.
+    std::ignore = catch_error([&] { evaluator_->evaluate_expression(*entry.filter_check); });
+    if (!get_null_causes().has_undecided_filter) continue;
+    throw_error(kInvalid,
+                "{}: its WHERE reads a field that the message lacks, and no entry matches",
+                entry.condition->description);
+  }
+}
+
 // A null removes the stored value, so it has to come from the message or from the mapping's text.
 std::optional<Value> MessageMapper::evaluate_field(const MappedField& field) {
   return prefix_errors(field.description, [&]() -> std::optional<Value> {
@@ -247,6 +262,7 @@ Result<EventBatch> MessageMapper::map_message(const SourceMessage& message, cons
       throw_error(kInvalid, "{}: it reads a field that the message lacks, and no entry matches",
                   undecided_condition->description);
     }
+    if (batch.event_count == 0 && message.value) check_filters();
     return batch;
   });
 }

@@ -37,6 +37,8 @@ class MessageMapper {
  private:
   // Returns nothing if the condition is null.
   std::optional<bool> test_condition(const MappingEntry& entry);
+  // Throws if a condition is false only for lack of a field that a list comprehension tests.
+  void check_filters();
   // Returns nothing for a property that the message leaves unchanged.
   std::optional<Value> evaluate_field(const MappedField& field);
 

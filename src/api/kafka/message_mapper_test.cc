@@ -221,6 +221,31 @@ TEST_F(MessageMapperTest, ExplicitNullOverridesAMissingFieldInCaseAndCoalesce) {
     EXPECT_EQ(evaluate_text(expression, message), "omitted") << expression;
 }
 
+TEST_F(MessageMapperTest, RenamedNestedFieldNeitherErasesNorSkips) {
+  const SourceMessage message{
+      {}, R"({"a": null, "b": {}, "e": [], "items": [{"kind": "x"}, {"kind": "y", "n": 1}]})"};
+  for (const char* expression :
+       {"coalesce(value.b.x, value.a.x)", "coalesce(value.x, value.a.x, value.a.y)"})
+    EXPECT_EQ(evaluate_text(expression, message), "omitted") << expression;
+  for (const char* expression :
+       {"coalesce(value.a.x, value.a.y)", "coalesce(value.b.x, value.a.x, null)",
+        "coalesce(value.x, coalesce(value.a.x, null))"})
+    EXPECT_EQ(evaluate_text(expression, message), "null") << expression;
+
+  const auto test_condition = [&](std::string_view condition) {
+    return map_message(fmt::format(R"({{"op":"noop","when":"{}"}})", condition), message);
+  };
+  for (const char* condition : {"size([i IN value.items WHERE i.type = 'x']) > 0",
+                                "head([i IN value.items WHERE i.type = 'x']) IS NOT NULL"})
+    EXPECT_THAT(test_condition(condition), HasSubstr("the message lacks")) << condition;
+  for (const char* condition :
+       {"size([i IN value.items WHERE i.kind = 'z']) > 0",
+        "size([i IN value.items WHERE i.n = 1]) > 1", "size([i IN value.e WHERE i.n = 1]) > 0",
+        "size([i IN value.items WHERE i.type IS NOT NULL AND i.type = 'x']) > 0",
+        "size([i IN coalesce(value.x, []) WHERE i.n = 1]) > 0"})
+    EXPECT_EQ(test_condition(condition), "") << condition;
+}
+
 TEST_F(MessageMapperTest, MissingTtlFieldIsInvalid) {
   auto catalog = std::make_shared<Catalog>();
   catalog->schema =

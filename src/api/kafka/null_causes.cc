@@ -67,6 +67,8 @@ enum class ScopeKind : std::uint8_t {
   kPlain,            // A CASE, one of its tests, or a coalesce().
   kBranch,           // The result of a THEN.
   kCoalesceOperand,  // Any but the last.
+  kLastCoalesceOperand,
+  kFilter,  // A list comprehension, for which an empty list counts as a null.
 };
 
 // (open_scope(), value): returns the value. Only a null passes causes to the enclosing scope.
@@ -75,16 +77,22 @@ Value close_scope(Arguments arguments, const FunctionContext&) {
   NullCauses& causes = get_null_causes();
   const NullCauses inner = std::exchange(causes, {});
   causes = std::move(*inner.outer_scope);
+  causes.has_undecided_filter |= inner.has_undecided_filter;
+  if constexpr (kKind == ScopeKind::kFilter) {
+    causes.has_undecided_filter |=
+        inner.has_missing_field && arguments[1].is_list() && arguments[1].get_elements().empty();
+  }
   if (!arguments[1].is_null()) return arguments[1];
   const bool is_missing = inner.has_missing_field && !inner.has_explicit_null;
-  if constexpr (kKind == ScopeKind::kCoalesceOperand) {
+  causes.has_missing_field |= is_missing;
+  if constexpr (kKind == ScopeKind::kCoalesceOperand || kKind == ScopeKind::kLastCoalesceOperand) {
     // A null subject, as in `coalesce(value.before.f, value.after.f)`, only selects the next one.
     causes.has_explicit_null |=
         !is_missing && !inner.has_null_subject && inner.conversion_error.empty();
-  } else {
+  }
+  if constexpr (kKind != ScopeKind::kCoalesceOperand) {
     causes.has_explicit_null |= kKind == ScopeKind::kBranch && !is_missing;
-    causes.has_missing_field |= is_missing;
-    causes.has_null_subject |= inner.has_null_subject;
+    causes.has_null_subject |= inner.has_null_subject && !inner.has_explicit_null;
     if (!inner.conversion_error.empty()) causes.conversion_error = inner.conversion_error;
   }
   return {};
@@ -191,8 +199,9 @@ void track_nulls(Expression& expression) {
     if (handles_null_operand(expression, index)) continue;
     Expression& operand = expression.operands[index];
     track_nulls(operand);
-    if (index + 1 == expression.operands.size()) break;
-    if (is_coalesce) {
+    if (index + 1 == expression.operands.size()) {
+      if (is_coalesce) wrap_in_scope<ScopeKind::kLastCoalesceOperand>(operand);
+    } else if (is_coalesce) {
       wrap_in_scope<ScopeKind::kCoalesceOperand>(operand);
     } else if (is_case_test(expression, index)) {
       wrap_in_scope<ScopeKind::kPlain>(operand);
@@ -219,7 +228,23 @@ void track_nulls(Expression& expression) {
   }
 }
 
+// Returns whether `expression` has a list comprehension.
+bool track_filters(Expression& expression) {
+  bool has_filter = false;
+  for (Expression& operand : expression.operands) has_filter |= track_filters(operand);
+  if (expression.kind != ExpressionKind::kListComprehension) return has_filter;
+  track_nulls(expression.operands[1]);
+  wrap_in_scope<ScopeKind::kPlain>(expression.operands[1]);
+  wrap_in_scope<ScopeKind::kFilter>(expression);
+  return true;
+}
+
 }  // namespace
+
+bool add_filter_tracking(Expression& expression) {
+  defer_comparison_errors(expression);
+  return track_filters(expression);
+}
 
 void add_null_tracking(Expression& expression) {
   defer_comparison_errors(expression);

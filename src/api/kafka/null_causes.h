@@ -19,12 +19,16 @@ struct NullCauses {
   bool has_null_subject = false;
   // Overrides has_missing_field in the scope of one CASE or coalesce().
   bool has_explicit_null = false;
+  // A list comprehension is empty, and its WHERE was null because of a missing field.
+  bool has_undecided_filter = false;
   // The causes of the enclosing expression, while a subexpression records its own.
   std::unique_ptr<NullCauses> outer_scope;
 };
 
 // Makes `expression` record its causes, except where it handles a null itself, as in coalesce().
 void add_null_tracking(Expression& expression);
+// Makes `expression` record has_undecided_filter. Returns false if it has no list comprehension.
+bool add_filter_tracking(Expression& expression);
 // Where the calling thread's evaluations record them.
 NullCauses& get_null_causes();
 
