@@ -10,14 +10,23 @@ Above 1 MiB, its copy was cut.
 **Fix.** The consumer checks its quarantine against each new schema and mapping. While a message there is
 valid, the source names it, and its age is unknown. JSON above 1 MiB halts the source instead of being cut.
 
-**Rejected.** Applying the message after the schema change would re-create nodes that later messages have
+**Second fix.** A source without a mapping applies such a message itself. Each quarantined message records the
+offsets of all partitions in the merged order. After the schema change, the reader scans the topic from there to its
+positions, and removes from the message what later messages have overwritten (`late_messages.h`). One batch applies
+the rest and removes the message from the quarantine. A quarantined message now always keeps its key and timestamp;
+without them, a mapping that was added later could not find it valid.
+
+**Rejected.** Applying the unchanged message after the schema change would re-create nodes that later messages have
 deleted. Halting by default would let one stray message stop a topic, and the documented default is to
 continue.
 
-**Open.** The operator still has to send the events again. The age changes a heartbeat or two after the
-schema, not in the same epoch.
+**Open.** The source only reports the message if the topic has lost a later one, if it has a mapping (the events that
+an earlier mapping derived are unknown), or if no event has the remaining effect: a delete followed by an upsert of the
+element, or two upserts of an edge that may have expired in between. The age changes a heartbeat or two after the schema.
 
-**Test.** `test_source_is_not_fresh_while_it_lacks_a_valid_message` and
+**Test.** `tests/cluster/test_kafka_replay.py`, `GraphEndsAsIfEachMessageWasAppliedInOrder`,
+`test_source_is_not_fresh_while_it_lacks_a_valid_message` and
 `test_well_formed_message_is_never_cut`.
 
-**Cost.** `max_staleness_ms` fails until such a quarantine is cleared.
+**Cost.** `max_staleness_ms` fails during the scan, or until such a quarantine is cleared. Quarantine records have
+format version 3. A node delete that follows a quarantined message waits for its acceptance.

@@ -1,4 +1,4 @@
-# LOSS-30: tombstones and truncations were skipped silently (partly open)
+# LOSS-30: tombstones and truncations were skipped silently
 
 **Found by.** A model reader of the project's records.
 
@@ -7,10 +7,13 @@
 
 **Fix.** The example maps a truncation to a delete without a key, so it is quarantined and reported.
 
-**Open.** Without a mapping, a key has no meaning, and a tombstone rightly follows a `delete_node` on a
-compacted topic; only the metric `tombstones_total` counts them. Compacted messages are gone, so nothing can
-show what they held.
+**Second fix.** A source saves an anomaly, which is among the `problems` until it is cleared, for a tombstone that
+follows no delete with its key, and for a partial upsert behind a message that compaction has removed.
 
-**Test.** `DebeziumExampleRefusesATruncation`. `tests/known_bugs/test_kafka.py` has the open cases.
+**Impossible.** Applying them. Without a mapping, a key names no element, and compacted messages are gone.
 
-**Cost.** None.
+**Test.** `DebeziumExampleRefusesATruncation`. `test_tombstone_without_a_delete_is_reported` and
+`test_partial_upsert_behind_a_compacted_message_is_reported`.
+
+**Cost.** A source with `allow_compaction` also reads gaps twice, up to the first removed message. A tombstone is
+reported needlessly if another consumer read its delete.

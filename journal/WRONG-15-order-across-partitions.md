@@ -1,18 +1,33 @@
-# WRONG-15: skewed timestamps reorder a node delete (open)
+# WRONG-15: skewed timestamps reorder a node delete (partly open)
 
 **Found by.** A model reader of the project's records.
 
-**Symptom.** A delete whose producer's clock is 5 s behind is applied before an earlier upsert in another
-partition, and the node returns.
+**Symptom.** A delete whose producer's clock is 5 s behind was applied before an earlier upsert in another
+partition, and the node returned without a report. So with `acks=1` and a slow follower, and with over 16,384
+messages in one millisecond.
 
-**Cause.** Timestamps are Kafka's only evidence of an order across partitions. An upsert followed by a delete
-from a slow clock leaves the same logs as a delete followed by an upsert, so no consumer can be right about
-both. With `acks=1`, an acknowledged message is invisible to consumers until it is replicated.
+**Cause.** The merge trusted timestamps, and never compared a message with those that it had already applied.
 
-**Rejected.** Refusing node deletes on topics with several partitions and `CreateTime`, which is Kafka's
-default, would stop every source whose producers' clocks are right.
+**Fix.** `order_verifier.h` checks each delete and upsert of one node in different partitions against two kinds of
+evidence: their timestamps, and a sample of the end offsets that includes only the first.
 
-**Open.** All of it, including ties of over 16,384 messages in one millisecond. `LogAppendTime` with
-`acks=all`, or one partition, avoids the first two cases.
+| Case | Result |
+| --- | --- |
+| An upsert is read after a delete with a later `LogAppendTime` (`acks=1`), or with the same timestamp | It is applied as if before the delete, and reported |
+| The order contradicts the timestamps, or they are closer than the decrease of timestamps within a partition | Reported; `max_staleness_ms` fails until it is cleared |
+| Only producers' timestamps, at most 60 s apart, give the order | Reported |
 
-**Test.** `tests/known_bugs/test_kafka.py`, expected to fail.
+**Impossible.** In a backlog, an upsert at 9 s followed by a delete from a clock that shows 4 s leaves the same bytes as a
+delete at 4 s followed by an upsert at 9 s. The node must be absent in the first history and present in the second.
+Live, an upsert with an earlier `CreateTime` may come from a slow clock or from a slow follower. So both are only reported.
+
+**Rejected.** Refusing node deletes with `CreateTime`, or failing bounded queries for every unproven pair, would stop
+each backfill whose producers' clocks are right.
+
+**Open.** Nothing reports a skew above 60 s that no partition shows, a pair that two consumers read, or one with over
+100,000 other nodes in between.
+
+**Test.** `tests/cluster/test_kafka_anomalies.py`. `tests/known_bugs/test_kafka.py` has the impossible case.
+
+**Cost.** A source that may delete nodes in several partitions looks up each node in two tables, of at most about 15 MB
+each. Producers with skewed clocks make bounded queries fail.

@@ -163,7 +163,9 @@ def test_halts_if_every_message_is_invalid(
     source.client.put_schema({**SCHEMA, "nodes": {**SCHEMA["nodes"], "Store": {"id": "int"}}})
     source.put_definition()
     source.wait_for_offsets([message_count] * partition_count)
-    expected_count = partition_count * message_count - status["quarantined_count"]
+    source.wait_for_status(lambda status: status["quarantined_count"] == 0, "empty quarantine")
+    wait_until_fresh(source.client)
+    expected_count = partition_count * message_count
     assert source.client.fetch_rows("MATCH (s:Store) RETURN count(s)") == [[expected_count]]
 
 

@@ -8,7 +8,7 @@ import pytest
 
 from cluster.test_kafka import kafka, start_source_cluster  # noqa: F401
 from harness.client import Reply, wait_until
-from harness.events import upsert_node
+from harness.events import delete_node, upsert_node
 from harness.kafka_mock import MockKafka
 from harness.kafka_source import Source, fetch_person_ids, make_people, wait_until_fresh
 from harness.model import SCHEMA
@@ -146,11 +146,14 @@ def test_late_copy_of_a_command_has_no_effect(
 def test_source_is_not_fresh_while_it_lacks_a_valid_message(
     kafka: MockKafka, source: Source  # noqa: F811
 ) -> None:
-    kafka.produce_messages("orders", 0, [upsert_node(("Store", 1)), b"?", []])
+    """The delete cannot be applied behind the later upsert, whose node must lose older edges."""
+    events = [delete_node(("Person", 7)), upsert_node(("Store", 1))]
+    kafka.produce_messages("orders", 0, [events, b"?", make_people([7])])
     source.put_definition()
     wait_until_fresh(source.client)
     source.client.put_schema({**SCHEMA, "nodes": {**SCHEMA["nodes"], "Store": {"id": "int"}}})
-    source.wait_for_state("retrying", "offset 0 of partition 0 is valid now")
+    status = source.wait_for_state("retrying", "a later message conflicts with it")
+    assert "offset 0 of partition 0 is valid now" in status["error"]
     kafka.produce_messages("orders", 0, make_people([1]))
     source.wait_for_offsets([4])
     assert source.client.post_query("RETURN 1").body["age_ms"] == 10**12

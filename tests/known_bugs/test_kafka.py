@@ -3,12 +3,12 @@
 import pytest
 
 from cluster.test_kafka import kafka, start_source_cluster  # noqa: F401
+from cluster.test_kafka_order import STORE_SCHEMA
 from cluster.test_kafka_protocol import append_person, broker, cluster, source  # noqa: F401
 from harness.client import wait_until
 from harness.events import delete_node, upsert_node
 from harness.kafka_mock import MockKafka
 from harness.kafka_source import Source, fetch_person_ids
-from harness.model import SCHEMA
 from harness.scripted_broker import PartitionLog, ScriptedBroker
 
 
@@ -21,49 +21,24 @@ def wait_until_settled(source: Source, offsets: list[int]) -> None:  # noqa: F81
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="LOSS-28")
-def test_event_before_its_schema_change_is_applied(
-    broker: ScriptedBroker, source: Source  # noqa: F811
-) -> None:
-    broker.partitions.append(PartitionLog())
-    broker.partitions[0].append_message(upsert_node(("Store", 1)))
-    append_person(broker.partitions[0], 1)
-    source.put_definition()
-    wait_until_settled(source, [2])
-    source.client.put_schema({**SCHEMA, "nodes": {**SCHEMA["nodes"], "Store": {"id": "int"}}})
-    source.put_definition()
-    wait_until(lambda: source.client.fetch_rows("MATCH (s:Store) RETURN s.id"), "store", 3)
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="LOSS-30")
-def test_tombstone_without_a_mapping_is_applied_or_reported(
-    kafka: MockKafka, start_source_cluster  # noqa: F811
-) -> None:
-    _, orders = start_source_cluster()
-    messages = [b'1\t{"op": "upsert_node", "label": "Person", "id": 1}', b"1\t"]
-    kafka.produce_messages("orders", 0, messages, "-Z", "-K", "\t")
-    orders.put_definition()
-    wait_until_settled(orders, [2])
-    assert fetch_person_ids(orders.client) == [] or "tombstone" in str(orders.client.get_status())
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="LOSS-30")
-def test_allow_compaction_notices_a_partial_upsert(
+def test_conflicting_event_before_its_schema_change_is_applied(
     broker: ScriptedBroker, source: Source  # noqa: F811
 ) -> None:
     log = PartitionLog()
-    log.append_message(upsert_node(("Person", 1), name="Ada"))
-    log.append_message(upsert_node(("Person", 1), score=7))
-    log.batches[0] = b""
+    log.append_message([delete_node(("Person", 1)), upsert_node(("Store", 1))])
+    append_person(log, 1)
     broker.partitions.append(log)
-    source.put_definition(allow_compaction=True)
+    source.put_definition()
     wait_until_settled(source, [2])
-    assert source.client.fetch_rows("MATCH (p:Person) RETURN p.name") != [[None]]
+    source.client.put_schema(STORE_SCHEMA)
+    wait_until(lambda: source.client.fetch_rows("MATCH (s:Store) RETURN s.id"), "store", 3)
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="WRONG-15")
 def test_skewed_timestamp_does_not_restore_a_deleted_node(
     broker: ScriptedBroker, source: Source  # noqa: F811
 ) -> None:
+    """The logs equal those of a delete that preceded the upsert, so the source only reports it."""
     broker.partitions += [PartitionLog(), PartitionLog()]
     broker.partitions[0].append_message(upsert_node(("Person", 1)), timestamp_ms=9000)
     broker.partitions[1].append_message(delete_node(("Person", 1)), timestamp_ms=4000)
@@ -93,18 +68,3 @@ def test_deleted_value_leaves_the_quarantine(
     orders.put_definition()
     orders.wait_for_offsets([3])
     wait_until(lambda: "Ada" not in str(orders.get_quarantine()), "erasure", 6)
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="LOSS-43")
-def test_coalesce_of_renamed_nested_fields_keeps_the_property(
-    broker: ScriptedBroker, source: Source  # noqa: F811
-) -> None:
-    log = PartitionLog()
-    log.append_message({"before": None, "after": {"risk": 7}})
-    log.append_message({"before": None, "after": {"risk2": 1}})
-    broker.partitions.append(log)
-    expression = "coalesce(value.after.risk, value.before.risk)"
-    source.put_definition(mapping=[upsert_node(("Person", 1), score=expression)])
-    wait_until_settled(source, [2])
-    rows = source.client.fetch_rows("MATCH (p:Person) RETURN p.score", max_staleness_ms=0)
-    assert rows == [[7]]

@@ -45,7 +45,10 @@ void write_source(JsonWriter& writer, const SourceContext& context, const Source
   writer.write_key("lag_offsets").write_integer(status.lag_offsets);
   writer.write_key("quarantined_count")
       .write_integer(count_quarantined_messages(view.get_timeline(), source.name));
-  writer.write_key("partitions").begin_array();
+  writer.write_key("anomalies").begin_array();
+  for (const SourceAnomaly& anomaly : read_anomalies(view.get_timeline(), source.name))
+    writer.write_string(anomaly.description);
+  writer.end_array().write_key("partitions").begin_array();
   for (std::size_t partition = 0; partition < status.next_offsets.size(); ++partition) {
     writer.begin_object().write_key("partition").write_unsigned(partition);
     writer.write_key("next_offset").write_integer(status.next_offsets[partition]);

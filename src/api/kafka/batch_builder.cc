@@ -18,6 +18,7 @@ void BatchBuilder::add_step(PartitionStep step) {
   batch.records += step.events.records;
   batch.event_count += step.events.event_count;
   batch.tombstone_count += step.is_tombstone ? 1 : 0;
+  if (step.anomaly) batch.anomalies.emplace(step.next_offset - 1, *std::move(step.anomaly));
   if (step.quarantine_update)
     batch.quarantine_updates.push_back(*std::move(step.quarantine_update));
 }

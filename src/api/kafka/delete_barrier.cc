@@ -16,11 +16,11 @@ constexpr std::size_t kSeveralPartitions = std::numeric_limits<std::size_t>::max
 // Bounds each table to about 4 MiB.
 constexpr std::size_t kMaxTrackedNodeCount = 200'000;
 
+}  // namespace
+
 std::uint64_t hash_node(const NodeReference& node) {
   return absl::HashOf(node.label.value, node.id.bits, node.id.text);
 }
-
-}  // namespace
 
 NodeAccesses list_node_accesses(std::string_view records) {
   NodeAccesses accesses;
@@ -53,10 +53,12 @@ bool DeleteBarrier::add_message(std::size_t partition, const NodeAccesses& acces
   };
   const bool needs_barrier = has_conflict(accesses.deleted, upserts_) ||
                              has_conflict(accesses.upserted, deletes_) ||
+                             (has_unknown_message_ && !accesses.deleted.empty()) ||
                              deletes_.size() + upserts_.size() >= kMaxTrackedNodeCount;
   if (needs_barrier) {
     deletes_.clear();
     upserts_.clear();
+    has_unknown_message_ = false;
   }
   record_accesses(accesses.deleted, deletes_);
   record_accesses(accesses.upserted, upserts_);

@@ -9,6 +9,8 @@
 #include <cstdint>
 #include <string_view>
 
+#include "model/record.h"
+
 namespace epochgraph {
 
 // Hashes of the nodes that a message names. A collision only adds an ordering constraint.
@@ -17,18 +19,22 @@ struct NodeAccesses {
   absl::InlinedVector<std::uint64_t, 2> upserted;  // Including the endpoints of upserted edges.
 };
 
+std::uint64_t hash_node(const NodeReference& node);
 NodeAccesses list_node_accesses(std::string_view records);
 
 class DeleteBarrier {
  public:
   // Returns true if every earlier message must be accepted before this one is submitted.
   [[nodiscard]] bool add_message(std::size_t partition, const NodeAccesses& accesses);
+  // For a quarantined message, which may name any node once it is valid.
+  void add_unknown_message() { has_unknown_message_ = true; }
 
  private:
   // Since the last barrier: each node's topic partition, or kSeveralPartitions.
   using AccessTable = absl::flat_hash_map<std::uint64_t, std::size_t>;
   AccessTable deletes_;
   AccessTable upserts_;
+  bool has_unknown_message_ = false;
 };
 
 }  // namespace epochgraph

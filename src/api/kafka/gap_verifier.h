@@ -1,7 +1,7 @@
 // Finds out whether offsets at which a read_committed consumer got no message still hold a record.
 // librdkafka hides transaction markers and aborted messages, so their offsets look like those that
 // compaction has removed. This class reads them again, with read_uncommitted.
-// Threads: the reader's. After any error, destroy it.
+// Threads: the reader's. After any error but kHaltCode, destroy it.
 #pragma once
 
 #include <absl/functional/any_invocable.h>

@@ -1,5 +1,6 @@
 #include "api/kafka/invalid_message_gate.h"
 
+#include <absl/hash/hash.h>
 #include <simdjson.h>
 
 #include "base/text.h"
@@ -23,15 +24,16 @@ bool is_json(std::string_view text) {
 }
 
 MetadataUpdate make_quarantine_update(const SourceState& source, const TopicEntry& entry,
-                                      const std::string& cause) {
+                                      const std::string& cause, PartitionOffsets merge_offsets) {
   const std::string_view value = entry.value.value_or("");
   QuarantinedMessage message{static_cast<std::int32_t>(entry.partition), entry.anchor.offset, cause,
                              value.size(), std::string(value.substr(0, kMaxQuarantinedValueBytes))};
-  if (!source.definition.mapping.empty()) {
-    MappingInputs& inputs =
-        message.mapping_inputs.emplace(MappingInputs{entry.timestamp, !entry.value});
-    if (entry.key) inputs.key = truncate_text(*entry.key, kMaxQuarantinedKeyBytes);
-  }
+  // A later mapping may need them, also if the source has none now.
+  MappingInputs& inputs =
+      message.mapping_inputs.emplace(MappingInputs{entry.timestamp, !entry.value});
+  if (entry.key) inputs.key = truncate_text(*entry.key, kMaxQuarantinedKeyBytes);
+  if (!merge_offsets.empty()) merge_offsets[entry.partition] = entry.next_offset;
+  message.merge_offsets = std::move(merge_offsets);
   return {make_quarantine_key(source.name, message.partition, message.offset),
           encode_quarantined_message(message)};
 }
@@ -70,7 +72,11 @@ PartitionStep& InvalidMessageGate::append_step(const TopicEntry& entry, EventBat
   if (entry.kind == TopicEntry::Kind::kMessage) {
     step.anchor = entry.anchor;
     step.is_tombstone = !entry.value && !step.quarantine_update;
+    step.order = entry.order;
+    if (entry.key) step.key_hash = absl::HashOf(*entry.key);
+    step.follows_removed_message = entry.follows_removed_message;
   }
+  if (!merge_offsets_.empty()) merge_offsets_[entry.partition] = entry.next_offset;
   held_bytes_ += step.get_byte_count();
   return step;
 }
@@ -116,7 +122,9 @@ Status InvalidMessageGate::add_invalid_message(const TopicEntry& entry, const st
   }
   RETURN_IF_ERROR(
       check_invalid_count(entry.partition, &InvalidCounts::excess_count, kExcessInvalidLimit));
-  append_step(entry, {}, make_quarantine_update(source_, entry, cause));
+  append_step(entry, {},
+              make_quarantine_update(source_, entry, cause,
+                                     saves_merge_offsets_ ? merge_offsets_ : PartitionOffsets()));
   return {};
 }
 

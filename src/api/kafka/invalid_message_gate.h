@@ -21,6 +21,10 @@ struct PartitionStep {
   EventBatch events;
   std::optional<MetadataUpdate> quarantine_update;
   SavedInvalidCounts invalid_counts;  // After this entry.
+  MessageOrder order;
+  std::optional<std::uint64_t> key_hash;
+  bool follows_removed_message = false;
+  std::optional<SourceAnomaly> anomaly;
 
   std::size_t get_byte_count() const;
 };
@@ -29,6 +33,13 @@ class InvalidMessageGate {
  public:
   // `cursors` has an element for each partition. `source` outlives the gate.
   InvalidMessageGate(const SourceState& source, const std::vector<PartitionCursor>& cursors);
+
+  // Makes each quarantined message record its merge_offsets, which start at `start_offsets`.
+  void track_merge_offsets(PartitionOffsets start_offsets) {
+    merge_offsets_ = std::move(start_offsets);
+  }
+  // Gateways before cluster version 3 cannot decode them.
+  void set_saves_merge_offsets(bool saves) { saves_merge_offsets_ = saves; }
 
   void add_valid_message(const TopicEntry& entry, EventBatch events);
   // For a tombstone without events, or a message that matches no entry of the mapping. It counts as
@@ -65,6 +76,8 @@ class InvalidMessageGate {
   bool has_only_invalid_messages_ = true;  // Since the start of the topic.
   std::deque<PartitionStep> steps_;
   std::size_t held_bytes_ = 0;
+  PartitionOffsets merge_offsets_;
+  bool saves_merge_offsets_ = false;
 };
 
 }  // namespace epochgraph

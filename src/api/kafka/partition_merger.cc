@@ -37,6 +37,7 @@ bool PartitionMerger::extend_buffer(std::size_t partition) {
 
 void PartitionMerger::add_end_offsets(const PartitionOffsets& end_offsets) {
   needs_end_offsets_ = false;
+  ++sample_count_;
   for (std::size_t index = 0; index < partitions_.size(); ++index) {
     Partition& partition = partitions_[index];
     partition.overdue_end = partition.released_end;
@@ -44,6 +45,8 @@ void PartitionMerger::add_end_offsets(const PartitionOffsets& end_offsets) {
         std::max(partition.sampled_end,
                  partition.buffer.empty() ? 0 : partition.buffer.back().entry.next_offset);
     partition.sampled_end = std::max(partition.released_end, end_offsets.at(index));
+    if (partition.end_samples.empty() || partition.end_samples.back().first < partition.sampled_end)
+      partition.end_samples.emplace_back(partition.sampled_end, sample_count_);
   }
 }
 
@@ -67,6 +70,11 @@ std::optional<TopicEntry> PartitionMerger::pop_entry() {
   TopicEntry entry = std::move(partition.buffer.front().entry);
   partition.buffer.pop_front();
   partition.next_offset = entry.next_offset;
+  auto& end_samples = partition.end_samples;
+  while (!end_samples.empty() && end_samples.front().first < entry.next_offset)
+    end_samples.pop_front();
+  entry.order.visible_sample = end_samples.empty() ? 0 : end_samples.front().second;
+  entry.order.release_sample = sample_count_;
   if (partition.buffer.empty() && entry.status) extend_buffer(*index);
   return entry;
 }

@@ -53,6 +53,8 @@ class PartitionMerger {
     std::int64_t sampled_end = 0;
     std::int64_t released_end = 0;  // Messages below it existed before the newest sample.
     std::int64_t overdue_end = 0;   // Messages below it existed before the previous sample.
+    // Each increase of `sampled_end` beyond the popped entries, and the number of its sample.
+    std::deque<std::pair<std::int64_t, std::uint64_t>> end_samples;
     // The analyzed prefix of `buffer`, and how often it upserts each node.
     std::size_t analyzed_count = 0;
     absl::flat_hash_map<std::uint64_t, std::size_t> upsert_counts;
@@ -71,6 +73,7 @@ class PartitionMerger {
   EntryPoller poll_entry_;
   AccessLister list_accesses_;
   DeleteDetector may_delete_node_;
+  std::uint64_t sample_count_ = 0;
   bool is_waiting_ = false;
   bool needs_end_offsets_ = false;
   bool passes_stalled_partitions_ = false;

@@ -1,6 +1,5 @@
-// Finds a quarantined message that a later schema or mapping has made valid. Applying it now would
-// put it behind later messages, such as the delete of its node, so its source only stops counting
-// as fresh. Threads: any.
+// Finds a quarantined message that a later schema or mapping has made valid. Its source does not
+// count as fresh until that message has left the quarantine. Threads: any.
 #pragma once
 
 #include <span>

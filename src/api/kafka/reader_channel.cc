@@ -35,6 +35,16 @@ void ReaderChannel::request_stop() {
   condition_.notify_all();
 }
 
+void ReaderChannel::request_replay(ReplayRequest request) {
+  const std::lock_guard lock(mutex_);
+  replay_request_ = std::move(request);
+}
+
+std::optional<ReplayRequest> ReaderChannel::take_replay_request() {
+  const std::lock_guard lock(mutex_);
+  return std::exchange(replay_request_, {});
+}
+
 void ReaderChannel::post_batch(PartitionBatch batch) {
   std::unique_lock lock(mutex_);
   condition_.wait(lock, [&] {

@@ -27,6 +27,9 @@ struct PartitionBatch {
   std::string records;
   std::vector<MetadataUpdate> quarantine_updates;
   std::optional<SavedInvalidCounts> invalid_counts;  // Absent if they are unchanged.
+  std::map<std::int64_t, SourceAnomaly> anomalies;   // By offset.
+  // Such a batch belongs to the replay stream instead of a partition, and has no anchor.
+  bool is_replay = false;
 
   std::size_t get_quarantine_bytes() const;
   // What the batch counts toward max_source_pending_bytes.
@@ -56,9 +59,21 @@ struct AnchorReport {
 };
 // Asks for a call of confirm_catalog.
 struct CatalogRequest {};
+// Asks the reader to apply the quarantined messages that are valid under `catalog`.
+struct ReplayRequest {
+  std::vector<std::string> records;  // The source's whole quarantine, in key order.
+  CatalogPtr catalog;
+  std::int64_t stream_position = 0;  // Of the replay stream.
+  PartitionOffsets positions;        // In the epoch of `records`.
+};
+// Follows the batches of a ReplayRequest.
+struct ReplayReport {
+  // The replay stream's position after them, or 0 if there are none.
+  Result<std::int64_t> stream_position;
+};
 
 using ReaderEvent = std::variant<PartitionBatch, MonitorReport, ReaderReport, TopicBinding,
-                                 HaltRequest, AnchorReport, CatalogRequest>;
+                                 HaltRequest, AnchorReport, CatalogRequest, ReplayReport>;
 
 class ReaderChannel {
  public:
@@ -72,6 +87,7 @@ class ReaderChannel {
   void confirm_catalog(CatalogPtr catalog);
   void release_bytes(std::size_t byte_count);
   void request_stop();
+  void request_replay(ReplayRequest request);
 
   // For the threads. Each wait ends early after request_stop.
   void post_event(ReaderEvent event) { post_event_(std::move(event)); }
@@ -84,6 +100,7 @@ class ReaderChannel {
   // after request_stop.
   CatalogPtr fetch_confirmed_catalog();
   bool is_stopped() const;
+  std::optional<ReplayRequest> take_replay_request();
   Epoch get_newest_epoch() const;
   std::size_t get_partition_count() const;
   void set_partition_count(std::size_t partition_count);
@@ -98,6 +115,7 @@ class ReaderChannel {
   std::condition_variable condition_;
   CatalogPtr catalog_;
   Epoch newest_epoch_;
+  std::optional<ReplayRequest> replay_request_;
   std::size_t pending_bytes_ = 0;
   std::size_t partition_count_ = 0;
   bool is_catalog_confirmed_ = false;

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "api/kafka/source_secrets.h"
+#include "api/kafka/topic_entry.h"
 #include "api/kafka/topic_reader.h"
 #include "gateway/ingest/leader_submitter.h"
 
@@ -12,8 +13,12 @@ namespace {
 constexpr Duration kHeartbeatInterval = 100ms;
 constexpr Duration kSubmitTimeout = 5s;
 constexpr Duration kResubmitDelay = 200ms;
+constexpr Duration kReplayRetryDelay = 2s;
+constexpr std::size_t kMaxAnomalyCount = 100;
 constexpr std::size_t kMaxUnreachedSamples = 256;
 constexpr std::uint64_t kMaxFreshExcessCount = 9;
+constexpr std::string_view kResendAdvice =
+    "; send them again if they still apply, and clear the quarantine";
 
 // The graph then lacks most of the topic, or of its recent part, although the source has not
 // halted.
@@ -40,6 +45,8 @@ SourceConsumer::SourceConsumer(const SourceContext& context, SourceState source,
       counters_(std::move(counters)),
       end_offsets_(source_.progress.end_offsets) {
   source_.progress.handover_token.reset();
+  for (const SourceAnomaly& anomaly : read_anomalies(context.get_timeline(), source_.name))
+    count_anomaly(anomaly);
 }
 
 SourceConsumer::~SourceConsumer() {
@@ -80,7 +87,8 @@ void SourceConsumer::run_tick() {
   submit_batches();
   if (!is_heartbeat_pending_ && context_.loop.get_time() - heartbeat_time_ >= kHeartbeatInterval) {
     check_quarantine();
-    if (are_positions_verified_ && halt_cause_.empty() && quarantine_error_.empty())
+    if (are_positions_verified_ && halt_cause_.empty() && quarantine_error_.empty() &&
+        anomaly_error_.empty())
       advance_watermark();
     send_heartbeat();
   }
@@ -92,8 +100,22 @@ void SourceConsumer::request_handover() {
   heartbeat_time_ -= kHeartbeatInterval;
 }
 
+bool SourceConsumer::count_anomaly(const SourceAnomaly& anomaly) {
+  if (anomaly.blocks_freshness && anomaly_error_.empty()) {
+    source_.progress.watermark = {};
+    anomaly_error_ = anomaly.description + "; correct the node if needed, and clear the quarantine";
+  }
+  return anomaly_counts_[anomaly.blocks_freshness ? 1 : 0]++ < kMaxAnomalyCount;
+}
+
+std::string SourceConsumer::make_batch_stream_name(const PartitionBatch& batch) const {
+  return batch.is_replay ? make_replay_stream_name(source_.name)
+                         : make_stream_name(source_.name, batch.partition);
+}
+
 void SourceConsumer::handle_event(PartitionBatch batch) {
-  unsaved_anchors_.erase(batch.partition);
+  if (!batch.is_replay) unsaved_anchors_.erase(batch.partition);
+  std::erase_if(batch.anomalies, [&](const auto& entry) { return !count_anomaly(entry.second); });
   const std::uint64_t id = next_batch_id_++;
   PendingBatch& pending = batches_[id] = {std::move(batch)};
   if (!is_quarantine_full_ && pending.batch.quarantine_updates.empty())
@@ -155,8 +177,8 @@ void SourceConsumer::submit_batches() {
     auto& [id, pending] = *entry++;
     if (pending.is_submitted || pending.retry_time > now) continue;
     // A batch that was committed and then sent again is refused, so the position decides.
-    const auto position = static_cast<std::int64_t>(timeline.get_position(
-        make_stream_name(source_.name, pending.batch.partition), timeline.get_newest_epoch()));
+    const auto position = static_cast<std::int64_t>(
+        timeline.get_position(make_batch_stream_name(pending.batch), timeline.get_newest_epoch()));
     if (position >= pending.batch.next_offset) {
       complete_batch(id);
     } else if (position > pending.batch.previous_position) {
@@ -173,7 +195,7 @@ void SourceConsumer::submit_batches() {
 // An empty quarantine takes any batch, so that clearing it always lets the source continue.
 bool SourceConsumer::has_quarantine_space(const PartitionBatch& batch) const {
   const MetadataTable& metadata = context_.get_timeline().get_metadata();
-  return batch.quarantine_updates.empty() ||
+  return batch.quarantine_updates.empty() || batch.is_replay ||
          std::cmp_less_equal(
              metadata.get_byte_count() + submitted_quarantine_bytes_ + batch.get_quarantine_bytes(),
              context_.settings.max_quarantine_bytes) ||
@@ -185,7 +207,11 @@ void SourceConsumer::submit_batch(std::uint64_t id, PendingBatch& pending) {
   pending.is_submitted = true;
   submitted_quarantine_bytes_ += batch.get_quarantine_bytes();
   std::vector<MetadataUpdate> updates = batch.quarantine_updates;
-  updates.push_back({make_anchor_key(source_.name, batch.partition)});
+  for (const auto& [offset, anomaly] : batch.anomalies) {
+    updates.push_back(
+        {make_anomaly_key(source_.name, batch.partition, offset), encode_source_record(anomaly)});
+  }
+  if (!batch.is_replay) updates.push_back({make_anchor_key(source_.name, batch.partition)});
   if (batch.anchor) updates.back().value = encode_source_record(*batch.anchor);
   if (batch.invalid_counts) {
     updates.push_back({make_invalid_counts_key(source_.name, batch.partition),
@@ -193,7 +219,7 @@ void SourceConsumer::submit_batch(std::uint64_t id, PendingBatch& pending) {
   }
   append_binding_update(updates);
   context_.gateway.get_submitter().submit_batch(
-      {.stream = make_stream_name(source_.name, batch.partition),
+      {.stream = make_batch_stream_name(batch),
        .kind = StreamKind::kOffset,
        .previous_position = static_cast<std::uint64_t>(batch.previous_position),
        .last_position = static_cast<std::uint64_t>(batch.next_offset),
@@ -223,49 +249,102 @@ void SourceConsumer::complete_batch(std::uint64_t id) {
   const PartitionBatch& batch = node.mapped().batch;
   counters_->event_count += batch.event_count;
   counters_->tombstone_count += batch.tombstone_count;
-  for (const MetadataUpdate& update : batch.quarantine_updates)
-    unchecked_messages_.push_back(update.value.value_or(""));
+  for (const MetadataUpdate& update : batch.quarantine_updates) {
+    if (update.value) {
+      unchecked_keys_.insert(update.key);
+    } else {
+      unchecked_keys_.erase(update.key);
+    }
+  }
   channel_->release_bytes(batch.get_byte_count());
   if (batches_.empty() || batches_.begin()->first > id) submit_error_.clear();
 }
 
-void SourceConsumer::check_quarantine() {
-  if (is_quarantine_check_pending_ || !quarantine_error_.empty()) return;
+std::int64_t SourceConsumer::read_replay_position() const {
   const EpochTimeline& timeline = context_.get_timeline();
+  return static_cast<std::int64_t>(
+      timeline.get_position(make_replay_stream_name(source_.name), timeline.get_newest_epoch()));
+}
+
+std::vector<std::string> SourceConsumer::read_quarantine() const {
+  std::vector<std::string> records;
+  for (const auto& [key, value] :
+       context_.get_timeline().get_metadata().find_entries(make_quarantine_prefix(source_.name))) {
+    records.push_back(value);
+  }
+  return records;
+}
+
+void SourceConsumer::check_quarantine() {
+  const EpochTimeline& timeline = context_.get_timeline();
+  if (is_quarantine_check_pending_ || is_replay_pending_ ||
+      read_replay_position() < recheck_position_) {
+    return;
+  }
   const CatalogPtr& catalog = timeline.get_newest_catalog();
-  if (!checked_catalog_ ||
+  std::vector<std::string> records;
+  if (!checked_catalog_ || context_.loop.get_time() >= recheck_time_ ||
       (checked_catalog_ != catalog && checked_catalog_->schema != catalog->schema)) {
     is_schema_checked_ = false;
-    for (const auto& [key, value] :
-         timeline.get_metadata().find_entries(make_quarantine_prefix(source_.name))) {
-      unchecked_messages_.push_back(value);
-    }
+    recheck_time_ = MonotonicTime::max();
+    records = read_quarantine();
   }
+  // A batch's acceptance may precede its epoch.
+  std::erase_if(unchecked_keys_, [&](const std::string& key) {
+    const std::optional<std::string_view> record = timeline.get_metadata().find_value(key);
+    if (record) records.emplace_back(*record);
+    return record.has_value();
+  });
   checked_catalog_ = catalog;
-  is_quarantine_check_pending_ = !unchecked_messages_.empty();
+  is_quarantine_check_pending_ = !records.empty();
   if (!is_quarantine_check_pending_) {
-    is_schema_checked_ = true;
+    if (!std::exchange(is_schema_checked_, true)) quarantine_error_.clear();
     return;
   }
   const auto valid_message = std::make_shared<std::optional<QuarantinedMessage>>();
   context_.loop.run_on_worker(
       WorkerQueue::kLargeInput,
-      [valid_message, catalog, mapping = source_.definition.mapping,
-       records = std::exchange(unchecked_messages_, {})] {
+      [valid_message, catalog, mapping = source_.definition.mapping, records = std::move(records)] {
         *valid_message = find_valid_message(records, mapping, catalog);
       },
-      bind_weakly([this, valid_message] {
+      bind_weakly([this, valid_message, catalog] {
         is_quarantine_check_pending_ = false;
-        is_schema_checked_ = true;
-        const std::optional<QuarantinedMessage>& message = *valid_message;
-        if (!message) return;
-        // The graph lacks that message, however old it is.
-        source_.progress.watermark = {};
-        quarantine_error_ = fmt::format(
-            "the quarantined message at offset {} of partition {} is valid now, and the graph "
-            "lacks its events; send them again if they still apply, and clear the quarantine",
-            message->offset, message->partition);
+        if (!std::exchange(is_schema_checked_, true)) quarantine_error_.clear();
+        if (*valid_message) handle_valid_message(**valid_message, catalog);
       }));
+}
+
+void SourceConsumer::handle_valid_message(const QuarantinedMessage& message,
+                                          const CatalogPtr& catalog) {
+  // The graph lacks that message, however old it is.
+  source_.progress.watermark = {};
+  // The events of the later messages under an earlier mapping are unknown.
+  is_replay_pending_ = source_.definition.mapping.empty();
+  quarantine_error_ = fmt::format(
+      "the quarantined message at offset {} of partition {} is valid now, and the graph lacks its "
+      "events{}",
+      message.offset, message.partition, is_replay_pending_ ? "" : kResendAdvice);
+  if (!is_replay_pending_) return;
+  const EpochTimeline& timeline = context_.get_timeline();
+  channel_->request_replay({read_quarantine(), catalog, read_replay_position(),
+                            read_positions(timeline, source_.name, timeline.get_newest_epoch())});
+}
+
+void SourceConsumer::handle_event(const ReplayReport& report) {
+  is_replay_pending_ = false;
+  const Result<std::int64_t>& position = report.stream_position;
+  if (position && *position > 0) {
+    recheck_time_ = context_.loop.get_time();
+    recheck_position_ = *position;
+  } else if (!position && position.get_error().code != kHaltCode) {
+    recheck_time_ = context_.loop.get_time() + kReplayRetryDelay;
+  } else {
+    quarantine_error_ +=
+        fmt::format(". It cannot be applied in its order ({}){}",
+                    position ? "a later message conflicts with it, or its order was not saved"
+                             : position.get_error().message,
+                    kResendAdvice);
+  }
 }
 
 void SourceConsumer::advance_watermark() {
@@ -291,7 +370,8 @@ std::string SourceConsumer::describe_error() const {
   }
   if (!submit_error_.empty()) return submit_error_;
   if (!monitor_error_.empty()) return monitor_error_;
-  return reader_error_.empty() ? quarantine_error_ : reader_error_;
+  if (!reader_error_.empty()) return reader_error_;
+  return quarantine_error_.empty() ? anomaly_error_ : quarantine_error_;
 }
 
 void SourceConsumer::send_heartbeat() {

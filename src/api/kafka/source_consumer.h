@@ -3,9 +3,11 @@
 // Threads: the event loop's. Ownership: the members of SourceContext outlive it and its threads.
 #pragma once
 
+#include <array>
 #include <deque>
 #include <map>
 #include <memory>
+#include <set>
 
 #include "api/kafka/quarantine_check.h"
 #include "api/kafka/reader_channel.h"
@@ -76,7 +78,11 @@ class SourceConsumer : public std::enable_shared_from_this<SourceConsumer> {
   void handle_event(HaltRequest request) { halt_cause_ = std::move(request.cause); }
   void handle_event(AnchorReport report) { unsaved_anchors_[report.partition] = report.anchor; }
   void handle_event(CatalogRequest request);
+  void handle_event(const ReplayReport& report);
 
+  std::string make_batch_stream_name(const PartitionBatch& batch) const;
+  // Returns false if the source has already saved the maximum number of such anomalies.
+  bool count_anomaly(const SourceAnomaly& anomaly);
   void append_binding_update(std::vector<MetadataUpdate>& updates);
   void append_anchor_updates(std::vector<MetadataUpdate>& updates);
   void submit_batches();
@@ -84,7 +90,10 @@ class SourceConsumer : public std::enable_shared_from_this<SourceConsumer> {
   void submit_batch(std::uint64_t id, PendingBatch& pending);
   void handle_outcome(std::uint64_t id, const Status& status);
   void complete_batch(std::uint64_t id);
+  std::int64_t read_replay_position() const;
+  std::vector<std::string> read_quarantine() const;
   void check_quarantine();
+  void handle_valid_message(const QuarantinedMessage& message, const CatalogPtr& catalog);
   void advance_watermark();
   std::string describe_error() const;
   void send_heartbeat();
@@ -105,10 +114,17 @@ class SourceConsumer : public std::enable_shared_from_this<SourceConsumer> {
 
   // The quarantine is checked against each schema, and each new entry against the current one.
   CatalogPtr checked_catalog_;
-  std::vector<std::string> unchecked_messages_;
+  std::set<std::string> unchecked_keys_;
   bool is_schema_checked_ = false;
   bool is_quarantine_check_pending_ = false;
   std::string quarantine_error_;  // Names a quarantined message that has become valid.
+  bool is_replay_pending_ = false;
+  // After a replay, the whole quarantine is checked again at this time and replay position.
+  MonotonicTime recheck_time_ = MonotonicTime::max();
+  std::int64_t recheck_position_ = 0;
+
+  std::array<std::size_t, 2> anomaly_counts_{};  // Indexed by blocks_freshness.
+  std::string anomaly_error_;
 
   std::string monitor_error_;
   std::string reader_error_;

@@ -10,7 +10,8 @@ namespace epochgraph {
 namespace {
 
 constexpr char kDefinitionVersion = 2;
-constexpr char kQuarantineVersion = 2;
+constexpr char kSecondQuarantineVersion = 2;
+constexpr char kQuarantineVersion = 3;
 
 struct DefinitionVersion1 {
   std::string brokers;
@@ -28,6 +29,11 @@ struct QuarantinedMessageVersion1 {
   std::string cause;
   std::uint64_t value_size = 0;
   std::string value;
+};
+
+struct QuarantinedMessageVersion2 {
+  QuarantinedMessageVersion1 base;
+  std::optional<MappingInputs> mapping_inputs;
 };
 
 template <typename Record>
@@ -87,6 +93,18 @@ std::string make_quarantine_key(std::string_view name, std::int64_t partition,
   return fmt::format("{}{:08x}{:016x}", make_quarantine_prefix(name), partition, offset);
 }
 
+std::string make_anomaly_prefix(std::string_view name) {
+  return fmt::format("source/anomaly/{}/", name);
+}
+
+std::string make_anomaly_key(std::string_view name, std::size_t partition, std::int64_t offset) {
+  return fmt::format("{}{:08x}{:016x}", make_anomaly_prefix(name), partition, offset);
+}
+
+std::string make_replay_stream_name(std::string_view name) {
+  return fmt::format("{}/replayed-quarantine", name);
+}
+
 std::string make_stream_name(std::string_view name, std::size_t partition) {
   return fmt::format("{}/{}", name, partition);
 }
@@ -107,12 +125,22 @@ Result<SourceDefinition> decode_definition(std::string_view bytes) {
 }
 
 std::string encode_quarantined_message(const QuarantinedMessage& message) {
-  return kQuarantineVersion + encode_to_string(message);
+  if (!message.merge_offsets.empty()) return kQuarantineVersion + encode_to_string(message);
+  return kSecondQuarantineVersion +
+         encode_to_string(QuarantinedMessageVersion2{
+             {message.partition, message.offset, message.cause, message.value_size, message.value},
+             message.mapping_inputs});
 }
 
 Result<QuarantinedMessage> decode_quarantined_message(std::string_view bytes) {
   if (bytes.starts_with(kQuarantineVersion))
     return decode_from_string<QuarantinedMessage>(bytes.substr(1));
+  if (bytes.starts_with(kSecondQuarantineVersion)) {
+    const auto old = decode_from_string<QuarantinedMessageVersion2>(bytes.substr(1));
+    RETURN_IF_ERROR(old);
+    const auto& [partition, offset, cause, value_size, value] = old->base;
+    return QuarantinedMessage{partition, offset, cause, value_size, value, old->mapping_inputs};
+  }
   const auto old = decode_source_record<QuarantinedMessageVersion1>(bytes);
   RETURN_IF_ERROR(old);
   return QuarantinedMessage{old->partition, old->offset, old->cause, old->value_size, old->value};
@@ -188,6 +216,15 @@ std::string export_anchors(const EpochTimeline& timeline, std::string_view name)
 
 std::int64_t count_quarantined_messages(const EpochTimeline& timeline, std::string_view name) {
   return std::ranges::distance(timeline.get_metadata().find_entries(make_quarantine_prefix(name)));
+}
+
+std::vector<SourceAnomaly> read_anomalies(const EpochTimeline& timeline, std::string_view name) {
+  std::vector<SourceAnomaly> anomalies;
+  for (const auto& [key, value] : timeline.get_metadata().find_entries(make_anomaly_prefix(name))) {
+    const Result<SourceAnomaly> anomaly = decode_source_record<SourceAnomaly>(value);
+    anomalies.push_back(anomaly ? *anomaly : SourceAnomaly{anomaly.get_error().message, true});
+  }
+  return anomalies;
 }
 
 MetadataCondition make_lease_condition(const EpochTimeline& timeline, std::string_view name) {

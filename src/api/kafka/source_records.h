@@ -49,6 +49,15 @@ struct QuarantinedMessage {
   std::uint64_t value_size = 0;  // Larger than `value` if that is truncated.
   std::string value;
   std::optional<MappingInputs> mapping_inputs;
+  // The next offset of each partition in the merged order. Empty with a mapping, and before cluster
+  // version 3.
+  PartitionOffsets merge_offsets;
+};
+
+// A message whose effect on the graph may not be the one that its producer intended.
+struct SourceAnomaly {
+  std::string description;        // Quotes no value of a message.
+  bool blocks_freshness = false;  // There is evidence against the result, not only a lack of proof.
 };
 
 // The last message before a partition's position. If the partition still has this message, then it
@@ -124,7 +133,11 @@ std::string make_invalid_counts_key(std::string_view name, std::size_t partition
 std::string make_quarantine_prefix(std::string_view name);
 // Sorts by partition, then offset.
 std::string make_quarantine_key(std::string_view name, std::int64_t partition, std::int64_t offset);
+std::string make_anomaly_prefix(std::string_view name);
+std::string make_anomaly_key(std::string_view name, std::size_t partition, std::int64_t offset);
 std::string make_stream_name(std::string_view name, std::size_t partition);
+// Its position is the number of messages that were applied from the quarantine.
+std::string make_replay_stream_name(std::string_view name);
 
 std::string encode_definition(const SourceDefinition& definition);
 // Also accepts the format of version 0.1.0.
@@ -148,6 +161,7 @@ Result<std::vector<PartitionCursor>> read_cursors(const EpochTimeline& timeline,
 // The source's anchors as text, for the field `anchors` of a backup's definition.
 std::string export_anchors(const EpochTimeline& timeline, std::string_view name);
 std::int64_t count_quarantined_messages(const EpochTimeline& timeline, std::string_view name);
+std::vector<SourceAnomaly> read_anomalies(const EpochTimeline& timeline, std::string_view name);
 // Holds while the lease of source `name` stays as it is, or stays absent.
 MetadataCondition make_lease_condition(const EpochTimeline& timeline, std::string_view name);
 

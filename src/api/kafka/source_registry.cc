@@ -226,7 +226,8 @@ void SourceRegistry::clear_quarantine(std::string name, CommandIdentity command,
     const EpochTimeline& timeline = context_.get_timeline();
     Updates updates;
     for (const std::string& prefix :
-         {make_quarantine_prefix(name), make_invalid_counts_prefix(name)}) {
+         {make_quarantine_prefix(name), make_invalid_counts_prefix(name),
+          make_anomaly_prefix(name)}) {
       for (const auto& [key, value] : timeline.get_metadata().find_entries(prefix))
         updates.push_back({key});
     }

@@ -50,6 +50,13 @@ void append_source_problems(const ClusterView& view, MonotonicTime now,
           "`epochgraph source quarantine {0} --clear`",
           name, count));
     }
+    if (const auto anomalies = read_anomalies(view.get_timeline(), name); !anomalies.empty()) {
+      problems.push_back(fmt::format(
+          "source {0} lists {1} anomalies, and the graph may be wrong: {2}. Review them with "
+          "`epochgraph source show {0}`, and dismiss them with `epochgraph source quarantine {0} "
+          "--clear`",
+          name, anomalies.size(), anomalies.front().description));
+    }
   }
 }
 

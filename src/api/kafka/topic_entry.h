@@ -8,6 +8,14 @@
 
 namespace epochgraph {
 
+// The evidence of a message's order. A session numbers its samples of the end offsets from 1.
+struct MessageOrder {
+  TimestampMs timestamp = 0;
+  bool is_broker_time = false;       // The timestamp's type is LogAppendTime.
+  std::uint64_t visible_sample = 0;  // The first that includes the message.
+  std::uint64_t release_sample = 0;  // One that was requested after the message was known to exist.
+};
+
 struct TopicEntry {
   enum class Kind : std::uint8_t { kMessage, kEndOfPartition, kError };
 
@@ -24,6 +32,9 @@ struct TopicEntry {
   Status status;  // Of kError.
   KafkaMessage message;
   std::optional<EventBatch> cached_events;  // If the message was mapped for the merge.
+  MessageOrder order;
+  // With allow_compaction: compaction has removed an unread message since the partition's last end.
+  bool follows_removed_message = false;
 
   SourceMessage get_source_message() const { return {key, value, timestamp}; }
 };

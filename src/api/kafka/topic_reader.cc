@@ -3,8 +3,11 @@
 #include <cstring>
 
 #include "api/kafka/batch_builder.h"
+#include "api/kafka/compaction_check.h"
 #include "api/kafka/message_mapper.h"
+#include "api/kafka/order_verifier.h"
 #include "api/kafka/partition_merger.h"
+#include "api/kafka/quarantine_replay.h"
 #include "api/kafka/topic_session.h"
 
 namespace epochgraph {
@@ -18,6 +21,8 @@ constexpr Duration kMergeTimeout = 30s;
 // Without node deletes no order across partitions is promised, so an open transaction holds up the
 // other partitions only for this long.
 constexpr Duration kUnorderedWaitTimeout = 1s;
+// A replay of the quarantine alternates with the chunks of new messages.
+constexpr Duration kReplaySliceTime = 50ms;
 // Lets a trickle of messages share a batch; an epoch lasts at least as long.
 constexpr Duration kLingerTime = 2ms;
 constexpr std::size_t kMaxChunkBytes = std::size_t{1} << 20;
@@ -40,7 +45,8 @@ class TopicReader {
       : source_(std::move(source)),
         posted_binding_(source_.binding),
         cursors_(std::move(cursors)),
-        channel_(channel) {
+        channel_(channel),
+        compaction_check_(!source_.definition.mapping.empty()) {
     // A source from version 0.1.0 or from a backup has no binding, although it has read the topic.
     const bool is_start_resolved = source_.definition.start_mode != StartMode::kEarliest ||
                                    !cursors_.empty() ||
@@ -54,6 +60,8 @@ class TopicReader {
     for (Duration delay{};
          channel_.sleep_for(delay) && channel_.wait_until_batches_are_accepted();) {
       const Status status = run_session();
+      // The next session may have more partitions.
+      if (replay_) finish_replay(make_error(ErrorCode::kUnavailable, "the session has ended"));
       post_binding();
       delay = status ? Duration() : kRetryDelay;
       if (status) continue;
@@ -107,6 +115,8 @@ class TopicReader {
       if ((*start_offsets)[index] > cursors_[index].position) cursors_[index].anchor.reset();
     }
     InvalidMessageGate gate(source_, cursors_);
+    gate.track_merge_offsets(*start_offsets);
+    order_verifier_.start_session();
     BatchBuilder builder(cursors_);
     PartitionMerger merger(
         *start_offsets, [&](std::size_t partition) { return session.poll_entry(partition); },
@@ -124,6 +134,7 @@ class TopicReader {
       const Result<std::vector<TopicEntry>> chunk = poll_chunk(session, merger);
       RETURN_IF_ERROR(chunk);
       if (is_session_outdated_) break;
+      gate.set_saves_merge_offsets(!mapper_ && catalog_->cluster_version >= kThirdClusterVersion);
       const Status status = add_entries(*chunk, gate, builder);
       post_batches(builder);
       RETURN_IF_ERROR(status);
@@ -132,6 +143,7 @@ class TopicReader {
         is_verified = true;
         channel_.post_event(ReaderReport());
       }
+      if (is_verified) continue_replay();
       const auto now = std::chrono::steady_clock::now();
       if (!chunk->empty() || !merger.is_waiting()) progress_time = now;
       if (!merger.is_waiting()) {
@@ -146,8 +158,8 @@ class TopicReader {
         if (merger.has_end_above(*end_offsets)) break;
         progress_time = now;
       }
-      session.wait_for_entries(chunk->empty() && !merger.needs_end_offsets() ? kPollTimeout
-                                                                             : Duration());
+      const bool is_idle = chunk->empty() && !merger.needs_end_offsets() && !replay_;
+      session.wait_for_entries(is_idle ? kPollTimeout : Duration());
       delay = is_chunk_full_ || chunk->empty() ? Duration() : kLingerTime;
     }
     return {};
@@ -241,16 +253,45 @@ class TopicReader {
   }
 
   Status add_step(PartitionStep step, BatchBuilder& builder) {
-    if (may_delete_nodes_ && cursors_.size() > 1 &&
-        barrier_.add_message(step.partition, list_node_accesses(step.events.records))) {
-      post_batches(builder);
-      if (!channel_.wait_until_batches_are_accepted()) return make_stop_error();
+    if (step.anchor) compaction_check_.check_step(step, catalog_->schema);
+    if (step.anchor && may_delete_nodes_ && cursors_.size() > 1) {
+      const NodeAccesses accesses = list_node_accesses(step.events.records);
+      order_verifier_.verify_step(step, accesses);
+      if (barrier_.add_message(step.partition, accesses)) {
+        post_batches(builder);
+        if (!channel_.wait_until_batches_are_accepted()) return make_stop_error();
+      }
+      if (step.quarantine_update) barrier_.add_unknown_message();
     }
     // A mapping's records can be far larger than its messages.
     unposted_record_bytes_ += step.get_byte_count() - sizeof(step);
     builder.add_step(std::move(step));
     if (unposted_record_bytes_ >= kMaxChunkBytes) post_batches(builder);
     return {};
+  }
+
+  // Call while every step up to `cursors_` is posted.
+  void continue_replay() {
+    if (const std::optional<ReplayRequest> request = channel_.take_replay_request()) {
+      replay_ = std::make_unique<QuarantineReplay>(source_, *request, cursors_.size(),
+                                                   [this] { return channel_.is_stopped(); });
+    }
+    if (!replay_) return;
+    const Result<bool> is_complete =
+        replay_->scan_topic(cursors_, catalog_->schema, kReplaySliceTime);
+    if (!is_complete) return finish_replay(is_complete.get_error());
+    if (!*is_complete || !channel_.wait_until_batches_are_accepted()) return;
+    std::int64_t stream_position = 0;
+    for (PartitionBatch& batch : replay_->build_batches()) {
+      stream_position = batch.next_offset;
+      channel_.post_batch(std::move(batch));
+    }
+    if (channel_.wait_until_batches_are_accepted()) finish_replay(stream_position);
+  }
+
+  void finish_replay(Result<std::int64_t> stream_position) {
+    replay_.reset();
+    channel_.post_event(ReplayReport{std::move(stream_position)});
   }
 
   void post_binding() {
@@ -268,6 +309,9 @@ class TopicReader {
   std::vector<PartitionCursor> cursors_;  // Including the batches that are not accepted yet.
   ReaderChannel& channel_;
   DeleteBarrier barrier_;
+  OrderVerifier order_verifier_;
+  CompactionCheck compaction_check_;
+  std::unique_ptr<QuarantineReplay> replay_;
   std::unique_ptr<MessageMapper> mapper_;  // Null if the messages are events.
   std::size_t unposted_record_bytes_ = 0;
   CatalogPtr catalog_;

@@ -19,7 +19,10 @@ TopicEntry convert_message(std::size_t partition, KafkaMessage message) {
   TopicEntry entry{.partition = partition, .next_offset = message->offset};
   if (message->err == RD_KAFKA_RESP_ERR_NO_ERROR) {
     ++entry.next_offset;
-    entry.timestamp = rd_kafka_message_timestamp(message.get(), nullptr);
+    rd_kafka_timestamp_type_t timestamp_type = RD_KAFKA_TIMESTAMP_NOT_AVAILABLE;
+    entry.timestamp = rd_kafka_message_timestamp(message.get(), &timestamp_type);
+    entry.order = {std::clamp<TimestampMs>(entry.timestamp, -1, kMaxTimestampMs),
+                   timestamp_type == RD_KAFKA_TIMESTAMP_LOG_APPEND_TIME};
     if (message->payload != nullptr)
       entry.value.emplace(static_cast<const char*>(message->payload), message->len);
     if (message->key != nullptr)
@@ -157,13 +160,24 @@ Result<bool> TopicSession::verify_entry(TopicEntry& entry) {
     if (!partition.has_matched_anchor) return Error{kHaltCode, binding_.divergence->cause};
     binding_.divergence.reset();
   }
-  if (offset > partition.next_offset && !definition_.allows_compaction && gap_verifier_)
-    RETURN_IF_ERROR(gap_verifier_->verify_gap(partition.next_offset, entry));
+  if (offset > partition.next_offset) RETURN_IF_ERROR(verify_gap(entry));
+  entry.follows_removed_message = partition.has_removed_message && entry.kind == Kind::kMessage;
   entry.preceding_anchor = partition.preceding_anchor;
   partition = {.next_offset = entry.next_offset,
                .first_fetch_offset = entry.next_offset,
-               .is_verified = true};
+               .is_verified = true,
+               .has_removed_message = entry.follows_removed_message};
   return true;
+}
+
+Status TopicSession::verify_gap(const TopicEntry& entry) {
+  Partition& partition = partitions_[entry.partition];
+  if (partition.has_removed_message || !gap_verifier_) return {};
+  Status status = gap_verifier_->verify_gap(partition.next_offset, entry);
+  if (status || status.get_error().code != kHaltCode || !definition_.allows_compaction)
+    return status;
+  partition.has_removed_message = true;
+  return {};
 }
 
 // Between its last anchor and the position, the source has read no other message.

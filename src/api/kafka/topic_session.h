@@ -37,6 +37,7 @@ class TopicSession {
     std::optional<PartitionAnchor> preceding_anchor;  // Collected if there is no `anchor`.
     bool has_matched_anchor = false;
     bool is_verified = false;
+    bool has_removed_message = false;  // Since its last end.
   };
 
   Result<TopicDescription> connect_clients();
@@ -45,6 +46,7 @@ class TopicSession {
                                 std::size_t partition) const;
   // Returns whether `entry` is new, as opposed to read again.
   Result<bool> verify_entry(TopicEntry& entry);
+  Status verify_gap(const TopicEntry& entry);
   Status verify_repeated_entry(const TopicEntry& entry);
   bool has_diverged(std::size_t partition) const;
   Error diagnose_fetch_error(std::size_t partition, const rd_kafka_message_t& message);

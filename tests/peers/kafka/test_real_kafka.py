@@ -146,10 +146,13 @@ def test_transactions(kafka, source, topic):
     source.wait_for_offsets([7, 4])
     assert fetch_person_ids(source.client) == [1, 2, 3]
 
+    source.client.append_events([delete_node(("Person", person_id)) for person_id in (1, 2, 3)])
+    assert fetch_person_ids(source.client) == []
     restricted = Source(source.client, "restricted", kafka.sasl_ssl_brokers)
     kafka.run_command("allow_operation", topic=topic, operation="READ")
     restricted.put_definition(topic=topic, properties=make_credentials(kafka))
     restricted.wait_for_offsets([7, 4])
+    assert fetch_person_ids(source.client) == [1, 2, 3]
 
 
 def test_compaction_of_unread_messages_halts(kafka, source, topic):

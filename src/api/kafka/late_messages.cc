@@ -1,0 +1,128 @@
+#include "api/kafka/late_messages.h"
+
+#include <absl/hash/hash.h>
+
+#include <algorithm>
+
+#include "api/kafka/delete_barrier.h"
+#include "base/bytes.h"
+
+namespace epochgraph {
+namespace {
+
+Record read_record(ByteReader& reader) {
+  Record record;
+  GRAPH_CHECK(decode_record(reader.read_string(), record),
+              "the event parser wrote a malformed record");
+  return record;
+}
+
+std::uint64_t hash_element(const Record& record) {
+  if (!record.is_edge_operation()) return hash_node(record.node);
+  return absl::HashOf(hash_node(record.node), hash_node(record.target), record.edge_type.value,
+                      record.edge_id.bits, record.edge_id.text);
+}
+
+bool is_same_element(const Record& left, const Record& right) {
+  if (left.is_edge_operation() != right.is_edge_operation() || left.node != right.node)
+    return false;
+  return !left.is_edge_operation() ||
+         (left.target == right.target && left.edge_type == right.edge_type &&
+          left.edge_id == right.edge_id);
+}
+
+bool is_delete(const Record& record) {
+  return record.operation == Operation::kDeleteNode || record.operation == Operation::kDeleteEdge;
+}
+
+}  // namespace
+
+std::size_t LateMessages::add_late_message(std::string records, PartitionOffsets merge_offsets,
+                                           const Schema& schema) {
+  LateMessage& message = messages_.emplace_back(
+      LateMessage{std::move(records), std::move(merge_offsets), events_.size()});
+  for (ByteReader reader(message.records); !reader.is_at_end();) {
+    LateEvent event{read_record(reader), messages_.size() - 1};
+    const Record& record = event.record;
+    if (record.operation == Operation::kNoop) continue;
+    events_by_element_[hash_element(record)].push_back(events_.size());
+    if (record.is_edge_operation()) {
+      event.has_ttl = schema.get_edge_type(record.edge_type).ttl.has_value();
+      for (const NodeReference& endpoint : {record.node, record.target})
+        edge_events_by_endpoint_[hash_node(endpoint)].push_back(events_.size());
+    }
+    events_.push_back(std::move(event));
+    ++message.event_count;
+  }
+  return messages_.size() - 1;
+}
+
+void LateMessages::apply_later_event(const Record& later, LateEvent& event) {
+  Record& record = event.record;
+  if (is_same_element(later, record)) {
+    if (is_delete(later)) {
+      event.is_overwritten = true;
+    } else if (is_delete(record)) {
+      event.has_conflict = true;
+    } else {
+      const auto removed = std::ranges::remove_if(record.properties, [&](const auto& update) {
+        return std::ranges::count(later.properties, update.property, &PropertyUpdate::property) > 0;
+      });
+      record.properties.erase(removed.begin(), removed.end());
+      event.is_overwritten |= record.properties.empty();
+      // The edge may have expired between the two upserts.
+      event.has_conflict |= event.has_ttl;
+    }
+  } else if (later.operation == Operation::kDeleteNode && record.is_edge_operation()) {
+    event.is_node_deleted |= later.node == record.node;
+    event.is_target_deleted |= later.node == record.target;
+    event.is_overwritten |= event.is_node_deleted || event.is_target_deleted;
+  } else if (later.operation == Operation::kUpsertEdge &&
+             record.operation == Operation::kDeleteNode) {
+    event.has_conflict |= record.node == later.node || record.node == later.target;
+  }
+}
+
+void LateMessages::add_applied_message(std::size_t partition, std::int64_t offset,
+                                       std::string_view records) {
+  for (ByteReader reader(records); !reader.is_at_end();) {
+    const Record later = read_record(reader);
+    const auto update_events = [&](const EventIndex& index, std::uint64_t hash) {
+      const auto entry = index.find(hash);
+      if (entry == index.end()) return;
+      for (const std::size_t event_index : entry->second) {
+        LateEvent& event = events_[event_index];
+        if (offset >= get_offset(messages_[event.message_index].merge_offsets, partition))
+          apply_later_event(later, event);
+      }
+    };
+    if (later.operation == Operation::kNoop) continue;
+    update_events(events_by_element_, hash_element(later));
+    if (later.operation == Operation::kDeleteNode)
+      update_events(edge_events_by_endpoint_, hash_node(later.node));
+    if (later.operation == Operation::kUpsertEdge) {
+      update_events(events_by_element_, hash_node(later.node));
+      update_events(events_by_element_, hash_node(later.target));
+    }
+  }
+}
+
+std::optional<std::string> LateMessages::build_records(std::size_t index) const {
+  const LateMessage& message = messages_[index];
+  std::string records;
+  for (const LateEvent& event :
+       std::span(events_).subspan(message.first_event_index, message.event_count)) {
+    if (!event.is_overwritten) {
+      if (event.has_conflict) return std::nullopt;
+      append_record(event.record, records);
+    } else if (event.record.operation == Operation::kUpsertEdge) {
+      if (!event.is_node_deleted)
+        append_record({Operation::kUpsertNode, event.record.node}, records);
+      if (!event.is_target_deleted)
+        append_record({Operation::kUpsertNode, event.record.target}, records);
+    }
+  }
+  return records;
+}
+
+}  // namespace epochgraph

@@ -1,0 +1,92 @@
+"""A source applies a quarantined message once a schema change makes it valid."""
+
+import pytest
+
+from cluster.test_kafka import kafka, start_source_cluster  # noqa: F401
+from cluster.test_kafka_order import STORE_SCHEMA
+from cluster.test_kafka_protocol import append_person, broker, cluster, source  # noqa: F401
+from harness.events import delete_node, upsert_edge, upsert_node
+from harness.kafka_mock import MockKafka
+from harness.kafka_source import Source, fetch_person_ids, make_people, wait_until_fresh
+from harness.scripted_broker import PartitionLog, ScriptedBroker
+
+
+def wait_for_replay(source: Source, remaining_count: int = 0) -> None:  # noqa: F811
+    source.wait_for_status(
+        lambda status: status["quarantined_count"] == remaining_count and status["lag_ms"], "replay"
+    )
+    wait_until_fresh(source.client)
+
+
+@pytest.mark.parametrize("is_consumer_replaced", [False, True])
+def test_event_before_its_schema_change_is_applied_in_its_order(
+    broker: ScriptedBroker, source: Source, is_consumer_replaced: bool  # noqa: F811
+) -> None:
+    first, second = broker.partitions = [PartitionLog(), PartitionLog()]
+    second.append_message(delete_node(("Person", 1)), 100_000)
+    events = [
+        upsert_node(("Store", 1)),
+        upsert_node(("Person", 1), name="Ada", score=1),
+        upsert_edge("KNOWS", ("Person", 2), ("Person", 3)),
+    ]
+    first.append_message(events, 200_000)
+    first.append_message(b"?", 200_001)
+    first.append_message(upsert_node(("Person", 1), score=2), 300_000)
+    second.append_message(delete_node(("Person", 2)), 400_000)
+    source.put_definition()
+    assert source.wait_for_offsets([3, 2])["quarantined_count"] == 2
+    if is_consumer_replaced:
+        source.delete_definition()
+    source.client.put_schema(STORE_SCHEMA)
+    if is_consumer_replaced:
+        source.put_definition()
+    wait_for_replay(source, 1)
+    assert source.client.fetch_rows("MATCH (s:Store) RETURN s.id") == [[1]]
+    rows = source.client.fetch_rows("MATCH (p:Person) RETURN p.id, p.name, p.score ORDER BY p.id")
+    assert rows == [[1, "Ada", 2], [3, None, None]]
+
+
+def test_replay_reaches_a_source_that_keeps_consuming(
+    kafka: MockKafka, start_source_cluster  # noqa: F811
+) -> None:
+    _, orders = start_source_cluster()
+    late_events = [upsert_node(("Store", 1)), *make_people([-1, -2])]
+    kafka.produce_messages("orders", 0, [late_events, *make_people(range(20_000))])
+    orders.put_definition()
+    orders.wait_for_offsets([20_001])
+    orders.client.put_schema(STORE_SCHEMA)
+    kafka.produce_messages("orders", 0, [*make_people(range(20_000)), delete_node(("Person", -1))])
+    orders.wait_for_offsets([40_002])
+    wait_for_replay(orders)
+    assert orders.client.fetch_rows("MATCH (p:Person) WHERE p.id < 0 RETURN p.id") == [[-2]]
+
+
+def test_message_stays_if_the_topic_has_lost_a_later_one(
+    broker: ScriptedBroker, source: Source  # noqa: F811
+) -> None:
+    log = PartitionLog()
+    log.append_message([upsert_node(("Store", 1)), upsert_node(("Person", 1))])
+    log.append_message(delete_node(("Person", 1)))
+    append_person(log, 2)
+    broker.partitions.append(log)
+    source.put_definition()
+    source.wait_for_offsets([3])
+    log.batches[1] = b""
+    source.client.put_schema(STORE_SCHEMA)
+    status = source.wait_for_state("retrying", "offset 1 of partition 0 has no record")
+    assert (status["lag_ms"], status["quarantined_count"]) == (None, 1)
+    assert fetch_person_ids(source.client) == [2]
+
+
+def test_message_from_before_a_mapping_keeps_its_key(
+    broker: ScriptedBroker, source: Source  # noqa: F811
+) -> None:
+    log = PartitionLog()
+    log.append_message([])
+    log.append_record(b"7", b"{}")
+    broker.partitions.append(log)
+    source.put_definition()
+    source.wait_for_offsets([2])
+    source.put_definition(mapping=[upsert_node(("Person", "toInteger(key)"))])
+    source.wait_for_state("retrying", "offset 1 of partition 0 is valid now")
+    assert source.get_quarantine()["messages"][0]["key"] == "7"
