@@ -41,3 +41,21 @@ def test_resumed_gateway_first_learns_the_closed_epoch(
             assert (
                 reply.result().status == 200 if protocol == "http" else b"fields" in reply.result()
             )
+
+
+def test_restart_without_a_partition_keeps_the_reported_epoch(start_cluster: Callable) -> None:
+    cluster = start_cluster(partitions=1, replicas=1)
+    all_ids = [node["id"] for node in cluster.get_nodes()]
+    absent_id = cluster.get_nodes("storage")[0]["id"]
+    for _ in range(3):
+        cluster.start_nodes()
+        reply = cluster.create_client().post_query("RETURN 1", max_staleness_ms=0)
+        cluster.signal_nodes(all_ids, signal.SIGKILL)
+        if not reply.get_success_body()["closed"]:
+            continue  # A slow machine has stalled closing.
+        for node_id in all_ids:
+            if node_id != absent_id:
+                cluster.start_node(node_id)
+        client = cluster.create_client()
+        epoch = wait_until(lambda: client.post_query("RETURN 1").body.get("epoch"), "reply")
+        assert epoch >= reply.body["epoch"]

@@ -183,12 +183,12 @@ void QueryCoordinator::begin_synchronization(Request& request, MonotonicTime now
   request.process_closed_epoch = view_.get_process_closed_epoch();
   request.synchronization_deadline = now;
   if (!request.is_ordered() || !request.session->needs_synchronization()) return;
-  Duration max_wait = request.options.timeout / kSynchronizationDivisor;
-  // Queries continue without a quorum. The short wait is for a process that has just been resumed.
-  if (!view_.is_synchronized_since(now - settings_.max_ready_age_ms * 1ms))
-    max_wait = std::min<Duration>(max_wait, settings_.leader_timeout_ms * 1ms);
-  request.synchronization_deadline +=
-      std::min<Duration>(max_wait, settings_.max_ready_age_ms * 1ms);
+  // Queries continue without a quorum, so a gateway that has long had no leader does not wait.
+  const MonotonicTime deadline =
+      std::min(now + request.options.timeout / kSynchronizationDivisor,
+               view_.get_silence_start_time(now) + settings_.max_ready_age_ms * 1ms);
+  if (deadline <= now) return;
+  request.synchronization_deadline = deadline;
   schedule_expiry(request.synchronization_deadline, now);
   view_.request_probe();
 }

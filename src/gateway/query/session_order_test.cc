@@ -3,6 +3,7 @@
 
 #include "gateway/fake_cluster.h"
 #include "gateway/query/session.h"
+#include "gateway/status/gateway_directory.h"
 #include "gateway/view/cluster_view.h"
 #include "model/schema_json.h"
 
@@ -63,7 +64,59 @@ TEST(SessionOrderTest, FirstQueryIsAnsweredWithoutALeader) {
   gateway.execute_queries({{{"RETURN 1"}}, {}, create_client_session()},
                           late_query.make_callback(cluster));
   EXPECT_TRUE(late_query.wait_for_result(cluster));
-  EXPECT_LT(late_query.elapsed, 150ms);
+  EXPECT_LT(late_query.elapsed, 5ms);
+}
+
+Epoch read_epoch(FakeCluster& cluster, Gateway& gateway, QueryOptions options = {}) {
+  Outcome<QueryResponse> outcome;
+  gateway.execute_queries({{{"RETURN 1"}}, std::move(options), create_client_session()},
+                          outcome.make_callback(cluster));
+  return outcome.wait_for_result(cluster)->label.epoch;
+}
+
+TEST(SessionOrderTest, GatewayWaitsForTheLeaderAfterALongPause) {
+  FakeCluster cluster;
+  Gateway& gateway = cluster.start_gateway();
+  cluster.is_feeding = false;
+  cluster.get_loop(FakeCluster::kGateway).pause_tasks();
+  cluster.run_for(5s);
+  cluster.get_loop(FakeCluster::kGateway).resume_tasks();
+  const Epoch closed_epoch = cluster.closed_epoch;
+  cluster.simulator.scheduler.schedule_task(300ms, [&] { cluster.is_feeding = true; });
+  EXPECT_GE(read_epoch(cluster, gateway), closed_epoch);
+}
+
+TEST(SessionOrderTest, CloseThatARestartWouldForgetIsNotRead) {
+  FakeCluster cluster;
+  Gateway& gateway = cluster.start_gateway();
+  const Epoch saved_epoch = cluster.max_saved_epoch = cluster.closed_epoch;
+  cluster.run_for(50ms);
+  EXPECT_EQ(read_epoch(cluster, gateway), saved_epoch);
+  // The later epochs are empty, so the recorded one has every event.
+  EXPECT_EQ(read_epoch(cluster, gateway, {.max_staleness = 0ms}), saved_epoch);
+
+  const Epoch written_epoch = cluster.commit_epoch({{"orders", 1}});
+  cluster.simulator.scheduler.schedule_task(50ms, [&] { cluster.max_saved_epoch = written_epoch; });
+  EXPECT_EQ(read_epoch(cluster, gateway, {.max_staleness = 0ms}), written_epoch);
+}
+
+TEST(SessionOrderTest, GatewayWithoutALeaderLearnsTheClosedEpochFromAnotherGateway) {
+  FakeCluster cluster;
+  Gateway& gateway = cluster.start_gateway();
+  cluster.max_saved_epoch = cluster.closed_epoch;
+  cluster.run_for(50ms);
+  cluster.hint.leader.reset();
+  cluster.run_for(3s);
+  const Epoch reported_epoch = cluster.max_saved_epoch + 1;
+  cluster.simulator.get_server(FakeCluster::kReplicas[0])
+      .get_context()
+      .messenger.send_message(FakeCluster::kGateway,
+                              ReadinessAnnouncement{.closed_epoch = reported_epoch});
+  cluster.run_for(10ms);
+  EXPECT_EQ(read_epoch(cluster, gateway), reported_epoch);
+  // A gateway of cluster version 2 reports a close before the log records it.
+  EXPECT_EQ(read_epoch(cluster, gateway, {.min_epoch = cluster.closed_epoch}),
+            cluster.closed_epoch);
 }
 
 }  // namespace

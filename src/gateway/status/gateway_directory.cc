@@ -18,10 +18,13 @@ GatewayDirectory::GatewayDirectory(const ServerContext& context, ClusterView& vi
       pause_detector_(pause_detector),
       is_ready_(std::move(is_ready)) {
   context.messenger.register_handler<ReadinessAnnouncement>(
-      [this](ServerId sender, ReadinessAnnouncement announcement) {
+      [this, &view](ServerId sender, ReadinessAnnouncement announcement) {
         peers_[sender] = {announcement.is_ready, context_.loop.get_time()};
-        if (announcement.needs_reply)
-          context_.messenger.send_message(sender, ReadinessAnnouncement{is_ready_()});
+        view.record_closed_epoch(announcement.closed_epoch);
+        if (!announcement.needs_reply) return;
+        context_.messenger.send_message(
+            sender,
+            ReadinessAnnouncement{is_ready_(), false, view.get_timeline().get_closed_epoch()});
       });
   context.messenger.register_connection_loss_handler([this](ServerId peer) { peers_.erase(peer); });
   view.add_listener([this] { announce_if_due(); });
@@ -41,7 +44,8 @@ void GatewayDirectory::announce_if_due() {
   for (const ServerDescriptor& server : view_.get_topology().servers) {
     if (!server.is_gateway || server.id == context_.server_id) continue;
     context_.messenger.send_message(server.id,
-                                    ReadinessAnnouncement{is_ready, !peers.contains(server.id)});
+                                    ReadinessAnnouncement{is_ready, !peers.contains(server.id),
+                                                          view_.get_timeline().get_closed_epoch()});
   }
 }
 

@@ -15,6 +15,7 @@ struct ReadinessAnnouncement {
   static constexpr MessageType kType = 15;
   bool is_ready = false;
   bool needs_reply = false;  // The sender has no current announcement of the receiver.
+  Epoch closed_epoch;        // Gives all gateways the same one while the sequencers have no quorum.
 };
 
 class GatewayDirectory {

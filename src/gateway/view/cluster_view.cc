@@ -77,8 +77,8 @@ void ClusterView::send_probe() {
 }
 
 void ClusterView::handle_probe_reply(ServerId sender, const FreshnessReply& reply) {
-  timeline_.advance_closed_epoch(reply.closed_epoch);
-  probed_closed_epoch_ = std::max(probed_closed_epoch_, reply.closed_epoch);
+  timeline_.advance_durable_epoch(reply.closed_epoch);
+  probed_durable_epoch_ = std::max(probed_durable_epoch_, reply.closed_epoch);
   if (!reply.committed_epoch) return handle_leader_refusal(sender, reply.hint);
   if (reply.hint.term >= leader_term_) set_leader(sender, reply.hint.term);
 
@@ -134,7 +134,7 @@ void ClusterView::subscribe_to_feed(ServerId member) {
   is_feed_connected_ = true;
   feed_progress_time_ = context_.loop.get_time();
   subscription_id_ = context_.loop.generate_random();
-  FeedSubscribe request{subscription_id_, std::nullopt, timeline_.get_closed_epoch()};
+  FeedSubscribe request{subscription_id_, std::nullopt, timeline_.get_durable_epoch()};
   if (timeline_.has_history()) request.after = timeline_.get_newest_epoch();
   context_.messenger.send_message(member, request);
 }
@@ -171,6 +171,7 @@ void ClusterView::apply_mirror_update(const MirrorUpdate& update) {
                 timeline_.get_newest_epoch());
   }
   timeline_.advance_closed_epoch(update.closed_epoch);
+  timeline_.advance_durable_epoch(update.durable_epoch);
   if (update.confirmation) {
     freshness_.add_confirmation(*update.confirmation);
     last_confirmation_time_ = update.confirmation->probe_time;
@@ -219,14 +220,17 @@ void ClusterView::notify_listeners(std::optional<FeedUpdate> feed_update,
     synchronized_time_ = undelivered_confirmations_.front().probe_time;
     undelivered_confirmations_.pop_front();
   }
-  timeline_.advance_closed_epoch(probed_closed_epoch_);
+  timeline_.advance_durable_epoch(probed_durable_epoch_);
+  const MonotonicTime now = context_.loop.get_time();
+  if (was_paused(now)) resume_time_ = now;
+  notification_time_ = now;
   if (!mirrors_.empty()) {
     // Before any loop can acknowledge or read the epoch. A worker may read a request before it runs
     // the task that is posted here.
     published_closed_epoch_ = timeline_.get_closed_epoch().value;
     const auto update = std::make_shared<const MirrorUpdate>(
-        MirrorUpdate{std::move(feed_update), confirmation, timeline_.get_closed_epoch(), leader_,
-                     synchronized_time_});
+        MirrorUpdate{std::move(feed_update), confirmation, timeline_.get_closed_epoch(),
+                     timeline_.get_durable_epoch(), leader_, synchronized_time_});
     for (ClusterView* mirror : mirrors_)
       mirror->context_.loop.post_task([mirror, update] { mirror->apply_mirror_update(*update); });
   }
@@ -236,6 +240,23 @@ void ClusterView::notify_listeners(std::optional<FeedUpdate> feed_update,
 bool ClusterView::is_synchronized_since(MonotonicTime time) const {
   // A probe with an equal time may have been sent before `time` was read.
   return synchronized_time_ && *synchronized_time_ > time;
+}
+
+void ClusterView::record_closed_epoch(Epoch epoch) {
+  // With a leader the feed is as fast. Without one, the remaining members may not know the last
+  // entry that it committed.
+  if (epoch <= timeline_.get_closed_epoch()) return;
+  timeline_.advance_closed_epoch(epoch);
+  notify_listeners();
+}
+
+bool ClusterView::was_paused(MonotonicTime now) const {
+  return now - notification_time_ >
+         (settings_.probe_interval_ms + settings_.max_ready_age_ms / 2) * 1ms;
+}
+
+MonotonicTime ClusterView::get_silence_start_time(MonotonicTime now) const {
+  return was_paused(now) ? now : std::max(resume_time_, synchronized_time_.value_or(resume_time_));
 }
 
 Epoch ClusterView::get_process_closed_epoch() const {

@@ -59,6 +59,12 @@ class ClusterView {
   // then has an update pending.
   Epoch get_process_closed_epoch() const;
 
+  // Another gateway knows that the log records `epoch` as closed. Only for the primary.
+  void record_closed_epoch(Epoch epoch);
+  // Since when this process has been running without learning the leader's state. A pause of the
+  // process restarts that period, because the leader has had no chance to answer.
+  MonotonicTime get_silence_start_time(MonotonicTime now) const;
+
   // See FreshnessTracker::record_pause. Each mirror learns of a pause by itself.
   void record_pause(Duration lost_time) {
     freshness_.record_pause(context_.loop.get_time(), lost_time);
@@ -77,10 +83,12 @@ class ClusterView {
     std::optional<FeedUpdate> feed_update;
     std::optional<Confirmation> confirmation;
     Epoch closed_epoch;
+    Epoch durable_epoch;
     std::optional<ServerId> leader;
     std::optional<MonotonicTime> synchronized_time;
   };
 
+  bool was_paused(MonotonicTime now) const;
   void run_tick();
   void send_probe();
   void publish_addresses(const Topology& topology);
@@ -113,7 +121,9 @@ class ClusterView {
   std::uint64_t leader_term_ = 0;  // The highest term whose leader is known.
   std::uint64_t leader_generation_ = 0;
   std::optional<MonotonicTime> last_confirmation_time_;
-  Epoch probed_closed_epoch_;  // May be newer than the timeline.
+  Epoch probed_durable_epoch_;       // May be newer than the timeline.
+  MonotonicTime notification_time_;  // Of the last call of the listeners.
+  MonotonicTime resume_time_;        // The end of the last pause of this loop.
 
   std::uint64_t next_probe_id_;
   std::deque<Probe> pending_probes_;  // Ascending.

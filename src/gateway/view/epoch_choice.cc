@@ -43,7 +43,8 @@ class EpochChooser {
 
  private:
   bool is_readable(Epoch epoch) const {
-    return epoch <= timeline_.get_closed_epoch() || timeline_.is_closing_stalled(now_);
+    return epoch <= timeline_.get_closed_epoch() || timeline_.is_closing_stalled(now_) ||
+           (epoch <= timeline_.get_durable_epoch() && timeline_.is_log_stalled(now_));
   }
 
   std::int64_t compute_source_age_ms(const TimelineEntry& entry) const {
@@ -54,7 +55,11 @@ class EpochChooser {
   }
 
   std::optional<std::int64_t> compute_age_ms(const TimelineEntry& entry) const {
-    const auto age_ms = freshness_.compute_age_ms(entry.epoch, constraints_.receive_time);
+    // An idle log records a close only with its next empty epoch. No bound has to wait for that.
+    const Epoch epoch = entry.epoch == timeline_.get_closed_epoch()
+                            ? timeline_.find_last_equivalent_epoch()
+                            : entry.epoch;
+    const auto age_ms = freshness_.compute_age_ms(epoch, constraints_.receive_time);
     return age_ms ? std::max(*age_ms, compute_source_age_ms(entry)) : age_ms;
   }
 

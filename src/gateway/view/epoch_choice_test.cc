@@ -18,7 +18,8 @@ class EpochChoiceTest : public testing::Test {
       const auto timestamp = static_cast<TimestampMs>(epoch.value * 100);
       ASSERT_TRUE(timeline.apply_update({.previous_epoch = epoch - 1,
                                          .epochs = {{epoch, timestamp, {{"s", epoch.value * 10}}}},
-                                         .closed_epoch = Epoch(closed_epoch)},
+                                         .closed_epoch = Epoch(closed_epoch),
+                                         .saved_epoch = Epoch(closed_epoch)},
                                         now));
       if (confirms) freshness.add_confirmation({now, epoch});
     }
@@ -42,7 +43,8 @@ class SourceAgeTest : public EpochChoiceTest {
     now = get_commit_time(epoch.value);
     ASSERT_TRUE(timeline.apply_update({.previous_epoch = epoch - 1,
                                        .epochs = {{.epoch = epoch, .metadata = {update}}},
-                                       .closed_epoch = Epoch(closed_epoch)},
+                                       .closed_epoch = Epoch(closed_epoch),
+                                       .saved_epoch = Epoch(closed_epoch)},
                                       now));
     freshness.add_confirmation({now, epoch});
   }

@@ -28,22 +28,23 @@ bool EpochTimeline::apply_update(FeedUpdate update, MonotonicTime now) {
   for (EpochSummary& summary : update.epochs) {
     if (summary.epoch > get_newest_epoch()) append_epoch(summary, now);
   }
-  advance_closed_epoch(update.closed_epoch);
+  advance_durable_epoch(update.closed_epoch);
   const bool is_close_saved = is_defect_injected(Defect::kAcknowledgeUnrecordedClose);
-  saved_epoch_ = std::max(saved_epoch_, is_close_saved ? update.closed_epoch : update.saved_epoch);
+  advance_closed_epoch(is_close_saved ? update.closed_epoch : update.saved_epoch);
   advance_horizon(update.horizon);
   if (update.health) health_ = *std::move(update.health);
   return true;
 }
 
 void EpochTimeline::append_epoch(EpochSummary& summary, MonotonicTime now) {
+  const bool is_empty = !summary.catalog && summary.metadata.empty() && summary.positions.empty();
   if (summary.catalog) newest_catalog_ = std::make_shared<Catalog>(*std::move(summary.catalog));
   auto oldest_watermark = has_history() ? entries_.back().oldest_watermark : nullptr;
   for (MetadataUpdate& update : summary.metadata) metadata_.apply_update(std::move(update));
   if (!summary.metadata.empty()) oldest_watermark = find_oldest_watermark(metadata_);
   entries_.push_back({summary.epoch, summary.timestamp, newest_catalog_, now,
                       std::move(oldest_watermark),
-                      metadata_.find_value(kUnconfirmedTimeKey).has_value()});
+                      metadata_.find_value(kUnconfirmedTimeKey).has_value(), is_empty});
   for (StreamPosition& position : summary.positions) {
     // A base is sorted, so the hint saves its searches.
     const auto stream = streams_.try_emplace(streams_.end(), std::move(position.stream));
@@ -58,6 +59,10 @@ void EpochTimeline::advance_closed_epoch(Epoch epoch) {
   while (closed_index_ + 1 < entries_.size() && entries_[closed_index_ + 1].epoch <= epoch) {
     ++closed_index_;
   }
+}
+
+void EpochTimeline::advance_durable_epoch(Epoch epoch) {
+  durable_epoch_ = std::max(durable_epoch_, std::min(epoch, get_newest_epoch()));
 }
 
 void EpochTimeline::advance_horizon(Epoch horizon) {
@@ -76,14 +81,27 @@ const TimelineEntry* EpochTimeline::find_entry_from(Epoch epoch) const {
   return &*std::ranges::lower_bound(entries_, epoch, {}, &TimelineEntry::epoch);
 }
 
+Epoch EpochTimeline::find_last_equivalent_epoch() const {
+  std::size_t index = closed_index_;
+  while (index + 1 < entries_.size() && entries_[index + 1].is_empty &&
+         entries_[index + 1].epoch <= durable_epoch_) {
+    ++index;
+  }
+  return entries_[index].epoch;
+}
+
 bool EpochTimeline::is_closing_stalled(MonotonicTime now) const {
-  if (closed_index_ + 1 >= entries_.size()) return false;
-  return !health_.stalled_partitions.empty() ||
-         now - entries_[closed_index_ + 1].receive_time >= kStallThreshold;
+  const TimelineEntry* awaited = find_entry_from(get_durable_epoch() + 1);
+  return awaited != nullptr &&
+         (!health_.stalled_partitions.empty() || now - awaited->receive_time >= kStallThreshold);
+}
+
+bool EpochTimeline::is_log_stalled(MonotonicTime now) const {
+  return has_history() && now - entries_.back().receive_time >= 2 * kStallThreshold;
 }
 
 bool EpochTimeline::is_partition_stalled_below(PartitionId partition, Epoch epoch) const {
-  if (epoch <= get_closed_epoch()) return false;
+  if (epoch <= get_durable_epoch()) return false;
   return std::ranges::any_of(health_.stalled_partitions, [&](const StalledPartition& stalled) {
     return stalled.partition == partition && stalled.newest_durable_epoch < epoch;
   });

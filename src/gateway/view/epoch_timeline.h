@@ -1,7 +1,10 @@
 // What a gateway knows about the committed epochs from the horizon on: their timestamps, catalogs
 // and stream positions, and the newest metadata.
 //
-// Invariant: once has_history(), horizon <= saved epoch <= closed epoch <= newest epoch, and none
+// An epoch is *durable* once a sequencer reports that every partition has it. A restart can forget
+// that, so a gateway treats it as closed only once a committed entry records it.
+//
+// Invariant: once has_history(), horizon <= closed epoch <= durable epoch <= newest epoch, and none
 // decreases.
 #pragma once
 
@@ -30,6 +33,7 @@ struct TimelineEntry {
   // Of the sources that count toward age_ms; nullptr if there is none.
   std::shared_ptr<const OldestWatermark> oldest_watermark;
   bool is_time_unconfirmed = false;  // See kUnconfirmedTimeKey.
+  bool is_empty = false;             // Changes no stream position, metadata or catalog.
 };
 
 struct StreamChange {
@@ -53,15 +57,17 @@ class EpochTimeline {
 
   // Returns false, and changes nothing, if `update` does not continue the known history.
   bool apply_update(FeedUpdate update, MonotonicTime now);
-  // `epoch` may be newer than the history.
+  // For both, `epoch` may be newer than the history.
   void advance_closed_epoch(Epoch epoch);
+  void advance_durable_epoch(Epoch epoch);
 
   bool has_history() const { return !entries_.empty(); }
   // Each is 0 without history.
   Epoch get_horizon() const { return has_history() ? entries_.front().epoch : Epoch(); }
   // The newest epoch that the log records as closed. Only it may be acknowledged.
-  Epoch get_saved_epoch() const { return std::max(saved_epoch_, get_horizon()); }
+  Epoch get_saved_epoch() const { return get_closed_epoch(); }
   Epoch get_closed_epoch() const { return has_history() ? get_closed_entry().epoch : Epoch(); }
+  Epoch get_durable_epoch() const { return std::max(durable_epoch_, get_closed_epoch()); }
   Epoch get_newest_epoch() const { return has_history() ? entries_.back().epoch : Epoch(); }
   const CatalogPtr& get_newest_catalog() const { return newest_catalog_; }
 
@@ -70,7 +76,12 @@ class EpochTimeline {
   // The oldest entry at or after `epoch`, or nullptr.
   const TimelineEntry* find_entry_from(Epoch epoch) const;
 
+  // The newest durable epoch with the same events as the closed one, whose age applies to both.
+  Epoch find_last_equivalent_epoch() const;
+
   bool is_closing_stalled(MonotonicTime now) const;
+  // Whether no epoch has been committed for several intervals, so that no close gets recorded.
+  bool is_log_stalled(MonotonicTime now) const;
   const ClusterHealth& get_health() const { return health_; }
   // Whether the sequencers report that no replica of `partition` has durably applied `epoch`.
   bool is_partition_stalled_below(PartitionId partition, Epoch epoch) const;
@@ -94,7 +105,7 @@ class EpochTimeline {
 
   std::deque<TimelineEntry> entries_;
   std::size_t closed_index_ = 0;
-  Epoch saved_epoch_;
+  Epoch durable_epoch_;
   CatalogPtr newest_catalog_;
   StreamMap streams_;
   MetadataTable metadata_;

@@ -24,7 +24,7 @@ TEST(RecentStreamsTest, ListsStreamsThatAdvancedBeforeTheHorizon) {
   FeedUpdate update{.base = EpochSummary{Epoch(1), 1, {{"c", 1}}, Catalog()},
                     .previous_epoch = Epoch(1)};
   update.epochs = {{Epoch(2), 1, {{"a", 1}, {"b", 1}}}, {Epoch(3), 1}};
-  update.closed_epoch = update.horizon = Epoch(3);
+  update.closed_epoch = update.saved_epoch = update.horizon = Epoch(3);
   EpochTimeline timeline(nullptr);
   ASSERT_TRUE(timeline.apply_update(update, {}));
   EXPECT_THAT(timeline.list_recent_streams(2),
