@@ -9,8 +9,9 @@ replica's reply. A query that reads only its own server has none, nor has one wh
 
 **Fix.** `PauseDetector` compares the clock with the uptime of up to six witnesses on other hosts, once a
 second. Each reply bounds the offset between the two clocks. An offset that has risen is lost time, and is added to
-the age of every earlier confirmation. A result waits until a witness has answered a request that was sent after
-the query arrived. That request runs beside the query, and the queries of a loop share it. If no witness answers,
+the age of every earlier confirmation. A result waits until two witnesses, on different hosts and in different failure domains, have
+answered a request that was sent after the query arrived. The first version asked one, in the gateway's own failure domain, and so missed a pause of
+both hosts. After 16 ms without a second answer one suffices, until the next sample gets two. That request runs beside the query, and the queries of a loop share it. If no witness answers,
 `max_staleness_ms` fails, and after 500 ms of silence other queries get the unknown age, 10^12.
 
 | Rejected | Reason |
@@ -19,11 +20,12 @@ the query arrived. That request runs beside the query, and the queries of a loop
 | A quorum probe for each query | Every gateway would probe the leader without a pause, and each election would stop bounded queries. |
 | The witness's newest epoch time, as in commit 25a88fa | A cut-off witness has no newer epoch, and the margin of 300 ms hides short pauses. Its own clock has neither fault. |
 
-**Tests.** `QueryWithoutReadsCountsAShortPauseWithAFrozenClock`, `FrozenGatewayLearnsOfItsPauseFromAReplicaThatIsCutOffToo`
-and `FrozenGatewayThatReachesNoServerClaimsNoAge` in `tests/simulation/link_and_clock_test.cc`.
+**Tests.** `QueryWithoutReadsCountsAShortPauseWithAFrozenClock`, `FrozenGatewayLearnsOfItsPauseFromAReplicaThatIsCutOffToo`,
+`FrozenGatewayThatReachesNoServerClaimsNoAge` and `AgeCoversAPauseThatOneWitnessShares` in `tests/simulation/link_and_clock_test.cc`.
 
-**Cost.** Two new messages, from cluster version 3. A query takes at least one round trip to another host. A gateway that reaches no
+**Cost.** Two new messages, from cluster version 3. A query takes at least one round trip to two other hosts. A gateway that reaches no
 other host refuses bounded queries at once, where it used to answer until the bound had passed.
 
-**What remains.** If the gateway's host and the witness that answers stand still together, neither shows the pause until another
-witness is sampled, within a second. Only a quorum for each query would exclude that.
+**What remains.** The witnesses that answer may all have stood still with the gateway. If it reaches no other server, its input is that of a history
+without a pause in which the others have failed, where ages must keep growing normally. No fix exists for that case, or for a pause of the whole cluster.
+If it does reach one, the pause shows with the next epoch or sample, within a second. `AgeCoversAPauseThatAllReachableWitnessesShare` is the expected failure.

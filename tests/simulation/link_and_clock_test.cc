@@ -134,8 +134,41 @@ TEST_F(SingleFaultTest, FrozenGatewayThatReachesNoServerClaimsNoAge) {
   EXPECT_GE(run_query(kLocalAgeQuery)->label.age_ms, 6000);
 }
 
+TEST_F(SingleFaultTest, AgeCoversAPauseThatOneWitnessShares) {
+  for (const ServerDescriptor& server : Topology(cluster.get_topology()).servers) {
+    if (!server.is_storage) continue;
+    // The only storage server that answers becomes the first witness.
+    for (const ServerDescriptor& other : cluster.get_topology().servers) {
+      if (other.is_storage && other.id != server.id) cluster.pause_server(other.id);
+    }
+    run_for(2s);
+    ASSERT_TRUE(run_query(kLocalAgeQuery));
+    for (const ServerDescriptor& other : cluster.get_topology().servers) {
+      if (other.is_storage && other.id != server.id) cluster.resume_server(other.id);
+    }
+    run_for(3s);
+    cluster.pause_server(server.id);
+    freeze_gateway(6s);
+    simulator.get_server(server.id).conditions.monotonic_clock_offset -= 6s;
+    cluster.resume_server(server.id);
+    EXPECT_GE(run_query(kLocalAgeQuery)->label.age_ms, 6000) << server.name;
+    simulator.network.unblock_links();
+    run_for(2s);
+  }
+}
+
+TEST_F(SingleFaultTest, OneWitnessSufficesWhileNoOtherAnswers) {
+  run_for(1s);
+  const std::vector<ServerDescriptor> servers = cluster.get_topology().servers;
+  for (const ServerDescriptor& server : std::span(servers).first(servers.size() - 1)) {
+    if (server.id != gateways[0]) simulator.network.block_link(server.id, gateways[0]);
+  }
+  EXPECT_TRUE(run_query(kLocalAgeQuery, {.timeout = 50ms, .max_staleness = 2s}));
+  EXPECT_TRUE(run_query(kLocalAgeQuery, {.timeout = 10ms, .max_staleness = 2s}));
+}
+
 // An expected failure: the open part of WRONG-2.
-TEST_F(SingleFaultTest, AgeCoversAPauseThatTheWitnessShares) {
+TEST_F(SingleFaultTest, AgeCoversAPauseThatAllReachableWitnessesShare) {
   run_for(1s);
   std::vector<ServerId> storage_servers;
   for (const ServerDescriptor& server : cluster.get_topology().servers) {

@@ -7,11 +7,12 @@
 namespace epochgraph {
 namespace {
 
-constexpr std::size_t kWitnessesPerRole = 3;
+constexpr std::ptrdiff_t kWitnessesPerRole = 3;
 constexpr Duration kSampleInterval = 1s;
 constexpr int kRetryRoundTrips = 3;
 constexpr Duration kMinRetryDelay = 2ms;
 constexpr Duration kMaxRetryDelay = 50ms;
+constexpr Duration kSecondWitnessTimeout = 16ms;
 constexpr Duration kIsolationTimeout = 500ms;
 // Two clocks drift apart by at most 0.1%, twice the largest rate at which Linux slews one.
 constexpr std::int64_t kDriftDivisor = 1000;
@@ -20,33 +21,62 @@ std::string_view get_host(const ServerDescriptor& server) {
   return std::string_view(server.address).substr(0, server.address.rfind(':'));
 }
 
+// The processes of a cluster on one host may still have separate clocks, in sandboxes.
+bool has_independent_clock(const ServerDescriptor& server, const ServerDescriptor& other,
+                           bool is_single_host) {
+  return server.failure_domain != other.failure_domain &&
+         (is_single_host || get_host(server) != get_host(other));
+}
+
+struct WitnessSet {
+  std::vector<ServerId> servers;
+  absl::flat_hash_set<std::pair<ServerId, ServerId>> independent_pairs;  // In both orders.
+};
+
 // Storage servers, then sequencers. One storage server is in the failure domain of `own`, so that
 // a domain that is cut off keeps a witness.
-std::vector<ServerId> list_witnesses(const Topology& topology, const ServerDescriptor& own) {
+WitnessSet list_witnesses(const Topology& topology, const ServerDescriptor& own) {
   std::vector<ServerDescriptor> servers = topology.servers;
   // Each gateway starts with the servers after itself, which spreads the requests.
   std::ranges::stable_partition(servers, [&](const auto& server) { return server.id > own.id; });
   std::erase_if(servers, [&](const ServerDescriptor& server) {
     return server.id == own.id || !(server.is_storage || server.is_sequencer);
   });
-  // The processes of a cluster on one host may still have separate clocks, in sandboxes.
   const auto is_local = [&](const auto& server) { return get_host(server) == get_host(own); };
-  if (!std::ranges::all_of(servers, is_local)) std::erase_if(servers, is_local);
+  const bool is_single_host = std::ranges::all_of(servers, is_local);
+  if (!is_single_host) std::erase_if(servers, is_local);
   const auto neighbor = std::ranges::find_if(servers, [&](const ServerDescriptor& server) {
     return server.is_storage && server.failure_domain == own.failure_domain;
   });
   if (neighbor != servers.end()) std::rotate(servers.begin(), neighbor, neighbor + 1);
 
-  std::vector<ServerId> witnesses;
+  std::vector<const ServerDescriptor*> witnesses;
   for (const bool is_sequencer : {false, true}) {
-    const std::size_t max_count = witnesses.size() + kWitnessesPerRole;
-    for (const ServerDescriptor& server : servers) {
-      if (server.is_sequencer == is_sequencer && witnesses.size() < max_count) {
-        witnesses.push_back(server.id);
+    const auto first_index = std::ssize(witnesses);
+    // Servers that share a host or a failure domain with a witness only fill the remaining slots.
+    for (const bool requires_independence : {true, false}) {
+      for (const ServerDescriptor& server : servers) {
+        const auto is_redundant = [&](const ServerDescriptor* witness) {
+          return witness == &server || (requires_independence &&
+                                        !has_independent_clock(server, *witness, is_single_host));
+        };
+        if (server.is_sequencer == is_sequencer &&
+            std::ssize(witnesses) < first_index + kWitnessesPerRole &&
+            std::none_of(witnesses.begin() + first_index, witnesses.end(), is_redundant)) {
+          witnesses.push_back(&server);
+        }
       }
     }
   }
-  return witnesses;
+  WitnessSet result;
+  for (const ServerDescriptor* first : witnesses) {
+    result.servers.push_back(first->id);
+    for (const ServerDescriptor* second : witnesses) {
+      if (has_independent_clock(*first, *second, is_single_host))
+        result.independent_pairs.emplace(first->id, second->id);
+    }
+  }
+  return result;
 }
 
 }  // namespace
@@ -70,12 +100,18 @@ void PauseDetector::select_witnesses() {
   if (catalog_->cluster_version < kThirdClusterVersion) return;
   const Topology& topology = view_.get_configured_catalog()->topology;
   const ServerDescriptor* own = topology.find_server(context_.server_id);
-  witnesses_ = list_witnesses(topology, own != nullptr ? *own : ServerDescriptor());
+  WitnessSet witnesses = list_witnesses(topology, own != nullptr ? *own : ServerDescriptor());
+  witnesses_ = std::move(witnesses.servers);
+  independent_pairs_ = std::move(witnesses.independent_pairs);
   absl::erase_if(offsets_, [&](const auto& entry) {
     return std::ranges::find(witnesses_, entry.first) == witnesses_.end();
   });
   next_sample_time_ = {};
   if (!is_round_running_ && requested_round_ > verified_round_) start_round();
+}
+
+bool PauseDetector::are_independent(ServerId first, ServerId second) const {
+  return independent_pairs_.contains({first, second});
 }
 
 std::uint64_t PauseDetector::request_round() {
@@ -97,7 +133,14 @@ void PauseDetector::start_round() {
   context_.loop.cancel_timer(retry_timer_);
   is_round_running_ = !witnesses_.empty();
   if (!is_round_running_) return;
-  send_requests(std::span(witnesses_).first(1));
+  const auto second = std::ranges::find_if(
+      witnesses_, [&](ServerId server) { return are_independent(witnesses_[0], server); });
+  if (second == witnesses_.end() || is_second_witness_silent_) {
+    send_requests(std::array{witnesses_[0]});
+  } else {
+    send_requests(std::array{witnesses_[0], *second});
+  }
+  retry_count_ = 0;
   silence_ = std::clamp(kRetryRoundTrips * round_trip_time_, kMinRetryDelay, kMaxRetryDelay);
   retry_timer_ = context_.loop.start_timer(silence_, [this] { retry_round(); });
 }
@@ -109,6 +152,12 @@ void PauseDetector::send_requests(std::span<const ServerId> servers) {
 }
 
 void PauseDetector::retry_round() {
+  // Only after all witnesses have been asked.
+  if (++retry_count_ > 1 && silence_ >= kSecondWitnessTimeout &&
+      answered_round_ > verified_round_) {
+    is_second_witness_silent_ = true;
+    return verify_round(answered_round_);
+  }
   send_requests(witnesses_);
   is_isolated_ = silence_ >= kIsolationTimeout;
   const Duration delay = std::min(silence_, kMaxRetryDelay);
@@ -120,15 +169,43 @@ void PauseDetector::retry_round() {
 void PauseDetector::handle_reply(ServerId sender, const UptimeReply& reply) {
   const auto witness = std::ranges::find(witnesses_, sender);
   if (reply.request.requester_id != requester_id_ || witness == witnesses_.end()) return;
-  if (!compare_clocks(sender, reply) || reply.request.round <= verified_round_) return;
-  verified_round_ = reply.request.round;
+  if (!compare_clocks(sender, reply)) return;
+  const std::uint64_t round = reply.request.round;
+  std::uint64_t& witness_round = offsets_[sender].answered_round;
+  witness_round = std::max(witness_round, round);
   const Duration round_trip_time =
       context_.loop.get_time().time_since_epoch() - reply.request.send_time;
+  const std::optional<std::uint64_t> independent_round = find_independent_round(sender);
+  // A witness behind a slow link would delay each query, so it counts as silent.
+  if (independent_round >= round &&
+      round_trip_time <= std::max(kSecondWitnessTimeout / 2, 2 * round_trip_time_)) {
+    is_second_witness_silent_ = false;
+  }
+  if (round <= verified_round_) return;
+  answered_round_ = std::max(answered_round_, round);
   round_trip_time_ += (std::min(round_trip_time, kMaxRetryDelay) - round_trip_time_) / 8;
   // All gateways share the sequencers, so those are asked only after a delay.
   if (!catalog_->topology.find_server(sender)->is_sequencer) {
-    std::iter_swap(witnesses_.begin(), witness);
+    std::rotate(witnesses_.begin(), witness, witness + 1);
   }
+  const std::uint64_t proven_round =
+      is_second_witness_silent_ ? round : std::min(round, independent_round.value_or(round));
+  if (proven_round > verified_round_) verify_round(proven_round);
+}
+
+std::optional<std::uint64_t> PauseDetector::find_independent_round(ServerId witness) const {
+  std::optional<std::uint64_t> round;
+  for (const ServerId other : witnesses_) {
+    if (!are_independent(witness, other)) continue;
+    const auto offset = offsets_.find(other);
+    round =
+        std::max(round.value_or(0), offset != offsets_.end() ? offset->second.answered_round : 0);
+  }
+  return round;
+}
+
+void PauseDetector::verify_round(std::uint64_t round) {
+  verified_round_ = round;
   is_isolated_ = false;
   is_round_running_ = false;
   context_.loop.cancel_timer(retry_timer_);

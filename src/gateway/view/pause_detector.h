@@ -2,11 +2,13 @@
 //
 // Nothing on that machine shows the pause, and messages that were buffered during it look new. So
 // the detector compares the clock with those of *witnesses*, servers on other hosts, and adds the
-// lost time to the view's ages. An age is proven once a witness has answered a request that was
-// sent after the query arrived. Threads: the event loop's.
+// lost time to the view's ages. An age is proven once two independent witnesses have answered a
+// request that was sent after the query arrived: one of them may have stood still too. While no
+// second one answers, one suffices. Threads: the event loop's.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 
 #include <span>
 #include <string>
@@ -43,13 +45,19 @@ class PauseDetector {
     Duration lower_bound{};
     Duration upper_bound{};
     MonotonicTime update_time;
+    std::uint64_t answered_round = 0;  // The newest whose reply was compared with these bounds.
   };
 
   void select_witnesses();
+  bool are_independent(ServerId first, ServerId second) const;
   void start_round();
   void send_requests(std::span<const ServerId> servers);
   void retry_round();
   void handle_reply(ServerId sender, const UptimeReply& reply);
+  // The newest round that a witness that is independent of `witness` has answered, or nothing if
+  // there is no such witness.
+  std::optional<std::uint64_t> find_independent_round(ServerId witness) const;
+  void verify_round(std::uint64_t round);
   // Returns false if `reply` is the first of that boot of `sender`, which proves nothing.
   bool compare_clocks(ServerId sender, const UptimeReply& reply);
 
@@ -59,18 +67,23 @@ class PauseDetector {
   Task listener_;
 
   CatalogPtr catalog_;
-  std::vector<ServerId> witnesses_;  // The first has answered fastest, and is asked first.
+  std::vector<ServerId>
+      witnesses_;  // Those at the front have answered fastest, and are asked first.
+  absl::flat_hash_set<std::pair<ServerId, ServerId>> independent_pairs_;
   absl::flat_hash_map<ServerId, ClockOffset> offsets_;
   MonotonicTime next_sample_time_;
 
   std::uint64_t requested_round_ = 0;
   std::uint64_t sent_round_ = 0;
+  std::uint64_t answered_round_ = 0;  // By any witness.
   std::uint64_t verified_round_ = 0;
+  bool is_second_witness_silent_ = false;
   bool is_round_running_ = false;
   TimerId retry_timer_;
   Duration round_trip_time_{};  // A moving average.
   // The sum of the running round's retry delays, so a stall of this process does not count.
   Duration silence_{};
+  int retry_count_ = 0;
   bool is_isolated_ = false;
 };
 
