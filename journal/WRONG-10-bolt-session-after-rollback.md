@@ -7,8 +7,9 @@ reach a gateway that had not yet learnt the epoch. Drivers share connections amo
 tell which transaction follows which.
 
 **Fix.** The first query of every transaction waits for a freshness probe that was sent after its arrival. The reply
-carries the leader's closed epoch, which is at least any that a gateway has learnt from that leader. The wait ends after a third of the timeout
-or `max_ready_age_ms`, and after `leader_timeout_ms` if the gateway has had no leader for `max_ready_age_ms`.
+carries the leader's closed epoch, which is at least any that a gateway has learnt from that leader. The wait ends after a third of the timeout,
+or once the gateway has run for `max_ready_age_ms` without a leader. A pause of the process restarts that period. The first version waited 100 ms in both
+cases, which was too short for a resumed gateway, and limited each connection to 10 transactions a second without a quorum.
 
 **Still open.** The cases of [WRONG-11](WRONG-11-epoch-after-reconnect.md), for the same reasons. A committed transaction is immune to them.
 
