@@ -11,8 +11,16 @@ an epoch that its log lacks. For 600 ms per voter after its start, a member need
 
 **Tests.** `CampaignGuardTest` in `src/sequencer/quorum_recovery_test.cc`; both fail without the guard.
 
-**Still open.** If no sequencer has the epochs, they are lost: the log cannot be rebuilt from the replicas, which hold neither
-stream positions nor hashes. The guard does not help if the storage nodes are down, or if all voters answer before any subscription arrives.
-Files are still verified only when they are read.
+**Second fix: proof instead of a timeout.** That guard did not act if the storage nodes were down, if only one was ahead, or if all voters answered before
+any subscription arrived. Now, unless every majority contains an active voter of the pre-vote, a member leads only after half of each partition's
+replicas have subscribed at an epoch that its log has. Every closed epoch is on one of them. An empty replica counts only if all replicas have subscribed and none
+is ahead. `TwoEmptyDisksWaitWhileTheStorageServersAreDown` and the three cases of `OldLogTest` failed before.
 
-**Cost.** A restart without all voters waits up to 1.8 s with three members and 3 s with five.
+**Cost.** A restart without all voters waits up to 1.8 s with three members and 3 s with five. After a reboot of most sequencers there is no leader until
+a majority of every partition has replayed its WAL. With a partition lost for good, that takes empty nodes in its place, or `trust-sequencer`.
+
+**Still open.** If no sequencer has the epochs, the cluster stops, with the replicas' files unchanged, and needs a backup. Rebuilding the log from the replicas was
+designed and not built. They hold slices, but neither stream positions, nor event hashes, nor metadata such as sources. A log without these would apply
+replayed events twice and out of order, and refuse producers that continue. The replicas would have to store every entry's remainder and the
+sequencers' snapshot, in a new WAL and checkpoint format, and partitions that are ahead of others would have to be truncated.
+With `trust-sequencer` on an old disk, only the first guard applies.

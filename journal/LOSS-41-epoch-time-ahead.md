@@ -11,5 +11,12 @@ before the clocks have caught up, so the leader refuses events with `UNAVAILABLE
 
 **Cost.** The cluster cannot tell this case from most clocks that stay days behind, which now stops ingestion too.
 
-**What remains.** Edges that arrive while all clocks are still wrong, or in the 32 s after their correction, are not protected. A brief step backward
-must have no effect, and in that time the two cases look the same.
+**Second fix.** That check missed the 32 s after the correction, and every lead under a minute, hence TTLs under two minutes. A brief step backward must have
+no effect, and the clocks alone cannot tell it from a correction, but the edges can. While epoch time is over 2 s ahead of the clocks, the leader decodes each
+batch. It refuses one with an edge whose time is closer to the clocks than to epoch time, that is live by the clocks, and that would expire before they have caught up.
+Both tests of `EdgeTimeTest` failed before. The leader decodes nothing otherwise.
+
+**What remains.** Edges that arrive while most clocks are still wrong, and up to about 0.3 s later, when the leader has seen the correction. Take a cluster
+whose clocks are a year ahead and that receives an edge of the present, and a cluster with right clocks, a year later, that receives the same edge as a backfill.
+Their inputs are identical. The second must accept the edge and hide it, so the first does too. Showing it after the correction would need an epoch time
+that decreases, and refusing it would break every replay and import of a history that is longer than a TTL.

@@ -25,6 +25,7 @@ Member::Member(Incarnation self, StoredState stored, const Options& options, Mon
   if (const auto& record = stored.restart_record;
       record && record->is_satisfied_by(hard_state_, log_)) {
     self_.nonce = continue_lineage(record->nonce, random_());
+    continued_nonce_ = record->nonce;
     is_recovering_ = false;
     commit_index_ = std::max(commit_index_, record->commit_index);
   }
@@ -98,9 +99,11 @@ RestartRecord Member::describe_stored_state() const {
 RestartRecord Member::get_restart_record() const {
   RestartRecord record = durable_state_;
   // Only a recorded nonce is superseded if the member meanwhile runs on another host.
-  record.is_active =
-      !is_recovering_ && !failure_ && (!members_.applied_index || members_.is_recorded(self_));
-  record.nonce = self_.nonce;
+  const bool is_recorded = !members_.applied_index || members_.is_recorded(self_);
+  record.is_active = !is_recovering_ && !failure_ && (is_recorded || continued_nonce_);
+  // An unrecorded start must not advance the restart count: a machine with rolled-back memory
+  // could otherwise pass the recorded count by restarting.
+  record.nonce = is_recorded ? self_.nonce : continued_nonce_.value_or(self_.nonce);
   record.commit_index = std::min(commit_index_, durable_index_);
   return record;
 }
@@ -170,6 +173,7 @@ bool Member::set_recorded_nonces(NonceHistory nonces) {
   if (!members_.is_superseded(self_)) return false;
   if (is_leader()) resign_leadership();
   self_.nonce = begin_lineage(random_());
+  continued_nonce_.reset();
   is_recovering_ = true;
   follower_.rejoin_index = 0;
   campaign_.reset();

@@ -61,6 +61,9 @@ class Member {
   void withdraw_candidacy();
   // Applies to this member's own pre-votes.
   void restrict_campaigns(CampaignRestriction restriction) { restriction_ = restriction; }
+  // If set, a pre-vote also needs an active voter in every majority. Such a voter holds each
+  // committed entry, however many of the other disks are old.
+  void require_active_voters(bool is_required) { requires_active_voters_ = is_required; }
 
   // A driver that keeps it stores it before it sends the result of take_messages.
   RestartRecord get_restart_record() const;
@@ -175,6 +178,8 @@ class Member {
   void process_message(ServerId sender, const SnapshotChunk& chunk);
 
   Incarnation self_;
+  // The recorded nonce whose restart record this incarnation continues.
+  std::optional<std::uint64_t> continued_nonce_;
   const Options options_;
   std::mt19937_64 random_;
   MonotonicTime now_;
@@ -185,6 +190,7 @@ class Member {
   bool is_recovering_;
   bool has_withdrawn_ = false;
   CampaignRestriction restriction_ = CampaignRestriction::kNone;
+  bool requires_active_voters_ = false;
   // Since it last followed a leader, it has refused a candidate whose log is behind its own.
   bool has_refused_candidate_ = false;
   std::vector<ServerId> learners_;

@@ -104,6 +104,10 @@ bool Member::has_won_campaign() {
        !std::ranges::all_of(log_.get_voters(), has_voted))) {
     return false;
   }
+  if (requires_active_voters_ &&
+      2 * std::ranges::count_if(log_.get_voters(), is_active) < std::ssize(log_.get_voters())) {
+    return false;
+  }
   return std::ranges::all_of(log_.get_voters(), is_active) ||
          std::ranges::all_of(list_required_non_voters(), has_voted);
 }

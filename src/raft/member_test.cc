@@ -240,6 +240,24 @@ TEST(MemberTableTest, OnlyAContinuationOfTheLatestStartIsCurrent) {
   }
 }
 
+// Otherwise two restarts would take a machine with rolled-back memory past the recorded count.
+TEST(RestartRecordTest, UnrecordedStartsDoNotAdvanceTheRestartCount) {
+  const ServerId id(1);
+  RestartRecord record{.is_active = true, .nonce = 5};
+  for (std::uint64_t random_bits = 1; random_bits <= 3; ++random_bits) {
+    Member member({id, random_bits}, {.log = Log(), .restart_record = record}, {}, {});
+    member.set_applied_index(0, true);
+    EXPECT_FALSE(member.set_recorded_nonces({{id, {5}}}));
+    EXPECT_FALSE(member.is_recovering());
+    record = member.get_restart_record();
+    EXPECT_EQ(record.nonce, 5U);
+  }
+  Member member({id, 4}, {.log = Log(), .restart_record = record}, {}, {});
+  member.set_applied_index(0, true);
+  EXPECT_TRUE(member.set_recorded_nonces({{id, {5, continue_lineage(5, 0)}}}));
+  EXPECT_FALSE(member.get_restart_record().is_active);
+}
+
 INSTANTIATE_TEST_SUITE_P(VoterCounts, RaftScheduleTest, testing::Values(1, 2, 3, 4, 5));
 
 TEST(RaftDefectTest, DetectsOrdinaryVoteAfterRollback) {

@@ -47,11 +47,11 @@ Leader::Leader(const LeaderDependencies& dependencies)
 }
 
 void Leader::handle_batch(ServerId gateway, SubmitBatch batch) {
-  if (metadata_.find_value(kUnconfirmedTimeKey)) {
-    if (const Status status = clock_.check_edge_lifetimes(history.get_catalog().schema); !status) {
-      return send_reply(make_refusal({gateway, batch.request_id}, status.get_error()));
-    }
-  }
+  const Schema& schema = history.get_catalog().schema;
+  Status status = clock_.check_edge_times(batch.records, schema);
+  if (status && metadata_.find_value(kUnconfirmedTimeKey))
+    status = clock_.check_edge_lifetimes(schema);
+  if (!status) return send_reply(make_refusal({gateway, batch.request_id}, status.get_error()));
   has_received_large_batch_ = has_received_large_batch_ || batch.records.size() >= kLargeBatchBytes;
   batches_.add_batch(gateway, std::move(batch), context.loop.get_time());
 }

@@ -2,6 +2,9 @@
 // simulated.
 #include <gmock/gmock.h>
 
+#include <ranges>
+#include <set>
+
 #include "raft/messages.h"
 #include "rpc/link_messages.h"
 #include "sequencer/membership/round_trip_monitor.h"
@@ -55,6 +58,56 @@ TEST(CampaignGuardTest, OverrideOnOldDisksWaitsForTheMemberThatHasTheLog) {
     ASSERT_TRUE(cluster.start_sequencer(id));
   }
   expect_wait_for(cluster, ServerId(3));
+}
+
+void expect_no_leader_while_muted(TestCluster& cluster, const std::set<ServerId>& muted_servers) {
+  cluster.simulator.network.message_filter = [&](ServerId sender, ServerId, MessageType,
+                                                 std::string_view) {
+    return !muted_servers.contains(sender);
+  };
+  EXPECT_FALSE(cluster.run_until([&] { return cluster.find_leader().has_value(); }));
+  cluster.simulator.network.message_filter = nullptr;
+}
+
+std::set<ServerId> list_storage_servers(const TestCluster& cluster) {
+  const auto ids = std::views::keys(cluster.storages);
+  return {ids.begin(), ids.end()};
+}
+
+TEST(CampaignGuardTest, TwoEmptyDisksWaitWhileTheStorageServersAreDown) {
+  TestCluster cluster({.sequencer_count = 5});
+  cluster.wait_for_leader();
+  commit_without(cluster, {ServerId(1), ServerId(2)});
+  get_disk(cluster, ServerId(3)).restore_image({});
+  get_disk(cluster, ServerId(4)).restore_image({});
+  for (ServerId id(1); id.value <= 4; ++id) ASSERT_TRUE(cluster.start_sequencer(id));
+  expect_no_leader_while_muted(cluster, list_storage_servers(cluster));
+  expect_wait_for(cluster, ServerId(5));
+}
+
+// The parameter is the number of storage servers that have lost their disks too.
+class OldLogTest : public testing::TestWithParam<std::size_t> {};
+
+TEST_P(OldLogTest, AllVotesDoNotElectALogThatIsBehindAReplica) {
+  TestCluster cluster({.partition_count = 1});
+  cluster.wait_for_leader();
+  commit_without(cluster, {ServerId(1)});
+  get_disk(cluster, ServerId(2)).restore_image({});
+  get_disk(cluster, ServerId(3)).restore_image({});
+  for (std::size_t index = 0; index < GetParam(); ++index) cluster.get_storage(index).position = {};
+  for (ServerId id(1); id.value <= 3; ++id) ASSERT_TRUE(cluster.start_sequencer(id));
+  EXPECT_FALSE(cluster.run_until([&] { return cluster.find_leader().has_value(); }, 30s));
+}
+
+INSTANTIATE_TEST_SUITE_P(EmptyReplicaCounts, OldLogTest, testing::Values(0, 1, 2));
+
+TEST(CampaignGuardTest, RebootNeedsNoMoreThanAMajorityOfEachPartition) {
+  TestCluster cluster({.partition_count = 1});
+  cluster.wait_for_leader();
+  commit_without(cluster, {cluster.storages.begin()->first});
+  for (ServerId id(1); id.value <= 3; ++id) ASSERT_TRUE(cluster.start_sequencer(id));
+  expect_no_leader_while_muted(cluster, {cluster.storages.begin()->first});
+  cluster.wait_for_leader();
 }
 
 TEST(RejoinTest, SnapshotTransferOutlastsTheTrimInterval) {

@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include "rpc/unconfirmed_time.h"
+
 namespace epochgraph {
 namespace {
 
@@ -64,7 +66,7 @@ SequencerMember::SequencerMember(const ServerContext& context, const SequencerSe
 
 void SequencerMember::register_storage_handlers() {
   register_handler<Subscribe>([this](ServerId server, Subscribe& request) {
-    campaign_guard_.record_subscription(server, request.after.epoch, context_.loop.get_time());
+    campaign_guard_.record_subscription(server, request, context_.loop.get_time());
     slice_feed_.add_subscription(server, std::move(request));
   });
   register_handler<Unsubscribe>([this](ServerId server, const Unsubscribe& request) {
@@ -191,7 +193,9 @@ void SequencerMember::run_iteration() {
     return schedule_wakeup(now + kTickInterval);
   }
   progress_.advance_closed_epoch();
-  clock_.update_offset(history_.get_state().timestamp, history_.get_catalog().schema);
+  clock_.update_offset(history_.get_state().timestamp,
+                       history_.get_state().metadata.find_value(kUnconfirmedTimeKey) != nullptr,
+                       history_.get_catalog().schema);
   run_periodic_work(now);
 
   // After a restart, the voters of the log's end can be newer than the applied catalog.

@@ -253,6 +253,24 @@ def test_restart_with_a_current_disk_keeps_a_bare_majority(
     assert fetch_ids(cluster) == [1, 2, 3]
 
 
+def test_second_restart_without_a_commit_keeps_a_bare_majority(start_cluster: StartCluster) -> None:
+    cluster = start_cluster(partitions=1)
+    cluster.wait_until_healthy()
+    client = cluster.create_client()
+    client.put_schema(SCHEMA)
+    cluster.signal_nodes(["n3"], signal.SIGKILL)
+    client.append_events(make_events(1))
+    cluster.signal_nodes(["n1", "n2"], signal.SIGKILL)
+    cluster.start_node("n1")
+    assert_no_quorum(client)
+    cluster.signal_nodes(["n1"], signal.SIGKILL)
+    cluster.start_node("n1")
+    cluster.start_node("n2")
+    client.post_events("events", make_events(2), 2, timeout_ms=30_000).get_success_body()
+    cluster.start_nodes()
+    assert fetch_ids(cluster) == [1, 2]
+
+
 def test_one_host_is_a_quorum_only_with_the_override(start_cluster: StartCluster) -> None:
     cluster = start_cluster(partitions=1)
     cluster.stop_nodes()

@@ -163,6 +163,56 @@ TEST_F(ClockTest, MemberWithACorrectedClockDoesNotVoteForItsFormerStep) {
   }
 }
 
+// TestCluster keeps no restart records, so the two members need the override.
+TEST_F(ClockTest, OneWrongClockChangesNothingIfTheLeaderNeverHeardTheThirdMember) {
+  cluster.run_for(1s);
+  for (const ServerId id : kMembers) cluster.cut_power(id);
+  const auto running_members = std::span(kMembers).first(2);
+  for (const ServerId id : running_members) {
+    ASSERT_TRUE(trust_sequencer_directory(cluster.simulator.get_server(id).disk,
+                                          SimulatedServer::kDataDirectory));
+    ASSERT_TRUE(cluster.start_sequencer(id));
+  }
+  cluster.wait_for_leader();
+  for (const ServerId id : running_members) {
+    for (const Duration offset : {-kWeek, Duration(55s)}) {
+      cluster.simulator.get_server(id).conditions.wall_clock_offset = offset;
+      cluster.run_for(40s);
+      expect_epoch_time(0s);
+      EXPECT_FALSE(is_time_unconfirmed());
+      set_offset(0s);
+      cluster.run_for(35s);
+    }
+  }
+}
+
+TEST_F(ClockTest, ClockThatWasWrongBeforeTheRestartChangesNothing) {
+  const auto running_members = std::span(kMembers).first(2);
+  for (const ServerId wrong_member : running_members) {
+    cluster.simulator.get_server(wrong_member).conditions.wall_clock_offset = -kWeek;
+    cluster.run_for(35s);
+    for (const ServerId id : kMembers) cluster.cut_power(id);
+    cluster.run_for(5s);
+    for (const ServerId id : running_members) {
+      ASSERT_TRUE(trust_sequencer_directory(cluster.simulator.get_server(id).disk,
+                                            SimulatedServer::kDataDirectory));
+      ASSERT_TRUE(cluster.start_sequencer(id));
+    }
+    // The second election moves the leadership, so that each member leads once.
+    for (int round = 0; round < 2; ++round) {
+      const ServerId leader = cluster.wait_for_leader();
+      cluster.run_for(40s);
+      expect_epoch_time(0s);
+      EXPECT_FALSE(is_time_unconfirmed());
+      if (round == 0) cluster.sequencers[leader]->withdraw_candidacy();
+      cluster.run_for(1s);
+    }
+    set_offset(0s);
+    ASSERT_TRUE(cluster.start_sequencer(kMembers.back()));
+    cluster.run_for(35s);
+  }
+}
+
 TEST_F(ClockTest, OperatorConfirmsStepWithTheTime) {
   set_offset(kYear);
   cluster.run_for(1s);
@@ -273,6 +323,59 @@ TEST_F(ClockTest, EpochTimeAheadOfTheClocksRunsAtHalfSpeedAndRecovers) {
   set_offset(0s);
   cluster.run_for(8s);
   expect_epoch_time(0s);
+}
+
+class EdgeTimeTest : public ClockTest {
+ protected:
+  void create_edge_type(Duration ttl) {
+    Schema schema = cluster.catalog->schema;
+    EdgeTypeDefinition& type = schema.edge_types.emplace_back();
+    type.name = "E";
+    type.endpoints = {{LabelId(), LabelId()}};
+    type.properties = {{"at", ScalarType::kTimestamp}};
+    type.ttl = TtlDefinition{PropertyId(), ttl / 1ms, fmt::format("PT{}S", ttl / 1s)};
+    ASSERT_EQ(get_error_code(cluster.submit_command(ExtendSchema{schema})), std::nullopt);
+  }
+  // The edge's time is the true time plus `offset`.
+  std::optional<ErrorCode> submit_edge(Duration offset) {
+    const NodeReference node{LabelId(), Scalar::make_int(1)};
+    std::string records;
+    append_record(
+        {.operation = Operation::kUpsertEdge,
+         .node = node,
+         .target = node,
+         .properties = {{PropertyId(), Scalar::make_timestamp(get_true_time() + offset / 1ms)}}},
+        records);
+    return get_error_code(cluster.wait_for_reply(
+        cluster.send_request(SubmitBatch{.timeout = 2s,
+                                         .stream = fmt::format("s{}", ++stream_count_),
+                                         .last_position = 1,
+                                         .records = records})));
+  }
+
+ private:
+  int stream_count_ = 0;
+};
+
+TEST_F(EdgeTimeTest, EdgeThatWouldExpireEarlyIsRefusedRightAfterACorrection) {
+  create_edge_type(kWeek);
+  set_offset(-kYear);
+  cluster.run_for(500ms);
+  EXPECT_EQ(submit_edge(-kYear), ErrorCode::kUnavailable);
+  // Its producer agrees with epoch time, or it has expired by both times.
+  EXPECT_EQ(submit_edge(0s), std::nullopt);
+  EXPECT_EQ(submit_edge(-2 * kYear), std::nullopt);
+}
+
+TEST_F(EdgeTimeTest, ShortTtlIsProtectedUntilTheClocksHaveCaughtUp) {
+  create_edge_type(10s);
+  set_offset(-50s);
+  for (const Duration delay : {1s, 40s, 60s}) {
+    cluster.run_for(delay);
+    EXPECT_EQ(submit_edge(-50s), ErrorCode::kUnavailable);
+  }
+  cluster.run_for(40s);
+  EXPECT_EQ(submit_edge(-50s), std::nullopt);
 }
 
 TEST(EpochClockTest, FrequentEpochsDoNotOutrunTheClocks) {

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/bytes.h"
+#include "model/record.h"
 #include "sequencer/clock/clock_filter.h"
 
 namespace epochgraph {
@@ -11,6 +13,14 @@ namespace {
 constexpr Duration kMaxStepDuration = (kStepDelayMs + 2 * kClockToleranceMs) * 1ms;
 // A burst of epochs may take epoch time this far ahead of the clocks.
 constexpr std::int64_t kMaxLeadMs = 20;
+
+Error make_early_expiry_error(std::int64_t lead_ms, const EdgeTypeDefinition& type) {
+  return make_error(ErrorCode::kUnavailable,
+                    "epoch time is {} s ahead of most sequencers' clocks, so new {} edges would "
+                    "expire early; correct the clocks or, if they are right, restore a backup "
+                    "into a new cluster",
+                    lead_ms / 1000, type.name);
+}
 
 }  // namespace
 
@@ -48,11 +58,35 @@ Status EpochClock::check_edge_lifetimes(const Schema& schema) const {
   for (const auto& type : schema.edge_types) {
     // At half speed, the lead lasts for twice its length.
     if (!type.ttl || type.ttl->duration_ms >= 2 * lead_ms_) continue;
-    return make_error(ErrorCode::kUnavailable,
-                      "epoch time is {} s ahead of most sequencers' clocks, so new {} edges would "
-                      "expire early; correct the clocks or, if they are right, restore a backup "
-                      "into a new cluster",
-                      lead_ms_ / 1000, type.name);
+    return make_early_expiry_error(lead_ms_, type);
+  }
+  return {};
+}
+
+Status EpochClock::check_edge_times(std::string_view records, const Schema& schema) const {
+  if (lead_ms_ <= kMaxHealthySkewMs) return {};
+  Record record;
+  for (ByteReader reader(records); reader.is_ok() && !reader.is_at_end();) {
+    // The batch's validation refuses a malformed record.
+    if (!decode_record(reader.read_string(), record) ||
+        record.operation != Operation::kUpsertEdge ||
+        record.edge_type.value >= schema.edge_types.size()) {
+      continue;
+    }
+    const EdgeTypeDefinition& type = schema.edge_types[record.edge_type.value];
+    if (!type.ttl) continue;
+    const auto update =
+        std::ranges::find(record.properties, type.ttl->property, &PropertyUpdate::property);
+    if (update == record.properties.end() || update->value.type != ScalarType::kTimestamp) continue;
+    const TimestampMs edge_time = update->value.bits;
+    // An edge that is closer to epoch time shows that its producer agrees with that.
+    const bool follows_clocks = edge_time < timestamp_ - lead_ms_ / 2;
+    const bool is_live_by_clocks = edge_time > timestamp_ - lead_ms_ - type.ttl->duration_ms;
+    // At half speed, epoch time advances by the lead until the clocks have caught up.
+    const bool expires_during_lead = edge_time < timestamp_ + lead_ms_ - type.ttl->duration_ms;
+    if (follows_clocks && is_live_by_clocks && expires_during_lead) {
+      return make_early_expiry_error(lead_ms_, type);
+    }
   }
   return {};
 }

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <optional>
+#include <string_view>
 
 #include "base/result.h"
 #include "base/time.h"
@@ -36,6 +37,9 @@ class EpochClock {
   // For an unconfirmed time. Fails if it is so far ahead of the clocks that an edge of the present
   // would expire before they have caught up.
   Status check_edge_lifetimes(const Schema& schema) const;
+  // Fails if epoch time is ahead of the clocks, and `records` has an edge that was timed by the
+  // clocks and would expire early. Applies from the first epoch after the clocks were corrected.
+  Status check_edge_times(std::string_view records, const Schema& schema) const;
 
  private:
   TimestampMs timestamp_ = 0;

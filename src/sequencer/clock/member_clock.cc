@@ -29,7 +29,8 @@ MemberClock::MemberClock(const ServerContext& context)
   prepare_write()();
 }
 
-void MemberClock::update_offset(TimestampMs epoch_time, const Schema& schema) {
+void MemberClock::update_offset(TimestampMs epoch_time, bool is_time_unconfirmed,
+                                const Schema& schema) {
   if (!is_verified_) return;
   const ClockFilter previous = filter_;
   filter_.record_reading({get_uptime_ms(), get_wall_time()}, epoch_time,
@@ -45,10 +46,19 @@ void MemberClock::update_offset(TimestampMs epoch_time, const Schema& schema) {
   const bool is_file_current =
       stored_.boot_id == make_boot_label(true) &&
       std::abs(filter_.get_offset_ms() - stored_.offset_ms) <= kClockToleranceMs;
+  const auto agrees_with_file = [&](TimestampMs time) {
+    return std::abs(time - get_uptime_ms() - stored_.offset_ms) <= kClockToleranceMs;
+  };
+  if (!reference_offset_ms_ && is_file_current &&
+      (agrees_with_file(get_wall_time()) ||
+       (!is_time_unconfirmed && agrees_with_file(epoch_time)))) {
+    reference_offset_ms_ = stored_.offset_ms;
+  }
   // The file holds no step that only this member has adopted.
-  const bool is_ahead_of_group =
-      get_uptime_ms() + filter_.get_offset_ms() - epoch_time > kClockToleranceMs;
-  if (is_file_current || is_ahead_of_group || std::exchange(is_writing_, true)) return;
+  const std::int64_t lead_ms = get_uptime_ms() + filter_.get_offset_ms() - epoch_time;
+  const bool differs_from_group =
+      lead_ms > kClockToleranceMs || (lead_ms < -kClockToleranceMs && !is_time_unconfirmed);
+  if (is_file_current || differs_from_group || std::exchange(is_writing_, true)) return;
   context_.loop.run_on_worker(WorkerQueue::kBulk, prepare_write(), [this] { is_writing_ = false; });
 }
 
@@ -76,6 +86,11 @@ TimestampMs MemberClock::get_wall_time() const {
   // A step backward since the first start of this boot would hide the downtime.
   if (!is_verified_) time = std::max(time, get_uptime_ms() + filter_.get_offset_ms());
   return std::clamp(time, kMinTimestampMs, kMaxTimestampMs);
+}
+
+std::optional<TimestampMs> MemberClock::get_reference_time() const {
+  if (!reference_offset_ms_) return std::nullopt;
+  return std::clamp(get_uptime_ms() + *reference_offset_ms_, kMinTimestampMs, kMaxTimestampMs);
 }
 
 // Marks an unverified offset, so that a restart keeps it without trusting it.

@@ -4,6 +4,7 @@
 // Threads: the event loop's. Ownership: `context` outlives the clock.
 #pragma once
 
+#include <optional>
 #include <string>
 
 #include "format/sequencer_files.h"
@@ -17,8 +18,8 @@ class MemberClock {
   // Blocks on the disk.
   explicit MemberClock(const ServerContext& context);
 
-  // Call it often, with the time and the schema of the last committed epoch.
-  void update_offset(TimestampMs epoch_time, const Schema& schema);
+  // Call it often, with the values of the last committed epoch.
+  void update_offset(TimestampMs epoch_time, bool is_time_unconfirmed, const Schema& schema);
   // Call it on joining the group. An unverified clock takes `epoch_time`, and treats the
   // difference to the wall clock as a step.
   void join_group(TimestampMs epoch_time);
@@ -26,6 +27,9 @@ class MemberClock {
   // kMinTimestampMs while the clock is unverified.
   TimestampMs get_filtered_time() const;
   TimestampMs get_wall_time() const;
+  // The first time of this process on which the file agreed with the wall clock or with a confirmed
+  // epoch, advanced by the uptime since. It follows no later step, and was not ahead of the group.
+  std::optional<TimestampMs> get_reference_time() const;
   std::int64_t get_recent_step_ms() const { return filter_.get_recent_step_ms(); }
 
  private:
@@ -39,6 +43,7 @@ class MemberClock {
   ClockFilter filter_;
   bool is_verified_ = false;
   format::StoredClockFile stored_;
+  std::optional<std::int64_t> reference_offset_ms_;
   bool is_writing_ = false;
 };
 

@@ -13,6 +13,7 @@ namespace {
 constexpr Duration kSubscriptionLifetime = 6s;
 constexpr Duration kSubscriptionPeriod = kSubscriptionTimeout * 3 / 2;  // Per member, at most.
 constexpr Duration kLogInterval = 10s;
+constexpr Duration kVerificationInterval = 5ms;
 
 }  // namespace
 
@@ -22,10 +23,67 @@ CampaignGuard::CampaignGuard(raft::Member& raft, const EpochHistory& history, Mo
       settling_end_time_(raft.is_awaiting_first_entry()
                              ? now
                              : now + kSubscriptionPeriod * std::ssize(raft.get_log().get_voters())),
+      next_verification_time_(now),
       next_log_time_(now + kSubscriptionLifetime) {}
 
-void CampaignGuard::record_subscription(ServerId server, Epoch epoch, MonotonicTime now) {
-  subscriptions_[server] = {epoch, now};
+void CampaignGuard::record_subscription(ServerId server, const Subscribe& request,
+                                        MonotonicTime now) {
+  const Subscription subscription{request.after.epoch, now};
+  subscriptions_[server] = subscription;
+  for (const PartitionId partition : request.partitions) {
+    replica_subscriptions_[partition][server] = subscription;
+  }
+}
+
+std::optional<PartitionId> CampaignGuard::find_unverified_partition(MonotonicTime now) {
+  // The history may predate a move of replicas, so only their number is taken from it.
+  const std::vector<PartitionPlacement>& placements = history_.get_catalog().topology.partitions;
+  for (PartitionId partition; partition.value < placements.size(); ++partition) {
+    std::size_t covered_count = 0;
+    std::size_t empty_count = 0;
+    bool has_replica_ahead = false;
+    for (const auto& [server, subscription] : replica_subscriptions_[partition]) {
+      if (now - subscription.time > kSubscriptionLifetime) continue;
+      if (subscription.epoch == Epoch()) {
+        ++empty_count;
+      } else if (has_log_reached(subscription.epoch)) {
+        ++covered_count;
+      } else {
+        has_replica_ahead = true;
+      }
+    }
+    // A closed epoch is on a majority. An empty replica may have lost it, so it counts only if no
+    // replica is left that could have it.
+    const std::size_t replica_count = placements[partition.value].replicas.size();
+    if (2 * covered_count < replica_count &&
+        (has_replica_ahead || covered_count + empty_count < replica_count)) {
+      return partition;
+    }
+  }
+  return std::nullopt;
+}
+
+void CampaignGuard::update_active_voter_requirement(MonotonicTime now) {
+  if (raft_.get_leader() || raft_.is_awaiting_first_entry()) {
+    if (raft_.get_leader()) {
+      replica_subscriptions_.clear();
+      next_log_time_ = now + kSubscriptionLifetime;
+    }
+    return raft_.require_active_voters(!raft_.is_awaiting_first_entry());
+  }
+  if (now < next_verification_time_) return;
+  next_verification_time_ = now + kVerificationInterval;
+  const std::optional<PartitionId> partition = find_unverified_partition(now);
+  raft_.require_active_voters(partition.has_value());
+  if (!partition || !raft_.is_recovering() || now < next_log_time_ ||
+      !has_log_reached(compute_applied_epoch())) {
+    return;
+  }
+  next_log_time_ = now + kLogInterval;
+  spdlog::warn(
+      "too few replicas of partition {} have shown that this sequencer's log has their epochs; if "
+      "most sequencers are recovering, an election waits for the storage nodes",
+      *partition);
 }
 
 void CampaignGuard::update_restriction(MonotonicTime now) {
@@ -33,6 +91,7 @@ void CampaignGuard::update_restriction(MonotonicTime now) {
     return entry.second.epoch <= history_.get_last_epoch() ||
            now - entry.second.time > kSubscriptionLifetime;
   });
+  update_active_voter_requirement(now);
   const Epoch applied_epoch = compute_applied_epoch();
   if (has_log_reached(applied_epoch)) {
     // With all votes, no sequencer has a longer log to wait for.
@@ -42,7 +101,6 @@ void CampaignGuard::update_restriction(MonotonicTime now) {
                                                 : raft::CampaignRestriction::kNone);
   }
   raft_.restrict_campaigns(raft::CampaignRestriction::kNoElection);
-  if (raft_.get_leader()) next_log_time_ = now + kSubscriptionLifetime;
   if (now < next_log_time_) return;
   next_log_time_ = now + kLogInterval;
   spdlog::error(

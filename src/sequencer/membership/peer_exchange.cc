@@ -102,6 +102,13 @@ std::optional<GroupTime> PeerExchange::compute_group_time(
   }
   const std::size_t majority_index = voters.size() / 2;
   if (wall_times.size() <= majority_index) return std::nullopt;
+  // Like a silent voter, one that was never heard keeps time moving when another clock is behind.
+  // It completes no majority of known or verified clocks.
+  if (const std::optional<TimestampMs> reference_time = clock_.get_reference_time();
+      reference_time && times.size() > majority_index) {
+    times.insert(times.end(), voters.size() - wall_times.size(), *reference_time);
+    wall_times.resize(voters.size(), *reference_time);
+  }
   std::ranges::sort(times, std::greater<>());
   std::ranges::sort(wall_times, std::greater<>());
   GroupTime group{.majority_wall_time = wall_times[majority_index]};
