@@ -183,6 +183,10 @@ void Gateway::execute_queries(QueryRequest request, QueryCallback callback) {
   components_->coordinator.execute_queries(request, callback);
 }
 
+void Gateway::interrupt_query(const Session& session) {
+  components_->coordinator.interrupt_query(session);
+}
+
 void Gateway::list_queries(absl::AnyInvocable<void(std::vector<RunningQuery>)> callback) {
   const auto queries = std::make_shared<std::vector<RunningQuery>>();
   components_->visit_coordinators(

@@ -65,6 +65,8 @@ class Gateway {
   // is that of the last one. The caller then refuses it, which saves the cost of parsing it.
   bool refuse_before_parsing(const Session& session);
   void execute_queries(QueryRequest request, QueryCallback callback);
+  // Ends the session's latest request with kCancelled, unless it has ended.
+  void interrupt_query(const Session& session);
   // Both include the workers' requests. The oldest is listed first.
   void list_queries(absl::AnyInvocable<void(std::vector<RunningQuery>)> callback);
   // Ends the request with kCancelled. Reports false if no such request is running.

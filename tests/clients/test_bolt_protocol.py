@@ -11,6 +11,7 @@ from harness.client import wait_until
 from harness.cluster import Cluster
 
 HELLO, RESET, RUN, BEGIN, DISCARD, PULL, SUCCESS = 0x01, 0x0F, 0x10, 0x11, 0x2F, 0x3F, 0x70
+IGNORED = 0x7E
 MAX_OPEN_RESULT_BYTES = 2 << 20
 
 
@@ -41,6 +42,9 @@ class BoltConnection(contextlib.ExitStack):
     def send_request(self, tag: int, *fields: str | dict) -> bytes:
         """Returns the next message from the server."""
         self.socket.sendall(pack_message(tag, *fields))
+        return self.receive_message()
+
+    def receive_message(self) -> bytes:
         message = b""
         while header := self.input.read(2):
             chunk = self.input.read(int.from_bytes(header, "big"))
@@ -78,6 +82,28 @@ def test_metadata_of_the_application_is_accepted(cluster):
     metadata = {"app": "scorer", "epoch": 1, "timestamp_ms": 1, "max_staleness_ms": 2000}
     with BoltConnection(cluster) as connection:
         assert connection.send_request(BEGIN, {"tx_metadata": metadata})[1] == SUCCESS
+
+
+@pytest.mark.parametrize("is_pipelined", [False, True])
+@pytest.mark.parametrize("metadata", [{}, {"min_epoch": 10**12}], ids=["running", "waiting"])
+def test_reset_interrupts_a_query(cluster: Cluster, metadata: dict, is_pipelined: bool) -> None:
+    query = "UNWIND range(1, 100000) AS a UNWIND range(1, 100000) AS b RETURN sum(a % b)"
+    extra = {"tx_timeout": 40_000, "tx_metadata": metadata}
+    messages = pack_message(RUN, query, {}, extra) + pack_message(PULL, {"n": -1})
+    client = cluster.create_client()
+
+    def is_query_listed() -> bool:
+        return "UNWIND" in str(client.send_request("GET", "/v1/running-queries").get_success_body())
+
+    with BoltConnection(cluster) as connection:
+        if not is_pipelined:
+            connection.socket.sendall(messages)
+            wait_until(is_query_listed, "running query")
+        connection.socket.sendall((messages if is_pipelined else b"") + pack_message(RESET))
+        assert b"CANCELLED" in connection.receive_message()
+        assert [connection.receive_message()[1] for _ in range(2)] == [IGNORED, SUCCESS]
+        assert not is_query_listed()
+        assert connection.send_request(RUN, "RETURN 1", {}, {})[1] == SUCCESS
 
 
 def test_timeout_while_awaiting_freshness_is_not_transient(start_cluster):

@@ -57,13 +57,18 @@ std::size_t Session::consume_input(std::string_view input) {
     fetch_.reset();
     send_failure(status.get_error());
   }
-  while (state_ != State::kHandshake && !is_closed() && !is_waiting_ &&
-         !transport_.is_output_full()) {
+  while (state_ != State::kHandshake && !is_closed()) {
+    // The query's failure makes the session ignore the messages before the RESET.
+    if (is_waiting_ && has_queued_reset(input))
+      services_.gateway.interrupt_query(*gateway_session_);
+    if (is_waiting_ || transport_.is_output_full()) break;
     if (fetch_) {
       continue_fetch();
       continue;
     }
+    const std::size_t previous_size = input.size();
     const bool is_complete = consume_chunks(input, incoming_message_);
+    scanned_input_bytes_ -= std::min(scanned_input_bytes_, previous_size - input.size());
     const std::size_t max_bytes =
         is_authenticated() ? services_.settings.bolt_max_message_bytes : kSmallMessageBytes;
     if (incoming_message_.size() > max_bytes) {
@@ -81,6 +86,16 @@ std::size_t Session::consume_input(std::string_view input) {
   }
   is_consuming_ = false;
   return input_size - input.size();
+}
+
+bool Session::has_queued_reset(std::string_view input) {
+  constexpr std::string_view kResetMessage = "\xb0\x0f";
+  std::string_view rest = input.substr(scanned_input_bytes_);
+  for (std::string message; consume_chunks(rest, message); message.clear()) {
+    if (message == kResetMessage) return true;
+    scanned_input_bytes_ = input.size() - rest.size();
+  }
+  return false;
 }
 
 void Session::decode_on_worker() {

@@ -89,6 +89,8 @@ class Session : public std::enable_shared_from_this<Session> {
   };
 
   void negotiate_version(std::string_view& input);
+  // Whether a complete RESET is among the messages of `input`, which is not consumed.
+  bool has_queued_reset(std::string_view input);
   // Decoding a large message would delay the replies to other clients.
   void decode_on_worker();
   void handle_decoded_message(const Result<Message>& message);
@@ -125,6 +127,7 @@ class Session : public std::enable_shared_from_this<Session> {
   ValueFormat value_format_;
   std::string token_;
   std::string incoming_message_;
+  std::size_t scanned_input_bytes_ = 0;  // Whole messages, none of which is RESET.
   std::string outgoing_message_;
   std::optional<Transaction> transaction_;
   std::optional<Fetch> fetch_;

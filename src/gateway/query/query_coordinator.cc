@@ -155,6 +155,7 @@ void QueryCoordinator::execute_queries(QueryRequest& input, QueryCallback& callb
       compute_reply_deadline(input.arrival_time.value_or(now), input.options.timeout);
   request.options = std::move(input.options);
   request.session = std::move(input.session);
+  if (request.session) request.session->set_last_request_id(id);
   request.callback = std::move(callback);
   request.is_label_always_reported = input.is_label_always_reported;
   // Not `arrival_time`, which the caller may have read before this process was paused.
@@ -688,6 +689,14 @@ bool QueryCoordinator::cancel_query(std::uint64_t id) {
   if (request == nullptr) return false;
   abort_request(id, *request, make_error(ErrorCode::kCancelled, "an operator cancelled the query"));
   return true;
+}
+
+void QueryCoordinator::interrupt_query(const Session& session) {
+  const std::uint64_t id = session.get_last_request_id();
+  Request* request = requests_.find_object(id);
+  if (request == nullptr || request->session.get() != &session) return;
+  abort_request(id, *request,
+                make_error(ErrorCode::kCancelled, "the client interrupted the query"));
 }
 
 void QueryCoordinator::write_metrics(MetricWriter& writer) const {

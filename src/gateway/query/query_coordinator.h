@@ -31,6 +31,7 @@ class QueryCoordinator {
   void execute_queries(QueryRequest& input, QueryCallback& callback);
   std::vector<RunningQuery> list_queries() const;
   bool cancel_query(std::uint64_t id);
+  void interrupt_query(const Session& session);
   void write_metrics(MetricWriter& writer) const;
 
  private:

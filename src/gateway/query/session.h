@@ -56,6 +56,10 @@ class Session {
   Duration get_last_timeout() const { return last_timeout_; }
   void set_last_timeout(Duration timeout) { last_timeout_ = timeout; }
 
+  // The coordinator's id of the latest request, which may have ended.
+  std::uint64_t get_last_request_id() const { return last_request_id_; }
+  void set_last_request_id(std::uint64_t id) { last_request_id_ = id; }
+
   bool is_closed() const { return is_closed_; }
   void mark_closed() { is_closed_ = true; }
 
@@ -66,6 +70,7 @@ class Session {
   std::uint32_t waiting_count_ = 0;
   std::uint64_t begun_count_ = 0;
   std::uint64_t blocked_pass_ = 0;
+  std::uint64_t last_request_id_ = 0;
   Duration last_timeout_{};
   bool needs_synchronization_ = false;
   bool is_closed_ = false;
