@@ -18,7 +18,7 @@ alternatives into one constant list.
 
 A conjunct that reads no variable becomes the condition of the later constants: `CASE WHEN guard THEN constant
 END`. That is still one constant, so it still bounds a scan. An `OR` of up to 8 alternatives stays an `OR` if
-a later constant may fail.
+a later constant may fail, unless it tests a key or an index (PROMISE-34).
 
 ## Rejected and open
 

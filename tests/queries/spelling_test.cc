@@ -54,6 +54,10 @@ constexpr Spelling kSpellings[] = {
     {kUnionStart, 200,
      "UNWIND [1, 2, 1] AS n MATCH (c:Card)-[:LINKED]->(d) WHERE c.id = 'c' + n OR c.tier > 498 OR "
      "(c.region IN [n] AND c.tier <> 2) RETURN n, d.id"},
+    {kOrToIn, 10,
+     "MATCH (c:Card) MATCH (c)-[:LINKED]->(d) WHERE c.id = 'c5' OR c.id = 'c' + $three RETURN "
+     "d.id ORDER BY d.id"},
+    {kOrToIn, 12, "MATCH (c:Card) WITH c WHERE c.tier = $three OR c.tier = $three + 1 RETURN c.id"},
     {kMatchMerge, 30,
      "UNWIND ['c5', 'c9'] AS i MATCH (a)-->(b) MATCH (b)-->(c {id: i}) WHERE c <> a RETURN a.id"},
     {kPredicateMove, 10,

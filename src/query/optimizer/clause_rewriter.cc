@@ -14,7 +14,7 @@ constexpr std::size_t kMaxPassedClauses = 16;
 constexpr std::size_t kMaxMergedNodes = 16;
 constexpr std::size_t kMaxGuardCount = 8;
 constexpr std::size_t kMaxGuardSize = 16;
-// A longer OR becomes a list even if it then loses its guards: no other start serves its keys.
+// A longer OR becomes a list even if it then loses its guards.
 constexpr std::size_t kMaxGuardedAlternatives = 8;
 
 // Matches `variable.name` `comparison` `constant`, for any variable.
@@ -70,7 +70,15 @@ void apply_invariant_guards(std::vector<Expression>& conjuncts) {
   }
 }
 
-void convert_alternatives_to_list(Expression& predicate) {
+// True if `property` is a key or has an index, so that its values may start a pattern.
+bool may_start_pattern(const Expression& property, const Schema& schema) {
+  return property.name == "id" || std::ranges::any_of(schema.labels, [&](const auto& label) {
+           const std::optional<PropertyId> id = find_property(label.properties, property.name);
+           return id && label.properties[id->value].is_indexed;
+         });
+}
+
+void convert_alternatives_to_list(Expression& predicate, const Schema& schema) {
   if (predicate.kind != ExpressionKind::kOr) return;
   const Expression* property = nullptr;
   Expression list{.kind = ExpressionKind::kList, .type = {.types = ValueType::kList}};
@@ -82,9 +90,10 @@ void convert_alternatives_to_list(Expression& predicate) {
     const Expression& side = operand.operands[test->bound == operand.operands.data() ? 1 : 0];
     if (property == nullptr) property = &side;
     if (match_property_access(*property) != test->variable || property->name != test->name) return;
-    // The earlier alternatives guard this one.
+    // The earlier alternatives guard this one, unless a start needs all values before any row.
     if (!list.operands.empty() && may_fail(*test->bound) &&
-        predicate.operands.size() <= kMaxGuardedAlternatives) {
+        predicate.operands.size() <= kMaxGuardedAlternatives &&
+        !may_start_pattern(*property, schema)) {
       return;
     }
     list.operands.push_back(*test->bound);
@@ -247,7 +256,7 @@ void merge_distinct_into_count(AggregateClause& aggregate, std::vector<Clause>& 
 
 }  // namespace
 
-std::vector<Clause> rewrite_clauses(const PlannerRuleSet& disabled_rules,
+std::vector<Clause> rewrite_clauses(const PlannerRuleSet& disabled_rules, const Schema& schema,
                                     std::vector<Clause> clauses) {
   const auto is_enabled = [&](PlannerRule rule) { return !contains_rule(disabled_rules, rule); };
   std::vector<Clause> rewritten;
@@ -258,8 +267,9 @@ std::vector<Clause> rewrite_clauses(const PlannerRuleSet& disabled_rules,
       apply_invariant_guards(match != nullptr ? match->predicates : *predicates);
     }
     if ((match != nullptr || predicates != nullptr) && is_enabled(PlannerRule::kOrToIn)) {
-      std::ranges::for_each(match != nullptr ? match->predicates : *predicates,
-                            convert_alternatives_to_list);
+      for (Expression& predicate : match != nullptr ? match->predicates : *predicates) {
+        convert_alternatives_to_list(predicate, schema);
+      }
     }
     if (predicates != nullptr && is_enabled(PlannerRule::kPredicateMove)) {
       const bool is_only_test = match == nullptr && predicates->size() == 1;

@@ -13,7 +13,7 @@ namespace epochgraph {
 // - A MATCH without a key or a bound node absorbs the next MATCH, which may offer a better start.
 // - `count(DISTINCT a.id)` and `WITH DISTINCT a RETURN count(*)` become `count(DISTINCT a)`.
 // The rows are the same, but an error may be raised for fewer or for other rows.
-std::vector<Clause> rewrite_clauses(const PlannerRuleSet& disabled_rules,
+std::vector<Clause> rewrite_clauses(const PlannerRuleSet& disabled_rules, const Schema& schema,
                                     std::vector<Clause> clauses);
 
 }  // namespace epochgraph

@@ -48,8 +48,8 @@ class BranchPlanner {
     builder_.begin_branch(scope_);
     const bool is_ignored_at_end =
         get_subplan().result == SubplanResult::kExists || get_subplan().is_distinct;
-    const std::vector<Clause> clauses =
-        rewrite_clauses(builder_.get_settings().disabled_rules, branch.clauses);
+    const std::vector<Clause> clauses = rewrite_clauses(builder_.get_settings().disabled_rules,
+                                                        builder_.get_schema(), branch.clauses);
     result_variables_ = branch.result_variables;
     for (remaining_ = clauses; !remaining_.empty(); remaining_ = remaining_.subspan(1)) {
       state_.ignores_multiplicity = ignores_multiplicity(remaining_, is_ignored_at_end);
