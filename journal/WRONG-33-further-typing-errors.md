@@ -23,10 +23,8 @@ The check descends into lists of equal length and common keys. A union records i
 reverts. Label tests among the conjuncts of `WHERE` narrow. A map of properties refuses a key that nothing
 declares.
 
-## Rejected and open
-
-The last variant is open. Its comparison is legal in its own clause, where the node may have any label;
-refusing it needs a second pass over the earlier clauses.
+A conjunct that removes rows is remembered with its variable, and checked again when a later clause that removes
+rows narrows that variable. `OPTIONAL MATCH`, subqueries and `<>` are exempt: with them the query can have rows.
 
 ## Test
 

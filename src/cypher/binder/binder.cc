@@ -195,7 +195,7 @@ VariableId QueryBinder::add_variable(std::string_view name, StaticType type, std
   }
   const VariableId variable = get_next_variable();
   query_.variables.push_back({std::string(name), std::move(type)});
-  notes_.emplace_back();
+  notes_.emplace_back().subquery_depth = subquery_depth_;
   return variable;
 }
 

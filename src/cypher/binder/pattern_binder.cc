@@ -74,7 +74,11 @@ MatchClause QueryBinder::bind_match(const MatchSyntax& syntax) {
     }
   }
   if (syntax.predicate) append_conjuncts(*syntax.predicate, match.predicates);
-  if (match.is_optional) revert_narrowing(first_record, first_variable);
+  if (match.is_optional) {
+    revert_narrowing(first_record, first_variable);
+  } else {
+    check_filtering_clause(first_record, match.predicates, syntax.paths[0].offset);
+  }
   return match;
 }
 

@@ -237,7 +237,9 @@ void QueryBinder::bind_modifiers(const ProjectionSyntax& syntax,
     if (std::optional<Expression> column = find_column(*syntax.predicate)) {
       filter.predicates.push_back(*std::move(column));
     } else {
+      const std::size_t first_record = narrowing_records_.size();
       append_conjuncts(*syntax.predicate, filter.predicates);
+      check_filtering_clause(first_record, filter.predicates, syntax.predicate->offset);
     }
     clauses.emplace_back(std::move(filter));
   }

@@ -47,6 +47,13 @@ class QueryBinder {
     VariableId variable;
   };
 
+  // A conjunct that every row has passed, which compares a property with another value.
+  struct PassedComparison {
+    Expression comparison;
+    std::size_t property_index = 0;  // Of the operands.
+    std::uint32_t offset = 0;
+  };
+
   // What the binder knows of a variable besides its VariableInfo.
   struct VariableNotes {
     // Set while a later pattern than the declaring one restricts its labels or edge types.
@@ -55,6 +62,8 @@ class QueryBinder {
     bool is_volatile = false;  // Its expression calls rand().
     // Set if the variable is an alias of a parameter.
     std::optional<std::uint32_t> parameter_index;
+    std::size_t subquery_depth = 0;  // Of its declaration.
+    std::vector<PassedComparison> comparisons;
   };
 
   // An expression that a projection has computed. After aggregation or DISTINCT, an expression of
@@ -179,6 +188,10 @@ class QueryBinder {
   Expression make_binary(BinaryOperator binary_operator, Expression left, Expression right,
                          std::uint32_t offset);
   Expression bind_comparison_chain(const ExpressionSyntax& syntax);
+  // For a clause that removes the rows which fail `conjuncts` or the narrowing from `first_record`
+  // on: repeats the checks of earlier such conjuncts with the narrowed types.
+  void check_filtering_clause(std::size_t first_record, std::span<const Expression> conjuncts,
+                              std::uint32_t offset);
   void check_simple_case(Expression& expression, std::uint32_t offset);
   // Returns false if only the values of both operands together can show a type error.
   bool check_comparison(BinaryOperator comparison, Expression& left, Expression& right,
