@@ -21,22 +21,28 @@ time zone, also inside lists and maps. Groups, unions and distinct aggregates ke
 their last tie by it. A query without a pattern has ordered rows, and keeps the first value as Neo4j does. The
 manual lists `toInteger` of NaN, `epochSeconds` before 1970 and negative zero.
 
+Ingestion refuses an integer timestamp whose magnitude is from 10^8 to 10^10, so seconds from March 1973 on, and
+before November 1966, are no longer stored as a time near 1970.
+
 ## Rejected and open
 
-These parts are open, and none was attempted. `tests/known_bugs/test_queries.py` shows the last three.
+`tests/known_bugs/test_queries.py` shows the last two parts.
 
-- Nodes with different versions of `tzdata` can disagree in a zone whose rules changed. A fix needs a digest
-  of the rules in sub-requests and between gateways.
-- Ingestion takes an integer below 10^9 for milliseconds in January 1970, although it may be seconds before
-  September 2001. Refusing it would also refuse such milliseconds, which are legal today.
-- Digits below a millisecond are dropped, so two such times are equal.
+- Nodes with different versions of `tzdata` can disagree in a zone whose rules changed. Not attempted. A version in
+  the plan's hash would fail all queries with a zone during each update of the package, and a copy in the binary
+  would miss the updates. A fix needs a digest of each zone that a sub-request has used.
+- An integer below 10^8 is still milliseconds: as such it is the first 28 hours of 1970, which test data uses, and
+  nothing in the event tells the unit.
+- Digits below a millisecond are dropped, so two such times are equal. The stored type has that precision by its
+  definition, and refusing the digits would refuse the default text of PostgreSQL, Python and Java.
 - `P1D` and `PT24H` are both `<=` and `>=`, but not `=`. Equality follows Neo4j, and the order serves
-  thresholds such as `< duration('P1D')`.
+  thresholds such as `>= duration('P1D')`. Any consistent choice gives up one of the two.
 
 ## Test
 
-The cases with "equal numbers" and "an equal float" in `tests/queries/clauses.cases`.
+The cases with "equal numbers" and "an equal float" in `tests/queries/clauses.cases`; `TimeTest.RefusesInvalidTimestamps`.
 
 ## Cost
 
-One comparison of bits for each key of a row that joins an existing group.
+One comparison of bits for each key of a row that joins an existing group. A producer must send a time from
+7 September 1969 to 26 April 1970 as text, unless it is within 28 hours of 1970.

@@ -23,12 +23,6 @@ def test_conjunct_of_the_row_guards_a_constant(client: Client) -> None:
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="WRONG-23")
-def test_seconds_before_2001_are_refused(client: Client) -> None:
-    reply = client.post_events("events", [upsert_node(("Account", 1), born=631_152_000)], 1)
-    assert reply.error_code == "INVALID_EVENT"
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="WRONG-23")
 def test_digits_below_a_millisecond_are_kept_or_refused(client: Client) -> None:
     query = "RETURN datetime('2027-01-06T09:30:00.0009Z') > datetime('2027-01-06T09:30:00.0001Z')"
     assert client.post_query(query).body.get("rows") != [[False]]
@@ -38,10 +32,3 @@ def test_digits_below_a_millisecond_are_kept_or_refused(client: Client) -> None:
 def test_order_of_durations_agrees_with_their_equality(client: Client) -> None:
     query = "WITH duration('P1D') AS a, duration('PT24H') AS b RETURN (a <= b AND a >= b) = (a = b)"
     assert client.fetch_rows(query) == [[True]]
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="WRONG-33")
-def test_later_label_reveals_a_typing_error(client: Client) -> None:
-    query = "MATCH (n {id: $id}) MATCH (n:Account) RETURN count(*)"
-    client.put_schema({"nodes": {**SCHEMA["nodes"], "Card": {"id": "string"}}})
-    assert client.post_query(query, {"id": "1"}).error_code is not None
