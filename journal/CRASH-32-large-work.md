@@ -7,6 +7,6 @@
 | The limits on held reads and on the plan cache apply to each worker | Not changed. Since CRASH-16, a query is refused when the process itself is short of memory. |
 | A restart during a large import replays gigabytes of WAL | Not attempted |
 | A restore holds all string ids in memory | Not attempted |
-| `collect` counts each copy of a shared list, and some patterns exceed 30 s | Not attempted |
+| `collect` counts each copy of a shared list, and some patterns exceed 30 s | Not changed. A value's counted size bounds the work of comparing, hashing and sending it, so counting a shared list once would let one step run without a bound. |
 
 **Test.** `test_copies_of_a_shared_list_are_counted_once` in `tests/known_bugs` is an expected failure for the last part.

@@ -12,5 +12,8 @@
 | C20, C21 | The changelog links to the exact limits. |
 | C2, C4, C7, C9 | They are the bugs WRONG-10 and 11, PROMISE-6, LOSS-24 and CRASH-27. |
 
-**What remains.** The row also covers J31. The query parameter `100000000000000000000` is refused although an event accepts it, and Bolt's
-`RESET` does not interrupt a running query. `tests/known_bugs/test_remaining_rows.py` shows the first.
+The row also covers J31. The query parameter `100000000000000000000`, JavaScript's 1e20, was refused although an event accepts it. An integer
+beyond 64 bits is now a float if it has at most 17 significant digits; a longer one is an identifier that rounding would make miss, and is still
+refused (`test_parameter_beyond_64_bits_is_a_float_unless_that_rounds_it`).
+
+**What remains.** Bolt's `RESET` does not interrupt a running query.

@@ -1,7 +1,6 @@
 #include "model/event_parser.h"
 
 #include <absl/strings/ascii.h>
-#include <absl/strings/numbers.h>
 
 #include <algorithm>
 #include <bit>
@@ -24,30 +23,6 @@ using EventFields = JsonFields<8>;
 constexpr EventFields::Names kEventFieldNames = {"seq", "op", "type",  "from",
                                                  "to",  "id", "props", "label"};
 
-// Appends ".0" to each integer that is outside the 64-bit ranges. simdjson refuses those, although
-// they are valid floats: JavaScript writes 1e20 as 100000000000000000000.
-std::string mark_wide_integers_as_floats(std::string_view json) {
-  std::string output;
-  bool is_in_string = false;
-  while (!json.empty()) {
-    std::size_t size = is_in_string && json[0] == '\\' ? 2 : 1;
-    if (json[0] == '"') is_in_string = !is_in_string;
-    const bool is_number = !is_in_string && (json[0] == '-' || absl::ascii_isdigit(json[0]));
-    if (is_number) size = json.find_first_not_of("+-.eE0123456789");
-    const std::string_view token = json.substr(0, size);
-    json.remove_prefix(token.size());
-    output += token;
-    std::int64_t signed_value = 0;
-    std::uint64_t unsigned_value = 0;
-    if (is_number && token.find_first_of(".eE") == std::string_view::npos &&
-        !absl::SimpleAtoi(absl::string_view(token.data(), token.size()), &signed_value) &&
-        !absl::SimpleAtoi(absl::string_view(token.data(), token.size()), &unsigned_value)) {
-      output += ".0";
-    }
-  }
-  return output;
-}
-
 // Parses documents with buffers that the thread keeps, unless a document is large.
 class DocumentParser {
  public:
@@ -60,7 +35,7 @@ class DocumentParser {
     element document;
     simdjson::error_code error = parser.parse(json.data(), json.size(), !is_padded).get(document);
     if (error == simdjson::NUMBER_ERROR) [[unlikely]] {
-      const std::string rewritten = mark_wide_integers_as_floats(json);
+      const std::string rewritten = mark_wide_integers_as_floats(json, json.size());
       error = parser.parse(rewritten.data(), rewritten.size(), true).get(document);
     }
     if (error != simdjson::SUCCESS) throw_error(kInvalid, "{}", describe_json_error(json, error));

@@ -1,5 +1,8 @@
 #include "model/json_fields.h"
 
+#include <absl/strings/ascii.h>
+#include <absl/strings/numbers.h>
+
 #include <algorithm>
 #include <optional>
 
@@ -77,6 +80,29 @@ std::string describe_json_error(std::string_view json, simdjson::error_code erro
                          ? fmt::format("byte {}", *offset + 1)
                          : fmt::format("line {}", 1 + std::ranges::count(prefix, '\n')),
                      mistake.empty() ? simdjson::error_message(error) : mistake);
+}
+
+std::string mark_wide_integers_as_floats(std::string_view json, std::size_t max_digit_count) {
+  std::string output;
+  bool is_in_string = false;
+  while (!json.empty()) {
+    std::size_t size = is_in_string && json[0] == '\\' ? 2 : 1;
+    if (json[0] == '"') is_in_string = !is_in_string;
+    const bool is_number = !is_in_string && (json[0] == '-' || absl::ascii_isdigit(json[0]));
+    if (is_number) size = json.find_first_not_of("+-.eE0123456789");
+    const std::string_view token = json.substr(0, size);
+    json.remove_prefix(token.size());
+    output += token;
+    std::int64_t signed_value = 0;
+    std::uint64_t unsigned_value = 0;
+    if (is_number && token.find_first_of(".eE") == std::string_view::npos &&
+        token.find_last_not_of('0') < max_digit_count + (token[0] == '-' ? 1 : 0) &&
+        !absl::SimpleAtoi(absl::string_view(token.data(), token.size()), &signed_value) &&
+        !absl::SimpleAtoi(absl::string_view(token.data(), token.size()), &unsigned_value)) {
+      output += ".0";
+    }
+  }
+  return output;
 }
 
 simdjson::dom::element parse_json(simdjson::dom::parser& parser, std::string_view json,

@@ -16,6 +16,11 @@ namespace epochgraph {
 // It quotes nothing, because `json` may hold a secret.
 std::string describe_json_error(std::string_view json, simdjson::error_code error);
 
+// Appends ".0" to each integer that is outside the 64-bit ranges and has at most `max_digit_count`
+// digits before its trailing zeros. simdjson refuses those, although they are valid floats:
+// JavaScript writes 1e20 as 100000000000000000000.
+std::string mark_wide_integers_as_floats(std::string_view json, std::size_t max_digit_count);
+
 // Skips a byte order mark. The result is valid until `parser` is reused or destroyed.
 simdjson::dom::element parse_json(simdjson::dom::parser& parser, std::string_view json,
                                   ErrorCode code);

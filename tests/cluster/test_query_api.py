@@ -186,3 +186,9 @@ def test_default_step_limit_refuses_an_expression_that_would_block_the_gateway(c
     assert error["code"] == "LIMIT_EXCEEDED" and "max_expression_steps" in error["message"]
     error = client.post_query("RETURN size(range(1, 16000000))").body["error"]
     assert error["message"].startswith("range() of 16000000 elements")
+
+
+def test_parameter_beyond_64_bits_is_a_float_unless_that_rounds_it(start_cluster) -> None:
+    client = start_cluster(partitions=1, replicas=1, sequencers=1).create_client()
+    assert client.fetch_rows("RETURN $x", {"x": [10**20, -25 * 10**19]}) == [[[1e20, -2.5e20]]]
+    assert client.post_query("RETURN $x", {"x": 89014103211118510720}).status == 400

@@ -34,12 +34,6 @@ def test_copies_of_a_shared_list_are_counted_once(start_cluster) -> None:
     assert client.fetch_rows(query, timeout_ms=30_000) == [[2000]]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="PROMISE-12")
-def test_parameter_accepts_a_large_whole_number(start_cluster) -> None:
-    client = start_cluster(partitions=1, replicas=1).create_client()
-    assert client.fetch_rows("RETURN $x", {"x": 10**20}) == [[1e20]]
-
-
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="SEC-6")
 @pytest.mark.parametrize("release", ARCHIVES[:1], ids=lambda path: path.name, indirect=True)
 def test_upgrade_erases_a_plain_password(stored_cluster: Cluster) -> None:  # noqa: F811

@@ -1,6 +1,7 @@
 #include "api/http/query_request_json.h"
 
 #include <charconv>
+#include <limits>
 
 #include "cypher/value/value_json.h"
 #include "gateway/query/query_options.h"
@@ -77,7 +78,14 @@ Status QueryRequestParser::parse_request(std::string& body, bool is_batch, Query
   body.reserve(body.size() + simdjson::SIMDJSON_PADDING);
   const std::string_view json = strip_byte_order_mark(body);
   element document;
-  const simdjson::error_code error = parser_->parse(json.data(), json.size(), false).get(document);
+  simdjson::error_code error = parser_->parse(json.data(), json.size(), false).get(document);
+  if (error == simdjson::NUMBER_ERROR) [[unlikely]] {
+    // More digits than a float has are an identifier, which must not be rounded.
+    error =
+        parser_
+            ->parse(mark_wide_integers_as_floats(json, std::numeric_limits<double>::max_digits10))
+            .get(document);
+  }
   if (error == simdjson::DEPTH_ERROR) {
     return make_error(ErrorCode::kLimitExceeded, "the request is nested more than {} levels deep",
                       kMaxValueDepth);
