@@ -17,7 +17,12 @@ replicas have subscribed at an epoch that its log has. Every closed epoch is on 
 is ahead. `TwoEmptyDisksWaitWhileTheStorageServersAreDown` and the three cases of `OldLogTest` failed before.
 
 **Cost.** A restart without all voters waits up to 1.8 s with three members and 3 s with five. After a reboot of most sequencers there is no leader until
-a majority of every partition has replayed its WAL. With a partition lost for good, that takes empty nodes in its place, or `trust-sequencer`.
+half of every partition's replicas have replayed their WALs. With a partition lost for good, that takes empty nodes in its place, or `trust-sequencer`.
+
+**Third fix: scrubbing.** Files were verified only when read, so damage accumulated on several disks until a restart. `FileScrubber` now rereads the WAL, the snapshot and the
+checkpoints of every running node from the disk. It retires damaged segments, and the node writes a snapshot or checkpoints from memory as soon as they would
+release the file. `OnlyMemberReplacesADamagedFile` and `RepairsFilesOfOnlyReplicaWhileRunning` fail without it: the only copy refuses to start.
+It reads one segment or 4 MiB every 250 ms, for at most a fifth of the time.
 
 **Still open.** If no sequencer has the epochs, the cluster stops, with the replicas' files unchanged, and needs a backup. Rebuilding the log from the replicas was
 designed and not built. They hold slices, but neither stream positions, nor event hashes, nor metadata such as sources. A log without these would apply

@@ -128,6 +128,8 @@ void SequencerMember::collect_metrics(MetricSamples& samples) const {
               counters_.conflicting_batch_count);
   add_counter("diverged_replicas", "Replicas stopped for a wrong digest.",
               counters_.diverged_replica_count);
+  add_counter("corrupt_files", "Damaged files that were found while running.",
+              driver_.get_corrupt_file_count());
   add_counter("installed_snapshots", "Snapshots received from a leader.",
               counters_.installed_snapshot_count);
 }

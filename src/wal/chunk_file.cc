@@ -5,6 +5,7 @@
 #include <limits>
 
 #include "base/bytes.h"
+#include "wal/file_checksum.h"
 
 namespace epochgraph {
 namespace {
@@ -20,9 +21,13 @@ struct ChunkHeader {
 };
 
 // Depends on the offset, so that a chunk is valid only at its own position.
+std::uint64_t compute_chunk_seed(std::uint64_t offset, std::uint64_t size_field) {
+  return offset ^ std::rotl(size_field, 32);
+}
+
 std::uint64_t compute_chunk_checksum(std::uint64_t offset, std::uint64_t size_field,
                                      std::string_view chunk) {
-  return XXH3_64bits_withSeed(chunk.data(), chunk.size(), offset ^ std::rotl(size_field, 32));
+  return XXH3_64bits_withSeed(chunk.data(), chunk.size(), compute_chunk_seed(offset, size_field));
 }
 
 std::string encode_file_header(FileFormat format) {
@@ -125,6 +130,45 @@ Result<std::optional<std::string>> ChunkFileReader::read_chunk() {
   if (header.size == kEndMarker) return std::optional<std::string>();
   offset_ = chunk_offset + size;
   return std::optional(*std::move(chunk));
+}
+
+Result<std::optional<std::uint64_t>> verify_chunks(FileSystem& file_system, const std::string& path,
+                                                   std::uint64_t offset, std::uint64_t max_bytes) {
+  const auto opened = file_system.open_file(path, OpenMode::kRead);
+  if (!opened && opened.get_error().code == ErrorCode::kNotFound) return opened.get_error();
+  if (!opened) return std::optional<std::uint64_t>();
+  File& file = **opened;
+  const Result<std::uint64_t> byte_count = file.get_size();
+  RETURN_IF_ERROR(byte_count);
+  if (offset == 0) {
+    file.drop_cached_pages(*byte_count);
+    const Result<std::string> header = file.read_at(0, kFileHeaderBytes);
+    RETURN_IF_ERROR(header);
+    ByteReader reader(*header);
+    const FileFormat format{reader.read_raw(kMagicBytes), reader.read_fixed<std::uint32_t>()};
+    if (!reader.is_ok() || *header != encode_file_header(format)) {
+      return make_error(ErrorCode::kDataLoss, "{}: corrupt header", path);
+    }
+    offset = kFileHeaderBytes;
+  }
+  bool is_at_end = false;
+  for (const std::uint64_t end_offset = offset + max_bytes; offset < end_offset && !is_at_end;) {
+    const Result<std::string> header_bytes = file.read_at(offset, sizeof(ChunkHeader));
+    RETURN_IF_ERROR(header_bytes);
+    const auto header = ByteReader(*header_bytes).read_fixed<ChunkHeader>();
+    is_at_end = header.size == kEndMarker;
+    const std::uint64_t size = is_at_end ? 0 : std::min(header.size, *byte_count);
+    const Result<std::uint64_t> checksum = compute_file_checksum(
+        file, offset + sizeof(ChunkHeader), size, compute_chunk_seed(offset, header.size));
+    RETURN_IF_ERROR(checksum);
+    if (header_bytes->size() != sizeof(ChunkHeader) || *checksum != header.checksum) {
+      return make_error(ErrorCode::kDataLoss, "{}: corrupt or truncated chunk at offset {}", path,
+                        offset);
+    }
+    offset += sizeof(ChunkHeader) + size;
+  }
+  file.drop_cached_pages(offset);
+  return is_at_end ? std::nullopt : std::optional(offset);
 }
 
 Status write_checked_file(FileSystem& file_system, const std::string& path, FileFormat format,

@@ -72,6 +72,12 @@ class ChunkFileReader {
   std::uint64_t offset_;
 };
 
+// Verifies about `max_bytes` of the chunk file `path` on the disk, from `offset`, which is 0 or an
+// earlier result. Returns nullopt after the last chunk, and if the file exists but cannot be
+// opened.
+Result<std::optional<std::uint64_t>> verify_chunks(FileSystem& file_system, const std::string& path,
+                                                   std::uint64_t offset, std::uint64_t max_bytes);
+
 // Durably and atomically replaces `path` with a file of the single chunk `contents`.
 Status write_checked_file(FileSystem& file_system, const std::string& path, FileFormat format,
                           std::string_view contents);

@@ -10,6 +10,7 @@
 #include <utility>
 
 #include "base/bytes.h"
+#include "wal/file_checksum.h"
 
 namespace epochgraph {
 namespace {
@@ -141,6 +142,29 @@ Result<SegmentContents> parse_segment(std::string_view bytes, std::string_view p
                       path, segment.end_offset);
   }
   return segment;
+}
+
+Status verify_frames(File& file, std::uint64_t end_offset, std::string_view path) {
+  const Result<std::string> segment_header = file.read_at(0, sizeof(SegmentHeader));
+  RETURN_IF_ERROR(segment_header);
+  const Result<SegmentContents> segment = parse_segment(*segment_header, path);
+  RETURN_IF_ERROR(segment);
+  std::uint64_t frame_number = segment->first_frame_number;
+  for (std::uint64_t offset = segment->end_offset; offset < end_offset; ++frame_number) {
+    const auto make_corruption_error = [&] {
+      return make_error(ErrorCode::kDataLoss, "{}: corrupt frame at offset {}", path, offset);
+    };
+    const Result<std::string> bytes = file.read_at(offset, sizeof(FrameHeader));
+    RETURN_IF_ERROR(bytes);
+    const std::optional<FrameHeader> header = parse_frame_header(*bytes, segment->salt);
+    if (!header || header->frame_number != frame_number) return make_corruption_error();
+    const Result<std::uint64_t> checksum =
+        compute_file_checksum(file, offset + sizeof(FrameHeader), header->payload_size, 0);
+    RETURN_IF_ERROR(checksum);
+    if (*checksum != header->payload_checksum) return make_corruption_error();
+    offset += sizeof(FrameHeader) + header->payload_size;
+  }
+  return {};
 }
 
 Status SegmentWriter::write_header(std::uint64_t first_frame_number) {

@@ -48,6 +48,9 @@ std::uint32_t compute_record_checksum(std::string_view record);
 // header is invalid or a valid frame follows an invalid one. `path` is for error messages.
 Result<SegmentContents> parse_segment(std::string_view bytes, std::string_view path);
 
+// Verifies the header and the frames that end at `end_offset`, without loading the whole file.
+Status verify_frames(File& file, std::uint64_t end_offset, std::string_view path);
+
 // Threads: one at a time.
 class SegmentWriter {
  public:

@@ -291,6 +291,28 @@ Status WriteAheadLog::retire_segments() {
   return {};
 }
 
+Status WriteAheadLog::verify_segment(std::uint64_t number) {
+  const std::lock_guard maintenance_lock(maintenance_mutex_);
+  std::uint64_t byte_count = 0;
+  {
+    const std::lock_guard lock(state_mutex_);
+    const auto segment = std::ranges::find(segments_, number, &SegmentEntry::number);
+    if (segment == segments_.end()) return {};
+    byte_count = segment->byte_count;
+  }
+  const std::string path = get_path(number, kSegmentSuffix);
+  const auto file = file_system_.open_file(path, OpenMode::kRead);
+  if (!file) return file.get_error().code == ErrorCode::kNotFound ? file.get_error() : Status();
+  if (byte_count > 0) (*file)->drop_cached_pages(byte_count);
+  return verify_frames(**file, byte_count, path);
+}
+
+SegmentRange WriteAheadLog::get_segment_range() const {
+  const std::lock_guard lock(state_mutex_);
+  if (segments_.empty()) return {};
+  return {segments_.front().number, segments_.back().number + 1};
+}
+
 bool WriteAheadLog::has_space_for_spares() const {
   const std::optional<DiskSpace> disk = file_system_.read_disk_space(directory_);
   return !disk || disk->available_bytes >= kMinReserveFactorForSpares * disk->get_reserve_bytes();

@@ -38,6 +38,12 @@ struct WalOptions {
   std::uint64_t random_seed = 0;
 };
 
+// The segment numbers [first, end).
+struct SegmentRange {
+  std::uint64_t first = 0;
+  std::uint64_t end = 0;
+};
+
 class WriteAheadLog {
  public:
   // Creates `directory` if it is missing; the log is then empty and its next index is 1. Verifies
@@ -69,6 +75,11 @@ class WriteAheadLog {
   // Ensures that the records appended so far leave the disk when they are trimmed: removes the
   // spare segments, excludes the others from reuse, and makes the next append start a segment.
   Status retire_segments();
+
+  // Rereads the synced frames of a segment from the disk, and fails if they are damaged or missing.
+  // Succeeds if the segment was released, or if it exists but cannot be opened.
+  Status verify_segment(std::uint64_t number);
+  SegmentRange get_segment_range() const;
 
   // True if the active segment is half full of small frames and no spare segment exists. Large
   // frames need few syncs, so pre-writing would only double their disk traffic.

@@ -47,6 +47,9 @@ class LogStore {
   Result<std::size_t> trim_log(const raft::LogPrefix& prefix, const ReplicatedState& state);
   // See WriteAheadLog::retire_segments.
   Status retire_segments() { return wal_->retire_segments(); }
+  // These two do no I/O. The WAL's address is constant once an entry or snapshot is durable.
+  WriteAheadLog* get_wal() const { return wal_.get(); }
+  std::string get_snapshot_path(raft::LogIndex index) const;
 
  private:
   struct StateFile {
@@ -63,7 +66,6 @@ class LogStore {
   // The caller may append further parts of the state before it commits the file.
   Result<std::unique_ptr<ChunkFileWriter>> start_snapshot(const raft::Snapshot& snapshot);
   Status remove_snapshots_before(raft::LogIndex index);
-  std::string get_snapshot_path(raft::LogIndex index) const;
 
   FileSystem& file_system_;
   const std::string directory_;

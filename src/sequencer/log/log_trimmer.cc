@@ -32,7 +32,10 @@ void LogTrimmer::trim_log(MonotonicTime now) {
   const std::uint64_t released_bytes =
       history_.get_record(point->index).end_offset - history_.get_record(first_index).end_offset;
   const Duration erasure_interval = settings_.erasure.get_interval();
-  if (released_bytes < snapshot_bytes_ && point->index - first_index < kMaxUntrimmedEntryCount &&
+  const std::optional<raft::LogIndex> damaged_index = driver_.get_damaged_index();
+  const bool repairs_damage = damaged_index && point->index >= *damaged_index;
+  if (!repairs_damage && released_bytes < snapshot_bytes_ &&
+      point->index - first_index < kMaxUntrimmedEntryCount &&
       now - trim_time_ < erasure_interval / 4) {
     return;
   }

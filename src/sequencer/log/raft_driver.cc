@@ -1,5 +1,7 @@
 #include "sequencer/log/raft_driver.h"
 
+#include <spdlog/spdlog.h>
+
 #include <optional>
 
 namespace epochgraph {
@@ -92,6 +94,31 @@ RaftDriver::RaftDriver(const ServerContext& context, const SequencerSettings& se
     member_.advance_time(context_.loop.get_time());
     member_.handle_connection_loss(peer);
   });
+}
+
+FileScrubber::Callbacks RaftDriver::make_scrubber_callbacks() {
+  // The durable index is 0 while the files are corrupt since the start, or await a snapshot.
+  return {
+      .get_wal = [this] { return member_.get_durable_index() > 0 ? store_->get_wal() : nullptr; },
+      .list_chunk_files = [this]() -> std::vector<std::string> {
+        const raft::LogIndex base_index = member_.get_log().get_base().index;
+        if (base_index == 0 || member_.get_durable_index() == 0) return {};
+        return {store_->get_snapshot_path(base_index)};
+      },
+      .on_damage =
+          [this](const Error& error, bool is_in_wal) {
+            spdlog::error("{}; the next snapshot will replace the file", error.message);
+            if (get_damaged_index()) return;
+            ++corrupt_file_count_;
+            const raft::Log& log = member_.get_log();
+            // A segment is released only once a later one has an entry.
+            damaged_index_ = (is_in_wal ? log.get_last_index() : log.get_base().index) + 1;
+          }};
+}
+
+std::optional<raft::LogIndex> RaftDriver::get_damaged_index() const {
+  if (damaged_index_ <= member_.get_log().get_base().index) return std::nullopt;
+  return damaged_index_;
 }
 
 void RaftDriver::flush_output() {

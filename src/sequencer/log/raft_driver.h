@@ -12,6 +12,7 @@
 #include "rpc/server_context.h"
 #include "sequencer/log/log_store.h"
 #include "sequencer/settings.h"
+#include "wal/file_scrubber.h"
 
 namespace epochgraph {
 
@@ -41,6 +42,9 @@ class RaftDriver {
                 absl::AnyInvocable<void(std::size_t)> on_trimmed);
   // Makes the next trim_log call WriteAheadLog::retire_segments first.
   void retire_segments() { should_retire_segments_ = true; }
+  // Set while a file is damaged. Trimming through this index replaces it.
+  std::optional<raft::LogIndex> get_damaged_index() const;
+  std::uint64_t get_corrupt_file_count() const { return corrupt_file_count_; }
 
  private:
   template <typename... Messages>
@@ -52,6 +56,7 @@ class RaftDriver {
   // in between. Other AppendRequests keep their order with it.
   void send_append_requests(bool may_send_large_request);
   void read_snapshot();
+  FileScrubber::Callbacks make_scrubber_callbacks();
 
   const ServerContext& context_;
   const SequencerSettings& settings_;
@@ -67,6 +72,9 @@ class RaftDriver {
   // Starts with a large request. The replicator's window for each follower bounds it.
   std::deque<std::pair<ServerId, raft::AppendRequest>> delayed_requests_;
   bool is_send_scheduled_ = false;
+  raft::LogIndex damaged_index_ = 0;
+  std::uint64_t corrupt_file_count_ = 0;
+  FileScrubber scrubber_{context_.loop, context_.file_system, make_scrubber_callbacks()};
 };
 
 }  // namespace epochgraph

@@ -34,6 +34,7 @@ class WalAppender {
   // Removes every record, also from the active segment. Requires that no replica needs any of them.
   void erase_all_records();
 
+  WriteAheadLog& get_log() const { return *log_; }
   WalPosition get_end_position() const { return end_position_; }
   WalPosition get_synced_position() const { return synced_position_; }
   std::uint64_t get_byte_count() const { return log_->get_byte_count(); }

@@ -124,9 +124,13 @@ Result<std::map<PartitionId, std::string>> collect_checkpoints(FileSystem& file_
   return paths;
 }
 
+std::string get_checkpoint_path(const std::string& directory, const CheckpointHeader& header) {
+  return directory + "/" + format_name(header);
+}
+
 std::uint64_t read_checkpoint_size(FileSystem& file_system, const std::string& directory,
                                    const CheckpointHeader& header) {
-  const auto file = file_system.open_file(directory + "/" + format_name(header), OpenMode::kRead);
+  const auto file = file_system.open_file(get_checkpoint_path(directory, header), OpenMode::kRead);
   if (!file) return 0;
   const Result<std::uint64_t> size = (*file)->get_size();
   return size ? *size : 0;

@@ -75,6 +75,7 @@ class CheckpointFileReader {
 // Returns the path of each partition's newest checkpoint, and removes all other files.
 Result<std::map<PartitionId, std::string>> collect_checkpoints(FileSystem& file_system,
                                                                const std::string& directory);
+std::string get_checkpoint_path(const std::string& directory, const CheckpointHeader& header);
 // The size of the file of `header`, or 0 if it cannot be read.
 std::uint64_t read_checkpoint_size(FileSystem& file_system, const std::string& directory,
                                    const CheckpointHeader& header);

@@ -116,6 +116,36 @@ bool Checkpointer::has_expired_checkpoint() const {
   });
 }
 
+FileScrubber::Callbacks Checkpointer::make_scrubber_callbacks() {
+  return {.get_wal = [this] { return &wal_.get_log(); },
+          .list_chunk_files =
+              [this] {
+                std::vector<std::string> paths;
+                for (const auto& [partition, replica] : replica_set_.get_replicas()) {
+                  const EpochPosition& position = replica->get_checkpoint().position;
+                  if (position.epoch == Epoch()) continue;
+                  paths.push_back(get_checkpoint_path(context_.get_checkpoint_directory(),
+                                                      {partition, position}));
+                }
+                return paths;
+              },
+          .on_damage =
+              [this](const Error& error, bool is_in_wal) {
+                spdlog::error("{}; the next checkpoints will replace the file", error.message);
+                if (damaged_position_ || is_repair_round_) return;
+                ++context_.metrics.corrupt_file_count;
+                damaged_position_ = is_in_wal ? wal_.get_end_position() : WalPosition();
+              }};
+}
+
+bool Checkpointer::can_repair_damage() const {
+  return damaged_position_ && !replica_set_.get_replicas().empty() &&
+         std::ranges::all_of(replica_set_.get_replicas(), [&](const auto& entry) {
+           return entry.second->find_retained_epoch(replica_set_.get_horizon()).wal_position >=
+                  *damaged_position_;
+         });
+}
+
 void Checkpointer::check_wal_size() {
   if (const MonotonicTime now = context_.loop.get_time(); now >= next_retirement_time_) {
     next_retirement_time_ = now + context_.settings.erasure.get_interval();
@@ -136,7 +166,11 @@ void Checkpointer::check_wal_size() {
   const bool is_wal_large =
       sizes.releasable_bytes > get_wal_threshold_bytes() &&
       sizes.releasable_bytes >= kMinReleasableBytesPerRetainedByte * sizes.retained_bytes;
-  if (!is_waiting && (is_wal_large || needs_space || has_expired_checkpoint())) start_round();
+  is_repair_round_ = !is_waiting && can_repair_damage();
+  if (is_repair_round_) damaged_position_.reset();
+  if (is_repair_round_ ||
+      (!is_waiting && (is_wal_large || needs_space || has_expired_checkpoint())))
+    start_round();
 }
 
 void Checkpointer::start_round() {

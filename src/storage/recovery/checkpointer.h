@@ -4,7 +4,8 @@
 // writes take, so it backs off when the disk is busy, also because of other processes; but not
 // while it lags behind the WAL's growth. Once the WAL exceeds checkpoint_max_wal_bytes, the round
 // is overdue and runs without any delay. That also holds while the disk is nearly full.
-// A round also starts once a checkpoint is so old that deleted data in it must be erased.
+// A round also starts once a checkpoint is so old that deleted data in it must be erased, and
+// once it would replace a damaged file.
 // Threads: the event loop's.
 #pragma once
 
@@ -15,6 +16,7 @@
 #include "storage/recovery/batch_producer.h"
 #include "storage/recovery/checkpoint_file.h"
 #include "storage/replica_set.h"
+#include "wal/file_scrubber.h"
 
 namespace epochgraph::storage {
 
@@ -38,6 +40,9 @@ class Checkpointer {
   // True if a round would free space that the throttle needs.
   bool is_disk_short(const WalSizes& sizes) const;
   bool has_expired_checkpoint() const;
+  FileScrubber::Callbacks make_scrubber_callbacks();
+  // True if checkpoints at the horizon would replace the damaged file.
+  bool can_repair_damage() const;
   void start_round();
   // Starts it in a later check_wal_size if `delay` is at least the period of those calls.
   void schedule_next_checkpoint(Duration delay);
@@ -67,6 +72,10 @@ class Checkpointer {
   WalPosition start_wal_position_;
   MonotonicTime pause_end_time_;
   OwnedTimer pause_timer_;
+  // Set while a damaged file awaits its round. The checkpoints must pass this position.
+  std::optional<WalPosition> damaged_position_;
+  bool is_repair_round_ = false;
+  FileScrubber scrubber_{context_.loop, context_.file_system, make_scrubber_callbacks()};
 };
 
 }  // namespace epochgraph::storage

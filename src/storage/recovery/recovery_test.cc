@@ -2,6 +2,7 @@
 
 #include "model/export_format.h"
 #include "rpc/transfer_messages.h"
+#include "simulator/file_damage.h"
 #include "storage/recovery/checkpoint_file.h"
 #include "storage/storage_test_fixture.h"
 
@@ -213,6 +214,26 @@ TEST_F(RecoveryTest, RepairsCorruptWal) {
   run_workload(20);
   EXPECT_EQ(get_metric(kServer, "storage_corrupt_files_total"), 1);
   expect_correct_state(kServer);
+}
+
+TEST_F(RecoveryTest, RepairsFilesOfOnlyReplicaWhileRunning) {
+  start_cluster(1);
+  run_workload(200);
+  settings_.checkpoint_min_wal_bytes = 1 << 30;
+  for (const std::string_view path_part : {"/checkpoints/", ".wal"}) {
+    get_machine().cut_power();
+    start_server(kServer);
+    run_workload(800, 1);
+    EXPECT_EQ(get_metric(kServer, "storage_corrupt_files_total"), 0);
+    ASSERT_TRUE(flip_file_bit(get_machine().disk, path_part, 100));
+    run_workload(1600, 1);
+    EXPECT_EQ(get_metric(kServer, "storage_corrupt_files_total"), 1);
+    log_.trimmed_epoch = log_.horizon;
+    get_machine().cut_power();
+    start_server(kServer);
+    run_workload(20);
+    expect_correct_state(kServer);
+  }
 }
 
 TEST_F(RecoveryTest, KeepsCorruptFilesOfOnlyReplica) {
