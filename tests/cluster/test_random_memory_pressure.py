@@ -1,17 +1,18 @@
-"""Random schema changes, upserts, deletes, queries and restarts under a memory limit.
+"""Random schema changes, upserts, deletes, queries and restarts with little memory and disk space.
 
-Each server is a gateway and a storage node, as in the layout of `config generate`. The seeded test
-of src/storage/resource_limits_test.cc does the same on small disks.
+The layout is that of `config generate` for three hosts: each has a sequencer, and a server that is
+a gateway and a storage node. MEMORY_TEST_SEEDS and DISK_TEST_SEEDS set the numbers of seeds.
 """
 
 import copy
 import os
 import random
+from pathlib import Path
 
 import pytest
 
 from harness.client import wait_until
-from harness.cluster import is_process_running
+from harness.cluster import Cluster, is_process_running
 from harness.events import delete_edge, delete_node, upsert_edge, upsert_node
 from harness.memory_limits import (
     compute_limit_bytes,
@@ -19,9 +20,12 @@ from harness.memory_limits import (
     set_memory_limit,
     skip_under_sanitizer,
 )
+from harness.small_disks import enter_mount_namespace, move_to_new_disk
 
 SEED_COUNT = int(os.environ.get("MEMORY_TEST_SEEDS", "2"))
+DISK_SEED_COUNT = int(os.environ.get("DISK_TEST_SEEDS", "2"))
 STEP_COUNT = 40
+LAYOUT = {"partitions": 12, "storage_nodes": 3, "gateways": 3, "colocate_gateways": True}
 NUMBER_NAMES = [f"p{index}" for index in range(20)]
 INITIAL_SCHEMA = {
     "nodes": {"A": {"id": "int", "props": {"note": "string"} | dict.fromkeys(NUMBER_NAMES, "int")}},
@@ -174,24 +178,58 @@ class RandomWorkload:
         }
         self.random.choices(list(weights), list(weights.values()))[0]()
 
+    def run_and_check(self) -> None:
+        for _ in range(STEP_COUNT):
+            self.run_random_step()
+        wait_until(lambda: not self.upsert_nodes(), "throttled upsert")
+        self.restart_nodes()
+        self.check_graph()
+
+        def delete_remaining_nodes() -> bool:
+            self.delete_nodes(sorted(self.node_ids)[:5000] or [0])
+            return not self.node_ids
+
+        wait_until(delete_remaining_nodes, "deletion of all nodes")
+        wait_until(self.upsert_nodes, "upsert after the deletes")
+        self.check_graph()
+
+
+class SequencerRestartWorkload(RandomWorkload):
+    """Also limits the memory of the sequencers, and restarts one with the storage nodes."""
+
+    def __init__(self, cluster: Cluster, seed: int):
+        super().__init__(cluster, seed)
+        pids = [node["pid"] for node in cluster.get_nodes("sequencer")]
+        self.sequencer_limit_bytes = max(compute_limit_bytes(pid, 120 << 20) for pid in pids)
+        for pid in pids:
+            set_memory_limit(pid, self.sequencer_limit_bytes)
+
+    def restart_nodes(self) -> None:
+        self.assert_nodes_run()
+        node = self.random.choice(self.cluster.get_nodes("sequencer"))
+        restart_with_limit(self.cluster, node["id"], self.sequencer_limit_bytes)
+        super().restart_nodes()
+
 
 @pytest.mark.parametrize("seed", range(SEED_COUNT))
 def test_no_request_ends_a_server(start_cluster, seed: int) -> None:
     settings = {"retention_ms": 1000, "checkpoint_min_wal_bytes": 4 << 20}
-    cluster = start_cluster(
-        settings, partitions=12, storage_nodes=3, gateways=3, colocate_gateways=True
-    )
-    workload = RandomWorkload(cluster, seed)
-    for _ in range(STEP_COUNT):
-        workload.run_random_step()
-    wait_until(lambda: not workload.upsert_nodes(), "throttled upsert")
-    workload.restart_nodes()
-    workload.check_graph()
+    RandomWorkload(start_cluster(settings, **LAYOUT), seed).run_and_check()
 
-    def delete_remaining_nodes() -> bool:
-        workload.delete_nodes(sorted(workload.node_ids)[:5000] or [0])
-        return not workload.node_ids
 
-    wait_until(delete_remaining_nodes, "deletion of all nodes")
-    wait_until(workload.upsert_nodes, "upsert after the deletes")
-    workload.check_graph()
+@pytest.mark.parametrize("seed", range(DISK_SEED_COUNT))
+def test_ingestion_resumes_with_little_memory_and_disk_space(tmp_path: Path, seed: int) -> None:
+    """With an even seed, each host has one disk. With an odd seed, each node has its own."""
+    generator = random.Random(seed)
+    settings = {"retention_ms": generator.choice([1000, 3000]), "worker_threads": 2}
+    disk_mib = generator.choice([192, 256, 384])
+    with enter_mount_namespace(), Cluster(tmp_path / "cluster", settings, **LAYOUT) as cluster:
+        cluster.stop_nodes()
+        for nodes in zip(cluster.get_nodes("sequencer"), cluster.get_nodes("storage")):
+            paths = [Path(node["data_dir"]) for node in nodes]
+            for group in [[path] for path in paths] if seed % 2 else [paths]:
+                size_mib = disk_mib + generator.choice([0, 32, 64])
+                move_to_new_disk(tmp_path / f"disk-{group[0].name}", size_mib, group)
+        cluster.start_nodes()
+        cluster.wait_until_healthy()
+        SequencerRestartWorkload(cluster, seed).run_and_check()
