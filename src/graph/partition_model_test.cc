@@ -89,6 +89,11 @@ class ModelCheck {
     }
   }
 
+  ModelCheck& enable_split_removal() {
+    removes_splits_ = true;
+    return *this;
+  }
+
   // Returns the first difference, or an empty string.
   std::string run_check() {
     while (log_.size() < 120 && failure_.empty()) {
@@ -134,6 +139,11 @@ class ModelCheck {
       const Record record = workload_.make_record();
       graph.apply_record(record, *next.catalog, next.timestamp);
       append_record(record, records);
+      // Half of the deletes keep the split, as below cluster version 3.
+      if (removes_splits_ && workload_.choose_one_in(2) &&
+          workload_.undo_split_if_deleted(record, next.epoch)) {
+        next.catalog = std::make_shared<const Catalog>(workload_.get_catalog());
+      }
     }
     next.slices = slice_records(std::array{std::string_view(records)}, *next.catalog);
     const SlicedRecords shared(std::array{std::string_view(records)}, *next.catalog,
@@ -461,6 +471,7 @@ class ModelCheck {
   const std::size_t min_retained_epoch_count_;  // With many, undo chains become indexed.
   const std::size_t maintenance_period_;        // If it is long, reads meet pending maintenance.
   const bool is_memory_short_;
+  bool removes_splits_ = false;
   std::deque<LoggedEpoch> log_;
   std::shared_ptr<ReplicatedStorePool> pool_ = std::make_shared<ReplicatedStorePool>();
   std::vector<Replica> replicas_;
@@ -489,6 +500,16 @@ TEST(PartitionModelTest, ReadsEqualReferenceGraphWhileMemoryIsShort) {
   for (std::uint64_t seed = 100; seed < 115; ++seed) {
     ASSERT_EQ(ModelCheck(seed, coverage, true).run_check(), "") << "seed " << seed;
   }
+}
+
+TEST(PartitionModelTest, ReadsEqualReferenceGraphIfDeletesUndoSplits) {
+  Coverage coverage;
+  for (std::uint64_t seed = 200; seed < 230; ++seed) {
+    if (seed % 3 == 0) continue;  // One partition.
+    ASSERT_EQ(ModelCheck(seed, coverage, seed % 7 == 0).enable_split_removal().run_check(), "")
+        << "seed " << seed;
+  }
+  EXPECT_GT(coverage.fragment_row_count, 100U);
 }
 
 TEST(PartitionModelTest, DetectsSkippedReverseDelete) {

@@ -48,9 +48,15 @@ void Store::adopt_catalog(CatalogPtr next) {
       unbuilt_fragments[node.key] = node.prepare_epoch;
   }
   if (previous == nullptr) return;
-  // A split that is abandoned before its cutover.
+  while (!retired_fragments.empty() && retired_fragments.front().end < epochs.front().end)
+    retired_fragments.pop_front();
+  // A split that is abandoned before its cutover, or undone by the node's delete.
   for (const SplitNode& node : previous->split_nodes) {
     if (catalog->find_split_node(node.key) != nullptr) continue;
+    if (node.cutover_epoch != Epoch() && !is_owner(node.key)) {
+      retired_fragments.push_back(
+          {node.key, fragment_ready_positions.at(node.key), epochs.back().end});
+    }
     fragment_ready_positions.erase(node.key);
     unbuilt_fragments.erase(node.key);
     if (NodeRecord* record = find_live_node(NodeRole::kFragment, node.key))
@@ -109,7 +115,17 @@ AdjacencyList& Store::ensure_list(NodeRole role, NodeRecord*& record, const Adja
   return record->get_lists().back();
 }
 
+bool Store::is_split_undone(const NodeKey& key) const {
+  const SplitNode* old_split = epochs.front().catalog->find_split_node(key);
+  if (old_split == nullptr || old_split->cutover_epoch == Epoch()) return false;
+  const SplitNode* split = catalog->find_split_node(key);
+  return split == nullptr || *split != *old_split;
+}
+
 bool Store::is_fragment_ready(const NodeKey& key, UndoPosition end) const {
+  for (const RetiredFragment& retired : retired_fragments) {
+    if (retired.key == key && end <= retired.end) return retired.ready_position < end;
+  }
   const auto found = fragment_ready_positions.find(key);
   return found != fragment_ready_positions.end() ? found->second < end : is_owner(key);
 }

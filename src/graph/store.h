@@ -54,6 +54,13 @@ struct RetiredText {
   std::int64_t cell_value;
 };
 
+// The fragment of a node whose split has been undone, for the epochs before that.
+struct RetiredFragment {
+  NodeKey key;
+  UndoPosition ready_position;
+  UndoPosition end;  // No epoch that ends after it has this split.
+};
+
 struct Store {
   Store(PartitionId partition_id, const EpochState& first_epoch);
 
@@ -97,6 +104,8 @@ struct Store {
   bool is_placed_here(const Catalog& version, const NodeKey& node, const NodeKey& neighbor) const {
     return get_edge_placement(version, node, neighbor).outgoing_half == id;
   }
+  // True if `key` is split at the horizon, and that split has been undone since.
+  bool is_split_undone(const NodeKey& key) const;
   bool is_fragment_ready(const NodeKey& key, UndoPosition end) const;
   void mark_fragment_ready(const NodeKey& key, UndoPosition position) {
     fragment_ready_positions.at(key) = position;
@@ -142,7 +151,8 @@ struct Store {
   UndoPosition first_index_retirement = kNever;              // A lower bound over all indexes.
   // For each of Catalog::split_nodes that is owned elsewhere; kNever while it is being built.
   absl::flat_hash_map<NodeKey, UndoPosition> fragment_ready_positions;
-  std::map<NodeKey, Epoch> unbuilt_fragments;  // Those that are being built, with prepare_epoch.
+  std::map<NodeKey, Epoch> unbuilt_fragments;     // Those that are being built, with prepare_epoch.
+  std::deque<RetiredFragment> retired_fragments;  // By increasing `end`.
   ReplicatedView replicated;
   TombstoneSet tombstones;
   ListIndexSet list_indexes;

@@ -45,6 +45,16 @@ class RandomWorkload {
     return true;
   }
 
+  // As a leader does in the epoch of `record`. Returns true if it changed the catalog.
+  bool undo_split_if_deleted(const Record& record, Epoch epoch) {
+    if (record.operation != Operation::kDeleteNode) return false;
+    const NodeKey key = catalog_.make_key(record.node.label, record.node.id);
+    const auto has_key = [&](const SplitNode& node) { return node.key == key; };
+    if (std::erase_if(catalog_.split_nodes, has_key) == 0) return false;
+    catalog_.version = epoch;
+    return true;
+  }
+
   // Node 0 of each label is a hub.
   NodeReference choose_node(LabelId label) {
     const std::size_t number = choose_one_in(2) ? 0 : choose_index(node_count_);

@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "model/record.h"
+
 namespace epochgraph {
 namespace {
 
@@ -51,6 +53,27 @@ std::optional<Catalog> CatalogTuner::propose_catalog(const Catalog& current, Epo
   if (spare_memory_bytes_ > 0) return prepare_splits(current, epoch);
   hub_candidates_.clear();
   return abandon_splits(current);
+}
+
+std::optional<Catalog> CatalogTuner::remove_deleted_splits(const Catalog& current,
+                                                           std::string_view records) {
+  if (current.split_nodes.empty() && hub_candidates_.empty()) return std::nullopt;
+  std::optional<Catalog> catalog;
+  Record record;
+  for (ByteReader reader(records); !reader.is_at_end();) {
+    const std::string_view bytes = reader.read_string();
+    if (static_cast<Operation>(ByteReader(bytes).read_byte()) != Operation::kDeleteNode ||
+        !decode_record(bytes, record)) {
+      continue;
+    }
+    const NodeKey key = current.make_key(record.node.label, record.node.id);
+    std::erase(hub_candidates_, key);
+    if (current.find_split_node(key) == nullptr) continue;
+    attempted_spare_bytes_.erase(key);
+    if (!catalog) catalog = current;
+    std::erase_if(catalog->split_nodes, [&](const SplitNode& node) { return node.key == key; });
+  }
+  return catalog;
 }
 
 std::optional<Catalog> CatalogTuner::prepare_splits(const Catalog& current, Epoch epoch) {

@@ -24,6 +24,9 @@ class CatalogTuner {
   // partition has prepared the split nodes up to `prepared_epoch`.
   std::optional<Catalog> propose_catalog(const Catalog& current, Epoch epoch, Epoch prepared_epoch,
                                          MonotonicTime now);
+  // Returns `current` without the split nodes that the record sequence `records` deletes, if there
+  // are any. It must become the catalog of the epoch of `records`.
+  std::optional<Catalog> remove_deleted_splits(const Catalog& current, std::string_view records);
 
  private:
   std::optional<Catalog> prepare_splits(const Catalog& current, Epoch epoch);

@@ -132,6 +132,7 @@ class Leader : private LeaderDependencies {
   bool is_member_caught_up(ServerId member) const;
   // Adds the changes that the leader makes by itself to the open epoch.
   void plan_changes(MonotonicTime now);
+  void undo_splits_of_deleted_nodes();
 
   const raft::Term term_;
   const raft::LogIndex first_index_;

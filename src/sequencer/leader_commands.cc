@@ -152,7 +152,16 @@ bool Leader::is_member_caught_up(ServerId member) const {
          raft.get_replicator().is_caught_up(member, recent_index, context.loop.get_time());
 }
 
+void Leader::undo_splits_of_deleted_nodes() {
+  if (history.get_catalog().cluster_version < kThirdClusterVersion) return;
+  for (const AdmittedBatch& batch : open_.batches) {
+    if (auto catalog = tuner_.remove_deleted_splits(get_open_catalog(), batch.records))
+      open_.catalog = std::move(catalog);
+  }
+}
+
 void Leader::plan_changes(MonotonicTime now) {
+  undo_splits_of_deleted_nodes();
   // The statistics and the progress table describe the committed catalog.
   if (now < next_planning_time_ || open_.catalog ||
       catalog_->version != history.get_catalog().version) {

@@ -1,6 +1,7 @@
 """Hubs are split online on real processes, and every answer stays exact."""
 
 import signal
+import struct
 
 import pytest
 
@@ -88,3 +89,34 @@ def test_split_spreads_updates_and_keeps_old_epochs_readable(start_cluster):
         assert client.fetch_rows(query, at_epoch=unsplit_epoch) == [[9000, 9000]]
         assert client.fetch_rows(query, at_epoch=split_epoch) == [[12_000, 36_000]]
         assert client.fetch_rows(query, at_epoch=deleted_epoch) == [[5, 35]]
+
+
+def test_id_of_deleted_hub_leaves_all_files(start_cluster) -> None:
+    settings = {
+        "hub_split_degree": 300,
+        "retention_ms": 500,
+        "snapshot_interval_ms": 250,
+        "erasure_delay_ms": 6000,
+    }
+    cluster = start_cluster(partitions=2, replicas=1, sequencers=1, settings=settings)
+    client = cluster.create_client()
+    client.put_schema(SCHEMA)
+    hub_id = 4111_1111_1111_1111
+    hub = {"label": "Shop", "id": hub_id}
+    payments = [payment | {"to": hub} for payment in make_payments(range(5000), 1)]
+
+    def is_id_in_any_file() -> bool:
+        # wait_until repeats the scan if a file is removed during it.
+        paths = [path for path in cluster.directory.glob("n*/**/*") if path.is_file()]
+        return any(struct.pack("<q", hub_id) in path.read_bytes() for path in paths)
+
+    # A node that returns after its delete is split again.
+    for _ in range(2):
+        client.append_events(payments)
+        wait_until(lambda: count_split_hubs(client) == 1, "split")
+        wait_until(is_id_in_any_file, "id in a file")
+        assert client.fetch_rows(CARD_QUERY) == [[5000, 5000]]
+        client.append_events([{"op": "delete_node", **hub}])
+        wait_until(lambda: client.fetch_metric("sequencer_split_hubs") == [0], "end of the split")
+    wait_until(lambda: not is_id_in_any_file(), "erasure")
+    assert client.fetch_rows(CARD_QUERY) == [[0, 0]]

@@ -212,7 +212,11 @@ void Sweeper::purge_rows(const NodeRecord& record, AdjacencyList& list, EdgeTree
       const NodeKey neighbor = block.get_key(index).get_neighbor(label);
       const auto [owned, other] =
           is_fragment ? std::pair(neighbor, record.key) : std::pair(record.key, neighbor);
-      if (!store_.is_placed_here(*horizon.catalog, owned, other)) return true;
+      // After an undone split the row may have the new placement. If not, a tombstone covers it.
+      if (!store_.is_placed_here(*horizon.catalog, owned, other) &&
+          !store_.is_split_undone(owned) && !store_.is_split_undone(other)) {
+        return true;
+      }
     }
     const UndoPosition death =
         has_tombstones ? store_.tombstones.find_death(list_id, block, index) : kNever;
