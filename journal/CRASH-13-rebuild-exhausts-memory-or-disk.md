@@ -20,17 +20,26 @@ replicated indexes of each running one. Copies that finish within 3 s share one 
 catch-up also stops before it takes the space of the checkpoints
 ([CRASH-6](CRASH-6-deletes-fill-disk.md)).
 
-Still open: a copy that lasts longer than the sequencers keep their log, at three quarters of
-`max_log_bytes`, starts again without end. Holding the log would throttle all ingestion for one slow
-replica.
+A copy that lasted longer than the sequencers keep their log, at three quarters of `max_log_bytes`,
+also started again without end. Holding the log would throttle all ingestion for one slow replica.
+So a repeated copy subscribes with its first batch, buffers the partition's epochs in memory, and
+applies them when it has finished. The script's rebuild then took 21 s and two copies.
+
+The test of that showed another endless copy. The first batch was charged before the old replica was
+freed, so a replica that had filled the memory and fallen behind the log blocked its own copy. The
+old replica is now freed first.
+
+A copy still repeats if the partition's log during it exceeds both the sequencers' budget and the
+node's spare memory, or if its first MiB alone outlasts that budget.
 
 ## Tests
 
 `test_rebuild_fits_without_one_replicated_index_per_copy` and
 `test_rebuild_logs_each_indexed_update_once` in `tests/cluster/test_storage_memory.py`. Both fail
-with 0.2.0.
+with 0.2.0. The `SlowCopyTest` cases are in `src/storage/resource_limits_test.cc`.
 
 ## Cost
 
 With under 520 MiB of spare memory per partition, the first copies run one or a few at a time. A
 copied replica may start its catch-up 3 to 4 s later.
+A repeated copy has its own subscription, so it logs the replicated slice once more.

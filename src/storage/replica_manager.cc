@@ -112,16 +112,20 @@ void ReplicaManager::follow_finished_copies() {
 
 void ReplicaManager::start_copy(PartitionId partition, Epoch min_epoch) {
   if (!dependencies_.hosting.is_hosted(partition)) return remove_replica(partition);
-  // If the log was trimmed past the previous copy, the next one needs a longer lead.
+  // If the log was trimmed past the previous copy, the next one needs a longer lead, and its own
+  // buffer of the log.
+  const bool is_repeated = copied_partitions_.contains(partition);
   const TransferRequest request{.partition = partition,
-                                .kind = copied_partitions_.contains(partition)
-                                            ? TransferKind::kCheckpointAtClosedEpoch
-                                            : TransferKind::kCheckpointAtHorizon,
+                                .kind = is_repeated ? TransferKind::kCheckpointAtClosedEpoch
+                                                    : TransferKind::kCheckpointAtHorizon,
                                 .min_epoch = min_epoch};
   copiers_[partition] = std::make_unique<ReplicaCopier>(
       dependencies_.context, request, dependencies_.hosting.get_peers(partition),
       ReplicaCopier::Handlers{
-          [this, partition] { dependencies_.replica_set.drop_replica(partition); },
+          [this, partition, is_repeated](EpochPosition position) {
+            dependencies_.replica_set.drop_replica(partition);
+            if (is_repeated) follower_.start_buffering(partition, position);
+          },
           [this, partition](std::unique_ptr<Partition> copy, EpochPosition position) {
             finish_copy(partition, std::move(copy), position);
           }});
@@ -135,6 +139,7 @@ void ReplicaManager::finish_copy(PartitionId partition, std::unique_ptr<Partitio
     spdlog::warn("partition {} is behind the start of the log, and no peer can send it; retrying",
                  partition);
     stalled_partitions_.insert(partition);
+    follower_.stop_buffering(partition);
     return;
   }
   dependencies_.events.handle_catalog(copy->get_latest_snapshot().get_catalog());
@@ -149,7 +154,7 @@ void ReplicaManager::finish_copy(PartitionId partition, std::unique_ptr<Partitio
   replicated_bytes_ = dependencies_.replica_set.get_replicated_statistics().max_copy_bytes;
   StorageContext& context = dependencies_.context;
   if (finished_copies_.empty()) first_finish_time_ = context.loop.get_time();
-  finished_copies_.push_back(replica);
+  if (!follower_.try_attach_replica(replica)) finished_copies_.push_back(replica);
   if (!queued_copies_.empty()) context.memory_guard.record_usage(context.memory.read_usage());
   start_queued_copies();
   follow_finished_copies();

@@ -355,6 +355,53 @@ TEST_F(ResourceLimitsTest, LogIsKeptForCopyThatOutlastsCatchUpBudget) {
   EXPECT_LT(cluster_->get_metric(kSequencers[0], "sequencer_log_bytes"), 100'000);
 }
 
+class SlowCopyTest : public ResourceLimitsTest {
+ protected:
+  // One copy takes 20 s, in which the log grows by twice max_log_bytes.
+  void SetUp() override {
+    storage_settings_.transfer_bytes_per_second = 400'000;
+    start_cluster({.retention_ms = 1000, .max_log_bytes = 4 * kMebibyte});
+    for (std::int64_t first_id = 0; first_id < 8000; first_id += 1000)
+      expect_closed(submit_events(Operation::kUpsertNode, first_id, 1000));
+    update_nodes_for(10s);
+    restart_with_empty_disk(kReplicas[0]);
+  }
+
+  void expect_caught_up() {
+    expect_closed(submit_events(Operation::kUpsertNode, 8000, 1));
+    cluster_->run_for(5s);
+    EXPECT_EQ(get_metric(kReplicas[0], "replica_nodes"), 8001U);
+  }
+};
+
+TEST_F(SlowCopyTest, RepeatedCopyBuffersTheLog) {
+  update_nodes_for(50s);
+  EXPECT_EQ(get_metric(kReplicas[0], "replica_serving"), 1U);
+  EXPECT_EQ(get_metric(kReplicas[0], "storage_replica_copies_total"), 2U);
+  expect_caught_up();
+  // The buffered epochs are in the WAL.
+  restart_storage(kReplicas[0]);
+  expect_caught_up();
+  EXPECT_EQ(get_metric(kReplicas[0], "storage_replica_copies_total"), 0U);
+}
+
+TEST_F(SlowCopyTest, BufferStartsAgainWithAnotherSource) {
+  update_nodes_for(25s);
+  ASSERT_EQ(get_metric(kReplicas[0], "storage_replica_copies_total"), 1U);
+  for (const ServerId id : {kReplicas[1], kReplicas[2]}) restart_storage(id);
+  update_nodes_for(45s);
+  EXPECT_EQ(get_metric(kReplicas[0], "replica_serving"), 1U);
+  expect_caught_up();
+}
+
+TEST_F(SlowCopyTest, BufferBeyondTheSpareMemoryIsDropped) {
+  limit_memory(kReplicas[0], 15 * kMebibyte);
+  update_nodes_for(50s);
+  EXPECT_EQ(get_metric(kReplicas[0], "replica_serving"), 0U);
+  cluster_->run_for(60s);
+  expect_caught_up();
+}
+
 TEST_F(ResourceLimitsTest, EpochsThatOutlastTheTimeoutAreDeliveredOnce) {
   start_cluster({.max_delivery_bytes = 3 * kMebibyte});
   for (const ServerId id : kSequencers) cluster_->simulator.network.set_bandwidth(id, 2'500'000);

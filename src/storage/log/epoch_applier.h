@@ -23,6 +23,8 @@ class EpochApplier {
   EpochApplier(StorageContext& context, ReplicaSet& replica_set, StorageEvents& events,
                std::vector<ReplicaPtr> replicas, Task on_applied);
 
+  // Requires is_idle().
+  void add_replica(ReplicaPtr replica) { replicas_.push_back(std::move(replica)); }
   // The epoch is applied to the replicas that it lists and whose position precedes it directly.
   void enqueue_epoch(PendingEpoch epoch);
   // Runs one slice now, and the rest in later iterations.

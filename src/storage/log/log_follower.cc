@@ -14,23 +14,43 @@ void LogFollower::follow_replicas(const std::vector<ReplicaPtr>& replicas) {
     groups[replica->get_applied_epoch()].push_back(replica);
   }
   for (auto& [epoch, group] : groups) {
-    start_subscription(std::move(group), dependencies_.hosting.get_preferred_sequencer());
+    start_subscription(group, dependencies_.hosting.get_preferred_sequencer());
   }
 }
 
 void LogFollower::follow_replicas_together(std::vector<ReplicaPtr> replicas) {
   std::erase_if(replicas, [](const ReplicaPtr& replica) { return replica->is_dropped(); });
   if (!replicas.empty())
-    start_subscription(std::move(replicas), dependencies_.hosting.get_preferred_sequencer());
+    start_subscription(replicas, dependencies_.hosting.get_preferred_sequencer());
 }
 
-void LogFollower::start_subscription(std::vector<ReplicaPtr> replicas, ServerId member) {
+void LogFollower::start_buffering(PartitionId partition, EpochPosition position) {
+  stop_buffering(partition);
+  subscriptions_.push_back(std::make_unique<Subscription>(
+      dependencies_, partition, position, dependencies_.hosting.get_preferred_sequencer()));
+}
+
+void LogFollower::stop_buffering(PartitionId partition) {
+  for (const auto& subscription : subscriptions_) {
+    if (subscription->is_awaiting_replica(partition)) subscription->close_subscription();
+  }
+}
+
+bool LogFollower::try_attach_replica(const ReplicaPtr& replica) {
+  for (const auto& subscription : subscriptions_) {
+    if (!subscription->is_awaiting_replica(replica->get_id())) continue;
+    subscription->attach_replica(replica);
+    return true;
+  }
+  return false;
+}
+
+void LogFollower::start_subscription(const std::vector<ReplicaPtr>& replicas, ServerId member) {
   const EpochPosition after =
       replicas.empty()
           ? newest_position_
           : (*std::ranges::min_element(replicas, {}, &Replica::get_applied_epoch))->get_position();
-  subscriptions_.push_back(
-      std::make_unique<Subscription>(dependencies_, std::move(replicas), after, member));
+  subscriptions_.push_back(std::make_unique<Subscription>(dependencies_, replicas, after, member));
   dependencies_.events.handle_progress();
 }
 
@@ -79,7 +99,7 @@ void LogFollower::replace_closed_subscriptions() {
     }
   }
   std::erase(subscriptions_, nullptr);
-  if (!caught_up_replicas.empty()) start_subscription(std::move(caught_up_replicas), member);
+  if (!caught_up_replicas.empty()) start_subscription(caught_up_replicas, member);
   follow_replicas(lagging_replicas);
 }
 

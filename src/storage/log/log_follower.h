@@ -24,6 +24,12 @@ class LogFollower {
   void follow_replicas(const std::vector<ReplicaPtr>& replicas);
   // Starts one subscription for all of `replicas`, so that the WAL has each replicated slice once.
   void follow_replicas_together(std::vector<ReplicaPtr> replicas);
+  // Receives the epochs after `position` while the state of `partition` at it is being copied, so
+  // that the sequencers need not keep them. It replaces an earlier buffer of the partition.
+  void start_buffering(PartitionId partition, EpochPosition position);
+  void stop_buffering(PartitionId partition);
+  // Gives the finished copy its buffered epochs. Returns false if there is no such buffer.
+  bool try_attach_replica(const ReplicaPtr& replica);
   // Merges subscriptions, and removes dropped and trimmed replicas from them. Must not be called
   // from a StorageEvents handler.
   void regroup_subscriptions();
@@ -40,7 +46,7 @@ class LogFollower {
   void append_progress(ProgressReport& report, std::vector<ServerId>& members) const;
 
  private:
-  void start_subscription(std::vector<ReplicaPtr> replicas, ServerId member);
+  void start_subscription(const std::vector<ReplicaPtr>& replicas, ServerId member);
   void replace_closed_subscriptions();
 
   SubscriptionDependencies dependencies_;

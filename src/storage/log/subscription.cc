@@ -1,5 +1,7 @@
 #include "storage/log/subscription.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 
 #include "model/record_summary.h"
@@ -15,12 +17,33 @@ constexpr Duration kPreferredMemberRetryInterval = 10s;
 // For the applier and for the WAL's queue. The frame of a small epoch is a third one.
 constexpr std::uint64_t kCopiesPerEpoch = 2;
 
+std::vector<PartitionId> list_partitions(const std::vector<ReplicaPtr>& replicas) {
+  std::vector<PartitionId> partitions;
+  partitions.reserve(replicas.size());
+  for (const ReplicaPtr& replica : replicas) partitions.push_back(replica->get_id());
+  std::ranges::sort(partitions);
+  return partitions;
+}
+
 }  // namespace
 
 Subscription::Subscription(const SubscriptionDependencies& dependencies,
-                           std::vector<ReplicaPtr> replicas, EpochPosition after, ServerId member)
+                           const std::vector<ReplicaPtr>& replicas, EpochPosition after,
+                           ServerId member)
+    : Subscription(dependencies, replicas, list_partitions(replicas), after, member) {}
+
+Subscription::Subscription(const SubscriptionDependencies& dependencies, PartitionId partition,
+                           EpochPosition after, ServerId member)
+    : Subscription(dependencies, {}, {partition}, after, member) {
+  is_buffering_ = true;
+}
+
+Subscription::Subscription(const SubscriptionDependencies& dependencies,
+                           std::vector<ReplicaPtr> replicas, std::vector<PartitionId> partitions,
+                           EpochPosition after, ServerId member)
     : dependencies_(dependencies),
       context_(dependencies.context),
+      partitions_(std::move(partitions)),
       applier_(context_, dependencies.replica_set, dependencies.events, std::move(replicas),
                [this] { handle_applied(); }),
       position_(after),
@@ -29,10 +52,18 @@ Subscription::Subscription(const SubscriptionDependencies& dependencies,
       last_trial_time_(context_.loop.get_time()),
       last_activity_time_(last_trial_time_),
       timer_(context_.loop, [this] { handle_timer(); }) {
-  for (const ReplicaPtr& replica : get_replicas()) partitions_.push_back(replica->get_id());
-  std::ranges::sort(partitions_);
   link_ = open_link(member);
   timer_.start_if_idle(kSubscriptionTimeout);
+}
+
+bool Subscription::is_awaiting_replica(PartitionId partition) const {
+  return is_buffering_ && !is_closed_ && get_replicas().empty() && partitions_[0] == partition;
+}
+
+void Subscription::attach_replica(ReplicaPtr replica) {
+  applier_.add_replica(std::move(replica));
+  drain_buffer();
+  applier_.apply_queued_epochs();
 }
 
 Subscription::MemberLink Subscription::open_link(ServerId member) {
@@ -53,6 +84,7 @@ void Subscription::reopen_link() {
 void Subscription::close_subscription() {
   if (std::exchange(is_closed_, true)) return;
   timer_.cancel_timer();
+  buffered_records_.clear();
   close_link(link_);
   if (trial_link_) close_link(*trial_link_);
 }
@@ -170,14 +202,18 @@ bool Subscription::is_blocking_close(Epoch epoch, const EpochDelivery& delivery)
   return epoch > delivery.closed_epoch && epoch <= deferred_epoch_;
 }
 
+bool Subscription::has_disk_space(std::uint64_t byte_count) const {
+  const std::optional<DiskSpace>& disk = context_.disk_space;
+  return !disk || disk->available_bytes >= byte_count + context_.checkpoint_bytes +
+                                               get_min_free_disk_bytes(*disk) +
+                                               dependencies_.wal.get_unsynced_bytes();
+}
+
 bool Subscription::try_charge_disk(Epoch epoch, std::uint64_t epoch_bytes,
                                    const EpochDelivery& delivery) {
   std::optional<DiskSpace>& disk = context_.disk_space;
-  if (!disk || epoch_bytes == 0) return true;
-  if (is_blocking_close(epoch, delivery) ||
-      disk->available_bytes >= epoch_bytes + context_.checkpoint_bytes +
-                                   get_min_free_disk_bytes(*disk) +
-                                   dependencies_.wal.get_unsynced_bytes()) {
+  if (!disk || epoch_bytes == 0 || is_buffering_) return true;
+  if (is_blocking_close(epoch, delivery) || has_disk_space(epoch_bytes)) {
     disk->available_bytes -= std::min(disk->available_bytes, epoch_bytes);
     return true;
   }
@@ -196,6 +232,11 @@ void Subscription::pause_link() {
 }
 
 void Subscription::handle_timer() {
+  if (is_buffering_) {
+    drain_buffer();
+    applier_.apply_queued_epochs();
+    if (is_closed_) return;
+  }
   const MonotonicTime now = context_.loop.get_time();
   if (is_paused_ || applier_.is_waiting_for_memory()) mark_serving_replicas();
   if (is_paused_) {
@@ -278,12 +319,17 @@ void Subscription::handle_delivery(EpochDelivery& delivery) {
       break;
     }
     if (!accept_epoch(std::move(epoch), std::move(partial))) return;
-    needs_sync = needs_sync || unconsumed_epochs_.back().required_position != WalPosition();
+    needs_sync = needs_sync ||
+                 (!is_buffering_ && unconsumed_epochs_.back().required_position != WalPosition());
     last_activity_time_ = context_.loop.get_time();
     failed_member_count_ = 0;
     oldest_refused_position_.reset();
   }
   if (needs_sync) dependencies_.wal.request_sync();
+  if (is_buffering_) {
+    drain_buffer();
+    dependencies_.events.handle_progress();
+  }
   applier_.apply_queued_epochs();
 }
 
@@ -306,17 +352,55 @@ bool Subscription::accept_epoch(DeliveredEpoch epoch, PartialEpoch partial) {
     return false;
   }
   position_ = epoch.position;
-  const bool has_changes = !partitions_.empty() && (!epoch.slices.empty() || epoch.catalog);
   std::string bytes =
       encode_logged_epoch({partitions_, dependencies_.replica_set.get_horizon(), std::move(epoch)});
   partial = {};
+  if (is_buffering_) {
+    buffered_bytes_ += bytes.size();
+    buffered_records_.push_back(std::move(bytes));
+    consumed_epoch_ = position_.epoch;
+  } else {
+    submit_record(std::move(bytes));
+  }
+  return true;
+}
+
+void Subscription::submit_record(std::string bytes) {
   const WalPosition wal_position =
       partitions_.empty() ? WalPosition() : dependencies_.wal.append_record(bytes);
+  PendingEpoch pending = *decode_logged_epoch(std::move(bytes), wal_position);
+  const DeliveredEpoch& epoch = pending.record.epoch;
+  const bool has_changes = !partitions_.empty() && (!epoch.slices.empty() || epoch.catalog);
   // Empty epochs too must not queue without bound behind a blocked disk.
   const bool needs_sync = has_changes || dependencies_.wal.get_unsynced_bytes() > kWindowBytes;
-  unconsumed_epochs_.push_back({position_.epoch, needs_sync ? wal_position : WalPosition()});
-  applier_.enqueue_epoch(*decode_logged_epoch(std::move(bytes), wal_position));
-  return true;
+  unconsumed_epochs_.push_back(
+      {epoch.position.epoch, needs_sync ? wal_position : WalPosition(), pending.bytes->size()});
+  applier_.enqueue_epoch(std::move(pending));
+}
+
+void Subscription::drain_buffer() {
+  if (!is_buffering_ || is_closed_) return;
+  const bool has_replica = !get_replicas().empty();
+  // An attached replica then continues from the log, or is copied again.
+  if (is_paused_ || buffered_bytes_ > context_.memory_guard.get_spare_bytes() ||
+      (has_replica && !has_disk_space(std::min(buffered_bytes_, kWindowBytes)))) {
+    spdlog::warn(
+        "memory or disk space is short; dropping {} bytes of log for the copy of partition {}",
+        buffered_bytes_, partitions_[0]);
+    close_subscription();
+    return dependencies_.events.handle_progress();
+  }
+  if (!has_replica) return;
+  std::uint64_t unconsumed_bytes = 0;
+  for (const UnconsumedEpoch& epoch : unconsumed_epochs_) unconsumed_bytes += epoch.record_bytes;
+  for (; !buffered_records_.empty() && unconsumed_bytes < kWindowBytes;
+       buffered_records_.pop_front()) {
+    unconsumed_bytes += buffered_records_.front().size();
+    buffered_bytes_ -= buffered_records_.front().size();
+    submit_record(std::move(buffered_records_.front()));
+  }
+  dependencies_.wal.request_sync();
+  is_buffering_ = !buffered_records_.empty();
 }
 
 void Subscription::mark_serving_replicas() {
@@ -340,7 +424,7 @@ void Subscription::update_consumed_epoch() {
   while (!unconsumed_epochs_.empty() &&
          unconsumed_epochs_.front().epoch <= applier_.get_completed_epoch() &&
          unconsumed_epochs_.front().required_position <= dependencies_.wal.get_synced_position()) {
-    consumed_epoch_ = unconsumed_epochs_.front().epoch;
+    consumed_epoch_ = std::max(consumed_epoch_, unconsumed_epochs_.front().epoch);
     unconsumed_epochs_.pop_front();
     last_activity_time_ = context_.loop.get_time();
   }

@@ -30,8 +30,16 @@ class Subscription {
  public:
   // Subscribes at `member` from `after`, which no replica precedes. `replicas` may be empty, to
   // follow only the catalog.
-  Subscription(const SubscriptionDependencies& dependencies, std::vector<ReplicaPtr> replicas,
+  Subscription(const SubscriptionDependencies& dependencies,
+               const std::vector<ReplicaPtr>& replicas, EpochPosition after, ServerId member);
+  // Subscribes for a partition whose state at `after` is still being copied, and buffers the epochs
+  // until attach_replica. It closes itself if they exceed the spare memory.
+  Subscription(const SubscriptionDependencies& dependencies, PartitionId partition,
                EpochPosition after, ServerId member);
+
+  bool is_awaiting_replica(PartitionId partition) const;
+  // Requires is_awaiting_replica, and that `replica` is at the constructor's `after`.
+  void attach_replica(ReplicaPtr replica);
 
   // These ignore the messages of other subscriptions.
   void handle_delivery(EpochDelivery& delivery);
@@ -78,7 +86,11 @@ class Subscription {
   struct UnconsumedEpoch {
     Epoch epoch;
     WalPosition required_position;  // Must be synced first; zero for an empty epoch.
+    std::uint64_t record_bytes = 0;
   };
+
+  Subscription(const SubscriptionDependencies& dependencies, std::vector<ReplicaPtr> replicas,
+               std::vector<PartitionId> partitions, EpochPosition after, ServerId member);
 
   MemberLink open_link(ServerId member);
   void close_link(const MemberLink& link);
@@ -107,6 +119,12 @@ class Subscription {
   bool try_charge_epoch(std::uint64_t epoch_bytes, std::uint64_t buffered_bytes);
   // Returns false if it stopped the server.
   bool accept_epoch(DeliveredEpoch epoch, PartialEpoch partial);
+  // Passes an encoded LoggedEpoch to the WAL and to the applier.
+  void submit_record(std::string bytes);
+  // Submits buffered records up to the window, or closes the subscription if memory or disk space
+  // is short.
+  void drain_buffer();
+  bool has_disk_space(std::uint64_t byte_count) const;
   void mark_serving_replicas();
   void handle_applied();
 
@@ -117,6 +135,10 @@ class Subscription {
   EpochPosition position_;
   Epoch consumed_epoch_;
   std::deque<UnconsumedEpoch> unconsumed_epochs_;
+  // Epochs up to `position_` that the WAL and the applier lack. They count as consumed.
+  std::deque<std::string> buffered_records_;
+  std::uint64_t buffered_bytes_ = 0;
+  bool is_buffering_ = false;  // Until a replica is attached and the buffer is empty.
   Epoch member_closed_epoch_;
   bool is_paused_ = false;
   std::uint64_t awaited_memory_bytes_ = 0;  // While paused.

@@ -106,11 +106,6 @@ void ReplicaCopier::handle_batch(const TransferBatch& batch) {
       batch.checksum != XXH3_64bits(batch.bytes.data(), batch.bytes.size())) {
     return;
   }
-  // The timer requests the batch again, and gives up this attempt after some seconds.
-  if (!context_.memory_guard.try_charge_bytes(kGraphBytesPerBatchByte * batch.bytes.size())) {
-    has_peer_answered_ = true;
-    return context_.waits.record_wait(WaitingWork::kReplicaCopy);
-  }
   if (!sink_) {
     spdlog::info("copying partition {} at epoch {} from server {}", request_.partition,
                  batch.position.epoch, *peer_);
@@ -122,10 +117,16 @@ void ReplicaCopier::handle_batch(const TransferBatch& batch) {
         CheckpointLoader({.may_extend_indexes = std::bind_front(
                               &MemoryGuard::try_charge_index_bytes, &context_.memory_guard)}),
         Status()});
-    handlers_.on_first_batch();
+    handlers_.on_first_batch(position_);
   }
   // The source restarted and took a repeated first request as a new transfer.
   if (batch.position != position_) return try_next_peer();
+  // After on_first_batch, since the old state may hold the memory that the copy needs.
+  // The timer requests the batch again, and gives up this attempt after some seconds.
+  if (!context_.memory_guard.try_charge_bytes(kGraphBytesPerBatchByte * batch.bytes.size())) {
+    has_peer_answered_ = true;
+    return context_.waits.record_wait(WaitingWork::kReplicaCopy);
+  }
 
   timer_.cancel_timer();
   has_peer_answered_ = true;

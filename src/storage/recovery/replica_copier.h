@@ -19,8 +19,8 @@ namespace epochgraph::storage {
 class ReplicaCopier {
  public:
   struct Handlers {
-    // A peer has begun to send, so the replica's old state can be freed.
-    Task on_first_batch;
+    // A peer has begun to send the state at a position, so the replica's old state can be freed.
+    absl::AnyInvocable<void(EpochPosition)> on_first_batch;
     // Receives nullptr if every peer failed. May destroy the copier.
     absl::AnyInvocable<void(std::unique_ptr<Partition>, EpochPosition)> on_finished;
   };
