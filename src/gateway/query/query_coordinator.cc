@@ -153,6 +153,9 @@ void QueryCoordinator::execute_queries(QueryRequest& input, QueryCallback& callb
   const auto [id, request] = requests_.acquire_slot();
   request.response.deadline =
       compute_reply_deadline(input.arrival_time.value_or(now), input.options.timeout);
+  // Without a backlog, a late timer was a single stall and predicts no other.
+  if (runner_.has_backlog())
+    request.response.deadline -= overload_margin_.compute_margin(input.options.timeout, now);
   request.options = std::move(input.options);
   request.session = std::move(input.session);
   if (request.session) request.session->set_last_request_id(id);
@@ -530,6 +533,7 @@ void QueryCoordinator::schedule_expiry(MonotonicTime time, MonotonicTime now) {
 
 void QueryCoordinator::expire_requests() {
   const MonotonicTime now = loop_.get_time();
+  overload_margin_.record_timer_delay(now - expiry_time_, now);
   expiry_time_ = MonotonicTime::max();
   MonotonicTime earliest_deadline = MonotonicTime::max();
   requests_.visit_objects([&](std::uint64_t id, Request& request) {

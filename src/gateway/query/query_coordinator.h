@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "gateway/query/overload_margin.h"
 #include "gateway/query/session.h"
 #include "gateway/query/slow_query_log.h"
 #include "gateway/query/statement_runner.h"
@@ -136,6 +137,7 @@ class QueryCoordinator {
 
   // One timer serves all deadlines.
   TimerId expiry_timer_;
+  OverloadMargin overload_margin_;
   MonotonicTime expiry_time_ = MonotonicTime::max();
 };
 

@@ -69,6 +69,29 @@ TEST_F(QueryCoordinatorTest, LabelsAResult) {
   EXPECT_LT(response->label.age_ms, 50);
 }
 
+TEST_F(QueryCoordinatorTest, DeadlineUnderABacklogAllowsForLateTimers) {
+  constexpr std::string_view kScanQuery = "MATCH (a:A) RETURN count(a)";
+  const auto stall_loop = [&] {
+    send_request({{{kStorageQuery}}, {.timeout = 8ms}});
+    cluster.get_loop(FakeCluster::kGateway).pause_tasks();
+    cluster.run_for(27ms);
+    cluster.get_loop(FakeCluster::kGateway).resume_tasks();
+    cluster.run_for(1ms);
+  };
+  const auto measure_timeout = [&] {
+    auto& outcome = send_request({{{kScanQuery}}, {.timeout = 160ms}});
+    outcome.wait_for_result(cluster);
+    return outcome.elapsed;
+  };
+  stall_loop();
+  EXPECT_GE(measure_timeout(), 139ms);
+  for (int count = 0; count < 20; ++count) send_request({{{kScanQuery}}});
+  stall_loop();
+  EXPECT_LT(measure_timeout(), 105ms);
+  cluster.run_for(1s);
+  EXPECT_GE(measure_timeout(), 139ms);
+}
+
 TEST_F(ImmediateReplyTest, LongTextIsCompiledOnceAndOffTheLoop) {
   const std::string text = std::string(kMaxInlineCompileBytes, ' ') + "RETURN 7";
   auto& first = send_query(text);

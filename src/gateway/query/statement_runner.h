@@ -79,6 +79,7 @@ class StatementRunner final : private ReadListener {
   bool is_low_priority(std::uint64_t id) const;
 
   std::int64_t get_queued_count() const { return get_count(Phase::kQueued); }
+  bool has_backlog() const { return get_queued_count() + get_count(Phase::kLowQueued) > 0; }
 
  private:
   enum class Phase : std::uint8_t { kQueued, kInteractive, kStalled, kLowQueued, kLowRunning };
