@@ -16,4 +16,4 @@ The row also covers J31. The query parameter `100000000000000000000`, JavaScript
 beyond 64 bits is now a float if it has at most 17 significant digits; a longer one is an identifier that rounding would make miss, and is still
 refused (`test_parameter_beyond_64_bits_is_a_float_unless_that_rounds_it`).
 
-**What remains.** Bolt's `RESET` does not interrupt a running query.
+Bolt's `RESET` has [its own entry](PROMISE-12-bolt-reset.md).
