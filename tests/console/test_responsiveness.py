@@ -58,6 +58,18 @@ def test_expansion_survives_a_new_edge_type(start_cluster, open_page) -> None:
     assert page.get_texts("#error") == [] and page.get_texts(".degree") == ["", "1 of 5"]
 
 
+def test_double_click_survives_a_stalled_browser(page: ConsolePage) -> None:
+    page.run_query("MATCH (a:Account {id: 204}) RETURN a")
+    page.browser.execute_script(
+        """const blockThread = () => {
+             for (const start = performance.now(); performance.now() - start < 700; );
+           };
+           document.addEventListener("pointerup", blockThread, {once: true});"""
+    )
+    page.expand_node("Account", 204)
+    assert page.get_texts(".degree") == ["", "1 of 5"]
+
+
 def test_requests_to_a_paused_gateway_end(start_cluster, open_page) -> None:
     cluster = load_graph(start_cluster(partitions=1))
     page = open_page(cluster.get_url())

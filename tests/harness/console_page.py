@@ -6,7 +6,6 @@ import shutil
 from pathlib import Path
 
 from selenium import webdriver
-from selenium.webdriver import ActionChains
 from selenium.webdriver.chrome.service import Service
 from selenium.webdriver.common.by import By
 
@@ -87,9 +86,25 @@ class ConsolePage:
         self.find_node(label, node_id).click()
 
     def expand_node(self, label: str, node_id) -> None:
-        ActionChains(self.browser, duration=0).double_click(
-            self.find_node(label, node_id)
-        ).perform()
+        """Sets clickCount, which ChromeDriver would derive from the time between the clicks."""
+        position = self.browser.execute_script(
+            """arguments[0].scrollIntoView({block: "nearest", inline: "nearest"});
+               const {x, y, width, height} = arguments[0].getBoundingClientRect();
+               return {x: x + width / 2, y: y + height / 2}""",
+            self.find_node(label, node_id),
+        )
+        for click_count in (1, 2):
+            for event_type, buttons in [("mousePressed", 1), ("mouseReleased", 0)]:
+                self.browser.execute_cdp_cmd(
+                    "Input.dispatchMouseEvent",
+                    {
+                        "type": event_type,
+                        "button": "left",
+                        "buttons": buttons,
+                        "clickCount": click_count,
+                        **position,
+                    },
+                )
         self.wait_until_idle()
 
     def get_node_ids(self, selector: str = ".node") -> set[str]:
