@@ -9,15 +9,16 @@ from typing import Optional
 
 
 class RequestError(Exception):
-    def __init__(self, message: str, is_retryable: bool):
+    def __init__(self, message: str, is_retryable: bool, fields: Optional[dict] = None):
         super().__init__(message)
         self.is_retryable = is_retryable
+        self.fields = fields or {}
 
 
 def decode_error(response: urllib.error.HTTPError) -> RequestError:
     try:
         error = json.load(response)["error"]
-        return RequestError(error["message"], error["retryable"])
+        return RequestError(error["message"], error["retryable"], error)
     except (OSError, ValueError, LookupError, TypeError, http.client.HTTPException):
         # The error page of a proxy or a load balancer.
         is_retryable = response.code >= 500 or response.code in (408, 429)

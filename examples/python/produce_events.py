@@ -4,6 +4,7 @@ Sends a file of events without seq, one per line. It can be killed and started a
 and keeps no state: an event's seq is its line number, and the cluster knows the last one.
 """
 
+import hashlib
 import itertools
 import json
 import sys
@@ -13,8 +14,9 @@ from typing import Iterator, Optional
 from http_json import RequestError, send_request
 
 BATCH_SIZE = 100
-# The cluster compares this many of a stream's latest events with their replays.
-REPLAYED_EVENT_COUNT = 100_000
+# The cluster compares at least this many of a stream's latest events with their replays. Earlier
+# lines are compared by the digest of each full segment, which is saved in the name of a stream.
+SEGMENT_SIZE = 100_000
 
 
 def send_with_retries(gateways: Iterator[str], path: str, body: Optional[str] = None) -> dict:
@@ -29,18 +31,52 @@ def send_with_retries(gateways: Iterator[str], path: str, body: Optional[str] = 
             time.sleep(0.2)
 
 
+def compute_digest(text: str) -> str:
+    return hashlib.sha256(text.encode()).hexdigest()[:32]
+
+
+def find_saved_digest(gateways: Iterator[str], prefix: str) -> Optional[str]:
+    streams = send_with_retries(gateways, f"/v1/streams?after={prefix}")["streams"]
+    name = streams[0]["name"] if streams else ""
+    return name[len(prefix) :] if name.startswith(prefix) else None
+
+
+def send_events(gateways: Iterator[str], stream: str, events: list[str]) -> None:
+    for offset in range(0, len(events), BATCH_SIZE):
+        body = "\n".join(events[offset : offset + BATCH_SIZE])
+        try:
+            reply = send_with_retries(gateways, f"/v1/streams/{stream}/events", body)
+            print(f"saved up to {reply['acknowledged_seq']}", flush=True)
+        except RequestError as error:
+            # Old events that another program sent have no digest, and only some have a hash.
+            if "uncompared_count" not in error.fields:
+                raise
+
+
 def produce_events(file_path: str, stream: str, urls: list[str]) -> None:
     gateways = itertools.cycle(urls)
     saved_seq = send_with_retries(gateways, f"/v1/streams/{stream}")["acknowledged_seq"]
     last_seq = 0
+    unsaved_names = []
     with open(file_path, encoding="utf-8-sig") as file:
-        # Saved events are sent again, so that a different file is a SEQUENCE_CONFLICT.
-        lines = itertools.islice(enumerate(file, 1), max(0, saved_seq - REPLAYED_EVENT_COUNT), None)
-        while batch := list(itertools.islice(lines, BATCH_SIZE)):
-            body = "\n".join(json.dumps({"seq": seq, **json.loads(line)}) for seq, line in batch)
-            reply = send_with_retries(gateways, f"/v1/streams/{stream}/events", body)
-            print(f"saved up to {reply['acknowledged_seq']}", flush=True)
-            last_seq = batch[-1][0]
+        events = (json.dumps({"seq": seq, **json.loads(line)}) for seq, line in enumerate(file, 1))
+        while segment := list(itertools.islice(events, SEGMENT_SIZE)):
+            last_seq += len(segment)
+            prefix = f"digest-{compute_digest(stream)}-{last_seq}-"
+            digest = compute_digest("\n".join(segment))
+            is_full = len(segment) == SEGMENT_SIZE
+            saved_digest = find_saved_digest(gateways, prefix) if is_full else None
+            if saved_digest is None:
+                # Saved events are sent again, so that a different file is a SEQUENCE_CONFLICT.
+                send_events(gateways, stream, segment)
+                unsaved_names += [prefix + digest] if is_full else []
+            elif saved_digest != digest:
+                lines = f"lines {last_seq - SEGMENT_SIZE + 1} to {last_seq}"
+                sys.exit(f"SEQUENCE_CONFLICT: {lines} of {file_path} differ from the saved events")
+            # Until all saved events are compared, the file may still prove to be a different one.
+            while unsaved_names and last_seq >= saved_seq:
+                path = f"/v1/streams/{unsaved_names.pop()}/events"
+                send_with_retries(gateways, path, '{"seq": 1, "op": "noop"}')
     if last_seq < saved_seq:
         sys.exit(f"SEQUENCE_CONFLICT: {file_path} has fewer than the stream's {saved_seq} events")
 
