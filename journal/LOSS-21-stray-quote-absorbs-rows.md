@@ -9,8 +9,14 @@ cell of everything between them. 110 of 1,000 rows loaded, with exit status 0.
 of cells. `--quoting none` or `--quoting csv` then selects the reading. With a comma or semicolon the rule is
 narrower; see PROMISE-31.
 
-**Limit.** In a comma-separated file of only string columns, stray quotes on two adjacent lines are still one cell, as RFC 4180 says.
+That narrower rule had three gaps, which are closed. Two adjacent lines of only string columns now suffice, unless their
+delimiters are punctuation. A quoted header shows a writer that quotes only if the record has a second quoted cell. An
+absorbed row's empty value `""` no longer counts as a doubled quote.
 
-**Test.** `ImportFilesTest.StrayQuotesDoNotAbsorbRows`.
+**Limit.** Under a header without spaces, `a,"Big Al` above `b, 15"` is one row. It has the form of the address
+`a,"Main St` above `Town, NY"`, which is valid RFC 4180 and must load; only the meaning of the words differs. The same holds for
+absorbed rows that contain a doubled quote.
+
+**Tests.** `ImportFilesTest.StrayQuotesDoNotAbsorbRows` and `StrayQuotesDoNotAbsorbOneRowOrRowsBelowAQuotedHeader`.
 
 **Cost.** A valid file with such a cell needs `--quoting csv`.

@@ -7,7 +7,7 @@ int id was refused as "lines that look like rows".
 
 **Fix.** With a comma or semicolon, a line counts only if it is a valid row under the schema; a file of only string
 columns needs three. A quoted header or a doubled quote shows a writer that quotes, and turns the check off, but no
-longer for tabs. The tester also found that a row equal to a title was skipped; without a header after it, it is now an error.
+longer for tabs. LOSS-21 has since narrowed these exemptions. The tester also found that a row equal to a title was skipped; without a header after it, it is now an error.
 
 **Tests.** `ImportFilesTest.QuotedLinesThatCannotBeRowsAreOneValue` and `TitlesAndSeparatorsAreNotData`.
 

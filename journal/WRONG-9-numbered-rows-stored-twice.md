@@ -10,13 +10,20 @@ once its reservation was confirmed.
 a hash of its name and endpoints. A new import looks up all of its rows in these samples, and asks for
 `--first-row-number` if a quarter of one recurs. A run adopts an announced reservation of the same contents.
 
+A short excerpt has none of those 20 rows. So the new file's own sample is looked up in the graph, with one query per row, and
+the file is refused if three quarters of it equal numbered edges.
+
 **Rejected.** Reusing the numbers of the same text automatically: two imports may take different columns of one file.
 Refusing at one common row: unrelated files without timestamps share some.
 
-**Limit.** Rows have no identity, so a short excerpt of an earlier file, or a file in which nearly every row
-and some endpoints changed, counts as new. Files that 0.2.0 imported have only their old record.
+**What remains.** The role `ingest` may not query, so with it an excerpt still counts as new. Recognizing any one row takes some
+bits for every imported row, which stream names cannot hold. A route for the lookup would let that role read the graph, and a
+refusal without evidence would stop every daily file that is smaller than an earlier one. `tests/known_bugs/test_import_limits.py` shows it.
 
-**Tests.** `test_corrected_rows_and_options_are_not_added_again`, `test_every_file_of_a_directory_is_remembered` and
-`test_overlapping_runs_share_their_row_numbers` in `tests/cluster/test_import_history.py`.
+**Limit.** Rows have no identity, so a file in which nearly every row and some endpoints changed counts as new. Files that 0.2.0 imported have only their old record.
 
-**Cost.** One more stream per numbered file, and a third pass over the files if their type has earlier ones.
+**Tests.** `test_corrected_rows_and_options_are_not_added_again`, `test_every_file_of_a_directory_is_remembered`,
+`test_excerpt_of_a_numbered_file_adds_no_edges` and `test_overlapping_runs_share_their_row_numbers` in `tests/cluster/test_import_history.py`.
+
+**Cost.** One more stream per numbered file, and two more passes and up to 20 queries per file if its type has earlier ones.
+New edges that nearly all equal earlier ones need `--first-row-number`.

@@ -150,7 +150,8 @@ void import_files(const ImportOptions& options) {
   }
 
   ImportStreams streams(client, retry_duration);
-  RowNumbering numbering(streams, files);
+  RowLookup lookup(client, retry_duration);
+  RowNumbering numbering(streams, lookup, files);
   if (!options.is_forced) {
     streams.refuse_live_streams();
     numbering.refuse_reserved_ids();
@@ -213,7 +214,7 @@ void add_format_options(CLI::App& command, ImportOptions& options) {
       ->group("File format");
   add_option("--null", format.null_texts, "TEXT", "A cell that means null, such as NA");
   add_option("--quoting", options.quoting, "csv|none",
-             "Whether quotes enclose cells (default: csv, unless a cell seems to hold rows)")
+             "Whether quotes enclose cells (default: csv, unless a cell is ambiguous)")
       ->check(CLI::IsMember({"csv", "none"}).description(""));
   add_option("--summary-rows", options.summary_rows, "skip|load",
              "Rows such as `Total,,1250` (default: an error)")

@@ -9,7 +9,9 @@ import pytest
 
 from harness.client import wait_until
 from harness.cluster import BINARY, Cluster, run_command
+from harness.events import upsert_edge
 from harness.holding_proxy import HoldingProxy
+from harness.import_tokens import count_edges, import_amounts, start_cluster_with_tokens
 
 SCHEMA = {
     "nodes": {"Account": {"id": "int", "props": {"name": "string"}}},
@@ -212,3 +214,50 @@ def test_renamed_file_with_another_column_is_recognized(cluster: Cluster, tmp_pa
     run_import(cluster, *write_export("a.csv", "from,to", ""))
     extended = write_export("b.csv", "from,to,amount", ",5")
     assert "--first-row-number 1 if" in get_refusal(cluster, *extended)
+
+
+def test_forced_row_numbers_avoid_the_ids_of_events(cluster: Cluster, tmp_path: Path) -> None:
+    def send_edge(edge_id: int) -> None:
+        event = upsert_edge("SENT", ("Account", 1), ("Account", 2), edge_id, amount=edge_id)
+        cluster.create_client().append_events([event])
+
+    send_edge(1)
+    for amounts in ([10, 11], [10, 11], [12]):
+        run_import(cluster, *write_edges(tmp_path / f"{amounts[0]}.csv", amounts), "--force")
+    send_edge(2)
+    assert fetch_amounts(cluster) == [1, 2, 10, 11, 12]
+
+
+@pytest.mark.parametrize("id_type", ["int", "string"])
+def test_excerpt_of_a_numbered_file_adds_no_edges(
+    start_cluster, tmp_path: Path, id_type: str
+) -> None:
+    cluster = start_cluster(partitions=2, replicas=1)
+    properties = {"amount": "float", "at": "timestamp", "order": "string", "is_new": "bool"}
+    edge_type = {"endpoints": [["Card", "Card"]], "id": id_type, "props": properties}
+    cluster.create_client().put_schema(
+        {"nodes": {"Card": {"id": id_type}}, "edges": {"SENT": edge_type}}
+    )
+
+    def write_rows(name: str, rows: list[str]) -> list[str]:
+        (tmp_path / name).write_text("from,to,amount,at,order,is_new\n" + "\n".join(rows))
+        return ["--number-rows", "--edges", f"SENT:Card:Card={tmp_path / name}"]
+
+    rows = [f"1,2,{index}.1,2027-01-06T09:30:00Z,a'{index},true" for index in range(1000)]
+    rows[50:52] = ["1,2,1e20,1970-01-20T00:00:00Z,,", '1,1,-0.0,,"",false']
+    run_import(cluster, *write_rows("all.csv", rows))
+    for excerpt in (rows[50:52], rows[100:103] + ["3,4,,,,"], rows[200:230]):
+        refusal = get_refusal(cluster, *write_rows("excerpt.csv", excerpt))
+        assert "--first-row-number 1001 if all rows are new" in refusal
+    run_import(cluster, *write_rows("excerpt.csv", rows[50:52]), "--first-row-number", 1001)
+    run_import(cluster, *write_rows("later.csv", [rows[7], rows[8].replace("09:30", "09:31")]))
+    assert len(fetch_column(cluster, "MATCH ()-[s:SENT]->() RETURN s.id")) == 1004
+
+
+def test_role_ingest_imports_further_numbered_files(
+    start_cluster, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    cluster = start_cluster_with_tokens(start_cluster, monkeypatch)
+    import_amounts(cluster, tmp_path / "monday.csv", range(100))
+    import_amounts(cluster, tmp_path / "tuesday.csv", range(100, 102))
+    assert count_edges(cluster) == 102

@@ -30,6 +30,15 @@ bool contains_name(std::string_view names, const std::string& name) {
   return std::ranges::count(parts, name) > 0;
 }
 
+// Whether `text` has a quote, or a backslash that is not half of a pair.
+bool has_unescaped_character(std::string_view text) {
+  for (std::size_t offset = text.find('\\'); offset != text.npos;
+       offset = text.find('\\', offset + 2)) {
+    if (text.substr(offset, 2) != R"(\\)") return true;
+  }
+  return text.find('"') != text.npos;
+}
+
 }  // namespace
 
 CsvEventMapping::CsvEventMapping(const ImportSource& source, const Schema& schema,
@@ -94,6 +103,7 @@ std::uint64_t CsvEventMapping::convert_block(const CsvBlock& block, std::uint64_
   std::uint64_t row_count = 0;
   CsvBlockObservations observed;
   std::optional<std::size_t> title_offset;  // Of the previous row, if it may be a title.
+  std::size_t skipped_title_count = 0;      // Since the last header.
   const auto find_line = [&](std::size_t offset) {
     return block.first_line + count_line_breaks(std::string_view(block.text).substr(0, offset));
   };
@@ -111,9 +121,12 @@ std::uint64_t CsvEventMapping::convert_block(const CsvBlock& block, std::uint64_
           text.find(R"(\\)") != text.npos) {
         observed.double_backslash_line = find_line(record_offset);
       }
+      observed.contradicts_backslash_escapes =
+          observed.contradicts_backslash_escapes || has_unescaped_character(text);
       if ((text.find('\n') != text.npos || text.find('\r') != text.npos) &&
           may_hold_several_rows(std::string_view(block.text)
-                                    .substr(record_offset, parser.get_offset() - record_offset))) {
+                                    .substr(record_offset, parser.get_offset() - record_offset),
+                                cells)) {
         fail_record(index,
                     "the quoted cell spans lines that look like rows; pass --quoting none if "
                     "quotes are ordinary text, or --quoting csv if it is one value");
@@ -124,9 +137,18 @@ std::uint64_t CsvEventMapping::convert_block(const CsvBlock& block, std::uint64_
     if (!is_data) fail_record(column_index, is_data.get_error().message);
     if (!*is_data) {
       if (options_.is_text_literal) continue;
-      if (header_.is_repeated_title(cells)) observed.skipped_title_line = find_line(record_offset);
+      if (header_.is_repeated_title(cells)) {
+        // A row beyond the number of the first header's titles may be data.
+        if (cells.front().text != "sep=" && observed.skipped_title_line > 0 &&
+            skipped_title_count >= header_.get_skipped_record_count()) {
+          refuse_title(observed.skipped_title_line);
+        }
+        skipped_title_count += cells.front().text != "sep=" ? 1 : 0;
+        observed.skipped_title_line = find_line(record_offset);
+      }
       if (header_.compare_with_row(cells) != HeaderMatch::kRepeated) continue;
       observed.skipped_title_line = 0;
+      skipped_title_count = 0;
       if (title_offset) refuse_title(find_line(*title_offset));
       observed.starts_with_header |= row_count == 0;
       continue;
@@ -170,23 +192,36 @@ void CsvEventMapping::refuse_title(std::uint64_t line) const {
 }
 
 // A writer without quoting may put a quote at the start of one cell and at the end of a later one.
-// That is common with tabs. With RFC 4180's delimiters a line must also be a valid row, and without
-// a typed column to confirm that, it takes three lines.
-bool CsvEventMapping::may_hold_several_rows(std::string_view record) const {
+// That is common with tabs. With RFC 4180's delimiters a line must also be a valid row. Without a
+// typed column to confirm that, two lines suffice only if their delimiters are not punctuation.
+bool CsvEventMapping::may_hold_several_rows(std::string_view record,
+                                            const std::vector<CsvCell>& record_cells) const {
   if (options_.is_quoting_confirmed) return false;
   const char delimiter = header_.get_dialect().delimiter;
   const std::size_t column_count = header_.get_columns().size();
   const bool has_rfc_delimiter = delimiter == ',' || delimiter == ';';
-  // Both show a writer that quotes.
-  if (has_rfc_delimiter && (header_.is_quoted() || record.find(R"("")") != record.npos))
+  // A quoted header alone does not show a writer that quotes: another program may have added it.
+  if (has_rfc_delimiter && header_.is_quoted() &&
+      std::ranges::count_if(record_cells, &CsvCell::is_quoted) > 1) {
     return false;
+  }
   std::size_t line_count = 0;
   std::size_t row_count = 0;
+  bool has_punctuation = false;
   std::vector<CsvCell> cells;
   for (CsvParser parser(record, {.delimiter = delimiter, .has_quoting = false});
        !parser.is_at_end() && parser.parse_record(cells);) {
     if (is_empty_record(cells)) continue;
     if (++line_count == 1 && cells.size() < column_count) return false;
+    for (CsvCell& cell : cells) {
+      // A doubled quote shows a writer that quotes, unless it is the empty value of an absorbed
+      // row.
+      if (line_count > 1 && cell.text == R"("")") cell.text = {};
+      if (has_rfc_delimiter && cell.text.find(R"("")") != record.npos) return false;
+      has_punctuation |=
+          &cell != cells.data() && cell.text.starts_with(' ') && !header_.is_space_padded();
+    }
+    has_punctuation |= cells.size() > column_count;
     std::string event;
     std::size_t column_index = 0;
     if (has_rfc_delimiter ? append_event(cells, 1, event, column_index).is_ok()
@@ -197,7 +232,8 @@ bool CsvEventMapping::may_hold_several_rows(std::string_view record) const {
   const bool has_only_strings = std::ranges::none_of(fields_, [](const EventField& field) {
     return field.column_index && field.type != ScalarType::kString;
   });
-  const bool needs_three_lines = has_rfc_delimiter && has_only_strings && column_count > 1;
+  const bool needs_three_lines =
+      has_rfc_delimiter && has_only_strings && column_count > 1 && has_punctuation;
   return 2 * row_count > line_count && row_count >= (needs_three_lines ? 3U : 2U);
 }
 

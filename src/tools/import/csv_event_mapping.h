@@ -24,6 +24,7 @@ struct CsvBlockObservations {
   std::uint64_t double_backslash_line = 0;  // In a quoted cell, read as two backslashes.
   std::uint64_t quoted_null_line = 0;  // A quoted --null text in a string column, read as null.
   bool has_unquoted_null = false;
+  bool contradicts_backslash_escapes = false;  // A writer with them would escape a quoted cell.
   bool starts_with_header = false;
   std::uint64_t skipped_title_line = 0;  // A repeated title that no header follows in the block.
   std::uint64_t final_title_line = 0;    // The last row, if CsvHeader::may_be_title.
@@ -64,7 +65,8 @@ class CsvEventMapping {
   CsvValueFormat select_value_format(std::size_t column_index) const;
   bool is_literal_text(const CsvCell& cell) const;
   bool is_quoted_null(const EventField& field, const CsvCell& cell) const;
-  bool may_hold_several_rows(std::string_view record) const;
+  bool may_hold_several_rows(std::string_view record,
+                             const std::vector<CsvCell>& record_cells) const;
   // On failure, these three set `column_index`.
   Result<bool> is_data_row(const std::vector<CsvCell>& cells, std::size_t& column_index) const;
   Status check_cells(const std::vector<CsvCell>& cells, std::size_t& column_index) const;

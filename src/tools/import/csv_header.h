@@ -31,7 +31,8 @@ struct CsvOptions {
   std::string encoding;  // Of the files that `file_encodings` lacks.
   std::vector<FileEncoding> file_encodings;
   bool has_quoting = true;
-  bool is_quoting_confirmed = false;   // A quoted cell may span lines that look like rows.
+  // A quoted cell may span lines that look like rows, and have a pair of literal backslashes.
+  bool is_quoting_confirmed = false;
   std::optional<char> delimiter;       // Detected from the header if absent.
   bool has_backslash_escapes = false;  // Otherwise detected from the start of each file.
   std::vector<ColumnRule> column_rules;

@@ -127,7 +127,9 @@ struct ImportFiles::BlockTask {
 // Cuts the files into blocks of whole records, in order.
 class ImportFiles::BlockReader {
  public:
-  explicit BlockReader(const ImportFiles& files) : files_(files) {}
+  // Block indexes count from the file `file_index`.
+  explicit BlockReader(const ImportFiles& files, std::size_t file_index = 0)
+      : files_(files), file_index_(file_index) {}
 
   std::size_t get_next_index() const { return next_index_; }
 
@@ -168,7 +170,7 @@ class ImportFiles::BlockReader {
 
  private:
   const ImportFiles& files_;
-  std::size_t file_index_ = 0;
+  std::size_t file_index_;
   std::size_t next_index_ = 0;
   std::optional<InputFile> file_;
   std::string text_;  // Read, but not yet in a block.
@@ -179,7 +181,10 @@ ImportFiles::ImportFiles(const std::vector<ImportSource>& sources, const Schema&
                          const CsvOptions& options, std::size_t thread_count)
     : options_(options), thread_count_(thread_count) {
   check_encoding_scopes(options, sources);
-  for (const ImportSource& source : sources) add_source(source, schema);
+  for (std::size_t index = 0; index < sources.size(); ++index) {
+    add_source(sources[index], schema);
+    argument_indexes_.resize(sources_.size(), index);
+  }
   if (sources_.empty()) {
     throw_error(ErrorCode::kInvalidRequest, "{}: line 1: expected a header row",
                 sources.at(0).path);
@@ -310,7 +315,11 @@ void ImportFiles::check_observations() const {
     return mapping.get_header().get_dialect().has_backslash_escapes;
   });
   absl::flat_hash_set<std::size_t> files_with_unquoted_null;
+  // One program wrote all parts of a directory.
+  absl::flat_hash_set<std::size_t> arguments_without_escapes;
   for (const BlockSummary& block : blocks_) {
+    if (block.observations.contradicts_backslash_escapes)
+      arguments_without_escapes.insert(argument_indexes_[block.file_index]);
     if (block.observations.has_unquoted_null) files_with_unquoted_null.insert(block.file_index);
   }
   const BlockSummary* previous = nullptr;  // With a row.
@@ -323,6 +332,14 @@ void ImportFiles::check_observations() const {
           fmt::format(R"(a quoted cell has \\, which is one backslash in {}; pass )"
                       "--backslash-escapes if it is here too, or import this file by itself",
                       escaping_file->get_header().get_source().path));
+    }
+    if (observed.double_backslash_line > 0 && !options_.is_quoting_confirmed &&
+        !arguments_without_escapes.contains(argument_indexes_[block.file_index])) {
+      mapping.get_header().throw_at(
+          observed.double_backslash_line, std::nullopt,
+          R"(a quoted cell has \\, and no other shows whether that is an escape; pass )"
+          "--backslash-escapes if it is one backslash, as Spark writes it, or --quoting csv if "
+          "it is two");
     }
     if (observed.quoted_null_line > 0 && files_with_unquoted_null.contains(block.file_index)) {
       mapping.get_header().throw_at(observed.quoted_null_line, std::nullopt,
@@ -400,6 +417,28 @@ absl::flat_hash_map<std::uint64_t, std::size_t> ImportFiles::find_numbered_rows(
     mappings_[task.file_index].convert_block(task.block, 1, 1, events, look_up_row);
   });
   return file_indexes;
+}
+
+SampledRows ImportFiles::read_sampled_rows(const NumberedRows::File& file) const {
+  const CsvEventMapping& mapping = mappings_[file.file_index];
+  const std::vector<std::uint64_t>& hashes = file.sample.event_hashes.get_hashes();
+  SampledRows rows{&mapping.get_header()};
+  const auto add_row = [&](const std::vector<CsvCell>& cells, std::string_view event) {
+    const std::uint64_t hash = hash_numbered_row(cells, event).event_hash;
+    if (std::ranges::binary_search(hashes, hash)) rows.events.try_emplace(hash, event);
+  };
+  BlockReader reader(*this, file.file_index);
+  for (auto block = std::ranges::find(blocks_, file.file_index, &BlockSummary::file_index);
+       block != blocks_.end() && rows.events.size() < hashes.size(); ++block) {
+    const std::optional<BlockTask> task = reader.read_block();
+    if (!task || task->file_index != file.file_index) break;
+    // A row of the file's sample is in the sample of its block.
+    const std::vector<std::uint64_t>& block_hashes = block->sample.event_hashes.get_hashes();
+    if (std::ranges::find_first_of(block_hashes, hashes) == block_hashes.end()) continue;
+    std::string events;
+    mapping.convert_block(task->block, 1, 1, events, add_row);
+  }
+  return rows;
 }
 
 std::string ImportFiles::compute_fingerprint() const {

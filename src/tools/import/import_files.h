@@ -10,6 +10,7 @@
 #include <array>
 #include <cstdint>
 #include <deque>
+#include <map>
 #include <string>
 #include <vector>
 
@@ -43,6 +44,12 @@ struct NumberedRows {
   std::vector<File> files;
 };
 
+// The rows of one file's RowSample::event_hashes.
+struct SampledRows {
+  const CsvHeader* header = nullptr;
+  std::map<std::uint64_t, std::string> events;  // By event_hash.
+};
+
 class ImportFiles {
  public:
   // Checks every file's header. A directory stands for its files, and an empty file is skipped.
@@ -61,6 +68,8 @@ class ImportFiles {
   // row to the index of the first such file.
   absl::flat_hash_map<std::uint64_t, std::size_t> find_numbered_rows(
       const absl::flat_hash_set<std::uint64_t>& hashes) const;
+  // Reads the blocks of `file` again, until it has all rows of its sample.
+  SampledRows read_sampled_rows(const NumberedRows::File& file) const;
   void set_first_row_number(std::int64_t number) { first_row_number_ = number; }
   // Equal for two imports exactly if they produce the same events from the same blocks.
   std::string compute_fingerprint() const;
@@ -92,6 +101,7 @@ class ImportFiles {
       absl::FunctionRef<void(const BlockTask&, std::size_t thread_index)> process) const;
 
   std::vector<ImportSource> sources_;
+  std::vector<std::size_t> argument_indexes_;  // Of each source, in the constructor's `sources`.
   const CsvOptions& options_;
   std::int64_t first_row_number_ = 1;
   const std::size_t thread_count_;

@@ -213,6 +213,39 @@ TEST_F(ImportFilesTest, StrayQuotesDoNotAbsorbRows) {
     EXPECT_THAT(convert_nodes(text), HasSubstr("upsert_node")) << text;
 }
 
+TEST_F(ImportFilesTest, StrayQuotesDoNotAbsorbOneRowOrRowsBelowAQuotedHeader) {
+  for (const char* text :
+       {"id,full_name\na,\"Big Al\nb,Screens 15\"\n", "id;full_name\r\na;\"\r\nb;\"\r\n",
+        "full_name,id\n\"Big Al,a\nScreens 15\",b\n", "id, full_name\na, \"Big Al\nb, 15\"\n",
+        "\"id\",\"full_name\"\na,\"Big Al\nb,x\nc,15\"\n", "\"limit\",\"id\"\n1,\"Big Al\n2,15\"\n",
+        "id,full_name\na,\"Big Al\nb,\"\"\nc,15\"\n"}) {
+    EXPECT_THAT(convert_nodes(text), testing::ContainsRegex("line 2, .* --quoting none")) << text;
+  }
+  for (const char* text : {"id,full_name\na,\"Dear Ann,\nthanks,Bo\"\n",
+                           "\"id\",\"full_name\"\n\"a\",\"x\nb,y\nc,z\"\n",
+                           "\"limit\",\"id\"\n1,\"Main St\nTown,NY\"\n"}) {
+    EXPECT_THAT(convert_nodes(text), HasSubstr("upsert_node")) << text;
+  }
+}
+
+TEST_F(ImportFilesTest, BackslashPairsNeedEvidenceOrAnOption) {
+  const std::string text = "id,full_name\n\"a,b\\\\c\",Ann\n";
+  const auto has_two_backslashes = HasSubstr(R"("a,b\\\\c")");
+  EXPECT_THAT(convert_nodes(text),
+              testing::ContainsRegex("line 2: .* --backslash-escapes .* --quoting csv"));
+  for (const char* row : {"d,\"\\\\host\\share\"\n", "d,\"5\"\"\"\n"})
+    EXPECT_THAT(convert_nodes(text + std::string(1 << 20, '\n') + row), has_two_backslashes) << row;
+  EXPECT_THAT(convert_nodes("id\nb\\\\c\n"), HasSubstr(R"("b\\\\c")"));
+  std::filesystem::create_directory(directory_.get_path("parts"));
+  directory_.write_file("parts/0.csv", text);
+  directory_.write_file("parts/1.csv", "id\n\"d\\e\"\n");
+  EXPECT_THAT(convert_files({{directory_.get_path("parts"), "Card"}}), has_two_backslashes);
+  options_ = {.is_quoting_confirmed = true};
+  EXPECT_THAT(convert_nodes(text), has_two_backslashes);
+  options_ = {.has_backslash_escapes = true};
+  EXPECT_THAT(convert_nodes(text), HasSubstr(R"("a,b\\c")"));
+}
+
 TEST_F(ImportFilesTest, QuotedLinesThatCannotBeRowsAreOneValue) {
   for (const char* text :
        {"limit,id\n1,\"Ann\n12 Main St, Apt 4\nTown, NY\"\n",
@@ -252,6 +285,10 @@ TEST_F(ImportFilesTest, TitlesAndSeparatorsAreNotData) {
     EXPECT_THAT(convert_nodes(text), HasSubstr("looks like a header")) << text;
   }
   EXPECT_THAT(convert_nodes("id\n-----\na\n"), HasSubstr("separator line"));
+  EXPECT_THAT(convert_nodes("Visa,\nid,limit\na,1\nVisa,\nVisa,\nid,limit\nb,2\n"),
+              HasSubstr("line 4: the row may be the title"));
+  const std::string preamble = "sep=;\nCards;\nMay;\nid;full_name\n";
+  EXPECT_EQ(convert_nodes(preamble + "a;x\n" + preamble + preamble + "b;y\n"), expected);
   for (const char* text : {"Visa\nid\na\nVisa\n", "Visa\nid\na\nVisa\nb\n"})
     EXPECT_THAT(convert_nodes(text), HasSubstr("line 4: the row may be the title"));
   for (const std::size_t line_count : {0, 1 << 20}) {

@@ -62,15 +62,21 @@ void ImportStreams::fetch_streams() {
   }
 }
 
-void ImportStreams::refuse_live_streams() const {
+std::optional<std::string> ImportStreams::find_live_stream() const {
   for (const auto& [name, accepted_seq] : accepted_seqs_) {
-    if (find_import_suffix(name) == "" || decode_id_ranges(name) || is_record_stream(name))
-      continue;
-    throw_error(ErrorCode::kInvalidRequest,
-                "the graph is fed by the live stream {} (at seq {}), and the files could "
-                "overwrite its newer values; pass --force to import anyway",
-                quote_text(name), accepted_seq);
+    if (find_import_suffix(name) != "" && !decode_id_ranges(name) && !is_record_stream(name))
+      return name;
   }
+  return std::nullopt;
+}
+
+void ImportStreams::refuse_live_streams() const {
+  const std::optional<std::string> name = find_live_stream();
+  if (!name) return;
+  throw_error(ErrorCode::kInvalidRequest,
+              "the graph is fed by the live stream {} (at seq {}), and the files could "
+              "overwrite its newer values; pass --force to import anyway",
+              quote_text(*name), get_accepted_seq(*name));
 }
 
 // Positions only increase, so their sum is unchanged exactly if no stream has written. Unlike times

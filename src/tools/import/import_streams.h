@@ -69,7 +69,9 @@ class ImportStreams {
   // Returns once the event is accepted.
   void append_noop(const std::string& stream, std::uint64_t seq);
 
-  // Fails if a stream that is no import has events.
+  // A stream that is no import and has events.
+  std::optional<std::string> find_live_stream() const;
+  // Fails if there is one.
   void refuse_live_streams() const;
   // Continues an import of the same contents if no other stream has written since it began.
   // Otherwise its rows may have been changed, so they are loaded again as a new stream.

@@ -19,6 +19,11 @@ constexpr std::uint64_t kAnnouncedSeq = 1;
 constexpr std::uint64_t kConfirmedSeq = 2;
 // Files are similar if one of this many sampled rows recurs. Unrelated files may share a few rows.
 constexpr std::size_t kSimilarityDivisor = 4;
+// The edge ids of a live stream are unknown, above all its future ones. Numbers beside one start in
+// one of these intervals, which no counter or current timestamp reaches and a double holds exactly.
+constexpr std::int64_t kFirstIntervalStart = 4'000'000'000'000'000;
+constexpr std::int64_t kIntervalSize = 1'000'000'000;
+constexpr std::uint64_t kIntervalCount = 4'000'000;
 
 using FileIndexes = absl::flat_hash_map<std::uint64_t, std::size_t>;
 
@@ -78,8 +83,8 @@ const NumberedRows::File* find_similar_file(const NumberedRows& rows,
 
 }  // namespace
 
-RowNumbering::RowNumbering(ImportStreams& streams, const ImportFiles& files)
-    : streams_(streams), files_(files), rows_(files.describe_numbered_rows()) {}
+RowNumbering::RowNumbering(ImportStreams& streams, RowLookup& lookup, const ImportFiles& files)
+    : streams_(streams), lookup_(lookup), files_(files), rows_(files.describe_numbered_rows()) {}
 
 Reservation RowNumbering::make_reservation(std::int64_t first_number) const {
   Reservation own{first_number, rows_.number_count, rows_.content_hash, rows_.type_hashes};
@@ -243,12 +248,36 @@ std::optional<std::int64_t> RowNumbering::find_own_first_number() const {
 
 std::int64_t RowNumbering::find_unused_number() const {
   Reservation own = make_reservation(1);
+  if (streams_.find_live_stream()) {
+    const auto interval_index = static_cast<std::int64_t>(rows_.content_hash % kIntervalCount);
+    own.first_number = kFirstIntervalStart + interval_index * kIntervalSize + 1;
+  }
   for (const Reservation& other : list_reservations())
     own.first_number = std::max(own.first_number, other.get_end_number());
   for (const EdgeIdRange& range : list_id_ranges()) {
     if (have_overlap(list_number_ranges(own), {range})) own.first_number = range.max_id + 1;
   }
   return own.first_number;
+}
+
+void RowNumbering::refuse_excerpts(const std::vector<EarlierRows>& earlier_rows) const {
+  for (const NumberedRows::File& file : rows_.files) {
+    // Without later numbers, which a concurrent run of the same command may be loading.
+    EdgeIdRange numbers;
+    for (const EarlierRows& earlier : earlier_rows) {
+      if (earlier.numbers.has_overlap({file.type_hash, 0, INT64_MAX}))
+        numbers.add_range(earlier.numbers);
+    }
+    if (numbers.is_empty()) continue;
+    const std::optional<std::int64_t> id =
+        lookup_.find_repeated_edge(files_.read_sampled_rows(file), numbers);
+    if (!id) continue;
+    throw_error(kInvalid,
+                "{} has rows of an earlier import, such as that of the edge with the id {}; remove "
+                "the rows that are already imported, or pass --first-row-number {} if all rows are "
+                "new edges",
+                file.path, *id, find_unused_number());
+  }
 }
 
 // A corrected or extended file would otherwise add its unchanged rows a second time.
@@ -270,6 +299,7 @@ void RowNumbering::refuse_ambiguous_rows() const {
                 earlier.similar_file->path, earlier.numbers.min_id, earlier.numbers.max_id, advice,
                 find_unused_number());
   }
+  refuse_excerpts(earlier_rows);
   const std::optional<std::string> stream = streams_.find_import_without_id_ranges();
   if (stream && std::ranges::none_of(list_reservations(), [&](const Reservation& other) {
         return is_confirmed(other);

@@ -8,13 +8,14 @@
 #include <vector>
 
 #include "tools/import/import_streams.h"
+#include "tools/import/row_lookup.h"
 
 namespace epochgraph {
 
 class RowNumbering {
  public:
-  // `files` are validated. Both arguments outlive this object.
-  RowNumbering(ImportStreams& streams, const ImportFiles& files);
+  // `files` are validated. All arguments outlive this object.
+  RowNumbering(ImportStreams& streams, RowLookup& lookup, const ImportFiles& files);
 
   bool has_numbered_rows() const { return rows_.number_count > 0; }
   // Fails if the files' id columns may hold row numbers of an earlier import.
@@ -44,9 +45,11 @@ class RowNumbering {
                                                std::int64_t first_number) const;
   std::optional<std::int64_t> find_own_first_number() const;
   std::int64_t find_unused_number() const;
+  void refuse_excerpts(const std::vector<EarlierRows>& earlier_rows) const;
   void refuse_ambiguous_rows() const;
 
   ImportStreams& streams_;
+  RowLookup& lookup_;
   const ImportFiles& files_;
   const NumberedRows rows_;
 };

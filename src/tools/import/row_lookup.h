@@ -1,0 +1,34 @@
+// Looks up rows of an import in the graph. The records of earlier imports hold too few rows to
+// recognize a short excerpt. Errors are thrown as ErrorException.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+
+#include "tools/api_client.h"
+#include "tools/import/import_files.h"
+
+namespace epochgraph {
+
+class RowLookup {
+ public:
+  // `client` outlives this object.
+  RowLookup(ApiClient& client, Duration retry_duration)
+      : client_(client), retry_duration_(retry_duration) {}
+
+  // If at least three quarters of the rows equal edges with an id in `numbers`, returns one such
+  // id. Returns nullopt also if the token may not query.
+  std::optional<std::int64_t> find_repeated_edge(const SampledRows& rows, EdgeIdRange numbers);
+
+ private:
+  std::optional<std::int64_t> find_equal_edge(const CsvHeader& header, const std::string& event,
+                                              EdgeIdRange numbers);
+
+  ApiClient& client_;
+  const Duration retry_duration_;
+  std::optional<std::uint64_t> min_epoch_;  // Of the first reply.
+  bool is_forbidden_ = false;
+};
+
+}  // namespace epochgraph
