@@ -124,7 +124,8 @@ void wait_until_ready(const LocalCluster& cluster, const NodeList& started_nodes
     if (find_error_field(status.get_error(), kRestoringErrorField)) {
       return fmt::print(stderr, "note: {}\n", status.get_error().message);
     }
-    if (Clock::now() > deadline || status.get_error().code == ErrorCode::kUnauthenticated) {
+    if (Clock::now() > deadline || status.get_error().code == ErrorCode::kUnauthenticated ||
+        status.get_error().code == ErrorCode::kForbidden) {
       throw_error(ErrorCode::kDeadlineExceeded,
                   "the cluster does not answer queries: {}\nIts processes keep running; their logs "
                   "are in {}",

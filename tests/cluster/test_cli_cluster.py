@@ -12,6 +12,7 @@ import pytest
 
 from harness.client import Reply, wait_until
 from harness.cluster import BINARY, REPOSITORY, is_process_running, reserve_port_range, run_command
+from harness.import_tokens import start_cluster_with_tokens
 
 
 @pytest.fixture
@@ -189,3 +190,12 @@ def test_status_names_the_cause_first(cluster, node_ids, symptom):
 def test_every_setting_is_documented():
     page = (REPOSITORY / "docs/configuration.md").read_text()
     assert run_command("config", "settings").stdout in page, "run scripts/update-settings-page"
+
+
+def test_start_does_not_wait_with_a_token_that_may_not_query(
+    start_cluster, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    cluster = start_cluster_with_tokens(start_cluster, monkeypatch)
+    command = [BINARY, "cluster", "start", "--dir", cluster.directory]
+    result = subprocess.run(command, capture_output=True, text=True, timeout=60)
+    assert result.returncode == 1 and "FORBIDDEN" in result.stderr
