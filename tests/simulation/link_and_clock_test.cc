@@ -157,6 +157,22 @@ TEST_F(SingleFaultTest, AgeCoversAPauseThatOneWitnessShares) {
   }
 }
 
+TEST_F(SingleFaultTest, SlewedClockOfTheWitnessesFailsNoBoundedQuery) {
+  for (int count = 0; count < 60; ++count) {
+    run_for(333ms);
+    for (const ServerDescriptor& server : cluster.get_topology().servers) {
+      if (server.is_storage)
+        simulator.get_server(server.id).conditions.monotonic_clock_offset += 30ms;
+    }
+    const Duration max_staleness = count % 2 * 25ms;
+    const Result<QueryResponse> response =
+        run_query(kLocalAgeQuery, {.max_staleness = max_staleness});
+    ASSERT_TRUE(response) << response.get_error().message;
+    EXPECT_LE(response->label.age_ms, max_staleness / 1ms);
+    EXPECT_EQ(response->results[0]->values.at(0).get_int(), response->label.age_ms);
+  }
+}
+
 TEST_F(SingleFaultTest, OneWitnessSufficesWhileNoOtherAnswers) {
   run_for(1s);
   const std::vector<ServerDescriptor> servers = cluster.get_topology().servers;

@@ -333,6 +333,7 @@ void QueryCoordinator::start_statements(std::uint64_t id, Request& request,
   label.epoch_time = choice.entry->timestamp;
   label.age_ms = choice.age_ms;
   request.lost_ms = view_.get_freshness().get_lost_ms();
+  request.is_confirmed_after_arrival = choice.is_confirmed_after_arrival && choice.age_ms == 0;
   label.is_closed = choice.is_closed;
   request.is_time_unconfirmed = choice.entry->is_time_unconfirmed;
   if (!choice.is_closed) ++metrics_.unclosed_query_count;
@@ -450,9 +451,15 @@ std::optional<std::int64_t> QueryCoordinator::cross_check_age(const Request& req
 
 bool QueryCoordinator::try_restart_request(std::uint64_t id, Request& request) {
   if (request.is_restarted || request.options.at_epoch ||
-      std::ranges::none_of(request.response.results, has_undeclared_property)) {
+      std::ranges::none_of(request.response.results, has_undeclared_property) ||
+      !requeue_request(id, request)) {
     return false;
   }
+  request.is_restarted = request.has_invalid_statement = true;
+  return true;
+}
+
+bool QueryCoordinator::requeue_request(std::uint64_t id, Request& request) {
   if (request.is_ordered()) {
     Session& session = *request.session;
     // A later request of the connection must not read an older epoch than this one.
@@ -465,7 +472,7 @@ bool QueryCoordinator::try_restart_request(std::uint64_t id, Request& request) {
   for (PendingStatement& statement : request.statements) {
     statement.plan = std::move(statement.started_plan);
   }
-  request.is_restarted = request.is_waiting = request.has_invalid_statement = true;
+  request.is_waiting = true;
   request.outcome = EpochOutcome::kAwaitingContact;
   request.is_age_corrected = false;
   request.result_bytes = 0;
@@ -480,14 +487,16 @@ void QueryCoordinator::complete_statements(std::uint64_t id, Request& request) {
   if (request.is_age_corrected || !request.is_label_reported()) {
     return finish_request(id, request, nullptr);
   }
-  const bool is_verified = pause_detector_.is_verified(request.witness_round);
+  const bool is_verified =
+      request.is_confirmed_after_arrival || pause_detector_.is_verified(request.witness_round);
   if (!is_verified && (request.options.max_staleness || !pause_detector_.is_isolated())) {
     return witness_waiting_ids_.push_back(id);
   }
 
   SnapshotLabel& label = request.response.label;
   std::optional<std::int64_t> age_ms = cross_check_age(request, label.age_ms, label.epoch_time);
-  if (!is_age_proven(request)) {
+  const bool is_proven = is_age_proven(request);
+  if (!is_proven) {
     const std::int64_t lost_ms = view_.get_freshness().get_lost_ms() - request.lost_ms;
     age_ms = is_verified ? std::max(label.age_ms + lost_ms, age_ms.value_or(0)) : kUnknownAgeMs;
   }
@@ -495,6 +504,8 @@ void QueryCoordinator::complete_statements(std::uint64_t id, Request& request) {
   request.is_age_corrected = true;
   label.age_ms = *age_ms;
   if (exceeds_max_staleness(request.options, *age_ms)) {
+    // A witness with a fast clock looks like a pause, so a fresh epoch may be one probe away.
+    if (!is_proven && requeue_request(id, request)) return;
     const Error error =
         make_error(ErrorCode::kStaleSnapshot,
                    "epoch {} is up to {} ms old by another server's clock; max_staleness_ms is {}",
@@ -515,8 +526,9 @@ void QueryCoordinator::resume_witnessed_requests() {
 }
 
 bool QueryCoordinator::is_age_proven(const Request& request) const {
-  return request.is_age_corrected || (pause_detector_.is_verified(request.witness_round) &&
-                                      request.lost_ms == view_.get_freshness().get_lost_ms());
+  return request.is_age_corrected || request.is_confirmed_after_arrival ||
+         (pause_detector_.is_verified(request.witness_round) &&
+          request.lost_ms == view_.get_freshness().get_lost_ms());
 }
 
 bool QueryCoordinator::Request::is_label_reported() const {

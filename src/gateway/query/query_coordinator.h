@@ -64,6 +64,7 @@ class QueryCoordinator {
     std::uint64_t witness_round = 0;  // See PauseDetector::request_round.
     std::int64_t lost_ms = 0;         // The pauses that the label's age includes.
     bool is_age_corrected = false;
+    bool is_confirmed_after_arrival = false;  // See EpochChoice.
     bool is_time_unconfirmed = false;
     bool is_restarted = false;           // See try_restart_request.
     std::uint64_t session_index = 0;     // Session::get_begun_count after its start.
@@ -101,6 +102,9 @@ class QueryCoordinator {
   // If a statement has met an undeclared property, which a newer schema may declare, lets the
   // request wait for that schema and run again, and returns true.
   bool try_restart_request(std::uint64_t id, Request& request);
+  // Lets a request whose statements have ended choose its epoch again, after a new probe. Returns
+  // false if that could break its session's order.
+  bool requeue_request(std::uint64_t id, Request& request);
   // Replies, unless the age that the statements used has turned out to be too small.
   void complete_statements(std::uint64_t id, Request& request);
   void resume_witnessed_requests();

@@ -93,7 +93,11 @@ class EpochChooser {
   }
 
   EpochChoice make_choice(const TimelineEntry& entry, std::int64_t age_ms) const {
-    return {EpochOutcome::kChosen, &entry, age_ms, entry.epoch <= timeline_.get_closed_epoch()};
+    // A pause may lie between two equal readings of the clock.
+    const EpochConstraints later{constraints_.options, {}, constraints_.receive_time + 1ns};
+    return {
+        EpochOutcome::kChosen, &entry, age_ms, entry.epoch <= timeline_.get_closed_epoch(),
+        age_ms == 0 && EpochChooser(later, timeline_, freshness_, now_).compute_age_ms(entry) == 0};
   }
 
   EpochChoice make_choice(const TimelineEntry& entry) const {

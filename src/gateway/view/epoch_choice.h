@@ -31,6 +31,8 @@ struct EpochChoice {
   const TimelineEntry* entry = nullptr;
   std::int64_t age_ms = 0;
   bool is_closed = false;
+  // The age rests on a probe that was sent after `receive_time`, so no pause can raise it.
+  bool is_confirmed_after_arrival = false;
 };
 
 struct EpochConstraints {

@@ -171,6 +171,17 @@ TEST_F(EpochChoiceTest, TimelineRefusesAGapAndIgnoresAnOverlap) {
   EXPECT_EQ(choose({.at_epoch = Epoch(5)}).outcome, EpochOutcome::kExpired);
 }
 
+TEST_F(EpochChoiceTest, OldPausesOfASlewedClockDoNotCountTowardARecentEpoch) {
+  for (std::uint64_t epoch = 1; epoch <= 600; ++epoch) {
+    commit_epochs(epoch, epoch);
+    for (int index = 1; index < 50; ++index) freshness.record_pause(now + index * 2ms, 1ms);
+  }
+  now += 100ms;
+  const std::int64_t age_ms = choose({.at_epoch = Epoch(591)}).age_ms;
+  EXPECT_GE(age_ms, 1490);
+  EXPECT_LT(age_ms, 1800);
+}
+
 TEST_F(EpochChoiceTest, LateReplyToAnOldProbeDoesNotLowerAnAge) {
   commit_epochs(10, 5);
   const std::int64_t age_ms = choose({}).age_ms;

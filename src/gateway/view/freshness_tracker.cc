@@ -1,6 +1,7 @@
 #include "gateway/view/freshness_tracker.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include "base/check.h"
 #include "gateway/deadline.h"
@@ -16,7 +17,9 @@ constexpr std::size_t kMaxPauseCount = 64;
 
 std::int64_t FreshnessTracker::compute_elapsed_ms(MonotonicTime start_time,
                                                   MonotonicTime now) const {
-  const Duration elapsed = std::max(now - start_time, Duration::zero());
+  // A pause cannot reverse the order of two readings.
+  if (start_time > now) return 0;
+  const Duration elapsed = now - start_time;
   // The margin of 0.1% is twice the largest rate at which Linux slews a clock.
   std::int64_t elapsed_ms = convert_to_milliseconds(elapsed + elapsed / 1000);
   for (auto pause = pauses_.rbegin();
@@ -28,8 +31,17 @@ std::int64_t FreshnessTracker::compute_elapsed_ms(MonotonicTime start_time,
 
 void FreshnessTracker::record_pause(MonotonicTime detection_time, Duration lost_time) {
   if (pauses_.size() == kMaxPauseCount) {
-    pauses_[1].lost_ms += pauses_[0].lost_ms;
-    pauses_.erase(pauses_.begin());
+    // A merge dates a pause later, which overstates the ages in between. Choosing the smallest gap
+    // relative to its age keeps that error proportional, although a slewed clock gives many pauses.
+    const auto compute_relative_gap = [&](std::size_t index) {
+      const MonotonicTime time = pauses_[index].detection_time;
+      return std::chrono::duration<double>(time - pauses_[index - 1].detection_time) /
+             (detection_time - time + 1ms);
+    };
+    const std::size_t index = std::ranges::min(std::views::iota(std::size_t{1}, pauses_.size()), {},
+                                               compute_relative_gap);
+    pauses_[index].lost_ms += pauses_[index - 1].lost_ms;
+    pauses_.erase(pauses_.begin() + static_cast<std::ptrdiff_t>(index) - 1);
   }
   pauses_.push_back({detection_time, convert_to_milliseconds(lost_time)});
   lost_ms_ += pauses_.back().lost_ms;
