@@ -16,4 +16,4 @@ response.
 **Test.** `ClientPropertiesTest.OneFetchOfEveryPartitionIsSmall`.
 
 **Cost.** More round trips in a backfill. A model tester measured 5.6 to 6.1 s instead of 0.7 s for 120 MB in 100
-partitions with batches of 100 KB (PROMISE-32).
+partitions with batches of 100 KB, until PROMISE-32 was fixed.

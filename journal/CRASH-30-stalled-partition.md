@@ -9,10 +9,15 @@
 **Fix.** If the mapping has no `delete_node`, the other partitions pass a stalled one after 1 s. Bounded
 queries still fail, rightly: the graph lacks the messages behind the transaction.
 
-**Open.** A source that may delete nodes still waits, since the unread messages may be such deletes. A
-partition without a leader still stops every source of its topic.
+**Second fix.** A source that may delete nodes reads the messages behind an open transaction with `read_uncommitted`, only
+to learn their nodes. Other partitions then continue up to the first message that does not commute with them. A source
+without node deletes omits a partition that has no leader, and connects again once it has one.
 
-**Test.** `test_open_transaction_does_not_stop_a_source_without_node_deletes`.
+**Impossible.** A source that may delete nodes cannot pass a partition without a leader: its unread messages may or
+may not delete the node of the next upsert, and no broker returns them.
+
+**Test.** The tests of open transactions and leaderless partitions in `tests/cluster/test_kafka_order.py`.
 `tests/known_bugs/test_kafka.py` has the open case.
 
 **Cost.** During such a stall, updates of one element from different partitions are not merged by timestamp.
+The messages behind a transaction that stays open for over 1 s are fetched twice.

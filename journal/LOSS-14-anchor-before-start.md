@@ -8,12 +8,12 @@ new messages.
 **Cause.** Only a message that the source had read gave a position an anchor.
 
 **Fix.** A partition without an anchor is fetched from up to 64 offsets earlier, and the last message before
-the position becomes its anchor. It is saved with the position, or by a heartbeat if the position is from
+the position becomes its anchor. If those are all aborted, the search repeats at 16 times the distance. It is saved with the position, or by a heartbeat if the position is from
 0.1.0.
 
-**Open.** A truncation before the first connection cannot be detected for offsets of 0.1.0, which record
-nothing about their log. A position behind over 64 offsets of aborted messages gets no anchor.
+**Impossible.** A truncation before the first connection cannot be detected for offsets of 0.1.0. They record
+nothing about their log, so a log that was truncated and has grown again looks like an intact one.
 
-**Test.** `test_truncation_before_the_first_message_halts`.
+**Test.** `test_truncation_before_the_first_message_halts` and `test_truncation_behind_aborted_messages_halts`.
 
-**Cost.** Up to 64 more messages are fetched for such a partition.
+**Cost.** Such a partition fetches 64 more messages, or up to 16 times the aborted ones before its position.

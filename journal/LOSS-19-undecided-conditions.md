@@ -10,8 +10,8 @@
 **Fix.** Each comparison of a mapping checks its operands' types. A message that matches no entry is invalid
 if a condition was null and read a missing field.
 
-**Open.** A condition such as `value.field IS NOT NULL` declares the field optional, so its renaming still
-goes unnoticed.
+**Impossible.** A condition such as `value.field IS NOT NULL` declares the field optional. A producer that has renamed it
+sends the same messages as one that omits it and has added another field, which the mapping asks to skip.
 
 **Test.** `ConditionSkipsOnlyWhatItRulesOut`.
 

@@ -1,4 +1,4 @@
-# PROMISE-32: a backfill of large batches in many partitions is 8 times slower (open)
+# PROMISE-32: a backfill of large batches in many partitions was 8 times slower
 
 **Found by.** A model tester of the fix of CRASH-10.
 
@@ -10,5 +10,14 @@ batch.
 **Rejected.** 1 MiB for each partition: librdkafka would fill each partition's queue with that much compressed
 data, which is the cause of CRASH-10.
 
-**Open.** It is a cost of that fix. With a limit of 1 MiB in the source's properties, the tester measured 0.9
-s.
+**Fix.** The source reads the size of each partition's batches from librdkafka's debug lines. If most bytes arrive in
+batches above the share, it connects again with a share of two batches; the merge needs one of each partition in memory
+anyway. It returns to the default when the compression ratio exceeds 16. On a loaded host, the same backfill took 1.4 and
+1.6 s, against 1.0 s with a fixed share of 1 MiB.
+
+**Failed attempt.** Comparing the size of the responses with that of the messages assumed that a broker sends partial
+batches for the other partitions. That signal did not speed up the backfill (4.1 and 7.0 s).
+
+**Test.** `test_fetch_grows_to_the_size_of_the_batches` and `FetchSizerTest`.
+
+**Cost.** One more connection and up to two batches of each partition in memory. Batches that are compressed over 8 times keep the small share.

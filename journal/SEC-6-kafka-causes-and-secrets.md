@@ -11,8 +11,9 @@ cluster secret had no ciphertext.
 **Fix.** Only `admin` gets the text after "is invalid". A gateway also encrypts again if any ciphertext
 belongs to a secret that it no longer has.
 
-**Open.** Earlier definitions, including the plain passwords of 0.1.0, stay in the sequencers' log until it is
-trimmed.
+**Earlier definitions**, including the plain passwords of 0.1.0, are overwritten values. The log is trimmed by time too,
+so they leave the files within `erasure_delay_ms`; `test_plain_password_of_a_release_is_erased` shows it. A log entry
+cannot be rewritten sooner, because the hash chain covers it.
 
 **Test.** `test_only_an_admin_reads_the_values_of_invalid_messages` and `RetiredSecretDecryptsNothing`.
 

@@ -96,6 +96,21 @@ def test_truncation_before_the_first_message_halts(
     assert fetch_person_ids(source.client) == []
 
 
+def test_truncation_behind_aborted_messages_halts(
+    broker: ScriptedBroker, source: Source  # noqa: F811
+) -> None:
+    log = make_log(range(1))
+    log.append_transaction([[]] * 1198, is_committed=False)
+    broker.partitions.append(log)
+    source.put_definition(start="latest")
+    wait_until(lambda: source.client.get_stream("orders%2F0")["acknowledged_seq"], "position")
+    source.delete_definition()
+    broker.partitions[0] = make_log(range(100, 1400))
+    source.put_definition(start="latest")
+    source.wait_for_state("halted", "does not lead to offset 1200")
+    assert fetch_person_ids(source.client) == []
+
+
 def test_put_resumes_once_the_log_is_intact_again(
     broker: ScriptedBroker, source: Source  # noqa: F811
 ) -> None:

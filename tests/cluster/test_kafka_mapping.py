@@ -15,7 +15,7 @@ from harness.kafka_examples import (
     assert_example_is_applied,
     load_example,
 )
-from harness.kafka_source import Source
+from harness.kafka_source import Source, wait_until_fresh
 
 CARD_MAPPING = [
     {"when": "value.type = 'issued'", **upsert_node(("Card", "value.token"))},
@@ -118,6 +118,22 @@ def test_unmatched_messages_do_not_hide_a_wrong_mapping(source, produce_records)
     source.put_definition(mapping=[{**CARD_MAPPING[0], "id": "value.card"}])
     source.wait_for_offsets([24])
     assert source.client.fetch_rows("MATCH (c:Card) RETURN count(c)") == [[12]]
+
+
+def test_datetime_of_a_map_is_never_the_message_time(source: Source, produce_records) -> None:
+    values = [{"timezone": "UTC"}, {}, "2020-01-06T09:30:00Z"]
+    records = [{"value": {"id": index, "at": at}} for index, at in enumerate(values)]
+    produce_records(records[:2])
+    entry = upsert_node(("Account", "value.id"), flagged_at="datetime(value.at)")
+    source.put_definition(mapping=[entry])
+    status = source.wait_for_offsets([2])
+    assert (status["quarantined_count"], status["lag_ms"]) == (2, None)
+    produce_records(records[2:])
+    source.wait_for_offsets([3])
+    wait_until_fresh(source.client)
+    assert source.client.fetch_rows("MATCH (a:Account) RETURN a.id, a.flagged_at.year") == [
+        [2, 2020]
+    ]
 
 
 def test_put_refuses_an_invalid_mapping(source):

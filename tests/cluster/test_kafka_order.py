@@ -4,9 +4,11 @@ import time
 
 import pytest
 
+from cluster.test_kafka import kafka, start_source_cluster  # noqa: F401
 from cluster.test_kafka_protocol import append_person, broker, cluster, source  # noqa: F401
 from harness.client import wait_until
 from harness.events import delete_node, upsert_node
+from harness.kafka_mock import MockKafka
 from harness.kafka_source import Source, fetch_person_ids, wait_until_fresh
 from harness.model import SCHEMA
 from harness.scripted_broker import PartitionLog, ScriptedBroker
@@ -86,3 +88,48 @@ def test_open_transaction_does_not_stop_a_source_without_node_deletes(
     broker.partitions[0].stable_offset = None
     source.wait_for_offsets([2, 1])
     assert fetch_person_ids(source.client) == [1, 2]
+
+
+@pytest.mark.parametrize("is_committed", [False, True])
+def test_open_transaction_stops_only_a_conflicting_message(
+    broker: ScriptedBroker, source: Source, is_committed: bool  # noqa: F811
+) -> None:
+    blocked, other = broker.partitions = [PartitionLog(stable_offset=0), PartitionLog()]
+    blocked.append_transaction([upsert_node(("Person", 1))], is_committed)
+    blocked.append_message(upsert_node(("Person", 3)), 1)
+    other.append_message([upsert_node(("Person", 2)), delete_node(("Person", 9))], 2)
+    source.put_definition()
+    assert source.wait_for_offsets([0, 1])["lag_ms"] is None
+    with broker.lock:
+        blocked.append_message(delete_node(("Person", 4)), 3)
+        other.append_message(upsert_node(("Person", 5)), 4)
+        other.append_message([upsert_node(("Person", 4)), delete_node(("Person", 3))], 5)
+    source.wait_for_offsets([0, 2])
+    assert fetch_person_ids(source.client) == [2, 5]
+    blocked.stable_offset = None
+    source.wait_for_offsets([4, 3])
+    assert fetch_person_ids(source.client) == [1] * is_committed + [2, 4, 5]
+
+
+@pytest.mark.parametrize("is_consumer_replaced", [False, True])
+def test_leaderless_partition_does_not_stop_a_source_without_node_deletes(
+    kafka: MockKafka, start_source_cluster, is_consumer_replaced: bool  # noqa: F811
+) -> None:
+    _, orders = start_source_cluster(2)
+    mapping = [upsert_node(("Person", "value"))]
+    kafka.produce_messages("orders", 0, [1])
+    orders.put_definition(mapping=mapping)
+    orders.wait_for_offsets([1, 0])
+    kafka.set_leader("orders", 0, -1)
+    orders.wait_for_state("retrying", "partition 0 has no leader")
+    if is_consumer_replaced:
+        orders.put_definition(mapping=mapping)
+    kafka.produce_messages("orders", 1, [2])
+    orders.wait_for_offsets([1, 1])
+    reply = orders.client.post_query("RETURN 1", max_staleness_ms=0, timeout_ms=500)
+    assert reply.error_code == "STALE_SNAPSHOT"
+    kafka.set_leader("orders", 0, 1)
+    kafka.produce_messages("orders", 0, [3])
+    orders.wait_for_offsets([2, 1])
+    wait_until_fresh(orders.client)
+    assert fetch_person_ids(orders.client) == [1, 2, 3]

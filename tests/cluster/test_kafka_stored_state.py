@@ -3,7 +3,12 @@
 from pathlib import Path
 
 from cluster.test_cli_security import run_deployment
-from cluster.test_release_fixtures import release, stored_cluster  # noqa: F401
+from cluster.test_release_fixtures import (  # noqa: F401
+    Release,
+    prepare_stored_cluster,
+    release,
+    stored_cluster,
+)
 from harness.client import wait_until
 from harness.events import upsert_node
 from harness.kafka_mock import MockKafka
@@ -29,6 +34,22 @@ def test_source_of_a_release_resumes(release, stored_cluster):  # noqa: F811
         source.wait_for_offsets([len(log) + 1 for log in logs])
     rows = source.client.fetch_rows("MATCH (s:Shop) WHERE s.id < 0 RETURN s.id ORDER BY s.id DESC")
     assert rows == [[-1 - partition] for partition in range(len(logs))]
+
+
+def test_plain_password_of_a_release_is_erased(release: Release) -> None:  # noqa: F811
+    cluster = prepare_stored_cluster(release)
+    path = cluster.directory / "cluster.toml"
+    settings = "[settings]\nretention_ms = 500\nerasure_delay_ms = 6000"
+    path.write_text(path.read_text().replace("[settings]", settings))
+
+    def has_password() -> bool:
+        # wait_until repeats the scan if a file is removed during it.
+        paths = [path for path in cluster.directory.glob("n*/**/*") if path.is_file()]
+        return any(b"fixture-password" in path.read_bytes() for path in paths)
+
+    assert has_password() == (not (cluster.directory / "source.secret").exists())
+    with cluster:
+        wait_until(lambda: not has_password(), "erasure")
 
 
 def test_secrets_follow_a_rotation_of_the_cluster_secret(tmp_path: Path):

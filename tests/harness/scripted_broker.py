@@ -143,9 +143,11 @@ class BrokerConnection(socketserver.StreamRequestHandler):
         logs = self.server.partitions
         if api_key == FETCH:
             is_read_committed = read_fields(request, "iiiib")[-1]
+            requests = read_partition_requests(request, "iqi")
+            self.server.requested_sizes.update(size for _, _, size in requests)
             results = [
                 pack_fields("i", index) + logs[index].pack_fetch_result(offset, is_read_committed)
-                for index, offset, _ in read_partition_requests(request, "iqi")
+                for index, offset, _ in requests
             ]
         else:
             read_fields(request, "ib")
@@ -201,6 +203,7 @@ class ScriptedBroker(socketserver.ThreadingTCPServer):
         self.replicas = [self]
         self.partitions: list[PartitionLog] = []
         self.cleanup_policy = ""  # While it is empty, the broker has no topic settings.
+        self.requested_sizes: set[int] = set()  # The partitions' limits in fetch requests.
         self.lock = threading.Lock()
         self.is_stopped = False
         self.brokers = "{}:{}".format(*self.server_address)

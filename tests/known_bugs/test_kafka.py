@@ -48,14 +48,14 @@ def test_skewed_timestamp_does_not_restore_a_deleted_node(
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="CRASH-30")
-def test_open_transaction_does_not_stop_unrelated_events(
-    broker: ScriptedBroker, source: Source  # noqa: F811
+def test_leaderless_partition_does_not_stop_a_source_with_node_deletes(
+    kafka: MockKafka, start_source_cluster  # noqa: F811
 ) -> None:
-    broker.partitions += [PartitionLog(stable_offset=0), PartitionLog()]
-    broker.partitions[0].append_transaction([upsert_node(("Person", 1))])
-    append_person(broker.partitions[1], 2)
-    source.put_definition()
-    wait_until(lambda: fetch_person_ids(source.client), "message of partition 1", 4)
+    _, orders = start_source_cluster(2)
+    kafka.produce_messages("orders", 1, [upsert_node(("Person", 2))])
+    kafka.set_leader("orders", 0, -1)
+    orders.put_definition()
+    wait_until(lambda: fetch_person_ids(orders.client), "message of partition 1", 6)
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="SEC-8")

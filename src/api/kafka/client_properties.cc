@@ -135,21 +135,23 @@ Status check_properties_are_unredacted(const ClientProperties& properties) {
   return {};
 }
 
-void divide_queue_limits(ClientProperties& properties, std::size_t partition_count) {
+bool divide_queue_limits(ClientProperties& properties, std::size_t partition_count,
+                         std::size_t min_share) {
   for (const auto& [name, default_total] : kDefaultQueueLimits) {
     std::string& value = properties[std::string(name)];
     std::size_t total = 0;
     if (!absl::SimpleAtoi(value, &total)) total = default_total;
     value = std::to_string((total + partition_count - 1) / partition_count);
   }
-  if (!properties.contains("fetch.message.max.bytes")) {
-    properties.emplace(
-        "max.partition.fetch.bytes",
-        std::to_string(std::clamp(kTotalFetchBytes / partition_count, kMinPartitionFetchBytes,
-                                  kMaxPartitionFetchBytes)));
-  }
+  const std::size_t fetch_bytes =
+      std::min(std::max({kTotalFetchBytes / partition_count, kMinPartitionFetchBytes, min_share}),
+               kMaxPartitionFetchBytes);
+  const bool is_default =
+      !properties.contains("fetch.message.max.bytes") &&
+      properties.emplace("max.partition.fetch.bytes", std::to_string(fetch_bytes)).second;
   // After this timeout, librdkafka discards a partial response and repeats the same fetch.
   properties.emplace("socket.timeout.ms", "60000");
+  return is_default && fetch_bytes < kMaxPartitionFetchBytes;
 }
 
 bool is_secret_property(std::string_view name) {

@@ -25,6 +25,7 @@ Status GapVerifier::connect_client() {
   auto client = KafkaClient::create_client(definition_, IsolationLevel::kReadUncommitted);
   RETURN_IF_ERROR(client);
   client_ = *std::move(client);
+  client_->skip_leaderless_partitions();  // A scan of such a partition times out.
   RETURN_IF_ERROR(client_->confirm_leaders());
   return {};
 }

@@ -12,6 +12,7 @@
 #include <algorithm>
 #include <array>
 #include <bit>
+#include <charconv>
 #include <functional>
 #include <limits>
 #include <span>
@@ -44,6 +45,16 @@ bool is_topic_id_change(std::string_view log_line) {
   const std::size_t index = log_line.find(kMarker);
   return index != std::string_view::npos &&
          !log_line.substr(index + kMarker.size()).starts_with(kZeroTopicId);
+}
+
+// The size of one partition's batches in a fetch response, or 0 for any other line.
+std::uint64_t parse_fetched_bytes(std::string_view log_line) {
+  constexpr std::string_view kMarker = "] MessageSet size ";
+  const std::size_t index = log_line.find(kMarker);
+  std::uint64_t byte_count = 0;
+  if (index != std::string_view::npos)
+    std::from_chars(log_line.begin() + index + kMarker.size(), log_line.end(), byte_count);
+  return byte_count;
 }
 
 // Negative before the first record.
@@ -120,8 +131,10 @@ Result<std::unique_ptr<KafkaClient>> KafkaClient::create_client(const SourceDefi
   if (isolation_level == IsolationLevel::kReadUncommitted) {
     properties["isolation.level"] = "read_uncommitted";
   } else {
-    properties["debug"] = "topic";  // Enables the line that is_topic_id_change matches.
+    properties["debug"] = "topic,msg";  // For is_topic_id_change and parse_fetched_bytes.
   }
+  if (const auto share = properties.find("max.partition.fetch.bytes"); share != properties.end())
+    std::ignore = absl::SimpleAtoi(share->second, &client->fetch_share_);
   std::unique_ptr<rd_kafka_conf_t, KafkaDeleter<rd_kafka_conf_destroy>> config(rd_kafka_conf_new());
   ErrorBuffer error{};
   for (const auto& [name, value] : properties) {
@@ -148,7 +161,7 @@ Result<std::unique_ptr<KafkaClient>> KafkaClient::create_client(const SourceDefi
 
 KafkaClient::~KafkaClient() {
   for (std::int32_t partition = 0; partition < std::ssize(partition_queues_); ++partition) {
-    rd_kafka_consume_stop(topic_.get(), partition);
+    if (partition_queues_[partition]) rd_kafka_consume_stop(topic_.get(), partition);
   }
   for (const auto& [partition, position] : scan_positions_)
     rd_kafka_consume_stop(topic_.get(), partition);
@@ -170,6 +183,14 @@ void KafkaClient::handle_log_line(const rd_kafka_t* handle, int level, const cha
   if (is_topic_id_change(text) ||
       (level < LOG_DEBUG && std::string_view(facility) == "CLUSTERID")) {
     static_cast<KafkaClient*>(rd_kafka_opaque(handle))->has_identity_changed_ = true;
+  }
+  if (const std::uint64_t byte_count = parse_fetched_bytes(text); byte_count > 0) {
+    KafkaClient& client = *static_cast<KafkaClient*>(rd_kafka_opaque(handle));
+    client.batch_bytes_ += byte_count;
+    if (byte_count > client.fetch_share_) {
+      client.oversized_bytes_ += byte_count;
+      ++client.oversized_count_;
+    }
   }
   if (level < LOG_DEBUG) spdlog::debug("librdkafka: {}: {}", facility, sanitize_broker_text(text));
 }
@@ -267,7 +288,9 @@ Result<std::size_t> KafkaClient::poll_replicas(std::chrono::steady_clock::time_p
     const bool has_leader_epochs =
         !format_topic_id(rd_kafka_TopicDescription_topic_id(topic)).empty();
     if (has_leader_epochs) awaited_ids.clear();
-    partition_count = confirm_leadership(answers, has_leader_epochs, min_in_sync_count_);
+    partition_count =
+        confirm_leadership(answers, has_leader_epochs, min_in_sync_count_,
+                           skips_leaderless_partitions_ ? &leaderless_partitions_ : nullptr);
   }
   return partition_count;
 }
@@ -378,13 +401,14 @@ Result<PartitionOffsets> KafkaClient::fetch_offsets(LogBoundary boundary,
                                                     std::size_t partition_count) {
   const PartitionList list(rd_kafka_topic_partition_list_new(static_cast<int>(partition_count)));
   for (std::int32_t partition = 0; std::cmp_less(partition, partition_count); ++partition) {
+    if (is_leaderless(partition)) continue;
     rd_kafka_topic_partition_list_add(list.get(), topic_name_.c_str(), partition)->offset =
         static_cast<std::int64_t>(boundary);
   }
   const rd_kafka_resp_err_t error =
       rd_kafka_offsets_for_times(handle_.get(), list.get(), timeout_ms_);
   if (error != RD_KAFKA_RESP_ERR_NO_ERROR) return make_request_error("the offsets", error);
-  const std::span entries(list->elems, partition_count);
+  const std::span entries(list->elems, static_cast<std::size_t>(list->cnt));
   // librdkafka leaves the entry of a partition without a leader or a reply unchanged. Separate
   // requests then give the offsets, or the cause.
   const bool is_complete = std::ranges::all_of(entries, [](const auto& entry) {
@@ -415,17 +439,25 @@ Result<std::int64_t> KafkaClient::fetch_offset(LogBoundary boundary, std::size_t
   return boundary == LogBoundary::kEarliest ? earliest_offset : end_offset;
 }
 
-Status KafkaClient::start_next_partition(std::int64_t offset) {
+Status KafkaClient::start_partition(std::size_t partition, std::int64_t offset) {
   Queue queue(rd_kafka_queue_new(handle_.get()));
   const eventfd_t increment = 1;
   rd_kafka_queue_io_event_enable(queue.get(), message_event_.get_number(), &increment,
                                  sizeof(increment));
-  const auto partition = static_cast<std::int32_t>(partition_queues_.size());
-  if (rd_kafka_consume_start_queue(topic_.get(), partition, offset, queue.get()) != 0) {
+  if (rd_kafka_consume_start_queue(topic_.get(), static_cast<std::int32_t>(partition), offset,
+                                   queue.get()) != 0) {
     return make_request_error("the messages", rd_kafka_last_error());
   }
-  partition_queues_.push_back(std::move(queue));
+  partition_queues_.resize(std::max(partition_queues_.size(), partition + 1));
+  partition_queues_[partition] = std::move(queue);
   return {};
+}
+
+std::size_t KafkaClient::count_prefetched_entries() const {
+  std::size_t count = 0;
+  for (const Queue& queue : partition_queues_)
+    count += queue ? rd_kafka_queue_length(queue.get()) : 0;
+  return count;
 }
 
 Status KafkaClient::seek_partition(std::size_t partition, std::int64_t offset,

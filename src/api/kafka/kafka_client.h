@@ -13,6 +13,7 @@
 #include <string>
 #include <vector>
 
+#include "api/kafka/fetch_sizer.h"
 #include "api/kafka/leader_confirmation.h"
 #include "api/kafka/source_definition.h"
 #include "base/time.h"
@@ -68,6 +69,12 @@ class KafkaClient {
   // count. Later requests go to those leaders or their successors, so an end offset then covers
   // every message that was committed before this call.
   Result<std::size_t> confirm_leaders();
+  // Afterwards confirm_leaders omits the partitions without a leader, and fetch_offsets gives 0 for
+  // them.
+  void skip_leaderless_partitions() { skips_leaderless_partitions_ = true; }
+  bool is_leaderless(std::size_t partition) const {
+    return leaderless_partitions_.contains(partition);
+  }
   Result<PartitionOffsets> fetch_offsets(LogBoundary boundary, std::size_t partition_count);
   Result<std::int64_t> fetch_offset(LogBoundary boundary, std::size_t partition);
   // Empty if the broker has no topic configuration. Fails with kForbidden without the permission.
@@ -76,8 +83,8 @@ class KafkaClient {
   // Lets librdkafka learn of newer leaders from the topic's replicas. Does not wait.
   void refresh_leaders();
 
-  // Starts the partitions in ascending order, each with a prefetch queue of its own.
-  Status start_next_partition(std::int64_t offset);
+  // Each partition has a prefetch queue of its own, and is started at most once.
+  Status start_partition(std::size_t partition, std::int64_t offset);
   // The partition yields an error if the log's `leader_epoch` now ends before `offset`.
   Status seek_partition(std::size_t partition, std::int64_t offset, std::int32_t leader_epoch);
   // Returns nullptr if nothing is prefetched.
@@ -91,6 +98,11 @@ class KafkaClient {
   // librdkafka follows a new topic id or cluster id at the old offsets, and reports no error. This
   // is true before the first message of such another topic can be polled.
   bool has_identity_changed() const { return has_identity_changed_; }
+  // With kReadCommitted. Leaves message_bytes 0.
+  FetchVolume get_fetch_volume() const {
+    return {batch_bytes_, oversized_count_, oversized_bytes_};
+  }
+  std::size_t count_prefetched_entries() const;
   // Drains the handle's own event queue, which would otherwise grow during an outage.
   void poll_events();
 
@@ -123,13 +135,19 @@ class KafkaClient {
   std::int32_t live_broker_id_ = -1;       // A partition's leader, as of fetch_partition_count.
   std::set<std::int32_t> replica_ids_;     // The live brokers with a replica, as last reported.
   std::set<std::int32_t> responsive_ids_;  // The brokers that answered the last poll_replicas.
+  bool skips_leaderless_partitions_ = false;
+  std::set<std::size_t> leaderless_partitions_;  // As of confirm_leaders.
   std::size_t min_in_sync_count_ = 1;
   std::chrono::steady_clock::time_point min_in_sync_expiry_;
   std::atomic<bool> has_identity_changed_ = false;
+  std::uint64_t fetch_share_ = UINT64_MAX;  // The property max.partition.fetch.bytes.
+  std::atomic<std::uint64_t> batch_bytes_ = 0;
+  std::atomic<std::uint64_t> oversized_count_ = 0;
+  std::atomic<std::uint64_t> oversized_bytes_ = 0;
   FileDescriptor message_event_;  // An eventfd.
   std::unique_ptr<rd_kafka_t, KafkaDeleter<rd_kafka_destroy>> handle_;
   std::unique_ptr<rd_kafka_topic_t, KafkaDeleter<rd_kafka_topic_destroy>> topic_;
-  std::vector<Queue> partition_queues_;
+  std::vector<Queue> partition_queues_;  // Null for a partition that is not started.
   // For each scanned partition, librdkafka's position: the offset after the last polled record.
   std::map<std::int32_t, std::int64_t> scan_positions_;
 };

@@ -37,7 +37,8 @@ Status confirm_partition(std::size_t partition, const PartitionLeadership& claim
 }  // namespace
 
 Result<std::size_t> confirm_leadership(const LeadershipByBroker& answers, bool has_leader_epochs,
-                                       std::size_t min_in_sync_count) {
+                                       std::size_t min_in_sync_count,
+                                       std::set<std::size_t>* leaderless_partitions) {
   std::size_t partition_count = 0;
   for (const auto& [broker_id, answer] : answers)
     partition_count = std::max(partition_count, answer.size());
@@ -45,9 +46,15 @@ Result<std::size_t> confirm_leadership(const LeadershipByBroker& answers, bool h
   for (const auto& [broker_id, answer] : answers) {
     if (answer.size() < partition_count) continue;
     status = {};
-    for (std::size_t partition = 0; partition < partition_count && status; ++partition)
+    if (leaderless_partitions != nullptr) leaderless_partitions->clear();
+    for (std::size_t partition = 0; partition < partition_count && status; ++partition) {
+      if (leaderless_partitions != nullptr && answer[partition].leader_id < 0) {
+        leaderless_partitions->insert(partition);
+        continue;
+      }
       status = confirm_partition(partition, answer[partition], answers, has_leader_epochs,
                                  min_in_sync_count);
+    }
     if (status) return partition_count;
   }
   return status.get_error();

@@ -9,6 +9,7 @@
 
 #include <cstdint>
 #include <map>
+#include <set>
 #include <vector>
 
 #include "base/result.h"
@@ -28,7 +29,9 @@ using LeadershipByBroker = std::map<std::int32_t, TopicLeadership>;
 // Returns the partition count if some answer has all partitions, and each of its leaders is proven
 // current. Otherwise fails with kUnavailable. With `has_leader_epochs`, librdkafka ignores outdated
 // answers; without, no answer may disagree.
+// With `leaderless_partitions`, a partition without a leader is stored there, and is no error.
 Result<std::size_t> confirm_leadership(const LeadershipByBroker& answers, bool has_leader_epochs,
-                                       std::size_t min_in_sync_count = 1);
+                                       std::size_t min_in_sync_count = 1,
+                                       std::set<std::size_t>* leaderless_partitions = nullptr);
 
 }  // namespace epochgraph

@@ -6,6 +6,7 @@ namespace epochgraph {
 namespace {
 
 constexpr std::size_t kMaxLookaheadCount = 16'384;
+constexpr std::size_t kMaxUnstableNodeCount = 100'000;
 
 }  // namespace
 
@@ -57,6 +58,33 @@ bool PartitionMerger::has_end_above(const PartitionOffsets& end_offsets) const {
   return false;
 }
 
+bool PartitionMerger::needs_unstable_entries(std::size_t partition) const {
+  const Partition& state = partitions_[partition];
+  return state.is_stalled() && state.has_popped_end && state.unstable_end < state.sampled_end &&
+         state.unstable_deletes.size() + state.unstable_upserts.size() < kMaxUnstableNodeCount;
+}
+
+void PartitionMerger::add_unstable_entry(const TopicEntry& entry) {
+  Partition& partition = partitions_[entry.partition];
+  if (entry.next_offset <= partition.next_offset) return;
+  partition.unstable_end = std::max(partition.unstable_end, entry.next_offset);
+  if (entry.kind != TopicEntry::Kind::kMessage) return;
+  const NodeAccesses accesses = list_accesses_(entry);
+  partition.unstable_deletes.insert(accesses.deleted.begin(), accesses.deleted.end());
+  partition.unstable_upserts.insert(accesses.upserted.begin(), accesses.upserted.end());
+}
+
+bool PartitionMerger::commutes_with_stalled_partitions(const TopicEntry& message) {
+  const NodeAccesses accesses = list_accesses_(message);
+  const auto intersects = [](const auto& nodes, const auto& table) {
+    return std::ranges::any_of(nodes, [&](std::uint64_t node) { return table.contains(node); });
+  };
+  return std::ranges::none_of(partitions_, [&](const Partition& partition) {
+    return partition.is_stalled() && (intersects(accesses.deleted, partition.unstable_upserts) ||
+                                      intersects(accesses.upserted, partition.unstable_deletes));
+  });
+}
+
 std::optional<TopicEntry> PartitionMerger::pop_entry() {
   const std::optional<std::size_t> index = select_partition();
   if (!index) return std::nullopt;
@@ -70,6 +98,11 @@ std::optional<TopicEntry> PartitionMerger::pop_entry() {
   TopicEntry entry = std::move(partition.buffer.front().entry);
   partition.buffer.pop_front();
   partition.next_offset = entry.next_offset;
+  partition.has_popped_end = entry.kind == TopicEntry::Kind::kEndOfPartition;
+  if (partition.unstable_end > 0 && partition.next_offset >= partition.unstable_end) {
+    partition.unstable_deletes.clear();
+    partition.unstable_upserts.clear();
+  }
   auto& end_samples = partition.end_samples;
   while (!end_samples.empty() && end_samples.front().first < entry.next_offset)
     end_samples.pop_front();
@@ -92,10 +125,13 @@ std::optional<std::size_t> PartitionMerger::select_partition() {
   std::optional<std::size_t> earliest_released;
   is_waiting_ = false;
   bool has_overdue_message = false;
+  bool has_unknown_messages = false;
   for (std::size_t index = 0; index < partitions_.size(); ++index) {
     const Partition& partition = partitions_[index];
     if (partition.buffer.empty()) {
-      is_waiting_ |= partition.next_offset < partition.sampled_end;
+      is_waiting_ |= partition.is_stalled();
+      has_unknown_messages |=
+          partition.is_stalled() && partition.unstable_end < partition.sampled_end;
       continue;
     }
     if (partition.get_head().kind != TopicEntry::Kind::kMessage || partitions_.size() == 1)
@@ -107,8 +143,11 @@ std::optional<std::size_t> PartitionMerger::select_partition() {
   // Every unreleased message was appended after an overdue one, whatever their timestamps say. So a
   // timestamp in the future does not starve its partition.
   std::optional<std::size_t> selected = has_overdue_message ? earliest_released : earliest;
-  if ((is_waiting_ && !passes_stalled_partitions_) || !selected) return std::nullopt;
+  if ((has_unknown_messages && !passes_stalled_partitions_) || !selected) return std::nullopt;
   if (partitions_[*selected].buffer.front().may_delete_node) selected = break_delete_tie(*selected);
+  if (selected && is_waiting_ && !passes_stalled_partitions_ &&
+      !commutes_with_stalled_partitions(partitions_[*selected].get_head()))
+    return std::nullopt;
   needs_end_offsets_ = selected && !partitions_[*selected].is_head_released();
   return needs_end_offsets_ ? std::nullopt : selected;
 }

@@ -7,6 +7,7 @@
 // exist, and once every partition has a prefetched message or has reached its sampled end.
 #pragma once
 
+#include <absl/container/flat_hash_set.h>
 #include <absl/functional/any_invocable.h>
 
 #include <deque>
@@ -35,6 +36,14 @@ class PartitionMerger {
   bool is_waiting() const { return is_waiting_; }
   // While set, the other partitions pass one for which the merger is waiting.
   void set_passes_stalled_partitions(bool passes) { passes_stalled_partitions_ = passes; }
+  // True if the partition waits at what is probably an open transaction. Once add_unstable_entry
+  // has reached its sampled end, the messages that commute with all of its own pass it.
+  bool needs_unstable_entries(std::size_t partition) const;
+  std::int64_t get_next_offset(std::size_t partition) const {
+    return partitions_[partition].next_offset;
+  }
+  // `entry` is the next one that read_uncommitted returns for its partition.
+  void add_unstable_entry(const TopicEntry& entry);
   // True if a sampled end is above its element of `end_offsets`, so the log was truncated.
   bool has_end_above(const PartitionOffsets& end_offsets) const;
   bool needs_end_offsets() const { return needs_end_offsets_; }
@@ -58,13 +67,20 @@ class PartitionMerger {
     // The analyzed prefix of `buffer`, and how often it upserts each node.
     std::size_t analyzed_count = 0;
     absl::flat_hash_map<std::uint64_t, std::size_t> upsert_counts;
+    bool has_popped_end = false;  // As its last entry.
+    // These include the nodes of all messages from next_offset up to unstable_end.
+    std::int64_t unstable_end = 0;
+    absl::flat_hash_set<std::uint64_t> unstable_deletes;
+    absl::flat_hash_set<std::uint64_t> unstable_upserts;
 
+    bool is_stalled() const { return buffer.empty() && next_offset < sampled_end; }
     const TopicEntry& get_head() const { return buffer.front().entry; }
     bool is_head_released() const { return get_head().next_offset <= released_end; }
   };
 
   bool extend_buffer(std::size_t partition);
   std::optional<std::size_t> select_partition();
+  bool commutes_with_stalled_partitions(const TopicEntry& message);
   std::optional<std::size_t> break_delete_tie(std::size_t default_partition);
   // Returns false if more messages with the head's timestamp may exist, but are not prefetched yet.
   bool analyze_equal_timestamps(std::size_t partition);

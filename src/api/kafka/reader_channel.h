@@ -5,6 +5,7 @@
 
 #include <absl/functional/any_invocable.h>
 
+#include <atomic>
 #include <condition_variable>
 #include <cstdint>
 #include <mutex>
@@ -87,6 +88,7 @@ class ReaderChannel {
   void confirm_catalog(CatalogPtr catalog);
   void release_bytes(std::size_t byte_count);
   void request_stop();
+  void set_max_batch_bytes(std::size_t byte_count) { max_batch_bytes_ = byte_count; }
   void request_replay(ReplayRequest request);
 
   // For the threads. Each wait ends early after request_stop.
@@ -95,6 +97,8 @@ class ReaderChannel {
   void post_batch(PartitionBatch batch);
   // Returns false after request_stop.
   bool wait_until_batches_are_accepted();
+  // A batch ends with the message that reaches this size.
+  std::size_t get_max_batch_bytes() const { return max_batch_bytes_; }
   CatalogPtr get_catalog() const;
   // Waits for a catalog with every change that was committed before this call. Returns nullptr
   // after request_stop.
@@ -110,6 +114,7 @@ class ReaderChannel {
  private:
   const std::size_t max_pending_bytes_;
   absl::AnyInvocable<void(ReaderEvent)> post_event_;
+  std::atomic<std::size_t> max_batch_bytes_ = SIZE_MAX;
 
   mutable std::mutex mutex_;
   std::condition_variable condition_;

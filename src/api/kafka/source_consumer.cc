@@ -13,6 +13,8 @@ namespace {
 constexpr Duration kHeartbeatInterval = 100ms;
 constexpr Duration kSubmitTimeout = 5s;
 constexpr Duration kResubmitDelay = 200ms;
+constexpr Duration kBatchLimitLifetime = 10min;
+constexpr std::size_t kBatchLimitDivisor = 4;
 constexpr Duration kReplayRetryDelay = 2s;
 constexpr std::size_t kMaxAnomalyCount = 100;
 constexpr std::size_t kMaxUnreachedSamples = 256;
@@ -84,6 +86,9 @@ void SourceConsumer::start_threads(ThreadGroup& threads, const Status& admission
 void SourceConsumer::run_tick() {
   const EpochTimeline& timeline = context_.get_timeline();
   channel_->publish_view(timeline.get_newest_catalog(), timeline.get_newest_epoch());
+  if (context_.loop.get_time() > counters_->batch_limit_expiry)
+    counters_->max_batch_bytes = SIZE_MAX;
+  channel_->set_max_batch_bytes(counters_->max_batch_bytes);
   submit_batches();
   if (!is_heartbeat_pending_ && context_.loop.get_time() - heartbeat_time_ >= kHeartbeatInterval) {
     check_quarantine();
@@ -182,7 +187,7 @@ void SourceConsumer::submit_batches() {
     if (position >= pending.batch.next_offset) {
       complete_batch(id);
     } else if (position > pending.batch.previous_position) {
-      has_diverged_ = true;
+      restart_reason_ = "another writer has moved its positions";
     } else if (has_quarantine_space(pending.batch)) {
       submit_batch(id, pending);
     } else {
@@ -241,6 +246,17 @@ void SourceConsumer::handle_outcome(std::uint64_t id, const Status& status) {
   const Error& error = status.get_error();
   if (error.code != ErrorCode::kSequenceConflict && error.code != ErrorCode::kSequenceGap) {
     submit_error_ = error.message;
+  }
+  // The sequencers would admit a cheaper batch. The next consumer reads the messages again.
+  const std::size_t byte_limit =
+      std::max<std::size_t>(pending.batch.records.size() / kBatchLimitDivisor, 1);
+  if (error.code == ErrorCode::kThrottled && !pending.batch.is_replay &&
+      byte_limit < counters_->max_batch_bytes &&
+      std::ranges::any_of(
+          error.fields, [](const auto& field) { return field.name == "charged_bytes"; })) {
+    counters_->max_batch_bytes = byte_limit;
+    counters_->batch_limit_expiry = context_.loop.get_time() + kBatchLimitLifetime;
+    restart_reason_ = "a batch exceeds the remaining memory or disk space";
   }
 }
 

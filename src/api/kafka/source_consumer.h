@@ -34,6 +34,9 @@ struct SourceContext {
 struct SourceCounters {
   std::uint64_t event_count = 0;
   std::uint64_t tombstone_count = 0;
+  // Lowered when a batch is throttled for its own cost. It outlasts the consumer.
+  std::size_t max_batch_bytes = SIZE_MAX;
+  MonotonicTime batch_limit_expiry;
 };
 
 class SourceConsumer : public std::enable_shared_from_this<SourceConsumer> {
@@ -50,8 +53,8 @@ class SourceConsumer : public std::enable_shared_from_this<SourceConsumer> {
   // The next heartbeat asks the other gateways to take over. Consumption goes on until one does.
   void request_handover();
 
-  // True if a position has left this consumer's chain of batches. It then needs a new lease.
-  bool has_diverged() const { return has_diverged_; }
+  // Not empty if this consumer cannot continue its chain of batches. It then needs a new lease.
+  std::string_view get_restart_reason() const { return restart_reason_; }
 
  private:
   struct PendingBatch {
@@ -133,7 +136,7 @@ class SourceConsumer : public std::enable_shared_from_this<SourceConsumer> {
   // Until the reader has verified the positions, comparing them with end offsets means nothing.
   bool are_positions_verified_ = false;
   bool is_quarantine_full_ = false;
-  bool has_diverged_ = false;
+  std::string_view restart_reason_;  // A literal.
   bool is_heartbeat_pending_ = false;
   MonotonicTime heartbeat_time_;
 };

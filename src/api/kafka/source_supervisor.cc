@@ -96,8 +96,8 @@ void SourceSupervisor::supervise_source(const SourceState& source, Watch& watch)
   } else if (!watch.consumer ||
              (watch.refusal_time && now - *watch.refusal_time > kAdmissionRetryDelay)) {
     start_consumer(source, watch);
-  } else if (watch.consumer->has_diverged()) {
-    request_takeover(source, watch, "another writer has moved its positions");
+  } else if (!watch.consumer->get_restart_reason().empty()) {
+    request_takeover(source, watch, watch.consumer->get_restart_reason());
   } else {
     if (drain_start_time_) watch.consumer->request_handover();
     watch.consumer->run_tick();

@@ -9,6 +9,7 @@
 #include "api/kafka/partition_merger.h"
 #include "api/kafka/quarantine_replay.h"
 #include "api/kafka/topic_session.h"
+#include "api/kafka/unstable_reader.h"
 
 namespace epochgraph {
 namespace {
@@ -18,8 +19,8 @@ constexpr Duration kSampleInterval = 100ms;
 constexpr Duration kPollTimeout = 50ms;
 // A partition never reaches a sampled end that was truncated; a new session samples it again.
 constexpr Duration kMergeTimeout = 30s;
-// Without node deletes no order across partitions is promised, so an open transaction holds up the
-// other partitions only for this long.
+// An open transaction holds up the messages of other partitions only for this long, unless one
+// deletes a node that the other upserts.
 constexpr Duration kUnorderedWaitTimeout = 1s;
 // A replay of the quarantine alternates with the chunks of new messages.
 constexpr Duration kReplaySliceTime = 50ms;
@@ -102,11 +103,17 @@ class TopicReader {
     return deletes_node;
   }
 
-  // Succeeds once the consumer stops, the topic has more partitions, or a sampled end is lost.
+  // Succeeds once the consumer stops, there are more partitions to read, a sampled end is lost, or
+  // the fetch size changes.
   Status run_session() {
     RETURN_IF_ERROR(compile_mapping());
-    TopicSession session(source_.definition, source_.binding,
-                         [this] { return channel_.is_stopped(); });
+    TopicSession session(
+        source_.definition, source_.binding, [this] { return channel_.is_stopped(); },
+        fetch_sizer_.get_min_share());
+    // The unread messages of such a partition might be node deletes.
+    if (!may_delete_nodes_) session.skip_leaderless_partitions();
+    fetch_sizer_.start_session();
+    std::optional<UnstableReader> unstable_reader;
     const Result<PartitionOffsets> start_offsets = session.start_partitions(cursors_);
     RETURN_IF_ERROR(start_offsets);
     post_binding();
@@ -148,9 +155,19 @@ class TopicReader {
       if (!chunk->empty() || !merger.is_waiting()) progress_time = now;
       if (!merger.is_waiting()) {
         merger.set_passes_stalled_partitions(false);
-      } else if (!may_delete_nodes_ && now - progress_time > kUnorderedWaitTimeout) {
-        merger.set_passes_stalled_partitions(true);
+        unstable_reader.reset();
+      } else if (now - progress_time > kUnorderedWaitTimeout) {
+        merger.set_passes_stalled_partitions(!may_delete_nodes_);
+        if (may_delete_nodes_ && !unstable_reader) unstable_reader.emplace(source_.definition);
       }
+      const Result<bool> has_unstable_entries =
+          unstable_reader ? unstable_reader->read_blocked_partitions(merger) : false;
+      RETURN_IF_ERROR(has_unstable_entries);
+      const Result<bool> has_regained_leader = session.has_regained_leader();
+      RETURN_IF_ERROR(has_regained_leader);
+      if (*has_regained_leader ||
+          fetch_sizer_.update_share(session.estimate_fetch_volume(), session.can_fetch_more()))
+        break;
       if (now - progress_time > kMergeTimeout) {
         // librdkafka delivers nothing while it passes an aborted transaction, however large.
         const Result<PartitionOffsets> end_offsets = session.fetch_end_offsets();
@@ -158,7 +175,8 @@ class TopicReader {
         if (merger.has_end_above(*end_offsets)) break;
         progress_time = now;
       }
-      const bool is_idle = chunk->empty() && !merger.needs_end_offsets() && !replay_;
+      const bool is_idle =
+          chunk->empty() && !merger.needs_end_offsets() && !replay_ && !*has_unstable_entries;
       session.wait_for_entries(is_idle ? kPollTimeout : Duration());
       delay = is_chunk_full_ || chunk->empty() ? Duration() : kLingerTime;
     }
@@ -266,7 +284,8 @@ class TopicReader {
     // A mapping's records can be far larger than its messages.
     unposted_record_bytes_ += step.get_byte_count() - sizeof(step);
     builder.add_step(std::move(step));
-    if (unposted_record_bytes_ >= kMaxChunkBytes) post_batches(builder);
+    if (unposted_record_bytes_ >= std::min(kMaxChunkBytes, channel_.get_max_batch_bytes()))
+      post_batches(builder);
     return {};
   }
 
@@ -308,6 +327,7 @@ class TopicReader {
   TopicBinding posted_binding_;
   std::vector<PartitionCursor> cursors_;  // Including the batches that are not accepted yet.
   ReaderChannel& channel_;
+  FetchSizer fetch_sizer_;
   DeleteBarrier barrier_;
   OrderVerifier order_verifier_;
   CompactionCheck compaction_check_;

@@ -12,8 +12,32 @@ using Kind = TopicEntry::Kind;
 
 // The search for an anchor starts this far before a position, to pass transaction markers.
 constexpr std::int64_t kAnchorSearchDistance = 64;
+// Behind aborted transactions, it is repeated with a larger distance.
+constexpr std::int64_t kAnchorSearchGrowthFactor = 16;
+constexpr std::uint64_t kRecordHeaderBytes = 16;
 // A leader that is cut off from its controller reports no error, and no successor.
 constexpr Duration kLeaderRefreshInterval = 1s;
+
+Status compare_identities(std::string_view topic, const TopicIdentity& expected,
+                          const TopicIdentity& actual) {
+  if (!expected.cluster_id.empty() && expected.cluster_id != actual.cluster_id) {
+    return make_error(
+        kHaltCode,
+        "the brokers belong to the Kafka cluster {}, but the source's offsets belong to "
+        "the cluster {}; correct \"brokers\", or use a new source name",
+        quote_text(actual.cluster_id), quote_text(expected.cluster_id));
+  }
+  if (!expected.topic_id.empty() && expected.topic_id != actual.topic_id) {
+    return make_error(
+        kHaltCode,
+        "topic {} was re-created: its topic id is {}, but the source's offsets belong "
+        "to {}; use a new source name",
+        topic, quote_text(actual.topic_id), quote_text(expected.topic_id));
+  }
+  return {};
+}
+
+}  // namespace
 
 TopicEntry convert_message(std::size_t partition, KafkaMessage message) {
   TopicEntry entry{.partition = partition, .next_offset = message->offset};
@@ -37,40 +61,24 @@ TopicEntry convert_message(std::size_t partition, KafkaMessage message) {
   return entry;
 }
 
-Status compare_identities(std::string_view topic, const TopicIdentity& expected,
-                          const TopicIdentity& actual) {
-  if (!expected.cluster_id.empty() && expected.cluster_id != actual.cluster_id) {
-    return make_error(
-        kHaltCode,
-        "the brokers belong to the Kafka cluster {}, but the source's offsets belong to "
-        "the cluster {}; correct \"brokers\", or use a new source name",
-        quote_text(actual.cluster_id), quote_text(expected.cluster_id));
-  }
-  if (!expected.topic_id.empty() && expected.topic_id != actual.topic_id) {
-    return make_error(
-        kHaltCode,
-        "topic {} was re-created: its topic id is {}, but the source's offsets belong "
-        "to {}; use a new source name",
-        topic, quote_text(actual.topic_id), quote_text(expected.topic_id));
-  }
-  return {};
-}
-
-}  // namespace
-
 Result<TopicDescription> TopicSession::connect_clients() {
   Result<std::unique_ptr<KafkaClient>> client =
       KafkaClient::create_client(definition_, IsolationLevel::kReadUncommitted);
   RETURN_IF_ERROR(client);
   lookup_client_ = *std::move(client);
+  // "earliest" is resolved for all partitions at once.
+  const bool may_omit_partitions = skips_leaderless_partitions_ && binding_.earliest_offsets;
+  if (may_omit_partitions) lookup_client_->skip_leaderless_partitions();
   const Result<std::size_t> partition_count = lookup_client_->confirm_leaders();
   RETURN_IF_ERROR(partition_count);
   SourceDefinition definition = definition_;
-  divide_queue_limits(definition.properties, std::max<std::size_t>(*partition_count, 1));
+  can_fetch_more_ = divide_queue_limits(
+      definition.properties, std::max<std::size_t>(*partition_count, 1), min_fetch_share_);
   gap_verifier_.emplace(definition, std::move(is_stopped_));
   client = KafkaClient::create_client(definition, IsolationLevel::kReadCommitted);
   RETURN_IF_ERROR(client);
   fetch_client_ = *std::move(client);
+  if (may_omit_partitions) fetch_client_->skip_leaderless_partitions();
   // A deposed leader would refuse the saved offsets, as if the log were truncated.
   RETURN_IF_ERROR(fetch_client_->confirm_leaders());
   return fetch_client_->describe_topic();
@@ -104,10 +112,15 @@ Result<PartitionOffsets> TopicSession::start_partitions(
       lookup_client_->fetch_offsets(LogBoundary::kEarliest, topic->partition_count);
   RETURN_IF_ERROR(earliest_offsets);
   if (!binding_.earliest_offsets) binding_.earliest_offsets = *earliest_offsets;
+  if (skips_leaderless_partitions_) lookup_client_->skip_leaderless_partitions();
 
   PartitionOffsets start_offsets;
   for (std::size_t index = 0; index < topic->partition_count; ++index) {
     const std::int64_t offset = start_offsets.emplace_back(get_start_offset(cursors, index));
+    if (lookup_client_->is_leaderless(index) || fetch_client_->is_leaderless(index)) {
+      partitions_.push_back({.next_offset = offset, .is_omitted = true});
+      continue;
+    }
     std::optional<PartitionAnchor> anchor;
     if (index < cursors.size() && cursors[index].position == offset) anchor = cursors[index].anchor;
     if (anchor && (anchor->offset < (*earliest_offsets)[index] || anchor->offset >= offset))
@@ -118,7 +131,8 @@ Result<PartitionOffsets> TopicSession::start_partitions(
     const std::int64_t search_offset =
         std::min(offset, std::max(offset - kAnchorSearchDistance, (*earliest_offsets)[index]));
     partitions_.push_back({offset, anchor, anchor ? anchor->offset : search_offset});
-    RETURN_IF_ERROR(fetch_client_->start_next_partition(partitions_.back().first_fetch_offset));
+    partitions_.back().min_search_offset = (*earliest_offsets)[index];
+    RETURN_IF_ERROR(fetch_client_->start_partition(index, partitions_.back().first_fetch_offset));
     if (anchor)
       RETURN_IF_ERROR(fetch_client_->seek_partition(index, anchor->offset, anchor->leader_epoch));
   }
@@ -126,6 +140,7 @@ Result<PartitionOffsets> TopicSession::start_partitions(
 }
 
 std::optional<TopicEntry> TopicSession::poll_entry(std::size_t partition) {
+  if (partitions_[partition].is_omitted) return std::nullopt;
   while (true) {
     KafkaMessage message = fetch_client_->poll_message(partition);
     // The next session compares the ids, and names them.
@@ -136,6 +151,8 @@ std::optional<TopicEntry> TopicSession::poll_entry(std::size_t partition) {
                                              "the topic id or the cluster id has changed")};
     }
     if (!message) return std::nullopt;
+    ++polled_count_;
+    polled_bytes_ += kRecordHeaderBytes + message->key_len + message->len;
     TopicEntry entry = convert_message(partition, std::move(message));
     const Result<bool> is_new = verify_entry(entry);
     if (!is_new)
@@ -159,6 +176,15 @@ Result<bool> TopicSession::verify_entry(TopicEntry& entry) {
   if (binding_.divergence && has_diverged(entry.partition)) {
     if (!partition.has_matched_anchor) return Error{kHaltCode, binding_.divergence->cause};
     binding_.divergence.reset();
+  }
+  if (entry.kind == Kind::kEndOfPartition && !partition.is_verified && !partition.anchor &&
+      !partition.preceding_anchor && partition.first_fetch_offset > partition.min_search_offset) {
+    const std::int64_t distance = partition.next_offset - partition.first_fetch_offset;
+    partition.first_fetch_offset = std::max(
+        partition.min_search_offset, partition.next_offset - kAnchorSearchGrowthFactor * distance);
+    RETURN_IF_ERROR(
+        fetch_client_->seek_partition(entry.partition, partition.first_fetch_offset, -1));
+    return false;
   }
   if (offset > partition.next_offset) RETURN_IF_ERROR(verify_gap(entry));
   entry.follows_removed_message = partition.has_removed_message && entry.kind == Kind::kMessage;
@@ -274,6 +300,26 @@ Result<PartitionOffsets> TopicSession::fetch_end_offsets() {
   // A leader may change between the two requests.
   Result<PartitionOffsets> offsets = fetch_once();
   return offsets ? offsets : fetch_once();
+}
+
+Result<bool> TopicSession::has_regained_leader() {
+  const auto now = std::chrono::steady_clock::now();
+  if (now - leader_check_time_ < kLeaderRefreshInterval) return false;
+  leader_check_time_ = now;
+  if (std::ranges::none_of(partitions_, &Partition::is_omitted)) return false;
+  RETURN_IF_ERROR(lookup_client_->confirm_leaders());
+  for (std::size_t index = 0; index < partitions_.size(); ++index) {
+    if (partitions_[index].is_omitted && !lookup_client_->is_leaderless(index)) return true;
+  }
+  return false;
+}
+
+FetchVolume TopicSession::estimate_fetch_volume() const {
+  if (polled_count_ == 0) return {};
+  FetchVolume volume = fetch_client_->get_fetch_volume();
+  volume.message_bytes =
+      polled_bytes_ + polled_bytes_ / polled_count_ * fetch_client_->count_prefetched_entries();
+  return volume;
 }
 
 bool TopicSession::is_verified() const {

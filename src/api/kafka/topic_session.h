@@ -6,17 +6,28 @@
 
 #include <chrono>
 
+#include "api/kafka/fetch_sizer.h"
 #include "api/kafka/gap_verifier.h"
 #include "api/kafka/topic_entry.h"
 
 namespace epochgraph {
 
+TopicEntry convert_message(std::size_t partition, KafkaMessage message);
+
 class TopicSession {
  public:
   // Records what it learns about the topic in `binding`. The first two arguments outlive it.
   TopicSession(const SourceDefinition& definition, TopicBinding& binding,
-               absl::AnyInvocable<bool()> is_stopped)
-      : definition_(definition), binding_(binding), is_stopped_(std::move(is_stopped)) {}
+               absl::AnyInvocable<bool()> is_stopped, std::size_t min_fetch_share = 0)
+      : definition_(definition),
+        binding_(binding),
+        is_stopped_(std::move(is_stopped)),
+        min_fetch_share_(min_fetch_share) {}
+
+  // Call it first. The session then omits the partitions that have no leader at its start.
+  void skip_leaderless_partitions() { skips_leaderless_partitions_ = true; }
+  // Whether an omitted partition has a leader by now. Asks the brokers at most once a second.
+  Result<bool> has_regained_leader();
 
   // Starts every partition, and returns the first offset that each of them will deliver.
   Result<PartitionOffsets> start_partitions(const std::vector<PartitionCursor>& cursors);
@@ -28,6 +39,8 @@ class TopicSession {
   Result<PartitionOffsets> fetch_end_offsets();
   // True once every partition has delivered a new message or its end.
   bool is_verified() const;
+  FetchVolume estimate_fetch_volume() const;
+  bool can_fetch_more() const { return can_fetch_more_; }
 
  private:
   struct Partition {
@@ -35,8 +48,10 @@ class TopicSession {
     std::optional<PartitionAnchor> anchor;  // Present while it is being read again.
     std::int64_t first_fetch_offset = 0;
     std::optional<PartitionAnchor> preceding_anchor;  // Collected if there is no `anchor`.
+    std::int64_t min_search_offset = 0;               // For `preceding_anchor`.
     bool has_matched_anchor = false;
     bool is_verified = false;
+    bool is_omitted = false;
     bool has_removed_message = false;  // Since its last end.
   };
 
@@ -55,11 +70,17 @@ class TopicSession {
   const SourceDefinition& definition_;
   TopicBinding& binding_;
   absl::AnyInvocable<bool()> is_stopped_;  // Until it moves to `gap_verifier_`.
+  const std::size_t min_fetch_share_;
+  bool can_fetch_more_ = false;
+  std::uint64_t polled_count_ = 0;
+  std::uint64_t polled_bytes_ = 0;
   std::optional<GapVerifier> gap_verifier_;
   std::unique_ptr<KafkaClient> fetch_client_;
   std::unique_ptr<KafkaClient> lookup_client_;  // Its requests never wait behind a fetch.
   std::vector<Partition> partitions_;
   std::chrono::steady_clock::time_point leader_refresh_time_;
+  std::chrono::steady_clock::time_point leader_check_time_;
+  bool skips_leaderless_partitions_ = false;
 };
 
 }  // namespace epochgraph
