@@ -121,11 +121,13 @@ std::vector<OutgoingMessage> Member::take_messages() {
 }
 
 std::optional<DiskWrite> Member::take_write() {
-  const bool has_changes =
-      is_hard_state_dirty_ || unwritten_snapshot_ || written_index_ < log_.get_last_index();
+  const bool has_snapshot_part = follower_.snapshot_bytes.size() >= options_.max_message_bytes;
+  const bool has_changes = has_snapshot_part || is_hard_state_dirty_ || unwritten_snapshot_ ||
+                           written_index_ < log_.get_last_index();
   if (write_start_time_ || !has_changes) return std::nullopt;
   DiskWrite write{.snapshot = std::exchange(unwritten_snapshot_, std::nullopt),
                   .first_index = written_index_ + 1};
+  if (has_snapshot_part) write.incomplete_snapshot = take_snapshot_part();
   is_hard_state_in_write_ = std::exchange(is_hard_state_dirty_, false);
   if (is_hard_state_in_write_) write.hard_state = hard_state_;
   while (written_index_ < log_.get_last_index()) {
@@ -157,10 +159,6 @@ void Member::complete_write() {
     check_rejoin();
     schedule_reply();
   }
-}
-
-std::optional<Snapshot> Member::take_installed_snapshot() {
-  return std::exchange(installed_snapshot_, std::nullopt);
 }
 
 void Member::set_learners(std::vector<ServerId> learners) {

@@ -16,6 +16,7 @@
 #include <optional>
 #include <random>
 #include <string>
+#include <utility>
 #include <vector>
 
 #include "raft/log.h"
@@ -35,9 +36,13 @@ struct StoredState {
 // To be made durable in the order of the fields.
 struct DiskWrite {
   std::optional<HardState> hard_state;
-  std::optional<Snapshot> snapshot;  // Replaces the whole log.
-  LogIndex first_index = 0;          // `entries` replace the log from here on.
+  // The last part of a snapshot, which then replaces the whole log.
+  std::optional<SnapshotPart> snapshot;
+  LogIndex first_index = 0;  // `entries` replace the log from here on.
   std::vector<Entry> entries;
+  // Continues the previous part, unless its offset is 0. It need not be durable before the last
+  // part. A write of entries ends an incomplete snapshot.
+  std::optional<SnapshotPart> incomplete_snapshot;
 };
 
 // What the driver demands of an election, beyond a quorum.
@@ -71,8 +76,9 @@ class Member {
   // Returns nullopt until the previous write is complete. A leader's messages do not wait for it.
   std::optional<DiskWrite> take_write();
   void complete_write();
-  // A snapshot from the leader, which replaces the state machine's state.
-  std::optional<Snapshot> take_installed_snapshot();
+  // True if a snapshot from the leader has become the log's base since the last call. It replaces
+  // the state machine's state, and is on the disk once get_durable_index() is not 0.
+  bool take_installed_snapshot() { return std::exchange(has_installed_snapshot_, false); }
   // Set if the leader contradicts a committed entry, which takes more than one old disk.
   const std::optional<std::string>& get_failure() const { return failure_; }
 
@@ -134,7 +140,8 @@ class Member {
     std::uint64_t read_round = 0;
     std::optional<AppendReply> pending_reply;
     ServerId reply_receiver;
-    LogIndex snapshot_index = 0;
+    // The received bytes that the driver has not taken are `snapshot_bytes`, at `snapshot.offset`.
+    SnapshotPart snapshot;
     std::string snapshot_bytes;
     bool has_leader_resigned = false;
   };
@@ -172,7 +179,8 @@ class Member {
   AppendReply& schedule_reply();
   void append_leader_entries(AppendRequest& request);
   void follow_commit_index(LogIndex leader_commit_index);
-  void install_snapshot(Snapshot snapshot);
+  SnapshotPart take_snapshot_part();
+  void install_snapshot(SnapshotPart last_part);
   void process_message(ServerId sender, AppendRequest& request);
   void process_message(ServerId sender, const Heartbeat& heartbeat);
   void process_message(ServerId sender, const SnapshotChunk& chunk);
@@ -210,8 +218,8 @@ class Member {
   LogIndex written_index_;
   LogIndex durable_index_;
   bool is_hard_state_dirty_ = false;
-  std::optional<Snapshot> unwritten_snapshot_;
-  std::optional<Snapshot> installed_snapshot_;
+  std::optional<SnapshotPart> unwritten_snapshot_;
+  bool has_installed_snapshot_ = false;
   std::optional<MonotonicTime> write_start_time_;
   bool is_hard_state_in_write_ = false;
   // The disk's state after the write in progress, and after the last complete one.

@@ -83,6 +83,9 @@ void Member::append_leader_entries(AppendRequest& request) {
     written_index_ = std::min(written_index_, index - 1);
     durable_index_ = std::min(durable_index_, index - 1);
     log_.append_entry(std::move(entry));
+    // See DiskWrite::incomplete_snapshot.
+    follower_.snapshot = {};
+    follower_.snapshot_bytes.clear();
   }
   follower_.matched_index = std::max(follower_.matched_index, index);
 }
@@ -92,28 +95,42 @@ void Member::process_message(ServerId sender, const SnapshotChunk& chunk) {
   const LogPrefix& prefix = chunk.prefix;
   if (prefix.index > commit_index_ && !log_.contains_entry(prefix.index, prefix.term)) {
     std::string& bytes = follower_.snapshot_bytes;
-    if (std::exchange(follower_.snapshot_index, prefix.index) != prefix.index) bytes.clear();
-    // Growing a large snapshot would copy it in one step of the loop.
-    constexpr std::uint64_t kMaxReservedBytes = std::uint64_t{1} << 30;
-    bytes.reserve(std::min(chunk.total_bytes, kMaxReservedBytes));
-    if (chunk.offset == bytes.size()) bytes.append(chunk.bytes.get_view());
-    if (bytes.size() < chunk.total_bytes) {
-      send_message(sender, SnapshotReply{get_header(), prefix.index, bytes.size()});
+    SnapshotPart& snapshot = follower_.snapshot;
+    if (snapshot.prefix.index != prefix.index) {
+      snapshot = {prefix, chunk.total_bytes};
+      bytes.clear();
+    }
+    // The leader repeats a chunk that a slow disk has no room for.
+    if (chunk.offset == snapshot.offset + bytes.size() &&
+        bytes.size() < options_.max_in_flight_bytes) {
+      bytes.append(chunk.bytes.get_view());
+    }
+    if (const std::uint64_t received_bytes = snapshot.offset + bytes.size();
+        received_bytes < chunk.total_bytes) {
+      send_message(sender, SnapshotReply{get_header(), prefix.index, received_bytes});
       return;
     }
-    install_snapshot({prefix, SharedBytes(std::exchange(bytes, {}))});
+    install_snapshot(take_snapshot_part());
   }
   follower_.matched_index = std::max(follower_.matched_index, prefix.index);
   schedule_reply();
 }
 
-void Member::install_snapshot(Snapshot snapshot) {
-  log_ = Log(snapshot.prefix);
-  commit_index_ = snapshot.prefix.index;
-  written_index_ = snapshot.prefix.index;
+SnapshotPart Member::take_snapshot_part() {
+  SnapshotPart part = follower_.snapshot;
+  part.bytes = SharedBytes(std::exchange(follower_.snapshot_bytes, {}));
+  follower_.snapshot.offset = part.get_end_offset();
+  return part;
+}
+
+void Member::install_snapshot(SnapshotPart last_part) {
+  log_ = Log(last_part.prefix);
+  commit_index_ = last_part.prefix.index;
+  written_index_ = last_part.prefix.index;
   durable_index_ = 0;
-  installed_snapshot_ = snapshot;
-  unwritten_snapshot_ = std::move(snapshot);
+  follower_.snapshot = {};
+  has_installed_snapshot_ = true;
+  unwritten_snapshot_ = std::move(last_part);
 }
 
 }  // namespace epochgraph::raft

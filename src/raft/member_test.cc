@@ -148,11 +148,10 @@ class RandomSchedule {
     }
     if (!old_disk_) old_disk_index_ = committed_.size();
     if (member.get_failure()) violation_ = *member.get_failure();
-    if (const auto snapshot = member.take_installed_snapshot()) {
-      if (snapshot->state.get_view() !=
-          fmt::format("the state at index {}", snapshot->prefix.index)) {
-        violation_ = "a snapshot changed in transfer";
-      }
+    if (const auto& [prefix, state] = group_.servers[id].disk.snapshot;
+        prefix.index > 0 &&
+        state.get_view() != fmt::format("the state at index {}", prefix.index)) {
+      violation_ = "a snapshot changed in transfer";
     }
     if (member.is_leader() && leaders_.try_emplace(member.get_term(), id).first->second != id) {
       violation_ = fmt::format("term {} has two leaders", member.get_term());

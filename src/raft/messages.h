@@ -66,9 +66,14 @@ struct LogPrefix {
   std::vector<ServerId> voters;
 };
 
-struct Snapshot {
+// A range of the encoded state at `prefix`. No member holds a large snapshot whole.
+struct SnapshotPart {
+  std::uint64_t get_end_offset() const { return offset + bytes.get_size(); }
+
   LogPrefix prefix;
-  SharedBytes state;
+  std::uint64_t total_bytes = 0;
+  std::uint64_t offset = 0;
+  SharedBytes bytes;
 };
 
 struct MessageHeader {

@@ -3,6 +3,13 @@
 #include <algorithm>
 
 namespace epochgraph::raft {
+namespace {
+
+bool contains_offset(const SnapshotPart& part, std::uint64_t offset) {
+  return offset >= part.offset && offset < part.get_end_offset();
+}
+
+}  // namespace
 
 Replicator::Replicator(Log& log, const Options& options, const MemberTable& members,
                        Incarnation leader, bool has_current_nonces)
@@ -231,9 +238,7 @@ void Replicator::append_messages(const LeaderState& leader, MonotonicTime now,
     is_round_requested_ = false;
     ++read_round_;
   }
-  if (snapshot_ && snapshot_->prefix.index != log_.get_base().index) snapshot_.reset();
 
-  bool is_snapshot_in_use = false;
   for (auto& [id, follower] : followers_) {
     const bool is_bypass_due =
         now >= follower.next_bypass_time || follower.sent_round < read_round_;
@@ -254,12 +259,29 @@ void Replicator::append_messages(const LeaderState& leader, MonotonicTime now,
       messages.push_back({id, make_request(leader, follower, {}, now)});
     }
     if (follower.next_index <= log_.get_base().index && is_responsive) {
-      is_snapshot_in_use = true;
       if (auto chunk = make_chunk(leader, follower, now)) messages.push_back({id, *chunk});
+    } else {
+      follower.snapshot_part.reset();
+      follower.needs_snapshot_part = false;
     }
   }
-  if (!is_snapshot_in_use) snapshot_.reset();
-  needs_snapshot_ = is_snapshot_in_use && !snapshot_;
+}
+
+std::optional<std::uint64_t> Replicator::get_needed_snapshot_offset() const {
+  for (const auto& [id, follower] : followers_) {
+    if (follower.needs_snapshot_part) return follower.snapshot_offset;
+  }
+  return std::nullopt;
+}
+
+void Replicator::provide_snapshot_part(const SnapshotPart& part) {
+  for (auto& [id, follower] : followers_) {
+    if (!follower.needs_snapshot_part || follower.snapshot_index != part.prefix.index) continue;
+    if (follower.snapshot_offset >= part.total_bytes) follower.snapshot_offset = 0;
+    if (!contains_offset(part, follower.snapshot_offset)) continue;
+    follower.snapshot_part = part;
+    follower.needs_snapshot_part = false;
+  }
 }
 
 std::uint64_t Replicator::count_bytes_sent_after(const Follower& follower, LogIndex index) const {
@@ -306,23 +328,24 @@ AppendRequest Replicator::make_request(const LeaderState& leader, Follower& foll
 
 std::optional<SnapshotChunk> Replicator::make_chunk(const LeaderState& leader, Follower& follower,
                                                     MonotonicTime now) {
-  if (!snapshot_) return std::nullopt;
-  const std::string_view state = snapshot_->state.get_view();
-  if (follower.snapshot_index != snapshot_->prefix.index ||
-      follower.snapshot_offset > state.size()) {
-    follower.snapshot_index = snapshot_->prefix.index;
+  if (follower.snapshot_index != log_.get_base().index) {
+    follower.snapshot_index = log_.get_base().index;
     follower.snapshot_offset = 0;
+    follower.snapshot_part.reset();
     follower.next_chunk_time = now;
     follower.chunk_attempt_count = 0;
   }
-  if (now < follower.next_chunk_time) return std::nullopt;
+  const std::optional<SnapshotPart>& part = follower.snapshot_part;
+  follower.needs_snapshot_part = !part || !contains_offset(*part, follower.snapshot_offset);
+  if (follower.needs_snapshot_part || now < follower.next_chunk_time) return std::nullopt;
   // Backs off, because a chunk on a slow link is late rather than lost.
   constexpr unsigned kMaxBackoffExponent = 3;
   follower.next_chunk_time =
       now + options_.election_timeout *
                 (1 << std::min(follower.chunk_attempt_count++, kMaxBackoffExponent));
-  const std::string_view bytes = state.substr(follower.snapshot_offset, options_.max_message_bytes);
-  return SnapshotChunk{leader.header, snapshot_->prefix, state.size(), follower.snapshot_offset,
+  const std::string_view bytes = part->bytes.get_view().substr(
+      follower.snapshot_offset - part->offset, options_.max_message_bytes);
+  return SnapshotChunk{leader.header, part->prefix, part->total_bytes, follower.snapshot_offset,
                        SharedBytes(std::string(bytes))};
 }
 

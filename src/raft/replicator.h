@@ -59,12 +59,12 @@ class Replicator {
   std::uint64_t request_read_round();
   bool is_round_confirmed(const LeaderState& leader, std::uint64_t round) const;
 
-  // True while a follower waits for the snapshot at the log's base.
-  bool needs_snapshot() const { return needs_snapshot_; }
+  // Set while a follower waits for this offset of the snapshot at the log's base.
+  std::optional<std::uint64_t> get_needed_snapshot_offset() const;
   // The log after this index is needed by a follower that was sent a snapshot, and has advanced
   // after `since`. Trimming past it would restart that follower's copy.
   LogIndex compute_needed_index(MonotonicTime since) const;
-  void provide_snapshot(Snapshot snapshot) { snapshot_ = std::move(snapshot); }
+  void provide_snapshot_part(const SnapshotPart& part);
 
  private:
   struct Follower {
@@ -89,6 +89,8 @@ class Replicator {
     MonotonicTime next_bypass_time;  // Of the next Heartbeat message.
     LogIndex snapshot_index = 0;
     std::uint64_t snapshot_offset = 0;
+    std::optional<SnapshotPart> snapshot_part;  // Contains `snapshot_offset`.
+    bool needs_snapshot_part = false;
     MonotonicTime next_chunk_time;
     unsigned chunk_attempt_count = 0;
   };
@@ -119,8 +121,6 @@ class Replicator {
   std::map<ServerId, Follower> followers_;
   std::uint64_t read_round_ = 0;
   bool is_round_requested_ = false;
-  std::optional<Snapshot> snapshot_;
-  bool needs_snapshot_ = false;
 };
 
 }  // namespace epochgraph::raft

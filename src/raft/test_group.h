@@ -8,24 +8,42 @@
 #include <memory>
 #include <vector>
 
+#include "base/check.h"
 #include "raft/member.h"
 
 namespace epochgraph::raft {
+
+struct Snapshot {
+  LogPrefix prefix;
+  SharedBytes state;
+};
 
 struct TestDisk {
   HardState hard_state;
   Snapshot snapshot;
   std::vector<Entry> entries;  // After the snapshot.
+  std::string incomplete_snapshot;
+
+  void append_snapshot_part(const SnapshotPart& part) {
+    if (part.offset == 0) incomplete_snapshot.clear();
+    GRAPH_CHECK(part.offset == incomplete_snapshot.size(), "a part at offset {} follows {} bytes",
+                part.offset, incomplete_snapshot.size());
+    incomplete_snapshot += part.bytes.get_view();
+  }
 
   void apply_write(const DiskWrite& write) {
     if (write.hard_state) hard_state = *write.hard_state;
     if (write.snapshot) {
-      snapshot = *write.snapshot;
+      append_snapshot_part(*write.snapshot);
+      snapshot = {write.snapshot->prefix, SharedBytes(std::exchange(incomplete_snapshot, {}))};
       entries.clear();
     }
-    if (write.entries.empty()) return;
-    entries.resize(write.first_index - snapshot.prefix.index - 1);
-    entries.insert(entries.end(), write.entries.begin(), write.entries.end());
+    if (!write.entries.empty()) {
+      incomplete_snapshot.clear();
+      entries.resize(write.first_index - snapshot.prefix.index - 1);
+      entries.insert(entries.end(), write.entries.begin(), write.entries.end());
+    }
+    if (write.incomplete_snapshot) append_snapshot_part(*write.incomplete_snapshot);
   }
 };
 
@@ -106,8 +124,9 @@ struct TestGroup {
     if (const LogIndex index = member.get_log().take_cache_miss(); index > base_index) {
       member.get_log().cache_entry(index, server.disk.entries.at(index - base_index - 1));
     }
-    if (member.is_leader() && member.get_replicator().needs_snapshot()) {
-      member.get_replicator().provide_snapshot(server.disk.snapshot);
+    if (member.is_leader() && member.get_replicator().get_needed_snapshot_offset()) {
+      const auto& [prefix, state] = server.disk.snapshot;
+      member.get_replicator().provide_snapshot_part({prefix, state.get_size(), 0, state});
     }
     if (auto write = member.take_write()) server.pending_write = std::move(write);
     if (keeps_restart_records) server.restart_record = member.get_restart_record();

@@ -94,18 +94,15 @@ Status Sequencer::start_member() {
   }
   if (stored.is_trusted) spdlog::warn("the operator's override makes this sequencer a full voter");
 
-  Result<ReplicatedState> state =
-      loaded->snapshot_state.has_value()
-          ? decode_from_string<ReplicatedState>(loaded->snapshot_state.get_view())
-          : ReplicatedState{.catalog = context_.initial_catalog};
-  RETURN_IF_ERROR(state);
+  ReplicatedState state = std::move(loaded->snapshot_state)
+                              .value_or(ReplicatedState{.catalog = context_.initial_catalog});
   if (const auto bytes = restart_file_ ? restart_file_->read_contents() : std::nullopt) {
     if (const auto record = decode_from_string<raft::RestartRecord>(*bytes))
       loaded->raft_state.restart_record = *record;
   }
   member_ =
       std::make_unique<SequencerMember>(context_, settings_, std::move(store),
-                                        std::move(loaded->raft_state), *std::move(state), binding_);
+                                        std::move(loaded->raft_state), std::move(state), binding_);
   member_->set_restart_file(restart_file_.get());
   return {};
 }

@@ -136,9 +136,10 @@ void SequencerMember::register_gateway_handlers() {
     next_health_time_ = context_.loop.get_time();
   });
   register_handler<StreamStateRequest>([this](ServerId gateway, const StreamStateRequest& request) {
-    context_.messenger.send_message(
-        gateway, StreamStateReply{request.request_id, stream_state_pager_.read_page(
-                                                          history_.get_state(), request.cursor)});
+    StreamStateReply reply{request.request_id};
+    if (!is_installing_snapshot_)
+      reply.page = stream_state_pager_.read_page(history_.get_state(), request.cursor);
+    context_.messenger.send_message(gateway, reply);
   });
   register_handler<ClusterStatusRequest>(
       [this](ServerId gateway, const ClusterStatusRequest& request) {
@@ -258,32 +259,27 @@ Leader* SequencerMember::update_leader() {
   return leader_ ? &*leader_ : nullptr;
 }
 
-void SequencerMember::install_snapshot(const raft::Snapshot& snapshot) {
-  is_installing_snapshot_ = true;
-  const auto state = std::make_shared<Result<ReplicatedState>>(ReplicatedState());
-  context_.loop.run_on_worker(
-      WorkerQueue::kCompute,
-      [state, bytes = snapshot.state] {
-        *state = decode_from_string<ReplicatedState>(bytes.get_view());
-      },
-      [this, state, index = snapshot.prefix.index] {
-        if (!*state)
-          return context_.loop.stop_with_failure("sequencer: " + state->get_error().message);
-        history_.reset_to(index, std::move(**state), context_.loop.get_time());
-        spdlog::info("installing the leader's snapshot of epoch {}", history_.get_last_epoch());
-        ++counters_.installed_snapshot_count;
-        adopt_catalog();
-        adopt_identity_records();
-        is_installing_snapshot_ = false;
-        schedule_iteration();
-      });
+void SequencerMember::install_snapshot() {
+  driver_.decode_snapshot([this](raft::LogIndex index, ReplicatedState state) {
+    // A later snapshot has arrived meanwhile.
+    if (index != raft_.get_log().get_base().index) return;
+    history_.reset_to(index, std::move(state), context_.loop.get_time());
+    spdlog::info("installing the leader's snapshot of epoch {}", history_.get_last_epoch());
+    ++counters_.installed_snapshot_count;
+    adopt_catalog();
+    adopt_identity_records();
+    is_installing_snapshot_ = false;
+  });
 }
 
 Status SequencerMember::apply_committed_entries(MonotonicTime now) {
   if (const auto& failure = raft_.get_failure()) return Error{ErrorCode::kDataLoss, *failure};
-  if (is_installing_snapshot_) return {};
-  if (const std::optional<raft::Snapshot> snapshot = raft_.take_installed_snapshot()) {
-    install_snapshot(*snapshot);
+  if (raft_.take_installed_snapshot()) {
+    is_installing_snapshot_ = true;
+    history_.release_streams();
+  }
+  if (is_installing_snapshot_) {
+    if (raft_.get_durable_index() > 0 && !driver_.is_decoding_snapshot()) install_snapshot();
     return {};
   }
   GRAPH_CHECK(history_.get_first_index() == raft_.get_log().get_base().index &&

@@ -46,8 +46,8 @@ class SequencerMember {
   void run_periodic_work(MonotonicTime now);
   // Returns null unless this member leads the current term.
   Leader* update_leader();
-  // Decodes a leader's snapshot on a worker, and then replaces the history.
-  void install_snapshot(const raft::Snapshot& snapshot);
+  // Decodes a leader's snapshot from the disk, and then replaces the history.
+  void install_snapshot();
   Status apply_committed_entries(MonotonicTime now);
   void adopt_catalog();
   LeaderHint get_hint() const { return {raft_.get_term(), raft_.get_leader()}; }

@@ -59,6 +59,8 @@ class ChunkFileReader {
   Result<std::optional<std::string>> read_chunk();
   // The position of the next chunk in the file.
   std::uint64_t get_offset() const { return offset_; }
+  // `offset` is a result of get_offset for the same file.
+  void seek_to_chunk(std::uint64_t offset) { offset_ = offset; }
   std::uint64_t get_byte_count() const { return byte_count_; }
   // Hints that the chunks before get_offset() will not be read again.
   void drop_read_pages() { file_->drop_cached_pages(offset_); }

@@ -56,6 +56,14 @@ void EpochHistory::reset_to(raft::LogIndex index, ReplicatedState state, Monoton
   trim_points_.clear();
 }
 
+void EpochHistory::release_streams() {
+  state_.streams = {};
+  ReplicatedState base_state = *base_.state;
+  base_state.streams = {};
+  base_.state = std::make_shared<const ReplicatedState>(std::move(base_state));
+  trim_points_.clear();
+}
+
 Status EpochHistory::apply_entry(std::string_view payload, MonotonicTime now) {
   Result<EpochEntry> entry = decode_from_string<EpochEntry>(payload);
   RETURN_IF_ERROR(entry);

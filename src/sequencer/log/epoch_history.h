@@ -69,6 +69,9 @@ class EpochHistory {
 
   // The last trim point after the first record and at or before `max_index`.
   std::optional<TrimPoint> find_trim_point(raft::LogIndex max_index) const;
+  // Frees the streams' hashes, so that a snapshot can be decoded. Until reset_to, the state must
+  // not be read for its streams.
+  void release_streams();
   void trim_to(const TrimPoint& point);
 
  private:

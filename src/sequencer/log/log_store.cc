@@ -12,7 +12,6 @@ namespace epochgraph {
 namespace {
 
 constexpr FileFormat kStateFormat{"EGSEQHST", 1};
-constexpr FileFormat kSnapshotFormat{"EGSEQSNP", 2};
 constexpr std::string_view kSnapshotPrefix = "snapshot-";
 constexpr std::size_t kStartupReadBytes = std::size_t{4} << 20;
 
@@ -81,10 +80,13 @@ Status LogStore::load_log(LoadedState& loaded, std::uint64_t cache_bytes) {
   const auto snapshot_indexes = list_snapshots();
   RETURN_IF_ERROR(snapshot_indexes);
   if (!snapshot_indexes->empty()) {
-    const Result<raft::Snapshot> snapshot = read_snapshot(snapshot_indexes->back());
-    RETURN_IF_ERROR(snapshot);
-    log = raft::Log(snapshot->prefix);
-    loaded.snapshot_state = snapshot->state;
+    const auto reader =
+        SnapshotReader::open_file(file_system_, get_snapshot_path(snapshot_indexes->back()));
+    RETURN_IF_ERROR(reader);
+    auto state = ReplicatedState::decode_in_parts([&] { return (*reader)->read_next_part(); });
+    RETURN_IF_ERROR(state);
+    log = raft::Log((*reader)->get_prefix());
+    loaded.snapshot_state = *std::move(state);
   }
   RETURN_IF_ERROR(open_wal());
 
@@ -113,15 +115,52 @@ Status LogStore::load_log(LoadedState& loaded, std::uint64_t cache_bytes) {
 
 Status LogStore::write_changes(const raft::DiskWrite& write, bool is_only_voter) {
   if (write.hard_state) RETURN_IF_ERROR(write_state_file({*write.hard_state, false}));
-  if (!write.snapshot && write.entries.empty()) return {};
-  if (!wal_) RETURN_IF_ERROR(discard_corrupt_files());
+  if (!wal_ && (write.snapshot || !write.entries.empty())) RETURN_IF_ERROR(discard_corrupt_files());
   if (write.snapshot) {
-    const auto file = start_snapshot(*write.snapshot);
-    RETURN_IF_ERROR(file);
-    RETURN_IF_ERROR((*file)->commit_file());
+    RETURN_IF_ERROR(commit_incoming_snapshot(*write.snapshot));
     RETURN_IF_ERROR(wal_->reset_to(write.snapshot->prefix.index + 1));
   }
-  if (write.entries.empty()) return {};
+  if (!write.entries.empty()) {
+    RETURN_IF_ERROR(abandon_incoming_snapshot());
+    RETURN_IF_ERROR(write_entries(write, is_only_voter));
+  }
+  return write.incomplete_snapshot ? append_incoming_part(*write.incomplete_snapshot) : Status();
+}
+
+Status LogStore::append_incoming_part(const raft::SnapshotPart& part) {
+  if (part.offset == 0) {
+    RETURN_IF_ERROR(abandon_incoming_snapshot());
+    auto file = start_snapshot(part.prefix);
+    RETURN_IF_ERROR(file);
+    incoming_ = {part.prefix.index, 0, *std::move(file)};
+  }
+  GRAPH_CHECK(
+      incoming_ && incoming_->index == part.prefix.index &&
+          (incoming_->byte_count == part.offset || incoming_->byte_count == part.get_end_offset()),
+      "the part at offset {} of the snapshot at index {} continues no file", part.offset,
+      part.prefix.index);
+  if (incoming_->byte_count == part.get_end_offset()) return {};
+  RETURN_IF_ERROR(incoming_->file->append_chunk(part.bytes.get_view()));
+  incoming_->byte_count = part.get_end_offset();
+  return {};
+}
+
+Status LogStore::commit_incoming_snapshot(const raft::SnapshotPart& last_part) {
+  if (installed_index_ == last_part.prefix.index) return {};
+  RETURN_IF_ERROR(append_incoming_part(last_part));
+  RETURN_IF_ERROR(incoming_->file->commit_file());
+  incoming_.reset();
+  installed_index_ = last_part.prefix.index;
+  return {};
+}
+
+Status LogStore::abandon_incoming_snapshot() {
+  if (!incoming_) return {};
+  const raft::LogIndex index = std::exchange(incoming_, std::nullopt)->index;
+  return file_system_.remove_file(get_snapshot_path(index) + std::string(kTemporaryFileSuffix));
+}
+
+Status LogStore::write_entries(const raft::DiskWrite& write, bool is_only_voter) {
   std::vector<std::string> records;
   records.reserve(write.entries.size());
   for (const raft::Entry& entry : write.entries) {
@@ -148,31 +187,30 @@ Result<std::vector<raft::Entry>> LogStore::read_entries(raft::LogIndex first_ind
   return entries;
 }
 
-Result<raft::Snapshot> LogStore::read_snapshot(raft::LogIndex index) {
-  const std::string path = get_snapshot_path(index);
-  // A file of version 1 is one of version 2 with a single chunk.
-  auto file = ChunkFileReader::open_file(file_system_, path, {kSnapshotFormat.magic, 1});
-  if (!file) file = ChunkFileReader::open_file(file_system_, path, kSnapshotFormat);
-  RETURN_IF_ERROR(file);
-  Result<std::optional<std::string>> chunk = (*file)->read_chunk();
-  RETURN_IF_ERROR(chunk);
-  if (!*chunk) return make_error(ErrorCode::kDataLoss, "{} has no chunk", path);
-  const auto header = decode_from_string<format::StoredSnapshotFile>(**chunk);
-  RETURN_IF_ERROR(header);
-  std::string state;
-  state.reserve((*file)->get_byte_count());
-  state += header->state;
-  for (chunk = (*file)->read_chunk(); chunk && *chunk; chunk = (*file)->read_chunk())
-    state += **chunk;
-  RETURN_IF_ERROR(chunk);
-  return raft::Snapshot{{header->index, header->term, header->voters},
-                        raft::SharedBytes(std::move(state))};
+Result<raft::SnapshotPart> LogStore::read_snapshot_part(raft::LogIndex index,
+                                                        std::uint64_t offset) {
+  if (sent_layout_.index != index) {
+    const auto reader = SnapshotReader::open_file(file_system_, get_snapshot_path(index));
+    RETURN_IF_ERROR(reader);
+    Result<SnapshotLayout> layout = (*reader)->read_layout();
+    RETURN_IF_ERROR(layout);
+    sent_layout_ = *std::move(layout);
+  }
+  const auto reader = SnapshotReader::open_file(file_system_, get_snapshot_path(index));
+  RETURN_IF_ERROR(reader);
+  return (*reader)->read_part_at(sent_layout_, offset);
+}
+
+Result<ReplicatedState> LogStore::decode_snapshot(raft::LogIndex index) {
+  const auto reader = SnapshotReader::open_file(file_system_, get_snapshot_path(index));
+  RETURN_IF_ERROR(reader);
+  return ReplicatedState::decode_in_parts([&] { return (*reader)->read_next_part(); });
 }
 
 Result<std::size_t> LogStore::trim_log(const raft::LogPrefix& prefix,
                                        const ReplicatedState& state) {
   const auto write_snapshot = [&]() -> Result<std::size_t> {
-    const auto file = start_snapshot({prefix});
+    const auto file = start_snapshot(prefix);
     RETURN_IF_ERROR(file);
     RETURN_IF_ERROR(
         state.encode_in_parts([&](std::string_view part) { return (*file)->append_chunk(part); }));
@@ -236,13 +274,12 @@ Result<std::vector<raft::LogIndex>> LogStore::list_snapshots() {
   return indexes;
 }
 
-Result<std::unique_ptr<ChunkFileWriter>> LogStore::start_snapshot(const raft::Snapshot& snapshot) {
-  const auto& [index, term, voters] = snapshot.prefix;
+Result<std::unique_ptr<ChunkFileWriter>> LogStore::start_snapshot(const raft::LogPrefix& prefix) {
+  const auto& [index, term, voters] = prefix;
   auto file = ChunkFileWriter::create_file(file_system_, get_snapshot_path(index), kSnapshotFormat);
   RETURN_IF_ERROR(file);
   RETURN_IF_ERROR(
       (*file)->append_chunk(encode_to_string(format::StoredSnapshotFile{index, term, voters})));
-  if (snapshot.state.has_value()) RETURN_IF_ERROR((*file)->append_chunk(snapshot.state.get_view()));
   return file;
 }
 

@@ -12,6 +12,7 @@
 #include "io/file_system.h"
 #include "raft/member.h"
 #include "sequencer/log/replicated_state.h"
+#include "sequencer/log/snapshot_reader.h"
 #include "wal/chunk_file.h"
 #include "wal/write_ahead_log.h"
 
@@ -19,7 +20,7 @@ namespace epochgraph {
 
 struct LoadedState {
   raft::StoredState raft_state;
-  raft::SharedBytes snapshot_state;  // No value if the log starts at index 1.
+  std::optional<ReplicatedState> snapshot_state;  // Absent if the log starts at index 1.
   // Set if the log or the snapshot is corrupt. The log is then returned as empty, and its files
   // stay untouched until a leader replaces them.
   std::optional<Error> corruption;
@@ -39,9 +40,10 @@ class LogStore {
   // With `is_only_voter`, a corruption of the entries can never pass for a torn write afterwards.
   Status write_changes(const raft::DiskWrite& write, bool is_only_voter);
 
-  // Both fail with kNotFound if the log has been trimmed or replaced meanwhile.
+  // These fail with kNotFound if the log has been trimmed or replaced meanwhile.
   Result<std::vector<raft::Entry>> read_entries(raft::LogIndex first_index, std::size_t max_bytes);
-  Result<raft::Snapshot> read_snapshot(raft::LogIndex index);
+  Result<raft::SnapshotPart> read_snapshot_part(raft::LogIndex index, std::uint64_t offset);
+  Result<ReplicatedState> decode_snapshot(raft::LogIndex index);
   // Stores `state` as the snapshot of `prefix`, then releases the entries that it covers. Returns
   // the snapshot's size.
   Result<std::size_t> trim_log(const raft::LogPrefix& prefix, const ReplicatedState& state);
@@ -57,14 +59,26 @@ class LogStore {
     bool is_trusted = false;
   };
 
+  // A snapshot from the leader whose last part has not been written.
+  struct IncomingSnapshot {
+    raft::LogIndex index = 0;
+    std::uint64_t byte_count = 0;
+    std::unique_ptr<ChunkFileWriter> file;
+  };
+
   Result<StateFile> read_state_file();
   Status write_state_file(const StateFile& state);
   Status load_log(LoadedState& loaded, std::uint64_t cache_bytes);
+  Status write_entries(const raft::DiskWrite& write, bool is_only_voter);
   Status open_wal();
   Status discard_corrupt_files();
   Result<std::vector<raft::LogIndex>> list_snapshots();
-  // The caller may append further parts of the state before it commits the file.
-  Result<std::unique_ptr<ChunkFileWriter>> start_snapshot(const raft::Snapshot& snapshot);
+  // The caller appends the parts of the state, and commits the file.
+  Result<std::unique_ptr<ChunkFileWriter>> start_snapshot(const raft::LogPrefix& prefix);
+  // Both may be repeated after they have failed on a full disk.
+  Status append_incoming_part(const raft::SnapshotPart& part);
+  Status commit_incoming_snapshot(const raft::SnapshotPart& last_part);
+  Status abandon_incoming_snapshot();
   Status remove_snapshots_before(raft::LogIndex index);
 
   FileSystem& file_system_;
@@ -72,6 +86,9 @@ class LogStore {
   const WalOptions wal_options_;
   bool has_snapshot_failed_ = false;    // In the last trim_log.
   std::unique_ptr<WriteAheadLog> wal_;  // Null while corrupt files remain.
+  std::optional<IncomingSnapshot> incoming_;
+  raft::LogIndex installed_index_ = 0;  // Of the last complete incoming snapshot.
+  SnapshotLayout sent_layout_;          // Of the last read_snapshot_part.
 };
 
 }  // namespace epochgraph

@@ -173,8 +173,10 @@ void RaftDriver::maintain_cache() {
   log.evict_payloads(settings_.cache_bytes, member_.get_durable_index());
   const raft::LogIndex first_index = log.take_cache_miss();
   if (is_reading_) return;
-  if (member_.is_leader() && member_.get_replicator().needs_snapshot()) {
-    read_snapshot();
+  if (const std::optional<std::uint64_t> offset =
+          member_.is_leader() ? member_.get_replicator().get_needed_snapshot_offset()
+                              : std::nullopt) {
+    read_snapshot_part(*offset);
   } else if (first_index != 0) {
     const std::size_t max_bytes = std::min(kMaxReadBytes, settings_.cache_bytes / 4);
     run_disk_task(
@@ -187,12 +189,24 @@ void RaftDriver::maintain_cache() {
   }
 }
 
-void RaftDriver::read_snapshot() {
+void RaftDriver::read_snapshot_part(std::uint64_t offset) {
   run_disk_task(
       WorkerQueue::kBulk, is_reading_,
-      [this, index = member_.get_log().get_base().index] { return store_->read_snapshot(index); },
-      [this](const Result<raft::Snapshot>& snapshot) {
-        if (member_.is_leader()) member_.get_replicator().provide_snapshot(*snapshot);
+      [this, offset, index = member_.get_log().get_base().index] {
+        return store_->read_snapshot_part(index, offset);
+      },
+      [this](const Result<raft::SnapshotPart>& part) {
+        if (member_.is_leader()) member_.get_replicator().provide_snapshot_part(*part);
+      });
+}
+
+void RaftDriver::decode_snapshot(
+    absl::AnyInvocable<void(raft::LogIndex, ReplicatedState)> on_decoded) {
+  const raft::LogIndex index = member_.get_log().get_base().index;
+  run_disk_task(
+      WorkerQueue::kBulk, is_decoding_, [this, index] { return store_->decode_snapshot(index); },
+      [index, on_decoded = std::move(on_decoded)](Result<ReplicatedState>& state) mutable {
+        on_decoded(index, *std::move(state));
       });
 }
 

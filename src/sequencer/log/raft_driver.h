@@ -34,6 +34,10 @@ class RaftDriver {
   // Starts a read for the log's cache miss, and shrinks the cache. Call it after the log's readers.
   void maintain_cache();
 
+  bool is_decoding_snapshot() const { return is_decoding_; }
+  // Decodes the snapshot at the log's base, which is durable, on a worker.
+  void decode_snapshot(absl::AnyInvocable<void(raft::LogIndex, ReplicatedState)> on_decoded);
+
   bool is_trimming() const { return is_trimming_; }
   // Stores `state` as a snapshot, on a worker, and then trims the log through `index`, which is
   // committed and durable. Calls `on_trimmed` with the snapshot's size, unless a leader's snapshot
@@ -55,7 +59,7 @@ class RaftDriver {
   // Encoding a large request copies it, so each gets an iteration of its own, and heartbeats go out
   // in between. Other AppendRequests keep their order with it.
   void send_append_requests(bool may_send_large_request);
-  void read_snapshot();
+  void read_snapshot_part(std::uint64_t offset);
   FileScrubber::Callbacks make_scrubber_callbacks();
 
   const ServerContext& context_;
@@ -68,6 +72,7 @@ class RaftDriver {
   bool is_writing_ = false;
   bool is_reading_ = false;
   bool is_trimming_ = false;
+  bool is_decoding_ = false;
   bool should_retire_segments_ = false;
   // Starts with a large request. The replicator's window for each follower bounds it.
   std::deque<std::pair<ServerId, raft::AppendRequest>> delayed_requests_;

@@ -65,6 +65,39 @@ void apply_batch(const LoggedBatch& batch, StreamState& stream) {
               stream.get_position(), batch.last_position);
 }
 
+// Returns the number of streams.
+std::uint64_t decode_header(ByteReader& reader, ReplicatedState& state) {
+  format::read_format_version(reader, format::kNewestReplicatedFormat);
+  format::StoredStateHeader header;
+  decode_value(reader, header);
+  state = {{header.epoch, header.chain_hash},
+           header.timestamp_ms,
+           header.closed_epoch,
+           header.horizon,
+           std::make_shared<const Catalog>(format::convert_fields<Catalog>(header.catalog))};
+  return reader.read_varint();
+}
+
+// Like decode_metadata, it changes `state` only if `reader` does not fail.
+void decode_stream(ByteReader& reader, ReplicatedState& state) {
+  const std::string_view name = reader.read_string();
+  StreamState stream;
+  stream.decode(reader);
+  if (!reader.is_ok()) return;
+  state.stream_bytes += estimate_stream_bytes(name, stream);
+  state.streams.edit_value(name) = std::move(stream);
+}
+
+void decode_metadata(ByteReader& reader, ReplicatedState& state) {
+  format::StoredMetadata stored_metadata;
+  decode_value(reader, stored_metadata);
+  if (!reader.is_ok()) return;
+  for (const auto& [key, value] : stored_metadata.entries) {
+    state.metadata.edit_value(key) = raft::SharedBytes(std::string(value));
+  }
+  state.metadata_bytes = stored_metadata.byte_count;
+}
+
 }  // namespace
 
 void ReplicatedState::apply_entry(const EpochEntry& entry, std::string_view payload) {
@@ -131,26 +164,53 @@ void ReplicatedState::encode(ByteWriter& writer) const {
 }
 
 void ReplicatedState::decode(ByteReader& reader) {
-  format::read_format_version(reader, format::kNewestReplicatedFormat);
-  format::StoredStateHeader header;
-  decode_value(reader, header);
-  *this = {{header.epoch, header.chain_hash},
-           header.timestamp_ms,
-           header.closed_epoch,
-           header.horizon,
-           std::make_shared<const Catalog>(format::convert_fields<Catalog>(header.catalog))};
-  for (std::uint64_t count = reader.read_varint(); count > 0 && reader.is_ok(); --count) {
-    const std::string_view name = reader.read_string();
-    StreamState& stream = streams.edit_value(name);
-    stream.decode(reader);
-    stream_bytes += estimate_stream_bytes(name, stream);
+  for (std::uint64_t count = decode_header(reader, *this); count > 0 && reader.is_ok(); --count) {
+    decode_stream(reader, *this);
   }
-  format::StoredMetadata stored_metadata;
-  decode_value(reader, stored_metadata);
-  for (const auto& [key, value] : stored_metadata.entries) {
-    metadata.edit_value(key) = raft::SharedBytes(std::string(value));
+  decode_metadata(reader, *this);
+}
+
+Result<ReplicatedState> ReplicatedState::decode_in_parts(
+    absl::FunctionRef<Result<std::optional<std::string>>()> read_part) {
+  std::string buffer;
+  std::size_t offset = 0;
+  bool is_at_end = false;
+  const auto fill_buffer = [&](std::size_t min_bytes) -> Status {
+    buffer.erase(0, std::exchange(offset, 0));
+    while (buffer.size() < min_bytes && !is_at_end) {
+      const Result<std::optional<std::string>> part = read_part();
+      RETURN_IF_ERROR(part);
+      is_at_end = !*part;
+      if (*part) buffer += **part;
+    }
+    return {};
+  };
+  // Repeats `decode_item` with twice the bytes until they suffice.
+  const auto decode_next = [&](absl::FunctionRef<void(ByteReader&)> decode_item) -> Status {
+    while (true) {
+      ByteReader reader(std::string_view(buffer).substr(offset));
+      decode_item(reader);
+      RETURN_IF_ERROR(check_format_supported(reader));
+      if (reader.is_ok()) {
+        offset = buffer.size() - reader.get_remaining().size();
+        return {};
+      }
+      if (is_at_end) return make_error(ErrorCode::kDataLoss, "the snapshot is malformed");
+      RETURN_IF_ERROR(fill_buffer(2 * (buffer.size() - offset) + 1));
+    }
+  };
+  ReplicatedState state;
+  std::uint64_t stream_count = 0;
+  RETURN_IF_ERROR(fill_buffer(kPartBytes));
+  RETURN_IF_ERROR(
+      decode_next([&](ByteReader& reader) { stream_count = decode_header(reader, state); }));
+  for (; stream_count > 0; --stream_count) {
+    RETURN_IF_ERROR(decode_next([&](ByteReader& reader) { decode_stream(reader, state); }));
   }
-  metadata_bytes = stored_metadata.byte_count;
+  RETURN_IF_ERROR(decode_next([&](ByteReader& reader) { decode_metadata(reader, state); }));
+  RETURN_IF_ERROR(fill_buffer(1));
+  if (!buffer.empty()) return make_error(ErrorCode::kDataLoss, "the snapshot has trailing bytes");
+  return state;
 }
 
 }  // namespace epochgraph

@@ -4,6 +4,7 @@
 
 #include <absl/functional/function_ref.h>
 
+#include <optional>
 #include <string>
 #include <string_view>
 
@@ -34,6 +35,9 @@ struct ReplicatedState {
 
   // Passes the encoding to `write_part` in parts of about 1 MiB, until that fails.
   Status encode_in_parts(absl::FunctionRef<Status(std::string_view)> write_part) const;
+  // `read_part` returns the encoding in parts of any size, and then nullopt.
+  static Result<ReplicatedState> decode_in_parts(
+      absl::FunctionRef<Result<std::optional<std::string>>()> read_part);
   void encode(ByteWriter& writer) const;
   void decode(ByteReader& reader);
 };
