@@ -22,15 +22,18 @@ snapshot, and its incomplete file kept the last free bytes.
 - The throttle protects only a majority. So a replica stops following the log before it would use
   that space, unless the epoch cannot close without it, and goes on after its checkpoints.
 - A sequencer removes an incomplete snapshot, and logs the failure.
+- A minority of sequencers on smaller disks filled them with the epochs of `retention_ms`, and never
+  followed the log again. While a majority has space, a sequencer now releases those epochs at half
+  of its disk reserve.
 
 A disk that an earlier release has already filled still needs space for one round of checkpoints, or
-for one snapshot. A minority of sequencers on smaller disks is not protected.
+for one snapshot.
 
 ## Tests
 
 In `src/storage/resource_limits_test.cc`: `DeletesLeaveRoomForTheCheckpointsOfReplicas`,
 `DeletesLeaveRoomForTheSnapshotsOfSequencers` and `MinorityWithSmallDiskKeepsRoomForItsCheckpoints`.
-Each fails without its part of the fix.
+`SequencerWithSmallDiskKeepsFollowingTheLog` covers the last part. Each fails without its part of the fix.
 
 ## Cost
 

@@ -232,6 +232,20 @@ TEST_F(ResourceLimitsTest, MinorityWithSmallDiskKeepsRoomForItsCheckpoints) {
   EXPECT_GE(get_metric(kReplicas[0], "replica_durable_epoch"), epoch.value);
 }
 
+TEST_F(ResourceLimitsTest, SequencerWithSmallDiskKeepsFollowingTheLog) {
+  start_cluster({.retention_ms = 30'000});
+  const ServerId member = kSequencers[cluster_->wait_for_leader() == kSequencers[0] ? 1 : 0];
+  set_free_space(std::array{member}, 6 * kMebibyte);
+  // The retained epochs take 15 MB.
+  update_nodes_for(40s);
+  cluster_->run_for(60s);
+  const ServerId leader = cluster_->wait_for_leader();
+  get_machine(leader).kill_process();
+  cluster_->run_for(10s);
+  expect_closed(submit_events(Operation::kUpsertNode, 0));
+  get_machine(leader).start_process();
+}
+
 class RandomResourceLimitsTest : public ResourceLimitsTest,
                                  public testing::WithParamInterface<std::uint64_t> {};
 

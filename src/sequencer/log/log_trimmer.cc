@@ -66,7 +66,8 @@ Epoch LogTrimmer::renew_leases(MonotonicTime now) {
 raft::LogIndex LogTrimmer::compute_retained_index(MonotonicTime now) {
   const EpochRecord& last = history_.get_last_record();
   // The rest of max_log_bytes is for the growth until the next trim point.
-  const auto compute_budget = [&](std::uint64_t max_log_percent, std::uint64_t reserve_percent) {
+  const auto compute_budget = [&](std::uint64_t max_log_percent, std::uint64_t reserve_percent,
+                                  std::uint64_t snapshot_bytes = 0) {
     const std::uint64_t max_bytes =
         static_cast<std::uint64_t>(settings_.max_log_bytes) / 100 * max_log_percent;
     const std::optional<DiskSpace>& disk = progress_.get_local_disk();
@@ -75,7 +76,7 @@ raft::LogIndex LogTrimmer::compute_retained_index(MonotonicTime now) {
                                        history_.get_record(history_.get_first_index()).end_offset +
                                        disk->available_bytes;
     const std::uint64_t free_bytes =
-        std::min(usable_bytes, disk->get_reserve_bytes() * reserve_percent / 100);
+        std::min(usable_bytes, disk->get_reserve_bytes() * reserve_percent / 100 + snapshot_bytes);
     // Inside the reserve the log hardly grows, and trimming a small one would free nothing useful.
     const std::uint64_t min_bytes = std::min(disk->available_bytes, disk->get_reserve_bytes()) / 4;
     return std::min(max_bytes, std::max(min_bytes, usable_bytes - free_bytes));
@@ -97,9 +98,24 @@ raft::LogIndex LogTrimmer::compute_retained_index(MonotonicTime now) {
       {history_.find_index(oldest_restart_epoch), find_budget_index(settings_.catch_up_log_bytes),
        find_budget_index(compute_budget(50, 200)),
        history_.find_index_at_time(last.timestamp - max_catch_up_age_ms)});
+  // The throttle protects only the disks of a majority.
+  const std::uint64_t horizon_budget =
+      is_majority_above_disk_reserve(now)
+          ? compute_budget(50, 50, history_.get_state().estimate_snapshot_bytes())
+          : settings_.max_log_bytes / 2;
   const raft::LogIndex horizon_index = std::max(history_.find_index(history_.get_state().horizon),
-                                                find_budget_index(settings_.max_log_bytes / 2));
+                                                find_budget_index(horizon_budget));
   return std::min({lease_index, horizon_index, catch_up_index});
+}
+
+bool LogTrimmer::is_majority_above_disk_reserve(MonotonicTime now) const {
+  const std::vector<ServerId> members = history_.get_catalog().topology.get_sequencers();
+  const auto has_room = [&](ServerId member) {
+    const RecordedHeadroom* headroom = progress_.find_member_headroom(member);
+    return headroom != nullptr && headroom->is_current(now) &&
+           headroom->resources.disk.growth_log_bytes > 0;
+  };
+  return 2 * std::ranges::count_if(members, has_room) > std::ssize(members);
 }
 
 raft::LogIndex LogTrimmer::find_budget_index(std::uint64_t byte_count) const {

@@ -5,8 +5,9 @@
 // - what a replica needs that is making progress, such as a running copy;
 // - the epochs above the horizon;
 // - up to catch_up_log_bytes for any other replica.
-// It releases these before the log would throttle ingestion at max_log_bytes, and those for
-// replicas also before it would reach the disk's reserve.
+// It releases these before the log would throttle ingestion at max_log_bytes, those for replicas
+// also before it would reach the disk's reserve, and the others at half of that reserve
+// if a majority has more space.
 // Ownership: the constructor's arguments outlive the trimmer.
 #pragma once
 
@@ -38,6 +39,7 @@ class LogTrimmer {
   Epoch renew_leases(MonotonicTime now);
   // The newest index to which the log may be trimmed as far as the three optional parts go.
   raft::LogIndex compute_retained_index(MonotonicTime now);
+  bool is_majority_above_disk_reserve(MonotonicTime now) const;
   // The oldest index after which the log has at most `byte_count` bytes.
   raft::LogIndex find_budget_index(std::uint64_t byte_count) const;
 
