@@ -7,6 +7,7 @@
 #include <sys/ioctl.h>
 
 #include <cstring>
+#include <new>
 
 #include "io/socket_address.h"
 #include "io/tls.h"
@@ -24,6 +25,7 @@ constexpr std::size_t kMaxRetainedBytes = 2 << 20;
 constexpr std::size_t kMaxLimitedRetainedBytes = 32 << 10;
 constexpr Duration kAcceptRetryDelay = 100ms;
 constexpr int kMaxAcceptsPerIteration = 64;
+constexpr std::string_view kNoMemoryReason = "the received bytes exceed the available memory";
 
 void set_socket_option(const FileDescriptor& socket, int level, int name, int value) {
   setsockopt(socket.get_number(), level, name, &value, sizeof(value));
@@ -182,7 +184,7 @@ void Stream::handle_events(std::uint32_t events) {
 
 void Stream::read_input() {
   if (is_reading_paused_) return;
-  reserve_input(read_size_);
+  if (!try_reserve_input(read_size_)) return close_now(kNoMemoryReason);
   char* const buffer = input_.get() + input_end_;
   const ssize_t size = recv(get_descriptor(), buffer, read_size_, 0);
   if (size < 0) {
@@ -218,7 +220,8 @@ Status Stream::decrypt_input(std::string_view wire_bytes) {
   const bool was_established = tls_->is_established();
   RETURN_IF_ERROR(tls_->add_received_bytes(wire_bytes));
   while (true) {
-    reserve_input(kMinReadBytes);
+    if (!try_reserve_input(kMinReadBytes))
+      return make_error(ErrorCode::kUnavailable, "{}", kNoMemoryReason);
     const Result<std::size_t> size =
         tls_->read_plain_text({input_.get() + input_end_, input_capacity_ - input_end_});
     RETURN_IF_ERROR(size);
@@ -259,19 +262,22 @@ void Stream::handle_peer_shutdown() {
   close_now(kPeerCloseReason);
 }
 
-void Stream::reserve_input(std::size_t size) {
-  if (input_capacity_ - input_end_ >= size) return;
+bool Stream::try_reserve_input(std::size_t size) {
+  if (input_capacity_ - input_end_ >= size) return true;
   const std::string_view unconsumed = get_input();
   if (unconsumed.size() + size <= input_capacity_ && input_begin_ >= unconsumed.size()) {
     std::memcpy(input_.get(), unconsumed.data(), unconsumed.size());
   } else {
-    input_capacity_ = 2 * unconsumed.size() + size;
-    auto buffer = std::make_unique_for_overwrite<char[]>(input_capacity_);
+    const std::size_t capacity = 2 * unconsumed.size() + size;
+    std::unique_ptr<char[]> buffer(new (std::nothrow) char[capacity]);
+    if (buffer == nullptr) return false;
+    input_capacity_ = capacity;
     unconsumed.copy(buffer.get(), unconsumed.size());
     input_ = std::move(buffer);
   }
   input_begin_ = 0;
   input_end_ = unconsumed.size();
+  return true;
 }
 
 void Stream::flush_output() {

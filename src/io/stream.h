@@ -124,7 +124,8 @@ class Stream final : private DescriptorWatcher {
   void finish_output();
   void start_close_timer(Duration stall_timeout);
   std::size_t get_max_retained_bytes() const;
-  void reserve_input(std::size_t size);
+  // Returns false if the allocation fails.
+  [[nodiscard]] bool try_reserve_input(std::size_t size);
   Status write_output();
   void update_watched_events();
   void stop_watching();

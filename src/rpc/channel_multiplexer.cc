@@ -1,5 +1,7 @@
 #include "rpc/channel_multiplexer.h"
 
+#include <new>
+
 namespace epochgraph {
 
 void FragmentWriter::take_frame(MessageChannel channel, std::string& buffer,
@@ -40,6 +42,20 @@ void FragmentWriter::write_fragment(std::string& output) {
   }
 }
 
+namespace {
+
+Status reserve_frame_bytes(std::string& bytes, std::size_t size) {
+  try {
+    bytes.reserve(size);
+  } catch (const std::bad_alloc&) {
+    return make_error(ErrorCode::kUnavailable,
+                      "a message of about {} bytes exceeds the available memory", size);
+  }
+  return {};
+}
+
+}  // namespace
+
 Status FragmentReader::read_fragment(std::string_view payload, MonotonicTime now,
                                      absl::FunctionRef<void(const MessageFrame&)> deliver_frame) {
   ByteReader reader(payload);
@@ -47,6 +63,7 @@ Status FragmentReader::read_fragment(std::string_view payload, MonotonicTime now
   if (!reader.is_ok()) return make_error(ErrorCode::kDataLoss, "a fragment has no channel");
   std::string bytes;
   if (auto entry = partial_frames_.extract(channel)) bytes = std::move(entry.mapped().bytes);
+  RETURN_IF_ERROR(reserve_frame_bytes(bytes, bytes.size() + payload.size()));
   bytes += payload.substr(sizeof(channel));
 
   std::string_view input = bytes;
@@ -60,7 +77,7 @@ Status FragmentReader::read_fragment(std::string_view payload, MonotonicTime now
   if (input.empty()) return {};
   const auto payload_size = ByteReader(input).read_fixed<std::uint32_t>();
   bytes.erase(0, bytes.size() - input.size());
-  bytes.reserve(kFrameHeaderBytes + payload_size + kFragmentBytes);
+  RETURN_IF_ERROR(reserve_frame_bytes(bytes, kFrameHeaderBytes + payload_size + kFragmentBytes));
   partial_frames_[channel] = {std::move(bytes), now};
   return {};
 }

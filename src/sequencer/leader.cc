@@ -52,6 +52,9 @@ void Leader::handle_batch(ServerId gateway, SubmitBatch batch) {
   if (status && metadata_.find_value(kUnconfirmedTimeKey))
     status = clock_.check_edge_lifetimes(schema);
   if (!status) return send_reply(make_refusal({gateway, batch.request_id}, status.get_error()));
+  const RecordedHeadroom* headroom = progress.find_member_headroom(context.server_id);
+  if (headroom != nullptr && headroom->resources.memory.limit_bytes > 0)
+    batches_.set_available_memory(headroom->resources.memory.available_bytes);
   has_received_large_batch_ = has_received_large_batch_ || batch.records.size() >= kLargeBatchBytes;
   batches_.add_batch(gateway, std::move(batch), context.loop.get_time());
 }

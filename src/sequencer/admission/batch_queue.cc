@@ -15,7 +15,13 @@ constexpr Duration kThrottleMemory = 15s;
 // From this cost on, a refusal tells the client that a smaller batch may fit.
 constexpr std::uint64_t kMinReportedCostBytes = std::uint64_t{2} << 20;
 // The reserve is this fraction of max_held_bytes, in addition to it.
-constexpr std::int64_t kReserveDivisor = 4;
+constexpr std::uint64_t kReserveDivisor = 4;
+// Held batches take at most this fraction of the memory that is available without them.
+constexpr std::uint64_t kUsableMemoryDivisor = 4;
+// The reserves of the process cover a smaller batch.
+constexpr std::uint64_t kMinCheckedBytes = std::uint64_t{256} << 10;
+// The received message, the held batch and the log entry.
+constexpr std::uint64_t kCopiesPerBatch = 3;
 
 std::string format_reason(const std::string& reason) { return reason.empty() ? "" : ": " + reason; }
 
@@ -47,11 +53,12 @@ void BatchQueue::add_batch(ServerId gateway, SubmitBatch batch, MonotonicTime no
   Status status = validate_batch(batch, summary);
   if (status) status = check_held_bytes(batch.previous_position > position, may_use_reserve, now);
   if (status) status = check_broadcast_size(batch.records, *state_.catalog, settings_);
+  if (status) status = check_batch_memory(batch.records.size(), now);
   if (!status) return replies_.push_back(make_refusal(origin, status.get_error()));
 
   const MonotonicTime deadline = now + std::clamp(batch.timeout, Duration(), kMaxHoldTime);
   const std::uint64_t byte_count = get_held_size(batch);
-  const bool uses_reserve = std::cmp_greater_equal(held_bytes_, settings_.max_held_bytes);
+  const bool uses_reserve = held_bytes_ >= get_max_held_bytes();
   (uses_reserve ? reserve_bytes_ : held_bytes_) += byte_count;
   deadlines_.emplace(deadline, batch.stream, key);
   unchecked_streams_.insert(batch.stream);
@@ -66,18 +73,43 @@ void BatchQueue::add_batch(ServerId gateway, SubmitBatch batch, MonotonicTime no
       cost_estimator_.estimate_cost(batch.records, state_.catalog);
 }
 
+void BatchQueue::set_available_memory(std::uint64_t byte_count) {
+  // The held bytes since an unchanged measurement are not part of it.
+  if (std::exchange(available_bytes_, byte_count) != byte_count)
+    usable_bytes_ = byte_count + get_held_bytes();
+}
+
+std::uint64_t BatchQueue::get_max_held_bytes() const {
+  return std::min(static_cast<std::uint64_t>(settings_.max_held_bytes),
+                  std::max(usable_bytes_ / kUsableMemoryDivisor, kMinCheckedBytes));
+}
+
+Status BatchQueue::check_batch_memory(std::uint64_t byte_count, MonotonicTime now) {
+  const std::uint64_t available_bytes = usable_bytes_ - std::min(usable_bytes_, get_held_bytes());
+  if (byte_count < kMinCheckedBytes || kCopiesPerBatch * byte_count <= available_bytes) return {};
+  Error error = make_error(ErrorCode::kThrottled,
+                           "a batch of {} bytes needs {} times its size, but the leader has {} "
+                           "bytes of memory available; send fewer events per request",
+                           byte_count, kCopiesPerBatch, available_bytes);
+  error.fields.push_back({"charged_bytes", static_cast<std::int64_t>(byte_count)});
+  last_throttle_time_ = now;
+  last_refusal_reason_ = error.message;
+  return error;
+}
+
 Status BatchQueue::check_held_bytes(bool is_early, bool may_use_reserve, MonotonicTime now) {
   // Early batches leave half of the memory to the predecessors for which they wait.
-  if (std::cmp_less(held_bytes_, settings_.max_held_bytes / (is_early ? 2 : 1))) return {};
-  if (may_use_reserve && !is_early &&
-      std::cmp_less(reserve_bytes_, settings_.max_held_bytes / kReserveDivisor)) {
-    return {};
-  }
+  const std::uint64_t max_bytes = get_max_held_bytes();
+  if (held_bytes_ < max_bytes / (is_early ? 2 : 1)) return {};
+  if (may_use_reserve && !is_early && reserve_bytes_ < max_bytes / kReserveDivisor) return {};
   last_throttle_time_ = now;
   last_refusal_reason_ = throttle_reason_;
-  return make_error(ErrorCode::kThrottled,
-                    "{} bytes of batches wait at the sequencer (max_held_bytes is {}){}",
-                    get_held_bytes(), settings_.max_held_bytes, format_reason(throttle_reason_));
+  return make_error(ErrorCode::kThrottled, "{} bytes of batches wait at the sequencer ({} {}){}",
+                    get_held_bytes(),
+                    std::cmp_less(max_bytes, settings_.max_held_bytes)
+                        ? "its available memory allows"
+                        : "max_held_bytes is",
+                    max_bytes, format_reason(throttle_reason_));
 }
 
 std::uint64_t BatchQueue::get_position(const std::string& name) const {

@@ -81,6 +81,8 @@ class BatchQueue {
   void expire_batches(std::string_view limit_reason,
                       absl::FunctionRef<std::string(const BlockedBatch&)> describe_block,
                       MonotonicTime now);
+  // The memory that this process had available at its last measurement. It lowers max_held_bytes.
+  void set_available_memory(std::uint64_t byte_count);
   // Why batches wait now, for the refusals of a full queue. May be empty.
   void set_throttle_reason(std::string reason) { throttle_reason_ = std::move(reason); }
 
@@ -124,6 +126,8 @@ class BatchQueue {
     BlockedBatch next_batch;
   };
 
+  std::uint64_t get_max_held_bytes() const;
+  Status check_batch_memory(std::uint64_t byte_count, MonotonicTime now);
   Status check_held_bytes(bool is_early, bool may_use_reserve, MonotonicTime now);
   // Answers the stream's leading batches that have no new events. Returns the next batch that can
   // be admitted.
@@ -147,6 +151,8 @@ class BatchQueue {
   std::uint64_t held_bytes_ = 0;
   std::uint64_t reserve_bytes_ = 0;
   std::size_t new_stream_count_ = 0;
+  std::uint64_t available_bytes_ = kUnlimitedLogBytes;
+  std::uint64_t usable_bytes_ = kUnlimitedLogBytes;  // Also counts the batches held at that time.
   std::optional<MonotonicTime> last_throttle_time_;
   std::string last_refusal_reason_;  // At last_throttle_time_.
   std::string throttle_reason_;
