@@ -42,13 +42,17 @@ std::string compute_schema_digest(const Schema& schema) {
   return fmt::format("{:016x}{:016x}", hash.high64, hash.low64);
 }
 
+RestoreRecord make_first_release_record(std::string stream) { return {std::move(stream), {{}}}; }
+
 Error make_incomplete_restore_error(const RestoreRecord& record) {
   const Epoch backup_epoch = record.gaps.back().backup_epoch;
-  return Error{ErrorCode::kUnavailable,
-               fmt::format("the restore of the backup of epoch {} is incomplete; if `epochgraph "
-                           "restore` is not running, run it again",
-                           backup_epoch),
-               {{kRestoringErrorField, static_cast<std::int64_t>(backup_epoch.value)}}};
+  return Error{
+      ErrorCode::kUnavailable,
+      fmt::format(
+          "the restore {} is incomplete; if `epochgraph restore` is not running, run it again",
+          backup_epoch == Epoch() ? "that began on release 0.1.0"
+                                  : fmt::format("of the backup of epoch {}", backup_epoch)),
+      {{kRestoringErrorField, static_cast<std::int64_t>(backup_epoch.value)}}};
 }
 
 }  // namespace epochgraph

@@ -45,6 +45,11 @@ std::string make_restore_schema_key(std::string_view stream);
 // Depends on the order of the declarations, as the ids in records do.
 std::string compute_schema_digest(const Schema& schema);
 
+// Release 0.1.0 wrote no record, but restored the backup's streams last. So a cluster whose only
+// stream is a restore stream has an incomplete restore, for which this record stands. Its epochs
+// are unknown.
+RestoreRecord make_first_release_record(std::string stream);
+
 // kUnavailable, with the field kRestoringErrorField.
 Error make_incomplete_restore_error(const RestoreRecord& record);
 

@@ -2,6 +2,7 @@
 
 import json
 import re
+import shutil
 import signal
 import tarfile
 from pathlib import Path
@@ -244,3 +245,24 @@ def test_backup_restores_whole(release: Release, start_cluster) -> None:
     source = cluster.create_client().send_request("GET", "/v1/sources/orders").get_success_body()
     assert source["state"] == "halted"
     release.assert_cluster_is_usable(cluster)
+
+
+@pytest.mark.parametrize("release", ARCHIVES[:1], ids=lambda path: path.name, indirect=True)
+def test_restore_that_the_first_release_began_stays_incomplete(release: Release) -> None:
+    """In the archive, `restore` of 0.1.0 was killed after two requests of that release's backup."""
+    shutil.rmtree(release.directory / "cluster")
+    with tarfile.open(REPOSITORY / "tests/fixtures/interrupted-restore-0.1.0.tar.xz") as archive:
+        archive.extractall(release.directory)
+    with prepare_stored_cluster(release) as cluster:
+        cluster.wait_until_healthy()
+        client = cluster.create_client()
+        labels = {**release.schema["nodes"], "New": {"id": "int"}}
+        for reply in (
+            client.post_query("MATCH (a) RETURN count(a)"),
+            client.post_events("new", [{"op": "noop"}], 1),
+            client.send_request("PUT", "/v1/schema", {**release.schema, "nodes": labels}),
+        ):
+            assert "is incomplete" in reply.body["error"]["message"]
+        run_command("restore", "--url", cluster.get_url(), "--from", release.directory / "backup")
+        client.send_request("DELETE", "/v1/sources/orders")
+        release.assert_state(client)

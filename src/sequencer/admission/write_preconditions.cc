@@ -23,7 +23,16 @@ Error make_inactive_restore_error(std::string_view stream) {
 
 std::optional<RestoreRecord> WritePreconditions::find_incomplete_restore() const {
   const std::optional<std::string_view> bytes = metadata_.find_value(kRestoreRecordKey);
-  if (!bytes || streams_.get_position(std::string(kRestoreCompletionStream)) > 0) return {};
+  if (!bytes) {
+    const std::optional<std::string> stream =
+        streams_.find_stream(std::string(kRestoreStreamPrefix), is_restore_stream);
+    if (!stream ||
+        streams_.find_stream("", [&](const std::string& name) { return name != *stream; })) {
+      return {};
+    }
+    return make_first_release_record(*stream);
+  }
+  if (streams_.get_position(std::string(kRestoreCompletionStream)) > 0) return {};
   return decode_restore_record(*bytes);
 }
 
