@@ -105,7 +105,7 @@ void generate_config(const GenerateOptions& options) {
                 hosts.get_error().message);
   ClusterConfig config = get_or_throw(plan_deployment(options.layout, *hosts));
   std::map<std::string, std::string> files = generate_credentials(options, config);
-  get_or_throw(validate_config(config));
+  get_or_throw(validate_new_config(config));
   files["nodes/cluster.toml"] = format_config(config);
 
   PosixFileSystem file_system;

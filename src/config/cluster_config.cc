@@ -65,18 +65,17 @@ void check_placement(const Topology& topology) {
   if (topology.get_sequencers().empty()) throw_error(kInvalid, "no initial node is a sequencer");
   if (topology.partitions.empty()) throw_error(kInvalid, "cluster.placement has no partition");
   for (std::size_t index = 0; index < topology.partitions.size(); ++index) {
-    std::set<std::string> domains;
+    std::set<ServerId> replicas;
     for (const ServerId replica : topology.partitions[index].replicas) {
       const ServerDescriptor* server = topology.find_server(replica);
       if (server == nullptr || !server->is_storage) {
         throw_error(kInvalid, "a replica of partition {} is not an initial storage node", index);
       }
-      if (!domains.insert(server->failure_domain).second) {
-        throw_error(kInvalid, "partition {} has two replicas in the failure domain {}", index,
-                    quote_text(server->failure_domain));
+      if (!replicas.insert(replica).second) {
+        throw_error(kInvalid, "partition {} has two replicas on the node {}", index, server->name);
       }
     }
-    if (domains.empty()) throw_error(kInvalid, "partition {} has no replica", index);
+    if (replicas.empty()) throw_error(kInvalid, "partition {} has no replica", index);
   }
 }
 
@@ -138,6 +137,21 @@ Status validate_config(const ClusterConfig& config) {
     check_placement(config.make_initial_catalog().topology);
     get_or_throw(resolve_settings(config.settings));
   });
+}
+
+Status validate_new_config(const ClusterConfig& config) {
+  RETURN_IF_ERROR(validate_config(config));
+  const Topology topology = config.make_initial_catalog().topology;
+  for (std::size_t index = 0; index < topology.partitions.size(); ++index) {
+    std::set<std::string> domains;
+    for (const ServerId replica : topology.partitions[index].replicas) {
+      const std::string& domain = topology.find_server(replica)->failure_domain;
+      if (domains.insert(domain).second) continue;
+      return make_error(kInvalid, "partition {} has two replicas in the failure domain {}", index,
+                        quote_text(domain));
+    }
+  }
+  return {};
 }
 
 }  // namespace epochgraph

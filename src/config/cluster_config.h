@@ -52,9 +52,10 @@ struct ClusterConfig {
   std::string compute_fingerprint() const;
 };
 
-// Checks references, uniqueness, failure domains, settings, and the credentials that addresses
-// off loopback require.
+// Checks references, uniqueness, settings, and the credentials that addresses off loopback require.
 Status validate_config(const ClusterConfig& config);
+// Also checks the placement against the failure domains, which may change after the first start.
+Status validate_new_config(const ClusterConfig& config);
 
 // Both validate the result. `source_name` appears in error messages.
 Result<ClusterConfig> parse_config(std::string_view text, const std::string& source_name);

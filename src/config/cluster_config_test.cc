@@ -38,6 +38,17 @@ TEST(ClusterConfigTest, SurvivesFormattingAndParsing) {
   EXPECT_EQ(resolve_settings(parsed.settings)->sequencer.retention_ms, 5);
 }
 
+TEST(ClusterConfigTest, OnlyANewClusterNeedsReplicasInDistinctDomains) {
+  const ClusterConfig config = get_or_throw(
+      parse_config(absl::StrReplaceAll(format_config(plan_local_cluster()),
+                                       {{R"(failure_domain = "n7")", R"(failure_domain = "n6")"}}),
+                   "test"));
+  const TemporaryDirectory directory;
+  const Status status = format_data_directory(directory.get_path("n1"), config, config.nodes[0]);
+  ASSERT_FALSE(status);
+  EXPECT_THAT(status.get_error().message, HasSubstr("two replicas in the failure domain"));
+}
+
 TEST(ClusterConfigTest, RefusesInvalidFilesWithTheCause) {
   const std::string text = format_config(plan_local_cluster());
   const std::vector<std::array<const char*, 3>> cases{
@@ -54,7 +65,7 @@ TEST(ClusterConfigTest, RefusesInvalidFilesWithTheCause) {
       {":7479", ":7478", "127.0.0.1:7478 is used twice"},
       {"[\"n6\",", "[\"n1\",", "not an initial storage node"},
       {"[\"n6\",", "[\"n99\",", "no node \"n99\""},
-      {"failure_domain = \"n7\"", "failure_domain = \"n6\"", "two replicas in the failure domain"},
+      {"[\"n6\",", "[\"n7\",", "two replicas on the node n7"},
       {"127.0.0.1:7478", "192.0.2.1:7478", "requires security.cluster_secret_file"},
       {"number = 1\n", "number = 1\nlisten_host = \"0.0.0.0\"\n",
        "requires security.cluster_secret_file"},

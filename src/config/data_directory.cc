@@ -131,6 +131,7 @@ Status format_data_directory(const std::string& directory, const ClusterConfig& 
                       "node {} joins a running cluster, so it starts with an empty directory",
                       node.server.name);
   }
+  RETURN_IF_ERROR(validate_new_config(config));
   const Result<FileDescriptor> lock = open_data_directory(directory, config, node);
   RETURN_IF_ERROR(lock);
   PosixFileSystem file_system;
