@@ -1,6 +1,8 @@
 // `node`, and the offline commands on one node's data directory: `init` and `trust-sequencer`.
 #include <fmt/format.h>
 #include <spdlog/spdlog.h>
+#include <sys/stat.h>
+#include <unistd.h>
 
 #include <csignal>
 
@@ -76,12 +78,22 @@ void initialize_node(const NodeOptions& options) {
   get_or_throw(format_data_directory(options.data_directory, config, node));
 }
 
+// The node's user could not read the files that root creates.
+void switch_to_file_owner(const std::string& path) {
+  struct stat file_status{};
+  if (geteuid() != 0 || stat(path.c_str(), &file_status) != 0 || file_status.st_uid == 0) return;
+  if (setgid(file_status.st_gid) != 0 || setuid(file_status.st_uid) != 0) {
+    get_or_throw(Status(make_system_error("switch to the owner of", path)));
+  }
+}
+
 void trust_sequencer(const NodeOptions& options) {
   const ClusterConfig config = load_config(options.config_path);
   const NodeConfig& node = *get_or_throw(config.find_node(options.node_name));
   if (!node.server.is_sequencer) {
     throw_error(ErrorCode::kInvalidRequest, "node {} is not a sequencer", node.server.name);
   }
+  switch_to_file_owner(options.data_directory + "/lock");
   const FileDescriptor lock =
       get_or_throw(open_data_directory(options.data_directory, config, node));
   PosixFileSystem file_system;

@@ -67,7 +67,8 @@ class FileSystem {
   virtual Result<std::unique_ptr<File>> open_file(const std::string& path, OpenMode mode) = 0;
   // Creates missing parents too, durably.
   virtual Status create_directories(const std::string& path) = 0;
-  // Returns sorted names without the directory. A missing directory has none.
+  // Returns sorted names without the directory. A missing directory has none, and nor has a new
+  // file system: lost+found is omitted.
   virtual Result<std::vector<std::string>> list_directory(const std::string& path) = 0;
   virtual Status rename_file(const std::string& old_path, const std::string& new_path) = 0;
   // Succeeds if the file is missing.

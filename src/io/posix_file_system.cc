@@ -136,6 +136,7 @@ Result<std::vector<std::string>> PosixFileSystem::list_directory(const std::stri
     names.push_back(entry->path().filename());
   }
   if (error && error.value() != ENOENT) return make_system_error("list", path, error.value());
+  std::erase(names, "lost+found");
   std::ranges::sort(names);
   return names;
 }

@@ -19,11 +19,12 @@ Status write_log_id(FileSystem& file_system, const std::string& path,
 }
 
 bool has_role_data(FileSystem& file_system, const std::string& data_directory) {
-  // Each of these may be the root of a new file system.
-  for (const char* subdirectory : {"/sequencer/log", "/storage", "/storage/wal"}) {
+  // Each of these may be an empty mount point.
+  for (const char* subdirectory :
+       {"/sequencer/log", "/storage", "/storage/checkpoints", "/storage/wal"}) {
     for (const std::string& name :
          get_or_throw(file_system.list_directory(data_directory + subdirectory))) {
-      if (name != "lost+found" && name != "wal") return true;
+      if (name != "checkpoints" && name != "wal") return true;
     }
   }
   return false;

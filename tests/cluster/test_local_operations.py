@@ -3,8 +3,11 @@
 import os
 import shutil
 import signal
+import tempfile
 from pathlib import Path
 from typing import Callable
+
+import pytest
 
 from harness.client import wait_until
 from harness.cluster import Cluster, run_command
@@ -85,16 +88,41 @@ def test_failure_domain_follows_the_configuration(start_cluster: StartCluster) -
     wait_until(lambda: fetch_domain() == "zone-b", "new failure domain", timeout_s=20)
 
 
-def test_new_file_system_counts_as_empty(start_cluster: StartCluster) -> None:
+@pytest.mark.parametrize("mount_point", ["storage", "storage/checkpoints"])
+def test_new_file_system_counts_as_empty(start_cluster: StartCluster, mount_point: str) -> None:
     cluster = start_cluster(partitions=1)
     node = cluster.get_nodes("storage")[0]
     cluster.signal_nodes([node["id"]], signal.SIGKILL)
     shutil.rmtree(node["data_dir"])
-    (Path(node["data_dir"]) / "storage/lost+found").mkdir(parents=True)
+    (Path(node["data_dir"]) / mount_point / "lost+found").mkdir(parents=True)
     cluster.start_node(node["id"])
     wait_until((Path(node["data_dir"]) / "identity").exists, "start of the node")
     wait_until(lambda: " 3\n" in (Path(node["data_dir"]) / "identity").read_text(), "join", 20)
     cluster.wait_until_healthy()
+
+
+def test_backup_accepts_a_new_file_system(start_cluster: StartCluster, tmp_path: Path) -> None:
+    cluster = start_cluster(partitions=1, replicas=1, sequencers=1)
+    (tmp_path / "volume/lost+found").mkdir(parents=True)
+    run_command("backup", "--url", cluster.get_url(), "--to", tmp_path / "volume")
+    assert (tmp_path / "volume/lost+found").is_dir()
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="changing a file's owner needs root")
+def test_override_by_root_keeps_the_owner(start_cluster: StartCluster) -> None:
+    cluster = start_cluster(partitions=1, replicas=1)
+    cluster.stop_nodes()
+    service_id = 65534
+    # Unlike pytest's directories, this one is accessible to every user.
+    with tempfile.TemporaryDirectory() as directory:
+        shutil.copytree(cluster.get_node("n1")["data_dir"], directory, dirs_exist_ok=True)
+        for path in (Path(directory), *Path(directory).rglob("*")):
+            os.chown(path, service_id, service_id)
+        flags = ["--config", cluster.directory / "cluster.toml", "--id", "n1"]
+        # LeakSanitizer cannot inspect a process that has changed its user.
+        environment = {**os.environ, "ASAN_OPTIONS": "detect_leaks=0", "TSAN_OPTIONS": ""}
+        run_command("trust-sequencer", *flags, "--data-dir", directory, env=environment)
+        assert {path.stat().st_uid for path in Path(directory).rglob("*")} == {service_id}
 
 
 def read_link(path: Path) -> str:
