@@ -7,6 +7,7 @@
 
 #include "raft/messages.h"
 #include "rpc/link_messages.h"
+#include "rpc/waiting_work.h"
 #include "sequencer/membership/round_trip_monitor.h"
 #include "sequencer/test_cluster.h"
 
@@ -157,6 +158,22 @@ TEST(RejoinTest, StartWaitsForDiskSpace) {
   cluster.run_for(3s);
   disk.set_capacity(std::nullopt);
   cluster.wait_for_leader();
+}
+
+TEST(RejoinTest, FollowerReportsThatItsDiskIsFull) {
+  TestCluster cluster;
+  const ServerId follower(cluster.wait_for_leader().value % 3 + 1);
+  const auto has_waiting_work = [&] {
+    MetricSamples samples;
+    cluster.sequencers[follower]->collect_metrics(samples);
+    return std::ranges::count(samples, kWaitingWorkMetric, &MetricSample::name) != 0;
+  };
+  EXPECT_FALSE(has_waiting_work());
+  get_disk(cluster, follower).set_capacity(0);
+  cluster.submit_events(1, 5000);
+  EXPECT_TRUE(cluster.run_until(has_waiting_work));
+  get_disk(cluster, follower).set_capacity(std::nullopt);
+  EXPECT_TRUE(cluster.run_until([&] { return !has_waiting_work(); }));
 }
 
 TEST(GatewayFeedTest, BoundsTheBytesOfAnUpdate) {

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "rpc/resource_sampler.h"
+#include "rpc/waiting_work.h"
 #include "sequencer/sequencer_member.h"
 
 namespace epochgraph {
@@ -109,6 +110,18 @@ Status Sequencer::start_member() {
 
 void Sequencer::collect_metrics(MetricSamples& samples) const {
   if (member_) member_->collect_metrics(samples);
+  collect_waiting_work(samples);
+}
+
+void Sequencer::collect_waiting_work(MetricSamples& samples) const {
+  // Only a full disk leaves a started sequencer without a member.
+  if (member_ && !member_->is_waiting_for_disk_space()) return;
+  samples.push_back(
+      {std::string(kWaitingWorkMetric),
+       "Present while the work waits for the resource.",
+       MetricType::kGauge,
+       1,
+       {{kWaitingWorkLabel, "sequencer log"}, {kWaitingResourceLabel, "disk space"}}});
 }
 
 void Sequencer::withdraw_candidacy() {

@@ -43,6 +43,8 @@ class Sequencer {
   // repeats both until there is space.
   Status start();
   void collect_metrics(MetricSamples& samples) const;
+  // The part of the metrics that the status needs; see rpc/waiting_work.h.
+  void collect_waiting_work(MetricSamples& samples) const;
 
   // Before a planned stop: hands over the leadership, and never takes it again.
   void withdraw_candidacy();

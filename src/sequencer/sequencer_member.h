@@ -28,6 +28,7 @@ class SequencerMember {
 
   const raft::Member& get_raft() const { return raft_; }
   void set_restart_file(VolatileFile* file) { driver_.set_restart_file(file); }
+  bool is_waiting_for_disk_space() const { return driver_.is_waiting_for_disk_space(); }
   void withdraw_candidacy();
   void collect_metrics(MetricSamples& samples) const;
 

@@ -194,8 +194,9 @@ void NodeProcess::send_report(ServerId receiver, const ServerReportRequest& requ
                    gateway_ && gateway_->is_link_faulty()});
   if (request.include_metrics) {
     report->metrics = collect_main_metrics();
-  } else if (storage_) {
-    storage_->collect_waiting_work(report->metrics);
+  } else {
+    if (sequencer_) sequencer_->collect_waiting_work(report->metrics);
+    if (storage_) storage_->collect_waiting_work(report->metrics);
   }
   if (!request.include_metrics || workers_.empty())
     return endpoint_.messenger.send_message(receiver, *report);

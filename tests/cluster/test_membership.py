@@ -99,3 +99,22 @@ def test_unsafe_and_malformed_changes_are_refused(cluster):
         assert client.send_request("PUT", f"/v1/nodes/{path}", body).error_code == "INVALID_REQUEST"
     assert client.send_request("DELETE", "/v1/nodes/n1").error_code == "INVALID_REQUEST"
     assert client.send_request("POST", "/v1/nodes/n50/drain").error_code == "NOT_FOUND"
+
+
+def test_abandoned_command_does_not_undo_a_later_one(start_cluster) -> None:
+    cluster = start_cluster(partitions=1, replicas=1, gateways=3)
+    cluster.wait_until_healthy()
+    client = cluster.create_client()
+    node_id = cluster.get_nodes("gateway")[-1]["id"]
+
+    def fetch_listing() -> dict:
+        return client.send_request("GET", "/v1/nodes").get_success_body()
+
+    old_query = f"?if_version={fetch_listing()['version']}"
+    run_command("nodes", "drain", node_id, "--url", cluster.get_url())
+    config_flags = ["--config", cluster.directory / "cluster.toml"]
+    run_command("nodes", "add", node_id, *config_flags, "--url", cluster.get_url())
+    # What a paused gateway finds in its socket after the command line has failed over.
+    reply = client.send_request("POST", f"/v1/nodes/{node_id}/drain{old_query}")
+    assert reply.error_code == "SEQUENCE_CONFLICT"
+    assert not any(node["draining"] for node in fetch_listing()["nodes"])

@@ -1,5 +1,7 @@
 // Membership: GET /v1/nodes, PUT and DELETE /v1/nodes/{id}, POST /v1/nodes/{id}/drain and
 // POST /v1/rebalance.
+#include <absl/strings/numbers.h>
+
 #include "api/http/routes.h"
 #include "base/json_writer.h"
 #include "gateway/view/cluster_view.h"
@@ -59,6 +61,9 @@ std::string format_nodes(const Catalog& catalog, const MetadataTable& metadata) 
     writer.end_array();
   };
   writer.begin_object().write_key("rebalancing").write_bool(topology.is_rebalancing);
+  // Gateways of earlier cluster versions refuse the parameter if_version.
+  if (catalog.cluster_version >= kThirdClusterVersion)
+    writer.write_key("version").write_unsigned(catalog.version.value);
   writer.write_key("nodes").begin_array();
   for (const ServerDescriptor& server : topology.servers) {
     writer.begin_object().write_key("id").write_string(server.name);
@@ -76,8 +81,35 @@ std::string format_nodes(const Catalog& catalog, const MetadataTable& metadata) 
   return body;
 }
 
-void submit_change(Gateway& gateway, Command command, Duration timeout, HttpResponder responder) {
-  gateway.submit_command(std::move(command), timeout, make_epoch_callback(std::move(responder)));
+// Submits the result of `make_command` for the current catalog. The parameter if_version keeps a
+// request that has waited in a paused gateway from undoing a later change.
+void submit_change(Gateway& gateway, const RouteCall& call, HttpResponder responder,
+                   absl::AnyInvocable<Result<Command>(const Catalog&)> make_command) {
+  const Result<UrlParameters> parameters =
+      UrlParameters::parse_request(call.request, {"if_version", "timeout_ms"});
+  if (!parameters) return responder.send_error(parameters.get_error());
+  const Result<Duration> timeout = parameters->get_timeout(kDefaultWriteTimeout);
+  if (!timeout) return responder.send_error(timeout.get_error());
+  Epoch version;
+  if (!absl::SimpleAtoi(std::string(parameters->get_text("if_version", "0")), &version.value)) {
+    return responder.send_error(
+        make_error(kInvalid, "if_version must be a \"version\" from GET /v1/nodes"));
+  }
+  const MonotonicTime deadline = gateway.get_loop().get_time() + *timeout;
+  gateway.fetch_catalog(
+      *timeout, [&gateway, deadline, version, make_command = std::move(make_command),
+                 responder = std::move(responder)](const Result<CatalogPtr>& catalog) mutable {
+        if (!catalog) return responder.send_error(catalog.get_error());
+        if (version != Epoch() && version != (*catalog)->version) {
+          return responder.send_error(make_error(ErrorCode::kSequenceConflict,
+                                                 "if_version is {}, but the nodes have version {}",
+                                                 version, (*catalog)->version));
+        }
+        Result<Command> command = make_command(**catalog);
+        if (!command) return responder.send_error(command.get_error());
+        gateway.submit_command(*std::move(command), deadline - gateway.get_loop().get_time(),
+                               make_epoch_callback(std::move(responder)));
+      });
 }
 
 void handle_get_nodes(Gateway& gateway, RouteCall& call, HttpResponder responder) {
@@ -91,39 +123,31 @@ void handle_get_nodes(Gateway& gateway, RouteCall& call, HttpResponder responder
 }
 
 void handle_put_node(Gateway& gateway, RouteCall& call, HttpResponder responder) {
-  const Result<Duration> timeout = parse_timeout_parameter(call.request, kDefaultWriteTimeout);
-  if (!timeout) return responder.send_error(timeout.get_error());
   const Result<ServerDescriptor> server =
       catch_error([&] { return parse_node(call.path_parameters[0], call.request.body); });
   if (!server) return responder.send_error(server.get_error());
-  submit_change(gateway, AddServer{*server}, *timeout, std::move(responder));
+  submit_change(gateway, call, std::move(responder),
+                [server = *server](const Catalog&) { return Command(AddServer{server}); });
 }
 
 // NodeCommand is DrainServer or RemoveServer.
 template <typename NodeCommand>
 void handle_node_command(Gateway& gateway, RouteCall& call, HttpResponder responder) {
-  const Result<Duration> timeout = parse_timeout_parameter(call.request, kDefaultWriteTimeout);
-  if (!timeout) return responder.send_error(timeout.get_error());
-  const MonotonicTime deadline = gateway.get_loop().get_time() + *timeout;
-  gateway.fetch_catalog(
-      *timeout, [&gateway, deadline, name = call.path_parameters[0],
-                 responder = std::move(responder)](Result<CatalogPtr> catalog) mutable {
-        if (!catalog) return responder.send_error(catalog.get_error());
-        const std::vector<ServerDescriptor>& servers = (*catalog)->topology.servers;
-        const auto server = std::ranges::find(servers, name, &ServerDescriptor::name);
-        if (server == servers.end()) {
-          return responder.send_error(
-              make_error(ErrorCode::kNotFound, "the cluster has no node {}", quote_text(name)));
-        }
-        submit_change(gateway, NodeCommand{server->id}, deadline - gateway.get_loop().get_time(),
-                      std::move(responder));
-      });
+  submit_change(gateway, call, std::move(responder),
+                [name = call.path_parameters[0]](const Catalog& catalog) -> Result<Command> {
+                  const std::vector<ServerDescriptor>& servers = catalog.topology.servers;
+                  const auto server = std::ranges::find(servers, name, &ServerDescriptor::name);
+                  if (server == servers.end()) {
+                    return make_error(ErrorCode::kNotFound, "the cluster has no node {}",
+                                      quote_text(name));
+                  }
+                  return Command(NodeCommand{server->id});
+                });
 }
 
 void handle_rebalance(Gateway& gateway, RouteCall& call, HttpResponder responder) {
-  const Result<Duration> timeout = parse_timeout_parameter(call.request, kDefaultWriteTimeout);
-  if (!timeout) return responder.send_error(timeout.get_error());
-  submit_change(gateway, RebalanceReplicas{}, *timeout, std::move(responder));
+  submit_change(gateway, call, std::move(responder),
+                [](const Catalog&) { return Command(RebalanceReplicas{}); });
 }
 
 }  // namespace

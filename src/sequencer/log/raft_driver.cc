@@ -9,6 +9,7 @@ namespace {
 
 constexpr std::int64_t kMaxReadBytes = std::int64_t{4} << 20;
 constexpr Duration kDiskFullRetryDelay = 250ms;
+constexpr Duration kDiskFullReportDuration = 2s;
 constexpr std::size_t kLargeRequestBytes = std::size_t{8} << 20;
 // Room for a request's other fields, so that appending them does not reallocate the buffer.
 constexpr std::size_t kRequestSlackBytes = std::size_t{1} << 20;
@@ -64,6 +65,9 @@ void RaftDriver::run_disk_task(WorkerQueue queue, bool& is_running, Work work,
       [this, &is_running, task, repeat_task] {
         auto& result = task->result.value();
         if (!result && is_disk_full(result.get_error())) {
+          if (!is_waiting_for_disk_space())
+            spdlog::warn("the sequencer waits for disk space: {}", result.get_error().message);
+          disk_full_end_time_ = context_.loop.get_time() + kDiskFullReportDuration;
           context_.loop.start_timer(kDiskFullRetryDelay, repeat_task);
           return;
         }

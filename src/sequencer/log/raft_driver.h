@@ -38,6 +38,7 @@ class RaftDriver {
   // Decodes the snapshot at the log's base, which is durable, on a worker.
   void decode_snapshot(absl::AnyInvocable<void(raft::LogIndex, ReplicatedState)> on_decoded);
 
+  bool is_waiting_for_disk_space() const { return context_.loop.get_time() < disk_full_end_time_; }
   bool is_trimming() const { return is_trimming_; }
   // Stores `state` as a snapshot, on a worker, and then trims the log through `index`, which is
   // committed and durable. Calls `on_trimmed` with the snapshot's size, unless a leader's snapshot
@@ -77,6 +78,7 @@ class RaftDriver {
   // Starts with a large request. The replicator's window for each follower bounds it.
   std::deque<std::pair<ServerId, raft::AppendRequest>> delayed_requests_;
   bool is_send_scheduled_ = false;
+  MonotonicTime disk_full_end_time_ = MonotonicTime::min();
   raft::LogIndex damaged_index_ = 0;
   std::uint64_t corrupt_file_count_ = 0;
   FileScrubber scrubber_{context_.loop, context_.file_system, make_scrubber_callbacks()};

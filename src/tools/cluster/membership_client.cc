@@ -30,6 +30,24 @@ std::string MembershipClient::send_request(const ApiRequest& request) {
   return get_or_throw(client_.send_with_retries(request, kRetryDuration));
 }
 
+Result<std::string> MembershipClient::send_change(const ApiRequest& request,
+                                                  Duration retry_duration) {
+  const auto deadline = std::chrono::steady_clock::now() + retry_duration;
+  while (true) {
+    const JsonDocument document(send_request({"GET", "/v1/nodes"}));
+    ApiRequest attempt = request;
+    if (std::uint64_t version = 0; document["version"].get(version) == simdjson::SUCCESS) {
+      attempt.target += fmt::format("?if_version={}", version);
+    }
+    // Each change is idempotent, so it is also repeated if its own first copy has taken effect.
+    Result<std::string> reply = client_.send_with_retries(attempt, retry_duration);
+    if (reply || reply.get_error().code != ErrorCode::kSequenceConflict ||
+        std::chrono::steady_clock::now() >= deadline) {
+      return reply;
+    }
+  }
+}
+
 Membership MembershipClient::fetch_membership() {
   const JsonDocument document(send_request({"GET", "/v1/nodes"}));
   Membership membership{.is_rebalancing = document["rebalancing"].get_bool().value()};
@@ -52,12 +70,12 @@ void MembershipClient::add_node(const ServerDescriptor& server) {
   JsonWriter writer(body);
   write_server_fields(writer.begin_object(), server);
   writer.end_object();
-  send_request({"PUT", get_node_path(server.name), body});
+  get_or_throw(send_change({"PUT", get_node_path(server.name), body}, kRetryDuration));
   fmt::print("Added {}.\n", server.name);
 }
 
 void MembershipClient::drain_node(const std::string& name, bool should_wait) {
-  send_request({"POST", get_node_path(name) + "/drain"});
+  get_or_throw(send_change({"POST", get_node_path(name) + "/drain"}, kRetryDuration));
   bool has_printed_vote = false;
   for (std::size_t printed_count = 0; should_wait; std::this_thread::sleep_for(kPollInterval)) {
     const std::vector<NodeListing> nodes = fetch_membership().nodes;
@@ -76,7 +94,7 @@ void MembershipClient::drain_node(const std::string& name, bool should_wait) {
 }
 
 void MembershipClient::rebalance_replicas(bool should_wait) {
-  send_request({"POST", "/v1/rebalance"});
+  get_or_throw(send_change({"POST", "/v1/rebalance"}, kRetryDuration));
   while (should_wait && fetch_membership().is_rebalancing) {
     std::this_thread::sleep_for(kPollInterval);
   }
@@ -85,8 +103,7 @@ void MembershipClient::rebalance_replicas(bool should_wait) {
 
 void MembershipClient::remove_node(const std::string& name) {
   drain_node(name, true);
-  const Result<std::string> reply =
-      client_.send_with_retries({"DELETE", get_node_path(name)}, kRemovalDuration);
+  const Result<std::string> reply = send_change({"DELETE", get_node_path(name)}, kRemovalDuration);
   // An attempt whose reply was lost may have removed it.
   if (!reply && reply.get_error().code != ErrorCode::kNotFound) get_or_throw(reply);
   fmt::print("Removed {}.\n", name);

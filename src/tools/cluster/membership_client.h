@@ -40,6 +40,8 @@ class MembershipClient {
 
  private:
   std::string send_request(const ApiRequest& request);
+  // Sends `request` with the current version of the nodes, so that no copy of it can run late.
+  Result<std::string> send_change(const ApiRequest& request, Duration retry_duration);
 
   ApiClient client_;
 };
