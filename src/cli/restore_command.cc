@@ -10,6 +10,7 @@
 #include "cli/commands.h"
 #include "model/schema_json.h"
 #include "rpc/stream_state_messages.h"
+#include "sequencer/admission/stream_state.h"
 #include "tools/backup/backup_contents.h"
 #include "tools/backup/backup_snapshot.h"
 #include "tools/event_sender.h"
@@ -205,11 +206,34 @@ class Restore {
     std::size_t byte_count = 0;
     for (const BackupStream& saved : manifest_.streams) {
       if (byte_count >= kStreamStatePageBytes) {
-        advance_positions(std::exchange(command, {}));
+        send_stream_states(std::exchange(command, {}));
         byte_count = 0;
       }
       command.streams.push_back({saved.stream, saved.position, saved.state});
       byte_count += sizeof(saved) + saved.stream.size() + saved.state.size();
+    }
+    send_stream_states(std::move(command));
+  }
+
+  // Divides a `command` that exceeds the gateway's max_request_bytes. A single state then keeps
+  // only the hashes of the events that every stream compares.
+  void send_stream_states(AdvancePositions command) {
+    const Status status = catch_error([&] { advance_positions(command); });
+    if (status || status.get_error().code != ErrorCode::kRequestTooLarge) {
+      return get_or_throw(status);
+    }
+    if (command.streams.size() > 1) {
+      const auto middle = command.streams.begin() + std::ssize(command.streams) / 2;
+      send_stream_states({.streams = {command.streams.begin(), middle}});
+      return send_stream_states({.streams = {middle, command.streams.end()}});
+    }
+    for (SavedStream& saved : command.streams) {
+      auto state = get_or_throw(decode_from_string<format::StoredStreamState>(saved.state));
+      std::vector<std::uint32_t>& hashes = state.recent_hashes;
+      const auto kept_count =
+          std::min<std::ptrdiff_t>(std::ssize(hashes), StreamState::kComparedEventCount);
+      hashes.erase(hashes.begin(), hashes.end() - kept_count);
+      saved.state = encode_to_string(state);
     }
     advance_positions(std::move(command));
   }

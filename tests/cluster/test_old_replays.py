@@ -44,3 +44,20 @@ def test_old_seq_is_acknowledged_only_after_a_comparison(start_cluster, tmp_path
     path.write_text(format_noops(2, 1500))
     assert '"skipped_count":1499' in run_command(*arguments).stdout
     assert client.fetch_rows("MATCH (a:A) RETURN count(a)") == [[0]]
+
+
+def test_restore_fits_the_hashes_into_a_small_request_limit(start_cluster, tmp_path):
+    options = {"partitions": 1, "replicas": 1, "sequencers": 1}
+    source = start_cluster(**options)
+    client = source.create_client(socket_timeout_s=120)
+    client.append_events([NOOP], "other")
+    for first_seq in range(1, 3 * BATCH_SIZE, BATCH_SIZE):
+        reply = client.post_events("s", [NOOP] * BATCH_SIZE, first_seq, timeout_ms=100_000)
+        reply.get_success_body()
+    run_command("backup", "--url", source.get_url(), "--to", tmp_path / "backup")
+
+    target = start_cluster(settings={"max_request_bytes": 1 << 20}, **options)
+    run_command("restore", "--url", target.get_url(), "--from", tmp_path / "backup")
+    client = target.create_client()
+    assert client.get_stream("other")["acknowledged_seq"] == 1
+    assert client.post_events("s", [NOOP], 2 * BATCH_SIZE + 1).body["skipped_count"] == 1
