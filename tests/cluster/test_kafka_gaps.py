@@ -34,6 +34,18 @@ def test_markers_and_aborted_messages_pass_on_a_compacted_topic(
     assert fetch_person_ids(source.client) == [id for id in range(20) if id % 3 != 0]
 
 
+def test_markers_of_all_partitions_are_fetched_together(
+    broker: ScriptedBroker, source: Source  # noqa: F811
+) -> None:
+    """A scan that starts later waits for the running fetch of the others."""
+    log = PartitionLog()
+    log.append_transaction(make_people([1]))
+    broker.partitions += [log] * 100
+    source.put_definition()
+    source.wait_for_offsets([2] * 100)
+    assert len(broker.uncommitted_fetch_sizes) < 50
+
+
 def test_distant_marker_passes(broker: ScriptedBroker, source: Source) -> None:  # noqa: F811
     """The scan of gaps restarts for the second marker, which it has already prefetched."""
     log = PartitionLog()

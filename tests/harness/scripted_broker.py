@@ -145,6 +145,8 @@ class BrokerConnection(socketserver.StreamRequestHandler):
             is_read_committed = read_fields(request, "iiiib")[-1]
             requests = read_partition_requests(request, "iqi")
             self.server.requested_sizes.update(size for _, _, size in requests)
+            if not is_read_committed:
+                self.server.uncommitted_fetch_sizes.add(len(requests))
             results = [
                 pack_fields("i", index) + logs[index].pack_fetch_result(offset, is_read_committed)
                 for index, offset, _ in requests
@@ -204,6 +206,7 @@ class ScriptedBroker(socketserver.ThreadingTCPServer):
         self.partitions: list[PartitionLog] = []
         self.cleanup_policy = ""  # While it is empty, the broker has no topic settings.
         self.requested_sizes: set[int] = set()  # The partitions' limits in fetch requests.
+        self.uncommitted_fetch_sizes: set[int] = set()  # In partitions.
         self.lock = threading.Lock()
         self.is_stopped = False
         self.brokers = "{}:{}".format(*self.server_address)

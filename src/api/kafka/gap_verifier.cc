@@ -30,6 +30,14 @@ Status GapVerifier::connect_client() {
   return {};
 }
 
+Status GapVerifier::start_scans(const std::map<std::size_t, std::int64_t>& first_offsets) {
+  RETURN_IF_ERROR(connect_client());
+  for (const auto& [partition, offset] : first_offsets)
+    RETURN_IF_ERROR(client_->restart_record_scan(partition, offset));
+  next_offsets_ = first_offsets;
+  return {};
+}
+
 Result<GapVerifier::GapScan> GapVerifier::restart_scan(std::int64_t first_offset,
                                                        const TopicEntry& next_entry) {
   RETURN_IF_ERROR(client_->restart_record_scan(next_entry.partition, first_offset));

@@ -17,6 +17,9 @@ class GapVerifier {
   // `definition` has the prefetch limits of one partition.
   GapVerifier(SourceDefinition definition, absl::AnyInvocable<bool()> is_stopped);
 
+  bool is_connected() const { return client_ != nullptr; }
+  // Starts the scans of these partitions together. Each later start waits for the running fetch.
+  Status start_scans(const std::map<std::size_t, std::int64_t>& first_offsets);
   // Succeeds if each offset from `first_offset` up to that of `next_entry` holds a transaction
   // marker or an aborted message. Fails with kHaltCode if one holds nothing. Blocks.
   Status verify_gap(std::int64_t first_offset, const TopicEntry& next_entry);

@@ -199,6 +199,15 @@ Result<bool> TopicSession::verify_entry(TopicEntry& entry) {
 Status TopicSession::verify_gap(const TopicEntry& entry) {
   Partition& partition = partitions_[entry.partition];
   if (partition.has_removed_message || !gap_verifier_) return {};
+  if (!gap_verifier_->is_connected()) {
+    // The first gap of `entry`'s partition gets a scan of its own, whose verdict is final.
+    std::map<std::size_t, std::int64_t> first_offsets;
+    for (std::size_t index = 0; index < partitions_.size(); ++index) {
+      if (index != entry.partition && !partitions_[index].is_omitted)
+        first_offsets[index] = partitions_[index].next_offset;
+    }
+    RETURN_IF_ERROR(gap_verifier_->start_scans(first_offsets));
+  }
   Status status = gap_verifier_->verify_gap(partition.next_offset, entry);
   if (status || status.get_error().code != kHaltCode || !definition_.allows_compaction)
     return status;
