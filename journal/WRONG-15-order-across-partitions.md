@@ -29,5 +29,5 @@ each backfill whose producers' clocks are right.
 
 **Test.** `tests/cluster/test_kafka_anomalies.py`. `tests/known_bugs/test_kafka.py` has the impossible case.
 
-**Cost.** A source that may delete nodes in several partitions looks up each node in two tables, of at most about 15 MB
+**Cost.** A source that may delete nodes in several partitions looks up each node in two tables, of at most about 20 MB
 each. Producers with skewed clocks make bounded queries fail.

@@ -275,6 +275,29 @@ TEST_F(MessageMapperTest, ConditionSkipsOnlyWhatItRulesOut) {
     EXPECT_THAT(test_condition(condition), HasSubstr("type error")) << condition;
 }
 
+TEST_F(MessageMapperTest, PlaceholderTextIsNoTypeMismatch) {
+  const auto test_condition = [&](std::string_view condition) {
+    return map_message(fmt::format(R"({{"op":"noop","when":"{}"}})", condition),
+                       {{}, R"({"n": 5, "p": "N/A", "q": "500", "f": false, "a": {"x": 1},
+                                "b": {"x": "1"}})"});
+  };
+  for (const char* condition :
+       {"value.n <> 'N/A'", "value.n <> '' AND value.n > 3", "NOT value.n IN ['N/A', '']",
+        "CASE WHEN value.n = 'N/A' THEN false ELSE true END", "value.a <> value.b",
+        "CASE value.n WHEN '' THEN false ELSE true END", "value.p > 100 OR value.p = 'N/A'",
+        "CASE value.p WHEN 1 THEN false WHEN 'N/A' THEN true END"})
+    EXPECT_EQ(test_condition(condition), R"({"op":"noop"})") << condition;
+  for (const char* condition :
+       {"value.p <> 'N/A' AND value.p > 3", "value['f'] = true OR value['f'] = 'true'",
+        "{block: true}[value.p]", "value.n > 100 OR value.n = 'N/A'"})
+    EXPECT_EQ(test_condition(condition), "") << condition;
+  for (const char* condition :
+       {"value.q > 100 OR value.q = 'N/A'", "value.q = 500 OR value.q = 'N/A'", "value.q <> 500",
+        "value.n = 'active'", "value.n <> '5'", "NOT value.q IN [500]",
+        "CASE value.q WHEN 500 THEN true WHEN 'N/A' THEN false END"})
+    EXPECT_THAT(test_condition(condition), HasSubstr("type error")) << condition;
+}
+
 TEST_F(MessageMapperTest, TemporalFunctionOfAMapNeverReadsTheMessageTime) {
   const SourceMessage message{{}, R"({"zone": {"timezone": "UTC"}, "year": {"year": 2020}})", 1500};
   for (const char* function : {"datetime", "date", "localtime"}) {

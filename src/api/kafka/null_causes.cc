@@ -1,5 +1,6 @@
 #include "api/kafka/null_causes.h"
 
+#include "api/kafka/comparison_checks.h"
 #include "cypher/binder/query_binder.h"
 #include "cypher/functions/function_tables.h"
 
@@ -42,18 +43,6 @@ Value track_conversion(Arguments arguments, const FunctionContext& context) {
         fmt::format("the conversion {0}() has failed; {0}OrNull() gives null in that case", name);
   }
   return result;
-}
-
-// (left, operator, right)
-Value track_comparison(Arguments arguments, const FunctionContext& context) {
-  static const FunctionDefinition& kFunction = *find_function(kComparisonChainFunction);
-  const auto comparison =
-      static_cast<BinaryOperator>(arguments[1].get_int() & ~kCheckedComparisonBit);
-  const Status status =
-      catch_error([&] { check_comparable_operands(comparison, arguments[0], arguments[2]); });
-  if (status) return call_function(kFunction, arguments, context);
-  get_null_causes().comparison_error = status.get_error().message;
-  return {};
 }
 
 // (any variable, which prevents constant folding): starts a scope without causes.
@@ -127,53 +116,6 @@ bool is_call_of(const Expression& expression, std::string_view name) {
   return expression.kind == ExpressionKind::kFunction && expression.function->name == name;
 }
 
-bool is_comparison(const Expression& expression) {
-  return is_call_of(expression, kComparisonChainFunction) && expression.operands.size() == 3;
-}
-
-// The evaluator charges its cost only under the comparison's own function.
-bool is_regex_match(const Expression& comparison) {
-  return (comparison.operands[1].literal.get_int() & ~kCheckedComparisonBit) ==
-         static_cast<std::int64_t>(BinaryOperator::kMatchesRegex);
-}
-
-bool is_same_path(const Expression& left, const Expression& right) {
-  if (left.kind != right.kind) return false;
-  if (left.kind == ExpressionKind::kVariable) return left.variable == right.variable;
-  return left.kind == ExpressionKind::kProperty && left.name == right.name &&
-         is_same_path(left.operands[0], right.operands[0]);
-}
-
-// As in `value.f = true OR value.f = 'true'`, which expects a field of several types.
-bool expects_another_type(const Expression& disjunction, const Expression& comparison) {
-  return std::ranges::any_of(disjunction.operands, [&](const Expression& other) {
-    return is_comparison(other) && is_same_path(other.operands[0], comparison.operands[0]) &&
-           !other.operands[2].type.types.intersects(comparison.operands[2].type.types);
-  });
-}
-
-void defer_comparison_errors(Expression& expression) {
-  const bool is_negation =
-      expression.kind == ExpressionKind::kUnary && expression.unary_operator == UnaryOperator::kNot;
-  if (expression.kind != ExpressionKind::kAnd && expression.kind != ExpressionKind::kOr &&
-      !is_negation)
-    return;
-  std::vector<Expression*> deferred_comparisons;
-  for (Expression& operand : expression.operands) {
-    if (!is_comparison(operand)) {
-      defer_comparison_errors(operand);
-    } else if (expression.kind == ExpressionKind::kOr &&
-               expects_another_type(expression, operand)) {
-      Value& comparison = operand.operands[1].literal;
-      comparison = Value::make_int(comparison.get_int() & ~kCheckedComparisonBit);
-    } else if (!is_regex_match(operand)) {
-      deferred_comparisons.push_back(&operand);
-    }
-  }
-  for (Expression* comparison : deferred_comparisons)
-    comparison->function = get_tracker<track_comparison>();
-}
-
 bool is_case(const Expression& expression) {
   return expression.kind == ExpressionKind::kCase || expression.kind == ExpressionKind::kSimpleCase;
 }
@@ -219,7 +161,10 @@ void track_nulls(Expression& expression) {
     wrap_in_call(subject, get_tracker<track_field>());
     subject.operands.push_back(make_literal_expression(Value::make_string(expression.name)));
   } else if (is_call_of(expression, kSubscriptFunction)) {
-    expression.function = get_tracker<track_subscript>();
+    // A key that a lookup table in the mapping lacks is not a missing field of the message.
+    const ExpressionKind subject_kind = expression.operands[0].kind;
+    if (subject_kind != ExpressionKind::kLiteral && subject_kind != ExpressionKind::kMap)
+      expression.function = get_tracker<track_subscript>();
   } else if (is_call_of(expression, "toInteger") || is_call_of(expression, "toFloat") ||
              is_call_of(expression, "toBoolean")) {
     expression.operands.push_back(
@@ -242,12 +187,12 @@ bool track_filters(Expression& expression) {
 }  // namespace
 
 bool add_filter_tracking(Expression& expression) {
-  defer_comparison_errors(expression);
+  refine_comparison_checks(expression);
   return track_filters(expression);
 }
 
 void add_null_tracking(Expression& expression) {
-  defer_comparison_errors(expression);
+  refine_comparison_checks(expression);
   // The tracking costs steps, so it runs only in a second evaluation, after a null.
   Expression tracked = expression;
   track_nulls(tracked);
