@@ -15,7 +15,7 @@ absorbed row's empty value `""` no longer counts as a doubled quote.
 
 **Limit.** Under a header without spaces, `a,"Big Al` above `b, 15"` is one row. It has the form of the address
 `a,"Main St` above `Town, NY"`, which is valid RFC 4180 and must load; only the meaning of the words differs. The same holds for
-absorbed rows that contain a doubled quote.
+fewer than four plain lines beside a doubled quote (LOSS-47).
 
 **Tests.** `ImportFilesTest.StrayQuotesDoNotAbsorbRows` and `StrayQuotesDoNotAbsorbOneRowOrRowsBelowAQuotedHeader`.
 

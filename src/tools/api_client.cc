@@ -128,7 +128,11 @@ Result<std::string> ApiClient::send_with_failover(const ApiRequest& request) {
       has_received_response_ = true;
       if (response->status / 100 == 2) return std::move(response->body);
       server_error = decode_error(*response);
-      if (response->status < 500 || !is_retryable(server_error->code)) return *server_error;
+      // After DEADLINE_EXCEEDED, the request has used all of its timeout.
+      if (response->status < 500 || !is_retryable(server_error->code) ||
+          server_error->code == ErrorCode::kDeadlineExceeded) {
+        return *server_error;
+      }
     }
     client_index_ = (client_index_ + 1) % clients_.size();
     if (attempt_count < clients_.size()) continue;

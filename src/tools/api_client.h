@@ -42,7 +42,8 @@ class ApiClient {
   // Returns the body of a 2xx response. A server's error keeps its code and integer fields, and its
   // message is prefixed with the code's name. If a URL is unreachable, the others are tried once.
   Result<std::string> send_request(const ApiRequest& request);
-  // For idempotent requests: also tries the other URLs once after a retryable server error.
+  // For idempotent requests: also tries the other URLs once after a retryable server error other
+  // than a timeout.
   Result<std::string> send_with_failover(const ApiRequest& request);
   // For idempotent requests: repeats after retryable failures, for up to `retry_duration`, unless
   // no server has ever answered this client.

@@ -138,6 +138,22 @@ def test_clients_fail_over_after_an_error_page(cluster: Cluster, tmp_path: Path)
     assert json.loads(output)["decision"] == "review"
 
 
+def test_timed_out_query_is_not_repeated(cluster: Cluster) -> None:
+    class TimeoutHandler(BaseHTTPRequestHandler):
+        def do_POST(self) -> None:
+            self.rfile.read(int(self.headers["Content-Length"]))
+            body = b'{"error": {"code": "DEADLINE_EXCEEDED", "message": "", "retryable": true}}'
+            self.send_response(504)
+            self.send_header("Content-Length", str(len(body)))
+            self.end_headers()
+            self.wfile.write(body)
+
+    with serve_requests(TimeoutHandler) as url:
+        urls = f"{url},{cluster.get_url()}"
+        result = run_command("query", "--url", urls, "RETURN 1", check=False)
+    assert result.returncode == 1 and "DEADLINE_EXCEEDED" in result.stderr
+
+
 def test_example_producer_refuses_a_different_file(cluster: Cluster, tmp_path: Path) -> None:
     def produce_cards(card_ids: str) -> subprocess.CompletedProcess:
         path = tmp_path / "events.jsonl"

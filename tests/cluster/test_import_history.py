@@ -261,3 +261,12 @@ def test_role_ingest_imports_further_numbered_files(
     import_amounts(cluster, tmp_path / "monday.csv", range(100))
     import_amounts(cluster, tmp_path / "tuesday.csv", range(100, 102))
     assert count_edges(cluster) == 102
+
+
+def test_overlapping_export_adds_no_edges(cluster: Cluster, tmp_path: Path) -> None:
+    run_import(cluster, *write_edges(tmp_path / "monday.csv", range(1000, 2000)))
+    for amounts in (range(1999, 3000), range(1998, 3000), range(1001), range(1040)):
+        refusal = get_refusal(cluster, *write_edges(tmp_path / "tuesday.csv", amounts))
+        assert "first or last rows" in refusal and "--first-row-number 1001 if" in refusal
+    run_import(cluster, *write_edges(tmp_path / "tuesday.csv", [2000, 1999, 2001]))
+    assert len(fetch_amounts(cluster)) == 1003

@@ -17,6 +17,8 @@ namespace epochgraph {
 namespace {
 
 constexpr ErrorCode kInvalid = ErrorCode::kInvalidRequest;
+// From this many lines on, a quoted cell may be absorbed rows even if its writer seems to quote.
+constexpr std::size_t kMinRowCountOfQuotingWriter = 4;
 
 std::string format_json_string(std::string_view text) {
   std::string json;
@@ -45,6 +47,12 @@ CsvEventMapping::CsvEventMapping(const ImportSource& source, const Schema& schem
                                  const CsvOptions& options, std::string_view file_start)
     : options_(options), header_(source, schema, options, file_start) {
   plan_event_fields();
+  for (const std::vector<std::string>& title : header_.get_titles()) {
+    std::vector<CsvCell> cells;
+    cells.reserve(title.size());
+    for (const std::string& text : title) cells.push_back({text});
+    has_numeric_title_ |= has_numeric_value(cells);
+  }
 }
 
 void CsvEventMapping::plan_event_fields() {
@@ -145,6 +153,9 @@ std::uint64_t CsvEventMapping::convert_block(const CsvBlock& block, std::uint64_
         }
         skipped_title_count += cells.front().text != "sep=" ? 1 : 0;
         observed.skipped_title_line = find_line(record_offset);
+        // The row above a complete repetition of the titles is no further title.
+        if (skipped_title_count > 0 && skipped_title_count == header_.get_skipped_record_count())
+          title_offset.reset();
       }
       if (header_.compare_with_row(cells) != HeaderMatch::kRepeated) continue;
       observed.skipped_title_line = 0;
@@ -154,7 +165,9 @@ std::uint64_t CsvEventMapping::convert_block(const CsvBlock& block, std::uint64_
       continue;
     }
     if (observed.skipped_title_line > 0) refuse_title(observed.skipped_title_line);
-    title_offset = header_.may_be_title(cells) ? std::optional(record_offset) : std::nullopt;
+    const bool may_be_title =
+        header_.may_be_title(cells) && (has_numeric_title_ || !has_numeric_value(cells));
+    title_offset = may_be_title ? std::optional(record_offset) : std::nullopt;
     for (std::size_t index = 0; !is_valid_utf8 && index < cells.size(); ++index) {
       if (simdjson::validate_utf8(cells[index].text)) continue;
       fail_record(
@@ -175,7 +188,7 @@ std::uint64_t CsvEventMapping::convert_block(const CsvBlock& block, std::uint64_
     observed.has_unquoted_null |= has_unquoted_null_text(cells, options_.value_format);
     if (observed.quoted_null_line == 0 &&
         std::ranges::any_of(fields_, [&](const EventField& field) {
-          return field.column_index && is_quoted_null(field, cells[*field.column_index]);
+          return field.column_index && is_quoted_null(field, cells);
         })) {
       observed.quoted_null_line = find_line(record_offset);
     }
@@ -201,34 +214,38 @@ bool CsvEventMapping::may_hold_several_rows(std::string_view record,
   const std::size_t column_count = header_.get_columns().size();
   const bool has_rfc_delimiter = delimiter == ',' || delimiter == ';';
   // A quoted header alone does not show a writer that quotes: another program may have added it.
-  if (has_rfc_delimiter && header_.is_quoted() &&
-      std::ranges::count_if(record_cells, &CsvCell::is_quoted) > 1) {
-    return false;
-  }
+  bool has_quoting_writer =
+      header_.is_quoted() && std::ranges::count_if(record_cells, &CsvCell::is_quoted) > 1;
   std::size_t line_count = 0;
   std::size_t row_count = 0;
+  std::size_t plain_row_count = 0;  // Without punctuation, indentation or a doubled quote.
   bool has_punctuation = false;
   std::vector<CsvCell> cells;
   for (CsvParser parser(record, {.delimiter = delimiter, .has_quoting = false});
        !parser.is_at_end() && parser.parse_record(cells);) {
     if (is_empty_record(cells)) continue;
     if (++line_count == 1 && cells.size() < column_count) return false;
+    bool is_plain = cells.size() <= column_count;
+    has_punctuation |= !is_plain;
     for (CsvCell& cell : cells) {
-      // A doubled quote shows a writer that quotes, unless it is the empty value of an absorbed
-      // row.
+      // A doubled quote shows such a writer, unless it is the empty value of an absorbed row.
       if (line_count > 1 && cell.text == R"("")") cell.text = {};
-      if (has_rfc_delimiter && cell.text.find(R"("")") != record.npos) return false;
-      has_punctuation |=
-          &cell != cells.data() && cell.text.starts_with(' ') && !header_.is_space_padded();
+      const bool has_doubled_quote = cell.text.find(R"("")") != record.npos;
+      const bool has_space = cell.text.starts_with(' ') && !header_.is_space_padded();
+      has_quoting_writer |= has_doubled_quote;
+      has_punctuation |= has_space && &cell != cells.data();
+      is_plain &= !has_doubled_quote && !has_space;
     }
-    has_punctuation |= cells.size() > column_count;
     std::string event;
     std::size_t column_index = 0;
     if (has_rfc_delimiter ? append_event(cells, 1, event, column_index).is_ok()
                           : cells.size() >= column_count) {
       ++row_count;
+      plain_row_count += is_plain ? 1 : 0;
     }
   }
+  if (has_rfc_delimiter && has_quoting_writer)
+    return 2 * plain_row_count > line_count && plain_row_count >= kMinRowCountOfQuotingWriter;
   const bool has_only_strings = std::ranges::none_of(fields_, [](const EventField& field) {
     return field.column_index && field.type != ScalarType::kString;
   });
@@ -237,11 +254,27 @@ bool CsvEventMapping::may_hold_several_rows(std::string_view record,
   return 2 * row_count > line_count && row_count >= (needs_three_lines ? 3U : 2U);
 }
 
-// Some programs quote every cell, their null text included. R leaves only that text unquoted.
-bool CsvEventMapping::is_quoted_null(const EventField& field, const CsvCell& cell) const {
+// Some programs quote every cell, their null text included. R leaves numbers and only that text
+// unquoted.
+bool CsvEventMapping::is_quoted_null(const EventField& field,
+                                     const std::vector<CsvCell>& cells) const {
+  const CsvCell& cell = cells[*field.column_index];
   return field.type == ScalarType::kString && cell.is_quoted && header_.is_quoted() &&
          !header_.has_unquoted_null() && !options_.is_text_literal &&
-         std::ranges::count(field.format.null_texts, cell.text) > 0;
+         std::ranges::count(field.format.null_texts, cell.text) > 0 &&
+         std::ranges::all_of(
+             cells, [](const CsvCell& other) { return other.is_quoted || is_blank_cell(other); });
+}
+
+bool CsvEventMapping::has_numeric_value(const std::vector<CsvCell>& cells) const {
+  return std::ranges::any_of(fields_, [&](const EventField& field) {
+    if (!field.column_index || *field.column_index >= cells.size() ||
+        field.type == ScalarType::kString || field.type == ScalarType::kBool) {
+      return false;
+    }
+    const Result<Scalar> value = parse_field(field, cells[*field.column_index]);
+    return value && !value->is_null();
+  });
 }
 
 // Quotes mark text only where the file's writer had no other reason for them.
@@ -262,7 +295,13 @@ Result<bool> CsvEventMapping::is_data_row(const std::vector<CsvCell>& cells,
   }
   const HeaderMatch match = header_.compare_with_row(cells);
   if (match == HeaderMatch::kRepeated) return false;
-  if (match == HeaderMatch::kDifferent && !options_.is_text_literal) {
+  const auto has_key_name_as_id = [&] {
+    const std::size_t index = *fields_.front().column_index;
+    return index < cells.size() &&
+           are_names_similar(trim_spaces(cells[index].text), header_.get_columns()[index].header);
+  };
+  if (match == HeaderMatch::kDifferent && !options_.is_text_literal &&
+      (!has_numeric_value(cells) || has_key_name_as_id())) {
     return make_error(kInvalid,
                       "the row looks like a header with other columns; import each file by itself, "
                       "or pass --literal-text if the row is data");
@@ -321,7 +360,9 @@ Status CsvEventMapping::append_event(const std::vector<CsvCell>& cells, std::int
       continue;
     }
     column_index = *field.column_index;
-    const Result<Scalar> value = parse_field(field, cells[column_index]);
+    CsvCell cell = cells[column_index];
+    if (is_quoted_null(field, cells)) cell.is_quoted = false;
+    const Result<Scalar> value = parse_field(field, cell);
     RETURN_IF_ERROR(value);
     append_json_value(*value, events);
   }
@@ -331,7 +372,6 @@ Status CsvEventMapping::append_event(const std::vector<CsvCell>& cells, std::int
 
 Result<Scalar> CsvEventMapping::parse_field(const EventField& field, CsvCell cell) const {
   if (header_.is_space_padded() && !cell.is_quoted) cell.text = trim_spaces(cell.text);
-  if (is_quoted_null(field, cell)) cell.is_quoted = false;
   Result<Scalar> value = parse_csv_value(cell, field.type, field.format);
   RETURN_IF_ERROR(value);
   if (field.is_key && value->is_null()) return make_error(kInvalid, "an id must not be empty");

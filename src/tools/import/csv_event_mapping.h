@@ -64,7 +64,9 @@ class CsvEventMapping {
   void plan_event_fields();
   CsvValueFormat select_value_format(std::size_t column_index) const;
   bool is_literal_text(const CsvCell& cell) const;
-  bool is_quoted_null(const EventField& field, const CsvCell& cell) const;
+  bool is_quoted_null(const EventField& field, const std::vector<CsvCell>& cells) const;
+  // Whether a column of numbers or timestamps has a valid value, which a header's name is not.
+  bool has_numeric_value(const std::vector<CsvCell>& cells) const;
   bool may_hold_several_rows(std::string_view record,
                              const std::vector<CsvCell>& record_cells) const;
   // On failure, these three set `column_index`.
@@ -78,6 +80,7 @@ class CsvEventMapping {
   const CsvHeader header_;
   std::vector<EventField> fields_;
   std::string event_suffix_;
+  bool has_numeric_title_ = false;  // A title has_numeric_value.
 };
 
 // The hash of an event of convert_block with a row number, without that number and its seq.

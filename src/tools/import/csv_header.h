@@ -72,6 +72,9 @@ class CsvHeader {
   // Non-empty records above the header, such as a title.
   std::size_t get_skipped_record_count() const { return skipped_record_count_; }
 
+  // The non-blank cells of each record above the header.
+  const std::vector<std::vector<std::string>>& get_titles() const { return titles_; }
+
   // Whether the start of the file has a --null text without quotes.
   bool has_unquoted_null() const { return has_unquoted_null_; }
   // The label of the nodes whose ids `column` holds, if any.

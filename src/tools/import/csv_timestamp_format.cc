@@ -79,17 +79,31 @@ std::string find_pattern_problem(std::string_view pattern) {
 // `literal` is the text between two directives. Returns its zone, offset or zone abbreviation.
 std::string_view find_zone_in_literal(std::string_view literal, bool is_after_hour) {
   constexpr std::string_view kSeparators = " ,()[]";
+  // Those that are not capital letters ending in T.
+  constexpr auto kOtherAbbreviations =
+      std::to_array<std::string_view>({"MSK", "MSD", "WIB", "WITA", "CHST", "MEZ", "MESZ"});
   while (!literal.empty()) {
     const std::size_t begin = std::min(literal.find_first_not_of(" ,()[].0"), literal.size());
     const std::size_t end = std::min(literal.find_first_of(kSeparators, begin), literal.size());
-    const std::string_view word = literal.substr(begin, end - begin);
+    std::string_view word = literal.substr(begin, end - begin);
+    word = word.substr(0, word.find_last_not_of("_-.") + 1);
+    const std::size_t letter_offset = word.find_first_not_of("_-");
+    if (letter_offset != word.npos && absl::ascii_isalpha(word[letter_offset]))
+      word.remove_prefix(letter_offset);
+    const std::string upper_word = absl::AsciiStrToUpper(std::string(word));
+    if (upper_word == "UTC" || upper_word == "GMT" || upper_word == "ZULU" ||
+        (is_after_hour && word == "z")) {
+      return "Z";
+    }
     const bool is_offset = is_after_hour && word.size() > 2 && contains_character("+-", word[0]) &&
                            contains_character(kDigits, word[1]);
     const bool is_name = word.size() > 2 && absl::ascii_isupper(word[0]) &&
                          (contains_character(word, '/') ||
                           (word.ends_with('T') && std::ranges::all_of(word, absl::ascii_isupper)));
-    if (word == "Z" || word.starts_with("UTC") || word.starts_with("GMT") || is_offset || is_name)
+    if (word == "Z" || upper_word.starts_with("UTC") || upper_word.starts_with("GMT") ||
+        is_offset || is_name || std::ranges::count(kOtherAbbreviations, upper_word) > 0) {
       return word;
+    }
     literal.remove_prefix(end);
   }
   return {};

@@ -10,6 +10,8 @@ namespace {
 // Two samples of this size, with hashes of this width, fit in a stream's name.
 constexpr std::size_t kSampleSize = 20;
 constexpr int kHashBits = 48;
+// Unrelated files without timestamps often share one given row, but rarely two.
+constexpr std::size_t kOuterRowCount = 2;
 // Above the largest --first-row-number plus any row count; numbering after it cannot overflow.
 constexpr std::int64_t kMaxRowNumber = INT64_MAX / 4 * 3;
 // Only the edge's id follows an endpoint, and a string cannot hold these unescaped quotes.
@@ -17,6 +19,15 @@ constexpr std::string_view kIdPrefix = R"(},"id":)";
 
 std::uint64_t hash_text(std::string_view text, std::uint64_t seed) {
   return XXH3_64bits_withSeed(text.data(), text.size(), seed) >> (64 - kHashBits);
+}
+
+void append_head_hash(std::uint64_t hash, std::vector<std::uint64_t>& hashes) {
+  if (hashes.size() < kOuterRowCount) hashes.push_back(hash);
+}
+
+void append_tail_hash(std::uint64_t hash, std::vector<std::uint64_t>& hashes) {
+  if (hashes.size() == kOuterRowCount) hashes.erase(hashes.begin());
+  hashes.push_back(hash);
 }
 
 }  // namespace
@@ -61,6 +72,8 @@ void RowSample::add_row(const NumberedRowHashes& row) {
   endpoint_hashes.add_hash(row.endpoint_hash);
   cell_hashes.add_hash(row.cell_hash);
   event_hashes.add_hash(row.event_hash);
+  append_head_hash(row.event_hash, head_hashes);
+  append_tail_hash(row.event_hash, tail_hashes);
 }
 
 void RowSample::add_sample(const RowSample& other) {
@@ -69,6 +82,8 @@ void RowSample::add_sample(const RowSample& other) {
     endpoint_hashes.add_hash(hash);
   for (const std::uint64_t hash : other.cell_hashes.get_hashes()) cell_hashes.add_hash(hash);
   for (const std::uint64_t hash : other.event_hashes.get_hashes()) event_hashes.add_hash(hash);
+  for (const std::uint64_t hash : other.head_hashes) append_head_hash(hash, head_hashes);
+  for (const std::uint64_t hash : other.tail_hashes) append_tail_hash(hash, tail_hashes);
 }
 
 }  // namespace epochgraph

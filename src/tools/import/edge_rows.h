@@ -40,7 +40,11 @@ struct RowSample {
   HashSample endpoint_hashes;
   HashSample cell_hashes;
   HashSample event_hashes;
+  // The event_hash of the first two rows, and of the last two.
+  std::vector<std::uint64_t> head_hashes;
+  std::vector<std::uint64_t> tail_hashes;
 
+  // Both are called in file order.
   void add_row(const NumberedRowHashes& row);
   void add_sample(const RowSample& other);
 };

@@ -228,6 +228,34 @@ TEST_F(ImportFilesTest, StrayQuotesDoNotAbsorbOneRowOrRowsBelowAQuotedHeader) {
   }
 }
 
+TEST_F(ImportFilesTest, DoubledQuoteDoesNotHideManyAbsorbedRows) {
+  for (const char* text :
+       {"limit,id\n1,\"Big Al\n2,a\n3,say \"\"hi\"\"\n4,b\n5,15\"\n",
+        "\"id\",\"limit\",\"full_name\"\n\"a\",1,\"Big Al\nb,2,x\nc,3,y\nd,4,15\"\n"}) {
+    EXPECT_THAT(convert_nodes(text), testing::ContainsRegex("line 2, .* --quoting none")) << text;
+  }
+  EXPECT_THAT(convert_nodes("id,full_name\na,\"{\"\"x\"\": [\n 1,\n 2,\n 3,\n 4,\n 5,\n 6]}\"\n"),
+              HasSubstr("upsert_node"));
+}
+
+TEST_F(ImportFilesTest, QuotedNullTextBesideAnUnquotedNumberIsText) {
+  options_.value_format.null_texts = {"NA"};
+  const std::string header = "\"id\",\"full_name\",\"limit\"\n";
+  EXPECT_THAT(convert_nodes(header + "\"a\",\"NA\",3\n"), HasSubstr(R"("full_name":"NA")"));
+  EXPECT_THAT(convert_nodes(header + "\"a\",\"NA\",\"3\"\n"), HasSubstr(R"("full_name":null)"));
+}
+
+TEST_F(ImportFilesTest, RowsWithNumbersAreNeitherHeadersNorTitles) {
+  for (const char* text :
+       {"limit,id,full_name\n1,a,x\n2,limit,ID\n", "Exported,May\nid,limit\na,1\nid,limit\nb,2\n",
+        "Exported,May\nid,full_name\na,x\nExported,May\nid,full_name\nb,y\n"}) {
+    EXPECT_EQ(std::ranges::count(convert_nodes(text), '\n'), 2) << text;
+  }
+  EXPECT_THAT(convert_nodes("May,2027\nid,limit\na,1\nJune,2027\nid,limit\nb,2\n"),
+              HasSubstr("line 4: the row may be the title"));
+  EXPECT_THAT(convert_nodes("id,limit\na,1\nid,2027\n"), HasSubstr("looks like a header"));
+}
+
 TEST_F(ImportFilesTest, BackslashPairsNeedEvidenceOrAnOption) {
   const std::string text = "id,full_name\n\"a,b\\\\c\",Ann\n";
   const auto has_two_backslashes = HasSubstr(R"("a,b\\\\c")");
@@ -342,6 +370,12 @@ TEST_F(ImportFilesTest, ZonesOfValuesHeadersAndFormatsPrecedeTheOption) {
     options_.value_format.timestamps.formats = {*TimestampFormat::parse_format(format)};
     EXPECT_EQ(convert_time("at", time), expected) << format;
   }
+  for (const std::string zone : {" utc", "z", "_UTC", "-UTC", " Zulu", "_gmt_"}) {
+    options_.value_format.timestamps.formats = {*TimestampFormat::parse_format("%F %R" + zone)};
+    EXPECT_EQ(convert_time("at", "2027-01-06 09:30" + zone), expected) << zone;
+  }
+  options_.value_format.timestamps.formats = {*TimestampFormat::parse_format("%F %R MSK")};
+  EXPECT_THAT(convert_time("at", "2027-01-06 09:30 MSK"), HasSubstr("line 2"));
 }
 
 TEST_F(ImportFilesTest, ColumnRulesSelectByOrderPositionAndScope) {

@@ -57,6 +57,8 @@ struct NumberedFileRecord {
   std::uint64_t name_and_endpoint_hash = 0;
   std::vector<std::uint64_t> cell_hashes;
   std::vector<std::uint64_t> event_hashes;
+  std::vector<std::uint64_t> head_hashes;
+  std::vector<std::uint64_t> tail_hashes;
 };
 
 class ImportStreams {

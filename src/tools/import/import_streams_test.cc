@@ -12,9 +12,9 @@ TEST(ImportStreamsTest, RecordsKeepTheirFormat) {
   const NumberedRowHashes row = hash_numbered_row(
       {{"1"}, {"2"}}, R"({"seq":1,"from":{"id":1},"to":{"id":2},"id":7,"props":{"a":1}})");
   const NumberedFileRecord record{
-      1, {2, 3, 4}, 5, 6, row.endpoint_hash, {row.cell_hash}, {row.event_hash}};
+      1, {2, 3, 4}, 5, 6, row.endpoint_hash, {row.cell_hash}, {row.event_hash}, {7, 8}, {9}};
   EXPECT_EQ(encode_stream_name(kNumberedFilePrefix, record),
-            "import-rows-file-v1-AQIGCAUGhYvFyYuOJAGN7aWsuvATAbq_6bf5lB0");
+            "import-rows-file-v1-AQIGCAUGhYvFyYuOJAGN7aWsuvATAbq_6bf5lB0CBwgBCQ");
   EXPECT_EQ(encode_stream_name("-", std::vector<EdgeIdRange>{{2, 3, 4}}), "-AQIGCA");
 }
 
@@ -28,7 +28,9 @@ TEST(ImportStreamsTest, LargestFileRecordFitsInAStreamName) {
                                   UINT32_MAX,
                                   UINT64_MAX,
                                   sample.cell_hashes.get_hashes(),
-                                  sample.event_hashes.get_hashes()};
+                                  sample.event_hashes.get_hashes(),
+                                  sample.head_hashes,
+                                  sample.tail_hashes};
   EXPECT_LE(encode_stream_name(kNumberedFilePrefix, record).size(), kMaxStreamNameBytes);
 }
 

@@ -81,6 +81,25 @@ const NumberedRows::File* find_similar_file(const NumberedRows& rows,
   return nullptr;
 }
 
+// An incremental export may begin before the end of the previous one, in either sort order.
+const NumberedRows::File* find_overlapping_file(const NumberedRows& rows,
+                                                const NumberedFileRecord& record,
+                                                const FileIndexes& file_indexes) {
+  for (const NumberedRows::File& file : rows.files) {
+    const auto has_rows = [&](const std::vector<std::uint64_t>& hashes) {
+      return !hashes.empty() && std::ranges::all_of(hashes, [&](std::uint64_t hash) {
+        return file_indexes.contains(hash);
+      }) && file_indexes.at(hashes.front()) == file.file_index;
+    };
+    if (file.outer_row_hashes[0] == ~record.last_row_hash ||
+        ~file.outer_row_hashes[1] == record.first_row_hash || has_rows(record.head_hashes) ||
+        has_rows(record.tail_hashes)) {
+      return &file;
+    }
+  }
+  return nullptr;
+}
+
 }  // namespace
 
 RowNumbering::RowNumbering(ImportStreams& streams, RowLookup& lookup, const ImportFiles& files)
@@ -104,7 +123,8 @@ std::string RowNumbering::format_file_stream(const NumberedRows::File& file,
       NumberedFileRecord{rows_.content_hash, compute_file_numbers(file, first_number),
                          file.outer_row_hashes[0], file.outer_row_hashes[1],
                          hash_name_and_endpoints(file), file.sample.cell_hashes.get_hashes(),
-                         file.sample.event_hashes.get_hashes()});
+                         file.sample.event_hashes.get_hashes(), file.sample.head_hashes,
+                         file.sample.tail_hashes});
 }
 
 bool RowNumbering::is_confirmed(const Reservation& reservation) const {
@@ -141,12 +161,15 @@ std::vector<RowNumbering::EarlierRows> RowNumbering::list_earlier_rows(
       continue;
     row_hashes.insert(record.cell_hashes.begin(), record.cell_hashes.end());
     row_hashes.insert(record.event_hashes.begin(), record.event_hashes.end());
+    row_hashes.insert(record.head_hashes.begin(), record.head_hashes.end());
+    row_hashes.insert(record.tail_hashes.begin(), record.tail_hashes.end());
   }
   const FileIndexes file_indexes = files_.find_numbered_rows(row_hashes);
   std::vector<EarlierRows> earlier_rows;
   for (const NumberedFileRecord& record : records) {
     const NumberedRows::File* file = find_similar_file(rows_, record, file_indexes);
-    earlier_rows.push_back({record.numbers, file, file != nullptr ? file->row_offset : 0});
+    earlier_rows.push_back({record.numbers, file, file != nullptr ? file->row_offset : 0,
+                            find_overlapping_file(rows_, record, file_indexes)});
   }
   for (const Reservation& other : streams_.list_records<Reservation>(kReservationPrefix)) {
     if (!is_confirmed(other) || content_hashes.contains(other.content_hash)) continue;
@@ -297,6 +320,15 @@ void RowNumbering::refuse_ambiguous_rows() const {
                 "{} has rows of an earlier import, whose rows have the numbers {} to {}; {}, or "
                 "pass --first-row-number {} if all rows are new edges",
                 earlier.similar_file->path, earlier.numbers.min_id, earlier.numbers.max_id, advice,
+                find_unused_number());
+  }
+  for (const EarlierRows& earlier : earlier_rows) {
+    if (earlier.overlapping_file == nullptr) continue;
+    throw_error(kInvalid,
+                "{} has the first or last rows of an earlier import, whose rows have the numbers "
+                "{} to {}; remove the rows that are already imported, or pass --first-row-number "
+                "{} if all rows are new edges",
+                earlier.overlapping_file->path, earlier.numbers.min_id, earlier.numbers.max_id,
                 find_unused_number());
   }
   refuse_excerpts(earlier_rows);

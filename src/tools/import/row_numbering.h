@@ -32,6 +32,8 @@ class RowNumbering {
     EdgeIdRange numbers;
     const NumberedRows::File* similar_file = nullptr;  // Of `rows_`.
     std::int64_t row_offset = 0;  // Of the row of `rows_` that corresponds to the first number.
+    const NumberedRows::File* overlapping_file =
+        nullptr;  // Of `rows_`; has the first or last rows.
   };
 
   Reservation make_reservation(std::int64_t first_number) const;

@@ -1,0 +1,15 @@
+# LOSS-46: R's quoted text `"NA"` was stored as null
+
+**Found by** a model tester of the clients; the fix of WRONG-8 caused it. With `--null NA`, the row `1,"NA",3` lost its region
+if the file had no missing value.
+
+**Cause.** A quoted header was taken as proof that the writer quotes every cell.
+
+**Fix.** The quoted text is null only if every other value of its row is quoted too.
+
+**Limit.** R's file of only string columns and without a missing value has the same bytes as one that quotes its null text. It
+needs `--literal-text`.
+
+**Test.** `ImportFilesTest.QuotedNullTextBesideAnUnquotedNumberIsText`.
+
+**Cost.** A writer that quotes its null text but no numbers gets that text stored, as in 0.2.0.
