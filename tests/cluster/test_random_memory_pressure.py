@@ -163,6 +163,9 @@ class RandomWorkload:
             self.cluster.get_nodes("storage"), self.random.randint(1, 3)
         ):
             restart_with_limit(self.cluster, node["id"], self.limit_bytes)
+        self.wait_for_restarted_nodes()
+
+    def wait_for_restarted_nodes(self) -> None:
         self.cluster.wait_until_healthy()
 
     def run_random_step(self) -> None:
@@ -210,6 +213,18 @@ class SequencerRestartWorkload(RandomWorkload):
         restart_with_limit(self.cluster, node["id"], self.sequencer_limit_bytes)
         super().restart_nodes()
 
+    def wait_for_restarted_nodes(self) -> None:
+        """The node with the smallest disk may stay behind until data is deleted."""
+
+        def has_majorities() -> bool:
+            status = self.client.get_status()
+            return all(member["state"] == "serving" for member in status["sequencers"]) and all(
+                sum(replica["state"] == "serving" for replica in partition["replicas"]) >= 2
+                for partition in status["partitions"]
+            )
+
+        wait_until(has_majorities, "majority of each partition")
+
 
 @pytest.mark.parametrize("seed", range(SEED_COUNT))
 def test_no_request_ends_a_server(start_cluster, seed: int) -> None:
@@ -233,3 +248,4 @@ def test_ingestion_resumes_with_little_memory_and_disk_space(tmp_path: Path, see
         cluster.start_nodes()
         cluster.wait_until_healthy()
         SequencerRestartWorkload(cluster, seed).run_and_check()
+        cluster.wait_until_healthy()
