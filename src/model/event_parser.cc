@@ -38,6 +38,8 @@ class DocumentParser {
       const std::string rewritten = mark_wide_integers_as_floats(json, json.size());
       error = parser.parse(rewritten.data(), rewritten.size(), true).get(document);
     }
+    if (error == simdjson::MEMALLOC)
+      throw_error(ErrorCode::kThrottled, "no memory is available to parse {} bytes", json.size());
     if (error != simdjson::SUCCESS) throw_error(kInvalid, "{}", describe_json_error(json, error));
     return document;
   }

@@ -110,6 +110,8 @@ simdjson::dom::element parse_json(simdjson::dom::parser& parser, std::string_vie
   json = strip_byte_order_mark(json);
   simdjson::dom::element root;
   if (const simdjson::error_code error = parser.parse(json.data(), json.size()).get(root)) {
+    if (error == simdjson::MEMALLOC)
+      throw_error(ErrorCode::kThrottled, "no memory is available to parse {} bytes", json.size());
     throw_error(code, "{}", describe_json_error(json, error));
   }
   return root;

@@ -133,6 +133,9 @@ class Leader : private LeaderDependencies {
   // Adds the changes that the leader makes by itself to the open epoch.
   void plan_changes(MonotonicTime now);
   void undo_splits_of_deleted_nodes();
+  // kThrottled if `catalog` and those of the retained epochs would take too much of a node's
+  // memory.
+  Status check_catalog_memory(const Catalog& catalog) const;
 
   const raft::Term term_;
   const raft::LogIndex first_index_;

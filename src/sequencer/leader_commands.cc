@@ -5,6 +5,7 @@
 #include <limits>
 
 #include "base/text.h"
+#include "model/catalog_memory.h"
 #include "sequencer/admission/batch_checks.h"
 #include "sequencer/admission/write_preconditions.h"
 #include "sequencer/leader.h"
@@ -20,6 +21,10 @@ constexpr Duration kPlanningInterval = 200ms;
 constexpr TimestampMs kMaxMemberLagMs = 500;
 constexpr Epoch kMaxRestoredEpoch(std::numeric_limits<std::int64_t>::max() / 2);
 constexpr std::int64_t kConfirmationToleranceMs = 60'000;
+// A process with a gateway and a storage node has one copy for each.
+constexpr std::uint64_t kCopiesPerCatalog = 2;
+// The retained catalogs take at most this fraction of the memory that is available without them.
+constexpr std::uint64_t kCatalogMemoryDivisor = 4;
 
 }  // namespace
 
@@ -47,7 +52,38 @@ Status Leader::execute_command(const ExtendSchema& command) {
     return make_error(ErrorCode::kThrottled, "cannot add an index: {}",
                       describe_limit(limits_.growth));
   }
-  if (*catalog != get_open_catalog()) open_.catalog = *std::move(catalog);
+  if (*catalog == get_open_catalog()) return {};
+  RETURN_IF_ERROR(check_catalog_memory(*catalog));
+  open_.catalog = *std::move(catalog);
+  return {};
+}
+
+Status Leader::check_catalog_memory(const Catalog& catalog) const {
+  std::uint64_t retained_count =
+      catalog_->version == history.get_catalog().version ? 0 : sealed_.size();
+  const Epoch oldest_epoch = std::max(history.get_state().horizon, history.get_first_epoch());
+  for (Epoch version = history.get_catalog().version; version > oldest_epoch; ++retained_count)
+    version = history.get_record(history.find_index(version - 1)).catalog->version;
+  if (retained_count == 0) return {};
+  const std::uint64_t catalog_bytes = kCopiesPerCatalog * estimate_catalog_bytes(catalog);
+  const std::uint64_t retained_bytes = retained_count * catalog_bytes;
+  for (const ServerDescriptor& server : catalog.topology.servers) {
+    for (const RecordedHeadroom* headroom :
+         {progress.find_storage_headroom(server.id), progress.find_member_headroom(server.id)}) {
+      if (headroom == nullptr || !headroom->is_current(context.loop.get_time())) continue;
+      const Headroom& memory = headroom->resources.memory;
+      if (memory.limit_bytes == 0 ||
+          retained_bytes + catalog_bytes <=
+              (memory.available_bytes + retained_bytes) / kCatalogMemoryDivisor) {
+        continue;
+      }
+      return make_error(ErrorCode::kThrottled,
+                        "node {} has {} MiB of memory available, and the schemas of the last {} "
+                        "changes take up to {} MiB until retention_ms has passed",
+                        server.name, memory.available_bytes >> 20, retained_count,
+                        retained_bytes >> 20);
+    }
+  }
   return {};
 }
 
@@ -198,6 +234,7 @@ void Leader::plan_changes(MonotonicTime now) {
     open_.catalog = finish_promotion(*catalog_);
     return;
   }
+  if (!check_catalog_memory(*catalog_)) return;
   open_.catalog = tuner_.propose_catalog(
       *catalog_, get_open_epoch(),
       progress.compute_common_epoch(&ReplicaProgress::prepared_epoch, now), now);

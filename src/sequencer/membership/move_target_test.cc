@@ -1,10 +1,10 @@
-// The choice of a move's target by its disk space.
+// The choice of a move's target by its disk space and memory.
 #include "sequencer/test_cluster.h"
 
 namespace epochgraph {
 namespace {
 
-TEST(MoveTargetTest, MoveToAFullDiskGivesWayToAnotherTarget) {
+void check_move_gives_way(Headroom ResourceHeadroom::* resource, ResourceKind kind) {
   TestCluster cluster({.storage_count = 1, .replica_count = 1});
   const ServerId leader = cluster.wait_for_leader();
   const Topology& topology = cluster.get_gateway().catalog.topology;
@@ -15,7 +15,7 @@ TEST(MoveTargetTest, MoveToAFullDiskGivesWayToAnotherTarget) {
       .id = ServerId(21), .name = "b", .is_storage = true, .address = "b:1"};
   ServerContext& context = cluster.simulator.add_server(full.id, cluster.catalog).start_process();
   ProgressReport report{.headroom = HeadroomReport()};
-  report.headroom->resources.disk = {ResourceKind::kDisk, 1000, 0, 100};
+  report.headroom->resources.*resource = {kind, 1000, 0, 100};
   const auto send_reports = [&] {
     for (int count = 0; count < 20; ++count) {
       ++report.report_number;
@@ -32,6 +32,14 @@ TEST(MoveTargetTest, MoveToAFullDiskGivesWayToAnotherTarget) {
   ASSERT_EQ(get_error_code(cluster.submit_command(AddServer{spare})), std::nullopt);
   send_reports();
   EXPECT_EQ(topology.partitions[0].replicas, std::vector{spare.id});
+}
+
+TEST(MoveTargetTest, MoveToAFullDiskGivesWayToAnotherTarget) {
+  check_move_gives_way(&ResourceHeadroom::disk, ResourceKind::kDisk);
+}
+
+TEST(MoveTargetTest, MoveToANodeWithoutMemoryGivesWayToAnotherTarget) {
+  check_move_gives_way(&ResourceHeadroom::memory, ResourceKind::kHostMemory);
 }
 
 }  // namespace

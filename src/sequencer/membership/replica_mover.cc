@@ -85,6 +85,7 @@ class MovePlanner {
       } else if (progress_.get_silence(learner, now_) >= kLearnerTimeout ||
                  topology_.find_server(learner)->is_draining || has_better_target(placement)) {
         spdlog::warn("cancelling the move of partition {} to {}", partition, get_name(learner));
+        if (lacks_room(learner)) redirected_partitions_.insert(partition);
       } else {
         busy_targets_.insert(learner);
         continue;
@@ -130,11 +131,13 @@ class MovePlanner {
       for (const ServerId source : placement.replicas) {
         const int limit = get_target_limit(source);
         if (limit == 0 || !placement.learners.empty() || !has_serving_replica(partition)) continue;
-        std::optional<ServerId> target = choose_target_with_disk_space(loads, placement, source);
+        std::optional<ServerId> target = choose_target_with_room(loads, placement, source);
         if (!target) {
           target = loads.choose_target(placement, source,
                                        [&](ServerId server) { return is_live(server); });
         }
+        if (target && redirected_partitions_.contains(partition))
+          target = choose_largest_target(loads, placement, source, *target, limit);
         // Waiting for the least loaded server keeps the result balanced.
         if (!target || loads.get_replica_count(*target) >= limit ||
             !busy_targets_.insert(*target).second) {
@@ -149,22 +152,39 @@ class MovePlanner {
     }
   }
 
-  std::optional<ServerId> choose_target_with_disk_space(const LoadTable& loads,
-                                                        const PartitionPlacement& placement,
-                                                        ServerId source) const {
-    return loads.choose_target(placement, source, [&](ServerId server) {
-      return is_live(server) && !lacks_disk_space(server);
-    });
+  std::optional<ServerId> choose_target_with_room(const LoadTable& loads,
+                                                  const PartitionPlacement& placement,
+                                                  ServerId source) const {
+    return loads.choose_target(
+        placement, source, [&](ServerId server) { return is_live(server) && !lacks_room(server); });
   }
   bool has_better_target(const PartitionPlacement& placement) const {
-    return lacks_disk_space(placement.learners.front()) &&
-           choose_target_with_disk_space(LoadTable(topology_), placement,
-                                         *placement.leaving_replica);
+    return lacks_room(placement.learners.front()) &&
+           choose_target_with_room(LoadTable(topology_), placement, *placement.leaving_replica);
   }
-  bool lacks_disk_space(ServerId server) const {
+  bool lacks_room(ServerId server) const {
     const RecordedHeadroom* headroom = progress_.find_storage_headroom(server);
-    return headroom != nullptr &&
-           headroom->resources.disk.available_bytes < headroom->resources.disk.reserve_bytes;
+    const auto is_below_reserve = [](const Headroom& resource) {
+      return resource.available_bytes < resource.reserve_bytes;
+    };
+    return headroom != nullptr && (is_below_reserve(headroom->resources.disk) ||
+                                   is_below_reserve(headroom->resources.memory));
+  }
+  std::uint64_t get_available_memory(ServerId server) const {
+    const RecordedHeadroom* headroom = progress_.find_storage_headroom(server);
+    return headroom != nullptr ? headroom->resources.memory.available_bytes : 0;
+  }
+  // A target that is too small looks fit again once it has dropped its copy. So after a cancelled
+  // move, the next target has at least half as much memory as any of those below `replica_limit`.
+  ServerId choose_largest_target(const LoadTable& loads, const PartitionPlacement& placement,
+                                 ServerId source, ServerId target, int replica_limit) const {
+    const auto is_larger = [&](ServerId server) {
+      return is_live(server) && !lacks_room(server) && !busy_targets_.contains(server) &&
+             loads.get_replica_count(server) < replica_limit &&
+             get_available_memory(server) / 2 > get_available_memory(target);
+    };
+    while (const auto larger = loads.choose_target(placement, source, is_larger)) target = *larger;
+    return target;
   }
   bool is_live(ServerId server) const { return progress_.is_reporting(server, now_); }
   bool has_serving_replica(PartitionId partition) const {
@@ -178,7 +198,8 @@ class MovePlanner {
   const ProgressTable& progress_;
   const SequencerSettings& settings_;
   const MonotonicTime now_;
-  std::set<ServerId> busy_targets_;  // Each copies one replica at a time.
+  std::set<ServerId> busy_targets_;              // Each copies one replica at a time.
+  std::set<PartitionId> redirected_partitions_;  // Their target was short of memory or disk space.
 };
 
 }  // namespace

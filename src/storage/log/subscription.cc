@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "model/catalog_memory.h"
 #include "model/record_summary.h"
 #include "wal/log_segment.h"
 
@@ -16,6 +17,13 @@ constexpr Duration kMinTrialInterval = 100ms;
 constexpr Duration kPreferredMemberRetryInterval = 10s;
 // For the applier and for the WAL's queue. The frame of a small epoch is a third one.
 constexpr std::uint64_t kCopiesPerEpoch = 2;
+
+// A small catalog must not hold back the horizon, which frees memory.
+std::uint64_t compute_catalog_charge(const DeliveredEpoch& epoch) {
+  constexpr std::uint64_t kMinChargedBytes = std::uint64_t{256} << 10;
+  const std::uint64_t byte_count = epoch.catalog ? estimate_catalog_bytes(*epoch.catalog) : 0;
+  return byte_count >= kMinChargedBytes ? byte_count : 0;
+}
 
 std::vector<PartitionId> list_partitions(const std::vector<ReplicaPtr>& replicas) {
   std::vector<PartitionId> partitions;
@@ -314,7 +322,9 @@ void Subscription::handle_delivery(EpochDelivery& delivery) {
     }
     std::uint64_t epoch_bytes = 0;
     for (const PartitionSlice& slice : epoch.slices) epoch_bytes += slice.records.size();
-    if (!try_charge_epoch(epoch_bytes, 0) || !try_admit_upserts(epoch, partial, delivery) ||
+    const std::uint64_t catalog_bytes = compute_catalog_charge(epoch);
+    if (!try_charge_epoch(epoch_bytes + catalog_bytes, 0) ||
+        !try_admit_upserts(epoch, partial, delivery) ||
         !try_charge_disk(epoch.position.epoch, epoch_bytes + partial.byte_count, delivery)) {
       break;
     }

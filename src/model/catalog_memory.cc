@@ -1,0 +1,37 @@
+#include "model/catalog_memory.h"
+
+namespace epochgraph {
+namespace {
+
+// A vector may have twice the capacity that it needs.
+template <typename Element>
+std::uint64_t estimate_vector_bytes(const std::vector<Element>& elements) {
+  return 2 * sizeof(Element) * elements.size();
+}
+
+template <typename Definition>
+std::uint64_t estimate_definition_bytes(const std::vector<Definition>& definitions) {
+  std::uint64_t byte_count = estimate_vector_bytes(definitions);
+  for (const Definition& definition : definitions) {
+    byte_count += definition.name.size() + estimate_vector_bytes(definition.properties);
+    for (const PropertyDefinition& property : definition.properties)
+      byte_count += property.name.size();
+  }
+  return byte_count;
+}
+
+}  // namespace
+
+std::uint64_t estimate_catalog_bytes(const Catalog& catalog) {
+  std::uint64_t byte_count = estimate_definition_bytes(catalog.schema.labels) +
+                             estimate_definition_bytes(catalog.schema.edge_types) +
+                             estimate_vector_bytes(catalog.topology.servers) +
+                             estimate_vector_bytes(catalog.topology.partitions) +
+                             estimate_vector_bytes(catalog.replicated_properties) +
+                             estimate_vector_bytes(catalog.split_nodes);
+  for (const EdgeTypeDefinition& type : catalog.schema.edge_types)
+    byte_count += estimate_vector_bytes(type.endpoints);
+  return byte_count;
+}
+
+}  // namespace epochgraph
