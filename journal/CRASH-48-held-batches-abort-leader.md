@@ -13,8 +13,10 @@ the process.
 - Waiting batches take at most a quarter of the memory that is available without them.
 - A batch of 256 KiB or more is refused with `THROTTLED` and `charged_bytes` unless three times its size is available.
 - A failed allocation of a stream's input buffer, or of a fragmented message, closes that connection.
+- The caches of entries and slices never shrank, so under a small limit they throttled ingestion until the log was trimmed. Each now takes at most a
+  sixteenth of the memory limit at the start.
 
-**Tests.** All three cases of `tests/cluster/test_leader_batch_memory.py` failed before the fix.
+**Tests.** All four cases of `tests/cluster/test_leader_batch_memory.py` failed before the fix.
 
 **Cost and limit.** A leader with under 1 GiB available refuses waiting requests earlier. Receive buffers are still charged to no budget, so one that just fits
 leaves little for other allocations until its message is handled.

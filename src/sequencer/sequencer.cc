@@ -9,6 +9,7 @@
 namespace epochgraph {
 namespace {
 
+constexpr std::uint64_t kCacheMemoryDivisor = 16;
 constexpr std::int64_t kMinElectionTimeoutMs = 50;
 constexpr Duration kDiskFullRetryDelay = 1s;
 
@@ -61,6 +62,11 @@ Sequencer::~Sequencer() = default;
 
 Status Sequencer::start() {
   RETURN_IF_ERROR(validate_settings(settings_));
+  // The throttle waits for memory that the two caches would not release.
+  for (const MemoryLimit& limit : context_.memory.read_usage().limits) {
+    settings_.cache_bytes = std::min(
+        settings_.cache_bytes, static_cast<std::int64_t>(limit.limit_bytes / kCacheMemoryDivisor));
+  }
   Status status = start_member();
   if (status || !is_disk_full(status.get_error())) return status;
   spdlog::warn("the sequencer waits for disk space: {}", status.get_error().message);

@@ -8,7 +8,13 @@ import pytest
 from harness.client import wait_until
 from harness.cluster import Cluster, is_process_running
 from harness.events import upsert_node
-from harness.memory_limits import read_memory_bytes, set_memory_limit, skip_under_sanitizer
+from harness.memory_limits import (
+    compute_limit_bytes,
+    read_memory_bytes,
+    restart_with_limit,
+    set_memory_limit,
+    skip_under_sanitizer,
+)
 
 MIB = 1 << 20
 
@@ -56,3 +62,16 @@ def test_request_above_the_available_memory_fails(cluster: Cluster, available_mi
     assert is_process_running(pid)
     set_memory_limit(pid, 16 << 30)
     wait_until(lambda: client.post_events("s", make_events(15), 1).status == 200, "acceptance")
+
+
+def test_caches_leave_room_for_ingestion(start_cluster) -> None:
+    cluster = start_cluster(partitions=1, replicas=1, sequencers=1, gateways=1)
+    (node,) = cluster.get_nodes("sequencer")
+    skip_under_sanitizer(node["pid"])
+    restart_with_limit(cluster, node["id"], compute_limit_bytes(node["pid"], 80 * MIB))
+    cluster.wait_until_healthy()
+    client = cluster.create_client()
+    client.put_schema({"nodes": {"A": {"id": "int", "props": {"note": "string"}}}})
+    events = make_events(2)
+    for index in range(80):
+        assert client.post_events("s", events, 1 + index * len(events)).status == 200
