@@ -325,6 +325,26 @@ TEST_F(ClockTest, EpochTimeAheadOfTheClocksRunsAtHalfSpeedAndRecovers) {
   expect_epoch_time(0s);
 }
 
+TEST(NewClusterClockTest, SlowMinorityThatStartsFirstDoesNotSetTheTime) {
+  for (const std::uint32_t member_count : {3U, 5U}) {
+    TestCluster cluster({.sequencer_count = member_count});
+    for (ServerId id(1); id.value <= member_count; ++id) cluster.cut_power(id);
+    for (ServerId id(1); id.value <= member_count; ++id) {
+      SimulatedDisk& disk = cluster.simulator.get_server(id).disk;
+      ASSERT_TRUE(disk.remove_file(kClockPath));
+      if (id.value <= member_count / 2)
+        cluster.simulator.get_server(id).conditions.wall_clock_offset = -3h;
+      ASSERT_TRUE(cluster.start_sequencer(id));
+      cluster.run_for(2s);
+    }
+    cluster.wait_for_leader();
+    cluster.run_for(1s);
+    const TimestampMs true_time =
+        SimulatedLoop::kStartWallTime + cluster.simulator.scheduler.get_elapsed_time() / 1ms;
+    EXPECT_LT(std::abs(true_time - cluster.get_storage().timestamp), 1000) << member_count;
+  }
+}
+
 class EdgeTimeTest : public ClockTest {
  protected:
   void create_edge_type(Duration ttl) {

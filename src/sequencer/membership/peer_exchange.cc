@@ -1,5 +1,7 @@
 #include "sequencer/membership/peer_exchange.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 #include <functional>
 #include <set>
@@ -12,6 +14,7 @@ constexpr Duration kMaxUpdateInterval = 100ms;
 // Reports are gathered for this long per server of the cluster: about 1 ms with 180 servers.
 constexpr Duration kGatherTimePerServer = 5us;
 constexpr Duration kPeerTimeout = 1s;
+constexpr Duration kWarningInterval = 10s;
 constexpr std::size_t kMaxQueuedBytes = std::size_t{64} << 20;
 
 }  // namespace
@@ -114,7 +117,22 @@ std::optional<GroupTime> PeerExchange::compute_group_time(
   GroupTime group{.majority_wall_time = wall_times[majority_index]};
   if (times.size() > majority_index) group.majority_time = times[majority_index];
   if (!times.empty()) group.latest_time = times.front();
-  return group;
+  if (group.majority_time || !may_be_late(voters, group.majority_wall_time)) return group;
+  if (const MonotonicTime now = context_.loop.get_time(); now >= next_warning_time_) {
+    next_warning_time_ = now + kWarningInterval;
+    spdlog::warn(
+        "no majority of the sequencers agrees on the time, so epochs wait; start the other "
+        "sequencers or correct the clocks");
+  }
+  return std::nullopt;
+}
+
+bool PeerExchange::may_be_late(const std::vector<ServerId>& voters, TimestampMs wall_time) const {
+  const auto may_be_ahead = [&](ServerId voter) {
+    return (voter != context_.server_id && get_peer_status(voter).state == ReplicaState::kDown) ||
+           estimate_clock(voter)->wall_time - wall_time > kMaxHealthySkewMs;
+  };
+  return 2 * std::ranges::count_if(voters, may_be_ahead) > std::ssize(voters);
 }
 
 const ServerDescriptor* PeerExchange::find_server(ServerId id) const {

@@ -50,7 +50,8 @@ class PeerExchange {
   // that a leader gets the clocks of followers that do not know it yet. Returns the next due time.
   MonotonicTime send_updates(const std::vector<ServerId>& members, bool is_recovering);
 
-  // Absent unless the clocks of a majority of `voters` are known.
+  // Absent unless the clocks of a majority of `voters` are known. If the wall clocks decide, it is
+  // also absent while the unknown ones could change the result.
   std::optional<GroupTime> compute_group_time(const std::vector<ServerId>& voters) const;
   // `epoch_time` is the time that a new epoch would have. All zero for a member that is down.
   ClockStatus get_clock_status(ServerId member, TimestampMs epoch_time) const;
@@ -65,6 +66,8 @@ class PeerExchange {
   };
 
   std::optional<PeerClock> estimate_clock(ServerId member) const;
+  // Whether the voters that are not heard could take the majority's wall time past `wall_time`.
+  bool may_be_late(const std::vector<ServerId>& voters, TimestampMs wall_time) const;
   const ServerDescriptor* find_server(ServerId id) const;
 
   const ServerContext& context_;
@@ -74,6 +77,7 @@ class PeerExchange {
   std::map<ServerId, Peer> peers_;
   std::vector<StorageReport> unsent_reports_;
   std::optional<MonotonicTime> send_time_;
+  mutable MonotonicTime next_warning_time_ = MonotonicTime::min();
 };
 
 }  // namespace epochgraph
