@@ -18,5 +18,6 @@ it takes a new nonce and rejoins instead.
 **Test.** `test_replaced_process_gives_no_quorum` in `tests/cluster/test_identity.py` fails with 0.2.0.
 
 **Cost and limits.** A rejoin takes two commits instead of one; the leader seals both without waiting for its idle interval.
-The log keeps 256 nonces per member. By reading, one gap remains: a follower that receives the activating entry only from a restarted
-leader, which fails before it commits anything, does not yet know the record.
+The log keeps a member's last 4,096 lineages, that is reboots and new containers. It first kept 256 starts, which a crash loop could use up.
+By reading, one gap remains, which no test has shown: a follower that receives the activating entry only from a restarted
+leader, which fails before it commits anything, does not yet know the record. A fix would count the records of the uncommitted log in elections.

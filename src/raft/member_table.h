@@ -15,6 +15,21 @@ namespace epochgraph::raft {
 // The nonces that the log has recorded for each member, the oldest first. No vector is empty.
 using NonceHistory = std::map<ServerId, std::vector<std::uint64_t>>;
 
+// A process stays superseded for this many later lineages.
+inline constexpr std::size_t kMaxNonceCount = 4096;
+
+// Adds `nonce` to a member's history. Only the latest nonce of a lineage is needed.
+inline void append_nonce(std::vector<std::uint64_t>& nonces, std::uint64_t nonce) {
+  // The leader may still see a delayed message of a recent start, which must stay recorded.
+  constexpr std::size_t kMinKeptCount = 16;
+  nonces.push_back(nonce);
+  if (nonces.size() > kMinKeptCount) {
+    const auto older = nonces.end() - kMinKeptCount - 1;
+    if (get_lineage(*older) == get_lineage(older[1])) nonces.erase(older);
+  }
+  if (nonces.size() > kMaxNonceCount) nonces.erase(nonces.begin());
+}
+
 struct MemberTable {
   bool is_recorded(const Incarnation& incarnation) const {
     const auto found = nonces.find(incarnation.member);

@@ -239,6 +239,19 @@ TEST(MemberTableTest, OnlyAContinuationOfTheLatestStartIsCurrent) {
   }
 }
 
+TEST(MemberTableTest, RestartsOfTheSuccessorKeepAProcessSuperseded) {
+  const ServerId id(1);
+  MemberTable table{.nonces = {{id, {1}}}};
+  for (std::uint64_t lineage = 2; lineage < 12; ++lineage) {
+    std::uint64_t nonce = lineage;
+    for (int count = 0; count < 1000; ++count, nonce = continue_lineage(nonce, 7))
+      append_nonce(table.nonces[id], nonce);
+  }
+  EXPECT_TRUE(table.is_superseded({id, 1}));
+  EXPECT_TRUE(table.is_superseded({id, continue_lineage(2, 7)}));
+  EXPECT_LT(table.nonces[id].size(), 30U);
+}
+
 // Otherwise two restarts would take a machine with rolled-back memory past the recorded count.
 TEST(RestartRecordTest, UnrecordedStartsDoNotAdvanceTheRestartCount) {
   const ServerId id(1);

@@ -12,14 +12,18 @@
  * recovering from such a restart. A restart with an intact disk only makes a member count for less,
  * so it adds no unsafe behaviour and is left out.
  *
+ * Hosts. With PAIRED, two members share each host and failure domain (2+1, or 2+2+1). Both may then
+ * restart with old disks, at different times, and the quorum rule is that of raft/quorum.h.
+ * A start that continues a restart record equals a pause. Two processes with one id are not modelled.
+ *
  * Logs. Entries form a tree, and a log is the number of its last entry; 0 is the empty log. This is
  * faithful as long as each term has one leader, which is asserted.
  *
  * Members are anonymous: each is one packed word, and the words are kept sorted.
  *
- * Parameters: MEMBERS, CAMPAIGNS (at most 3), ENTRIES (at most 4), ROLLBACKS.
+ * Parameters: MEMBERS, CAMPAIGNS (at most 3), ENTRIES (at most 3), ROLLBACKS, PAIRED.
  * Planted defects: ORDINARY_VOTE, REJOIN_WITHOUT_COMMIT, REJOIN_WITH_OLD_ENTRY, VOTE_WITHOUT_NONCE,
- * COUNT_STALE_REQUESTS.
+ * COUNT_STALE_REQUESTS, IGNORE_DOMAINS, ONE_HOST_QUORUM.
  */
 
 #define MAJORITY (MEMBERS / 2 + 1)
@@ -33,6 +37,10 @@
 #define VOTE(c) (8 + 2 * (c)), 2               /* The SUPPORT that campaign c has received. */
 #define ACK(e) (14 + 2 * (e)), 2               /* The SUPPORT that entry e has received. */
 #define FORMER_CAMPAIGN 24, 2                  /* Of the previous incarnation; for one defect. */
+#define HOST 26, 2                             /* With PAIRED. */
+/* Of a recovering member: later campaigns and entries began after its restart. */
+#define LAST_STALE_CAMPAIGN 22, 2
+#define LAST_STALE_ENTRY 28, 2
 
 #define GET_BITS(m, offset, width) ((member[m] >> (offset)) & ((1 << (width)) - 1))
 #define SET_BITS(m, value, offset, width) \
@@ -49,7 +57,23 @@
 #else
 #define SUPPORT_IF(m, is_fresh) (GET(m, RECOVERING) && !(is_fresh) -> 0 : SUPPORT(m))
 #endif
+#ifdef ONE_HOST_QUORUM
+#define HAS_TWO_HOSTS 1
+#else
+#define HAS_TWO_HOSTS ((supporting_hosts & (supporting_hosts - 1)) != 0)
+#endif
+#if defined(PAIRED) && !defined(IGNORE_DOMAINS)
+#define IS_MAJORITY_WITHOUT(host) (total_count - recovering_support[host] >= MAJORITY)
+#define HAS_QUORUM (total_count == MEMBERS || \
+  (HAS_TWO_HOSTS && IS_MAJORITY_WITHOUT(0) && IS_MAJORITY_WITHOUT(1) && IS_MAJORITY_WITHOUT(2)))
+#else
 #define HAS_QUORUM (active_count >= MAJORITY || total_count >= MAJORITY + 1)
+#endif
+#ifdef PAIRED
+#define MAY_ROLL_BACK(m) (recovering_count == 0 || GET(m, HOST) == recovering_host)
+#else
+#define MAY_ROLL_BACK(m) (recovering_count == 0 || GET(m, RECOVERING))
+#endif
 
 #define CONTAINS(log, e) ((ancestors[log] >> (e)) & 1)
 #define ENTRY_TERM(e) campaign_term[entry_campaign[e]]
@@ -73,18 +97,24 @@ byte committed;                   /* Entries that a leader committed by counting
 
 byte rollback_count;
 byte recovering_count;
-byte last_stale_campaign;         /* Later ones began after the last restart. */
-byte last_stale_entry;
+byte recovering_host;
 
 /* The choices of one step: a member, a campaign or term, and an entry. Zero between steps. */
 byte m, c, e;
-hidden byte i, j, active_count, total_count;
+hidden byte i, j, active_count, total_count, supporting_hosts, recovering_support[3];
 hidden int word;
 
 inline count_support(offset) {
   active_count = 0;
   total_count = 0;
+  supporting_hosts = 0;
+  for (i : 0 .. 2) {
+    recovering_support[i] = 0
+  }
   for (i : 0 .. MEMBERS - 1) {
+    supporting_hosts = supporting_hosts | ((GET_BITS(i, offset, 2) != 0) << GET(i, HOST));
+    recovering_support[GET(i, HOST)] =
+      recovering_support[GET(i, HOST)] + (GET_BITS(i, offset, 2) == RECOVERING_SUPPORT);
     active_count = active_count + (GET_BITS(i, offset, 2) == ACTIVE_SUPPORT);
     total_count = total_count + (GET_BITS(i, offset, 2) != 0)
   }
@@ -123,7 +153,7 @@ inline receive_vote_request() {
   if
   :: (j == 0 || j == c) && IS_UP_TO_DATE(campaign_log[c], GET(m, LOG)) ->
      SET(m, VOTED_FOR, c);
-     SET(m, VOTE(c), GET(m, VOTE(c)) | SUPPORT_IF(m, c > last_stale_campaign))
+     SET(m, VOTE(c), GET(m, VOTE(c)) | SUPPORT_IF(m, c > GET(m, LAST_STALE_CAMPAIGN)))
   :: else
   fi
 }
@@ -151,7 +181,7 @@ inline receive_entries() {
   for (j : 1 .. entry_count) {
     if
     :: entry_campaign[j] == c && CONTAINS(e, j) ->
-       SET(m, ACK(j), GET(m, ACK(j)) | SUPPORT_IF(m, j > last_stale_entry))
+       SET(m, ACK(j), GET(m, ACK(j)) | SUPPORT_IF(m, j > GET(m, LAST_STALE_ENTRY)))
     :: else
     fi
   }
@@ -171,27 +201,29 @@ inline restart_with_old_disk() {
   SET(m, TERM, c);
   SET(m, VOTED_FOR, 0);
   SET(m, LOG, e);
+  recovering_count = recovering_count + 1 - GET(m, RECOVERING);
+  recovering_host = GET(m, HOST);
 #ifndef ORDINARY_VOTE
   SET(m, RECOVERING, 1);
 #endif
-  recovering_count = 1;
-  last_stale_campaign = campaign_count;
-  last_stale_entry = entry_count
+  SET(m, LAST_STALE_CAMPAIGN, campaign_count);
+  SET(m, LAST_STALE_ENTRY, entry_count)
 }
 
 inline become_active() {
   SET(m, RECOVERING, 0);
-  recovering_count = 0;
-  last_stale_campaign = 0;
-  last_stale_entry = 0
+  recovering_count--;
+  recovering_host = (recovering_count == 0 -> 0 : recovering_host);
+  SET(m, LAST_STALE_CAMPAIGN, 0);
+  SET(m, LAST_STALE_ENTRY, 0)
 }
 
 #if defined(REJOIN_WITHOUT_COMMIT)
-#define IS_REJOIN_ENTRY(e) (e > last_stale_entry)
+#define IS_REJOIN_ENTRY(e) (e > GET(m, LAST_STALE_ENTRY))
 #elif defined(REJOIN_WITH_OLD_ENTRY)
 #define IS_REJOIN_ENTRY(e) ((committed >> e) & 1)
 #else
-#define IS_REJOIN_ENTRY(e) (e > last_stale_entry && ((committed >> e) & 1))
+#define IS_REJOIN_ENTRY(e) (e > GET(m, LAST_STALE_ENTRY) && ((committed >> e) & 1))
 #endif
 
 inline check_safety() {
@@ -241,7 +273,15 @@ inline normalize_state() {
 #define STEP(guard, action) d_step { guard -> action; check_safety(); normalize_state() }
 
 active proctype group() {
-  d_step { ancestors[0] = 1; ended = 1 }
+  d_step {
+    ancestors[0] = 1;
+#ifdef PAIRED
+    for (i : 0 .. MEMBERS - 1) {
+      SET(i, HOST, i / 2)
+    }
+#endif
+    ended = 1
+  }
   do
   :: atomic {
        /* Of equal members, only the last takes a step. */
@@ -277,7 +317,7 @@ active proctype group() {
              fi
           :: else -> m = 0; c = 0
           fi
-       :: rollback_count < ROLLBACKS && (recovering_count == 0 || GET(m, RECOVERING)) ->
+       :: rollback_count < ROLLBACKS && MAY_ROLL_BACK(m) ->
           select (c : 0 .. GET(m, TERM));
           select (e : 0 .. entry_count);
           if

@@ -14,8 +14,6 @@ constexpr std::string_view kKeyPrefix = "cluster/";
 constexpr std::string_view kLogIdKey = "cluster/log_id";
 // Followed by a member's number. The value is a vector of nonces.
 constexpr std::string_view kNonceKeyPrefix = "cluster/nonces/";
-// A process stays superseded for this many starts of its successor.
-constexpr std::size_t kMaxNonceCount = 256;
 
 MetadataUpdate make_log_id_update(EventLoop& loop, bool is_from_first_entry) {
   return {std::string(kLogIdKey),
@@ -92,8 +90,7 @@ void IdentityRecorder::append_updates(const ReplicatedState& state,
     if (!nonces_) nonces_ = read_nonce_history(state);
     std::vector<std::uint64_t>& nonces = (*nonces_)[member];
     if (std::ranges::count(nonces, nonce) != 0) continue;
-    if (nonces.size() >= kMaxNonceCount) nonces.erase(nonces.begin());
-    nonces.push_back(nonce);
+    raft::append_nonce(nonces, nonce);
     updates.push_back({fmt::format("{}{}", kNonceKeyPrefix, member), encode_to_string(nonces)});
   }
 }
