@@ -3,14 +3,25 @@
 import pytest
 
 from cluster.test_kafka import kafka, start_source_cluster  # noqa: F401
-from cluster.test_kafka_protocol import broker, cluster, source  # noqa: F401
+from cluster.test_kafka_protocol import broker, source  # noqa: F401
+from harness.cluster import Cluster
 from harness.events import delete_node, upsert_edge, upsert_node
 from harness.kafka_mock import MockKafka, encode_message
 from harness.kafka_source import Source, fetch_person_ids, wait_until_fresh
+from harness.model import SCHEMA
 from harness.scripted_broker import LOG_APPEND_TIME, PartitionLog, ScriptedBroker
 
 EDGE = upsert_edge("KNOWS", ("Person", 1), ("Person", 2))
 DELETE = delete_node(("Person", 1))
+
+
+@pytest.fixture
+def cluster(start_cluster) -> Cluster:
+    """A new consumer would not know the messages of the previous one."""
+    settings = {"source_failover_timeout_ms": 3_600_000}
+    cluster = start_cluster(partitions=1, storage_nodes=3, settings=settings)
+    cluster.create_client().put_schema(SCHEMA)
+    return cluster
 
 
 def consume_in_turn(
