@@ -20,8 +20,7 @@ if a later request of its connection has already started, since that one would t
 
 ## Rejected and open
 
-The other part of this bug is open: a restarted gateway does not know the epochs that the log has trimmed, so
-`at_epoch` can expire within the retention.
+The other part of this bug has [its own entry](PROMISE-9-retained-epochs-after-gateway-restart.md).
 
 ## Test
 

@@ -38,7 +38,7 @@ void GatewayFeed::set_health(ClusterHealth health) {
 
 void GatewayFeed::send_updates(Epoch closed_epoch, const LeaderHint& hint) {
   const MonotonicTime now = context_.loop.get_time();
-  if (base_ && (now >= base_expiry_time_ || base_->epoch < history_.get_first_epoch()))
+  if (base_ && (now >= base_expiry_time_ || base_->epoch < history_.get_first_retained_epoch()))
     base_.reset();
   bool has_sent_base = false;
   for (auto& [gateway, subscription] : subscriptions_) {
@@ -61,7 +61,8 @@ void GatewayFeed::send_updates(Epoch closed_epoch, const LeaderHint& hint) {
 }
 
 bool GatewayFeed::needs_base(const Subscription& subscription) const {
-  return subscription.epoch < std::max(history_.get_state().horizon, history_.get_first_epoch());
+  return subscription.epoch <
+         std::max(history_.get_state().horizon, history_.get_first_retained_epoch());
 }
 
 void GatewayFeed::prepare_base() {
@@ -69,7 +70,8 @@ void GatewayFeed::prepare_base() {
   const auto summary = std::make_shared<EpochSummary>();
   context_.loop.run_on_worker(
       WorkerQueue::kCompute,
-      [summary, state = history_.capture_state(history_.find_index(history_.get_state().horizon))] {
+      [summary,
+       state = history_.capture_state(history_.find_retained_index(history_.get_state().horizon))] {
         *summary = state.summarize_state();
         std::erase_if(summary->metadata, is_identity_update);
       },
@@ -88,8 +90,8 @@ void GatewayFeed::send_update(ServerId gateway, Subscription& subscription, Epoc
   // The update borrows the base.
   if (needs_base(subscription)) update.base = std::move(base_);
   raft::LogIndex index =
-      history_.find_index(update.base ? update.base->epoch : *subscription.epoch);
-  update.previous_epoch = history_.get_record(index).position.epoch;
+      history_.find_retained_index(update.base ? update.base->epoch : *subscription.epoch);
+  update.previous_epoch = history_.get_retained_record(index).position.epoch;
   for (std::size_t item_count = 0, byte_count = 0; index < history_.get_last_index() &&
                                                    item_count < kMaxItemCount &&
                                                    byte_count < kMaxUpdateBytes;) {
@@ -98,7 +100,7 @@ void GatewayFeed::send_update(ServerId gateway, Subscription& subscription, Epoc
     byte_count += count_variable_bytes(update.epochs.back());
     item_count += 1 + update.epochs.back().positions.size();
   }
-  const Epoch last_epoch = history_.get_record(index).position.epoch;
+  const Epoch last_epoch = history_.get_retained_record(index).position.epoch;
   update.closed_epoch = std::min(closed_epoch, last_epoch);
   update.saved_epoch = std::min(history_.get_state().closed_epoch, last_epoch);
   update.horizon = std::min(horizon, last_epoch);

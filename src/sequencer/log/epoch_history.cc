@@ -54,6 +54,7 @@ void EpochHistory::reset_to(raft::LogIndex index, ReplicatedState state, Monoton
                           .end_offset = end_offset,
                           .commit_time = now}};
   trim_points_.clear();
+  prefix_ = {};
 }
 
 void EpochHistory::release_streams() {
@@ -62,6 +63,7 @@ void EpochHistory::release_streams() {
   base_state.streams = {};
   base_.state = std::make_shared<const ReplicatedState>(std::move(base_state));
   trim_points_.clear();
+  prefix_ = {};
 }
 
 Status EpochHistory::apply_entry(std::string_view payload, MonotonicTime now) {
@@ -84,7 +86,18 @@ Status EpochHistory::apply_entry(std::string_view payload, MonotonicTime now) {
       (end_offset - payload.size()) / trim_interval_bytes_ != end_offset / trim_interval_bytes_) {
     add_trim_point();
   }
+  discard_expired_prefix();
   return {};
+}
+
+void EpochHistory::discard_expired_prefix() {
+  std::deque<EpochRecord>& records = prefix_.records;
+  if (!records.empty() && get_first_epoch() <= state_.horizon) prefix_ = {};
+  for (; records.size() > 1 && records[1].position.epoch <= state_.horizon; records.pop_front()) {
+    for (const auto& [stream, position] : records[1].positions)
+      prefix_.positions[stream] = position;
+    for (const auto& [key, value] : records[1].metadata) prefix_.metadata[key] = value;
+  }
 }
 
 void EpochHistory::add_trim_point() {
@@ -130,21 +143,46 @@ Epoch EpochHistory::find_epoch_at_time(TimestampMs timestamp) const {
   return next == trimmed_epochs_.begin() ? Epoch() : std::prev(next)->second;
 }
 
+Epoch EpochHistory::get_first_retained_epoch() const {
+  return get_retained_record(get_first_retained_index()).position.epoch;
+}
+
+const EpochRecord& EpochHistory::get_retained_record(raft::LogIndex index) const {
+  const raft::LogIndex first_index = get_first_retained_index();
+  return index >= first_index && index < base_.index ? prefix_.records[index - first_index]
+                                                     : get_record(index);
+}
+
+raft::LogIndex EpochHistory::find_retained_index(Epoch epoch) const {
+  const std::deque<EpochRecord>& records = prefix_.records;
+  if (records.empty() || epoch >= get_first_epoch()) return find_index(epoch);
+  const auto next =
+      std::ranges::upper_bound(records.begin() + 1, records.end(), epoch, {},
+                               [](const EpochRecord& record) { return record.position.epoch; });
+  return get_first_retained_index() + static_cast<raft::LogIndex>(next - records.begin()) - 1;
+}
+
 EpochSummary EpochHistory::summarize_epoch(raft::LogIndex index) const {
-  const EpochRecord& record = get_record(index);
+  const EpochRecord& record = get_retained_record(index);
   EpochSummary summary{record.position.epoch, record.timestamp, record.positions, std::nullopt,
                        record.metadata};
-  if (record.catalog != get_record(index - 1).catalog) summary.catalog = *record.catalog;
+  if (record.catalog != get_retained_record(index - 1).catalog) summary.catalog = *record.catalog;
   return summary;
 }
 
 StateAtEpoch EpochHistory::capture_state(raft::LogIndex index) const {
-  const TrimPoint point = find_trim_point(index).value_or(base_);
-  const EpochRecord& last = get_record(index);
+  TrimPoint point = find_trim_point(index).value_or(base_);
+  const EpochRecord& last = get_retained_record(index);
   EpochSummary changes{last.position.epoch, last.timestamp, {}, *last.catalog};
+  if (index < base_.index) {
+    point = {get_first_retained_index(), prefix_.state};
+    for (const auto& [stream, position] : prefix_.positions)
+      changes.positions.push_back({stream, position});
+    for (const auto& [key, value] : prefix_.metadata) changes.metadata.push_back({key, value});
+  }
   for (raft::LogIndex next = point.index + 1; next <= index; ++next) {
-    std::ranges::copy(get_record(next).positions, std::back_inserter(changes.positions));
-    std::ranges::copy(get_record(next).metadata, std::back_inserter(changes.metadata));
+    std::ranges::copy(get_retained_record(next).positions, std::back_inserter(changes.positions));
+    std::ranges::copy(get_retained_record(next).metadata, std::back_inserter(changes.metadata));
   }
   return {point.state, std::move(changes)};
 }
@@ -163,9 +201,14 @@ void EpochHistory::trim_to(const TrimPoint& point) {
   while (!trimmed_epochs_.empty() && trimmed_epochs_.begin()->second <= state_.horizon) {
     trimmed_epochs_.erase(trimmed_epochs_.begin());
   }
-  records_.erase(records_.begin(),
-                 records_.begin() + static_cast<std::ptrdiff_t>(point.index - base_.index));
+  const auto end = records_.begin() + static_cast<std::ptrdiff_t>(point.index - base_.index);
+  if (point.state->position.epoch > state_.horizon) {
+    if (prefix_.records.empty()) prefix_.state = base_.state;
+    std::move(records_.begin(), end, std::back_inserter(prefix_.records));
+  }
+  records_.erase(records_.begin(), end);
   base_ = point;
+  discard_expired_prefix();
   std::erase_if(trim_points_, [&](const TrimPoint& other) { return other.index <= point.index; });
 }
 

@@ -63,7 +63,13 @@ class EpochHistory {
   // An epoch at or before `timestamp`, or 0. It is the last such epoch unless that was trimmed.
   Epoch find_epoch_at_time(TimestampMs timestamp) const;
 
-  // What the epoch at `index`, which is after the first, changes.
+  // As their counterparts above, but these include the trimmed epochs from the horizon on, as far
+  // as this process has seen them.
+  Epoch get_first_retained_epoch() const;
+  const EpochRecord& get_retained_record(raft::LogIndex index) const;
+  raft::LogIndex find_retained_index(Epoch epoch) const;
+
+  // What the retained epoch at `index`, which is after the first, changes.
   EpochSummary summarize_epoch(raft::LogIndex index) const;
   StateAtEpoch capture_state(raft::LogIndex index) const;
 
@@ -75,7 +81,18 @@ class EpochHistory {
   void trim_to(const TrimPoint& point);
 
  private:
+  // The epochs that precede records_, for gateways that start while those are still readable.
+  struct TrimmedPrefix {
+    // With the two maps of later changes, this is the state at the first of `records`.
+    std::shared_ptr<const ReplicatedState> state;
+    std::map<std::string, std::uint64_t> positions;
+    std::map<std::string, std::optional<std::string>> metadata;
+    std::deque<EpochRecord> records;
+  };
+
   void add_trim_point();
+  void discard_expired_prefix();
+  raft::LogIndex get_first_retained_index() const { return base_.index - prefix_.records.size(); }
 
   const TimestampMs trim_interval_ms_;
   const std::uint64_t trim_interval_bytes_;
@@ -83,6 +100,7 @@ class EpochHistory {
   TrimPoint base_;
   std::deque<EpochRecord> records_;
   std::deque<TrimPoint> trim_points_;
+  TrimmedPrefix prefix_;
   // Former first records that are above the horizon.
   std::map<TimestampMs, Epoch> trimmed_epochs_;
 };

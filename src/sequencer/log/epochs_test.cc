@@ -153,6 +153,36 @@ TEST(HorizonTest, NewGatewayGetsStateAtHorizon) {
   EXPECT_THAT(gateway.metadata, testing::ElementsAre(testing::Pair("kept", "1")));
 }
 
+TEST(HorizonTest, NewGatewayGetsRetainedEpochsThatLeftTheLog) {
+  SequencerSettings settings;
+  settings.retention_ms = 20'000;
+  settings.max_log_bytes = 200'000;
+  TestCluster cluster({}, settings);
+  const ServerId leader = cluster.wait_for_leader();
+  cluster.submit_command(UpdateMetadata{{{"kept", "1"}, {"removed", "2"}}});
+  std::int64_t last_seq = 0;
+  // The horizon is at first before the trimmed epochs, and then among them.
+  for (const std::uint32_t gateway_id : {50, 51, 52, 53}) {
+    for (int count = 0; count < 40; ++count) {
+      ++last_seq;
+      cluster.submit_events(last_seq, last_seq);
+      cluster.submit_command(UpdateMetadata{{{"large", std::string(4000, 'x')}}});
+      cluster.run_for(250ms);
+    }
+    EXPECT_LT(cluster.get_metric(leader, "sequencer_log_bytes"), settings.max_log_bytes);
+    cluster.add_machine({.id = ServerId(gateway_id), .is_gateway = true}, false);
+    cluster.run_for(100ms);
+    const FakeGateway& gateway = *cluster.gateways.back();
+    EXPECT_LE(gateway.first_epoch, cluster.get_gateway().horizon);
+    EXPECT_EQ(gateway.positions, cluster.get_gateway().positions);
+    const auto removed = gateway.metadata.find("removed");
+    EXPECT_EQ(removed != gateway.metadata.end() && removed->second, gateway_id == 50);
+    EXPECT_TRUE(gateway.metadata.contains("kept"));
+    if (gateway_id == 50) cluster.submit_command(UpdateMetadata{{{"removed", std::nullopt}}});
+  }
+  EXPECT_GT(cluster.get_gateway().horizon, Epoch(10));
+}
+
 TEST(TrimmingTest, WaitsForMajorityAndKeepsBudgetForTheRest) {
   SequencerSettings settings = kShortRetention;
   settings.catch_up_log_bytes = 100'000;

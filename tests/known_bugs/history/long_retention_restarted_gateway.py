@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""P42 (J12, D31, X24): at_epoch fails within retention_ms on a restarted gateway.
+"""P42 (J12, D31, X24): at_epoch fails within retention_ms after a gateway and all sequencers restart.
 
 retention_ms is one hour, and the input exceeds half of max_log_bytes (64 MiB). The control keeps
 the default max_log_bytes.
@@ -36,8 +36,9 @@ def find_violation(cluster, is_control):
         epochs.append(client.require_events("accounts", events, version * 1000 + 1)["epoch"])
         time.sleep(0.1)
     time.sleep(3)
-    cluster.signal_nodes([restarted_id], signal.SIGTERM)
-    cluster.start_nodes([restarted_id])
+    restarted_ids = [restarted_id, *cluster.sequencers]
+    cluster.signal_nodes(restarted_ids, signal.SIGTERM)
+    cluster.start_nodes(restarted_ids)
     cluster.wait_until_healthy()
     print("other gateway:", client.require_query(QUERY, at_epoch=epochs[0]))
     status, reply = cluster.connect(restarted_id).run_query(QUERY, at_epoch=epochs[0])
