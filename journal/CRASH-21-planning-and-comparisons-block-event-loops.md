@@ -25,6 +25,8 @@ endpoint pairs for each pair of hops. Only `=` charged the size of its operands.
 ## Rejected and open
 
 One row of tens of MiB is still copied and encoded in one step, which delays the other clients of its servers.
+For a node of 176 MiB, about 3.7 s of a profile were five copies in the replica's read, from `read_whole_node` to the reply's frame, and 0.2 s the gateway's JSON.
+Encoding the reply in slices would therefore not help; a replica would have to send one value in several replies.
 
 ## Test
 

@@ -12,6 +12,9 @@
 The first attempt listed the cut-off gateway as a reader and as the last router. The Python driver kept returning to it, and 42 of 75 queries failed.
 The second omitted it from the routers, which caused [CRASH-40](CRASH-40-dead-routers.md). Gateways that are cut off together still get their share of the queries.
 
+A server cannot shorten the wait for a paused gateway. The driver sends its handshake before it has heard anything from that process, and takes hints only per connection.
+A shorter lifetime of the table, or a table with one reader, narrows the window but leaves it: any new pooled connection can meet the pause.
+
 **Test.** `tests/clients/test_bolt_routing.py`; all three fail on 93a4d2e.
 
 **Cost.** Message type 15, sent from cluster version 3 on, between all pairs of gateways. The only running gateway of several gets no
