@@ -306,7 +306,8 @@ Status Gateway::check_readiness() const {
     return make_error(ErrorCode::kUnavailable, "this gateway is draining or not in the cluster");
   }
   if (is_link_faulty()) {
-    return make_error(ErrorCode::kUnavailable, "this gateway's network link loses packets");
+    return make_error(ErrorCode::kUnavailable,
+                      "this gateway's network link loses packets or is saturated");
   }
   if (timeline.get_closed_epoch() == Epoch()) {
     return make_error(ErrorCode::kUnavailable, "this gateway has not yet seen an epoch close");

@@ -5,6 +5,8 @@
 #include <netinet/in.h>
 #include <sys/ioctl.h>
 
+#include <algorithm>
+
 namespace epochgraph {
 
 namespace {
@@ -24,7 +26,8 @@ tcp_info read_tcp_info(int descriptor) {
 TcpSegmentCounts count_tcp_segments(int descriptor) {
   const tcp_info info = read_tcp_info(descriptor);
   return {info.tcpi_data_segs_out, info.tcpi_total_retrans - info.tcpi_dsack_dups,
-          info.tcpi_data_segs_in, info.tcpi_rcv_ooopack};
+          info.tcpi_data_segs_in, info.tcpi_rcv_ooopack,
+          (info.tcpi_rtt - std::min(info.tcpi_rtt, info.tcpi_min_rtt)) * 1us};
 }
 
 Duration get_min_round_trip_time(int descriptor) {

@@ -25,6 +25,7 @@ struct TcpSegmentCounts {
   std::uint32_t lost = 0;  // Retransmitted, and not reported by the peer as duplicates.
   std::uint32_t received = 0;
   std::uint32_t reordered = 0;  // Received after a gap, which usually is a lost segment.
+  Duration queueing_delay{};    // Not a total: the smoothed round-trip time minus the smallest.
 };
 
 TcpSegmentCounts count_tcp_segments(int descriptor);

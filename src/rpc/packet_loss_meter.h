@@ -1,4 +1,5 @@
 // Estimates from a TCP connection's counters whether its packets get lost, in either direction.
+// A saturated link with a long queue drops few packets, so a long wait there counts as loss too.
 #pragma once
 
 #include <algorithm>
@@ -27,6 +28,8 @@ class PacketLossMeter {
     const bool is_sending = sent_count_ >= kMinSegmentCount;
     const bool is_receiving = received_count_ >= kMinSegmentCount;
     if (!is_sending && !is_receiving) return std::nullopt;
+    // Only sent segments update the round-trip time.
+    if (is_sending && counts.queueing_delay >= kMinQueueingDelay) return true;
     return (is_sending && lost_count_ >= std::max(kMinLostCount, kMinLossRatio * sent_count_)) ||
            (is_receiving &&
             reordered_count_ >= std::max(kMinLostCount, kMinLossRatio * received_count_));
@@ -37,6 +40,8 @@ class PacketLossMeter {
   static constexpr double kMinSegmentCount = 20;
   static constexpr double kMinLostCount = 1.2;
   static constexpr double kMinLossRatio = 0.02;
+  // Above the 40 ms by which Linux delays an acknowledgement.
+  static constexpr Duration kMinQueueingDelay = 55ms;
 
   TcpSegmentCounts previous_;
   double sent_count_ = 0;

@@ -12,6 +12,12 @@ TEST(PacketLossMeterTest, DetectsLossInEachDirection) {
   EXPECT_EQ(PacketLossMeter().record_sample({.received = 100, .reordered = 30}), true);
 }
 
+TEST(PacketLossMeterTest, LongQueueCountsAsLoss) {
+  EXPECT_EQ(PacketLossMeter().record_sample({.sent = 100, .queueing_delay = 80ms}), true);
+  EXPECT_EQ(PacketLossMeter().record_sample({.sent = 100, .queueing_delay = 45ms}), false);
+  EXPECT_EQ(PacketLossMeter().record_sample({.received = 100, .queueing_delay = 80ms}), false);
+}
+
 TEST(PacketLossMeterTest, ConnectionsToOneHostCountOnce) {
   HostLossTally tally;
   tally.add_connection("10.0.0.1:7000", true);

@@ -86,3 +86,15 @@ def test_gateway_that_loses_inbound_packets_is_not_ready(cluster):
                 "failure of /readyz",
             )
         wait_until(lambda: client.send_request("GET", "/readyz").status == 200, "readiness")
+
+
+def test_gateway_with_a_long_inbound_queue_is_not_ready(cluster: NamespaceCluster) -> None:
+    gateway, client = cluster.get_nodes("gateway")[0], cluster.create_client(0)
+    wait_until(lambda: client.send_request("GET", "/readyz").status == 200, "readiness")
+    with cluster.saturate_inbound_link(gateway):
+        wait_until(
+            lambda: "saturated" in str(client.send_request("GET", "/readyz").body),
+            "failure of /readyz",
+        )
+        assert "saturated" not in str(cluster.create_client(1).send_request("GET", "/readyz").body)
+    wait_until(lambda: client.send_request("GET", "/readyz").status == 200, "readiness")

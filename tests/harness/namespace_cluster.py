@@ -3,8 +3,10 @@
 import contextlib
 import ctypes
 import os
+import socket
 import ssl
 import subprocess
+import threading
 import uuid
 from pathlib import Path
 from typing import Iterator, Optional
@@ -14,6 +16,7 @@ from harness.cluster import BINARY, assert_no_crash_in_logs, run_command, wait_u
 
 CLONE_NEWNET = 0x40000000
 SUBNET = "192.0.2"  # Reserved for documentation; it exists only inside the namespaces.
+DISCARD_PORT = 9
 ROLES = ["sequencer"] * 3 + ["gateway"] * 2 + ["storage"] * 4
 
 
@@ -136,6 +139,31 @@ class NamespaceCluster:
             }}
         }}"""
         return self.filter_packets([other for other in self.nodes if other != node], rules)
+
+    @contextlib.contextmanager
+    def saturate_inbound_link(self, node: dict) -> Iterator[None]:
+        """Keeps about 100 ms of datagrams queued before the node, without dropping a packet."""
+        port_index = int(node["host"].split(".")[3]) - 1
+        device = ["dev", f"port{port_index}", "root"]
+        limits = ["rate", "8mbit", "burst", "4k", "limit", "10m"]
+        subprocess.run(["tc", "qdisc", "add", *device, "tbf", *limits], check=True)
+        is_stopped = threading.Event()
+
+        def send_datagrams() -> None:
+            with socket.socket(socket.AF_INET, socket.SOCK_DGRAM) as sender:
+                # A send blocks while the queue holds this much of the socket's data.
+                sender.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, 128 << 10)
+                while not is_stopped.is_set():
+                    sender.sendto(bytes(1400), (node["host"], DISCARD_PORT))
+
+        thread = threading.Thread(target=send_datagrams)
+        thread.start()
+        try:
+            yield
+        finally:
+            is_stopped.set()
+            thread.join()
+            subprocess.run(["tc", "qdisc", "delete", *device], check=True)
 
     @contextlib.contextmanager
     def filter_packets(self, nodes: list[dict], rules: str) -> Iterator[None]:

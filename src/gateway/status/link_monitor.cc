@@ -38,7 +38,7 @@ void LinkMonitor::check_link() {
   if (loss_.lossy_host_count > 0) suspicion_end_time_ = now + kRecoveryDelay;
   if (!is_lossy() || !are_other_gateways_healthy(now)) return;
   if (!is_link_faulty()) {
-    spdlog::warn("gateway: the connections to {} of {} hosts lose packets; /readyz fails",
+    spdlog::warn("gateway: the connections to {} of {} hosts lose or delay packets; /readyz fails",
                  loss_.lossy_host_count, loss_.active_host_count);
   }
   fault_end_time_ = now + kRecoveryDelay;
