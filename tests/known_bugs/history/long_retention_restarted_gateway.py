@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""P42 (J12, D31, X24): at_epoch fails within retention_ms after a gateway and all sequencers restart.
+"""P42 (J12, D31, X24): at_epoch fails within retention_ms after gateway and sequencers restart.
 
 retention_ms is one hour, and the input exceeds half of max_log_bytes (64 MiB). The control keeps
 the default max_log_bytes.
