@@ -19,7 +19,8 @@ an independent vote.
   and writes no checkpoint, since its files may be its only undamaged state. A restart loads it from
   those files. The status names the partition.
 - A node reports the source of each copy (`CopyOrigins`) until two cycles of samples have covered
-  it. A copy that agrees with its source adds no vote.
+  it. A copy that agrees with its source adds no vote. The file `copy_sources`, which older
+  releases ignore, keeps the sources across a restart.
 - Indexes cannot be compared, since replicas build and trim them at different times. So
   `IndexVerifier` looks up each indexed value and each row of a long list, and recomputes the keys,
   ranges and totals of the branches. A mismatch stops the node, whose restart rebuilds them. This
@@ -29,8 +30,7 @@ an independent vote.
 Still open: a damaged replica answers until a sample reaches the damage, for up to 34 minutes. To
 the replica, a flipped bit in a value equals an upsert of the other value, so only redundancy on
 every read could close this: a checksum in each record, block and index node, or a second replica's
-answer. Neither was attempted. A node also forgets the source of a copy when it restarts. Both need
-an earlier defect or memory corruption.
+answer. Neither was attempted. It needs an earlier defect or memory corruption.
 
 ## Tests
 

@@ -90,7 +90,7 @@ class Replica {
   // See DisputeNotice. It still applies epochs, but is neither read, copied nor checkpointed.
   bool is_disputed() const { return readable_.is_disputed; }
   void mark_disputed() { readable_.is_disputed = true; }
-  // The peer from which this run has copied the replica, until the samples have covered it.
+  // The peer from which the replica was copied, until the samples have covered it.
   std::optional<ServerId> get_copy_source() const { return copy_source_; }
   void set_copy_source(std::optional<ServerId> source) { copy_source_ = source; }
   // Called after each graph hash of a sample.

@@ -23,6 +23,9 @@ ReplicaManager::ReplicaManager(const SubscriptionDependencies& dependencies)
   std::vector<ReplicaPtr> replicas;
   for (const auto& [partition, replica] : dependencies.replica_set.get_replicas()) {
     replicas.push_back(replica);
+    const CopySources& sources = copy_sources_.get_sources();
+    if (const auto source = sources.find(partition); source != sources.end())
+      replica->set_copy_source(source->second);
   }
   follower_.follow_replicas(replicas);
 }
@@ -62,6 +65,19 @@ void ReplicaManager::reconcile_replicas() {
   start_queued_copies();
   follow_finished_copies();
   follower_.regroup_subscriptions();
+  store_copy_sources();
+}
+
+void ReplicaManager::store_copy_sources() {
+  CopySources sources;
+  for (const auto& [partition, replica] : dependencies_.replica_set.get_replicas()) {
+    if (const auto source = replica->get_copy_source()) sources[partition] = *source;
+  }
+  for (const auto& [partition, copier] : copiers_) {
+    const std::optional<ServerId> peer = copier->get_peer();
+    if (peer && copier->get_epoch() != Epoch()) sources[partition] = *peer;
+  }
+  copy_sources_.store_sources(std::move(sources));
 }
 
 void ReplicaManager::remove_replica(PartitionId partition) {
@@ -124,6 +140,7 @@ void ReplicaManager::start_copy(PartitionId partition, Epoch min_epoch) {
       ReplicaCopier::Handlers{
           [this, partition, is_repeated](EpochPosition position) {
             dependencies_.replica_set.drop_replica(partition);
+            store_copy_sources();
             if (is_repeated) follower_.start_buffering(partition, position);
           },
           [this, partition](std::unique_ptr<Partition> copy, EpochPosition position) {

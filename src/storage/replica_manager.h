@@ -11,6 +11,7 @@
 #include <vector>
 
 #include "storage/log/log_follower.h"
+#include "storage/recovery/copy_source_file.h"
 #include "storage/recovery/replica_copier.h"
 
 namespace epochgraph::storage {
@@ -40,9 +41,11 @@ class ReplicaManager {
   void follow_finished_copies();
   void finish_copy(PartitionId partition, std::unique_ptr<Partition> copy, EpochPosition position);
   void remove_replica(PartitionId partition);
+  void store_copy_sources();
 
   SubscriptionDependencies dependencies_;
   LogFollower follower_;
+  CopySourceFile copy_sources_{dependencies_.context};
   std::map<PartitionId, std::unique_ptr<ReplicaCopier>> copiers_;
   std::map<PartitionId, Epoch> queued_copies_;  // With their TransferRequest::min_epoch.
   std::vector<ReplicaPtr> finished_copies_;     // In no subscription yet.

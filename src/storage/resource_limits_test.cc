@@ -6,6 +6,7 @@
 #include <span>
 
 #include "sequencer/test_cluster.h"
+#include "storage/recovery/copy_source_file.h"
 #include "storage/storage_server.h"
 
 namespace epochgraph {
@@ -367,6 +368,10 @@ TEST_F(ResourceLimitsTest, LogIsKeptForCopyThatOutlastsCatchUpBudget) {
   EXPECT_EQ(get_metric(kReplicas[0], "storage_replica_copies_total"), 1U);
   cluster_->run_for(10s);
   EXPECT_LT(cluster_->get_metric(kSequencers[0], "sequencer_log_bytes"), 100'000);
+}
+
+TEST(CopySourceFileTest, EncodingIsUnchanged) {
+  EXPECT_EQ(storage::encode_copy_sources({{PartitionId(3), ServerId(7)}}), "\x01\x03\x07");
 }
 
 class SlowCopyTest : public ResourceLimitsTest {

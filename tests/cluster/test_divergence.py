@@ -1,7 +1,9 @@
 """A replica whose memory is damaged stops answering until it is loaded again."""
 
+import shutil
 import signal
 import struct
+from pathlib import Path
 
 from harness.client import wait_until
 from harness.cluster import is_process_running
@@ -45,3 +47,39 @@ def test_damaged_index_stops_its_node_and_is_rebuilt(start_cluster) -> None:
     wait_until(lambda: not is_process_running(node["pid"]), "exit of the damaged node")
     cluster.start_nodes()
     assert client.fetch_rows(f"MATCH (a:A {{n: {value}}}) RETURN a.id") == [[node_id]]
+
+
+def test_restarted_copy_does_not_outvote_the_intact_replica(start_cluster) -> None:
+    settings = {"retention_ms": 200, "snapshot_interval_ms": 100}
+    cluster = start_cluster(settings, partitions=1, replicas=3, sequencers=1, gateways=1)
+    source, intact, copy = cluster.get_nodes("storage")
+    client = cluster.create_client()
+    client.put_schema({"nodes": {"A": {"id": "int", "props": {"note": "string"}}}})
+    epoch = client.append_events([upsert_node(("A", 1), note="the original value")])["epoch"]
+    wait_until(
+        lambda: sum(oldest > epoch for oldest in client.fetch_metric("replica_oldest_epoch")) == 3,
+        "horizon after the upsert",
+    )
+    snapshot_directory = Path(cluster.get_nodes("sequencer")[0]["data_dir"]) / "sequencer"
+    wait_until(lambda: list(snapshot_directory.glob("snapshot-*")), "trimmed log")
+    cluster.signal_nodes([intact["id"], copy["id"]], signal.SIGKILL)
+    shutil.rmtree(copy["data_dir"])
+    corrupt_node(cluster, source, b"the original value", b"a corrupted value.")
+    cluster.start_node(copy["id"])
+    checkpoint_directory = Path(copy["data_dir"]) / "storage/checkpoints"
+    wait_until(lambda: list(checkpoint_directory.glob("*[0-9]")), "copy")
+    cluster.signal_nodes([copy["id"]], signal.SIGKILL)
+    # A new leader has not heard of the copy either.
+    cluster.signal_nodes([cluster.get_leader_id()], signal.SIGKILL)
+    cluster.start_nodes()
+
+    def is_decided() -> bool:
+        return (
+            "no majority agrees" in str(client.get_status()["problems"]) or not is_intact_running()
+        )
+
+    def is_intact_running() -> bool:
+        return is_process_running(cluster.get_node(intact["id"])["pid"])
+
+    wait_until(is_decided, "comparison")
+    assert is_intact_running()
