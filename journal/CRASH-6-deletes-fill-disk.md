@@ -26,14 +26,21 @@ snapshot, and its incomplete file kept the last free bytes.
   followed the log again. While a majority has space, a sequencer now releases those epochs at half
   of its disk reserve.
 
-A disk that an earlier release has already filled still needs space for one round of checkpoints, or
-for one snapshot.
+- On a disk that 0.2.0 had filled, 3 MiB were free beside 253 MiB of WAL, and the checkpoints of the
+  horizon needed 18 MiB. A restart on a nearly full disk now writes checkpoints after the first
+  segments of its replay, and trims the WAL, which makes room for the next larger ones.
+
+Still open: the first of those checkpoints, or a sequencer's snapshot, may not fit either. The node
+cannot free space then without deleting its only durable copy of acknowledged events. Emptying one
+storage node at a time recovered the script's cluster on the same disks. That uses up the tolerated
+disk loss, so it is left to the operator. `tests/known_bugs/test_storage.py` has this case.
 
 ## Tests
 
 In `src/storage/resource_limits_test.cc`: `DeletesLeaveRoomForTheCheckpointsOfReplicas`,
 `DeletesLeaveRoomForTheSnapshotsOfSequencers` and `MinorityWithSmallDiskKeepsRoomForItsCheckpoints`.
-`SequencerWithSmallDiskKeepsFollowingTheLog` covers the last part. Each fails without its part of the fix.
+`SequencerWithSmallDiskKeepsFollowingTheLog` and `RestartReleasesAWalThatLeavesNoRoomForACheckpoint`
+cover the last two parts. Each fails without its part of the fix.
 
 ## Cost
 

@@ -233,6 +233,33 @@ TEST_F(ResourceLimitsTest, MinorityWithSmallDiskKeepsRoomForItsCheckpoints) {
   EXPECT_GE(get_metric(kReplicas[0], "replica_durable_epoch"), epoch.value);
 }
 
+TEST_F(ResourceLimitsTest, RestartReleasesAWalThatLeavesNoRoomForACheckpoint) {
+  start_cluster();
+  // The graph has 2 MB, and the WAL four times as much.
+  for (std::int64_t first_id = 0; first_id < 2000; first_id += 10) {
+    for (int count = 0; count < 4; ++count) submit_events(Operation::kUpsertNode, first_id, 10);
+  }
+  cluster_->run_for(10s);
+  for (const ServerId id : kReplicas) {
+    get_machine(id).kill_process();
+    SimulatedDisk& disk = get_machine(id).disk;
+    for (const auto& [path, bytes] : disk.take_image().files) {
+      if (!path.ends_with(".spare") && !path.ends_with("ballast")) continue;
+      ASSERT_TRUE(disk.remove_file(path));
+    }
+    disk.set_capacity(disk.count_used_bytes() + 200'000);
+    restart_storage(id);
+  }
+  cluster_->run_for(30s);
+  expect_closed(submit_events(Operation::kUpsertNode, 2000, 10));
+  for (const ServerId id : kReplicas) restart_storage(id);
+  cluster_->run_for(10s);
+  for (const ServerId id : kReplicas) {
+    EXPECT_EQ(get_metric(id, "replica_nodes"), 2010U);
+    EXPECT_EQ(get_metric(id, "storage_replica_copies_total"), 0U);
+  }
+}
+
 TEST_F(ResourceLimitsTest, SequencerWithSmallDiskKeepsFollowingTheLog) {
   start_cluster({.retention_ms = 30'000});
   const ServerId member = kSequencers[cluster_->wait_for_leader() == kSequencers[0] ? 1 : 0];

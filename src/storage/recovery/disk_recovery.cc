@@ -6,6 +6,7 @@
 #include <iterator>
 
 #include "storage/log/logged_epoch.h"
+#include "storage/recovery/wal_prefix_release.h"
 #include "storage/scheduling.h"
 
 namespace epochgraph::storage {
@@ -26,6 +27,12 @@ constexpr std::uint64_t kMaxLoadBufferBytes = std::uint64_t{2} << 30;
 // An upper estimate of a replica's memory and of the buffers of its load.
 std::uint64_t estimate_load_bytes(std::uint64_t file_bytes) {
   return 2 * file_bytes + std::min(kMaxLoadBufferBytes, 5 * file_bytes);
+}
+
+// The WAL between two releases. It grows with the checkpoints, so that their total size is linear.
+std::uint64_t compute_release_interval(const StorageSettings& settings,
+                                       std::uint64_t checkpoint_bytes) {
+  return std::max(static_cast<std::uint64_t>(settings.wal_segment_bytes), checkpoint_bytes);
 }
 
 }  // namespace
@@ -184,6 +191,7 @@ bool DiskRecovery::add_loaded_replica(PartitionId partition, Result<LoadedCheckp
 
 void DiskRecovery::finish_load() {
   if (--pending_task_count_ > 0) return;
+  plan_wal_release();
   position_.next_index < log_->get_next_index() ? read_final_horizon() : continue_replay();
 }
 
@@ -263,6 +271,10 @@ void DiskRecovery::continue_replay() {
     return load_deferred_checkpoint();
   }
   last_batch_.reset();
+  if (has_records && !has_published_replicas_ && deferred_checkpoints_.empty() &&
+      next_release_offset_ && position_.byte_offset >= *next_release_offset_) {
+    return release_replayed_wal();
+  }
   if (has_records) return read_wal_records();
   for (const auto& [partition, replica] : std::exchange(replicas_, {})) {
     if (!has_published_replicas_) publish_replica(replica);
@@ -275,11 +287,49 @@ void DiskRecovery::continue_replay() {
   completion_(std::move(log_), position_);
 }
 
+void DiskRecovery::plan_wal_release() {
+  const std::optional<DiskSpace> disk = context_.file_system.read_disk_space(context_.directory);
+  if (!disk || disk->available_bytes >= disk->get_reserve_bytes() / 4) return;
+  std::uint64_t checkpoint_bytes = 0;
+  for (const auto& [partition, replica] : replicas_) {
+    checkpoint_bytes +=
+        read_checkpoint_size(context_.file_system, context_.get_checkpoint_directory(),
+                             {partition, replica->get_checkpoint().position});
+  }
+  next_release_offset_ = compute_release_interval(context_.settings, checkpoint_bytes);
+}
+
+void DiskRecovery::release_replayed_wal() {
+  next_release_offset_.reset();
+  std::vector<ReplicaPtr> replicas;
+  replicas.reserve(replicas_.size());
+  for (const auto& [partition, replica] : replicas_) replicas.push_back(replica);
+  const Epoch horizon = replica_set_.get_horizon();
+  run_for_result(
+      context_.loop, WorkerQueue::kBulk,
+      [&context = context_, replicas = std::move(replicas), horizon, log = log_,
+       position = position_] {
+        return release_wal_prefix(context, replicas, horizon, *log, position);
+      },
+      [this](Result<std::uint64_t> checkpoint_bytes) {
+        if (checkpoint_bytes) {
+          next_release_offset_ = position_.byte_offset +
+                                 compute_release_interval(context_.settings, *checkpoint_bytes);
+        } else {
+          spdlog::warn("cannot release the WAL during its replay: {}",
+                       checkpoint_bytes.get_error().message);
+        }
+        read_wal_records();
+      });
+}
+
 void DiskRecovery::read_wal_records() {
   const std::size_t max_bytes =
-      std::clamp(std::min(kReplayBatchBytesPerReplica * replicas_.size(),
-                          context_.memory_guard.get_spare_bytes() / kSpareBytesPerBatchByte),
-                 kReplayBatchBytesPerReplica, kMaxReplayBatchBytes);
+      next_release_offset_
+          ? std::min<std::size_t>(kReplayBatchBytesPerReplica, context_.settings.wal_segment_bytes)
+          : std::clamp(std::min(kReplayBatchBytesPerReplica * replicas_.size(),
+                                context_.memory_guard.get_spare_bytes() / kSpareBytesPerBatchByte),
+                       kReplayBatchBytesPerReplica, kMaxReplayBatchBytes);
   run_for_result(
       context_.loop, WorkerQueue::kBulk,
       [log = log_, index = position_.next_index, max_bytes] {

@@ -57,6 +57,9 @@ class DiskRecovery {
   void start_replay_tasks(PartitionId partition);
   void finish_replay_task();
   void continue_replay();
+  // Makes the replay release the WAL as it goes, if the disk is nearly full.
+  void plan_wal_release();
+  void release_replayed_wal();
   // Frees the memory that the recovery can do without. Requires that no task uses the replicas.
   void release_optional_memory();
   void publish_replica(const ReplicaPtr& replica);
@@ -83,6 +86,7 @@ class DiskRecovery {
   std::size_t pending_task_count_ = 0;
   std::shared_ptr<WriteAheadLog> log_;
   WalPosition position_;
+  std::optional<std::uint64_t> next_release_offset_;  // For release_replayed_wal.
 };
 
 }  // namespace epochgraph::storage
