@@ -30,8 +30,8 @@ def test_wal_is_released_although_no_checkpoint_fits(tmp_path: Path) -> None:
     with enter_mount_namespace(), Cluster(tmp_path / "cluster", settings, **options) as cluster:
         client = cluster.create_client()
         client.put_schema({"nodes": {"A": {"id": "int", "props": {"note": "string"}}}})
-        for _ in range(10):
-            client.append_events([upsert_node(("A", 1), note="x" * 3_000_000)])
+        for _ in range(5):
+            client.append_events(upsert_node(("A", i), note="x" * 10**6) for i in range(20))
         cluster.stop_nodes()
         directory = Path(cluster.get_nodes("storage")[0]["data_dir"])
         for path in [*directory.glob("**/*.spare"), *directory.glob("**/ballast")]:
