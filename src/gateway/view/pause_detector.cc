@@ -28,6 +28,19 @@ bool has_independent_clock(const ServerDescriptor& server, const ServerDescripto
          (is_single_host || get_host(server) != get_host(other));
 }
 
+// Whether the cluster keeps closing epochs while all hosts but `host` are down.
+bool is_self_sufficient(const Topology& topology, std::string_view host) {
+  const auto is_local = [&](ServerId id) {
+    const ServerDescriptor* server = topology.find_server(id);
+    return server != nullptr && get_host(*server) == host;
+  };
+  return std::ranges::all_of(topology.get_sequencers(), is_local) &&
+         std::ranges::all_of(topology.partitions, [&](const PartitionPlacement& placement) {
+           return 2 * std::ranges::count_if(placement.replicas, is_local) >
+                  std::ssize(placement.replicas);
+         });
+}
+
 struct WitnessSet {
   std::vector<ServerId> servers;
   absl::flat_hash_set<std::pair<ServerId, ServerId>> independent_pairs;  // In both orders.
@@ -43,12 +56,21 @@ WitnessSet list_witnesses(const Topology& topology, const ServerDescriptor& own)
     return server.id == own.id || !(server.is_storage || server.is_sequencer);
   });
   const auto is_local = [&](const auto& server) { return get_host(server) == get_host(own); };
-  const bool is_single_host = std::ranges::all_of(servers, is_local);
-  if (!is_single_host) std::erase_if(servers, is_local);
+  // No query may depend on hosts that the cluster does not need. A pause of such a cluster's main
+  // host stops ingestion too.
+  const bool is_single_host =
+      std::ranges::all_of(servers, is_local) || is_self_sufficient(topology, get_host(own));
+  std::erase_if(servers, [&](const auto& server) { return is_local(server) != is_single_host; });
   const auto neighbor = std::ranges::find_if(servers, [&](const ServerDescriptor& server) {
     return server.is_storage && server.failure_domain == own.failure_domain;
   });
   if (neighbor != servers.end()) std::rotate(servers.begin(), neighbor, neighbor + 1);
+  // Spares come last, because any number of them may be down.
+  absl::flat_hash_set<ServerId> replica_servers;
+  for (const PartitionPlacement& placement : topology.partitions)
+    replica_servers.insert(placement.replicas.begin(), placement.replicas.end());
+  std::ranges::stable_partition(
+      servers, [&](const auto& server) { return replica_servers.contains(server.id); });
 
   std::vector<const ServerDescriptor*> witnesses;
   for (const bool is_sequencer : {false, true}) {
