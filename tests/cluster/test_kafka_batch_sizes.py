@@ -2,6 +2,8 @@
 
 import resource
 
+import pytest
+
 from cluster.test_kafka import kafka  # noqa: F401
 from cluster.test_kafka_protocol import broker, cluster, source  # noqa: F401
 from cluster.test_resource_limits import get_storage_node, read_memory_bytes
@@ -12,14 +14,15 @@ from harness.kafka_source import Source
 from harness.scripted_broker import PartitionLog, ScriptedBroker
 
 
+@pytest.mark.parametrize("message_bytes", [15_000, 100_000], ids=["full", "oversized"])
 def test_fetch_grows_to_the_size_of_the_batches(
-    broker: ScriptedBroker, source: Source  # noqa: F811
+    broker: ScriptedBroker, source: Source, message_bytes: int  # noqa: F811
 ) -> None:
     log = PartitionLog()
-    log.append_message(b"[]".ljust(100_000))
-    broker.partitions += [log] * 32
+    log.append_message(b"[]".ljust(message_bytes))
+    broker.partitions += [log] * 160
     source.put_definition()
-    source.wait_for_offsets([1] * 32)
+    source.wait_for_offsets([1] * 160)
     wait_until(lambda: len(broker.requested_sizes) > 1, "second fetch size")
     assert min(broker.requested_sizes) < 100_000 < max(broker.requested_sizes) < 300_000
 

@@ -1,8 +1,8 @@
 // Adapts each partition's share of a fetch to the topic's batches. It does no I/O.
 //
 // A broker exceeds the share only for a response's first batch, so a share below the batch size
-// takes one round trip for each batch. A share far above it lets each partition's queue overshoot
-// by that much data times the compression ratio.
+// takes one round trip for each batch, and a small one limits a busy partition. A share far above
+// them lets each partition's queue overshoot by that much data times the compression ratio.
 #pragma once
 
 #include <cstddef>
@@ -17,6 +17,11 @@ struct FetchVolume {
   std::uint64_t oversized_count = 0;
   std::uint64_t oversized_bytes = 0;
   std::uint64_t message_bytes = 0;  // After decompression. An estimate, which may decrease.
+  // Of the partitions' results that filled over half of the share.
+  std::uint64_t full_count = 0;
+  std::uint64_t full_bytes = 0;
+  std::uint64_t share = 0;
+  std::uint64_t partition_count = 1;
 };
 
 class FetchSizer {

@@ -17,6 +17,24 @@ TEST(FetchSizerTest, ShareFollowsLargeBatchesUntilTheyAreHighlyCompressed) {
   EXPECT_EQ(sizer.get_min_share(), 0);
 }
 
+TEST(FetchSizerTest, BusyPartitionRaisesTheShareWithinTheMemoryBound) {
+  const auto compute_share = [](std::uint64_t partition_count, std::uint64_t ratio) {
+    FetchSizer sizer;
+    sizer.update_share({.batch_bytes = 3 * kMegabyte,
+                        .message_bytes = ratio * 3 * kMegabyte,
+                        .full_count = 200,
+                        .full_bytes = 3 * kMegabyte,
+                        .share = 16 << 10,
+                        .partition_count = partition_count},
+                       true);
+    return sizer.get_min_share();
+  };
+  EXPECT_EQ(compute_share(128, 1), 256 << 10);
+  EXPECT_EQ(compute_share(128, 8), 64 << 10);
+  EXPECT_EQ(compute_share(128, 9), 0);
+  EXPECT_EQ(compute_share(1024, 4), 0);
+}
+
 TEST(FetchSizerTest, ShareStaysForOutliersAndCompressedBatches) {
   for (const FetchVolume& volume : {FetchVolume{3 * kMegabyte, 2, 2 * kMegabyte, 3 * kMegabyte},
                                     FetchVolume{30 * kMegabyte, 9, kMegabyte, 30 * kMegabyte},

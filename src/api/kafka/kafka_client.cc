@@ -187,6 +187,10 @@ void KafkaClient::handle_log_line(const rd_kafka_t* handle, int level, const cha
   if (const std::uint64_t byte_count = parse_fetched_bytes(text); byte_count > 0) {
     KafkaClient& client = *static_cast<KafkaClient*>(rd_kafka_opaque(handle));
     client.batch_bytes_ += byte_count;
+    if (byte_count > client.fetch_share_ / 2) {
+      client.full_bytes_ += byte_count;
+      ++client.full_count_;
+    }
     if (byte_count > client.fetch_share_) {
       client.oversized_bytes_ += byte_count;
       ++client.oversized_count_;

@@ -98,9 +98,10 @@ class KafkaClient {
   // librdkafka follows a new topic id or cluster id at the old offsets, and reports no error. This
   // is true before the first message of such another topic can be polled.
   bool has_identity_changed() const { return has_identity_changed_; }
-  // With kReadCommitted. Leaves message_bytes 0.
+  // With kReadCommitted. Does not set message_bytes and partition_count.
   FetchVolume get_fetch_volume() const {
-    return {batch_bytes_, oversized_count_, oversized_bytes_};
+    return {batch_bytes_, oversized_count_, oversized_bytes_, 0,
+            full_count_,  full_bytes_,      fetch_share_};
   }
   std::size_t count_prefetched_entries() const;
   // Drains the handle's own event queue, which would otherwise grow during an outage.
@@ -144,6 +145,8 @@ class KafkaClient {
   std::atomic<std::uint64_t> batch_bytes_ = 0;
   std::atomic<std::uint64_t> oversized_count_ = 0;
   std::atomic<std::uint64_t> oversized_bytes_ = 0;
+  std::atomic<std::uint64_t> full_count_ = 0;
+  std::atomic<std::uint64_t> full_bytes_ = 0;
   FileDescriptor message_event_;  // An eventfd.
   std::unique_ptr<rd_kafka_t, KafkaDeleter<rd_kafka_destroy>> handle_;
   std::unique_ptr<rd_kafka_topic_t, KafkaDeleter<rd_kafka_topic_destroy>> topic_;

@@ -328,6 +328,7 @@ FetchVolume TopicSession::estimate_fetch_volume() const {
   FetchVolume volume = fetch_client_->get_fetch_volume();
   volume.message_bytes =
       polled_bytes_ + polled_bytes_ / polled_count_ * fetch_client_->count_prefetched_entries();
+  volume.partition_count = partitions_.size();
   return volume;
 }
 
