@@ -67,7 +67,7 @@ class Restore {
   // Returns a closed epoch that has the whole backup.
   Epoch run_steps() {
     const RestoreStatus status = fetch_restore_status(client_, retry_duration_);
-    const bool is_resumed = status.record && status.record->stream == stream_;
+    const bool is_resumed = has_own_record(status);
     if (is_resumed && status.is_complete) check_positions_are_unchanged();
     if (is_resumed) {
       fmt::print(stderr, "{}\n",
@@ -75,24 +75,16 @@ class Restore {
                                     : "Resuming an earlier restore of this backup.");
     }
     // Before the verification, which takes long: the empty graph must not look like the result.
-    const RestoreRecord record = is_resumed ? *status.record : begin_restore();
+    if (!is_resumed) begin_restore(false);
     std::optional<BackupContents> contents;
     const Status verification = catch_error(
         [&] { contents.emplace(options_.directory, manifest_, options_.thread_count); });
-    if (!verification && !is_resumed) {
-      (void)client_.send_with_retries({"DELETE", "/v1/restore"}, retry_duration_);
-    }
+    if (!verification && !is_resumed)
+      (void)send_conditional_write({"DELETE", "/v1/restore", stream_});
     get_or_throw(verification);
+    if (!has_own_record(fetch_restore_status(client_, retry_duration_))) begin_restore(true);
 
-    const Result<Epoch> epoch = catch_error([&] {
-      if (!status.is_complete) {
-        load_graph(*contents, record.gaps.back().first_epoch);
-        restore_streams();
-        restore_source_metadata();
-      }
-      return post_command("completion", RestoreCompletion{stream_, contents->get_record_count(),
-                                                          manifest_.sources});
-    });
+    const Result<Epoch> epoch = catch_error([&] { return load_backup(*contents); });
     if (epoch) return *epoch;
     if (epoch.get_error().code == ErrorCode::kInvalidSchema) return get_or_throw(epoch);
     throw_error(epoch.get_error().code,
@@ -101,6 +93,47 @@ class Restore {
   }
 
  private:
+  bool has_own_record(const RestoreStatus& status) const {
+    return status.record && status.record->stream == stream_;
+  }
+
+  // The write conflicts with that of a concurrent restore, and after a change of leader with its
+  // own first delivery. The gateway derives it anew for each request.
+  Result<std::string> send_conditional_write(const ApiRequest& request) {
+    constexpr int kMaxAttemptCount = 10;
+    for (int attempt = 1;; ++attempt) {
+      Result<std::string> reply = client_.send_with_retries(request, retry_duration_);
+      if (reply || reply.get_error().code != ErrorCode::kSequenceConflict ||
+          attempt == kMaxAttemptCount) {
+        return reply;
+      }
+    }
+  }
+
+  Epoch load_backup(const BackupContents& contents) {
+    const RestoreStatus status = fetch_restore_status(client_, retry_duration_);
+    if (!has_own_record(status)) {
+      throw_error(ErrorCode::kInvalidRequest, "this restore was cancelled or replaced by another");
+    }
+    const auto complete_restore = [&] {
+      return post_command(
+          "completion", RestoreCompletion{stream_, contents.get_record_count(), manifest_.sources});
+    };
+    if (!status.is_complete) {
+      const Result<Epoch> epoch = catch_error([&] {
+        load_graph(contents, status.record->gaps.back().first_epoch);
+        restore_streams();
+        restore_source_metadata();
+        return complete_restore();
+      });
+      // The steps are refused once a concurrent run with this backup has completed them.
+      if (epoch || epoch.get_error().code != ErrorCode::kInvalidRequest) return get_or_throw(epoch);
+      const RestoreStatus current = fetch_restore_status(client_, retry_duration_);
+      if (!has_own_record(current) || !current.is_complete) return get_or_throw(epoch);
+    }
+    return complete_restore();
+  }
+
   // Returns the closed epoch from which the command holds.
   template <typename Body>
   Epoch post_command(std::string_view name, const Body& body) {
@@ -139,18 +172,20 @@ class Restore {
                 "the cluster's schema was changed during the restore; restore into a new cluster");
   }
 
-  RestoreRecord begin_restore() {
+  void begin_restore(bool is_verified) {
     RestoreRequest request{{stream_, manifest_.extension.gaps}, manifest_.schema_json};
     request.record.gaps.push_back({manifest_.epoch, choose_first_epoch(manifest_)});
-    const Result<std::string> reply = client_.send_with_retries(
-        {"PUT", "/v1/restore", encode_to_string(request)}, retry_duration_);
-    if (!reply && reply.get_error().code == ErrorCode::kSequenceConflict) {
-      // After a change of leader, the conditional write may conflict with its own first delivery.
-      const auto record = fetch_restore_status(client_, retry_duration_).record;
-      if (record && record->stream == stream_) return *record;
+    if (!is_verified) request.is_unverified.value = true;
+    const Result<std::string> reply =
+        send_conditional_write({"PUT", "/v1/restore", encode_to_string(request)});
+    if (!reply && reply.get_error().code == ErrorCode::kInvalidRequest) {
+      const RestoreStatus status = fetch_restore_status(client_, retry_duration_);
+      // A concurrent run with this backup may have restored streams since the last status.
+      if (has_own_record(status)) return;
+      // A gateway of 0.2.0 refuses `is_unverified`, which has no effect without a record.
+      if (!is_verified && !status.record) return begin_restore(true);
     }
     get_or_throw(reply);
-    return request.record;
   }
 
   void load_graph(const BackupContents& contents, Epoch first_epoch) {
@@ -160,8 +195,9 @@ class Restore {
     if (accepted_seq == 0) {
       get_or_throw(
           client_.send_with_retries({"PUT", "/v1/schema", manifest_.schema_json}, retry_duration_));
-      advance_positions({first_epoch});
     }
+    // Also with loaded records: a restore that began on 0.1.0 has only now recorded `first_epoch`.
+    advance_positions({first_epoch});
     check_schema();
     std::vector<ApiClient> clients;
     for (std::size_t index = 0; index < options_.thread_count; ++index) {

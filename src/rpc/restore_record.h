@@ -14,6 +14,9 @@
 namespace epochgraph {
 
 inline constexpr std::string_view kRestoreRecordKey = "restore";
+// Followed by a stream's name, it holds the record of a restore that still verifies its backup
+// while another restore has kRestoreRecordKey. It takes over that key if the other is cancelled.
+inline constexpr std::string_view kPendingRestorePrefix = "restore/pending/";
 inline constexpr std::string_view kRestoreCompletionStream = "epochgraph-restore-completion";
 static_assert(kRestoreCompletionStream.starts_with(kRestoreStreamPrefix));
 // An error with this field is caused by an incomplete restore.

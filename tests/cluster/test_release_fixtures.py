@@ -266,3 +266,5 @@ def test_restore_that_the_first_release_began_stays_incomplete(release: Release)
         run_command("restore", "--url", cluster.get_url(), "--from", release.directory / "backup")
         client.send_request("DELETE", "/v1/sources/orders")
         release.assert_state(client)
+        # Later backups record all epochs below the restore's first one as lost.
+        assert client.append_events([{"op": "noop"}], "new")["epoch"] > 2**44

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "gateway/view/restore_state.h"
+#include "rpc/stream_state_messages.h"
 
 namespace epochgraph {
 
@@ -28,6 +29,8 @@ struct RestoreStatus {
 struct RestoreRequest {
   RestoreRecord record;
   std::string schema_json;
+  // Until its backup is verified, a restore does not replace another one.
+  TrailingField<bool> is_unverified;
 };
 
 // The body of POST /v1/restore/records.

@@ -99,22 +99,50 @@ Status begin_restore(RestoreCall& call) {
       request->schema_json.empty() ? Schema() : parse_schema_json(request->schema_json);
   RETURN_IF_ERROR(schema);
   RETURN_IF_ERROR(check_cluster_is_empty(call.timeline, *request, *schema));
-  call.submit_command(
-      UpdateMetadata{{make_restore_update(record),
-                      {make_restore_schema_key(record.stream), compute_schema_digest(*schema)}},
-                     make_restore_condition(call.timeline)});
+  const std::optional<RestoreRecord> current = find_restore_record(call.timeline);
+  const std::string pending_key = fmt::format("{}{}", kPendingRestorePrefix, record.stream);
+  UpdateMetadata command{{{make_restore_schema_key(record.stream), compute_schema_digest(*schema)}},
+                         make_restore_condition(call.timeline)};
+  if (current && current->stream == record.stream) {
+    // Another run may already have raised the epoch to the recorded first_epoch.
+    command.updates.push_back(make_restore_update(current));
+  } else if (current && request->is_unverified.value.value_or(false)) {
+    command.updates.push_back({pending_key, make_restore_update(record).value});
+  } else {
+    command.updates.push_back(make_restore_update(record));
+    command.updates.push_back({pending_key});
+  }
+  call.submit_command(std::move(command));
   return {};
 }
 
+// The body is the stream of the restore to cancel. An empty one cancels all restores.
 Status cancel_restore(RestoreCall& call) {
   if (!call.timeline.get_streams().empty()) {
     return make_error(kInvalid, "a restore cannot be cancelled once the cluster has data");
   }
-  UpdateMetadata command{{make_restore_update(std::nullopt)},
-                         make_restore_condition(call.timeline)};
-  if (const std::optional<RestoreRecord> record = find_restore_record(call.timeline)) {
+  const auto is_cancelled = [&](std::string_view stream) {
+    return call.body.empty() || call.body == stream;
+  };
+  UpdateMetadata command{{}, make_restore_condition(call.timeline)};
+  std::optional<RestoreRecord> record = find_restore_record(call.timeline);
+  if (record && is_cancelled(record->stream)) {
     command.updates.push_back({make_restore_schema_key(record->stream)});
+    record.reset();
   }
+  for (const auto& [key, value] :
+       call.timeline.get_metadata().find_entries(kPendingRestorePrefix)) {
+    const std::string_view stream = std::string_view(key).substr(kPendingRestorePrefix.size());
+    if (is_cancelled(stream)) {
+      command.updates.push_back({make_restore_schema_key(stream)});
+    } else if (record) {
+      continue;
+    } else {
+      record = decode_restore_record(*call.timeline.get_metadata().find_value(key));
+    }
+    command.updates.push_back({key});
+  }
+  command.updates.push_back(make_restore_update(record));
   call.submit_command(std::move(command));
   return {};
 }

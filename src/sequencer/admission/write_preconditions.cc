@@ -78,7 +78,7 @@ Status WritePreconditions::check_metadata_update(const UpdateMetadata& command,
   const auto record_update =
       std::ranges::find(command.updates, kRestoreRecordKey, &MetadataUpdate::key);
   if (record_update != command.updates.end()) {
-    if (!record_update->value) return check_restore_cancellation();
+    if (!record_update->value) return check_restore_cancellation(command);
     return check_restore_start(decode_restore_record(*record_update->value), command, schema);
   }
   const bool is_restore_step = command.condition && command.condition->key == kRestoreRecordKey;
@@ -120,9 +120,15 @@ Status WritePreconditions::check_restore_start(const RestoreRecord& record,
   return {};
 }
 
-Status WritePreconditions::check_restore_cancellation() const {
-  if (!streams_.find_stream("", [](const std::string&) { return true; })) return {};
-  return make_error(kInvalid, "a restore cannot be cancelled once the cluster has data");
+Status WritePreconditions::check_restore_cancellation(const UpdateMetadata& command) const {
+  if (streams_.find_stream("", [](const std::string&) { return true; })) {
+    return make_error(kInvalid, "a restore cannot be cancelled once the cluster has data");
+  }
+  const std::optional<std::string> key = metadata_.find_key_with_prefix(kPendingRestorePrefix);
+  if (key && std::ranges::count(command.updates, *key, &MetadataUpdate::key) == 0) {
+    return make_error(ErrorCode::kSequenceConflict, "another restore has begun");
+  }
+  return {};
 }
 
 Status WritePreconditions::check_source_streams(std::string_view source,

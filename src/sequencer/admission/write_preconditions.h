@@ -34,7 +34,7 @@ class WritePreconditions {
   Status check_stream_owner(const std::string& stream, StreamKind kind) const;
   Status check_restore_start(const RestoreRecord& record, const UpdateMetadata& command,
                              const Schema& schema) const;
-  Status check_restore_cancellation() const;
+  Status check_restore_cancellation(const UpdateMetadata& command) const;
   Status check_source_streams(std::string_view source, std::string_view topic) const;
 
   const BatchQueue& streams_;

@@ -1,0 +1,98 @@
+"""Several `restore` commands that overlap on one cluster."""
+
+import shutil
+import subprocess
+from pathlib import Path
+
+import pytest
+from harness.client import Client
+from harness.cluster import BINARY, run_command
+from harness.events import upsert_node
+from harness.holding_proxy import HoldingProxy
+
+LAYOUT = {"partitions": 1, "replicas": 1, "sequencers": 1}
+COUNT_QUERY = "MATCH (a:A) RETURN count(a)"
+
+
+@pytest.fixture(scope="module")
+def backups(start_module_cluster, tmp_path_factory) -> Path:
+    """The directories `damaged` with one node, `intact` with two, and its `damaged_copy`."""
+    cluster = start_module_cluster(**LAYOUT)
+    client = cluster.create_client()
+    client.put_schema({"nodes": {"A": {"id": "int"}}})
+    directory = tmp_path_factory.mktemp("backups")
+    for index, name in enumerate(["damaged", "intact"]):
+        client.append_events([upsert_node(("A", index))])
+        run_command("backup", "--url", cluster.get_url(), "--to", directory / name)
+    cluster.stop_nodes()
+    shutil.copytree(directory / "intact", directory / "damaged_copy")
+    for path in directory.glob("damaged*/*.nodes"):
+        path.write_bytes(path.read_bytes()[:-9])
+    return directory
+
+
+def begin_unverified_restore(client: Client, stream: bytes, first_epoch: int = 9) -> None:
+    body = bytes([len(stream), *stream, 1, 5, first_epoch, 0, 1])
+    client.send_request("PUT", "/v1/restore", body).get_success_body()
+
+
+@pytest.mark.parametrize("damaged_name", ["damaged", "damaged_copy"])
+def test_damaged_backup_leaves_another_restore_in_force(start_cluster, backups, damaged_name):
+    cluster = start_cluster(**LAYOUT)
+    client = cluster.create_client()
+    with HoldingProxy(client.address, "/v1/restore") as proxy:
+        command = [BINARY, "restore", "--from", backups / "intact", "--url", proxy.url]
+        with subprocess.Popen(command) as restore:
+            try:
+                proxy.wait_for_held_reply()
+                arguments = ["--from", backups / damaged_name, "--url", cluster.get_url()]
+                assert run_command("restore", *arguments, check=False).returncode == 1
+                assert client.post_events("s", [{"op": "noop"}], 1).error_code == "UNAVAILABLE"
+            finally:
+                proxy.drop_held_replies()
+    assert restore.returncode == 0
+    assert client.fetch_rows(COUNT_QUERY) == [[2]]
+
+
+@pytest.mark.parametrize("order", [1, -1])
+def test_cluster_serves_only_after_every_restore_is_cancelled(start_cluster, order):
+    client = start_cluster(**LAYOUT).create_client()
+    streams = [b"epochgraph-restore-a", b"epochgraph-restore-b", b"epochgraph-restore-c"]
+    for stream in streams:
+        begin_unverified_restore(client, stream)
+    for stream in streams[::order]:
+        assert client.post_events("s", [{"op": "noop"}], 1).error_code == "UNAVAILABLE"
+        client.send_request("DELETE", "/v1/restore", stream).get_success_body()
+    client.append_events([{"op": "noop"}])
+
+
+def test_verified_backup_replaces_a_restore_without_data(start_cluster, backups):
+    cluster = start_cluster(**LAYOUT)
+    client = cluster.create_client()
+    begin_unverified_restore(client, b"epochgraph-restore-a")
+    run_command("restore", "--from", backups / "intact", "--url", cluster.get_url())
+    assert client.fetch_rows(COUNT_QUERY) == [[2]]
+
+
+def test_second_run_keeps_the_recorded_first_epoch(start_cluster):
+    client = start_cluster(**LAYOUT).create_client()
+    for first_epoch in (9, 10):
+        begin_unverified_restore(client, b"epochgraph-restore-a", first_epoch)
+    client.connection.request("GET", "/v1/restore")
+    assert b"epochgraph-restore-a\x01\x05\x09" in client.connection.getresponse().read()
+
+
+def test_both_runs_with_one_backup_succeed(start_cluster, backups):
+    cluster = start_cluster(**LAYOUT)
+    arguments = ["restore", "--from", backups / "intact", "--url"]
+    with (
+        HoldingProxy(cluster.create_client().address, "/v1/restore/records", 0) as proxy,
+        subprocess.Popen([BINARY, *arguments, proxy.url]) as restore,
+    ):
+        try:
+            proxy.wait_for_held_reply()
+            run_command(*arguments, cluster.get_url())
+        finally:
+            proxy.drop_held_replies()
+    assert restore.returncode == 0
+    assert cluster.create_client().fetch_rows(COUNT_QUERY) == [[2]]
