@@ -4,6 +4,7 @@ import signal
 import time
 from pathlib import Path
 
+from clients.test_bolt_protocol import BEGIN, RUN, BoltConnection
 from harness.client import wait_until
 from harness.cluster import run_command
 from harness.events import upsert_edge
@@ -96,6 +97,10 @@ def test_wrong_clocks_after_a_reboot_expire_nothing(start_cluster, tmp_path: Pat
     ):
         reply = client.post_query(f"RETURN {call}", {"zone": "UTC", "fields": {"timezone": "UTC"}})
         assert reply.error_code == "UNAVAILABLE" and "/v1/clock" in reply.body["error"]["message"]
+    with BoltConnection(cluster) as connection:
+        connection.send_request(BEGIN, {})
+        assert b"fields" in connection.send_request(RUN, "RETURN 1", {}, {})
+        assert b"/v1/clock" in connection.send_request(RUN, "RETURN datetime()", {}, {})
     for call in ("datetime({epochMillis: $n})", "date({year: 2020})", "datetime($text)"):
         assert client.fetch_rows(f"RETURN {call}", {"n": 1, "text": "2020-01-01T00:00Z"})
 
