@@ -137,3 +137,17 @@ def test_partial_upsert_behind_a_compacted_message_is_reported(
     source.put_definition(allow_compaction=True)
     anomalies = source.wait_for_offsets([3])["anomalies"]
     assert ["offset 2 omits" in text for text in anomalies] == [True] * is_compacted
+
+
+@pytest.mark.parametrize("flag_interval, anomaly_count", [(50, 0), (1000, 1)])
+def test_renamed_field_of_one_entry_is_reported(
+    broker: ScriptedBroker, source: Source, flag_interval: int, anomaly_count: int  # noqa: F811
+) -> None:
+    log = PartitionLog()
+    for index in range(500):
+        log.append_message({"id": index, "renamed" if index % flag_interval else "flag": True})
+    broker.partitions.append(log)
+    person = upsert_node(("Person", "value.id"))
+    source.put_definition(mapping=[person, {"when": "value.flag", **person}])
+    anomalies = source.wait_for_offsets([500])["anomalies"]
+    assert [text.startswith("mapping[1].when") for text in anomalies] == [True] * anomaly_count

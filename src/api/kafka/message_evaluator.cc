@@ -1,5 +1,8 @@
 #include "api/kafka/message_evaluator.h"
 
+#include <absl/cleanup/cleanup.h>
+
+#include "api/kafka/comparison_checks.h"
 #include "model/json_fields.h"
 #include "query/planner/expression_planner.h"
 
@@ -8,6 +11,8 @@ namespace {
 
 // All expressions of a message together may take twice as many, which is a few milliseconds.
 constexpr std::int64_t kMaxExpressionSteps = 100'000;
+// The tracking of nulls adds several steps to each one.
+constexpr std::int64_t kMaxTrackedSteps = 16 * kMaxExpressionSteps;
 constexpr ValueLimits kValueLimits{.max_bytes = std::size_t{16} << 20};
 
 }  // namespace
@@ -23,7 +28,7 @@ MessageEvaluator::MessageEvaluator(CatalogPtr catalog) : frame_(kMessageVariable
   context_.begin_slice(0);
 }
 
-PlanExpression MessageEvaluator::compile_text(std::string_view text, TypeSet expected_types) {
+MappingExpression MessageEvaluator::compile_text(std::string_view text, TypeSet expected_types) {
   const ValueLimitScope limit_scope(kValueLimits);
   BoundMappingExpression bound = bind_mapping_expression(text, context_.get_schema());
   const TypeSet types = bound.expression.type.types;
@@ -32,8 +37,10 @@ PlanExpression MessageEvaluator::compile_text(std::string_view text, TypeSet exp
                 expected_types.format_names(), types.format_names());
   }
   select_fields(bound.expression);
-  add_null_tracking(bound.expression);
-  return compile_bound_expression(std::move(bound));
+  refine_comparison_checks(bound.expression);
+  BoundMappingExpression tracked = bind_mapping_expression(text, context_.get_schema());
+  add_null_tracking(tracked.expression);
+  return {compile_bound_expression(std::move(bound)), compile_bound_expression(std::move(tracked))};
 }
 
 std::optional<PlanExpression> MessageEvaluator::compile_filter_check(std::string_view text) {
@@ -77,7 +84,7 @@ void MessageEvaluator::inline_constants(PlanExpression& expression, const QueryP
       plan.constants, expression.slot, {},
       [](const PlanConstant& candidate) { return candidate.assignment.slot; });
   if (constant != plan.constants.end() && constant->assignment.slot == expression.slot) {
-    expression = make_literal(evaluate_expression(constant->assignment.expression));
+    expression = make_literal(evaluate_plan(constant->assignment.expression));
     return;
   }
   for (PlanExpression& operand : expression.operands) inline_constants(operand, plan);
@@ -115,11 +122,28 @@ void MessageEvaluator::load_message(const SourceMessage& message) {
   // It gives the offset of a time of day in a named zone.
   context_.functions.epoch_time = has_timestamp ? message.timestamp : 0;
   context_.begin_slice(0);
+  tracking_allowance_ = 2 * kMaxTrackedSteps;
 }
 
-Value MessageEvaluator::evaluate_expression(const PlanExpression& expression) {
-  const ValueLimitScope limit_scope(kValueLimits);
+Value MessageEvaluator::evaluate_expression(const MappingExpression& expression) {
   get_null_causes() = {};
+  Value value = evaluate_plan(expression.plain);
+  if (value.is_null()) evaluate_tracked_expression(expression.tracked);
+  return value;
+}
+
+void MessageEvaluator::evaluate_tracked_expression(const PlanExpression& expression) {
+  settings_.max_expression_steps = kMaxTrackedSteps;
+  std::swap(context_.step_allowance, tracking_allowance_);
+  const absl::Cleanup restore_limits = [&] {
+    settings_.max_expression_steps = kMaxExpressionSteps;
+    std::swap(context_.step_allowance, tracking_allowance_);
+  };
+  evaluate_plan(expression);
+}
+
+Value MessageEvaluator::evaluate_plan(const PlanExpression& expression) {
+  const ValueLimitScope limit_scope(kValueLimits);
   try {
     return evaluator_.evaluate_root(expression);
   } catch (const ErrorException& exception) {

@@ -8,7 +8,7 @@ namespace epochgraph {
 
 struct MappedField {
   std::string description;  // Its path in the mapping, and its text.
-  PlanExpression expression;
+  MappingExpression expression;
   std::string property_key;    // For a property, its name as JSON and a colon.
   std::string preceding_json;  // The event's text since the previous expression.
   Value placeholder;           // For an id, a value of its type. Null for a property.
@@ -21,6 +21,8 @@ struct MappingEntry {
   std::vector<MappedField> fields;
   std::string trailing_json;
   bool deletes_node = false;
+  std::size_t undecided_count = 0;  // Since its condition was last true or false.
+  bool is_reported = false;
 };
 
 namespace {
@@ -28,6 +30,7 @@ namespace {
 using simdjson::dom::element;
 constexpr ErrorCode kInvalid = ErrorCode::kInvalidRequest;
 constexpr std::size_t kMaxMappingBytes = 128 << 10;
+constexpr std::size_t kReportedUndecidedCount = 200;
 constexpr std::size_t kMaxEntryCount = 256;
 constexpr std::size_t kMaxEventBytes = std::size_t{16} << 20;  // Of one message, as JSON.
 
@@ -216,11 +219,23 @@ void MessageMapper::check_filters() {
   for (const MappingEntry& entry : entries_) {
     if (!entry.condition || !entry.filter_check) continue;
     // The tracking may exceed the step limit, which alone must not make the message invalid.
-    std::ignore = catch_error([&] { evaluator_->evaluate_expression(*entry.filter_check); });
+    get_null_causes() = {};
+    std::ignore =
+        catch_error([&] { evaluator_->evaluate_tracked_expression(*entry.filter_check); });
     if (!get_null_causes().has_undecided_filter) continue;
     throw_error(kInvalid,
                 "{}: its WHERE reads a field that the message lacks, and no entry matches",
                 entry.condition->description);
+  }
+}
+
+void MessageMapper::find_undecided_condition() {
+  for (MappingEntry& entry : entries_) {
+    if (undecided_description_) return;
+    if (entry.condition && entry.undecided_count >= kReportedUndecidedCount &&
+        !std::exchange(entry.is_reported, true)) {
+      undecided_description_ = entry.condition->description;
+    }
   }
 }
 
@@ -245,11 +260,12 @@ Result<EventBatch> MessageMapper::map_message(const SourceMessage& message, cons
     std::size_t remaining_bytes = kMaxEventBytes;
     // The first condition that neither matches the message nor rules it out.
     const MappedField* undecided_condition = nullptr;
-    for (const MappingEntry& entry : entries_) {
+    for (MappingEntry& entry : entries_) {
       const std::optional<bool> matches = test_condition(entry);
-      if (!matches && undecided_condition == nullptr && message.value && entry.condition &&
-          get_null_causes().has_missing_field) {
-        undecided_condition = &*entry.condition;
+      if (matches && message.value) entry.undecided_count = 0;
+      if (!matches && message.value && entry.condition && get_null_causes().has_missing_field) {
+        if (undecided_condition == nullptr) undecided_condition = &*entry.condition;
+        ++entry.undecided_count;
       }
       if (!matches.value_or(false)) continue;
       batch.records +=
@@ -262,6 +278,7 @@ Result<EventBatch> MessageMapper::map_message(const SourceMessage& message, cons
       throw_error(kInvalid, "{}: it reads a field that the message lacks, and no entry matches",
                   undecided_condition->description);
     }
+    if (undecided_condition != nullptr) find_undecided_condition();
     if (batch.event_count == 0 && message.value) check_filters();
     return batch;
   });

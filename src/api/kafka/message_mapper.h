@@ -6,6 +6,7 @@
 #include <memory>
 #include <optional>
 #include <string>
+#include <utility>
 #include <vector>
 
 #include "api/kafka/source_message.h"
@@ -33,17 +34,24 @@ class MessageMapper {
   Result<EventBatch> map_message(const SourceMessage& message, const Schema& schema,
                                  JsonWriter* event_writer = nullptr);
   bool has_node_deletes() const;
+  // Describes, once, a condition that a missing field has made null for many consecutive messages.
+  // They are valid if they match another entry.
+  std::optional<std::string> take_undecided_condition() {
+    return std::exchange(undecided_description_, {});
+  }
 
  private:
   // Returns nothing if the condition is null.
   std::optional<bool> test_condition(const MappingEntry& entry);
   // Throws if a condition is false only for lack of a field that a list comprehension tests.
   void check_filters();
+  void find_undecided_condition();
   // Returns nothing for a property that the message leaves unchanged.
   std::optional<Value> evaluate_field(const MappedField& field);
 
   std::unique_ptr<MessageEvaluator> evaluator_;
   std::vector<MappingEntry> entries_;
+  std::optional<std::string> undecided_description_;
   std::string event_json_;  // Keeps its capacity between events.
 };
 

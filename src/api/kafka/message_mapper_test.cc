@@ -335,6 +335,13 @@ TEST_F(MessageMapperTest, EnforcesLimits) {
   EXPECT_THAT(evaluate_text("key", {std::string(17 << 20, 'a')}), HasSubstr("limit of a mapping"));
 }
 
+TEST_F(MessageMapperTest, TrackingOfANullDoesNotCountTowardTheStepLimit) {
+  const std::string value =
+      fmt::format("[{}]", fmt::join(std::vector<std::string>(20'000, R"({"k":1})"), ","));
+  EXPECT_EQ(evaluate_text("head([i IN value WHERE i.k = 2 | 'x'])", {{}, value}), "null");
+  EXPECT_EQ(evaluate_text("head([i IN value WHERE i.x = 2 | 'x'])", {{}, value}), "omitted");
+}
+
 TEST_F(MessageMapperTest, ResetsTheStepLimitForEachMessage) {
   const auto mapper = *MessageMapper::compile_mapping(
       R"j([{"when": "all(n IN range(1, value) WHERE n <> 7)", "op": "noop"},

@@ -193,11 +193,7 @@ bool add_filter_tracking(Expression& expression) {
 
 void add_null_tracking(Expression& expression) {
   refine_comparison_checks(expression);
-  // The tracking costs steps, so it runs only in a second evaluation, after a null.
-  Expression tracked = expression;
-  track_nulls(tracked);
-  wrap_in_call(expression, find_function("coalesce"));
-  expression.operands.push_back(std::move(tracked));
+  track_nulls(expression);
 }
 
 NullCauses& get_null_causes() {

@@ -272,6 +272,7 @@ class TopicReader {
 
   Status add_step(PartitionStep step, BatchBuilder& builder) {
     if (step.anchor) compaction_check_.check_step(step, catalog_->schema);
+    if (step.anchor && mapper_) report_undecided_condition(step);
     if (step.anchor && may_delete_nodes_ && cursors_.size() > 1) {
       const NodeAccesses accesses = list_node_accesses(step.events.records);
       order_verifier_.verify_step(step, accesses);
@@ -287,6 +288,16 @@ class TopicReader {
     if (unposted_record_bytes_ >= std::min(kMaxChunkBytes, channel_.get_max_batch_bytes()))
       post_batches(builder);
     return {};
+  }
+
+  void report_undecided_condition(PartitionStep& step) {
+    if (step.anomaly) return;
+    const std::optional<std::string> condition = mapper_->take_undecided_condition();
+    if (!condition) return;
+    step.anomaly = {fmt::format(
+        "{} reads a field that all messages near offset {} of partition {} lack, so its entry was "
+        "skipped; correct the field, or guard it with IS NOT NULL",
+        *condition, step.next_offset - 1, step.partition)};
   }
 
   // Call while every step up to `cursors_` is posted.
