@@ -8,6 +8,7 @@ namespace epochgraph {
 namespace {
 
 constexpr Duration kTickInterval = 10ms;
+constexpr std::int64_t kShortMemoryCacheDivisor = 4;
 constexpr Duration kHealthInterval = 50ms;
 constexpr Duration kTrimInterval = 2 * kMaxReportInterval;
 // About 2 ms of hashing. More is left to the next iteration.
@@ -181,6 +182,7 @@ void SequencerMember::run_iteration() {
   campaign_guard_.update_restriction(now);
   raft_.check_timeouts();
   check_links(now);
+  check_memory();
   update_leader();
   if (const Status status = apply_committed_entries(now); !status) {
     context_.loop.stop_with_failure("sequencer: " + status.get_error().message);
@@ -210,8 +212,10 @@ void SequencerMember::run_iteration() {
   }
   driver_.flush_output();
   wakeup_time = std::min(wakeup_time, slice_feed_.send_epochs(progress_.get_closed_epoch()));
-  slice_cache_.evict_slices(settings_.cache_bytes);
-  driver_.maintain_cache();
+  const std::int64_t cache_bytes =
+      settings_.cache_bytes / (headroom_.is_memory_short() ? kShortMemoryCacheDivisor : 1);
+  slice_cache_.evict_slices(cache_bytes);
+  driver_.maintain_cache(cache_bytes);
   if (leader_)
     inbound_link_.record_work(context_.loop.get_time() - context_.loop.get_iteration_time());
   schedule_wakeup(wakeup_time);
@@ -230,6 +234,14 @@ void SequencerMember::check_links(MonotonicTime now) {
                  closer_voter ? "another sequencer reaches a majority much sooner"
                               : "the gateways' batches arrive late");
   }
+}
+
+void SequencerMember::check_memory() {
+  if (!headroom_.is_memory_short() || update_leader() == nullptr) return;
+  const std::optional<ServerId> successor =
+      headroom_.find_voter_with_memory(raft_.get_log().get_voters());
+  if (successor && raft_.resign_for_slow_link(successor))
+    spdlog::warn("handing over the leadership, because this node is low on memory");
 }
 
 void SequencerMember::run_periodic_work(MonotonicTime now) {

@@ -30,6 +30,18 @@ HeadroomExchange::HeadroomExchange(const ServerContext& context, const EpochHist
   sampler_.start_sampling();
 }
 
+std::optional<ServerId> HeadroomExchange::find_voter_with_memory(
+    const std::vector<ServerId>& voters) const {
+  for (const ServerId voter : voters) {
+    const RecordedHeadroom* headroom = progress_.find_member_headroom(voter);
+    if (headroom != nullptr && headroom->is_current(context_.loop.get_time()) &&
+        headroom->resources.memory.available_bytes >= headroom->resources.memory.reserve_bytes) {
+      return voter;
+    }
+  }
+  return std::nullopt;
+}
+
 void HeadroomExchange::publish_sample(const ResourceSample& sample, Epoch epoch) {
   const Topology& topology = history_.get_catalog().topology;
   const LogAmplification amplification{kMemoryAmplification, kMemoryAmplification,
@@ -39,6 +51,8 @@ void HeadroomExchange::publish_sample(const ResourceSample& sample, Epoch epoch)
        epoch}};
   progress_.record_member_headroom(context_.server_id, headroom.report, context_.loop.get_time());
   progress_.set_local_disk(sample.disk);
+  const Headroom& memory = headroom.report.resources.memory;
+  is_memory_short_ = memory.available_bytes < memory.reserve_bytes / 4 * 3;
   for (const ServerId member : topology.get_sequencers()) {
     if (member != context_.server_id) context_.messenger.send_message(member, headroom);
   }

@@ -3,6 +3,9 @@
 // Ownership: the constructor's arguments outlive the object.
 #pragma once
 
+#include <optional>
+#include <vector>
+
 #include "rpc/resource_sampler.h"
 #include "sequencer/feed/progress_table.h"
 
@@ -13,6 +16,12 @@ class HeadroomExchange {
   HeadroomExchange(const ServerContext& context, const EpochHistory& history,
                    ProgressTable& progress);
 
+  // True while a quarter of the memory reserve is in use. The throttle prevents that only for a
+  // majority, and a replica in the same process takes up to half of it.
+  bool is_memory_short() const { return is_memory_short_; }
+  // One of `voters` whose reserve is unused.
+  std::optional<ServerId> find_voter_with_memory(const std::vector<ServerId>& voters) const;
+
  private:
   void publish_sample(const ResourceSample& sample, Epoch epoch);
 
@@ -20,6 +29,7 @@ class HeadroomExchange {
   const EpochHistory& history_;
   ProgressTable& progress_;
   ResourceSampler sampler_;
+  bool is_memory_short_ = false;
 };
 
 }  // namespace epochgraph

@@ -172,9 +172,9 @@ void RaftDriver::send_append_requests(bool may_send_large_request) {
   });
 }
 
-void RaftDriver::maintain_cache() {
+void RaftDriver::maintain_cache(std::int64_t cache_bytes) {
   raft::Log& log = member_.get_log();
-  log.evict_payloads(settings_.cache_bytes, member_.get_durable_index());
+  log.evict_payloads(cache_bytes, member_.get_durable_index());
   const raft::LogIndex first_index = log.take_cache_miss();
   if (is_reading_) return;
   if (const std::optional<std::uint64_t> offset =
@@ -182,7 +182,7 @@ void RaftDriver::maintain_cache() {
                               : std::nullopt) {
     read_snapshot_part(*offset);
   } else if (first_index != 0) {
-    const std::size_t max_bytes = std::min(kMaxReadBytes, settings_.cache_bytes / 4);
+    const std::size_t max_bytes = std::min(kMaxReadBytes, cache_bytes / 4);
     run_disk_task(
         WorkerQueue::kBulk, is_reading_,
         [this, first_index, max_bytes] { return store_->read_entries(first_index, max_bytes); },
