@@ -269,6 +269,7 @@ class Restore {
       const auto kept_count =
           std::min<std::ptrdiff_t>(std::ssize(hashes), StreamState::kComparedEventCount);
       hashes.erase(hashes.begin(), hashes.end() - kept_count);
+      state.block_checksums.clear();
       saved.state = encode_to_string(state);
     }
     advance_positions(std::move(command));

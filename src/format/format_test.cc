@@ -46,6 +46,9 @@ TEST(GoldenBytesTest, StreamState) {
       StoredStreamState{
           .position = 2001, .first_hash = 5, .recent_hashes = {6}, .sampled_hashes = {7, 8}},
       "800002d10f01050106000000020700000008000000");
+  expect_encoding(
+      StoredStreamState{.position = 2001, .sampled_hashes = {7}, .block_checksums = {9}},
+      "800003d10f000001070000000109000000");
 }
 
 TEST(StoredStreamStateTest, MigrationFromVersion1SamplesTheRecentHashes) {

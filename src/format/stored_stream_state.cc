@@ -34,10 +34,11 @@ std::vector<std::uint32_t> sample_recent_hashes(const StoredStreamState& state) 
 }  // namespace
 
 void StoredStreamState::encode(ByteWriter& writer) const {
-  write_format_version(writer, kVersion);
+  write_format_version(writer, block_checksums.empty() ? 2 : kVersion);
   encode_values(writer, position, first_hash);
   write_hashes(writer, recent_hashes);
   write_hashes(writer, sampled_hashes);
+  if (!block_checksums.empty()) write_hashes(writer, block_checksums);
 }
 
 void StoredStreamState::decode(ByteReader& reader) {
@@ -46,6 +47,7 @@ void StoredStreamState::decode(ByteReader& reader) {
   recent_hashes = read_hashes(reader, position);
   sampled_hashes = version >= 2 ? read_hashes(reader, position / kEventSampleInterval)
                                 : sample_recent_hashes(*this);
+  if (version >= 3) block_checksums = read_hashes(reader, position / kEventSampleInterval);
 }
 
 }  // namespace epochgraph::format

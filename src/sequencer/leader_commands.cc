@@ -123,10 +123,16 @@ Status Leader::execute_command(const AdvancePositions& command) {
   for (const auto& [stream, position, state] : command.streams) {
     if (!batches_.admit_jump(stream, position)) continue;
     open_.byte_count += stream.size() + state.size();
-    open_.batches.push_back({.stream = stream,
-                             .kind = StreamKind::kOffset,
-                             .last_position = position,
-                             .restored_state = state});
+    // The backup may have a newer format than the other members read.
+    const ClusterVersion version = history.get_catalog().cluster_version;
+    const bool is_readable = state.empty() || version >= kThirdClusterVersion;
+    open_.batches.push_back(
+        {.stream = stream,
+         .kind = StreamKind::kOffset,
+         .last_position = position,
+         .restored_state =
+             is_readable ? state
+                         : decode_from_string<StreamState>(state)->encode_for_version(version)});
   }
   return {};
 }

@@ -33,6 +33,9 @@ def test_old_seq_is_acknowledged_only_after_a_comparison(start_cluster, tmp_path
     assert reply.status == 409 and reply.body["error"]["uncompared_count"] == 998
     assert client.post_events("s", [other] * 1000, 2).body["error"]["seq"] == 1000
     assert client.post_events("s", [NOOP] * 1000, 2).body["skipped_count"] == 1000
+    error = client.post_events("s", [NOOP, other] + [NOOP] * 998, 1001).body["error"]
+    assert (error["seq"], error["last_seq"]) == (1001, 2000)
+    assert client.post_events("s", [NOOP] * 3000, 500).body["skipped_count"] == 3000
 
     # `ingest` passes such events only on its way to one that is compared.
     path = tmp_path / "events.jsonl"

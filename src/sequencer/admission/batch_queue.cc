@@ -208,6 +208,16 @@ std::optional<Error> BatchQueue::find_refusal(const AdmittedBatch& batch,
     error.fields.push_back({"seq", static_cast<std::int64_t>(*seq)});
     return error;
   }
+  if (const auto seq = committed.find_conflicting_block(previous_position + 1, batch.records)) {
+    const std::uint64_t last_seq = *seq + format::kEventSampleInterval - 1;
+    Error error = make_error(
+        ErrorCode::kSequenceConflict,
+        "an event with a seq from {} to {} differs from the one that stream '{}' accepted", *seq,
+        last_seq, batch.stream);
+    error.fields.push_back({"seq", static_cast<std::int64_t>(*seq)});
+    error.fields.push_back({"last_seq", static_cast<std::int64_t>(last_seq)});
+    return error;
+  }
   // Acknowledging it could drop new events under reused seqs. A restore's stream has one content.
   if (committed.ends_with_event() && batch.last_position < committed.get_position() &&
       batch.last_position > previous_position && !is_restore_stream(batch.stream) &&

@@ -15,6 +15,12 @@ EventHash hash_record(std::string_view record) {
   return static_cast<EventHash>(XXH3_64bits(record.data(), record.size()));
 }
 
+using BlockHashes = std::array<EventHash, kEventSampleInterval>;
+
+EventHash compute_block_checksum(const BlockHashes& hashes) {
+  return static_cast<EventHash>(XXH3_64bits(hashes.data(), sizeof(hashes)));
+}
+
 }  // namespace
 
 std::optional<EventHash> HashWindow::find_hash(std::uint64_t age) const {
@@ -53,6 +59,14 @@ void StreamState::resize_recent_window() {
   recent_hashes_.set_min_count(kComparedEventCount + kMaxSampleCount - sample_count);
 }
 
+void StreamState::append_block_checksum(std::uint64_t last_seq) {
+  BlockHashes hashes;
+  std::uint64_t age = position_ - last_seq + kEventSampleInterval;
+  if (age > recent_hashes_.get_size()) return block_checksums_.clear_hashes();
+  for (EventHash& hash : hashes) hash = *recent_hashes_.find_hash(--age);
+  block_checksums_.append_hash(compute_block_checksum(hashes));
+}
+
 void StreamState::append_records(std::string_view records) {
   resize_recent_window();
   ByteReader reader(records);
@@ -60,7 +74,9 @@ void StreamState::append_records(std::string_view records) {
     const EventHash hash = hash_record(reader.read_string());
     if (++position_ == 1) first_hash_ = hash;
     recent_hashes_.append_hash(hash);
-    if (position_ % kEventSampleInterval == 0) sampled_hashes_.append_hash(hash);
+    if (position_ % kEventSampleInterval != 0) continue;
+    sampled_hashes_.append_hash(hash);
+    append_block_checksum(position_);
   }
   GRAPH_CHECK(reader.is_ok(), "the record with seq {} is truncated", position_);
 }
@@ -69,6 +85,7 @@ void StreamState::jump_to(std::uint64_t position) {
   position_ = position;
   recent_hashes_.clear_hashes();
   sampled_hashes_.clear_hashes();
+  block_checksums_.clear_hashes();
 }
 
 std::optional<EventHash> StreamState::find_hash(std::uint64_t seq) const {
@@ -89,20 +106,47 @@ std::optional<std::uint64_t> StreamState::find_conflict(std::uint64_t first_seq,
   return std::nullopt;
 }
 
+std::optional<std::uint64_t> StreamState::find_conflicting_block(std::uint64_t first_seq,
+                                                                 std::string_view records) const {
+  BlockHashes hashes;
+  ByteReader reader(records);
+  // find_conflict compares the blocks within the recent hashes.
+  const std::uint64_t last_seq =
+      std::min(position_, position_ - recent_hashes_.get_size() + kEventSampleInterval);
+  for (std::uint64_t seq = first_seq; seq <= last_seq && !reader.is_at_end(); ++seq) {
+    hashes[(seq - 1) % kEventSampleInterval] = hash_record(reader.read_string());
+    if (seq % kEventSampleInterval != 0 || seq - first_seq + 1 < kEventSampleInterval) continue;
+    const auto checksum = block_checksums_.find_hash((position_ - seq) / kEventSampleInterval);
+    if (checksum && *checksum != compute_block_checksum(hashes)) {
+      return seq - kEventSampleInterval + 1;
+    }
+  }
+  return std::nullopt;
+}
+
 bool StreamState::can_compare_any_event(std::uint64_t first_seq, std::uint64_t last_seq) const {
   const std::uint64_t sampled_seq = last_seq - last_seq % kEventSampleInterval;
   return find_hash(first_seq) || find_hash(last_seq) ||
          (sampled_seq >= first_seq && find_hash(sampled_seq));
 }
 
-void StreamState::encode(ByteWriter& writer) const {
+void StreamState::encode(ByteWriter& writer, ClusterVersion cluster_version) const {
   GRAPH_CHECK(recent_hashes_.get_size() <= position_ &&
                   sampled_hashes_.get_size() <= position_ / kEventSampleInterval,
               "a stream at position {} has {} recent and {} sampled hashes", position_,
               recent_hashes_.get_size(), sampled_hashes_.get_size());
-  format::StoredStreamState{position_, first_hash_, recent_hashes_.list_hashes(),
-                            sampled_hashes_.list_hashes()}
-      .encode(writer);
+  format::StoredStreamState stored{position_, first_hash_, recent_hashes_.list_hashes(),
+                                   sampled_hashes_.list_hashes()};
+  if (cluster_version >= kThirdClusterVersion)
+    stored.block_checksums = block_checksums_.list_hashes();
+  stored.encode(writer);
+}
+
+std::string StreamState::encode_for_version(ClusterVersion cluster_version) const {
+  std::string bytes;
+  ByteWriter writer(bytes);
+  encode(writer, cluster_version);
+  return bytes;
 }
 
 void StreamState::decode(ByteReader& reader) {
@@ -113,6 +157,12 @@ void StreamState::decode(ByteReader& reader) {
   resize_recent_window();
   for (const EventHash hash : stored.recent_hashes) recent_hashes_.append_hash(hash);
   for (const EventHash hash : stored.sampled_hashes) sampled_hashes_.append_hash(hash);
+  for (const EventHash checksum : stored.block_checksums) block_checksums_.append_hash(checksum);
+  if (!stored.block_checksums.empty()) return;
+  for (std::uint64_t block = (position_ - recent_hashes_.get_size()) / kEventSampleInterval + 1;
+       block <= position_ / kEventSampleInterval; ++block) {
+    append_block_checksum(block * kEventSampleInterval);
+  }
 }
 
 }  // namespace epochgraph

@@ -5,6 +5,7 @@
 #include <cstdint>
 #include <memory>
 #include <optional>
+#include <string>
 #include <string_view>
 #include <vector>
 
@@ -42,15 +43,17 @@ class HashWindow {
 
 // Compares the first event, every format::kEventSampleInterval-th of the latest kSampledEventCount,
 // and each of the latest kComparedEventCount. The space that the samples do not need yet holds up
-// to a million more of the latest events. That takes at most 4.5 MB.
+// to a million more of the latest events. Among the latest kChecksummedEventCount, it also compares
+// each whole block of events between two samples. That takes at most 4.5 MB.
 class StreamState {
  public:
   static constexpr std::size_t kComparedEventCount = 100'000;
   static constexpr std::size_t kSampledEventCount = 1'000'000'000;
+  static constexpr std::size_t kChecksummedEventCount = 20'000'000;
 
   std::uint64_t get_position() const { return position_; }
   std::size_t count_hashes() const {
-    return recent_hashes_.get_size() + sampled_hashes_.get_size();
+    return recent_hashes_.get_size() + sampled_hashes_.get_size() + block_checksums_.get_size();
   }
   // True if the position is the seq of an event, and false if it is 0 or was reached by a jump.
   bool ends_with_event() const { return recent_hashes_.get_size() > 0; }
@@ -62,11 +65,15 @@ class StreamState {
   // Returns the seq of the first record that is known to differ from the accepted event.
   std::optional<std::uint64_t> find_conflict(std::uint64_t first_seq,
                                              std::string_view records) const;
+  // Returns the first seq of the first block that lies within the records and is known to differ.
+  std::optional<std::uint64_t> find_conflicting_block(std::uint64_t first_seq,
+                                                      std::string_view records) const;
   // True if find_conflict compares at least one of the accepted events `first_seq` to `last_seq`.
   bool can_compare_any_event(std::uint64_t first_seq, std::uint64_t last_seq) const;
 
-  // As a format::StoredStreamState.
-  void encode(ByteWriter& writer) const;
+  // As a format::StoredStreamState, in the newest version that `cluster_version` allows.
+  void encode(ByteWriter& writer, ClusterVersion cluster_version = kNewestClusterVersion) const;
+  std::string encode_for_version(ClusterVersion cluster_version) const;
   void decode(ByteReader& reader);
 
  private:
@@ -74,11 +81,14 @@ class StreamState {
 
   std::optional<EventHash> find_hash(std::uint64_t seq) const;
   void resize_recent_window();
+  // For the block that ends at `last_seq`, from the recent hashes.
+  void append_block_checksum(std::uint64_t last_seq);
 
   std::uint64_t position_ = 0;
   std::optional<EventHash> first_hash_;
   HashWindow recent_hashes_{kComparedEventCount};
   HashWindow sampled_hashes_{kMaxSampleCount};
+  HashWindow block_checksums_{kChecksummedEventCount / format::kEventSampleInterval};
 };
 
 }  // namespace epochgraph

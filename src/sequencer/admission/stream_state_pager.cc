@@ -26,7 +26,8 @@ std::optional<StreamStatePage> StreamStatePager::read_page(const ReplicatedState
   page.is_last = state.streams.visit_entries_from(
       first_name, [&](const std::string& name, const StreamState& stream) {
         if (byte_count >= kStreamStatePageBytes) return false;
-        page.streams.push_back({name, stream.get_position(), encode_to_string(stream)});
+        page.streams.push_back({name, stream.get_position(),
+                                stream.encode_for_version(state.catalog->cluster_version)});
         byte_count += name.size() + page.streams.back().state.size();
         return true;
       });

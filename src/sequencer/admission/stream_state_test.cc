@@ -32,6 +32,39 @@ TEST(StreamStateTest, SamplesCoverTheLastBillionEventsInBoundedSpace) {
   EXPECT_LT(encode_to_string(stream).size(), 4'500'000U);
 }
 
+TEST(StreamStateTest, OneDifferentEventInAWholeOldBlockIsFound) {
+  // An upgrade in the middle of a block.
+  StreamState old_stream;
+  old_stream.append_records(make_records(1, 10'500));
+  const std::string old_bytes = old_stream.encode_for_version(2);
+  EXPECT_TRUE(old_bytes.starts_with(std::string_view("\x80\x00\x02", 3)));
+  StreamState upgraded = *decode_from_string<StreamState>(old_bytes);
+  upgraded.append_records(make_records(10'501, 1'200'300));
+  const StreamState stream = *decode_from_string<StreamState>(encode_to_string(upgraded));
+
+  EXPECT_EQ(stream.find_conflicting_block(1, make_records(1, 1'200'400)), std::nullopt);
+  for (std::int64_t seq = 1502; seq < 120'000; seq += 333) {
+    const std::int64_t first_seq = seq - 1001;
+    const auto find_conflict = [&](std::int64_t id) {
+      const std::string records = make_records(first_seq, seq - 1) + make_records(id, id) +
+                                  make_records(seq + 1, seq + 999);
+      return stream.find_conflict(first_seq, records) ||
+             stream.find_conflicting_block(first_seq, records);
+    };
+    ASSERT_FALSE(find_conflict(seq)) << seq;
+    ASSERT_TRUE(find_conflict(-1)) << seq;
+  }
+}
+
+TEST(StreamStateTest, BlockWithoutAllHashesIsNotCompared) {
+  StreamState stream;
+  stream.append_records(make_records(1, 2000));
+  stream.jump_to(5500);
+  stream.append_records(make_records(5501, 1'200'000));
+  EXPECT_EQ(stream.find_conflicting_block(1, make_records(-5999, 0)), std::nullopt);
+  EXPECT_EQ(stream.find_conflicting_block(1, make_records(-6999, 0)), 6001U);
+}
+
 TEST(StreamStateTest, RestoredStreamRefusesOldDifferentEventsAndCountsSkippedOnes) {
   StreamState saved;
   saved.append_records(make_records(1, 150'000));

@@ -141,7 +141,8 @@ Status ReplicatedState::encode_in_parts(
   writer.write_varint(streams.get_size());
   Status status;
   streams.visit_entries_from("", [&](const std::string& name, const StreamState& stream) {
-    encode_values(writer, name, stream);
+    encode_value(writer, name);
+    stream.encode(writer, catalog->cluster_version);
     if (part.size() < kPartBytes) return true;
     status = write_part(part);
     part.clear();
