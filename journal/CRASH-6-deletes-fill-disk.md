@@ -28,7 +28,8 @@ snapshot, and its incomplete file kept the last free bytes.
 
 - On a disk that 0.2.0 had filled, 3 MiB were free beside 253 MiB of WAL, and the checkpoints of the
   horizon needed 18 MiB. A restart on a nearly full disk now writes checkpoints after the first
-  segments of its replay, and trims the WAL, which makes room for the next larger ones.
+  segments of its replay, and trims the WAL, which makes room for the next larger ones. With that, a
+  restart alone recovered the script's cluster, with all its edges.
 
 Still open: the first of those checkpoints, or a sequencer's snapshot, may not fit either. The node
 cannot free space then without deleting its only durable copy of acknowledged events. Emptying one

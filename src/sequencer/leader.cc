@@ -122,6 +122,12 @@ void Leader::handle_commit() {
 std::optional<MonotonicTime> Leader::run_pending_work() {
   const MonotonicTime now = context.loop.get_time();
   answer_probes();
+  if (const auto successor = find_member_with_more_memory(history.get_catalog().topology, progress,
+                                                          context.server_id, now);
+      successor && raft.resign_for_slow_link(successor)) {
+    spdlog::warn("handing over the leadership, because this node is low on memory");
+    return now;
+  }
   pacer_.record_close(progress.get_closed_epoch(), now);
   if (std::exchange(has_received_large_batch_, false)) return now;
   std::optional<MonotonicTime> next_seal_time;
@@ -201,6 +207,7 @@ void Leader::update_limits(MonotonicTime now) {
   }
   limit_time_ = now;
   limits_ = throttle_.compute_limits(history, progress, get_end_offset(), now);
+  apply_leader_memory_limit(history.get_catalog().topology, progress, context.server_id, limits_);
   tuner_.set_spare_memory(find_min_spare_memory(history.get_catalog().topology, progress, now));
   batches_.unblock_streams(limits_.compute_room(get_end_offset()));
   if (batches_.has_blocked_stream()) {

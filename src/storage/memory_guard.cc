@@ -46,6 +46,7 @@ std::uint64_t MemoryGuard::update_levels(const MemoryUsage& usage) {
   const std::uint64_t room_bytes = compute_room(usage, 2);
   spare_bytes_ = compute_room(usage, 18);
   has_room_for_indexes_ = compute_room(usage, 8) > 0;
+  has_room_for_sequencer_ = compute_room(usage, 14) > 0;
   has_room_for_purge_ = compute_room(usage, 1) > 0;
   credit_bytes_ = compute_credit(room_bytes);
   maintenance_credit_bytes_ = compute_credit(

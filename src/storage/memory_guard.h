@@ -45,6 +45,8 @@ class MemoryGuard {
   // The available memory beyond 9/8 R.
   std::uint64_t get_spare_bytes() const { return spare_bytes_; }
   bool has_room_for_indexes() const { return has_room_for_indexes_; }
+  // True above 7/8 of the reserve.
+  bool has_room_for_sequencer() const { return has_room_for_sequencer_; }
 
   // While an epoch waits, the horizon may stand still. Only an early purge then frees tombstones,
   // so it may use the memory down to R/16.
@@ -61,6 +63,7 @@ class MemoryGuard {
   std::atomic<std::int64_t> maintenance_credit_bytes_ = 0;
   std::atomic<std::uint64_t> spare_bytes_ = 0;
   std::atomic<bool> has_room_for_indexes_ = true;
+  std::atomic<bool> has_room_for_sequencer_ = true;
   std::atomic<bool> has_room_for_purge_ = true;
   std::atomic<bool> is_epoch_waiting_ = false;
 };

@@ -260,6 +260,20 @@ TEST_F(ResourceLimitsTest, RestartReleasesAWalThatLeavesNoRoomForACheckpoint) {
   }
 }
 
+TEST_F(ResourceLimitsTest, LeaderThatAloneIsShortOfMemoryHandsOver) {
+  start_cluster();
+  const ServerId leader = cluster_->wait_for_leader();
+  // 1 MiB is available, and the reserve is 2 MiB.
+  get_machine(leader).memory.limit_bytes = 6 * kMebibyte;
+  get_machine(leader).memory.get_used_bytes = [] { return 5 * kMebibyte; };
+  cluster_->run_for(1s);
+  const SubmitReply reply = submit_events(Operation::kUpsertNode, 0, 200);
+  EXPECT_THAT(reply.error.value_or(Error()).message, HasSubstr("is low on memory"));
+  cluster_->run_for(15s);
+  EXPECT_NE(cluster_->wait_for_leader(), leader);
+  expect_closed(submit_events(Operation::kUpsertNode, 0, 200));
+}
+
 TEST_F(ResourceLimitsTest, SequencerWithSmallDiskKeepsFollowingTheLog) {
   start_cluster({.retention_ms = 30'000});
   const ServerId member = kSequencers[cluster_->wait_for_leader() == kSequencers[0] ? 1 : 0];

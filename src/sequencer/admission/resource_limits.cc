@@ -70,6 +70,41 @@ std::uint64_t find_min_spare_memory(const Topology& topology, const ProgressTabl
   return spare_bytes;
 }
 
+void apply_leader_memory_limit(const Topology& topology, const ProgressTable& progress,
+                               ServerId leader, IngestLimits& limits) {
+  // Beyond the copies of every member, the leader has those for its followers.
+  constexpr std::uint64_t kLeaderMemoryFactor = 2;
+  const RecordedHeadroom* headroom = progress.find_member_headroom(leader);
+  if (headroom == nullptr || headroom->resources.memory.limit_bytes == 0 ||
+      topology.find_server(leader) == nullptr) {
+    return;
+  }
+  ServerGroup group{{leader, headroom->base_offset, headroom->resources}};
+  group[0].resources.memory.total_log_bytes /= kLeaderMemoryFactor;
+  IngestLimit& limit = limits.any_batch_costs.log;
+  lower_limit(group, 1, &ResourceHeadroom::memory, &Headroom::total_log_bytes, topology, limit);
+  if (limit.end_offset < limits.any_batch.end_offset) limits.any_batch = limit;
+  if (limit.end_offset < limits.growth_costs.log.end_offset) limits.growth_costs.log = limit;
+}
+
+std::optional<ServerId> find_member_with_more_memory(const Topology& topology,
+                                                     const ProgressTable& progress, ServerId leader,
+                                                     MonotonicTime now) {
+  const RecordedHeadroom* own = progress.find_member_headroom(leader);
+  if (own == nullptr ||
+      own->resources.memory.available_bytes >= own->resources.memory.reserve_bytes)
+    return std::nullopt;
+  for (const ServerId member : topology.get_sequencers()) {
+    const RecordedHeadroom* headroom = progress.find_member_headroom(member);
+    if (headroom != nullptr && headroom->is_current(now) &&
+        headroom->resources.memory.available_bytes / 2 >=
+            headroom->resources.memory.reserve_bytes) {
+      return member;
+    }
+  }
+  return std::nullopt;
+}
+
 void apply_resource_limits(const EpochHistory& history, const ProgressTable& progress,
                            const CostLedger& ledger, MonotonicTime now, IngestLimits& limits) {
   const Topology& topology = history.get_catalog().topology;

@@ -11,6 +11,13 @@ namespace epochgraph {
 // Lowers `limits`.
 void apply_resource_limits(const EpochHistory& history, const ProgressTable& progress,
                            const CostLedger& ledger, MonotonicTime now, IngestLimits& limits);
+// Lowers `limits` to the memory of `leader`, which cannot fall behind like another member.
+void apply_leader_memory_limit(const Topology& topology, const ProgressTable& progress,
+                               ServerId leader, IngestLimits& limits);
+// If `leader` is below its memory reserve, returns a member that has twice its own reserve.
+std::optional<ServerId> find_member_with_more_memory(const Topology& topology,
+                                                     const ProgressTable& progress, ServerId leader,
+                                                     MonotonicTime now);
 // The least memory that a storage server has beyond 5/4 of its reserve, for the fragments of hubs.
 std::uint64_t find_min_spare_memory(const Topology& topology, const ProgressTable& progress,
                                     MonotonicTime now);

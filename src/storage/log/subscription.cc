@@ -188,7 +188,11 @@ bool Subscription::try_charge_epoch(std::uint64_t epoch_bytes, std::uint64_t buf
 
 bool Subscription::try_admit_upserts(const DeliveredEpoch& epoch, const PartialEpoch& partial,
                                      const EpochDelivery& delivery) {
-  if (context_.memory_guard.has_room_for_indexes() ||
+  // A sequencer cannot defer an entry, and has several copies of it.
+  const bool has_sequencer =
+      std::ranges::binary_search(dependencies_.hosting.get_sequencers(), context_.server_id);
+  const MemoryGuard& guard = context_.memory_guard;
+  if ((has_sequencer ? guard.has_room_for_sequencer() : guard.has_room_for_indexes()) ||
       is_blocking_close(epoch.position.epoch, delivery)) {
     return true;
   }

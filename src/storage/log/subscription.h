@@ -106,7 +106,8 @@ class Subscription {
   // next checkpoints, unless the epoch cannot close without this server.
   bool try_charge_disk(Epoch epoch, std::uint64_t epoch_bytes, const EpochDelivery& delivery);
   // Returns false, and ends the link, if `epoch` has an upsert and less than half of the memory
-  // reserve is available, unless the epoch cannot close without this server. The throttle protects
+  // reserve is available, or 7/8 beside a sequencer, unless the epoch cannot close without this
+  // server. The throttle protects
   // only a majority, and the other roles of this process need that memory.
   bool try_admit_upserts(const DeliveredEpoch& epoch, const PartialEpoch& partial,
                          const EpochDelivery& delivery);

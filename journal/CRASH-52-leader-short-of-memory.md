@@ -1,0 +1,19 @@
+# CRASH-52: a leader that alone was short of memory ended
+
+**Found by** a model tester of the memory limits.
+
+**How it showed.** Three processes were each a sequencer and a storage node, and only the leader had an `RLIMIT_DATA` of 400 MiB. Requests of 12 MB ended it
+with `std::bad_alloc`.
+
+**Cause.** The throttle protects a majority, and a leader cannot fall behind. Its replica also took all but half of the reserve.
+
+**Fix.**
+
+- The leader admits only what its own memory takes.
+- Below its reserve it hands over to a sequencer that has twice its reserve.
+- Beside a sequencer, a replica defers upserts from 7/8 of the reserve on.
+
+**Test.** `LeaderThatAloneIsShortOfMemoryHandsOver` in `src/storage/resource_limits_test.cc`.
+
+**Cost and limit.** Such a leader throttles until it has handed over, for which it must have led for 10 s. A follower cannot defer an entry, so entries that are
+large for its remaining memory can still end it. With requests of 12 MB that happened in 1 of 10 runs. The other sequencers went on.
