@@ -10,6 +10,7 @@
 #include <ctime>
 
 #include "base/text.h"
+#include "tools/import/csv_literal_zone.h"
 
 namespace epochgraph {
 namespace {
@@ -17,8 +18,8 @@ namespace {
 constexpr std::string_view kExcelPattern = "excel";
 constexpr std::string_view kDigits = "0123456789";
 constexpr std::string_view kNumberDirectives = "YymdjHIMSf";
-// 'E' stands for an optional fraction with its point.
-constexpr std::string_view kOtherDirectives = "abpzZE%";
+// 'E' stands for an optional fraction with its point. Braces enclose text that is no zone.
+constexpr std::string_view kOtherDirectives = "abpzZE%{}";
 constexpr std::int64_t kDayMs = 86'400'000;
 
 bool contains_character(std::string_view text, char character) {
@@ -73,52 +74,10 @@ std::string find_pattern_problem(std::string_view pattern) {
     if (count == 1 && !missing_name.empty()) return fmt::format("it lacks the {}", missing_name);
     if (count == 0 && missing_name.empty()) missing_name = name;
   }
+  if (count_any("{") != count_any("}")) return "%{ and %} need each other";
+  if (count_any("Z") > 0 && count_any("z") == 0 && !find_literal_zone(pattern).empty())
+    return "its literal text may be a zone beside %Z; enclose it in %{ and %} if it is none";
   return count_any("I") == count_any("p") ? "" : "%I and %p need each other";
-}
-
-// `literal` is the text between two directives. Returns its zone, offset or zone abbreviation.
-std::string_view find_zone_in_literal(std::string_view literal, bool is_after_hour) {
-  constexpr std::string_view kSeparators = " ,()[]";
-  // Those that are not capital letters ending in T.
-  constexpr auto kOtherAbbreviations =
-      std::to_array<std::string_view>({"MSK", "MSD", "WIB", "WITA", "CHST", "MEZ", "MESZ"});
-  while (!literal.empty()) {
-    const std::size_t begin = std::min(literal.find_first_not_of(" ,()[].0"), literal.size());
-    const std::size_t end = std::min(literal.find_first_of(kSeparators, begin), literal.size());
-    std::string_view word = literal.substr(begin, end - begin);
-    word = word.substr(0, word.find_last_not_of("_-.") + 1);
-    const std::size_t letter_offset = word.find_first_not_of("_-");
-    if (letter_offset != word.npos && absl::ascii_isalpha(word[letter_offset]))
-      word.remove_prefix(letter_offset);
-    const std::string upper_word = absl::AsciiStrToUpper(std::string(word));
-    if (upper_word == "UTC" || upper_word == "GMT" || upper_word == "ZULU" ||
-        (is_after_hour && word == "z")) {
-      return "Z";
-    }
-    const bool is_offset = is_after_hour && word.size() > 2 && contains_character("+-", word[0]) &&
-                           contains_character(kDigits, word[1]);
-    const bool is_name = word.size() > 2 && absl::ascii_isupper(word[0]) &&
-                         (contains_character(word, '/') ||
-                          (word.ends_with('T') && std::ranges::all_of(word, absl::ascii_isupper)));
-    if (word == "Z" || upper_word.starts_with("UTC") || upper_word.starts_with("GMT") ||
-        is_offset || is_name || std::ranges::count(kOtherAbbreviations, upper_word) > 0) {
-      return word;
-    }
-    literal.remove_prefix(end);
-  }
-  return {};
-}
-
-// Returns the zone that `pattern` spells out, as in "%FT%TZ", or an empty string.
-std::string_view find_literal_zone(std::string_view pattern) {
-  bool is_after_hour = false;
-  while (true) {
-    const std::size_t index = pattern.find('%');
-    const std::string_view zone = find_zone_in_literal(pattern.substr(0, index), is_after_hour);
-    if (!zone.empty() || index == pattern.npos) return zone;
-    is_after_hour |= contains_character("HI", pattern[index + 1]);
-    pattern.remove_prefix(index + 2);
-  }
 }
 
 // Reads a count of `unit_ms` with an optional fraction, which is rounded down to milliseconds.
@@ -282,6 +241,9 @@ class FieldScanner {
       case 'Z':
         zone_ = take_zone(text_.find_first_of(" ,)]"));
         break;
+      case '{':
+      case '}':
+        break;
       default:
         is_matching_ = take_prefix(1) == "%";
     }
@@ -307,10 +269,10 @@ class FieldScanner {
 }  // namespace
 
 Result<TimestampFormat> TimestampFormat::parse_format(std::string_view text) {
-  std::string pattern = expand_synonyms(text);
+  const std::string pattern = expand_synonyms(text);
   const bool is_count = pattern == "%s" || pattern == "%Q" || pattern == kExcelPattern;
   const std::string problem = is_count ? "" : find_pattern_problem(pattern);
-  if (problem.empty()) return TimestampFormat(std::move(pattern));
+  if (problem.empty()) return TimestampFormat(pattern, is_count ? "" : find_literal_zone(pattern));
   return make_error(ErrorCode::kInvalidRequest, "--timestamp-format {}: {}", quote_text(text),
                     problem);
 }
@@ -329,7 +291,7 @@ Result<std::optional<TimestampReading>> TimestampFormat::read_timestamp(
                         "{} is not a valid time under --timestamp-format {}", quote_text(text),
                         quote_text(pattern_));
     }
-    if (reading->zone.empty()) reading->zone = find_literal_zone(pattern_);
+    if (reading->zone.empty()) reading = {reading->utc_reading, literal_zone_, true};
   }
   return reading;
 }

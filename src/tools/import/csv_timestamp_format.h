@@ -12,8 +12,9 @@
 namespace epochgraph {
 
 struct TimestampReading {
-  TimestampMs utc_reading = 0;  // The instant that the date and time would be in UTC.
-  std::string_view zone;        // An offset, name or abbreviation; empty if the text has none.
+  TimestampMs utc_reading = 0;   // The instant that the date and time would be in UTC.
+  std::string_view zone;         // An offset, name or abbreviation; empty if the text has none.
+  bool is_zone_literal = false;  // `zone` is text of the format, and may be no zone at all.
 };
 
 class TimestampFormat {
@@ -25,9 +26,11 @@ class TimestampFormat {
   Result<std::optional<TimestampReading>> read_timestamp(std::string_view text) const;
 
  private:
-  explicit TimestampFormat(std::string pattern) : pattern_(std::move(pattern)) {}
+  TimestampFormat(std::string pattern, std::string literal_zone)
+      : pattern_(std::move(pattern)), literal_zone_(std::move(literal_zone)) {}
 
   std::string pattern_;  // With only two-character directives, and no synonyms.
+  std::string literal_zone_;
 };
 
 }  // namespace epochgraph

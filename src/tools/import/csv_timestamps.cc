@@ -1,5 +1,6 @@
 #include "tools/import/csv_timestamps.h"
 
+#include <absl/strings/match.h>
 #include <charconv>
 
 #include "base/text.h"
@@ -45,6 +46,14 @@ Result<TimestampMs> resolve_reading(std::string_view text, const TimestampReadin
   const auto explicit_zone = reading.zone.empty() ? std::nullopt : find_explicit_zone(reading.zone);
   const bool has_abbreviation = !reading.zone.empty() && !explicit_zone;
   const std::optional<absl::TimeZone> zone = explicit_zone ? explicit_zone : options.time_zone;
+  const auto make_literal_error = [&] {
+    return make_value_error(
+        text, fmt::format("has the text {} of --timestamp-format, which may be a zone: pass the "
+                          "--timezone that has this abbreviation, or else enclose it as in "
+                          "%{{text%}}, so that --timezone applies",
+                          quote_text(reading.zone)));
+  };
+  if (!zone && has_abbreviation && reading.is_zone_literal) return make_literal_error();
   if (!zone) {
     return make_value_error(
         text, has_abbreviation
@@ -59,10 +68,12 @@ Result<TimestampMs> resolve_reading(std::string_view text, const TimestampReadin
   if (has_abbreviation) {
     const auto is_match = [&](absl::Time candidate) {
       const absl::TimeZone::CivilInfo info = zone->At(candidate);
-      return info.cs == civil.cs && info.zone_abbr == reading.zone;
+      return info.cs == civil.cs &&
+             absl::EqualsIgnoreCase(info.zone_abbr, std::string(reading.zone));
     };
     if (!is_match(time)) time = local.post;
     if (!is_match(time)) {
+      if (reading.is_zone_literal) return make_literal_error();
       return make_value_error(text, "has a zone name that --timezone does not have at that time");
     }
   } else if (local.kind != absl::TimeZone::TimeInfo::UNIQUE) {

@@ -92,5 +92,31 @@ TEST(CsvTimestampsTest, AppliesZoneNamesOrRefusesThem) {
                 {"2024-11-03 01:30:00", {}, "clock change"}});
 }
 
+TEST(CsvTimestampsTest, LiteralTextIsAppliedOrRefusedUnlessKnownToBeNoZone) {
+  const auto verify_suffixes = [](const std::vector<std::string>& suffixes, const char* expected) {
+    for (const std::string& suffix : suffixes) {
+      const std::string text = "2024-01-02 09:30" + suffix;
+      const std::string format = "%F %R" + suffix;
+      verify_cases("Europe/Berlin", {{text.c_str(), {format.c_str()}, expected}});
+    }
+  };
+  verify_suffixes({" UTC -05:00", " (gmt-05:00)", "_-0500", ":00.000-05", " America/New_York"},
+                  "2024-01-02T14:30:00.000Z");
+  verify_suffixes({"/UTC", "+00", "-00:00", " h Z"}, "2024-01-02T09:30:00.000Z");
+  verify_suffixes({"", " cet", " Uhr", " HRS", ":00", ":00.000", "分"}, "2024-01-02T08:30:00.000Z");
+  verify_suffixes({" ET", " AT", " pst", " Eastern Time", " −05:00", " - 05:00", " 0300", " 0000",
+                   " UTC 3", " МСК", " PM", ":45"},
+                  "may be a zone");
+  verify_cases("Europe/Berlin",
+               {{"2024-01-02 09:30 local", {"%F %R %{local%}"}, "2024-01-02T08:30:00.000Z"},
+                {"2024-02-01", {"%Y-%m-01"}, "2024-01-31T23:00:00.000Z"},
+                {"2024-02-01T00:00:00", {"%FT00:00:00"}, "2024-01-31T23:00:00.000Z"},
+                {"2024-02-01+03:00", {"%F+03:00"}, "2024-01-31T21:00:00.000Z"},
+                {"2024-02-10", {"%Y-%m-10"}, "may be a zone"},
+                {"2024-02-10 09-30-00", {"%F %H-%M-00"}, "may be a zone"},
+                {"", {"%F %R %Z -05:00"}, "beside %Z"},
+                {"", {"%F %R %{UTC"}, "need each other"}});
+}
+
 }  // namespace
 }  // namespace epochgraph
