@@ -93,7 +93,14 @@ void trust_sequencer(const NodeOptions& options) {
   if (!node.server.is_sequencer) {
     throw_error(ErrorCode::kInvalidRequest, "node {} is not a sequencer", node.server.name);
   }
-  switch_to_file_owner(options.data_directory + "/lock");
+  // Opening the data directory creates files, which a refused command must not leave behind.
+  const std::string sequencer_directory = options.data_directory + "/sequencer";
+  if (!std::filesystem::exists(sequencer_directory)) {
+    throw_error(ErrorCode::kInvalidRequest, "{} has no intact sequencer state",
+                options.data_directory);
+  }
+  const std::string lock_path = options.data_directory + "/lock";
+  switch_to_file_owner(std::filesystem::exists(lock_path) ? lock_path : sequencer_directory);
   const FileDescriptor lock =
       get_or_throw(open_data_directory(options.data_directory, config, node));
   PosixFileSystem file_system;

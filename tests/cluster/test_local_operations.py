@@ -125,6 +125,17 @@ def test_override_by_root_keeps_the_owner(start_cluster: StartCluster) -> None:
         assert {path.stat().st_uid for path in Path(directory).rglob("*")} == {service_id}
 
 
+def test_refused_override_creates_no_files(start_cluster: StartCluster, tmp_path: Path) -> None:
+    cluster = start_cluster(partitions=1, replicas=1)
+    directory = tmp_path / "empty"
+    directory.mkdir()
+    flags = ["--config", cluster.directory / "cluster.toml", "--id", "n1"]
+    for path in (directory, directory / "missing"):
+        result = run_command("trust-sequencer", *flags, "--data-dir", path, check=False)
+        assert result.returncode == 1 and "no intact sequencer state" in result.stderr
+        assert list(directory.iterdir()) == []
+
+
 def read_link(path: Path) -> str:
     try:
         return os.readlink(path)
