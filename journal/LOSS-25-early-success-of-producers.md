@@ -17,3 +17,6 @@ beyond the cluster's window of about a million events (LOSS-24). That limit stil
 
 **Cost.** A restart of the example sends up to 1,000 additional requests, and parses the whole file. It creates one stream per
 100,000 lines, and needs a gateway of 0.2.1 for such a file.
+
+**Regression.** The example first read a whole segment before it sent any of it, which stalled a pipe. It now sends each batch as it is read
+(`test_batches_of_an_open_pipe_are_sent`).

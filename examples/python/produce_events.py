@@ -41,16 +41,19 @@ def find_saved_digest(gateways: Iterator[str], prefix: str) -> Optional[str]:
     return name[len(prefix) :] if name.startswith(prefix) else None
 
 
-def send_events(gateways: Iterator[str], stream: str, events: list[str]) -> None:
-    for offset in range(0, len(events), BATCH_SIZE):
-        body = "\n".join(events[offset : offset + BATCH_SIZE])
+def send_events(gateways: Iterator[str], stream: str, events: Iterator[str]) -> list[str]:
+    """Sends each batch as soon as it is read, since the file may be a pipe. Returns the events."""
+    sent_events: list[str] = []
+    while batch := list(itertools.islice(events, BATCH_SIZE)):
+        sent_events += batch
         try:
-            reply = send_with_retries(gateways, f"/v1/streams/{stream}/events", body)
+            reply = send_with_retries(gateways, f"/v1/streams/{stream}/events", "\n".join(batch))
             print(f"saved up to {reply['acknowledged_seq']}", flush=True)
         except RequestError as error:
             # Old events that another program sent have no digest, and only some have a hash.
             if "uncompared_count" not in error.fields:
                 raise
+    return sent_events
 
 
 def produce_events(file_path: str, stream: str, urls: list[str]) -> None:
@@ -60,16 +63,21 @@ def produce_events(file_path: str, stream: str, urls: list[str]) -> None:
     unsaved_names = []
     with open(file_path, encoding="utf-8-sig") as file:
         events = (json.dumps({"seq": seq, **json.loads(line)}) for seq, line in enumerate(file, 1))
-        while segment := list(itertools.islice(events, SEGMENT_SIZE)):
+        is_full = True
+        while is_full:
+            prefix = f"digest-{compute_digest(stream)}-{last_seq + SEGMENT_SIZE}-"
+            is_saved = saved_seq >= last_seq + SEGMENT_SIZE
+            saved_digest = find_saved_digest(gateways, prefix) if is_saved else None
+            unread = itertools.islice(events, SEGMENT_SIZE)
+            # Without a digest, saved events are sent again: a different one is a SEQUENCE_CONFLICT.
+            segment = list(unread) if saved_digest else send_events(gateways, stream, unread)
             last_seq += len(segment)
-            prefix = f"digest-{compute_digest(stream)}-{last_seq}-"
             digest = compute_digest("\n".join(segment))
             is_full = len(segment) == SEGMENT_SIZE
-            saved_digest = find_saved_digest(gateways, prefix) if is_full else None
             if saved_digest is None:
-                # Saved events are sent again, so that a different file is a SEQUENCE_CONFLICT.
-                send_events(gateways, stream, segment)
                 unsaved_names += [prefix + digest] if is_full else []
+            elif not is_full:
+                break
             elif saved_digest != digest:
                 lines = f"lines {last_seq - SEGMENT_SIZE + 1} to {last_seq}"
                 sys.exit(f"SEQUENCE_CONFLICT: {lines} of {file_path} differ from the saved events")

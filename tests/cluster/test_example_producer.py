@@ -5,6 +5,7 @@ import subprocess
 import sys
 from pathlib import Path
 
+from harness.client import wait_until
 from harness.cluster import REPOSITORY
 from harness.events import upsert_node
 
@@ -51,3 +52,15 @@ def test_saved_segments_are_compared_by_digest(start_cluster, tmp_path: Path) ->
     result = run_producer(url, path, events, 10)
     assert result.stdout.splitlines() == ["saved up to 30", "saved up to 35"]
     assert client.get_stream("p")["acknowledged_seq"] == 35
+
+
+def test_batches_of_an_open_pipe_are_sent(start_cluster) -> None:
+    cluster = start_cluster(partitions=1, replicas=1)
+    client = cluster.create_client()
+    script = REPOSITORY / "examples/python/produce_events.py"
+    command = [sys.executable, "-B", script, "/dev/stdin", "p", cluster.get_url()]
+    with subprocess.Popen(command, stdin=subprocess.PIPE, text=True) as process:
+        process.stdin.write((json.dumps(NOOP) + "\n") * 100)
+        process.stdin.flush()
+        wait_until(lambda: client.get_stream("p")["acknowledged_seq"] == 100, "first batch")
+    assert process.returncode == 0
