@@ -13,3 +13,6 @@ needs `--literal-text`.
 **Test.** `ImportFilesTest.QuotedNullTextBesideAnUnquotedNumberIsText`.
 
 **Cost.** A writer that quotes its null text but no numbers gets that text stored, as in 0.2.0.
+
+**Second pass.** The decision by row made `"NA"` text beside an unquoted number, and null beside the `""` that pandas writes for a missing one. A file with
+both kinds of row is now refused if a `--null` text is in the second (`QuotedNullTextBesideAnUnquotedNumberIsText`).

@@ -270,3 +270,40 @@ def test_overlapping_export_adds_no_edges(cluster: Cluster, tmp_path: Path) -> N
         assert "first or last rows" in refusal and "--first-row-number 1001 if" in refusal
     run_import(cluster, *write_edges(tmp_path / "tuesday.csv", [2000, 1999, 2001]))
     assert len(fetch_amounts(cluster)) == 1003
+
+
+def test_overlapping_files_of_one_command_add_no_edges(cluster: Cluster, tmp_path: Path) -> None:
+    directory = tmp_path / "exports"
+    directory.mkdir()
+    write_edges(directory / "monday.csv", range(100, 200))
+    arguments = ["--number-rows", "--edges", f"SENT:Account:Account={directory}"]
+    for bounds in ((100, 200), (190, 300), (199, 300), (0, 101), (150, 152), (0, 300)):
+        write_edges(directory / "tuesday.csv", range(*bounds))
+        assert "--first-row-number 1 if all rows are different" in get_refusal(cluster, *arguments)
+    write_edges(directory / "tuesday.csv", [150, 101, 100, 199, 198])
+    run_import(cluster, *arguments)
+    assert len(fetch_amounts(cluster)) == 105
+
+
+def test_overlap_with_other_columns_adds_no_edges(cluster: Cluster, tmp_path: Path) -> None:
+    def write_notes(*bounds: int) -> list[str]:
+        rows = [f"{amount},a" for amount in range(*bounds)]
+        return write_edges(tmp_path / "notes.csv", rows, "amount,note")
+
+    run_import(cluster, *write_edges(tmp_path / "monday.csv", range(100, 200)))
+    for bounds in ((198, 300), (0, 102)):
+        assert "has rows of an earlier import" in get_refusal(cluster, *write_notes(*bounds))
+    run_import(cluster, *write_notes(200, 300))
+    without_notes = write_edges(tmp_path / "wednesday.csv", range(295, 400))
+    assert "has rows of an earlier import" in get_refusal(cluster, *without_notes)
+    assert fetch_amounts(cluster) == list(range(100, 300))
+
+
+def test_lookup_ignores_string_ids_beyond_the_integers(start_cluster, tmp_path: Path) -> None:
+    cluster = start_cluster(partitions=1, replicas=1)
+    edge_type = {**SCHEMA["edges"]["SENT"], "id": "string"}
+    cluster.create_client().put_schema({**SCHEMA, "edges": {"SENT": edge_type}})
+    run_import(cluster, *write_edges(tmp_path / "a.csv", ["7" * 23 + ",5"], "id,amount"))
+    run_import(cluster, *write_edges(tmp_path / "b.csv", [1]))
+    run_import(cluster, *write_edges(tmp_path / "c.csv", [5]))
+    assert fetch_amounts(cluster) == [1, 5, 5]

@@ -41,6 +41,11 @@ bool has_unescaped_character(std::string_view text) {
   return text.find('"') != text.npos;
 }
 
+bool are_all_values_quoted(const std::vector<CsvCell>& cells) {
+  return std::ranges::all_of(
+      cells, [](const CsvCell& cell) { return cell.is_quoted || is_blank_cell(cell); });
+}
+
 }  // namespace
 
 CsvEventMapping::CsvEventMapping(const ImportSource& source, const Schema& schema,
@@ -185,7 +190,7 @@ std::uint64_t CsvEventMapping::convert_block(const CsvBlock& block, std::uint64_
     if (visitor) visitor(cells, std::string_view(events).substr(event_offset));
     ++row_count;
     if (!header_.is_quoted() || options_.value_format.null_texts.empty()) continue;
-    observed.has_unquoted_null |= has_unquoted_null_text(cells, options_.value_format);
+    observed.has_unquoted_value |= !are_all_values_quoted(cells);
     if (observed.quoted_null_line == 0 &&
         std::ranges::any_of(fields_, [&](const EventField& field) {
           return field.column_index && is_quoted_null(field, cells);
@@ -261,9 +266,7 @@ bool CsvEventMapping::is_quoted_null(const EventField& field,
   const CsvCell& cell = cells[*field.column_index];
   return field.type == ScalarType::kString && cell.is_quoted && header_.is_quoted() &&
          !header_.has_unquoted_null() && !options_.is_text_literal &&
-         std::ranges::count(field.format.null_texts, cell.text) > 0 &&
-         std::ranges::all_of(
-             cells, [](const CsvCell& other) { return other.is_quoted || is_blank_cell(other); });
+         std::ranges::count(field.format.null_texts, cell.text) > 0 && are_all_values_quoted(cells);
 }
 
 bool CsvEventMapping::has_numeric_value(const std::vector<CsvCell>& cells) const {

@@ -23,7 +23,7 @@ struct CsvBlock {
 struct CsvBlockObservations {
   std::uint64_t double_backslash_line = 0;  // In a quoted cell, read as two backslashes.
   std::uint64_t quoted_null_line = 0;  // A quoted --null text in a string column, read as null.
-  bool has_unquoted_null = false;
+  bool has_unquoted_value = false;
   bool contradicts_backslash_escapes = false;  // A writer with them would escape a quoted cell.
   bool starts_with_header = false;
   std::uint64_t skipped_title_line = 0;  // A repeated title that no header follows in the block.

@@ -5,6 +5,7 @@
 #include <filesystem>
 #include <map>
 #include <mutex>
+#include <set>
 #include <thread>
 
 #include "base/text.h"
@@ -314,13 +315,13 @@ void ImportFiles::check_observations() const {
   const auto escaping_file = std::ranges::find_if(mappings_, [](const CsvEventMapping& mapping) {
     return mapping.get_header().get_dialect().has_backslash_escapes;
   });
-  absl::flat_hash_set<std::size_t> files_with_unquoted_null;
+  absl::flat_hash_set<std::size_t> files_with_unquoted_value;
   // One program wrote all parts of a directory.
   absl::flat_hash_set<std::size_t> arguments_without_escapes;
   for (const BlockSummary& block : blocks_) {
     if (block.observations.contradicts_backslash_escapes)
       arguments_without_escapes.insert(argument_indexes_[block.file_index]);
-    if (block.observations.has_unquoted_null) files_with_unquoted_null.insert(block.file_index);
+    if (block.observations.has_unquoted_value) files_with_unquoted_value.insert(block.file_index);
   }
   const BlockSummary* previous = nullptr;  // With a row.
   for (const BlockSummary& block : blocks_) {
@@ -341,10 +342,11 @@ void ImportFiles::check_observations() const {
           "--backslash-escapes if it is one backslash, as Spark writes it, or --quoting csv if "
           "it is two");
     }
-    if (observed.quoted_null_line > 0 && files_with_unquoted_null.contains(block.file_index)) {
-      mapping.get_header().throw_at(observed.quoted_null_line, std::nullopt,
-                                    "a --null text is quoted here, but unquoted in a later row; "
-                                    "pass --literal-text if only the unquoted one means null");
+    if (observed.quoted_null_line > 0 && files_with_unquoted_value.contains(block.file_index)) {
+      mapping.get_header().throw_at(
+          observed.quoted_null_line, std::nullopt,
+          "a --null text is quoted here, but another row has unquoted values; pass --literal-text "
+          "if it means null only without quotes");
     }
     if (observed.starts_with_header && previous != nullptr &&
         previous->file_index == block.file_index && previous->observations.final_title_line > 0) {
@@ -419,22 +421,75 @@ absl::flat_hash_map<std::uint64_t, std::size_t> ImportFiles::find_numbered_rows(
   return file_indexes;
 }
 
+std::optional<std::array<std::string, 2>> ImportFiles::find_overlapping_files(
+    const NumberedRows& rows) const {
+  if (rows.files.size() == rows.type_hashes.size()) return std::nullopt;
+  using RowPair = std::pair<std::uint64_t, std::uint64_t>;
+  absl::flat_hash_map<RowPair, std::size_t> pair_files;
+  absl::flat_hash_map<std::uint64_t, std::size_t> last_row_files;
+  for (const NumberedRows::File& file : rows.files) {
+    last_row_files.emplace(file.sample.tail_hashes.back(), file.file_index);
+    for (const auto& hashes : {file.sample.head_hashes, file.sample.tail_hashes}) {
+      if (hashes.front() != hashes.back())
+        pair_files.emplace(RowPair(hashes.front(), hashes.back()), file.file_index);
+    }
+  }
+  std::mutex mutex;
+  std::set<std::pair<std::size_t, std::size_t>> overlaps;
+  const auto look_up_key = [&](const auto& files, const auto& key, std::size_t file_index) {
+    const auto entry = files.find(key);
+    if (entry == files.end() || entry->second == file_index) return;
+    const std::lock_guard lock(mutex);
+    overlaps.emplace(file_index, entry->second);
+  };
+  for (const NumberedRows::File& file : rows.files)
+    look_up_key(last_row_files, file.sample.head_hashes.front(), file.file_index);
+  process_blocks([&](const BlockTask& task, std::size_t /*thread_index*/) {
+    if (!mappings_[task.file_index].has_row_numbers()) return;
+    std::uint64_t previous_hash = 0;
+    if (task.index > 0 && task.index <= blocks_.size()) {
+      const BlockSummary& previous = blocks_[task.index - 1];
+      if (previous.file_index == task.file_index && previous.row_count > 0)
+        previous_hash = previous.sample.tail_hashes.back();
+    }
+    const auto look_up_row = [&](const std::vector<CsvCell>& cells, std::string_view event) {
+      const std::uint64_t hash = hash_numbered_row(cells, event).event_hash;
+      look_up_key(pair_files, RowPair(previous_hash, hash), task.file_index);
+      previous_hash = hash;
+    };
+    std::string events;
+    mappings_[task.file_index].convert_block(task.block, 1, 1, events, look_up_row);
+  });
+  if (overlaps.empty()) return std::nullopt;
+  return std::array{sources_[overlaps.begin()->first].path,
+                    sources_[overlaps.begin()->second].path};
+}
+
 SampledRows ImportFiles::read_sampled_rows(const NumberedRows::File& file) const {
   const CsvEventMapping& mapping = mappings_[file.file_index];
   const std::vector<std::uint64_t>& hashes = file.sample.event_hashes.get_hashes();
+  std::set outer_hashes(file.sample.head_hashes.begin(), file.sample.head_hashes.end());
+  outer_hashes.insert(file.sample.tail_hashes.begin(), file.sample.tail_hashes.end());
   SampledRows rows{&mapping.get_header()};
   const auto add_row = [&](const std::vector<CsvCell>& cells, std::string_view event) {
     const std::uint64_t hash = hash_numbered_row(cells, event).event_hash;
     if (std::ranges::binary_search(hashes, hash)) rows.events.try_emplace(hash, event);
+    if (outer_hashes.contains(hash)) rows.outer_events.try_emplace(hash, event);
   };
   BlockReader reader(*this, file.file_index);
   for (auto block = std::ranges::find(blocks_, file.file_index, &BlockSummary::file_index);
-       block != blocks_.end() && rows.events.size() < hashes.size(); ++block) {
+       block != blocks_.end(); ++block) {
     const std::optional<BlockTask> task = reader.read_block();
     if (!task || task->file_index != file.file_index) break;
     // A row of the file's sample is in the sample of its block.
-    const std::vector<std::uint64_t>& block_hashes = block->sample.event_hashes.get_hashes();
-    if (std::ranges::find_first_of(block_hashes, hashes) == block_hashes.end()) continue;
+    const auto has_any_hash = [](const auto& block_hashes, const auto& file_hashes) {
+      return std::ranges::find_first_of(block_hashes, file_hashes) != block_hashes.end();
+    };
+    if (!has_any_hash(block->sample.event_hashes.get_hashes(), hashes) &&
+        !has_any_hash(block->sample.head_hashes, outer_hashes) &&
+        !has_any_hash(block->sample.tail_hashes, outer_hashes)) {
+      continue;
+    }
     std::string events;
     mapping.convert_block(task->block, 1, 1, events, add_row);
   }

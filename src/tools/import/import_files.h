@@ -11,6 +11,7 @@
 #include <cstdint>
 #include <deque>
 #include <map>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -47,7 +48,8 @@ struct NumberedRows {
 // The rows of one file's RowSample::event_hashes.
 struct SampledRows {
   const CsvHeader* header = nullptr;
-  std::map<std::uint64_t, std::string> events;  // By event_hash.
+  std::map<std::uint64_t, std::string> events;        // By event_hash.
+  std::map<std::uint64_t, std::string> outer_events;  // Those of head_hashes and tail_hashes.
 };
 
 class ImportFiles {
@@ -68,7 +70,10 @@ class ImportFiles {
   // row to the index of the first such file.
   absl::flat_hash_map<std::uint64_t, std::size_t> find_numbered_rows(
       const absl::flat_hash_set<std::uint64_t>& hashes) const;
-  // Reads the blocks of `file` again, until it has all rows of its sample.
+  // Reads the files again. Returns the paths of two files, of which the first has the first two or
+  // last two rows of the second in succession, or starts with its last row.
+  std::optional<std::array<std::string, 2>> find_overlapping_files(const NumberedRows& rows) const;
+  // Reads the blocks of `file` again.
   SampledRows read_sampled_rows(const NumberedRows::File& file) const;
   void set_first_row_number(std::int64_t number) { first_row_number_ = number; }
   // Equal for two imports exactly if they produce the same events from the same blocks.

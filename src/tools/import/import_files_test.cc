@@ -243,6 +243,11 @@ TEST_F(ImportFilesTest, QuotedNullTextBesideAnUnquotedNumberIsText) {
   const std::string header = "\"id\",\"full_name\",\"limit\"\n";
   EXPECT_THAT(convert_nodes(header + "\"a\",\"NA\",3\n"), HasSubstr(R"("full_name":"NA")"));
   EXPECT_THAT(convert_nodes(header + "\"a\",\"NA\",\"3\"\n"), HasSubstr(R"("full_name":null)"));
+  // pandas' QUOTE_NONNUMERIC quotes a missing number.
+  const std::string mixed = header + "\"a\",\"NA\",3\n\"b\",\"NA\",\"\"\n";
+  EXPECT_THAT(convert_nodes(mixed), HasSubstr("line 3: a --null text is quoted here"));
+  options_.is_text_literal = true;
+  EXPECT_THAT(convert_nodes(mixed), HasSubstr(R"("full_name":"NA","limit":null)"));
 }
 
 TEST_F(ImportFilesTest, RowsWithNumbersAreNeitherHeadersNorTitles) {

@@ -17,12 +17,12 @@ std::string quote_name(const std::string& name) {
 
 // Writes the fields "query" and "params". The query returns the id of an edge that equals `event`.
 void write_lookup_query(const CsvHeader& header, const std::string& event, EdgeIdRange numbers,
-                        JsonWriter& writer) {
+                        bool may_lack_values, JsonWriter& writer) {
   const ImportSource& source = header.get_source();
   const JsonDocument document(event);
   std::string query = fmt::format(
       "MATCH (:{} {{id: $source}})-[e:{}]->(:{} {{id: $target}}) "
-      "WHERE toInteger(e.id) >= $min_id AND toInteger(e.id) <= $max_id",
+      "WHERE toIntegerOrNull(e.id) >= $min_id AND toIntegerOrNull(e.id) <= $max_id",
       quote_name(source.from_label), quote_name(source.name), quote_name(source.to_label));
   writer.write_key("params").begin_object();
   writer.write_key("source").write_raw(simdjson::minify(document["from"]["id"].value()));
@@ -33,11 +33,12 @@ void write_lookup_query(const CsvHeader& header, const std::string& event, EdgeI
     const PropertyDefinition& property = header.get_targets()[index];
     JsonElement value;
     if (document["props"][property.name].get(value) != simdjson::SUCCESS) continue;
-    query += " AND e." + quote_name(property.name);
+    const std::string stored_value = "e." + quote_name(property.name);
     if (value.is_null()) {
-      query += " IS NULL";
+      query += fmt::format(" AND {} IS NULL", stored_value);
       continue;
     }
+    query += " AND (" + stored_value;
     const std::string parameter = fmt::format("value{}", index);
     writer.write_key(parameter).write_raw(simdjson::minify(value));
     if (property.type != ScalarType::kTimestamp) {
@@ -47,19 +48,21 @@ void write_lookup_query(const CsvHeader& header, const std::string& event, EdgeI
     } else {
       query += ".epochMillis = $" + parameter;
     }
+    query += may_lack_values ? fmt::format(" OR {} IS NULL)", stored_value) : ")";
   }
-  writer.end_object().write_key("query").write_string(query + " RETURN toInteger(e.id) LIMIT 1");
+  writer.end_object().write_key("query").write_string(query +
+                                                      " RETURN toIntegerOrNull(e.id) LIMIT 1");
 }
 
 }  // namespace
 
 std::optional<std::int64_t> RowLookup::find_equal_edge(const CsvHeader& header,
                                                        const std::string& event,
-                                                       EdgeIdRange numbers) {
+                                                       EdgeIdRange numbers, bool may_lack_values) {
   if (is_forbidden_) return std::nullopt;
   std::string body;
   JsonWriter writer(body);
-  write_lookup_query(header, event, numbers, writer.begin_object());
+  write_lookup_query(header, event, numbers, may_lack_values, writer.begin_object());
   writer.write_key(min_epoch_ ? "min_epoch" : "max_staleness_ms")
       .write_unsigned(min_epoch_.value_or(0));
   writer.write_key("timeout_ms").write_integer(10'000).end_object();
@@ -94,13 +97,27 @@ std::optional<std::int64_t> RowLookup::find_repeated_edge(const SampledRows& row
   std::optional<std::int64_t> repeated_id;
   std::size_t new_row_count = 0;
   for (const auto& [hash, event] : rows.events) {
-    if (const std::optional<std::int64_t> id = find_equal_edge(*rows.header, event, numbers)) {
+    if (const std::optional<std::int64_t> id =
+            find_equal_edge(*rows.header, event, numbers, false)) {
       repeated_id = id;
     } else if (++new_row_count * kNewRowDivisor > rows.events.size()) {
       return std::nullopt;
     }
   }
   return repeated_id;
+}
+
+std::optional<std::int64_t> RowLookup::find_successive_edges(
+    const SampledRows& rows, const std::vector<std::uint64_t>& hashes, EdgeIdRange numbers) {
+  const auto first = rows.outer_events.find(hashes.front());
+  const auto second = rows.outer_events.find(hashes.back());
+  if (first == second || first == rows.outer_events.end() || second == rows.outer_events.end())
+    return std::nullopt;
+  const std::optional<std::int64_t> id =
+      find_equal_edge(*rows.header, first->second, numbers, true);
+  if (!id || *id == numbers.max_id) return std::nullopt;
+  const EdgeIdRange next_number{numbers.type_hash, *id + 1, *id + 1};
+  return find_equal_edge(*rows.header, second->second, next_number, true) ? id : std::nullopt;
 }
 
 }  // namespace epochgraph

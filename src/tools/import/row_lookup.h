@@ -20,10 +20,16 @@ class RowLookup {
   // If at least three quarters of the rows equal edges with an id in `numbers`, returns one such
   // id. Returns nullopt also if the token may not query.
   std::optional<std::int64_t> find_repeated_edge(const SampledRows& rows, EdgeIdRange numbers);
+  // `hashes` are the file's head_hashes or tail_hashes. If these two different rows equal edges
+  // with successive ids in `numbers`, returns the first id. The edges may lack values of added
+  // columns.
+  std::optional<std::int64_t> find_successive_edges(const SampledRows& rows,
+                                                    const std::vector<std::uint64_t>& hashes,
+                                                    EdgeIdRange numbers);
 
  private:
   std::optional<std::int64_t> find_equal_edge(const CsvHeader& header, const std::string& event,
-                                              EdgeIdRange numbers);
+                                              EdgeIdRange numbers, bool may_lack_values);
 
   ApiClient& client_;
   const Duration retry_duration_;

@@ -292,8 +292,10 @@ void RowNumbering::refuse_excerpts(const std::vector<EarlierRows>& earlier_rows)
         numbers.add_range(earlier.numbers);
     }
     if (numbers.is_empty()) continue;
-    const std::optional<std::int64_t> id =
-        lookup_.find_repeated_edge(files_.read_sampled_rows(file), numbers);
+    const SampledRows rows = files_.read_sampled_rows(file);
+    std::optional<std::int64_t> id = lookup_.find_repeated_edge(rows, numbers);
+    if (!id) id = lookup_.find_successive_edges(rows, file.sample.head_hashes, numbers);
+    if (!id) id = lookup_.find_successive_edges(rows, file.sample.tail_hashes, numbers);
     if (!id) continue;
     throw_error(kInvalid,
                 "{} has rows of an earlier import, such as that of the edge with the id {}; remove "
@@ -332,6 +334,12 @@ void RowNumbering::refuse_ambiguous_rows() const {
                 find_unused_number());
   }
   refuse_excerpts(earlier_rows);
+  if (const auto paths = files_.find_overlapping_files(rows_)) {
+    throw_error(kInvalid,
+                "{} has the first or last rows of {}; remove the repeated rows, or pass "
+                "--first-row-number {} if all rows are different edges",
+                (*paths)[0], (*paths)[1], find_unused_number());
+  }
   const std::optional<std::string> stream = streams_.find_import_without_id_ranges();
   if (stream && std::ranges::none_of(list_reservations(), [&](const Reservation& other) {
         return is_confirmed(other);

@@ -1,0 +1,16 @@
+# WRONG-46: overlapping numbered files of one command, or with an added column, were stored twice
+
+**Found by** a model tester of the fix of WRONG-39. A directory of two daily exports gave 20,400 edges for 20,000 payments.
+
+**Cause.** Files were compared only with the records of earlier commands, by hashes that cover all columns.
+
+**Fix.** One more pass searches each file for the first two and last two rows of the command's other files, in succession. A file's own outer rows are also
+looked up in the graph, where an edge may lack the values of added columns, and must have successive ids.
+
+**Rejected.** Comparing the samples of a command's files: the parts of one table without timestamps share many rows.
+
+**Limit.** Files of one command are not compared if their columns or sort orders differ. The lookup in the graph needs the role `admin` (WRONG-9).
+
+**Tests.** `test_overlapping_files_of_one_command_add_no_edges` and `test_overlap_with_other_columns_adds_no_edges` in `tests/cluster/test_import_history.py`.
+
+**Cost.** That pass, if a type has several numbered files, and up to four queries per file.
