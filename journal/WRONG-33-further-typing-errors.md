@@ -24,7 +24,8 @@ reverts. Label tests among the conjuncts of `WHERE` narrow. A map of properties 
 declares.
 
 A conjunct that removes rows is remembered with its variable, and checked again when a later clause that removes
-rows narrows that variable. `OPTIONAL MATCH`, subqueries and `<>` are exempt: with them the query can have rows.
+rows narrows that variable. `OPTIONAL MATCH`, subqueries and `<>` are exempt: with them the query can have rows. PROMISE-49 and
+WRONG-47 corrected that check.
 
 ## Test
 

@@ -45,6 +45,9 @@ Result<std::vector<Value>> resolve_parameters(const BoundQuery& query, const Val
                         status.get_error().message);
     }
   }
+  for (const AlternativesCheck& check : query.alternatives_checks) {
+    RETURN_IF_ERROR(check_alternatives(check, values));
+  }
   return values;
 }
 
@@ -116,6 +119,11 @@ UnwindClause QueryBinder::bind_unwind(const UnwindSyntax& syntax) {
   const VariableId variable =
       declare_variable(syntax.variable, std::move(type), syntax.list.offset);
   notes_.back().may_derive_from_parameter = may_derive_from_parameter(list);
+  if (std::optional<ComparedConstant> constant = match_constant(list);
+      constant && !constant->is_list) {
+    constant->is_list = true;
+    notes_.back().constant = std::move(constant);
+  }
   return {std::move(list), variable};
 }
 

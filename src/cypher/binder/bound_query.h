@@ -250,6 +250,21 @@ struct ParameterCheck {
   Value member_types;       // See check_comparable_members.
 };
 
+// A literal, or a parameter or a field of one.
+struct ComparedConstant {
+  Value literal;
+  std::optional<std::uint32_t> parameter_index;
+  std::vector<std::string> keys;  // The path to the field.
+  bool is_list = false;           // Each element is compared.
+};
+
+// A stored value is compared with each of `alternatives`, and must be able to match one.
+struct AlternativesCheck {
+  std::vector<ComparedConstant> alternatives;
+  ComparableTypes types;
+  std::string description;  // Of the stored value.
+};
+
 enum class QueryMode : std::uint8_t { kExecute, kExplain, kProfile };
 
 // A temporal constructor returns the current time for a map that has only this key.
@@ -269,6 +284,7 @@ struct BoundQuery {
   std::vector<VariableInfo> variables;
   std::vector<std::string> parameter_names;
   std::vector<ParameterCheck> parameter_checks;
+  std::vector<AlternativesCheck> alternatives_checks;
   ClockUsage clock_usage = ClockUsage::kNone;
 };
 

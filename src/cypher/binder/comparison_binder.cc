@@ -213,49 +213,6 @@ Expression QueryBinder::bind_comparison_chain(const ExpressionSyntax& syntax) {
   return make_call_expression(kComparisonChainFunction, std::move(operands));
 }
 
-void QueryBinder::check_filtering_clause(std::size_t first_record,
-                                         std::span<const Expression> conjuncts,
-                                         std::uint32_t offset) {
-  // A subquery does not remove the rows of the query that declares the variable.
-  const auto is_local = [&](VariableId variable) {
-    return notes_[variable.value].subquery_depth == subquery_depth_;
-  };
-  for (const NarrowingRecord& record : std::span(narrowing_records_).subspan(first_record)) {
-    if (!is_local(record.variable)) continue;
-    const StaticType& type = get_variable_type(record.variable);
-    for (PassedComparison& passed : notes_[record.variable.value].comparisons) {
-      std::vector<Expression>& operands = passed.comparison.operands;
-      Expression& property = operands[passed.property_index];
-      const StaticType& checked_type = property.operands[0].type;
-      if (checked_type.labels == type.labels && checked_type.edge_types == type.edge_types) {
-        continue;
-      }
-      property =
-          make_property(make_variable_expression(record.variable), property.name, passed.offset);
-      std::vector<Expression> copies = operands;
-      check_comparison(passed.comparison.binary_operator, copies[0], copies[1], passed.offset);
-    }
-  }
-  for (const Expression& conjunct : conjuncts) {
-    // `<>` with another type keeps the row, so it hides nothing.
-    if (conjunct.kind != ExpressionKind::kBinary ||
-        conjunct.binary_operator == BinaryOperator::kNotEqual ||
-        (conjunct.binary_operator >= BinaryOperator::kAdd &&
-         conjunct.binary_operator <= BinaryOperator::kXor)) {
-      continue;
-    }
-    for (const std::size_t index : {0, 1}) {
-      const Expression& property = conjunct.operands[index];
-      if (property.kind != ExpressionKind::kProperty) continue;
-      const Expression& subject = property.operands[0];
-      if (subject.kind == ExpressionKind::kVariable && is_graph_element(subject.type.types) &&
-          is_local(subject.variable)) {
-        notes_[subject.variable.value].comparisons.push_back({conjunct, index, offset});
-      }
-    }
-  }
-}
-
 void QueryBinder::check_simple_case(Expression& expression, std::uint32_t offset) {
   std::vector<Expression>& operands = expression.operands;
   bool is_checked = true;

@@ -5,6 +5,7 @@
 #include "cypher/binder/label_inference.h"
 #include "cypher/binder/query_binder.h"
 #include "cypher/binder/static_typing.h"
+#include "cypher/value/unicode.h"
 
 namespace epochgraph {
 namespace {
@@ -29,6 +30,35 @@ std::string describe_conflict(std::string_view name, std::string_view role, Type
 void flatten_conjunction(Expression condition, std::vector<Expression>& conjuncts) {
   if (condition.kind != ExpressionKind::kAnd) return conjuncts.push_back(std::move(condition));
   for (Expression& operand : condition.operands) flatten_conjunction(std::move(operand), conjuncts);
+}
+
+struct LabelTest {
+  const ExpressionSyntax* subject = nullptr;
+  ExpressionSyntax labels;
+};
+
+// Matches `x:Name`, and for a declared name `'Name' IN labels(x)` and `type(x) = 'Name'`.
+std::optional<LabelTest> match_label_test(const ExpressionSyntax& condition, const Schema& schema) {
+  const std::vector<ExpressionSyntax>& operands = condition.operands;
+  if (condition.kind == SyntaxKind::kLabelTest) return LabelTest{operands.data(), operands[1]};
+  if (condition.kind != SyntaxKind::kBinary) return std::nullopt;
+  const bool is_in = condition.operators[0] == BinaryOperator::kIn;
+  if (!is_in && condition.operators[0] != BinaryOperator::kEqual) return std::nullopt;
+  for (const std::size_t name_index : {0, is_in ? 0 : 1}) {
+    const ExpressionSyntax& name = operands[name_index];
+    const ExpressionSyntax& call = operands[1 - name_index];
+    if (name.kind == SyntaxKind::kLiteral && name.literal.is_string() &&
+        call.kind == SyntaxKind::kFunction && call.operands.size() == 1 &&
+        are_equal_ignoring_case(call.name, is_in ? "labels" : "type") &&
+        (is_in ? schema.find_label(name.literal.get_string()).has_value()
+               : schema.find_edge_type(name.literal.get_string()).has_value())) {
+      return LabelTest{call.operands.data(),
+                       {.kind = SyntaxKind::kVariable,
+                        .offset = name.offset,
+                        .name = std::string(name.literal.get_string())}};
+    }
+  }
+  return std::nullopt;
 }
 
 }  // namespace
@@ -57,6 +87,7 @@ MatchClause QueryBinder::bind_match(const MatchSyntax& syntax) {
   for (VariableInfo& variable : std::span(query_.variables).subspan(first_variable.value)) {
     variable.type.source = kGraphSource;
   }
+  if (syntax.predicate) narrow_by_label_tests(*syntax.predicate);
 
   for (std::size_t path_index = 0; path_index < match.paths.size(); ++path_index) {
     const PathSyntax& path_syntax = syntax.paths[path_index];
@@ -276,17 +307,19 @@ void QueryBinder::narrow_by_label_tests(const ExpressionSyntax& condition) {
   if (condition.kind == SyntaxKind::kAnd) {
     for (const ExpressionSyntax& operand : condition.operands) narrow_by_label_tests(operand);
   }
-  if (condition.kind != SyntaxKind::kLabelTest ||
-      condition.operands[0].kind != SyntaxKind::kVariable) {
-    return;
-  }
-  const auto entry = scope_.find(condition.operands[0].name);
+  const std::optional<LabelTest> test = match_label_test(condition, schema_);
+  if (!test || test->subject->kind != SyntaxKind::kVariable) return;
+  const auto entry = scope_.find(test->subject->name);
   if (entry == scope_.end()) return;
   StaticType type = get_variable_type(entry->second);
   if (type.types == ValueType::kNode) {
-    narrow_ids(type.labels, resolve_labels(condition.operands[1]));
+    const std::vector<LabelId> labels = resolve_labels(test->labels);
+    narrow_ids(type.labels, labels);
+    narrow_ids(type.written_labels, labels);
   } else if (type.types == ValueType::kEdge) {
-    narrow_ids(type.edge_types, resolve_edge_types(condition.operands[1]));
+    const std::vector<EdgeTypeId> edge_types = resolve_edge_types(test->labels);
+    narrow_ids(type.edge_types, edge_types);
+    narrow_ids(type.written_edge_types, edge_types);
   }
   narrow_variable(entry->second, std::move(type));
 }

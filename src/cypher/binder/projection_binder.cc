@@ -117,6 +117,7 @@ VariableId QueryBinder::bind_item(const ItemSyntax& item, ProjectClause& project
   const VariableId variable = add_variable(item.name, expression.type, item.expression.offset);
   notes_.back().may_derive_from_parameter = may_derive_from_parameter(expression);
   notes_.back().is_volatile = volatile_call_count_ != previous_volatile_count;
+  notes_.back().constant = match_constant(expression);
   if (expression.kind == ExpressionKind::kParameter) {
     notes_.back().parameter_index = expression.parameter_index;
   }

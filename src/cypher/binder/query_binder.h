@@ -47,10 +47,10 @@ class QueryBinder {
     VariableId variable;
   };
 
-  // A conjunct that every row has passed, which compares a property with another value.
+  // A conjunct that every row has passed, which compares a property with one of some constants.
   struct PassedComparison {
-    Expression comparison;
-    std::size_t property_index = 0;  // Of the operands.
+    Expression property;
+    std::vector<ComparedConstant> alternatives;
     std::uint32_t offset = 0;
   };
 
@@ -62,6 +62,8 @@ class QueryBinder {
     bool is_volatile = false;  // Its expression calls rand().
     // Set if the variable is an alias of a parameter.
     std::optional<std::uint32_t> parameter_index;
+    // Set if the variable is an alias of a constant, or is unwound from one.
+    std::optional<ComparedConstant> constant;
     std::size_t subquery_depth = 0;  // Of its declaration.
     std::vector<PassedComparison> comparisons;
   };
@@ -188,16 +190,22 @@ class QueryBinder {
   Expression make_binary(BinaryOperator binary_operator, Expression left, Expression right,
                          std::uint32_t offset);
   Expression bind_comparison_chain(const ExpressionSyntax& syntax);
-  // For a clause that removes the rows which fail `conjuncts` or the narrowing from `first_record`
-  // on: repeats the checks of earlier such conjuncts with the narrowed types.
-  void check_filtering_clause(std::size_t first_record, std::span<const Expression> conjuncts,
-                              std::uint32_t offset);
   void check_simple_case(Expression& expression, std::uint32_t offset);
   // Returns false if only the values of both operands together can show a type error.
   bool check_comparison(BinaryOperator comparison, Expression& left, Expression& right,
                         std::uint32_t offset);
   void check_compared_value(const StaticType& stored, const std::string& description,
                             Expression& other, std::uint32_t offset, bool is_ordering = false);
+
+  // narrowing_check.cc
+  // For a clause that removes the rows which fail `conjuncts` or the narrowing from `first_record`
+  // on: requires that earlier such conjuncts can still match with the narrowed types.
+  void check_filtering_clause(std::size_t first_record, std::span<const Expression> conjuncts,
+                              std::uint32_t offset);
+  void recheck_comparison(PassedComparison& passed, VariableId variable);
+  // False if `condition` is no such comparison, or tests another property than `passed` has.
+  bool collect_alternatives(const Expression& condition, PassedComparison& passed) const;
+  std::optional<ComparedConstant> match_constant(const Expression& expression) const;
 
   std::string_view text_;
   const Schema& schema_;
@@ -219,6 +227,9 @@ class QueryBinder {
   std::size_t subquery_depth_ = 0;
   std::size_t scope_entry_count_ = 0;
 };
+
+// Fails if `check` has values other than null, but none of a comparable type.
+Status check_alternatives(const AlternativesCheck& check, std::span<const Value> parameters);
 
 Expression make_literal_expression(Value value);
 // `name` is that of an existing function.
