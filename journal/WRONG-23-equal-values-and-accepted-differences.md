@@ -21,8 +21,8 @@ time zone, also inside lists and maps. Groups, unions and distinct aggregates ke
 their last tie by it. A query without a pattern has ordered rows, and keeps the first value as Neo4j does. The
 manual lists `toInteger` of NaN, `epochSeconds` before 1970 and negative zero.
 
-Ingestion refuses an integer timestamp whose magnitude is from 10^8 to 10^10, so seconds from March 1973 on, and
-before November 1966, are no longer stored as a time near 1970.
+Ingestion refuses an integer timestamp from 10^8 to 10^10, so seconds from March 1973 on
+are no longer stored as a time near 1970.
 
 ## Rejected and open
 
@@ -31,8 +31,8 @@ before November 1966, are no longer stored as a time near 1970.
 - Nodes with different versions of `tzdata` can disagree in a zone whose rules changed. Not attempted. A version in
   the plan's hash would fail all queries with a zone during each update of the package, and a copy in the binary
   would miss the updates. A fix needs a digest of each zone that a sub-request has used.
-- An integer below 10^8 is still milliseconds: as such it is the first 28 hours of 1970, which test data uses, and
-  nothing in the event tells the unit.
+- An integer below 10^8 is still milliseconds: as such it is the first 28 hours of 1970, which test data uses, or a
+  birth date before (PROMISE-50), and nothing in the event tells the unit.
 - Digits below a millisecond are dropped, so two such times are equal. The stored type has that precision by its
   definition, and refusing the digits would refuse the default text of PostgreSQL, Python and Java.
 - `P1D` and `PT24H` are both `<=` and `>=`, but not `=`. Equality follows Neo4j, and the order serves
@@ -45,4 +45,4 @@ The cases with "equal numbers" and "an equal float" in `tests/queries/clauses.ca
 ## Cost
 
 One comparison of bits for each key of a row that joins an existing group. A producer must send a time from
-7 September 1969 to 26 April 1970 as text, unless it is within 28 hours of 1970.
+2 to 12 January 1970 as text, as it already had to for the next 104 days.

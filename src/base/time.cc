@@ -92,9 +92,7 @@ Result<TimestampMs> parse_timestamp(std::string_view text) {
 }
 
 Result<TimestampMs> validate_timestamp_ms(std::int64_t value) {
-  constexpr std::int64_t kMinSeconds = 100'000'000;
-  constexpr std::int64_t kMaxSeconds = 10'000'000'000;
-  if (value >= -kMaxSeconds && value <= kMaxSeconds && std::abs(value) >= kMinSeconds) {
+  if (value >= 100'000'000 && value <= 10'000'000'000) {
     return make_error(ErrorCode::kInvalidRequest,
                       "timestamp {} is almost certainly in seconds; send milliseconds since 1970, "
                       "or ISO 8601 text",

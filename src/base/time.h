@@ -24,7 +24,7 @@ inline constexpr TimestampMs kMaxTimestampMs = 253'402'300'799'999;
 
 // Parses ISO 8601 text with an offset. Digits below one millisecond are truncated.
 Result<TimestampMs> parse_timestamp(std::string_view text);
-// Refuses a value out of range, or of magnitude 10^8 to 10^10, which is almost certainly seconds.
+// Refuses a value out of range, or from 10^8 to 10^10, which is almost certainly in seconds.
 Result<TimestampMs> validate_timestamp_ms(std::int64_t value);
 // Formats as UTC with milliseconds: 2027-01-06T09:30:00.120Z.
 std::string format_timestamp(TimestampMs timestamp);

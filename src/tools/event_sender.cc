@@ -123,7 +123,7 @@ void append_json_value(const Scalar& value, std::string& json) {
   } else if (value.type == ScalarType::kBool) {
     writer.write_bool(value.bits != 0);
   } else if (value.type == ScalarType::kTimestamp && !validate_timestamp_ms(value.bits)) {
-    writer.write_string(format_timestamp(value.bits));  // Near 1970, so it looks like seconds.
+    writer.write_string(format_timestamp(value.bits));  // Early 1970, which looks like seconds.
   } else {
     writer.write_integer(value.bits);
   }

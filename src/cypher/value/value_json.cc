@@ -85,7 +85,9 @@ Value convert_element(const simdjson::dom::element& json, std::size_t depth) {
     case Type::INT64:
       return Value::make_int(json.get_int64().value_unsafe());
     case Type::UINT64:
-      throw_error(ErrorCode::kInvalidRequest, "the parameter value {} exceeds a 64-bit signed int",
+      throw_error(ErrorCode::kInvalidRequest,
+                  "the parameter value {} exceeds a 64-bit signed int; send it as text, or with a "
+                  "decimal point if it is a float",
                   json.get_uint64().value_unsafe());
     case Type::DOUBLE:
       return Value::make_float(json.get_double().value_unsafe());
