@@ -20,7 +20,9 @@ its unbuilt indexes and its oldest retired entry. The leader and the replicated 
 sorted list. The longest upsert of the script then took 0.2 s.
 
 Still open: one request of 300,000 node deletes on 60 partitions delays other streams by seconds. A
-request is applied in one epoch, and each replica stores each tombstone.
+request is applied in one epoch, and each replica stores each tombstone. Dividing it would break the
+atomicity of requests, and a lower `max_broadcast_bytes` would refuse requests that work today. One
+set of tombstones for all replicas of a server could fix it, and was not attempted.
 
 ## Tests
 

@@ -11,9 +11,12 @@ with `std::bad_alloc`.
 
 - The leader admits only what its own memory takes.
 - Below its reserve it hands over to a sequencer that has twice its reserve.
+- Any sequencer in that state sends no epochs, so its subscribers move to another.
 - Beside a sequencer, a replica defers upserts from 7/8 of the reserve on.
 
-**Test.** `LeaderThatAloneIsShortOfMemoryHandsOver` in `src/storage/resource_limits_test.cc`.
+**Tests.** `LeaderThatAloneIsShortOfMemoryHandsOver` and `ReplicasLeaveASequencerThatAloneIsShortOfMemory` in
+`src/storage/resource_limits_test.cc`.
 
 **Cost and limit.** Such a leader throttles until it has handed over, for which it must have led for 10 s. A follower cannot defer an entry, so entries that are
-large for its remaining memory can still end it. With requests of 12 MB that happened in 1 of 10 runs. The other sequencers went on.
+large for its remaining memory can still end it. With requests of 12 MB that happened in 1 of 10 runs while it still sent epochs, and in none of 6
+since. `tests/known_bugs/test_storage.py` shows it with a larger entry. The other sequencers go on.

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "rpc/unconfirmed_time.h"
+#include "sequencer/admission/resource_limits.h"
 
 namespace epochgraph {
 namespace {
@@ -211,7 +212,11 @@ void SequencerMember::run_iteration() {
     wakeup_time = std::min(wakeup_time, leader->run_pending_work().value_or(wakeup_time));
   }
   driver_.flush_output();
-  wakeup_time = std::min(wakeup_time, slice_feed_.send_epochs(progress_.get_closed_epoch()));
+  // Slices take several times the memory of their entries. The subscribers move to another member.
+  if (!find_member_with_more_memory(history_.get_catalog().topology, progress_, context_.server_id,
+                                    now)) {
+    wakeup_time = std::min(wakeup_time, slice_feed_.send_epochs(progress_.get_closed_epoch()));
+  }
   const std::int64_t cache_bytes =
       settings_.cache_bytes / (headroom_.is_memory_short() ? kShortMemoryCacheDivisor : 1);
   slice_cache_.evict_slices(cache_bytes);

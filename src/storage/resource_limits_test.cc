@@ -274,6 +274,25 @@ TEST_F(ResourceLimitsTest, LeaderThatAloneIsShortOfMemoryHandsOver) {
   expect_closed(submit_events(Operation::kUpsertNode, 0, 200));
 }
 
+TEST_F(ResourceLimitsTest, ReplicasLeaveASequencerThatAloneIsShortOfMemory) {
+  start_cluster();
+  const auto count_switches = [&] {
+    std::uint64_t count = 0;
+    for (const ServerId id : kReplicas) count += get_metric(id, "storage_sequencer_switches_total");
+    return count;
+  };
+  const std::uint64_t initial_count = count_switches();
+  const ServerId leader = cluster_->wait_for_leader();
+  for (const ServerId id : kSequencers) {
+    if (id == leader) continue;
+    get_machine(id).memory.limit_bytes = 6 * kMebibyte;
+    get_machine(id).memory.get_used_bytes = [] { return 5 * kMebibyte; };
+  }
+  cluster_->run_for(3s);
+  EXPECT_GT(count_switches(), initial_count);
+  expect_closed(submit_events(Operation::kDeleteNode, 0));
+}
+
 TEST_F(ResourceLimitsTest, SequencerWithSmallDiskKeepsFollowingTheLog) {
   start_cluster({.retention_ms = 30'000});
   const ServerId member = kSequencers[cluster_->wait_for_leader() == kSequencers[0] ? 1 : 0];

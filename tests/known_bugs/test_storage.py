@@ -1,12 +1,14 @@
 """Open bugs of the storage nodes. Each test fails while its bug exists."""
 
+import time
 from pathlib import Path
 
 import pytest
 
-from harness.cluster import Cluster
+from harness.cluster import Cluster, is_process_running, select_node
 from harness.events import upsert_node
 from harness.memory_faults import corrupt_node
+from harness.memory_limits import read_memory_bytes, set_memory_limit, skip_under_sanitizer
 from harness.small_disks import enter_mount_namespace, move_to_new_disk
 
 
@@ -43,3 +45,18 @@ def test_wal_is_released_although_no_checkpoint_fits(tmp_path: Path) -> None:
             "s", [upsert_node(("A", 2))], 1, timeout_ms=5000
         )
         assert reply.status == 200
+
+
+@pytest.mark.xfail(strict=True, reason="CRASH-52")
+def test_follower_survives_an_entry_that_fits_only_once(start_cluster) -> None:
+    cluster = start_cluster(partitions=1, replicas=1, sequencers=3, gateways=1)
+    client = cluster.create_client()
+    client.put_schema({"nodes": {"A": {"id": "int", "props": {"note": "string"}}}})
+    pid = cluster.get_node(select_node(cluster, "sequencer"))["pid"]
+    skip_under_sanitizer(pid)
+    set_memory_limit(pid, read_memory_bytes(pid) + (64 << 20))
+    client.append_events(upsert_node(("A", i), note="x" * 10**6) for i in range(40))
+    deadline = time.monotonic() + 20
+    while time.monotonic() < deadline:
+        assert is_process_running(pid)
+        time.sleep(0.05)

@@ -88,9 +88,9 @@ void apply_leader_memory_limit(const Topology& topology, const ProgressTable& pr
 }
 
 std::optional<ServerId> find_member_with_more_memory(const Topology& topology,
-                                                     const ProgressTable& progress, ServerId leader,
+                                                     const ProgressTable& progress, ServerId server,
                                                      MonotonicTime now) {
-  const RecordedHeadroom* own = progress.find_member_headroom(leader);
+  const RecordedHeadroom* own = progress.find_member_headroom(server);
   if (own == nullptr ||
       own->resources.memory.available_bytes >= own->resources.memory.reserve_bytes)
     return std::nullopt;

@@ -14,9 +14,9 @@ void apply_resource_limits(const EpochHistory& history, const ProgressTable& pro
 // Lowers `limits` to the memory of `leader`, which cannot fall behind like another member.
 void apply_leader_memory_limit(const Topology& topology, const ProgressTable& progress,
                                ServerId leader, IngestLimits& limits);
-// If `leader` is below its memory reserve, returns a member that has twice its own reserve.
+// If `server` is below its memory reserve, returns a member that has twice its own reserve.
 std::optional<ServerId> find_member_with_more_memory(const Topology& topology,
-                                                     const ProgressTable& progress, ServerId leader,
+                                                     const ProgressTable& progress, ServerId server,
                                                      MonotonicTime now);
 // The least memory that a storage server has beyond 5/4 of its reserve, for the fragments of hubs.
 std::uint64_t find_min_spare_memory(const Topology& topology, const ProgressTable& progress,
