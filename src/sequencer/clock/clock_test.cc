@@ -213,6 +213,19 @@ TEST_F(ClockTest, ClockThatWasWrongBeforeTheRestartChangesNothing) {
   }
 }
 
+// A leader whose monotonic clock stood still for 55 s sees the same readings.
+TEST_F(ClockTest, StoppedMemberDoesNotDoubleTheVoteOfALateLeader) {
+  const ServerId leader = cluster.wait_for_leader();
+  const ServerId follower(leader.value % 3 + 1);
+  cluster.cut_power(ServerId(follower.value % 3 + 1));
+  cluster.simulator.get_server(follower).conditions.wall_clock_offset = 55s;
+  cluster.run_for(33s);
+  expect_epoch_time(0s);
+  cluster.simulator.get_server(leader).conditions.wall_clock_offset = 55s;
+  cluster.run_for(500ms);
+  expect_epoch_time(55s);
+}
+
 TEST_F(ClockTest, OperatorConfirmsStepWithTheTime) {
   set_offset(kYear);
   cluster.run_for(1s);

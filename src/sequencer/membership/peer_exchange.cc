@@ -117,6 +117,19 @@ std::optional<GroupTime> PeerExchange::compute_group_time(
   GroupTime group{.majority_wall_time = wall_times[majority_index]};
   if (times.size() > majority_index) group.majority_time = times[majority_index];
   if (!times.empty()) group.latest_time = times.front();
+  // The vote of a member that is down advances with this member's monotonic clock, which may have
+  // stood still. It yields to a verified clock that a majority of the wall clocks confirms.
+  const auto is_down = [&](ServerId voter) {
+    return voter != context_.server_id && get_peer_status(voter).state == ReplicaState::kDown;
+  };
+  if (group.majority_time && group.majority_wall_time - *group.majority_time > kMaxHealthySkewMs &&
+      std::ranges::any_of(voters, is_down)) {
+    const auto confirmed_time = std::ranges::find_if(times, [&](TimestampMs time) {
+      return std::abs(time - group.majority_wall_time) <= kClockToleranceMs;
+    });
+    if (confirmed_time != times.end())
+      group.majority_time = std::min(*confirmed_time, group.majority_wall_time);
+  }
   if (group.majority_time || !may_be_late(voters, group.majority_wall_time)) return group;
   if (const MonotonicTime now = context_.loop.get_time(); now >= next_warning_time_) {
     next_warning_time_ = now + kWarningInterval;
