@@ -183,7 +183,6 @@ void SequencerMember::run_iteration() {
   campaign_guard_.update_restriction(now);
   raft_.check_timeouts();
   check_links(now);
-  check_memory();
   update_leader();
   if (const Status status = apply_committed_entries(now); !status) {
     context_.loop.stop_with_failure("sequencer: " + status.get_error().message);
@@ -239,14 +238,6 @@ void SequencerMember::check_links(MonotonicTime now) {
                  closer_voter ? "another sequencer reaches a majority much sooner"
                               : "the gateways' batches arrive late");
   }
-}
-
-void SequencerMember::check_memory() {
-  if (!headroom_.is_memory_short() || update_leader() == nullptr) return;
-  const std::optional<ServerId> successor =
-      headroom_.find_voter_with_memory(raft_.get_log().get_voters());
-  if (successor && raft_.resign_for_slow_link(successor))
-    spdlog::warn("handing over the leadership, because this node is low on memory");
 }
 
 void SequencerMember::run_periodic_work(MonotonicTime now) {

@@ -44,8 +44,6 @@ class SequencerMember {
   void run_iteration();
   // Resigns if this member leads over a slow link.
   void check_links(MonotonicTime now);
-  // Resigns if this member leads and is short of memory, since a leader copies each batch often.
-  void check_memory();
   void run_periodic_work(MonotonicTime now);
   // Returns null unless this member leads the current term.
   Leader* update_leader();

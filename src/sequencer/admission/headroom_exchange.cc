@@ -30,18 +30,6 @@ HeadroomExchange::HeadroomExchange(const ServerContext& context, const EpochHist
   sampler_.start_sampling();
 }
 
-std::optional<ServerId> HeadroomExchange::find_voter_with_memory(
-    const std::vector<ServerId>& voters) const {
-  for (const ServerId voter : voters) {
-    const RecordedHeadroom* headroom = progress_.find_member_headroom(voter);
-    if (headroom != nullptr && headroom->is_current(context_.loop.get_time()) &&
-        headroom->resources.memory.available_bytes >= headroom->resources.memory.reserve_bytes) {
-      return voter;
-    }
-  }
-  return std::nullopt;
-}
-
 void HeadroomExchange::publish_sample(const ResourceSample& sample, Epoch epoch) {
   const Topology& topology = history_.get_catalog().topology;
   const LogAmplification amplification{kMemoryAmplification, kMemoryAmplification,

@@ -3,9 +3,6 @@
 // Ownership: the constructor's arguments outlive the object.
 #pragma once
 
-#include <optional>
-#include <vector>
-
 #include "rpc/resource_sampler.h"
 #include "sequencer/feed/progress_table.h"
 
@@ -17,10 +14,8 @@ class HeadroomExchange {
                    ProgressTable& progress);
 
   // True while a quarter of the memory reserve is in use. The throttle prevents that only for a
-  // majority, and a replica in the same process takes up to half of it.
+  // majority, and a replica in the same process can take more.
   bool is_memory_short() const { return is_memory_short_; }
-  // One of `voters` whose reserve is unused.
-  std::optional<ServerId> find_voter_with_memory(const std::vector<ServerId>& voters) const;
 
  private:
   void publish_sample(const ResourceSample& sample, Epoch epoch);
