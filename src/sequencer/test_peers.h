@@ -52,6 +52,7 @@ class FakeStorage {
   std::vector<std::int64_t> node_ids;  // Of all records of all partitions.
   std::optional<SubscriptionFailure> last_failure;
   bool has_diverged = false;
+  bool is_progressing = false;  // If set, its replicas hold a lease on the log.
   // If set, reported instead of the newest epoch.
   std::optional<Epoch> durable_epoch;
   std::optional<Epoch> restart_epoch;
@@ -86,6 +87,7 @@ class FakeStorage {
       report.replicas.push_back({partition, ReplicaState::kServing, epoch,
                                  durable_epoch.value_or(epoch), restart_epoch.value_or(epoch),
                                  prepared_epoch.value_or(epoch)});
+      report.replicas.back().is_progressing = is_progressing;
     }
     context_.messenger.send_message(member_, report);
   }

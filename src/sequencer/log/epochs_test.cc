@@ -217,6 +217,20 @@ TEST(TrimmingTest, WaitsForMajorityAndKeepsBudgetForTheRest) {
   EXPECT_EQ(storage.last_failure, SubscriptionFailure::kTrimmed);
 }
 
+TEST(TrimmingTest, LeaseOfAStoppedServerEndsWithinTheErasureDelay) {
+  SequencerSettings settings = kShortRetention;
+  settings.erasure.erasure_delay_ms = 6000;
+  TestCluster cluster({}, settings);
+  const ServerId leader = cluster.wait_for_leader();
+  cluster.get_storage(0).is_progressing = true;
+  cluster.run_for(1s);
+  cluster.cut_power(cluster.storages.begin()->first);
+  cluster.submit_events(1, 50'000);
+  ASSERT_GT(cluster.get_metric(leader, "sequencer_log_bytes"), 100'000);
+  cluster.run_for(4s);
+  EXPECT_LT(cluster.get_metric(leader, "sequencer_log_bytes"), 100'000);
+}
+
 TEST(CatalogTuningTest, CutsOverHubsOneByOneOnceMajoritiesAreReady) {
   TestCluster cluster({.partition_count = 2}, {.max_split_node_count = 2});
   cluster.wait_for_leader();

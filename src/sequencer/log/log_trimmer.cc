@@ -11,7 +11,12 @@ namespace {
 constexpr std::int64_t kMaxCatchUpRetentionFactor = 10;
 constexpr raft::LogIndex kMaxUntrimmedEntryCount = 10'000;
 // Outlasts a copy's change of peer, an election and a short pause.
-constexpr Duration kLeaseDuration = 15s;
+constexpr Duration kMaxLeaseDuration = 15s;
+
+// The lease of a server that is down or has lost its replica must end within erasure_delay_ms.
+Duration get_lease_duration(const SequencerSettings& settings) {
+  return std::min(kMaxLeaseDuration, settings.erasure.get_interval());
+}
 
 }  // namespace
 
@@ -54,7 +59,7 @@ Epoch LogTrimmer::renew_leases(MonotonicTime now) {
   progress_.visit_replicas(now, [&](ServerId server, const ReplicaProgress& replica) {
     if (replica.is_progressing && replica.state != ReplicaState::kDown) {
       leases_[{replica.partition, server}] = {std::max(replica.restart_epoch, replica.copied_epoch),
-                                              now + kLeaseDuration};
+                                              now + get_lease_duration(settings_)};
     }
   });
   std::erase_if(leases_, [&](const auto& entry) { return entry.second.expiry_time <= now; });
@@ -84,7 +89,8 @@ raft::LogIndex LogTrimmer::compute_retained_index(MonotonicTime now) {
   raft::LogIndex lease_index = history_.find_index(renew_leases(now));
   if (const raft::Member& member = driver_.get_member(); member.is_leader()) {
     lease_index =
-        std::min(lease_index, member.get_replicator().compute_needed_index(now - kLeaseDuration));
+        std::min(lease_index,
+                 member.get_replicator().compute_needed_index(now - get_lease_duration(settings_)));
   }
   lease_index = std::max(lease_index, find_budget_index(compute_budget(75, 125)));
 
