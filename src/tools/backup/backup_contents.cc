@@ -1,6 +1,7 @@
 #include "tools/backup/backup_contents.h"
 
 #include <algorithm>
+#include <deque>
 
 #include "api/kafka/source_backup.h"
 #include "io/file_descriptor.h"
@@ -165,7 +166,6 @@ void BackupContents::verify_page(const PageTask& task) {
     id_buffer += record.node.id.text;
     id_sizes.emplace_back(key, record.node.id.text.size());
   });
-  id_buffer.shrink_to_fit();
 
   const std::lock_guard lock(mutex_);
   max_record_bytes_ = std::max(max_record_bytes_, max_record_bytes);
@@ -173,7 +173,9 @@ void BackupContents::verify_page(const PageTask& task) {
     extra_record_counts_[task.first_entry_index] = record_count - task.page.entry_count;
   }
   if (id_sizes.empty()) return;
-  ByteReader reader(id_buffers_.emplace_back(std::move(id_buffer)));
+  auto* texts = static_cast<char*>(id_buffers_.allocate(id_buffer.size() + 1, 1));
+  std::ranges::copy(id_buffer, texts);
+  ByteReader reader(std::string_view(texts, id_buffer.size()));
   for (const auto& [key, size] : id_sizes) id_texts_[key] = reader.read_raw(size);
 }
 

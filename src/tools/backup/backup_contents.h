@@ -1,18 +1,19 @@
 // Reads a backup as a sequence of upserts: all nodes, then all edges. It holds the text of every
-// string node id in memory, because edges refer to such nodes by a hash.
+// string node id in memory or in temporary files, because edges refer to such nodes by a hash.
 // Errors are thrown as ErrorException.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
 #include <absl/functional/function_ref.h>
 
-#include <deque>
 #include <map>
+#include <memory_resource>
 #include <mutex>
 #include <string>
 
 #include "model/record.h"
 #include "tools/backup/backup_files.h"
+#include "tools/backup/spilling_memory_resource.h"
 
 namespace epochgraph {
 
@@ -45,6 +46,9 @@ class BackupContents {
     std::uint64_t first_entry_index = 0;  // Within the whole backup.
     StoredPage page;
   };
+  using IdTextMap = absl::flat_hash_map<
+      NodeKey, std::string_view, absl::Hash<NodeKey>, std::equal_to<>,
+      std::pmr::polymorphic_allocator<std::pair<const NodeKey, std::string_view>>>;
   using RecordVisitor = absl::FunctionRef<void(const NodeKey& node_key, const Record& record)>;
 
   void process_pages(ExportSection section, absl::FunctionRef<void(const PageTask&)> process) const;
@@ -60,8 +64,9 @@ class BackupContents {
   std::size_t thread_count_;
   Schema schema_;
   std::mutex mutex_;  // Guards the members below while the constructor fills them.
-  std::deque<std::string> id_buffers_;
-  absl::flat_hash_map<NodeKey, std::string_view> id_texts_;
+  SpillingMemoryResource id_memory_;
+  std::pmr::monotonic_buffer_resource id_buffers_{&id_memory_};
+  IdTextMap id_texts_{IdTextMap::allocator_type(&id_memory_)};
   // By the first entry index of each page with a split entry: records minus entries, of that page
   // during the verification, and afterwards of all pages up to it.
   std::map<std::uint64_t, std::uint64_t> extra_record_counts_;
