@@ -6,7 +6,7 @@
 | --- | --- |
 | The limits on held reads and on the plan cache apply to each worker | Not changed. Since CRASH-16, a query is refused when the process itself is short of memory. |
 | A restart during a large import replays gigabytes of WAL | Not attempted |
-| A restore holds all string ids in memory | Not attempted |
+| A restore holds all string ids in memory | Fixed. Beyond half of the available memory, the texts and their hash table are in mapped temporary files, which is slower once the kernel evicts their pages. `tests/cluster/test_restore_memory.py` restores 140 MB of ids under a limit of 128 MiB, and ended with `std::bad_alloc` before. |
 | `collect` counts each copy of a shared list, and some patterns exceed 30 s | Not changed. A value's counted size bounds the work of comparing, hashing and sending it, so counting a shared list once would let one step run without a bound. |
 
 **Test.** `test_copies_of_a_shared_list_are_counted_once` in `tests/known_bugs` is an expected failure for the last part.
