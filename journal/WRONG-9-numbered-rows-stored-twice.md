@@ -16,14 +16,17 @@ the file is refused if three quarters of it equal numbered edges.
 **Rejected.** Reusing the numbers of the same text automatically: two imports may take different columns of one file.
 Refusing at one common row: unrelated files without timestamps share some.
 
-**What remains.** The role `ingest` may not query, so with it an excerpt still counts as new. Recognizing any one row takes some
+The role `ingest` may not query. So a file's record also has the range of each timestamp column, and with that role a file is refused if it is
+no longer than an earlier one and lies within its ranges. Consecutive daily files never do; a file of late arrivals does, and needs `--first-row-number`.
+
+**What remains.** With `ingest`, an excerpt of a file without a varying timestamp still counts as new, as does an overlap with other columns. Recognizing any one row takes some
 bits for every imported row, which stream names cannot hold. A route for the lookup would let that role read the graph, and a
 refusal without evidence would stop every daily file that is smaller than an earlier one. `tests/known_bugs/test_import_limits.py` shows it.
 
 **Limit.** Rows have no identity, so a file in which nearly every row and some endpoints changed counts as new. Files that 0.2.0 imported have only their old record.
 
 **Tests.** `test_corrected_rows_and_options_are_not_added_again`, `test_every_file_of_a_directory_is_remembered`,
-`test_excerpt_of_a_numbered_file_adds_no_edges` and `test_overlapping_runs_share_their_row_numbers` in `tests/cluster/test_import_history.py`.
+`test_excerpt_of_a_numbered_file_adds_no_edges`, `test_role_ingest_refuses_a_file_within_an_earlier_period` and `test_overlapping_runs_share_their_row_numbers` in `tests/cluster/test_import_history.py`.
 
-**Cost.** One more stream per numbered file, and two more passes and up to 20 queries per file if its type has earlier ones.
+**Cost.** Up to two more streams per numbered file, and two more passes and up to 20 queries per file if its type has earlier ones.
 New edges that nearly all equal earlier ones need `--first-row-number`.

@@ -263,6 +263,26 @@ def test_role_ingest_imports_further_numbered_files(
     assert count_edges(cluster) == 102
 
 
+def test_role_ingest_refuses_a_file_within_an_earlier_period(
+    start_cluster, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    cluster = start_cluster_with_tokens(start_cluster, monkeypatch)
+
+    def write_day(day: int, minutes: range) -> list[str]:
+        path = tmp_path / f"{day}-{minutes.start}.csv"
+        rows = "".join(f"a,b,2027-01-0{day}T09:{minute:02}:00Z\n" for minute in minutes)
+        path.write_text("from,to,at\n" + rows)
+        return ["--number-rows", "--edges", f"SENT:Card:Card={path}"]
+
+    for day, row_count in ((2, 60), (2, 60), (3, 10), (1, 5)):
+        run_import(cluster, *write_day(day, range(row_count)))
+    excerpt = write_day(2, range(30, 32))
+    assert "--first-row-number 76 if all rows are new" in get_refusal(cluster, *excerpt)
+    assert count_edges(cluster) == 75
+    run_import(cluster, *excerpt, "--first-row-number", 76)
+    assert count_edges(cluster) == 77
+
+
 def test_overlapping_export_adds_no_edges(cluster: Cluster, tmp_path: Path) -> None:
     run_import(cluster, *write_edges(tmp_path / "monday.csv", range(1000, 2000)))
     for amounts in (range(1999, 3000), range(1998, 3000), range(1001), range(1040)):

@@ -11,7 +11,13 @@ from harness.cluster import Cluster, run_command
 ADMIN_TOKEN, INGEST_TOKEN = "admin-token-0123456789", "ingest-token-0123456789"
 SCHEMA = {
     "nodes": {"Card": {"id": "string"}},
-    "edges": {"SENT": {"endpoints": [["Card", "Card"]], "id": "int", "props": {"amount": "int"}}},
+    "edges": {
+        "SENT": {
+            "endpoints": [["Card", "Card"]],
+            "id": "int",
+            "props": {"amount": "int", "at": "timestamp"},
+        },
+    },
 }
 
 

@@ -8,7 +8,7 @@ from harness.import_tokens import count_edges, import_amounts, start_cluster_wit
 
 
 @pytest.mark.xfail(strict=True, reason="WRONG-9")
-def test_excerpt_adds_no_edges_with_the_role_ingest(
+def test_excerpt_without_timestamps_adds_no_edges_with_the_role_ingest(
     start_cluster, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:
     cluster = start_cluster_with_tokens(start_cluster, monkeypatch)

@@ -278,14 +278,19 @@ void ImportFiles::validate_rows() {
     const CsvEventMapping& mapping = mappings_[task.file_index];
     const bool has_row_numbers = mapping.has_row_numbers();
     const bool is_edge_file = sources_[task.file_index].is_edge_file();
+    TimestampRangeCollector timestamps(mapping.get_header());
     const auto add_row = [&](const std::vector<CsvCell>& cells, std::string_view event) {
-      if (has_row_numbers) return summary.sample.add_row(hash_numbered_row(cells, event));
+      if (has_row_numbers) {
+        timestamps.add_event(event);
+        return summary.sample.add_row(hash_numbered_row(cells, event));
+      }
       if (const auto id = is_edge_file ? find_numeric_edge_id(event) : std::nullopt)
         summary.id_range.add_range({.min_id = *id, .max_id = *id});
     };
     summary.row_count =
         mapping.convert_block(task.block, 1, 1, events, add_row, &summary.observations);
     if (summary.row_count > 0 && has_row_numbers) {
+      summary.timestamp_ranges = timestamps.get_ranges();
       summary.outer_row_hashes = {hash_numbered_event(events.substr(0, events.find('\n'))),
                                   hash_numbered_event(find_last_line(events))};
     }
@@ -383,6 +388,7 @@ NumberedRows ImportFiles::describe_numbered_rows() const {
     file.row_count += static_cast<std::int64_t>(block.row_count);
     file.outer_row_hashes[1] = ~block.outer_row_hashes[1];
     file.sample.add_sample(block.sample);
+    merge_timestamp_ranges(block.timestamp_ranges, file.timestamp_ranges);
   }
   return rows;
 }

@@ -17,6 +17,7 @@
 
 #include "tools/import/csv_event_mapping.h"
 #include "tools/import/edge_rows.h"
+#include "tools/import/timestamp_ranges.h"
 
 namespace epochgraph {
 
@@ -38,6 +39,7 @@ struct NumberedRows {
     // Of the first and last row. The last is inverted, so that it equals only last rows.
     std::array<std::uint32_t, 2> outer_row_hashes{};
     RowSample sample;
+    std::vector<TimestampRange> timestamp_ranges;
   };
   std::int64_t number_count = 0;  // Of the edge type with the most rows.
   std::uint64_t content_hash = 0;
@@ -93,6 +95,7 @@ class ImportFiles {
     std::int64_t row_offset = 0;  // The earlier rows of the same label or edge type.
     std::array<std::uint32_t, 2> outer_row_hashes{};  // Of the first and last row, if numbered.
     RowSample sample;                                 // If numbered.
+    std::vector<TimestampRange> timestamp_ranges;     // If numbered.
     EdgeIdRange id_range;                             // If not numbered.
     CsvBlockObservations observations;
   };

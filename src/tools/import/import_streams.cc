@@ -33,6 +33,7 @@ std::optional<std::vector<EdgeIdRange>> decode_id_ranges(std::string_view name) 
 
 bool is_record_stream(const std::string& name) {
   return decode_stream_name<Reservation>(kReservationPrefix, name) ||
+         decode_stream_name<FilePeriodRecord>(kFilePeriodPrefix, name) ||
          decode_stream_name<NumberedFileRecord>(kNumberedFilePrefix, name);
 }
 

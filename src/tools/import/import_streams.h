@@ -21,6 +21,7 @@ namespace epochgraph {
 
 inline constexpr std::string_view kReservationPrefix = "import-rows-v1-";
 inline constexpr std::string_view kNumberedFilePrefix = "import-rows-file-v1-";
+inline constexpr std::string_view kFilePeriodPrefix = "import-rows-period-v1-";
 
 template <typename Record>
 std::string encode_stream_name(std::string_view prefix, const Record& record) {
@@ -59,6 +60,12 @@ struct NumberedFileRecord {
   std::vector<std::uint64_t> event_hashes;
   std::vector<std::uint64_t> head_hashes;
   std::vector<std::uint64_t> tail_hashes;
+};
+
+// Accompanies the NumberedFileRecord of a file with timestamp columns.
+struct FilePeriodRecord {
+  EdgeIdRange numbers;
+  std::vector<TimestampRange> timestamp_ranges;
 };
 
 class ImportStreams {

@@ -16,6 +16,8 @@ TEST(ImportStreamsTest, RecordsKeepTheirFormat) {
   EXPECT_EQ(encode_stream_name(kNumberedFilePrefix, record),
             "import-rows-file-v1-AQIGCAUGhYvFyYuOJAGN7aWsuvATAbq_6bf5lB0CBwgBCQ");
   EXPECT_EQ(encode_stream_name("-", std::vector<EdgeIdRange>{{2, 3, 4}}), "-AQIGCA");
+  EXPECT_EQ(encode_stream_name(kFilePeriodPrefix, FilePeriodRecord{{2, 3, 4}, {{5, 6, 7}}}),
+            "import-rows-period-v1-AgYIAQUMDg");
 }
 
 TEST(ImportStreamsTest, LargestFileRecordFitsInAStreamName) {
@@ -32,6 +34,8 @@ TEST(ImportStreamsTest, LargestFileRecordFitsInAStreamName) {
                                   sample.head_hashes,
                                   sample.tail_hashes};
   EXPECT_LE(encode_stream_name(kNumberedFilePrefix, record).size(), kMaxStreamNameBytes);
+  const FilePeriodRecord period{record.numbers, std::vector<TimestampRange>(8, {UINT32_MAX})};
+  EXPECT_LE(encode_stream_name(kFilePeriodPrefix, period).size(), kMaxStreamNameBytes);
 }
 
 }  // namespace

@@ -81,8 +81,8 @@ std::optional<std::int64_t> RowLookup::find_equal_edge(const CsvHeader& header,
     }
     is_forbidden_ = true;
     fmt::print(stderr,
-               "note: the token may not query, so a short excerpt of an earlier file counts as "
-               "new edges\n");
+               "note: the token may not query, so a short excerpt of an earlier file is recognized "
+               "only by its timestamps\n");
     return std::nullopt;
   }
   const JsonDocument document(*reply);

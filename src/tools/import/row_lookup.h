@@ -26,6 +26,8 @@ class RowLookup {
   std::optional<std::int64_t> find_successive_edges(const SampledRows& rows,
                                                     const std::vector<std::uint64_t>& hashes,
                                                     EdgeIdRange numbers);
+  // Whether a lookup has shown that the token may not query.
+  bool is_forbidden() const { return is_forbidden_; }
 
  private:
   std::optional<std::int64_t> find_equal_edge(const CsvHeader& header, const std::string& event,

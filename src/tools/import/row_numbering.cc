@@ -283,6 +283,24 @@ std::int64_t RowNumbering::find_unused_number() const {
   return own.first_number;
 }
 
+// The next file of a series has later or earlier timestamps; an excerpt has none.
+void RowNumbering::refuse_contained_period(const NumberedRows::File& file,
+                                           EdgeIdRange numbers) const {
+  numbers.type_hash = file.type_hash;
+  for (const auto& record : streams_.list_records<FilePeriodRecord>(kFilePeriodPrefix)) {
+    if (!record.numbers.has_overlap(numbers) ||
+        file.row_count > record.numbers.max_id - record.numbers.min_id + 1 ||
+        !are_ranges_contained(file.timestamp_ranges, record.timestamp_ranges)) {
+      continue;
+    }
+    throw_error(kInvalid,
+                "{} may be an excerpt of the earlier import whose rows have the numbers {} to {}, "
+                "since its timestamps lie within theirs; use a token that may query, so that its "
+                "rows are compared, or pass --first-row-number {} if all rows are new edges",
+                file.path, record.numbers.min_id, record.numbers.max_id, find_unused_number());
+  }
+}
+
 void RowNumbering::refuse_excerpts(const std::vector<EarlierRows>& earlier_rows) const {
   for (const NumberedRows::File& file : rows_.files) {
     // Without later numbers, which a concurrent run of the same command may be loading.
@@ -296,6 +314,7 @@ void RowNumbering::refuse_excerpts(const std::vector<EarlierRows>& earlier_rows)
     std::optional<std::int64_t> id = lookup_.find_repeated_edge(rows, numbers);
     if (!id) id = lookup_.find_successive_edges(rows, file.sample.head_hashes, numbers);
     if (!id) id = lookup_.find_successive_edges(rows, file.sample.tail_hashes, numbers);
+    if (lookup_.is_forbidden()) refuse_contained_period(file, numbers);
     if (!id) continue;
     throw_error(kInvalid,
                 "{} has rows of an earlier import, such as that of the edge with the id {}; remove "
@@ -374,6 +393,11 @@ std::int64_t RowNumbering::reserve_row_numbers(std::optional<std::int64_t> reque
   for (const NumberedRows::File& file : rows_.files) {
     const std::string stream = format_file_stream(file, *number);
     if (streams_.get_accepted_seq(stream) == 0) streams_.append_noop(stream, 1);
+    if (file.timestamp_ranges.empty()) continue;
+    const std::string period_stream = encode_stream_name(
+        kFilePeriodPrefix,
+        FilePeriodRecord{compute_file_numbers(file, *number), file.timestamp_ranges});
+    if (streams_.get_accepted_seq(period_stream) == 0) streams_.append_noop(period_stream, 1);
   }
   return *number;
 }

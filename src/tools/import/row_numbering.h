@@ -48,6 +48,7 @@ class RowNumbering {
   std::optional<std::int64_t> find_own_first_number() const;
   std::int64_t find_unused_number() const;
   void refuse_excerpts(const std::vector<EarlierRows>& earlier_rows) const;
+  void refuse_contained_period(const NumberedRows::File& file, EdgeIdRange numbers) const;
   void refuse_ambiguous_rows() const;
 
   ImportStreams& streams_;

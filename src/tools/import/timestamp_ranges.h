@@ -1,0 +1,42 @@
+// The period that a numbered file covers. Without a query, it is the only sign of an excerpt.
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "tools/import/csv_header.h"
+
+namespace epochgraph {
+
+// Of one property; inclusive, and empty by default. Stored in stream names.
+struct TimestampRange {
+  std::uint32_t name_hash = 0;
+  std::int64_t min_time = INT64_MAX;
+  std::int64_t max_time = INT64_MIN;
+};
+
+// Measures the ranges of a file's first timestamp properties, as many as fit in a stream's name.
+class TimestampRangeCollector {
+ public:
+  explicit TimestampRangeCollector(const CsvHeader& header);
+
+  // `event` is a line from CsvEventMapping::convert_block.
+  void add_event(std::string_view event);
+  const std::vector<TimestampRange>& get_ranges() const { return ranges_; }
+
+ private:
+  std::vector<std::string> json_keys_;  // Of each range, with the colon.
+  std::vector<TimestampRange> ranges_;
+};
+
+// `other` is from the same file.
+void merge_timestamp_ranges(const std::vector<TimestampRange>& other,
+                            std::vector<TimestampRange>& ranges);
+// Whether every property with values in both lies within `outer`. Constant properties do not
+// suffice.
+bool are_ranges_contained(const std::vector<TimestampRange>& inner,
+                          const std::vector<TimestampRange>& outer);
+
+}  // namespace epochgraph
