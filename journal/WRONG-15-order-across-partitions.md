@@ -14,7 +14,7 @@ evidence: their timestamps, and a sample of the end offsets that includes only t
 | Case | Result |
 | --- | --- |
 | An upsert is read after a delete with a later `LogAppendTime` (`acks=1`), or with the same timestamp | It is applied as if before the delete, and reported |
-| The order contradicts the timestamps, or they are closer than the decrease of timestamps within a partition | Reported; `max_staleness_ms` fails until it is cleared |
+| The order contradicts the timestamps, or they are closer than the decrease of timestamps within a partition | Reported. Failing bounded queries too was tried, and undone (PROMISE-54). |
 | Only producers' timestamps, at most 60 s apart, give the order | Reported |
 
 **Impossible.** In a backlog, an upsert at 9 s followed by a delete from a clock that shows 4 s leaves the same bytes as a
@@ -30,4 +30,4 @@ each backfill whose producers' clocks are right.
 **Test.** `tests/cluster/test_kafka_anomalies.py`. `tests/known_bugs/test_kafka.py` has the impossible case.
 
 **Cost.** A source that may delete nodes in several partitions looks up each node in two tables, of at most about 20 MB
-each. Producers with skewed clocks make bounded queries fail.
+each.

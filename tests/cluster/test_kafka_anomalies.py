@@ -1,5 +1,7 @@
 """A source reports each message whose order or effect it cannot prove."""
 
+import time
+
 import pytest
 
 from cluster.test_kafka import kafka, start_source_cluster  # noqa: F401
@@ -37,9 +39,11 @@ def consume_in_turn(
     return status
 
 
-def assert_stale_until_cleared(source: Source, error_text: str) -> None:  # noqa: F811
+def assert_reported_until_cleared(source: Source, text: str) -> None:  # noqa: F811
     for _ in range(2):
-        assert source.wait_for_state("retrying", error_text)["lag_ms"] is None
+        wait_until_fresh(source.client)
+        assert text in source.get_status()["anomalies"][0]
+        assert "anomalies" in str(source.client.get_status()["problems"])
         source.put_definition()
     source.client.send_request("DELETE", f"{source.path}/quarantine").get_success_body()
     wait_until_fresh(source.client)
@@ -55,12 +59,12 @@ def test_observed_order_that_matches_the_timestamps_is_proven(
 
 
 @pytest.mark.parametrize("events, expected_ids", [((EDGE, DELETE), [2]), ((DELETE, EDGE), [1, 2])])
-def test_order_against_the_timestamps_is_not_fresh(
+def test_order_against_the_timestamps_is_reported(
     broker: ScriptedBroker, source: Source, events: tuple, expected_ids: list[int]  # noqa: F811
 ) -> None:
     consume_in_turn(broker, source, list(zip(events, (9000, 4000))))
     assert fetch_person_ids(source.client) == expected_ids
-    assert_stale_until_cleared(source, "its timestamp is 5000 ms earlier")
+    assert_reported_until_cleared(source, "its timestamp is 5000 ms earlier")
 
 
 def test_late_replication_does_not_restore_a_deleted_node(
@@ -69,6 +73,24 @@ def test_late_replication_does_not_restore_a_deleted_node(
     status = consume_in_turn(broker, source, [(DELETE, 1200), (EDGE, 1000)], LOG_APPEND_TIME)
     assert fetch_person_ids(source.client) == [2]
     assert "stays deleted" in status["anomalies"][0]
+    wait_until_fresh(source.client)
+
+
+@pytest.mark.parametrize("delete_attributes, lead_ms", [(0, -60_000), (LOG_APPEND_TIME, 600_000)])
+def test_delete_from_another_clock_does_not_remove_a_later_upsert(
+    broker: ScriptedBroker, source: Source, delete_attributes: int, lead_ms: int  # noqa: F811
+) -> None:
+    """The delete has a producer's timestamp, or that of a broker whose clock is ahead."""
+    deleted, upserted = broker.partitions = [PartitionLog(), PartitionLog()]
+    delete_time_ms = int(1000 * time.time()) + lead_ms
+    deleted.append_record(None, encode_message(DELETE), delete_attributes, delete_time_ms)
+    source.put_definition()
+    source.wait_for_offsets([1, 0])
+    upsert_time_ms = min(int(1000 * time.time()) + 1, delete_time_ms - 1)
+    with broker.lock:
+        upserted.append_record(None, encode_message(EDGE), LOG_APPEND_TIME, upsert_time_ms)
+    source.wait_for_offsets([1, 1])
+    assert fetch_person_ids(source.client) == [1, 2]
     wait_until_fresh(source.client)
 
 
@@ -85,7 +107,7 @@ def test_order_by_producer_timestamps_alone_is_reported(
     wait_until_fresh(source.client)
 
 
-def test_order_within_the_skew_of_a_partition_is_not_fresh(
+def test_order_within_the_skew_of_a_partition_is_reported(
     broker: ScriptedBroker, source: Source  # noqa: F811
 ) -> None:
     broker.partitions += [PartitionLog(), PartitionLog()]
@@ -94,7 +116,7 @@ def test_order_within_the_skew_of_a_partition_is_not_fresh(
     broker.partitions[1].append_message(delete_node(("Person", 3)), 1000)
     broker.partitions[1].append_message(DELETE, 4000)
     source.put_definition()
-    assert_stale_until_cleared(source, "decrease by up to 7000 ms")
+    assert_reported_until_cleared(source, "decrease by up to 7000 ms")
 
 
 def test_delete_is_last_among_very_many_equal_timestamps(

@@ -34,13 +34,13 @@ std::string remove_upserts(std::string_view records,
 }
 
 void report_pair(PartitionStep& step, std::size_t earlier_partition, std::int64_t earlier_offset,
-                 std::string_view finding, bool blocks_freshness) {
-  if (step.anomaly && (step.anomaly->blocks_freshness || !blocks_freshness)) return;
+                 std::string_view finding, bool is_contradiction) {
+  if (step.anomaly && (step.anomaly->is_contradiction || !is_contradiction)) return;
   step.anomaly = {
       fmt::format("offset {} of partition {} was read after offset {} of partition {}, and one "
                   "deletes a node that the other upserts; {}",
                   step.next_offset - 1, step.partition, earlier_offset, earlier_partition, finding),
-      blocks_freshness};
+      is_contradiction};
 }
 
 }  // namespace
@@ -76,11 +76,12 @@ bool OrderVerifier::is_observed_after(const MessageOrder& order, const Access& e
 
 void OrderVerifier::check_pair(PartitionStep& step, const Access& earlier,
                                bool is_earlier_a_delete) const {
-  const auto report_finding = [&](std::string_view finding, bool blocks_freshness) {
-    report_pair(step, earlier.partition, earlier.offset, finding, blocks_freshness);
+  const auto report_finding = [&](std::string_view finding, bool is_contradiction) {
+    report_pair(step, earlier.partition, earlier.offset, finding, is_contradiction);
   };
   const TimestampMs distance_ms = step.order.timestamp - earlier.timestamp;
   if (distance_ms < 0) {
+    // Concurrent producers with one clock cause this too, so it does not make the source stale.
     report_finding(fmt::format("its timestamp is {} ms earlier", -distance_ms), true);
   } else if (distance_ms == 0 && is_earlier_a_delete) {
     report_finding("the delete was applied first, although the timestamps are equal", false);
@@ -90,7 +91,7 @@ void OrderVerifier::check_pair(PartitionStep& step, const Access& earlier,
     report_finding(fmt::format("their timestamps are {} ms apart, and those of one partition "
                                "decrease by up to {} ms",
                                distance_ms, skew_ms_),
-                   true);
+                   false);
   } else if (distance_ms <= kMaxAssumedSkewMs) {
     report_finding(
         fmt::format("only the producers' timestamps, {} ms apart, give their order", distance_ms),
@@ -98,7 +99,8 @@ void OrderVerifier::check_pair(PartitionStep& step, const Access& earlier,
   }
 }
 
-void OrderVerifier::verify_step(PartitionStep& step, const NodeAccesses& accesses) {
+void OrderVerifier::verify_step(PartitionStep& step, const NodeAccesses& accesses,
+                                TimestampMs now) {
   const MessageOrder& order = step.order;
   measure_skew(step.partition, order.timestamp);
   newest_sample_ = sample_base_ + order.release_sample;
@@ -107,11 +109,13 @@ void OrderVerifier::verify_step(PartitionStep& step, const NodeAccesses& accesse
     const Access* deletion = find_access(deletes_, node, step.partition);
     if (deletion == nullptr) continue;
     // A broker's timestamp precedes the replication, for which acks=1 does not wait. A producer's
-    // earlier timestamp may as well come from a slow clock.
+    // earlier timestamp may as well come from a slow clock. A delete that was read before the
+    // upsert's time has the timestamp of a fast clock.
     const bool precedes_delete =
         order.timestamp == deletion->timestamp
             ? !is_observed_after(order, *deletion)
-            : order.is_broker_time && order.timestamp < deletion->timestamp;
+            : order.is_broker_time && deletion->is_broker_time &&
+                  order.timestamp < std::min(deletion->timestamp, deletion->read_time);
     if (precedes_delete) {
       deleted_nodes.insert(node);
       report_pair(step, deletion->partition, deletion->offset,
@@ -128,7 +132,8 @@ void OrderVerifier::verify_step(PartitionStep& step, const NodeAccesses& accesse
   if (!deleted_nodes.empty())
     step.events.records = remove_upserts(step.events.records, deleted_nodes);
 
-  const Access access{step.next_offset - 1, order.timestamp, newest_sample_, step.partition};
+  const Access access{step.next_offset - 1, order.timestamp, now,
+                      newest_sample_,       step.partition,  order.is_broker_time};
   for (const std::uint64_t node : accesses.deleted) deletes_.insert_key(node).add_access(access);
   for (const std::uint64_t node : accesses.upserted) {
     if (!deleted_nodes.contains(node)) upserts_.insert_key(node).add_access(access);

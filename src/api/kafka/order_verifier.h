@@ -15,14 +15,16 @@ class OrderVerifier {
   void start_session() { sample_base_ = newest_sample_; }
   // Call for each message in the order of application; `accesses` are those of its events. Sets the
   // step's anomaly unless its order is proven, and removes upserts that precede an applied delete.
-  void verify_step(PartitionStep& step, const NodeAccesses& accesses);
+  void verify_step(PartitionStep& step, const NodeAccesses& accesses, TimestampMs now);
 
  private:
   struct Access {
     std::int64_t offset = -1;  // Negative if there is none.
     TimestampMs timestamp = 0;
+    TimestampMs read_time = 0;  // By the gateway's wall clock.
     std::uint64_t release_sample = 0;
     std::size_t partition = 0;
+    bool is_broker_time = false;
   };
   // The newest access, and the newest one in another partition than that.
   struct AccessHistory {

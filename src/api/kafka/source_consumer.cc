@@ -92,8 +92,7 @@ void SourceConsumer::run_tick() {
   submit_batches();
   if (!is_heartbeat_pending_ && context_.loop.get_time() - heartbeat_time_ >= kHeartbeatInterval) {
     check_quarantine();
-    if (are_positions_verified_ && halt_cause_.empty() && quarantine_error_.empty() &&
-        anomaly_error_.empty())
+    if (are_positions_verified_ && halt_cause_.empty() && quarantine_error_.empty())
       advance_watermark();
     send_heartbeat();
   }
@@ -106,11 +105,7 @@ void SourceConsumer::request_handover() {
 }
 
 bool SourceConsumer::count_anomaly(const SourceAnomaly& anomaly) {
-  if (anomaly.blocks_freshness && anomaly_error_.empty()) {
-    source_.progress.watermark = {};
-    anomaly_error_ = anomaly.description + "; correct the node if needed, and clear the quarantine";
-  }
-  return anomaly_counts_[anomaly.blocks_freshness ? 1 : 0]++ < kMaxAnomalyCount;
+  return anomaly_counts_[anomaly.is_contradiction ? 1 : 0]++ < kMaxAnomalyCount;
 }
 
 std::string SourceConsumer::make_batch_stream_name(const PartitionBatch& batch) const {
@@ -387,7 +382,7 @@ std::string SourceConsumer::describe_error() const {
   if (!submit_error_.empty()) return submit_error_;
   if (!monitor_error_.empty()) return monitor_error_;
   if (!reader_error_.empty()) return reader_error_;
-  return quarantine_error_.empty() ? anomaly_error_ : quarantine_error_;
+  return quarantine_error_;
 }
 
 void SourceConsumer::send_heartbeat() {

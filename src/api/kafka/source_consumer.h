@@ -126,8 +126,7 @@ class SourceConsumer : public std::enable_shared_from_this<SourceConsumer> {
   MonotonicTime recheck_time_ = MonotonicTime::max();
   std::int64_t recheck_position_ = 0;
 
-  std::array<std::size_t, 2> anomaly_counts_{};  // Indexed by blocks_freshness.
-  std::string anomaly_error_;
+  std::array<std::size_t, 2> anomaly_counts_{};  // Indexed by is_contradiction.
 
   std::string monitor_error_;
   std::string reader_error_;

@@ -57,7 +57,7 @@ struct QuarantinedMessage {
 // A message whose effect on the graph may not be the one that its producer intended.
 struct SourceAnomaly {
   std::string description;        // Quotes no value of a message.
-  bool blocks_freshness = false;  // There is evidence against the result, not only a lack of proof.
+  bool is_contradiction = false;  // The order is against the timestamps, not only unproven.
 };
 
 // The last message before a partition's position. If the partition still has this message, then it

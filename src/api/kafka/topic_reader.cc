@@ -275,7 +275,8 @@ class TopicReader {
     if (step.anchor && mapper_) report_undecided_condition(step);
     if (step.anchor && may_delete_nodes_ && cursors_.size() > 1) {
       const NodeAccesses accesses = list_node_accesses(step.events.records);
-      order_verifier_.verify_step(step, accesses);
+      order_verifier_.verify_step(step, accesses,
+                                  std::chrono::system_clock::now().time_since_epoch() / 1ms);
       if (barrier_.add_message(step.partition, accesses)) {
         post_batches(builder);
         if (!channel_.wait_until_batches_are_accepted()) return make_stop_error();
