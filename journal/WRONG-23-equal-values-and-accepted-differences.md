@@ -24,13 +24,12 @@ manual lists `toInteger` of NaN, `epochSeconds` before 1970 and negative zero.
 Ingestion refuses an integer timestamp from 10^8 to 10^10, so seconds from March 1973 on
 are no longer stored as a time near 1970.
 
+Nodes with different `tzdata` have [their own entry](WRONG-23-time-zone-rules.md).
+
 ## Rejected and open
 
 `tests/known_bugs/test_queries.py` shows the last two parts.
 
-- Nodes with different versions of `tzdata` can disagree in a zone whose rules changed. Not attempted. A version in
-  the plan's hash would fail all queries with a zone during each update of the package, and a copy in the binary
-  would miss the updates. A fix needs a digest of each zone that a sub-request has used.
 - An integer below 10^8 is still milliseconds: as such it is the first 28 hours of 1970, which test data uses, or a
   birth date before (PROMISE-50), and nothing in the event tells the unit.
 - Digits below a millisecond are dropped, so two such times are equal. The stored type has that precision by its

@@ -8,6 +8,7 @@
 #include "cypher/binder/query_binder.h"
 #include "cypher/binder/static_typing.h"
 #include "cypher/functions/function_tables.h"
+#include "cypher/value/zone_usage.h"
 
 namespace epochgraph {
 namespace {
@@ -366,8 +367,12 @@ void QueryBinder::fold_temporal_call(Expression& call, std::uint32_t offset) con
   const bool may_read_epoch_time =
       name == "datetime" && argument.is_map() && argument.get_entries().size() == 1;
   if (may_read_epoch_time) return;
+  ZoneUsage zone_usage;
+  const ZoneUsageScope zone_scope(zone_usage);
   Result<Value> result =
       catch_error([&] { return call_function(*call.function, std::span(&argument, 1), {}); });
+  // Every server compiles the plan, which must not depend on its time zone database.
+  if (!zone_usage.is_empty()) return;
   if (result) {
     call = make_literal_expression(*std::move(result));
   } else if (result.get_error().code == ErrorCode::kInvalidQuery) {

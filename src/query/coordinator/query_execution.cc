@@ -114,6 +114,7 @@ class QueryExecution::Implementation {
     requests_.batches.clear();
     requests_.new_request_count = 0;
     requests_.is_partition_read.clear();
+    if (!requests_.zone_overrides.get_bytes().empty()) requests_.zone_overrides = {};
     reset_buffer(result_.values);
     result_.profile = {};
     plan_.reset();

@@ -226,10 +226,14 @@ void RowExchange::send_batch(RowBatch& batch, bool includes_text, const RowBatch
     const std::string_view bytes = table_.requests[table_.new_request_count - 2].bytes;
     writer.write_raw(bytes.substr(0, bytes.size() - previous->rows.size()));
   } else {
-    const RequestHeader header{
-        plan.fingerprint, plan.plan_hash,       includes_text ? plan.text : std::string_view(),
-        stage_index_,     batch.first_operator, page_bytes_,
-        has_all_rows_};
+    const RequestHeader header{plan.fingerprint,
+                               plan.plan_hash,
+                               includes_text ? plan.text : std::string_view(),
+                               stage_index_,
+                               batch.first_operator,
+                               page_bytes_,
+                               has_all_rows_,
+                               table_.zone_overrides.get_bytes()};
     encode_request_header(writer, header);
     encode_global_slots(writer, plan.stages[stage_index_].global_slots[batch.first_operator],
                         frame_);
@@ -282,6 +286,15 @@ void RowExchange::finish_reply(RowBatch& batch) {
   while (first_open_ < round_.size() && round_[first_open_]->state == RowBatch::State::kProcessed) {
     ++first_open_;
   }
+}
+
+bool RowExchange::resend_if_zones_differ(RowBatch& batch, std::string_view zone_digests) {
+  const ZoneOverrides::Verdict verdict = table_.zone_overrides.add_differing_zones(zone_digests);
+  require_well_formed(verdict != ZoneOverrides::Verdict::kMalformed);
+  context_.charge_work(std::ssize(zone_digests));
+  if (verdict == ZoneOverrides::Verdict::kSameRules) return false;
+  send_batch(batch, table_.sends_text);
+  return true;
 }
 
 void RowExchange::resend_with_text(RowBatch& batch) {

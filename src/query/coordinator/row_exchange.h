@@ -13,6 +13,7 @@
 #include <string>
 #include <vector>
 
+#include "cypher/value/zone_usage.h"
 #include "query/coordinator/query_execution.h"
 #include "query/execution/hash_index.h"
 #include "query/subrequest/wire_format.h"
@@ -52,6 +53,7 @@ struct RequestTable {
 
   std::vector<bool> is_partition_read;
   bool sends_text = false;
+  ZoneOverrides zone_overrides;
   QueryCounters counters;
 };
 
@@ -87,6 +89,8 @@ class RowExchange {
   RowBatch* find_reply();
   void finish_reply(RowBatch& batch);
   void resend_with_text(RowBatch& batch);
+  // Returns true, and repeats the request, if its reply has used other rules than this process has.
+  bool resend_if_zones_differ(RowBatch& batch, std::string_view zone_digests);
 
  private:
   using Batches = absl::InlinedVector<std::unique_ptr<RowBatch>, 4>;

@@ -212,6 +212,10 @@ void SubplanRun::begin_reply(RowBatch& batch) {
               "the reply to request {} interrupts another", batch.request_id);
   reply_reader_ = ByteReader(batch.reply);
   auto kind = static_cast<ReplyKind>(reply_reader_.read_byte());
+  if (kind == ReplyKind::kZoneDigests) {
+    if (exchange_.resend_if_zones_differ(batch, reply_reader_.read_string())) return;
+    kind = static_cast<ReplyKind>(reply_reader_.read_byte());
+  }
   if (kind == ReplyKind::kDefinitions) {
     for (ByteReader reader(reply_reader_.read_string()); !reader.is_at_end();) {
       decode_definition(reader, batch.defined_values, context_);

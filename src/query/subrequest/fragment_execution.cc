@@ -2,6 +2,7 @@
 
 #include "base/codec.h"
 #include "base/query_isolation.h"
+#include "cypher/value/zone_usage.h"
 #include "model/value_limits.h"
 #include "query/execution/group_table.h"
 #include "query/execution/pipeline.h"
@@ -87,6 +88,7 @@ class FragmentExecution::Implementation final : public PipelineHost {
   void clear() {
     is_done_ = false;
     decline_reason_.reset();
+    if (!zone_usage_.is_empty()) zone_usage_ = {};
     reset_buffer(reply_);
     reset_buffer(sink_rows_);
     if (!request_copy_.empty()) std::string().swap(request_copy_);
@@ -118,14 +120,24 @@ class FragmentExecution::Implementation final : public PipelineHost {
     const Status status = run_isolated([&] {
       try {
         const ReadLatchScope latch_scope;
+        const ZoneUsageScope zone_scope(zone_usage_);
         step();
       } catch (const ErrorException& exception) {
         fail_request(exception.get_error());
       }
+      if (is_done_ && !zone_usage_.is_empty()) prepend_zone_digests();
     });
     if (status) return;
     is_reusable_ = false;
     fail_request(status.get_error());
+  }
+
+  // An error may depend on the rules too. After overrides the list may be empty; it still keeps
+  // split_reply from decoding the request without them.
+  void prepend_zone_digests() {
+    if (!plan_ || plan_->catalog->cluster_version < kThirdClusterVersion) return;
+    reply_.insert(
+        0, encode_to_string(std::pair(ReplyKind::kZoneDigests, zone_usage_.encode_digests())));
   }
 
   void load_request(std::string_view request, const FragmentTarget& target,
@@ -160,6 +172,7 @@ class FragmentExecution::Implementation final : public PipelineHost {
       throw_error(ErrorCode::kUnavailable, "this replica of partition {} does not have epoch {}",
                   target.partition, target.epoch);
     }
+    require_well_formed(zone_usage_.load_overrides(header.zone_overrides));
     context_.plan = plan_.get();
     context_.functions = {&plan_->catalog->schema, target.epoch, target.epoch_time};
     context_.edge_count = context_.node_count = 0;
@@ -362,6 +375,7 @@ class FragmentExecution::Implementation final : public PipelineHost {
   LocalPartitions partitions_;
   ExecutionContext context_;
   QueryPlanPtr plan_;
+  ZoneUsage zone_usage_;
   Frame frame_;
   Pipeline pipeline_{context_, frame_, *this};
   LocalSubqueries subqueries_{context_, frame_};

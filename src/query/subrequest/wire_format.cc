@@ -12,6 +12,10 @@ constexpr std::uint8_t kListTag = 0xfd;
 constexpr std::uint8_t kMapTag = 0xfe;
 constexpr std::uint8_t kDigestTag = 0xff;
 
+// The flags of a request.
+constexpr std::uint8_t kAllRowsFlag = 1;
+constexpr std::uint8_t kZoneOverridesFlag = 2;
+
 // Reads a row up to its values.
 std::optional<OperatorCursor> decode_cursor(ByteReader& reader) {
   if (reader.read_varint() % 2 == 0) return std::nullopt;
@@ -128,8 +132,10 @@ void encode_request_header(ByteWriter& writer, const RequestHeader& header) {
   for (const std::uint32_t field : {header.stage, header.first_operator, header.page_bytes}) {
     end = encode_varint(field, end);
   }
-  *end++ = header.has_all_rows ? 1 : 0;
+  *end++ = static_cast<char>((header.has_all_rows ? kAllRowsFlag : 0) |
+                             (header.zone_overrides.empty() ? 0 : kZoneOverridesFlag));
   writer.write_raw({buffer.data(), end});
+  if (!header.zone_overrides.empty()) writer.write_string(header.zone_overrides);
 }
 
 RequestHeader decode_request_header(ByteReader& reader) {
@@ -145,8 +151,10 @@ RequestHeader decode_request_header(ByteReader& reader) {
   decode_value(reader, header.stage);
   decode_value(reader, header.first_operator);
   decode_value(reader, header.page_bytes);
-  decode_value(reader, header.has_all_rows);
-  require_well_formed(reader.is_ok());
+  const std::uint8_t flags = reader.read_byte();
+  header.has_all_rows = (flags & kAllRowsFlag) != 0;
+  if ((flags & kZoneOverridesFlag) != 0) header.zone_overrides = reader.read_string();
+  require_well_formed(reader.is_ok() && flags <= (kAllRowsFlag | kZoneOverridesFlag));
   return header;
 }
 

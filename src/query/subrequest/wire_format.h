@@ -1,10 +1,11 @@
 // The bytes of a sub-request and of its reply. Integers are varints.
 //
-//   request = version fingerprint plan_hash text stage first_operator page_bytes has_all_rows
-//             global-values [next-stage-global-values] [random_seed]
+//   request = version fingerprint plan_hash text stage first_operator page_bytes flags
+//             [zone-overrides] global-values [next-stage-global-values] [random_seed]
 //             {partition row | partition_count definition}
 //   row     = length (operator * 2 + has_cursor) [cursor] live-values
-//   reply   = kPlanMissing
+//   reply   = [kZoneDigests length zone-digests] body         (see cypher/value/zone_usage.h)
+//   body    = kPlanMissing
 //           | kError error
 //           | [kDefinitions length {definition}]
 //             (kRows | kNextStageRows) {tag row | record} kEndTag edge_count node_count
@@ -40,7 +41,14 @@ inline constexpr std::uint8_t kRequestHeaderVersion = 2;
 inline constexpr std::uint64_t kRowFormatVersion = 2;
 
 // The records of kNextStageRows are for the sink of Stage::local_next_stage.
-enum class ReplyKind : std::uint8_t { kRows, kPlanMissing, kError, kNextStageRows, kDefinitions };
+enum class ReplyKind : std::uint8_t {
+  kRows,
+  kPlanMissing,
+  kError,
+  kNextStageRows,
+  kDefinitions,
+  kZoneDigests
+};
 
 struct RequestHeader {
   PlanFingerprint fingerprint{};
@@ -52,6 +60,8 @@ struct RequestHeader {
   std::uint32_t page_bytes = 0;
   // The stage has a local_next_stage, and no row outside this request.
   bool has_all_rows = false;
+  // Empty unless a reply to this query had the digest of other rules than the gateway's.
+  std::string_view zone_overrides;
 };
 
 void encode_request_header(ByteWriter& writer, const RequestHeader& header);
