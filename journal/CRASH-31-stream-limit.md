@@ -10,5 +10,11 @@
 against requests that a paused gateway still holds. The checks of `import` and `restore` would also take a cluster
 without streams for an empty one. It was not attempted.
 
+No deletion is both safe for replays and unbounded. If a deleted name is forgotten, a late replay from seq 1 and a new stream
+with that name and the same events are the same request, and the replay is applied twice. So each name ever used needs some state.
+A tombstone with the name and position keeps the sequencers' and gateways' memory for that name, which is what the limit bounds,
+and so equals a higher `max_stream_count`. A hash of each deleted name would take about 8 bytes and raise the bound by a large
+factor. It needs a new part in snapshots, backups and the gateways' feed, and was not built.
+
 **Test.** `test_stream_limit_leaves_a_way_to_add_streams` in `tests/known_bugs/test_streams_and_restores.py` is
 marked as expected to fail.

@@ -75,7 +75,7 @@ class Restore {
                                     : "Resuming an earlier restore of this backup.");
     }
     // Before the verification, which takes long: the empty graph must not look like the result.
-    if (!is_resumed) begin_restore(false);
+    if (!is_resumed || !status.is_complete) begin_restore(false);
     std::optional<BackupContents> contents;
     const Status verification = catch_error(
         [&] { contents.emplace(options_.directory, manifest_, options_.thread_count); });

@@ -66,6 +66,17 @@ def test_cluster_serves_only_after_every_restore_is_cancelled(start_cluster, ord
     client.append_events([{"op": "noop"}])
 
 
+def test_cancellation_keeps_the_record_for_a_second_run(start_cluster):
+    client = start_cluster(**LAYOUT).create_client()
+    stream = b"epochgraph-restore-a"
+    for first_epoch in (9, 9, 10):
+        begin_unverified_restore(client, stream, first_epoch)
+    for _ in range(2):
+        assert client.post_events("s", [{"op": "noop"}], 1).error_code == "UNAVAILABLE"
+        client.send_request("DELETE", "/v1/restore", stream).get_success_body()
+    client.append_events([{"op": "noop"}])
+
+
 def test_verified_backup_replaces_a_restore_without_data(start_cluster, backups):
     cluster = start_cluster(**LAYOUT)
     client = cluster.create_client()

@@ -106,6 +106,10 @@ Status begin_restore(RestoreCall& call) {
   if (current && current->stream == record.stream) {
     // Another run may already have raised the epoch to the recorded first_epoch.
     command.updates.push_back(make_restore_update(current));
+    // That run may have a damaged copy of this backup.
+    if (current->gaps.back().first_epoch != record.gaps.back().first_epoch) {
+      command.updates.push_back({pending_key, make_restore_update(current).value});
+    }
   } else if (current && request->is_unverified.value.value_or(false)) {
     command.updates.push_back({pending_key, make_restore_update(record).value});
   } else {
@@ -126,6 +130,14 @@ Status cancel_restore(RestoreCall& call) {
   };
   UpdateMetadata command{{}, make_restore_condition(call.timeline)};
   std::optional<RestoreRecord> record = find_restore_record(call.timeline);
+  const std::string pending_key = fmt::format("{}{}", kPendingRestorePrefix, call.body);
+  if (record && record->stream == call.body &&
+      call.timeline.get_metadata().find_value(pending_key)) {
+    // The record stays for the other run with this stream.
+    command.updates.push_back({pending_key});
+    call.submit_command(std::move(command));
+    return {};
+  }
   if (record && is_cancelled(record->stream)) {
     command.updates.push_back({make_restore_schema_key(record->stream)});
     record.reset();
