@@ -7,8 +7,8 @@ second spare was idle.
 
 **Cause.** The choice of a move's target considered only disk space.
 
-**Fix.** A move is also cancelled if its target is below its memory reserve and another target is not. A small target looks fit again once it has dropped its
-copy, so the next target has at least half as much memory as any other candidate.
+**Fix.** A move is also cancelled if its copy is about to wait for memory, and another target has a higher memory limit. The next target is the one with the
+highest limit. A first version cancelled too early ([PROMISE-58](PROMISE-58-rebuild-alternates.md)).
 
 **Test.** `MoveToANodeWithoutMemoryGivesWayToAnotherTarget` in `src/sequencer/membership/move_target_test.cc`.
 

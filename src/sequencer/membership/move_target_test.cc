@@ -4,7 +4,7 @@
 namespace epochgraph {
 namespace {
 
-void check_move_gives_way(Headroom ResourceHeadroom::* resource, ResourceKind kind) {
+void check_move(Headroom ResourceHeadroom::* resource, const Headroom& headroom, bool gives_way) {
   TestCluster cluster({.storage_count = 1, .replica_count = 1});
   const ServerId leader = cluster.wait_for_leader();
   const Topology& topology = cluster.get_gateway().catalog.topology;
@@ -15,7 +15,7 @@ void check_move_gives_way(Headroom ResourceHeadroom::* resource, ResourceKind ki
       .id = ServerId(21), .name = "b", .is_storage = true, .address = "b:1"};
   ServerContext& context = cluster.simulator.add_server(full.id, cluster.catalog).start_process();
   ProgressReport report{.headroom = HeadroomReport()};
-  report.headroom->resources.*resource = {kind, 1000, 0, 100};
+  report.headroom->resources.*resource = headroom;
   const auto send_reports = [&] {
     for (int count = 0; count < 20; ++count) {
       ++report.report_number;
@@ -31,15 +31,20 @@ void check_move_gives_way(Headroom ResourceHeadroom::* resource, ResourceKind ki
   cluster.add_machine(spare, false);
   ASSERT_EQ(get_error_code(cluster.submit_command(AddServer{spare})), std::nullopt);
   send_reports();
-  EXPECT_EQ(topology.partitions[0].replicas, std::vector{spare.id});
+  EXPECT_EQ(topology.partitions[0].replicas, std::vector{gives_way ? spare.id : source});
 }
 
 TEST(MoveTargetTest, MoveToAFullDiskGivesWayToAnotherTarget) {
-  check_move_gives_way(&ResourceHeadroom::disk, ResourceKind::kDisk);
+  check_move(&ResourceHeadroom::disk, {ResourceKind::kDisk, 1000, 0, 100}, true);
 }
 
 TEST(MoveTargetTest, MoveToANodeWithoutMemoryGivesWayToAnotherTarget) {
-  check_move_gives_way(&ResourceHeadroom::memory, ResourceKind::kHostMemory);
+  check_move(&ResourceHeadroom::memory, {ResourceKind::kHostMemory, 1000, 0, 100}, true);
+}
+
+TEST(MoveTargetTest, MoveThatProceedsInsideTheMemoryReserveIsKept) {
+  check_move(&ResourceHeadroom::memory, {ResourceKind::kHostMemory, 300 << 20, 50 << 20, 100 << 20},
+             false);
 }
 
 }  // namespace

@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <map>
 #include <set>
+#include <tuple>
 #include <utility>
 
 namespace epochgraph {
@@ -13,6 +14,8 @@ namespace {
 
 // A learner may restart without losing its move.
 constexpr Duration kLearnerTimeout = 15s;
+// A copy waits for memory at an eighth of the reserve, plus at most this charge for its next batch.
+constexpr std::uint64_t kCopyStepBytes = std::uint64_t{16} << 20;
 
 // The replicas of each server, as they will be after the running moves.
 class LoadTable {
@@ -159,8 +162,18 @@ class MovePlanner {
         placement, source, [&](ServerId server) { return is_live(server) && !lacks_room(server); });
   }
   bool has_better_target(const PartitionPlacement& placement) const {
-    return lacks_room(placement.learners.front()) &&
-           choose_target_with_room(LoadTable(topology_), placement, *placement.leaving_replica);
+    const ServerId learner = placement.learners.front();
+    const RecordedHeadroom* headroom = progress_.find_storage_headroom(learner);
+    if (headroom == nullptr || !lacks_room(learner)) return false;
+    const auto& [memory, disk] = std::tie(headroom->resources.memory, headroom->resources.disk);
+    const LoadTable loads(topology_);
+    const ServerId source = *placement.leaving_replica;
+    if (disk.available_bytes < disk.reserve_bytes)
+      return choose_target_with_room(loads, placement, source).has_value();
+    // A copy proceeds inside the reserve. Only a higher limit ends the sequence of targets.
+    return memory.available_bytes < memory.reserve_bytes / 8 + kCopyStepBytes &&
+           choose_largest_target(loads, placement, source, learner,
+                                 loads.get_replica_count(learner)) != learner;
   }
   bool lacks_room(ServerId server) const {
     const RecordedHeadroom* headroom = progress_.find_storage_headroom(server);
@@ -170,18 +183,20 @@ class MovePlanner {
     return headroom != nullptr && (is_below_reserve(headroom->resources.disk) ||
                                    is_below_reserve(headroom->resources.memory));
   }
-  std::uint64_t get_available_memory(ServerId server) const {
+  std::uint64_t get_memory_limit(ServerId server) const {
     const RecordedHeadroom* headroom = progress_.find_storage_headroom(server);
-    return headroom != nullptr ? headroom->resources.memory.available_bytes : 0;
+    const std::uint64_t limit_bytes =
+        headroom != nullptr ? headroom->resources.memory.limit_bytes : 0;
+    return limit_bytes > 0 ? limit_bytes : std::numeric_limits<std::uint64_t>::max();
   }
   // A target that is too small looks fit again once it has dropped its copy. So after a cancelled
-  // move, the next target has at least half as much memory as any of those below `replica_limit`.
+  // move, the next target has the highest memory limit among those below `replica_limit`.
   ServerId choose_largest_target(const LoadTable& loads, const PartitionPlacement& placement,
                                  ServerId source, ServerId target, int replica_limit) const {
     const auto is_larger = [&](ServerId server) {
-      return is_live(server) && !lacks_room(server) && !busy_targets_.contains(server) &&
+      return is_live(server) && !lacks_room(server) &&
              loads.get_replica_count(server) < replica_limit &&
-             get_available_memory(server) / 2 > get_available_memory(target);
+             get_memory_limit(server) > get_memory_limit(target);
     };
     while (const auto larger = loads.choose_target(placement, source, is_larger)) target = *larger;
     return target;
