@@ -43,12 +43,13 @@ def test_large_regular_expressions_do_not_stop_ingestion(start_cluster) -> None:
     client = start_cluster(partitions=1, replicas=1).create_client()
     client.put_schema(SCHEMA)
     client.append_events(upsert_node(("Account", index), name="ann") for index in range(500))
-    patterns = [rf"[\p{{L}}\d._]{{1,64}}@spam{index}\.com" for index in range(200)]
+    large_prefix = ".{0,999}" * 4  # About 40,000 instructions.
+    patterns = [rf"{large_prefix}@spam{index}\.com" for index in range(200)]
     query = "MATCH (a:Account) WHERE any(p IN $patterns WHERE a.name =~ p) RETURN count(*)"
     reply = client.post_query(query, {"patterns": patterns}, timeout_ms=1000)
     assert reply.error_code in ("DEADLINE_EXCEEDED", "UNAVAILABLE")
     assert_cluster_serves(client)
-    patterns = [r"\p{L}{1,64}"]
+    patterns = [large_prefix]
     assert client.fetch_rows(query, {"patterns": patterns}, timeout_ms=TIMEOUT_MS) == [[501]]
 
 

@@ -27,11 +27,16 @@ Value make_list_parameters() {
 
 TEST(LongStep, LargeRegularExpressionsRunOnAWorker) {
   EXPECT_FALSE(needs_worker(R"(RETURN 'ann@mail.example' =~ '\\w+@spam\\.example')"));
-  EXPECT_TRUE(needs_worker(R"(RETURN 'ann@mail.example' =~ '\\p{L}{1,64}@spam1\\.example')"));
+  EXPECT_TRUE(needs_worker(R"(RETURN 'ann@mail.example' =~ '.{1,999}@spam1\\.example')"));
   EXPECT_TRUE(needs_worker("RETURN any(n IN range(1, 999) WHERE 'a' =~ '.{1,50}' + n)"));
   EXPECT_TRUE(
       needs_worker("RETURN $text =~ '.*[0-9].{200}z'",
                    Value::make_map({{"text", Value::make_string(std::string(100'000, '1'))}})));
+}
+
+TEST(LongStep, RepeatedUnicodeClassesNeedNoWorker) {
+  EXPECT_FALSE(needs_worker(R"(RETURN 'Rent 1 März' =~ '\\p{L}{3,20} \\d+ Mai')"));
+  EXPECT_FALSE(needs_worker(R"(RETURN 'änn@mail.example' =~ '[\\p{L}\\p{N}.]{1,64}@\\p{Ll}+')"));
 }
 
 TEST(LongStep, ComparisonsOfLongListsRunOnAWorker) {

@@ -14,6 +14,7 @@
 #include "base/query_isolation.h"
 #include "base/result.h"
 #include "base/text.h"
+#include "cypher/functions/reduced_alphabet.h"
 #include "cypher/functions/regex_translator.h"
 #include "cypher/limits.h"
 
@@ -34,6 +35,8 @@ constexpr WorkBudget kInstructionCost = 16;
 constexpr std::int64_t kMatchProductPerUnit = 64;
 constexpr std::int64_t kMaxMatchProduct = std::int64_t{1} << 34;
 constexpr std::int64_t kLongMatchProduct = std::int64_t{1} << 28;
+// Testing a character for one property counts as this many instructions.
+constexpr std::int64_t kInstructionsPerProperty = 128;
 
 std::atomic<bool> is_long_match_running = false;
 
@@ -41,6 +44,12 @@ struct CompiledRegex {
   std::unique_ptr<RE2> matcher;  // Null if the program is large, and only an event loop wanted it.
   AnchorLimits limits;
   std::int64_t byte_count = kSmallRegexMemoryBytes / 8;
+  std::unique_ptr<ReducedAlphabet> alphabet;  // If set, `matcher` reads its symbols.
+
+  std::int64_t get_instruction_count() const {
+    return matcher->ProgramSize() +
+           (alphabet ? alphabet->get_property_count() * kInstructionsPerProperty : 0);
+  }
 };
 
 // A memo: it changes no result.
@@ -107,15 +116,21 @@ const CompiledRegex& compile_regex(std::string_view pattern, bool is_on_event_lo
   }
   charge_work(estimate_parsing_work(pattern));
   const TranslatedRegex translated = translate_regex(pattern);
-  const bool is_large = build_matcher(translated.pattern, kProbeMemoryBytes)->error_code() ==
-                        RE2::ErrorPatternTooLarge;
+  std::unique_ptr<ReducedAlphabet> alphabet = ReducedAlphabet::try_create(translated);
+  const std::string& final_pattern = alphabet ? alphabet->get_pattern() : translated.pattern;
+  const bool is_large =
+      build_matcher(final_pattern, kProbeMemoryBytes)->error_code() == RE2::ErrorPatternTooLarge;
   if (is_large && is_on_event_loop) {
     cache.insert_regex(pattern, {});
     charge_work(kProbeCost);
     throw LongEvaluation();
   }
   const std::int64_t byte_count = is_large ? kMaxRegexMemoryBytes : kSmallRegexMemoryBytes;
-  CompiledRegex regex{build_matcher(translated.pattern, byte_count), translated.limits, byte_count};
+  CompiledRegex regex{build_matcher(final_pattern, byte_count), translated.limits, byte_count};
+  if (alphabet) {
+    regex.byte_count += alphabet->get_property_count() * ReducedAlphabet::kPropertyMemoryBytes;
+    regex.alphabet = std::move(alphabet);
+  }
   if (!regex.matcher->ok()) {
     throw_error(ErrorCode::kEvaluationError,
                 "the regular expression {} is invalid or unsupported: {}", quote_text(pattern),
@@ -156,7 +171,7 @@ LongMatchSlot::~LongMatchSlot() { is_long_match_running = false; }
 void prepare_regex_match(std::string_view text, std::string_view pattern, bool is_on_event_loop,
                          absl::FunctionRef<void(WorkBudget)> charge_work) {
   const std::int64_t instruction_count =
-      compile_regex(pattern, is_on_event_loop, charge_work).matcher->ProgramSize();
+      compile_regex(pattern, is_on_event_loop, charge_work).get_instruction_count();
   const std::int64_t product = std::ssize(text) * instruction_count;
   if (product > kMaxMatchProduct) {
     throw_error(ErrorCode::kLimitExceeded,
@@ -177,11 +192,13 @@ bool match_regex(std::string_view text, std::string_view pattern) {
   }
   // A mapping is no query, and would take the error for an invalid message.
   std::optional<LongMatchSlot> slot;
-  if (std::ssize(text) * regex.matcher->ProgramSize() > kLongMatchProduct &&
+  if (std::ssize(text) * regex.get_instruction_count() > kLongMatchProduct &&
       isolation_internal::scope_depth > 0) {
     slot.emplace();
   }
-  return RE2::FullMatch(text, *regex.matcher);
+  std::string buffer;
+  return RE2::FullMatch(regex.alphabet ? regex.alphabet->map_text(text, buffer) : text,
+                        *regex.matcher);
 }
 
 }  // namespace epochgraph

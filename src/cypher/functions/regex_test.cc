@@ -2,6 +2,11 @@
 
 #include <gtest/gtest.h>
 
+#include <re2/re2.h>
+
+#include <random>
+
+#include "cypher/functions/regex_translator.h"
 #include "cypher/value/test_values.h"
 
 namespace epochgraph::test {
@@ -41,6 +46,51 @@ TEST(RegexTest, HasTheMeaningOfJava) {
     EXPECT_EQ(describe_match(matching_text, pattern), "true") << pattern;
     EXPECT_EQ(describe_match(other_text, pattern), "false") << pattern;
   }
+}
+
+TEST(RegexTest, ReducedAlphabetMatchesLikeTheOriginalPattern) {
+  const std::vector<std::string> atoms = {R"(\p{L})",
+                                          R"(\P{L})",
+                                          R"(\p{Lu})",
+                                          R"([^\p{Ll}\d])",
+                                          R"([\p{IsGreek}é-ü])",
+                                          R"(\p{Nd})",
+                                          R"([^\P{Han}a])",
+                                          R"([\p{So}\P{Latin}])",
+                                          R"((?iu:é))",
+                                          R"([a-\x{80}])",
+                                          R"([^\x{81}-β])",
+                                          ".",
+                                          R"(\h)",
+                                          R"(\W)",
+                                          R"((?:\b))",
+                                          "😀",
+                                          "a",
+                                          R"([β-\x{10ffff}])"};
+  const std::vector<std::string> quantifiers = {"", "", "*", "?", "{1,2}", "|"};
+  const std::vector<std::string> characters = {
+      "a",      "Z",  "7",      " ",  "\n", "\x7f",       "\u0080", "\u0081", "\u0085",
+      "\u00a0", "è",  "é",      "É",  "ü",  "ý",          "β",      "γ",      "Ω",
+      "٣",      "中", "\u2028", "😀", "𐐀",  "\U0010ffff", "\xff"};
+  std::mt19937 random(1);
+  const auto pick_element = [&](const auto& list) { return list[random() % list.size()]; };
+  int match_count = 0;
+  for (int pattern_index = 0; pattern_index < 150; ++pattern_index) {
+    std::string pattern;
+    for (int index = 0; index < 3; ++index) {
+      pattern += pick_element(atoms);
+      pattern += pick_element(quantifiers);
+    }
+    const RE2 original(translate_regex(pattern).pattern);
+    for (int text_index = 0; text_index < 200; ++text_index) {
+      std::string text;
+      for (int index = 0; index <= text_index % 4; ++index) text += pick_element(characters);
+      const bool is_match = RE2::FullMatch(text, original);
+      ASSERT_EQ(match_regex(text, pattern), is_match) << pattern << " on " << text;
+      match_count += is_match ? 1 : 0;
+    }
+  }
+  EXPECT_GT(match_count, 1000);
 }
 
 TEST(RegexTest, RefusesInvalidAndUntranslatableSyntax) {

@@ -201,7 +201,9 @@ class RegexTranslator {
   }
 
   void append_set(const CharacterSet& set, bool is_negated) {
+    const std::size_t begin_offset = output_.pattern.size();
     output_.pattern += set.format_class(is_negated);
+    output_.classes.push_back({set, is_negated, begin_offset, output_.pattern.size()});
     const std::optional<CharacterSet> matched = is_negated ? set.compute_complement() : set;
     if (!matched || matched->may_contain_line_terminator()) count_terminator_atom();
     anchors_ &= ~kAtLineStart;

@@ -3,6 +3,9 @@
 
 #include <string>
 #include <string_view>
+#include <vector>
+
+#include "cypher/functions/character_set.h"
 
 namespace epochgraph {
 
@@ -13,10 +16,19 @@ struct AnchorLimits {
   bool excludes_other_terminators = false;  // A text with a line terminator other than \n.
 };
 
+// A character or a class, and its text in TranslatedRegex::pattern.
+struct TranslatedClass {
+  CharacterSet set;
+  bool is_negated = false;
+  std::size_t begin_offset = 0;
+  std::size_t end_offset = 0;
+};
+
 struct TranslatedRegex {
   // Matches the same whole texts as the original, within `limits`.
   std::string pattern;
   AnchorLimits limits;
+  std::vector<TranslatedClass> classes;  // In order. The rest of `pattern` names only ASCII.
 };
 
 // Throws kEvaluationError for syntax that is invalid or has no equivalent.
