@@ -8,7 +8,8 @@ change. Its new scenario `host_faults` hits all nodes of a host together, and er
 now replace a server with all its roles, in its failure domain. CI has two more stages:
 
 - `scripts/test histories`: power loss, corruption, host faults, membership changes, memory and disk limits, slow and lossy links, wrong clocks and
-  rotations, in six histories of that layout.
+  rotations, in six histories of that layout. A seventh restores into a re-created cluster under live producers and restarts, and then starts nodes on
+  their earlier directories; 0.2.0 does not finish its restore.
 - `scripts/test timing`, which runs alone: deadlines and freshness under cut-offs, host faults, overlapping faults and a paused partition.
 
 The timing stage allows 250 ms past a deadline, not the 50 ms of a manual run, because a virtual machine's host can withhold a CPU for longer than that.

@@ -110,7 +110,7 @@ class FaultInjector:
     def build_group_options(self, node_id: str) -> dict:
         return {"group": get_group_id(node_id)} if self.is_isolated else {}
 
-    def start_node(self, node_id: str) -> None:
+    def start_node(self, node_id: str, may_exit: bool = False) -> None:
         command = [BINARY, "cluster", "start", "--dir", self.cluster.directory, "--node", node_id]
         options = self.build_group_options(node_id)
         if self.clocks:
@@ -120,7 +120,7 @@ class FaultInjector:
             offsets = [f"--monotonic={offset_s}", f"--boottime={offset_s}"]
             command = ["unshare", "--time", "--fork", *offsets, *command]
         result = subprocess.run(command, capture_output=True, text=True, timeout=300, **options)
-        assert result.returncode == 0, f"{command}: {result.stdout}{result.stderr}"
+        assert may_exit or result.returncode == 0, f"{command}: {result.stdout}{result.stderr}"
 
     def run_nodes_command(self, *arguments) -> None:
         scheme = "https" if self.cluster.ca_path else "http"

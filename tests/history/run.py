@@ -15,7 +15,7 @@ from pathlib import Path
 from harness.client import Client, wait_until
 from harness.cluster import REPOSITORY
 from harness.kafka_mock import MockKafka
-from history import workload
+from history import recreation, workload
 from history.checker import check_history
 from history.clients import build_read
 from history.clocks import NodeClocks
@@ -57,6 +57,9 @@ def parse_arguments() -> argparse.Namespace:
         action="store_true",
         help="as `config generate` plans three hosts; implies --colocate-gateways and --tls",
     )
+    parser.add_argument(
+        "--recreate", action="store_true", help="begin with a restore into a re-created cluster"
+    )
     parser.add_argument("--file-system", choices=DISK_TYPES, default="tmpfs", help="of each node")
     parser.add_argument("--separate-clocks", action="store_true", help="for wrong_clocks")
     parser.add_argument("--tls", action="store_true", help="on every link, with tokens")
@@ -71,6 +74,8 @@ def parse_arguments() -> argparse.Namespace:
     arguments = parser.parse_args()
     if arguments.generated_layout:
         arguments.colocate_gateways = arguments.tls = True
+    if arguments.recreate and arguments.tls:
+        parser.error("--recreate interrupts the restore with a proxy, which does not support TLS")
     if unknown_names := set(arguments.scenarios.split(",")) - set(SCENARIOS):
         parser.error(f"--scenarios has unknown names: {sorted(unknown_names)}")
     return arguments
@@ -148,6 +153,7 @@ def select_scenarios(arguments: argparse.Namespace, injector: FaultInjector) -> 
     missing_options = {
         "power_loss": injector.disk_type is not Ext4Disk and "--file-system ext4 and root",
         "wrong_clocks": not injector.clocks and "--separate-clocks",
+        "survivors": not arguments.recreate and "--recreate",
         "token_rotation": not arguments.tls and "--tls",
         "secret_rotation": not arguments.tls and "--tls",
         "broker_restart": not arguments.real_kafka and "--real-kafka",
@@ -165,6 +171,7 @@ def select_scenarios(arguments: argparse.Namespace, injector: FaultInjector) -> 
 def start_cluster(
     arguments: argparse.Namespace,
     recorder: Recorder,
+    source: dict,
     is_isolated: bool,
     stack: contextlib.ExitStack,
 ) -> FaultInjector:
@@ -180,6 +187,8 @@ def start_cluster(
             directory / "cluster", settings, partitions=6, gateways=3, **shape
         )
     stack.enter_context(cluster)
+    if arguments.recreate:
+        recreation.recreate_cluster(cluster, source)
     cluster.wait_until_healthy()
     cluster.stop_nodes()
     if arguments.tls:
@@ -214,11 +223,20 @@ def record_history(arguments: argparse.Namespace, directory: Path, is_isolated: 
         kafka = KafkaCluster(directory.parent / "kafka") if arguments.real_kafka else MockKafka()
         stack.enter_context(kafka)
         kafka.create_topic("topic", len(workload.KAFKA_STREAMS))
-        injector = start_cluster(arguments, recorder, is_isolated, stack)
-        cluster, client = injector.cluster, injector.cluster.create_client()
-        client.put_schema(workload.BASE_SCHEMA)
         source = {"brokers": kafka.brokers, "topic": "topic", "start": "earliest"}
-        client.send_request("PUT", "/v1/sources/topic", source).get_success_body()
+        injector = start_cluster(arguments, recorder, source, is_isolated, stack)
+        cluster = injector.cluster
+
+        def put_source() -> None:
+            cluster.create_client().send_request(
+                "PUT", "/v1/sources/topic", source
+            ).get_success_body()
+
+        if arguments.recreate:
+            recreation.begin_restore(injector)
+        else:
+            cluster.create_client().put_schema(workload.BASE_SCHEMA)
+            put_source()
         config = {
             "seed": arguments.seed,
             "ca_path": cluster.ca_path and str(cluster.ca_path),
@@ -230,6 +248,9 @@ def record_history(arguments: argparse.Namespace, directory: Path, is_isolated: 
         scenarios = select_scenarios(arguments, injector)
         runner = ScenarioRunner(injector, kafka, arguments.seed, config, scenarios)
         with run_clients(arguments, recorder, kafka):
+            if arguments.recreate:
+                recreation.finish_restore(injector)
+                put_source()
             deadline = time.monotonic() + arguments.seconds
             record_healthy_interval(injector)
             for count, scenario in enumerate(itertools.cycle(scenarios), 1):

@@ -21,13 +21,14 @@ from history.credentials import replace_file
 from history.disks import Ext4Disk
 from history.faults import FaultInjector
 from history.growth import GrowthClient
+from history.recreation import start_survivor
 
 SCENARIOS = ["overlap", "paused_partition", "minority", "overlap", "restart_all"] + 3 * ["overlap"]
 SCENARIOS += ["rolling_restart", "restart_without_partition", "query_overload", "healthy"]
 SCENARIOS += ["corruption", "wrong_clocks", "power_loss", "token_rotation", "secret_rotation"]
 SCENARIOS += ["replace_storage", "replace_sequencer", "replace_gateway", "rebalance"]
 SCENARIOS += ["memory_limit", "disk_limit", "full_disks", "slow_links", "packet_loss"]
-SCENARIOS += ["brief_clock_steps", "broker_restart", "host_faults"]
+SCENARIOS += ["brief_clock_steps", "broker_restart", "host_faults", "survivors"]
 OVERLOAD_CLIENT_COUNT = 4
 CLOCK_OFFSETS_S = [-315_000_000, -172_800, -3, 3, 172_800, 315_000_000]
 # A gateway rereads the token file every second.
@@ -140,6 +141,11 @@ class ScenarioRunner:
             time.sleep(3)
         for node_id in stopped_ids:
             injector.start_node(node_id)
+
+    def run_survivors(self) -> None:
+        for node_id in self.choose_one_node_per_role():
+            start_survivor(self.injector, node_id)
+            self.cluster.wait_until_healthy()
 
     def run_paused_partition(self) -> None:
         replica_ids = self.generator.choice(self.fetch_placement())

@@ -1,4 +1,4 @@
-"""Recorded histories of each kind of fault, in the layout that `config generate` creates."""
+"""Recorded histories of each kind of fault, most in the layout that `config generate` creates."""
 
 import subprocess
 from pathlib import Path
@@ -38,3 +38,8 @@ def test_history_keeps_the_promises(tmp_path: Path, name: str) -> None:
         pytest.skip(f"`{probe}` fails in private namespaces: {result.stderr}")
     options = [*options, "--generated-layout", "--skip-timing", *LIGHT_LOAD]
     assert "SKIPPED" not in run_history(tmp_path, scenarios, options)
+
+
+def test_restored_cluster_keeps_the_promises_beside_survivors(tmp_path: Path) -> None:
+    options = ["--recreate", "--storage-nodes", "4", "--skip-timing", *LIGHT_LOAD]
+    assert " fault survivor\n" in run_history(tmp_path, "survivors", options)
