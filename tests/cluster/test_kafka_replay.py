@@ -1,5 +1,7 @@
 """A source applies a quarantined message once a schema change makes it valid."""
 
+import time
+
 import pytest
 
 from cluster.test_kafka import kafka, start_source_cluster  # noqa: F401
@@ -90,3 +92,52 @@ def test_message_from_before_a_mapping_keeps_its_key(
     source.put_definition(mapping=[upsert_node(("Person", "toInteger(key)"))])
     source.wait_for_state("retrying", "offset 1 of partition 0 is valid now")
     assert source.get_quarantine()["messages"][0]["key"] == "7"
+
+
+@pytest.mark.parametrize("is_write_later", [False, True])
+def test_replay_never_overwrites_another_stream(
+    broker: ScriptedBroker, source: Source, is_write_later: bool  # noqa: F811
+) -> None:
+    log = PartitionLog()
+    log.append_message([upsert_node(("Store", 1)), upsert_node(("Person", 1))])
+    append_person(log, 2)
+    broker.partitions.append(log)
+    source.client.append_events([delete_node(("Person", 1))], "earlier")
+    source.client.fetch_rows("RETURN 1", max_staleness_ms=0)
+    source.put_definition()
+    source.wait_for_offsets([2])
+    if is_write_later:
+        source.client.append_events([delete_node(("Person", 1))], "later")
+    source.client.put_schema(STORE_SCHEMA)
+    if is_write_later:
+        status = source.wait_for_state("retrying", "cannot be applied in its order")
+        assert (status["lag_ms"], status["quarantined_count"]) == (None, 1)
+    else:
+        wait_for_replay(source)
+    assert fetch_person_ids(source.client) == ([2] if is_write_later else [1, 2])
+
+
+@pytest.mark.parametrize("is_first_invalid", [False, True])
+@pytest.mark.parametrize("is_delete_first", [False, True])
+def test_invalid_message_keeps_its_order_behind_an_open_transaction(
+    broker: ScriptedBroker,  # noqa: F811
+    source: Source,  # noqa: F811
+    is_first_invalid: bool,
+    is_delete_first: bool,
+) -> None:
+    first, second = [upsert_node(("Person", 1))], [delete_node(("Person", 1))]
+    if is_delete_first:
+        first, second = second, first
+    (first if is_first_invalid else second).append(upsert_node(("Store", 1)))
+    blocked, other = broker.partitions = [PartitionLog(stable_offset=0), PartitionLog()]
+    blocked.append_transaction([[]], True)
+    blocked.append_message(first, 200_000)
+    other.append_message([], 100_000)
+    other.append_message(second, 300_000)
+    other.append_message([], 400_000)
+    source.put_definition()
+    # Only a lower bound: the unstable messages are read after 1 s.
+    time.sleep(3)
+    assert source.wait_for_status(bool, "status")["partitions"][1]["next_offset"] <= 1
+    blocked.stable_offset = None
+    source.wait_for_offsets([3, 3])

@@ -17,6 +17,7 @@ namespace epochgraph {
 struct NodeAccesses {
   absl::InlinedVector<std::uint64_t, 2> deleted;
   absl::InlinedVector<std::uint64_t, 2> upserted;  // Including the endpoints of upserted edges.
+  bool is_unknown = false;  // An invalid message may name any node once it is replayed.
 };
 
 std::uint64_t hash_node(const NodeReference& node);

@@ -99,7 +99,8 @@ TEST(QuarantineFormatTest, OnlyMergeOffsetsNeedVersion3) {
   EXPECT_EQ(encode_quarantined_message(message), "\2" + fields);
   EXPECT_EQ(decode_quarantined_message("\2" + fields)->value, "v");
   message.merge_offsets = {0, 3};
-  EXPECT_EQ(encode_quarantined_message(message), "\3\2\4\1c\1\1v\0\2\0\6"s);
+  message.other_position_sum = 7;
+  EXPECT_EQ(encode_quarantined_message(message), "\3\2\4\1c\1\1v\0\2\0\6\7"s);
   EXPECT_EQ(decode_quarantined_message(encode_quarantined_message(message))->merge_offsets,
             message.merge_offsets);
 }

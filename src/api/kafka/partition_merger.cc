@@ -72,6 +72,7 @@ void PartitionMerger::add_unstable_entry(const TopicEntry& entry) {
   const NodeAccesses accesses = list_accesses_(entry);
   partition.unstable_deletes.insert(accesses.deleted.begin(), accesses.deleted.end());
   partition.unstable_upserts.insert(accesses.upserted.begin(), accesses.upserted.end());
+  partition.has_unknown_accesses |= accesses.is_unknown;
 }
 
 bool PartitionMerger::commutes_with_stalled_partitions(const TopicEntry& message) {
@@ -80,7 +81,8 @@ bool PartitionMerger::commutes_with_stalled_partitions(const TopicEntry& message
     return std::ranges::any_of(nodes, [&](std::uint64_t node) { return table.contains(node); });
   };
   return std::ranges::none_of(partitions_, [&](const Partition& partition) {
-    return partition.is_stalled() && (intersects(accesses.deleted, partition.unstable_upserts) ||
+    return partition.is_stalled() && (accesses.is_unknown || partition.has_unknown_accesses ||
+                                      intersects(accesses.deleted, partition.unstable_upserts) ||
                                       intersects(accesses.upserted, partition.unstable_deletes));
   });
 }
@@ -102,6 +104,7 @@ std::optional<TopicEntry> PartitionMerger::pop_entry() {
   if (partition.unstable_end > 0 && partition.next_offset >= partition.unstable_end) {
     partition.unstable_deletes.clear();
     partition.unstable_upserts.clear();
+    partition.has_unknown_accesses = false;
   }
   auto& end_samples = partition.end_samples;
   while (!end_samples.empty() && end_samples.front().first < entry.next_offset)

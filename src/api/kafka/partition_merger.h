@@ -72,6 +72,7 @@ class PartitionMerger {
     std::int64_t unstable_end = 0;
     absl::flat_hash_set<std::uint64_t> unstable_deletes;
     absl::flat_hash_set<std::uint64_t> unstable_upserts;
+    bool has_unknown_accesses = false;
 
     bool is_stalled() const { return buffer.empty() && next_offset < sampled_end; }
     const TopicEntry& get_head() const { return buffer.front().entry; }

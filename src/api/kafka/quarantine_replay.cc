@@ -24,6 +24,7 @@ QuarantineReplay::QuarantineReplay(SourceState source, const ReplayRequest& requ
                                    absl::AnyInvocable<bool()> is_stopped)
     : source_(std::move(source)),
       stream_position_(request.stream_position),
+      other_position_sum_(request.other_position_sum),
       request_positions_(request.positions),
       next_offsets_(partition_count, std::numeric_limits<std::int64_t>::max()),
       min_positions_(partition_count),
@@ -39,7 +40,7 @@ QuarantineReplay::QuarantineReplay(SourceState source, const ReplayRequest& requ
     quarantined_offsets_.emplace(message->partition, message->offset);
     PartitionOffsets& offsets = message->merge_offsets;
     Result<EventBatch> events = parse_event_message(message->value, request.catalog->schema);
-    if (!events || offsets.empty()) continue;
+    if (!events || offsets.empty() || message->other_position_sum != other_position_sum_) continue;
     // A failover may have set the other partitions back.
     std::int64_t& rank = ranks[message->partition];
     rank = std::max(rank, std::reduce(offsets.begin(), offsets.end()));
@@ -129,7 +130,9 @@ std::vector<PartitionBatch> QuarantineReplay::build_batches() const {
     const std::optional<std::string> records = late_messages_.build_records(index);
     if (!records) continue;
     if (byte_count >= kMaxReplayBatchBytes) {
-      batches.push_back({.previous_position = position, .is_replay = true});
+      batches.push_back({.previous_position = position,
+                         .is_replay = true,
+                         .other_position_sum = other_position_sum_});
       byte_count = 0;
     }
     byte_count += records->size() + late_keys_[index].size();

@@ -32,6 +32,7 @@ class QuarantineReplay {
 
   SourceState source_;
   const std::int64_t stream_position_;
+  const std::uint64_t other_position_sum_;
   const PartitionOffsets request_positions_;
   LateMessages late_messages_;
   std::vector<std::string> late_keys_;  // Indexed like `late_messages_`.

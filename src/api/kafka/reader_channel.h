@@ -31,6 +31,7 @@ struct PartitionBatch {
   std::map<std::int64_t, SourceAnomaly> anomalies;   // By offset.
   // Such a batch belongs to the replay stream instead of a partition, and has no anchor.
   bool is_replay = false;
+  std::uint64_t other_position_sum = 0;  // What a replay requires; see rpc/replay_guard.h.
 
   std::size_t get_quarantine_bytes() const;
   // What the batch counts toward max_source_pending_bytes.
@@ -64,8 +65,9 @@ struct CatalogRequest {};
 struct ReplayRequest {
   std::vector<std::string> records;  // The source's whole quarantine, in key order.
   CatalogPtr catalog;
-  std::int64_t stream_position = 0;  // Of the replay stream.
-  PartitionOffsets positions;        // In the epoch of `records`.
+  std::int64_t stream_position = 0;      // Of the replay stream.
+  PartitionOffsets positions;            // In the epoch of `records`.
+  std::uint64_t other_position_sum = 0;  // In the same epoch.
 };
 // Follows the batches of a ReplayRequest.
 struct ReplayReport {

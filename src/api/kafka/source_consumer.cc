@@ -6,6 +6,7 @@
 #include "api/kafka/topic_entry.h"
 #include "api/kafka/topic_reader.h"
 #include "gateway/ingest/leader_submitter.h"
+#include "rpc/replay_guard.h"
 
 namespace epochgraph {
 namespace {
@@ -35,6 +36,16 @@ bool are_invalid_messages_prevalent(const std::vector<PartitionCursor>& cursors)
   }
   return has_only_invalid_messages ||
          newest_counts.topic_counts.excess_count > kMaxFreshExcessCount;
+}
+
+void store_position_sum(std::vector<MetadataUpdate>& quarantine_updates, std::uint64_t sum) {
+  for (MetadataUpdate& update : quarantine_updates) {
+    if (!update.value) continue;
+    Result<QuarantinedMessage> message = decode_quarantined_message(*update.value);
+    if (!message) continue;
+    message->other_position_sum = sum;
+    update.value = encode_quarantined_message(*message);
+  }
 }
 
 }  // namespace
@@ -183,6 +194,9 @@ void SourceConsumer::submit_batches() {
       complete_batch(id);
     } else if (position > pending.batch.previous_position) {
       restart_reason_ = "another writer has moved its positions";
+    } else if (pending.batch.is_replay &&
+               pending.batch.other_position_sum != sum_other_positions(timeline, source_.name)) {
+      restart_reason_ = "another stream has advanced during the replay of its quarantine";
     } else if (has_quarantine_space(pending.batch)) {
       submit_batch(id, pending);
     } else {
@@ -207,6 +221,8 @@ void SourceConsumer::submit_batch(std::uint64_t id, PendingBatch& pending) {
   pending.is_submitted = true;
   submitted_quarantine_bytes_ += batch.get_quarantine_bytes();
   std::vector<MetadataUpdate> updates = batch.quarantine_updates;
+  if (!updates.empty())
+    store_position_sum(updates, sum_other_positions(context_.get_timeline(), source_.name));
   for (const auto& [offset, anomaly] : batch.anomalies) {
     updates.push_back(
         {make_anomaly_key(source_.name, batch.partition, offset), encode_source_record(anomaly)});
@@ -218,6 +234,10 @@ void SourceConsumer::submit_batch(std::uint64_t id, PendingBatch& pending) {
                        encode_source_record(*batch.invalid_counts)});
   }
   append_binding_update(updates);
+  if (batch.is_replay) {  // The leader looks only at the last update.
+    updates.push_back({fmt::format("{}{}", kReplayGuardPrefix, source_.name),
+                       std::to_string(batch.other_position_sum)});
+  }
   context_.gateway.get_submitter().submit_batch(
       {.stream = make_batch_stream_name(batch),
        .kind = StreamKind::kOffset,
@@ -338,7 +358,8 @@ void SourceConsumer::handle_valid_message(const QuarantinedMessage& message,
   if (!is_replay_pending_) return;
   const EpochTimeline& timeline = context_.get_timeline();
   channel_->request_replay({read_quarantine(), catalog, read_replay_position(),
-                            read_positions(timeline, source_.name, timeline.get_newest_epoch())});
+                            read_positions(timeline, source_.name, timeline.get_newest_epoch()),
+                            sum_other_positions(timeline, source_.name)});
 }
 
 void SourceConsumer::handle_event(const ReplayReport& report) {
@@ -350,11 +371,11 @@ void SourceConsumer::handle_event(const ReplayReport& report) {
   } else if (!position && position.get_error().code != kHaltCode) {
     recheck_time_ = context_.loop.get_time() + kReplayRetryDelay;
   } else {
-    quarantine_error_ +=
-        fmt::format(". It cannot be applied in its order ({}){}",
-                    position ? "a later message conflicts with it, or its order was not saved"
-                             : position.get_error().message,
-                    kResendAdvice);
+    quarantine_error_ += fmt::format(". It cannot be applied in its order ({}){}",
+                                     position ? "another stream has written since, a later message "
+                                                "conflicts with it, or its order was not saved"
+                                              : position.get_error().message,
+                                     kResendAdvice);
   }
 }
 

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/text.h"
+#include "rpc/replay_guard.h"
 
 namespace epochgraph {
 namespace {
@@ -102,7 +103,7 @@ std::string make_anomaly_key(std::string_view name, std::size_t partition, std::
 }
 
 std::string make_replay_stream_name(std::string_view name) {
-  return fmt::format("{}/replayed-quarantine", name);
+  return fmt::format("{}{}", name, kReplayStreamSuffix);
 }
 
 std::string make_stream_name(std::string_view name, std::size_t partition) {
@@ -232,6 +233,15 @@ MetadataCondition make_lease_condition(const EpochTimeline& timeline, std::strin
   if (const auto value = timeline.get_metadata().find_value(condition.key))
     condition.value = *value;
   return condition;
+}
+
+std::uint64_t sum_other_positions(const EpochTimeline& timeline, std::string_view name) {
+  std::uint64_t sum = 0;
+  for (const auto& [stream, history] : timeline.get_streams()) {
+    if (!is_stream_of_source(stream, name))
+      sum += get_position_at(history, timeline.get_newest_epoch());
+  }
+  return sum;
 }
 
 PartitionOffsets read_positions(const EpochTimeline& timeline, std::string_view name, Epoch epoch) {

@@ -52,6 +52,8 @@ struct QuarantinedMessage {
   // The next offset of each partition in the merged order. Empty with a mapping, and before cluster
   // version 3.
   PartitionOffsets merge_offsets;
+  // With merge_offsets: sum_other_positions() at an epoch before the message was saved.
+  std::uint64_t other_position_sum = 0;
 };
 
 // A message whose effect on the graph may not be the one that its producer intended.
@@ -162,6 +164,8 @@ Result<std::vector<PartitionCursor>> read_cursors(const EpochTimeline& timeline,
 std::string export_anchors(const EpochTimeline& timeline, std::string_view name);
 std::int64_t count_quarantined_messages(const EpochTimeline& timeline, std::string_view name);
 std::vector<SourceAnomaly> read_anomalies(const EpochTimeline& timeline, std::string_view name);
+// Of the streams that are not those of source `name`. See rpc/replay_guard.h.
+std::uint64_t sum_other_positions(const EpochTimeline& timeline, std::string_view name);
 // Holds while the lease of source `name` stays as it is, or stays absent.
 MetadataCondition make_lease_condition(const EpochTimeline& timeline, std::string_view name);
 

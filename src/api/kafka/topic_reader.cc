@@ -130,7 +130,8 @@ class TopicReader {
         [&](const TopicEntry& message) {
           if (channel_.is_stopped()) return NodeAccesses();
           const Result<EventBatch> events = convert_to_events(message);
-          return events ? list_node_accesses(events->records) : NodeAccesses();
+          return events ? list_node_accesses(events->records)
+                        : NodeAccesses{.is_unknown = !mapper_};
         },
         [&](TopicEntry& message) { return detect_node_delete(message); });
     bool is_verified = false;

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/defect.h"
+#include "rpc/replay_guard.h"
 #include "sequencer/admission/batch_checks.h"
 #include "sequencer/admission/write_preconditions.h"
 
@@ -191,10 +192,31 @@ std::optional<BatchQueue::BatchKey> BatchQueue::answer_replayed_batches(
   return std::nullopt;
 }
 
+Status BatchQueue::check_replay_guard(const AdmittedBatch& batch) const {
+  if (batch.metadata.empty() || !batch.metadata.back().key.starts_with(kReplayGuardPrefix))
+    return {};
+  const MetadataUpdate& guard = batch.metadata.back();
+  const std::string_view source = std::string_view(guard.key).substr(kReplayGuardPrefix.size());
+  std::uint64_t sum = 0;
+  state_.streams.visit_entries_from("", [&](const std::string& name, const StreamState& stream) {
+    if (!is_stream_of_source(name, source)) sum += stream.get_position();
+    return true;
+  });
+  for (const auto& [name, stream] : streams_) {
+    if (!is_stream_of_source(name, source))
+      sum += get_position(name) - state_.get_stream(name).get_position();
+  }
+  if (guard.value == std::to_string(sum)) return {};
+  return make_error(ErrorCode::kSequenceConflict,
+                    "another stream has advanced since source '{}' quarantined the message",
+                    source);
+}
+
 std::optional<Error> BatchQueue::find_refusal(const AdmittedBatch& batch,
                                               std::uint64_t previous_position) {
   RETURN_IF_ERROR(metadata_.check_condition(batch.condition));
   RETURN_IF_ERROR(WritePreconditions(*this, metadata_).check_batch(batch.stream, batch.kind));
+  RETURN_IF_ERROR(check_replay_guard(batch));
   const StreamState& committed = state_.get_stream(batch.stream);
   const std::uint64_t position = get_position(batch.stream);
   if (batch.kind == StreamKind::kOffset && previous_position != position) {

@@ -132,6 +132,7 @@ class BatchQueue {
   // Answers the stream's leading batches that have no new events. Returns the next batch that can
   // be admitted.
   std::optional<BatchKey> answer_replayed_batches(StreamMap::iterator stream);
+  Status check_replay_guard(const AdmittedBatch& batch) const;
   std::optional<Error> find_refusal(const AdmittedBatch& batch, std::uint64_t previous_position);
   void check_stream(StreamMap::iterator stream);
   AdmittedBatch take_new_events(StreamMap::iterator stream, const BatchKey& key);

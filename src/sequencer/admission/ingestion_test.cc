@@ -152,6 +152,24 @@ TEST_F(IngestionTest, ChecksMetadataConditionAgainstUncommittedUpdates) {
   EXPECT_EQ(get_applied_ids(), make_id_range(1));
 }
 
+TEST_F(IngestionTest, RefusesAReplayAfterAnotherStreamHasAdvanced) {
+  start_cluster();
+  const std::string records = make_records(1, 1);
+  const auto submit_batch = [&](std::string stream, std::uint64_t position,
+                                std::vector<MetadataUpdate> metadata) {
+    return get_error_code(cluster_->wait_for_reply(
+        cluster_->send_request(SubmitBatch{0, 1s, std::move(stream), StreamKind::kOffset, position,
+                                           position + 5, records, std::move(metadata)})));
+  };
+  const MetadataUpdate guard{"source/replay-guard/topic", "5"};
+  EXPECT_EQ(submit_batch("topic/0", 0, {}), std::nullopt);
+  EXPECT_EQ(submit_batch("other/0", 0, {}), std::nullopt);
+  EXPECT_EQ(submit_batch("topic/replayed-quarantine", 0, {guard}), std::nullopt);
+  EXPECT_EQ(submit_batch("topic/replayed-quarantine", 5, {guard}), std::nullopt);
+  EXPECT_EQ(submit_batch("other/0", 5, {}), std::nullopt);
+  EXPECT_EQ(submit_batch("topic/replayed-quarantine", 10, {guard}), ErrorCode::kSequenceConflict);
+}
+
 TEST_F(IngestionTest, RefusesMalformedBatchesAndExcessStreams) {
   start_cluster({.max_stream_count = 1});
   const std::string records = make_records(1, 3);
