@@ -3,7 +3,6 @@
 import pytest
 
 from harness.client import Client
-from harness.events import upsert_node
 
 SCHEMA = {"nodes": {"Account": {"id": "int", "props": {"score": "int", "born": "timestamp"}}}}
 
@@ -13,13 +12,6 @@ def client(start_cluster) -> Client:
     client = start_cluster(partitions=1, replicas=1, sequencers=1).create_client()
     client.put_schema(SCHEMA)
     return client
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="PROMISE-2")
-def test_conjunct_of_the_row_guards_a_constant(client: Client) -> None:
-    client.append_events([upsert_node(("Account", 1), score=10)])
-    query = "MATCH (a:Account) WHERE a.score > 100 AND a.score > 1 / $zero RETURN count(*)"
-    assert client.post_query(query, {"zero": 0}).error_code is None
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="WRONG-23")

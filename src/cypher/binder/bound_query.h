@@ -164,6 +164,8 @@ struct MatchClause {
   std::vector<PathPattern> paths;
   // The conjuncts of WHERE and of the patterns' property maps: {id: $x} is `n.id = $x`.
   std::vector<Expression> predicates;
+  // The index in `predicates` of the first conjunct of WHERE, until the optimizer changes them.
+  std::size_t where_index = 0;
 };
 
 // Null gives no row, and any other value that is not a list gives one.

@@ -104,6 +104,7 @@ MatchClause QueryBinder::bind_match(const MatchSyntax& syntax) {
       }
     }
   }
+  match.where_index = match.predicates.size();
   if (syntax.predicate) append_conjuncts(*syntax.predicate, match.predicates);
   if (match.is_optional) {
     revert_narrowing(first_record, first_variable);

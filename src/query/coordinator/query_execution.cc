@@ -5,7 +5,9 @@
 #include "base/query_isolation.h"
 #include "cypher/binder/binder.h"
 #include "query/coordinator/subplan_run.h"
+#include "query/optimizer/guarded_plan.h"
 #include "query/plan/explain.h"
+#include "query/planner/planner.h"
 
 namespace epochgraph {
 namespace {
@@ -58,6 +60,9 @@ class QueryExecution::Implementation {
       main_run_.start(kMainSubplan, 0);
     } catch (const ErrorException& exception) {
       fail_query(exception.get_error());
+      if (error_.code == ErrorCode::kEvaluationError && plan_->has_guarded_plan) {
+        start_guarded_plan(parameters, snapshot);
+      }
     } catch (const LongEvaluation&) {
       request_worker();
     }
@@ -118,6 +123,7 @@ class QueryExecution::Implementation {
     reset_buffer(result_.values);
     result_.profile = {};
     plan_.reset();
+    original_plan_.reset();
   }
 
   std::span<SubRequest> get_new_requests() {
@@ -136,6 +142,16 @@ class QueryExecution::Implementation {
  private:
   bool has_ended() const {
     return state_ == ExecutionState::kFinished || state_ == ExecutionState::kFailed;
+  }
+
+  void start_guarded_plan(const Value& parameters, const QuerySnapshot& snapshot) {
+    if (thread_ == ExecutionThread::kEventLoop) return request_worker();
+    Result<QueryPlanPtr> guarded_plan = compile_plan(plan_->text + std::string(kGuardedPlanSuffix),
+                                                     plan_->catalog, context_.settings);
+    if (!guarded_plan) return;  // It exceeds a limit, so the constant's error stands.
+    QueryPlanPtr original_plan = plan_;
+    start(*std::move(guarded_plan), parameters, snapshot);
+    original_plan_ = std::move(original_plan);
   }
 
   void evaluate_constants(const Value& parameters) {
@@ -173,7 +189,7 @@ class QueryExecution::Implementation {
 
   void finish_query() {
     requests_.new_request_count = 0;
-    result_.columns = plan_->query.column_names;
+    result_.columns = (original_plan_ ? original_plan_ : plan_)->query.column_names;
     GRAPH_CHECK(result_.values.size() % result_.columns.size() == 0,
                 "a result of {} columns has {} values", result_.columns.size(),
                 result_.values.size());
@@ -212,6 +228,7 @@ class QueryExecution::Implementation {
   const ExecutionThread thread_;
   bool needs_worker_ = false;
   QueryPlanPtr plan_;
+  QueryPlanPtr original_plan_;  // The caller's, if `plan_` is its guarded plan.
   RequestTable requests_;
   SubplanRun main_run_{context_, requests_};
   ExecutionState state_ = ExecutionState::kFailed;

@@ -342,6 +342,8 @@ struct QueryPlan {
   std::vector<PartitionId> partition_groups;
   bool has_pattern = false;  // Rows may arrive in any order.
   bool has_label_scan = false;
+  // If a constant fails, the query runs with another plan: see query/optimizer/guarded_plan.h.
+  bool has_guarded_plan = false;
   bool is_volatile = false;   // It calls rand().
   std::size_t byte_size = 0;  // An estimate.
   // The first executions send the text along, since no storage server has the plan yet.

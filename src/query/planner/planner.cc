@@ -5,6 +5,7 @@
 
 #include "base/query_isolation.h"
 #include "cypher/binder/binder.h"
+#include "query/optimizer/guarded_plan.h"
 #include "query/optimizer/liveness.h"
 #include "query/optimizer/pattern_narrowing.h"
 #include "query/optimizer/sink_pushdown.h"
@@ -43,13 +44,21 @@ Result<QueryPlanPtr> compile_plan(std::string_view query_text, const CatalogPtr&
   const ValueLimitScope limit_scope(settings.get_value_limits());
   const auto plan = std::make_shared<QueryPlan>();
   RETURN_IF_ERROR(run_isolated([&] {
+    const bool is_guarded = query_text.ends_with(kGuardedPlanSuffix);
+    const std::string_view statement =
+        query_text.substr(0, query_text.size() - (is_guarded ? kGuardedPlanSuffix.size() : 0));
     plan->query =
-        get_or_throw(bind_query(query_text, catalog->schema, settings.get_syntax_limits()));
+        get_or_throw(bind_query(statement, catalog->schema, settings.get_syntax_limits()));
     plan->text = query_text;
     plan->fingerprint = compute_digest(query_text);
     plan->catalog = catalog;
     plan->partition_groups = group_partitions(catalog->topology);
 
+    if (is_guarded) {
+      apply_row_guards(plan->query);
+    } else if (catalog->cluster_version >= kThirdClusterVersion) {
+      plan->has_guarded_plan = has_row_guards(plan->query);
+    }
     move_predicates_into_patterns(plan->query, catalog->schema, settings.disabled_rules);
     PlanBuilder builder(*plan, settings);
     const SubplanScope main_scope = builder.begin_subplan(SubplanResult::kRows, {});
