@@ -101,7 +101,7 @@ const std::map<std::string, OutputFormat>& get_output_formats() {
 }
 
 std::string format_query_reply(const std::string& reply_json, OutputFormat format) {
-  if (format == OutputFormat::kJson) return reply_json + "\n";
+  if (format == OutputFormat::kJson) return escape_control_characters(reply_json) + "\n";
   const JsonDocument reply(reply_json);
   return format == OutputFormat::kTable ? format_result_table(reply) : format_csv(reply, format);
 }

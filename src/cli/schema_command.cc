@@ -1,5 +1,6 @@
 // `schema`: prints the cluster's schema, or applies one from a file.
 #include "cli/commands.h"
+#include "cli/text_table.h"
 #include "io/input_file.h"
 #include "tools/api_client.h"
 
@@ -17,7 +18,7 @@ void run_schema_command(const SchemaOptions& options) {
   ApiClient client(options.client);
   const std::string schema = options.path.empty() ? "" : read_text_file(options.path);
   const ApiRequest request{options.path.empty() ? "GET" : "PUT", "/v1/schema", schema};
-  fmt::print("{}\n", get_or_throw(client.send_with_retries(request, kRetryDuration)));
+  print_json(get_or_throw(client.send_with_retries(request, kRetryDuration)));
 }
 
 }  // namespace

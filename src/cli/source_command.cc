@@ -4,6 +4,7 @@
 
 #include "base/json_writer.h"
 #include "cli/commands.h"
+#include "cli/text_table.h"
 #include "io/input_file.h"
 #include "model/json_fields.h"
 #include "tools/api_client.h"
@@ -29,7 +30,7 @@ struct SourceOptions {
 
 void print_response(const SourceOptions& options, const ApiRequest& request) {
   ApiClient client(options.client);
-  fmt::print("{}\n", get_or_throw(client.send_with_retries(request, kRetryDuration)));
+  print_json(get_or_throw(client.send_with_retries(request, kRetryDuration)));
 }
 
 // A gateway that has not answered may still execute its copy of `request`, at any later time.
@@ -44,7 +45,7 @@ void send_change(const SourceOptions& options, ApiRequest request) {
         fmt::format("?command_id={}&command_epoch={}",
                     std::uniform_int_distribution<std::uint64_t>(1)(device), committed_epoch);
   }
-  fmt::print("{}\n", get_or_throw(client.send_with_retries(request, kRetryDuration)));
+  print_json(get_or_throw(client.send_with_retries(request, kRetryDuration)));
 }
 
 void run_put_command(const SourceOptions& options) {
@@ -86,7 +87,7 @@ void run_preview_command(const SourceOptions& options) {
   const simdjson::dom::array results = get_array(reply["results"]);
   std::size_t invalid_count = 0;
   for (const JsonElement result : results) {
-    fmt::print("{}\n", simdjson::minify(result));
+    print_json(simdjson::minify(result));
     if (result["error"].is_string()) ++invalid_count;
   }
   if (invalid_count > 0) {
@@ -112,7 +113,7 @@ void run_quarantine_command(const SourceOptions& options) {
     const JsonDocument page(get_or_throw(client.send_with_retries(
         {"GET", fmt::format("{}?limit=1000&after={}", target, cursor)}, kRetryDuration)));
     for (const JsonElement message : get_array(page["messages"]))
-      fmt::print("{}\n", simdjson::minify(message));
+      print_json(simdjson::minify(message));
     cursor = get_text(page["next"]);
   } while (!cursor.empty());
 }

@@ -85,7 +85,7 @@ void print_status(const StatusOptions& options) {
   const JsonElement status = document.get_root();
   const simdjson::dom::array problems = get_array(status["problems"]);
   if (options.prints_json) {
-    fmt::print("{}\n", body);
+    print_json(body);
   } else {
     if (problems.size() == 0) fmt::print("Healthy\n");
     for (const JsonElement problem : problems) {

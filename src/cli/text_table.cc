@@ -85,6 +85,8 @@ void print_error(std::string_view message) {
   fmt::print(stderr, "error: {}", text);
 }
 
+void print_json(std::string_view json) { fmt::print("{}\n", escape_control_characters(json)); }
+
 std::size_t measure_display_width(std::string_view text) {
   // fmt pads by display width, so the padding that it adds reveals that width.
   const std::size_t padded_width = text.size() + 1;

@@ -88,6 +88,20 @@ def test_ingest_escapes_control_characters(cluster: Cluster) -> None:
     assert r"A\u009b2J\u202e" in run_command(*arguments, input=events, check=False).stderr
 
 
+def test_json_output_escapes_control_characters(cluster: Cluster, tmp_path: Path) -> None:
+    text = "A\x9b2J\u202e\x7f"
+    mapping = [{"op": "upsert_node", "label": "Card", "id": "value.id"}]
+    definition = tmp_path / "source.json"
+    definition.write_text(json.dumps({"mapping": mapping}))
+    message = json.dumps({"value": {"id": text}})
+    for arguments in (
+        ["source", "preview", "s", "-", "--definition", definition],
+        ["query", "--format", "json", "RETURN $text", "--params", json.dumps({"text": text})],
+    ):
+        output = run_command(*arguments, "--url", cluster.get_url(), input=message).stdout
+        assert output.rstrip().isprintable() and json.dumps(text) in json.dumps(json.loads(output))
+
+
 def test_ingest_outlasts_its_timeout_on_a_slow_link(tmp_path: Path) -> None:
     class SlowHandler(BaseHTTPRequestHandler):
         def do_POST(self) -> None:
