@@ -7,3 +7,6 @@
 **Fix.** A gateway's `DEADLINE_EXCEEDED` is final.
 
 **Test.** `test_timed_out_query_is_not_repeated` in `tests/cluster/test_cli_errors.py`.
+
+**Checked.** A gateway whose sequencers and storage nodes have just been paused answers `UNAVAILABLE` or `STALE_SNAPSHOT`, so
+`query --timeout-ms 300` still failed over in 10 of 10 attempts.

@@ -28,6 +28,12 @@ SCHEMA = {
 }
 
 
+def append_largest_values(client: Client) -> None:
+    for name, text in NODE_PROPS.items():
+        client.append_events([upsert_node(NODE, **{name: text})])
+    client.append_events([upsert_edge("CITES", NODE, ("Document", "other"), at=None, **EDGE_PROPS)])
+
+
 def assert_values_are_readable(client: Client) -> None:
     for query, expected_props in (
         ("MATCH (a:Document) WHERE a.id <> 'other' RETURN a", NODE_PROPS),
@@ -50,15 +56,21 @@ def test_oversized_string_is_refused_and_nothing_is_stored(start_cluster) -> Non
 
 
 @skip_under_thread_sanitizer
+def test_largest_strings_are_readable_while_epochs_close(start_cluster) -> None:
+    client = start_cluster(partitions=1).create_client()
+    client.put_schema(SCHEMA)
+    append_largest_values(client)
+    assert_values_are_readable(client)
+
+
+@skip_under_thread_sanitizer
 def test_largest_strings_survive_rebuild_backup_and_restore(start_cluster, tmp_path) -> None:
     source = start_cluster(
         partitions=1, settings={"retention_ms": 1000, "catch_up_log_bytes": 1 << 20}
     )
     client = source.create_client()
     client.put_schema(SCHEMA)
-    for name, text in NODE_PROPS.items():
-        client.append_events([upsert_node(NODE, **{name: text})])
-    client.append_events([upsert_edge("CITES", NODE, ("Document", "other"), at=None, **EDGE_PROPS)])
+    append_largest_values(client)
 
     rebuilt_node, *peers = source.get_nodes("storage")
 

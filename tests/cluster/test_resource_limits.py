@@ -82,9 +82,7 @@ def test_replay_collects_expired_edges(start_cluster) -> None:
     client = cluster.create_client()
     client.put_schema(SCHEMA)
     node = get_storage_node(cluster)
-    idle_bytes = read_memory_bytes(node["pid"], "VmHWM")
     for batch_index in range(150):
-        time.sleep(0.03)  # Bounds the unexpired edges to about 35 MB on a fast machine.
         props = {"at": int(time.time() * 1000), "note": "x" * 2000}
         client.append_events(
             upsert_edge("SENT", ("Account", index), ("Account", 0), batch_index, **props)
@@ -94,11 +92,12 @@ def test_replay_collects_expired_edges(start_cluster) -> None:
     assert client.fetch_metric("storage_wal_bytes")[0] > 150_000_000
     # Forces a WAL record with the current horizon to the disk.
     client.append_events([upsert_node(("Account", 0))])
+    live_peak_bytes = read_memory_bytes(node["pid"], "VmHWM")
     cluster.signal_nodes([node["id"]], signal.SIGKILL)
     cluster.start_nodes()
     client.append_events([upsert_node(("Account", 0))])
     peak_bytes = read_memory_bytes(get_storage_node(cluster)["pid"], "VmHWM")
-    assert peak_bytes - idle_bytes < 150_000_000
+    assert peak_bytes < live_peak_bytes + 50_000_000
 
 
 def test_removed_values_leave_all_files(start_cluster) -> None:

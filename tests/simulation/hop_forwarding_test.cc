@@ -13,6 +13,7 @@ constexpr int kStartNodeCount = 8;
 struct QueryBatchOutcome {
   std::vector<std::int64_t> path_counts;
   Duration total_latency{};
+  std::uint64_t branch_count = 0;
 };
 
 class HopForwardingTest : public testing::TestWithParam<std::uint64_t> {
@@ -21,10 +22,11 @@ class HopForwardingTest : public testing::TestWithParam<std::uint64_t> {
     simulator_.network.conditions = kSlowNetwork;
     simulator_.network.message_filter = [this](ServerId, ServerId, MessageType type,
                                                std::string_view payload) {
-      if (type != ReadRequest::kType || !decode_from_string<ReadRequest>(payload)->is_branch()) {
-        return true;
-      }
+      if (type != ReadRequest::kType) return true;
+      const Result<ReadRequest> request = decode_from_string<ReadRequest>(payload);
+      if (!request->is_branch()) return true;
       ++branch_count_;
+      if (request->epoch == epoch_) ++epoch_branch_count_;
       return !drops_branches_;
     };
     EXPECT_TRUE(workload_.put_schema(true, 10s));
@@ -43,6 +45,7 @@ class HopForwardingTest : public testing::TestWithParam<std::uint64_t> {
                              " MATCH (:Account {id: $id})-[:SENT]->()-[:USED]->()<-[:USED]-() "
                              "RETURN count(*)";
     QueryBatchOutcome outcome;
+    epoch_branch_count_ = 0;
     const Duration start_time = simulator_.scheduler.get_elapsed_time();
     for (std::int64_t index = 0; index < 8L * kStartNodeCount; ++index) {
       const Value parameters = Value::make_map({{"id", Value::make_int(index % kStartNodeCount)}});
@@ -56,6 +59,7 @@ class HopForwardingTest : public testing::TestWithParam<std::uint64_t> {
           [&] { return std::ssize(outcome.path_counts) > index; }, 60s));
     }
     outcome.total_latency = simulator_.scheduler.get_elapsed_time() - start_time;
+    outcome.branch_count = epoch_branch_count_;
     return outcome;
   }
 
@@ -65,9 +69,11 @@ class HopForwardingTest : public testing::TestWithParam<std::uint64_t> {
     for (int attempt = 0; attempt < 50; ++attempt) {
       epoch_ = history_.get_acknowledged_epoch();
       const std::vector<std::int64_t> path_counts = run_query_batch("").path_counts;
-      if (2 * std::ranges::count(path_counts, 0) <= std::ssize(path_counts)) break;
+      if (2 * std::ranges::count(path_counts, 0) <= std::ssize(path_counts))
+        return run_query_batch("PROFILE");
     }
-    return run_query_batch("PROFILE");
+    ADD_FAILURE() << "in none of 50 epochs do half of the start nodes have paths";
+    return {{0}};
   }
 
   Simulator simulator_{GetParam()};
@@ -78,6 +84,7 @@ class HopForwardingTest : public testing::TestWithParam<std::uint64_t> {
   FaultInjector faults_{simulator_, cluster_, workload_};
   std::uint64_t branch_count_ = 0;
   Epoch epoch_;
+  std::uint64_t epoch_branch_count_ = 0;  // Of the reads at `epoch_`.
   bool drops_branches_ = false;
 };
 INSTANTIATE_TEST_SUITE_P(Seeds, HopForwardingTest, testing::Range<std::uint64_t>(1, 4));
@@ -87,20 +94,25 @@ TEST_P(HopForwardingTest, SavesTripsAndKeepsAnswers) {
   const QueryBatchOutcome forwarded = run_query_batch("");
   EXPECT_EQ(forwarded.path_counts, baseline.path_counts);
   EXPECT_GT(std::ranges::max(baseline.path_counts), 0);
-  EXPECT_LT(forwarded.total_latency, baseline.total_latency * 0.97);
+  EXPECT_EQ(baseline.branch_count, 0U);
+  EXPECT_GE(forwarded.branch_count, forwarded.path_counts.size() / 2);
+  EXPECT_LT(forwarded.total_latency, baseline.total_latency * 0.9);
 }
 
 TEST_P(HopForwardingTest, SuspendsForwardingWhileBranchesAreLost) {
   const QueryBatchOutcome baseline = measure_baseline();
   drops_branches_ = true;
-  std::vector<Duration> latencies;
-  while (latencies.size() < 4) {
-    const QueryBatchOutcome outcome = run_query_batch("");
+  QueryBatchOutcome outcome = run_query_batch("");
+  EXPECT_GT(outcome.branch_count, 0U);
+  EXPECT_GT(outcome.total_latency, baseline.total_latency);
+  // Forwarding is retried after 0.25, 1 and 4 s, and then suspended for 16 s.
+  for (Duration elapsed{}; elapsed < 10s; elapsed += outcome.total_latency) {
     EXPECT_EQ(outcome.path_counts, baseline.path_counts);
-    latencies.push_back(outcome.total_latency);
+    outcome = run_query_batch("");
   }
-  EXPECT_GT(latencies.front(), baseline.total_latency);
-  EXPECT_LT(std::ranges::min(latencies), baseline.total_latency * 1.1);
+  EXPECT_EQ(outcome.path_counts, baseline.path_counts);
+  EXPECT_EQ(outcome.branch_count, 0U);
+  EXPECT_LT(outcome.total_latency, baseline.total_latency * 1.1);
 }
 
 TEST_P(HopForwardingTest, AnswersStayExactDuringFaults) {

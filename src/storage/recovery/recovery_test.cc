@@ -30,6 +30,29 @@ class RecoveryTest : public StorageTest {
     log_.append_epoch({}, std::move(catalog));
   }
 
+  // Returns the entries of each partition's nodes and edges.
+  std::vector<std::string> export_rows(Epoch epoch) {
+    std::vector<std::string> sections;
+    for (PartitionId partition; partition.value < kPartitionCount; ++partition) {
+      for (const ExportSection section : {ExportSection::kNodes, ExportSection::kEdges}) {
+        std::string& entries = sections.emplace_back();
+        std::string cursor;
+        do {
+          const ReceivedReply reply = wait_for_reply(
+              send_read(kServer, {.partition = partition,
+                                  .epoch = epoch,
+                                  .is_epoch_closed = true,
+                                  .kind = ReadKind::kExport,
+                                  .payload = encode_to_string(ExportRequest{section, cursor})}));
+          const ExportPage page = get_or_throw(decode_from_string<ExportPage>(reply.payload));
+          entries += page.entries;
+          cursor = page.next_cursor;
+        } while (!cursor.empty());
+      }
+    }
+    return sections;
+  }
+
   std::size_t count_files(ServerId server, std::string_view path_part) {
     return std::ranges::count_if(
         simulator_.get_server(server).disk.take_image().files,
@@ -61,6 +84,7 @@ TEST_F(RecoveryTest, LoadsCheckpointsDuringReplayWhenMemoryIsLow) {
   for (const int epoch_count : {200, 7, 31, 64, 0}) {
     run_workload(epoch_count);
     ASSERT_TRUE(wait_until_durable(kServer));
+    const std::vector<std::string> expected_rows = export_rows(log_.get_last_epoch());
     log_.trimmed_epoch = log_.get_last_epoch();
     get_machine().cut_power();
     get_machine().memory.get_used_bytes = [] { return 0; };
@@ -70,6 +94,7 @@ TEST_F(RecoveryTest, LoadsCheckpointsDuringReplayWhenMemoryIsLow) {
     EXPECT_EQ(probe_epoch(kServer, log_.horizon), ReadStatus::kOk);
     EXPECT_EQ(probe_epoch(kServer, log_.get_last_epoch()), ReadStatus::kOk);
     get_machine().memory.limit_bytes.reset();
+    EXPECT_EQ(export_rows(log_.get_last_epoch()), expected_rows);
     run_workload(1);  // The fake sequencer reports its last epoch only with a delivery.
     expect_correct_state(kServer);
   }
