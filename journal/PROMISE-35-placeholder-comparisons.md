@@ -7,7 +7,7 @@
 **Cause.** The fix of LOSS-19 refused every comparison of different types, also where its result is the intended one.
 
 **Fix.** `comparison_checks.cc` tells a placeholder from a number or boolean in quotes. An equality with a placeholder
-is no error in `<>`, under `NOT`, in a `CASE`, or beside an `OR` alternative. Two lists or maps are always comparable
+is no error in `<>`, under `NOT`, in a `CASE`, or where the mapping expects both (PROMISE-56). Two lists or maps are always comparable
 there. A key that the mapping's own lookup table lacks is no longer a missing field.
 
 **Rejected.** Exempting a plain `value.status = 'active'`: if the producer changes the field to a number, it would skip

@@ -4,6 +4,7 @@
 #include <absl/strings/numbers.h>
 
 #include "api/kafka/null_causes.h"
+#include "cypher/binder/comparable_types.h"
 #include "cypher/binder/query_binder.h"
 #include "cypher/functions/function_tables.h"
 
@@ -30,7 +31,20 @@ bool is_mismatch_expected(const Value& left, const Value& right) {
          (is_placeholder(right) && !kTemporalType.intersects(left.get_type()));
 }
 
-// (left, operator, right)
+// The arguments after a comparison's three are the index of the field's operand, the bits of its
+// types, and its texts.
+bool is_value_expected(std::span<const Value> arguments) {
+  const std::span<const Value> expectation = arguments.subspan(3);
+  if (expectation.empty()) return false;
+  const Value& value = arguments[static_cast<std::size_t>(expectation[0].get_int())];
+  return TypeSet::from_bits(static_cast<unsigned>(expectation[1].get_int()))
+             .intersects(value.get_type()) ||
+         std::ranges::any_of(expectation.subspan(2), [&](const Value& text) {
+           return value.is_string() && value.get_string() == text.get_string();
+         });
+}
+
+// (left, operator, right, expectation...)
 template <bool kIsDeferred, bool kIsLenient>
 Value compare_operands(std::span<const Value> arguments, const FunctionContext& context) {
   static const FunctionDefinition& kFunction = *find_function(kComparisonChainFunction);
@@ -46,8 +60,8 @@ Value compare_operands(std::span<const Value> arguments, const FunctionContext& 
       check_comparable_operands(static_cast<BinaryOperator>(comparison), arguments[0],
                                 arguments[2]);
     });
-    if (!status && !kIsDeferred) throw ErrorException(status.get_error());
-    if (!status) {
+    if (!status && !is_value_expected(arguments)) {
+      if (!kIsDeferred) throw ErrorException(status.get_error());
       get_null_causes().comparison_error = status.get_error().message;
       return {};
     }
@@ -76,9 +90,8 @@ bool is_comparison(const Expression& expression) {
   return is_call_of(expression, kComparisonChainFunction) && expression.operands.size() == 3;
 }
 
-BinaryOperator get_operator(const Expression& comparison) {
-  return static_cast<BinaryOperator>(comparison.operands[1].literal.get_int() &
-                                     ~kCheckedComparisonBit);
+BinaryOperator get_operator(const Expression& operand) {
+  return static_cast<BinaryOperator>(operand.literal.get_int() & ~kCheckedComparisonBit);
 }
 
 // Of `subject.name` or `subject['name']`.
@@ -90,11 +103,50 @@ std::optional<std::string_view> get_field_name(const Expression& expression) {
   return key.literal.get_string();
 }
 
-bool is_same_path(const Expression& left, const Expression& right) {
-  if (left.kind == ExpressionKind::kVariable)
-    return right.kind == left.kind && left.variable == right.variable;
-  return get_field_name(left) && get_field_name(left) == get_field_name(right) &&
-         is_same_path(left.operands[0], right.operands[0]);
+// Empty unless `expression` is a variable, followed by any number of fields.
+std::string format_path(const Expression& expression) {
+  if (expression.kind == ExpressionKind::kVariable)
+    return std::to_string(expression.variable.value);
+  const std::optional<std::string_view> name = get_field_name(expression);
+  const std::string subject = name ? format_path(expression.operands[0]) : "";
+  return name && !subject.empty() ? fmt::format("{}.{}", subject, *name) : "";
+}
+
+bool is_equality(BinaryOperator comparison) {
+  return !is_ordering_comparison(comparison) && !is_string_comparison(comparison);
+}
+
+void add_comparand(BinaryOperator comparison, const Expression& other, FieldUsage& usage) {
+  const TypeSet types = other.type.types;
+  if (is_string_comparison(comparison)) return;
+  if (comparison == BinaryOperator::kIn) {
+    if (other.kind == ExpressionKind::kList) {
+      for (const Expression& element : other.operands)
+        add_comparand(BinaryOperator::kEqual, element, usage);
+    } else if (other.kind == ExpressionKind::kLiteral && other.literal.is_list()) {
+      for (const Value& element : other.literal.get_elements())
+        add_comparand(BinaryOperator::kEqual, make_literal_expression(element), usage);
+    }
+  } else if (types.is_subset_of(kNumberType | ValueType::kBool) ||
+             (types == ValueType::kString && !is_equality(comparison))) {
+    usage.types = usage.types | widen_numbers(types);
+  } else if (other.kind == ExpressionKind::kLiteral && other.literal.is_string()) {
+    usage.texts.emplace(other.literal.get_string());
+  } else {
+    usage.has_other_use |= !is_equality(comparison);
+  }
+}
+
+void collect_compared_operand(const Expression& operand, BinaryOperator comparison,
+                              const Expression& other, FieldUsages& usages) {
+  if (const std::string path = format_path(operand); !path.empty())
+    add_comparand(comparison, other, usages[path]);
+}
+
+bool is_text_operand(const Expression& operand) {
+  FieldUsage usage;
+  add_comparand(BinaryOperator::kIn, operand, usage);
+  return operand.type.types == ValueType::kString || !usage.texts.empty();
 }
 
 struct ComparisonContext {
@@ -102,39 +154,61 @@ struct ComparisonContext {
   bool is_deferred = false;
   // Its false does not skip the message, so `=` may test for a placeholder.
   bool is_lenient = false;
-  bool is_unchecked = false;
 };
 
-// `value.f = true OR value.f = 'true'` expects both types, and `value.f = 5 OR value.f = 'N/A'` a
-// number or a placeholder.
-ComparisonContext adapt_to_alternatives(const Expression& disjunction, const Expression& comparison,
-                                        ComparisonContext context) {
-  for (const Expression& other : disjunction.operands) {
-    if (!is_comparison(other) || !is_same_path(other.operands[0], comparison.operands[0]) ||
-        other.operands[2].type.types.intersects(comparison.operands[2].type.types)) {
-      continue;
+void refine_comparison(Expression& comparison, const ComparisonContext& context,
+                       const FieldUsages& usages) {
+  const BinaryOperator binary_operator = get_operator(comparison.operands[1]);
+  // The evaluator charges a regular expression's cost only under the comparison's own function.
+  if (binary_operator == BinaryOperator::kMatchesRegex) return;
+  bool is_lenient = context.is_lenient || binary_operator == BinaryOperator::kNotEqual;
+  std::vector<Expression>& operands = comparison.operands;
+  const std::size_t field_index = format_path(operands[0]).empty() ? 2 : 0;
+  if (const auto entry = usages.find(format_path(operands[field_index])); entry != usages.end()) {
+    const FieldUsage& usage = entry->second;
+    is_lenient |= usage.has_other_use;
+    // Beside `f = 'true'`, `f = true` expects 'false' too.
+    const bool expects_text = is_equality(binary_operator) &&
+                              std::ranges::any_of(usage.texts, [](const std::string& text) {
+                                return !is_placeholder(Value::make_string(text));
+                              });
+    const TypeSet types = expects_text ? usage.types | ValueType::kString : usage.types;
+    const TypeSet compared_types = widen_numbers(operands[2 - field_index].type.types);
+    // The arguments cost steps, so they are omitted where they cannot exempt anything.
+    const bool needs_texts = !usage.texts.empty() && !is_text_operand(operands[2 - field_index]);
+    if (needs_texts || (!types.is_empty() && types != compared_types)) {
+      operands.push_back(
+          make_literal_expression(Value::make_int(static_cast<std::int64_t>(field_index))));
+      operands.push_back(make_literal_expression(Value::make_int(types.get_bits())));
+      for (const std::string& text : usage.texts) {
+        if (needs_texts) operands.push_back(make_literal_expression(Value::make_string(text)));
+      }
     }
-    context.is_lenient = true;
-    context.is_unchecked |= !is_placeholder_literal(other.operands[2]) &&
-                            !is_placeholder_literal(comparison.operands[2]);
   }
-  return context;
-}
-
-void refine_comparison(Expression& comparison, const ComparisonContext& context) {
-  const BinaryOperator binary_operator = get_operator(comparison);
-  const bool is_equality = binary_operator == BinaryOperator::kEqual ||
-                           binary_operator == BinaryOperator::kNotEqual ||
-                           binary_operator == BinaryOperator::kIn;
-  if (is_equality && context.is_unchecked) {
-    comparison.operands[1].literal = Value::make_int(static_cast<std::int64_t>(binary_operator));
-  } else if (binary_operator == BinaryOperator::kNotEqual || (is_equality && context.is_lenient)) {
+  if (is_lenient && is_equality(binary_operator)) {
     comparison.function = context.is_deferred ? get_comparison_function<true, true>()
                                               : get_comparison_function<false, true>();
-  } else if (context.is_deferred && binary_operator != BinaryOperator::kMatchesRegex) {
-    // The evaluator charges a regular expression's cost only under the comparison's own function.
-    comparison.function = get_comparison_function<true, false>();
+  } else {
+    comparison.function = context.is_deferred ? get_comparison_function<true, false>()
+                                              : get_comparison_function<false, false>();
   }
+}
+
+// `0 < f < 9` becomes `0 < f AND f < 9`.
+void split_comparison_chains(Expression& expression) {
+  std::vector<Expression>& operands = expression.operands;
+  for (Expression& operand : operands) split_comparison_chains(operand);
+  if (!is_call_of(expression, kComparisonChainFunction) || operands.size() != 5 ||
+      format_path(operands[2]).empty()) {
+    return;
+  }
+  Expression first = expression;
+  Expression second = expression;
+  first.operands.resize(3);
+  second.operands.erase(second.operands.begin(), second.operands.begin() + 2);
+  expression = {.kind = ExpressionKind::kAnd,
+                .type = expression.type,
+                .operands = make_operands(std::move(first), std::move(second))};
 }
 
 // `CASE f WHEN 'N/A' THEN ...` becomes `CASE WHEN f = 'N/A' THEN ...`, or loses its check.
@@ -159,7 +233,8 @@ void refine_simple_case(Expression& expression) {
   expression.kind = ExpressionKind::kCase;
 }
 
-void refine_checks(Expression& expression, const ComparisonContext& context) {
+void refine_checks(Expression& expression, const ComparisonContext& context,
+                   const FieldUsages& usages) {
   const bool is_negation =
       expression.kind == ExpressionKind::kUnary && expression.unary_operator == UnaryOperator::kNot;
   const bool is_outermost =
@@ -168,20 +243,44 @@ void refine_checks(Expression& expression, const ComparisonContext& context) {
   const ComparisonContext inner{
       is_outermost, is_outermost,
       context.is_lenient || is_negation || expression.kind == ExpressionKind::kCase};
-  std::vector<ComparisonContext> contexts;
-  for (const Expression& operand : expression.operands) {
-    contexts.push_back(expression.kind == ExpressionKind::kOr && is_comparison(operand)
-                           ? adapt_to_alternatives(expression, operand, inner)
-                           : inner);
-  }
-  for (std::size_t index = 0; index < contexts.size(); ++index)
-    refine_checks(expression.operands[index], contexts[index]);
-  if (is_comparison(expression)) refine_comparison(expression, context);
+  for (Expression& operand : expression.operands) refine_checks(operand, inner, usages);
+  if (is_comparison(expression)) refine_comparison(expression, context, usages);
   if (expression.kind == ExpressionKind::kSimpleCase) refine_simple_case(expression);
 }
 
 }  // namespace
 
-void refine_comparison_checks(Expression& expression) { refine_checks(expression, {}); }
+void collect_field_usages(const Expression& expression, FieldUsages& usages) {
+  const std::vector<Expression>& operands = expression.operands;
+  const bool is_chain = is_call_of(expression, kComparisonChainFunction);
+  const bool is_simple_case = expression.kind == ExpressionKind::kSimpleCase;
+  const bool is_null_test = expression.kind == ExpressionKind::kUnary &&
+                            expression.unary_operator >= UnaryOperator::kIsNull;
+  for (std::size_t index = 1; (is_chain || is_simple_case) && index + 1 < operands.size();
+       index += 2) {
+    if (is_simple_case) {
+      collect_compared_operand(operands[0], BinaryOperator::kEqual, operands[index], usages);
+      continue;
+    }
+    const BinaryOperator comparison = get_operator(operands[index]);
+    collect_compared_operand(operands[index - 1], comparison, operands[index + 1], usages);
+    if (comparison != BinaryOperator::kIn)
+      collect_compared_operand(operands[index + 1], comparison, operands[index - 1], usages);
+  }
+  for (const Expression& operand : operands) {
+    const std::string path = format_path(operand);
+    if (path.empty()) {
+      collect_field_usages(operand, usages);
+    } else if (!is_chain && !is_simple_case && !is_null_test && !get_field_name(expression)) {
+      usages[path].has_other_use = true;
+    }
+  }
+}
+
+void refine_comparison_checks(Expression& expression, FieldUsages usages) {
+  split_comparison_chains(expression);
+  collect_field_usages(expression, usages);
+  refine_checks(expression, {}, usages);
+}
 
 }  // namespace epochgraph

@@ -1,12 +1,26 @@
 // Decides which type mismatches in a mapping's comparisons make a message invalid, and when.
 #pragma once
 
+#include <map>
+#include <set>
+
 #include "api/kafka/mapping_binder.h"
 
 namespace epochgraph {
 
-// The binder checks every comparison. This exempts those that expect a field of several types, and
-// lets the other operands of the outermost AND or OR decide before a mismatch counts.
-void refine_comparison_checks(Expression& expression);
+// What a mapping's expressions expect one field to hold.
+struct FieldUsage {
+  TypeSet types;                // It is compared with these; with text only by an ordering.
+  std::set<std::string> texts;  // It is tested for equality with these.
+  bool has_other_use = false;   // As in a conversion or in arithmetic.
+};
+using FieldUsages = std::map<std::string, FieldUsage>;  // By path.
+
+void collect_field_usages(const Expression& expression, FieldUsages& usages);
+
+// The binder checks every comparison. This exempts a value that `usages` or `expression` expects
+// in its field, and lets the other operands of the outermost AND or OR decide before a mismatch
+// counts.
+void refine_comparison_checks(Expression& expression, FieldUsages usages);
 
 }  // namespace epochgraph

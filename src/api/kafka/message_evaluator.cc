@@ -2,7 +2,6 @@
 
 #include <absl/cleanup/cleanup.h>
 
-#include "api/kafka/comparison_checks.h"
 #include "model/json_fields.h"
 #include "query/planner/expression_planner.h"
 
@@ -28,6 +27,14 @@ MessageEvaluator::MessageEvaluator(CatalogPtr catalog) : frame_(kMessageVariable
   context_.begin_slice(0);
 }
 
+void MessageEvaluator::add_field_usages(std::string_view text) {
+  const ValueLimitScope limit_scope(kValueLimits);
+  std::ignore = catch_error([&] {
+    collect_field_usages(bind_mapping_expression(text, context_.get_schema()).expression,
+                         field_usages_);
+  });
+}
+
 MappingExpression MessageEvaluator::compile_text(std::string_view text, TypeSet expected_types) {
   const ValueLimitScope limit_scope(kValueLimits);
   BoundMappingExpression bound = bind_mapping_expression(text, context_.get_schema());
@@ -37,8 +44,9 @@ MappingExpression MessageEvaluator::compile_text(std::string_view text, TypeSet 
                 expected_types.format_names(), types.format_names());
   }
   select_fields(bound.expression);
-  refine_comparison_checks(bound.expression);
+  refine_comparison_checks(bound.expression, field_usages_);
   BoundMappingExpression tracked = bind_mapping_expression(text, context_.get_schema());
+  refine_comparison_checks(tracked.expression, field_usages_);
   add_null_tracking(tracked.expression);
   return {compile_bound_expression(std::move(bound)), compile_bound_expression(std::move(tracked))};
 }
@@ -46,6 +54,7 @@ MappingExpression MessageEvaluator::compile_text(std::string_view text, TypeSet 
 std::optional<PlanExpression> MessageEvaluator::compile_filter_check(std::string_view text) {
   const ValueLimitScope limit_scope(kValueLimits);
   BoundMappingExpression bound = bind_mapping_expression(text, context_.get_schema());
+  refine_comparison_checks(bound.expression, field_usages_);
   if (!add_filter_tracking(bound.expression)) return std::nullopt;
   return compile_bound_expression(std::move(bound));
 }
@@ -132,14 +141,14 @@ Value MessageEvaluator::evaluate_expression(const MappingExpression& expression)
   return value;
 }
 
-void MessageEvaluator::evaluate_tracked_expression(const PlanExpression& expression) {
+Value MessageEvaluator::evaluate_tracked_expression(const PlanExpression& expression) {
   settings_.max_expression_steps = kMaxTrackedSteps;
   std::swap(context_.step_allowance, tracking_allowance_);
   const absl::Cleanup restore_limits = [&] {
     settings_.max_expression_steps = kMaxExpressionSteps;
     std::swap(context_.step_allowance, tracking_allowance_);
   };
-  evaluate_plan(expression);
+  return evaluate_plan(expression);
 }
 
 Value MessageEvaluator::evaluate_plan(const PlanExpression& expression) {

@@ -3,6 +3,7 @@
 // Threads: one, as a Value. Errors are thrown as ErrorException.
 #pragma once
 
+#include "api/kafka/comparison_checks.h"
 #include "api/kafka/mapping_binder.h"
 #include "api/kafka/message_projection.h"
 #include "api/kafka/null_causes.h"
@@ -20,6 +21,8 @@ class MessageEvaluator : private SubqueryResolver {
  public:
   explicit MessageEvaluator(CatalogPtr catalog);
 
+  // Call it for every condition before compile_text, which reports the errors in `text`.
+  void add_field_usages(std::string_view text);
   // Fails if the value can have none of `expected_types`. Call it before the first load_message.
   MappingExpression compile_text(std::string_view text, TypeSet expected_types);
   // For the text of a compiled condition. The result sets NullCauses::has_undecided_filter, and is
@@ -30,7 +33,7 @@ class MessageEvaluator : private SubqueryResolver {
   // Afterwards, get_null_causes() describes a null.
   Value evaluate_expression(const MappingExpression& expression);
   // Adds to get_null_causes(). Its steps do not count toward the limits of the message.
-  void evaluate_tracked_expression(const PlanExpression& expression);
+  Value evaluate_tracked_expression(const PlanExpression& expression);
 
  private:
   std::optional<Value> resolve_subquery(std::uint32_t) override { return std::nullopt; }
@@ -42,6 +45,7 @@ class MessageEvaluator : private SubqueryResolver {
   void inline_constants(PlanExpression& expression, const QueryPlan& plan);
   Value convert_key(std::string_view key);
 
+  FieldUsages field_usages_;
   QuerySettings settings_;
   QueryPlan empty_plan_;
   ExecutionContext context_{settings_};

@@ -197,6 +197,10 @@ Result<std::unique_ptr<MessageMapper>> MessageMapper::compile_mapping(std::strin
     }
     auto mapper = std::make_unique<MessageMapper>(catalog);
     for (const element entry : entries) {
+      if (const std::string_view text = get_text_field(entry, "when"); !text.empty())
+        mapper->evaluator_->add_field_usages(text);
+    }
+    for (const element entry : entries) {
       mapper->entries_.push_back(EntryCompiler(*mapper->evaluator_, catalog->schema)
                                      .compile_entry(entry, mapper->entries_.size()));
     }
@@ -220,9 +224,10 @@ void MessageMapper::check_filters() {
     if (!entry.condition || !entry.filter_check) continue;
     // The tracking may exceed the step limit, which alone must not make the message invalid.
     get_null_causes() = {};
-    std::ignore =
-        catch_error([&] { evaluator_->evaluate_tracked_expression(*entry.filter_check); });
-    if (!get_null_causes().has_undecided_filter) continue;
+    const Result<Value> truth =
+        catch_error([&] { return evaluator_->evaluate_tracked_expression(*entry.filter_check); });
+    if (!truth || !truth->is_null() || !get_null_causes().has_undecided_filter) continue;
+    prefix_errors(entry.condition->description, throw_recorded_error);
     throw_error(kInvalid,
                 "{}: its WHERE reads a field that the message lacks, and no entry matches",
                 entry.condition->description);

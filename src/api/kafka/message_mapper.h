@@ -43,7 +43,7 @@ class MessageMapper {
  private:
   // Returns nothing if the condition is null.
   std::optional<bool> test_condition(const MappingEntry& entry);
-  // Throws if a condition is false only for lack of a field that a list comprehension tests.
+  // Throws if a condition is false only because the WHERE of a list comprehension is undecided.
   void check_filters();
   void find_undecided_condition();
   // Returns nothing for a property that the message leaves unchanged.

@@ -298,6 +298,60 @@ TEST_F(MessageMapperTest, PlaceholderTextIsNoTypeMismatch) {
     EXPECT_THAT(test_condition(condition), HasSubstr("type error")) << condition;
 }
 
+TEST_F(MessageMapperTest, ValueThatTheMappingExpectsIsNoTypeMismatch) {
+  const auto map_value = [&](const std::vector<std::string>& conditions, std::string_view value) {
+    return map_message(fmt::format(R"({{"op":"noop","when":"{}"}})",
+                                   fmt::join(conditions, R"("},{"op":"noop","when":")")),
+                       {{}, fmt::format(R"({{"f": {}, "n": 100}})", value)});
+  };
+  for (const std::string other :
+       {"(value.f > 100 AND value.n = 100)", "100 < value.f", "toFloatOrNull(value.f) > 100",
+        "100 < value.f < 900", "value['f'] > value.n", "value.f IN [500]"}) {
+    for (const std::string test : {"value.f = 'N/A'", "'N/A' = value.f", "value.f IN ['N/A']"}) {
+      for (const std::vector<std::string>& conditions : std::vector<std::vector<std::string>>{
+               {fmt::format("{} OR {}", test, other)},
+               {fmt::format("CASE WHEN {} OR {} THEN true ELSE false END", other, test)},
+               {test, other}}) {
+        SCOPED_TRACE(conditions[0] + ", " + other);
+        EXPECT_EQ(map_value(conditions, "5"), "");
+        EXPECT_EQ(map_value(conditions, "500"), R"({"op":"noop"})");
+        EXPECT_EQ(map_value(conditions, R"("N/A")"), R"({"op":"noop"})");
+        if (other.starts_with("toFloat")) continue;
+        EXPECT_THAT(map_value(conditions, R"("500")"), HasSubstr("type error"));
+      }
+    }
+  }
+  EXPECT_EQ(map_value({"value.f > 0 OR value.f = true"}, "false"), "");
+  EXPECT_EQ(map_value({"value.f > 100 OR value.f > '100'"}, "5"), "");
+  EXPECT_EQ(map_value({"value.f = true OR toLower(toString(value.f)) = 'yes'"}, R"("no")"), "");
+  EXPECT_THAT(map_value({"value.f > 100 OR value.f = '0'"}, R"("500")"), HasSubstr("type error"));
+  EXPECT_THAT(map_value({"value.f = 'a'", "value.f = 'b'"}, "5"), HasSubstr("type error"));
+}
+
+TEST_F(MessageMapperTest, FilterCountsOnlyIfItLeavesTheConditionUndecided) {
+  const SourceMessage message{{}, R"({"s": "1,5", "o": null,
+      "items": [{"n": 5, "z": null, "s": "1,500.00"}, {"s": "5"}]})"};
+  const auto test_condition = [&](std::string_view condition) {
+    return map_message(fmt::format(R"({{"op":"noop","when":"{}"}})", condition), message);
+  };
+  for (const char* condition :
+       {"size([i IN value.items WHERE i.x > 100]) > 0 AND value.s = 'order'",
+        "size([i IN value.items WHERE i.n > 100]) > 0", "any(i IN value.items WHERE i.n > 100)",
+        "size([i IN value.items WHERE i.z > 100]) > 0",
+        "size([i IN [j IN value.items | j.n] WHERE i > 100]) > 0",
+        "size([i IN value.items WHERE toFloatOrNull(i.s) > 100]) > 0"})
+    EXPECT_EQ(test_condition(condition), "") << condition;
+  for (const char* condition : {"size([i IN value.items WHERE i.x > 100]) > 0 OR value.s = 'order'",
+                                "size([i IN [j IN value.items | j.x] WHERE i = 'x']) > 0",
+                                "any(i IN [j IN value.items | j.x] WHERE i = 'x')"})
+    EXPECT_THAT(test_condition(condition), HasSubstr("the message lacks")) << condition;
+  for (const char* condition : {"size([i IN value.items WHERE toFloat(i.s) > 100]) > 0",
+                                "size([i IN [j IN value.items | toFloat(j.s)] WHERE i > 100]) > 0",
+                                "any(i IN value.items WHERE toFloat(i.s) > 100)"})
+    EXPECT_THAT(test_condition(condition), HasSubstr("conversion")) << condition;
+  EXPECT_EQ(evaluate_text("toString(coalesce(toInteger(value.s), value.o.x))", message), "omitted");
+}
+
 TEST_F(MessageMapperTest, TemporalFunctionOfAMapNeverReadsTheMessageTime) {
   const SourceMessage message{{}, R"({"zone": {"timezone": "UTC"}, "year": {"year": 2020}})", 1500};
   for (const char* function : {"datetime", "date", "localtime"}) {

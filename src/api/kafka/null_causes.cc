@@ -1,6 +1,5 @@
 #include "api/kafka/null_causes.h"
 
-#include "api/kafka/comparison_checks.h"
 #include "cypher/binder/query_binder.h"
 #include "cypher/functions/function_tables.h"
 
@@ -57,7 +56,10 @@ enum class ScopeKind : std::uint8_t {
   kBranch,           // The result of a THEN.
   kCoalesceOperand,  // Any but the last.
   kLastCoalesceOperand,
-  kFilter,  // A list comprehension, for which an empty list counts as a null.
+  kElement,  // The WHERE of a list comprehension or quantifier, for one element.
+  kQuantifier,
+  kFilter,            // A list comprehension.
+  kConditionOperand,  // Of the outermost AND, OR and NOT.
 };
 
 // (open_scope(), value): returns the value. Only a null passes causes to the enclosing scope.
@@ -67,12 +69,36 @@ Value close_scope(Arguments arguments, const FunctionContext&) {
   const NullCauses inner = std::exchange(causes, {});
   causes = std::move(*inner.outer_scope);
   causes.has_undecided_filter |= inner.has_undecided_filter;
-  if constexpr (kKind == ScopeKind::kFilter) {
-    causes.has_undecided_filter |=
-        inner.has_missing_field && arguments[1].is_list() && arguments[1].get_elements().empty();
+  if (inner.has_undecided_filter && !inner.conversion_error.empty())
+    causes.conversion_error = inner.conversion_error;
+  const Value& value = arguments[1];
+  bool is_missing = inner.has_missing_field && !inner.has_explicit_null;
+  if constexpr (kKind == ScopeKind::kElement) {
+    // The missing field may be one from which the list was derived.
+    const bool is_undecided = value.is_null() && (is_missing || causes.has_missing_field);
+    (is_undecided ? causes.has_undecided_element : causes.has_decided_element) = true;
+    is_missing = false;
+  } else if constexpr (kKind == ScopeKind::kQuantifier) {
+    // A field that some elements have is optional, not renamed.
+    is_missing = (is_missing || inner.has_undecided_element) && !inner.has_decided_element;
+  } else if constexpr (kKind == ScopeKind::kFilter) {
+    if (value.is_list()) {
+      const auto elements = value.get_elements();
+      const bool is_undecided =
+          elements.empty() && (!inner.conversion_error.empty() ||
+                               (inner.has_undecided_element && !inner.has_decided_element));
+      causes.has_undecided_filter |= is_undecided;
+      causes.has_missing_field |=
+          is_missing && !elements.empty() && std::ranges::all_of(elements, &Value::is_null);
+      if (!inner.conversion_error.empty() &&
+          (is_undecided || std::ranges::any_of(elements, &Value::is_null)))
+        causes.conversion_error = inner.conversion_error;
+    }
   }
-  if (!arguments[1].is_null()) return arguments[1];
-  const bool is_missing = inner.has_missing_field && !inner.has_explicit_null;
+  if (!value.is_null() && !(kKind == ScopeKind::kConditionOperand && inner.has_undecided_filter))
+    return value;
+  // If no later operand is an explicit null, the stored value stays.
+  if constexpr (kKind == ScopeKind::kCoalesceOperand) is_missing |= !inner.conversion_error.empty();
   causes.has_missing_field |= is_missing;
   if constexpr (kKind == ScopeKind::kCoalesceOperand || kKind == ScopeKind::kLastCoalesceOperand) {
     // A null subject, as in `coalesce(value.before.f, value.after.f)`, only selects the next one.
@@ -136,6 +162,7 @@ bool handles_null_operand(const Expression& expression, std::size_t index) {
 }
 
 void track_nulls(Expression& expression) {
+  if (expression.function == get_tracker<close_scope<ScopeKind::kFilter>>()) return;
   const bool is_coalesce = is_call_of(expression, "coalesce");
   for (std::size_t index = 0; index < expression.operands.size(); ++index) {
     if (handles_null_operand(expression, index)) continue;
@@ -153,6 +180,9 @@ void track_nulls(Expression& expression) {
   }
   if (is_coalesce || is_case(expression)) {
     wrap_in_scope<ScopeKind::kPlain>(expression);
+  } else if (expression.kind == ExpressionKind::kQuantifier) {
+    wrap_in_scope<ScopeKind::kElement>(expression.operands[1]);
+    wrap_in_scope<ScopeKind::kQuantifier>(expression);
   } else if (expression.kind == ExpressionKind::kVariable) {
     if (expression.variable.value < kMessageVariableCount)
       wrap_in_call(expression, get_tracker<track_variable>());
@@ -178,8 +208,8 @@ bool track_filters(Expression& expression) {
   bool has_filter = false;
   for (Expression& operand : expression.operands) has_filter |= track_filters(operand);
   if (expression.kind != ExpressionKind::kListComprehension) return has_filter;
-  track_nulls(expression.operands[1]);
-  wrap_in_scope<ScopeKind::kPlain>(expression.operands[1]);
+  for (Expression& operand : expression.operands) track_nulls(operand);
+  wrap_in_scope<ScopeKind::kElement>(expression.operands[1]);
   wrap_in_scope<ScopeKind::kFilter>(expression);
   return true;
 }
@@ -187,14 +217,19 @@ bool track_filters(Expression& expression) {
 }  // namespace
 
 bool add_filter_tracking(Expression& expression) {
-  refine_comparison_checks(expression);
-  return track_filters(expression);
+  if (expression.kind == ExpressionKind::kAnd || expression.kind == ExpressionKind::kOr ||
+      (expression.kind == ExpressionKind::kUnary &&
+       expression.unary_operator == UnaryOperator::kNot)) {
+    bool has_filter = false;
+    for (Expression& operand : expression.operands) has_filter |= add_filter_tracking(operand);
+    return has_filter;
+  }
+  if (!track_filters(expression)) return false;
+  wrap_in_scope<ScopeKind::kConditionOperand>(expression);
+  return true;
 }
 
-void add_null_tracking(Expression& expression) {
-  refine_comparison_checks(expression);
-  track_nulls(expression);
-}
+void add_null_tracking(Expression& expression) { track_nulls(expression); }
 
 NullCauses& get_null_causes() {
   thread_local NullCauses causes;

@@ -19,7 +19,11 @@ struct NullCauses {
   bool has_null_subject = false;
   // Overrides has_missing_field in the scope of one CASE or coalesce().
   bool has_explicit_null = false;
-  // A list comprehension is empty, and its WHERE was null because of a missing field.
+  // Of the elements of one iteration: the WHERE was null because of a missing field, or it was not.
+  bool has_undecided_element = false;
+  bool has_decided_element = false;
+  // A list comprehension is empty, and its WHERE was null because of a failed conversion, or for
+  // every element because of a missing field.
   bool has_undecided_filter = false;
   // The causes of the enclosing expression, while a subexpression records its own.
   std::unique_ptr<NullCauses> outer_scope;
@@ -27,7 +31,8 @@ struct NullCauses {
 
 // Makes `expression` record its causes, except where it handles a null itself, as in coalesce().
 void add_null_tracking(Expression& expression);
-// Makes `expression` record has_undecided_filter. Returns false if it has no list comprehension.
+// Makes each operand of the condition's outermost AND, OR and NOT null if it has an undecided
+// filter. Returns false if it has no list comprehension.
 bool add_filter_tracking(Expression& expression);
 // Where the calling thread's evaluations record them.
 NullCauses& get_null_causes();
