@@ -17,7 +17,7 @@ the file is refused if three quarters of it equal numbered edges.
 Refusing at one common row: unrelated files without timestamps share some.
 
 The role `ingest` may not query. So a file's record also has the range of each timestamp column, and with that role a file is refused if it is
-no longer than an earlier one and lies within its ranges. Consecutive daily files never do; a file of late arrivals does, and needs `--first-row-number`.
+no longer than the earlier files of its period and its bounds lie within their ranges. Consecutive daily files never do; a file of late arrivals does, and needs `--first-row-number`.
 
 **What remains.** With `ingest`, an excerpt of a file without a varying timestamp still counts as new, as does an overlap with other columns. Recognizing any one row takes some
 bits for every imported row, which stream names cannot hold. A route for the lookup would let that role read the graph, and a

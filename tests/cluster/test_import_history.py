@@ -274,11 +274,14 @@ def test_role_ingest_refuses_a_file_within_an_earlier_period(
         path.write_text("from,to,at\n" + rows)
         return ["--number-rows", "--edges", f"SENT:Card:Card={path}"]
 
-    for day, row_count in ((2, 60), (2, 60), (3, 10), (1, 5)):
+    for day, row_count in ((3, 10), (1, 5), (2, 60), (2, 60)):
         run_import(cluster, *write_day(day, range(row_count)))
     excerpt = write_day(2, range(30, 32))
     assert "--first-row-number 76 if all rows are new" in get_refusal(cluster, *excerpt)
-    assert count_edges(cluster) == 75
+    path = tmp_path / "two_days.csv"
+    path.write_text("from,to,at\na,b,2027-01-02T09:31:00Z\na,b,2027-01-03T09:04:00Z\n")
+    refusal = get_refusal(cluster, "--number-rows", "--edges", f"SENT:Card:Card={path}")
+    assert "may be an excerpt" in refusal and count_edges(cluster) == 75
     run_import(cluster, *excerpt, "--first-row-number", 76)
     assert count_edges(cluster) == 77
 

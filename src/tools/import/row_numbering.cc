@@ -287,18 +287,26 @@ std::int64_t RowNumbering::find_unused_number() const {
 void RowNumbering::refuse_contained_period(const NumberedRows::File& file,
                                            EdgeIdRange numbers) const {
   numbers.type_hash = file.type_hash;
+  EdgeIdRange earlier_numbers;
+  std::int64_t earlier_row_count = 0;
+  std::vector<TimestampRange> earlier_ranges;
   for (const auto& record : streams_.list_records<FilePeriodRecord>(kFilePeriodPrefix)) {
     if (!record.numbers.has_overlap(numbers) ||
-        file.row_count > record.numbers.max_id - record.numbers.min_id + 1 ||
-        !are_ranges_contained(file.timestamp_ranges, record.timestamp_ranges)) {
+        !have_common_period(file.timestamp_ranges, record.timestamp_ranges)) {
       continue;
     }
-    throw_error(kInvalid,
-                "{} may be an excerpt of the earlier import whose rows have the numbers {} to {}, "
-                "since its timestamps lie within theirs; use a token that may query, so that its "
-                "rows are compared, or pass --first-row-number {} if all rows are new edges",
-                file.path, record.numbers.min_id, record.numbers.max_id, find_unused_number());
+    earlier_numbers.add_range(record.numbers);
+    earlier_row_count += record.numbers.max_id - record.numbers.min_id + 1;
+    std::ranges::copy(record.timestamp_ranges, std::back_inserter(earlier_ranges));
   }
+  if (file.row_count > earlier_row_count ||
+      !are_ranges_contained(file.timestamp_ranges, earlier_ranges))
+    return;
+  throw_error(kInvalid,
+              "{} may be an excerpt of the earlier rows with the numbers {} to {}, "
+              "since its timestamps lie within theirs; use a token that may query, so that its "
+              "rows are compared, or pass --first-row-number {} if all rows are new edges",
+              file.path, earlier_numbers.min_id, earlier_numbers.max_id, find_unused_number());
 }
 
 void RowNumbering::refuse_excerpts(const std::vector<EarlierRows>& earlier_rows) const {

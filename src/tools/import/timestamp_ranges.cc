@@ -62,14 +62,34 @@ void merge_timestamp_ranges(const std::vector<TimestampRange>& other,
   }
 }
 
+bool have_common_period(const std::vector<TimestampRange>& left,
+                        const std::vector<TimestampRange>& right) {
+  bool has_common_property = false;
+  for (const TimestampRange& range : left) {
+    const auto other = std::ranges::find(right, range.name_hash, &TimestampRange::name_hash);
+    if (other == right.end() || is_empty_range(range) || is_empty_range(*other)) continue;
+    if (range.max_time < other->min_time || range.min_time > other->max_time) return false;
+    has_common_property = true;
+  }
+  return has_common_property;
+}
+
 bool are_ranges_contained(const std::vector<TimestampRange>& inner,
                           const std::vector<TimestampRange>& outer) {
   bool has_varying_property = false;
   for (const TimestampRange& range : inner) {
-    const auto other = std::ranges::find(outer, range.name_hash, &TimestampRange::name_hash);
-    if (other == outer.end() || is_empty_range(range) || is_empty_range(*other)) continue;
-    if (range.min_time < other->min_time || range.max_time > other->max_time) return false;
-    has_varying_property |= other->min_time < other->max_time;
+    bool has_property = false;
+    bool contains_min = false;
+    bool contains_max = false;
+    for (const TimestampRange& other : outer) {
+      if (other.name_hash != range.name_hash || is_empty_range(range) || is_empty_range(other))
+        continue;
+      has_property = true;
+      contains_min |= other.min_time <= range.min_time && range.min_time <= other.max_time;
+      contains_max |= other.min_time <= range.max_time && range.max_time <= other.max_time;
+      has_varying_property |= other.min_time < other.max_time || range.min_time < range.max_time;
+    }
+    if (has_property && !(contains_min && contains_max)) return false;
   }
   return has_varying_property;
 }

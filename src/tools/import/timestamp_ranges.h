@@ -34,8 +34,12 @@ class TimestampRangeCollector {
 // `other` is from the same file.
 void merge_timestamp_ranges(const std::vector<TimestampRange>& other,
                             std::vector<TimestampRange>& ranges);
-// Whether every property with values in both lies within `outer`. Constant properties do not
-// suffice.
+// Whether the files have values of a common property, and the ranges of all such properties
+// overlap.
+bool have_common_period(const std::vector<TimestampRange>& left,
+                        const std::vector<TimestampRange>& right);
+// Whether each bound of `inner` lies within a range of `outer`, which joins those of several files.
+// Properties that `outer` lacks are ignored, and constant properties do not suffice.
 bool are_ranges_contained(const std::vector<TimestampRange>& inner,
                           const std::vector<TimestampRange>& outer);
 
