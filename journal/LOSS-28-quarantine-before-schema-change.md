@@ -20,7 +20,7 @@ without them, a mapping that was added later could not find it valid.
 deleted. Halting by default would let one stray message stop a topic, and the documented default is to
 continue.
 
-**Open.** The source only reports the message if the topic has lost a later one, if it has a mapping (the events that
+**Open.** The source only reports the message if another stream has written since (WRONG-49), if the topic has lost a later one, if it has a mapping (the events that
 an earlier mapping derived are unknown), or if no event has the remaining effect: a delete followed by an upsert of the
 element, or two upserts of an edge that may have expired in between. The age changes a heartbeat or two after the schema.
 

@@ -173,3 +173,17 @@ def test_renamed_field_of_one_entry_is_reported(
     source.put_definition(mapping=[person, {"when": "value.flag", **person}])
     anomalies = source.wait_for_offsets([500])["anomalies"]
     assert [text.startswith("mapping[1].when") for text in anomalies] == [True] * anomaly_count
+
+
+def test_unproven_orders_leave_room_for_other_anomalies(
+    broker: ScriptedBroker, source: Source  # noqa: F811
+) -> None:
+    upserts, deletes = broker.partitions = [PartitionLog(), PartitionLog()]
+    for person_id in range(110):
+        upserts.append_message(upsert_node(("Person", person_id)), 1000 + 2 * person_id)
+        deletes.append_message(delete_node(("Person", person_id)), 1001 + 2 * person_id)
+    deletes.append_record(b"1", None, 0, 2000)
+    source.put_definition()
+    anomalies = source.wait_for_offsets([110, 111])["anomalies"]
+    assert sum("tombstone" in anomaly for anomaly in anomalies) == 1
+    assert len(anomalies) == 101

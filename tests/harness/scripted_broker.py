@@ -72,10 +72,10 @@ class PartitionLog:
     stable_offset: int | None = None  # The first offset of an open transaction.
 
     def append_record(
-        self, key: bytes | None, value: bytes, attributes: int = 0, timestamp_ms: int = 0
+        self, key: bytes | None, value: bytes | None, attributes: int = 0, timestamp_ms: int = 0
     ) -> None:
         record = bytes(3) + (pack_varint(-1) if key is None else pack_varint(len(key)) + key)
-        record += pack_varint(len(value)) + value + bytes(1)
+        record += (pack_varint(-1) if value is None else pack_varint(len(value)) + value) + bytes(1)
         producer_id = PRODUCER_ID if attributes & TRANSACTIONAL else -1
         times = (timestamp_ms, timestamp_ms)
         body = pack_fields("hiqqqhii", attributes, 0, *times, producer_id, 0, 0, 1)

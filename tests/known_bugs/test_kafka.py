@@ -34,6 +34,20 @@ def test_conflicting_event_before_its_schema_change_is_applied(
     wait_until(lambda: source.client.fetch_rows("MATCH (s:Store) RETURN s.id"), "store", 3)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="LOSS-30")
+def test_allow_compaction_notices_a_partial_upsert(
+    broker: ScriptedBroker, source: Source  # noqa: F811
+) -> None:
+    log = PartitionLog()
+    log.append_message(upsert_node(("Person", 1), name="Ada"))
+    log.append_message(upsert_node(("Person", 1), score=7))
+    log.batches[0] = b""
+    broker.partitions.append(log)
+    source.put_definition(allow_compaction=True)
+    wait_until_settled(source, [2])
+    assert source.client.fetch_rows("MATCH (p:Person) RETURN p.name") != [[None]]
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="WRONG-15")
 def test_skewed_timestamp_does_not_restore_a_deleted_node(
     broker: ScriptedBroker, source: Source  # noqa: F811

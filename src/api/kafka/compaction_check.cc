@@ -42,10 +42,11 @@ void CompactionCheck::check_tombstone(PartitionStep& step, std::uint64_t key_has
       *is_deleted = false;
     }
   } else if (is_deleted == nullptr || !*is_deleted) {
-    step.anomaly = {fmt::format(
-        "the tombstone at offset {} of partition {} was skipped, and the source knows of no delete "
-        "with its key; send the delete, or map tombstones to deletes",
-        step.next_offset - 1, step.partition)};
+    step.anomaly = {fmt::format("the tombstone at offset {} of partition {} was skipped, and the "
+                                "source knows of no delete "
+                                "with its key; send the delete, or map tombstones to deletes",
+                                step.next_offset - 1, step.partition),
+                    AnomalyKind::kSkippedTombstone};
   }
 }
 
@@ -54,10 +55,13 @@ void CompactionCheck::check_step(PartitionStep& step, const Schema& schema) {
   if (step.follows_removed_message && !reported_partitions_.contains(step.partition) &&
       has_partial_upsert(step.events.records, schema)) {
     reported_partitions_.insert(step.partition);
-    step.anomaly = {fmt::format(
-        "compaction has removed unread messages of partition {}, and an upsert at offset {} omits "
-        "declared properties, which they may have set; later such upserts are not listed",
-        step.partition, step.next_offset - 1)};
+    step.anomaly = {
+        fmt::format(
+            "compaction has removed unread messages of partition {}, and an upsert at offset {} "
+            "omits "
+            "declared properties, which they may have set; later such upserts are not listed",
+            step.partition, step.next_offset - 1),
+        AnomalyKind::kPartialUpsert};
   }
 }
 

@@ -34,13 +34,13 @@ std::string remove_upserts(std::string_view records,
 }
 
 void report_pair(PartitionStep& step, std::size_t earlier_partition, std::int64_t earlier_offset,
-                 std::string_view finding, bool is_contradiction) {
-  if (step.anomaly && (step.anomaly->is_contradiction || !is_contradiction)) return;
+                 std::string_view finding, AnomalyKind kind) {
+  if (step.anomaly && step.anomaly->kind >= kind) return;
   step.anomaly = {
       fmt::format("offset {} of partition {} was read after offset {} of partition {}, and one "
                   "deletes a node that the other upserts; {}",
                   step.next_offset - 1, step.partition, earlier_offset, earlier_partition, finding),
-      is_contradiction};
+      kind};
 }
 
 }  // namespace
@@ -77,7 +77,8 @@ bool OrderVerifier::is_observed_after(const MessageOrder& order, const Access& e
 void OrderVerifier::check_pair(PartitionStep& step, const Access& earlier,
                                bool is_earlier_a_delete) const {
   const auto report_finding = [&](std::string_view finding, bool is_contradiction) {
-    report_pair(step, earlier.partition, earlier.offset, finding, is_contradiction);
+    report_pair(step, earlier.partition, earlier.offset, finding,
+                is_contradiction ? AnomalyKind::kContradictedOrder : AnomalyKind::kUnprovenOrder);
   };
   const TimestampMs distance_ms = step.order.timestamp - earlier.timestamp;
   if (distance_ms < 0) {
@@ -120,7 +121,7 @@ void OrderVerifier::verify_step(PartitionStep& step, const NodeAccesses& accesse
       deleted_nodes.insert(node);
       report_pair(step, deletion->partition, deletion->offset,
                   "by their timestamps the delete is the later one, so the node stays deleted",
-                  false);
+                  AnomalyKind::kDroppedUpsert);
     } else {
       check_pair(step, *deletion, true);
     }

@@ -116,7 +116,7 @@ void SourceConsumer::request_handover() {
 }
 
 bool SourceConsumer::count_anomaly(const SourceAnomaly& anomaly) {
-  return anomaly_counts_[anomaly.is_contradiction ? 1 : 0]++ < kMaxAnomalyCount;
+  return anomaly_counts_[anomaly.kind]++ < kMaxAnomalyCount;
 }
 
 std::string SourceConsumer::make_batch_stream_name(const PartitionBatch& batch) const {

@@ -3,7 +3,6 @@
 // Threads: the event loop's. Ownership: the members of SourceContext outlive it and its threads.
 #pragma once
 
-#include <array>
 #include <deque>
 #include <map>
 #include <memory>
@@ -126,7 +125,7 @@ class SourceConsumer : public std::enable_shared_from_this<SourceConsumer> {
   MonotonicTime recheck_time_ = MonotonicTime::max();
   std::int64_t recheck_position_ = 0;
 
-  std::array<std::size_t, 2> anomaly_counts_{};  // Indexed by is_contradiction.
+  std::map<AnomalyKind, std::size_t> anomaly_counts_;
 
   std::string monitor_error_;
   std::string reader_error_;

@@ -223,7 +223,7 @@ std::vector<SourceAnomaly> read_anomalies(const EpochTimeline& timeline, std::st
   std::vector<SourceAnomaly> anomalies;
   for (const auto& [key, value] : timeline.get_metadata().find_entries(make_anomaly_prefix(name))) {
     const Result<SourceAnomaly> anomaly = decode_source_record<SourceAnomaly>(value);
-    anomalies.push_back(anomaly ? *anomaly : SourceAnomaly{anomaly.get_error().message, true});
+    anomalies.push_back(anomaly ? *anomaly : SourceAnomaly{anomaly.get_error().message});
   }
   return anomalies;
 }

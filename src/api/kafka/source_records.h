@@ -56,10 +56,20 @@ struct QuarantinedMessage {
   std::uint64_t other_position_sum = 0;
 };
 
+// Each kind has its own quota of saved anomalies. Of two for one message, the later kind is kept.
+enum class AnomalyKind : std::uint8_t {
+  kUnprovenOrder,
+  kContradictedOrder,  // Against the timestamps.
+  kDroppedUpsert,
+  kSkippedTombstone,
+  kUndecidedCondition,
+  kPartialUpsert,
+};
+
 // A message whose effect on the graph may not be the one that its producer intended.
 struct SourceAnomaly {
-  std::string description;        // Quotes no value of a message.
-  bool is_contradiction = false;  // The order is against the timestamps, not only unproven.
+  std::string description;  // Quotes no value of a message.
+  AnomalyKind kind = AnomalyKind::kUnprovenOrder;
 };
 
 // The last message before a partition's position. If the partition still has this message, then it

@@ -296,10 +296,11 @@ class TopicReader {
     if (step.anomaly) return;
     const std::optional<std::string> condition = mapper_->take_undecided_condition();
     if (!condition) return;
-    step.anomaly = {fmt::format(
-        "{} reads a field that all messages near offset {} of partition {} lack, so its entry was "
-        "skipped; correct the field, or guard it with IS NOT NULL",
-        *condition, step.next_offset - 1, step.partition)};
+    step.anomaly = {fmt::format("{} reads a field that all messages near offset {} of partition {} "
+                                "lack, so its entry was "
+                                "skipped; correct the field, or guard it with IS NOT NULL",
+                                *condition, step.next_offset - 1, step.partition),
+                    AnomalyKind::kUndecidedCondition};
   }
 
   // Call while every step up to `cursors_` is posted.
