@@ -9,7 +9,8 @@
 | `WHERE 'Card' IN labels(n) AND n.id = 9` | Only `n:Card` narrowed. |
 | `'Acount' IN labels(n)`, `type(r) = 'OWNZ'` | The text is not looked up in the schema. |
 
-**Fix.** All three spellings of a label test narrow like a written label, before the pattern's properties are bound.
+**Fix.** The comparisons of a clause, and of earlier ones, are checked again as if each spelling of a label test were a written label. Narrowing that
+strictly for the whole query refused correct queries (PROMISE-60).
 
 **Rejected.** Refusing an undeclared text beside `labels()` or `type()` was built, and fails the TCK's scenario ExistentialSubquery1 [4], which requires
 that `type(r) = 'NA'` is false. That is a comparison of two strings, and stays one.

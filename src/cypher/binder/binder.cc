@@ -119,11 +119,7 @@ UnwindClause QueryBinder::bind_unwind(const UnwindSyntax& syntax) {
   const VariableId variable =
       declare_variable(syntax.variable, std::move(type), syntax.list.offset);
   notes_.back().may_derive_from_parameter = may_derive_from_parameter(list);
-  if (std::optional<ComparedConstant> constant = match_constant(list);
-      constant && !constant->is_list) {
-    constant->is_list = true;
-    notes_.back().constant = std::move(constant);
-  }
+  note_constants(variable, list, true);
   return {std::move(list), variable};
 }
 

@@ -252,12 +252,12 @@ struct ParameterCheck {
   Value member_types;       // See check_comparable_members.
 };
 
-// A literal, or a parameter or a field of one.
+// A literal, or a parameter, or parts of one.
 struct ComparedConstant {
   Value literal;
   std::optional<std::uint32_t> parameter_index;
-  std::vector<std::string> keys;  // The path to the field.
-  bool is_list = false;           // Each element is compared.
+  // Each step takes the field with that key, or without one every element of a list.
+  std::vector<std::optional<std::string>> path;
 };
 
 // A stored value is compared with each of `alternatives`, and must be able to match one.

@@ -9,8 +9,9 @@
 namespace epochgraph {
 namespace {
 
-// Keeps a chain of aliases linear in the length of the query.
-constexpr std::size_t kMaxKeyCount = 8;
+// These keep a chain of aliases linear in the length of the query.
+constexpr std::size_t kMaxPathLength = 4;
+constexpr std::size_t kMaxNotedCount = 8;
 
 bool is_element_property(const Expression& expression) {
   return expression.kind == ExpressionKind::kProperty &&
@@ -18,57 +19,83 @@ bool is_element_property(const Expression& expression) {
          is_graph_element(expression.operands[0].type.types);
 }
 
-// Empty if a field is absent.
-std::span<const Value> list_values(const ComparedConstant& constant,
-                                   std::span<const Value> parameters) {
-  const Value* value =
-      constant.parameter_index ? &parameters[*constant.parameter_index] : &constant.literal;
-  for (const std::string& key : constant.keys) {
-    value = value->is_map() ? value->find_entry(key) : nullptr;
-    if (value == nullptr) return {};
+// True if a value at the end of `path` has one of `types`. Sets `mismatch` to any other but null.
+bool has_comparable_value(const Value& value, std::span<const std::optional<std::string>> path,
+                          TypeSet types, const Value*& mismatch) {
+  if (value.is_null()) return false;
+  if (path.empty()) {
+    mismatch = &value;
+    return types.intersects(value.get_type());
   }
-  return constant.is_list && value->is_list() ? value->get_elements() : std::span(value, 1);
+  const auto test_part = [&](const Value& part) {
+    return has_comparable_value(part, path.subspan(1), types, mismatch);
+  };
+  if (const std::optional<std::string>& key = path[0]) {
+    // A part of anything but a map, such as a date's year, is unknown.
+    if (!value.is_map()) return true;
+    const Value* const field = value.find_entry(*key);
+    return field != nullptr && test_part(*field);
+  }
+  return value.is_list() ? std::ranges::any_of(value.get_elements(), test_part) : test_part(value);
+}
+
+// Absent ids stand for all.
+template <typename Id>
+bool includes_ids(const std::optional<std::vector<Id>>& ids,
+                  const std::optional<std::vector<Id>>& other_ids) {
+  return !ids || (other_ids && std::ranges::includes(*ids, *other_ids));
 }
 
 }  // namespace
 
 Status check_alternatives(const AlternativesCheck& check, std::span<const Value> parameters) {
   const Value* mismatch = nullptr;
-  for (const ComparedConstant& constant : check.alternatives) {
-    for (const Value& value : list_values(constant, parameters)) {
-      if (widen_numbers(check.types.types_by_depth[0]).intersects(value.get_type()) &&
-          !value.is_null())
-        return {};
-      if (!value.is_null()) mismatch = &value;
+  for (const auto& [literal, parameter_index, path] : check.alternatives) {
+    if (has_comparable_value(parameter_index ? parameters[*parameter_index] : literal, path,
+                             widen_numbers(check.types.types_by_depth[0]), mismatch)) {
+      return {};
     }
   }
   if (mismatch == nullptr) return {};
   return catch_error([&] { check_comparable_value(*mismatch, check.types, check.description); });
 }
 
-std::optional<ComparedConstant> QueryBinder::match_constant(const Expression& expression) const {
-  switch (expression.kind) {
-    case ExpressionKind::kLiteral:
-      return ComparedConstant{.literal = expression.literal};
-    case ExpressionKind::kParameter:
-      return ComparedConstant{.parameter_index = expression.parameter_index};
-    case ExpressionKind::kVariable:
-      return notes_[expression.variable.value].constant;
-    case ExpressionKind::kProperty: {
-      std::optional<ComparedConstant> constant = match_constant(expression.operands[0]);
-      if (!constant || !constant->parameter_index || constant->is_list ||
-          constant->keys.size() == kMaxKeyCount) {
-        return std::nullopt;
-      }
-      constant->keys.push_back(expression.name);
-      return constant;
+std::vector<ComparedConstant> QueryBinder::list_constants(const Expression& expression,
+                                                          bool is_list) const {
+  std::vector<ComparedConstant> constants;
+  const auto append_step = [&](const std::optional<std::string>& key) {
+    for (ComparedConstant& constant : constants) {
+      if (constant.path.size() == kMaxPathLength) return constants.clear();
+      constant.path.push_back(key);
     }
-    case ExpressionKind::kFunction:
-      if (expression.function->name != kCheckComparableFunction) return std::nullopt;
-      return match_constant(expression.operands[0]);
-    default:
-      return std::nullopt;
+  };
+  if (expression.kind == ExpressionKind::kLiteral) {
+    constants.push_back({.literal = expression.literal});
+  } else if (expression.kind == ExpressionKind::kParameter) {
+    constants.push_back({.parameter_index = expression.parameter_index});
+  } else if (expression.kind == ExpressionKind::kVariable) {
+    constants = notes_[expression.variable.value].constants;
+  } else if (expression.kind == ExpressionKind::kProperty) {
+    constants = list_constants(expression.operands[0], false);
+    append_step(expression.name);
+  } else if (expression.kind == ExpressionKind::kFunction &&
+             expression.function->name == kCheckComparableFunction) {
+    return list_constants(expression.operands[0], is_list);
+  } else if (expression.kind == ExpressionKind::kList && is_list) {
+    for (const Expression& element : expression.operands) {
+      std::vector<ComparedConstant> values = list_constants(element, false);
+      if (values.empty()) return {};
+      std::ranges::move(values, std::back_inserter(constants));
+    }
+    return constants;
   }
+  if (is_list) append_step(std::nullopt);
+  return constants;
+}
+
+void QueryBinder::note_constants(VariableId variable, const Expression& expression, bool is_list) {
+  std::vector<ComparedConstant> constants = list_constants(expression, is_list);
+  if (constants.size() <= kMaxNotedCount) notes_[variable.value].constants = std::move(constants);
 }
 
 bool QueryBinder::collect_alternatives(const Expression& condition,
@@ -94,22 +121,21 @@ bool QueryBinder::collect_alternatives(const Expression& condition,
       property.operands[0].variable != passed.property.operands[0].variable) {
     return false;
   }
-  const Expression& other = condition.operands[1 - property_index];
-  const bool has_elements = is_in && other.kind == ExpressionKind::kList;
-  for (const Expression& value : has_elements ? std::span(other.operands) : std::span(&other, 1)) {
-    std::optional<ComparedConstant> constant = match_constant(value);
-    const bool is_list = is_in && !has_elements;
-    if (!constant || (is_list && constant->is_list)) return false;
-    constant->is_list |= is_list;
-    passed.alternatives.push_back(*std::move(constant));
-  }
-  return true;
+  const std::vector<ComparedConstant> constants =
+      list_constants(condition.operands[1 - property_index], is_in);
+  std::ranges::copy(constants, std::back_inserter(passed.alternatives));
+  return !constants.empty();
 }
 
 void QueryBinder::recheck_comparison(PassedComparison& passed, VariableId variable) {
   const StaticType& type = get_variable_type(variable);
   const StaticType& checked_type = passed.property.operands[0].type;
-  if (checked_type.labels == type.labels && checked_type.edge_types == type.edge_types) return;
+  if (includes_ids(type.labels, checked_type.labels) &&
+      includes_ids(type.written_labels, checked_type.written_labels) &&
+      includes_ids(type.edge_types, checked_type.edge_types) &&
+      includes_ids(type.written_edge_types, checked_type.written_edge_types)) {
+    return;
+  }
   const TypeSet checked_types = passed.property.type.types;
   passed.property =
       make_property(make_variable_expression(variable), passed.property.name, passed.offset);
@@ -128,23 +154,27 @@ void QueryBinder::recheck_comparison(PassedComparison& passed, VariableId variab
 
 void QueryBinder::check_filtering_clause(std::size_t first_record,
                                          std::span<const Expression> conjuncts,
+                                         const std::optional<ExpressionSyntax>& predicate,
                                          std::uint32_t offset) {
   // A subquery does not remove the rows of the query that declares the variable.
   const auto is_local = [&](VariableId variable) {
     return notes_[variable.value].subquery_depth == subquery_depth_;
   };
-  for (const NarrowingRecord& record : std::span(narrowing_records_).subspan(first_record)) {
-    if (!is_local(record.variable)) continue;
-    for (PassedComparison& passed : notes_[record.variable.value].comparisons) {
-      recheck_comparison(passed, record.variable);
-    }
-  }
   for (const Expression& conjunct : conjuncts) {
     PassedComparison passed{.offset = offset};
     if (!collect_alternatives(conjunct, passed)) continue;
     const VariableId variable = passed.property.operands[0].variable;
     if (is_local(variable)) notes_[variable.value].comparisons.push_back(std::move(passed));
   }
+  const std::size_t first_strict_record = narrowing_records_.size();
+  if (predicate) narrow_by_label_tests(*predicate, true);
+  for (const NarrowingRecord& record : std::span(narrowing_records_).subspan(first_record)) {
+    if (!is_local(record.variable)) continue;
+    for (PassedComparison& passed : notes_[record.variable.value].comparisons) {
+      recheck_comparison(passed, record.variable);
+    }
+  }
+  revert_narrowing(first_strict_record, get_next_variable());
 }
 
 }  // namespace epochgraph

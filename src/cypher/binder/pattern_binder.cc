@@ -87,7 +87,6 @@ MatchClause QueryBinder::bind_match(const MatchSyntax& syntax) {
   for (VariableInfo& variable : std::span(query_.variables).subspan(first_variable.value)) {
     variable.type.source = kGraphSource;
   }
-  if (syntax.predicate) narrow_by_label_tests(*syntax.predicate);
 
   for (std::size_t path_index = 0; path_index < match.paths.size(); ++path_index) {
     const PathSyntax& path_syntax = syntax.paths[path_index];
@@ -109,7 +108,8 @@ MatchClause QueryBinder::bind_match(const MatchSyntax& syntax) {
   if (match.is_optional) {
     revert_narrowing(first_record, first_variable);
   } else {
-    check_filtering_clause(first_record, match.predicates, syntax.paths[0].offset);
+    check_filtering_clause(first_record, match.predicates, syntax.predicate,
+                           syntax.paths[0].offset);
   }
   return match;
 }
@@ -304,10 +304,12 @@ void QueryBinder::bind_length_predicates(const ElementSyntax& syntax, EdgePatter
       add_variable("", query_.variables[length.edge_variable.value].type, syntax.offset);
 }
 
-void QueryBinder::narrow_by_label_tests(const ExpressionSyntax& condition) {
+void QueryBinder::narrow_by_label_tests(const ExpressionSyntax& condition, bool is_strict) {
   if (condition.kind == SyntaxKind::kAnd) {
-    for (const ExpressionSyntax& operand : condition.operands) narrow_by_label_tests(operand);
+    for (const ExpressionSyntax& operand : condition.operands)
+      narrow_by_label_tests(operand, is_strict);
   }
+  if (!is_strict && condition.kind != SyntaxKind::kLabelTest) return;
   const std::optional<LabelTest> test = match_label_test(condition, schema_);
   if (!test || test->subject->kind != SyntaxKind::kVariable) return;
   const auto entry = scope_.find(test->subject->name);
@@ -316,18 +318,18 @@ void QueryBinder::narrow_by_label_tests(const ExpressionSyntax& condition) {
   if (type.types == ValueType::kNode) {
     const std::vector<LabelId> labels = resolve_labels(test->labels);
     narrow_ids(type.labels, labels);
-    narrow_ids(type.written_labels, labels);
+    if (is_strict) narrow_ids(type.written_labels, labels);
   } else if (type.types == ValueType::kEdge) {
     const std::vector<EdgeTypeId> edge_types = resolve_edge_types(test->labels);
     narrow_ids(type.edge_types, edge_types);
-    narrow_ids(type.written_edge_types, edge_types);
+    if (is_strict) narrow_ids(type.written_edge_types, edge_types);
   }
   narrow_variable(entry->second, std::move(type));
 }
 
 void QueryBinder::append_conjuncts(const ExpressionSyntax& syntax,
                                    std::vector<Expression>& conjuncts) {
-  narrow_by_label_tests(syntax);
+  narrow_by_label_tests(syntax, false);
   flatten_conjunction(bind_condition(syntax), conjuncts);
 }
 

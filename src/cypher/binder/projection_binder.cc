@@ -117,7 +117,7 @@ VariableId QueryBinder::bind_item(const ItemSyntax& item, ProjectClause& project
   const VariableId variable = add_variable(item.name, expression.type, item.expression.offset);
   notes_.back().may_derive_from_parameter = may_derive_from_parameter(expression);
   notes_.back().is_volatile = volatile_call_count_ != previous_volatile_count;
-  notes_.back().constant = match_constant(expression);
+  note_constants(variable, expression, false);
   if (expression.kind == ExpressionKind::kParameter) {
     notes_.back().parameter_index = expression.parameter_index;
   }
@@ -240,7 +240,8 @@ void QueryBinder::bind_modifiers(const ProjectionSyntax& syntax,
     } else {
       const std::size_t first_record = narrowing_records_.size();
       append_conjuncts(*syntax.predicate, filter.predicates);
-      check_filtering_clause(first_record, filter.predicates, syntax.predicate->offset);
+      check_filtering_clause(first_record, filter.predicates, syntax.predicate,
+                             syntax.predicate->offset);
     }
     clauses.emplace_back(std::move(filter));
   }

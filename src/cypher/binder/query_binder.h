@@ -62,9 +62,8 @@ class QueryBinder {
     bool is_volatile = false;  // Its expression calls rand().
     // Set if the variable is an alias of a parameter.
     std::optional<std::uint32_t> parameter_index;
-    // Set if the variable is an alias of a constant, or is unwound from one.
-    std::optional<ComparedConstant> constant;
-    std::size_t subquery_depth = 0;  // Of its declaration.
+    std::vector<ComparedConstant> constants;  // If it is an alias of one, or is unwound from them.
+    std::size_t subquery_depth = 0;           // Of its declaration.
     std::vector<PassedComparison> comparisons;
   };
 
@@ -136,7 +135,8 @@ class QueryBinder {
                                std::vector<Expression>& predicates);
   void bind_length_predicates(const ElementSyntax& syntax, EdgePattern& edge,
                               VariableId first_variable, std::vector<Expression>& predicates);
-  void narrow_by_label_tests(const ExpressionSyntax& condition);
+  // With `is_strict`, each spelling of a label test counts, and as a written label.
+  void narrow_by_label_tests(const ExpressionSyntax& condition, bool is_strict);
   void append_conjuncts(const ExpressionSyntax& syntax, std::vector<Expression>& conjuncts);
 
   // projection_binder.cc
@@ -199,13 +199,17 @@ class QueryBinder {
 
   // narrowing_check.cc
   // For a clause that removes the rows which fail `conjuncts` or the narrowing from `first_record`
-  // on: requires that earlier such conjuncts can still match with the narrowed types.
+  // on: requires that all such conjuncts can still match with the narrowed types, and with the
+  // label tests of `predicate`.
   void check_filtering_clause(std::size_t first_record, std::span<const Expression> conjuncts,
+                              const std::optional<ExpressionSyntax>& predicate,
                               std::uint32_t offset);
   void recheck_comparison(PassedComparison& passed, VariableId variable);
   // False if `condition` is no such comparison, or tests another property than `passed` has.
   bool collect_alternatives(const Expression& condition, PassedComparison& passed) const;
-  std::optional<ComparedConstant> match_constant(const Expression& expression) const;
+  // The values that `expression` can have, or with `is_list` its elements. Empty if any is unknown.
+  std::vector<ComparedConstant> list_constants(const Expression& expression, bool is_list) const;
+  void note_constants(VariableId variable, const Expression& expression, bool is_list);
 
   std::string_view text_;
   const Schema& schema_;
