@@ -25,8 +25,12 @@ endpoint pairs for each pair of hops. Only `=` charged the size of its operands.
 ## Rejected and open
 
 One row of tens of MiB is still copied and encoded in one step, which delays the other clients of its servers.
-For a node of 176 MiB, about 3.7 s of a profile were five copies in the replica's read, from `read_whole_node` to the reply's frame, and 0.2 s the gateway's JSON.
-Encoding the reply in slices would therefore not help; a replica would have to send one value in several replies.
+For a node of 176 MiB, about 3.7 s of a profile were copies in the replica's read, and 0.2 s the gateway's JSON.
+The row's buffer is now reserved, and the reply reuses the buffer of its rows. In three alternating runs on an
+overloaded machine, the longest lookup fell from 4.0 to 4.5 s to 2.7 to 3.2 s.
+
+Removing copies cannot remove the delay: the read from the store and the reply's frame alone took 1.3 s of the
+profile. A replica would have to read one node in slices, and send it in several replies.
 
 ## Test
 

@@ -342,7 +342,13 @@ class FragmentExecution::Implementation final : public PipelineHost {
       reply_.insert(
           0, encode_to_string(std::pair(ReplyKind::kDefinitions, std::string_view(definitions))));
     }
-    reply_.append(sink_rows_);
+    if (sink_rows_.size() > kMaxRetainedBytes) {
+      // Moving the rows within their buffer touches no new memory.
+      reply_ = std::move(sink_rows_.insert(0, reply_));
+      sink_rows_.clear();
+    } else {
+      reply_.append(sink_rows_);
+    }
     is_done_ = true;
   }
 
@@ -357,6 +363,9 @@ class FragmentExecution::Implementation final : public PipelineHost {
   void forward_row(Destination destination, std::string_view row) override {
     if (selects_groups_) group_selector_->mark_batch_incomplete();
     if (destination.code == Destination::kSink) {
+      if (sink_rows_.empty() && row.size() > kMaxRetainedBytes) {
+        sink_rows_.reserve(row.size() + kMaxRetainedBytes);  // Also for the start of the reply.
+      }
       sink_rows_.append(row);
     } else {
       ByteWriter writer(reply_);

@@ -269,6 +269,12 @@ std::string_view RowEncoder::encode_values(std::uint64_t prefix, std::span<const
     if (end != nullptr) return {short_row_.data(), end};
   }
   long_row_.clear();
+  // A loaded node is not shared and may be very large. Each doubling would copy it again.
+  std::size_t node_bytes = 0;
+  for (const Slot slot : slots) {
+    if (frame[slot].is_node()) node_bytes += frame[slot].get_byte_size();
+  }
+  if (node_bytes > long_row_.capacity()) long_row_.reserve(node_bytes);
   ByteWriter writer(long_row_);
   writer.write_varint(prefix);
   encode_slots(writer, slots, frame,
