@@ -237,7 +237,17 @@ class Restore {
                         {block.first_seq + head_count, block.record_count - head_count, tail});
   }
 
+  // Below cluster version 3 the leader may be of 0.2.0, which refuses a state with checksums.
+  bool can_restore_block_checksums() {
+    const JsonDocument status(
+        get_or_throw(client_.send_with_retries({"GET", "/v1/status"}, retry_duration_)));
+    std::uint64_t version = 0;
+    return status["cluster_version"].get(version) == simdjson::SUCCESS &&
+           version >= kThirdClusterVersion;
+  }
+
   void restore_streams() {
+    const bool drops_checksums = manifest_.has_block_checksums() && !can_restore_block_checksums();
     AdvancePositions command;
     std::size_t byte_count = 0;
     for (const BackupStream& saved : manifest_.streams) {
@@ -246,6 +256,11 @@ class Restore {
         byte_count = 0;
       }
       command.streams.push_back({saved.stream, saved.position, saved.state});
+      if (drops_checksums && !saved.state.empty()) {
+        auto state = get_or_throw(decode_from_string<format::StoredStreamState>(saved.state));
+        state.block_checksums.clear();
+        command.streams.back().state = encode_to_string(state);
+      }
       byte_count += sizeof(saved) + saved.stream.size() + saved.state.size();
     }
     send_stream_states(std::move(command));

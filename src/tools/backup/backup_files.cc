@@ -4,8 +4,11 @@
 #include <lz4.h>
 #include <xxhash.h>
 
+#include <algorithm>
+
 #include "base/codec.h"
 #include "base/json_writer.h"
+#include "format/stored_stream_state.h"
 #include "tools/backup/backup_directory.h"
 
 namespace epochgraph {
@@ -59,6 +62,13 @@ std::uint64_t BackupManifest::count_entries() const {
   return count_entries(ExportSection::kNodes) + count_entries(ExportSection::kEdges);
 }
 
+bool BackupManifest::has_block_checksums() const {
+  return std::ranges::any_of(streams, [](const BackupStream& saved) {
+    ByteReader reader(saved.state);
+    return format::read_format_version(reader, format::StoredStreamState::kVersion) >= 3;
+  });
+}
+
 std::string BackupManifest::format_summary() const {
   std::uint64_t byte_count = 0;
   for (const BackupFileSummary& file : files) byte_count += file.byte_count;
@@ -91,8 +101,11 @@ std::string BackupManifest::format_sources() const {
 
 void write_backup_manifest(const std::string& directory, const BackupManifest& manifest) {
   PosixFileSystem file_system;
+  // With version 2, the commands of 0.2.0 refuse the backup before they change a cluster.
   const FileFormat format =
-      manifest.extension.source_metadata.empty() ? kManifestFormat : kSourceManifestFormat;
+      manifest.extension.source_metadata.empty() && !manifest.has_block_checksums()
+          ? kManifestFormat
+          : kSourceManifestFormat;
   get_or_throw(write_checked_file(file_system, get_manifest_path(directory), format,
                                   encode_to_string(manifest)));
 }

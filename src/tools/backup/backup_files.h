@@ -60,6 +60,8 @@ struct BackupManifest {
 
   std::uint64_t count_entries(ExportSection section) const;
   std::uint64_t count_entries() const;
+  // True if the state of a stream has format version 3 or later, which 0.2.0 does not read.
+  bool has_block_checksums() const;
   // Such as "epoch 7 (time), 3 nodes, 2 edges, 0.1 MiB".
   std::string format_summary() const;
   // One line for each stream.
