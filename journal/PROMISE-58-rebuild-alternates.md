@@ -8,6 +8,6 @@
 
 **Fix.** It is cancelled only near the level at which the copy waits, and only for a target with a higher memory limit.
 
-**Test.** `MoveThatProceedsInsideTheMemoryReserveIsKept` in `src/sequencer/membership/move_target_test.cc`.
+**Test.** `MoveThatProceedsInsideTheMemoryReserveIsKept` in `src/sequencer/membership/move_target_test.cc`. It fails without the fix.
 
 **Cost.** A copy that waits for memory is not moved to a spare with the same limit.

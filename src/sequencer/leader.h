@@ -135,7 +135,7 @@ class Leader : private LeaderDependencies {
   void undo_splits_of_deleted_nodes();
   // kThrottled if `catalog` and those of the retained epochs would take too much of a node's
   // memory.
-  Status check_catalog_memory(const Catalog& catalog) const;
+  Status check_catalog_memory(const Catalog& catalog, bool excludes_reserve = false) const;
 
   const raft::Term term_;
   const raft::LogIndex first_index_;

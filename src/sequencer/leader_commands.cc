@@ -25,6 +25,8 @@ constexpr std::int64_t kConfirmationToleranceMs = 60'000;
 constexpr std::uint64_t kCopiesPerCatalog = 2;
 // The retained catalogs take at most this fraction of the memory that is available without them.
 constexpr std::uint64_t kCatalogMemoryDivisor = 4;
+// Moves with a smaller catalog never wait, since they may relieve a node that has no memory left.
+constexpr std::uint64_t kMinDeferringCatalogBytes = std::uint64_t{64} << 10;
 
 }  // namespace
 
@@ -58,7 +60,7 @@ Status Leader::execute_command(const ExtendSchema& command) {
   return {};
 }
 
-Status Leader::check_catalog_memory(const Catalog& catalog) const {
+Status Leader::check_catalog_memory(const Catalog& catalog, bool excludes_reserve) const {
   std::uint64_t retained_count =
       catalog_->version == history.get_catalog().version ? 0 : sealed_.size();
   const Epoch oldest_epoch = std::max(history.get_state().horizon, history.get_first_epoch());
@@ -72,9 +74,11 @@ Status Leader::check_catalog_memory(const Catalog& catalog) const {
          {progress.find_storage_headroom(server.id), progress.find_member_headroom(server.id)}) {
       if (headroom == nullptr || !headroom->is_current(context.loop.get_time())) continue;
       const Headroom& memory = headroom->resources.memory;
-      if (memory.limit_bytes == 0 ||
-          retained_bytes + catalog_bytes <=
-              (memory.available_bytes + retained_bytes) / kCatalogMemoryDivisor) {
+      const std::uint64_t usable_bytes =
+          memory.available_bytes -
+          (excludes_reserve ? std::min(memory.available_bytes, memory.reserve_bytes) : 0);
+      if (memory.limit_bytes == 0 || retained_bytes + catalog_bytes <=
+                                         (usable_bytes + retained_bytes) / kCatalogMemoryDivisor) {
         continue;
       }
       return make_error(ErrorCode::kThrottled,
@@ -231,7 +235,10 @@ void Leader::plan_changes(MonotonicTime now) {
     open_.catalog->cluster_version = version;
     return;
   }
-  if (auto topology = plan_moves(catalog_->topology, progress, settings, now)) {
+  // Catalogs that take a part of the reserve would throttle ingestion.
+  const bool defers_new_moves = estimate_catalog_bytes(*catalog_) >= kMinDeferringCatalogBytes &&
+                                !check_catalog_memory(*catalog_, /*excludes_reserve=*/true);
+  if (auto topology = plan_moves(catalog_->topology, progress, settings, now, defers_new_moves)) {
     open_.catalog = *catalog_;
     open_.catalog->topology = std::move(*topology);
     return;

@@ -47,5 +47,55 @@ TEST(MoveTargetTest, MoveThatProceedsInsideTheMemoryReserveIsKept) {
              false);
 }
 
+// Three replicas and a spare. The memory of the sequencers takes no second catalog.
+class CatalogMemoryTest : public testing::Test {
+ protected:
+  void SetUp() override {
+    cluster_.wait_for_leader();
+    cluster_.add_machine(spare_, false);
+    for (const auto& [id, sequencer] : cluster_.sequencers) {
+      cluster_.simulator.get_server(id).memory.limit_bytes = 8 << 20;
+      cluster_.simulator.get_server(id).memory.get_used_bytes = [] { return 4 << 20; };
+    }
+    cluster_.run_for(1s);
+    Schema schema = cluster_.catalog->schema;
+    for (int label = 0; label < 100; ++label) {
+      auto& properties = schema.labels.emplace_back().properties;
+      schema.labels.back().name = fmt::format("L{}", label);
+      for (int index = 0; index < 100; ++index)
+        properties.push_back({fmt::format("p{}", index), ScalarType::kString});
+    }
+    cluster_.run_for(11s);
+    ASSERT_EQ(get_error_code(cluster_.submit_command(ExtendSchema{schema})), std::nullopt);
+    ASSERT_EQ(get_error_code(cluster_.submit_command(AddServer{spare_})), std::nullopt);
+  }
+
+  const PartitionPlacement& get_placement() {
+    return cluster_.get_gateway().catalog.topology.partitions[0];
+  }
+  bool has_moved_to_spare() { return std::ranges::count(get_placement().replicas, spare_.id) > 0; }
+
+  TestCluster cluster_{{}, {.retention_ms = 10'000}};
+  const ServerDescriptor spare_{
+      .id = ServerId(20), .name = "a", .is_storage = true, .address = "a:1"};
+};
+
+TEST_F(CatalogMemoryTest, MoveWaitsUntilRetainedCatalogsAreReleased) {
+  cluster_.submit_command(DrainServer{get_placement().replicas.front()});
+  cluster_.run_for(5s);
+  EXPECT_TRUE(get_placement().learners.empty());
+  EXPECT_FALSE(has_moved_to_spare());
+  // The start of the move retains a catalog too, for which its completion does not wait.
+  EXPECT_TRUE(cluster_.run_until([&] { return has_moved_to_spare(); }, 10s));
+}
+
+TEST_F(CatalogMemoryTest, MoveOfAStalledPartitionDoesNotWait) {
+  const std::vector<ServerId> replicas = get_placement().replicas;
+  cluster_.cut_power(replicas[0]);
+  cluster_.cut_power(replicas[1]);
+  cluster_.submit_command(DrainServer{replicas[0]});
+  EXPECT_TRUE(cluster_.run_until([&] { return has_moved_to_spare(); }, 30s));
+}
+
 }  // namespace
 }  // namespace epochgraph

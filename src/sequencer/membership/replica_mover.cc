@@ -73,8 +73,12 @@ class LoadTable {
 class MovePlanner {
  public:
   MovePlanner(Topology& topology, const ProgressTable& progress, const SequencerSettings& settings,
-              MonotonicTime now)
-      : topology_(topology), progress_(progress), settings_(settings), now_(now) {}
+              MonotonicTime now, bool defers_new_moves)
+      : topology_(topology),
+        progress_(progress),
+        settings_(settings),
+        now_(now),
+        defers_new_moves_(defers_new_moves) {}
 
   void finish_moves() {
     for (PartitionId partition; partition.value < topology_.partitions.size(); ++partition) {
@@ -120,7 +124,7 @@ class MovePlanner {
         return loads.get_replica_count(source) == count ? count - 1 : 0;
       });
     }
-    topology_.is_rebalancing = !busy_targets_.empty();
+    topology_.is_rebalancing = !busy_targets_.empty() || defers_new_moves_;
   }
 
  private:
@@ -134,6 +138,11 @@ class MovePlanner {
       for (const ServerId source : placement.replicas) {
         const int limit = get_target_limit(source);
         if (limit == 0 || !placement.learners.empty() || !has_serving_replica(partition)) continue;
+        // A stalled partition stops the horizon, so its move must not wait for the horizon.
+        if (defers_new_moves_ && !redirected_partitions_.contains(partition) &&
+            !progress_.is_stalled(partition, now_)) {
+          continue;
+        }
         std::optional<ServerId> target = choose_target_with_room(loads, placement, source);
         if (!target) {
           target = loads.choose_target(placement, source,
@@ -213,6 +222,7 @@ class MovePlanner {
   const ProgressTable& progress_;
   const SequencerSettings& settings_;
   const MonotonicTime now_;
+  const bool defers_new_moves_;
   std::set<ServerId> busy_targets_;              // Each copies one replica at a time.
   std::set<PartitionId> redirected_partitions_;  // Their target was short of memory or disk space.
 };
@@ -220,9 +230,10 @@ class MovePlanner {
 }  // namespace
 
 std::optional<Topology> plan_moves(const Topology& current, const ProgressTable& progress,
-                                   const SequencerSettings& settings, MonotonicTime now) {
+                                   const SequencerSettings& settings, MonotonicTime now,
+                                   bool defers_new_moves) {
   Topology topology = current;
-  MovePlanner planner(topology, progress, settings, now);
+  MovePlanner planner(topology, progress, settings, now, defers_new_moves);
   planner.finish_moves();
   planner.start_moves();
   if (topology == current) return std::nullopt;

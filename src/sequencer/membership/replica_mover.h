@@ -14,8 +14,11 @@
 namespace epochgraph {
 
 // Completes, cancels and starts moves. Returns the new topology if it differs from `current`.
+// With `defers_new_moves`, a move starts only for a stalled partition or in place of a cancelled
+// one whose target lacked room.
 std::optional<Topology> plan_moves(const Topology& current, const ProgressTable& progress,
-                                   const SequencerSettings& settings, MonotonicTime now);
+                                   const SequencerSettings& settings, MonotonicTime now,
+                                   bool defers_new_moves);
 
 // A partition with a replica on a draining server that no other server could take.
 std::optional<PartitionId> find_immovable_partition(const Topology& topology);

@@ -1,0 +1,16 @@
+# CRASH-53: the catalogs of replica moves stopped all writes
+
+**Found by** a model tester of the fix of CRASH-50.
+
+**How it showed.** With 20,000 properties, 120 partitions and an `RLIMIT_DATA` of 560 MiB, a drain of three nodes stopped writes for 57 s.
+
+**Cause.** Each start and end of moves retains a whole catalog for `retention_ms`, and the leader planned moves before it checked their memory.
+
+**Fix.** New moves wait while the retained catalogs exceed a quarter of the memory that a node has above its reserve. Running moves finish. A stalled partition
+stops the horizon, so its moves never wait. Nor do those with a catalog below 64 KiB, which may relieve a node that has no memory left.
+
+**Failed attempt.** With the limit for schema changes, a quarter of all available memory, the catalogs still took a part of the reserve, and upserts were throttled for 54 s.
+
+**Tests.** `CatalogMemoryTest` in `src/sequencer/membership/move_target_test.cc`.
+
+**Cost and limit.** Moves are slower with a large schema on small nodes, down to one round per `retention_ms`. The catalog that ends a deleted hub's split is not checked; there is at most one for each split.
