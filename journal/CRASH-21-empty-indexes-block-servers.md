@@ -22,7 +22,10 @@ sorted list. The longest upsert of the script then took 0.2 s.
 Still open: one request of 300,000 node deletes on 60 partitions delays other streams by seconds. A
 request is applied in one epoch, and each replica stores each tombstone. Dividing it would break the
 atomicity of requests, and a lower `max_broadcast_bytes` would refuse requests that work today. One
-set of tombstones for all replicas of a server could fix it, and was not attempted.
+set of tombstones for all replicas of a server would not suffice. An experiment in which only a node's
+owner stored its tombstone, which is wrong but bounds the gain, lowered the longest upsert from 8.6 and 8.8 s
+to 4.1 and 5.8 s on a loaded machine. The rest is that each delete is sent, logged and decoded once per replica.
+Doing that once per server needs a new slice on the wire and in the WAL, which was not built.
 
 ## Tests
 

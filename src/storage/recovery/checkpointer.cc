@@ -169,7 +169,7 @@ void Checkpointer::check_wal_size() {
   is_repair_round_ = !is_waiting && can_repair_damage();
   if (is_repair_round_) damaged_position_.reset();
   if (is_repair_round_ ||
-      (!is_waiting && (is_wal_large || needs_space || has_expired_checkpoint())))
+      (!is_waiting && (is_wal_large || is_overdue_ || has_expired_checkpoint())))
     start_round();
 }
 
