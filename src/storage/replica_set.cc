@@ -88,6 +88,8 @@ void ReplicaSet::handle_memory_shortage() {
     if (deferred.has_fragments) context_.waits.record_wait(WaitingWork::kHubSplit);
     if (is_epoch_waiting) {
       const std::lock_guard lock(partition.get_latch());
+      // Otherwise only a completed epoch releases the versions of a pin that has ended.
+      advance_horizon(*replica);
       partition.request_immediate_sweep();
     }
     maintain_replica(replica);

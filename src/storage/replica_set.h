@@ -46,8 +46,8 @@ class ReplicaSet {
   void advance_horizon(Replica& replica) const;
   // Starts the replica's maintenance if it has work, and supplies its memory.
   void maintain_replica(const ReplicaPtr& replica);
-  // Called periodically. Records the maintenance that waits for memory, and sweeps the tombstones
-  // if an epoch waits.
+  // Called periodically. Records the maintenance that waits for memory. If an epoch waits, advances
+  // the horizon and sweeps the tombstones.
   void handle_memory_shortage();
   // Lets the next round of maintenance use as many threads as apply has, so that it keeps up.
   void request_maintenance_helpers(std::size_t helper_count) {

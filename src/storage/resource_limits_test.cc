@@ -430,6 +430,40 @@ TEST_F(ResourceLimitsTest, LogIsKeptForCopyThatOutlastsCatchUpBudget) {
   EXPECT_LT(cluster_->get_metric(kSequencers[0], "sequencer_log_bytes"), 100'000);
 }
 
+TEST_F(ResourceLimitsTest, WalBelowTheHorizonIsBoundedDuringABulkLoad) {
+  storage_settings_.checkpoint_max_wal_bytes = kMebibyte;
+  start_cluster({.retention_ms = 10'000});
+  // The retained epochs take at most 5.2 MB. Two checks of the WAL's size add 1 MB.
+  for (int second = 0; second < 35; ++second) {
+    update_nodes_for(1s);
+    ASSERT_LT(get_metric(kReplicas[0], "storage_wal_bytes"), 8 * kMebibyte);
+  }
+}
+
+TEST_F(ResourceLimitsTest, SourceThatASlowCopyHasFilledCatchesUp) {
+  // The copy takes 30 s, and its source keeps all versions since its start.
+  storage_settings_.transfer_bytes_per_second = 100'000;
+  start_cluster({.retention_ms = 1000, .catch_up_log_bytes = 100'000});
+  expect_closed(submit_events(Operation::kUpsertNode, 0, 3000));
+  update_nodes_for(5s);
+  for (const ServerId id : {kReplicas[1], kReplicas[2]}) limit_memory(id, 12 * kMebibyte);
+  restart_with_empty_disk(kReplicas[0]);
+  for (int count = 0; count < 400; ++count) {
+    const SubmitReply reply = submit_events(Operation::kUpsertNode, 0);
+    if (reply.error) {
+      EXPECT_EQ(reply.error->code, ErrorCode::kThrottled);
+    }
+    cluster_->run_for(100ms);
+  }
+  update_nodes_for(5s);
+  EXPECT_EQ(get_metric(kReplicas[0], "replica_serving"), 1U);
+  EXPECT_EQ(get_metric(kReplicas[0], "storage_replica_copies_total"), 1U);
+  const Epoch epoch = submit_events(Operation::kUpsertNode, 0).epoch;
+  cluster_->run_for(5s);
+  for (const ServerId id : kReplicas)
+    EXPECT_GE(get_metric(id, "replica_durable_epoch"), epoch.value);
+}
+
 TEST(CopySourceFileTest, EncodingIsUnchanged) {
   EXPECT_EQ(storage::encode_copy_sources({{PartitionId(3), ServerId(7)}}), "\x01\x03\x07");
 }
