@@ -60,10 +60,14 @@ bool Member::resign_for_slow_link(std::optional<ServerId> preferred_successor) {
           : get_replicator().find_successor(now_);
   if (!successor || !uplink_monitor_.may_resign(now_)) return false;
   uplink_monitor_.record_resignation(now_);
+  resign_in_favor_of(*successor);
+  return true;
+}
+
+void Member::resign_in_favor_of(ServerId successor) {
   resign_leadership(successor);
   // Its log is the longest, so it would win again.
   election_deadline_ += 3 * options_.election_timeout;
-  return true;
 }
 
 void Member::handle_message(ServerId sender, Message message) {

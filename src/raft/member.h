@@ -122,6 +122,8 @@ class Member {
   // Resigns in favour of a follower, unless there is none, or the member has just been elected or
   // has recently done so. Returns true if it has resigned.
   bool resign_for_slow_link(std::optional<ServerId> preferred_successor = std::nullopt);
+  // Resigns unconditionally. `successor` is a voter that has caught up.
+  void resign_in_favor_of(ServerId successor);
   bool is_round_confirmed(std::uint64_t round) const;
   Replicator& get_replicator();
   const Replicator& get_replicator() const;

@@ -23,6 +23,8 @@ constexpr std::uint64_t kBatchHeaderBytes = 16;
 constexpr Duration kLimitInterval = 20ms;
 constexpr Duration kThrottledLimitInterval = 1ms;
 constexpr Duration kThrottleReportTime = 1s;
+// Bounds the elections if the leadership itself takes the memory.
+constexpr Duration kMinTenureBeforeHandover = 10s;
 constexpr std::size_t kMaxWaitingCount = 4096;  // Of commands, and of probes.
 constexpr std::size_t kMaxUncommittedEpochCount = 4096;
 
@@ -122,9 +124,11 @@ void Leader::handle_commit() {
 std::optional<MonotonicTime> Leader::run_pending_work() {
   const MonotonicTime now = context.loop.get_time();
   answer_probes();
-  if (const auto successor = find_member_with_more_memory(history.get_catalog().topology, progress,
-                                                          context.server_id, now);
-      successor && raft.resign_for_slow_link(successor)) {
+  if (const auto successor = choose_successor_by_memory(
+          raft.get_log().get_voters(), [&](ServerId member) { return is_member_caught_up(member); },
+          progress, context.server_id, now);
+      successor && now >= start_time_ + kMinTenureBeforeHandover) {
+    raft.resign_in_favor_of(*successor);
     spdlog::warn("handing over the leadership, because this node is low on memory");
     return now;
   }

@@ -165,6 +165,7 @@ class Leader : private LeaderDependencies {
   IngestLimits limits_;
   std::optional<MonotonicTime> limit_time_;
   MonotonicTime next_planning_time_;
+  const MonotonicTime start_time_ = context.loop.get_time();
   std::optional<std::pair<IngestLimit, MonotonicTime>> last_throttle_;
 };
 

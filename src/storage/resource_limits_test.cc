@@ -117,6 +117,14 @@ class ResourceLimitsTest : public testing::Test {
     cluster_->run_for(1s);
   }
 
+  // The reserve is 2 MiB.
+  void set_available_memory(ServerId id, std::uint64_t reserve_percent) {
+    get_machine(id).memory.limit_bytes = 6 * kMebibyte;
+    get_machine(id).memory.get_used_bytes = [reserve_percent] {
+      return 6 * kMebibyte - 2 * kMebibyte * reserve_percent / 100;
+    };
+  }
+
   void set_free_space(std::span<const ServerId> servers, std::uint64_t free_bytes) {
     for (const ServerId id : servers) {
       get_machine(id).disk.set_capacity(get_machine(id).disk.count_used_bytes() + free_bytes);
@@ -285,12 +293,37 @@ TEST_F(ResourceLimitsTest, ReplicasLeaveASequencerThatAloneIsShortOfMemory) {
   const ServerId leader = cluster_->wait_for_leader();
   for (const ServerId id : kSequencers) {
     if (id == leader) continue;
-    get_machine(id).memory.limit_bytes = 6 * kMebibyte;
-    get_machine(id).memory.get_used_bytes = [] { return 5 * kMebibyte; };
+    set_available_memory(id, 50);
+    cluster_->run_for(3s);
+    expect_closed(submit_events(Operation::kDeleteNode, 0));
+    get_machine(id).memory.limit_bytes.reset();
+    cluster_->run_for(1s);
   }
-  cluster_->run_for(3s);
   EXPECT_GT(count_switches(), initial_count);
-  expect_closed(submit_events(Operation::kDeleteNode, 0));
+}
+
+TEST_F(ResourceLimitsTest, EpochsCloseWithoutTheOnlySequencerThatHasMemory) {
+  start_cluster();
+  const ServerId follower = kSequencers[cluster_->wait_for_leader() == kSequencers[0] ? 1 : 0];
+  for (const ServerId id : kSequencers) {
+    if (id != follower) set_available_memory(id, 80);
+  }
+  cluster_->run_for(2s);
+  get_machine(follower).kill_process();
+  expect_closed(submit_events(Operation::kDeleteNode, 0), 2s);
+  get_machine(follower).start_process();
+}
+
+TEST_F(ResourceLimitsTest, EachLeaderWithoutMemoryHandsOverToAFollowerWithSome) {
+  start_cluster();
+  // The fourth leader has already resigned once.
+  for (int round = 0; round < 4 && !HasFailure(); ++round) {
+    const ServerId leader = cluster_->wait_for_leader();
+    for (const ServerId id : kSequencers) set_available_memory(id, id == leader ? 20 : 180);
+    cluster_->run_for(15s);
+    EXPECT_NE(cluster_->wait_for_leader(), leader);
+    expect_closed(submit_events(Operation::kUpsertNode, 0));
+  }
 }
 
 TEST_F(ResourceLimitsTest, SequencerWithSmallDiskKeepsFollowingTheLog) {

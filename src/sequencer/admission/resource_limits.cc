@@ -54,6 +54,15 @@ void lower_storage_limits(ServerGroup& group, std::size_t replica_count, const T
               limits.any_batch_costs.disk);
 }
 
+bool is_below_memory_reserve(const RecordedHeadroom* headroom) {
+  return headroom != nullptr &&
+         headroom->resources.memory.available_bytes < headroom->resources.memory.reserve_bytes;
+}
+
+bool has_twice_the_reserve(const Headroom& memory) {
+  return memory.available_bytes / 2 >= memory.reserve_bytes;
+}
+
 }  // namespace
 
 std::uint64_t find_min_spare_memory(const Topology& topology, const ProgressTable& progress,
@@ -90,19 +99,38 @@ void apply_leader_memory_limit(const Topology& topology, const ProgressTable& pr
 std::optional<ServerId> find_member_with_more_memory(const Topology& topology,
                                                      const ProgressTable& progress, ServerId server,
                                                      MonotonicTime now) {
-  const RecordedHeadroom* own = progress.find_member_headroom(server);
-  if (own == nullptr ||
-      own->resources.memory.available_bytes >= own->resources.memory.reserve_bytes)
-    return std::nullopt;
-  for (const ServerId member : topology.get_sequencers()) {
+  if (!is_below_memory_reserve(progress.find_member_headroom(server))) return std::nullopt;
+  std::vector<ServerId> members = topology.get_sequencers();
+  const std::size_t majority_count = members.size() / 2 + 1;
+  std::erase_if(members, [&](ServerId member) {
     const RecordedHeadroom* headroom = progress.find_member_headroom(member);
-    if (headroom != nullptr && headroom->is_current(now) &&
-        headroom->resources.memory.available_bytes / 2 >=
-            headroom->resources.memory.reserve_bytes) {
-      return member;
+    return headroom == nullptr || !headroom->is_current(now) ||
+           !has_twice_the_reserve(headroom->resources.memory);
+  });
+  if (members.size() < majority_count) return std::nullopt;
+  return members.front();
+}
+
+std::optional<ServerId> choose_successor_by_memory(std::span<const ServerId> voters,
+                                                   absl::FunctionRef<bool(ServerId)> is_caught_up,
+                                                   const ProgressTable& progress, ServerId leader,
+                                                   MonotonicTime now) {
+  const RecordedHeadroom* own = progress.find_member_headroom(leader);
+  if (!is_below_memory_reserve(own)) return std::nullopt;
+  std::optional<ServerId> successor;
+  std::uint64_t max_log_bytes = 0;
+  for (const ServerId voter : voters) {
+    const RecordedHeadroom* headroom = progress.find_member_headroom(voter);
+    if (headroom == nullptr || !headroom->is_current(now) || !is_caught_up(voter)) continue;
+    const Headroom& memory = headroom->resources.memory;
+    if (memory.total_log_bytes > max_log_bytes &&
+        (has_twice_the_reserve(memory) ||
+         memory.total_log_bytes / 2 > own->resources.memory.total_log_bytes)) {
+      successor = voter;
+      max_log_bytes = memory.total_log_bytes;
     }
   }
-  return std::nullopt;
+  return successor;
 }
 
 void apply_resource_limits(const EpochHistory& history, const ProgressTable& progress,
