@@ -98,7 +98,7 @@ TEST(TimeTest, RefusesInvalidTimestamps) {
     EXPECT_FALSE(parse_timestamp(text)) << text;
   }
   EXPECT_FALSE(validate_timestamp_ms(1'799'227'800));
-  EXPECT_FALSE(validate_timestamp_ms(631'152'000));   // 1990 in seconds.
+  EXPECT_FALSE(validate_timestamp_ms(631'152'000));    // 1990 in seconds.
   EXPECT_TRUE(validate_timestamp_ms(-4'924'800'000));  // November 1969.
   EXPECT_TRUE(validate_timestamp_ms(86'400'000));
   EXPECT_TRUE(validate_timestamp_ms(-315'619'200'000));
