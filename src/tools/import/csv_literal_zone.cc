@@ -1,6 +1,7 @@
 #include "tools/import/csv_literal_zone.h"
 
 #include <absl/strings/ascii.h>
+#include <re2/re2.h>
 
 #include <algorithm>
 #include <array>
@@ -44,7 +45,7 @@ bool is_default_field(std::string_view token, std::string_view previous_token,
          (!context.has_hour || previous_token != " ");
 }
 
-std::string_view trim_literal(std::string_view literal, const LiteralContext& context) {
+std::string_view trim_literal(std::string_view literal, LiteralContext context) {
   for (std::string_view previous_token; !literal.empty();) {
     const std::string_view token = get_first_token(literal);
     const bool is_sign = token == "-" && context.is_hyphen_a_sign && literal.size() > 1 &&
@@ -54,6 +55,7 @@ std::string_view trim_literal(std::string_view literal, const LiteralContext& co
         std::ranges::count(kWordsWithoutZone, token) == 0) {
       break;
     }
+    context.is_hyphen_a_sign |= token == ":";  // A literal time, as in "T00:00-01:00".
     previous_token = token;
     literal.remove_prefix(token.size());
   }
@@ -88,7 +90,9 @@ std::string find_literal_zone(std::string_view pattern) {
     pattern.remove_prefix(index + 2);
   }
   const std::string upper_zone = absl::AsciiStrToUpper(zone);
-  if (upper_zone == "Z" || upper_zone == "ZULU") return "Z";
+  // Go and Java write both the offset and the name.
+  static const RE2 kUtcFormat(R"(ZULU|Z|(?:Z|\+00:?00)[ (\[]+(?:UTC|GMT))");
+  if (RE2::FullMatch(upper_zone, kUtcFormat)) return "Z";
   if (!upper_zone.starts_with("UTC") && !upper_zone.starts_with("GMT")) return zone;
   zone = upper_zone;
   std::erase(zone, ' ');
