@@ -332,6 +332,8 @@ void Stream::finish_output() {
   if (tls_) {
     tls_->write_shutdown(unsent_);
     send(get_descriptor(), unsent_.data(), unsent_.size(), MSG_NOSIGNAL);
+    // The alert is sent only once, so it must not count as undelivered.
+    unsent_.clear();
   }
   if (has_input_ended_) return close_now("connection closed");
   shutdown(get_descriptor(), SHUT_WR);

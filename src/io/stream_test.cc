@@ -136,6 +136,15 @@ TEST_P(StreamTest, ClosingStreamGivesUpOnAPeerThatDoesNotRead) {
   EXPECT_EQ(server_.close_reason, "timed out while closing");
 }
 
+TEST_P(StreamTest, ClosedIdleStreamHasNoUndeliveredBytes) {
+  client_.stream->set_reading_paused(true);
+  server_.stream->close_after_flush(1h);
+  loop_.run_until([] { return false; }, 50ms);
+  for (int count = 0; count < 500 && server_.stream->count_undelivered_bytes() > 0; ++count)
+    loop_.run_until([] { return false; }, 10ms);
+  EXPECT_EQ(server_.stream->count_undelivered_bytes(), 0);
+}
+
 TEST_P(StreamTest, PausedReaderBacksUpTheWriter) {
   const std::string payload = make_payload(48 << 20);
   client_.drain_count = 0;
