@@ -31,6 +31,8 @@ class GraphElement {
   baselineProps;
   /** The epoch that the element is compared with. */
   baselineEpoch;
+  /** Whether the element did not exist at `baselineEpoch`, and so has no old values. */
+  isAbsentAtBaseline = false;
   /** Whether a run of the query returned the element, as opposed to only an expansion. */
   isFromQuery = false;
   isAdded = false;
@@ -45,6 +47,7 @@ class GraphElement {
 
   /** Returns the names of the properties that were set, modified or cleared. */
   listChangedProperties() {
+    if (this.isAbsentAtBaseline) return [];
     const [current, baseline] = [this.props, this.baselineProps].map(
       (props) => new Map(Object.entries(props ?? {})),
     );
@@ -67,7 +70,7 @@ class GraphElement {
 
   resetBaseline() {
     this.baselineProps = this.props;
-    this.isAdded = this.isUnmatched = false;
+    this.isAdded = this.isUnmatched = this.isAbsentAtBaseline = false;
   }
 }
 
@@ -94,7 +97,7 @@ export class GraphNode extends GraphElement {
   }
 
   getDegreeDelta(pattern) {
-    if (!this.degrees) return 0;
+    if (!this.degrees || this.isAbsentAtBaseline) return 0;
     return this.getDegree(pattern) - getCount(this.baselineDegrees, pattern);
   }
 

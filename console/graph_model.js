@@ -94,7 +94,7 @@ export class GraphModel {
 
   /** Whether `element` was first read after `baselineEpoch`, and its state then is unknown. */
   hasLaterBaseline(element) {
-    if (!this.baselineEpoch || element.isAdded) return false;
+    if (!this.baselineEpoch) return false;
     return formatValue(element.baselineEpoch) !== formatValue(this.baselineEpoch);
   }
 
@@ -106,7 +106,8 @@ export class GraphModel {
           ? baseline.nodes.get(getNodeKey(element))
           : baseline.edges.get(getEdgeKey(element));
       element.baselineEpoch = this.baselineEpoch;
-      element.isAdded = !earlier;
+      element.isAbsentAtBaseline = !earlier;
+      element.isAdded ||= !earlier;
       if (!earlier) continue;
       element.baselineProps = earlier.props;
       if (earlier.degrees) element.baselineDegrees = earlier.degrees;
@@ -169,18 +170,18 @@ export class GraphModel {
     this.queryEpoch = epoch;
     this.#resultRows = rows;
     this.isTruncated = false;
-    const elements = this.#addRows(rows);
+    const elements = this.#addRows(rows, epoch);
     this.#isResultTruncated = this.isTruncated;
     for (const element of elements)
       Object.assign(element, { isFromQuery: true, isUnmatched: false, expandedNode: undefined });
     return elements;
   }
 
-  /** Returns the set of elements that were added or updated. */
-  #addRows(rows) {
+  /** `rows` were read at `epoch`. Returns the set of elements that were added or updated. */
+  #addRows(rows, epoch = this.epoch) {
     const elements = new Set();
     this.#addValue(rows, elements);
-    for (const element of elements) element.baselineEpoch ??= this.epoch;
+    for (const element of elements) element.baselineEpoch ??= epoch;
     this.#updateShownCounts();
     return elements;
   }

@@ -5,6 +5,8 @@ import io
 import json
 from pathlib import Path
 
+import pytest
+
 from harness.cluster import Cluster
 from harness.console_graph import apply_events
 from harness.console_page import ConsolePage
@@ -74,6 +76,32 @@ def test_later_expansion_is_compared_with_the_baseline_epoch(
     node_by_id = {node["id"]: node for node in export_graph(page, tmp_path)["nodes"]}
     assert node_by_id[821]["baseline_props"] == {"risk": 1}
     assert node_by_id[822]["change"] == "added"
+
+
+@pytest.mark.parametrize("is_merge_delayed", [False, True])
+def test_new_match_is_compared_with_the_baseline_epoch(
+    cluster: Cluster, page: ConsolePage, tmp_path: Path, is_merge_delayed: bool
+) -> None:
+    first_id = 850 if is_merge_delayed else 840
+    shown, existing, created = (("Account", first_id + offset) for offset in range(3))
+    apply_events(cluster, [upsert_node(shown, risk=9), upsert_node(existing, risk=1)])
+    page.run_query(
+        "MATCH (a:Account) WHERE a.id IN $ids AND a.risk > 5 RETURN a",
+        json.dumps({"ids": [shown[1], existing[1], created[1]]}),
+    )
+    apply_events(cluster, [upsert_node(node, risk=7) for node in (existing, created)])
+    if is_merge_delayed:
+        page.browser.execute_script(FAIL_GRAPH_REQUESTS)
+    page.click_element("#run")
+    if is_merge_delayed:
+        page.wait_for_text("#error", "the graph was not updated")
+        page.browser.execute_script("restoreFetch()")
+    apply_events(cluster, [upsert_node(node, risk=8) for node in (existing, created)])
+    page.click_element("#refresh-graph")
+    node_by_id = {node["id"]: node for node in export_graph(page, tmp_path)["nodes"]}
+    assert node_by_id[existing[1]]["baseline_props"] == {"risk": 1}
+    assert "baseline_props" not in node_by_id[created[1]]
+    assert page.get_node_ids(".added") == {str(existing[1]), str(created[1])}
 
 
 def test_repeated_query_does_not_mark_cleared_elements(cluster: Cluster, page: ConsolePage) -> None:
