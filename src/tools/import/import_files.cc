@@ -11,6 +11,7 @@
 #include "base/text.h"
 #include "io/input_file.h"
 #include "tools/event_sender.h"
+#include "tools/import/shared_rows.h"
 #include "tools/progress_bar.h"
 
 namespace epochgraph {
@@ -433,7 +434,10 @@ std::optional<std::array<std::string, 2>> ImportFiles::find_overlapping_files(
   using RowPair = std::pair<std::uint64_t, std::uint64_t>;
   absl::flat_hash_map<RowPair, std::size_t> pair_files;
   absl::flat_hash_map<std::uint64_t, std::size_t> last_row_files;
+  SharedRowFinder shared_rows;
   for (const NumberedRows::File& file : rows.files) {
+    shared_rows.add_file(file.file_index, mappings_[file.file_index].get_header(), file.type_hash,
+                         file.row_count);
     last_row_files.emplace(file.sample.tail_hashes.back(), file.file_index);
     for (const auto& hashes : {file.sample.head_hashes, file.sample.tail_hashes}) {
       if (hashes.front() != hashes.back())
@@ -462,11 +466,16 @@ std::optional<std::array<std::string, 2>> ImportFiles::find_overlapping_files(
       const std::uint64_t hash = hash_numbered_row(cells, event).event_hash;
       look_up_key(pair_files, RowPair(previous_hash, hash), task.file_index);
       previous_hash = hash;
+      shared_rows.add_row(task.file_index, cells, event);
     };
     std::string events;
     mappings_[task.file_index].convert_block(task.block, 1, 1, events, look_up_row);
   });
-  if (overlaps.empty()) return std::nullopt;
+  if (overlaps.empty()) {
+    const auto pair = shared_rows.find_file_pair();
+    if (!pair) return std::nullopt;
+    overlaps.emplace(pair->second, pair->first);
+  }
   return std::array{sources_[overlaps.begin()->first].path,
                     sources_[overlaps.begin()->second].path};
 }

@@ -73,7 +73,7 @@ class ImportFiles {
   absl::flat_hash_map<std::uint64_t, std::size_t> find_numbered_rows(
       const absl::flat_hash_set<std::uint64_t>& hashes) const;
   // Reads the files again. Returns the paths of two files, of which the first has the first two or
-  // last two rows of the second in succession, or starts with its last row.
+  // last two rows of the second in succession, starts with its last row, or shares many rows.
   std::optional<std::array<std::string, 2>> find_overlapping_files(const NumberedRows& rows) const;
   // Reads the blocks of `file` again.
   SampledRows read_sampled_rows(const NumberedRows::File& file) const;

@@ -363,7 +363,7 @@ void RowNumbering::refuse_ambiguous_rows() const {
   refuse_excerpts(earlier_rows);
   if (const auto paths = files_.find_overlapping_files(rows_)) {
     throw_error(kInvalid,
-                "{} has the first or last rows of {}; remove the repeated rows, or pass "
+                "{} has rows of {}; remove the repeated rows, or pass "
                 "--first-row-number {} if all rows are different edges",
                 (*paths)[0], (*paths)[1], find_unused_number());
   }

@@ -1,0 +1,125 @@
+#include "tools/import/shared_rows.h"
+
+#include <simdjson.h>
+#include <xxhash.h>
+
+#include <algorithm>
+
+#include "tools/import/edge_rows.h"
+
+namespace epochgraph {
+namespace {
+
+// These bound the memory and the time. Rows are sampled by hash, so equal rows are kept together.
+constexpr std::size_t kMaxProjectionCount = 8;
+constexpr std::uint64_t kMaxSampledRowCount = 1'000'000;
+constexpr std::size_t kMaxComparedFileCount = 8;
+// The parts of one table share about as many rows by chance as they repeat within themselves.
+constexpr std::size_t kMinSharedToRepeatedRatio = 10;
+// Without a timestamp, an equal row may be a recurring one, so one in this many must be shared.
+constexpr std::size_t kSimilarityDivisor = 4;
+
+}  // namespace
+
+SharedRowFinder::PropertyNames SharedRowFinder::list_common_names(FileIndexPair pair) const {
+  PropertyNames names;
+  std::ranges::set_intersection(files_.at(pair.first).names, files_.at(pair.second).names,
+                                std::inserter(names, names.end()));
+  return names;
+}
+
+void SharedRowFinder::add_file(std::size_t file_index, const CsvHeader& header,
+                               std::uint32_t type_hash, std::int64_t row_count) {
+  row_count_ += row_count;
+  File& file = files_[file_index];
+  file.type_hash = type_hash;
+  PropertyNames timestamp_names;
+  for (std::size_t index = header.get_key_count(); index < header.get_targets().size(); ++index) {
+    const PropertyDefinition& property = header.get_targets()[index];
+    if (!header.find_column(property.name)) continue;
+    file.names.insert(property.name);
+    if (property.type == ScalarType::kTimestamp) timestamp_names.insert(property.name);
+  }
+  for (const auto& [other_index, other] : files_) {
+    if (other_index == file_index || other.type_hash != type_hash) continue;
+    PropertyNames names = list_common_names({file_index, other_index});
+    const auto is_equal = [&](const Projection& projection) {
+      return projection.type_hash == type_hash && projection.names == names;
+    };
+    if (!names.empty() && std::ranges::none_of(projections_, is_equal) &&
+        std::cmp_less(std::ranges::count(projections_, type_hash, &Projection::type_hash),
+                      kMaxProjectionCount)) {
+      const bool has_timestamp = std::ranges::find_first_of(names, timestamp_names) != names.end();
+      projections_.push_back({type_hash, std::move(names), has_timestamp, {}});
+    }
+    // `other` was compared with the earlier files, and is compared with the later ones.
+    if (other.names == file.names) break;
+  }
+}
+
+void SharedRowFinder::add_row(std::size_t file_index, const std::vector<CsvCell>& cells,
+                              std::string_view event) {
+  const auto file = files_.find(file_index);
+  if (file == files_.end()) return;
+  thread_local simdjson::dom::parser parser;
+  simdjson::dom::object properties;
+  if (parser.parse(event.data(), event.size())["props"].get(properties) != simdjson::SUCCESS)
+    return;
+  const std::uint64_t endpoint_hash = hash_numbered_row(cells, event).endpoint_hash;
+  for (Projection& projection : projections_) {
+    if (projection.type_hash != file->second.type_hash ||
+        !std::ranges::includes(file->second.names, projection.names)) {
+      continue;
+    }
+    std::uint64_t hash = endpoint_hash;
+    for (const std::string& name : projection.names) {
+      simdjson::dom::element value;
+      const std::string text =
+          properties[name].get(value) == simdjson::SUCCESS ? simdjson::minify(value) : "null";
+      hash = XXH3_64bits_withSeed(text.data(), text.size(), hash);
+    }
+    if (hash % (row_count_ / kMaxSampledRowCount + 1) != 0) continue;
+    const std::lock_guard lock(mutex_);
+    projection.rows.emplace_back(hash, file_index);
+  }
+}
+
+std::optional<SharedRowFinder::FileIndexPair> SharedRowFinder::compare_files(
+    Projection& projection) const {
+  auto& rows = projection.rows;
+  std::ranges::sort(rows);
+  std::map<std::size_t, std::size_t> repeated_counts;
+  for (std::size_t index = 1; index < rows.size(); ++index) {
+    if (rows[index] == rows[index - 1]) ++repeated_counts[rows[index].second];
+  }
+  rows.erase(std::ranges::unique(rows).begin(), rows.end());
+  std::map<std::size_t, std::size_t> distinct_counts;
+  std::map<FileIndexPair, std::size_t> shared_counts;
+  for (std::size_t index = 0; index < rows.size(); ++index) {
+    const auto [hash, file_index] = rows[index];
+    ++distinct_counts[file_index];
+    const std::size_t end_index = std::min(rows.size(), index + 1 + kMaxComparedFileCount);
+    for (std::size_t next = index + 1; next < end_index && rows[next].first == hash; ++next)
+      ++shared_counts[{file_index, rows[next].second}];
+  }
+  for (const auto& [pair, shared_count] : shared_counts) {
+    const std::size_t repeated_count = repeated_counts[pair.first] + repeated_counts[pair.second];
+    const std::size_t distinct_count =
+        std::min(distinct_counts[pair.first], distinct_counts[pair.second]);
+    if (shared_count >= kMinSharedToRepeatedRatio * (repeated_count + 1) &&
+        (projection.has_timestamp || shared_count * kSimilarityDivisor >= distinct_count) &&
+        list_common_names(pair) == projection.names) {
+      return pair;
+    }
+  }
+  return std::nullopt;
+}
+
+std::optional<SharedRowFinder::FileIndexPair> SharedRowFinder::find_file_pair() {
+  for (Projection& projection : projections_) {
+    if (const auto pair = compare_files(projection)) return pair;
+  }
+  return std::nullopt;
+}
+
+}  // namespace epochgraph

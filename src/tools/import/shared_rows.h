@@ -1,0 +1,53 @@
+// Finds numbered files of one import that share rows, in any order of rows and columns. Two files
+// are compared on their endpoints and the properties that both have.
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <mutex>
+#include <optional>
+#include <set>
+#include <string>
+#include <utility>
+#include <vector>
+
+#include "tools/import/csv_header.h"
+
+namespace epochgraph {
+
+class SharedRowFinder {
+ public:
+  using FileIndexPair = std::pair<std::size_t, std::size_t>;
+
+  // Called for all files before the first add_row.
+  void add_file(std::size_t file_index, const CsvHeader& header, std::uint32_t type_hash,
+                std::int64_t row_count);
+  // Thread-safe. `event` is the row's line from CsvEventMapping::convert_block.
+  void add_row(std::size_t file_index, const std::vector<CsvCell>& cells, std::string_view event);
+  // Returns two files that share far more rows than each repeats within itself.
+  std::optional<FileIndexPair> find_file_pair();
+
+ private:
+  using PropertyNames = std::set<std::string, std::less<>>;
+  // The properties that some two files have in common.
+  struct Projection {
+    std::uint32_t type_hash = 0;
+    PropertyNames names;
+    bool has_timestamp = false;
+    std::vector<std::pair<std::uint64_t, std::size_t>> rows;  // Sampled hashes and file indexes.
+  };
+  struct File {
+    std::uint32_t type_hash = 0;
+    PropertyNames names;
+  };
+
+  PropertyNames list_common_names(FileIndexPair pair) const;
+  std::optional<FileIndexPair> compare_files(Projection& projection) const;
+
+  std::map<std::size_t, File> files_;
+  std::vector<Projection> projections_;
+  std::uint64_t row_count_ = 0;
+  std::mutex mutex_;  // Guards Projection::rows.
+};
+
+}  // namespace epochgraph
