@@ -11,6 +11,8 @@ const [url, card, stream, seq] = process.argv.slice(2);
 const driver = neo4j.driver(url, neo4j.auth.bearer(process.env.EPOCHGRAPH_TOKEN ?? ""), {
   disableLosslessIntegers: true,
   maxTransactionRetryTime: 1000,
+  // Below the acquisition timeout, so that the driver passes a router whose host is down.
+  connectionTimeout: 1000,
   connectionAcquisitionTimeout: 5000,
 });
 const metadata = { max_staleness_ms: 2000, min_positions: stream ? { [stream]: Number(seq) } : {} };
