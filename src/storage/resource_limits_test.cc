@@ -482,6 +482,7 @@ TEST_F(ResourceLimitsTest, SourceThatASlowCopyHasFilledCatchesUp) {
   for (const ServerId id : {kReplicas[1], kReplicas[2]}) limit_memory(id, 12 * kMebibyte);
   restart_with_empty_disk(kReplicas[0]);
   for (int count = 0; count < 400; ++count) {
+    note_[count] = 'y';  // An unchanged value would create no version.
     const SubmitReply reply = submit_events(Operation::kUpsertNode, 0);
     if (reply.error) {
       EXPECT_EQ(reply.error->code, ErrorCode::kThrottled);

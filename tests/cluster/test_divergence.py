@@ -45,6 +45,8 @@ def test_damaged_index_stops_its_node_and_is_rebuilt(start_cluster) -> None:
     entry, damaged_entry = (struct.pack("<qqq", n, 0, node_id) for n in (value, value + 1))
     corrupt_node(cluster, node, entry, damaged_entry)
     wait_until(lambda: not is_process_running(node["pid"]), "exit of the damaged node")
+    log = (cluster.directory / "logs" / f"{node['id']}.log").read_text()
+    assert "the memory of partition 0 is damaged" in log
     cluster.start_nodes()
     assert client.fetch_rows(f"MATCH (a:A {{n: {value}}}) RETURN a.id") == [[node_id]]
 

@@ -21,8 +21,9 @@ def test_changes_of_a_large_schema_are_throttled(start_cluster) -> None:
         labels[f"L{len(labels)}"] = {"id": "int"}
         return client.send_request("PUT", "/v1/schema", {"nodes": labels})
 
-    while (reply := add_label()).status == 200:
-        pass
+    for _ in range(200):
+        if (reply := add_label()).status != 200:
+            break
     assert reply.error_code == "THROTTLED" and "retention_ms" in reply.body["error"]["message"]
     wait_until(
         lambda: client.send_request("PUT", "/v1/schema", {"nodes": labels}).status == 200, "change"

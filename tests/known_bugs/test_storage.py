@@ -1,18 +1,31 @@
 """Open bugs of the storage nodes. Each test fails while its bug exists."""
 
+import shutil
+import signal
 import time
 from pathlib import Path
 
 import pytest
 
+from harness.client import Client, wait_until
 from harness.cluster import Cluster, is_process_running, select_node
 from harness.events import upsert_node
 from harness.memory_faults import corrupt_node
-from harness.memory_limits import read_memory_bytes, set_memory_limit, skip_under_sanitizer
+from harness.memory_limits import (
+    compute_limit_bytes,
+    read_memory_bytes,
+    restart_with_limit,
+    set_memory_limit,
+    skip_under_sanitizer,
+)
 from harness.small_disks import enter_mount_namespace, move_to_new_disk
 
 
-@pytest.mark.xfail(strict=True, reason="LOSS-27")
+class BugIsPresent(Exception):
+    """Separates the expected failure from a failure of the test's setup."""
+
+
+@pytest.mark.xfail(strict=True, raises=BugIsPresent, reason="LOSS-27")
 def test_damaged_value_is_never_returned(start_cluster) -> None:
     cluster = start_cluster(partitions=1, replicas=1, sequencers=1, gateways=1)
     client = cluster.create_client()
@@ -22,7 +35,8 @@ def test_damaged_value_is_never_returned(start_cluster) -> None:
         cluster, cluster.get_nodes("storage")[0], b"the original value", b"a corrupted value."
     )
     reply = client.post_query("MATCH (a:A) RETURN a.note")
-    assert reply.status != 200 or reply.body["rows"] == [["the original value"]]
+    if reply.status == 200 and reply.body["rows"] != [["the original value"]]:
+        raise BugIsPresent(reply.body)
 
 
 @pytest.mark.xfail(strict=True, reason="CRASH-6")
@@ -59,4 +73,71 @@ def test_follower_survives_an_entry_that_fits_only_once(start_cluster) -> None:
     deadline = time.monotonic() + 20
     while time.monotonic() < deadline:
         assert is_process_running(pid)
+        time.sleep(0.05)
+
+
+NOTE_SCHEMA = {"nodes": {"A": {"id": "int", "props": {"note": "string"}}}}
+
+
+def make_notes(node_count: int, version: int = 0) -> list[dict]:
+    """Upserts of 100 KB each."""
+    return [upsert_node(("A", i), note=f"{version:08}" * 12_500) for i in range(node_count)]
+
+
+@pytest.mark.xfail(strict=True, raises=BugIsPresent, reason="CRASH-32")
+def test_wal_of_a_bulk_load_stays_within_its_limit(start_cluster) -> None:
+    """The time of a restart grows with the WAL, which holds the last retention_ms in full."""
+    settings = {"checkpoint_max_wal_bytes": 4 << 20}
+    client = start_cluster(settings, partitions=1, replicas=1, sequencers=1).create_client()
+    client.put_schema(NOTE_SCHEMA)
+    for version in range(10):
+        client.append_events(make_notes(50, version))
+    time.sleep(5)  # Several checks of the WAL's size.
+    if wait_until(lambda: client.fetch_metric("storage_wal_bytes"), "metric")[0] > 16 << 20:
+        raise BugIsPresent
+
+
+def start_slow_copy(start_cluster, bytes_per_second: int) -> tuple[Client, list[dict]]:
+    """Returns the storage nodes. The first is empty, and copies a replica of 12 MB."""
+    settings = {"retention_ms": 200, "transfer_bytes_per_second": bytes_per_second}
+    settings |= {"max_log_bytes": 32 << 20, "catch_up_log_bytes": 1 << 20}
+    cluster = start_cluster(settings, partitions=1, replicas=3, sequencers=1, gateways=1)
+    client = cluster.create_client()
+    client.put_schema(NOTE_SCHEMA)
+    for version in range(12):
+        client.append_events(make_notes(120, version))
+    nodes = cluster.get_nodes("storage")
+    skip_under_sanitizer(nodes[0]["pid"])
+    limit_bytes = read_memory_bytes(nodes[0]["pid"]) * 3 // 2
+    cluster.signal_nodes([nodes[0]["id"]], signal.SIGKILL)
+    shutil.rmtree(nodes[0]["data_dir"])
+    restart_with_limit(cluster, nodes[0]["id"], limit_bytes)
+    wait_until(lambda: any(client.fetch_metric("storage_transfer_sent_bytes_total")), "copy")
+    return client, cluster.get_nodes("storage")
+
+
+@pytest.mark.xfail(strict=True, raises=BugIsPresent, reason="CRASH-56")
+def test_writes_continue_during_a_slow_copy(start_cluster) -> None:
+    client, nodes = start_slow_copy(start_cluster, 100_000)
+    for node in nodes[1:]:
+        set_memory_limit(node["pid"], compute_limit_bytes(node["pid"], 40 << 20))
+    for version in range(300):
+        if (
+            client.post_events(
+                "s", make_notes(20, version), 1 + 20 * version, timeout_ms=3000
+            ).status
+            != 200
+        ):
+            raise BugIsPresent(version, client.get_status()["problems"])
+        time.sleep(0.03)
+
+
+@pytest.mark.xfail(strict=True, raises=BugIsPresent, reason="CRASH-13")
+def test_copy_finishes_although_its_log_exceeds_the_spare_memory(start_cluster) -> None:
+    client, _ = start_slow_copy(start_cluster, 1 << 20)
+    deadline = time.monotonic() + 40
+    while client.fetch_metric("replica_serving").count(1) < 3:
+        if time.monotonic() > deadline:
+            raise BugIsPresent
+        client.append_events(make_notes(30))
         time.sleep(0.05)
