@@ -30,7 +30,8 @@ freed, so a replica that had filled the memory and fallen behind the log blocked
 old replica is now freed first.
 
 A copy still repeats if the partition's log during it exceeds both the sequencers' budget and the
-node's spare memory, or if its first MiB alone outlasts that budget.
+node's spare memory, or if its first MiB alone outlasts that budget. The expected failure is
+`test_copy_finishes_although_its_log_exceeds_the_spare_memory` in `tests/known_bugs`.
 
 ## Tests
 

@@ -11,6 +11,6 @@ needed it, and no sequencer could start again.
 streams, and decodes the file. The start decodes chunk by chunk too. Messages and files keep their formats.
 
 **Tests.** `ReceiverWritesPartsBeforeTheLastArrives` fails if the receiver keeps the parts in memory. `TransferContinuesAfterAFullDisk`, `DecodesPartsOfAnySize` and Raft's random schedules
-guard the new states. No test limits the memory, because filling the streams takes over a minute; the tester's script covered the sender and the start.
+guard the new states. `tests/cluster/test_snapshot_memory.py` transfers and loads a snapshot of 64 MB with 32 MB of spare memory; before the fix a sequencer ended with `std::bad_alloc`.
 
 **Cost.** The leader reads the file twice, and the receiver reads it once more.

@@ -11,6 +11,7 @@ stops the horizon, so its moves never wait. Nor do those with a catalog below 64
 
 **Failed attempt.** With the limit for schema changes, a quarter of all available memory, the catalogs still took a part of the reserve, and upserts were throttled for 54 s.
 
-**Tests.** `CatalogMemoryTest` in `src/sequencer/membership/move_target_test.cc`.
+**Tests.** `CatalogMemoryTest` in `src/sequencer/membership/move_target_test.cc`; its first case fails without the fix. The tester's script then saw no
+outage, and 32 moves in 70 s, against 94 with the failed attempt.
 
 **Cost and limit.** Moves are slower with a large schema on small nodes, down to one round per `retention_ms`. The catalog that ends a deleted hub's split is not checked; there is at most one for each split.

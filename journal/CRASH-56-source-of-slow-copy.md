@@ -8,7 +8,7 @@
 
 **Fix.** While an epoch waits for memory, the periodic check advances the horizon.
 
-**Test.** `SourceThatASlowCopyHasFilledCatchesUp` in `src/storage/resource_limits_test.cc`.
+**Test.** `SourceThatASlowCopyHasFilledCatchesUp` in `src/storage/resource_limits_test.cc` fails without the fix.
 
 **Still open.** Until the copy ends, such a source waits, and acknowledgements wait with it if the majority needs it. Cancelling the copy would repeat it without end under the same load.
 `test_writes_continue_during_a_slow_copy` in `tests/known_bugs` shows it.
