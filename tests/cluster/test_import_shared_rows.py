@@ -56,3 +56,19 @@ def test_parts_of_a_table_with_repeated_rows_are_accepted(cluster: Cluster, tmp_
     parts = [(["amount"], numbers[:500]), (FULL_COLUMNS, numbers[500:])]
     assert import_files(cluster, tmp_path, *parts) == ""
     assert count_edges(cluster) == 1000
+
+
+@pytest.mark.parametrize(
+    "first, second",
+    [
+        ([*range(500), 499], list(range(499, 999))),
+        (list(range(500)), [499, *range(499, 999)]),
+        (sorted([*range(500), *range(100, 200)]), list(range(499, 999))),
+    ],
+    ids=["run_in_first", "run_in_second", "runs_elsewhere"],
+)
+def test_run_of_equal_rows_may_span_two_parts(
+    cluster: Cluster, tmp_path: Path, first: list[int], second: list[int]
+) -> None:
+    assert import_files(cluster, tmp_path, (["amount"], first), (["amount"], second)) == ""
+    assert count_edges(cluster) == len(first) + len(second)

@@ -72,6 +72,7 @@ void RowSample::add_row(const NumberedRowHashes& row) {
   endpoint_hashes.add_hash(row.endpoint_hash);
   cell_hashes.add_hash(row.cell_hash);
   event_hashes.add_hash(row.event_hash);
+  if (!tail_hashes.empty() && tail_hashes.back() == row.event_hash) ++repeated_row_count;
   append_head_hash(row.event_hash, head_hashes);
   append_tail_hash(row.event_hash, tail_hashes);
 }
@@ -82,6 +83,7 @@ void RowSample::add_sample(const RowSample& other) {
     endpoint_hashes.add_hash(hash);
   for (const std::uint64_t hash : other.cell_hashes.get_hashes()) cell_hashes.add_hash(hash);
   for (const std::uint64_t hash : other.event_hashes.get_hashes()) event_hashes.add_hash(hash);
+  repeated_row_count += other.repeated_row_count;
   for (const std::uint64_t hash : other.head_hashes) append_head_hash(hash, head_hashes);
   for (const std::uint64_t hash : other.tail_hashes) append_tail_hash(hash, tail_hashes);
 }

@@ -43,6 +43,7 @@ struct RowSample {
   // The event_hash of the first two rows, and of the last two.
   std::vector<std::uint64_t> head_hashes;
   std::vector<std::uint64_t> tail_hashes;
+  std::int64_t repeated_row_count = 0;  // Rows that equal their predecessor.
 
   // Both are called in file order.
   void add_row(const NumberedRowHashes& row);

@@ -21,6 +21,15 @@ namespace {
 constexpr std::size_t kBlockBytes = 1 << 20;
 constexpr std::size_t kMaxRecordBytes = 16 << 20;
 
+// An equal row at the boundary of two files is no evidence of an overlap if it may belong to a run
+// of equal rows. `outer_hashes` are the file's head_hashes or tail_hashes.
+bool may_continue_run(const NumberedRows::File& file,
+                      const std::vector<std::uint64_t>& outer_hashes) {
+  constexpr std::int64_t kMaxRowsPerRepetition = 100;
+  return (outer_hashes.size() > 1 && outer_hashes.front() == outer_hashes.back()) ||
+         file.sample.repeated_row_count * kMaxRowsPerRepetition >= file.row_count;
+}
+
 std::uint64_t hash_bytes(std::string_view bytes) { return XXH3_64bits(bytes.data(), bytes.size()); }
 
 // In a directory of part files, names such as _SUCCESS and .part-0.crc hold no rows.
@@ -438,7 +447,8 @@ std::optional<std::array<std::string, 2>> ImportFiles::find_overlapping_files(
   for (const NumberedRows::File& file : rows.files) {
     shared_rows.add_file(file.file_index, mappings_[file.file_index].get_header(), file.type_hash,
                          file.row_count);
-    last_row_files.emplace(file.sample.tail_hashes.back(), file.file_index);
+    if (!may_continue_run(file, file.sample.tail_hashes))
+      last_row_files.emplace(file.sample.tail_hashes.back(), file.file_index);
     for (const auto& hashes : {file.sample.head_hashes, file.sample.tail_hashes}) {
       if (hashes.front() != hashes.back())
         pair_files.emplace(RowPair(hashes.front(), hashes.back()), file.file_index);
@@ -452,8 +462,10 @@ std::optional<std::array<std::string, 2>> ImportFiles::find_overlapping_files(
     const std::lock_guard lock(mutex);
     overlaps.emplace(file_index, entry->second);
   };
-  for (const NumberedRows::File& file : rows.files)
-    look_up_key(last_row_files, file.sample.head_hashes.front(), file.file_index);
+  for (const NumberedRows::File& file : rows.files) {
+    if (!may_continue_run(file, file.sample.head_hashes))
+      look_up_key(last_row_files, file.sample.head_hashes.front(), file.file_index);
+  }
   process_blocks([&](const BlockTask& task, std::size_t /*thread_index*/) {
     if (!mappings_[task.file_index].has_row_numbers()) return;
     std::uint64_t previous_hash = 0;
