@@ -75,9 +75,19 @@ void SequencerMember::register_storage_handlers() {
     slice_feed_.remove_subscription(server, request.subscription_id);
   });
   register_handler<ProgressReport>([this](ServerId server, ProgressReport& report) {
+    campaign_guard_.record_report(server, report, context_.loop.get_time());
+    if (campaign_guard_.should_forward_reports()) {
+      for (const ServerId voter : raft_.get_log().get_voters()) {
+        if (voter != context_.server_id)
+          context_.messenger.send_message(voter, ForwardedProgress{server, report});
+      }
+    }
     slice_feed_.record_consumption(server, report.subscriptions);
     if (slice_feed_.is_ahead(server)) return;
     peers_.handle_report(make_storage_report(server, report));
+  });
+  register_handler<ForwardedProgress>([this](ServerId, const ForwardedProgress& forwarded) {
+    campaign_guard_.record_report(forwarded.server, forwarded.report, context_.loop.get_time());
   });
   register_handler<ReplicaStatistics>([this](ServerId server, ReplicaStatistics& statistics) {
     forward_statistics(server, std::move(statistics));

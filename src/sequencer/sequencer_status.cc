@@ -24,6 +24,8 @@ ClusterStatusReply SequencerMember::make_status() const {
                       partition, epoch));
     }
   }
+  if (std::optional<std::string> wait = campaign_guard_.describe_wait(now))
+    status.clock_problems.push_back(*std::move(wait));
   const SequencerStatus own_status{
       context_.server_id, has_caught_up_ ? ReplicaState::kServing : ReplicaState::kRecovering,
       history_.get_last_epoch()};

@@ -72,7 +72,9 @@ void StatusCollector::handle_sequencer_status(ServerId sender, ClusterStatusRepl
   // Only the leader's own answer keeps its hint, which ranks it above the other members of a term.
   if (status.hint.leader != sender) status.hint.leader.reset();
   const auto get_rank = [](const ClusterStatusReply& reply) {
-    return std::tuple(reply.hint.term, reply.hint.leader.has_value(), reply.committed_epoch);
+    // A member with an empty disk cannot tell what an election waits for.
+    return std::tuple(reply.hint.term, reply.hint.leader.has_value(), reply.committed_epoch,
+                      reply.clock_problems.size());
   };
   if (!best || get_rank(status) > get_rank(*best)) best = std::move(status);
   finish_complete_rounds();

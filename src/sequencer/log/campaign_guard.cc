@@ -1,5 +1,6 @@
 #include "sequencer/log/campaign_guard.h"
 
+#include <fmt/ranges.h>
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
@@ -14,6 +15,9 @@ constexpr Duration kSubscriptionLifetime = 6s;
 constexpr Duration kSubscriptionPeriod = kSubscriptionTimeout * 3 / 2;  // Per member, at most.
 constexpr Duration kLogInterval = 10s;
 constexpr Duration kVerificationInterval = 5ms;
+// Longer than an ordinary election.
+constexpr Duration kMinReportedWait = 3s;
+constexpr std::uint64_t kMaxScannedBytes = std::uint64_t{8} << 20;  // Per iteration.
 
 }  // namespace
 
@@ -23,67 +27,103 @@ CampaignGuard::CampaignGuard(raft::Member& raft, const EpochHistory& history, Mo
       settling_end_time_(raft.is_awaiting_first_entry()
                              ? now
                              : now + kSubscriptionPeriod * std::ssize(raft.get_log().get_voters())),
+      last_leader_time_(now),
       next_verification_time_(now),
       next_log_time_(now + kSubscriptionLifetime) {}
 
 void CampaignGuard::record_subscription(ServerId server, const Subscribe& request,
                                         MonotonicTime now) {
-  const Subscription subscription{request.after.epoch, now};
-  subscriptions_[server] = subscription;
-  for (const PartitionId partition : request.partitions) {
-    replica_subscriptions_[partition][server] = subscription;
-  }
+  subscriptions_[server] = {request.after.epoch, now};
 }
 
-std::optional<PartitionId> CampaignGuard::find_unverified_partition(MonotonicTime now) {
-  // The history may predate a move of replicas, so only their number is taken from it.
-  const std::vector<PartitionPlacement>& placements = history_.get_catalog().topology.partitions;
-  for (PartitionId partition; partition.value < placements.size(); ++partition) {
-    std::size_t covered_count = 0;
-    std::size_t empty_count = 0;
-    bool has_replica_ahead = false;
-    for (const auto& [server, subscription] : replica_subscriptions_[partition]) {
-      if (now - subscription.time > kSubscriptionLifetime) continue;
-      if (subscription.epoch == Epoch()) {
-        ++empty_count;
-      } else if (has_log_reached(subscription.epoch)) {
-        ++covered_count;
-      } else {
-        has_replica_ahead = true;
-      }
-    }
-    // A closed epoch is on a majority. An empty replica may have lost it, so it counts only if no
-    // replica is left that could have it.
-    const std::size_t replica_count = placements[partition.value].replicas.size();
-    if (2 * covered_count < replica_count &&
-        (has_replica_ahead || covered_count + empty_count < replica_count)) {
-      return partition;
-    }
+void CampaignGuard::record_report(ServerId server, const ProgressReport& report,
+                                  MonotonicTime now) {
+  if (!raft_.get_leader()) census_.record_report(server, report, now);
+}
+
+bool CampaignGuard::should_forward_reports() const {
+  // The catalog of epoch 0 is the configuration file's, which does not know the cluster's version.
+  return !raft_.get_leader() && scanned_ && scanned_->epoch != Epoch() &&
+         scanned_->catalog->cluster_version >= kThirdClusterVersion;
+}
+
+bool CampaignGuard::scan_log() {
+  raft::Log& log = raft_.get_log();
+  // A snapshot is being installed.
+  if (history_.get_last_index() < log.get_base().index ||
+      history_.get_last_index() > log.get_last_index()) {
+    return false;
   }
-  return std::nullopt;
+  if (!scanned_ || scanned_->index < history_.get_last_index() ||
+      !log.contains_entry(scanned_->index, scanned_->term)) {
+    scanned_ = {history_.get_last_index(), log.get_term(history_.get_last_index()),
+                history_.get_last_epoch(), history_.get_state().catalog};
+  }
+  for (std::uint64_t byte_count = 0; scanned_->index < log.get_last_index();) {
+    if (byte_count >= kMaxScannedBytes) return false;
+    const std::optional<raft::Entry> stored = log.find_entry(scanned_->index + 1);
+    if (!stored) return false;
+    byte_count += stored->payload.get_size();
+    ++scanned_->index;
+    scanned_->term = stored->term;
+    // Applying a malformed entry stops the member with the reason.
+    Result<EpochEntry> entry = decode_from_string<EpochEntry>(stored->payload.get_view());
+    if (!entry) continue;
+    scanned_->epoch = entry->epoch;
+    if (auto& catalog = entry->catalog)
+      scanned_->catalog = std::make_shared<const Catalog>(*std::move(catalog));
+  }
+  return true;
 }
 
 void CampaignGuard::update_active_voter_requirement(MonotonicTime now) {
-  if (raft_.get_leader() || raft_.is_awaiting_first_entry()) {
-    if (raft_.get_leader()) {
-      replica_subscriptions_.clear();
-      next_log_time_ = now + kSubscriptionLifetime;
-    }
+  if (raft_.get_leader()) {
+    census_.clear_reports();
+    scanned_.reset();
+    last_leader_time_ = now;
+    next_log_time_ = now + kSubscriptionLifetime;
+  }
+  if (raft_.get_leader() || raft_.is_awaiting_first_entry() || !scan_log()) {
+    unverified_.reset();
     return raft_.require_active_voters(!raft_.is_awaiting_first_entry());
   }
   if (now < next_verification_time_) return;
   next_verification_time_ = now + kVerificationInterval;
-  const std::optional<PartitionId> partition = find_unverified_partition(now);
-  raft_.require_active_voters(partition.has_value());
-  if (!partition || !raft_.is_recovering() || now < next_log_time_ ||
-      !has_log_reached(compute_applied_epoch())) {
-    return;
+  unverified_ =
+      census_.find_unverified_partition(scanned_->catalog->topology, scanned_->epoch, now);
+  raft_.require_active_voters(unverified_.has_value());
+  if (now < next_log_time_ || !has_log_reached(compute_applied_epoch())) return;
+  if (const std::optional<std::string> description = describe_wait(now)) {
+    next_log_time_ = now + kLogInterval;
+    spdlog::warn("{}", *description);
   }
-  next_log_time_ = now + kLogInterval;
-  spdlog::warn(
-      "too few replicas of partition {} have shown that this sequencer's log has their epochs; if "
-      "most sequencers are recovering, an election waits for the storage nodes",
-      *partition);
+}
+
+std::optional<std::string> CampaignGuard::describe_wait(MonotonicTime now) const {
+  if (!unverified_ || !scanned_ || scanned_->epoch == Epoch() ||
+      now - last_leader_time_ < kMinReportedWait) {
+    return std::nullopt;
+  }
+  std::vector<std::string> groups;
+  const auto add_group = [&](std::string_view label, const std::vector<ServerId>& servers) {
+    std::vector<std::string> names;
+    for (const ServerId id : servers) {
+      const ServerDescriptor* server = scanned_->catalog->topology.find_server(id);
+      names.push_back(server != nullptr ? server->name : fmt::format("node number {}", id));
+    }
+    if (!names.empty()) groups.push_back(fmt::format("{}: {}", label, fmt::join(names, ", ")));
+  };
+  add_group("down or loading", unverified_->silent_servers);
+  add_group("empty", unverified_->empty_servers);
+  add_group("ahead of the log", unverified_->ahead_servers);
+  return fmt::format(
+      "while most sequencers are recovering or down, the election waits for replicas of partition "
+      "{} to show that the log has their epochs ({}); {}",
+      unverified_->partition, fmt::join(groups, "; "),
+      unverified_->ahead_servers.empty()
+          ? "start the nodes that are down, on empty disks if theirs are lost, or run "
+            "trust-sequencer on half of the sequencers or more if their disks are current"
+          : "start the sequencer that has the epochs, or restore a backup if none does");
 }
 
 void CampaignGuard::update_restriction(MonotonicTime now) {

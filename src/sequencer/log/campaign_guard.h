@@ -9,12 +9,22 @@
 
 #include <map>
 #include <optional>
+#include <string>
 
 #include "raft/member.h"
 #include "rpc/log_messages.h"
 #include "sequencer/log/epoch_history.h"
+#include "sequencer/log/replica_census.h"
 
 namespace epochgraph {
+
+// From a member without a leader to the other voters, from cluster version 3 on. A storage server
+// may not know them, and one that waits for memory reports to a single member.
+struct ForwardedProgress {
+  static constexpr MessageType kType = 32;
+  ServerId server;
+  ProgressReport report;
+};
 
 class CampaignGuard {
  public:
@@ -22,8 +32,13 @@ class CampaignGuard {
 
   // The position of `request` is committed.
   void record_subscription(ServerId server, const Subscribe& request, MonotonicTime now);
+  void record_report(ServerId server, const ProgressReport& report, MonotonicTime now);
+  // True if the other voters need the storage servers' reports as ForwardedProgress.
+  bool should_forward_reports() const;
   // Call before Member::check_timeouts.
   void update_restriction(MonotonicTime now);
+  // What an election has been waiting for, and the remedy.
+  std::optional<std::string> describe_wait(MonotonicTime now) const;
 
  private:
   struct Subscription {
@@ -31,12 +46,21 @@ class CampaignGuard {
     MonotonicTime time;
   };
 
+  // The state after the entries up to `index`, committed or not.
+  struct ScannedPrefix {
+    raft::LogIndex index = 0;
+    raft::Term term = 0;
+    Epoch epoch;
+    CatalogPtr catalog;
+  };
+
   // The newest epoch of two servers, unless partitions have one replica. A single server with a
   // foreign disk must not prevent elections.
   Epoch compute_applied_epoch() const;
   bool has_log_reached(Epoch epoch);
-  // Returns a partition whose replicas may have closed an epoch that the log lacks.
-  std::optional<PartitionId> find_unverified_partition(MonotonicTime now);
+  // Returns true once scanned_ has reached the log's end. After a reboot the history is only that
+  // of the snapshot, so it may predate moves of replicas.
+  bool scan_log();
   void update_active_voter_requirement(MonotonicTime now);
 
   raft::Member& raft_;
@@ -44,8 +68,11 @@ class CampaignGuard {
   // Until then, a running storage server may not have subscribed at this member yet.
   const MonotonicTime settling_end_time_;
   std::map<ServerId, Subscription> subscriptions_;  // Only those ahead of the history.
-  // All subscriptions since the member last had a leader.
-  std::map<PartitionId, std::map<ServerId, Subscription>> replica_subscriptions_;
+  // These three are empty while the member has a leader.
+  ReplicaCensus census_;
+  std::optional<ScannedPrefix> scanned_;
+  std::optional<UnverifiedPartition> unverified_;
+  MonotonicTime last_leader_time_;  // Or that of the start.
   MonotonicTime next_verification_time_;
   // The index and term of the last entry that was decoded, and its epoch.
   std::pair<raft::LogIndex, raft::Term> decoded_entry_;
