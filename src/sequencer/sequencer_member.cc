@@ -67,24 +67,30 @@ SequencerMember::SequencerMember(const ServerContext& context, const SequencerSe
 }
 
 void SequencerMember::register_storage_handlers() {
-  register_handler<Subscribe>([this](ServerId server, Subscribe& request) {
-    campaign_guard_.record_subscription(server, request, context_.loop.get_time());
+  const auto send_to_voters = [this](const auto& message) {
+    for (const ServerId voter : raft_.get_log().get_voters()) {
+      if (voter != context_.server_id) context_.messenger.send_message(voter, message);
+    }
+  };
+  register_handler<Subscribe>([=, this](ServerId server, Subscribe& request) {
+    campaign_guard_.record_subscription(server, request.after, context_.loop.get_time());
+    if (campaign_guard_.should_forward_reports())
+      send_to_voters(ForwardedPosition{server, request.after});
     slice_feed_.add_subscription(server, std::move(request));
   });
   register_handler<Unsubscribe>([this](ServerId server, const Unsubscribe& request) {
     slice_feed_.remove_subscription(server, request.subscription_id);
   });
-  register_handler<ProgressReport>([this](ServerId server, ProgressReport& report) {
+  register_handler<ProgressReport>([=, this](ServerId server, ProgressReport& report) {
     campaign_guard_.record_report(server, report, context_.loop.get_time());
-    if (campaign_guard_.should_forward_reports()) {
-      for (const ServerId voter : raft_.get_log().get_voters()) {
-        if (voter != context_.server_id)
-          context_.messenger.send_message(voter, ForwardedProgress{server, report});
-      }
-    }
+    if (campaign_guard_.should_forward_reports()) send_to_voters(ForwardedProgress{server, report});
     slice_feed_.record_consumption(server, report.subscriptions);
     if (slice_feed_.is_ahead(server)) return;
     peers_.handle_report(make_storage_report(server, report));
+  });
+  register_handler<ForwardedPosition>([this](ServerId, const ForwardedPosition& forwarded) {
+    campaign_guard_.record_subscription(forwarded.server, forwarded.position,
+                                        context_.loop.get_time());
   });
   register_handler<ForwardedProgress>([this](ServerId, const ForwardedProgress& forwarded) {
     campaign_guard_.record_report(forwarded.server, forwarded.report, context_.loop.get_time());

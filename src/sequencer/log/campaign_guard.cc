@@ -31,9 +31,10 @@ CampaignGuard::CampaignGuard(raft::Member& raft, const EpochHistory& history, Mo
       next_verification_time_(now),
       next_log_time_(now + kSubscriptionLifetime) {}
 
-void CampaignGuard::record_subscription(ServerId server, const Subscribe& request,
+void CampaignGuard::record_subscription(ServerId server, EpochPosition position,
                                         MonotonicTime now) {
-  subscriptions_[server] = {request.after.epoch, now};
+  subscriptions_[server] = {position.epoch, now};
+  if (!raft_.get_leader()) census_.record_position(server, position, now);
 }
 
 void CampaignGuard::record_report(ServerId server, const ProgressReport& report,
@@ -43,7 +44,7 @@ void CampaignGuard::record_report(ServerId server, const ProgressReport& report,
 
 bool CampaignGuard::should_forward_reports() const {
   // The catalog of epoch 0 is the configuration file's, which does not know the cluster's version.
-  return !raft_.get_leader() && scanned_ && scanned_->epoch != Epoch() &&
+  return !raft_.get_leader() && scanned_ && scanned_->positions.back().epoch != Epoch() &&
          scanned_->catalog->cluster_version >= kThirdClusterVersion;
 }
 
@@ -56,8 +57,10 @@ bool CampaignGuard::scan_log() {
   }
   if (!scanned_ || scanned_->index < history_.get_last_index() ||
       !log.contains_entry(scanned_->index, scanned_->term)) {
-    scanned_ = {history_.get_last_index(), log.get_term(history_.get_last_index()),
-                history_.get_last_epoch(), history_.get_state().catalog};
+    scanned_ = {history_.get_last_index(),
+                log.get_term(history_.get_last_index()),
+                {history_.get_state().position},
+                history_.get_state().catalog};
   }
   for (std::uint64_t byte_count = 0; scanned_->index < log.get_last_index();) {
     if (byte_count >= kMaxScannedBytes) return false;
@@ -66,10 +69,11 @@ bool CampaignGuard::scan_log() {
     byte_count += stored->payload.get_size();
     ++scanned_->index;
     scanned_->term = stored->term;
-    // Applying a malformed entry stops the member with the reason.
-    Result<EpochEntry> entry = decode_from_string<EpochEntry>(stored->payload.get_view());
-    if (!entry) continue;
-    scanned_->epoch = entry->epoch;
+    const std::string_view payload = stored->payload.get_view();
+    Result<EpochEntry> entry = decode_from_string<EpochEntry>(payload);
+    if (!entry) continue;  // Applying it stops the member with the reason.
+    scanned_->positions.push_back(
+        {entry->epoch, compute_chain_hash(scanned_->positions.back().chain_hash, payload)});
     if (auto& catalog = entry->catalog)
       scanned_->catalog = std::make_shared<const Catalog>(*std::move(catalog));
   }
@@ -90,7 +94,7 @@ void CampaignGuard::update_active_voter_requirement(MonotonicTime now) {
   if (now < next_verification_time_) return;
   next_verification_time_ = now + kVerificationInterval;
   unverified_ =
-      census_.find_unverified_partition(scanned_->catalog->topology, scanned_->epoch, now);
+      census_.find_unverified_partition(scanned_->catalog->topology, scanned_->positions, now);
   raft_.require_active_voters(unverified_.has_value());
   if (now < next_log_time_ || !has_log_reached(compute_applied_epoch())) return;
   if (const std::optional<std::string> description = describe_wait(now)) {
@@ -100,7 +104,7 @@ void CampaignGuard::update_active_voter_requirement(MonotonicTime now) {
 }
 
 std::optional<std::string> CampaignGuard::describe_wait(MonotonicTime now) const {
-  if (!unverified_ || !scanned_ || scanned_->epoch == Epoch() ||
+  if (!unverified_ || !scanned_ || scanned_->positions.back().epoch == Epoch() ||
       now - last_leader_time_ < kMinReportedWait) {
     return std::nullopt;
   }

@@ -10,6 +10,7 @@
 #include <map>
 #include <optional>
 #include <string>
+#include <vector>
 
 #include "raft/member.h"
 #include "rpc/log_messages.h"
@@ -26,14 +27,22 @@ struct ForwardedProgress {
   ProgressReport report;
 };
 
+// Likewise, the position of a Subscribe.
+struct ForwardedPosition {
+  static constexpr MessageType kType = 33;
+  static constexpr MessageType kChannel = ForwardedProgress::kType;
+  ServerId server;
+  EpochPosition position;
+};
+
 class CampaignGuard {
  public:
   CampaignGuard(raft::Member& raft, const EpochHistory& history, MonotonicTime now);
 
-  // The position of `request` is committed.
-  void record_subscription(ServerId server, const Subscribe& request, MonotonicTime now);
+  // `position` is committed.
+  void record_subscription(ServerId server, EpochPosition position, MonotonicTime now);
   void record_report(ServerId server, const ProgressReport& report, MonotonicTime now);
-  // True if the other voters need the storage servers' reports as ForwardedProgress.
+  // True if the other voters need ForwardedProgress and ForwardedPosition.
   bool should_forward_reports() const;
   // Call before Member::check_timeouts.
   void update_restriction(MonotonicTime now);
@@ -50,7 +59,7 @@ class CampaignGuard {
   struct ScannedPrefix {
     raft::LogIndex index = 0;
     raft::Term term = 0;
-    Epoch epoch;
+    std::vector<EpochPosition> positions;  // From an applied entry on.
     CatalogPtr catalog;
   };
 

@@ -6,6 +6,8 @@ namespace epochgraph {
 namespace {
 
 constexpr Duration kReportLifetime = 6s;
+// A server renews its subscriptions within this time, unless they wait for memory or disk space.
+constexpr Duration kPositionTimeout = 3s;
 
 // A server subscribes and copies only after it has replayed its WAL. Its earlier reports understate
 // its epochs.
@@ -26,6 +28,7 @@ void ReplicaCensus::record_report(ServerId server, const ProgressReport& report,
   if (is_new_incarnation && !has_loaded_disk(report)) return;
   ServerEntry& entry = servers_[server];
   entry.incarnation = report.incarnation;
+  if (is_new_server) entry.first_report_time = now;
   entry.report_time = now;
   if (is_new_incarnation) entry.applied_epochs.clear();
   for (const ReplicaProgress& replica : report.replicas) {
@@ -39,27 +42,54 @@ void ReplicaCensus::record_report(ServerId server, const ProgressReport& report,
                 [&](PartitionId partition) { return !entry.applied_epochs.contains(partition); });
 }
 
+void ReplicaCensus::record_position(ServerId server, EpochPosition position, MonotonicTime now) {
+  RecordedPosition& recorded = positions_[server];
+  if (position.epoch >= recorded.position.epoch || now - recorded.time > kReportLifetime)
+    recorded = {position, now};
+}
+
+void ReplicaCensus::clear_reports() {
+  servers_.clear();
+  positions_.clear();
+}
+
+bool ReplicaCensus::has_answered(ServerId server, MonotonicTime now) const {
+  const auto found = servers_.find(server);
+  return found != servers_.end() && now - found->second.report_time <= kReportLifetime &&
+         (positions_.contains(server) || now - found->second.first_report_time >= kPositionTimeout);
+}
+
+bool ReplicaCensus::has_other_entry(ServerId server,
+                                    std::span<const EpochPosition> positions) const {
+  const auto recorded = positions_.find(server);
+  if (recorded == positions_.end()) return false;
+  const EpochPosition position = recorded->second.position;
+  if (position.epoch <= positions.front().epoch) return false;
+  const auto found = std::ranges::lower_bound(positions, position.epoch, {}, &EpochPosition::epoch);
+  return found != positions.end() && *found != position;
+}
+
 std::optional<UnverifiedPartition> ReplicaCensus::find_unverified_partition(
-    const Topology& topology, Epoch last_epoch, MonotonicTime now) const {
+    const Topology& topology, std::span<const EpochPosition> positions, MonotonicTime now) const {
   std::map<PartitionId, std::vector<ServerId>> ahead_servers;
   for (const auto& [server, entry] : servers_) {
     if (now - entry.report_time > kReportLifetime) continue;
+    const bool has_forked = has_other_entry(server, positions);
     for (const auto& [partition, epoch] : entry.applied_epochs) {
-      if (epoch > last_epoch) ahead_servers[partition].push_back(server);
+      if (has_forked || epoch > positions.back().epoch) ahead_servers[partition].push_back(server);
     }
   }
   for (PartitionId partition; partition.value < topology.partitions.size(); ++partition) {
     UnverifiedPartition result{.partition = partition, .ahead_servers = ahead_servers[partition]};
     const std::vector<ServerId>& replicas = topology.partitions[partition.value].replicas;
     std::size_t covered_count = 0;
-    std::size_t ahead_count = 0;
+    const auto is_replica = [&](ServerId id) { return std::ranges::count(replicas, id) != 0; };
     for (const ServerId server : replicas) {
-      const auto found = servers_.find(server);
-      if (found == servers_.end() || now - found->second.report_time > kReportLifetime) {
+      if (!has_answered(server, now)) {
         result.silent_servers.push_back(server);
       } else if (std::ranges::count(result.ahead_servers, server) != 0) {
-        ++ahead_count;
-      } else if (std::ranges::count(found->second.intact_partitions, partition) != 0) {
+        continue;
+      } else if (std::ranges::count(servers_.at(server).intact_partitions, partition) != 0) {
         ++covered_count;
       } else {
         // Also if it does not know that it is a replica, since its topology was on the lost disk.
@@ -67,10 +97,11 @@ std::optional<UnverifiedPartition> ReplicaCensus::find_unverified_partition(
       }
     }
     // The entries that the log lacks may have made that server a replica.
-    if (result.ahead_servers.size() > ahead_count) return result;
+    if (!std::ranges::all_of(result.ahead_servers, is_replica)) return result;
     // A closed epoch is on a majority. An empty replica may have lost it, so it counts only if no
     // replica is left that could have it.
-    if (2 * covered_count < replicas.size() && (ahead_count > 0 || !result.silent_servers.empty()))
+    if (2 * covered_count < replicas.size() &&
+        (!result.ahead_servers.empty() || !result.silent_servers.empty()))
       return result;
   }
   return std::nullopt;

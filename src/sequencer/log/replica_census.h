@@ -4,6 +4,7 @@
 
 #include <map>
 #include <optional>
+#include <span>
 #include <vector>
 
 #include "rpc/log_messages.h"
@@ -20,17 +21,19 @@ struct UnverifiedPartition {
 class ReplicaCensus {
  public:
   void record_report(ServerId server, const ProgressReport& report, MonotonicTime now);
-  void clear_reports() { servers_.clear(); }
+  // From a subscription, which precedes the reports that list it.
+  void record_position(ServerId server, EpochPosition position, MonotonicTime now);
+  void clear_reports();
 
-  // Returns a partition whose replicas may have closed an epoch after `last_epoch`. Both that and
-  // `topology` are those of the log's last entry.
-  std::optional<UnverifiedPartition> find_unverified_partition(const Topology& topology,
-                                                               Epoch last_epoch,
-                                                               MonotonicTime now) const;
+  // Returns a partition whose replicas may have closed an epoch that the log lacks. `topology` is
+  // that of the log's end. `positions` are the log's, from its last applied epoch on.
+  std::optional<UnverifiedPartition> find_unverified_partition(
+      const Topology& topology, std::span<const EpochPosition> positions, MonotonicTime now) const;
 
  private:
   struct ServerEntry {
     std::uint64_t incarnation = 0;
+    MonotonicTime first_report_time;
     MonotonicTime report_time;
     // The partitions that were not empty in the first report of each incarnation. A copy from a
     // peer or from this member's log says nothing about the epochs that a replica has lost.
@@ -38,7 +41,17 @@ class ReplicaCensus {
     std::map<PartitionId, Epoch> applied_epochs;
   };
 
+  struct RecordedPosition {
+    EpochPosition position;
+    MonotonicTime time;
+  };
+
+  bool has_answered(ServerId server, MonotonicTime now) const;
+  // True if the log has another entry for an epoch that `server` has received as committed.
+  bool has_other_entry(ServerId server, std::span<const EpochPosition> positions) const;
+
   std::map<ServerId, ServerEntry> servers_;
+  std::map<ServerId, RecordedPosition> positions_;  // The newest of each server's subscriptions.
 };
 
 }  // namespace epochgraph

@@ -73,11 +73,8 @@ TEST_F(RebootTest, FormerReplicaDoesNotCount) {
   cluster.cut_power(kSpare);
   cluster.cut_power(ServerId(7));
   start_sequencers();
+  EXPECT_FALSE(wait_for_election());
   replace_storage(ServerId(5), make_replicas(Epoch(1)));
-  cluster.run_for(2s);
-  cluster.simulator.get_server(ServerId(5))
-      .get_context()
-      .messenger.send_message(ServerId(1), Subscribe{1, {Epoch(1)}, {PartitionId()}});
   EXPECT_FALSE(wait_for_election());
   EXPECT_THAT(cluster.fetch_status().clock_problems,
               Contains(HasSubstr("partition 0 to show that the log has their epochs (down or "
@@ -131,6 +128,14 @@ TEST_F(RebootTest, ServerOfAnUnknownMoveThatIsAheadPreventsTheElection) {
   start_sequencers();
   EXPECT_FALSE(wait_for_election());
   reports[ServerId(6)].subscriptions.emplace_back();
+  EXPECT_FALSE(wait_for_election());
+}
+
+TEST_F(RebootTest, EpochWithAnotherChainHashIsNotInTheLog) {
+  cluster.run_for(1s);
+  stop_sequencers();
+  for (std::size_t index = 0; index < 2; ++index) ++cluster.get_storage(index).position.chain_hash;
+  start_sequencers();
   EXPECT_FALSE(wait_for_election());
 }
 

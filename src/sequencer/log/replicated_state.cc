@@ -100,6 +100,10 @@ void decode_metadata(ByteReader& reader, ReplicatedState& state) {
 
 }  // namespace
 
+std::uint64_t compute_chain_hash(std::uint64_t previous_hash, std::string_view payload) {
+  return XXH3_64bits_withSeed(payload.data(), payload.size(), previous_hash);
+}
+
 void ReplicatedState::apply_entry(const EpochEntry& entry, std::string_view payload) {
   GRAPH_CHECK(entry.epoch > position.epoch && entry.timestamp > timestamp,
               "epoch {} at {} ms does not follow epoch {} at {} ms", entry.epoch, entry.timestamp,
@@ -108,8 +112,7 @@ void ReplicatedState::apply_entry(const EpochEntry& entry, std::string_view payl
               "the entry after epoch {} has the closed epoch {} and the horizon {}", position.epoch,
               entry.closed_epoch, entry.horizon);
   const bool is_first_entry = position.epoch == Epoch();
-  position = {entry.epoch,
-              XXH3_64bits_withSeed(payload.data(), payload.size(), position.chain_hash)};
+  position = {entry.epoch, compute_chain_hash(position.chain_hash, payload)};
   timestamp = entry.timestamp;
   closed_epoch = std::max(closed_epoch, entry.closed_epoch);
   horizon = std::max(horizon, entry.horizon);

@@ -15,6 +15,9 @@
 
 namespace epochgraph {
 
+// Of the entry `payload`, which follows the position with `previous_hash`.
+std::uint64_t compute_chain_hash(std::uint64_t previous_hash, std::string_view payload);
+
 struct ReplicatedState {
   EpochPosition position;
   TimestampMs timestamp = 0;
