@@ -4,7 +4,7 @@
 
 **Cause.** The client failed over after every retryable status from 500 on, each time with the full timeout.
 
-**Fix.** A gateway's `DEADLINE_EXCEEDED` is final.
+**Fix.** A gateway's `DEADLINE_EXCEEDED` is final. PROMISE-63 covers `UNAVAILABLE` after the timeout.
 
 **Test.** `test_timed_out_query_is_not_repeated` in `tests/cluster/test_cli_errors.py`.
 

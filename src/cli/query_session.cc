@@ -53,9 +53,13 @@ void QuerySession::set_parameter(std::string_view assignment) {
 }
 
 std::string QuerySession::execute_query(std::string_view query) {
-  const std::string request = format_request(query);
+  std::string body;
   const Result<std::string> reply = client_.send_with_failover(
-      {"POST", "/v1/query", request, options_.timeout_ms * 1ms + kReplyMargin});
+      [&](Duration timeout) {
+        body = format_request(query, timeout);
+        return ApiRequest{"POST", "/v1/query", body, timeout + kReplyMargin};
+      },
+      options_.timeout_ms * 1ms);
   if (!reply)
     throw ErrorException(
         Error{reply.get_error().code, format_query_error(reply.get_error(), query)});
@@ -63,12 +67,14 @@ std::string QuerySession::execute_query(std::string_view query) {
   return format_query_reply(*reply, options_.format);
 }
 
-std::string QuerySession::format_request(std::string_view query) const {
+std::string QuerySession::format_request(std::string_view query, Duration timeout) const {
   std::string request;
   JsonWriter writer(request);
   writer.begin_object().write_key("query").write_string(query).write_key("params").begin_object();
   for (const auto& [name, json] : parameters_) writer.write_key(name).write_raw(json);
-  writer.end_object().write_key("timeout_ms").write_unsigned(options_.timeout_ms);
+  writer.end_object()
+      .write_key("timeout_ms")
+      .write_unsigned(static_cast<std::uint64_t>(timeout / 1ms));
   if (options_.max_staleness_ms)
     writer.write_key("max_staleness_ms").write_unsigned(*options_.max_staleness_ms);
   if (options_.min_epoch) writer.write_key("min_epoch").write_unsigned(*options_.min_epoch);

@@ -39,7 +39,7 @@ class QuerySession {
   ApiClient& get_client() { return client_; }
 
  private:
-  std::string format_request(std::string_view query) const;
+  std::string format_request(std::string_view query, Duration timeout) const;
 
   QuerySessionOptions options_;
   ApiClient client_;

@@ -14,6 +14,8 @@ namespace {
 
 constexpr Duration kMinRetryDelay = 20ms;
 constexpr Duration kMaxRetryDelay = 1s;
+// Shared by the other URLs after one has used the timeout, as a gateway that is cut off does.
+constexpr Duration kFailoverGracePeriod = 1s;
 // A proxy may buffer a body of this size, and hide the progress of a slow link behind it.
 constexpr std::size_t kMinSlowUploadBytes = 64 << 10;
 
@@ -120,19 +122,32 @@ Result<std::string> ApiClient::send_request(const ApiRequest& request) {
 }
 
 Result<std::string> ApiClient::send_with_failover(const ApiRequest& request) {
+  return send_with_failover([&](Duration) { return request; }, request.timeout);
+}
+
+Result<std::string> ApiClient::send_with_failover(
+    const std::function<ApiRequest(Duration)>& make_request, Duration server_timeout) {
+  const Duration min_timeout = std::min<Duration>(
+      server_timeout, kFailoverGracePeriod / std::max<std::int64_t>(std::ssize(clients_) - 1, 1));
+  Duration remaining_timeout = server_timeout;
   std::optional<Error> server_error;
   for (std::size_t attempt_count = 1;; ++attempt_count) {
+    const ApiRequest request = make_request(std::max(remaining_timeout, min_timeout));
+    const auto start_time = std::chrono::steady_clock::now();
     Result<HttpResponse> response = clients_[client_index_]->send_request(
         request.method, request.target, request.body, request.timeout);
     if (response) {
       has_received_response_ = true;
       if (response->status / 100 == 2) return std::move(response->body);
-      server_error = decode_error(*response);
-      // After DEADLINE_EXCEEDED, the request has used all of its timeout.
-      if (response->status < 500 || !is_retryable(server_error->code) ||
-          server_error->code == ErrorCode::kDeadlineExceeded) {
-        return *server_error;
+      const Error error = decode_error(*response);
+      // The earlier error explains a timeout that it has shortened.
+      if (error.code == ErrorCode::kDeadlineExceeded) {
+        return server_error && remaining_timeout < server_timeout / 2 ? *server_error : error;
       }
+      if (response->status < 500 || !is_retryable(error.code)) return error;
+      server_error = error;
+      remaining_timeout -=
+          std::chrono::duration_cast<Duration>(std::chrono::steady_clock::now() - start_time);
     }
     client_index_ = (client_index_ + 1) % clients_.size();
     if (attempt_count < clients_.size()) continue;

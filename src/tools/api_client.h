@@ -2,6 +2,7 @@
 // Threads: one at a time.
 #pragma once
 
+#include <functional>
 #include <string>
 #include <vector>
 
@@ -45,6 +46,10 @@ class ApiClient {
   // For idempotent requests: also tries the other URLs once after a retryable server error other
   // than a timeout.
   Result<std::string> send_with_failover(const ApiRequest& request);
+  // The attempts share `server_timeout`, and at most one more second. `make_request` receives the
+  // server's timeout for one attempt.
+  Result<std::string> send_with_failover(const std::function<ApiRequest(Duration)>& make_request,
+                                         Duration server_timeout);
   // For idempotent requests: repeats after retryable failures, for up to `retry_duration`, unless
   // no server has ever answered this client.
   Result<std::string> send_with_retries(const ApiRequest& request, Duration retry_duration);

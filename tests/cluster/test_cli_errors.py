@@ -177,3 +177,24 @@ def test_example_producer_refuses_a_different_file(cluster: Cluster, tmp_path: P
 
     assert [produce_cards(card_ids).returncode for card_ids in ("abc", "abcd")] == [0, 0]
     assert [produce_cards(card_ids).returncode for card_ids in ("xy", "", "xbcd")] == [1, 1, 1]
+
+
+def test_gateways_share_the_timeout_of_a_query() -> None:
+    timeouts_ms: list[int] = []
+
+    class StalledHandler(BaseHTTPRequestHandler):
+        def do_POST(self) -> None:
+            request = json.loads(self.rfile.read(int(self.headers["Content-Length"])))
+            timeouts_ms.append(request["timeout_ms"])
+            time.sleep(request["timeout_ms"] / 1000)
+            body = b'{"error": {"code": "UNAVAILABLE", "message": "", "retryable": true}}'
+            self.send_response(503)
+            self.send_header("Content-Length", str(len(body)))
+            self.end_headers()
+            self.wfile.write(body)
+
+    with serve_requests(StalledHandler) as url:
+        arguments = ["--url", ",".join([url] * 3), "--timeout-ms", "1500", "RETURN 1"]
+        result = run_command("query", *arguments, check=False)
+    assert result.returncode == 1 and "UNAVAILABLE" in result.stderr
+    assert timeouts_ms == [1500, 500, 500]
