@@ -60,7 +60,8 @@ class Restore {
         retry_duration_(options.retry_seconds * 1s),
         client_(options.client),
         manifest_(read_backup_manifest(options.directory)),
-        stream_(get_stream_name(manifest_)) {}
+        stream_(get_stream_name(manifest_)),
+        first_epoch_(choose_first_epoch(manifest_)) {}
 
   const BackupManifest& get_manifest() const { return manifest_; }
 
@@ -75,12 +76,14 @@ class Restore {
                                     : "Resuming an earlier restore of this backup.");
     }
     // Before the verification, which takes long: the empty graph must not look like the result.
-    if (!is_resumed || !status.is_complete) begin_restore(false);
+    const bool is_registered = (!is_resumed || !status.is_complete) && begin_restore(false);
     std::optional<BackupContents> contents;
     const Status verification = catch_error(
         [&] { contents.emplace(options_.directory, manifest_, options_.thread_count); });
-    if (!verification && !is_resumed)
-      (void)send_conditional_write({"DELETE", "/v1/restore", stream_});
+    if (!verification && is_registered) {
+      (void)send_conditional_write(
+          {"DELETE", "/v1/restore", fmt::format("{}/{}", stream_, first_epoch_)});
+    }
     get_or_throw(verification);
     if (!has_own_record(fetch_restore_status(client_, retry_duration_))) begin_restore(true);
 
@@ -172,20 +175,25 @@ class Restore {
                 "the cluster's schema was changed during the restore; restore into a new cluster");
   }
 
-  void begin_restore(bool is_verified) {
+  // Returns whether this run is registered, and so may send a cancellation.
+  bool begin_restore(bool is_verified) {
     RestoreRequest request{{stream_, manifest_.extension.gaps}, manifest_.schema_json};
-    request.record.gaps.push_back({manifest_.epoch, choose_first_epoch(manifest_)});
+    request.record.gaps.push_back({manifest_.epoch, first_epoch_});
     if (!is_verified) request.is_unverified.value = true;
     const Result<std::string> reply =
         send_conditional_write({"PUT", "/v1/restore", encode_to_string(request)});
     if (!reply && reply.get_error().code == ErrorCode::kInvalidRequest) {
       const RestoreStatus status = fetch_restore_status(client_, retry_duration_);
       // A concurrent run with this backup may have restored streams since the last status.
-      if (has_own_record(status)) return;
-      // A gateway of 0.2.0 refuses `is_unverified`, which has no effect without a record.
-      if (!is_verified && !status.record) return begin_restore(true);
+      if (has_own_record(status)) return false;
+      // A gateway of 0.2.0 refuses `is_unverified`, which has no effect without a record. With one,
+      // the request has to wait for the verification.
+      if (!is_verified && reply.get_error().message.find("binary format") != std::string::npos) {
+        return !status.record && begin_restore(true);
+      }
     }
     get_or_throw(reply);
+    return true;
   }
 
   void load_graph(const BackupContents& contents, Epoch first_epoch) {
@@ -309,6 +317,8 @@ class Restore {
   ApiClient client_;
   const BackupManifest manifest_;
   const std::string stream_;
+  // Also identifies this run. An earlier run's record keeps its own first epoch.
+  const Epoch first_epoch_;
 };
 
 void restore_backup(const RestoreOptions& options) {

@@ -14,8 +14,8 @@
 namespace epochgraph {
 
 inline constexpr std::string_view kRestoreRecordKey = "restore";
-// Followed by a stream's name, it holds the record of a restore that still verifies its backup
-// while another restore has kRestoreRecordKey. It takes over that key if the other is cancelled.
+// Followed by "STREAM/FIRST_EPOCH", it holds the record of one run of a restore. That record takes
+// over kRestoreRecordKey if all runs of the recorded stream are cancelled.
 inline constexpr std::string_view kPendingRestorePrefix = "restore/pending/";
 inline constexpr std::string_view kRestoreCompletionStream = "epochgraph-restore-completion";
 static_assert(kRestoreCompletionStream.starts_with(kRestoreStreamPrefix));

@@ -1,14 +1,17 @@
 """Several `restore` commands that overlap on one cluster."""
 
+import io
+import json
 import shutil
 import subprocess
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
 from harness.client import Client
 from harness.cluster import BINARY, run_command
 from harness.events import upsert_node
-from harness.holding_proxy import HoldingProxy
+from harness.holding_proxy import ForwardingHandler, HoldingProxy
 
 LAYOUT = {"partitions": 1, "replicas": 1, "sequencers": 1}
 COUNT_QUERY = "MATCH (a:A) RETURN count(a)"
@@ -107,3 +110,81 @@ def test_both_runs_with_one_backup_succeed(start_cluster, backups):
             proxy.drop_held_replies()
     assert restore.returncode == 0
     assert cluster.create_client().fetch_rows(COUNT_QUERY) == [[2]]
+
+
+class CancellationHandler(ForwardingHandler):
+    def do_DELETE(self) -> None:
+        self.forward_request()
+
+
+def test_overlapping_runs_with_a_damaged_backup_leave_the_cluster_usable(
+    start_cluster, backups: Path
+) -> None:
+    cluster = start_cluster(**LAYOUT)
+    client = cluster.create_client()
+    arguments = ["restore", "--from", backups / "damaged", "--url"]
+    with HoldingProxy(client.address, "/v1/restore") as proxy:
+        proxy.server.RequestHandlerClass = CancellationHandler
+        with subprocess.Popen([BINARY, *arguments, proxy.url]) as restore:
+            try:
+                proxy.wait_for_held_reply()
+                assert run_command(*arguments, cluster.get_url(), check=False).returncode == 1
+                assert client.post_events("s", [{"op": "noop"}], 1).error_code == "UNAVAILABLE"
+            finally:
+                proxy.drop_held_replies()
+    assert restore.returncode == 1
+    client.append_events([{"op": "noop"}])
+
+
+def test_repeated_and_concurrent_cancellations_remove_only_their_runs(start_cluster) -> None:
+    cluster = start_cluster(**LAYOUT)
+    client = cluster.create_client()
+
+    def cancel_run(first_epoch: int) -> None:
+        body = f"epochgraph-restore-a/{first_epoch}".encode()
+        reply = cluster.create_client().send_request("DELETE", "/v1/restore", body)
+        # Another cancellation may have removed the record.
+        assert reply.error_code in (None, "SEQUENCE_CONFLICT")
+
+    for first_epoch in range(9, 13):
+        begin_unverified_restore(client, b"epochgraph-restore-a", first_epoch)
+    for _ in range(4):
+        cancel_run(9)
+    assert client.post_events("s", [{"op": "noop"}], 1).error_code == "UNAVAILABLE"
+    with ThreadPoolExecutor() as executor:
+        list(executor.map(cancel_run, range(10, 13)))
+    client.append_events([{"op": "noop"}])
+
+
+class SecondReleaseHandler(CancellationHandler):
+    """Like a gateway of 0.2.0, refuses `is_unverified`, which follows the schema's JSON."""
+
+    def do_PUT(self) -> None:
+        body = self.rfile.read(int(self.headers["Content-Length"]))
+        if self.path == "/v1/restore" and body.endswith(b"\x01"):
+            message = "the body is not in the binary format of this route"
+            reply = json.dumps({"error": {"code": "INVALID_REQUEST", "message": message}}).encode()
+            self.send_response(400)
+            self.send_header("Content-Length", str(len(reply)))
+            self.end_headers()
+            self.wfile.write(reply)
+            return
+        socket_file, self.rfile = self.rfile, io.BytesIO(body)
+        self.forward_request()
+        self.rfile = socket_file
+
+
+def test_only_a_verified_backup_replaces_a_restore_on_the_second_release(
+    start_cluster, backups: Path
+) -> None:
+    client = start_cluster(**LAYOUT).create_client()
+    begin_unverified_restore(client, b"epochgraph-restore-a")
+    with HoldingProxy(client.address, "/v1/restore") as proxy:
+        proxy.server.RequestHandlerClass = SecondReleaseHandler
+        proxy.drop_held_replies()
+        arguments = ["restore", "--url", proxy.url, "--from"]
+        assert run_command(*arguments, backups / "damaged", check=False).returncode == 1
+        client.connection.request("GET", "/v1/restore")
+        assert b"epochgraph-restore-a" in client.connection.getresponse().read()
+        run_command(*arguments, backups / "intact")
+    assert client.fetch_rows(COUNT_QUERY) == [[2]]

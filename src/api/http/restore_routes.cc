@@ -30,24 +30,45 @@ struct RestoreCall {
 // Either fails, or takes over the call's responder.
 using RestoreHandler = Status (*)(RestoreCall& call);
 
+void run_synchronized(RestoreHandler handler, Gateway& gateway, MonotonicTime deadline,
+                      std::string body, HttpResponder responder) {
+  const auto get_timeout = [&gateway, deadline] {
+    return std::max(deadline - gateway.get_loop().get_time(), Duration());
+  };
+  gateway.fetch_catalog(
+      get_timeout(), [handler, &gateway, get_timeout, body = std::move(body),
+                      responder = std::move(responder)](const Result<CatalogPtr>& catalog) mutable {
+        if (!catalog) return responder.send_error(catalog.get_error());
+        RestoreCall call{gateway, gateway.get_view().get_timeline(), std::move(body), get_timeout(),
+                         std::move(responder)};
+        if (const Status status = handler(call); !status) {
+          call.responder.send_error(status.get_error());
+        }
+      });
+}
+
 RouteHandler bind_synchronized(RestoreHandler handler, Gateway& gateway) {
   return [handler, &gateway](RouteCall& route_call, HttpResponder responder) {
     const Result<Duration> timeout =
         parse_timeout_parameter(route_call.request, kDefaultWriteTimeout);
     if (!timeout) return responder.send_error(timeout.get_error());
-    const MonotonicTime deadline = gateway.get_loop().get_time() + *timeout;
-    gateway.fetch_catalog(
-        *timeout, [handler, &gateway, deadline, body = std::move(route_call.request.body),
-                   responder = std::move(responder)](const Result<CatalogPtr>& catalog) mutable {
-          if (!catalog) return responder.send_error(catalog.get_error());
-          RestoreCall call{gateway, gateway.get_view().get_timeline(), std::move(body),
-                           std::max(deadline - gateway.get_loop().get_time(), Duration()),
-                           std::move(responder)};
-          if (const Status status = handler(call); !status) {
-            call.responder.send_error(status.get_error());
-          }
-        });
+    run_synchronized(handler, gateway, gateway.get_loop().get_time() + *timeout,
+                     std::move(route_call.request.body), std::move(responder));
   };
+}
+
+// Each run of `restore` has the key kPendingRestorePrefix + "STREAM/FIRST_EPOCH", because a damaged
+// and an intact copy of one backup have the same stream.
+std::string make_run_key(const RestoreRecord& record) {
+  return fmt::format("{}{}/{}", kPendingRestorePrefix, record.stream,
+                     record.gaps.back().first_epoch);
+}
+
+std::optional<std::string> find_run_key(const EpochTimeline& timeline, std::string_view stream) {
+  const std::string prefix = fmt::format("{}{}/", kPendingRestorePrefix, stream);
+  const auto entries = timeline.get_metadata().find_entries(prefix);
+  if (entries.empty()) return std::nullopt;
+  return entries.begin()->first;
 }
 
 // A leader of 0.2.0 does not check this itself.
@@ -100,62 +121,72 @@ Status begin_restore(RestoreCall& call) {
   RETURN_IF_ERROR(schema);
   RETURN_IF_ERROR(check_cluster_is_empty(call.timeline, *request, *schema));
   const std::optional<RestoreRecord> current = find_restore_record(call.timeline);
-  const std::string pending_key = fmt::format("{}{}", kPendingRestorePrefix, record.stream);
   UpdateMetadata command{{{make_restore_schema_key(record.stream), compute_schema_digest(*schema)}},
                          make_restore_condition(call.timeline)};
   if (current && current->stream == record.stream) {
     // Another run may already have raised the epoch to the recorded first_epoch.
-    command.updates.push_back(make_restore_update(current));
-    // That run may have a damaged copy of this backup.
-    if (current->gaps.back().first_epoch != record.gaps.back().first_epoch) {
-      command.updates.push_back({pending_key, make_restore_update(current).value});
+    const MetadataUpdate record_update = make_restore_update(current);
+    command.updates.push_back(record_update);
+    command.updates.push_back({make_run_key(record), record_update.value});
+    // A run that began on 0.2.0 has no key.
+    if (!find_run_key(call.timeline, record.stream)) {
+      command.updates.push_back({make_run_key(*current), record_update.value});
     }
-  } else if (current && request->is_unverified.value.value_or(false)) {
-    command.updates.push_back({pending_key, make_restore_update(record).value});
   } else {
-    command.updates.push_back(make_restore_update(record));
-    command.updates.push_back({pending_key});
+    const MetadataUpdate record_update = make_restore_update(record);
+    command.updates.push_back({make_run_key(record), record_update.value});
+    if (!current || !request->is_unverified.value.value_or(false)) {
+      command.updates.push_back(record_update);
+    }
   }
   call.submit_command(std::move(command));
   return {};
 }
 
-// The body is the stream of the restore to cancel. An empty one cancels all restores.
+// If the record's last run is cancelled, removes the record or replaces it with another run's.
+Status release_restore_record(RestoreCall& call) {
+  UpdateMetadata command{{}, make_restore_condition(call.timeline)};
+  std::optional<RestoreRecord> record = find_restore_record(call.timeline);
+  if (record && (call.body.empty() || call.body.substr(0, call.body.find('/')) == record->stream) &&
+      !find_run_key(call.timeline, record->stream)) {
+    command.updates.push_back({make_restore_schema_key(record->stream)});
+    record.reset();
+    const auto& metadata = call.timeline.get_metadata();
+    if (const auto runs = metadata.find_entries(kPendingRestorePrefix); !runs.empty()) {
+      record = decode_restore_record(*metadata.find_value(runs.begin()->first));
+    }
+  }
+  command.updates.push_back(make_restore_update(record));
+  call.submit_command(std::move(command));
+  return {};
+}
+
+// The body is "STREAM/FIRST_EPOCH" to cancel that run, a stream to cancel one of its runs, or empty
+// to cancel all. The run's key is removed first, so the last of concurrent cancellations sees none.
 Status cancel_restore(RestoreCall& call) {
   if (!call.timeline.get_streams().empty()) {
     return make_error(kInvalid, "a restore cannot be cancelled once the cluster has data");
   }
-  const auto is_cancelled = [&](std::string_view stream) {
-    return call.body.empty() || call.body == stream;
-  };
-  UpdateMetadata command{{}, make_restore_condition(call.timeline)};
-  std::optional<RestoreRecord> record = find_restore_record(call.timeline);
-  const std::string pending_key = fmt::format("{}{}", kPendingRestorePrefix, call.body);
-  if (record && record->stream == call.body &&
-      call.timeline.get_metadata().find_value(pending_key)) {
-    // The record stays for the other run with this stream.
-    command.updates.push_back({pending_key});
-    call.submit_command(std::move(command));
-    return {};
-  }
-  if (record && is_cancelled(record->stream)) {
-    command.updates.push_back({make_restore_schema_key(record->stream)});
-    record.reset();
-  }
-  for (const auto& [key, value] :
-       call.timeline.get_metadata().find_entries(kPendingRestorePrefix)) {
-    const std::string_view stream = std::string_view(key).substr(kPendingRestorePrefix.size());
-    if (is_cancelled(stream)) {
-      command.updates.push_back({make_restore_schema_key(stream)});
-    } else if (record) {
-      continue;
-    } else {
-      record = decode_restore_record(*call.timeline.get_metadata().find_value(key));
+  UpdateMetadata command;
+  if (call.body.empty()) {
+    for (const auto& [key, value] :
+         call.timeline.get_metadata().find_entries(kPendingRestorePrefix)) {
+      command.updates.push_back({key});
     }
-    command.updates.push_back({key});
+  } else {
+    command.updates.push_back({find_run_key(call.timeline, call.body)
+                                   .value_or(std::string(kPendingRestorePrefix) + call.body)});
   }
-  command.updates.push_back(make_restore_update(record));
-  call.submit_command(std::move(command));
+  if (command.updates.empty()) return release_restore_record(call);
+  call.gateway.submit_command(
+      std::move(command), call.timeout,
+      [&gateway = call.gateway, deadline = call.gateway.get_loop().get_time() + call.timeout,
+       body = std::move(call.body),
+       responder = std::move(call.responder)](const Result<Epoch>& epoch) mutable {
+        if (!epoch) return responder.send_error(epoch.get_error());
+        run_synchronized(release_restore_record, gateway, deadline, std::move(body),
+                         std::move(responder));
+      });
   return {};
 }
 
