@@ -1,0 +1,23 @@
+"""The status of a cluster whose election waits for storage nodes."""
+
+from typing import Callable
+
+from harness.client import wait_until
+from harness.cluster import Cluster
+
+
+def test_status_names_the_awaited_storage_nodes(start_cluster: Callable[..., Cluster]) -> None:
+    cluster = start_cluster(partitions=1, storage_nodes=3)
+    cluster.wait_until_healthy()
+    cluster.stop_nodes()
+    running_id, *stopped_ids = (node["id"] for node in cluster.get_nodes("storage"))
+    for node_id in ("n1", running_id, cluster.get_nodes("gateway")[0]["id"]):
+        cluster.start_node(node_id)
+
+    def is_wait_reported() -> bool:
+        problems = cluster.create_client().get_status()["problems"]
+        return any(f"(down or loading: {', '.join(stopped_ids)})" in text for text in problems)
+
+    wait_until(is_wait_reported, "problem that names the stopped storage nodes")
+    cluster.start_nodes()
+    cluster.wait_until_healthy()
