@@ -15,6 +15,7 @@ an epoch that its log lacks. For 600 ms per voter after its start, a member need
 any subscription arrived. Now, unless every majority contains an active voter of the pre-vote, a member leads only after half of each partition's
 replicas have subscribed at an epoch that its log has. Every closed epoch is on one of them. An empty replica counts only if all replicas have subscribed and none
 is ahead. `TwoEmptyDisksWaitWhileTheStorageServersAreDown` and the three cases of `OldLogTest` failed before.
+This rule was wrong after a move of replicas; see CRASH-55 and LOSS-52.
 
 **Cost.** A restart without all voters waits up to 1.8 s with three members and 3 s with five. After a reboot of most sequencers there is no leader until
 half of every partition's replicas have replayed their WALs. With a partition lost for good, that takes empty nodes in its place, or `trust-sequencer`.
