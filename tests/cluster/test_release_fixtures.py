@@ -5,6 +5,7 @@ import re
 import shutil
 import signal
 import tarfile
+import time
 from pathlib import Path
 from typing import Any, Iterator
 from urllib.parse import quote
@@ -263,8 +264,10 @@ def test_restore_that_the_first_release_began_stays_incomplete(release: Release)
             client.send_request("PUT", "/v1/schema", {**release.schema, "nodes": labels}),
         ):
             assert "is incomplete" in reply.body["error"]["message"]
+        # 0.1.0 had raised the epoch only to its clock in microseconds.
+        min_first_epoch = time.time_ns() // 1000 + 2**44
         run_command("restore", "--url", cluster.get_url(), "--from", release.directory / "backup")
         client.send_request("DELETE", "/v1/sources/orders")
         release.assert_state(client)
         # Later backups record all epochs below the restore's first one as lost.
-        assert client.append_events([{"op": "noop"}], "new")["epoch"] > 2**44
+        assert client.append_events([{"op": "noop"}], "new")["epoch"] > min_first_epoch
