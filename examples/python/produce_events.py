@@ -9,6 +9,7 @@ import itertools
 import json
 import sys
 import time
+from collections import deque
 from typing import Iterator, Optional
 
 from http_json import RequestError, send_request
@@ -19,15 +20,16 @@ BATCH_SIZE = 100
 SEGMENT_SIZE = 100_000
 
 
-def send_with_retries(gateways: Iterator[str], path: str, body: Optional[str] = None) -> dict:
+def send_with_retries(gateways: deque[str], path: str, body: Optional[str] = None) -> dict:
     """Sending the same events again is always safe, also to another gateway."""
     while True:
         try:
-            return send_request(next(gateways) + path, body)
+            return send_request(gateways[0] + path, body)
         except RequestError as error:
             if not error.is_retryable:
                 raise
             print(f"retrying: {error}", file=sys.stderr)
+            gateways.rotate(-1)
             time.sleep(0.2)
 
 
@@ -35,13 +37,13 @@ def compute_digest(text: str) -> str:
     return hashlib.sha256(text.encode()).hexdigest()[:32]
 
 
-def find_saved_digest(gateways: Iterator[str], prefix: str) -> Optional[str]:
+def find_saved_digest(gateways: deque[str], prefix: str) -> Optional[str]:
     streams = send_with_retries(gateways, f"/v1/streams?after={prefix}")["streams"]
     name = streams[0]["name"] if streams else ""
     return name[len(prefix) :] if name.startswith(prefix) else None
 
 
-def send_events(gateways: Iterator[str], stream: str, events: Iterator[str]) -> list[str]:
+def send_events(gateways: deque[str], stream: str, events: Iterator[str]) -> list[str]:
     """Sends each batch as soon as it is read, since the file may be a pipe. Returns the events."""
     sent_events: list[str] = []
     while batch := list(itertools.islice(events, BATCH_SIZE)):
@@ -57,7 +59,7 @@ def send_events(gateways: Iterator[str], stream: str, events: Iterator[str]) -> 
 
 
 def produce_events(file_path: str, stream: str, urls: list[str]) -> None:
-    gateways = itertools.cycle(urls)
+    gateways = deque(urls)
     saved_seq = send_with_retries(gateways, f"/v1/streams/{stream}")["acknowledged_seq"]
     last_seq = 0
     unsaved_names = []

@@ -1,6 +1,7 @@
 """The example producer with a file that is longer than the cluster's window of compared events."""
 
 import json
+import socket
 import subprocess
 import sys
 from pathlib import Path
@@ -17,11 +18,11 @@ example.produce_events(sys.argv[2], "p", sys.argv[3:])"""
 
 
 def run_producer(
-    url: str, path: Path, events: list[dict], segment_size: int
+    url: str, path: Path, events: list[dict], segment_size: int, *other_urls: str
 ) -> subprocess.CompletedProcess:
     path.write_text("".join(json.dumps(event) + "\n" for event in events))
     return subprocess.run(
-        [sys.executable, "-B", "-c", PROGRAM, str(segment_size), path, url],
+        [sys.executable, "-B", "-c", PROGRAM, str(segment_size), path, url, *other_urls],
         cwd=REPOSITORY / "examples/python",
         capture_output=True,
         text=True,
@@ -64,3 +65,12 @@ def test_batches_of_an_open_pipe_are_sent(start_cluster) -> None:
         process.stdin.flush()
         wait_until(lambda: client.get_stream("p")["acknowledged_seq"] == 100, "first batch")
     assert process.returncode == 0
+
+
+def test_failed_gateway_is_not_used_again(start_cluster, tmp_path: Path) -> None:
+    cluster = start_cluster(partitions=1, replicas=1)
+    with socket.socket() as unlistening:
+        unlistening.bind(("127.0.0.1", 0))
+        failed_url = f"http://127.0.0.1:{unlistening.getsockname()[1]}"
+        result = run_producer(failed_url, tmp_path / "a", [NOOP] * 35, 10, cluster.get_url())
+    assert result.returncode == 0 and result.stderr.count("refused") == 1
