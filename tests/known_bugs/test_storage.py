@@ -39,7 +39,7 @@ def test_damaged_value_is_never_returned(start_cluster) -> None:
         raise BugIsPresent(reply.body)
 
 
-@pytest.mark.xfail(strict=True, reason="CRASH-6")
+@pytest.mark.xfail(strict=True, raises=BugIsPresent, reason="CRASH-6")
 def test_wal_is_released_although_no_checkpoint_fits(tmp_path: Path) -> None:
     settings = {"retention_ms": 200, "checkpoint_min_wal_bytes": 1 << 30}
     options = {"partitions": 1, "replicas": 1, "sequencers": 1, "gateways": 1}
@@ -55,10 +55,13 @@ def test_wal_is_released_although_no_checkpoint_fits(tmp_path: Path) -> None:
         used_bytes = sum(path.stat().st_size for path in directory.glob("**/*") if path.is_file())
         move_to_new_disk(tmp_path / "disk", (used_bytes >> 20) + 2, [directory])
         cluster.start_nodes()
-        reply = cluster.create_client().post_events(
-            "s", [upsert_node(("A", 2))], 1, timeout_ms=5000
-        )
-        assert reply.status == 200
+        client = cluster.create_client()
+        # The leader admits requests until it has the node's first report of its disk space.
+        for seq in range(1, 51):
+            reply = client.post_events("s", [upsert_node(("A", 2))], seq, timeout_ms=5000)
+            if reply.status != 200:
+                raise BugIsPresent(reply.body)
+            time.sleep(0.1)
 
 
 @pytest.mark.xfail(strict=True, reason="CRASH-52")
