@@ -3,6 +3,7 @@
 #include <absl/strings/ascii.h>
 
 #include <algorithm>
+#include <map>
 
 #include "base/query_isolation.h"
 #include "cypher/value/unicode.h"
@@ -11,7 +12,9 @@ namespace epochgraph {
 namespace {
 
 constexpr std::size_t kMaxPropertyCount = 6;
-constexpr std::size_t kMaxSymbolCount = 0xd000;  // The symbols stay below the surrogates.
+constexpr std::int64_t kPropertyMemoryBytes = 512 << 10;
+constexpr std::size_t kMaxSharedPropertyCount = 16;  // In each thread.
+constexpr std::size_t kMaxSymbolCount = 0xd000;      // The symbols stay below the surrogates.
 // Of the ranges of all classes, times the combinations of properties. It bounds the rewriting.
 constexpr std::size_t kMaxMappedRangeCount = 1 << 14;
 constexpr std::size_t kMaxCachedSymbolCount = 4096;
@@ -47,6 +50,22 @@ std::unique_ptr<ReducedAlphabet> ReducedAlphabet::try_create(const TranslatedReg
   return alphabet;
 }
 
+std::shared_ptr<const RE2> ReducedAlphabet::compile_property(std::string_view name) {
+  thread_local std::map<std::string, std::shared_ptr<const RE2>, std::less<>> shared_matchers;
+  if (const auto entry = shared_matchers.find(name); entry != shared_matchers.end()) {
+    return entry->second;
+  }
+  RE2::Options options(RE2::Quiet);
+  options.set_max_mem(kPropertyMemoryBytes);
+  auto matcher = std::make_shared<const RE2>(name, options);
+  if (matcher->ok() && shared_matchers.size() < kMaxSharedPropertyCount) {
+    shared_matchers.emplace(name, matcher);
+  } else {
+    private_byte_count_ += kPropertyMemoryBytes;
+  }
+  return matcher;
+}
+
 bool ReducedAlphabet::try_add_class(const CharacterSet& set) {
   for (const auto& [first, last] : set.ranges) {
     if (first > kFirstSymbol) interval_starts_.push_back(first);
@@ -57,10 +76,8 @@ bool ReducedAlphabet::try_add_class(const CharacterSet& set) {
     names.remove_prefix(name.size());
     if (std::ranges::count(properties_, name, &Property::name) > 0) continue;
     if (properties_.size() == kMaxPropertyCount) return false;
-    RE2::Options options(RE2::Quiet);
-    options.set_max_mem(kPropertyMemoryBytes);
     Property& property =
-        properties_.emplace_back(Property{std::string(name), std::make_unique<RE2>(name, options)});
+        properties_.emplace_back(Property{std::string(name), compile_property(name)});
     if (!property.matcher->ok()) return false;
     for (std::size_t code = 0; code < property.ascii_members.size(); ++code) {
       property.ascii_members[code] =

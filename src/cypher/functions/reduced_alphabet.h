@@ -20,8 +20,6 @@ namespace epochgraph {
 
 class ReducedAlphabet {
  public:
-  static constexpr std::int64_t kPropertyMemoryBytes = 512 << 10;
-
   // Returns null if `regex` has no property, an invalid one, or too many properties and ranges.
   static std::unique_ptr<ReducedAlphabet> try_create(const TranslatedRegex& regex);
 
@@ -30,16 +28,19 @@ class ReducedAlphabet {
   // Returns `text` itself if it is ASCII, and otherwise a view of `buffer`.
   std::string_view map_text(std::string_view text, std::string& buffer);
   std::int64_t get_property_count() const { return std::ssize(properties_); }
+  // Of the matchers that it does not share with the thread's other patterns.
+  std::int64_t get_private_byte_count() const { return private_byte_count_; }
 
  private:
   static constexpr std::int32_t kFirstSymbol = 0x80;
 
   struct Property {
     std::string name;  // Such as \p{L} or \P{Greek}.
-    std::unique_ptr<RE2> matcher;
+    std::shared_ptr<const RE2> matcher;
     std::bitset<kFirstSymbol> ascii_members;
   };
 
+  std::shared_ptr<const RE2> compile_property(std::string_view name);
   bool try_add_class(const CharacterSet& set);
   CharacterSet map_class(const CharacterSet& set) const;
   // Bit i of `property_mask` is set for the members of properties_[i].
@@ -49,6 +50,7 @@ class ReducedAlphabet {
   // Sorted. From one to the next, the code points are in the same ranges of all classes.
   std::vector<std::int32_t> interval_starts_{kFirstSymbol};
   std::string pattern_;
+  std::int64_t private_byte_count_ = 0;
   absl::flat_hash_map<std::int32_t, std::int32_t> cached_symbols_;  // By code point.
 };
 

@@ -128,7 +128,7 @@ const CompiledRegex& compile_regex(std::string_view pattern, bool is_on_event_lo
   const std::int64_t byte_count = is_large ? kMaxRegexMemoryBytes : kSmallRegexMemoryBytes;
   CompiledRegex regex{build_matcher(final_pattern, byte_count), translated.limits, byte_count};
   if (alphabet) {
-    regex.byte_count += alphabet->get_property_count() * ReducedAlphabet::kPropertyMemoryBytes;
+    regex.byte_count += alphabet->get_private_byte_count();
     regex.alphabet = std::move(alphabet);
   }
   if (!regex.matcher->ok()) {

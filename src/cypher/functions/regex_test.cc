@@ -4,7 +4,9 @@
 
 #include <re2/re2.h>
 
+#include <array>
 #include <random>
+#include <thread>
 
 #include "cypher/functions/regex_translator.h"
 #include "cypher/value/test_values.h"
@@ -91,6 +93,21 @@ TEST(RegexTest, ReducedAlphabetMatchesLikeTheOriginalPattern) {
     }
   }
   EXPECT_GT(match_count, 1000);
+}
+
+TEST(RegexTest, ListOfPatternsWithUnicodeClassesStaysCompiled) {
+  // A new thread has an empty cache.
+  std::jthread([] {
+    std::array<WorkBudget, 2> work_by_round{};
+    for (WorkBudget& work : work_by_round) {
+      for (int index = 0; index < 100; ++index) {
+        prepare_regex_match("", fmt::format(R"(\p{{Lu}}\p{{Ll}}+ spam{})", index), false,
+                            [&](WorkBudget cost) { work += cost; });
+      }
+    }
+    EXPECT_GT(work_by_round[0], 0);
+    EXPECT_EQ(work_by_round[1], 0);
+  }).join();
 }
 
 TEST(RegexTest, RefusesInvalidAndUntranslatableSyntax) {
