@@ -125,7 +125,7 @@ One entry for each bug of 0.2.0, and for each that a fix caused: who found it, i
 - [LOSS-27: diverged replicas kept answering, or outvoted the intact one](LOSS-27-divergence-without-majority.md)
 - [LOSS-28: fresh results lacked an event that preceded its schema change](LOSS-28-quarantine-before-schema-change.md)
 - [LOSS-29: two old sequencer disks, or the override, replaced acknowledged epochs](LOSS-29-storage-ahead-of-log.md)
-- [LOSS-30: tombstones and truncations were skipped silently (partly open)](LOSS-30-silent-skips.md)
+- [LOSS-30: tombstones and truncations were skipped silently](LOSS-30-silent-skips.md)
 - [LOSS-31: a full disk could cost a checkpoint, and a power loss a new directory](LOSS-31-unsynced-topology-and-directory.md)
 - [LOSS-32: an abandoned source command ran later](LOSS-32-late-source-commands.md)
 - [LOSS-33: an extended file overwrote a later import's edges](LOSS-33-extended-file-overwrites-later-import.md)
@@ -140,6 +140,14 @@ One entry for each bug of 0.2.0, and for each that a fix caused: who found it, i
 - [LOSS-42: a sequencer with a corrected clock voted for its former step](LOSS-42-corrected-clock-vote.md)
 - [LOSS-43: failed conversions and renamed nested fields still went unnoticed](LOSS-43-nested-fields-and-conversions.md)
 - [LOSS-44: `--first-row-number` inside another file's ids overwrote its edges](LOSS-44-first-number-inside-another-file.md)
+- [LOSS-45: a text alternative hid a comparison of text with a number](LOSS-45-text-alternative.md)
+- [LOSS-46: R's quoted text `"NA"` was stored as null](LOSS-46-quoted-text-became-null.md)
+- [LOSS-47: a doubled quote between two stray quotes hid the absorbed rows](LOSS-47-doubled-quote-hid-absorbed-rows.md)
+- [LOSS-48: a data row equal to the title was skipped in concatenated files](LOSS-48-row-equal-to-a-title.md)
+- [LOSS-49: a renamed field disabled one entry of a mapping silently](LOSS-49-undecided-entry.md)
+- [LOSS-50: an upsert that followed a node delete was dropped](LOSS-50-later-upsert-is-dropped.md)
+- [LOSS-51: a failed conversion in a list comprehension skipped messages silently](LOSS-51-failed-conversion-in-list-filter.md)
+- [LOSS-52: a former replica counted as proof in a doubtful election](LOSS-52-former-replica-as-proof.md)
 - [WRONG-1: a deposed Kafka leader made stale data look fresh](WRONG-1-deposed-kafka-leader.md)
 - [WRONG-2: a gateway whose clocks stood still served old data as fresh](WRONG-2-frozen-gateway.md)
 - [WRONG-3: deleted nodes returned after a halt or an added partition](WRONG-3-node-deletes-after-halt.md)
@@ -154,7 +162,7 @@ One entry for each bug of 0.2.0, and for each that a fix caused: who found it, i
 - [WRONG-12: a query missed a write that the same gateway had acknowledged](WRONG-12-worker-misses-acknowledged-write.md)
 - [WRONG-13: corrected `brokers` kept the old watermark](WRONG-13-watermark-after-broker-change.md)
 - [WRONG-14: a topic of almost only invalid messages counted as fresh](WRONG-14-invalid-counts.md)
-- [WRONG-15: skewed timestamps reorder a node delete (open)](WRONG-15-order-across-partitions.md)
+- [WRONG-15: skewed timestamps reorder a node delete (partly open)](WRONG-15-order-across-partitions.md)
 - [WRONG-16: file structure became data, and ids changed between files](WRONG-16-file-structure-becomes-data.md)
 - [WRONG-17: release 0.1.0 started on a newer WAL](WRONG-17-directory-version.md)
 - [WRONG-18: local commands acted on another cluster with the same ports](WRONG-18-local-cluster-ports.md)
@@ -165,6 +173,7 @@ One entry for each bug of 0.2.0, and for each that a fix caused: who found it, i
 - [WRONG-21: Truncation selected the second midnight, and an override changed other fields](WRONG-21-temporal-truncation-and-overrides.md)
 - [WRONG-22: Calls of `rand()` were not independent](WRONG-22-dependent-rand-calls.md)
 - [WRONG-23: Results that depended on the order of replies, and undocumented differences](WRONG-23-equal-values-and-accepted-differences.md)
+- [WRONG-23: One query mixed the time zone rules of several nodes](WRONG-23-time-zone-rules.md)
 - [WRONG-24: A whole float that is no parameter counted as an integer](WRONG-24-whole-floats.md)
 - [WRONG-25: `round(-0.0)` was negative](WRONG-25-round-negative-zero.md)
 - [WRONG-26: The duration between two times of day had days](WRONG-26-duration-between-times.md)
@@ -180,6 +189,21 @@ One entry for each bug of 0.2.0, and for each that a fix caused: who found it, i
 - [WRONG-36: a renamed export with one more column was stored twice](WRONG-36-added-column-duplicates-edges.md)
 - [WRONG-37: a mapping ignored an explicit null in CASE and coalesce (never released)](WRONG-37-explicit-null-in-case-and-coalesce.md)
 - [WRONG-38: one verified clock made a late time count as right for 32 s](WRONG-38-one-verified-clock.md)
+- [WRONG-39: the overlap of two numbered exports was stored twice](WRONG-39-overlapping-export-was-stored-twice.md)
+- [WRONG-40: literal zones such as `utc` and `_UTC` lost to `--timezone`](WRONG-40-literal-zone-spellings.md)
+- [WRONG-41: a restore that 0.1.0 left incomplete was served after the upgrade](WRONG-41-interrupted-restore-of-0.1.0.md)
+- [WRONG-42: an abandoned `nodes` command ran later](WRONG-42-late-membership-command.md)
+- [WRONG-43: a minority of slow clocks set the time of a new cluster](WRONG-43-slow-clocks-at-creation.md)
+- [WRONG-44: five typing errors matched nothing if `WHERE` gave the label](WRONG-44-labels-in-where.md)
+- [WRONG-45: with one sequencer down, a paused leader's clock counted twice](WRONG-45-frozen-leader-votes-twice.md)
+- [WRONG-46: overlapping numbered files of one command, or with an added column, were stored twice](WRONG-46-overlaps-within-a-command.md)
+- [WRONG-47: fields, unwound ids and alternatives still matched nothing before a later label](WRONG-47-late-label-variants.md)
+- [WRONG-48: unknown spellings of a literal zone were ignored](WRONG-48-unknown-literal-zones.md)
+- [WRONG-49: the replay of a quarantined message overwrote later writes of other streams (never released)](WRONG-49-replay-overwrites-other-streams.md)
+- [WRONG-50: a node delete passed an invalid upsert behind an open transaction (never released)](WRONG-50-invalid-message-behind-transaction.md)
+- [WRONG-51: a field of an unwound parameter still matched nothing before a later label](WRONG-51-unwound-fields.md)
+- [WRONG-52: with the role `ingest`, an excerpt of two files was stored twice](WRONG-52-excerpt-of-two-files.md)
+- [WRONG-53: the console's old values of a new match were not those of the baseline epoch](WRONG-53-baseline-of-new-matches.md)
 - [CRASH-1: node deletes aborted every server, and again at each restart](CRASH-1-node-deletes-exhaust-memory.md)
 - [CRASH-2: deleting a hub while memory was short aborted all replicas](CRASH-2-hub-delete-exhausts-memory.md)
 - [CRASH-3: a schema change that added indexes aborted every server](CRASH-3-new-index-exhausts-memory.md)
@@ -225,8 +249,20 @@ One entry for each bug of 0.2.0, and for each that a fix caused: who found it, i
 - [CRASH-41: one request aborted a node that alone was short of memory](CRASH-41-minority-node-aborts.md)
 - [CRASH-42: without a leader, the last gateway routed drivers only to dead ones](CRASH-42-last-gateway-routing.md)
 - [CRASH-43: small indexes stopped all writes on an almost empty disk](CRASH-43-empty-index-capacity.md)
-- [CRASH-44: with one sequencer down, a second restart of another stops all writes (open)](CRASH-44-second-restart.md)
+- [CRASH-44: with one sequencer down, a second restart of another stopped all writes](CRASH-44-second-restart.md)
 - [CRASH-45: `cluster start` failed on a busy host with "no gateway is running"](CRASH-45-start-misses-its-gateways.md)
+- [CRASH-46: one empty sequencer disk aborted the leader under a memory limit](CRASH-46-snapshot-held-whole.md)
+- [CRASH-47: `trust-sequencer`, run by root, left a file that the service could not read](CRASH-47-override-by-root.md)
+- [CRASH-48: waiting requests and receive buffers ended sequencers](CRASH-48-held-batches-abort-leader.md)
+- [CRASH-49: a source stopped at a batch that exceeded the remaining memory](CRASH-49-source-batch-cost.md)
+- [CRASH-50: schema changes ended all storage nodes](CRASH-50-retained-catalogs.md)
+- [CRASH-51: a refused `trust-sequencer` left a lock file of root](CRASH-51-refused-override-left-a-lock.md)
+- [CRASH-52: a leader that alone was short of memory ended](CRASH-52-leader-short-of-memory.md)
+- [CRASH-53: the catalogs of replica moves stopped all writes](CRASH-53-catalogs-of-moves.md)
+- [CRASH-54: an unresponsive first router stops the JavaScript driver](CRASH-54-unresponsive-first-router.md)
+- [CRASH-55: after a reboot, an empty replica that a move had placed blocked the election](CRASH-55-empty-moved-replica.md)
+- [CRASH-56: the source of a slow copy never applied an epoch again](CRASH-56-source-of-slow-copy.md)
+- [CRASH-57: a leader that alone was short of memory stopped ingestion for good](CRASH-57-leader-without-successor.md)
 - [SEC-1: input after a TLS `close_notify` was buffered without a limit](SEC-1-input-after-close-notify.md)
 - [SEC-2: request headers alone made a gateway allocate gigabytes](SEC-2-declared-body-size.md)
 - [SEC-3: clients without a token blocked other clients](SEC-3-clients-without-a-token.md)
@@ -237,18 +273,21 @@ One entry for each bug of 0.2.0, and for each that a fix caused: who found it, i
 - [SEC-7: a routing table listed an empty address](SEC-7-empty-bolt-address.md)
 - [SEC-8: a `read` token read deleted values in the quarantine](SEC-8-quarantine-contents.md)
 - [SEC-9: the built binary loaded libraries from the working directory](SEC-9-libraries-from-working-directory.md)
+- [SEC-10: JSON output carried a producer's control characters to the terminal](SEC-10-control-characters-in-json.md)
 - [PROMISE-1: a backup failed although the cluster could serve it](PROMISE-1-backup-through-faults.md)
 - [PROMISE-2: `AND` in `WHERE` did not guard a constant](PROMISE-2-guarded-constants-in-where.md)
 - [PROMISE-3: steady readers lost the end of a response](PROMISE-3-truncated-responses.md)
 - [PROMISE-4: four broken promises of Bolt](PROMISE-4-bolt-errors-and-routing.md)
 - [PROMISE-5: /readyz passed with inbound packet loss, and failed on a healthy gateway](PROMISE-5-readiness-and-packet-loss.md)
-- [PROMISE-6: replies come after their deadline under overload (open)](PROMISE-6-late-replies.md)
+- [PROMISE-6: replies come after their deadline under overload](PROMISE-6-late-replies.md)
 - [PROMISE-7: a later restore had lower epochs](PROMISE-7-epochs-and-schema-of-a-restore.md)
 - [PROMISE-8: clients gave up on ordinary faults](PROMISE-8-clients-give-up.md)
 - [PROMISE-9: A new property failed as a computed key on another gateway](PROMISE-9-computed-key-of-newer-schema.md)
+- [PROMISE-9: at_epoch expired within the retention on a restarted gateway](PROMISE-9-retained-epochs-after-gateway-restart.md)
 - [PROMISE-10: over TLS, the connection limit sent no 503](PROMISE-10-connection-limit-over-tls.md)
 - [PROMISE-10: workers never learned an added node's address](PROMISE-10-worker-addresses.md)
 - [PROMISE-11: refusals of ordinary files did not name the cause](PROMISE-11-refusals-without-cause.md)
+- [PROMISE-12: Bolt's RESET did not interrupt a query](PROMISE-12-bolt-reset.md)
 - [PROMISE-12: the documents contradicted each other and the brief](PROMISE-12-contradictions.md)
 - [PROMISE-13: the status hid a replica that had stopped following the log](PROMISE-13-status-hides-lagging-replica.md)
 - [PROMISE-14: a changed failure domain was ignored](PROMISE-14-changed-failure-domain.md)
@@ -269,9 +308,46 @@ One entry for each bug of 0.2.0, and for each that a fix caused: who found it, i
 - [PROMISE-29: A scan with a large pattern missed the default timeout](PROMISE-29-regex-scan-slowdown.md)
 - [PROMISE-30: ordinary mappings halted their source (never released)](PROMISE-30-ordinary-mappings-halt.md)
 - [PROMISE-31: valid multi-line cells were refused](PROMISE-31-multi-line-cells-refused.md)
-- [PROMISE-32: a backfill of large batches in many partitions is 8 times slower (open)](PROMISE-32-large-batches-in-many-partitions.md)
-- [PROMISE-33: with one sequencer down and the leader restarted, one wrong clock stops ingestion (open)](PROMISE-33-unheard-sequencer.md)
+- [PROMISE-32: a backfill of large batches in many partitions was 8 times slower](PROMISE-32-large-batches-in-many-partitions.md)
+- [PROMISE-33: with one sequencer down and the leader restarted, one wrong clock stopped ingestion](PROMISE-33-unheard-sequencer.md)
+- [PROMISE-34: two computed ids joined by `OR` no longer started the query](PROMISE-34-computed-ids-joined-by-or.md)
+- [PROMISE-35: a guard against a text placeholder halted a mapped source](PROMISE-35-placeholder-comparisons.md)
+- [PROMISE-36: `query` and `shell` repeated a timed-out query on every gateway](PROMISE-36-timed-out-query-was-repeated.md)
+- [PROMISE-37: data rows were refused as a header or a title](PROMISE-37-rows-refused-as-headers.md)
+- [PROMISE-38: each new session of a transactional topic stalled for seconds](PROMISE-38-serial-marker-scans.md)
+- [PROMISE-39: an empty mount point counted as data](PROMISE-39-empty-mount-points.md)
+- [PROMISE-40: a changed failure domain kept every node from starting](PROMISE-40-changed-domain-stops-nodes.md)
+- [PROMISE-41: one slewed clock failed fresh queries on healthy gateways](PROMISE-41-slewed-clock-fails-fresh-queries.md)
+- [PROMISE-42: `cluster start` waited for its whole timeout with an `ingest` token](PROMISE-42-start-waits-with-an-ingest-token.md)
+- [PROMISE-43: a stream's hashes exceeded a lowered `max_request_bytes` in a restore](PROMISE-43-stream-state-exceeds-request-limit.md)
+- [PROMISE-44: a spare without memory blocked a rebuild](PROMISE-44-spare-short-of-memory.md)
+- [PROMISE-45: a sequencer with a full disk left the status healthy](PROMISE-45-sequencer-disk-full.md)
+- [PROMISE-46: a source fell behind one busy partition among 128](PROMISE-46-busy-partition.md)
+- [PROMISE-47: a stopped spare failed every bounded query](PROMISE-47-stopped-spare-fails-bounded-queries.md)
+- [PROMISE-48: a damaged backup cancelled another restore](PROMISE-48-damaged-backup-cancels-restore.md)
+- [PROMISE-49: a list of ids of several labels was refused before a later label](PROMISE-49-mixed-id-list.md)
+- [PROMISE-50: milliseconds of late 1969 were refused after the upgrade](PROMISE-50-milliseconds-of-1969.md)
+- [PROMISE-51: a parameter from 2^63 to 2^64 is refused (not a bug)](PROMISE-51-parameters-below-2-to-the-64.md)
+- [PROMISE-52: the lookup of excerpts overflowed on a long string id](PROMISE-52-lookup-overflowed.md)
+- [PROMISE-53: the tracking of a null exceeded a mapping's step limit](PROMISE-53-tracking-steps.md)
+- [PROMISE-54: two ordinary producers made every bounded query fail](PROMISE-54-two-producers-block-freshness.md)
+- [PROMISE-55: an optional field in a list comprehension halted a mapped source (never released)](PROMISE-55-optional-field-in-list-filter.md)
+- [PROMISE-56: a placeholder beside an alternative still halted a mapped source (never released)](PROMISE-56-field-of-several-types.md)
+- [PROMISE-57: a log lease outlasted a short `erasure_delay_ms`](PROMISE-57-log-lease-outlasts-erasure.md)
+- [PROMISE-58: a rebuild alternated between two spares](PROMISE-58-rebuild-alternates.md)
+- [PROMISE-59: a new backup left a cluster of 0.2.0 in an incomplete restore](PROMISE-59-new-backup-in-old-cluster.md)
+- [PROMISE-60: a label test in `WHERE` refused queries that have rows](PROMISE-60-label-test-refuses-rows.md)
+- [PROMISE-61: an idle Bolt connection with TLS delayed a stop](PROMISE-61-idle-tls-connection-delays-stop.md)
+- [PROMISE-62: two sequencers below their memory reserve depended on the third](PROMISE-62-no-sequencer-sends-epochs.md)
+- [PROMISE-63: a query on a stalled partition used its timeout once per URL](PROMISE-63-stalled-query-repeated.md)
+- [PROMISE-64: two overlapping restores of a damaged backup left the cluster unavailable](PROMISE-64-overlapping-damaged-restores.md)
+- [PROMISE-65: `restore` could not replace an interrupted restore on a cluster of 0.2.0](PROMISE-65-replacement-on-the-second-release.md)
+- [PROMISE-66: the disjoint parts of a sorted table were refused as overlapping](PROMISE-66-sorted-parts-refused.md)
+- [PROMISE-67: a list of patterns with Unicode classes no longer fitted the cache](PROMISE-67-pattern-list-exceeds-cache.md)
+- [PROMISE-68: the example producer returned to a failed gateway](PROMISE-68-example-producer-returns-to-failed-gateway.md)
 - [TEST-1: `test_unread_responses_are_bounded` failed once in CI](TEST-1-unread-responses.md)
 - [TEST-2: The comparison with Neo4j accepted wrong results](TEST-2-neo4j-comparison-accepted-wrong-results.md)
-- [TEST-3: CI's recorded history checks no deadline or freshness (open)](TEST-3-history-coverage.md)
+- [TEST-3: CI's recorded history checks no deadline or freshness](TEST-3-history-coverage.md)
 - [TEST-4: a simulation seed did not always give the same run](TEST-4-simulation-depends-on-addresses.md)
+- [TEST-5: a new mock Kafka cluster already has the test's topic](TEST-5-mock-topic-exists.md)
+- [TEST-6: a console test lost its double click under load](TEST-6-double-click-under-load.md)
