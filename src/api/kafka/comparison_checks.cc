@@ -31,17 +31,21 @@ bool is_mismatch_expected(const Value& left, const Value& right) {
          (is_placeholder(right) && !kTemporalType.intersects(left.get_type()));
 }
 
-// The arguments after a comparison's three are the index of the field's operand, the bits of its
-// types, and its texts.
+// After a comparison's three arguments, each field has three: the index of its operand, the bits of
+// its types, and the list of its texts.
 bool is_value_expected(std::span<const Value> arguments) {
-  const std::span<const Value> expectation = arguments.subspan(3);
-  if (expectation.empty()) return false;
-  const Value& value = arguments[static_cast<std::size_t>(expectation[0].get_int())];
-  return TypeSet::from_bits(static_cast<unsigned>(expectation[1].get_int()))
-             .intersects(value.get_type()) ||
-         std::ranges::any_of(expectation.subspan(2), [&](const Value& text) {
-           return value.is_string() && value.get_string() == text.get_string();
-         });
+  for (auto expectation = arguments.subspan(3); !expectation.empty();
+       expectation = expectation.subspan(3)) {
+    const Value& value = arguments[static_cast<std::size_t>(expectation[0].get_int())];
+    if (TypeSet::from_bits(static_cast<unsigned>(expectation[1].get_int()))
+            .intersects(value.get_type()) ||
+        std::ranges::any_of(expectation[2].get_elements(), [&](const Value& text) {
+          return value.is_string() && value.get_string() == text.get_string();
+        })) {
+      return true;
+    }
+  }
+  return false;
 }
 
 // (left, operator, right, expectation...)
@@ -103,13 +107,47 @@ std::optional<std::string_view> get_field_name(const Expression& expression) {
   return key.literal.get_string();
 }
 
-// Empty unless `expression` is a variable, followed by any number of fields.
+// Starts a path that is valid in only one expression, since each expression numbers its variables.
+constexpr char kLocalPathPrefix = '?';
+
+// Empty unless `expression` is a variable, followed by any number of fields. Requires
+// assign_variable_paths().
 std::string format_path(const Expression& expression) {
-  if (expression.kind == ExpressionKind::kVariable)
-    return std::to_string(expression.variable.value);
+  if (expression.kind == ExpressionKind::kVariable) return expression.name;
   const std::optional<std::string_view> name = get_field_name(expression);
   const std::string subject = name ? format_path(expression.operands[0]) : "";
-  return name && !subject.empty() ? fmt::format("{}.{}", subject, *name) : "";
+  return name && !subject.empty() ? fmt::format("{}.{}:{}", subject, name->size(), *name) : "";
+}
+
+// Empty unless the elements of `list` come from one path.
+std::string format_element_path(const Expression& list) {
+  if (list.kind == ExpressionKind::kListComprehension) return format_path(list.operands[2]);
+  if (is_call_of(list, "coalesce")) return format_element_path(list.operands[0]);
+  const std::string path = format_path(list);
+  return path.empty() ? "" : path + "[]";
+}
+
+// Stores each variable's path in its `name`. An iteration variable has that of its list's elements.
+void assign_variable_paths(Expression& expression, std::map<VariableId, std::string>& paths) {
+  if (expression.kind == ExpressionKind::kVariable) {
+    const auto id = expression.variable.value;
+    const auto entry = paths.find(expression.variable);
+    if (id < kMessageVariableCount) {
+      expression.name = std::to_string(id);
+    } else {
+      expression.name =
+          entry == paths.end() ? fmt::format("{}{}", kLocalPathPrefix, id) : entry->second;
+    }
+  }
+  const bool is_iteration = expression.kind == ExpressionKind::kListComprehension ||
+                            expression.kind == ExpressionKind::kQuantifier ||
+                            expression.kind == ExpressionKind::kReduce;
+  for (Expression& operand : expression.operands) {
+    assign_variable_paths(operand, paths);
+    if (!is_iteration || &operand != expression.operands.data()) continue;
+    if (std::string path = format_element_path(operand); !path.empty())
+      paths[expression.variable] = std::move(path);
+  }
 }
 
 bool is_equality(BinaryOperator comparison) {
@@ -149,6 +187,46 @@ bool is_text_operand(const Expression& operand) {
   return operand.type.types == ValueType::kString || !usage.texts.empty();
 }
 
+// False if a message can change the type of `operand`, or of its elements.
+bool has_fixed_type(const Expression& operand) {
+  if (operand.kind == ExpressionKind::kLiteral) return true;
+  if (operand.kind == ExpressionKind::kList)
+    return std::ranges::all_of(operand.operands, has_fixed_type);
+  const TypeSet types = operand.type.types;
+  return types == ValueType::kString ||
+         !types.intersects(TypeSet(ValueType::kString) | ValueType::kList);
+}
+
+// Appends the arguments of is_value_expected() for the field in `operands[field_index]`.
+void append_expectation(std::vector<Expression>& operands, std::size_t field_index,
+                        const FieldUsage& usage) {
+  const BinaryOperator comparison = get_operator(operands[1]);
+  const Expression& other = operands[2 - field_index];
+  const bool is_other_fixed = has_fixed_type(other);
+  TypeSet types = usage.types;
+  std::vector<Value> texts;
+  for (const std::string& text : usage.texts) {
+    Value value = Value::make_string(text);
+    // Beside `f = 'true'`, `f = true` expects 'false' too.
+    if (is_equality(comparison) && !is_placeholder(value)) types = types | ValueType::kString;
+    if (is_other_fixed || is_placeholder(value)) texts.push_back(std::move(value));
+  }
+  // The mismatch may come from `other`, so only a value that is no operand of such a comparison
+  // explains it: a placeholder, or a boolean in an ordering.
+  if (!is_other_fixed) {
+    types = is_ordering_comparison(comparison) && types.intersects(ValueType::kBool)
+                ? TypeSet(ValueType::kBool)
+                : TypeSet();
+  }
+  // The arguments cost steps, so they are omitted where they cannot exempt anything.
+  if (is_text_operand(other)) texts.clear();
+  if (texts.empty() && (types.is_empty() || types == widen_numbers(other.type.types))) return;
+  operands.push_back(
+      make_literal_expression(Value::make_int(static_cast<std::int64_t>(field_index))));
+  operands.push_back(make_literal_expression(Value::make_int(types.get_bits())));
+  operands.push_back(make_literal_expression(Value::make_list(std::move(texts))));
+}
+
 struct ComparisonContext {
   bool is_outermost = true;  // Only AND, OR and NOT enclose it.
   bool is_deferred = false;
@@ -163,27 +241,11 @@ void refine_comparison(Expression& comparison, const ComparisonContext& context,
   if (binary_operator == BinaryOperator::kMatchesRegex) return;
   bool is_lenient = context.is_lenient || binary_operator == BinaryOperator::kNotEqual;
   std::vector<Expression>& operands = comparison.operands;
-  const std::size_t field_index = format_path(operands[0]).empty() ? 2 : 0;
-  if (const auto entry = usages.find(format_path(operands[field_index])); entry != usages.end()) {
-    const FieldUsage& usage = entry->second;
-    is_lenient |= usage.has_other_use;
-    // Beside `f = 'true'`, `f = true` expects 'false' too.
-    const bool expects_text = is_equality(binary_operator) &&
-                              std::ranges::any_of(usage.texts, [](const std::string& text) {
-                                return !is_placeholder(Value::make_string(text));
-                              });
-    const TypeSet types = expects_text ? usage.types | ValueType::kString : usage.types;
-    const TypeSet compared_types = widen_numbers(operands[2 - field_index].type.types);
-    // The arguments cost steps, so they are omitted where they cannot exempt anything.
-    const bool needs_texts = !usage.texts.empty() && !is_text_operand(operands[2 - field_index]);
-    if (needs_texts || (!types.is_empty() && types != compared_types)) {
-      operands.push_back(
-          make_literal_expression(Value::make_int(static_cast<std::int64_t>(field_index))));
-      operands.push_back(make_literal_expression(Value::make_int(types.get_bits())));
-      for (const std::string& text : usage.texts) {
-        if (needs_texts) operands.push_back(make_literal_expression(Value::make_string(text)));
-      }
-    }
+  for (const std::size_t field_index : {0U, 2U}) {
+    const auto entry = usages.find(format_path(operands[field_index]));
+    if (entry == usages.end()) continue;
+    is_lenient |= entry->second.has_other_use && has_fixed_type(operands[2 - field_index]);
+    append_expectation(operands, field_index, entry->second);
   }
   if (is_lenient && is_equality(binary_operator)) {
     comparison.function = context.is_deferred ? get_comparison_function<true, true>()
@@ -248,9 +310,7 @@ void refine_checks(Expression& expression, const ComparisonContext& context,
   if (expression.kind == ExpressionKind::kSimpleCase) refine_simple_case(expression);
 }
 
-}  // namespace
-
-void collect_field_usages(const Expression& expression, FieldUsages& usages) {
+void add_usages(const Expression& expression, FieldUsages& usages) {
   const std::vector<Expression>& operands = expression.operands;
   const bool is_chain = is_call_of(expression, kComparisonChainFunction);
   const bool is_simple_case = expression.kind == ExpressionKind::kSimpleCase;
@@ -270,16 +330,29 @@ void collect_field_usages(const Expression& expression, FieldUsages& usages) {
   for (const Expression& operand : operands) {
     const std::string path = format_path(operand);
     if (path.empty()) {
-      collect_field_usages(operand, usages);
-    } else if (!is_chain && !is_simple_case && !is_null_test && !get_field_name(expression)) {
+      add_usages(operand, usages);
+    } else if (expression.kind != ExpressionKind::kListComprehension && !is_chain &&
+               !is_simple_case && !is_null_test && !get_field_name(expression)) {
       usages[path].has_other_use = true;
     }
   }
 }
 
+}  // namespace
+
+void collect_field_usages(Expression expression, FieldUsages& usages) {
+  std::map<VariableId, std::string> paths;
+  assign_variable_paths(expression, paths);
+  add_usages(expression, usages);
+  std::erase_if(usages,
+                [](const auto& entry) { return entry.first.starts_with(kLocalPathPrefix); });
+}
+
 void refine_comparison_checks(Expression& expression, FieldUsages usages) {
+  std::map<VariableId, std::string> paths;
+  assign_variable_paths(expression, paths);
   split_comparison_chains(expression);
-  collect_field_usages(expression, usages);
+  add_usages(expression, usages);
   refine_checks(expression, {}, usages);
 }
 

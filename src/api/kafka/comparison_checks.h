@@ -16,7 +16,7 @@ struct FieldUsage {
 };
 using FieldUsages = std::map<std::string, FieldUsage>;  // By path.
 
-void collect_field_usages(const Expression& expression, FieldUsages& usages);
+void collect_field_usages(Expression expression, FieldUsages& usages);
 
 // The binder checks every comparison. This exempts a value that `usages` or `expression` expects
 // in its field, and lets the other operands of the outermost AND or OR decide before a mismatch

@@ -352,6 +352,54 @@ TEST_F(MessageMapperTest, FilterCountsOnlyIfItLeavesTheConditionUndecided) {
   EXPECT_EQ(evaluate_text("toString(coalesce(toInteger(value.s), value.o.x))", message), "omitted");
 }
 
+TEST_F(MessageMapperTest, ElementThatAnotherOperandDecidesDoesNotHideAMissingField) {
+  const SourceMessage message{{}, R"({"x": 1, "items": [{"k": 1}, {"k": 1, "n": 5}, {"k": 2}],
+      "orders": [{"items": [{"k": 1}]}, {"items": [{"k": 1, "n": 5}]}, {"items": []}]})"};
+  for (const char* form :
+       {"any(i IN value.items WHERE {})", "size([i IN value.items WHERE {}]) > 0",
+        "any(o IN value.orders WHERE any(i IN o.items WHERE {}))"}) {
+    const auto test_filter = [&](std::string_view filter) {
+      return map_message(
+          fmt::format(R"({{"op":"noop","when":"{}"}})", fmt::format(fmt::runtime(form), filter)),
+          message);
+    };
+    for (const char* filter : {"i.k = 1 AND i.x > 100", "i['x'] > value.x AND i.k = 1",
+                               "i.k = 1 AND i.k > value.y", "i.k = 1 AND coalesce(i.x, i.y) > 100"})
+      EXPECT_THAT(test_filter(filter), HasSubstr("the message lacks")) << form << filter;
+    for (const char* filter :
+         {"i.k = 1 AND i.n > 100", "i.n > 100 AND i.n < 200", "i.k = 3 AND i.x > 1",
+          "coalesce(i.x, i.n) > 100", "i.x IS NOT NULL AND i.x > 100"})
+      EXPECT_EQ(test_filter(filter), "") << form << filter;
+  }
+  EXPECT_EQ(evaluate_text("CASE WHEN any(i IN value.items WHERE i.k = 1 AND i.x > 1) THEN 'a' END",
+                          message),
+            "omitted");
+}
+
+TEST_F(MessageMapperTest, UnrelatedComparisonExemptsNoTypeMismatch) {
+  const auto test_conditions = [&](const std::vector<std::string>& conditions) {
+    return map_message(
+        fmt::format(R"({{"op":"noop","when":"{}"}})",
+                    fmt::join(conditions, R"("},{"op":"noop","when":")")),
+        {{}, R"({"texts": ["95"], "numbers": [7], "n": 500, "s": "100", "p": "N/A"})"});
+  };
+  for (const std::vector<std::string>& conditions : std::vector<std::vector<std::string>>{
+           {"any(s IN value.texts WHERE s = 95)", "any(t IN value.texts2 WHERE t = '51')"},
+           {"any(t IN value.numbers WHERE t = 'a')", "any(s IN [value.n] WHERE s > 900)"},
+           {"any(t IN tail([0] + value.numbers) WHERE t = 'a')",
+            "any(s IN [value.n] WHERE s > 900)"},
+           {"size([t IN value.numbers WHERE t = 'a']) > 0"},
+           {"value.n > value.s", "value.n > 10000"},
+           {"value.s < value.n", "value.n > 10000"},
+           {"value.n > coalesce(value.s, 0)", "value.n > 10000"},
+           {"value.n IN value.texts", "value.n > 10000"}})
+    EXPECT_THAT(test_conditions(conditions), HasSubstr("type error")) << conditions[0];
+  EXPECT_EQ(test_conditions({"any(t IN value.numbers WHERE t = 'N/A')",
+                             "any(s IN coalesce(value.numbers, []) WHERE s > 90)"}),
+            "");
+  EXPECT_EQ(test_conditions({"value.n > value.p", "value.p = 'N/A'"}), R"({"op":"noop"})");
+}
+
 TEST_F(MessageMapperTest, TemporalFunctionOfAMapNeverReadsTheMessageTime) {
   const SourceMessage message{{}, R"({"zone": {"timezone": "UTC"}, "year": {"year": 2020}})", 1500};
   for (const char* function : {"datetime", "date", "localtime"}) {

@@ -8,10 +8,19 @@ namespace {
 
 using Arguments = std::span<const Value>;
 
-void record_missing_field(const Value& subject, const Value& key) {
-  if (subject.is_null()) get_null_causes().has_null_subject = true;
-  if (subject.is_map() && key.is_string() && subject.find_entry(key.get_string()) == nullptr)
-    get_null_causes().has_missing_field = true;
+// Bounds the cost of a subscript whose key comes from the message.
+constexpr std::size_t kMaxPathKeyBytes = 128;
+
+void record_missing_field(const Value& subject, const Value& key, const Value& subject_path) {
+  NullCauses& causes = get_null_causes();
+  if (subject.is_null()) causes.has_null_subject = true;
+  if (!subject.is_map() || !key.is_string()) return;
+  const std::string_view name = key.get_string();
+  const bool is_missing = subject.find_entry(name) == nullptr;
+  causes.has_missing_field |= is_missing;
+  if (!causes.outer_scope) return;
+  (is_missing ? causes.missing_paths : causes.present_paths)
+      .insert(fmt::format("{}.{}", subject_path.get_string(), name.substr(0, kMaxPathKeyBytes)));
 }
 
 // (variable): a tombstone's value, or an absent key or timestamp.
@@ -20,17 +29,17 @@ Value track_variable(Arguments arguments, const FunctionContext&) {
   return arguments[0];
 }
 
-// (subject, field name): returns the subject.
+// (subject, field name, subject's path): returns the subject.
 Value track_field(Arguments arguments, const FunctionContext&) {
-  record_missing_field(arguments[0], arguments[1]);
+  record_missing_field(arguments[0], arguments[1], arguments[2]);
   return arguments[0];
 }
 
-// (subject, index or key)
+// (subject, index or key, subject's path)
 Value track_subscript(Arguments arguments, const FunctionContext& context) {
   static const FunctionDefinition& kFunction = *find_function(kSubscriptFunction);
-  record_missing_field(arguments[0], arguments[1]);
-  return call_function(kFunction, arguments, context);
+  record_missing_field(arguments[0], arguments[1], arguments[2]);
+  return call_function(kFunction, arguments.first(2), context);
 }
 
 // (value, function name)
@@ -52,7 +61,8 @@ Value open_scope(Arguments, const FunctionContext&) {
 }
 
 enum class ScopeKind : std::uint8_t {
-  kPlain,            // A CASE, one of its tests, or a coalesce().
+  kPlain,            // A CASE or one of its tests.
+  kCoalesce,         // Counts as one field, whose path is a third argument.
   kBranch,           // The result of a THEN.
   kCoalesceOperand,  // Any but the last.
   kLastCoalesceOperand,
@@ -66,26 +76,38 @@ enum class ScopeKind : std::uint8_t {
 template <ScopeKind kKind>
 Value close_scope(Arguments arguments, const FunctionContext&) {
   NullCauses& causes = get_null_causes();
-  const NullCauses inner = std::exchange(causes, {});
+  NullCauses inner = std::exchange(causes, {});
   causes = std::move(*inner.outer_scope);
   causes.has_undecided_filter |= inner.has_undecided_filter;
   if (inner.has_undecided_filter && !inner.conversion_error.empty())
     causes.conversion_error = inner.conversion_error;
   const Value& value = arguments[1];
   bool is_missing = inner.has_missing_field && !inner.has_explicit_null;
-  if constexpr (kKind == ScopeKind::kElement) {
+  // An element that another operand of the WHERE decides does not show that a field exists.
+  std::erase_if(inner.undecided_paths,
+                [&](const std::string& path) { return inner.present_paths.contains(path); });
+  const bool has_absent_field = !inner.undecided_paths.empty();
+  causes.present_paths.merge(inner.present_paths);
+  if constexpr (kKind == ScopeKind::kCoalesce) {
+    inner.missing_paths.clear();
+    (value.is_null() && is_missing ? inner.missing_paths : causes.present_paths)
+        .emplace(arguments[2].get_string());
+  } else if constexpr (kKind == ScopeKind::kElement) {
     // The missing field may be one from which the list was derived.
     const bool is_undecided = value.is_null() && (is_missing || causes.has_missing_field);
     (is_undecided ? causes.has_undecided_element : causes.has_decided_element) = true;
+    if (value.is_null() && is_missing) causes.undecided_paths.merge(inner.missing_paths);
     is_missing = false;
   } else if constexpr (kKind == ScopeKind::kQuantifier) {
     // A field that some elements have is optional, not renamed.
-    is_missing = (is_missing || inner.has_undecided_element) && !inner.has_decided_element;
+    is_missing = has_absent_field ||
+                 ((is_missing || inner.has_undecided_element) && !inner.has_decided_element);
+    inner.missing_paths.merge(inner.undecided_paths);
   } else if constexpr (kKind == ScopeKind::kFilter) {
     if (value.is_list()) {
       const auto elements = value.get_elements();
       const bool is_undecided =
-          elements.empty() && (!inner.conversion_error.empty() ||
+          elements.empty() && (!inner.conversion_error.empty() || has_absent_field ||
                                (inner.has_undecided_element && !inner.has_decided_element));
       causes.has_undecided_filter |= is_undecided;
       causes.has_missing_field |=
@@ -100,6 +122,7 @@ Value close_scope(Arguments arguments, const FunctionContext&) {
   // If no later operand is an explicit null, the stored value stays.
   if constexpr (kKind == ScopeKind::kCoalesceOperand) is_missing |= !inner.conversion_error.empty();
   causes.has_missing_field |= is_missing;
+  if (is_missing) causes.missing_paths.merge(inner.missing_paths);
   if constexpr (kKind == ScopeKind::kCoalesceOperand || kKind == ScopeKind::kLastCoalesceOperand) {
     // A null subject, as in `coalesce(value.before.f, value.after.f)`, only selects the next one.
     causes.has_explicit_null |=
@@ -161,9 +184,29 @@ bool handles_null_operand(const Expression& expression, std::size_t index) {
   return fallback.kind != ExpressionKind::kLiteral || !fallback.literal.is_null();
 }
 
+// Equal for two reads of the same field in one expression.
+std::string format_read_path(const Expression& expression) {
+  if (expression.kind == ExpressionKind::kVariable)
+    return std::to_string(expression.variable.value);
+  if (expression.kind == ExpressionKind::kProperty)
+    return fmt::format("{}.{}", format_read_path(expression.operands[0]), expression.name);
+  if (expression.kind == ExpressionKind::kLiteral && expression.literal.is_string())
+    return std::string(expression.literal.get_string());
+  std::string path = "(";
+  for (const Expression& operand : expression.operands) path += format_read_path(operand) + ",";
+  return path + ")";
+}
+
 void track_nulls(Expression& expression) {
   if (expression.function == get_tracker<close_scope<ScopeKind::kFilter>>()) return;
   const bool is_coalesce = is_call_of(expression, "coalesce");
+  const bool is_subscript = is_call_of(expression, kSubscriptFunction);
+  std::string path;  // Of a coalesce(), or of the subject of a field.
+  if (is_coalesce || is_subscript || expression.kind == ExpressionKind::kProperty)
+    path = format_read_path(is_coalesce ? expression : expression.operands[0]);
+  const auto append_path = [&](Expression& call) {
+    call.operands.push_back(make_literal_expression(Value::make_string(path)));
+  };
   for (std::size_t index = 0; index < expression.operands.size(); ++index) {
     if (handles_null_operand(expression, index)) continue;
     Expression& operand = expression.operands[index];
@@ -178,7 +221,10 @@ void track_nulls(Expression& expression) {
       wrap_in_scope<ScopeKind::kBranch>(operand);
     }
   }
-  if (is_coalesce || is_case(expression)) {
+  if (is_coalesce) {
+    wrap_in_scope<ScopeKind::kCoalesce>(expression);
+    append_path(expression);
+  } else if (is_case(expression)) {
     wrap_in_scope<ScopeKind::kPlain>(expression);
   } else if (expression.kind == ExpressionKind::kQuantifier) {
     wrap_in_scope<ScopeKind::kElement>(expression.operands[1]);
@@ -190,11 +236,14 @@ void track_nulls(Expression& expression) {
     Expression& subject = expression.operands[0];
     wrap_in_call(subject, get_tracker<track_field>());
     subject.operands.push_back(make_literal_expression(Value::make_string(expression.name)));
-  } else if (is_call_of(expression, kSubscriptFunction)) {
+    append_path(subject);
+  } else if (is_subscript) {
     // A key that a lookup table in the mapping lacks is not a missing field of the message.
     const ExpressionKind subject_kind = expression.operands[0].kind;
-    if (subject_kind != ExpressionKind::kLiteral && subject_kind != ExpressionKind::kMap)
+    if (subject_kind != ExpressionKind::kLiteral && subject_kind != ExpressionKind::kMap) {
       expression.function = get_tracker<track_subscript>();
+      append_path(expression);
+    }
   } else if (is_call_of(expression, "toInteger") || is_call_of(expression, "toFloat") ||
              is_call_of(expression, "toBoolean")) {
     expression.operands.push_back(

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <memory>
+#include <set>
 #include <string>
 
 #include "api/kafka/mapping_binder.h"
@@ -22,8 +23,13 @@ struct NullCauses {
   // Of the elements of one iteration: the WHERE was null because of a missing field, or it was not.
   bool has_undecided_element = false;
   bool has_decided_element = false;
-  // A list comprehension is empty, and its WHERE was null because of a failed conversion, or for
-  // every element because of a missing field.
+  // The paths of the fields that were read, by whether they existed. Recorded only in a scope.
+  std::set<std::string> missing_paths;
+  std::set<std::string> present_paths;
+  // The missing_paths of the undecided elements of one iteration.
+  std::set<std::string> undecided_paths;
+  // A list comprehension is empty, and its WHERE was null because of a failed conversion, or
+  // because of a field that it found in no element.
   bool has_undecided_filter = false;
   // The causes of the enclosing expression, while a subexpression records its own.
   std::unique_ptr<NullCauses> outer_scope;
