@@ -170,6 +170,22 @@ TEST_F(IngestionTest, RefusesAReplayAfterAnotherStreamHasAdvanced) {
   EXPECT_EQ(submit_batch("topic/replayed-quarantine", 10, {guard}), ErrorCode::kSequenceConflict);
 }
 
+TEST_F(IngestionTest, RefusesHttpEventsForTheReplayStreamOfASource) {
+  start_cluster();
+  const std::string records = make_records(1, 1);
+  const auto submit_batch = [&](std::string stream, StreamKind kind,
+                                std::vector<MetadataUpdate> metadata) {
+    return get_error_code(cluster_->wait_for_reply(cluster_->send_request(
+        SubmitBatch{0, 1s, std::move(stream), kind, 0, 1, records, std::move(metadata)})));
+  };
+  EXPECT_EQ(submit_batch("topic/0", StreamKind::kOffset, {{"source/topic/topic", "topic"}}),
+            std::nullopt);
+  EXPECT_EQ(submit_batch("topic/replayed-quarantine", StreamKind::kSequence, {}),
+            ErrorCode::kInvalidRequest);
+  EXPECT_EQ(submit_batch("other/replayed-quarantine", StreamKind::kSequence, {}), std::nullopt);
+  EXPECT_EQ(submit_batch("topic/replayed-quarantine", StreamKind::kOffset, {}), std::nullopt);
+}
+
 TEST_F(IngestionTest, RefusesMalformedBatchesAndExcessStreams) {
   start_cluster({.max_stream_count = 1});
   const std::string records = make_records(1, 3);

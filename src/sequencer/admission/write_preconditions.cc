@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/text.h"
+#include "rpc/replay_guard.h"
 #include "rpc/source_streams.h"
 
 namespace epochgraph {
@@ -45,6 +46,13 @@ Status WritePreconditions::check_batch(const std::string& stream, StreamKind kin
 }
 
 Status WritePreconditions::check_stream_owner(const std::string& stream, StreamKind kind) const {
+  // The replay guard does not count this stream, so a replay would overwrite its HTTP events.
+  if (kind != StreamKind::kOffset && stream.ends_with(kReplayStreamSuffix)) {
+    const std::string source = stream.substr(0, stream.size() - kReplayStreamSuffix.size());
+    if (metadata_.find_value(make_topic_key(source)) ||
+        metadata_.find_value(make_lease_key(source)))
+      return make_error(kInvalid, "stream {} belongs to source {}", stream, source);
+  }
   const std::optional<SourceStream> parsed = parse_source_stream(stream);
   if (!parsed) return {};
   const bool has_http_events = streams_.ends_with_event(stream);
