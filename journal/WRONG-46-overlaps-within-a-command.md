@@ -12,8 +12,8 @@ ten times more rows than they repeat within themselves, which estimates how many
 
 **Rejected.** Comparing the samples of a command's files: the parts of one table without timestamps share many rows.
 
-**Limit.** With other columns or sort orders, an overlap is missed if it has under 10 rows (more if rows repeat or are sampled), or if the files have no common timestamp
-and share under a quarter of the smaller one. Different edges can have equal rows, and nothing in the files tells the two cases apart. The lookup in the graph needs the role `admin` (WRONG-9).
+**Limit.** With other columns or sort orders, an overlap is missed if it has under 10 rows (more if rows repeat or are sampled), or if the files share under a quarter of
+the smaller one and of every range of time (PROMISE-69). Different edges can have equal rows, and nothing in the files tells the two cases apart. The lookup in the graph needs the role `admin` (WRONG-9).
 
 **Tests.** `test_overlapping_files_of_one_command_add_no_edges` and `test_overlap_with_other_columns_adds_no_edges` in `tests/cluster/test_import_history.py`;
 `tests/cluster/test_import_shared_rows.py`; the expected failure `test_short_overlap_in_another_order_is_refused`.

@@ -51,6 +51,13 @@ def test_shared_rows_are_refused(cluster: Cluster, tmp_path: Path) -> None:
     assert count_edges(cluster) == 400
 
 
+def test_round_robin_parts_with_double_rows_are_accepted(cluster: Cluster, tmp_path: Path) -> None:
+    numbers = sorted([*range(4000), *range(100, 4000, 100)])
+    parts = [(FULL_COLUMNS, numbers[index::2]) for index in range(2)]
+    assert import_files(cluster, tmp_path, *parts) == ""
+    assert count_edges(cluster) == len(numbers)
+
+
 def test_parts_of_a_table_with_repeated_rows_are_accepted(cluster: Cluster, tmp_path: Path) -> None:
     numbers = random.Random(1).choices(range(500), k=1000)
     parts = [(["amount"], numbers[:500]), (FULL_COLUMNS, numbers[500:])]

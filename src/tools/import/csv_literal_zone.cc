@@ -45,17 +45,18 @@ bool is_default_field(std::string_view token, std::string_view previous_token,
          (!context.has_hour || previous_token != " ");
 }
 
-std::string_view trim_literal(std::string_view literal, LiteralContext context) {
+std::string_view trim_literal(std::string_view literal, const LiteralContext& context) {
   for (std::string_view previous_token; !literal.empty();) {
     const std::string_view token = get_first_token(literal);
-    const bool is_sign = token == "-" && context.is_hyphen_a_sign && literal.size() > 1 &&
-                         absl::ascii_isdigit(literal[1]);
+    // No literal month or day follows a literal time, or has a colon.
+    const bool is_offset = previous_token == "00" || (literal.size() > 3 && literal[3] == ':');
+    const bool is_sign = token == "-" && (context.is_hyphen_a_sign || is_offset) &&
+                         literal.size() > 1 && absl::ascii_isdigit(literal[1]);
     const bool is_separator = !is_sign && kSeparators.find(token[0]) != kSeparators.npos;
     if (!is_separator && !is_default_field(token, previous_token, context) &&
         std::ranges::count(kWordsWithoutZone, token) == 0) {
       break;
     }
-    context.is_hyphen_a_sign |= token == ":";  // A literal time, as in "T00:00-01:00".
     previous_token = token;
     literal.remove_prefix(token.size());
   }

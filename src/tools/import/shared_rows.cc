@@ -14,9 +14,11 @@ namespace {
 constexpr std::size_t kMaxProjectionCount = 8;
 constexpr std::uint64_t kMaxSampledRowCount = 1'000'000;
 constexpr std::size_t kMaxComparedFileCount = 8;
+constexpr std::size_t kMaxRangeTestCount = 256;
 // The parts of one table share about as many rows by chance as they repeat within themselves.
 constexpr std::size_t kMinSharedToRepeatedRatio = 10;
-// Without a timestamp, an equal row may be a recurring one, so one in this many must be shared.
+// An equal row may be a recurring one, so one in this many rows of a file, or of a range of time,
+// must be shared.
 constexpr std::size_t kSimilarityDivisor = 4;
 
 }  // namespace
@@ -49,8 +51,7 @@ void SharedRowFinder::add_file(std::size_t file_index, const CsvHeader& header,
     if (!names.empty() && std::ranges::none_of(projections_, is_equal) &&
         std::cmp_less(std::ranges::count(projections_, type_hash, &Projection::type_hash),
                       kMaxProjectionCount)) {
-      const bool has_timestamp = std::ranges::find_first_of(names, timestamp_names) != names.end();
-      projections_.push_back({type_hash, std::move(names), has_timestamp, {}});
+      projections_.push_back({type_hash, std::move(names), timestamp_names, {}});
     }
     // `other` was compared with the earlier files, and is compared with the later ones.
     if (other.names == file.names) break;
@@ -72,16 +73,46 @@ void SharedRowFinder::add_row(std::size_t file_index, const std::vector<CsvCell>
       continue;
     }
     std::uint64_t hash = endpoint_hash;
+    std::optional<std::int64_t> time_ms;
     for (const std::string& name : projection.names) {
       simdjson::dom::element value;
       const std::string text =
           properties[name].get(value) == simdjson::SUCCESS ? simdjson::minify(value) : "null";
       hash = XXH3_64bits_withSeed(text.data(), text.size(), hash);
+      if (std::int64_t number = 0; !time_ms && projection.timestamp_names.contains(name) &&
+                                   properties[name].get(number) == simdjson::SUCCESS) {
+        time_ms = number;
+      }
     }
     if (hash % (row_count_ / kMaxSampledRowCount + 1) != 0) continue;
     const std::lock_guard lock(mutex_);
-    projection.rows.emplace_back(hash, file_index);
+    projection.rows.push_back({hash, file_index, time_ms});
   }
+}
+
+bool SharedRowFinder::shares_time_range(const std::vector<SampledRow>& rows, FileIndexPair pair) {
+  std::vector<std::int64_t> shared_times;
+  const SampledRow* first_file_row = nullptr;
+  for (const SampledRow& row : rows) {
+    if (row.file_index == pair.first) first_file_row = &row;
+    if (row.file_index == pair.second && row.time_ms && first_file_row != nullptr &&
+        first_file_row->hash == row.hash) {
+      shared_times.push_back(*row.time_ms);
+    }
+  }
+  if (shared_times.size() < kMinSharedToRepeatedRatio) return false;
+  // The middle half, since rows that are equal by chance would widen the range.
+  std::ranges::sort(shared_times);
+  const std::size_t outer_count = shared_times.size() / 4;
+  const std::int64_t min_time = shared_times[outer_count];
+  const std::int64_t max_time = shared_times[shared_times.size() - 1 - outer_count];
+  const auto count_rows = [&](std::size_t file_index) {
+    return static_cast<std::size_t>(std::ranges::count_if(rows, [&](const SampledRow& row) {
+      return row.file_index == file_index && row.time_ms >= min_time && row.time_ms <= max_time;
+    }));
+  };
+  return (shared_times.size() - 2 * outer_count) * kSimilarityDivisor >=
+         std::min(count_rows(pair.first), count_rows(pair.second));
 }
 
 std::optional<SharedRowFinder::FileIndexPair> SharedRowFinder::compare_files(
@@ -90,25 +121,27 @@ std::optional<SharedRowFinder::FileIndexPair> SharedRowFinder::compare_files(
   std::ranges::sort(rows);
   std::map<std::size_t, std::size_t> repeated_counts;
   for (std::size_t index = 1; index < rows.size(); ++index) {
-    if (rows[index] == rows[index - 1]) ++repeated_counts[rows[index].second];
+    if (rows[index] == rows[index - 1]) ++repeated_counts[rows[index].file_index];
   }
   rows.erase(std::ranges::unique(rows).begin(), rows.end());
   std::map<std::size_t, std::size_t> distinct_counts;
   std::map<FileIndexPair, std::size_t> shared_counts;
   for (std::size_t index = 0; index < rows.size(); ++index) {
-    const auto [hash, file_index] = rows[index];
+    const auto& [hash, file_index, time_ms] = rows[index];
     ++distinct_counts[file_index];
     const std::size_t end_index = std::min(rows.size(), index + 1 + kMaxComparedFileCount);
-    for (std::size_t next = index + 1; next < end_index && rows[next].first == hash; ++next)
-      ++shared_counts[{file_index, rows[next].second}];
+    for (std::size_t next = index + 1; next < end_index && rows[next].hash == hash; ++next)
+      ++shared_counts[{file_index, rows[next].file_index}];
   }
+  std::size_t range_test_count = 0;
   for (const auto& [pair, shared_count] : shared_counts) {
     const std::size_t repeated_count = repeated_counts[pair.first] + repeated_counts[pair.second];
     const std::size_t distinct_count =
         std::min(distinct_counts[pair.first], distinct_counts[pair.second]);
     if (shared_count >= kMinSharedToRepeatedRatio * (repeated_count + 1) &&
-        (projection.has_timestamp || shared_count * kSimilarityDivisor >= distinct_count) &&
-        list_common_names(pair) == projection.names) {
+        list_common_names(pair) == projection.names &&
+        (shared_count * kSimilarityDivisor >= distinct_count ||
+         (++range_test_count <= kMaxRangeTestCount && shares_time_range(rows, pair)))) {
       return pair;
     }
   }

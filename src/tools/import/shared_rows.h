@@ -29,12 +29,19 @@ class SharedRowFinder {
 
  private:
   using PropertyNames = std::set<std::string, std::less<>>;
+  struct SampledRow {
+    std::uint64_t hash = 0;
+    std::size_t file_index = 0;
+    std::optional<std::int64_t> time_ms;  // Its first timestamp that has a value.
+
+    auto operator<=>(const SampledRow&) const = default;
+  };
   // The properties that some two files have in common.
   struct Projection {
     std::uint32_t type_hash = 0;
     PropertyNames names;
-    bool has_timestamp = false;
-    std::vector<std::pair<std::uint64_t, std::size_t>> rows;  // Sampled hashes and file indexes.
+    PropertyNames timestamp_names;
+    std::vector<SampledRow> rows;
   };
   struct File {
     std::uint32_t type_hash = 0;
@@ -42,6 +49,8 @@ class SharedRowFinder {
   };
 
   PropertyNames list_common_names(FileIndexPair pair) const;
+  // True if the files share most rows of a range of time. `rows` are sorted and distinct.
+  static bool shares_time_range(const std::vector<SampledRow>& rows, FileIndexPair pair);
   std::optional<FileIndexPair> compare_files(Projection& projection) const;
 
   std::map<std::size_t, File> files_;
