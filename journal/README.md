@@ -148,6 +148,8 @@ One entry for each bug of 0.2.0, and for each that a fix caused: who found it, i
 - [LOSS-50: an upsert that followed a node delete was dropped](LOSS-50-later-upsert-is-dropped.md)
 - [LOSS-51: a failed conversion in a list comprehension skipped messages silently](LOSS-51-failed-conversion-in-list-filter.md)
 - [LOSS-52: a former replica counted as proof in a doubtful election](LOSS-52-former-replica-as-proof.md)
+- [LOSS-53: a renamed field in a quantifier with two operands skipped messages silently](LOSS-53-renamed-field-beside-another-operand.md)
+- [LOSS-54: an unrelated comparison disabled a mapping's type check](LOSS-54-unrelated-comparison-disables-check.md)
 - [WRONG-1: a deposed Kafka leader made stale data look fresh](WRONG-1-deposed-kafka-leader.md)
 - [WRONG-2: a gateway whose clocks stood still served old data as fresh](WRONG-2-frozen-gateway.md)
 - [WRONG-3: deleted nodes returned after a halt or an added partition](WRONG-3-node-deletes-after-halt.md)
@@ -204,6 +206,8 @@ One entry for each bug of 0.2.0, and for each that a fix caused: who found it, i
 - [WRONG-51: a field of an unwound parameter still matched nothing before a later label](WRONG-51-unwound-fields.md)
 - [WRONG-52: with the role `ingest`, an excerpt of two files was stored twice](WRONG-52-excerpt-of-two-files.md)
 - [WRONG-53: the console's old values of a new match were not those of the baseline epoch](WRONG-53-baseline-of-new-matches.md)
+- [WRONG-54: a replay overwrote HTTP events of the stream `NAME/replayed-quarantine` (never released)](WRONG-54-http-events-in-the-replay-stream.md)
+- [WRONG-55: a literal date behind a colon was read as an offset](WRONG-55-literal-date-as-offset.md)
 - [CRASH-1: node deletes aborted every server, and again at each restart](CRASH-1-node-deletes-exhaust-memory.md)
 - [CRASH-2: deleting a hub while memory was short aborted all replicas](CRASH-2-hub-delete-exhausts-memory.md)
 - [CRASH-3: a schema change that added indexes aborted every server](CRASH-3-new-index-exhausts-memory.md)
@@ -345,6 +349,8 @@ One entry for each bug of 0.2.0, and for each that a fix caused: who found it, i
 - [PROMISE-66: the disjoint parts of a sorted table were refused as overlapping](PROMISE-66-sorted-parts-refused.md)
 - [PROMISE-67: a list of patterns with Unicode classes no longer fitted the cache](PROMISE-67-pattern-list-exceeds-cache.md)
 - [PROMISE-68: the example producer returned to a failed gateway](PROMISE-68-example-producer-returns-to-failed-gateway.md)
+- [PROMISE-69: `import --number-rows` refused disjoint files with a few equal rows](PROMISE-69-disjoint-files-refused.md)
+- [PROMISE-70: readiness missed outbound packet loss on a gateway that mostly receives](PROMISE-70-outbound-loss-is-outvoted.md)
 - [TEST-1: `test_unread_responses_are_bounded` failed once in CI](TEST-1-unread-responses.md)
 - [TEST-2: The comparison with Neo4j accepted wrong results](TEST-2-neo4j-comparison-accepted-wrong-results.md)
 - [TEST-3: CI's recorded history checks no deadline or freshness](TEST-3-history-coverage.md)

@@ -15,3 +15,21 @@
 
 The fixes were not timed one by one. The round trip of [WRONG-2](WRONG-2-frozen-gateway.md) is the likely cause of the queries' share. On a real network it also sets a floor under the latency of a
 query that reads only its own server; that was not measured.
+
+## After the second pass
+
+The same method, on e54777b. No checked answer was wrong.
+
+| Figure of each run | 0.2.0 | e54777b |
+| --- | --- | --- |
+| Query p50, ms | 0.70, 0.77, 0.73 | 0.92, 0.98, 0.88 |
+| Query p99, ms | 3.26, 3.62, 3.33 | 4.06, 4.16, 3.68 |
+| Acknowledgement p99, ms | 24.3, 24.6, 24.3 | 85.0, 50.7, 38.9 |
+| Staleness p50, ms | 13.7, 14.2, 14.0 | 20.5, 20.5, 19.7 |
+| Staleness p99, ms | 19.7, 20.5, 20.0 | 85.0, 51.2, 39.4 |
+| Servers' cores | 13.0, 13.6, 13.2 | 15.8, 16.0, 15.3 |
+| CPU per query, µs | 196, 207, 193 | 254, 252, 248 |
+| CPU per event, µs | 20.5, 21.5, 21.8 | 22.8, 23.7, 21.6 |
+
+An epoch is now readable one commit later (WRONG-11), which fits the median staleness, and each age needs a second witness (WRONG-2). The cause of the acknowledgements' longer tail, of up to
+124 ms, was not isolated. The candidates are the background verification of files and indexes (LOSS-27, LOSS-29) and the earlier checkpoints (CRASH-32).

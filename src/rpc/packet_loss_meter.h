@@ -25,7 +25,7 @@ class PacketLossMeter {
     reordered_count_ = kDecay * reordered_count_ +
                        static_cast<std::uint32_t>(counts.reordered - previous_.reordered);
     previous_ = counts;
-    const bool is_sending = sent_count_ >= kMinSegmentCount;
+    const bool is_sending = has_sent_enough();
     const bool is_receiving = received_count_ >= kMinSegmentCount;
     if (!is_sending && !is_receiving) return std::nullopt;
     // Only sent segments update the round-trip time.
@@ -34,6 +34,8 @@ class PacketLossMeter {
            (is_receiving &&
             reordered_count_ >= std::max(kMinLostCount, kMinLossRatio * received_count_));
   }
+  // Otherwise the last sample tells nothing about the outbound direction.
+  bool has_sent_enough() const { return sent_count_ >= kMinSegmentCount; }
 
  private:
   static constexpr double kDecay = 0.85;
@@ -66,5 +68,13 @@ class HostLossTally {
   std::map<std::string, bool> lossy_hosts_;
   PacketLoss loss_;
 };
+
+// Hosts from which the node only receives would otherwise outvote a loss of its outbound packets.
+inline PacketLoss select_worse_loss(const PacketLoss& of_all_hosts, const PacketLoss& of_sent_to) {
+  const bool is_worse = of_sent_to.lossy_host_count >= 2 &&
+                        of_sent_to.lossy_host_count * of_all_hosts.active_host_count >
+                            of_all_hosts.lossy_host_count * of_sent_to.active_host_count;
+  return is_worse ? of_sent_to : of_all_hosts;
+}
 
 }  // namespace epochgraph

@@ -18,6 +18,16 @@ TEST(PacketLossMeterTest, LongQueueCountsAsLoss) {
   EXPECT_EQ(PacketLossMeter().record_sample({.received = 100, .queueing_delay = 80ms}), false);
 }
 
+TEST(PacketLossMeterTest, HostsThatOnlySendDoNotHideOutboundLoss) {
+  PacketLossMeter meter;
+  EXPECT_EQ(meter.record_sample({.sent = 5, .lost = 1, .received = 100}), false);
+  EXPECT_FALSE(meter.has_sent_enough());
+  EXPECT_EQ(select_worse_loss({7, 3}, {3, 3}).active_host_count, 3);
+  EXPECT_EQ(select_worse_loss({7, 6}, {3, 2}).active_host_count, 7);
+  // One lossy host may be faulty itself.
+  EXPECT_EQ(select_worse_loss({7, 4}, {1, 1}).active_host_count, 7);
+}
+
 TEST(PacketLossMeterTest, ConnectionsToOneHostCountOnce) {
   HostLossTally tally;
   tally.add_connection("10.0.0.1:7000", true);

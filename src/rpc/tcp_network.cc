@@ -243,14 +243,18 @@ PacketLoss TcpNetwork::sample_packet_loss() {
   // Each connection costs a system call, and this many hosts are representative.
   constexpr int kMaxActiveCount = 32;
   HostLossTally tally;
+  HostLossTally outbound_tally;
   for (const auto& [connection, owner] : connections_) {
     const Stream& stream = *connection->stream;
     if (const auto is_lossy =
-            connection->loss_meter.record_sample(count_tcp_segments(stream.get_descriptor())))
+            connection->loss_meter.record_sample(count_tcp_segments(stream.get_descriptor()))) {
       tally.add_connection(stream.get_peer_address(), *is_lossy);
+      if (connection->loss_meter.has_sent_enough())
+        outbound_tally.add_connection(stream.get_peer_address(), *is_lossy);
+    }
     if (tally.get_loss().active_host_count == kMaxActiveCount) break;
   }
-  return tally.get_loss();
+  return select_worse_loss(tally.get_loss(), outbound_tally.get_loss());
 }
 
 TcpNetwork::Peer& TcpNetwork::get_peer(ServerId id) {
