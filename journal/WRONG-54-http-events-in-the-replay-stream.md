@@ -9,7 +9,7 @@
 
 **Fix.** The leader refuses HTTP events for it if the source exists or has existed.
 
-**Wrong guess.** The lead named `NAME/P`, but HTTP events for such a stream were already refused.
+**Wrong guess.** The first suspicion named `NAME/P`, but HTTP events for such a stream were already refused.
 
 **Test.** `RefusesHttpEventsForTheReplayStreamOfASource`.
 

@@ -6,7 +6,8 @@ from harness.memory_limits import compute_limit_bytes, set_memory_limit, skip_un
 
 
 def test_changes_of_a_large_schema_are_throttled(start_cluster) -> None:
-    settings = {"retention_ms": 10_000}
+    # Well above the timeout of a request, which would otherwise wait until older copies expire.
+    settings = {"retention_ms": 30_000}
     cluster = start_cluster(
         settings, partitions=1, replicas=1, sequencers=1, gateways=1, colocate_gateways=True
     )
