@@ -351,6 +351,7 @@ One entry for each bug of 0.2.0, and for each that a fix caused: who found it, i
 - [PROMISE-68: the example producer returned to a failed gateway](PROMISE-68-example-producer-returns-to-failed-gateway.md)
 - [PROMISE-69: `import --number-rows` refused disjoint files with a few equal rows](PROMISE-69-disjoint-files-refused.md)
 - [PROMISE-70: readiness missed outbound packet loss on a gateway that mostly receives](PROMISE-70-outbound-loss-is-outvoted.md)
+- [PROMISE-71: reads failed for a moment after closing had stalled](PROMISE-71-reads-fail-after-idle-stall.md)
 - [TEST-1: `test_unread_responses_are_bounded` failed once in CI](TEST-1-unread-responses.md)
 - [TEST-2: The comparison with Neo4j accepted wrong results](TEST-2-neo4j-comparison-accepted-wrong-results.md)
 - [TEST-3: CI's recorded history checks no deadline or freshness](TEST-3-history-coverage.md)

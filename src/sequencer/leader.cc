@@ -281,7 +281,9 @@ bool Leader::seal_epoch(MonotonicTime now) {
               "the closed epoch is {}, the committed epoch {} and the sealed epoch {}",
               closed_epoch, history.get_last_epoch(), last_epoch_);
   const TimestampMs closed_time = history.get_record(history.find_index(closed_epoch)).timestamp;
-  const Epoch horizon = history.find_epoch_at_time(closed_time - settings.retention_ms);
+  // Gateways read the epoch whose close the log records, so it outlives the record of the next one.
+  const Epoch horizon = std::min(history.find_epoch_at_time(closed_time - settings.retention_ms),
+                                 history.get_state().closed_epoch);
   last_epoch_ = get_open_epoch();
   const TimestampMs timestamp = clock_.advance_timestamp(*group_time, open_.min_timestamp, now);
   record_time_confirmation();

@@ -139,3 +139,20 @@ def test_paused_partition_leaves_other_partitions_fresh(start_cluster):
     last_seq = (version + 1) * len(ids)
     wait_until(lambda: client.get_stream("events")["acknowledged_seq"] == last_seq, "catch-up")
     assert client.fetch_rows("MATCH (p:Person) RETURN DISTINCT p.name") == [[str(version)]]
+
+
+@pytest.mark.parametrize("options", [{}, {"max_staleness_ms": 0}], ids=["default", "bounded"])
+def test_reads_succeed_while_an_idle_partition_resumes(start_cluster, options: dict) -> None:
+    """The pause outlasts `retention_ms`, and all of its epochs are empty."""
+    cluster = start_cluster(partitions=1, replicas=1, settings={"retention_ms": 2000})
+    client = cluster.create_client()
+    client.put_schema({"nodes": {"A": {"id": "int"}}})
+    storage_ids = [node["id"] for node in cluster.get_nodes("storage")]
+    cluster.signal_nodes(storage_ids, signal.SIGSTOP)
+    time.sleep(4)
+    cluster.signal_nodes(storage_ids, signal.SIGCONT)
+    deadline = time.monotonic() + 2
+    while time.monotonic() < deadline:
+        reply = client.post_query("MATCH (a:A) RETURN count(a)", **options)
+        # A bounded read fails at once while the partition is still reported as stalled.
+        assert "is stalled" in str(reply.body) or reply.get_success_body()["rows"] == [[0]]

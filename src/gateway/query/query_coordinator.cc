@@ -212,7 +212,7 @@ bool QueryCoordinator::try_start_request(std::uint64_t id, Request& request, Mon
                                     timeline, view_.get_freshness(), now);
   if (choice.outcome == EpochOutcome::kChosen) {
     choice.age_ms =
-        cross_check_age(request, choice.age_ms, choice.entry->timestamp).value_or(choice.age_ms);
+        cross_check_age(request, choice.age_ms, choice.aged_time).value_or(choice.age_ms);
     if (exceeds_max_staleness(request.options, choice.age_ms)) {
       choice.outcome = EpochOutcome::kAwaitingFreshness;
     }
@@ -332,6 +332,7 @@ void QueryCoordinator::start_statements(std::uint64_t id, Request& request,
   label.epoch = choice.entry->epoch;
   label.epoch_time = choice.entry->timestamp;
   label.age_ms = choice.age_ms;
+  request.aged_time = choice.aged_time;
   request.lost_ms = view_.get_freshness().get_lost_ms();
   request.is_confirmed_after_arrival = choice.is_confirmed_after_arrival && choice.age_ms == 0;
   label.is_closed = choice.is_closed;
@@ -494,7 +495,7 @@ void QueryCoordinator::complete_statements(std::uint64_t id, Request& request) {
   }
 
   SnapshotLabel& label = request.response.label;
-  std::optional<std::int64_t> age_ms = cross_check_age(request, label.age_ms, label.epoch_time);
+  std::optional<std::int64_t> age_ms = cross_check_age(request, label.age_ms, request.aged_time);
   const bool is_proven = is_age_proven(request);
   if (!is_proven) {
     const std::int64_t lost_ms = view_.get_freshness().get_lost_ms() - request.lost_ms;

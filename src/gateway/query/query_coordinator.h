@@ -65,6 +65,7 @@ class QueryCoordinator {
     std::int64_t lost_ms = 0;         // The pauses that the label's age includes.
     bool is_age_corrected = false;
     bool is_confirmed_after_arrival = false;  // See EpochChoice.
+    TimestampMs aged_time = 0;                // Likewise.
     bool is_time_unconfirmed = false;
     bool is_restarted = false;           // See try_restart_request.
     std::uint64_t session_index = 0;     // Session::get_begun_count after its start.

@@ -54,12 +54,15 @@ class EpochChooser {
         .value_or(kUnknownAgeMs);
   }
 
+  // An idle log records a close only with its next empty epoch. No bound has to wait for that.
+  Epoch find_aged_epoch(const TimelineEntry& entry) const {
+    return entry.epoch == timeline_.get_closed_epoch() ? timeline_.find_last_equivalent_epoch()
+                                                       : entry.epoch;
+  }
+
   std::optional<std::int64_t> compute_age_ms(const TimelineEntry& entry) const {
-    // An idle log records a close only with its next empty epoch. No bound has to wait for that.
-    const Epoch epoch = entry.epoch == timeline_.get_closed_epoch()
-                            ? timeline_.find_last_equivalent_epoch()
-                            : entry.epoch;
-    const auto age_ms = freshness_.compute_age_ms(epoch, constraints_.receive_time);
+    const auto age_ms =
+        freshness_.compute_age_ms(find_aged_epoch(entry), constraints_.receive_time);
     return age_ms ? std::max(*age_ms, compute_source_age_ms(entry)) : age_ms;
   }
 
@@ -96,8 +99,12 @@ class EpochChooser {
     // A pause may lie between two equal readings of the clock.
     const EpochConstraints later{constraints_.options, {}, constraints_.receive_time + 1ns};
     return {
-        EpochOutcome::kChosen, &entry, age_ms, entry.epoch <= timeline_.get_closed_epoch(),
-        age_ms == 0 && EpochChooser(later, timeline_, freshness_, now_).compute_age_ms(entry) == 0};
+        EpochOutcome::kChosen,
+        &entry,
+        age_ms,
+        entry.epoch <= timeline_.get_closed_epoch(),
+        age_ms == 0 && EpochChooser(later, timeline_, freshness_, now_).compute_age_ms(entry) == 0,
+        timeline_.find_entry_from(find_aged_epoch(entry))->timestamp};
   }
 
   EpochChoice make_choice(const TimelineEntry& entry) const {

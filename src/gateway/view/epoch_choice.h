@@ -33,6 +33,8 @@ struct EpochChoice {
   bool is_closed = false;
   // The age rests on a probe that was sent after `receive_time`, so no pause can raise it.
   bool is_confirmed_after_arrival = false;
+  // The time of the epoch whose age is `age_ms`: `entry`, or a later one with the same graph.
+  TimestampMs aged_time = 0;
 };
 
 struct EpochConstraints {
