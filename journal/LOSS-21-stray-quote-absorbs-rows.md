@@ -13,7 +13,7 @@ That narrower rule had three gaps, which are closed. Two adjacent lines of only 
 delimiters are punctuation. A quoted header shows a writer that quotes only if the record has a second quoted cell. An
 absorbed row's empty value `""` no longer counts as a doubled quote.
 
-**Limit.** Under a header without spaces, `a,"Big Al` above `b, 15"` is one row. It has the form of the address
+**Still open** (`test_stray_quotes_that_form_a_valid_cell_absorb_no_row` in `tests/known_bugs/test_import_limits.py`). Under a header without spaces, `a,"Big Al` above `b, 15"` is one row. It has the form of the address
 `a,"Main St` above `Town, NY"`, which is valid RFC 4180 and must load; only the meaning of the words differs. The same holds for
 fewer than four plain lines beside a doubled quote (LOSS-47).
 

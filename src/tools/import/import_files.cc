@@ -338,6 +338,8 @@ void ImportFiles::check_observations() const {
       arguments_without_escapes.insert(argument_indexes_[block.file_index]);
     if (block.observations.has_unquoted_value) files_with_unquoted_value.insert(block.file_index);
   }
+  const auto unquoted_block = std::ranges::find_if(
+      blocks_, [](const BlockSummary& block) { return block.observations.has_unquoted_value; });
   const BlockSummary* previous = nullptr;  // With a row.
   for (const BlockSummary& block : blocks_) {
     const CsvEventMapping& mapping = mappings_[block.file_index];
@@ -362,6 +364,14 @@ void ImportFiles::check_observations() const {
           observed.quoted_null_line, std::nullopt,
           "a --null text is quoted here, but another row has unquoted values; pass --literal-text "
           "if it means null only without quotes");
+    }
+    if (observed.quoted_null_line > 0 && unquoted_block != blocks_.end()) {
+      mapping.get_header().throw_at(
+          observed.quoted_null_line, std::nullopt,
+          fmt::format("a --null text is quoted here, but {} quotes only some values; pass "
+                      "--literal-text if it means null only without quotes, or import this file "
+                      "by itself",
+                      sources_[unquoted_block->file_index].path));
     }
     if (observed.starts_with_header && previous != nullptr &&
         previous->file_index == block.file_index && previous->observations.final_title_line > 0) {

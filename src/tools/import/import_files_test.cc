@@ -250,6 +250,19 @@ TEST_F(ImportFilesTest, QuotedNullTextBesideAnUnquotedNumberIsText) {
   EXPECT_THAT(convert_nodes(mixed), HasSubstr(R"("full_name":"NA","limit":null)"));
 }
 
+TEST_F(ImportFilesTest, QuotedNullTextBesideAFileWithUnquotedValuesIsRefused) {
+  options_.value_format.null_texts = {"NA"};
+  const auto convert_pair = [&](const std::string& second_text) {
+    return convert_files(
+        {{directory_.write_file("a.csv", "\"id\",\"full_name\"\n\"a\",\"NA\"\n"), "Card"},
+         {directory_.write_file("b.csv", second_text), "Card"}});
+  };
+  for (const char* text : {"\"id\",\"full_name\"\n\"b\",NA\n", "\"id\",\"limit\"\n\"b\",3\n"})
+    EXPECT_THAT(convert_pair(text), testing::ContainsRegex("a.csv.* line 2: .*b.csv")) << text;
+  for (const char* text : {"\"id\",\"limit\"\n\"b\",\"3\"\n", "id,limit\nb,3\n"})
+    EXPECT_THAT(convert_pair(text), HasSubstr(R"("full_name":null)")) << text;
+}
+
 TEST_F(ImportFilesTest, RowsWithNumbersAreNeitherHeadersNorTitles) {
   for (const char* text :
        {"limit,id,full_name\n1,a,x\n2,limit,ID\n", "Exported,May\nid,limit\na,1\nid,limit\nb,2\n",
