@@ -26,11 +26,27 @@ an independent vote.
   ranges and totals of the branches. A mismatch stops the node, whose restart rebuilds them. This
   also works with one replica. The graph hash now omits a replicated value that a lookup cannot find,
   so it covers the Bloom filters, and is unchanged for an intact replica.
+- Each node record has a checksum of its id's text and its latest properties, in 21 unused bits of its
+  header. Every access to those values verifies it, also that of an update or a checkpoint, so the
+  damage gets no new checksum and does not reach the disk. A mismatch aborts the process.
 
-Still open: a damaged replica answers until a sample reaches the damage, for up to 34 minutes. To
-the replica, a flipped bit in a value equals an upsert of the other value, so only redundancy on
-every read could close this: a checksum in each record, block and index node, or a second replica's
-answer. Neither was attempted. It needs an earlier defect or memory corruption.
+## What remains
+
+Other damage is answered until a sample reaches it, for up to 34 minutes: in edges, strings above 256
+bytes, old versions, keys, hash tables and indexes. It needs an earlier defect or memory corruption.
+
+**No check closes the whole bug.** Take the last step that verifies a value, in any process, and the
+later step that encodes it for the client. In one history the value is `x`, and memory changes it to
+`y` between the two. In another it was upserted as `y`. The encoder has the same input in both, so it
+sends `y` in both. Another check only moves that interval, and so does a comparison of two replicas'
+answers. That interval needs ECC memory.
+
+**Stored data could be covered further, at a cost.** The node records were the attempt. Their checksum
+made a scan of one property 10 to 15% slower with 5 properties, and 4 to 5 times slower with 101,
+because each access hashes the whole record. That rules out the same method for a string of many MiB,
+whose reads are not charged by its size. Edges were not attempted: the header of a block has no unused
+bits, and a window is answered from the totals of branches and from logs, which would each need one too.
+Nor was reading from two replicas, which would double every read and end reads from a single survivor.
 
 ## Tests
 
@@ -38,10 +54,16 @@ answer. Neither was attempted. It needs an earlier defect or memory corruption.
 and `ListsDisputeUntilAFullCycleOfSamplesAgrees` are in
 `src/sequencer/feed/digest_comparer_test.cc`. `src/graph/maintenance/index_verifier_test.cc` damages
 each derived structure, and the randomized tests of `src/graph` run the verifier on intact ones.
-`tests/known_bugs/test_storage.py` shows the answer of a damaged replica before its next sample.
+`tests/known_bugs/test_storage.py` shows the answer of a damaged edge before its next sample.
+`test_damaged_node_property_is_never_returned` fails without the checksum. The tests of the comparison
+now damage a string of 300 bytes, which the checksum does not cover.
 
 ## Cost
 
 A disputed partition is unreadable until its nodes restart. Two new message types, which 0.2.0
 ignores. The verifier looks up at least 20,000 elements of each replica every 4 s, and the graph hash
 one more value for each replicated one; their CPU time was not measured.
+
+The checksum takes no memory and changes no format. Medians of 21 runs of `sum(a.n)`, twice on a shared
+machine: 36 and 37 ms became 42 and 41 ms for 300,000 nodes with 5 properties, and 3.1 and 3.0 ms became
+13.7 and 15.2 ms for 20,000 nodes with 101 properties of 2.3 KB in all.

@@ -11,6 +11,24 @@ from harness.events import upsert_node
 from harness.memory_faults import corrupt_node
 
 QUERY = "MATCH (a:A) RETURN a.note"
+# A node's checksum does not cover a string above 256 bytes, so only a comparison finds its damage.
+LONG_NOTE = "the original value".ljust(300, ".")
+
+
+def test_damaged_node_property_is_never_returned(start_cluster) -> None:
+    cluster = start_cluster(partitions=1, replicas=1, sequencers=1, gateways=1)
+    (node,) = cluster.get_nodes("storage")
+    client = cluster.create_client()
+    client.put_schema({"nodes": {"A": {"id": "int", "props": {"note": "string"}}}})
+    client.append_events([upsert_node(("A", 1), note="the original value")])
+    corrupt_node(cluster, node, b"the original value", b"a corrupted value.")
+    assert client.post_query(QUERY, timeout_ms=500).status in (503, 504)
+    wait_until(lambda: not is_process_running(node["pid"]), "exit of the damaged node")
+    assert "do not match their checksum" in (
+        cluster.directory / "logs" / f"{node['id']}.log"
+    ).read_text()
+    cluster.start_nodes()
+    assert client.fetch_rows(QUERY) == [["the original value"]]
 
 
 def test_disputed_replicas_answer_only_after_a_restart(start_cluster) -> None:
@@ -18,7 +36,7 @@ def test_disputed_replicas_answer_only_after_a_restart(start_cluster) -> None:
     nodes = cluster.get_nodes("storage")
     client = cluster.create_client()
     client.put_schema({"nodes": {"A": {"id": "int", "props": {"note": "string"}}}})
-    client.append_events([upsert_node(("A", 1), note="the original value")])
+    client.append_events([upsert_node(("A", 1), note=LONG_NOTE)])
     corrupt_node(cluster, nodes[0], b"the original value", b"a corrupted value.")
 
     def is_disputed() -> bool:
@@ -31,7 +49,7 @@ def test_disputed_replicas_answer_only_after_a_restart(start_cluster) -> None:
     client.append_events([upsert_node(("A", 1))])
     cluster.signal_nodes([node["id"] for node in nodes], signal.SIGKILL)
     cluster.start_nodes()
-    assert client.fetch_rows(QUERY) == [["the original value"]]
+    assert client.fetch_rows(QUERY) == [[LONG_NOTE]]
 
 
 def test_damaged_index_stops_its_node_and_is_rebuilt(start_cluster) -> None:
@@ -57,7 +75,7 @@ def test_restarted_copy_does_not_outvote_the_intact_replica(start_cluster) -> No
     source, intact, copy = cluster.get_nodes("storage")
     client = cluster.create_client()
     client.put_schema({"nodes": {"A": {"id": "int", "props": {"note": "string"}}}})
-    epoch = client.append_events([upsert_node(("A", 1), note="the original value")])["epoch"]
+    epoch = client.append_events([upsert_node(("A", 1), note=LONG_NOTE)])["epoch"]
     wait_until(
         lambda: sum(oldest > epoch for oldest in client.fetch_metric("replica_oldest_epoch")) == 3,
         "horizon after the upsert",

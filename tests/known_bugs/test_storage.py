@@ -9,7 +9,7 @@ import pytest
 
 from harness.client import Client, wait_until
 from harness.cluster import Cluster, is_process_running, select_node
-from harness.events import upsert_node
+from harness.events import upsert_edge, upsert_node
 from harness.memory_faults import corrupt_node
 from harness.memory_limits import (
     compute_limit_bytes,
@@ -26,15 +26,16 @@ class BugIsPresent(Exception):
 
 
 @pytest.mark.xfail(strict=True, raises=BugIsPresent, reason="LOSS-27")
-def test_damaged_value_is_never_returned(start_cluster) -> None:
+def test_damaged_edge_property_is_never_returned(start_cluster) -> None:
     cluster = start_cluster(partitions=1, replicas=1, sequencers=1, gateways=1)
     client = cluster.create_client()
-    client.put_schema({"nodes": {"A": {"id": "int", "props": {"note": "string"}}}})
-    client.append_events([upsert_node(("A", 1), note="the original value")])
+    edge_type = {"endpoints": [["A", "A"]], "id": "int", "props": {"note": "string"}}
+    client.put_schema({"nodes": {"A": {"id": "int"}}, "edges": {"E": edge_type}})
+    client.append_events([upsert_edge("E", ("A", 1), ("A", 2), 1, note="the original value")])
     corrupt_node(
         cluster, cluster.get_nodes("storage")[0], b"the original value", b"a corrupted value."
     )
-    reply = client.post_query("MATCH (a:A) RETURN a.note")
+    reply = client.post_query("MATCH (:A)-[e:E]->(:A) RETURN e.note")
     if reply.status == 200 and reply.body["rows"] != [["the original value"]]:
         raise BugIsPresent(reply.body)
 

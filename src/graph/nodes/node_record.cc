@@ -1,10 +1,32 @@
 #include "graph/nodes/node_record.h"
 
+#include <fmt/core.h>
+#include <xxhash.h>
+
 #include <algorithm>
+#include <cstdio>
+#include <cstdlib>
 #include <cstring>
 #include <new>
 
 namespace epochgraph::graph_internal {
+
+std::uint64_t NodeRecord::compute_checksum() const {
+  return XXH3_64bits(reinterpret_cast<const char*>(this) + get_values_offset(), values_size_) >>
+         (64 - kChecksumBits);
+}
+
+std::string_view NodeRecord::get_values() const {
+  // GRAPH_CHECK would fail only the current query, and the replica would stay in service.
+  if (compute_checksum() != checksum_) [[unlikely]] {
+    fmt::print(stderr,
+               "the memory of a node with label id {} is damaged: its values do not match their "
+               "checksum; a restart loads it from the disk again\n",
+               key.label.value);
+    std::abort();
+  }
+  return {reinterpret_cast<const char*>(this) + get_values_offset(), values_size_};
+}
 
 NodeRecord* NodeRecord::create_record(const NodeKey& key, std::string_view id_text, Arena& arena) {
   thread_local std::string values;
@@ -17,6 +39,7 @@ NodeRecord* NodeRecord::create_record(const NodeKey& key, std::string_view id_te
   header.values_size_ = values.size();
   auto* record = new (arena.allocate_bytes(header.get_size())) NodeRecord(header);
   std::ranges::copy(values, reinterpret_cast<char*>(record) + header.get_values_offset());
+  record->checksum_ = record->compute_checksum();
   return record;
 }
 
@@ -44,6 +67,7 @@ NodeRecord* NodeRecord::compact_record(NodeRecord* record, Arena& arena) {
     const auto address = reinterpret_cast<std::uintptr_t>(get_cell_text(cell.value).data());
     std::memcpy(end - sizeof(address), &address, sizeof(address));
   });
+  if (record->may_have_external_text()) record->checksum_ = record->compute_checksum();
   return static_cast<NodeRecord*>(arena.compact_bytes(record, record->get_size()));
 }
 
@@ -70,6 +94,7 @@ NodeRecord* NodeRecord::set_properties(NodeRecord* record, std::string_view prop
   record->values_size_ = offset + properties.size() - record->get_values_offset();
   if (adds_external_text) record->has_external_text_ = 1;
   properties.copy(reinterpret_cast<char*>(record) + offset, properties.size());
+  record->checksum_ = record->compute_checksum();
   return record;
 }
 

@@ -103,15 +103,21 @@ class NodeRecord {
     return get_lists_end() + is_deleted_ * sizeof(UndoPosition);
   }
   std::size_t get_size() const { return get_values_offset() + values_size_; }
-  // The id's text and the properties.
-  std::string_view get_values() const {
-    return {reinterpret_cast<const char*>(this) + get_values_offset(), values_size_};
-  }
+  // The id's text and the properties. Aborts the process if they do not match their checksum.
+  std::string_view get_values() const;
+  // Covers the addresses of external strings, but not their bytes.
+  std::uint64_t compute_checksum() const;
+
+  static constexpr int kValuesSizeBits = 19;
+  static constexpr int kChecksumBits = 21;
+  // A value has at most 2 bytes each for its tag and its size.
+  static_assert((kMaxPropertyCount + 1) * (kMaxCopiedTextBytes + 4) < 1 << kValuesSizeBits);
 
   std::uint64_t list_count_ : 22 = 0;
   std::uint64_t is_deleted_ : 1 = 0;
   std::uint64_t has_external_text_ : 1 = 0;
-  std::uint64_t values_size_ : 40 = 0;
+  std::uint64_t values_size_ : kValuesSizeBits = 0;
+  std::uint64_t checksum_ : kChecksumBits = 0;
 };
 static_assert(sizeof(NodeRecord) == 40 && 2 * kMaxEdgeTypeCount * kMaxLabelCount < 1 << 22);
 
