@@ -24,9 +24,10 @@ def test_damaged_node_property_is_never_returned(start_cluster) -> None:
     corrupt_node(cluster, node, b"the original value", b"a corrupted value.")
     assert client.post_query(QUERY, timeout_ms=500).status in (503, 504)
     wait_until(lambda: not is_process_running(node["pid"]), "exit of the damaged node")
-    assert "do not match their checksum" in (
-        cluster.directory / "logs" / f"{node['id']}.log"
-    ).read_text()
+    assert (
+        "do not match their checksum"
+        in (cluster.directory / "logs" / f"{node['id']}.log").read_text()
+    )
     cluster.start_nodes()
     assert client.fetch_rows(QUERY) == [["the original value"]]
 
