@@ -24,11 +24,18 @@ A conjunct that reads the row cannot become part of a constant. If a constant fa
 guard, the gateway compiles a second plan on a worker, in which one `AND` tests the clause's conjuncts in their
 order. A comment at the end of the text identifies that plan to the storage nodes, from cluster version 3 on.
 
-## Rejected and open
+Four guards were still missing: an alternative before one that starts the pattern, an `OR` of over 8 alternatives, a conjunct of
+parameters past the 8 short ones that a constant takes, and one before a subquery. If a constant fails in the second plan too, a third
+one honors those. Adding them to the second plan would have cost it an `OR` of keys as its start.
+
+The one `AND` ran after the search of a `shortestPath` if any conjunct read the path. A conjunct that excluded equal end nodes then came
+too late, and the query failed with the search's error. The conjuncts that need no path are now an `AND` of their own. Where only the failed
+constant could have excluded that pair, the query still fails, and the message names both errors.
+
+## Rejected
 
 Treating all later constants as conditional would change the plan of nearly every query, and keep them out of
-prefilters. An alternative does not guard a later one that starts the pattern by a key or an index. Of the
-conjuncts that read no variable, only the first 8, of at most 16 subexpressions each, count.
+prefilters.
 
 ## Test
 
@@ -36,6 +43,6 @@ The cases with "guard" in `tests/queries/clauses.cases`, and `tests/cluster/test
 
 ## Cost
 
-The second plan is not cached, runs at low priority, and may scan a label where the first had a key.
+These plans are not cached, run at low priority, and may scan a label where the first had a key.
 Such an `OR` is no longer one `IN`. During a rolling upgrade, replicas of the other version decline the plans
 that changed, and the gateway asks the next replica.

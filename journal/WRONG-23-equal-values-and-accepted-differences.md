@@ -32,10 +32,15 @@ Nodes with different `tzdata` have [their own entry](WRONG-23-time-zone-rules.md
 
 - An integer below 10^8 is still milliseconds: as such it is the first 28 hours of 1970, which test data uses, or a
   birth date before (PROMISE-50), and nothing in the event tells the unit.
-- Digits below a millisecond are dropped, so two such times are equal. The stored type has that precision by its
-  definition, and refusing the digits would refuse the default text of PostgreSQL, Python and Java.
-- `P1D` and `PT24H` are both `<=` and `>=`, but not `=`. Equality follows Neo4j, and the order serves
-  thresholds such as `>= duration('P1D')`. Any consistent choice gives up one of the two.
+- Digits below a millisecond are dropped, so `.0001` and `.0009` are equal; in Neo4j 5.26 they differ. Events with
+  those two texts are stored as the same bytes, and the manual of 0.2.0 promises that a query drops the digits as ingestion does.
+  So each text must equal that stored value, and thus the other text. Keeping the digits would make
+  `p.at = datetime($text)` miss the event that was sent with `$text`. Refusing them would refuse the default text of
+  PostgreSQL, Python and Java.
+- `P1D` and `PT24H` are both `<=` and `>=`, but not `=`. Neo4j 5.26 gives null, null and false. The TCK requires the
+  false (Temporal7 [6], 14 days and 16 hours against 13 days and 40 hours). The manual of 0.2.0 promises the order by length, under which
+  `duration.inSeconds(a, b) >= duration('P1D')` holds at exactly 24 hours, and likewise `<=`. Null, a tie-break or an error there would drop or
+  fail exactly the rows on such a threshold. So each of the three answers is required.
 
 ## Test
 

@@ -6,6 +6,14 @@
 **Cause.** The later clause checked a copy of the comparison, so a check for each row was discarded with it. An `OR` was skipped.
 
 **Fix.** The binder collects the constants that a conjunct compares with one property: literals, parameters and their fields, also through an alias,
-`UNWIND`, `IN` and `OR`. They are checked together before the query runs. A computed value, such as `toString($id)`, is not checked again.
+`UNWIND`, `IN` and `OR`. They are checked together before the query runs.
 
-**Test.** The last cases of `tests/queries/typing.cases`. **Cost.** One more pass over such a list, up to its first possible value.
+A later change added computed values. The gateway evaluates an expression of literals and parameters, such as `$ids[0]`, once more for the check; an error
+there counts as a possible value. For one that differs between rows, such as `toString(id)` after `UNWIND`, the check takes the static type. Plans and their
+hashes are unchanged.
+
+**Still open.** A stored value, or one whose type only its row shows, such as `row.ids[0]`; also such an expression of parameters with over 256
+subexpressions. A check in each row would refuse mixed lists that have rows, as in PROMISE-49. The query would have to collect the types of all rows, on all
+servers, and fail at its end; that was not built. `test_later_label_reveals_the_wrong_type_of_a_value_of_each_row` is the expected failure.
+
+**Test.** The last cases of `tests/queries/typing.cases`. **Cost.** One more pass over such a list, up to its first possible value, and a second evaluation of such an expression.

@@ -2,6 +2,8 @@
 // the values that it indexes.
 #pragma once
 
+#include <optional>
+#include <span>
 #include <string_view>
 #include <vector>
 
@@ -22,5 +24,10 @@ Status check_query_syntax(std::string_view query_text, const SyntaxLimits& limit
 // `parameters` is a map, or null for none. Returns one value per query.parameter_names. Fails with
 // kEvaluationError if one is missing or fails its ParameterCheck.
 Result<std::vector<Value>> resolve_parameters(const BoundQuery& query, const Value& parameters);
+
+// Fails if `check` has values other than null, but none of a comparable type. `expression_values`
+// are those of BoundQuery::compared_expressions; an absent one may have any type.
+Status check_alternatives(const AlternativesCheck& check, std::span<const Value> parameters,
+                          std::span<const std::optional<Value>> expression_values = {});
 
 }  // namespace epochgraph

@@ -252,10 +252,13 @@ struct ParameterCheck {
   Value member_types;       // See check_comparable_members.
 };
 
-// A literal, or a parameter, or parts of one.
+// A literal, a parameter or an expression of those, or parts of one. Or a value of `types`.
 struct ComparedConstant {
   Value literal;
   std::optional<std::uint32_t> parameter_index;
+  std::shared_ptr<const Expression> expression;
+  std::size_t expression_index = 0;  // In a check, indexes BoundQuery::compared_expressions.
+  std::optional<TypeSet> types;
   // Each step takes the field with that key, or without one every element of a list.
   std::vector<std::optional<std::string>> path;
 };
@@ -287,6 +290,7 @@ struct BoundQuery {
   std::vector<std::string> parameter_names;
   std::vector<ParameterCheck> parameter_checks;
   std::vector<AlternativesCheck> alternatives_checks;
+  std::vector<std::shared_ptr<const Expression>> compared_expressions;  // Of those checks.
   ClockUsage clock_usage = ClockUsage::kNone;
 };
 

@@ -2,6 +2,7 @@
 // the label. It is then a typing error, unless one of its values has a type that the label allows.
 #include <algorithm>
 
+#include "cypher/binder/binder.h"
 #include "cypher/binder/query_binder.h"
 #include "cypher/binder/static_typing.h"
 #include "cypher/functions/function_tables.h"
@@ -12,6 +13,7 @@ namespace {
 // These keep a chain of aliases linear in the length of the query.
 constexpr std::size_t kMaxPathLength = 4;
 constexpr std::size_t kMaxNotedCount = 8;
+constexpr std::size_t kMaxExpressionSize = 256;
 
 bool is_element_property(const Expression& expression) {
   return expression.kind == ExpressionKind::kProperty &&
@@ -19,12 +21,13 @@ bool is_element_property(const Expression& expression) {
          is_graph_element(expression.operands[0].type.types);
 }
 
-// True if a value at the end of `path` has one of `types`. Sets `mismatch` to any other but null.
+// True if a value at the end of `path` has one of `types`. Sets `mismatch` to the type of any other
+// but null.
 bool has_comparable_value(const Value& value, std::span<const std::optional<std::string>> path,
-                          TypeSet types, const Value*& mismatch) {
+                          TypeSet types, TypeSet& mismatch) {
   if (value.is_null()) return false;
   if (path.empty()) {
-    mismatch = &value;
+    mismatch = value.get_type();
     return types.intersects(value.get_type());
   }
   const auto test_part = [&](const Value& part) {
@@ -39,6 +42,44 @@ bool has_comparable_value(const Value& value, std::span<const std::optional<std:
   return value.is_list() ? std::ranges::any_of(value.get_elements(), test_part) : test_part(value);
 }
 
+// True if `expression` depends only on literals, parameters, the epoch's time and `loop_variables`.
+// Adds its subexpressions to `size`, and fails above kMaxExpressionSize.
+bool is_small_constant(const Expression& expression, std::vector<VariableId>& loop_variables,
+                       std::size_t& size) {
+  const FunctionDefinition* const function = expression.function;
+  if (++size > kMaxExpressionSize || expression.subquery ||
+      (function != nullptr && (function->is_volatile || function->name == "epochgraph.age_ms"))) {
+    return false;
+  }
+  if (expression.kind == ExpressionKind::kVariable) {
+    return std::ranges::count(loop_variables, expression.variable) > 0;
+  }
+  if (expression.kind >= ExpressionKind::kListComprehension) {
+    loop_variables.push_back(expression.variable);
+  }
+  if (expression.kind == ExpressionKind::kReduce) loop_variables.push_back(expression.accumulator);
+  return std::ranges::all_of(expression.operands, [&](const Expression& operand) {
+    return is_small_constant(operand, loop_variables, size);
+  });
+}
+
+// As list_constants, for an expression that the gateway evaluates before the query runs.
+std::vector<ComparedConstant> list_computed_constant(const Expression& expression, bool is_list) {
+  std::vector<VariableId> loop_variables;
+  std::size_t size = 0;
+  if (!is_small_constant(expression, loop_variables, size)) return {};
+  ComparedConstant constant{.expression = std::make_shared<const Expression>(expression)};
+  if (is_list) constant.path.emplace_back();
+  return {std::move(constant)};
+}
+
+// As list_constants, for a value that differs between rows but has a static type.
+std::vector<ComparedConstant> list_typed_constant(const Expression& expression, bool is_list) {
+  const StaticType type = is_list ? get_element_type(expression.type) : expression.type;
+  if (!type.source.empty() || type.types.is_empty() || type.types == kAnyType) return {};
+  return {{.types = type.types}};
+}
+
 // Absent ids stand for all.
 template <typename Id>
 bool includes_ids(const std::optional<std::vector<Id>>& ids,
@@ -48,16 +89,29 @@ bool includes_ids(const std::optional<std::vector<Id>>& ids,
 
 }  // namespace
 
-Status check_alternatives(const AlternativesCheck& check, std::span<const Value> parameters) {
-  const Value* mismatch = nullptr;
-  for (const auto& [literal, parameter_index, path] : check.alternatives) {
-    if (has_comparable_value(parameter_index ? parameters[*parameter_index] : literal, path,
-                             widen_numbers(check.types.types_by_depth[0]), mismatch)) {
+Status check_alternatives(const AlternativesCheck& check, std::span<const Value> parameters,
+                          std::span<const std::optional<Value>> expression_values) {
+  const TypeSet stored_types = check.types.types_by_depth[0];
+  TypeSet other_types;
+  for (const ComparedConstant& constant : check.alternatives) {
+    const Value* value = &constant.literal;
+    if (constant.parameter_index) value = &parameters[*constant.parameter_index];
+    if (constant.expression) {
+      if (expression_values.empty()) return {};
+      const std::optional<Value>& expression_value = expression_values[constant.expression_index];
+      if (!expression_value) return {};
+      value = &*expression_value;
+    }
+    if (constant.types) other_types = *constant.types;
+    if (constant.types ? widen_numbers(stored_types).intersects(other_types)
+                       : has_comparable_value(*value, constant.path, widen_numbers(stored_types),
+                                              other_types)) {
       return {};
     }
   }
-  if (mismatch == nullptr) return {};
-  return catch_error([&] { check_comparable_value(*mismatch, check.types, check.description); });
+  if (other_types.is_empty()) return {};
+  return make_error(ErrorCode::kEvaluationError, "{}",
+                    describe_impossible_comparison(check.description, stored_types, other_types));
 }
 
 std::vector<ComparedConstant> QueryBinder::list_constants(const Expression& expression,
@@ -90,12 +144,13 @@ std::vector<ComparedConstant> QueryBinder::list_constants(const Expression& expr
     return constants;
   }
   if (is_list) append_step(std::nullopt);
-  return constants;
+  return constants.empty() ? list_computed_constant(expression, is_list) : constants;
 }
 
 void QueryBinder::note_constants(VariableId variable, const Expression& expression, bool is_list) {
   std::vector<ComparedConstant> constants = list_constants(expression, is_list);
-  if (constants.size() <= kMaxNotedCount) notes_[variable.value].constants = std::move(constants);
+  if (constants.size() > kMaxNotedCount) constants = list_computed_constant(expression, is_list);
+  notes_[variable.value].constants = std::move(constants);
 }
 
 bool QueryBinder::collect_alternatives(const Expression& condition,
@@ -121,8 +176,9 @@ bool QueryBinder::collect_alternatives(const Expression& condition,
       property.operands[0].variable != passed.property.operands[0].variable) {
     return false;
   }
-  const std::vector<ComparedConstant> constants =
-      list_constants(condition.operands[1 - property_index], is_in);
+  const Expression& other = condition.operands[1 - property_index];
+  std::vector<ComparedConstant> constants = list_constants(other, is_in);
+  if (constants.empty()) constants = list_typed_constant(other, is_in);
   std::ranges::copy(constants, std::back_inserter(passed.alternatives));
   return !constants.empty();
 }
@@ -143,8 +199,15 @@ void QueryBinder::recheck_comparison(PassedComparison& passed, VariableId variab
   if (types == checked_types || types.is_empty()) return;
   AlternativesCheck check{passed.alternatives, {}, passed.property.type.source};
   check.types.types_by_depth[0] = types;
+  auto& expressions = query_.compared_expressions;
+  for (ComparedConstant& constant : check.alternatives) {
+    if (!constant.expression) continue;
+    constant.expression_index = static_cast<std::size_t>(
+        std::ranges::find(expressions, constant.expression) - expressions.begin());
+    if (constant.expression_index == expressions.size()) expressions.push_back(constant.expression);
+  }
   if (std::ranges::any_of(check.alternatives, [](const ComparedConstant& constant) {
-        return constant.parameter_index.has_value();
+        return constant.parameter_index || constant.expression;
       })) {
     query_.alternatives_checks.push_back(std::move(check));
   } else if (const Status status = check_alternatives(check, {}); !status) {

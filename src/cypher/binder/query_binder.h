@@ -232,9 +232,6 @@ class QueryBinder {
   std::size_t scope_entry_count_ = 0;
 };
 
-// Fails if `check` has values other than null, but none of a comparable type.
-Status check_alternatives(const AlternativesCheck& check, std::span<const Value> parameters);
-
 Expression make_literal_expression(Value value);
 // `name` is that of an existing function.
 Expression make_call_expression(std::string_view name, std::vector<Expression> arguments);

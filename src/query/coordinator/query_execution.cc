@@ -85,6 +85,10 @@ class QueryExecution::Implementation {
       }
     } catch (const ErrorException& exception) {
       fail_query(exception.get_error());
+      // A guarded plan reads rows that the failed constant could have excluded.
+      if (original_plan_ && error_.message != constant_error_) {
+        error_.message += "; before that, a constant of the query failed: " + constant_error_;
+      }
     } catch (const LongEvaluation&) {
       request_worker();
     }
@@ -150,8 +154,10 @@ class QueryExecution::Implementation {
                                                      plan_->catalog, context_.settings);
     if (!guarded_plan) return;  // It exceeds a limit, so the constant's error stands.
     QueryPlanPtr original_plan = plan_;
+    std::string constant_error = error_.message;
     start(*std::move(guarded_plan), parameters, snapshot);
     original_plan_ = std::move(original_plan);
+    constant_error_ = std::move(constant_error);
   }
 
   void evaluate_constants(const Value& parameters) {
@@ -171,6 +177,29 @@ class QueryExecution::Implementation {
         if (!is_conditional || exception.get_error().code != ErrorCode::kEvaluationError) throw;
       }
       context_.check_memory(constant_bytes += frame[assignment.slot].get_byte_size());
+    }
+    if (!plan_->compared_expressions.empty()) check_compared_expressions(constant_bytes);
+  }
+
+  void check_compared_expressions(std::size_t constant_bytes) {
+    // The constants have evaluated these expressions before, so they get steps of their own.
+    const WorkBudget step_allowance = context_.step_allowance;
+    context_.begin_slice(0);
+    std::vector<std::optional<Value>> values;
+    for (const PlanExpression& expression : plan_->compared_expressions) {
+      // Only the plan knows whether an error is guarded, so here it leaves the value unknown.
+      Result<Value> value = catch_error([&] {
+        Value result = main_run_.get_evaluator().evaluate_root(expression);
+        context_.check_memory(constant_bytes += result.get_byte_size());
+        return result;
+      });
+      values.push_back(value ? std::optional(*std::move(value)) : std::nullopt);
+    }
+    context_.step_allowance = step_allowance;
+    const auto parameters = std::span(main_run_.get_frame()).subspan(plan_->first_parameter);
+    for (const AlternativesCheck& check : plan_->query.alternatives_checks) {
+      const Status status = check_alternatives(check, parameters, values);
+      if (!status) throw ErrorException(status.get_error());
     }
   }
 
@@ -229,6 +258,7 @@ class QueryExecution::Implementation {
   bool needs_worker_ = false;
   QueryPlanPtr plan_;
   QueryPlanPtr original_plan_;  // The caller's, if `plan_` is its guarded plan.
+  std::string constant_error_;  // With `original_plan_`: the message with which that plan failed.
   RequestTable requests_;
   SubplanRun main_run_{context_, requests_};
   ExecutionState state_ = ExecutionState::kFailed;

@@ -60,8 +60,7 @@ void guard_constants(Expression& expression, const Expression& guard) {
 void apply_invariant_guards(std::vector<Expression>& conjuncts) {
   Expression guard{.kind = ExpressionKind::kAnd, .type = {.types = ValueType::kBool}};
   for (Expression& conjunct : conjuncts) {
-    const bool is_guard = guard.operands.size() < kMaxGuardCount && is_invariant(conjunct) &&
-                          count_subexpressions(conjunct) <= kMaxGuardSize;
+    const bool is_guard = is_inlined_guard(conjunct, guard.operands.size());
     std::optional<Expression> next_guard = is_guard ? std::optional(conjunct) : std::nullopt;
     if (!guard.operands.empty()) {
       guard_constants(conjunct, guard.operands.size() == 1 ? guard.operands[0] : guard);
@@ -255,6 +254,11 @@ void merge_distinct_into_count(AggregateClause& aggregate, std::vector<Clause>& 
 }
 
 }  // namespace
+
+bool is_inlined_guard(const Expression& conjunct, std::size_t guard_count) {
+  return guard_count < kMaxGuardCount && is_invariant(conjunct) &&
+         count_subexpressions(conjunct) <= kMaxGuardSize;
+}
 
 std::vector<Clause> rewrite_clauses(const PlannerRuleSet& disabled_rules, const Schema& schema,
                                     std::vector<Clause> clauses) {

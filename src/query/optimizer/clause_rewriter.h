@@ -16,4 +16,8 @@ namespace epochgraph {
 std::vector<Clause> rewrite_clauses(const PlannerRuleSet& disabled_rules, const Schema& schema,
                                     std::vector<Clause> clauses);
 
+// True if rewrite_clauses makes `conjunct`, which follows `guard_count` such conjuncts, part of the
+// later constants of its clause.
+bool is_inlined_guard(const Expression& conjunct, std::size_t guard_count);
+
 }  // namespace epochgraph

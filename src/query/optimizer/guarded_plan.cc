@@ -2,14 +2,16 @@
 
 #include <algorithm>
 
+#include "query/optimizer/clause_rewriter.h"
 #include "query/planner/query_analysis.h"
 
 namespace epochgraph {
 namespace {
 
-// The conjuncts before `where_index` are part of a pattern, and are no guards.
+// The conjuncts before `where_index` are part of `paths`, and are no guards.
 using ConjunctVisitor =
-    absl::FunctionRef<void(std::vector<Expression>& conjuncts, std::size_t where_index)>;
+    absl::FunctionRef<void(std::vector<Expression>& conjuncts, std::size_t where_index,
+                           std::span<const PathPattern> paths)>;
 
 void visit_conjunct_lists(UnionQuery& query, ConjunctVisitor visit);
 
@@ -26,8 +28,8 @@ void visit_conjunct_lists(UnionQuery& query, ConjunctVisitor visit) {
     for (Clause& clause : branch.clauses) {
       rewrite_expressions(clause, [&](Expression& root) { visit_subqueries(root, visit); });
       if (auto* match = std::get_if<MatchClause>(&clause))
-        visit(match->predicates, match->where_index);
-      if (auto* filter = std::get_if<FilterClause>(&clause)) visit(filter->predicates, 0);
+        visit(match->predicates, match->where_index, match->paths);
+      if (auto* filter = std::get_if<FilterClause>(&clause)) visit(filter->predicates, 0, {});
     }
   }
 }
@@ -41,33 +43,68 @@ bool has_fallible_constant(const Expression& expression) {
   return std::ranges::any_of(expression.operands, has_fallible_constant);
 }
 
-// The index of the first conjunct that needs a guard, or conjuncts.size().
-std::size_t find_guarded_conjunct(const std::vector<Expression>& conjuncts,
-                                  std::size_t where_index) {
-  bool has_read_row = false;
+bool has_guarded_alternative(const Expression& conjunct) {
+  return conjunct.kind == ExpressionKind::kOr &&
+         std::ranges::any_of(std::span(conjunct.operands).subspan(1), has_fallible_constant);
+}
+
+// The index of the first conjunct that needs a guard at `level`, or conjuncts.size().
+std::size_t find_guarded_conjunct(const std::vector<Expression>& conjuncts, std::size_t where_index,
+                                  GuardLevel level) {
+  if (level == GuardLevel::kInlined) return conjuncts.size();
+  const bool guards_all = level == GuardLevel::kAll;
+  bool has_guard = false;
   for (std::size_t index = where_index; index < conjuncts.size(); ++index) {
-    if (has_read_row && has_fallible_constant(conjuncts[index])) return index;
-    has_read_row = has_read_row || !is_invariant(conjuncts[index]);
+    const Expression& conjunct = conjuncts[index];
+    if (has_guard && has_fallible_constant(conjunct)) return index;
+    // An inlined guard does not reach into a subquery.
+    if (guards_all && (has_guarded_alternative(conjunct) ||
+                       (index > where_index && contains_subquery(conjunct)))) {
+      return index;
+    }
+    has_guard = has_guard || !(guards_all ? is_inlined_guard(conjunct, index - where_index)
+                                          : is_invariant(conjunct));
   }
   return conjuncts.size();
 }
 
+bool reads_shortest_path(const Expression& conjunct, std::span<const PathPattern> paths) {
+  const std::vector<Slot> variables = list_free_variables(conjunct);
+  return std::ranges::any_of(paths, [&](const PathPattern& path) {
+    return path.selector != PathSelector::kAll &&
+           (std::ranges::binary_search(variables, path.edges[0].variable.value) ||
+            (path.path_variable &&
+             std::ranges::binary_search(variables, path.path_variable->value)));
+  });
+}
+
+Expression make_bool_expression(bool truth) {
+  return {.type = {.types = ValueType::kBool}, .literal = Value::make_bool(truth)};
+}
+
 // AND continues after null, so each conjunct becomes `CASE WHEN conjunct THEN true ELSE false END`.
 Expression replace_null_by_false(Expression conjunct) {
-  const StaticType type{.types = ValueType::kBool};
-  Expression result{.kind = ExpressionKind::kCase, .type = type};
+  Expression result{.kind = ExpressionKind::kCase, .type = {.types = ValueType::kBool}};
   result.operands.push_back(std::move(conjunct));
-  for (const bool truth : {true, false}) {
-    result.operands.push_back({.type = type, .literal = Value::make_bool(truth)});
-  }
+  for (const bool truth : {true, false}) result.operands.push_back(make_bool_expression(truth));
   return result;
 }
 
+Expression make_conjunction(std::vector<Expression> operands) {
+  while (operands.size() < 2) operands.push_back(make_bool_expression(true));
+  return {.kind = ExpressionKind::kAnd,
+          .type = {.types = ValueType::kBool},
+          .operands = std::move(operands)};
+}
+
 // One AND tests all conjuncts. Those that need no guard also stay, to start and prune the pattern.
-void guard_conjuncts(std::vector<Expression>& conjuncts, std::size_t where_index) {
-  const std::size_t guarded_index = find_guarded_conjunct(conjuncts, where_index);
-  if (guarded_index == conjuncts.size()) return;
-  Expression conjunction{.kind = ExpressionKind::kAnd, .type = {.types = ValueType::kBool}};
+// A second AND takes over at the first conjunct that reads a shortest path, so that the first one
+// can exclude equal end nodes before the search.
+void guard_conjuncts(std::vector<Expression>& conjuncts, std::size_t guarded_index,
+                     std::span<const PathPattern> paths) {
+  std::vector<Expression> before_search;
+  // Its first operand makes the constants of all others conditional.
+  std::vector<Expression> after_search{make_bool_expression(true)};
   std::vector<Expression> kept;
   for (std::size_t index = 0; index < conjuncts.size(); ++index) {
     Expression& conjunct = conjuncts[index];
@@ -76,23 +113,44 @@ void guard_conjuncts(std::vector<Expression>& conjuncts, std::size_t where_index
                          : is_plain_comparison(conjunct) && !has_fallible_constant(conjunct)) {
       kept.push_back(conjunct);
     }
-    conjunction.operands.push_back(replace_null_by_false(std::move(conjunct)));
+    const bool follows_search = reads_shortest_path(conjunct, paths) ||
+                                (after_search.size() > 1 && has_fallible_constant(conjunct));
+    (follows_search ? after_search : before_search)
+        .push_back(replace_null_by_false(std::move(conjunct)));
   }
-  kept.push_back(std::move(conjunction));
+  kept.push_back(make_conjunction(std::move(before_search)));
+  if (after_search.size() > 1) kept.push_back(make_conjunction(std::move(after_search)));
   conjuncts = std::move(kept);
 }
 
 }  // namespace
 
-bool has_row_guards(BoundQuery& query) {
+GuardLevel remove_guard_suffixes(std::string_view& text) {
+  GuardLevel level = GuardLevel::kInlined;
+  for (const GuardLevel next_level : {GuardLevel::kRows, GuardLevel::kAll}) {
+    if (!text.ends_with(kGuardedPlanSuffix)) break;
+    text.remove_suffix(kGuardedPlanSuffix.size());
+    level = next_level;
+  }
+  return level;
+}
+
+bool has_further_guards(BoundQuery& query, GuardLevel level) {
   bool is_found = false;
-  visit_conjunct_lists(
-      query.query, [&](const std::vector<Expression>& conjuncts, std::size_t where_index) {
-        is_found = is_found || find_guarded_conjunct(conjuncts, where_index) < conjuncts.size();
-      });
+  visit_conjunct_lists(query.query, [&](const std::vector<Expression>& conjuncts,
+                                        std::size_t where_index, std::span<const PathPattern>) {
+    is_found = is_found || find_guarded_conjunct(conjuncts, where_index, GuardLevel::kAll) <
+                               find_guarded_conjunct(conjuncts, where_index, level);
+  });
   return is_found;
 }
 
-void apply_row_guards(BoundQuery& query) { visit_conjunct_lists(query.query, guard_conjuncts); }
+void apply_guards(BoundQuery& query, GuardLevel level) {
+  visit_conjunct_lists(query.query, [&](std::vector<Expression>& conjuncts, std::size_t where_index,
+                                        std::span<const PathPattern> paths) {
+    const std::size_t guarded_index = find_guarded_conjunct(conjuncts, where_index, level);
+    if (guarded_index < conjuncts.size()) guard_conjuncts(conjuncts, guarded_index, paths);
+  });
+}
 
 }  // namespace epochgraph

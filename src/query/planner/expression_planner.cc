@@ -125,7 +125,6 @@ class ExpressionPlanner {
     return std::nullopt;
   }
 
- private:
   PlanExpression compile_constant(const Expression& expression) {
     is_in_constant_ = true;
     PlanExpression compiled = compile_operation(expression);
@@ -133,6 +132,7 @@ class ExpressionPlanner {
     return compiled;
   }
 
+ private:
   // An error in a constant fails the query even if no row arrives, unless a condition guards it.
   PlanExpression hoist_constant(PlanExpression expression) {
     if (expression.opcode == Opcode::kLiteral) return expression;
@@ -301,6 +301,10 @@ PlanExpression compile_expression(PlanBuilder& builder, const Expression& expres
   const bool is_plain_call = compiled.opcode == Opcode::kFunction && compiled.operands.empty();
   if (is_plain_call || !is_volatile(expression)) return compiled;
   return builder.make_repeatable(std::move(compiled));
+}
+
+PlanExpression compile_invariant_expression(PlanBuilder& builder, const Expression& expression) {
+  return ExpressionPlanner(builder).compile_constant(expression);
 }
 
 Slot compile_row_count(PlanBuilder& builder, const Expression& expression) {

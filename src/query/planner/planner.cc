@@ -12,6 +12,7 @@
 #include "query/plan/plan_hash.h"
 #include "query/plan/plan_size.h"
 #include "query/planner/clause_planner.h"
+#include "query/planner/expression_planner.h"
 #include "query/planner/plan_builder.h"
 #include "query/subrequest/shared_values.h"
 
@@ -44,9 +45,8 @@ Result<QueryPlanPtr> compile_plan(std::string_view query_text, const CatalogPtr&
   const ValueLimitScope limit_scope(settings.get_value_limits());
   const auto plan = std::make_shared<QueryPlan>();
   RETURN_IF_ERROR(run_isolated([&] {
-    const bool is_guarded = query_text.ends_with(kGuardedPlanSuffix);
-    const std::string_view statement =
-        query_text.substr(0, query_text.size() - (is_guarded ? kGuardedPlanSuffix.size() : 0));
+    std::string_view statement = query_text;
+    const GuardLevel guard_level = remove_guard_suffixes(statement);
     plan->query =
         get_or_throw(bind_query(statement, catalog->schema, settings.get_syntax_limits()));
     plan->text = query_text;
@@ -54,15 +54,16 @@ Result<QueryPlanPtr> compile_plan(std::string_view query_text, const CatalogPtr&
     plan->catalog = catalog;
     plan->partition_groups = group_partitions(catalog->topology);
 
-    if (is_guarded) {
-      apply_row_guards(plan->query);
-    } else if (catalog->cluster_version >= kThirdClusterVersion) {
-      plan->has_guarded_plan = has_row_guards(plan->query);
-    }
+    plan->has_guarded_plan = catalog->cluster_version >= kThirdClusterVersion &&
+                             has_further_guards(plan->query, guard_level);
+    if (guard_level != GuardLevel::kInlined) apply_guards(plan->query, guard_level);
     move_predicates_into_patterns(plan->query, catalog->schema, settings.disabled_rules);
     PlanBuilder builder(*plan, settings);
     const SubplanScope main_scope = builder.begin_subplan(SubplanResult::kRows, {});
     plan_node_loading(builder);
+    for (const auto& expression : plan->query.compared_expressions) {
+      plan->compared_expressions.push_back(compile_invariant_expression(builder, *expression));
+    }
     plan_union(builder, main_scope, plan->query.query);
     analyze_liveness(*plan);
     push_down_sinks(*plan, settings.disabled_rules);
