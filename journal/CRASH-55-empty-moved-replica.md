@@ -11,6 +11,10 @@ each other. That removes two more waits, found by reading: a server that waits f
 and a server with an old configuration may know only a member whose log cannot win.
 After 3 s, `problems` names the partition, the nodes that are down, empty or ahead, and the remedy.
 
+**Waits without an explanation.** A tester's lead, reproduced in `StatusNamesTheRemedyAfterADrainAndAReboot`: with one of five sequencers down, a drain leaves four voters, and after
+a reboot they need all four votes. The wait is right, but the status said only that there was no leader. `describe_vote_shortage` now names the members and the remedy for
+a missing quorum, for lost logs and for a small group that may have grown. A log that lacks applied epochs, and a group without any log, are in the status too.
+
 **Waits that remain.** A partition with fewer than half of its replicas intact and another one down or still replaying its WAL gives no leader,
 where 0.2.0 elected one. That replica may hold the only proof of a closed epoch. The remedies are an empty disk for it, or `trust-sequencer`
 on half of the members. One trusted member of three is not enough, since its disk can be current and still lag.

@@ -18,6 +18,7 @@ Member::Member(Incarnation self, StoredState stored, const Options& options, Mon
       log_(std::move(stored.log)),
       commit_index_(log_.get_base().index),
       is_recovering_(!stored.is_trusted && !is_defect_injected(Defect::kOrdinaryVoteAfterRollback)),
+      is_trusted_(stored.is_trusted),
       written_index_(log_.get_last_index()),
       durable_index_(log_.get_last_index()) {
   members_.ignores_failure_domains = stored.is_trusted;
@@ -28,6 +29,13 @@ Member::Member(Incarnation self, StoredState stored, const Options& options, Mon
     continued_nonce_ = record->nonce;
     is_recovering_ = false;
     commit_index_ = std::max(commit_index_, record->commit_index);
+  }
+  const bool is_log_incomplete =
+      log_.get_last_index() == 0 ||
+      (stored.restart_record && !stored.restart_record->has_last_entry_in(log_));
+  if (is_recovering_ &&
+      (stored.has_lost_log || (is_log_incomplete && !hard_state_.may_begin_log))) {
+    lost_log_members_.insert(self_.member);
   }
   if (hard_state_.term < log_.get_last_term()) adopt_term(log_.get_last_term());
   forget_leader();
@@ -130,7 +138,8 @@ std::optional<DiskWrite> Member::take_write() {
                            written_index_ < log_.get_last_index();
   if (write_start_time_ || !has_changes) return std::nullopt;
   DiskWrite write{.snapshot = std::exchange(unwritten_snapshot_, std::nullopt),
-                  .first_index = written_index_ + 1};
+                  .first_index = written_index_ + 1,
+                  .has_lost_log = has_lost_log()};
   if (has_snapshot_part) write.incomplete_snapshot = take_snapshot_part();
   is_hard_state_in_write_ = std::exchange(is_hard_state_dirty_, false);
   if (is_hard_state_in_write_) write.hard_state = hard_state_;
@@ -262,6 +271,7 @@ void Member::advance_commit_index() {
     members_.ignores_failure_domains = false;
   }
   commit_index_ = get_replicator().compute_commit_index(get_leader_state());
+  if (commit_index_ >= get_replicator().get_first_index()) is_trusted_ = false;
   check_rejoin();
 }
 
@@ -270,6 +280,7 @@ void Member::check_rejoin() {
       replicator_ ? replicator_->get_activation_index() : follower_.rejoin_index;
   if (rejoin_index == 0 || std::min(commit_index_, durable_index_) < rejoin_index) return;
   is_recovering_ = false;
+  lost_log_members_.erase(self_.member);
   if (std::exchange(hard_state_.may_begin_log, false)) is_hard_state_dirty_ = true;
 }
 

@@ -12,9 +12,12 @@
 // Threads: one. Invariant: entries up to the commit index never change.
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <map>
 #include <optional>
 #include <random>
+#include <set>
 #include <string>
 #include <utility>
 #include <vector>
@@ -31,6 +34,9 @@ struct StoredState {
   Log log;
   bool is_trusted = false;  // The operator's override: the member starts as active.
   std::optional<RestartRecord> restart_record;  // The previous start's last one.
+  // An earlier start found the log empty, corrupt or behind the restart record, and the member has
+  // not rejoined since. The log may thus lack entries that the member has acknowledged.
+  bool has_lost_log = false;
 };
 
 // To be made durable in the order of the fields.
@@ -43,6 +49,8 @@ struct DiskWrite {
   // Continues the previous part, unless its offset is 0. It need not be durable before the last
   // part. A write of entries ends an incomplete snapshot.
   std::optional<SnapshotPart> incomplete_snapshot;
+  // For StoredState::has_lost_log. If true, it is made durable before the other fields.
+  bool has_lost_log = false;
 };
 
 // What the driver demands of an election, beyond a quorum.
@@ -69,6 +77,13 @@ class Member {
   // If set, a pre-vote also needs an active voter in every majority. Such a voter holds each
   // committed entry, however many of the other disks are old.
   void require_active_voters(bool is_required) { requires_active_voters_ = is_required; }
+  // True if the voters that have lost their logs or are not `is_present` are a majority, so that
+  // they alone may have committed entries. A pre-vote then needs all voters.
+  bool may_lack_committed_entries(absl::FunctionRef<bool(ServerId)> is_present) const;
+  // If set, no pre-vote succeeds while may_lack_committed_entries holds for its voters.
+  void require_intact_logs(bool is_required) { requires_intact_logs_ = is_required; }
+  // True if a candidate with a non-empty log has asked for a vote since `time`.
+  bool has_seen_log_since(MonotonicTime time) const { return candidate_log_time_ >= time; }
 
   // A driver that keeps it stores it before it sends the result of take_messages.
   RestartRecord get_restart_record() const;
@@ -101,6 +116,7 @@ class Member {
   void set_failure_domains(FailureDomains domains) {
     members_.failure_domains = std::move(domains);
   }
+  const FailureDomains& get_quorum_domains() const { return members_.get_quorum_domains(); }
   void set_configured_members(std::vector<ServerId> members) {
     members_.configured_members = std::move(members);
   }
@@ -150,6 +166,7 @@ class Member {
 
   // member.cc
   MessageHeader get_header() const { return {hard_state_.term, self_.nonce, is_recovering_}; }
+  bool has_lost_log() const { return lost_log_members_.contains(self_.member); }
   LeaderState get_leader_state() const;
   LogIndex get_acknowledged_index() const;
   RestartRecord describe_stored_state() const;
@@ -199,6 +216,11 @@ class Member {
   LogIndex commit_index_;
   bool is_recovering_;
   bool has_withdrawn_ = false;
+  bool is_trusted_;  // Until the group has had a working leader.
+  // The members whose last vote had VoteReply::has_lost_log, and this one while it would.
+  std::set<ServerId> lost_log_members_;
+  bool requires_intact_logs_ = false;
+  MonotonicTime candidate_log_time_ = MonotonicTime::min();
   CampaignRestriction restriction_ = CampaignRestriction::kNone;
   bool requires_active_voters_ = false;
   // Since it last followed a leader, it has refused a candidate whose log is behind its own.

@@ -77,15 +77,27 @@ void Member::start_campaign(bool is_pre_vote) {
   std::ranges::copy(log_.get_voters(), std::back_inserter(receivers));
   for (const ServerId voter : receivers) {
     if (voter == self_.member) continue;
-    send_message(
-        voter, VoteRequest{get_header(), is_pre_vote, log_.get_last_index(), log_.get_last_term()});
+    send_message(voter, VoteRequest{{hard_state_.term, self_.nonce},
+                                    is_pre_vote,
+                                    log_.get_last_index(),
+                                    log_.get_last_term()});
   }
   if (is_pre_vote) {
     record_vote(self_.member, get_header());
   } else {
     votes_after_next_write_.push_back(
-        {self_.member, VoteReply{get_header(), get_header(), false, true}});
+        {self_.member,
+         VoteReply{get_header(), hard_state_.term, self_.nonce, has_lost_log(), false, true}});
   }
+}
+
+bool Member::may_lack_committed_entries(absl::FunctionRef<bool(ServerId)> is_present) const {
+  if (is_trusted_ || is_awaiting_first_entry()) return false;
+  const auto has_intact_log = [&](ServerId member) {
+    return is_present(member) && !lost_log_members_.contains(member);
+  };
+  return 2 * std::ranges::count_if(log_.get_voters(), has_intact_log) <
+         std::ssize(log_.get_voters());
 }
 
 bool Member::has_won_campaign() {
@@ -102,6 +114,10 @@ bool Member::has_won_campaign() {
   if (restriction_ == CampaignRestriction::kNoElection ||
       (restriction_ == CampaignRestriction::kAllVoters &&
        !std::ranges::all_of(log_.get_voters(), has_voted))) {
+    return false;
+  }
+  if (may_lack_committed_entries(has_voted) &&
+      (requires_intact_logs_ || !std::ranges::all_of(log_.get_voters(), has_voted))) {
     return false;
   }
   if (requires_active_voters_ &&
@@ -148,7 +164,9 @@ void Member::process_message(ServerId sender, const VoteRequest& request) {
       std::ranges::count(voters, sender) != 0 && std::ranges::count(voters, self_.member) == 0;
   const bool is_eligible = request.header.term == hard_state_.term &&
                            (candidate_log >= own_log || is_small_group_learner);
-  VoteReply reply{get_header(), request.header, request.is_pre_vote, false};
+  VoteReply reply{get_header(),   request.header.term, request.header.nonce,
+                  has_lost_log(), request.is_pre_vote, false};
+  if (request.last_index > 0) candidate_log_time_ = now_;
 
   if (request.is_pre_vote) {
     const bool has_live_leader =
@@ -178,10 +196,14 @@ void Member::process_message(ServerId sender, const VoteRequest& request) {
 }
 
 void Member::process_message(ServerId sender, const VoteReply& reply) {
-  if (campaign_ && reply.is_granted && reply.is_pre_vote == campaign_->is_pre_vote &&
-      reply.request_header.term == hard_state_.term && reply.request_header.nonce == self_.nonce) {
-    record_vote(sender, reply.header);
+  if (reply.request_term != hard_state_.term || reply.request_nonce != self_.nonce) return;
+  if (reply.has_lost_log) {
+    lost_log_members_.insert(sender);
+  } else {
+    lost_log_members_.erase(sender);
   }
+  if (campaign_ && reply.is_granted && reply.is_pre_vote == campaign_->is_pre_vote)
+    record_vote(sender, reply.header);
 }
 
 void Member::process_message(ServerId sender, const Resignation& resignation) {

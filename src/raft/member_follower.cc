@@ -24,6 +24,7 @@ bool Member::accept_leader(ServerId sender, const MessageHeader& header) {
   campaign_.reset();
   failed_election_count_ = 0;
   has_refused_candidate_ = false;
+  is_trusted_ = false;
   if (is_on_other_host(sender)) members_.ignores_failure_domains = false;
   leader_ = sender;
   follower_.reply_receiver = sender;

@@ -270,6 +270,17 @@ TEST(RestartRecordTest, UnrecordedStartsDoNotAdvanceTheRestartCount) {
   EXPECT_FALSE(member.get_restart_record().is_active);
 }
 
+TEST(RestartRecordTest, VoteSaysThatTheLogIsBehindTheRecord) {
+  for (const LogIndex recorded_index : {1, 2}) {
+    Log log(LogPrefix{1, 1, {ServerId(1), ServerId(2), ServerId(3)}});
+    const RestartRecord record{.last_index = recorded_index, .last_term = 1};
+    Member member({ServerId(1), 1}, {.log = std::move(log), .restart_record = record}, {}, {});
+    member.handle_message(ServerId(2), VoteRequest{{.term = 1}, true, 1, 1});
+    EXPECT_EQ(std::get<VoteReply>(member.take_messages().at(0).message).has_lost_log,
+              recorded_index == 2);
+  }
+}
+
 INSTANTIATE_TEST_SUITE_P(VoterCounts, RaftScheduleTest, testing::Values(1, 2, 3, 4, 5));
 
 TEST(RaftDefectTest, DetectsOrdinaryVoteAfterRollback) {

@@ -84,7 +84,7 @@ struct MessageHeader {
 
 struct VoteRequest {
   static constexpr MessageType kType = 20;
-  MessageHeader header;
+  MessageHeader header;      // `is_recovering` is false; see VoteReply::has_lost_log.
   bool is_pre_vote = false;  // Asks about header.term + 1 and changes no vote.
   LogIndex last_index = 0;
   Term last_term = 0;
@@ -93,7 +93,10 @@ struct VoteRequest {
 struct VoteReply {
   static constexpr MessageType kType = 21;
   MessageHeader header;
-  MessageHeader request_header;
+  Term request_term = 0;
+  std::uint64_t request_nonce = 0;
+  // See StoredState::has_lost_log. Release 0.2.0 repeats the request's `is_recovering` here.
+  bool has_lost_log = false;
   bool is_pre_vote = false;
   bool is_granted = false;
 };

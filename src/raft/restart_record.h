@@ -35,7 +35,10 @@ struct RestartRecord {
         hard_state.term > term ||
         (hard_state.term == term && (!voted_for || hard_state.voted_for == voted_for));
     return is_active && get_restart_count(nonce) < kMaxRestartCount && has_vote &&
-           (log.get_base().index > last_index || log.contains_entry(last_index, last_term));
+           has_last_entry_in(log);
+  }
+  bool has_last_entry_in(const Log& log) const {
+    return log.get_base().index > last_index || log.contains_entry(last_index, last_term);
   }
   bool operator==(const RestartRecord&) const = default;
 

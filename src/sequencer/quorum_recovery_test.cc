@@ -38,13 +38,18 @@ void expect_wait_for(TestCluster& cluster, ServerId intact_member) {
   for (const auto& [id, storage] : cluster.storages) EXPECT_EQ(storage->last_failure, std::nullopt);
 }
 
-TEST(CampaignGuardTest, TwoEmptyDisksWaitForTheMemberThatHasTheLog) {
-  TestCluster cluster({.sequencer_count = 5});
+// Of five members, 1 and 2 run with old logs and 3 and 4 with empty disks.
+void start_without_newest_log(TestCluster& cluster) {
   cluster.wait_for_leader();
   commit_without(cluster, {ServerId(1), ServerId(2)});
   get_disk(cluster, ServerId(3)).restore_image({});
   get_disk(cluster, ServerId(4)).restore_image({});
   for (ServerId id(1); id.value <= 4; ++id) ASSERT_TRUE(cluster.start_sequencer(id));
+}
+
+TEST(CampaignGuardTest, TwoEmptyDisksWaitForTheMemberThatHasTheLog) {
+  TestCluster cluster({.sequencer_count = 5});
+  start_without_newest_log(cluster);
   expect_wait_for(cluster, ServerId(5));
 }
 
@@ -77,11 +82,7 @@ std::set<ServerId> list_storage_servers(const TestCluster& cluster) {
 
 TEST(CampaignGuardTest, TwoEmptyDisksWaitWhileTheStorageServersAreDown) {
   TestCluster cluster({.sequencer_count = 5});
-  cluster.wait_for_leader();
-  commit_without(cluster, {ServerId(1), ServerId(2)});
-  get_disk(cluster, ServerId(3)).restore_image({});
-  get_disk(cluster, ServerId(4)).restore_image({});
-  for (ServerId id(1); id.value <= 4; ++id) ASSERT_TRUE(cluster.start_sequencer(id));
+  start_without_newest_log(cluster);
   expect_no_leader_while_muted(cluster, list_storage_servers(cluster));
   expect_wait_for(cluster, ServerId(5));
 }

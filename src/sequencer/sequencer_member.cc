@@ -76,7 +76,8 @@ void SequencerMember::register_storage_handlers() {
     campaign_guard_.record_subscription(server, request.after, context_.loop.get_time());
     if (campaign_guard_.should_forward_reports())
       send_to_voters(ForwardedPosition{server, request.after});
-    slice_feed_.add_subscription(server, std::move(request));
+    if (!campaign_guard_.should_ignore(request))
+      slice_feed_.add_subscription(server, std::move(request));
   });
   register_handler<Unsubscribe>([this](ServerId server, const Unsubscribe& request) {
     slice_feed_.remove_subscription(server, request.subscription_id);
@@ -88,10 +89,14 @@ void SequencerMember::register_storage_handlers() {
     if (slice_feed_.is_ahead(server)) return;
     peers_.handle_report(make_storage_report(server, report));
   });
-  register_handler<ForwardedPosition>([this](ServerId, const ForwardedPosition& forwarded) {
-    campaign_guard_.record_subscription(forwarded.server, forwarded.position,
-                                        context_.loop.get_time());
-  });
+  register_handler<ForwardedPosition>(
+      [=, this](ServerId sender, const ForwardedPosition& forwarded) {
+        if (raft_.get_leader()) return;
+        if (sender == forwarded.server && campaign_guard_.should_forward_reports())
+          send_to_voters(forwarded);
+        campaign_guard_.record_subscription(forwarded.server, forwarded.position,
+                                            context_.loop.get_time());
+      });
   register_handler<ForwardedProgress>([this](ServerId, const ForwardedProgress& forwarded) {
     campaign_guard_.record_report(forwarded.server, forwarded.report, context_.loop.get_time());
   });

@@ -84,7 +84,7 @@ class SequencerMember {
   GatewayFeed gateway_feed_;
   LogTrimmer trimmer_;
   StreamStatePager stream_state_pager_;
-  CampaignGuard campaign_guard_{raft_, history_, context_.loop.get_time()};
+  CampaignGuard campaign_guard_{raft_, history_, peers_, context_, context_.loop.get_time()};
   RoundTripMonitor round_trips_{context_};
   std::optional<Leader> leader_;
   InboundLinkMonitor inbound_link_{MonotonicTime()};  // Of the term of `leader_`.

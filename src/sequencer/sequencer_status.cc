@@ -24,8 +24,7 @@ ClusterStatusReply SequencerMember::make_status() const {
                       partition, epoch));
     }
   }
-  if (std::optional<std::string> wait = campaign_guard_.describe_wait(now))
-    status.clock_problems.push_back(*std::move(wait));
+  std::ranges::move(campaign_guard_.describe_waits(now), std::back_inserter(status.clock_problems));
   const SequencerStatus own_status{
       context_.server_id, has_caught_up_ ? ReplicaState::kServing : ReplicaState::kRecovering,
       history_.get_last_epoch()};
@@ -70,7 +69,8 @@ void SequencerMember::add_clock_status(ClusterStatusReply& status) const {
   for (SequencerStatus& member : status.sequencers) {
     member.clock = peers_.get_clock_status(member.server, epoch_time);
     const std::int64_t skew_ms = member.clock.skew_ms;
-    if (std::abs(skew_ms) <= kMaxHealthySkewMs) continue;
+    // A member with an empty disk knows no epoch time.
+    if (epoch_time <= 0 || std::abs(skew_ms) <= kMaxHealthySkewMs) continue;
     status.clock_problems.push_back(
         fmt::format("clock skew: the clock of sequencer {} is {} s {} epoch time ({})",
                     history_.get_catalog().topology.find_server(member.server)->name,

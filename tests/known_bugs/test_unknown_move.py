@@ -1,9 +1,10 @@
-"""An election in which no running node knows of a move of replicas."""
+"""An election with two old sequencer disks, in which no running node knows of a move."""
 
 import contextlib
 import shutil
 import signal
 import time
+from pathlib import Path
 from typing import Callable
 
 import pytest
@@ -13,7 +14,7 @@ from harness.cluster import Cluster, run_command
 
 @pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="LOSS-52")
 def test_replicas_from_before_a_move_elect_no_old_log(
-    start_cluster: Callable[..., Cluster]
+    start_cluster: Callable[..., Cluster], tmp_path: Path
 ) -> None:
     cluster = start_cluster(
         partitions=1, sequencers=5, storage_nodes=3, settings={"rebuild_delay_ms": 3000}
@@ -26,7 +27,10 @@ def test_replicas_from_before_a_move_elect_no_old_log(
     cluster.signal_nodes(old_replica_ids, signal.SIGKILL)
     last_epoch = client.get_status()["committed_epoch"] + 3
     wait_until(lambda: client.get_status()["committed_epoch"] > last_epoch, "later epochs")
-    cluster.signal_nodes(["n1", "n2"], signal.SIGKILL)
+    cluster.signal_nodes(["n1", "n2", "n3", "n4"], signal.SIGKILL)
+    for node_id in ("n3", "n4"):
+        shutil.copytree(cluster.get_node(node_id)["data_dir"], tmp_path / f"old-{node_id}")
+        cluster.start_node(node_id)
 
     def has_replica_moved() -> bool:
         replicas = client.get_status()["partitions"][0]["replicas"]
@@ -37,6 +41,7 @@ def test_replicas_from_before_a_move_elect_no_old_log(
     cluster.stop_nodes()
     for node_id in ("n3", "n4"):
         shutil.rmtree(cluster.get_node(node_id)["data_dir"])
+        shutil.copytree(tmp_path / f"old-{node_id}", cluster.get_node(node_id)["data_dir"])
     gateway_id = cluster.get_nodes("gateway")[0]["id"]
     for node_id in ("n1", "n2", "n3", "n4", *old_replica_ids, gateway_id):
         cluster.start_node(node_id)

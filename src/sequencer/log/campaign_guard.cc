@@ -6,6 +6,7 @@
 #include <algorithm>
 
 #include "base/codec.h"
+#include "sequencer/log/vote_shortage.h"
 
 namespace epochgraph {
 namespace {
@@ -18,12 +19,18 @@ constexpr Duration kVerificationInterval = 5ms;
 // Longer than an ordinary election.
 constexpr Duration kMinReportedWait = 3s;
 constexpr std::uint64_t kMaxScannedBytes = std::uint64_t{8} << 20;  // Per iteration.
+constexpr const char* kMissingEpochRemedy =
+    "start the sequencer that has the epochs, or restore a backup if none does";
 
 }  // namespace
 
-CampaignGuard::CampaignGuard(raft::Member& raft, const EpochHistory& history, MonotonicTime now)
+CampaignGuard::CampaignGuard(raft::Member& raft, const EpochHistory& history,
+                             const PeerExchange& peers, const ServerContext& context,
+                             MonotonicTime now)
     : raft_(raft),
       history_(history),
+      peers_(peers),
+      context_(context),
       settling_end_time_(raft.is_awaiting_first_entry()
                              ? now
                              : now + kSubscriptionPeriod * std::ssize(raft.get_log().get_voters())),
@@ -46,6 +53,10 @@ bool CampaignGuard::should_forward_reports() const {
   // The catalog of epoch 0 is the configuration file's, which does not know the cluster's version.
   return !raft_.get_leader() && scanned_ && scanned_->positions.back().epoch != Epoch() &&
          scanned_->catalog->cluster_version >= kThirdClusterVersion;
+}
+
+bool CampaignGuard::should_ignore(const Subscribe& subscription) const {
+  return subscription.after.epoch == Epoch() && !raft_.get_leader() && raft_.get_commit_index() > 0;
 }
 
 bool CampaignGuard::scan_log() {
@@ -89,45 +100,92 @@ void CampaignGuard::update_active_voter_requirement(MonotonicTime now) {
   }
   if (raft_.get_leader() || raft_.is_awaiting_first_entry() || !scan_log()) {
     unverified_.reset();
+    unverified_servers_.reset();
+    raft_.require_intact_logs(true);
     return raft_.require_active_voters(!raft_.is_awaiting_first_entry());
   }
   if (now < next_verification_time_) return;
   next_verification_time_ = now + kVerificationInterval;
-  unverified_ =
-      census_.find_unverified_partition(scanned_->catalog->topology, scanned_->positions, now);
+  unverified_ = census_.find_unverified_partition(*scanned_->catalog, scanned_->positions, now);
   raft_.require_active_voters(unverified_.has_value());
+  unverified_servers_ =
+      census_.find_unverified_servers(*scanned_->catalog, scanned_->positions, now);
+  raft_.require_intact_logs(unverified_servers_.has_value());
+  // update_restriction logs a missing epoch as an error.
   if (now < next_log_time_ || !has_log_reached(compute_applied_epoch())) return;
-  if (const std::optional<std::string> description = describe_wait(now)) {
-    next_log_time_ = now + kLogInterval;
-    spdlog::warn("{}", *description);
-  }
+  next_log_time_ = now + kLogInterval;
+  for (const std::string& description : describe_waits(now)) spdlog::warn("{}", description);
 }
 
-std::optional<std::string> CampaignGuard::describe_wait(MonotonicTime now) const {
-  if (!unverified_ || !scanned_ || scanned_->positions.back().epoch == Epoch() ||
-      now - last_leader_time_ < kMinReportedWait) {
-    return std::nullopt;
-  }
+ReplicaState CampaignGuard::get_member_state(ServerId member) const {
+  if (member != context_.server_id) return peers_.get_peer_status(member).state;
+  return raft_.is_recovering() ? ReplicaState::kRecovering : ReplicaState::kServing;
+}
+
+std::string CampaignGuard::describe_servers(const UnverifiedPartition& unverified) const {
   std::vector<std::string> groups;
   const auto add_group = [&](std::string_view label, const std::vector<ServerId>& servers) {
-    std::vector<std::string> names;
-    for (const ServerId id : servers) {
-      const ServerDescriptor* server = scanned_->catalog->topology.find_server(id);
-      names.push_back(server != nullptr ? server->name : fmt::format("node number {}", id));
-    }
-    if (!names.empty()) groups.push_back(fmt::format("{}: {}", label, fmt::join(names, ", ")));
+    if (servers.empty()) return;
+    groups.push_back(
+        fmt::format("{}: {}", label, join_server_names(scanned_->catalog->topology, servers)));
   };
-  add_group("down or loading", unverified_->silent_servers);
-  add_group("empty", unverified_->empty_servers);
-  add_group("ahead of the log", unverified_->ahead_servers);
-  return fmt::format(
-      "while most sequencers are recovering or down, the election waits for replicas of partition "
-      "{} to show that the log has their epochs ({}); {}",
-      unverified_->partition, fmt::join(groups, "; "),
-      unverified_->ahead_servers.empty()
-          ? "start the nodes that are down, on empty disks if theirs are lost, or run "
-            "trust-sequencer on half of the sequencers or more if their disks are current"
-          : "start the sequencer that has the epochs, or restore a backup if none does");
+  add_group("down or loading", unverified.silent_servers);
+  add_group("empty", unverified.empty_servers);
+  add_group("ahead of the log", unverified.ahead_servers);
+  return fmt::format("{}", fmt::join(groups, "; "));
+}
+
+std::vector<std::string> CampaignGuard::describe_waits(MonotonicTime now) const {
+  if (!scanned_ || raft_.get_leader() || now - last_leader_time_ < kMinReportedWait) return {};
+  const std::string own_name =
+      join_server_names(context_.initial_catalog->topology, {&context_.server_id, 1});
+  if (scanned_->positions.back().epoch == Epoch()) {
+    // A member that has a log can tell more.
+    if (raft_.has_seen_log_since(now - kMinReportedWait)) return {};
+    return {
+        fmt::format("sequencer {} has no log, and hears no member that has one; start such a "
+                    "member, or restore a backup if there is none",
+                    own_name)};
+  }
+  std::vector<std::string> descriptions;
+  const auto get_state = [&](ServerId member) { return get_member_state(member); };
+  Topology topology = scanned_->catalog->topology;
+  std::ranges::copy_if(context_.initial_catalog->topology.servers,
+                       std::back_inserter(topology.servers), [&](const ServerDescriptor& server) {
+                         return scanned_->catalog->topology.find_server(server.id) == nullptr;
+                       });
+  std::ranges::sort(topology.servers, {}, &ServerDescriptor::id);
+  if (auto description = describe_vote_shortage(raft_, topology, get_state))
+    descriptions.push_back(*std::move(description));
+
+  const std::vector<ServerId>& voters = raft_.get_log().get_voters();
+  const auto is_active = [&](ServerId id) { return get_state(id) == ReplicaState::kServing; };
+  if (unverified_ && 2 * std::ranges::count_if(voters, is_active) < std::ssize(voters)) {
+    descriptions.push_back(fmt::format(
+        "while most sequencers are recovering or down, the election waits for replicas of "
+        "partition {} to show that the log has their epochs ({}); {}",
+        unverified_->partition, describe_servers(*unverified_),
+        unverified_->ahead_servers.empty()
+            ? "start the nodes that are down, on empty disks if theirs are lost, or run "
+              "trust-sequencer on half of the sequencers or more if their disks are current"
+            : kMissingEpochRemedy));
+  } else if (missing_epoch_) {
+    descriptions.push_back(
+        fmt::format("storage nodes have applied epoch {}, which the log of sequencer {} lacks; {}",
+                    *missing_epoch_, own_name, kMissingEpochRemedy));
+  } else if (unverified_servers_ &&
+             raft_.may_lack_committed_entries([](ServerId) { return true; })) {
+    descriptions.push_back(fmt::format(
+        "most sequencers have lost their logs, so the election waits for every storage node to "
+        "show that the remaining log has its epochs ({}); {}",
+        describe_servers(*unverified_servers_),
+        unverified_servers_->ahead_servers.empty()
+            ? "start the nodes that are down, on empty disks if theirs are lost, or run "
+              "trust-sequencer on the sequencer with the newest log if it has every acknowledged "
+              "epoch"
+            : kMissingEpochRemedy));
+  }
+  return descriptions;
 }
 
 void CampaignGuard::update_restriction(MonotonicTime now) {
@@ -137,6 +195,7 @@ void CampaignGuard::update_restriction(MonotonicTime now) {
   });
   update_active_voter_requirement(now);
   const Epoch applied_epoch = compute_applied_epoch();
+  missing_epoch_.reset();
   if (has_log_reached(applied_epoch)) {
     // With all votes, no sequencer has a longer log to wait for.
     const bool is_settling =
@@ -145,6 +204,7 @@ void CampaignGuard::update_restriction(MonotonicTime now) {
                                                 : raft::CampaignRestriction::kNone);
   }
   raft_.restrict_campaigns(raft::CampaignRestriction::kNoElection);
+  missing_epoch_ = applied_epoch;
   if (now < next_log_time_) return;
   next_log_time_ = now + kLogInterval;
   spdlog::error(

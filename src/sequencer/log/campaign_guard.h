@@ -4,7 +4,9 @@
 // sequencer that is down may still have them.
 // If the recovering and the absent voters are a majority, all of them may have lost a committed
 // epoch. The member then leads only after the replicas have shown that its log has every closed
-// one. Ownership: the constructor's arguments outlive the guard.
+// one. If they have lost their logs, the log may predate any move of replicas, so every storage
+// server must show that.
+// Ownership: the constructor's arguments outlive the guard.
 #pragma once
 
 #include <map>
@@ -13,9 +15,10 @@
 #include <vector>
 
 #include "raft/member.h"
-#include "rpc/log_messages.h"
+#include "rpc/position_message.h"
 #include "sequencer/log/epoch_history.h"
 #include "sequencer/log/replica_census.h"
+#include "sequencer/membership/peer_exchange.h"
 
 namespace epochgraph {
 
@@ -27,27 +30,25 @@ struct ForwardedProgress {
   ProgressReport report;
 };
 
-// Likewise, the position of a Subscribe.
-struct ForwardedPosition {
-  static constexpr MessageType kType = 33;
-  static constexpr MessageType kChannel = ForwardedProgress::kType;
-  ServerId server;
-  EpochPosition position;
-};
+static_assert(ForwardedPosition::kChannel == ForwardedProgress::kType);
 
 class CampaignGuard {
  public:
-  CampaignGuard(raft::Member& raft, const EpochHistory& history, MonotonicTime now);
+  CampaignGuard(raft::Member& raft, const EpochHistory& history, const PeerExchange& peers,
+                const ServerContext& context, MonotonicTime now);
 
   // `position` is committed.
   void record_subscription(ServerId server, EpochPosition position, MonotonicTime now);
   void record_report(ServerId server, const ProgressReport& report, MonotonicTime now);
   // True if the other voters need ForwardedProgress and ForwardedPosition.
   bool should_forward_reports() const;
+  // True if `subscription` must go unanswered. A replica that is refilled without a leader would
+  // pass for one that never had the log's missing epochs.
+  bool should_ignore(const Subscribe& subscription) const;
   // Call before Member::check_timeouts.
   void update_restriction(MonotonicTime now);
-  // What an election has been waiting for, and the remedy.
-  std::optional<std::string> describe_wait(MonotonicTime now) const;
+  // What an election has been waiting for, and the remedies.
+  std::vector<std::string> describe_waits(MonotonicTime now) const;
 
  private:
   struct Subscription {
@@ -71,17 +72,23 @@ class CampaignGuard {
   // of the snapshot, so it may predate moves of replicas.
   bool scan_log();
   void update_active_voter_requirement(MonotonicTime now);
+  ReplicaState get_member_state(ServerId member) const;
+  std::string describe_servers(const UnverifiedPartition& unverified) const;
 
   raft::Member& raft_;
   const EpochHistory& history_;
+  const PeerExchange& peers_;
+  const ServerContext& context_;
   // Until then, a running storage server may not have subscribed at this member yet.
   const MonotonicTime settling_end_time_;
   std::map<ServerId, Subscription> subscriptions_;  // Only those ahead of the history.
-  // These three are empty while the member has a leader.
+  // These four are empty while the member has a leader.
   ReplicaCensus census_;
   std::optional<ScannedPrefix> scanned_;
   std::optional<UnverifiedPartition> unverified_;
-  MonotonicTime last_leader_time_;  // Or that of the start.
+  std::optional<UnverifiedPartition> unverified_servers_;
+  std::optional<Epoch> missing_epoch_;  // Applied by storage servers, and not in the log.
+  MonotonicTime last_leader_time_;      // Or that of the start.
   MonotonicTime next_verification_time_;
   // The index and term of the last entry that was decoded, and its epoch.
   std::pair<raft::LogIndex, raft::Term> decoded_entry_;

@@ -14,6 +14,7 @@ namespace {
 constexpr FileFormat kStateFormat{"EGSEQHST", 1};
 constexpr std::string_view kSnapshotPrefix = "snapshot-";
 constexpr std::size_t kStartupReadBytes = std::size_t{4} << 20;
+constexpr std::string_view kLogLossFileName = "log_lost";
 
 }  // namespace
 
@@ -66,6 +67,8 @@ Result<LoadedState> LogStore::load_state(const std::vector<ServerId>& initial_vo
 
   const raft::Log empty_log(raft::LogPrefix{.voters = initial_voters});
   LoadedState loaded{.raft_state = {state.hard_state, empty_log, state.is_trusted}};
+  has_log_loss_file_ = std::ranges::count(*names, kLogLossFileName) != 0;
+  loaded.raft_state.has_lost_log = has_log_loss_file_;
   if (const Status status = load_log(loaded, cache_bytes); !status) {
     if (status.get_error().code != ErrorCode::kDataLoss) return status.get_error();
     wal_.reset();
@@ -113,7 +116,21 @@ Status LogStore::load_log(LoadedState& loaded, std::uint64_t cache_bytes) {
   return {};
 }
 
+Status LogStore::store_log_loss(bool has_lost_log) {
+  if (has_lost_log == has_log_loss_file_) return {};
+  const std::string path = fmt::format("{}/{}", directory_, kLogLossFileName);
+  if (has_lost_log) {
+    RETURN_IF_ERROR(file_system_.open_file(path, OpenMode::kCreate));
+  } else {
+    RETURN_IF_ERROR(file_system_.remove_file(path));
+  }
+  RETURN_IF_ERROR(file_system_.sync_directory(directory_));
+  has_log_loss_file_ = has_lost_log;
+  return {};
+}
+
 Status LogStore::write_changes(const raft::DiskWrite& write, bool is_only_voter) {
+  if (write.snapshot || !write.entries.empty()) RETURN_IF_ERROR(store_log_loss(write.has_lost_log));
   if (write.hard_state) RETURN_IF_ERROR(write_state_file({*write.hard_state, false}));
   if (!wal_ && (write.snapshot || !write.entries.empty())) RETURN_IF_ERROR(discard_corrupt_files());
   if (write.snapshot) {

@@ -68,6 +68,8 @@ class LogStore {
 
   Result<StateFile> read_state_file();
   Status write_state_file(const StateFile& state);
+  // Creates or removes the empty file `log_lost`, which keeps StoredState::has_lost_log.
+  Status store_log_loss(bool has_lost_log);
   Status load_log(LoadedState& loaded, std::uint64_t cache_bytes);
   Status write_entries(const raft::DiskWrite& write, bool is_only_voter);
   Status open_wal();
@@ -84,6 +86,7 @@ class LogStore {
   FileSystem& file_system_;
   const std::string directory_;
   const WalOptions wal_options_;
+  bool has_log_loss_file_ = false;
   bool has_snapshot_failed_ = false;    // In the last trim_log.
   std::unique_ptr<WriteAheadLog> wal_;  // Null while corrupt files remain.
   std::optional<IncomingSnapshot> incoming_;

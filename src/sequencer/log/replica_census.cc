@@ -1,22 +1,17 @@
 #include "sequencer/log/replica_census.h"
 
 #include <algorithm>
+#include <set>
+
+#include "rpc/position_message.h"
 
 namespace epochgraph {
 namespace {
 
 constexpr Duration kReportLifetime = 6s;
 // A server renews its subscriptions within this time, unless they wait for memory or disk space.
+// It then sends ForwardedPosition, unless it runs release 0.2.0 or has no replica with an epoch.
 constexpr Duration kPositionTimeout = 3s;
-
-// A server subscribes and copies only after it has replayed its WAL. Its earlier reports understate
-// its epochs.
-bool has_loaded_disk(const ProgressReport& report) {
-  return !report.subscriptions.empty() ||
-         std::ranges::any_of(report.replicas, [](const ReplicaProgress& replica) {
-           return replica.copied_epoch != Epoch();
-         });
-}
 
 }  // namespace
 
@@ -53,10 +48,13 @@ void ReplicaCensus::clear_reports() {
   positions_.clear();
 }
 
-bool ReplicaCensus::has_answered(ServerId server, MonotonicTime now) const {
+bool ReplicaCensus::has_answered(ServerId server, ClusterVersion cluster_version,
+                                 MonotonicTime now) const {
   const auto found = servers_.find(server);
-  return found != servers_.end() && now - found->second.report_time <= kReportLifetime &&
-         (positions_.contains(server) || now - found->second.first_report_time >= kPositionTimeout);
+  if (found == servers_.end() || now - found->second.report_time > kReportLifetime) return false;
+  if (positions_.contains(server)) return true;
+  return (cluster_version < kThirdClusterVersion || found->second.intact_partitions.empty()) &&
+         now - found->second.first_report_time >= kPositionTimeout;
 }
 
 bool ReplicaCensus::has_other_entry(ServerId server,
@@ -69,8 +67,8 @@ bool ReplicaCensus::has_other_entry(ServerId server,
   return found != positions.end() && *found != position;
 }
 
-std::optional<UnverifiedPartition> ReplicaCensus::find_unverified_partition(
-    const Topology& topology, std::span<const EpochPosition> positions, MonotonicTime now) const {
+std::map<PartitionId, std::vector<ServerId>> ReplicaCensus::list_ahead_servers(
+    std::span<const EpochPosition> positions, MonotonicTime now) const {
   std::map<PartitionId, std::vector<ServerId>> ahead_servers;
   for (const auto& [server, entry] : servers_) {
     if (now - entry.report_time > kReportLifetime) continue;
@@ -79,13 +77,35 @@ std::optional<UnverifiedPartition> ReplicaCensus::find_unverified_partition(
       if (has_forked || epoch > positions.back().epoch) ahead_servers[partition].push_back(server);
     }
   }
+  return ahead_servers;
+}
+
+std::optional<UnverifiedPartition> ReplicaCensus::find_unverified_servers(
+    const Catalog& catalog, std::span<const EpochPosition> positions, MonotonicTime now) const {
+  UnverifiedPartition result;
+  for (const ServerDescriptor& server : catalog.topology.servers) {
+    if (server.is_storage && !has_answered(server.id, catalog.cluster_version, now))
+      result.silent_servers.push_back(server.id);
+  }
+  std::set<ServerId> ahead_servers;
+  for (const auto& [partition, servers] : list_ahead_servers(positions, now))
+    ahead_servers.insert(servers.begin(), servers.end());
+  result.ahead_servers.assign(ahead_servers.begin(), ahead_servers.end());
+  if (result.silent_servers.empty() && ahead_servers.empty()) return std::nullopt;
+  return result;
+}
+
+std::optional<UnverifiedPartition> ReplicaCensus::find_unverified_partition(
+    const Catalog& catalog, std::span<const EpochPosition> positions, MonotonicTime now) const {
+  const Topology& topology = catalog.topology;
+  std::map<PartitionId, std::vector<ServerId>> ahead_servers = list_ahead_servers(positions, now);
   for (PartitionId partition; partition.value < topology.partitions.size(); ++partition) {
     UnverifiedPartition result{.partition = partition, .ahead_servers = ahead_servers[partition]};
     const std::vector<ServerId>& replicas = topology.partitions[partition.value].replicas;
     std::size_t covered_count = 0;
     const auto is_replica = [&](ServerId id) { return std::ranges::count(replicas, id) != 0; };
     for (const ServerId server : replicas) {
-      if (!has_answered(server, now)) {
+      if (!has_answered(server, catalog.cluster_version, now)) {
         result.silent_servers.push_back(server);
       } else if (std::ranges::count(result.ahead_servers, server) != 0) {
         continue;

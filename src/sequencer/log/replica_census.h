@@ -25,10 +25,14 @@ class ReplicaCensus {
   void record_position(ServerId server, EpochPosition position, MonotonicTime now);
   void clear_reports();
 
-  // Returns a partition whose replicas may have closed an epoch that the log lacks. `topology` is
+  // Returns a partition whose replicas may have closed an epoch that the log lacks. `catalog` is
   // that of the log's end. `positions` are the log's, from its last applied epoch on.
   std::optional<UnverifiedPartition> find_unverified_partition(
-      const Topology& topology, std::span<const EpochPosition> positions, MonotonicTime now) const;
+      const Catalog& catalog, std::span<const EpochPosition> positions, MonotonicTime now) const;
+  // Returns the storage servers that may have such an epoch, whatever the placement was. The
+  // result's `partition` and `empty_servers` are unset.
+  std::optional<UnverifiedPartition> find_unverified_servers(
+      const Catalog& catalog, std::span<const EpochPosition> positions, MonotonicTime now) const;
 
  private:
   struct ServerEntry {
@@ -46,7 +50,9 @@ class ReplicaCensus {
     MonotonicTime time;
   };
 
-  bool has_answered(ServerId server, MonotonicTime now) const;
+  bool has_answered(ServerId server, ClusterVersion cluster_version, MonotonicTime now) const;
+  std::map<PartitionId, std::vector<ServerId>> list_ahead_servers(
+      std::span<const EpochPosition> positions, MonotonicTime now) const;
   // True if the log has another entry for an epoch that `server` has received as committed.
   bool has_other_entry(ServerId server, std::span<const EpochPosition> positions) const;
 

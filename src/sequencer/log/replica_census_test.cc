@@ -1,6 +1,7 @@
 // Elections after a reboot of the sequencers, with moved, empty and silent replicas.
 #include <gmock/gmock.h>
 
+#include "rpc/position_message.h"
 #include "sequencer/test_cluster.h"
 
 namespace epochgraph {
@@ -43,8 +44,11 @@ class RebootTest : public testing::Test {
   }
   bool wait_for_election() {
     for (int round = 0; round < 50 && !cluster.find_leader(); ++round) {
-      for (const auto& [id, report] : reports)
-        cluster.simulator.get_server(id).get_context().messenger.send_message(ServerId(1), report);
+      for (const auto& [id, report] : reports) {
+        Messenger& messenger = cluster.simulator.get_server(id).get_context().messenger;
+        if (sends_positions) messenger.send_message(ServerId(1), ForwardedPosition{id});
+        messenger.send_message(ServerId(1), report);
+      }
       cluster.run_for(kMaxReportInterval);
     }
     return cluster.find_leader().has_value();
@@ -55,6 +59,7 @@ class RebootTest : public testing::Test {
 
   TestCluster cluster{{.gateway_count = 1, .partition_count = 1}};
   std::map<ServerId, ProgressReport> reports;
+  bool sends_positions = true;
 };
 
 TEST_F(RebootTest, EmptyServerCountsWithoutKnowingItsReplica) {
@@ -97,6 +102,16 @@ TEST_F(RebootTest, LoadingServerDoesNotCount) {
   start_sequencers();
   EXPECT_FALSE(wait_for_election());
   reports[ServerId(5)].subscriptions.emplace_back();
+  EXPECT_TRUE(wait_for_election());
+}
+
+TEST_F(RebootTest, ReplicaDoesNotCountWithoutItsChainHash) {
+  stop_sequencers();
+  for (ServerId id(5); id.value <= 6; ++id) replace_storage(id, make_replicas(Epoch(1)));
+  sends_positions = false;
+  start_sequencers();
+  EXPECT_FALSE(wait_for_election());
+  sends_positions = true;
   EXPECT_TRUE(wait_for_election());
 }
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "rpc/dispute_messages.h"
+#include "rpc/position_message.h"
 
 namespace epochgraph::storage {
 namespace {
@@ -92,7 +93,17 @@ bool ProgressReporter::has_reported_digest(const ReplicaDigest& digest) const {
   return std::ranges::find(recent_digests_, digest) != recent_digests_.end();
 }
 
+void ProgressReporter::send_position() {
+  EpochPosition newest;
+  for (const auto& [partition, replica] : replica_set_.get_replicas()) {
+    if (replica->get_applied_epoch() > newest.epoch) newest = replica->get_position();
+  }
+  if (members_.empty() || newest.epoch == Epoch() || !has_loaded_disk(report_)) return;
+  context_.messenger.send_message(members_.front(), ForwardedPosition{context_.server_id, newest});
+}
+
 void ProgressReporter::send_statistics() {
+  send_position();
   const MonotonicTime now = context_.loop.get_time();
   ReplicaStatistics statistics{.digests = std::exchange(digests_, {})};
   std::vector<HubCandidate> candidates;

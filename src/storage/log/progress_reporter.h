@@ -38,6 +38,8 @@ class ProgressReporter {
   void send_statistics();
 
  private:
+  // An election needs the chain hash also while no subscription is renewed.
+  void send_position();
   void build_report();
   void send_report();
 
