@@ -25,8 +25,23 @@ checkpoints of every running node from the disk. It retires damaged segments, an
 release the file. `OnlyMemberReplacesADamagedFile` and `RepairsFilesOfOnlyReplicaWhileRunning` fail without it: the only copy refuses to start.
 It reads one segment or 4 MiB every 250 ms, for at most a fifth of the time.
 
-**Still open.** If no sequencer has the epochs, the cluster stops, with the replicas' files unchanged, and needs a backup. Rebuilding the log from the replicas was
-designed and not built. They hold slices, but neither stream positions, nor event hashes, nor metadata such as sources. A log without these would apply
-replayed events twice and out of order, and refuse producers that continue. The replicas would have to store every entry's remainder and the
-sequencers' snapshot, in a new WAL and checkpoint format, and partitions that are ahead of others would have to be truncated.
-With `trust-sequencer` on an old disk, only the first guard applies.
+**Fourth fix: a backup from the replicas.** If no sequencer had the epochs, the only remedy was an old backup. `backup recover` now replays the
+stopped nodes' checkpoints and WALs, one partition at a time, and writes an ordinary backup (`src/tools/recovery`). No node runs this code.
+
+- The newest epoch that every partition has on disk is the wrong cut. A replica closes an epoch without changes for it up to 4 s before it writes it,
+  so that cut loses acknowledged events of the other partitions. The cut is before the first epoch that provably changes a partition that lacks it: slicing the other
+  partitions' records, or a surviving log entry, again shows that. No edge is then half present. A request that was never acknowledged can be partly present.
+- A position that is ahead of the graph would lose events. A sequencer's entry therefore counts only if it is closed or its chain hash is in a replica's WAL,
+  and if every partition has its changes.
+- The command refuses two clusters, two histories, a missing majority of a partition, and a partition that lacks a closed epoch.
+
+**Tests.** `tests/cluster/test_backup_recovery.py`. Twelve further runs killed all nodes in random order under four producers, with
+split hubs and checkpoints; each recovered graph had every acknowledged event.
+
+**Cost.** None for a running cluster. The manifest has a further optional field.
+
+**Still open.** The cluster does not continue by itself, and the positions are those of the surviving sequencer. Slices have neither stream nor `seq`, and
+a noop or an offset without events leaves no trace, so two histories with different positions give equal replicas. `--position` takes a producer's own record instead.
+Other writers, including all Kafka sources, send events again that the graph has. Every event assigns constants, so the result equals one application at
+the later time, but that overwrites other streams' later writes to the same elements. Exact positions need each entry's remainder and the sequencers' snapshot on the replicas, in a new WAL and checkpoint format,
+which was designed and not built. With `trust-sequencer` on an old disk, only the first guard applies.

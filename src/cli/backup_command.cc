@@ -27,7 +27,7 @@ struct BackupOptions {
   std::string directory;
   std::size_t thread_count = kDefaultExportThreadCount;
   std::uint32_t retry_seconds = 60;
-  const CLI::App* verify_command = nullptr;
+  const CLI::App* command = nullptr;
 };
 
 struct VerifyOptions {
@@ -150,7 +150,7 @@ void copy_newest_epoch(const BackupOptions& options, ApiClient& client,
 }
 
 void create_backup(const BackupOptions& options) {
-  if (options.verify_command->parsed()) return;
+  if (!options.command->get_subcommands().empty()) return;
   if (options.directory.empty()) throw CLI::RequiredError("--to");
   const Duration retry_duration = options.retry_seconds * 1s;
   ApiClient client(options.client);
@@ -196,8 +196,9 @@ void add_backup_command(CLI::App& app) {
   add_client_options(command, options.client);
 
   command.require_subcommand(0, 1);
+  options.command = &command;
+  add_recover_command(command);
   CLI::App& verify = *command.add_subcommand("verify", "Check a backup; needs no cluster");
-  options.verify_command = &verify;
   verify
       .add_option("directory,--from", bind_command(verify, verify_backup).directory, "The backup")
       ->type_name("DIR")

@@ -20,6 +20,7 @@ void add_source_command(CLI::App& app);
 void add_query_commands(CLI::App& app);
 void add_status_command(CLI::App& app);
 void add_backup_command(CLI::App& app);
+void add_recover_command(CLI::App& backup_command);
 void add_restore_command(CLI::App& app);
 
 // Makes `command` call `run`. Returns the options to bind flags to; `command` owns them.

@@ -40,18 +40,10 @@ Result<FileDescriptor> lock_directory(const std::string& directory) {
   return file;
 }
 
-Status check_identity(const std::string& directory, const ClusterConfig& config,
-                      const NodeConfig& node) {
-  const std::string path = directory + "/identity";
-  const std::string expected_fingerprint = config.compute_fingerprint();
-  const Result<std::string> text = read_whole_file(path);
-  if (!text && text.get_error().code == ErrorCode::kNotFound) {
-    return replace_whole_file(
-        path, fmt::format("{} {}\n{}\n{} {}\n", kIdentityMagic, kFirstDirectoryVersion,
-                          expected_fingerprint, node.server.name, node.server.id));
-  }
-  RETURN_IF_ERROR(text);
-  std::istringstream fields(*text);
+// `remedy` ends the error message for a corrupt `text`.
+Result<DirectoryIdentity> parse_identity(const std::string& text, const std::string& directory,
+                                         std::string_view remedy) {
+  std::istringstream fields(text);
   std::string magic;
   int version = 0;
   if (fields >> magic >> version && magic == kIdentityMagic && version != kFirstDirectoryVersion &&
@@ -64,10 +56,27 @@ Status check_identity(const std::string& directory, const ClusterConfig& config,
   std::string name;
   ServerId id;
   if (!(fields >> fingerprint >> name >> id.value) || magic != kIdentityMagic) {
-    return make_error(ErrorCode::kDataLoss,
-                      "{} is corrupt; remove it if the directory is known to belong to node {}",
-                      path, node.server.name);
+    return make_error(ErrorCode::kDataLoss, "{}/identity is corrupt{}", directory, remedy);
   }
+  return DirectoryIdentity{fingerprint, name, id};
+}
+
+Status check_identity(const std::string& directory, const ClusterConfig& config,
+                      const NodeConfig& node) {
+  const std::string path = directory + "/identity";
+  const std::string expected_fingerprint = config.compute_fingerprint();
+  const Result<std::string> text = read_whole_file(path);
+  if (!text && text.get_error().code == ErrorCode::kNotFound) {
+    return replace_whole_file(
+        path, fmt::format("{} {}\n{}\n{} {}\n", kIdentityMagic, kFirstDirectoryVersion,
+                          expected_fingerprint, node.server.name, node.server.id));
+  }
+  RETURN_IF_ERROR(text);
+  const Result<DirectoryIdentity> identity = parse_identity(
+      *text, directory,
+      fmt::format("; remove it if the directory is known to belong to node {}", node.server.name));
+  RETURN_IF_ERROR(identity);
+  const auto& [fingerprint, name, id] = *identity;
   if (!fingerprint.starts_with(config.cluster_id + "/") || name != node.server.name ||
       id != node.server.id) {
     return make_error(
@@ -87,6 +96,12 @@ Status check_identity(const std::string& directory, const ClusterConfig& config,
 }
 
 }  // namespace
+
+Result<DirectoryIdentity> read_directory_identity(const std::string& directory) {
+  const Result<std::string> text = read_whole_file(directory + "/identity");
+  RETURN_IF_ERROR(text);
+  return parse_identity(*text, directory, "");
+}
 
 Status raise_directory_version(const std::string& directory) {
   const std::string path = directory + "/identity";

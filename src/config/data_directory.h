@@ -16,6 +16,15 @@ namespace epochgraph {
 Result<FileDescriptor> open_data_directory(const std::string& directory,
                                            const ClusterConfig& config, const NodeConfig& node);
 
+struct DirectoryIdentity {
+  std::string fingerprint;  // See ClusterConfig::compute_fingerprint.
+  std::string node_name;
+  ServerId id;
+};
+
+// Fails with kNotFound if no node has opened `directory`, and refuses a newer format.
+Result<DirectoryIdentity> read_directory_identity(const std::string& directory);
+
 // Makes releases before cluster version 3 refuse `directory`, which this process has open.
 Status raise_directory_version(const std::string& directory);
 

@@ -48,6 +48,13 @@ LogClaim load_claim(FileSystem& file_system, const std::string& path, bool has_d
 
 }  // namespace
 
+std::optional<LogId> read_log_id(FileSystem& file_system, const std::string& data_directory) {
+  const Result<std::string> bytes =
+      read_checked_file(file_system, data_directory + "/log-id", kLogIdFormat);
+  if (!bytes) return std::nullopt;
+  return get_or_throw(decode_from_string<std::optional<LogId>>(*bytes));
+}
+
 std::unique_ptr<LogBinding> open_log_binding(EventLoop& loop, FileSystem& file_system,
                                              const std::string& data_directory,
                                              const ServerDescriptor& server,

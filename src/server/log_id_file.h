@@ -2,6 +2,7 @@
 #pragma once
 
 #include <memory>
+#include <optional>
 #include <string>
 
 #include "io/event_loop.h"
@@ -10,6 +11,9 @@
 #include "rpc/log_binding.h"
 
 namespace epochgraph {
+
+// Returns nullopt if the file is missing or corrupt, or has no id yet.
+std::optional<LogId> read_log_id(FileSystem& file_system, const std::string& data_directory);
 
 // Call before any role has started. `configured` lists `server`. The references outlive the result,
 // which stops `loop` if the cluster was created again. Throws an ErrorException.

@@ -1,6 +1,5 @@
 """Open bugs of the sequencers."""
 
-import shutil
 import signal
 import subprocess
 from pathlib import Path
@@ -13,18 +12,19 @@ NOOP = {"op": "noop"}
 
 
 @pytest.mark.xfail(strict=True, reason="LOSS-29")
-def test_replicas_restore_epochs_that_no_sequencer_has(
-    start_cluster: Callable[..., Cluster]
+def test_recovery_has_the_positions_that_no_sequencer_has(
+    start_cluster: Callable[..., Cluster], tmp_path: Path
 ) -> None:
     cluster = start_cluster(partitions=1)
     cluster.wait_until_healthy()
+    cluster.create_client().put_schema({"nodes": {"A": {"id": "int"}}})
     cluster.signal_nodes(["n1"], signal.SIGKILL)
-    cluster.create_client().append_events([NOOP])
+    cluster.create_client().append_events([{"op": "upsert_node", "label": "A", "id": 1}])
     cluster.stop_nodes()
-    for node_id in ("n2", "n3"):
-        shutil.rmtree(cluster.get_node(node_id)["data_dir"])
-    run_command("cluster", "start", "--dir", cluster.directory, "--timeout", 5)
-    assert cluster.create_client().get_stream("events")["acknowledged_seq"] == 1
+    nodes = [cluster.get_node("n1"), *cluster.get_nodes("storage")]
+    directories = [node["data_dir"] for node in nodes]
+    result = run_command("backup", "recover", *directories, "--to", tmp_path / "backup")
+    assert '"events": 1' in result.stdout
 
 
 @pytest.mark.xfail(strict=True, reason="CRASH-27")

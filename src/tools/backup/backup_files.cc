@@ -36,12 +36,13 @@ void add_to_summary(const StoredPage& page, std::string_view chunk, BackupFileSu
 }  // namespace
 
 void ManifestExtension::encode(ByteWriter& writer) const {
-  if (source_metadata.empty() && gaps.empty() &&
+  if (source_metadata.empty() && !stream_epoch && gaps.empty() &&
       continued_entry_counts == ManifestExtension().continued_entry_counts)
     return;
   encode_value(writer, gaps);
   encode_value(writer, continued_entry_counts);
-  if (!source_metadata.empty()) encode_value(writer, source_metadata);
+  if (!source_metadata.empty() || stream_epoch) encode_value(writer, source_metadata);
+  if (stream_epoch) encode_value(writer, *stream_epoch);
 }
 
 void ManifestExtension::decode(ByteReader& reader) {
@@ -49,6 +50,7 @@ void ManifestExtension::decode(ByteReader& reader) {
   decode_value(reader, gaps);
   decode_value(reader, continued_entry_counts);
   if (!reader.is_at_end()) decode_value(reader, source_metadata);
+  if (!reader.is_at_end()) decode_value(reader, stream_epoch.emplace());
 }
 
 std::uint64_t BackupManifest::count_entries(ExportSection section) const {
@@ -85,7 +87,12 @@ std::string BackupManifest::format_positions() const {
     JsonWriter(text).write_string(stream);
     text += fmt::format(": {}\n", position);
   }
-  return text;
+  if (!extension.stream_epoch) return text;
+  return text + fmt::format(
+                    "The graph is of epoch {}, but the streams and sources are of epoch {}, except "
+                    "as set by --position. The graph may already have later events of any stream, "
+                    "which are applied again if they are sent again; see docs/backup.md.\n",
+                    epoch, *extension.stream_epoch);
 }
 
 std::string BackupManifest::format_sources() const {
@@ -102,10 +109,11 @@ std::string BackupManifest::format_sources() const {
 void write_backup_manifest(const std::string& directory, const BackupManifest& manifest) {
   PosixFileSystem file_system;
   // With version 2, the commands of 0.2.0 refuse the backup before they change a cluster.
-  const FileFormat format =
-      manifest.extension.source_metadata.empty() && !manifest.has_block_checksums()
-          ? kManifestFormat
-          : kSourceManifestFormat;
+  const FileFormat format = manifest.extension.source_metadata.empty() &&
+                                    !manifest.extension.stream_epoch &&
+                                    !manifest.has_block_checksums()
+                                ? kManifestFormat
+                                : kSourceManifestFormat;
   get_or_throw(write_checked_file(file_system, get_manifest_path(directory), format,
                                   encode_to_string(manifest)));
 }

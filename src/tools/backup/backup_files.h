@@ -44,6 +44,9 @@ struct ManifestExtension {
   std::array<std::uint64_t, 2> continued_entry_counts{};
   // The metadata of all sources, also deleted ones. Not empty only in format version 2.
   std::vector<MetadataUpdate> source_metadata;
+  // Set by `backup recover` if the streams and sources are from an earlier epoch than the graph.
+  // Epoch 0 if no sequencer had a state. Present only in format version 2.
+  std::optional<Epoch> stream_epoch;
 
   void encode(ByteWriter& writer) const;
   void decode(ByteReader& reader);
@@ -64,7 +67,7 @@ struct BackupManifest {
   bool has_block_checksums() const;
   // Such as "epoch 7 (time), 3 nodes, 2 edges, 0.1 MiB".
   std::string format_summary() const;
-  // One line for each stream.
+  // One line for each stream, and a note if the graph is newer than the positions.
   std::string format_positions() const;
   // A heading and one line for each source; empty if there is none.
   std::string format_sources() const;

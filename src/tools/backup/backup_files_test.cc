@@ -24,5 +24,12 @@ TEST(BackupFormatTest, SourceMetadataExtendsTheOlderEncodings) {
   EXPECT_EQ(encode_to_hex(StreamStateCursor{Epoch(7), {}, {"k"}}), "0700016b");
 }
 
+TEST(BackupFormatTest, StreamEpochFollowsTheSourceMetadata) {
+  const ManifestExtension extension{.stream_epoch = Epoch(7)};
+  EXPECT_EQ(encode_to_hex(extension), "0000000007");
+  EXPECT_EQ(decode_from_string<ManifestExtension>(encode_to_string(extension))->stream_epoch,
+            Epoch(7));
+}
+
 }  // namespace
 }  // namespace epochgraph

@@ -1,0 +1,167 @@
+#include "tools/recovery/recovery_plan.h"
+
+#include <fmt/ranges.h>
+
+#include <filesystem>
+#include <limits>
+
+#include "rpc/restore_record.h"
+#include "tools/recovery/stored_log.h"
+
+namespace epochgraph {
+
+RecoveryPlan::RecoveryPlan(const std::vector<StoppedNode>& nodes) {
+  for (const auto& [data_directory, id] : nodes) {
+    const std::string directory = data_directory + "/storage";
+    if (std::filesystem::exists(directory + "/diverged")) {
+      throw_error(ErrorCode::kDataLoss,
+                  "{} has the file `diverged`; omit this directory, or remove that file if the "
+                  "node's log says that its hash chain contradicted a sequencer with an old disk",
+                  directory);
+    }
+    if (std::filesystem::exists(directory)) storage_nodes_.emplace_back(id, directory);
+  }
+  read_positions();
+  select_replicas();
+  check_replica_counts(get_catalog().topology);
+  find_incomplete_wal_epoch();
+  select_sequencer_state(nodes);
+
+  for (PartitionId partition; partition.value < partitions_.last_epochs.size(); ++partition) {
+    const Epoch last_epoch = partitions_.last_epochs[partition.value];
+    if (last_epoch >= horizon_) continue;
+    add_loss_cause(fmt::format("partition {} ends at epoch {}, but other files are trimmed to {}",
+                               partition, last_epoch, horizon_));
+  }
+  if (first_incomplete_epoch_ && first_incomplete_epoch_->epoch <= closed_epoch_) {
+    add_loss_cause(fmt::format("partition {} lacks its changes of epoch {}, which was closed",
+                               first_incomplete_epoch_->partition, first_incomplete_epoch_->epoch));
+  }
+}
+
+void RecoveryPlan::read_positions() {
+  for (const StorageNode& node : storage_nodes_) {
+    const std::string& directory = node.files.get_directory();
+    for (const auto& [partition, replica] : node.files.get_replicas()) {
+      positions_.add_position(replica.first_position, directory);
+      horizon_ = std::max(horizon_, replica.first_position.epoch);
+    }
+    node.files.visit_records([&](const storage::LoggedEpoch& record) {
+      positions_.add_position(record.epoch.previous, directory);
+      positions_.add_position(record.epoch.position, directory);
+      horizon_ = std::max(horizon_, record.horizon);
+    });
+  }
+  closed_epoch_ = horizon_;
+}
+
+void RecoveryPlan::select_replicas() {
+  std::map<PartitionId, Epoch> last_epochs;
+  for (StorageNode& node : storage_nodes_) {
+    for (const auto& [partition, replica] : node.files.get_replicas()) {
+      if (replica.last_position.epoch <= last_epochs[partition]) continue;
+      last_epochs[partition] = replica.last_position.epoch;
+      selected_replicas_[partition] = &node.files;
+    }
+  }
+  if (last_epochs.empty()) throw_error(ErrorCode::kNotFound, "no directory has a replica");
+  const auto [oldest_partition, min_epoch] =
+      *std::ranges::min_element(last_epochs, {}, [](const auto& entry) { return entry.second; });
+  epoch_ = min_epoch;
+  partitions_.catalog =
+      load_replica(oldest_partition)->get_partition().get_latest_snapshot().get_catalog();
+
+  for (PartitionId partition; partition.value < get_catalog().get_partition_count(); ++partition) {
+    if (!last_epochs.contains(partition)) {
+      throw_error(ErrorCode::kNotFound, "no directory has a replica of partition {}", partition);
+    }
+    partitions_.last_epochs.push_back(last_epochs[partition]);
+    epoch_ = std::max(epoch_, last_epochs[partition]);
+    const StoredReplicas::ReplicaFiles& files =
+        selected_replicas_.at(partition)->get_replicas().at(partition);
+    if (files.first_position.epoch <= min_epoch) continue;
+    throw_error(ErrorCode::kDataLoss,
+                "the partitions have no epoch in common: partition {} ends at epoch {}, and {} is "
+                "of epoch {}",
+                oldest_partition, min_epoch, files.checkpoint_path, files.first_position.epoch);
+  }
+}
+
+void RecoveryPlan::check_replica_counts(const Topology& topology) {
+  for (PartitionId partition; partition.value < topology.partitions.size(); ++partition) {
+    const std::vector<ServerId>& replicas = topology.partitions[partition.value].replicas;
+    std::vector<std::string_view> missing_names;
+    for (const ServerId id : replicas) {
+      const bool is_present = std::ranges::any_of(storage_nodes_, [&](const StorageNode& node) {
+        return node.id == id && node.files.get_replicas().contains(partition);
+      });
+      if (!is_present) missing_names.push_back(topology.find_server(id)->name);
+    }
+    if (2 * missing_names.size() <= replicas.size()) continue;
+    add_loss_cause(fmt::format("a majority of the replicas of partition {} is missing: {}",
+                               partition, fmt::join(missing_names, ", ")));
+  }
+}
+
+void RecoveryPlan::find_incomplete_wal_epoch() {
+  for (const StorageNode& node : storage_nodes_) {
+    node.files.visit_records([&](const storage::LoggedEpoch& record) {
+      const DeliveredEpoch& epoch = record.epoch;
+      if (epoch.position.epoch <= partitions_.get_min_epoch()) return;
+      // The replicas of a later placement may have closed further epochs.
+      if (epoch.catalog) check_replica_counts(epoch.catalog->topology);
+      if (first_incomplete_epoch_ && epoch.position.epoch >= first_incomplete_epoch_->epoch) return;
+      std::vector<std::string_view> record_sequences;
+      for (const PartitionSlice& slice : epoch.slices) {
+        // The replicated slice may hold a backfill, which does not change the owners of its nodes.
+        if (slice.partition != kReplicatedSliceId) record_sequences.push_back(slice.records);
+      }
+      if (const auto partition = partitions_.find_incomplete_partition(
+              epoch.position.epoch, epoch.catalog.has_value(), record_sequences)) {
+        record_incomplete_epoch({epoch.position.epoch, *partition});
+      }
+    });
+  }
+}
+
+void RecoveryPlan::record_incomplete_epoch(const IncompleteEpoch& incomplete) {
+  if (first_incomplete_epoch_ && first_incomplete_epoch_->epoch <= incomplete.epoch) return;
+  first_incomplete_epoch_ = incomplete;
+  epoch_ = std::min(epoch_, Epoch(incomplete.epoch.value - 1));
+}
+
+void RecoveryPlan::select_sequencer_state(const std::vector<StoppedNode>& nodes) {
+  for (const StoppedNode& node : nodes) {
+    if (!std::filesystem::exists(node.data_directory + "/sequencer")) continue;
+    // The log may continue with epochs that change no partition, such as those of noops.
+    const Epoch max_epoch =
+        Epoch(first_incomplete_epoch_ ? first_incomplete_epoch_->epoch.value - 1
+                                      : std::numeric_limits<std::uint64_t>::max());
+    StoredLog log = read_stored_log(node.data_directory, positions_, partitions_, max_epoch);
+    horizon_ = std::max(horizon_, log.snapshot_epoch);
+    closed_epoch_ = std::max(closed_epoch_, log.closed_epoch);
+    // All logs have the same committed entries, so no earlier log's state includes this epoch.
+    if (log.first_incomplete_epoch) record_incomplete_epoch(*log.first_incomplete_epoch);
+    if (log.state &&
+        (!sequencer_state_ || log.state->position.epoch > sequencer_state_->position.epoch)) {
+      sequencer_state_ = std::move(log.state);
+      epoch_ = std::max(epoch_, sequencer_state_->position.epoch);
+    }
+  }
+  if (sequencer_state_ && sequencer_state_->metadata.find_value(kRestoreRecordKey) &&
+      sequencer_state_->get_stream(kRestoreCompletionStream).get_position() == 0) {
+    add_loss_cause(
+        fmt::format("a restore was incomplete at epoch {}, the last in a sequencer's log",
+                    sequencer_state_->position.epoch));
+  }
+}
+
+void RecoveryPlan::add_loss_cause(std::string cause) {
+  if (std::ranges::count(loss_causes_, cause) == 0) loss_causes_.push_back(std::move(cause));
+}
+
+std::unique_ptr<storage::Replica> RecoveryPlan::load_replica(PartitionId partition) {
+  return selected_replicas_.at(partition)->load_replica(partition, epoch_);
+}
+
+}  // namespace epochgraph

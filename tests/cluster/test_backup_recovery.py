@@ -1,0 +1,261 @@
+"""`backup recover` writes a backup from the data directories of a stopped cluster."""
+
+import shutil
+import signal
+import subprocess
+from pathlib import Path
+from typing import Any, Callable
+
+import pytest
+
+from cluster.test_backup import COUNT_QUERY, assert_graph_equals, load_star_graph, parse_positions
+from cluster.test_kafka import kafka  # noqa: F401
+from cluster.test_release_fixtures import Release, release  # noqa: F401
+from harness.checked_load import STREAM, CheckedLoad
+from harness.client import Client, wait_until
+from harness.cluster import Cluster, run_command
+from harness.events import delete_node, upsert_edge, upsert_node
+from harness.kafka_mock import MockKafka
+from harness.kafka_source import Source, fetch_person_ids, make_people
+from harness.model import SCHEMA
+
+StartCluster = Callable[..., Cluster]
+# Each storage node has the only replica of one partition.
+UNREPLICATED_LAYOUT = {"partitions": 2, "replicas": 1, "storage_nodes": 2, "sequencers": 1}
+NOOP = {"op": "noop"}
+MARKER = "text-that-marks-an-epoch"
+
+
+def list_directories(cluster: Cluster, role: str) -> list[Path]:
+    return [Path(node["data_dir"]) for node in cluster.get_nodes(role)]
+
+
+def kill_nodes(cluster: Cluster) -> None:
+    cluster.signal_nodes([node["id"] for node in cluster.get_nodes()], signal.SIGKILL)
+
+
+def run_recovery(
+    directories: list[Path], backup: Path, *flags: Any, check: bool = True
+) -> subprocess.CompletedProcess:
+    return run_command("backup", "recover", *flags, *directories, "--to", backup, check=check)
+
+
+def restore_backup(start_cluster: StartCluster, backup: Path) -> Client:
+    target = start_cluster(partitions=2, replicas=1, sequencers=1)
+    run_command("restore", "--url", target.get_url(), "--from", backup)
+    return target.create_client()
+
+
+def wait_for_marker(log_directory: Path) -> None:
+    wait_until(
+        lambda: any(MARKER.encode() in path.read_bytes() for path in log_directory.glob("*.wal")),
+        f"{MARKER} in {log_directory}",
+    )
+
+
+def stop_first_sequencer(cluster: Cluster) -> Path:
+    """Returns its data directory, which has every earlier write."""
+    cluster.create_client().append_events([NOOP], MARKER)
+    first = cluster.get_nodes("sequencer")[0]
+    wait_for_marker(Path(first["data_dir"], "sequencer/log"))
+    cluster.signal_nodes([first["id"]], signal.SIGKILL)
+    return Path(first["data_dir"])
+
+
+def test_replicas_supply_the_epochs_that_no_sequencer_has(
+    start_cluster: StartCluster, tmp_path: Path
+) -> None:
+    cluster = start_cluster(partitions=3, storage_nodes=3)
+    cluster.wait_until_healthy()
+    with CheckedLoad(cluster) as load:
+        old_sequencer = stop_first_sequencer(cluster)
+    client = cluster.create_client()
+    client.put_schema({**SCHEMA, "nodes": {**SCHEMA["nodes"], "Late": {"id": "int"}}})
+    epoch = client.append_events([upsert_node(("Late", 1))], "late")["epoch"]
+    kill_nodes(cluster)
+    directories = [old_sequencer, *list_directories(cluster, "storage")[1:]]
+
+    output = run_recovery(directories, tmp_path / "replayed").stdout
+    position = parse_positions(output)[STREAM]
+    assert 0 < position < len(load.events) and "late" not in parse_positions(output)
+    verification = run_command("backup", "verify", tmp_path / "replayed").stdout
+    assert "the streams and sources are of epoch" in verification
+    client = restore_backup(start_cluster, tmp_path / "replayed")
+    assert client.fetch_rows("MATCH (n:Late) RETURN n.id", min_epoch=epoch) == [[1]]
+    client.append_events([delete_node(("Late", 1))], "other")
+    assert_graph_equals(client, load.graphs[-1])
+    reply = client.post_events(STREAM, load.events, 1).get_success_body()
+    assert reply["skipped_count"] == position
+    assert_graph_equals(client, load.graphs[-1])
+
+    flags = ["--position", f"{STREAM}={len(load.events)}", "--position", "late=1"]
+    run_recovery(directories, tmp_path / "continued", *flags)
+    client = restore_backup(start_cluster, tmp_path / "continued")
+    client.post_events("late", [delete_node(("Late", 1))], 2).get_success_body()
+    assert client.post_events("late", [NOOP], 1).error_code == "SEQUENCE_CONFLICT"
+    assert client.post_events(STREAM, load.events, 1).body["skipped_count"] == len(load.events)
+    assert_graph_equals(client, load.graphs[-1])
+
+
+def test_checkpoints_and_split_hub_are_recovered_without_a_sequencer(
+    start_cluster: StartCluster, tmp_path: Path
+) -> None:
+    settings = {
+        "retention_ms": 1000,
+        "hub_split_degree": 5000,
+        "checkpoint_min_wal_bytes": 1 << 16,
+        "checkpoint_wal_percent": 1,
+    }
+    cluster = start_cluster(partitions=2, replicas=1, storage_nodes=1, settings=settings)
+    client = cluster.create_client()
+    [[edge_count, weight]] = load_star_graph(client, 20_000)
+    wait_until(lambda: 1 in client.fetch_metric("sequencer_split_hubs"), "the split of the hub")
+    [directory] = list_directories(cluster, "storage")
+    wait_until(lambda: list(directory.glob("storage/checkpoints/*[0-9]")), "a checkpoint")
+    # With so short a retention, a further checkpoint could be ahead of the other partition's WAL.
+    cluster.stop_nodes()
+    config = cluster.directory / "cluster.toml"
+    config.write_text(config.read_text().replace("retention_ms = 1000", "retention_ms = 60000"))
+    assert "retention_ms = 60000" in config.read_text()
+    cluster.start_nodes()
+    cluster.create_client().append_events([delete_node(("Person", 2))])
+    kill_nodes(cluster)
+    assert "are of epoch 0" in run_recovery([directory], tmp_path / "backup").stdout
+    client = restore_backup(start_cluster, tmp_path / "backup")
+    assert client.fetch_rows(COUNT_QUERY) == [[edge_count - 1, weight - 2]]
+
+
+def test_idle_partition_does_not_hold_back_acknowledged_events(
+    start_cluster: StartCluster, tmp_path: Path
+) -> None:
+    cluster = start_cluster(**UNREPLICATED_LAYOUT)
+    client = cluster.create_client()
+    client.put_schema(SCHEMA)
+    # The other partition's node closes this epoch without writing it.
+    client.append_events(make_people([1]))
+    client.append_events([NOOP])
+    kill_nodes(cluster)
+    directories = list_directories(cluster, "storage")
+    run_recovery(directories, tmp_path / "backup")
+    assert fetch_person_ids(restore_backup(start_cluster, tmp_path / "backup")) == [1]
+    output = run_recovery(directories + list_directories(cluster, "sequencer"), tmp_path / "all")
+    assert parse_positions(output.stdout) == {"events": 2}
+
+
+@pytest.mark.parametrize("has_sequencer", [False, True])
+def test_epoch_that_a_partition_lacks_is_omitted(
+    start_cluster: StartCluster, tmp_path: Path, has_sequencer: bool
+) -> None:
+    cluster = start_cluster(**UNREPLICATED_LAYOUT)
+    client = cluster.create_client()
+    client.put_schema(SCHEMA)
+    client.append_events(make_people([100]))
+    cluster.signal_nodes([cluster.get_nodes("storage")[0]["id"]], signal.SIGKILL)
+    edges = [upsert_edge("USES", ("Person", index), ("Item", "i"), "e") for index in range(50)]
+    assert client.post_events("events", edges, 2, wait="accepted").status == 202
+    people = [upsert_node(("Person", index), name=MARKER) for index in range(50)]
+    assert client.post_events("events", people, 52, wait="accepted").status == 202
+    wait_for_marker(list_directories(cluster, "storage")[1] / "storage/wal")
+    cluster.stop_nodes()
+    directories = list_directories(cluster, "storage")
+    directories += list_directories(cluster, "sequencer") if has_sequencer else []
+    output = run_recovery(directories, tmp_path / "backup").stdout
+    assert "are omitted" in output
+    assert parse_positions(output) == ({"events": 1} if has_sequencer else {})
+    assert fetch_person_ids(restore_backup(start_cluster, tmp_path / "backup")) == [100]
+
+
+def test_kafka_source_resumes_at_the_offsets_of_the_old_sequencer(
+    start_cluster: StartCluster, kafka: MockKafka, tmp_path: Path  # noqa: F811
+) -> None:
+    cluster = start_cluster(partitions=1, replicas=1)
+    cluster.wait_until_healthy()
+    source = Source(cluster.create_client(), "orders", kafka.brokers)
+    source.client.put_schema(SCHEMA)
+    kafka.create_topic("orders", 1)
+    kafka.produce_messages("orders", 0, make_people([1, 2]))
+    source.put_definition()
+    source.wait_for_offsets([2])
+    old_sequencer = stop_first_sequencer(cluster)
+    kafka.produce_messages("orders", 0, [*make_people([3]), delete_node(("Person", 1))])
+    source.wait_for_offsets([4])
+    source.client.append_events([NOOP])
+    kill_nodes(cluster)
+    kafka.produce_messages("orders", 0, make_people([4]))
+
+    directories = [old_sequencer, *list_directories(cluster, "storage")]
+    result = run_recovery(directories, tmp_path / "backup", "--position", "orders/0=4", check=False)
+    assert "Kafka" in result.stderr
+    assert parse_positions(run_recovery(directories, tmp_path / "backup").stdout)["orders/0"] == 2
+    source.client = restore_backup(start_cluster, tmp_path / "backup")
+    assert fetch_person_ids(source.client) == [2, 3]
+    source.put_definition()
+    source.wait_for_offsets([5])
+    wait_until(lambda: fetch_person_ids(source.client) == [2, 3, 4], "the replayed graph")
+
+
+def test_directories_that_may_lack_acknowledged_events_are_refused(
+    start_cluster: StartCluster, tmp_path: Path
+) -> None:
+    def assert_refusal(directories: list[Path], message: str, *flags: str) -> None:
+        result = run_recovery(directories, tmp_path / "backup", *flags, check=False)
+        assert result.returncode == 1 and message in result.stderr, result.stderr
+        assert not (tmp_path / "backup/manifest").exists()
+
+    cluster = start_cluster(partitions=2, replicas=3, storage_nodes=3, sequencers=1)
+    cluster.wait_until_healthy()
+    client = cluster.create_client()
+    client.put_schema(SCHEMA)
+    directories = list_directories(cluster, "storage")
+    [sequencer] = list_directories(cluster, "sequencer")
+    assert_refusal(directories, "in use by process")
+    cluster.stop_nodes()
+    old_directories = [shutil.copytree(path, tmp_path / "old" / path.name) for path in directories]
+    cluster.start_nodes()
+    cluster.create_client().append_events(make_people(range(20)))
+    cluster.stop_nodes()
+
+    assert_refusal([sequencer], "no directory has a replica")
+    assert_refusal([directories[0]] * 2, "a majority of the replicas of partition 0 is missing")
+    assert_refusal([*old_directories, sequencer], "which was closed")
+    assert_refusal(directories, "STREAM=SEQ", "--position", "events")
+    other = start_cluster(partitions=1, replicas=1, sequencers=1)
+    other.stop_nodes()
+    assert_refusal(directories + list_directories(other, "storage"), "another cluster")
+
+    # The positions stay behind the graph, although this sequencer has later ones.
+    result = run_recovery([*old_directories, sequencer], tmp_path / "older", "--allow-loss")
+    assert "may lack acknowledged events" in result.stderr and parse_positions(result.stdout) == {}
+    result = run_recovery([*old_directories, *directories], tmp_path / "backup")
+    assert "20 nodes" in result.stdout
+
+
+def test_directories_of_two_histories_are_refused(
+    start_cluster: StartCluster, tmp_path: Path
+) -> None:
+    cluster = start_cluster(partitions=1, replicas=1, sequencers=1)
+    cluster.create_client().put_schema(SCHEMA)
+    cluster.stop_nodes()
+    directories = list_directories(cluster, "storage") + list_directories(cluster, "sequencer")
+    for path in directories:
+        shutil.copytree(path, tmp_path / "old" / path.name)
+    for name in ("first", "second"):
+        cluster.start_nodes()
+        cluster.create_client().append_events(make_people([1]))
+        cluster.stop_nodes()
+        (tmp_path / name).mkdir()
+        for path in directories:
+            shutil.move(path, tmp_path / name)
+            shutil.copytree(tmp_path / "old" / path.name, path)
+    for path in directories:
+        mixed = [tmp_path / "first" / directories[0].name, tmp_path / "second" / path.name]
+        assert "one history" in run_recovery(mixed, tmp_path / "backup", check=False).stderr
+
+
+def test_directories_of_earlier_releases_are_recovered(
+    start_cluster: StartCluster, release: Release, tmp_path: Path  # noqa: F811
+) -> None:
+    run_recovery(sorted(release.directory.glob("cluster/n*")), tmp_path / "recovered")
+    client = restore_backup(start_cluster, tmp_path / "recovered")
+    release.assert_state(client)
+    release.assert_replays_are_compared(client)
