@@ -444,6 +444,47 @@ TEST_F(MessageMapperTest, TrackingOfANullDoesNotCountTowardTheStepLimit) {
   EXPECT_EQ(evaluate_text("head([i IN value WHERE i.x = 2 | 'x'])", {{}, value}), "omitted");
 }
 
+TEST_F(MessageMapperTest, TrackingCostDoesNotGrowWithTheSizeOfASubject) {
+  const std::string value =
+      fmt::format(R"({{"limit": 9, "items": [{}]}})",
+                  fmt::join(std::vector<std::string>(5000, R"({"n":1,"k":"a"})"), ","));
+  for (const char* limit : {"value.limit", "coalesce(value.after, value).limit", "value['limit']",
+                            "CASE WHEN i.n = 1 THEN value END.limit", "value.items[0].n"}) {
+    SCOPED_TRACE(limit);
+    const auto format_filter = [&](std::string_view field) {
+      return fmt::format("[i IN value.items WHERE i.{} > {} | 'x']", field, limit);
+    };
+    EXPECT_EQ(evaluate_text(fmt::format("head({})", format_filter("n")), {{}, value}), "null");
+    EXPECT_THAT(
+        map_message(fmt::format(R"({{"op":"noop","when":"size({}) > 0"}})", format_filter("x")),
+                    {{}, value}),
+        HasSubstr("the message lacks"));
+  }
+}
+
+TEST_F(MessageMapperTest, DecidedElementDoesNotHideAMissingFieldOfADerivedList) {
+  const SourceMessage message{{}, R"({"a": "NL", "z": null,
+      "items": [{"k": 1, "n": 5}, {"k": 1}, {"k": 2}]})"};
+  const auto test_condition = [&](std::string_view condition) {
+    return map_message(fmt::format(R"({{"op":"noop","when":"{}"}})", condition), message);
+  };
+  for (const char* condition :
+       {"any(c IN [value.a, value.x] WHERE c = 'NG')",
+        "size([c IN [value.a, value.x] WHERE c = 'NG']) > 0",
+        "any(a IN [i IN value.items | {k: i.k, t: i.x * 2}] WHERE a.k = 1 AND a.t > 100)"})
+    EXPECT_THAT(test_condition(condition), HasSubstr("the message lacks")) << condition;
+  for (const char* condition :
+       {"any(c IN [value.a, value.z] WHERE c = 'NG')",
+        "any(c IN [value.a, value.x] WHERE c IS NOT NULL AND c = 'NG')",
+        "any(c IN [value.a, coalesce(value.x, '')] WHERE c = 'NG')",
+        "any(a IN [i IN value.items | {k: i.k, t: i.n * 2}] WHERE a.k = 1 AND a.t > 100)",
+        "any(a IN [i IN value.items | {k: i.k, t: i.x * 2}] WHERE a.k = 3 AND a.t > 100)"})
+    EXPECT_EQ(test_condition(condition), "") << condition;
+  EXPECT_EQ(
+      evaluate_text("CASE WHEN any(c IN [value.x, value.a] WHERE c = 'NG') THEN 'a' END", message),
+      "omitted");
+}
+
 TEST_F(MessageMapperTest, ResetsTheStepLimitForEachMessage) {
   const auto mapper = *MessageMapper::compile_mapping(
       R"j([{"when": "all(n IN range(1, value) WHERE n <> 7)", "op": "noop"},

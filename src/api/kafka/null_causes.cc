@@ -96,7 +96,10 @@ Value close_scope(Arguments arguments, const FunctionContext&) {
     // The missing field may be one from which the list was derived.
     const bool is_undecided = value.is_null() && (is_missing || causes.has_missing_field);
     (is_undecided ? causes.has_undecided_element : causes.has_decided_element) = true;
-    if (value.is_null() && is_missing) causes.undecided_paths.merge(inner.missing_paths);
+    if (is_undecided) {
+      causes.undecided_paths.merge(
+          std::exchange(is_missing ? inner.missing_paths : causes.missing_paths, {}));
+    }
     is_missing = false;
   } else if constexpr (kKind == ScopeKind::kQuantifier) {
     // A field that some elements have is optional, not renamed.
@@ -143,7 +146,8 @@ const FunctionDefinition* get_tracker() {
                                               .result_type = kAnyType,
                                               .implementation = kImplementation,
                                               .is_variadic = true,
-                                              .accepts_null = true};
+                                              .accepts_null = true,
+.shares_result = true};
   return &kDefinition;
 }
 
