@@ -13,6 +13,7 @@ struct SourceStream {
   std::size_t partition = 0;
 };
 
+inline constexpr std::string_view kSourceDefinitionPrefix = "source/definition/";
 inline constexpr std::string_view kSourceLeasePrefix = "source/lease/";
 inline constexpr std::string_view kSourceTopicPrefix = "source/topic/";
 

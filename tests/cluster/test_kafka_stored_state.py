@@ -52,6 +52,27 @@ def test_plain_password_of_a_release_is_erased(release: Release) -> None:  # noq
         wait_until(lambda: not has_password(), "erasure")
 
 
+def test_replaced_definition_is_erased_before_the_erasure_delay(start_cluster) -> None:
+    settings = {"retention_ms": 500, "snapshot_interval_ms": 500, "segment_bytes": 4 << 20}
+    cluster = start_cluster(partitions=1, storage_nodes=3, settings=settings)
+    directories = [Path(node["data_dir"]) for node in cluster.get_nodes("sequencer")]
+
+    def has_password() -> bool:
+        # wait_until repeats the scan if a file is removed during it.
+        paths = [path for root in directories for path in root.rglob("*") if path.is_file()]
+        return any(b"ssl.key.password" in path.read_bytes() for path in paths)
+
+    with MockKafka() as kafka:
+        kafka.create_topic("orders", 1)
+        source = Source(cluster.create_client(), "orders", kafka.brokers)
+        # The retirement of the segments at start-up can erase only the first password.
+        for _ in range(2):
+            source.put_definition(properties={"ssl.key.password": "secret-1"})
+            wait_until(has_password, "stored password")
+            source.put_definition()
+            wait_until(lambda: not has_password(), "erasure")
+
+
 def test_secrets_follow_a_rotation_of_the_cluster_secret(tmp_path: Path):
     with MockKafka() as kafka, run_deployment(tmp_path) as deployment:
         kafka.create_topic("orders", 1)

@@ -58,7 +58,7 @@ std::string_view remove_message_values(std::string_view halt_cause) {
 }
 
 std::string make_definition_key(std::string_view name) {
-  return fmt::format("source/definition/{}", name);
+  return fmt::format("{}{}", kSourceDefinitionPrefix, name);
 }
 
 std::string make_progress_key(std::string_view name) {

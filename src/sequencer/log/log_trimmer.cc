@@ -4,6 +4,8 @@
 #include <ranges>
 #include <utility>
 
+#include "rpc/source_streams.h"
+
 namespace epochgraph {
 namespace {
 
@@ -28,6 +30,8 @@ void LogTrimmer::trim_log(MonotonicTime now) {
       std::min({history_.get_state().closed_epoch, restart_epoch, previous_restart_epoch_});
   previous_restart_epoch_ = restart_epoch;
   if (driver_.is_trimming()) return;
+  // The previous definition may hold a password in plain text, or under a retired secret.
+  if (detect_definition_change()) next_retirement_time_.reset();
 
   const std::optional<TrimPoint> point = history_.find_trim_point(
       std::min({history_.find_index(safe_epoch), compute_retained_index(now),
@@ -53,6 +57,20 @@ void LogTrimmer::trim_log(MonotonicTime now) {
     snapshot_bytes_ = snapshot_bytes;
     history_.trim_to(point);
   });
+}
+
+bool LogTrimmer::detect_definition_change() {
+  // A snapshot from the leader may have replaced unchecked entries.
+  bool has_change = checked_index_ < history_.get_first_index();
+  checked_index_ = std::max(checked_index_, history_.get_first_index());
+  // An entry that is not durable yet might be written to a segment that starts after the retirement.
+  const raft::LogIndex last_index =
+      std::min(history_.get_last_index(), driver_.get_member().get_durable_index());
+  while (checked_index_ < last_index) {
+    for (const MetadataUpdate& update : history_.get_record(++checked_index_).metadata)
+      has_change = has_change || update.key.starts_with(kSourceDefinitionPrefix);
+  }
+  return has_change;
 }
 
 Epoch LogTrimmer::renew_leases(MonotonicTime now) {

@@ -35,6 +35,8 @@ class LogTrimmer {
     MonotonicTime expiry_time;
   };
 
+  // Whether an entry since the previous call may have replaced a source's definition.
+  bool detect_definition_change();
   // Returns the oldest epoch that a lease keeps.
   Epoch renew_leases(MonotonicTime now);
   // The newest index to which the log may be trimmed as far as the three optional parts go.
@@ -49,6 +51,7 @@ class LogTrimmer {
   const ProgressTable& progress_;
   std::map<std::pair<PartitionId, ServerId>, LogLease> leases_;
   std::optional<MonotonicTime> next_retirement_time_;
+  raft::LogIndex checked_index_ = 0;  // By detect_definition_change.
   Epoch previous_restart_epoch_;
   MonotonicTime trim_time_;
   std::size_t snapshot_bytes_ = 0;
