@@ -16,15 +16,17 @@ positions, and removes from the message what later messages have overwritten (`l
 the rest and removes the message from the quarantine. A quarantined message now always keeps its key and timestamp;
 without them, a mapping that was added later could not find it valid.
 
+**Third fix.** A quarantined delete is followed, in its batch, by the merged later upserts of its element. Before, any such upsert prevented the replay.
+
 **Rejected.** Applying the unchanged message after the schema change would re-create nodes that later messages have
 deleted. Halting by default would let one stray message stop a topic, and the documented default is to
 continue.
 
 **Open.** The source only reports the message if another stream has written since (WRONG-49), if the topic has lost a later one, if it has a mapping (the events that
-an earlier mapping derived are unknown), or if no event has the remaining effect: a delete followed by an upsert of the
-element, or two upserts of an edge that may have expired in between. The age changes a heartbeat or two after the schema.
+an earlier mapping derived are unknown), or if it cannot compute the remaining effect: a node delete followed by an edge of the
+node, a delete followed by upserts in several partitions (the order in which they were applied is not stored), or an edge that may have expired between two events. The age changes a heartbeat or two after the schema.
 
-**Test.** `tests/cluster/test_kafka_replay.py`, `GraphEndsAsIfEachMessageWasAppliedInOrder`,
+**Test.** `tests/cluster/test_kafka_replay.py`, `GraphEndsAsIfEachMessageWasAppliedInOrder`, `DeleteIsFollowedByTheLaterUpsertsOfOnePartition`,
 `test_source_is_not_fresh_while_it_lacks_a_valid_message` and
 `test_well_formed_message_is_never_cut`.
 

@@ -8,7 +8,7 @@ import pytest
 
 from cluster.test_kafka import kafka, start_source_cluster  # noqa: F401
 from harness.client import Reply, wait_until
-from harness.events import delete_node, upsert_node
+from harness.events import delete_node, upsert_edge, upsert_node
 from harness.kafka_mock import MockKafka
 from harness.kafka_source import Source, fetch_person_ids, make_people, wait_until_fresh
 from harness.model import SCHEMA
@@ -148,7 +148,8 @@ def test_source_is_not_fresh_while_it_lacks_a_valid_message(
 ) -> None:
     """The delete cannot be applied behind the later upsert, whose node must lose older edges."""
     events = [delete_node(("Person", 7)), upsert_node(("Store", 1))]
-    kafka.produce_messages("orders", 0, [events, b"?", make_people([7])])
+    edge = upsert_edge("KNOWS", ("Person", 7), ("Person", 8))
+    kafka.produce_messages("orders", 0, [events, b"?", edge])
     source.put_definition()
     wait_until_fresh(source.client)
     source.client.put_schema({**SCHEMA, "nodes": {**SCHEMA["nodes"], "Store": {"id": "int"}}})

@@ -48,6 +48,25 @@ def test_event_before_its_schema_change_is_applied_in_its_order(
     assert rows == [[1, "Ada", 2], [3, None, None]]
 
 
+def test_replayed_delete_keeps_only_the_later_upserts(
+    broker: ScriptedBroker, source: Source  # noqa: F811
+) -> None:
+    log = PartitionLog()
+    log.append_message(upsert_node(("Person", 1), name="Ada", score=1))
+    log.append_message(upsert_edge("KNOWS", ("Person", 1), ("Person", 2)))
+    log.append_message([delete_node(("Person", 1)), upsert_node(("Store", 1))])
+    log.append_message(upsert_node(("Person", 1), score=2))
+    broker.partitions.append(log)
+    source.put_definition()
+    source.wait_for_offsets([4])
+    source.client.put_schema(STORE_SCHEMA)
+    wait_for_replay(source)
+    assert source.client.fetch_rows("MATCH (s:Store) RETURN s.id") == [[1]]
+    assert source.client.fetch_rows("MATCH ()-[k:KNOWS]->() RETURN count(k)") == [[0]]
+    rows = source.client.fetch_rows("MATCH (p:Person) RETURN p.id, p.name, p.score ORDER BY p.id")
+    assert rows == [[1, None, 2], [2, None, None]]
+
+
 def test_replay_reaches_a_source_that_keeps_consuming(
     kafka: MockKafka, start_source_cluster  # noqa: F811
 ) -> None:

@@ -4,12 +4,15 @@ import pytest
 
 from cluster.test_kafka import kafka, start_source_cluster  # noqa: F401
 from cluster.test_kafka_order import STORE_SCHEMA
-from cluster.test_kafka_protocol import append_person, broker, cluster, source  # noqa: F401
+from cluster.test_kafka_protocol import broker, cluster, source  # noqa: F401
 from harness.client import wait_until
-from harness.events import delete_node, upsert_node
-from harness.kafka_mock import MockKafka
+from harness.events import delete_node, upsert_edge, upsert_node
+from harness.kafka_mock import MockKafka, encode_message
 from harness.kafka_source import Source, fetch_person_ids
-from harness.scripted_broker import PartitionLog, ScriptedBroker
+from harness.model import SCHEMA
+from harness.scripted_broker import LOG_APPEND_TIME, PartitionLog, ScriptedBroker
+
+EDGE = upsert_edge("KNOWS", ("Person", 1), ("Person", 2))
 
 
 def wait_until_settled(source: Source, offsets: list[int]) -> None:  # noqa: F811
@@ -21,17 +24,93 @@ def wait_until_settled(source: Source, offsets: list[int]) -> None:  # noqa: F81
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="LOSS-28")
+@pytest.mark.parametrize("is_other_stream", [False, True])
 def test_conflicting_event_before_its_schema_change_is_applied(
-    broker: ScriptedBroker, source: Source  # noqa: F811
+    broker: ScriptedBroker, source: Source, is_other_stream: bool  # noqa: F811
 ) -> None:
     log = PartitionLog()
     log.append_message([delete_node(("Person", 1)), upsert_node(("Store", 1))])
-    append_person(log, 1)
+    log.append_message([] if is_other_stream else EDGE)
     broker.partitions.append(log)
     source.put_definition()
     wait_until_settled(source, [2])
+    if is_other_stream:
+        source.client.append_events([upsert_node(("Person", 3))], "other")
     source.client.put_schema(STORE_SCHEMA)
     wait_until(lambda: source.client.fetch_rows("MATCH (s:Store) RETURN s.id"), "store", 3)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="LOSS-49")
+def test_renamed_field_of_one_entry_skips_no_event(
+    broker: ScriptedBroker, source: Source  # noqa: F811
+) -> None:
+    log = PartitionLog()
+    log.append_message({"id": 1, "renamed": True})
+    broker.partitions.append(log)
+    flagged = {"when": "value.flag", **upsert_node(("Person", "-value.id"))}
+    source.put_definition(mapping=[upsert_node(("Person", "value.id")), flagged])
+    wait_until_settled(source, [1])
+    assert fetch_person_ids(source.client) != [1]
+
+
+@pytest.mark.parametrize(
+    "condition",
+    [
+        pytest.param(
+            "value.amount IS NOT NULL AND value.amount > 100",
+            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="LOSS-19"),
+        ),
+        pytest.param(
+            "size([a IN [i IN value.items | {kind: i.kind, total: i.amount}]"
+            " WHERE a.kind = 'card' AND a.total > 100]) > 0",
+            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="LOSS-55"),
+        ),
+    ],
+)
+def test_renamed_field_is_noticed(
+    broker: ScriptedBroker, source: Source, condition: str  # noqa: F811
+) -> None:
+    log = PartitionLog()
+    items = [{"kind": kind, "renamed": 500} for kind in ("card", "fee")]
+    log.append_message({"id": 1, "renamed": 500, "items": items})
+    broker.partitions.append(log)
+    source.put_definition(mapping=[{"when": condition, **upsert_node(("Person", "value.id"))}])
+    wait_until_settled(source, [1])
+    status = source.get_status()
+    assert status["state"] == "halted" or status["quarantined_count"] or status["anomalies"]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="LOSS-50")
+def test_upsert_on_a_broker_with_a_slow_clock_follows_a_visible_delete(
+    broker: ScriptedBroker, start_cluster  # noqa: F811
+) -> None:
+    """The broker returns what it would for an earlier upsert that was replicated late."""
+    # A new consumer would not know the delete.
+    settings = {"source_failover_timeout_ms": 3_600_000}
+    client = start_cluster(partitions=1, storage_nodes=3, settings=settings).create_client()
+    client.put_schema(SCHEMA)
+    orders = Source(client, "orders", broker.brokers)
+    deletes, upserts = broker.partitions = [PartitionLog(), PartitionLog()]
+    deletes.append_record(None, encode_message(delete_node(("Person", 1))), LOG_APPEND_TIME, 9000)
+    orders.put_definition()
+    orders.wait_for_offsets([1, 0])
+    with broker.lock:
+        upserts.append_record(None, encode_message(EDGE), LOG_APPEND_TIME, 8000)
+    orders.wait_for_offsets([1, 1])
+    assert fetch_person_ids(client) == [1, 2]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="LOSS-30")
+def test_tombstone_without_a_mapping_removes_its_node(
+    broker: ScriptedBroker, source: Source  # noqa: F811
+) -> None:
+    log = PartitionLog()
+    log.append_record(b"1", encode_message(upsert_node(("Person", 1))))
+    log.append_record(b"1", None)
+    broker.partitions.append(log)
+    source.put_definition()
+    wait_until_settled(source, [2])
+    assert source.get_status()["state"] == "halted" or fetch_person_ids(source.client) == []
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="LOSS-30")

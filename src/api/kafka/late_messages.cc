@@ -10,6 +10,9 @@
 namespace epochgraph {
 namespace {
 
+// Of all events' later_upsert. It bounds the memory, and what they add to a batch.
+constexpr std::size_t kMaxLaterUpsertBytes = std::size_t{1} << 20;
+
 Record read_record(ByteReader& reader) {
   Record record;
   GRAPH_CHECK(decode_record(reader.read_string(), record),
@@ -57,13 +60,39 @@ std::size_t LateMessages::add_late_message(std::string records, PartitionOffsets
   return messages_.size() - 1;
 }
 
-void LateMessages::apply_later_event(const Record& later, LateEvent& event) {
+void LateMessages::merge_later_upsert(Record upsert, std::size_t partition, LateEvent& event) {
+  // The edge may have expired between two upserts, and the order in which the upserts of different
+  // partitions were applied is unknown.
+  event.has_conflict |=
+      event.has_ttl || (!event.later_upsert.empty() && event.later_upsert_partition != partition);
+  if (event.has_conflict || event.is_overwritten) return;
+  const std::string previous_upsert = std::exchange(event.later_upsert, {});
+  later_upsert_bytes_ -= previous_upsert.size();
+  if (!previous_upsert.empty()) {
+    ByteReader reader(previous_upsert);
+    for (const PropertyUpdate& update : read_record(reader).properties) {
+      const auto position = std::ranges::lower_bound(upsert.properties, update.property, {},
+                                                     &PropertyUpdate::property);
+      if (position == upsert.properties.end() || position->property != update.property)
+        upsert.properties.insert(position, update);
+    }
+  }
+  std::string merged_upsert;
+  append_record(upsert, merged_upsert);
+  event.has_conflict = later_upsert_bytes_ + merged_upsert.size() > kMaxLaterUpsertBytes;
+  if (event.has_conflict) return;
+  later_upsert_bytes_ += merged_upsert.size();
+  event.later_upsert = std::move(merged_upsert);
+  event.later_upsert_partition = partition;
+}
+
+void LateMessages::apply_later_event(const Record& later, std::size_t partition, LateEvent& event) {
   Record& record = event.record;
   if (is_same_element(later, record)) {
     if (is_delete(later)) {
       event.is_overwritten = true;
     } else if (is_delete(record)) {
-      event.has_conflict = true;
+      merge_later_upsert(later, partition, event);
     } else {
       const auto removed = std::ranges::remove_if(record.properties, [&](const auto& update) {
         return std::ranges::count(later.properties, update.property, &PropertyUpdate::property) > 0;
@@ -93,7 +122,7 @@ void LateMessages::add_applied_message(std::size_t partition, std::int64_t offse
       for (const std::size_t event_index : entry->second) {
         LateEvent& event = events_[event_index];
         if (offset >= get_offset(messages_[event.message_index].merge_offsets, partition))
-          apply_later_event(later, event);
+          apply_later_event(later, partition, event);
       }
     };
     if (later.operation == Operation::kNoop) continue;
@@ -115,6 +144,7 @@ std::optional<std::string> LateMessages::build_records(std::size_t index) const 
     if (!event.is_overwritten) {
       if (event.has_conflict) return std::nullopt;
       append_record(event.record, records);
+      records += event.later_upsert;
     } else if (event.record.operation == Operation::kUpsertEdge) {
       if (!event.is_node_deleted)
         append_record({Operation::kUpsertNode, event.record.node}, records);

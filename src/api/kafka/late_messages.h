@@ -1,5 +1,6 @@
 // Rewrites messages that are applied after later ones, so that the graph ends as if they had been
-// applied in order: an event loses the effects that a later event overwrites. It does no I/O.
+// applied in order: an event loses the effects that a later event overwrites, and a delete
+// is followed by the later upserts of its element. It does no I/O.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -17,10 +18,10 @@ class LateMessages {
   // partition. Call it before add_applied_message.
   std::size_t add_late_message(std::string records, PartitionOffsets merge_offsets,
                                const Schema& schema);
-  // In any order.
+  // The messages of each partition in offset order; the partitions in any order.
   void add_applied_message(std::size_t partition, std::int64_t offset, std::string_view records);
-  // Returns nothing if no events have the message's effect, as for a delete of an element that a
-  // later message has upserted.
+  // Returns nothing if no events have the message's effect, as for a delete of a node that a
+  // later message has given an edge.
   std::optional<std::string> build_records(std::size_t index) const;
 
  private:
@@ -32,6 +33,9 @@ class LateMessages {
     bool is_node_deleted = false;
     bool is_target_deleted = false;
     bool has_conflict = false;
+    // Of a delete: the later upserts of its element, merged into one length-prefixed record.
+    std::string later_upsert;
+    std::size_t later_upsert_partition = 0;
   };
   struct LateMessage {
     std::string records;  // Its events point into them.
@@ -42,12 +46,14 @@ class LateMessages {
   // From the hash of an element to indexes of `events_`.
   using EventIndex = absl::flat_hash_map<std::uint64_t, std::vector<std::size_t>>;
 
-  static void apply_later_event(const Record& later, LateEvent& event);
+  void apply_later_event(const Record& later, std::size_t partition, LateEvent& event);
+  void merge_later_upsert(Record upsert, std::size_t partition, LateEvent& event);
 
   std::deque<LateMessage> messages_;
   std::vector<LateEvent> events_;
   EventIndex events_by_element_;
   EventIndex edge_events_by_endpoint_;
+  std::size_t later_upsert_bytes_ = 0;
 };
 
 }  // namespace epochgraph

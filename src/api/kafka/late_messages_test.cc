@@ -91,6 +91,33 @@ TEST(LateMessagesTest, GraphEndsAsIfEachMessageWasAppliedInOrder) {
   EXPECT_GT(late_count, 4 * conflict_count);
 }
 
+TEST(LateMessagesTest, DeleteIsFollowedByTheLaterUpsertsOfOnePartition) {
+  const Schema schema = *parse_schema_json(R"({"nodes": {"N": {"id": "int"}}})");
+  const auto encode_event = [](Operation operation,
+                               std::initializer_list<PropertyUpdate> properties = {}) {
+    std::string records;
+    append_record(
+        {.operation = operation, .node = {{}, Scalar::make_int(1)}, .properties = properties},
+        records);
+    return records;
+  };
+  const PropertyUpdate first{PropertyId(0), Scalar::make_string("first")};
+  const PropertyUpdate overwritten{PropertyId(1), Scalar::make_int(1)};
+  const auto build_records = [&](std::size_t partition, const PropertyUpdate& update) {
+    LateMessages messages;
+    messages.add_late_message(encode_event(Operation::kDeleteNode), {1, 0}, schema);
+    messages.add_applied_message(0, 1, encode_event(Operation::kUpsertNode, {first, overwritten}));
+    messages.add_applied_message(partition, 2, encode_event(Operation::kUpsertNode, {update}));
+    return messages.build_records(0);
+  };
+  const PropertyUpdate second{PropertyId(1), Scalar::make_int(2)};
+  EXPECT_EQ(build_records(0, second), encode_event(Operation::kDeleteNode) +
+                                          encode_event(Operation::kUpsertNode, {first, second}));
+  EXPECT_EQ(build_records(1, second), std::nullopt);
+  const std::string large_text(1 << 20, 'x');
+  EXPECT_EQ(build_records(0, {PropertyId(1), Scalar::make_string(large_text)}), std::nullopt);
+}
+
 TEST(QuarantineFormatTest, OnlyMergeOffsetsNeedVersion3) {
   using namespace std::string_literals;
   QuarantinedMessage message{1, 2, "c", 1, "v"};
