@@ -147,7 +147,7 @@ const FunctionDefinition* get_tracker() {
                                               .implementation = kImplementation,
                                               .is_variadic = true,
                                               .accepts_null = true,
-.shares_result = true};
+                                              .shares_result = true};
   return &kDefinition;
 }
 

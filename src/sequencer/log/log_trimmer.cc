@@ -63,7 +63,8 @@ bool LogTrimmer::detect_definition_change() {
   // A snapshot from the leader may have replaced unchecked entries.
   bool has_change = checked_index_ < history_.get_first_index();
   checked_index_ = std::max(checked_index_, history_.get_first_index());
-  // An entry that is not durable yet might be written to a segment that starts after the retirement.
+  // An entry that is not durable yet might be written to a segment that starts after the
+  // retirement.
   const raft::LogIndex last_index =
       std::min(history_.get_last_index(), driver_.get_member().get_durable_index());
   while (checked_index_ < last_index) {
