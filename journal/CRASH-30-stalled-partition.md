@@ -13,8 +13,10 @@ queries still fail, rightly: the graph lacks the messages behind the transaction
 to learn their nodes. Other partitions then continue up to the first message that does not commute with them. A source
 without node deletes omits a partition that has no leader, and connects again once it has one.
 
-**Impossible.** A source that may delete nodes cannot pass a partition without a leader: its unread messages may or
-may not delete the node of the next upsert, and no broker returns them.
+**Impossible.** A source that may delete nodes cannot pass a partition without a leader. In one history that partition got a delete of the next upsert's node just before it lost its leader, and in the other
+it got nothing. No broker returns its messages or its end offset, so the two look alike, also if the source had read it to its last known end.
+
+**Failed attempt.** A build passed such a partition. Once the leader returned, the earlier delete removed the node of the later upsert, in an answer that counted as fresh. Waiting gives the right graph.
 
 **Test.** The tests of open transactions and leaderless partitions in `tests/cluster/test_kafka_order.py`.
 `tests/known_bugs/test_kafka.py` has the open case.

@@ -12,7 +12,8 @@ if a condition was null and read a missing field.
 
 **Impossible.** A condition such as `value.field IS NOT NULL` declares the field optional. A producer that has renamed it
 sends the same messages as one that omits it and has added another field, which the mapping asks to skip.
+The guard is also the only way to declare an optional field, so any halt or report would apply to correct mappings and leave them no remedy.
 
-**Test.** `ConditionSkipsOnlyWhatItRulesOut`.
+**Test.** `ConditionSkipsOnlyWhatItRulesOut`. `tests/known_bugs/test_kafka.py` has the open case.
 
 **Cost.** A topic with messages that lack a tested field needs a guard in `when`.

@@ -22,6 +22,13 @@ without them, a mapping that was added later could not find it valid.
 deleted. Halting by default would let one stray message stop a topic, and the documented default is to
 continue.
 
+**Failed attempt.** A build halted only at a name that is not in the schema. One misspelled label in 100 messages stopped it after the first, whereas the released documentation
+gives that very cause as its example of a message that is passed. Until the schema changes, a misspelled label and an early one are the same bytes.
+
+**Impossible.** A replay after another stream has written. In one history that stream deleted the node of the quarantined upsert, which did not exist; in the other it deleted another absent node.
+The node must be absent in the first and present in the second, but the graphs and positions are equal, and the log is trimmed after `retention_ms`. The default is safe
+nevertheless: the message is kept, and `max_staleness_ms` fails until an administrator decides.
+
 **Open.** The source only reports the message if another stream has written since (WRONG-49), if the topic has lost a later one, if it has a mapping (the events that
 an earlier mapping derived are unknown), or if it cannot compute the remaining effect: a node delete followed by an edge of the
 node, a delete followed by upserts in several partitions (the order in which they were applied is not stored), or an edge that may have expired between two events. The age changes a heartbeat or two after the schema.

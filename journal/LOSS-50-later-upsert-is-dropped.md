@@ -8,7 +8,8 @@
 **Fix.** Both timestamps must be brokers', and the upsert's must also precede the time at which the gateway read the delete. Otherwise the upsert is applied, and the pair is
 reported.
 
-**Limit.** An upsert on a broker whose clock is behind by more than its distance from the delete still looks like one that was replicated late. It is reported, and a
-backfill, which has only the timestamps, gives the same result.
+**Impossible.** The source applies a delete with the broker timestamp 9 s, and then another partition returns an upsert with 8 s. In one history the upsert was appended at 8 s with `acks=1`, and
+replicated late; the node must stay deleted. In the other it was appended at 10 s by a broker whose clock is 2 s behind; the node must exist. A consumer sees only replicated
+offsets, so it gets the same responses at the same times. The source follows the timestamps, as documented and as a backfill must, and reports the pair.
 
-**Test.** `test_delete_from_another_clock_does_not_remove_a_later_upsert`.
+**Test.** `test_delete_from_another_clock_does_not_remove_a_later_upsert`. `tests/known_bugs/test_kafka.py` has the open case.

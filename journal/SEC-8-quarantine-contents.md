@@ -8,10 +8,12 @@
 
 **Fix.** Without `admin`, the route gives only each message's partition, offset and size.
 
-**Open.** A message stays on disk until the quarantine is cleared. An invalid message has no defined
-events, so nothing tells a value that the graph has deleted from an equal one that it still lacks. Only an expiry of all
-messages would erase the first, and it would destroy the cluster's only copy of the second, which a schema change can
-still apply (LOSS-28).
+**Open.** A message stays on disk until the quarantine is cleared. An invalid message has no defined events, so nothing tells a value that the graph has deleted from an equal one that it still
+lacks: `{"customer": 1, "name": "Ada"}` may describe the deleted node, or one of a label that a later mapping adds. The status lists the quarantine as a problem until it is cleared, and
+`"on_invalid": "halt"` stores no message.
+
+**Failed attempt.** A build erased each message's value, key and cause after a third of `erasure_delay_ms`. The expected failure in `tests/known_bugs/test_kafka.py` then passed. But an event that preceded its schema change by longer than that
+was never applied, and the source counted as fresh without it (LOSS-28). That exchanges a copy that only `admin` can read for lost data. Reading the value from the topic instead fails in the same way once the broker deletes it.
 
 **Test.** `test_only_an_admin_reads_the_values_of_invalid_messages`.
 

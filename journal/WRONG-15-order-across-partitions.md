@@ -21,8 +21,9 @@ evidence: their timestamps, and a sample of the end offsets that includes only t
 delete at 4 s followed by an upsert at 9 s. The node must be absent in the first history and present in the second.
 Live, an upsert with an earlier `CreateTime` may come from a slow clock or from a slow follower. So both are only reported.
 
-**Rejected.** Refusing node deletes with `CreateTime`, or failing bounded queries for every unproven pair, would stop
-each backfill whose producers' clocks are right.
+**Failed attempts.** Failing bounded queries after a contradicted order stopped ordinary producers (PROMISE-54). A build that halted at each unproven or contradicted pair stopped a backfill with correct clocks
+at its first delete, after 1 of 200 messages. That is the second history above, on a topic with Kafka's default `CreateTime`. It has no remedy: stored timestamps cannot change, and a `start` past
+the pair drops the delete. Quarantining the delete would keep the node in both histories.
 
 **Open.** Nothing reports a skew above 60 s that no partition shows, a pair that two consumers read, or one with over
 100,000 other nodes in between.
