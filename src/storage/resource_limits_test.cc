@@ -132,6 +132,14 @@ class ResourceLimitsTest : public testing::Test {
     cluster_->run_for(1s);
   }
 
+  // Leaves more than the disk's reserve free, but less than the twice that a SpillQueue needs.
+  void fill_half_of_disk(ServerId id) {
+    const auto file = get_machine(id).disk.open_file(
+        get_machine(id).get_context().data_directory + "/filler", OpenMode::kCreate);
+    ASSERT_TRUE(file && (*file)->allocate_to(150 * kMebibyte));
+    set_free_space(std::array{id}, 140 * kMebibyte);
+  }
+
   void TearDown() override {
     for (const ServerDescriptor& server : cluster_->catalog->topology.servers) {
       EXPECT_EQ(get_machine(server.id).get_loop().get_stop_reason(), std::nullopt);
@@ -479,7 +487,10 @@ TEST_F(ResourceLimitsTest, SourceThatASlowCopyHasFilledCatchesUp) {
   start_cluster({.retention_ms = 1000, .catch_up_log_bytes = 100'000});
   expect_closed(submit_events(Operation::kUpsertNode, 0, 3000));
   update_nodes_for(5s);
-  for (const ServerId id : {kReplicas[1], kReplicas[2]}) limit_memory(id, 12 * kMebibyte);
+  for (const ServerId id : {kReplicas[1], kReplicas[2]}) {
+    limit_memory(id, 12 * kMebibyte);
+    fill_half_of_disk(id);
+  }
   restart_with_empty_disk(kReplicas[0]);
   for (int count = 0; count < 400; ++count) {
     note_[count] = 'y';  // An unchanged value would create no version.
@@ -496,6 +507,28 @@ TEST_F(ResourceLimitsTest, SourceThatASlowCopyHasFilledCatchesUp) {
   cluster_->run_for(5s);
   for (const ServerId id : kReplicas)
     EXPECT_GE(get_metric(id, "replica_durable_epoch"), epoch.value);
+}
+
+TEST_F(ResourceLimitsTest, SourceWithoutSpareMemorySendsASlowCopyFromItsDisk) {
+  // The copy takes 60 s, in which the versions would take 30 MB.
+  storage_settings_.transfer_bytes_per_second = 100'000;
+  start_cluster({.retention_ms = 1000, .catch_up_log_bytes = 100'000});
+  for (const std::int64_t first_id : {0, 3000})
+    expect_closed(submit_events(Operation::kUpsertNode, first_id, 3000));
+  update_nodes_for(5s);
+  for (const ServerId id : {kReplicas[1], kReplicas[2]}) limit_memory(id, 20 * kMebibyte);
+  restart_with_empty_disk(kReplicas[0]);
+  for (int count = 0; count < 400 && !HasFailure(); ++count) {
+    note_[count] = 'y';
+    expect_closed(submit_events(Operation::kUpsertNode, 0), 3s);
+    cluster_->run_for(100ms);
+  }
+  // The rate limit still applies.
+  EXPECT_EQ(get_metric(kReplicas[0], "storage_replica_copies_total"), 0U);
+  update_nodes_for(40s);
+  EXPECT_EQ(get_metric(kReplicas[0], "replica_serving"), 1U);
+  EXPECT_EQ(get_metric(kReplicas[0], "replica_nodes"), 6000U);
+  EXPECT_EQ(get_metric(kReplicas[0], "storage_replica_copies_total"), 1U);
 }
 
 TEST(CopySourceFileTest, EncodingIsUnchanged) {
@@ -541,7 +574,16 @@ TEST_F(SlowCopyTest, BufferStartsAgainWithAnotherSource) {
   expect_caught_up();
 }
 
+TEST_F(SlowCopyTest, BufferBeyondTheSpareMemoryMovesToTheDisk) {
+  limit_memory(kReplicas[0], 15 * kMebibyte);
+  update_nodes_for(50s);
+  EXPECT_EQ(get_metric(kReplicas[0], "replica_serving"), 1U);
+  EXPECT_EQ(get_metric(kReplicas[0], "storage_replica_copies_total"), 2U);
+  expect_caught_up();
+}
+
 TEST_F(SlowCopyTest, BufferBeyondTheSpareMemoryIsDropped) {
+  fill_half_of_disk(kReplicas[0]);
   limit_memory(kReplicas[0], 15 * kMebibyte);
   update_nodes_for(50s);
   EXPECT_EQ(get_metric(kReplicas[0], "replica_serving"), 0U);

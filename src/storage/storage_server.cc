@@ -187,6 +187,7 @@ class StorageServer::Components final : private StorageEvents {
     periodic_timer_.start_if_idle(kPeriodicInterval);
     leases_.expire_leases();
     transfer_source_.expire_sessions();
+    transfer_source_.handle_memory_shortage();
     replica_set_.destroy_dropped_replicas();
     replica_set_.handle_memory_shortage();
     reporter_.send_statistics();

@@ -102,7 +102,10 @@ def test_wal_of_a_bulk_load_stays_within_its_limit(start_cluster) -> None:
 
 
 def start_slow_copy(start_cluster, bytes_per_second: int) -> tuple[Client, list[dict]]:
-    """Returns the storage nodes. The first is empty, and copies a replica of 12 MB."""
+    """Returns the storage nodes. The first is empty, and copies a replica of 12 MB.
+
+    No node can move the data of the copy to its disk.
+    """
     settings = {"retention_ms": 200, "transfer_bytes_per_second": bytes_per_second}
     settings |= {"max_log_bytes": 32 << 20, "catch_up_log_bytes": 1 << 20}
     cluster = start_cluster(settings, partitions=1, replicas=3, sequencers=1, gateways=1)
@@ -117,6 +120,9 @@ def start_slow_copy(start_cluster, bytes_per_second: int) -> tuple[Client, list[
     shutil.rmtree(nodes[0]["data_dir"])
     restart_with_limit(cluster, nodes[0]["id"], limit_bytes)
     wait_until(lambda: any(client.fetch_metric("storage_transfer_sent_bytes_total")), "copy")
+    for node in nodes:
+        # No temporary file can be created at this path, as on a disk without room for it.
+        (Path(node["data_dir"]) / "storage/spill").mkdir()
     return client, cluster.get_nodes("storage")
 
 

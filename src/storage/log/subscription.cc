@@ -13,6 +13,8 @@ namespace {
 
 // Bounds the apply queue, and the size of a catch-up write that a live epoch can wait behind.
 constexpr std::uint64_t kWindowBytes = std::uint64_t{4} << 20;
+// Buffered epochs that wait only for their write may take this much of the memory reserve.
+constexpr std::uint64_t kMaxPendingSpillBytes = std::uint64_t{32} << 20;
 constexpr Duration kMinTrialInterval = 100ms;
 constexpr Duration kPreferredMemberRetryInterval = 10s;
 // For the applier and for the WAL's queue. The frame of a small epoch is a third one.
@@ -44,6 +46,10 @@ Subscription::Subscription(const SubscriptionDependencies& dependencies, Partiti
                            EpochPosition after, ServerId member)
     : Subscription(dependencies, {}, {partition}, after, member) {
   is_buffering_ = true;
+  buffered_records_.emplace(context_, [this] {
+    drain_buffer();
+    applier_.apply_queued_epochs();
+  });
 }
 
 Subscription::Subscription(const SubscriptionDependencies& dependencies,
@@ -92,7 +98,7 @@ void Subscription::reopen_link() {
 void Subscription::close_subscription() {
   if (std::exchange(is_closed_, true)) return;
   timer_.cancel_timer();
-  buffered_records_.clear();
+  buffered_records_.reset();
   close_link(link_);
   if (trial_link_) close_link(*trial_link_);
 }
@@ -370,8 +376,7 @@ bool Subscription::accept_epoch(DeliveredEpoch epoch, PartialEpoch partial) {
       encode_logged_epoch({partitions_, dependencies_.replica_set.get_horizon(), std::move(epoch)});
   partial = {};
   if (is_buffering_) {
-    buffered_bytes_ += bytes.size();
-    buffered_records_.push_back(std::move(bytes));
+    buffered_records_->push_record(std::move(bytes));
     consumed_epoch_ = position_.epoch;
   } else {
     submit_record(std::move(bytes));
@@ -396,25 +401,30 @@ void Subscription::drain_buffer() {
   if (!is_buffering_ || is_closed_) return;
   const bool has_replica = !get_replicas().empty();
   // An attached replica then continues from the log, or is copied again.
-  if (is_paused_ || buffered_bytes_ > context_.memory_guard.get_spare_bytes() ||
-      (has_replica && !has_disk_space(std::min(buffered_bytes_, kWindowBytes)))) {
+  const std::uint64_t buffered_bytes = buffered_records_->get_byte_count();
+  const bool lacks_memory = buffered_records_->get_unwritten_bytes() >
+                            std::max(context_.memory_guard.get_spare_bytes(),
+                                     buffered_records_->can_write() ? kMaxPendingSpillBytes : 0);
+  if (is_paused_ || lacks_memory || buffered_records_->has_failed() ||
+      (has_replica && !has_disk_space(std::min(buffered_bytes, kWindowBytes)))) {
     spdlog::warn(
         "memory or disk space is short; dropping {} bytes of log for the copy of partition {}",
-        buffered_bytes_, partitions_[0]);
+        buffered_bytes, partitions_[0]);
     close_subscription();
     return dependencies_.events.handle_progress();
   }
   if (!has_replica) return;
   std::uint64_t unconsumed_bytes = 0;
   for (const UnconsumedEpoch& epoch : unconsumed_epochs_) unconsumed_bytes += epoch.record_bytes;
-  for (; !buffered_records_.empty() && unconsumed_bytes < kWindowBytes;
-       buffered_records_.pop_front()) {
-    unconsumed_bytes += buffered_records_.front().size();
-    buffered_bytes_ -= buffered_records_.front().size();
-    submit_record(std::move(buffered_records_.front()));
+  while (unconsumed_bytes < kWindowBytes) {
+    std::optional<std::string> record = buffered_records_->try_pop_record();
+    if (!record) break;
+    unconsumed_bytes += record->size();
+    submit_record(*std::move(record));
   }
   dependencies_.wal.request_sync();
-  is_buffering_ = !buffered_records_.empty();
+  is_buffering_ = !buffered_records_->is_empty();
+  if (!is_buffering_) buffered_records_.reset();
 }
 
 void Subscription::mark_serving_replicas() {

@@ -15,6 +15,7 @@
 #include "storage/hosting_catalog.h"
 #include "storage/log/epoch_applier.h"
 #include "storage/log/wal_appender.h"
+#include "storage/spill_queue.h"
 
 namespace epochgraph::storage {
 
@@ -33,7 +34,7 @@ class Subscription {
   Subscription(const SubscriptionDependencies& dependencies,
                const std::vector<ReplicaPtr>& replicas, EpochPosition after, ServerId member);
   // Subscribes for a partition whose state at `after` is still being copied, and buffers the epochs
-  // until attach_replica. It closes itself if they exceed the spare memory.
+  // until attach_replica. It closes itself if they fit neither on the disk nor in memory.
   Subscription(const SubscriptionDependencies& dependencies, PartitionId partition,
                EpochPosition after, ServerId member);
 
@@ -137,8 +138,7 @@ class Subscription {
   Epoch consumed_epoch_;
   std::deque<UnconsumedEpoch> unconsumed_epochs_;
   // Epochs up to `position_` that the WAL and the applier lack. They count as consumed.
-  std::deque<std::string> buffered_records_;
-  std::uint64_t buffered_bytes_ = 0;
+  std::optional<SpillQueue> buffered_records_;  // Present while buffering and not closed.
   bool is_buffering_ = false;  // Until a replica is attached and the buffer is empty.
   Epoch member_closed_epoch_;
   bool is_paused_ = false;

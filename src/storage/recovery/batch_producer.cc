@@ -34,6 +34,11 @@ void BatchProducer::produce_batch(BatchHandler handler) {
   post_slice();
 }
 
+void BatchProducer::stop_pacing() {
+  is_paced_ = false;
+  if (pacing_timer_.is_running()) pacing_timer_.restart_timer({});
+}
+
 void BatchProducer::post_slice() {
   loop_.post_background_task(scope_.wrap_task([this] { run_slice(); }));
 }
@@ -42,7 +47,7 @@ void BatchProducer::run_slice() {
   const std::size_t previous_size = batch_.size();
   const bool is_last = writer_(batch_, kSliceBudget);
   const Duration delay =
-      rate_limiter_.reserve_bytes(loop_.get_time(), batch_.size() - previous_size);
+      is_paced_ ? rate_limiter_.reserve_bytes(loop_.get_time(), batch_.size() - previous_size) : Duration();
   if (is_last || batch_.size() >= kBatchBytes) {
     std::exchange(handler_, nullptr)(std::exchange(batch_, {}), is_last);
   } else if (delay >= kMinPacingDelay) {

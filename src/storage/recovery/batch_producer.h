@@ -30,6 +30,8 @@ class BatchProducer {
   // Calls `handler` from a later task. One batch at a time, and none after the last.
   void produce_batch(BatchHandler handler);
   bool is_producing() const { return handler_ != nullptr; }
+  // From now on, ignores the rate limiter.
+  void stop_pacing();
   Replica& get_replica() const { return pin_.get_replica(); }
 
  private:
@@ -42,6 +44,7 @@ class BatchProducer {
   SliceWriter writer_;
   std::string batch_;
   BatchHandler handler_;
+  bool is_paced_ = true;
   OwnedTimer pacing_timer_;
   TaskScope scope_;
 };

@@ -1,5 +1,6 @@
 #include "storage/recovery/transfer_source.h"
 
+#include <spdlog/spdlog.h>
 #include <xxhash.h>
 
 #include <algorithm>
@@ -50,8 +51,9 @@ void TransferSource::handle_request(ServerId sender, const TransferRequest& requ
     return;
   }
   session->last_request_time = context_.loop.get_time();
-  if (session->producer && session->producer->is_producing()) {
+  if (session->is_batch_requested) {
     context_.messenger.send_message(sender, TransferPending{request.transfer_id});
+    advance_session(request.transfer_id, *session);
   } else if (session->produced_count > 0 && request.batch_number == session->produced_count - 1) {
     // On a slow link the batch may still be on its way.
     if (request.is_receiving || context_.messenger.get_network().get_queued_bytes(sender) >
@@ -60,15 +62,39 @@ void TransferSource::handle_request(ServerId sender, const TransferRequest& requ
     } else {
       send_last_batch(request.transfer_id, *session);
     }
-  } else if (request.batch_number == session->produced_count && session->producer) {
-    session->producer->produce_batch(
-        [this, session, transfer_id = request.transfer_id](std::string batch, bool is_last) {
-          ++session->produced_count;
-          session->last_batch = std::move(batch);
-          if (is_last) session->producer.reset();
-          send_last_batch(transfer_id, *session);
-        });
+  } else if (request.batch_number == session->produced_count && session->has_more_batches()) {
+    session->is_batch_requested = true;
+    advance_session(request.transfer_id, *session);
   }
+}
+
+void TransferSource::advance_session(std::uint64_t transfer_id, Session& session) {
+  std::optional<SpillQueue>& spilled = session.spilled_batches;
+  if (spilled && session.is_batch_requested && !session.pacing_timer->is_running()) {
+    if (std::optional<std::string> batch = spilled->try_pop_record()) {
+      const MonotonicTime now = context_.loop.get_time();
+      rate_limiter_.reserve_bytes(now, batch->size());
+      session.pacing_timer->start_if_idle(rate_limiter_.reserve_bytes(now, 0));
+      send_next_batch(transfer_id, session, *std::move(batch));
+    }
+  }
+  const bool needs_batch = spilled ? spilled->get_unwritten_bytes() < SpillQueue::kChunkBytes
+                                   : session.is_batch_requested;
+  if (!needs_batch || !session.producer || session.producer->is_producing()) return;
+  session.producer->produce_batch([this, &session, transfer_id](std::string batch, bool is_last) {
+    if (is_last) session.producer.reset();
+    if (!session.spilled_batches) return send_next_batch(transfer_id, session, std::move(batch));
+    session.spilled_batches->push_record(std::move(batch));
+    advance_session(transfer_id, session);
+  });
+}
+
+void TransferSource::send_next_batch(std::uint64_t transfer_id, Session& session,
+                                     std::string batch) {
+  session.is_batch_requested = false;
+  ++session.produced_count;
+  session.last_batch = std::move(batch);
+  send_last_batch(transfer_id, session);
 }
 
 void TransferSource::send_last_batch(std::uint64_t transfer_id, const Session& session) {
@@ -78,7 +104,7 @@ void TransferSource::send_last_batch(std::uint64_t transfer_id, const Session& s
                                   TransferBatch{.transfer_id = transfer_id,
                                                 .batch_number = session.produced_count - 1,
                                                 .position = session.position,
-                                                .is_last = session.producer == nullptr,
+                                                .is_last = !session.has_more_batches(),
                                                 .checksum = XXH3_64bits(bytes.data(), bytes.size()),
                                                 .bytes = bytes});
 }
@@ -86,8 +112,25 @@ void TransferSource::send_last_batch(std::uint64_t transfer_id, const Session& s
 void TransferSource::expire_sessions() {
   const MonotonicTime now = context_.loop.get_time();
   std::erase_if(sessions_, [&](const auto& entry) {
-    return now - entry.second.last_request_time >= kTransferLease;
+    const Session& session = entry.second;
+    return now - session.last_request_time >= kTransferLease ||
+           (session.spilled_batches && session.spilled_batches->has_failed());
   });
+}
+
+void TransferSource::handle_memory_shortage() {
+  if (context_.memory_guard.get_spare_bytes() > 0) return;
+  for (auto& entry : sessions_) {
+    Session& session = entry.second;
+    if (!session.producer || session.spilled_batches) continue;
+    spdlog::info("memory is short; writing the rest of the copy for server {} to the disk",
+                 session.receiver);
+    const auto advance = [this, &entry] { advance_session(entry.first, entry.second); };
+    session.spilled_batches.emplace(context_, advance);
+    session.pacing_timer.emplace(context_.loop, advance);
+    session.producer->stop_pacing();
+    advance();
+  }
 }
 
 }  // namespace epochgraph::storage

@@ -1,15 +1,18 @@
 // The sending side of rpc/transfer_messages.h. It serializes from memory, so a transfer neither
-// waits for a checkpoint nor reads the disk.
+// waits for a checkpoint nor reads the disk. The pin of a transfer keeps all later versions in
+// memory, so without spare memory the rest is serialized to a file at full speed, and sent from it.
 // Threads: the event loop's.
 #pragma once
 
 #include <map>
 #include <memory>
+#include <optional>
 #include <string>
 
 #include "rpc/transfer_messages.h"
 #include "storage/recovery/batch_producer.h"
 #include "storage/replica_set.h"
+#include "storage/spill_queue.h"
 
 namespace epochgraph::storage {
 
@@ -21,6 +24,8 @@ class TransferSource {
   void handle_end(const TransferEnd& end) { sessions_.erase(end.transfer_id); }
   // Ends the transfers whose lease has run out. Called periodically.
   void expire_sessions();
+  // Moves the rest of each transfer to the disk if no memory is spare. Called periodically.
+  void handle_memory_shortage();
 
  private:
   struct Session {
@@ -30,10 +35,22 @@ class TransferSource {
     MonotonicTime last_request_time;
     std::uint64_t produced_count = 0;
     std::string last_batch;
+    bool is_batch_requested = false;
+    // Both are present once the transfer is spilled: the batches after `last_batch`, and the rate
+    // limit's delay of the first.
+    std::optional<SpillQueue> spilled_batches;
+    std::optional<OwnedTimer> pacing_timer;
+
+    bool has_more_batches() const {
+      return producer || (spilled_batches && !spilled_batches->is_empty());
+    }
   };
 
   // Returns nullptr if the request must be refused.
   Session* start_session(ServerId sender, const TransferRequest& request);
+  // Starts the production or the sending of a batch, whichever is due.
+  void advance_session(std::uint64_t transfer_id, Session& session);
+  void send_next_batch(std::uint64_t transfer_id, Session& session, std::string batch);
   void send_last_batch(std::uint64_t transfer_id, const Session& session);
 
   StorageContext& context_;
