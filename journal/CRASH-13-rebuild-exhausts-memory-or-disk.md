@@ -29,8 +29,13 @@ The test of that showed another endless copy. The first batch was charged before
 freed, so a replica that had filled the memory and fallen behind the log blocked its own copy. The
 old replica is now freed first.
 
-A copy still repeats if the partition's log during it exceeds both the sequencers' budget and the
-node's spare memory, or if its first MiB alone outlasts that budget. The expected failure is
+A copy still repeated if the partition's log during it exceeded the node's spare memory. The buffer is
+now a `SpillQueue`, which moves it to an unlinked file in chunks with checksums.
+`BufferBeyondTheSpareMemoryMovesToTheDisk` fails without that, and the expected failure on real processes
+passed with it.
+
+A copy repeats if that log exceeds the sequencers' budget, the node's spare memory and its spare disk
+space, or if its first MiB alone outlasts that budget. The expected failure is
 `test_copy_finishes_although_its_log_exceeds_the_spare_memory` in `tests/known_bugs`.
 
 ## Tests
@@ -43,4 +48,5 @@ with 0.2.0. The `SlowCopyTest` cases are in `src/storage/resource_limits_test.cc
 
 With under 520 MiB of spare memory per partition, the first copies run one or a few at a time. A
 copied replica may start its catch-up 3 to 4 s later.
-A repeated copy has its own subscription, so it logs the replicated slice once more.
+A repeated copy has its own subscription, so it logs the replicated slice once more. Its buffered log is
+written to the disk twice.

@@ -10,5 +10,10 @@
 
 **Test.** `SourceThatASlowCopyHasFilledCatchesUp` in `src/storage/resource_limits_test.cc` fails without the fix.
 
-**Still open.** Until the copy ends, such a source waits, and acknowledgements wait with it if the majority needs it. Cancelling the copy would repeat it without end under the same load.
-`test_writes_continue_during_a_slow_copy` in `tests/known_bugs` shows it.
+**Second fix.** Until the copy ended, such a source still waited, and acknowledgements with it. Cancelling the copy would repeat it without end under the same load. A source without
+spare memory now serializes the rest of the copy at full speed into an unlinked file (`SpillQueue`), which releases the pin, and sends it from there at the rate limit.
+`SourceWithoutSpareMemorySendsASlowCopyFromItsDisk` fails without that, and the expected failure on real processes passed with it. The first test now fills half of the sources' disks, and still fails without the first fix.
+
+**Cost.** One more write and read of the rest of the copy, and its disk space until the copy ends. Writes may be throttled while the file is written.
+
+**Still open.** If the disk has no room for the file either, the source waits as before. `test_writes_continue_during_a_slow_copy` in `tests/known_bugs` shows it.

@@ -71,8 +71,8 @@ SpillQueue::~SpillQueue() {
 bool SpillQueue::can_write() const {
   const std::optional<DiskSpace>& disk = context_.disk_space;
   return !has_write_failed_ &&
-         (!disk || disk->available_bytes >=
-                       unwritten_bytes_ + 2 * disk->get_reserve_bytes() + context_.checkpoint_bytes);
+         (!disk || disk->available_bytes >= unwritten_bytes_ + 2 * disk->get_reserve_bytes() +
+                                                context_.checkpoint_bytes);
 }
 
 void SpillQueue::push_record(std::string record) {

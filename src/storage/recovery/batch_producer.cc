@@ -47,7 +47,8 @@ void BatchProducer::run_slice() {
   const std::size_t previous_size = batch_.size();
   const bool is_last = writer_(batch_, kSliceBudget);
   const Duration delay =
-      is_paced_ ? rate_limiter_.reserve_bytes(loop_.get_time(), batch_.size() - previous_size) : Duration();
+      is_paced_ ? rate_limiter_.reserve_bytes(loop_.get_time(), batch_.size() - previous_size)
+                : Duration();
   if (is_last || batch_.size() >= kBatchBytes) {
     std::exchange(handler_, nullptr)(std::exchange(batch_, {}), is_last);
   } else if (delay >= kMinPacingDelay) {
