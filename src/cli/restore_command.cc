@@ -4,6 +4,8 @@
 
 #include <atomic>
 #include <map>
+#include <span>
+#include <thread>
 
 #include "base/codec.h"
 #include "base/text.h"
@@ -103,13 +105,15 @@ class Restore {
   // The write conflicts with that of a concurrent restore, and after a change of leader with its
   // own first delivery. The gateway derives it anew for each request.
   Result<std::string> send_conditional_write(const ApiRequest& request) {
-    constexpr int kMaxAttemptCount = 10;
+    constexpr int kMinAttemptCount = 10;
+    const auto deadline = std::chrono::steady_clock::now() + retry_duration_;
     for (int attempt = 1;; ++attempt) {
       Result<std::string> reply = client_.send_with_retries(request, retry_duration_);
       if (reply || reply.get_error().code != ErrorCode::kSequenceConflict ||
-          attempt == kMaxAttemptCount) {
+          (attempt >= kMinAttemptCount && std::chrono::steady_clock::now() > deadline)) {
         return reply;
       }
+      std::this_thread::sleep_for(10ms);
     }
   }
 
@@ -118,10 +122,12 @@ class Restore {
     if (!has_own_record(status)) {
       throw_error(ErrorCode::kInvalidRequest, "this restore was cancelled or replaced by another");
     }
-    const auto complete_restore = [&] {
-      return post_command(
-          "completion", RestoreCompletion{stream_, contents.get_record_count(), manifest_.sources});
-    };
+    RestoreCompletion completion{stream_, contents.get_record_count(), manifest_.sources};
+    // The gateway then takes the definitions from the metadata; together they may exceed a request.
+    if (!manifest_.extension.source_metadata.empty()) {
+      for (SavedSource& source : completion.sources) source.definition_json.clear();
+    }
+    const auto complete_restore = [&] { return post_command("completion", completion); };
     if (!status.is_complete) {
       const Result<Epoch> epoch = catch_error([&] {
         load_graph(contents, status.record->gaps.back().first_epoch);
@@ -131,6 +137,8 @@ class Restore {
       });
       // The steps are refused once a concurrent run with this backup has completed them.
       if (epoch || epoch.get_error().code != ErrorCode::kInvalidRequest) return get_or_throw(epoch);
+      // That completion may be uncommitted. This command has no effect, and returns after it.
+      (void)catch_error([&] { advance_positions({}); });
       const RestoreStatus current = fetch_restore_status(client_, retry_duration_);
       if (!has_own_record(current) || !current.is_complete) return get_or_throw(epoch);
     }
@@ -299,17 +307,31 @@ class Restore {
   }
 
   void restore_source_metadata() {
-    RestoreSourceMetadata page{stream_};
+    std::vector<MetadataUpdate> page;
     std::size_t byte_count = 0;
     for (const MetadataUpdate& entry : manifest_.extension.source_metadata) {
       if (byte_count >= kStreamStatePageBytes) {
-        post_command("sources", std::exchange(page, {stream_}));
+        send_source_metadata(std::exchange(page, {}));
         byte_count = 0;
       }
-      page.metadata.push_back(entry);
+      page.push_back(entry);
       byte_count += entry.key.size() + (entry.value ? entry.value->size() : 0);
     }
-    if (!page.metadata.empty()) post_command("sources", page);
+    if (!page.empty()) send_source_metadata(page);
+  }
+
+  // Halves `entries` until they fit the gateway's max_request_bytes.
+  void send_source_metadata(std::span<const MetadataUpdate> entries) {
+    const Result<Epoch> epoch = catch_error([&] {
+      return post_command("sources",
+                          RestoreSourceMetadata{stream_, {entries.begin(), entries.end()}});
+    });
+    if (epoch) return;
+    if (epoch.get_error().code != ErrorCode::kRequestTooLarge || entries.size() == 1) {
+      throw ErrorException(epoch.get_error());
+    }
+    send_source_metadata(entries.first(entries.size() / 2));
+    send_source_metadata(entries.subspan(entries.size() / 2));
   }
 
   const RestoreOptions& options_;

@@ -4,6 +4,7 @@ import io
 import json
 import shutil
 import subprocess
+import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -187,4 +188,43 @@ def test_only_a_verified_backup_replaces_a_restore_on_the_second_release(
         client.connection.request("GET", "/v1/restore")
         assert b"epochgraph-restore-a" in client.connection.getresponse().read()
         run_command(*arguments, backups / "intact")
+    assert client.fetch_rows(COUNT_QUERY) == [[2]]
+
+
+def test_run_succeeds_while_another_completion_is_uncommitted(start_cluster, backups: Path) -> None:
+    # The leader admits the completion up to one interval before a gateway sees it.
+    cluster = start_cluster(**LAYOUT, settings={"min_epoch_interval_ms": 200})
+    arguments = ["restore", "--from", backups / "intact", "--url", cluster.get_url()]
+
+    def run_restore(index: int) -> None:
+        time.sleep(index * 0.15)
+        run_command(*arguments)
+
+    with ThreadPoolExecutor(16) as executor:
+        list(executor.map(run_restore, range(16)))
+    assert cluster.create_client().fetch_rows(COUNT_QUERY) == [[2]]
+
+
+class ConflictHandler(ForwardingHandler):
+    """Refuses the first requests to begin a restore, as if other runs had changed its record."""
+
+    def do_PUT(self) -> None:
+        if self.path != "/v1/restore" or self.server.conflict_count == 0:
+            return self.forward_request()
+        self.server.conflict_count -= 1
+        self.rfile.read(int(self.headers["Content-Length"]))
+        reply = json.dumps({"error": {"code": "SEQUENCE_CONFLICT", "message": "changed"}}).encode()
+        self.send_response(409)
+        self.send_header("Content-Length", str(len(reply)))
+        self.end_headers()
+        self.wfile.write(reply)
+
+
+def test_run_outlasts_many_conflicting_runs(start_cluster, backups: Path) -> None:
+    client = start_cluster(**LAYOUT).create_client()
+    with HoldingProxy(client.address, "/v1/restore") as proxy:
+        proxy.server.RequestHandlerClass = ConflictHandler
+        proxy.server.conflict_count = 25
+        proxy.drop_held_replies()
+        run_command("restore", "--url", proxy.url, "--from", backups / "intact")
     assert client.fetch_rows(COUNT_QUERY) == [[2]]

@@ -123,3 +123,19 @@ def test_largest_definition_is_restored(
 def test_reserved_name_prefix_is_refused(source: Source) -> None:
     reserved = Source(source.client, "epochgraph-restore-orders", source.brokers)
     assert "reserved" in reserved.send_definition(topic="orders").body["error"]["message"]
+
+
+@pytest.mark.parametrize("limit", [{"max_request_bytes": 300_000}, {"max_metadata_bytes": 1 << 20}])
+def test_many_large_definitions_fit_the_limits_of_their_cluster(
+    start_cluster, kafka: MockKafka, tmp_path: Path, limit: dict  # noqa: F811
+) -> None:
+    cluster, target = (start_cluster(partitions=1, replicas=1, settings=limit) for _ in range(2))
+    kafka.create_topic("orders", 1)
+    names = [f"orders-{index}" for index in range(4)]
+    for name in names:
+        source = Source(cluster.create_client(), name, kafka.brokers)
+        source.put_definition(topic="orders", properties={"ssl.ca.pem": "x" * 200_000})
+    run_command("backup", "--url", cluster.get_url(), "--to", tmp_path / "backup")
+    run_command("restore", "--url", target.get_url(), "--from", tmp_path / "backup")
+    for name in names:
+        Source(target.create_client(), name, kafka.brokers).wait_for_state("halted", "restored")

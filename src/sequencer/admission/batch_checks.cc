@@ -58,7 +58,10 @@ Status check_metadata_size(const std::vector<MetadataUpdate>& updates, const Rep
                            const SequencerSettings& settings) {
   std::uint64_t added_bytes = 0;
   for (const MetadataUpdate& update : updates) {
-    if (update.value) added_bytes += update.key.size() + update.value->size();
+    if (!update.value) continue;
+    const raft::SharedBytes* old_value = state.metadata.find_value(update.key);
+    const std::uint64_t old_bytes = old_value ? update.key.size() + old_value->get_size() : 0;
+    added_bytes += std::max(update.key.size() + update.value->size(), old_bytes) - old_bytes;
   }
   if (added_bytes > 0 &&
       std::cmp_greater(state.metadata_bytes + added_bytes, settings.max_metadata_bytes)) {
