@@ -76,13 +76,17 @@ def test_growth_stops_at_limit_and_resumes_after_deletes(
     )
 
 
-def test_replay_collects_expired_edges(start_cluster) -> None:
+@pytest.mark.parametrize("is_paced", [False, True])
+def test_replay_collects_expired_edges(start_cluster, is_paced: bool) -> None:
     settings = {"retention_ms": 200, "checkpoint_min_wal_bytes": 1 << 30}
     cluster = start_cluster(partitions=1, replicas=1, sequencers=1, settings=settings)
     client = cluster.create_client()
     client.put_schema(SCHEMA)
     node = get_storage_node(cluster)
+    idle_bytes = read_memory_bytes(node["pid"], "VmHWM")
     for batch_index in range(150):
+        if is_paced:
+            time.sleep(0.03)  # Bounds the unexpired edges to about 35 MB on any machine.
         props = {"at": int(time.time() * 1000), "note": "x" * 2000}
         client.append_events(
             upsert_edge("SENT", ("Account", index), ("Account", 0), batch_index, **props)
@@ -98,6 +102,9 @@ def test_replay_collects_expired_edges(start_cluster) -> None:
     client.append_events([upsert_node(("Account", 0))])
     peak_bytes = read_memory_bytes(get_storage_node(cluster)["pid"], "VmHWM")
     assert peak_bytes < live_peak_bytes + 50_000_000
+    # Unpaced, a fast machine may write most edges within their TTL.
+    if is_paced:
+        assert peak_bytes - idle_bytes < 150_000_000
 
 
 def test_removed_values_leave_all_files(start_cluster) -> None:
