@@ -1,5 +1,6 @@
 """Recorded histories of each kind of fault, most in the layout that `config generate` creates."""
 
+import os
 import subprocess
 from pathlib import Path
 
@@ -35,7 +36,9 @@ def test_history_keeps_the_promises(tmp_path: Path, name: str) -> None:
     command = ["unshare", "--net", "--mount", "sh", "-c", probe]
     result = subprocess.run(command, cwd=tmp_path, capture_output=True, text=True)
     if result.returncode != 0:
-        pytest.skip(f"`{probe}` fails in private namespaces: {result.stderr}")
+        # In CI, a missing kernel feature must not remove a fault test unnoticed.
+        end_test = pytest.fail if os.environ.get("CI") == "true" else pytest.skip
+        end_test(f"`{probe}` fails in private namespaces: {result.stderr}")
     options = [*options, "--generated-layout", "--skip-timing", *LIGHT_LOAD]
     assert "SKIPPED" not in run_history(tmp_path, scenarios, options)
 
