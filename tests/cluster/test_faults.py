@@ -152,7 +152,12 @@ def test_reads_succeed_while_an_idle_partition_resumes(start_cluster, options: d
     time.sleep(4)
     cluster.signal_nodes(storage_ids, signal.SIGCONT)
     deadline = time.monotonic() + 2
-    while time.monotonic() < deadline:
+    has_succeeded = False
+    while time.monotonic() < deadline or not has_succeeded:
+        assert time.monotonic() < deadline + 60, "the partition stays stalled"
         reply = client.post_query("MATCH (a:A) RETURN count(a)", **options)
         # A bounded read fails at once while the partition is still reported as stalled.
-        assert "is stalled" in str(reply.body) or reply.get_success_body()["rows"] == [[0]]
+        if options and not has_succeeded and "is stalled" in str(reply.body):
+            continue
+        assert reply.get_success_body()["rows"] == [[0]]
+        has_succeeded = True
