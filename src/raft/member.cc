@@ -195,6 +195,7 @@ void Member::set_applied_index(LogIndex index, bool requires_recorded_nonce) {
   members_.applied_index = index;
   members_.requires_recorded_nonce = requires_recorded_nonce;
   if (!is_leader()) return;
+  if (index >= get_replicator().get_first_index()) members_.unapplied_nonces.clear();
   get_replicator().update_activation_indexes();
   check_rejoin();
 }

@@ -127,6 +127,8 @@ class Member {
   // Replaces the nonces that the state machine has recorded. If they supersede this incarnation,
   // the member starts another, as recovering, and returns true.
   bool set_recorded_nonces(NonceHistory nonces);
+  // Those in the rest of the log. Call before the votes of a campaign arrive.
+  void set_unapplied_nonces(NonceHistory nonces) { members_.unapplied_nonces = std::move(nonces); }
   // A driver that records nonces calls this at the start, and after it has applied entries.
   void set_applied_index(LogIndex index, bool requires_recorded_nonce);
 

@@ -135,7 +135,7 @@ void Member::record_vote(ServerId voter, const MessageHeader& header) {
   const bool is_recovering =
       header.is_recovering ||
       (voter != self_.member &&
-       (!has_current_nonces() || members_.is_superseded({voter, header.nonce})));
+       (!has_current_nonces() || members_.may_be_superseded({voter, header.nonce})));
   if (is_recovering && (known == campaign_->nonces.end() || known->second != header.nonce)) {
     return;
   }

@@ -39,8 +39,15 @@ struct MemberTable {
   // True if the log has recorded a start of the member that this one does not continue. Both
   // processes may still run.
   bool is_superseded(const Incarnation& incarnation) const {
-    const auto found = nonces.find(incarnation.member);
-    if (found == nonces.end() || found->second.back() == incarnation.nonce) return false;
+    return is_superseded_in(nonces, incarnation);
+  }
+  // Also counts the records that may be committed without this member's knowledge.
+  bool may_be_superseded(const Incarnation& incarnation) const {
+    return is_superseded(incarnation) || is_superseded_in(unapplied_nonces, incarnation);
+  }
+  static bool is_superseded_in(const NonceHistory& history, const Incarnation& incarnation) {
+    const auto found = history.find(incarnation.member);
+    if (found == history.end() || found->second.back() == incarnation.nonce) return false;
     const std::uint64_t lineage = get_lineage(incarnation.nonce);
     if (const std::uint64_t latest = found->second.back(); get_lineage(latest) == lineage) {
       return get_restart_count(latest) >= get_restart_count(incarnation.nonce);
@@ -66,6 +73,9 @@ struct MemberTable {
   // its nonce was applied. Whoever holds that entry thus knows that the record is committed.
   bool requires_recorded_nonce = false;
   NonceHistory nonces;
+  // The records after the applied index, as of the last election. A leader drops them once it has
+  // applied its first entry.
+  NonceHistory unapplied_nonces;
 };
 
 }  // namespace epochgraph::raft

@@ -60,7 +60,7 @@ std::optional<ServerId> Replicator::find_successor(MonotonicTime now) const {
 
 bool Replicator::counts_as_recovering(ServerId id, const Follower& follower) const {
   return follower.is_recovering || !has_current_nonces_ ||
-         (follower.nonce && members_.is_superseded({id, *follower.nonce}));
+         (follower.nonce && members_.may_be_superseded({id, *follower.nonce}));
 }
 
 LogIndex Replicator::choose_activation_index(const Incarnation& incarnation,
@@ -290,16 +290,41 @@ std::uint64_t Replicator::count_bytes_sent_after(const Follower& follower, LogIn
   return log_.get_bytes_after(settled_index) - log_.get_bytes_after(follower.next_index - 1);
 }
 
+std::uint64_t Replicator::get_entry_bytes(LogIndex index) const {
+  return log_.get_bytes_after(index - 1) - log_.get_bytes_after(index);
+}
+
+void Replicator::set_windows(const std::map<ServerId, std::uint64_t>& windows) {
+  for (auto& [id, follower] : followers_) {
+    const auto found = windows.find(id);
+    follower.window_bytes = found == windows.end()
+                                ? kUnlimitedWindowBytes
+                                : std::max(found->second, options_.max_message_bytes);
+  }
+}
+
+std::vector<ServerId> Replicator::list_blocked_followers() const {
+  std::vector<ServerId> ids;
+  for (const auto& [id, follower] : followers_) {
+    if (follower.next_index > log_.get_base().index &&
+        follower.next_index <= log_.get_last_index() &&
+        get_entry_bytes(follower.next_index) > follower.window_bytes) {
+      ids.push_back(id);
+    }
+  }
+  return ids;
+}
+
 std::vector<Entry> Replicator::collect_entries(const Follower& follower) {
   std::vector<Entry> entries;
   if (follower.is_probing || follower.next_index <= log_.get_base().index) return entries;
-  if (count_bytes_sent_after(follower, follower.durable_index) >= options_.max_in_flight_bytes) {
-    return entries;
-  }
+  const std::uint64_t in_flight_bytes = count_bytes_sent_after(follower, follower.durable_index);
+  if (in_flight_bytes >= options_.max_in_flight_bytes) return entries;
 
   std::uint64_t byte_count = 0;
   for (LogIndex index = follower.next_index;
        index <= log_.get_last_index() && byte_count < options_.max_message_bytes; ++index) {
+    if (in_flight_bytes + byte_count + get_entry_bytes(index) > follower.window_bytes) break;
     std::optional<Entry> entry = log_.find_entry(index);
     if (!entry) break;
     byte_count += entry->payload.get_size();

@@ -37,6 +37,12 @@ class Replicator {
   // The active, responsive voter with the longest durable log.
   std::optional<ServerId> find_successor(MonotonicTime now) const;
 
+  // Bounds the bytes that each listed follower has been sent and has not made durable, and lifts
+  // the bounds of the others. A larger entry reaches the follower only within a snapshot.
+  void set_windows(const std::map<ServerId, std::uint64_t>& windows);
+  // Those whose next entry exceeds their window.
+  std::vector<ServerId> list_blocked_followers() const;
+
   // Call after a change of the MemberTable.
   void update_activation_indexes();
   // The entry whose commit makes the leader active; 0 while there is none.
@@ -67,6 +73,8 @@ class Replicator {
   void provide_snapshot_part(const SnapshotPart& part);
 
  private:
+  static constexpr std::uint64_t kUnlimitedWindowBytes = ~std::uint64_t{0};
+
   struct Follower {
     std::optional<std::uint64_t> nonce;
     bool is_recovering = false;
@@ -78,6 +86,7 @@ class Replicator {
     LogIndex durable_index = 0;
     LogIndex next_index = 0;
     LogIndex rewind_index = 0;  // Entries up to here are not in flight.
+    std::uint64_t window_bytes = kUnlimitedWindowBytes;
     std::uint64_t generation = 1;
     bool is_probing = false;  // No entries are sent until next_index is confirmed.
     std::uint64_t confirmed_round = 0;
@@ -105,6 +114,7 @@ class Replicator {
   template <typename Predicate>
   bool has_quorum_with(const LeaderState& leader, bool includes_leader, Predicate predicate) const;
   std::uint64_t count_bytes_sent_after(const Follower& follower, LogIndex index) const;
+  std::uint64_t get_entry_bytes(LogIndex index) const;
   std::vector<Entry> collect_entries(const Follower& follower);
   AppendRequest make_request(const LeaderState& leader, Follower& follower,
                              std::vector<Entry> entries, MonotonicTime now) const;

@@ -25,6 +25,8 @@ constexpr Duration kThrottledLimitInterval = 1ms;
 constexpr Duration kThrottleReportTime = 1s;
 // Bounds the elections if the leadership itself takes the memory.
 constexpr Duration kMinTenureBeforeHandover = 10s;
+// Without a commit for this long, a follower that is short of memory may be needed for one.
+constexpr Duration kMaxCommitStall = 3s;
 constexpr std::size_t kMaxWaitingCount = 4096;  // Of commands, and of probes.
 constexpr std::size_t kMaxUncommittedEpochCount = 4096;
 
@@ -96,6 +98,7 @@ void Leader::handle_statistics(ServerId server, const ReplicaStatistics& statist
 }
 
 void Leader::handle_commit() {
+  commit_time_ = context.loop.get_time();
   const ReplicatedState& state = history.get_state();
   for (const StreamPosition& changed : history.get_last_record().positions) {
     batches_.handle_commit(changed.stream);
@@ -124,6 +127,7 @@ void Leader::handle_commit() {
 std::optional<MonotonicTime> Leader::run_pending_work() {
   const MonotonicTime now = context.loop.get_time();
   answer_probes();
+  update_follower_windows(now);
   if (const auto successor = choose_successor_by_memory(
           raft.get_log().get_voters(), [&](ServerId member) { return is_member_caught_up(member); },
           progress, context.server_id, now);
@@ -169,6 +173,15 @@ std::optional<MonotonicTime> Leader::run_pending_work() {
   }
   for (AddressedReply& reply : batches_.take_replies()) send_reply(std::move(reply));
   return next_seal_time;
+}
+
+void Leader::update_follower_windows(MonotonicTime now) {
+  if (now < next_window_time_) return;
+  next_window_time_ = now + kLimitInterval;
+  if (now - commit_time_ >= kMaxCommitStall) return raft.get_replicator().set_windows({});
+  raft.get_replicator().set_windows(compute_follower_windows(history.get_catalog().topology,
+                                                             raft.get_log().get_voters(), progress,
+                                                             context.server_id, now));
 }
 
 bool Leader::load_last_entry() {

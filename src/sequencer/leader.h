@@ -130,6 +130,7 @@ class Leader : private LeaderDependencies {
   Status execute_command(const ConfirmTime& command);
   Status change_topology(absl::FunctionRef<Status(Topology&)> change);
   bool is_member_caught_up(ServerId member) const;
+  void update_follower_windows(MonotonicTime now);
   // Adds the changes that the leader makes by itself to the open epoch.
   void plan_changes(MonotonicTime now);
   void undo_splits_of_deleted_nodes();
@@ -166,6 +167,8 @@ class Leader : private LeaderDependencies {
   std::optional<MonotonicTime> limit_time_;
   MonotonicTime next_planning_time_;
   const MonotonicTime start_time_ = context.loop.get_time();
+  MonotonicTime commit_time_ = start_time_;  // Of the last commit.
+  MonotonicTime next_window_time_ = start_time_;
   std::optional<std::pair<IngestLimit, MonotonicTime>> last_throttle_;
 };
 

@@ -202,7 +202,9 @@ void SequencerMember::run_iteration() {
   const MonotonicTime now = context_.loop.get_time();
   raft_.advance_time(now);
   campaign_guard_.update_restriction(now);
+  const bool had_leader = raft_.get_leader().has_value();
   raft_.check_timeouts();
+  if (had_leader && !raft_.get_leader()) campaign_guard_.update_restriction(now);
   check_links(now);
   update_leader();
   if (const Status status = apply_committed_entries(now); !status) {

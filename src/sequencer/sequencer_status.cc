@@ -1,5 +1,6 @@
 // The status and the metrics of SequencerMember.
 #include "rpc/unconfirmed_time.h"
+#include "sequencer/log/vote_shortage.h"
 #include "sequencer/sequencer_member.h"
 
 namespace epochgraph {
@@ -23,6 +24,14 @@ ClusterStatusReply SequencerMember::make_status() const {
                       "agrees; restart their nodes if they are recovering",
                       partition, epoch));
     }
+  }
+  if (const auto blocked = raft_.is_leader() ? raft_.get_replicator().list_blocked_followers()
+                                             : std::vector<ServerId>();
+      !blocked.empty()) {
+    status.clock_problems.push_back(
+        fmt::format("a sequencer lacks the memory for the next entry ({}), and lags until a "
+                    "snapshot includes it; give it more memory",
+                    join_server_names(history_.get_catalog().topology, blocked)));
   }
   std::ranges::move(campaign_guard_.describe_waits(now), std::back_inserter(status.clock_problems));
   const SequencerStatus own_status{

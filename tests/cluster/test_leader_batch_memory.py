@@ -6,7 +6,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from harness.client import wait_until
-from harness.cluster import Cluster, is_process_running
+from harness.cluster import Cluster, is_process_running, select_node
 from harness.events import upsert_node
 from harness.memory_limits import (
     compute_limit_bytes,
@@ -75,3 +75,25 @@ def test_caches_leave_room_for_ingestion(start_cluster) -> None:
     events = make_events(2)
     for index in range(80):
         assert client.post_events("s", events, 1 + index * len(events)).status == 200
+
+
+@pytest.mark.parametrize("mebibyte_count", [14, 40])
+def test_follower_survives_an_entry_that_fits_only_once(start_cluster, mebibyte_count: int) -> None:
+    settings = {"retention_ms": 1000, "snapshot_interval_ms": 500}
+    cluster = start_cluster(settings, partitions=1, replicas=1, sequencers=3, gateways=1)
+    cluster.wait_until_healthy()
+    client = cluster.create_client()
+    client.put_schema({"nodes": {"A": {"id": "int", "props": {"note": "string"}}}})
+    follower = cluster.get_node(select_node(cluster, "sequencer"))
+    skip_under_sanitizer(follower["pid"])
+    set_memory_limit(follower["pid"], read_memory_bytes(follower["pid"]) + 64 * MIB)
+    time.sleep(1)  # Four samples of the memory.
+    client.append_events(make_events(mebibyte_count))
+    last_epoch = client.get_status()["committed_epoch"]
+
+    def has_follower_caught_up() -> bool:
+        assert is_process_running(follower["pid"])
+        epochs = client.fetch_metric("sequencer_committed_epoch")
+        return len(epochs) == 3 and min(epochs) > last_epoch + 5
+
+    wait_until(has_follower_caught_up, "catch-up of the follower")

@@ -1,5 +1,5 @@
 // A member whose process is short of memory, for example because of a replica in it.
-#include <gtest/gtest.h>
+#include <gmock/gmock.h>
 
 #include "sequencer/test_cluster.h"
 
@@ -21,6 +21,41 @@ TEST(LowMemoryTest, LeaderHandsOverToAMemberWithMemory) {
   cluster.run_for(1s);
   EXPECT_NE(cluster.wait_for_leader(), leader);
   EXPECT_TRUE(cluster.wait_for_close(cluster.submit_events(1, 10).epoch));
+}
+
+TEST(LowMemoryTest, LeaderDoesNotHandOverToAMemberThatLacksTheLog) {
+  TestCluster cluster;
+  const ServerId leader = cluster.wait_for_leader();
+  const ServerId lagging(leader.value % 3 + 1);
+  cluster.simulator.get_server(lagging).disk.set_capacity(0);
+  cluster.submit_events(1, 5000);
+  cluster.run_for(11s);
+  const double term = cluster.get_metric(leader, "sequencer_term");
+  fill_memory(cluster, ServerId(lagging.value % 3 + 1));
+  fill_memory(cluster, leader);
+  cluster.run_for(5s);
+  EXPECT_EQ(cluster.get_metric(leader, "sequencer_term"), term);
+  EXPECT_TRUE(cluster.sequencers[leader]->is_leader());
+}
+
+TEST(LowMemoryTest, FollowerIsSentNoEntryThatExceedsItsMemoryUnlessTheCommitNeedsIt) {
+  TestCluster cluster;
+  const ServerId leader = cluster.wait_for_leader();
+  const ServerId follower(leader.value % 3 + 1);
+  SimulatedMemory& memory = cluster.simulator.get_server(follower).memory;
+  memory.limit_bytes = 64 << 20;
+  memory.get_used_bytes = [] { return 58 << 20; };
+  cluster.run_for(1s);
+  const SubmitReply reply = cluster.submit_events(1, 400'000);
+  ASSERT_TRUE(cluster.wait_for_close(reply.epoch));
+  cluster.run_for(5s);
+  EXPECT_LT(cluster.get_metric(follower, "sequencer_committed_epoch"), reply.epoch.value);
+  EXPECT_THAT(cluster.fetch_status().clock_problems,
+              testing::Contains(testing::HasSubstr("lacks the memory")));
+  cluster.simulator.get_server(ServerId(follower.value % 3 + 1)).disk.set_capacity(0);
+  EXPECT_TRUE(cluster.run_until(
+      [&] { return cluster.get_metric(follower, "sequencer_committed_epoch") > reply.epoch.value; },
+      60s));
 }
 
 TEST(LowMemoryTest, LeaderStaysIfAllMembersAreShort) {

@@ -133,6 +133,31 @@ std::optional<ServerId> choose_successor_by_memory(std::span<const ServerId> vot
   return successor;
 }
 
+std::map<ServerId, std::uint64_t> compute_follower_windows(const Topology& topology,
+                                                           std::span<const ServerId> voters,
+                                                           const ProgressTable& progress,
+                                                           ServerId leader, MonotonicTime now) {
+  // An entry is in the input buffer, the log's cache, the WAL's record and its frame.
+  constexpr std::uint64_t kFollowerMemoryFactor = 4;
+  std::map<ServerId, std::uint64_t> windows;
+  std::vector<std::uint64_t> voter_windows;
+  for (const ServerId member : topology.get_sequencers()) {
+    const RecordedHeadroom* headroom = progress.find_member_headroom(member);
+    if (headroom == nullptr) continue;
+    const Headroom& memory = headroom->resources.memory;
+    windows[member] = member == leader || memory.limit_bytes == 0
+                          ? kUnlimitedLogBytes
+                          : memory.available_bytes / kFollowerMemoryFactor;
+    if (headroom->is_current(now) && std::ranges::count(voters, member) != 0)
+      voter_windows.push_back(windows[member]);
+  }
+  if (voter_windows.size() <= voters.size() / 2) return {};
+  std::ranges::sort(voter_windows, std::greater<>());
+  std::erase_if(
+      windows, [&](const auto& entry) { return entry.second >= voter_windows[voters.size() / 2]; });
+  return windows;
+}
+
 void apply_resource_limits(const EpochHistory& history, const ProgressTable& progress,
                            const CostLedger& ledger, MonotonicTime now, IngestLimits& limits) {
   const Topology& topology = history.get_catalog().topology;

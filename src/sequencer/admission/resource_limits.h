@@ -27,6 +27,12 @@ std::optional<ServerId> choose_successor_by_memory(std::span<const ServerId> vot
                                                    absl::FunctionRef<bool(ServerId)> is_caught_up,
                                                    const ProgressTable& progress, ServerId leader,
                                                    MonotonicTime now);
+// For Replicator::set_windows: the log bytes that a member can receive at once, for each one that
+// has less memory than a majority of `voters`.
+std::map<ServerId, std::uint64_t> compute_follower_windows(const Topology& topology,
+                                                           std::span<const ServerId> voters,
+                                                           const ProgressTable& progress,
+                                                           ServerId leader, MonotonicTime now);
 // The least memory that a storage server has beyond 5/4 of its reserve, for the fragments of hubs.
 std::uint64_t find_min_spare_memory(const Topology& topology, const ProgressTable& progress,
                                     MonotonicTime now);

@@ -7,6 +7,7 @@
 
 #include "base/codec.h"
 #include "sequencer/log/vote_shortage.h"
+#include "sequencer/membership/identity_records.h"
 
 namespace epochgraph {
 namespace {
@@ -85,6 +86,8 @@ bool CampaignGuard::scan_log() {
     if (!entry) continue;  // Applying it stops the member with the reason.
     scanned_->positions.push_back(
         {entry->epoch, compute_chain_hash(scanned_->positions.back().chain_hash, payload)});
+    for (const MetadataUpdate& update : entry->metadata)
+      apply_nonce_update(update, scanned_->nonces);
     if (auto& catalog = entry->catalog)
       scanned_->catalog = std::make_shared<const Catalog>(*std::move(catalog));
   }
@@ -98,12 +101,15 @@ void CampaignGuard::update_active_voter_requirement(MonotonicTime now) {
     last_leader_time_ = now;
     next_log_time_ = now + kSubscriptionLifetime;
   }
-  if (raft_.get_leader() || raft_.is_awaiting_first_entry() || !scan_log()) {
+  const bool needs_scan = !raft_.get_leader() && !raft_.is_awaiting_first_entry();
+  is_scan_pending_ = needs_scan && !scan_log();
+  if (!needs_scan || is_scan_pending_) {
     unverified_.reset();
     unverified_servers_.reset();
     raft_.require_intact_logs(true);
     return raft_.require_active_voters(!raft_.is_awaiting_first_entry());
   }
+  raft_.set_unapplied_nonces(scanned_->nonces);
   if (now < next_verification_time_) return;
   next_verification_time_ = now + kVerificationInterval;
   unverified_ = census_.find_unverified_partition(*scanned_->catalog, scanned_->positions, now);
@@ -197,11 +203,12 @@ void CampaignGuard::update_restriction(MonotonicTime now) {
   const Epoch applied_epoch = compute_applied_epoch();
   missing_epoch_.reset();
   if (has_log_reached(applied_epoch)) {
-    // With all votes, no sequencer has a longer log to wait for.
+    // With all votes, no sequencer has a longer log to wait for, and no unread record matters.
     const bool is_settling =
         now < settling_end_time_ && history_.get_last_index() == history_.get_first_index();
-    return raft_.restrict_campaigns(is_settling ? raft::CampaignRestriction::kAllVoters
-                                                : raft::CampaignRestriction::kNone);
+    return raft_.restrict_campaigns(is_settling || is_scan_pending_
+                                        ? raft::CampaignRestriction::kAllVoters
+                                        : raft::CampaignRestriction::kNone);
   }
   raft_.restrict_campaigns(raft::CampaignRestriction::kNoElection);
   missing_epoch_ = applied_epoch;

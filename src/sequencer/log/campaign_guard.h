@@ -45,7 +45,7 @@ class CampaignGuard {
   // True if `subscription` must go unanswered. A replica that is refilled without a leader would
   // pass for one that never had the log's missing epochs.
   bool should_ignore(const Subscribe& subscription) const;
-  // Call before Member::check_timeouts.
+  // Call before Member::check_timeouts, and again if that has made the member forget its leader.
   void update_restriction(MonotonicTime now);
   // What an election has been waiting for, and the remedies.
   std::vector<std::string> describe_waits(MonotonicTime now) const;
@@ -62,6 +62,7 @@ class CampaignGuard {
     raft::Term term = 0;
     std::vector<EpochPosition> positions;  // From an applied entry on.
     CatalogPtr catalog;
+    raft::NonceHistory nonces;  // Only the records after that applied entry.
   };
 
   // The newest epoch of two servers, unless partitions have one replica. A single server with a
@@ -88,7 +89,8 @@ class CampaignGuard {
   std::optional<UnverifiedPartition> unverified_;
   std::optional<UnverifiedPartition> unverified_servers_;
   std::optional<Epoch> missing_epoch_;  // Applied by storage servers, and not in the log.
-  MonotonicTime last_leader_time_;      // Or that of the start.
+  bool is_scan_pending_ = false;
+  MonotonicTime last_leader_time_;  // Or that of the start.
   MonotonicTime next_verification_time_;
   // The index and term of the last entry that was decoded, and its epoch.
   std::pair<raft::LogIndex, raft::Term> decoded_entry_;

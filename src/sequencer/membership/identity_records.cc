@@ -20,6 +20,16 @@ MetadataUpdate make_log_id_update(EventLoop& loop, bool is_from_first_entry) {
           encode_to_string(LogId{loop.generate_random(), is_from_first_entry})};
 }
 
+void decode_nonce_record(std::string_view key, std::string_view value,
+                         raft::NonceHistory& history) {
+  ServerId member;
+  auto nonces = decode_from_string<std::vector<std::uint64_t>>(value);
+  GRAPH_CHECK(absl::SimpleAtoi(std::string(key.substr(kNonceKeyPrefix.size())), &member.value) &&
+                  nonces && !nonces->empty(),
+              "the metadata key '{}' is malformed", key);
+  history[member] = *std::move(nonces);
+}
+
 }  // namespace
 
 bool is_identity_update(const MetadataUpdate& update) { return update.key.starts_with(kKeyPrefix); }
@@ -38,18 +48,18 @@ std::optional<LogId> read_log_id(const ReplicatedState& state) {
 
 raft::NonceHistory read_nonce_history(const ReplicatedState& state) {
   raft::NonceHistory history;
-  state.metadata.visit_entries_from(
-      kNonceKeyPrefix, [&](const std::string& key, const raft::SharedBytes& value) {
-        if (!key.starts_with(kNonceKeyPrefix)) return false;
-        ServerId member;
-        auto nonces = decode_from_string<std::vector<std::uint64_t>>(value.get_view());
-        GRAPH_CHECK(absl::SimpleAtoi(key.substr(kNonceKeyPrefix.size()), &member.value) && nonces &&
-                        !nonces->empty(),
-                    "the metadata key '{}' is malformed", key);
-        history[member] = *std::move(nonces);
-        return true;
-      });
+  state.metadata.visit_entries_from(kNonceKeyPrefix,
+                                    [&](const std::string& key, const raft::SharedBytes& value) {
+                                      if (!key.starts_with(kNonceKeyPrefix)) return false;
+                                      decode_nonce_record(key, value.get_view(), history);
+                                      return true;
+                                    });
   return history;
+}
+
+void apply_nonce_update(const MetadataUpdate& update, raft::NonceHistory& history) {
+  if (update.key.starts_with(kNonceKeyPrefix) && update.value)
+    decode_nonce_record(update.key, *update.value, history);
 }
 
 raft::FailureDomains number_failure_domains(const Topology& configured, const Topology& logged) {

@@ -17,6 +17,8 @@ bool is_identity_update(const MetadataUpdate& update);
 bool has_identity_update(const std::vector<MetadataUpdate>& updates);
 std::optional<LogId> read_log_id(const ReplicatedState& state);
 raft::NonceHistory read_nonce_history(const ReplicatedState& state);
+// Adds the record in `update`, if it is one, to `history`.
+void apply_nonce_update(const MetadataUpdate& update, raft::NonceHistory& history);
 
 // The configuration file has the current failure domain and address of each server that it lists.
 raft::FailureDomains number_failure_domains(const Topology& configured, const Topology& logged);
