@@ -18,8 +18,16 @@ with `std::bad_alloc`.
 **Tests.** `LeaderThatAloneIsShortOfMemoryHandsOver` and `ReplicasLeaveASequencerThatAloneIsShortOfMemory` in
 `src/storage/resource_limits_test.cc`.
 
-**Cost and limit.** Such a leader throttles until it has handed over, for which it must have led for 10 s. A follower cannot defer an entry, so entries that are
-large for its remaining memory can still end it. With requests of 12 MB that happened in 1 of 10 runs while it still sent epochs, and in none of 6
-since. `tests/known_bugs/test_storage.py` shows it with a larger entry. The other sequencers go on.
+**Cost and limit.** Such a leader throttles until it has handed over, for which it must have led for 10 s.
 Raising the replica's floor further was not tried: the throttle admits deletes down to a
 quarter of the reserve, so a higher floor could stall them.
+
+**Second fix: followers.** A follower cannot defer an entry. With 64 MiB left, one of 20 MB ended it, and one of 16 MB did not. The leader now keeps the bytes
+in flight to a follower that has less memory than a majority below a quarter of that memory. Such a follower skips a larger entry by a later snapshot. The majority, which
+the throttle protects, has no such limit. `test_follower_survives_an_entry_that_fits_only_once` and `FollowerIsSentNoEntryThatExceedsItsMemoryUnlessTheCommitNeedsIt` fail without it.
+
+**Its cost.** That follower lags until the log is trimmed past the entry. If a commit needs it meanwhile, the leader sends the entry after at most 3 s. That can still end the follower,
+but the group has then stopped without it too.
+
+**Refuted lead.** The leader does not choose its successor by memory alone. The successor must be active, have answered within an election timeout, and hold the log up to 500 ms ago
+(`LeaderDoesNotHandOverToAMemberThatLacksTheLog`).

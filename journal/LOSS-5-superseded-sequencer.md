@@ -19,5 +19,8 @@ it takes a new nonce and rejoins instead.
 
 **Cost and limits.** A rejoin takes two commits instead of one; the leader seals both without waiting for its idle interval.
 The log keeps a member's last 4,096 lineages, that is reboots and new containers. It first kept 256 starts, which a crash loop could use up.
-By reading, one gap remains, which no test has shown: a follower that receives the activating entry only from a restarted
-leader, which fails before it commits anything, does not yet know the record. A fix would count the records of the uncommitted log in elections.
+
+**Second fix.** A follower that receives the activating entry only from a restarted leader, which then fails, holds the record without knowing that it is committed, and
+counted the replaced process. A candidate now reads the records in the rest of its log, and counts a process that they supersede as recovering until it has applied its first entry as the leader.
+`SupersededProcessCompletesNoMajority` in `src/sequencer/membership/uncommitted_record_test.cc` fails without that. A pre-vote that ends before that reading, which takes
+8 MiB in each iteration, needs all votes or is repeated.

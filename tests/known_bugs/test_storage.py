@@ -8,7 +8,7 @@ from pathlib import Path
 import pytest
 
 from harness.client import Client, wait_until
-from harness.cluster import Cluster, is_process_running, select_node
+from harness.cluster import Cluster
 from harness.events import upsert_edge, upsert_node
 from harness.memory_faults import corrupt_node
 from harness.memory_limits import (
@@ -63,21 +63,6 @@ def test_wal_is_released_although_no_checkpoint_fits(tmp_path: Path) -> None:
             if reply.status != 200:
                 raise BugIsPresent(reply.body)
             time.sleep(0.1)
-
-
-@pytest.mark.xfail(strict=True, reason="CRASH-52")
-def test_follower_survives_an_entry_that_fits_only_once(start_cluster) -> None:
-    cluster = start_cluster(partitions=1, replicas=1, sequencers=3, gateways=1)
-    client = cluster.create_client()
-    client.put_schema({"nodes": {"A": {"id": "int", "props": {"note": "string"}}}})
-    pid = cluster.get_node(select_node(cluster, "sequencer"))["pid"]
-    skip_under_sanitizer(pid)
-    set_memory_limit(pid, read_memory_bytes(pid) + (64 << 20))
-    client.append_events(upsert_node(("A", i), note="x" * 10**6) for i in range(40))
-    deadline = time.monotonic() + 20
-    while time.monotonic() < deadline:
-        assert is_process_running(pid)
-        time.sleep(0.05)
 
 
 NOTE_SCHEMA = {"nodes": {"A": {"id": "int", "props": {"note": "string"}}}}
