@@ -18,5 +18,5 @@ the process.
 
 **Tests.** All four cases of `tests/cluster/test_leader_batch_memory.py` failed before the fix.
 
-**Cost and limit.** A leader with under 1 GiB available refuses waiting requests earlier. Receive buffers are still charged to no budget, so one that just fits
+**Cost and limit.** A leader with under 1 GiB available refuses waiting requests earlier. The receive buffers between nodes are still charged to no budget, so one that just fits
 leaves little for other allocations until its message is handled.

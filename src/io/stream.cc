@@ -6,6 +6,7 @@
 #include <spdlog/spdlog.h>
 #include <sys/ioctl.h>
 
+#include <atomic>
 #include <cstring>
 #include <new>
 
@@ -23,9 +24,13 @@ constexpr std::size_t kMaxProducedBytes = 1 << 20;
 // An empty buffer with a larger capacity is freed.
 constexpr std::size_t kMaxRetainedBytes = 2 << 20;
 constexpr std::size_t kMaxLimitedRetainedBytes = 32 << 10;
+// Of the input buffers above kMaxLimitedRetainedBytes of all limited streams.
+constexpr std::size_t kLimitedInputBudgetBytes = 32 << 20;
 constexpr Duration kAcceptRetryDelay = 100ms;
 constexpr int kMaxAcceptsPerIteration = 64;
 constexpr std::string_view kNoMemoryReason = "the received bytes exceed the available memory";
+
+std::atomic<std::size_t> limited_input_bytes = 0;
 
 void set_socket_option(const FileDescriptor& socket, int level, int name, int value) {
   setsockopt(socket.get_number(), level, name, &value, sizeof(value));
@@ -79,6 +84,7 @@ Stream::Stream(EpollEventLoop& loop, FileDescriptor socket, std::unique_ptr<TlsS
 Stream::~Stream() {
   if (destruction_flag_ != nullptr) *destruction_flag_ = true;
   if (loop_ != nullptr) stop_watching();
+  set_input_buffer(nullptr, 0);
 }
 
 void Stream::stop_watching() {
@@ -184,6 +190,9 @@ void Stream::handle_events(std::uint32_t events) {
 
 void Stream::read_input() {
   if (is_reading_paused_) return;
+  if (are_retained_buffers_limited_ && limited_input_bytes > kLimitedInputBudgetBytes) {
+    read_size_ = kMinReadBytes;
+  }
   if (!try_reserve_input(read_size_)) return close_now(kNoMemoryReason);
   char* const buffer = input_.get() + input_end_;
   const ssize_t size = recv(get_descriptor(), buffer, read_size_, 0);
@@ -239,12 +248,23 @@ void Stream::deliver_input() {
   handler_->handle_input();
   if (is_destroyed) return;
   destruction_flag_ = nullptr;
+  release_consumed_input();
+}
+
+void Stream::release_consumed_input() {
   if (input_begin_ != input_end_) return;
   input_begin_ = input_end_ = 0;
-  if (input_capacity_ > get_max_retained_bytes()) {
-    input_.reset();
-    input_capacity_ = 0;
-  }
+  if (input_capacity_ > get_max_retained_bytes()) set_input_buffer(nullptr, 0);
+}
+
+void Stream::set_input_buffer(std::unique_ptr<char[]> buffer, std::size_t capacity) {
+  input_ = std::move(buffer);
+  input_capacity_ = capacity;
+  const std::size_t charged_bytes =
+      are_retained_buffers_limited_ && capacity > kMaxLimitedRetainedBytes ? capacity : 0;
+  if (charged_bytes == charged_input_bytes_) return;
+  limited_input_bytes += charged_bytes;
+  limited_input_bytes -= std::exchange(charged_input_bytes_, charged_bytes);
 }
 
 void Stream::handle_peer_shutdown() {
@@ -271,9 +291,8 @@ bool Stream::try_reserve_input(std::size_t size) {
     const std::size_t capacity = 2 * unconsumed.size() + size;
     std::unique_ptr<char[]> buffer(new (std::nothrow) char[capacity]);
     if (buffer == nullptr) return false;
-    input_capacity_ = capacity;
     unconsumed.copy(buffer.get(), unconsumed.size());
-    input_ = std::move(buffer);
+    set_input_buffer(std::move(buffer), capacity);
   }
   input_begin_ = 0;
   input_end_ = unconsumed.size();

@@ -74,10 +74,16 @@ class Stream final : private DescriptorWatcher {
     return {input_.get() + input_begin_, input_end_ - input_begin_};
   }
   void consume_input(std::size_t size) { input_begin_ += size; }
+  // The memory of the input buffer, or 0 if all input is consumed.
+  std::size_t get_held_input_bytes() const { return get_input().empty() ? 0 : input_capacity_; }
+  // Frees a large buffer if all input is consumed, as after each handle_input. Not inside that
+  // call.
+  void release_consumed_input();
   void set_reading_paused(bool is_paused);
   // While limited, the input buffer does not grow with the peer's rate. For unauthenticated peers.
   void set_read_size_limited(bool is_limited) { is_read_size_limited_ = is_limited; }
-  // Only small buffers are kept while they are empty. For clients, of which there may be thousands.
+  // Only small buffers are kept while they are empty, and reads are small while the large buffers
+  // of all such streams exceed a budget. For clients, of which there may be thousands.
   void limit_retained_buffers() { are_retained_buffers_limited_ = true; }
   // Lists the socket in `sockets` until it closes, or until forbid_eviction is called.
   void allow_eviction(std::shared_ptr<EvictableSockets> sockets) {
@@ -126,6 +132,7 @@ class Stream final : private DescriptorWatcher {
   std::size_t get_max_retained_bytes() const;
   // Returns false if the allocation fails.
   [[nodiscard]] bool try_reserve_input(std::size_t size);
+  void set_input_buffer(std::unique_ptr<char[]> buffer, std::size_t capacity);
   Status write_output();
   void update_watched_events();
   void stop_watching();
@@ -140,6 +147,7 @@ class Stream final : private DescriptorWatcher {
 
   std::unique_ptr<char[]> input_;
   std::size_t input_capacity_ = 0;
+  std::size_t charged_input_bytes_ = 0;  // To the budget of limit_retained_buffers.
   std::size_t input_begin_ = 0;
   std::size_t input_end_ = 0;
   std::size_t read_size_;

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "io/epoll_event_loop.h"
+#include "io/linux_memory_monitor.h"
 
 namespace epochgraph {
 namespace {
@@ -12,6 +13,11 @@ namespace {
 constexpr std::size_t kMaxBufferedBytes = 128 << 10;  // Of the input, and of the output.
 // All connections together buffer at most this many times bolt_max_open_result_bytes.
 constexpr std::int64_t kMaxFullTransactionCount = 2;
+constexpr std::size_t kMaxUnchargedInputBytes = 32 << 10;
+// The input of all connections takes at most this share of the available memory, but has room for
+// this many messages of bolt_max_message_bytes.
+constexpr std::uint64_t kAvailableMemoryDivisor = 4;
+constexpr std::int64_t kMinFullMessageCount = 4;
 
 }  // namespace
 
@@ -31,10 +37,14 @@ class BoltServer::Connection final : private StreamHandler, private bolt::Transp
   }
   ~Connection() override {
     if (charged_bytes_ > 0) server_.buffer_ledger_->set_usage({&server_, id_}, 0, {});
+    if (charged_input_bytes_ > 0) server_.input_ledger_->set_usage({&server_, id_}, 0, {});
     server_.connection_count_.add_amount(-1);
   }
 
-  std::int64_t get_charged_bytes() const { return charged_bytes_; }
+  std::int64_t get_charged_bytes(bool is_input) const {
+    return is_input ? charged_input_bytes_ : charged_bytes_;
+  }
+  void release_consumed_input() { stream_->release_consumed_input(); }
 
   void send_keep_alive() {
     if (!is_closing_ && session_->needs_keep_alive() && !has_unsent_output())
@@ -88,12 +98,21 @@ class BoltServer::Connection final : private StreamHandler, private bolt::Transp
 
   void update_charged_bytes() {
     const std::size_t byte_count = session_->get_buffered_bytes() + stream_->get_queued_bytes();
-    const std::int64_t previous_bytes = std::exchange(
-        charged_bytes_,
-        byte_count > 2 * kMaxBufferedBytes ? static_cast<std::int64_t>(byte_count) : 0);
-    if (charged_bytes_ == 0 && previous_bytes == 0) return;
-    server_.buffer_ledger_->set_usage({&server_, id_}, charged_bytes_, activity_time_);
-    if (charged_bytes_ <= previous_bytes) return;
+    charge_bytes(*server_.buffer_ledger_, charged_bytes_,
+                 byte_count > 2 * kMaxBufferedBytes ? byte_count : 0);
+    const std::size_t input_bytes =
+        session_->get_incoming_bytes() + stream_->get_held_input_bytes();
+    charge_bytes(*server_.input_ledger_, charged_input_bytes_,
+                 input_bytes > kMaxUnchargedInputBytes ? input_bytes : 0);
+  }
+
+  // `charged_bytes` is this connection's amount in `ledger`.
+  void charge_bytes(BufferLedger& ledger, std::int64_t& charged_bytes, std::size_t byte_count) {
+    const std::int64_t previous_bytes =
+        std::exchange(charged_bytes, static_cast<std::int64_t>(byte_count));
+    if (charged_bytes == 0 && previous_bytes == 0) return;
+    ledger.set_usage({&server_, id_}, charged_bytes, activity_time_);
+    if (charged_bytes <= previous_bytes) return;
     // Deferred, because a connection on the call stack must not be destroyed.
     server_.loop_.cancel_timer(server_.limit_timer_);
     server_.limit_timer_ =
@@ -106,6 +125,7 @@ class BoltServer::Connection final : private StreamHandler, private bolt::Transp
   std::shared_ptr<bolt::Session> session_;
   MonotonicTime activity_time_;
   std::int64_t charged_bytes_ = 0;  // Buffered for the client; 0 if that is a small amount.
+  std::int64_t charged_input_bytes_ = 0;
   bool is_draining_ = false;
   bool is_closing_ = false;
 };
@@ -123,6 +143,7 @@ BoltServer::~BoltServer() {
 void BoltServer::share_limits_with(const BoltServer& other) {
   connection_count_.share_total_with(other.connection_count_);
   buffer_ledger_ = other.buffer_ledger_;
+  input_ledger_ = other.input_ledger_;
   unauthenticated_sockets_ = other.unauthenticated_sockets_;
 }
 
@@ -153,28 +174,54 @@ void BoltServer::collect_metrics(MetricSamples& samples) const {
 void BoltServer::check_connections() {
   std::erase_if(connections_,
                 [now = loop_.get_time()](const auto& entry) { return entry.second->is_idle(now); });
-  for (const auto& [key, connection] : connections_) connection->send_keep_alive();
+  for (const auto& [key, connection] : connections_) {
+    connection->send_keep_alive();
+    connection->release_consumed_input();
+  }
+  update_input_limit();
   check_timer_ = loop_.start_timer(bolt::kKeepAliveInterval, [this] { check_connections(); });
 }
 
+void BoltServer::update_input_limit() {
+  static const LinuxMemoryMonitor memory_monitor;
+  std::uint64_t available_bytes = UINT64_MAX;
+  for (const MemoryLimit& limit : memory_monitor.read_usage().limits) {
+    available_bytes = std::min(available_bytes, limit.available_bytes);
+  }
+  const std::int64_t message_bytes =
+      std::min(services_.settings.bolt_max_message_bytes, INT64_MAX / kMinFullMessageCount);
+  max_input_bytes_ = std::max(static_cast<std::int64_t>(available_bytes / kAvailableMemoryDivisor),
+                              kMinFullMessageCount * message_bytes);
+}
+
 void BoltServer::enforce_buffer_limit() {
-  const auto max_bytes = kMaxFullTransactionCount * services_.settings.bolt_max_open_result_bytes;
-  while (const auto key = buffer_ledger_->take_excess_connection(max_bytes, loop_.get_time())) {
-    if (key->first == this) {
-      close_excess_connection(key->second);
-    } else {
-      key->first->loop_.post_task([key = *key] { key.first->close_excess_connection(key.second); });
+  for (const bool is_input : {false, true}) {
+    BufferLedger& ledger = is_input ? *input_ledger_ : *buffer_ledger_;
+    const std::int64_t max_bytes =
+        is_input ? max_input_bytes_
+                 : kMaxFullTransactionCount * services_.settings.bolt_max_open_result_bytes;
+    while (const auto key = ledger.take_excess_connection(max_bytes, loop_.get_time())) {
+      if (key->first == this) {
+        close_excess_connection(key->second, is_input);
+      } else {
+        key->first->loop_.post_task(
+            [key = *key, is_input] { key.first->close_excess_connection(key.second, is_input); });
+      }
     }
   }
 }
 
-void BoltServer::close_excess_connection(std::uint64_t id) {
+void BoltServer::close_excess_connection(std::uint64_t id, bool is_input) {
   const auto entry = connections_.find(id);
-  if (entry == connections_.end() || entry->second->get_charged_bytes() == 0) return;
+  if (entry == connections_.end() || entry->second->get_charged_bytes(is_input) == 0) return;
   spdlog::warn(
-      "closing a Bolt connection that buffers {} bytes: all connections exceed {} times "
-      "bolt_max_open_result_bytes",
-      entry->second->get_charged_bytes(), kMaxFullTransactionCount);
+      "closing a Bolt connection that buffers {} bytes: {}",
+      entry->second->get_charged_bytes(is_input),
+      is_input ? fmt::format("the input of all connections exceeds {} bytes, their share of the "
+                             "available memory",
+                             max_input_bytes_)
+               : fmt::format("all connections exceed {} times bolt_max_open_result_bytes",
+                             kMaxFullTransactionCount));
   connections_.erase(entry);
 }
 

@@ -35,12 +35,17 @@ class BoltServer {
   // Sends keep-alives and closes idle connections.
   void check_connections();
   void enforce_buffer_limit();
-  void close_excess_connection(std::uint64_t id);
+  void update_input_limit();
+  // `is_input` selects the ledger whose limit the connection has exceeded.
+  void close_excess_connection(std::uint64_t id, bool is_input);
 
   EpollEventLoop& loop_;
   bolt::Services services_;
   SharedCounter connection_count_;
   std::shared_ptr<BufferLedger> buffer_ledger_ = std::make_shared<BufferLedger>();
+  // Of received bytes that no complete message has consumed.
+  std::shared_ptr<BufferLedger> input_ledger_ = std::make_shared<BufferLedger>();
+  std::int64_t max_input_bytes_ = 0;
   std::shared_ptr<EvictableSockets> unauthenticated_sockets_ = std::make_shared<EvictableSockets>();
   std::uint64_t next_connection_id_ = 0;
   std::map<std::uint64_t, std::unique_ptr<Connection>> connections_;  // By id.

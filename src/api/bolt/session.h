@@ -61,6 +61,10 @@ class Session : public std::enable_shared_from_this<Session> {
   std::size_t get_buffered_bytes() const {
     return incoming_message_.size() + (transaction_ ? transaction_->result_bytes : 0);
   }
+  // The memory of a partly received message.
+  std::size_t get_incoming_bytes() const {
+    return incoming_message_.empty() ? 0 : incoming_message_.capacity();
+  }
 
  private:
   enum class State : std::uint8_t { kHandshake, kHello, kLogon, kReady, kFailed, kClosed };
