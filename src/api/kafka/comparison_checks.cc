@@ -228,7 +228,8 @@ void append_expectation(std::vector<Expression>& operands, std::size_t field_ind
 }
 
 struct ComparisonContext {
-  bool is_outermost = true;  // Only AND, OR and NOT enclose it.
+  // Only AND, OR and NOT enclose it, in the expression or in the WHERE of an iteration.
+  bool is_outermost = true;
   bool is_deferred = false;
   // Its false does not skip the message, so `=` may test for a placeholder.
   bool is_lenient = false;
@@ -295,6 +296,39 @@ void refine_simple_case(Expression& expression) {
   expression.kind = ExpressionKind::kCase;
 }
 
+bool has_where_operand(const Expression& expression) {
+  return expression.kind == ExpressionKind::kListComprehension ||
+         expression.kind == ExpressionKind::kQuantifier;
+}
+
+// (the element, which prevents constant folding): returns the enclosing comparison_error.
+Value start_element(std::span<const Value>, const FunctionContext&) {
+  return Value::make_string(std::exchange(get_null_causes().comparison_error, {}));
+}
+
+// (start_element(), result of the WHERE): returns the result.
+Value finish_element(std::span<const Value> arguments, const FunctionContext&) {
+  const std::string error =
+      std::exchange(get_null_causes().comparison_error, std::string(arguments[0].get_string()));
+  if (arguments[1].is_null() && !error.empty())
+    throw_error(ErrorCode::kEvaluationError, "{}", error);
+  return arguments[1];
+}
+
+template <FunctionDefinition::Implementation kImplementation>
+Expression make_element_call(std::vector<Expression> operands) {
+  static const FunctionDefinition kDefinition{.name = "<check element>",
+                                              .parameter_types = {kAnyType},
+                                              .result_type = kAnyType,
+                                              .implementation = kImplementation,
+                                              .is_variadic = true,
+                                              .accepts_null = true};
+  return {.kind = ExpressionKind::kFunction,
+          .type = operands.back().type,
+          .operands = std::move(operands),
+          .function = &kDefinition};
+}
+
 void refine_checks(Expression& expression, const ComparisonContext& context,
                    const FieldUsages& usages) {
   const bool is_negation =
@@ -305,7 +339,11 @@ void refine_checks(Expression& expression, const ComparisonContext& context,
   const ComparisonContext inner{
       is_outermost, is_outermost,
       context.is_lenient || is_negation || expression.kind == ExpressionKind::kCase};
-  for (Expression& operand : expression.operands) refine_checks(operand, inner, usages);
+  for (std::size_t index = 0; index < expression.operands.size(); ++index) {
+    const bool is_where = index == 1 && has_where_operand(expression);
+    refine_checks(expression.operands[index],
+                  is_where ? ComparisonContext{.is_lenient = inner.is_lenient} : inner, usages);
+  }
   if (is_comparison(expression)) refine_comparison(expression, context, usages);
   if (expression.kind == ExpressionKind::kSimpleCase) refine_simple_case(expression);
 }
@@ -354,6 +392,15 @@ void refine_comparison_checks(Expression& expression, FieldUsages usages) {
   split_comparison_chains(expression);
   add_usages(expression, usages);
   refine_checks(expression, {}, usages);
+}
+
+void add_element_checks(Expression& expression) {
+  for (Expression& operand : expression.operands) add_element_checks(operand);
+  if (!has_where_operand(expression)) return;
+  Expression& where = expression.operands[1];
+  Expression element{.kind = ExpressionKind::kVariable, .variable = expression.variable};
+  where = make_element_call<finish_element>(make_operands(
+      make_element_call<start_element>(make_operands(std::move(element))), std::move(where)));
 }
 
 }  // namespace epochgraph

@@ -22,5 +22,8 @@ void collect_field_usages(Expression expression, FieldUsages& usages);
 // in its field, and lets the other operands of the outermost AND or OR decide before a mismatch
 // counts.
 void refine_comparison_checks(Expression& expression, FieldUsages usages);
+// Call after refine_comparison_checks. Makes the WHERE of an iteration throw if it is null for an
+// element because of a comparison_error. It costs steps, so only a tracked expression gets it.
+void add_element_checks(Expression& expression);
 
 }  // namespace epochgraph

@@ -47,6 +47,7 @@ MappingExpression MessageEvaluator::compile_text(std::string_view text, TypeSet 
   refine_comparison_checks(bound.expression, field_usages_);
   BoundMappingExpression tracked = bind_mapping_expression(text, context_.get_schema());
   refine_comparison_checks(tracked.expression, field_usages_);
+  add_element_checks(tracked.expression);
   add_null_tracking(tracked.expression);
   return {compile_bound_expression(std::move(bound)), compile_bound_expression(std::move(tracked))};
 }
@@ -137,7 +138,11 @@ void MessageEvaluator::load_message(const SourceMessage& message) {
 Value MessageEvaluator::evaluate_expression(const MappingExpression& expression) {
   get_null_causes() = {};
   Value value = evaluate_plan(expression.plain);
-  if (value.is_null()) evaluate_tracked_expression(expression.tracked);
+  // Only the tracked expression tells whether an element's WHERE depends on a failed comparison.
+  if (value.is_null() || !get_null_causes().comparison_error.empty()) {
+    get_null_causes() = {};
+    evaluate_tracked_expression(expression.tracked);
+  }
   return value;
 }
 

@@ -485,6 +485,34 @@ TEST_F(MessageMapperTest, DecidedElementDoesNotHideAMissingFieldOfADerivedList) 
       "omitted");
 }
 
+TEST_F(MessageMapperTest, OrderOfOperandsInAnIterationDoesNotMatter) {
+  const SourceMessage message{{}, R"({"z": null, "items": [{"k": "score", "v": 95, "n": 5},
+      {"k": "country", "v": "US"}]})"};
+  const auto test_condition = [&](std::string_view condition) {
+    return map_message(fmt::format(R"({{"op":"noop","when":"{}"}})", condition), message);
+  };
+  for (const char* form :
+       {"any(i IN value.items WHERE {} AND {})", "size([i IN value.items WHERE {} AND {}]) > 0",
+        "any(j IN [1] WHERE j = 1 AND any(i IN value.items WHERE {} AND {}))",
+        "any(i IN value.items WHERE {} AND any(j IN [1] WHERE j = 1 AND {}))"}) {
+    const auto expect_result = [&](const char* left, const char* right, const auto& matcher) {
+      for (const std::string& condition : {fmt::format(fmt::runtime(form), left, right),
+                                           fmt::format(fmt::runtime(form), right, left)})
+        EXPECT_THAT(test_condition(condition), matcher) << condition;
+    };
+    expect_result("i.v > 100", "i.k = 'country'", HasSubstr("type error"));
+    expect_result("i.x = 0", "i.k = 'score'", HasSubstr("the message lacks"));
+    expect_result("(i.x = 0 OR i.x IS NULL)", "i.n > 100", "");
+    // A mismatch that the enclosing iteration would decide still fails in the inner one.
+    if (std::string_view(form).find("{} AND any") != std::string_view::npos) continue;
+    expect_result("i.v = 'US'", "i.k = 'country'", R"({"op":"noop"})");
+    expect_result("i.v = 'NL'", "i.k = 'country'", "");
+    expect_result("i.v = 'US'", "i.k = 'country' AND value.z", "");
+  }
+  EXPECT_THAT(test_condition("value.items[0].v = '95' AND any(j IN [1] WHERE j = 1 AND j > 0)"),
+              HasSubstr("type error"));
+}
+
 TEST_F(MessageMapperTest, ResetsTheStepLimitForEachMessage) {
   const auto mapper = *MessageMapper::compile_mapping(
       R"j([{"when": "all(n IN range(1, value) WHERE n <> 7)", "op": "noop"},

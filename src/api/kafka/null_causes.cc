@@ -61,7 +61,7 @@ Value open_scope(Arguments, const FunctionContext&) {
 }
 
 enum class ScopeKind : std::uint8_t {
-  kPlain,            // A CASE or one of its tests.
+  kPlain,            // An AND, an OR, a CASE or one of its tests.
   kCoalesce,         // Counts as one field, whose path is a third argument.
   kBranch,           // The result of a THEN.
   kCoalesceOperand,  // Any but the last.
@@ -125,6 +125,7 @@ Value close_scope(Arguments arguments, const FunctionContext&) {
   // If no later operand is an explicit null, the stored value stays.
   if constexpr (kKind == ScopeKind::kCoalesceOperand) is_missing |= !inner.conversion_error.empty();
   causes.has_missing_field |= is_missing;
+  if (!inner.comparison_error.empty()) causes.comparison_error = inner.comparison_error;
   if (is_missing) causes.missing_paths.merge(inner.missing_paths);
   if constexpr (kKind == ScopeKind::kCoalesceOperand || kKind == ScopeKind::kLastCoalesceOperand) {
     // A null subject, as in `coalesce(value.before.f, value.after.f)`, only selects the next one.
@@ -228,7 +229,8 @@ void track_nulls(Expression& expression) {
   if (is_coalesce) {
     wrap_in_scope<ScopeKind::kCoalesce>(expression);
     append_path(expression);
-  } else if (is_case(expression)) {
+  } else if (is_case(expression) || expression.kind == ExpressionKind::kAnd ||
+             expression.kind == ExpressionKind::kOr) {
     wrap_in_scope<ScopeKind::kPlain>(expression);
   } else if (expression.kind == ExpressionKind::kQuantifier) {
     wrap_in_scope<ScopeKind::kElement>(expression.operands[1]);

@@ -13,8 +13,8 @@ namespace epochgraph {
 struct NullCauses {
   bool has_missing_field = false;
   std::string conversion_error;
-  // Of a comparison in the outermost AND or OR, which gives null so that another operand can
-  // decide.
+  // Of a comparison in the outermost AND or OR of the expression or of a WHERE, which gives null so
+  // that another operand can decide.
   std::string comparison_error;
   // The expression has read a field of a null.
   bool has_null_subject = false;
