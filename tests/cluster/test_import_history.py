@@ -286,6 +286,25 @@ def test_role_ingest_refuses_a_file_within_an_earlier_period(
     assert count_edges(cluster) == 77
 
 
+def test_role_ingest_refuses_an_excerpt_with_a_sparse_second_timestamp(
+    start_cluster, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    cluster = start_cluster_with_tokens(start_cluster, monkeypatch)
+
+    def write_hours(hours: range) -> list[str]:
+        path = tmp_path / f"{hours.start}.csv"
+        times = {hour: f"2027-01-01T{hour:02}:00:00Z" for hour in hours}
+        rows = [f"a,b,{time},{time if hour % 4 == 0 else ''}\n" for hour, time in times.items()]
+        path.write_text("from,to,at,approved_at\n" + "".join(rows))
+        return ["--number-rows", "--edges", f"SENT:Card:Card={path}"]
+
+    for hours in (range(8), range(8, 16)):
+        run_import(cluster, *write_hours(hours))
+    assert "may be an excerpt" in get_refusal(cluster, *write_hours(range(5, 13, 7)))
+    run_import(cluster, *write_hours(range(16, 24)))
+    assert count_edges(cluster) == 24
+
+
 def test_overlapping_export_adds_no_edges(cluster: Cluster, tmp_path: Path) -> None:
     run_import(cluster, *write_edges(tmp_path / "monday.csv", range(1000, 2000)))
     for amounts in (range(1999, 3000), range(1998, 3000), range(1001), range(1040)):

@@ -25,6 +25,7 @@ def import_files(cluster: Cluster, directory: Path, *files: tuple[list[str], lis
         lines = [",".join(["from", "to", *columns])]
         for number in numbers:
             cells = {"amount": str(number), "at": f"{2000 + number}-01-01T00:00:00Z"}
+            cells["approved_at"] = f"{1980 + number % 20}-01-01T00:00:00Z"
             lines.append(",".join(["a", "b", *(cells[column] for column in columns)]))
         path = directory / f"{index}.csv"
         path.write_text("\n".join(lines) + "\n")
@@ -48,6 +49,15 @@ def test_shared_rows_are_refused(cluster: Cluster, tmp_path: Path) -> None:
     ]:
         assert "if all rows are different" in import_files(cluster, tmp_path, first, second)
     assert import_files(cluster, tmp_path, first, (["at"], shuffle_range(200, 400))) == ""
+    assert count_edges(cluster) == 400
+
+
+def test_second_timestamp_does_not_hide_shared_rows(cluster: Cluster, tmp_path: Path) -> None:
+    columns = ["approved_at", "at"]
+    first = (columns, list(range(200)))
+    overlapping = (columns, shuffle_range(180, 400))
+    assert "if all rows are different" in import_files(cluster, tmp_path, first, overlapping)
+    assert import_files(cluster, tmp_path, first, (columns, shuffle_range(200, 400))) == ""
     assert count_edges(cluster) == 400
 
 

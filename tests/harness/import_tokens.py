@@ -15,7 +15,7 @@ SCHEMA = {
         "SENT": {
             "endpoints": [["Card", "Card"]],
             "id": "int",
-            "props": {"amount": "int", "at": "timestamp"},
+            "props": {"amount": "int", "at": "timestamp", "approved_at": "timestamp"},
         },
     },
 }

@@ -14,6 +14,7 @@ namespace {
 constexpr std::size_t kMaxProjectionCount = 8;
 constexpr std::uint64_t kMaxSampledRowCount = 1'000'000;
 constexpr std::size_t kMaxComparedFileCount = 8;
+constexpr std::size_t kMaxTimestampCount = 8;
 constexpr std::size_t kMaxRangeTestCount = 256;
 // The parts of one table share about as many rows by chance as they repeat within themselves.
 constexpr std::size_t kMinSharedToRepeatedRatio = 10;
@@ -51,7 +52,12 @@ void SharedRowFinder::add_file(std::size_t file_index, const CsvHeader& header,
     if (!names.empty() && std::ranges::none_of(projections_, is_equal) &&
         std::cmp_less(std::ranges::count(projections_, type_hash, &Projection::type_hash),
                       kMaxProjectionCount)) {
-      projections_.push_back({type_hash, std::move(names), timestamp_names, {}});
+      PropertyNames common_timestamp_names;
+      for (const std::string& name : timestamp_names) {
+        if (names.contains(name) && common_timestamp_names.size() < kMaxTimestampCount)
+          common_timestamp_names.insert(name);
+      }
+      projections_.push_back({type_hash, std::move(names), std::move(common_timestamp_names), {}});
     }
     // `other` was compared with the earlier files, and is compared with the later ones.
     if (other.names == file.names) break;
@@ -73,31 +79,34 @@ void SharedRowFinder::add_row(std::size_t file_index, const std::vector<CsvCell>
       continue;
     }
     std::uint64_t hash = endpoint_hash;
-    std::optional<std::int64_t> time_ms;
     for (const std::string& name : projection.names) {
       simdjson::dom::element value;
       const std::string text =
           properties[name].get(value) == simdjson::SUCCESS ? simdjson::minify(value) : "null";
       hash = XXH3_64bits_withSeed(text.data(), text.size(), hash);
-      if (std::int64_t number = 0; !time_ms && projection.timestamp_names.contains(name) &&
-                                   properties[name].get(number) == simdjson::SUCCESS) {
-        time_ms = number;
-      }
     }
     if (hash % (row_count_ / kMaxSampledRowCount + 1) != 0) continue;
+    SampledRow row{hash, file_index, {}};
+    for (const std::string& name : projection.timestamp_names) {
+      std::int64_t time_ms = 0;
+      const bool has_value = properties[name].get(time_ms) == simdjson::SUCCESS;
+      row.times_ms.push_back(has_value ? std::optional(time_ms) : std::nullopt);
+    }
     const std::lock_guard lock(mutex_);
-    projection.rows.push_back({hash, file_index, time_ms});
+    projection.rows.push_back(std::move(row));
   }
 }
 
-bool SharedRowFinder::shares_time_range(const std::vector<SampledRow>& rows, FileIndexPair pair) {
+bool SharedRowFinder::shares_time_range(const std::vector<SampledRow>& rows, FileIndexPair pair,
+                                        std::size_t timestamp_index) {
   std::vector<std::int64_t> shared_times;
   const SampledRow* first_file_row = nullptr;
   for (const SampledRow& row : rows) {
     if (row.file_index == pair.first) first_file_row = &row;
-    if (row.file_index == pair.second && row.time_ms && first_file_row != nullptr &&
+    const std::optional<std::int64_t>& time_ms = row.times_ms[timestamp_index];
+    if (row.file_index == pair.second && time_ms && first_file_row != nullptr &&
         first_file_row->hash == row.hash) {
-      shared_times.push_back(*row.time_ms);
+      shared_times.push_back(*time_ms);
     }
   }
   if (shared_times.size() < kMinSharedToRepeatedRatio) return false;
@@ -108,7 +117,8 @@ bool SharedRowFinder::shares_time_range(const std::vector<SampledRow>& rows, Fil
   const std::int64_t max_time = shared_times[shared_times.size() - 1 - outer_count];
   const auto count_rows = [&](std::size_t file_index) {
     return static_cast<std::size_t>(std::ranges::count_if(rows, [&](const SampledRow& row) {
-      return row.file_index == file_index && row.time_ms >= min_time && row.time_ms <= max_time;
+      const std::optional<std::int64_t>& time_ms = row.times_ms[timestamp_index];
+      return row.file_index == file_index && time_ms >= min_time && time_ms <= max_time;
     }));
   };
   return (shared_times.size() - 2 * outer_count) * kSimilarityDivisor >=
@@ -118,16 +128,17 @@ bool SharedRowFinder::shares_time_range(const std::vector<SampledRow>& rows, Fil
 std::optional<SharedRowFinder::FileIndexPair> SharedRowFinder::compare_files(
     Projection& projection) const {
   auto& rows = projection.rows;
-  std::ranges::sort(rows);
+  std::ranges::sort(rows, {}, &SampledRow::get_key);
   std::map<std::size_t, std::size_t> repeated_counts;
   for (std::size_t index = 1; index < rows.size(); ++index) {
-    if (rows[index] == rows[index - 1]) ++repeated_counts[rows[index].file_index];
+    if (rows[index].get_key() == rows[index - 1].get_key())
+      ++repeated_counts[rows[index].file_index];
   }
-  rows.erase(std::ranges::unique(rows).begin(), rows.end());
+  rows.erase(std::ranges::unique(rows, {}, &SampledRow::get_key).begin(), rows.end());
   std::map<std::size_t, std::size_t> distinct_counts;
   std::map<FileIndexPair, std::size_t> shared_counts;
   for (std::size_t index = 0; index < rows.size(); ++index) {
-    const auto& [hash, file_index, time_ms] = rows[index];
+    const auto [hash, file_index] = rows[index].get_key();
     ++distinct_counts[file_index];
     const std::size_t end_index = std::min(rows.size(), index + 1 + kMaxComparedFileCount);
     for (std::size_t next = index + 1; next < end_index && rows[next].hash == hash; ++next)
@@ -138,11 +149,14 @@ std::optional<SharedRowFinder::FileIndexPair> SharedRowFinder::compare_files(
     const std::size_t repeated_count = repeated_counts[pair.first] + repeated_counts[pair.second];
     const std::size_t distinct_count =
         std::min(distinct_counts[pair.first], distinct_counts[pair.second]);
-    if (shared_count >= kMinSharedToRepeatedRatio * (repeated_count + 1) &&
-        list_common_names(pair) == projection.names &&
-        (shared_count * kSimilarityDivisor >= distinct_count ||
-         (++range_test_count <= kMaxRangeTestCount && shares_time_range(rows, pair)))) {
-      return pair;
+    if (shared_count < kMinSharedToRepeatedRatio * (repeated_count + 1) ||
+        list_common_names(pair) != projection.names) {
+      continue;
+    }
+    if (shared_count * kSimilarityDivisor >= distinct_count) return pair;
+    if (++range_test_count > kMaxRangeTestCount) continue;
+    for (std::size_t index = 0; index < projection.timestamp_names.size(); ++index) {
+      if (shares_time_range(rows, pair, index)) return pair;
     }
   }
   return std::nullopt;

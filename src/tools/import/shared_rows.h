@@ -2,6 +2,8 @@
 // are compared on their endpoints and the properties that both have.
 #pragma once
 
+#include <absl/container/inlined_vector.h>
+
 #include <cstdint>
 #include <map>
 #include <mutex>
@@ -32,15 +34,16 @@ class SharedRowFinder {
   struct SampledRow {
     std::uint64_t hash = 0;
     std::size_t file_index = 0;
-    std::optional<std::int64_t> time_ms;  // Its first timestamp that has a value.
+    // One for each of Projection::timestamp_names. They are part of the hash.
+    absl::InlinedVector<std::optional<std::int64_t>, 1> times_ms;
 
-    auto operator<=>(const SampledRow&) const = default;
+    auto get_key() const { return std::pair(hash, file_index); }
   };
   // The properties that some two files have in common.
   struct Projection {
     std::uint32_t type_hash = 0;
     PropertyNames names;
-    PropertyNames timestamp_names;
+    PropertyNames timestamp_names;  // A subset of `names`.
     std::vector<SampledRow> rows;
   };
   struct File {
@@ -49,8 +52,9 @@ class SharedRowFinder {
   };
 
   PropertyNames list_common_names(FileIndexPair pair) const;
-  // True if the files share most rows of a range of time. `rows` are sorted and distinct.
-  static bool shares_time_range(const std::vector<SampledRow>& rows, FileIndexPair pair);
+  // True if the files share most rows of a range of one timestamp. `rows` are sorted and distinct.
+  static bool shares_time_range(const std::vector<SampledRow>& rows, FileIndexPair pair,
+                                std::size_t timestamp_index);
   std::optional<FileIndexPair> compare_files(Projection& projection) const;
 
   std::map<std::size_t, File> files_;

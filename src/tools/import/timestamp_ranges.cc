@@ -64,14 +64,11 @@ void merge_timestamp_ranges(const std::vector<TimestampRange>& other,
 
 bool have_common_period(const std::vector<TimestampRange>& left,
                         const std::vector<TimestampRange>& right) {
-  bool has_common_property = false;
-  for (const TimestampRange& range : left) {
+  return std::ranges::any_of(left, [&](const TimestampRange& range) {
     const auto other = std::ranges::find(right, range.name_hash, &TimestampRange::name_hash);
-    if (other == right.end() || is_empty_range(range) || is_empty_range(*other)) continue;
-    if (range.max_time < other->min_time || range.min_time > other->max_time) return false;
-    has_common_property = true;
-  }
-  return has_common_property;
+    return other != right.end() &&
+           std::max(range.min_time, other->min_time) <= std::min(range.max_time, other->max_time);
+  });
 }
 
 bool are_ranges_contained(const std::vector<TimestampRange>& inner,

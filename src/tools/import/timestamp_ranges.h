@@ -34,8 +34,7 @@ class TimestampRangeCollector {
 // `other` is from the same file.
 void merge_timestamp_ranges(const std::vector<TimestampRange>& other,
                             std::vector<TimestampRange>& ranges);
-// Whether the files have values of a common property, and the ranges of all such properties
-// overlap.
+// Whether the ranges of some common property overlap. An excerpt may lack the values of another.
 bool have_common_period(const std::vector<TimestampRange>& left,
                         const std::vector<TimestampRange>& right);
 // Whether each bound of `inner` lies within a range of `outer`, which joins those of several files.
