@@ -21,7 +21,7 @@ constexpr Duration kVerificationInterval = 5ms;
 constexpr Duration kMinReportedWait = 3s;
 constexpr std::uint64_t kMaxScannedBytes = std::uint64_t{8} << 20;  // Per iteration.
 constexpr const char* kMissingEpochRemedy =
-    "start the sequencer that has the epochs, or restore a backup if none does";
+    "start the sequencer that has the epochs, or use `epochgraph backup recover` if none does";
 
 }  // namespace
 
@@ -150,7 +150,7 @@ std::vector<std::string> CampaignGuard::describe_waits(MonotonicTime now) const 
     if (raft_.has_seen_log_since(now - kMinReportedWait)) return {};
     return {
         fmt::format("sequencer {} has no log, and hears no member that has one; start such a "
-                    "member, or restore a backup if there is none",
+                    "member, or use `epochgraph backup recover` if there is none",
                     own_name)};
   }
   std::vector<std::string> descriptions;
@@ -216,7 +216,7 @@ void CampaignGuard::update_restriction(MonotonicTime now) {
   next_log_time_ = now + kLogInterval;
   spdlog::error(
       "storage nodes have applied epoch {}, which this sequencer's log lacks, so it does not lead; "
-      "start the sequencer that has it, or restore a backup if none does",
+      "start the sequencer that has it, or use `epochgraph backup recover` if none does",
       applied_epoch);
 }
 
