@@ -35,7 +35,29 @@ std::optional<Catalog> abandon_splits(const Catalog& current) {
   return catalog;
 }
 
+// Tolerates malformed records, since the batch may not be validated yet.
+template <typename Visitor>
+void visit_deleted_nodes(const Catalog& catalog, std::string_view records, Visitor visitor) {
+  Record record;
+  for (ByteReader reader(records); reader.is_ok() && !reader.is_at_end();) {
+    const std::string_view bytes = reader.read_string();
+    if (static_cast<Operation>(ByteReader(bytes).read_byte()) == Operation::kDeleteNode &&
+        decode_record(bytes, record)) {
+      visitor(catalog.make_key(record.node.label, record.node.id));
+    }
+  }
+}
+
 }  // namespace
+
+bool deletes_split_node(const Catalog& catalog, std::string_view records) {
+  if (catalog.split_nodes.empty()) return false;
+  bool is_found = false;
+  visit_deleted_nodes(catalog, records, [&](const NodeKey& key) {
+    is_found = is_found || catalog.find_split_node(key) != nullptr;
+  });
+  return is_found;
+}
 
 void CatalogTuner::record_statistics(const ReplicaStatistics& statistics) {
   for (const NodeKey& key : statistics.hub_candidates) {
@@ -59,20 +81,13 @@ std::optional<Catalog> CatalogTuner::remove_deleted_splits(const Catalog& curren
                                                            std::string_view records) {
   if (current.split_nodes.empty() && hub_candidates_.empty()) return std::nullopt;
   std::optional<Catalog> catalog;
-  Record record;
-  for (ByteReader reader(records); !reader.is_at_end();) {
-    const std::string_view bytes = reader.read_string();
-    if (static_cast<Operation>(ByteReader(bytes).read_byte()) != Operation::kDeleteNode ||
-        !decode_record(bytes, record)) {
-      continue;
-    }
-    const NodeKey key = current.make_key(record.node.label, record.node.id);
+  visit_deleted_nodes(current, records, [&](const NodeKey& key) {
     std::erase(hub_candidates_, key);
-    if (current.find_split_node(key) == nullptr) continue;
+    if (current.find_split_node(key) == nullptr) return;
     attempted_spare_bytes_.erase(key);
     if (!catalog) catalog = current;
     std::erase_if(catalog->split_nodes, [&](const SplitNode& node) { return node.key == key; });
-  }
+  });
   return catalog;
 }
 

@@ -12,6 +12,9 @@
 
 namespace epochgraph {
 
+// True if the record sequence `records` deletes a split node of `catalog`.
+bool deletes_split_node(const Catalog& catalog, std::string_view records);
+
 class CatalogTuner {
  public:
   // `settings` outlives the tuner.

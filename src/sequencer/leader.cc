@@ -60,7 +60,8 @@ void Leader::handle_batch(ServerId gateway, SubmitBatch batch) {
   if (headroom != nullptr && headroom->resources.memory.limit_bytes > 0)
     batches_.set_available_memory(headroom->resources.memory.available_bytes);
   has_received_large_batch_ = has_received_large_batch_ || batch.records.size() >= kLargeBatchBytes;
-  batches_.add_batch(gateway, std::move(batch), context.loop.get_time());
+  const Status catalog_status = check_split_deletes(batch.records);
+  batches_.add_batch(gateway, std::move(batch), context.loop.get_time(), catalog_status);
 }
 
 void Leader::handle_command(ServerId gateway, SubmitCommand command) {

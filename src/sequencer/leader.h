@@ -137,6 +137,10 @@ class Leader : private LeaderDependencies {
   // kThrottled if `catalog` and those of the retained epochs would take too much of a node's
   // memory.
   Status check_catalog_memory(const Catalog& catalog, bool excludes_reserve = false) const;
+  // For the catalog of a move or of a split node's delete.
+  Status check_spare_catalog_memory() const;
+  // Fails if `records` would end a split, and the catalog of that change does not fit.
+  Status check_split_deletes(std::string_view records) const;
 
   const raft::Term term_;
   const raft::LogIndex first_index_;

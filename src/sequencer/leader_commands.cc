@@ -25,7 +25,7 @@ constexpr std::int64_t kConfirmationToleranceMs = 60'000;
 constexpr std::uint64_t kCopiesPerCatalog = 2;
 // The retained catalogs take at most this fraction of the memory that is available without them.
 constexpr std::uint64_t kCatalogMemoryDivisor = 4;
-// Moves with a smaller catalog never wait, since they may relieve a node that has no memory left.
+// With a smaller catalog, moves and deletes never wait: they may relieve a node without memory.
 constexpr std::uint64_t kMinDeferringCatalogBytes = std::uint64_t{64} << 10;
 
 }  // namespace
@@ -74,9 +74,10 @@ Status Leader::check_catalog_memory(const Catalog& catalog, bool excludes_reserv
          {progress.find_storage_headroom(server.id), progress.find_member_headroom(server.id)}) {
       if (headroom == nullptr || !headroom->is_current(context.loop.get_time())) continue;
       const Headroom& memory = headroom->resources.memory;
+      // Near or inside the reserve, a quarter of the available memory is still usable.
       const std::uint64_t usable_bytes =
           memory.available_bytes -
-          (excludes_reserve ? std::min(memory.available_bytes, memory.reserve_bytes) : 0);
+          (excludes_reserve ? std::min(memory.available_bytes / 4 * 3, memory.reserve_bytes) : 0);
       if (memory.limit_bytes == 0 || retained_bytes + catalog_bytes <=
                                          (usable_bytes + retained_bytes) / kCatalogMemoryDivisor) {
         continue;
@@ -89,6 +90,23 @@ Status Leader::check_catalog_memory(const Catalog& catalog, bool excludes_reserv
     }
   }
   return {};
+}
+
+Status Leader::check_spare_catalog_memory() const {
+  if (estimate_catalog_bytes(*catalog_) < kMinDeferringCatalogBytes) return {};
+  // Catalogs that take a part of the reserve would throttle ingestion.
+  return check_catalog_memory(*catalog_, /*excludes_reserve=*/true);
+}
+
+Status Leader::check_split_deletes(std::string_view records) const {
+  if (!is_ready() || catalog_->cluster_version < kThirdClusterVersion ||
+      !deletes_split_node(*catalog_, records)) {
+    return {};
+  }
+  const Status status = check_spare_catalog_memory();
+  if (status) return {};
+  return make_error(ErrorCode::kThrottled, "the delete of a split hub copies the schema: {}",
+                    status.get_error().message);
 }
 
 Status Leader::execute_command(const UpdateMetadata& command) {
@@ -235,9 +253,7 @@ void Leader::plan_changes(MonotonicTime now) {
     open_.catalog->cluster_version = version;
     return;
   }
-  // Catalogs that take a part of the reserve would throttle ingestion.
-  const bool defers_new_moves = estimate_catalog_bytes(*catalog_) >= kMinDeferringCatalogBytes &&
-                                !check_catalog_memory(*catalog_, /*excludes_reserve=*/true);
+  const bool defers_new_moves = !check_spare_catalog_memory();
   if (auto topology = plan_moves(catalog_->topology, progress, settings, now, defers_new_moves)) {
     open_.catalog = *catalog_;
     open_.catalog->topology = std::move(*topology);

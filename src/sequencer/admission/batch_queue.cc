@@ -36,7 +36,7 @@ AddressedReply make_refusal(const RequestOrigin& origin, Error error, std::uint6
            .error = std::move(error)}};
 }
 
-void BatchQueue::add_batch(ServerId gateway, SubmitBatch batch, MonotonicTime now) {
+void BatchQueue::add_batch(ServerId gateway, SubmitBatch batch, MonotonicTime now, const Status& catalog_status) {
   const RequestOrigin origin{gateway, batch.request_id};
   const BatchKey key{batch.previous_position, origin};
   const auto known = streams_.find(batch.stream);
@@ -55,6 +55,7 @@ void BatchQueue::add_batch(ServerId gateway, SubmitBatch batch, MonotonicTime no
   if (status) status = check_held_bytes(batch.previous_position > position, may_use_reserve, now);
   if (status) status = check_broadcast_size(batch.records, *state_.catalog, settings_);
   if (status) status = check_batch_memory(batch.records.size(), now);
+  if (status && batch.last_position > position) status = catalog_status;
   if (!status) return replies_.push_back(make_refusal(origin, status.get_error()));
 
   const MonotonicTime deadline = now + std::clamp(batch.timeout, Duration(), kMaxHoldTime);

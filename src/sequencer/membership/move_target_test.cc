@@ -50,6 +50,9 @@ TEST(MoveTargetTest, MoveThatProceedsInsideTheMemoryReserveIsKept) {
 // Three replicas and a spare. The memory of the sequencers takes no second catalog.
 class CatalogMemoryTest : public testing::Test {
  protected:
+  explicit CatalogMemoryTest(const ClusterShape& shape = {})
+      : cluster_(shape, {.retention_ms = 10'000}) {}
+
   void SetUp() override {
     cluster_.wait_for_leader();
     cluster_.add_machine(spare_, false);
@@ -75,7 +78,7 @@ class CatalogMemoryTest : public testing::Test {
   }
   bool has_moved_to_spare() { return std::ranges::count(get_placement().replicas, spare_.id) > 0; }
 
-  TestCluster cluster_{{}, {.retention_ms = 10'000}};
+  TestCluster cluster_;
   const ServerDescriptor spare_{
       .id = ServerId(20), .name = "a", .is_storage = true, .address = "a:1"};
 };
@@ -95,6 +98,51 @@ TEST_F(CatalogMemoryTest, MoveOfAStalledPartitionDoesNotWait) {
   cluster_.cut_power(replicas[1]);
   cluster_.submit_command(DrainServer{replicas[0]});
   EXPECT_TRUE(cluster_.run_until([&] { return has_moved_to_spare(); }, 30s));
+}
+
+TEST_F(CatalogMemoryTest, MoveDoesNotWaitForANodeInsideAReserveThatHoldsManyCatalogs) {
+  for (const auto& [id, sequencer] : cluster_.sequencers)
+    cluster_.simulator.get_server(id).memory.limit_bytes = 1 << 30;
+  // The reserve is at least 256 MiB.
+  const ServerId follower(cluster_.wait_for_leader() == ServerId(1) ? 2 : 1);
+  cluster_.simulator.get_server(follower).memory.get_used_bytes = [] { return 800 << 20; };
+  cluster_.run_for(1s);
+  cluster_.submit_command(DrainServer{get_placement().replicas.front()});
+  EXPECT_TRUE(cluster_.run_until([&] { return has_moved_to_spare(); }, 5s));
+}
+
+class SplitCatalogMemoryTest : public CatalogMemoryTest {
+ protected:
+  SplitCatalogMemoryTest() : CatalogMemoryTest({.partition_count = 2}) {}
+
+  void SetUp() override {
+    cluster_.wait_for_leader();
+    cluster_.run_for(1s);
+    cluster_.get_storage().send_statistics(
+        {.hub_candidates = {cluster_.catalog->make_key(LabelId(), Scalar::make_int(kHubId))}});
+    cluster_.run_for(1s);
+    CatalogMemoryTest::SetUp();
+    ASSERT_EQ(cluster_.get_gateway().catalog.split_nodes.size(), 1U);
+  }
+
+  SubmitReply submit_delete(const std::string& stream, std::int64_t id) {
+    std::string records;
+    append_record({.operation = Operation::kDeleteNode, .node = {LabelId(), Scalar::make_int(id)}},
+                  records);
+    return cluster_.wait_for_reply(cluster_.send_request(
+        SubmitBatch{.timeout = 2s, .stream = stream, .last_position = 1, .records = records}));
+  }
+
+  static constexpr std::int64_t kHubId = 9;
+};
+
+TEST_F(SplitCatalogMemoryTest, DeleteOfASplitNodeWaitsUntilRetainedCatalogsAreReleased) {
+  EXPECT_EQ(get_error_code(submit_delete("other", kHubId + 1)), std::nullopt);
+  EXPECT_EQ(get_error_code(submit_delete("hub", kHubId)), ErrorCode::kThrottled);
+  cluster_.run_for(12s);
+  EXPECT_EQ(get_error_code(submit_delete("hub", kHubId)), std::nullopt);
+  cluster_.run_for(1s);
+  EXPECT_TRUE(cluster_.get_gateway().catalog.split_nodes.empty());
 }
 
 }  // namespace
