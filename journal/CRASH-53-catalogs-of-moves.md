@@ -14,4 +14,13 @@ stops the horizon, so its moves never wait. Nor do those with a catalog below 64
 **Tests.** `CatalogMemoryTest` in `src/sequencer/membership/move_target_test.cc`; its first case fails without the fix. The tester's script then saw no
 outage, and 32 moves in 70 s, against 94 with the failed attempt.
 
-**Cost and limit.** Moves are slower with a large schema on small nodes, down to one round per `retention_ms`. The catalog that ends a deleted hub's split is not checked; there is at most one for each split.
+**Two later parts**, from a model's reading of the fix:
+
+- One node inside its reserve had no room for any catalog, so all moves ran at one round per `retention_ms`, although it had 224 MiB available. The catalogs may now always take a
+  sixteenth of a node's available memory. The tester's script still saw no outage, with 31 moves.
+- The delete of a split hub retained a catalog without a check. With 20,000 properties, 47 such deletes throttled the upserts of another stream. The leader now refuses the delete
+  with `THROTTLED` under the condition for moves. Leaving the split in place instead would keep the hub's id in every snapshot.
+
+`MoveDoesNotWaitForANodeInsideAReserveThatHoldsManyCatalogs` and `DeleteOfASplitNodeWaitsUntilRetainedCatalogsAreReleased` fail without them.
+
+**Cost and limit.** Moves and deletes of split hubs are slower with a large schema on small nodes, down to one round per `retention_ms`. Deletes that the leader already holds are not checked again.

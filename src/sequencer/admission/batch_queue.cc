@@ -36,7 +36,8 @@ AddressedReply make_refusal(const RequestOrigin& origin, Error error, std::uint6
            .error = std::move(error)}};
 }
 
-void BatchQueue::add_batch(ServerId gateway, SubmitBatch batch, MonotonicTime now, const Status& catalog_status) {
+void BatchQueue::add_batch(ServerId gateway, SubmitBatch batch, MonotonicTime now,
+                           const Status& catalog_status) {
   const RequestOrigin origin{gateway, batch.request_id};
   const BatchKey key{batch.previous_position, origin};
   const auto known = streams_.find(batch.stream);

@@ -64,7 +64,8 @@ class BatchQueue {
       : state_(state), settings_(settings), metadata_(metadata) {}
 
   // An error in `catalog_status` refuses a valid batch, unless it is already held or admitted.
-  void add_batch(ServerId gateway, SubmitBatch batch, MonotonicTime now, const Status& catalog_status = {});
+  void add_batch(ServerId gateway, SubmitBatch batch, MonotonicTime now,
+                 const Status& catalog_status = {});
   // Answers replays and conflicts. This call and the next require that `state` includes every
   // entry of earlier terms.
   void check_batches();
