@@ -4,6 +4,6 @@
 
 **Cause.** Each pattern had its own matcher for each property, so the cache held 42 such patterns instead of 128, and each row compiled the others again.
 
-**Fix.** A thread's patterns share the matchers of its first 16 properties.
+**Fix.** A thread's patterns share the matchers of their properties; at first only of 16 (PROMISE-73).
 
 **Test.** `RegexTest.ListOfPatternsWithUnicodeClassesStaysCompiled`. **Cost.** Up to 8 MiB more for each thread that matches such patterns.

@@ -54,6 +54,7 @@ Result<std::vector<Value>> resolve_parameters(const BoundQuery& query, const Val
 BoundQuery QueryBinder::bind_statement(const QuerySyntax& syntax) {
   query_.mode = syntax.mode;
   query_.query = bind_union(syntax, {}, query_.column_names);
+  for (const PassedComparison& passed : narrowed_comparisons_) add_alternatives_check(passed);
   return std::move(query_);
 }
 

@@ -175,7 +175,7 @@ Expression QueryBinder::make_binary(BinaryOperator binary_operator, Expression l
   }
   const bool is_comparison =
       binary_operator < BinaryOperator::kAdd || binary_operator > BinaryOperator::kXor;
-  if (is_comparison && !check_comparison(binary_operator, left, right, offset)) {
+  if (is_comparison && !check_narrowed_comparison(binary_operator, left, right, offset)) {
     return make_call_expression(
         kComparisonChainFunction,
         make_operands(std::move(left), make_chain_operator(binary_operator, true),

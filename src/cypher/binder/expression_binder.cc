@@ -244,9 +244,11 @@ Expression QueryBinder::bind_connective(const ExpressionSyntax& syntax) {
   Expression operation{
       .kind = syntax.kind == SyntaxKind::kAnd ? ExpressionKind::kAnd : ExpressionKind::kOr,
       .type = {.types = kBool}};
+  const std::size_t first_comparison = narrowed_comparisons_.size();
   for (const ExpressionSyntax& operand : syntax.operands) {
     operation.operands.push_back(bind_condition(operand));
   }
+  if (syntax.kind != SyntaxKind::kAnd) merge_narrowed_comparisons(first_comparison, operation);
   return operation;
 }
 

@@ -80,6 +80,18 @@ std::vector<ComparedConstant> list_typed_constant(const Expression& expression, 
   return {{.types = type.types}};
 }
 
+// True for a literal, a parameter, or a list of those.
+bool is_written_value(const Expression& expression) {
+  return expression.kind == ExpressionKind::kList
+             ? std::ranges::all_of(expression.operands, is_written_value)
+             : expression.kind < ExpressionKind::kVariable;
+}
+
+bool has_several_values(std::span<const ComparedConstant> constants) {
+  return constants.size() > 1 ||
+         std::ranges::any_of(constants[0].path, [](const auto& key) { return !key; });
+}
+
 // Absent ids stand for all.
 template <typename Id>
 bool includes_ids(const std::optional<std::vector<Id>>& ids,
@@ -196,9 +208,53 @@ void QueryBinder::recheck_comparison(PassedComparison& passed, VariableId variab
   passed.property =
       make_property(make_variable_expression(variable), passed.property.name, passed.offset);
   const TypeSet types = passed.property.type.types;
-  if (types == checked_types || types.is_empty()) return;
+  if (types != checked_types && !types.is_empty()) add_alternatives_check(passed);
+}
+
+bool QueryBinder::check_narrowed_comparison(BinaryOperator comparison, Expression& left,
+                                            Expression& right, std::uint32_t offset) {
+  const bool is_in = comparison == BinaryOperator::kIn;
+  const auto [property, other] =
+      is_in || is_element_property(left) ? std::tie(left, right) : std::tie(right, left);
+  const TypeSet narrowed_types = property.type.types;
+  const TypeSet declared_types =
+      is_element_property(property) && notes_[property.operands[0].variable.value].narrowed_type
+          ? get_declared_types(query_.variables[property.operands[0].variable.value].type,
+                               property.name, schema_)
+          : narrowed_types;
+  if (declared_types == narrowed_types || narrowed_types.is_empty() ||
+      !narrowed_types.is_subset_of(declared_types) || is_string_comparison(comparison)) {
+    return check_comparison(comparison, left, right, offset);
+  }
+  std::vector<ComparedConstant> constants = list_constants(other, is_in);
+  // The ordinary check of a computed operand waits for a row, and so spares the values that a
+  // filter has removed.
+  if (constants.empty() ||
+      (!is_written_value(other) && (has_filter_ || !has_several_values(constants)))) {
+    return check_comparison(comparison, left, right, offset);
+  }
+  // `<>` with another type keeps the row, so it hides nothing.
+  if (comparison != BinaryOperator::kNotEqual) {
+    narrowed_comparisons_.push_back({property, std::move(constants), offset});
+  }
+  property.type.types = declared_types;
+  const bool is_checked = check_comparison(comparison, left, right, offset);
+  property.type.types = narrowed_types;
+  return is_checked;
+}
+
+void QueryBinder::merge_narrowed_comparisons(std::size_t first_index,
+                                             const Expression& disjunction) {
+  if (first_index == narrowed_comparisons_.size()) return;
+  PassedComparison merged{.offset = narrowed_comparisons_[first_index].offset};
+  if (!collect_alternatives(disjunction, merged)) return;
+  narrowed_comparisons_.resize(first_index);
+  narrowed_comparisons_.push_back(std::move(merged));
+}
+
+void QueryBinder::add_alternatives_check(const PassedComparison& passed) {
   AlternativesCheck check{passed.alternatives, {}, passed.property.type.source};
-  check.types.types_by_depth[0] = types;
+  check.types.types_by_depth[0] = passed.property.type.types;
   auto& expressions = query_.compared_expressions;
   for (ComparedConstant& constant : check.alternatives) {
     if (!constant.expression) continue;
@@ -231,6 +287,7 @@ void QueryBinder::check_filtering_clause(std::size_t first_record,
   }
   const std::size_t first_strict_record = narrowing_records_.size();
   if (predicate) narrow_by_label_tests(*predicate, true);
+  has_filter_ = has_filter_ || predicate;
   for (const NarrowingRecord& record : std::span(narrowing_records_).subspan(first_record)) {
     if (!is_local(record.variable)) continue;
     for (PassedComparison& passed : notes_[record.variable.value].comparisons) {

@@ -204,6 +204,15 @@ class QueryBinder {
   void check_filtering_clause(std::size_t first_record, std::span<const Expression> conjuncts,
                               const std::optional<ExpressionSyntax>& predicate,
                               std::uint32_t offset);
+  // As check_comparison. Where only narrowing has excluded a type of the compared property, one
+  // value of a remaining type suffices; that is noted in `narrowed_comparisons_`.
+  bool check_narrowed_comparison(BinaryOperator comparison, Expression& left, Expression& right,
+                                 std::uint32_t offset);
+  // Replaces the `narrowed_comparisons_` from `first_index` on by one, if `disjunction` consists of
+  // alternatives for one property.
+  void merge_narrowed_comparisons(std::size_t first_index, const Expression& disjunction);
+  // Requires that an alternative of `passed` has a type of its property.
+  void add_alternatives_check(const PassedComparison& passed);
   void recheck_comparison(PassedComparison& passed, VariableId variable);
   // False if `condition` is no such comparison, or tests another property than `passed` has.
   bool collect_alternatives(const Expression& condition, PassedComparison& passed) const;
@@ -217,8 +226,9 @@ class QueryBinder {
   std::vector<VariableNotes> notes_;  // Indexed by VariableId.
   std::vector<Reference> references_;
   std::vector<NarrowingRecord> narrowing_records_;
-  std::vector<StaticType> column_types_;  // Of the union that was bound last.
-  std::set<std::string> map_keys_;        // Of all maps that the text has written so far.
+  std::vector<PassedComparison> narrowed_comparisons_;  // Checked at the end of the statement.
+  std::vector<StaticType> column_types_;                // Of the union that was bound last.
+  std::set<std::string> map_keys_;  // Of all maps that the text has written so far.
   absl::flat_hash_map<std::string_view, std::uint32_t> parameter_indexes_;
   std::deque<std::string> call_column_names_;  // Scopes also point into these.
   Scope scope_;
@@ -226,6 +236,7 @@ class QueryBinder {
   ProjectionState* projection_ = nullptr;  // Set while substitutions apply.
   bool allows_aggregate_ = false;
   bool has_pattern_ = false;  // Aggregates and subqueries after a pattern derive from the graph.
+  bool has_filter_ = false;   // An earlier clause has a WHERE.
   std::size_t volatile_call_count_ = 0;
   std::size_t subquery_count_ = 0;
   std::size_t subquery_depth_ = 0;

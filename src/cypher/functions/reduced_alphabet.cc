@@ -13,12 +13,22 @@ namespace {
 
 constexpr std::size_t kMaxPropertyCount = 6;
 constexpr std::int64_t kPropertyMemoryBytes = 512 << 10;
-constexpr std::size_t kMaxSharedPropertyCount = 16;  // In each thread.
-constexpr std::size_t kMaxSymbolCount = 0xd000;      // The symbols stay below the surrogates.
+constexpr std::int64_t kUnchargedPropertyCount = 16;  // In each thread.
+constexpr std::size_t kMaxSymbolCount = 0xd000;       // The symbols stay below the surrogates.
 // Of the ranges of all classes, times the combinations of properties. It bounds the rewriting.
 constexpr std::size_t kMaxMappedRangeCount = 1 << 14;
 constexpr std::size_t kMaxCachedSymbolCount = 4096;
 constexpr std::int32_t kMaxCodePoint = 0x10ffff;
+
+thread_local std::map<std::string, std::shared_ptr<const RE2>, std::less<>> shared_matchers;
+
+// Removes the matchers that no pattern uses, while there are more than kUnchargedPropertyCount.
+void remove_unused_matchers() {
+  for (auto entry = shared_matchers.begin();
+       entry != shared_matchers.end() && std::ssize(shared_matchers) > kUnchargedPropertyCount;) {
+    entry = entry->second.use_count() == 1 ? shared_matchers.erase(entry) : std::next(entry);
+  }
+}
 
 }  // namespace
 
@@ -50,19 +60,21 @@ std::unique_ptr<ReducedAlphabet> ReducedAlphabet::try_create(const TranslatedReg
   return alphabet;
 }
 
+std::int64_t ReducedAlphabet::count_excess_matcher_bytes() {
+  remove_unused_matchers();
+  return std::max<std::int64_t>(std::ssize(shared_matchers) - kUnchargedPropertyCount, 0) *
+         kPropertyMemoryBytes;
+}
+
 std::shared_ptr<const RE2> ReducedAlphabet::compile_property(std::string_view name) {
-  thread_local std::map<std::string, std::shared_ptr<const RE2>, std::less<>> shared_matchers;
+  remove_unused_matchers();
   if (const auto entry = shared_matchers.find(name); entry != shared_matchers.end()) {
     return entry->second;
   }
   RE2::Options options(RE2::Quiet);
   options.set_max_mem(kPropertyMemoryBytes);
   auto matcher = std::make_shared<const RE2>(name, options);
-  if (matcher->ok() && shared_matchers.size() < kMaxSharedPropertyCount) {
-    shared_matchers.emplace(name, matcher);
-  } else {
-    private_byte_count_ += kPropertyMemoryBytes;
-  }
+  if (matcher->ok()) shared_matchers.emplace(name, matcher);
   return matcher;
 }
 

@@ -28,8 +28,9 @@ class ReducedAlphabet {
   // Returns `text` itself if it is ASCII, and otherwise a view of `buffer`.
   std::string_view map_text(std::string_view text, std::string& buffer);
   std::int64_t get_property_count() const { return std::ssize(properties_); }
-  // Of the matchers that it does not share with the thread's other patterns.
-  std::int64_t get_private_byte_count() const { return private_byte_count_; }
+  // The thread's patterns share one matcher for each property. Returns the memory of those in use,
+  // beyond a fixed allowance.
+  static std::int64_t count_excess_matcher_bytes();
 
  private:
   static constexpr std::int32_t kFirstSymbol = 0x80;
@@ -40,7 +41,7 @@ class ReducedAlphabet {
     std::bitset<kFirstSymbol> ascii_members;
   };
 
-  std::shared_ptr<const RE2> compile_property(std::string_view name);
+  static std::shared_ptr<const RE2> compile_property(std::string_view name);
   bool try_add_class(const CharacterSet& set);
   CharacterSet map_class(const CharacterSet& set) const;
   // Bit i of `property_mask` is set for the members of properties_[i].
@@ -50,7 +51,6 @@ class ReducedAlphabet {
   // Sorted. From one to the next, the code points are in the same ranges of all classes.
   std::vector<std::int32_t> interval_starts_{kFirstSymbol};
   std::string pattern_;
-  std::int64_t private_byte_count_ = 0;
   absl::flat_hash_map<std::int32_t, std::int32_t> cached_symbols_;  // By code point.
 };
 

@@ -63,7 +63,9 @@ class RegexCache {
   // Evicts the neighbors of `pattern`. Evicting the oldest entries would miss on every pattern of
   // a list that is slightly too long.
   const CompiledRegex& insert_regex(std::string_view pattern, CompiledRegex regex) {
-    while (byte_count_ + regex.byte_count > kMaxCacheBytes || entries_.contains(pattern)) {
+    while (byte_count_ + regex.byte_count + ReducedAlphabet::count_excess_matcher_bytes() >
+               kMaxCacheBytes ||
+           entries_.contains(pattern)) {
       auto victim = entries_.lower_bound(pattern);
       if (victim == entries_.end()) victim = entries_.begin();
       byte_count_ -= victim->second.byte_count;
@@ -127,10 +129,7 @@ const CompiledRegex& compile_regex(std::string_view pattern, bool is_on_event_lo
   }
   const std::int64_t byte_count = is_large ? kMaxRegexMemoryBytes : kSmallRegexMemoryBytes;
   CompiledRegex regex{build_matcher(final_pattern, byte_count), translated.limits, byte_count};
-  if (alphabet) {
-    regex.byte_count += alphabet->get_private_byte_count();
-    regex.alphabet = std::move(alphabet);
-  }
+  regex.alphabet = std::move(alphabet);
   if (!regex.matcher->ok()) {
     throw_error(ErrorCode::kEvaluationError,
                 "the regular expression {} is invalid or unsupported: {}", quote_text(pattern),

@@ -110,6 +110,25 @@ TEST(RegexTest, ListOfPatternsWithUnicodeClassesStaysCompiled) {
   }).join();
 }
 
+TEST(RegexTest, EarlierPropertiesDoNotKeepAListOfPatternsFromTheCache) {
+  std::jthread([] {
+    for (const char* script : {"Arabic", "Armenian", "Bengali", "Cyrillic", "Devanagari",
+                               "Ethiopic", "Georgian", "Greek", "Gujarati", "Han", "Hangul",
+                               "Hebrew", "Hiragana", "Katakana", "Khmer", "Lao", "Tamil", "Thai"}) {
+      match_regex("", fmt::format(R"(.*\p{{Is{}}}.*)", script));
+    }
+    WorkBudget work = 0;
+    for (int round = 0; round < 2; ++round) {
+      work = 0;
+      for (int index = 0; index < 100; ++index) {
+        prepare_regex_match("", fmt::format(R"(\p{{Lu}}\p{{Ll}}+ spam{})", index), false,
+                            [&](WorkBudget cost) { work += cost; });
+      }
+    }
+    EXPECT_EQ(work, 0);
+  }).join();
+}
+
 TEST(RegexTest, RefusesInvalidAndUntranslatableSyntax) {
   for (const std::string_view pattern : {"a++",
                                          "(?>a)",
