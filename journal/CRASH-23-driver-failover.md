@@ -14,6 +14,7 @@ The second omitted it from the routers, which caused [CRASH-40](CRASH-40-dead-ro
 
 A server cannot shorten the wait for a paused gateway. The driver sends its handshake before it has heard anything from that process, and takes hints only per connection.
 A shorter lifetime of the table, or a table with one reader, narrows the window but leaves it: any new pooled connection can meet the pause.
+A listen backlog of 0 was tried, and the script still showed the wait; see [CRASH-54](CRASH-54-unresponsive-first-router.md) for its cost.
 
 **Test.** `tests/clients/test_bolt_routing.py`; all three fail on 93a4d2e.
 

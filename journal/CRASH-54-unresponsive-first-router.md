@@ -14,6 +14,10 @@ so the driver neither forgets that router nor tries the next.
 `test_session_survives_failed_gateways` failed. It was undone. Listing the answering gateway first was rejected: it moves the dependence to the URL's gateway,
 where a new driver does not help either.
 
+**Second failed attempt.** With a listen backlog of 0, the kernel stops accepting for a paused process after one connection, so the pause looks like a dead host, and the expected
+failure passed. But on a healthy gateway 7 of 100 simultaneous connections then took over 1 s, against at most 0.09 s before, which exceeds the test's `connectionTimeout`.
+A paused process cannot shrink its backlog, and a larger one admits that many attempts. It was undone.
+
 No order can fix the pause: a table needs a first router, any gateway can be paused after the table was sent, and the driver then contacts no other.
 
 **Test.** The expected failure `test_driver_passes_a_paused_first_router`. **Cost.** None.

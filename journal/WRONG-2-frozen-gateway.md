@@ -28,4 +28,6 @@ other host refuses bounded queries at once, where it used to answer until the bo
 
 **What remains.** The witnesses that answer may all have stood still with the gateway. If it reaches no other server, its input is that of a history
 without a pause in which the others have failed, where ages must keep growing normally. No fix exists for that case, or for a pause of the whole cluster.
-If it does reach one, the pause shows with the next epoch or sample, within a second. `AgeCoversAPauseThatAllReachableWitnessesShare` is the expected failure.
+If it does reach one, the pause shows with the next epoch or sample, within a second. Waiting for all six witnesses would narrow that case, and was not built:
+each query would wait for the slowest of them and load the sequencers, and a witness that answers after any timeout still looks like one that has failed.
+`AgeCoversAPauseThatAllReachableWitnessesShare` is the expected failure.
