@@ -15,4 +15,11 @@ therefore grants regardless of length.
 **Test.** `test_disk_from_before_the_group_grew` in `tests/cluster/test_identity.py` fails with 0.2.0.
 
 **Cost and limit.** A restarted group of one or two waits for a configured sequencer that is down, or for
-`trust-sequencer`. A host whose configuration file was rolled back together with its disk is not detected.
+`trust-sequencer`.
+
+**Second fix.** A host whose configuration file and replicas were rolled back together with its disk elected itself within milliseconds, although other members ran.
+A recovering member of such a small group now listens for 1 s before it campaigns, and needs the grant of every sequencer that it hears.
+`test_rolled_back_configuration_yields_to_running_members` fails without that. The second is its cost after each reboot or `cluster stop` of a group of one or two.
+
+**Still open.** If that host hears no other sequencer and no storage node that is ahead, it leads (`tests/known_bugs/test_sequencers.py`). Everything that it can read then
+equals a reboot of the cluster that never grew, which must start.

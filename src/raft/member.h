@@ -74,6 +74,7 @@ class Member {
   void withdraw_candidacy();
   // Applies to this member's own pre-votes.
   void restrict_campaigns(CampaignRestriction restriction) { restriction_ = restriction; }
+  void delay_campaigns(MonotonicTime end_time) { earliest_campaign_time_ = end_time; }
   // If set, a pre-vote also needs an active voter in every majority. Such a voter holds each
   // committed entry, however many of the other disks are old.
   void require_active_voters(bool is_required) { requires_active_voters_ = is_required; }
@@ -91,6 +92,8 @@ class Member {
   // Returns nullopt until the previous write is complete. A leader's messages do not wait for it.
   std::optional<DiskWrite> take_write();
   void complete_write();
+  // Set from take_write until complete_write.
+  std::optional<MonotonicTime> get_write_start_time() const { return write_start_time_; }
   // True if a snapshot from the leader has become the log's base since the last call. It replaces
   // the state machine's state, and is on the disk once get_durable_index() is not 0.
   bool take_installed_snapshot() { return std::exchange(has_installed_snapshot_, false); }
@@ -123,6 +126,7 @@ class Member {
   // The configured members that must answer before this one campaigns. A group of one or two has
   // no voter to spare, so an old disk from before the group grew could otherwise form a quorum.
   std::vector<ServerId> list_required_non_voters() const;
+  bool has_small_group() const;
 
   // Replaces the nonces that the state machine has recorded. If they supersede this incarnation,
   // the member starts another, as recovering, and returns true.
@@ -224,6 +228,7 @@ class Member {
   bool requires_intact_logs_ = false;
   MonotonicTime candidate_log_time_ = MonotonicTime::min();
   CampaignRestriction restriction_ = CampaignRestriction::kNone;
+  MonotonicTime earliest_campaign_time_ = MonotonicTime::min();
   bool requires_active_voters_ = false;
   // Since it last followed a leader, it has refused a candidate whose log is behind its own.
   bool has_refused_candidate_ = false;

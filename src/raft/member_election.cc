@@ -32,6 +32,7 @@ void Member::forget_leader() {
 }
 
 bool Member::may_campaign() const {
+  if (now_ < earliest_campaign_time_) return false;
   if (failure_ || has_withdrawn_ || (log_.get_last_index() == 0 && !hard_state_.may_begin_log))
     return false;
   // The candidate may need this member's vote, because its log has an uncommitted change of voters
@@ -44,10 +45,12 @@ bool Member::may_campaign() const {
          std::ranges::count(log_.get_voters(settled_index), self_.member) != 0;
 }
 
+bool Member::has_small_group() const { return log_.get_voters().size() < kMinRedundantVoterCount; }
+
 std::vector<ServerId> Member::list_required_non_voters() const {
   const std::vector<ServerId>& voters = log_.get_voters();
   std::vector<ServerId> members;
-  if (voters.size() >= kMinRedundantVoterCount) return members;
+  if (!has_small_group()) return members;
   std::ranges::copy_if(members_.configured_members, std::back_inserter(members), [&](ServerId id) {
     return id != self_.member && std::ranges::count(voters, id) == 0;
   });

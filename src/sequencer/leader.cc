@@ -27,6 +27,9 @@ constexpr Duration kThrottleReportTime = 1s;
 constexpr Duration kMinTenureBeforeHandover = 10s;
 // Without a commit for this long, a follower that is short of memory may be needed for one.
 constexpr Duration kMaxCommitStall = 3s;
+// Followers with stalled disks still answer read rounds. A probe waits for the commit of older
+// epochs, so that it confirms no epoch whose time has long passed.
+constexpr Duration kMaxUnconfirmedSealAge = 1s;
 constexpr std::size_t kMaxWaitingCount = 4096;  // Of commands, and of probes.
 constexpr std::size_t kMaxUncommittedEpochCount = 4096;
 
@@ -76,9 +79,12 @@ void Leader::handle_command(ServerId gateway, SubmitCommand command) {
 
 void Leader::handle_probe(ServerId gateway, const FreshnessProbe& probe) {
   if (probes_.size() >= kMaxWaitingCount) probes_.pop_front();
-  probes_.push_back({{gateway, probe.probe_id},
-                     raft.get_replicator().request_read_round(),
-                     std::max(raft.get_commit_index(), first_index_)});
+  raft::LogIndex index = std::max(raft.get_commit_index(), first_index_);
+  for (const SealedEpoch& epoch : sealed_) {
+    if (context.loop.get_time() - epoch.seal_time < kMaxUnconfirmedSealAge) break;
+    index = std::max(index, epoch.index);
+  }
+  probes_.push_back({{gateway, probe.probe_id}, raft.get_replicator().request_read_round(), index});
 }
 
 void Leader::handle_statistics(ServerId server, const ReplicaStatistics& statistics) {
@@ -329,7 +335,7 @@ bool Leader::seal_epoch(MonotonicTime now) {
       raft.append_entry(raft::SharedBytes(std::move(payload)), std::move(open_.voters));
   GRAPH_CHECK(sealed_.empty() || sealed_.back().index + 1 == index,
               "entry {} does not follow the sealed entry {}", index, sealed_.back().index);
-  sealed_.push_back({index, last_epoch_, std::move(open_.requests)});
+  sealed_.push_back({index, last_epoch_, std::move(open_.requests), now});
   open_ = {};
   return true;
 }

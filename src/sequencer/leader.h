@@ -85,6 +85,7 @@ class Leader : private LeaderDependencies {
     raft::LogIndex index = 0;
     Epoch epoch;
     std::vector<WaitingRequest> requests;
+    MonotonicTime seal_time;
   };
   struct WaitingProbe {
     RequestOrigin origin;

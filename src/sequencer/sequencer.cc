@@ -121,13 +121,14 @@ void Sequencer::collect_metrics(MetricSamples& samples) const {
 
 void Sequencer::collect_waiting_work(MetricSamples& samples) const {
   // Only a full disk leaves a started sequencer without a member.
-  if (member_ && !member_->is_waiting_for_disk_space()) return;
-  samples.push_back(
-      {std::string(kWaitingWorkMetric),
-       "Present while the work waits for the resource.",
-       MetricType::kGauge,
-       1,
-       {{kWaitingWorkLabel, "sequencer log"}, {kWaitingResourceLabel, "disk space"}}});
+  const bool lacks_space = !member_ || member_->is_waiting_for_disk_space();
+  if (!lacks_space && !member_->is_disk_stalled()) return;
+  samples.push_back({std::string(kWaitingWorkMetric),
+                     "Present while the work waits for the resource.",
+                     MetricType::kGauge,
+                     1,
+                     {{kWaitingWorkLabel, "sequencer log"},
+                      {kWaitingResourceLabel, lacks_space ? "disk space" : "disk throughput"}}});
 }
 
 void Sequencer::withdraw_candidacy() {

@@ -9,11 +9,24 @@ namespace epochgraph {
 namespace {
 
 constexpr Duration kClaimInterval = 1s;
+// A running member reconnects and sends a PeerUpdate within this time.
+constexpr Duration kPeerDiscoveryTime = 1s;
 
 }  // namespace
 
+void SequencerMember::update_known_members() {
+  std::vector<ServerId> members = context_.initial_catalog->topology.get_sequencers();
+  for (const ServerId peer : peers_.list_running_peers()) {
+    if (std::ranges::count(members, peer) == 0) members.push_back(peer);
+  }
+  raft_.set_configured_members(std::move(members));
+}
+
 void SequencerMember::configure_group() {
-  raft_.set_configured_members(context_.initial_catalog->topology.get_sequencers());
+  update_known_members();
+  // The configuration file may be as old as the disk.
+  if (raft_.is_recovering() && raft_.has_small_group() && !raft_.is_awaiting_first_entry())
+    raft_.delay_campaigns(context_.loop.get_time() + kPeerDiscoveryTime);
   if (const std::vector<ServerId> required = raft_.list_required_non_voters();
       raft_.is_recovering() && !required.empty()) {
     spdlog::warn(

@@ -10,6 +10,7 @@ namespace {
 
 constexpr Duration kTickInterval = 10ms;
 constexpr std::int64_t kShortMemoryCacheDivisor = 4;
+constexpr Duration kMaxHealthyWriteTime = 3s;
 constexpr Duration kHealthInterval = 50ms;
 constexpr Duration kTrimInterval = 2 * kMaxReportInterval;
 // About 2 ms of hashing. More is left to the next iteration.
@@ -172,6 +173,11 @@ void SequencerMember::register_gateway_handlers() {
       });
 }
 
+bool SequencerMember::is_disk_stalled() const {
+  const std::optional<MonotonicTime> start_time = raft_.get_write_start_time();
+  return start_time && context_.loop.get_time() - *start_time >= kMaxHealthyWriteTime;
+}
+
 void SequencerMember::withdraw_candidacy() {
   raft_.advance_time(context_.loop.get_time());
   raft_.withdraw_candidacy();
@@ -203,6 +209,7 @@ void SequencerMember::run_iteration() {
   raft_.advance_time(now);
   campaign_guard_.update_restriction(now);
   const bool had_leader = raft_.get_leader().has_value();
+  if (!had_leader) update_known_members();
   raft_.check_timeouts();
   if (had_leader && !raft_.get_leader()) campaign_guard_.update_restriction(now);
   check_links(now);

@@ -29,6 +29,7 @@ class SequencerMember {
   const raft::Member& get_raft() const { return raft_; }
   void set_restart_file(VolatileFile* file) { driver_.set_restart_file(file); }
   bool is_waiting_for_disk_space() const { return driver_.is_waiting_for_disk_space(); }
+  bool is_disk_stalled() const;
   void withdraw_candidacy();
   void collect_metrics(MetricSamples& samples) const;
 
@@ -55,6 +56,8 @@ class SequencerMember {
 
   // sequencer_identity.cc
   void configure_group();
+  // Tells Raft the members that an old log may not name.
+  void update_known_members();
   // Call when the history has applied a snapshot, or an entry with identity records.
   void adopt_identity_records();
   void report_applied_index();

@@ -12,6 +12,7 @@ import pytest
 
 from harness.client import Client, wait_until
 from harness.cluster import BINARY, Cluster, is_process_running, reserve_port_range, run_command
+from harness.host_rollback import grow_and_roll_back, start_rolled_back_host
 
 StartCluster = Callable[..., Cluster]
 SCHEMA = {"nodes": {"A": {"id": "int"}}}
@@ -133,6 +134,24 @@ def test_disk_from_before_the_group_grew(start_cluster: StartCluster, tmp_path: 
     assert_no_quorum(client)
     cluster.start_nodes()
     assert fetch_ids(cluster) == [1]
+
+
+def test_rolled_back_configuration_yields_to_running_members(
+    start_cluster: StartCluster, tmp_path: Path
+) -> None:
+    cluster = start_cluster(partitions=1, replicas=1, sequencers=1, gateways=1)
+    grow_and_roll_back(cluster, tmp_path)
+    member = cluster.get_nodes("sequencer")[1]
+    member_log = cluster.directory / "logs" / f"{member['id']}.log"
+    log_length = len(member_log.read_text())
+    cluster.start_node(member["id"])
+    wait_until(
+        lambda: "no connection to server 1 " in member_log.read_text()[log_length:],
+        "attempt to reach n1",
+    )
+    start_rolled_back_host(cluster, tmp_path)
+    wait_until(cluster.create_client().get_status, "gateway")
+    assert_no_quorum(cluster.create_client())
 
 
 def test_replaced_process_gives_no_quorum(start_cluster: StartCluster, tmp_path: Path) -> None:

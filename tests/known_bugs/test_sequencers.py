@@ -6,7 +6,9 @@ from pathlib import Path
 from typing import Callable
 
 import pytest
+from harness.client import wait_until
 from harness.cluster import BINARY, Cluster, run_command
+from harness.host_rollback import grow_and_roll_back, start_rolled_back_host
 
 NOOP = {"op": "noop"}
 
@@ -44,3 +46,16 @@ def test_writes_continue_with_one_sequencer_down_and_another_rebooted(
             )
         finally:
             node.kill()
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="LOSS-11")
+def test_rolled_back_host_accepts_nothing_while_the_others_are_down(
+    start_cluster: Callable[..., Cluster], tmp_path: Path
+) -> None:
+    cluster = start_cluster(partitions=1, replicas=1, sequencers=1, gateways=1)
+    grow_and_roll_back(cluster, tmp_path)
+    start_rolled_back_host(cluster, tmp_path)
+    client = cluster.create_client()
+    wait_until(client.get_status, "gateway")
+    if client.post_events("other", [NOOP], 1, timeout_ms=30_000).status == 200:
+        pytest.fail("a log without the acknowledged event was continued")

@@ -153,6 +153,14 @@ const ServerDescriptor* PeerExchange::find_server(ServerId id) const {
   return configured != nullptr ? configured : history_.get_catalog().topology.find_server(id);
 }
 
+std::vector<ServerId> PeerExchange::list_running_peers() const {
+  std::vector<ServerId> ids;
+  for (const auto& [id, peer] : peers_) {
+    if (get_peer_status(id).state != ReplicaState::kDown) ids.push_back(id);
+  }
+  return ids;
+}
+
 SequencerStatus PeerExchange::get_peer_status(ServerId peer) const {
   const auto found = peers_.find(peer);
   if (found == peers_.end()) return {.server = peer};

@@ -56,6 +56,8 @@ class PeerExchange {
   // `epoch_time` is the time that a new epoch would have. All zero for a member that is down.
   ClockStatus get_clock_status(ServerId member, TimestampMs epoch_time) const;
   SequencerStatus get_peer_status(ServerId peer) const;
+  // Also those that neither the log nor the configuration names.
+  std::vector<ServerId> list_running_peers() const;
 
  private:
   struct Peer {
