@@ -185,7 +185,7 @@ void ReplicaManager::append_progress(ProgressReport& report, std::vector<ServerI
     const auto copier = copiers_.find(replica.partition);
     if (copier == copiers_.end()) continue;
     // The copier abandons a peer that is silent.
-    replica.is_progressing = true;
+    replica.is_progressing = !copier->second->is_blocked();
     replica.copied_epoch = copier->second->get_epoch();
   }
 }

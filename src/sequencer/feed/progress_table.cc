@@ -20,6 +20,7 @@ constexpr Duration kCatchUpLag = 1s;
 constexpr Duration kProgressTimeout = 600ms;
 // A measurement can wait behind a worker's other tasks.
 constexpr Duration kHeadroomTimeout = 5s;
+constexpr Duration kLongBlockDuration = 15s;
 
 const RecordedHeadroom* find_headroom(
     const absl::flat_hash_map<ServerId, RecordedHeadroom>& headrooms, ServerId server) {
@@ -45,7 +46,18 @@ bool ProgressTable::record_report(StorageReport report, MonotonicTime now) {
     return false;
   }
   std::ranges::sort(report.replicas, {}, &ReplicaProgress::partition);
-  entry = {std::move(report), now};
+  entry.report = std::move(report);
+  entry.report_time = now;
+  const auto is_blocked = [&](const ReplicaProgress& replica) {
+    return !replica.is_progressing &&
+           (replica.state != ReplicaState::kServing || is_lagging(replica.durable_epoch, now));
+  };
+  if (std::ranges::any_of(entry.report.replicas, is_blocked)) {
+    entry.block_start_time = entry.block_start_time.value_or(now);
+    if (now - *entry.block_start_time >= kLongBlockDuration) entry.long_block_time = now;
+  } else {
+    entry.block_start_time.reset();
+  }
   if (const std::optional<HeadroomReport>& headroom = entry.report.headroom) {
     // The graph that a server is loading will be as large as before its restart.
     const RecordedHeadroom* previous = find_storage_headroom(entry.report.server);
@@ -155,6 +167,13 @@ bool ProgressTable::is_reporting(ServerId server, MonotonicTime now) const {
 Duration ProgressTable::get_silence(ServerId server, MonotonicTime now) const {
   const auto found = servers_.find(server);
   return now - (found == servers_.end() ? start_time_ : found->second.report_time);
+}
+
+bool ProgressTable::has_blocked_replica(ServerId server, Duration max_age,
+                                        MonotonicTime now) const {
+  const auto found = servers_.find(server);
+  return found != servers_.end() && found->second.long_block_time &&
+         now - *found->second.long_block_time <= max_age;
 }
 
 ClusterHealth ProgressTable::compute_health(MonotonicTime now) const {

@@ -68,6 +68,9 @@ class ProgressTable {
   bool is_reporting(ServerId server, MonotonicTime now) const;
   // Counted from the table's creation if `server` has never reported.
   Duration get_silence(ServerId server, MonotonicTime now) const;
+  // True if `server` has reported a replica that is behind and cannot advance for 15 s on end,
+  // until at most `max_age` ago.
+  bool has_blocked_replica(ServerId server, Duration max_age, MonotonicTime now) const;
   ClusterHealth compute_health(MonotonicTime now) const;
 
   // The newest value of `field` that a majority of every partition's live replicas has reached.
@@ -88,6 +91,8 @@ class ProgressTable {
   struct ServerEntry {
     StorageReport report;  // `replicas` is sorted by partition.
     MonotonicTime report_time;
+    std::optional<MonotonicTime> block_start_time;  // While each report has a blocked replica.
+    std::optional<MonotonicTime> long_block_time;   // Of the last report after 15 s of that.
   };
 
   const std::vector<PartitionPlacement>& get_placements() const {

@@ -27,6 +27,14 @@ bool has_quorum(const Topology& topology, const std::vector<ServerId>& voters,
   });
 }
 
+void cancel_moves_from(Topology& topology, ServerId source) {
+  for (PartitionPlacement& placement : topology.partitions) {
+    if (placement.leaving_replica != source) continue;
+    placement.learners.clear();
+    placement.leaving_replica.reset();
+  }
+}
+
 Status check_drain(const Topology& topology, const ServerDescriptor& server,
                    ServerPredicate is_sequencer_live) {
   const auto refuse_drain = [&](std::string_view cause) {
@@ -64,6 +72,7 @@ Status add_server(Topology& topology, const ServerDescriptor& server) {
     ServerDescriptor undrained = existing;
     undrained.is_draining = false;
     if (undrained == server) {
+      if (existing.is_draining) cancel_moves_from(topology, server.id);
       existing = server;
       return {};
     }

@@ -47,6 +47,88 @@ TEST(MoveTargetTest, MoveThatProceedsInsideTheMemoryReserveIsKept) {
              false);
 }
 
+// Sends `report` from the server `id`, which has a process without roles.
+void send_reports(TestCluster& cluster, ServerId id, ProgressReport& report, Duration duration) {
+  const ServerId leader = cluster.wait_for_leader();
+  for (Duration elapsed{}; elapsed < duration; elapsed += 100ms) {
+    ++report.report_number;
+    cluster.simulator.get_server(id).get_context().messenger.send_message(leader, report);
+    cluster.run_for(100ms);
+  }
+}
+
+class StuckMoveTest : public testing::Test {
+ protected:
+  // The move of the only replica to `target_` does not finish.
+  void SetUp() override {
+    cluster_.wait_for_leader();
+    source_ = *cluster_.catalog->topology.find_server(get_placement().replicas.front());
+    cluster_.simulator.add_server(target_.id, cluster_.catalog).start_process();
+    ASSERT_EQ(get_error_code(cluster_.submit_command(AddServer{target_})), std::nullopt);
+    ASSERT_EQ(get_error_code(cluster_.submit_command(DrainServer{source_.id})), std::nullopt);
+    send_reports(cluster_, target_.id, report_, 2s);
+    ASSERT_EQ(get_placement().learners, std::vector{target_.id});
+  }
+
+  const PartitionPlacement& get_placement() {
+    return cluster_.get_gateway().catalog.topology.partitions[0];
+  }
+  void add_spare() {
+    cluster_.add_machine(spare_, false);
+    ASSERT_EQ(get_error_code(cluster_.submit_command(AddServer{spare_})), std::nullopt);
+  }
+
+  TestCluster cluster_{{.storage_count = 1, .replica_count = 1}};
+  ServerDescriptor source_;
+  const ServerDescriptor target_{
+      .id = ServerId(20), .name = "a", .is_storage = true, .address = "a:1"};
+  const ServerDescriptor spare_{
+      .id = ServerId(21), .name = "b", .is_storage = true, .address = "b:1"};
+  ProgressReport report_{.replicas = {{PartitionId()}}};
+};
+
+TEST_F(StuckMoveTest, CancelledDrainEndsItsMove) {
+  ASSERT_EQ(get_error_code(cluster_.submit_command(AddServer{source_})), std::nullopt);
+  send_reports(cluster_, target_.id, report_, 2s);
+  EXPECT_TRUE(get_placement().learners.empty());
+  EXPECT_EQ(get_placement().replicas, std::vector{source_.id});
+}
+
+TEST_F(StuckMoveTest, BlockedTargetGivesWayOnlyToAnotherOne) {
+  send_reports(cluster_, target_.id, report_, 20s);
+  EXPECT_EQ(get_placement().learners, std::vector{target_.id});
+  add_spare();
+  send_reports(cluster_, target_.id, report_, 3s);
+  EXPECT_EQ(get_placement().replicas, std::vector{spare_.id});
+}
+
+TEST_F(StuckMoveTest, SlowTargetKeepsItsMove) {
+  report_.replicas[0].is_progressing = true;
+  add_spare();
+  send_reports(cluster_, target_.id, report_, 30s);
+  EXPECT_EQ(get_placement().learners, std::vector{target_.id});
+}
+
+TEST(MoveTargetTest, DrainWaitsForATargetWhoseReplicasAreShortOfMemory) {
+  TestCluster cluster({.storage_count = 2, .partition_count = 2, .replica_count = 1});
+  cluster.wait_for_leader();
+  cluster.run_for(1s);
+  const Topology& topology = cluster.get_gateway().catalog.topology;
+  const ServerId target = topology.partitions[1].replicas.front();
+  cluster.cut_power(target);
+  cluster.simulator.get_server(target).start_process();
+  ProgressReport report{.incarnation = 1, .headroom = HeadroomReport()};
+  Headroom& memory = report.headroom->resources.memory;
+  memory = {ResourceKind::kHostMemory, 300 << 20, 50 << 20, 100 << 20, 0, 1 << 20};
+  send_reports(cluster, target, report, 1s);
+  cluster.send_request(SubmitCommand{.command = DrainServer{topology.partitions[0].replicas[0]}});
+  send_reports(cluster, target, report, 2s);
+  EXPECT_TRUE(topology.partitions[0].learners.empty());
+  memory.available_bytes = 150 << 20;
+  send_reports(cluster, target, report, 2s);
+  EXPECT_EQ(topology.partitions[0].learners, std::vector{target});
+}
+
 // Three replicas and a spare. The memory of the sequencers takes no second catalog.
 class CatalogMemoryTest : public testing::Test {
  protected:

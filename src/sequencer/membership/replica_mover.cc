@@ -14,6 +14,9 @@ namespace {
 
 // A learner may restart without losing its move.
 constexpr Duration kLearnerTimeout = 15s;
+// A target that was blocked looks fit again once its move is cancelled, so it is avoided this long.
+constexpr Duration kBlockedTargetPenalty = 300s;
+constexpr Duration kMaxReportAge = 1s;
 // A copy waits for memory at an eighth of the reserve, plus at most this charge for its next batch.
 constexpr std::uint64_t kCopyStepBytes = std::uint64_t{16} << 20;
 
@@ -93,6 +96,10 @@ class MovePlanner {
                  topology_.find_server(learner)->is_draining || has_better_target(placement)) {
         spdlog::warn("cancelling the move of partition {} to {}", partition, get_name(learner));
         if (lacks_room(learner)) redirected_partitions_.insert(partition);
+      } else if (can_replace_blocked_target(partition)) {
+        spdlog::warn("cancelling the move of partition {} to {}, which makes no progress",
+                     partition, get_name(learner));
+        redirected_partitions_.insert(partition);
       } else {
         busy_targets_.insert(learner);
         continue;
@@ -145,11 +152,17 @@ class MovePlanner {
         }
         std::optional<ServerId> target = choose_target_with_room(loads, placement, source);
         if (!target) {
-          target = loads.choose_target(placement, source,
-                                       [&](ServerId server) { return is_live(server); });
+          // The copy would take the memory that the target's other replicas need for deletes. Only
+          // the loss of a replica justifies that.
+          target = loads.choose_target(placement, source, [&](ServerId server) {
+            return is_live(server) && (!is_live(source) || !lacks_memory(server) ||
+                                       loads.get_replica_count(server) == 0);
+          });
         }
         if (target && redirected_partitions_.contains(partition))
           target = choose_largest_target(loads, placement, source, *target, limit);
+        if (target && progress_.has_blocked_replica(*target, kBlockedTargetPenalty, now_))
+          target = choose_unblocked_target(loads, placement, source, limit).value_or(*target);
         // Waiting for the least loaded server keeps the result balanced.
         if (!target || loads.get_replica_count(*target) >= limit ||
             !busy_targets_.insert(*target).second) {
@@ -183,6 +196,35 @@ class MovePlanner {
     return memory.available_bytes < memory.reserve_bytes / 8 + kCopyStepBytes &&
            choose_largest_target(loads, placement, source, learner,
                                  loads.get_replica_count(learner)) != learner;
+  }
+  std::optional<ServerId> choose_unblocked_target(const LoadTable& loads,
+                                                  const PartitionPlacement& placement,
+                                                  ServerId source, int replica_limit) const {
+    return loads.choose_target(placement, source, [&](ServerId server) {
+      return is_live(server) && !lacks_room(server) &&
+             loads.get_replica_count(server) < replica_limit &&
+             !progress_.has_blocked_replica(server, kBlockedTargetPenalty, now_);
+    });
+  }
+  // A lack of memory or disk space is left to has_better_target.
+  bool can_replace_blocked_target(PartitionId partition) const {
+    const PartitionPlacement& placement = topology_.partitions[partition.value];
+    const ServerId learner = placement.learners.front();
+    if (progress_.get_replica(partition, learner, now_).is_progressing || lacks_room(learner) ||
+        !progress_.has_blocked_replica(learner, kMaxReportAge, now_) ||
+        !has_serving_replica(partition)) {
+      return false;
+    }
+    const LoadTable loads(topology_);
+    const ServerId source = *placement.leaving_replica;
+    const int limit =
+        topology_.find_server(source)->is_draining ? kUnlimited : loads.get_replica_count(learner);
+    return choose_unblocked_target(loads, placement, source, limit).has_value();
+  }
+  bool lacks_memory(ServerId server) const {
+    const RecordedHeadroom* headroom = progress_.find_storage_headroom(server);
+    return headroom != nullptr &&
+           headroom->resources.memory.available_bytes < headroom->resources.memory.reserve_bytes;
   }
   bool lacks_room(ServerId server) const {
     const RecordedHeadroom* headroom = progress_.find_storage_headroom(server);

@@ -191,6 +191,25 @@ TEST_F(RecoveryTest, CopiesFromPeerAfterEmptyOrOldDisk) {
   EXPECT_EQ(log_.reports[kServer].subscriptions.size(), 1U);
 }
 
+TEST_F(RecoveryTest, CopyOnABlockedDiskReportsNoProgress) {
+  settings_.transfer_bytes_per_second = 20'000;
+  start_cluster();
+  run_workload(100, 200);
+  log_.trimmed_epoch = log_.horizon;
+  get_machine().cut_power();
+  get_machine().disk.restore_image({});
+  start_server(kServer);
+  run_workload(20, 1);
+  const auto has_progress = [&] {
+    return std::ranges::any_of(log_.reports[kServer].replicas, &ReplicaProgress::is_progressing);
+  };
+  get_machine().conditions = {.min_disk_latency = 1000s, .max_disk_latency = 1000s};
+  simulator_.scheduler.run_for(20s);
+  EXPECT_TRUE(has_progress());
+  simulator_.scheduler.run_for(60s);
+  EXPECT_FALSE(has_progress());
+}
+
 TEST_F(RecoveryTest, CopiesDespiteDeadPeerAndLostMessages) {
   settings_.transfer_bytes_per_second = 20'000;
   start_cluster();

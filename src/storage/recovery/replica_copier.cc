@@ -14,6 +14,7 @@ constexpr int kMaxUnansweredFirstRequests = 4;
 constexpr int kMaxUnansweredRequests = 20;
 // One batch is transferred while the previous one is stored.
 constexpr int kMaxUnstoredBatches = 2;
+constexpr Duration kBlockedStoreDuration = 30s;
 // Without the indexes, which the loader charges.
 constexpr std::uint64_t kGraphBytesPerBatchByte = 8;
 
@@ -141,7 +142,13 @@ void ReplicaCopier::handle_batch(const TransferBatch& batch) {
       attempt_scope_->wrap_task([this](Result<std::unique_ptr<Partition>> partition) {
         handle_stored(std::move(partition));
       }));
+  if (unstored_batch_count_ == 0) store_start_time_ = context_.loop.get_time();
   if (++unstored_batch_count_ < kMaxUnstoredBatches && !has_last_batch_) send_request();
+}
+
+bool ReplicaCopier::is_blocked() const {
+  return unstored_batch_count_ > 0 &&
+         context_.loop.get_time() - store_start_time_ >= kBlockedStoreDuration;
 }
 
 void ReplicaCopier::handle_stored(Result<std::unique_ptr<Partition>> partition) {
@@ -157,6 +164,7 @@ void ReplicaCopier::handle_stored(Result<std::unique_ptr<Partition>> partition) 
     return try_next_peer();
   }
   --unstored_batch_count_;
+  store_start_time_ = context_.loop.get_time();
   if (*partition == nullptr) {
     if (!has_last_batch_ && !timer_.is_running()) send_request();
     return;

@@ -34,6 +34,8 @@ class ReplicaCopier {
   void handle_pending(const TransferPending& pending);
   void handle_refusal(const TransferRefusal& refusal);
   std::optional<ServerId> get_peer() const { return peer_; }
+  // True if the disk has stored none of the received batches for a long time.
+  bool is_blocked() const;
   // The epoch that is being copied; 0 before the first batch.
   Epoch get_epoch() const { return sink_ ? position_.epoch : Epoch(); }
 
@@ -63,6 +65,7 @@ class ReplicaCopier {
   std::shared_ptr<Sink> sink_;
   int unanswered_request_count_ = 0;
   int unstored_batch_count_ = 0;
+  MonotonicTime store_start_time_;  // Of the first unstored batch.
   bool has_peer_answered_ = false;
   bool has_last_batch_ = false;
   std::optional<TaskScope> attempt_scope_;
