@@ -28,6 +28,9 @@ other host refuses bounded queries at once, where it used to answer until the bo
 
 **What remains.** The witnesses that answer may all have stood still with the gateway. If it reaches no other server, its input is that of a history
 without a pause in which the others have failed, where ages must keep growing normally. No fix exists for that case, or for a pause of the whole cluster.
-If it does reach one, the pause shows with the next epoch or sample, within a second. Waiting for all six witnesses would narrow that case, and was not built:
-each query would wait for the slowest of them and load the sequencers, and a witness that answers after any timeout still looks like one that has failed.
+If it does reach one, the pause shows with the next epoch or sample, within a second.
 `AgeCoversAPauseThatAllReachableWitnessesShare` is the expected failure.
+
+**Undone attempt.** Waiting for all six witnesses, except silent ones, can narrow only that last case: a witness that answers after the timeout still looks like one that has failed, and the
+expected failure remained. Each query then waits for the sequencers, the busy leader included. In two alternating runs on an overloaded machine, the p99 of a lookup during ingestion rose
+from 6.1 and 6.3 ms to 17.7 and 11.3 ms. That endangers the promised p99, for a pause that three failure domains share.
