@@ -138,6 +138,7 @@ class FakeGateway {
   Catalog catalog;
   std::optional<Epoch> epoch;
   Epoch first_epoch;
+  ClusterVersion first_cluster_version = 0;
   Epoch closed_epoch;
   Epoch saved_epoch;
   Epoch horizon;
@@ -155,6 +156,7 @@ class FakeGateway {
     if (update.base) {
       first_epoch = update.base->epoch;
       apply_summary(*update.base);
+      first_cluster_version = catalog.cluster_version;
     }
     if (update.previous_epoch != epoch) return subscribe_at_next_member();
     for (const EpochSummary& summary : update.epochs) apply_summary(summary);

@@ -30,6 +30,8 @@ class SimulatedServer {
   SimulatedServer(Simulator& simulator, ServerId id, CatalogPtr initial_catalog);
   ~SimulatedServer();
 
+  // What the configuration file gives the next process. Call it while no process runs.
+  void set_initial_catalog(CatalogPtr catalog) { initial_catalog_ = std::move(catalog); }
   // Starts a process without roles. A test may also use its context to stand in for a peer.
   ServerContext& start_process();
   // Constructs Role(context, arguments...), which lives until the process ends.

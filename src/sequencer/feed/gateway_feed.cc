@@ -70,10 +70,13 @@ void GatewayFeed::prepare_base() {
   const auto summary = std::make_shared<EpochSummary>();
   context_.loop.run_on_worker(
       WorkerQueue::kCompute,
-      [summary,
+      [summary, cluster_version = history_.get_catalog().cluster_version,
        state = history_.capture_state(history_.find_retained_index(history_.get_state().horizon))] {
         *summary = state.summarize_state();
         std::erase_if(summary->metadata, is_identity_update);
+        // Epoch 0 has the configured catalog, whose version an older gateway cannot decode.
+        Catalog& catalog = summary->catalog.value();
+        catalog.cluster_version = std::min(catalog.cluster_version, cluster_version);
       },
       [this, summary] {
         is_preparing_base_ = false;

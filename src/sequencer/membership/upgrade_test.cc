@@ -89,6 +89,19 @@ TEST_P(UpgradeOrderTest, VersionRisesWithTheLastServer) {
 // A sequencer, a gateway and a storage server.
 INSTANTIATE_TEST_SUITE_P(EachRole, UpgradeOrderTest, testing::Values(2U, 5U, 8U));
 
+TEST_F(UpgradeTest, OldGatewayCanDecodeTheCatalogOfEpochZero) {
+  Catalog configured = *cluster.catalog;
+  configured.cluster_version = kNewestClusterVersion;
+  for (const ServerId id : configured.topology.get_sequencers()) {
+    cluster.simulator.get_server(id).kill_process();
+    cluster.simulator.get_server(id).set_initial_catalog(std::make_shared<Catalog>(configured));
+    replace_build(id, kNewestClusterVersion);
+  }
+  replace_build(ServerId(kFirstGateway.value + 1), 1);
+  ASSERT_EQ(cluster.gateways[1]->first_epoch, Epoch());
+  EXPECT_EQ(cluster.gateways[1]->first_cluster_version, 1U);
+}
+
 TEST_F(UpgradeTest, ServerThatIsDownOrRolledBackPreventsTheRaise) {
   for (ServerId id(1); id < kLastServer; ++id) replace_build(id, 2);
   cluster.simulator.get_server(kLastServer).kill_process();
