@@ -154,6 +154,7 @@ class Leader : private LeaderDependencies {
   IndexBackfill backfill_{context};
   DigestComparer digests_;
   VersionPoll version_poll_;
+  std::optional<MonotonicTime> rebalance_start_time_;
   IdentityRecorder identities_;
 
   // Of the log's last entry, committed or not.

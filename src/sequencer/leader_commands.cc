@@ -254,7 +254,10 @@ void Leader::plan_changes(MonotonicTime now) {
     return;
   }
   const bool defers_new_moves = !check_spare_catalog_memory();
-  if (auto topology = plan_moves(catalog_->topology, progress, settings, now, defers_new_moves)) {
+  if (!catalog_->topology.is_rebalancing) rebalance_start_time_.reset();
+  if (catalog_->topology.is_rebalancing && !rebalance_start_time_) rebalance_start_time_ = now;
+  if (auto topology = plan_moves(catalog_->topology, progress, settings, now, defers_new_moves,
+                                 now - rebalance_start_time_.value_or(now))) {
     open_.catalog = *catalog_;
     open_.catalog->topology = std::move(*topology);
     return;

@@ -101,6 +101,19 @@ TEST(MembershipTest, RebalancesUntilCountsAreEven) {
     EXPECT_EQ(count_replicas(cluster, id.value), 2U);
 }
 
+TEST(MembershipTest, RebalanceWaitsForAStartingServerButNotForADeadOne) {
+  TestCluster cluster(kShape);
+  cluster.wait_for_leader();
+  cluster.run_for(20s);
+  for (const std::uint32_t id : {20, 21}) cluster.submit_command(AddServer{make_server(id, false)});
+  cluster.submit_command(RebalanceReplicas{});
+  cluster.run_for(3s);
+  cluster.add_machine(make_server(20, false), false);
+  cluster.run_for(20s);
+  EXPECT_EQ(count_replicas(cluster, 20), 3U);
+  EXPECT_FALSE(cluster.get_gateway().catalog.topology.is_rebalancing);
+}
+
 TEST(MembershipTest, ReplacesEverySequencerDeadOrAlive) {
   TestCluster cluster(kShape, {.retention_ms = 500, .snapshot_interval_ms = 200});
   cluster.wait_for_leader();

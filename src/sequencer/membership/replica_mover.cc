@@ -109,7 +109,7 @@ class MovePlanner {
     }
   }
 
-  void start_moves() {
+  void start_moves(Duration rebalance_duration) {
     LoadTable loads(topology_);
     // A spare is a server that would host no more replicas than another server already does.
     const int capacity = loads.get_max_replica_count();
@@ -131,7 +131,15 @@ class MovePlanner {
         return loads.get_replica_count(source) == count ? count - 1 : 0;
       });
     }
-    topology_.is_rebalancing = !busy_targets_.empty() || defers_new_moves_;
+    // A server that is starting, or has not found a new leader yet, may still be a target.
+    const bool awaits_server =
+        rebalance_duration < kLearnerTimeout &&
+        std::ranges::any_of(
+            topology_.servers,
+            [&](const ServerDescriptor& server) {
+              return server.is_storage && !server.is_draining && !is_live(server.id);
+            });
+    topology_.is_rebalancing = !busy_targets_.empty() || defers_new_moves_ || awaits_server;
   }
 
  private:
@@ -273,11 +281,11 @@ class MovePlanner {
 
 std::optional<Topology> plan_moves(const Topology& current, const ProgressTable& progress,
                                    const SequencerSettings& settings, MonotonicTime now,
-                                   bool defers_new_moves) {
+                                   bool defers_new_moves, Duration rebalance_duration) {
   Topology topology = current;
   MovePlanner planner(topology, progress, settings, now, defers_new_moves);
   planner.finish_moves();
-  planner.start_moves();
+  planner.start_moves(rebalance_duration);
   if (topology == current) return std::nullopt;
   return topology;
 }

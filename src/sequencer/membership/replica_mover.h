@@ -15,10 +15,11 @@ namespace epochgraph {
 
 // Completes, cancels and starts moves. Returns the new topology if it differs from `current`.
 // With `defers_new_moves`, a move starts only for a stalled partition or in place of a cancelled
-// one whose target lacked room.
+// one whose target lacked room. `rebalance_duration` is how long this leader has known of the
+// current rebalance.
 std::optional<Topology> plan_moves(const Topology& current, const ProgressTable& progress,
                                    const SequencerSettings& settings, MonotonicTime now,
-                                   bool defers_new_moves);
+                                   bool defers_new_moves, Duration rebalance_duration);
 
 // A partition with a replica on a draining server that no other server could take.
 std::optional<PartitionId> find_immovable_partition(const Topology& topology);
