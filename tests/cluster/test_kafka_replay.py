@@ -67,6 +67,40 @@ def test_replayed_delete_keeps_only_the_later_upserts(
     assert rows == [[1, None, 2], [2, None, None]]
 
 
+@pytest.mark.parametrize(
+    "fields, is_skipped",
+    [
+        ({"start": {"0": 2}}, False),
+        ({"start": {"0": 3}}, True),
+        ({"mapping": [{"when": "false", "op": "noop"}]}, True),
+    ],
+)
+def test_replay_never_applies_a_skipped_message(
+    broker: ScriptedBroker, source: Source, fields: dict, is_skipped: bool  # noqa: F811
+) -> None:
+    log = PartitionLog()
+    log.append_message([delete_node(("Person", 1)), upsert_node(("Store", 1))])
+    append_person(log, 2)
+    broker.partitions.append(log)
+    source.put_definition()
+    source.wait_for_offsets([2])
+    source.delete_definition()
+    with broker.lock:
+        append_person(log, 1)
+        append_person(log, 2)
+    source.put_definition(**fields)
+    source.wait_for_offsets([4])
+    source.delete_definition()
+    source.put_definition(start={"0": 1})
+    source.client.put_schema(STORE_SCHEMA)
+    if is_skipped:
+        status = source.wait_for_state("retrying", "cannot be applied in its order")
+        assert (status["lag_ms"], status["quarantined_count"]) == (None, 1)
+    else:
+        wait_for_replay(source)
+    assert fetch_person_ids(source.client) == ([2] if is_skipped else [1, 2])
+
+
 def test_replay_reaches_a_source_that_keeps_consuming(
     kafka: MockKafka, start_source_cluster  # noqa: F811
 ) -> None:

@@ -40,7 +40,9 @@ QuarantineReplay::QuarantineReplay(SourceState source, const ReplayRequest& requ
     quarantined_offsets_.emplace(message->partition, message->offset);
     PartitionOffsets& offsets = message->merge_offsets;
     Result<EventBatch> events = parse_event_message(message->value, request.catalog->schema);
-    if (!events || offsets.empty() || message->other_position_sum != other_position_sum_) continue;
+    if (!events || offsets.empty() ||
+        message->other_position_sum != other_position_sum_ + request.skip_count)
+      continue;
     // A failover may have set the other partitions back.
     std::int64_t& rank = ranks[message->partition];
     rank = std::max(rank, std::reduce(offsets.begin(), offsets.end()));

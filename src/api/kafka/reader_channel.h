@@ -68,6 +68,7 @@ struct ReplayRequest {
   std::int64_t stream_position = 0;      // Of the replay stream.
   PartitionOffsets positions;            // In the epoch of `records`.
   std::uint64_t other_position_sum = 0;  // In the same epoch.
+  std::uint64_t skip_count = 0;
 };
 // Follows the batches of a ReplayRequest.
 struct ReplayReport {

@@ -221,8 +221,11 @@ void SourceConsumer::submit_batch(std::uint64_t id, PendingBatch& pending) {
   pending.is_submitted = true;
   submitted_quarantine_bytes_ += batch.get_quarantine_bytes();
   std::vector<MetadataUpdate> updates = batch.quarantine_updates;
-  if (!updates.empty())
-    store_position_sum(updates, sum_other_positions(context_.get_timeline(), source_.name));
+  if (!updates.empty()) {
+    const EpochTimeline& timeline = context_.get_timeline();
+    store_position_sum(updates, sum_other_positions(timeline, source_.name) +
+                                    read_skip_count(timeline, source_.name));
+  }
   for (const auto& [offset, anomaly] : batch.anomalies) {
     updates.push_back(
         {make_anomaly_key(source_.name, batch.partition, offset), encode_source_record(anomaly)});
@@ -359,7 +362,8 @@ void SourceConsumer::handle_valid_message(const QuarantinedMessage& message,
   const EpochTimeline& timeline = context_.get_timeline();
   channel_->request_replay({read_quarantine(), catalog, read_replay_position(),
                             read_positions(timeline, source_.name, timeline.get_newest_epoch()),
-                            sum_other_positions(timeline, source_.name)});
+                            sum_other_positions(timeline, source_.name),
+                            read_skip_count(timeline, source_.name)});
 }
 
 void SourceConsumer::handle_event(const ReplayReport& report) {
@@ -372,7 +376,8 @@ void SourceConsumer::handle_event(const ReplayReport& report) {
     recheck_time_ = context_.loop.get_time() + kReplayRetryDelay;
   } else {
     quarantine_error_ += fmt::format(". It cannot be applied in its order ({}){}",
-                                     position ? "another stream has written since, a later message "
+                                     position ? "another stream has written since, later messages "
+                                                "were skipped or mapped, a later message "
                                                 "conflicts with it, or its order was not saved"
                                               : position.get_error().message,
                                      kResendAdvice);

@@ -77,6 +77,10 @@ std::string make_command_key(std::string_view name) {
   return fmt::format("source/command/{}", name);
 }
 
+std::string make_skip_count_key(std::string_view name) {
+  return fmt::format("source/skip-count/{}", name);
+}
+
 std::string make_invalid_counts_prefix(std::string_view name) {
   return fmt::format("source/invalid/{}/", name);
 }
@@ -242,6 +246,11 @@ std::uint64_t sum_other_positions(const EpochTimeline& timeline, std::string_vie
       sum += get_position_at(history, timeline.get_newest_epoch());
   }
   return sum;
+}
+
+std::uint64_t read_skip_count(const EpochTimeline& timeline, std::string_view name) {
+  std::uint64_t count = 0;
+  return read_record(timeline, make_skip_count_key(name), count) ? count : 0;
 }
 
 PartitionOffsets read_positions(const EpochTimeline& timeline, std::string_view name, Epoch epoch) {

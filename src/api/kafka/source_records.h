@@ -52,7 +52,8 @@ struct QuarantinedMessage {
   // The next offset of each partition in the merged order. Empty with a mapping, and before cluster
   // version 3.
   PartitionOffsets merge_offsets;
-  // With merge_offsets: sum_other_positions() at an epoch before the message was saved.
+  // With merge_offsets: sum_other_positions() plus read_skip_count(), at an epoch before the
+  // message was saved. Neither decreases, so an equal sum shows that both are unchanged.
   std::uint64_t other_position_sum = 0;
 };
 
@@ -140,6 +141,7 @@ std::string make_progress_key(std::string_view name);
 std::string make_binding_key(std::string_view name);
 std::string make_anchor_key(std::string_view name, std::size_t partition);
 std::string make_command_key(std::string_view name);
+std::string make_skip_count_key(std::string_view name);
 std::string make_invalid_counts_prefix(std::string_view name);
 std::string make_invalid_counts_key(std::string_view name, std::size_t partition);
 std::string make_quarantine_prefix(std::string_view name);
@@ -176,6 +178,9 @@ std::int64_t count_quarantined_messages(const EpochTimeline& timeline, std::stri
 std::vector<SourceAnomaly> read_anomalies(const EpochTimeline& timeline, std::string_view name);
 // Of the streams that are not those of source `name`. See rpc/replay_guard.h.
 std::uint64_t sum_other_positions(const EpochTimeline& timeline, std::string_view name);
+// The number of PUTs of source `name` that had a mapping, or a start past the saved offsets. After
+// one, the topic no longer shows which events the source has applied.
+std::uint64_t read_skip_count(const EpochTimeline& timeline, std::string_view name);
 // Holds while the lease of source `name` stays as it is, or stays absent.
 MetadataCondition make_lease_condition(const EpochTimeline& timeline, std::string_view name);
 

@@ -199,6 +199,14 @@ Result<Updates> SourceRegistry::build_put_updates(const std::string& name,
   if (source.definition.expected_identity == TopicIdentity())
     source.definition.expected_identity = std::move(start_identity);
   Updates updates = make_put_updates(source);
+  // Before cluster version 3, no quarantined message can be replayed.
+  if (timeline.get_newest_catalog()->cluster_version >= kThirdClusterVersion &&
+      (!source.definition.mapping.empty() ||
+       compute_lag(read_positions(timeline, name, timeline.get_newest_epoch()),
+                   source.definition.start_offsets) > 0)) {
+    updates.push_back(
+        {make_skip_count_key(name), encode_source_record(read_skip_count(timeline, name) + 1)});
+  }
   if (is_binding_changed)
     updates.push_back({make_binding_key(name), encode_source_record(*binding)});
   return updates;
