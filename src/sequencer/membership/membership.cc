@@ -76,6 +76,14 @@ Status add_server(Topology& topology, const ServerDescriptor& server) {
       existing = server;
       return {};
     }
+    // The log keeps a node's first addresses, which the configuration file may have changed since.
+    undrained.address = server.address;
+    undrained.http_address = server.http_address;
+    undrained.bolt_address = server.bolt_address;
+    if (existing.is_draining && undrained == server) {
+      existing.is_draining = false;
+      return {};
+    }
     if (existing.id == server.id || existing.name == server.name ||
         existing.address == server.address) {
       return make_error(ErrorCode::kInvalidRequest,
