@@ -317,8 +317,9 @@ Status Gateway::check_readiness() const {
       components_->connecting_worker_count.get_total() > 0) {
     return make_error(ErrorCode::kUnavailable, "this gateway is connecting to the storage nodes");
   }
+  // When a stall ends, the closed epoch is old until the log records the close of the durable one.
   const Epoch epoch =
-      timeline.is_closing_stalled(now) ? timeline.get_newest_epoch() : timeline.get_closed_epoch();
+      timeline.is_closing_stalled(now) ? timeline.get_newest_epoch() : timeline.get_durable_epoch();
   const std::optional<std::int64_t> age_ms = view.get_freshness().compute_age_ms(epoch, now);
   if (age_ms && *age_ms <= components_->settings.max_ready_age_ms) return {};
   const std::string problem = view.describe_problem();
