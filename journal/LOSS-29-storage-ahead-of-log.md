@@ -35,6 +35,8 @@ stopped nodes' checkpoints and WALs, one partition at a time, and writes an ordi
   and if every partition has its changes.
 - The command refuses two clusters, two histories, a missing majority of a partition, and a partition that lacks a closed epoch.
 
+LOSS-56 to LOSS-59 are defects of its first version.
+
 **Tests.** `tests/cluster/test_backup_recovery.py`. Twelve further runs killed all nodes in random order under four producers, with
 split hubs and checkpoints; each recovered graph had every acknowledged event.
 

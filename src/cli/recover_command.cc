@@ -3,6 +3,8 @@
 #include <absl/strings/numbers.h>
 #include <fmt/ranges.h>
 
+#include <filesystem>
+
 #include "api/kafka/source_backup.h"
 #include "base/codec.h"
 #include "base/text.h"
@@ -16,6 +18,7 @@
 #include "tools/backup/backup_files.h"
 #include "tools/progress_bar.h"
 #include "tools/recovery/recovery_plan.h"
+#include "tools/recovery/used_edge_ids.h"
 
 namespace epochgraph {
 namespace {
@@ -48,6 +51,19 @@ std::vector<StoppedNode> identify_nodes(const std::vector<std::string>& data_dir
                   "{} belongs to another cluster than the directories before it", directory);
     }
     nodes.push_back({directory, identity.id});
+  }
+  // Every node of such a log writes the file `log-id` before any data.
+  for (const std::string& directory : data_directories) {
+    if (!log_id || !log_id->is_from_first_entry || std::filesystem::exists(directory + "/log-id") ||
+        (get_or_throw(file_system.list_directory(directory + "/storage/wal")).empty() &&
+         get_or_throw(file_system.list_directory(directory + "/storage/checkpoints")).empty() &&
+         get_or_throw(file_system.list_directory(directory + "/sequencer/log")).empty())) {
+      continue;
+    }
+    throw_error(ErrorCode::kInvalidRequest,
+                "{} has data without the file `log-id`, so it belongs to another cluster than the "
+                "directories that have it",
+                directory);
   }
   return nodes;
 }
@@ -103,7 +119,7 @@ void raise_position(std::string_view argument, BackupManifest& manifest) {
 }
 
 void export_section(const Snapshot& snapshot, PartitionId partition, ExportSection section,
-                    const std::string& directory, BackupManifest& manifest) {
+                    const std::string& directory, BackupManifest& manifest, UsedEdgeIds& edge_ids) {
   BackupFileWriter file(directory, section, partition);
   std::string cursor;
   do {
@@ -114,6 +130,7 @@ void export_section(const Snapshot& snapshot, PartitionId partition, ExportSecti
     const std::string bytes = exporter.encode_page();
     const ExportPage page = get_or_throw(decode_from_string<ExportPage>(bytes));
     file.append_page(page);
+    if (section == ExportSection::kEdges) edge_ids.add_records(page.entries);
     manifest.extension.continued_entry_counts[static_cast<std::size_t>(section)] +=
         page.continued_entry_count;
     cursor = page.next_cursor;
@@ -125,18 +142,26 @@ void export_partitions(RecoveryPlan& plan, const std::string& directory, BackupM
   const std::uint32_t partition_count = plan.get_catalog().get_partition_count();
   ProgressBar progress("Recovering", partition_count);
   TimestampMs timestamp = 0;
+  UsedEdgeIds edge_ids;
   for (PartitionId partition; partition.value < partition_count; ++partition) {
     const std::unique_ptr<storage::Replica> replica = plan.load_replica(partition);
     const Snapshot snapshot = replica->get_partition().get_latest_snapshot();
     timestamp = std::max(timestamp, snapshot.get_timestamp());
     const std::uint64_t previous_count = manifest.count_entries();
     for (const ExportSection section : {ExportSection::kNodes, ExportSection::kEdges}) {
-      export_section(snapshot, partition, section, directory, manifest);
+      export_section(snapshot, partition, section, directory, manifest, edge_ids);
     }
     progress.add_progress(1, manifest.count_entries() - previous_count);
   }
   manifest.epoch_time = format_timestamp(timestamp);
   std::ranges::stable_sort(manifest.files, {}, &BackupFileSummary::section);
+  if (!manifest.extension.stream_epoch) return;
+  // `import` learns from the streams which row numbers are taken and whether others have written.
+  for (const std::string& name :
+       edge_ids.format_reservations(plan.get_catalog().schema, manifest.epoch)) {
+    raise_position(fmt::format("{}={}", name, kConfirmedSeq), manifest);
+  }
+  raise_position(fmt::format("recovered-epoch-{}=1", manifest.epoch), manifest);
 }
 
 void recover_backup(const RecoverOptions& options) {

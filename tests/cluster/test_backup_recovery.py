@@ -23,6 +23,11 @@ StartCluster = Callable[..., Cluster]
 # Each storage node has the only replica of one partition.
 UNREPLICATED_LAYOUT = {"partitions": 2, "replicas": 1, "storage_nodes": 2, "sequencers": 1}
 NOOP = {"op": "noop"}
+CHECKPOINT_SETTINGS = {
+    "retention_ms": 1000,
+    "checkpoint_min_wal_bytes": 1 << 16,
+    "checkpoint_wal_percent": 1,
+}
 MARKER = "text-that-marks-an-epoch"
 
 
@@ -38,6 +43,11 @@ def run_recovery(
     directories: list[Path], backup: Path, *flags: Any, check: bool = True
 ) -> subprocess.CompletedProcess:
     return run_command("backup", "recover", *flags, *directories, "--to", backup, check=check)
+
+
+def parse_producer_positions(output: str) -> dict[str, int]:
+    positions = parse_positions(output).items()
+    return {name: seq for name, seq in positions if not name.startswith("recovered-epoch-")}
 
 
 def restore_backup(start_cluster: StartCluster, backup: Path) -> Client:
@@ -139,7 +149,7 @@ def test_idle_partition_does_not_hold_back_acknowledged_events(
     run_recovery(directories, tmp_path / "backup")
     assert fetch_person_ids(restore_backup(start_cluster, tmp_path / "backup")) == [1]
     output = run_recovery(directories + list_directories(cluster, "sequencer"), tmp_path / "all")
-    assert parse_positions(output.stdout) == {"events": 2}
+    assert parse_producer_positions(output.stdout) == {"events": 2}
 
 
 @pytest.mark.parametrize("has_sequencer", [False, True])
@@ -161,7 +171,7 @@ def test_epoch_that_a_partition_lacks_is_omitted(
     directories += list_directories(cluster, "sequencer") if has_sequencer else []
     output = run_recovery(directories, tmp_path / "backup").stdout
     assert "are omitted" in output
-    assert parse_positions(output) == ({"events": 1} if has_sequencer else {})
+    assert parse_producer_positions(output) == ({"events": 1} if has_sequencer else {})
     assert fetch_person_ids(restore_backup(start_cluster, tmp_path / "backup")) == [100]
 
 
@@ -225,7 +235,10 @@ def test_directories_that_may_lack_acknowledged_events_are_refused(
 
     # The positions stay behind the graph, although this sequencer has later ones.
     result = run_recovery([*old_directories, sequencer], tmp_path / "older", "--allow-loss")
-    assert "may lack acknowledged events" in result.stderr and parse_positions(result.stdout) == {}
+    assert (
+        "may lack acknowledged events" in result.stderr
+        and parse_producer_positions(result.stdout) == {}
+    )
     result = run_recovery([*old_directories, *directories], tmp_path / "backup")
     assert "20 nodes" in result.stdout
 
@@ -259,3 +272,79 @@ def test_directories_of_earlier_releases_are_recovered(
     client = restore_backup(start_cluster, tmp_path / "recovered")
     release.assert_state(client)
     release.assert_replays_are_compared(client)
+
+
+@pytest.mark.parametrize("id_type", ["int", "string"])
+def test_import_avoids_the_row_numbers_of_a_lost_import(
+    start_cluster: StartCluster, tmp_path: Path, id_type: str
+) -> None:
+    def import_day(url: str, day: int, *flags: str) -> subprocess.CompletedProcess:
+        path = tmp_path / f"day{day}.csv"
+        path.write_text("from,to,amount\n" + "".join(f"1,2,{day}{row:03}\n" for row in range(100)))
+        arguments = ["--url", url, "--edges", f"SENT:A:A={path}", "--number-rows", *flags]
+        return run_command("import", *arguments, check=False)
+
+    cluster = start_cluster(partitions=1, replicas=1, sequencers=1)
+    edge_type = {"endpoints": [["A", "A"]], "id": id_type, "props": {"amount": "int"}}
+    cluster.create_client().put_schema(
+        {"nodes": {"A": {"id": "int"}}, "edges": {"SENT": edge_type}}
+    )
+    assert import_day(cluster.get_url(), 1).returncode == 0
+    kill_nodes(cluster)
+    run_recovery(list_directories(cluster, "storage"), tmp_path / "backup")
+    client = restore_backup(start_cluster, tmp_path / "backup")
+    url = f"http://{client.address}"
+    assert "live stream" in import_day(url, 2).stderr
+    assert "has rows of an earlier import" in import_day(url, 1, "--force").stderr
+    assert import_day(url, 2, "--force").returncode == 0
+    query = "MATCH ()-[e:SENT]->() RETURN count(DISTINCT e.id), count(DISTINCT e.amount)"
+    assert client.fetch_rows(query) == [[200, 200]]
+
+
+@pytest.mark.parametrize("damage", ["corrupt", "absent"])
+def test_replica_without_its_wal_does_not_count(
+    start_cluster: StartCluster, tmp_path: Path, damage: str
+) -> None:
+    settings = CHECKPOINT_SETTINGS
+    cluster = start_cluster(partitions=1, replicas=1, sequencers=1, settings=settings)
+    load_star_graph(cluster.create_client(), 20_000)
+    [directory] = list_directories(cluster, "storage")
+    wait_until(lambda: list(directory.glob("storage/checkpoints/*[0-9]")), "a checkpoint")
+    cluster.create_client().append_events(make_people([-1]))
+    kill_nodes(cluster)
+    if damage == "absent":
+        shutil.rmtree(directory / "storage/wal")
+    for path in directory.glob("storage/wal/*.wal"):
+        path.write_bytes(path.read_bytes()[:20] + bytes(20) + path.read_bytes()[40:])
+    result = run_recovery([directory], tmp_path / "backup", check=False)
+    assert result.returncode == 1 and "missing or damaged" in result.stderr
+
+
+def test_earlier_cluster_without_a_common_epoch_is_refused(
+    start_cluster: StartCluster, tmp_path: Path
+) -> None:
+    layout = {"partitions": 1, "replicas": 1, "sequencers": 1}
+    empty = start_cluster(**layout)
+    run_command("backup", "--url", empty.get_url(), "--to", tmp_path / "empty")
+    empty.stop_nodes()
+    # The restore gives this cluster high epochs, and its WAL is then trimmed to them.
+    settings = CHECKPOINT_SETTINGS
+    earlier = start_cluster(**layout, settings={**settings, "wal_segment_bytes": 1 << 16})
+    run_command("restore", "--url", earlier.get_url(), "--from", tmp_path / "empty")
+    [foreign] = list_directories(earlier, "storage")
+    first_segment = min(foreign.glob("storage/wal/*.wal"))
+    load_star_graph(earlier.create_client(), 20_000)
+    earlier.create_client().append_events(make_people([-1]))
+    wait_until(lambda: not first_segment.exists(), "the trimming of the WAL")
+    earlier.stop_nodes()
+    current = start_cluster(**layout)
+    current.create_client().put_schema(SCHEMA)
+    current.stop_nodes()
+    [directory] = list_directories(current, "storage")
+
+    # As if release 0.2.0 had written them, with one configuration.
+    shutil.copy(directory / "identity", foreign)
+    for path, message in [(foreign, "without the file `log-id`"), (directory, "out of order")]:
+        (path / "log-id").unlink()
+        result = run_recovery([directory, foreign], tmp_path / "backup", check=False)
+        assert result.returncode == 1 and message in result.stderr, result.stderr

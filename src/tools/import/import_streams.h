@@ -22,6 +22,9 @@ namespace epochgraph {
 inline constexpr std::string_view kReservationPrefix = "import-rows-v1-";
 inline constexpr std::string_view kNumberedFilePrefix = "import-rows-file-v1-";
 inline constexpr std::string_view kFilePeriodPrefix = "import-rows-period-v1-";
+// A reservation's first event announces it. The second says that no concurrent one overlaps it.
+inline constexpr std::uint64_t kAnnouncedSeq = 1;
+inline constexpr std::uint64_t kConfirmedSeq = 2;
 
 template <typename Record>
 std::string encode_stream_name(std::string_view prefix, const Record& record) {

@@ -14,9 +14,6 @@ namespace {
 constexpr ErrorCode kInvalid = ErrorCode::kInvalidRequest;
 // Two lists of this length fit in a stream's name.
 constexpr std::size_t kMaxHashCount = 32;
-// A reservation's first event announces it. The second says that no concurrent one overlaps it.
-constexpr std::uint64_t kAnnouncedSeq = 1;
-constexpr std::uint64_t kConfirmedSeq = 2;
 // Files are similar if one of this many sampled rows recurs. Unrelated files may share a few rows.
 constexpr std::size_t kSimilarityDivisor = 4;
 // The edge ids of a live stream are unknown, above all its future ones. Numbers beside one start in

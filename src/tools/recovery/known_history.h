@@ -2,6 +2,7 @@
 // Errors are thrown as ErrorException.
 #pragma once
 
+#include <absl/container/btree_map.h>
 #include <absl/container/flat_hash_map.h>
 
 #include <algorithm>
@@ -10,6 +11,7 @@
 #include <string_view>
 #include <vector>
 
+#include "base/time.h"
 #include "model/slicer.h"
 #include "rpc/log_messages.h"
 
@@ -22,6 +24,23 @@ class CommittedPositions {
   void add_position(const EpochPosition& position, std::string_view path) {
     if (is_contradicted(position)) throw_contradiction(position.epoch, path);
     chain_hashes_[position.epoch.value] = position.chain_hash;
+  }
+  // Timestamps increase with the epochs of one log. This reveals two logs without a common epoch.
+  void check_timestamp(Epoch epoch, TimestampMs timestamp, std::string_view path) const {
+    const auto later = timestamps_.upper_bound(epoch);
+    const auto not_earlier = timestamps_.lower_bound(epoch);
+    if ((later == timestamps_.end() || later->second > timestamp) &&
+        (not_earlier == timestamps_.begin() || std::prev(not_earlier)->second < timestamp)) {
+      return;
+    }
+    throw_error(ErrorCode::kDataLoss,
+                "the time {} of epoch {} in {} is out of order with the epochs in the other "
+                "directories; pass only the directories of one history",
+                format_timestamp(timestamp), epoch, path);
+  }
+  void add_timestamp(Epoch epoch, TimestampMs timestamp, std::string_view path) {
+    check_timestamp(epoch, timestamp, path);
+    timestamps_[epoch] = timestamp;
   }
   bool contains_position(const EpochPosition& position) const {
     const auto entry = chain_hashes_.find(position.epoch.value);
@@ -40,6 +59,7 @@ class CommittedPositions {
 
  private:
   absl::flat_hash_map<std::uint64_t, std::uint64_t> chain_hashes_;
+  absl::btree_map<Epoch, TimestampMs> timestamps_;
 };
 
 // The last epoch on the disk of each partition's newest replica. A replica reports an epoch without

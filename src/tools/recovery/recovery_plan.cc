@@ -49,6 +49,7 @@ void RecoveryPlan::read_positions() {
     node.files.visit_records([&](const storage::LoggedEpoch& record) {
       positions_.add_position(record.epoch.previous, directory);
       positions_.add_position(record.epoch.position, directory);
+      positions_.add_timestamp(record.epoch.position.epoch, record.epoch.timestamp, directory);
       horizon_ = std::max(horizon_, record.horizon);
     });
   }
@@ -59,7 +60,13 @@ void RecoveryPlan::select_replicas() {
   std::map<PartitionId, Epoch> last_epochs;
   for (StorageNode& node : storage_nodes_) {
     for (const auto& [partition, replica] : node.files.get_replicas()) {
-      if (replica.last_position.epoch <= last_epochs[partition]) continue;
+      if (replica.last_position.epoch < last_epochs[partition]) continue;
+      // The checkpoint of a recent copy may be after the last epoch of another partition.
+      if (replica.last_position.epoch == last_epochs[partition] &&
+          replica.first_position.epoch >=
+              selected_replicas_.at(partition)->get_replicas().at(partition).first_position.epoch) {
+        continue;
+      }
       last_epochs[partition] = replica.last_position.epoch;
       selected_replicas_[partition] = &node.files;
     }
@@ -93,13 +100,16 @@ void RecoveryPlan::check_replica_counts(const Topology& topology) {
     std::vector<std::string_view> missing_names;
     for (const ServerId id : replicas) {
       const bool is_present = std::ranges::any_of(storage_nodes_, [&](const StorageNode& node) {
-        return node.id == id && node.files.get_replicas().contains(partition);
+        const auto replica = node.files.get_replicas().find(partition);
+        return node.id == id && replica != node.files.get_replicas().end() &&
+               replica->second.has_intact_wal;
       });
       if (!is_present) missing_names.push_back(topology.find_server(id)->name);
     }
     if (2 * missing_names.size() <= replicas.size()) continue;
-    add_loss_cause(fmt::format("a majority of the replicas of partition {} is missing: {}",
-                               partition, fmt::join(missing_names, ", ")));
+    add_loss_cause(
+        fmt::format("a majority of the replicas of partition {} is missing or damaged: {}",
+                    partition, fmt::join(missing_names, ", ")));
   }
 }
 

@@ -74,7 +74,9 @@ StoredLog read_stored_log(const std::string& data_directory, const CommittedPosi
                     state.apply_entry(entry, payload);
                   }
                 });
-  if (state.catalog) result.state = std::move(state);
+  if (!state.catalog) return result;
+  positions.check_timestamp(state.position.epoch, state.timestamp, data_directory + "/sequencer");
+  result.state = std::move(state);
   return result;
 }
 

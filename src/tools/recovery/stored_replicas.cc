@@ -61,12 +61,18 @@ StoredReplicas::StoredReplicas(std::string storage_directory)
   } else {
     tolerate_corruption(log.get_error());
   }
+  std::map<PartitionId, Epoch> max_epochs;
   visit_records([&](const LoggedEpoch& record) {
     for (const PartitionId partition : record.partitions) {
       EpochPosition& position = replicas_[partition].last_position;
       if (position == record.epoch.previous) position = record.epoch.position;
+      max_epochs[partition] = std::max(max_epochs[partition], record.epoch.position.epoch);
     }
   });
+  for (auto& [partition, replica] : replicas_) {
+    replica.has_intact_wal =
+        !max_epochs.empty() && max_epochs[partition] <= replica.last_position.epoch;
+  }
   std::erase_if(replicas_,
                 [](const auto& entry) { return entry.second.last_position == EpochPosition(); });
 }

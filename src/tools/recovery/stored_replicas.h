@@ -21,6 +21,8 @@ class StoredReplicas {
     std::string checkpoint_path;  // Empty if the WAL has the replica from epoch 0 on.
     EpochPosition first_position;
     EpochPosition last_position;
+    // False if the node may have synced later epochs: its WAL is corrupt, empty or has a gap.
+    bool has_intact_wal = false;
   };
 
   // Verifies all files in `storage_directory`. A corrupt checkpoint counts as missing, and a
