@@ -9,6 +9,7 @@
 #include "sequencer/admission/batch_checks.h"
 #include "sequencer/admission/write_preconditions.h"
 #include "sequencer/leader.h"
+#include "sequencer/membership/identity_records.h"
 #include "sequencer/membership/member_updates.h"
 #include "sequencer/membership/membership.h"
 #include "sequencer/membership/replica_mover.h"
@@ -160,6 +161,12 @@ Status Leader::execute_command(const AdvancePositions& command) {
 }
 
 Status Leader::execute_command(const AddServer& command) {
+  if (metadata_.find_value(make_removed_server_key(command.server.id))) {
+    return make_error(ErrorCode::kInvalidRequest,
+                      "cannot add {}: the number {} belongs to a removed node; use a new number "
+                      "and an empty data directory",
+                      command.server.name, command.server.id);
+  }
   return change_topology([&](Topology& topology) { return add_server(topology, command.server); });
 }
 
@@ -174,8 +181,15 @@ Status Leader::execute_command(const RemoveServer& command) {
   // A member keeps receiving the log until its removal from the voters is committed.
   std::vector<ServerId> voters = raft.get_log().get_voters();
   std::ranges::copy(raft.get_log().get_voters(raft.get_commit_index()), std::back_inserter(voters));
-  return change_topology(
-      [&](Topology& topology) { return remove_server(topology, command.server, voters); });
+  const bool is_known = get_open_catalog().topology.find_server(command.server) != nullptr;
+  RETURN_IF_ERROR(change_topology(
+      [&](Topology& topology) { return remove_server(topology, command.server, voters); }));
+  if (is_known && get_open_catalog().cluster_version >= kThirdClusterVersion) {
+    const std::vector<MetadataUpdate> updates{{make_removed_server_key(command.server), ""}};
+    metadata_.admit_updates(updates);
+    open_.metadata.push_back(updates.front());
+  }
+  return {};
 }
 
 Status Leader::execute_command(const RebalanceReplicas& /*command*/) {

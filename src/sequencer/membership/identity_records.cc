@@ -62,6 +62,10 @@ void apply_nonce_update(const MetadataUpdate& update, raft::NonceHistory& histor
     decode_nonce_record(update.key, *update.value, history);
 }
 
+std::string make_removed_server_key(ServerId server) {
+  return fmt::format("{}removed/{}", kKeyPrefix, server);
+}
+
 raft::FailureDomains number_failure_domains(const Topology& configured, const Topology& logged) {
   raft::FailureDomains domains;
   // By domain and host name. A domain's own number has no host name.

@@ -20,6 +20,9 @@ raft::NonceHistory read_nonce_history(const ReplicatedState& state);
 // Adds the record in `update`, if it is one, to `history`.
 void apply_nonce_update(const MetadataUpdate& update, raft::NonceHistory& history);
 
+// The key exists, with an empty value, once the server has been removed.
+std::string make_removed_server_key(ServerId server);
+
 // The configuration file has the current failure domain and address of each server that it lists.
 raft::FailureDomains number_failure_domains(const Topology& configured, const Topology& logged);
 

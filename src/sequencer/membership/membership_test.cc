@@ -44,6 +44,23 @@ TEST(MembershipTest, RefusesChangesThatWouldReduceRedundancy) {
   EXPECT_EQ(get_refusal(cluster, DrainServer{ServerId(6)}), "");
 }
 
+TEST(MembershipTest, RefusesTheNumberOfARemovedServer) {
+  TestCluster cluster(kShape);
+  cluster.wait_for_leader();
+  add_running_server(cluster, make_server(20, false));
+  ASSERT_EQ(get_refusal(cluster, DrainServer{ServerId(20)}), "");
+  ASSERT_EQ(get_refusal(cluster, RemoveServer{ServerId(20)}), "");
+  // Removing an unknown number changes nothing.
+  ASSERT_EQ(get_refusal(cluster, RemoveServer{ServerId(21)}), "");
+  cluster.cut_power(cluster.wait_for_leader());
+  cluster.run_for(3s);
+  cluster.wait_for_leader();
+  EXPECT_THAT(get_refusal(cluster, AddServer{make_server(20, true)}), HasSubstr("removed node"));
+  ServerDescriptor renumbered = make_server(20, false);
+  renumbered.id = ServerId(21);
+  add_running_server(cluster, renumbered);
+}
+
 TEST(MembershipTest, RefusesDrainThatLeavesNoLiveMajority) {
   TestCluster cluster({.sequencer_count = 5});
   const ServerId leader = cluster.wait_for_leader();
