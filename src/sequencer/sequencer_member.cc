@@ -35,7 +35,10 @@ SequencerMember::SequencerMember(const ServerContext& context, const SequencerSe
       driver_(context, settings, std::move(store), std::move(stored_state),
               [this] { schedule_iteration(); }),
       raft_(driver_.get_member()),
-      history_(settings.snapshot_interval_ms, settings.max_log_bytes / 16 + 1),
+      // Erasure waits for a trim point.
+      history_(std::min<std::int64_t>(settings.snapshot_interval_ms,
+                                      settings.erasure.get_interval() / 8 / 1ms),
+               settings.max_log_bytes / 16 + 1),
       progress_(history_, context.loop.get_time()),
       clock_(context),
       peers_(context, history_, progress_, clock_),

@@ -21,8 +21,9 @@ constexpr std::int64_t kBatchEventCount = 50;
 
 class ResourceLimitsTest : public testing::Test {
  protected:
-  void start_cluster(SequencerSettings settings = {.retention_ms = 1000}) {
-    settings.snapshot_interval_ms = 250;
+  void start_cluster(SequencerSettings settings = {.retention_ms = 1000},
+                     std::int64_t snapshot_interval_ms = 250) {
+    settings.snapshot_interval_ms = snapshot_interval_ms;
     cluster_.emplace(ClusterShape{}, settings);
     cluster_->storages.clear();
     for (const ServerId id : kReplicas) restart_storage(id);
@@ -634,6 +635,22 @@ TEST_F(ResourceLimitsTest, DeletedValueLeavesAllDisksOfIdleCluster) {
     expect_closed(submit_events(Operation::kDeleteNode, 0, 20));
     cluster_->run_for(60s);
     EXPECT_EQ(count_disks_with_value(), 0);
+  }
+}
+
+TEST_F(ResourceLimitsTest, LongSnapshotIntervalDoesNotDelayErasure) {
+  SequencerSettings settings{.retention_ms = 1000};
+  settings.erasure = storage_settings_.erasure = {9000};
+  start_cluster(settings, /*snapshot_interval_ms=*/60'000);
+  for (int round = 0; round < 8; ++round) {
+    cluster_->run_for(round * 450ms);
+    expect_closed(submit_events(Operation::kUpsertNode, 0, 1));
+    expect_closed(submit_events(Operation::kDeleteNode, 0, 1));
+    cluster_->run_for(9s);
+    for (const ServerId id : kSequencers) {
+      for (const auto& [path, bytes] : get_machine(id).disk.take_image().files)
+        ASSERT_EQ(bytes.find(note_.substr(0, 20)), std::string::npos) << round << ": " << path;
+    }
   }
 }
 
