@@ -7,13 +7,13 @@ never finished, and held them where deletes stop too. Neither `nodes add` nor a 
 
 **Cause.** A move did not end with its drain. A drain also fell back to a target that was already inside its reserve.
 
-**Fix.** Cancelling a drain cancels its moves. A node that has replicas and is inside its memory reserve takes no replica of a live node. In the tester's script, deletes
+**Fix.** Cancelling a drain cancels its moves. A node that has replicas and is inside its memory or disk reserve takes no replica of a live node. In the tester's script, deletes
 now go on throughout, and a cancellation and a rebalance restore the placement and the upserts.
 
 **What remains.** The leader does not know a replica's size, so a move can still take a target from above its reserve into it. That throttles upserts, and deletes too while a copy does
 not fit at all. Cancelling such a move automatically would repeat it without end, since the target looks fit again once it has dropped the copy.
-`tests/known_bugs/test_drain_memory.py` shows it.
+`tests/known_bugs/test_drain_memory.py` shows it. By the code, the same holds for disk space, and for an automatic rebuild onto a node that has replicas; neither was run.
 
-**Tests.** `CancelledDrainEndsItsMove` and `DrainWaitsForATargetWhoseReplicasAreShortOfMemory` in `src/sequencer/membership/move_target_test.cc` fail without the fix.
+**Tests.** `CancelledDrainEndsItsMove`, `DrainWaitsForATargetWhoseReplicasAreShortOfMemory` and `DrainWaitsForATargetWhoseReplicasAreShortOfDiskSpace` in `src/sequencer/membership/move_target_test.cc` fail without the fix.
 
 **Cost.** A drain waits for a target that is inside its reserve, even if the replica would fit.

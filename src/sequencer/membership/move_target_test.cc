@@ -109,7 +109,7 @@ TEST_F(StuckMoveTest, SlowTargetKeepsItsMove) {
   EXPECT_EQ(get_placement().learners, std::vector{target_.id});
 }
 
-TEST(MoveTargetTest, DrainWaitsForATargetWhoseReplicasAreShortOfMemory) {
+void check_drain_waits(Headroom ResourceHeadroom::* resource, ResourceKind kind) {
   TestCluster cluster({.storage_count = 2, .partition_count = 2, .replica_count = 1});
   cluster.wait_for_leader();
   cluster.run_for(1s);
@@ -118,15 +118,23 @@ TEST(MoveTargetTest, DrainWaitsForATargetWhoseReplicasAreShortOfMemory) {
   cluster.cut_power(target);
   cluster.simulator.get_server(target).start_process();
   ProgressReport report{.incarnation = 1, .headroom = HeadroomReport()};
-  Headroom& memory = report.headroom->resources.memory;
-  memory = {ResourceKind::kHostMemory, 300 << 20, 50 << 20, 100 << 20, 0, 1 << 20};
+  Headroom& headroom = report.headroom->resources.*resource;
+  headroom = {kind, 300 << 20, 50 << 20, 100 << 20, 0, 1 << 20};
   send_reports(cluster, target, report, 1s);
   cluster.send_request(SubmitCommand{.command = DrainServer{topology.partitions[0].replicas[0]}});
   send_reports(cluster, target, report, 2s);
   EXPECT_TRUE(topology.partitions[0].learners.empty());
-  memory.available_bytes = 150 << 20;
+  headroom.available_bytes = 150 << 20;
   send_reports(cluster, target, report, 2s);
   EXPECT_EQ(topology.partitions[0].learners, std::vector{target});
+}
+
+TEST(MoveTargetTest, DrainWaitsForATargetWhoseReplicasAreShortOfMemory) {
+  check_drain_waits(&ResourceHeadroom::memory, ResourceKind::kHostMemory);
+}
+
+TEST(MoveTargetTest, DrainWaitsForATargetWhoseReplicasAreShortOfDiskSpace) {
+  check_drain_waits(&ResourceHeadroom::disk, ResourceKind::kDisk);
 }
 
 // Three replicas and a spare. The memory of the sequencers takes no second catalog.

@@ -160,10 +160,10 @@ class MovePlanner {
         }
         std::optional<ServerId> target = choose_target_with_room(loads, placement, source);
         if (!target) {
-          // The copy would take the memory that the target's other replicas need for deletes. Only
-          // the loss of a replica justifies that.
+          // The copy would take the memory or disk space that the target's other replicas need for
+          // deletes. Only the loss of a replica justifies that.
           target = loads.choose_target(placement, source, [&](ServerId server) {
-            return is_live(server) && (!is_live(source) || !lacks_memory(server) ||
+            return is_live(server) && (!is_live(source) || !lacks_room(server) ||
                                        loads.get_replica_count(server) == 0);
           });
         }
@@ -228,11 +228,6 @@ class MovePlanner {
     const int limit =
         topology_.find_server(source)->is_draining ? kUnlimited : loads.get_replica_count(learner);
     return choose_unblocked_target(loads, placement, source, limit).has_value();
-  }
-  bool lacks_memory(ServerId server) const {
-    const RecordedHeadroom* headroom = progress_.find_storage_headroom(server);
-    return headroom != nullptr &&
-           headroom->resources.memory.available_bytes < headroom->resources.memory.reserve_bytes;
   }
   bool lacks_room(ServerId server) const {
     const RecordedHeadroom* headroom = progress_.find_storage_headroom(server);
