@@ -1,6 +1,7 @@
 // Closing, time, freshness, trimming and the leader's own catalog changes.
 #include <gmock/gmock.h>
 
+#include "rpc/source_streams.h"
 #include "sequencer/test_cluster.h"
 
 namespace epochgraph {
@@ -229,6 +230,26 @@ TEST(TrimmingTest, LeaseOfAStoppedServerEndsWithinTheErasureDelay) {
   ASSERT_GT(cluster.get_metric(leader, "sequencer_log_bytes"), 100'000);
   cluster.run_for(4s);
   EXPECT_LT(cluster.get_metric(leader, "sequencer_log_bytes"), 100'000);
+}
+
+TEST(TrimmingTest, ReplacedDefinitionLeavesTheFilesDespiteALargeSnapshot) {
+  TestCluster cluster({}, kShortRetention);
+  cluster.wait_for_leader();
+  const auto put_value = [&](const std::string& key, const std::string& value) {
+    const SubmitReply reply = cluster.submit_command(UpdateMetadata{.updates = {{key, value}}});
+    ASSERT_EQ(get_error_code(reply), std::nullopt);
+  };
+  const std::string key = std::string(kSourceDefinitionPrefix) + "orders";
+  put_value(key, "old password");
+  for (int index = 0; index < 20; ++index)
+    put_value(fmt::format("padding/{}", index), std::string(50'000, 'x'));
+  cluster.run_for(10s);
+  put_value(key, "new password");
+  cluster.run_for(8s);
+  for (const auto& [id, sequencer] : cluster.sequencers) {
+    for (const auto& [path, bytes] : cluster.simulator.get_server(id).disk.take_image().files)
+      EXPECT_EQ(bytes.find("old password"), std::string::npos) << path;
+  }
 }
 
 TEST(CatalogTuningTest, CutsOverHubsOneByOneOnceMajoritiesAreReady) {

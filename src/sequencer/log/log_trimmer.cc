@@ -43,7 +43,9 @@ void LogTrimmer::trim_log(MonotonicTime now) {
   const Duration erasure_interval = settings_.erasure.get_interval();
   const std::optional<raft::LogIndex> damaged_index = driver_.get_damaged_index();
   const bool repairs_damage = damaged_index && point->index >= *damaged_index;
-  if (!repairs_damage && released_bytes < snapshot_bytes_ &&
+  const bool erases_definition =
+      has_new_definition_ || (first_index < retired_index_ && point->index >= retired_index_);
+  if (!repairs_damage && !erases_definition && released_bytes < snapshot_bytes_ &&
       point->index - first_index < kMaxUntrimmedEntryCount &&
       now - trim_time_ < erasure_interval / 4) {
     return;
@@ -54,6 +56,8 @@ void LogTrimmer::trim_log(MonotonicTime now) {
     driver_.retire_segments();
   }
   driver_.trim_log(point->index, point->state, [this, point = *point](std::size_t snapshot_bytes) {
+    if (std::exchange(has_new_definition_, false))
+      retired_index_ = driver_.get_member().get_log().get_last_index();
     snapshot_bytes_ = snapshot_bytes;
     history_.trim_to(point);
   });
@@ -68,8 +72,9 @@ bool LogTrimmer::detect_definition_change() {
   const raft::LogIndex last_index =
       std::min(history_.get_last_index(), driver_.get_member().get_durable_index());
   while (checked_index_ < last_index) {
-    for (const MetadataUpdate& update : history_.get_record(++checked_index_).metadata)
-      has_change = has_change || update.key.starts_with(kSourceDefinitionPrefix);
+    for (const MetadataUpdate& update : history_.get_record(++checked_index_).metadata) {
+      if (update.key.starts_with(kSourceDefinitionPrefix)) has_change = has_new_definition_ = true;
+    }
   }
   return has_change;
 }

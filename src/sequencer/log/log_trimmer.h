@@ -52,6 +52,10 @@ class LogTrimmer {
   std::map<std::pair<PartitionId, ServerId>, LogLease> leases_;
   std::optional<MonotonicTime> next_retirement_time_;
   raft::LogIndex checked_index_ = 0;  // By detect_definition_change.
+  // A changed definition forces two trims: one retires the segments, which end at or before
+  // `retired_index_`, and one removes them.
+  bool has_new_definition_ = false;
+  raft::LogIndex retired_index_ = 0;
   Epoch previous_restart_epoch_;
   MonotonicTime trim_time_;
   std::size_t snapshot_bytes_ = 0;
