@@ -1,5 +1,6 @@
 """Old disks, duplicate processes and survivors of an earlier cluster lose no acknowledged event."""
 
+import os
 import re
 import shutil
 import signal
@@ -145,13 +146,18 @@ def test_rolled_back_configuration_yields_to_running_members(
     member_log = cluster.directory / "logs" / f"{member['id']}.log"
     log_length = len(member_log.read_text())
     cluster.start_node(member["id"])
+    member_pid = cluster.get_node(member["id"])["pid"]
     wait_until(
         lambda: "no connection to server 1 " in member_log.read_text()[log_length:],
         "attempt to reach n1",
     )
-    start_rolled_back_host(cluster, tmp_path)
-    wait_until(cluster.create_client().get_status, "gateway")
-    assert_no_quorum(cluster.create_client())
+    try:
+        start_rolled_back_host(cluster, tmp_path)
+        wait_until(cluster.create_client().get_status, "gateway")
+        assert_no_quorum(cluster.create_client())
+    finally:
+        # `cluster stop` no longer knows this member.
+        os.kill(member_pid, signal.SIGKILL)
 
 
 def test_replaced_process_gives_no_quorum(start_cluster: StartCluster, tmp_path: Path) -> None:
