@@ -1,9 +1,13 @@
 #include "rpc/log_binding.h"
 
 #include <fmt/format.h>
+#include <spdlog/spdlog.h>
 
 #include <algorithm>
 #include <utility>
+
+#include "rpc/gateway_messages.h"
+#include "rpc/status_messages.h"
 
 namespace epochgraph {
 namespace {
@@ -21,13 +25,16 @@ bool are_in_conflict(const LogClaim& first, const LogClaim& second) {
 }  // namespace
 
 bool allows_message(PeerAccess access, MessageType type) {
-  return access == PeerAccess::kAll || (access == PeerAccess::kConsensusOnly &&
-                                        type >= kFirstConsensusType && type <= kLastConsensusType);
+  if (access != PeerAccess::kConsensusOnly) return access == PeerAccess::kAll;
+  return (type >= kFirstConsensusType && type <= kLastConsensusType) ||
+         type == ClusterStatusReply::kType || type == ServerReport::kType;
 }
 
 LogClaim LogBinding::get_claim() const {
   const std::lock_guard lock(mutex_);
-  return claim_;
+  LogClaim claim = claim_;
+  claim.is_unformatted_sequencer = is_empty() && is_awaiting_first_entry_ == false;
+  return claim;
 }
 
 Status LogBinding::bind_log(const LogId& id) {
@@ -67,12 +74,18 @@ PeerAccess LogBinding::check_peer(ServerId peer, const LogClaim& claim) {
     return PeerAccess::kRefused;
   }
   foreign_sequencers_.erase(peer);
+  if (!claim.is_unformatted_sequencer) {
+    unformatted_sequencers_.erase(peer);
+  } else if (is_empty() && std::ranges::count(sequencers_, peer) != 0 &&
+             unformatted_sequencers_.insert(peer).second) {
+    ++generation_;
+  }
   // A majority of the sequencers are no survivors, although they may need this server's vote before
   // they can commit, or run release 0.2.0, which does not say whether it commits.
   const bool may_be_survivor = is_empty() && (claim.log_id || claim.has_unidentified_data) &&
                                !claim.has_committed && !record_sequencer_log(peer, claim.log_id);
   if (may_be_survivor)
-    return is_awaiting_first_entry_ ? PeerAccess::kNone : PeerAccess::kConsensusOnly;
+    return is_awaiting_first_entry_ == true ? PeerAccess::kNone : PeerAccess::kConsensusOnly;
   if (claim.has_first_cluster_version) exclude_first_release();
   if (is_empty() && claim.has_unidentified_data) adopt_unidentified_state();
   if (claim_.log_id || !claim.log_id) return PeerAccess::kAll;
@@ -84,10 +97,18 @@ PeerAccess LogBinding::check_peer(ServerId peer, const LogClaim& claim) {
 
 bool LogBinding::record_sequencer_log(ServerId peer, const std::optional<LogId>& id) {
   std::set<ServerId>& holders = log_holders_[id ? std::optional(id->value) : std::nullopt];
-  const std::size_t majority = sequencers_.size() / 2 + 1;
-  if (std::ranges::count(sequencers_, peer) != 0 && holders.insert(peer).second &&
-      holders.size() == majority) {
-    ++generation_;
+  // A formatted sequencer is about to begin a log, so it makes no such allowance.
+  const std::size_t excluded_count =
+      is_awaiting_first_entry_ == true ? 0 : unformatted_sequencers_.size();
+  const std::size_t majority = (sequencers_.size() - excluded_count) / 2 + 1;
+  if (std::ranges::count(sequencers_, peer) != 0 && holders.insert(peer).second) {
+    if (holders.size() == majority) ++generation_;
+    if (!id && holders.size() < majority) {
+      spdlog::info(
+          "{} of the {} configured sequencers have shown a log without an id, and this node joins "
+          "once {} have; start any that are not added yet",
+          holders.size(), sequencers_.size(), majority);
+    }
   }
   return holders.size() >= majority;
 }

@@ -41,6 +41,8 @@ struct LogClaim {
   bool has_committed = false;
   // The server is a sequencer of a cluster that is still at the version of release 0.1.0.
   bool has_first_cluster_version = false;
+  // The server is a sequencer without data that cannot begin a log, such as one not yet added.
+  bool is_unformatted_sequencer = false;
   bool operator==(const LogClaim&) const = default;
 };
 
@@ -48,7 +50,7 @@ struct LogClaim {
 enum class PeerAccess : std::uint8_t {
   kAll,
   // This server has no data yet, and the peer may be from an earlier cluster. The sequencers may
-  // need this server's vote to get a leader.
+  // need this server's vote to get a leader, and its status must say what they wait for.
   kConsensusOnly,
   // This server is about to begin a new log, and must not elect the holder of an earlier one.
   kNone,
@@ -96,7 +98,7 @@ class LogBinding {
  private:
   void adopt_id(const LogId& id);
   bool is_empty() const { return !claim_.log_id && !claim_.has_unidentified_data; }
-  // Returns true if a majority of the sequencers have shown `id`.
+  // Returns true if a majority of the sequencers, without the unformatted ones, have shown `id`.
   bool record_sequencer_log(ServerId peer, const std::optional<LogId>& id);
   void adopt_unidentified_state();
   void exclude_first_release();
@@ -105,9 +107,10 @@ class LogBinding {
   std::atomic<std::uint64_t> generation_ = 1;
   std::atomic<std::uint64_t> commit_count_ = 0;
   LogClaim claim_;
-  bool is_awaiting_first_entry_ = false;
+  std::optional<bool> is_awaiting_first_entry_;  // Only for a sequencer that has read its disk.
   const std::vector<ServerId> sequencers_;
   std::set<ServerId> foreign_sequencers_;
+  std::set<ServerId> unformatted_sequencers_;
   // The sequencers that have shown each log id, or data without one, while this server was empty.
   std::map<std::optional<std::uint64_t>, std::set<ServerId>> log_holders_;
   bool has_excluded_first_release_ = false;

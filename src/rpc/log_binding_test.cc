@@ -34,6 +34,22 @@ TEST(LogBindingTest, EmptyServerThatJoinsAnOldReleaseRefusesALaterCluster) {
             PeerAccess::kAll);
 }
 
+TEST(LogBindingTest, OnlyUnformattedSequencersAreLeftOutOfTheMajority) {
+  for (const bool is_formatted : {false, true}) {
+    LogBinding sequencer = make_empty_binding();
+    EXPECT_FALSE(sequencer.get_claim().is_unformatted_sequencer);
+    sequencer.set_awaiting_first_entry(is_formatted);
+    LogBinding binding = make_empty_binding();
+    EXPECT_EQ(binding.check_peer(ServerId(1), kOldRelease), PeerAccess::kConsensusOnly);
+    const std::uint64_t generation = binding.get_generation();
+    for (const ServerId id : {ServerId(2), ServerId(3)})
+      binding.check_peer(id, sequencer.get_claim());
+    EXPECT_EQ(binding.get_generation() == generation, is_formatted);
+    EXPECT_EQ(binding.check_peer(ServerId(1), kOldRelease),
+              is_formatted ? PeerAccess::kConsensusOnly : PeerAccess::kAll);
+  }
+}
+
 TEST(LogBindingTest, FormattedSequencerVotesInALogThatAMajorityHas) {
   for (const LogClaim& claim : {LogClaim{.log_id = kNewId}, kOldRelease}) {
     LogBinding binding = make_empty_binding();

@@ -60,8 +60,9 @@ void SequencerMember::report_applied_index() {
 }
 
 bool SequencerMember::may_receive_foreign_epochs() const {
-  return binding_ != nullptr && history_.get_last_epoch() == Epoch() &&
-         binding_->get_claim() == LogClaim();
+  if (binding_ == nullptr || history_.get_last_epoch() != Epoch()) return false;
+  const LogClaim claim = binding_->get_claim();
+  return !claim.log_id && !claim.has_unidentified_data;
 }
 
 void SequencerMember::update_log_binding(MonotonicTime now) {

@@ -1,5 +1,6 @@
 """The status of a cluster whose election waits for storage nodes."""
 
+import shutil
 from typing import Callable
 
 from harness.client import wait_until
@@ -21,3 +22,20 @@ def test_status_names_the_awaited_storage_nodes(start_cluster: Callable[..., Clu
     wait_until(is_wait_reported, "problem that names the stopped storage nodes")
     cluster.start_nodes()
     cluster.wait_until_healthy()
+
+
+def test_gateway_with_an_empty_disk_names_the_wait(start_cluster: Callable[..., Cluster]) -> None:
+    cluster = start_cluster(partitions=1, storage_nodes=3, gateways=1, colocate_gateways=True)
+    cluster.wait_until_healthy()
+    cluster.stop_nodes()
+    gateway = cluster.get_nodes("gateway")[0]
+    shutil.rmtree(gateway["data_dir"])
+    for node in cluster.get_nodes():
+        if node["id"] != "n3":
+            cluster.start_node(node["id"])
+
+    def is_wait_reported() -> bool:
+        problems = cluster.create_client().get_status()["problems"]
+        return "down: n3 (sequencer)" in problems and "that are down (n3)" in "".join(problems)
+
+    wait_until(is_wait_reported, "problem that names only the stopped sequencer")

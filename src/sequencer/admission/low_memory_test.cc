@@ -58,6 +58,19 @@ TEST(LowMemoryTest, FollowerIsSentNoEntryThatExceedsItsMemoryUnlessTheCommitNeed
       60s));
 }
 
+TEST(LowMemoryTest, LeaderChargesACopyForEachFollower) {
+  for (const std::uint32_t member_count : {1U, 5U}) {
+    TestCluster cluster({.sequencer_count = member_count});
+    SimulatedMemory& memory = cluster.simulator.get_server(cluster.wait_for_leader()).memory;
+    // About 6.5 times the batch.
+    memory.limit_bytes = make_records(1, 400'000).size() * 13 / 2;
+    memory.get_used_bytes = [] { return 0; };
+    cluster.run_for(1s);
+    EXPECT_EQ(get_error_code(cluster.submit_events(1, 400'000)),
+              member_count == 1 ? std::nullopt : std::optional(ErrorCode::kThrottled));
+  }
+}
+
 TEST(LowMemoryTest, LeaderStaysIfAllMembersAreShort) {
   TestCluster cluster;
   const ServerId leader = cluster.wait_for_leader();

@@ -81,15 +81,17 @@ std::uint64_t find_min_spare_memory(const Topology& topology, const ProgressTabl
 
 void apply_leader_memory_limit(const Topology& topology, const ProgressTable& progress,
                                ServerId leader, IngestLimits& limits) {
-  // Beyond the copies of every member, the leader has those for its followers.
-  constexpr std::uint64_t kLeaderMemoryFactor = 2;
+  // A batch is held, in its entry, in the WAL's record and frame, and in the output to each
+  // follower. The headroom counts two of these copies.
+  const std::uint64_t copy_count = topology.get_sequencers().size() + 3;
   const RecordedHeadroom* headroom = progress.find_member_headroom(leader);
   if (headroom == nullptr || headroom->resources.memory.limit_bytes == 0 ||
       topology.find_server(leader) == nullptr) {
     return;
   }
   ServerGroup group{{leader, headroom->base_offset, headroom->resources}};
-  group[0].resources.memory.total_log_bytes /= kLeaderMemoryFactor;
+  std::uint64_t& log_bytes = group[0].resources.memory.total_log_bytes;
+  log_bytes = log_bytes / copy_count * 2;
   IngestLimit& limit = limits.any_batch_costs.log;
   lower_limit(group, 1, &ResourceHeadroom::memory, &Headroom::total_log_bytes, topology, limit);
   if (limit.end_offset < limits.any_batch.end_offset) limits.any_batch = limit;
