@@ -1,13 +1,25 @@
-"""The mock Kafka cluster is not changed by a client that retries a former owner of its ports."""
+"""The harness's mock of Kafka."""
 
-import subprocess
+import time
+from concurrent.futures import ThreadPoolExecutor
 
 from harness.kafka_mock import MockKafka
 
 
-def test_metadata_request_does_not_precede_the_first_topic() -> None:
-    with MockKafka() as kafka:
-        subprocess.run(kafka.build_kcat_command("orders", "-L", "-m", 1), capture_output=True)
-        kafka.create_topic("orders", 7)
-        kafka.produce_messages("orders", 6, [1])
-        assert kafka.fetch_messages("orders", 6) == [1]
+def test_broker_stops_while_other_threads_start_processes() -> None:
+    with MockKafka(2) as kafka, ThreadPoolExecutor(6) as pool:
+        kafka.create_topic("orders", 1)
+        deadline = time.monotonic() + 3
+
+        def start_processes() -> None:
+            while time.monotonic() < deadline:
+                kafka.run_kcat(["true"])
+
+        tasks = [pool.submit(start_processes) for _ in range(6)]
+        while time.monotonic() < deadline:
+            kafka.stop_brokers([2])
+            kafka.start_brokers([2])
+        for task in tasks:
+            task.result()
+        kafka.produce_messages("orders", 0, [1])
+        assert kafka.fetch_messages("orders", 0) == [1]

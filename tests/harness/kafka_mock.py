@@ -3,6 +3,7 @@
 import ctypes
 import json
 import subprocess
+import threading
 from ctypes import c_char_p, c_int, c_size_t, c_void_p
 from typing import Iterable
 
@@ -43,6 +44,9 @@ class MockKafka:
         self.cluster = LIBRARY.rd_kafka_mock_cluster_new(self.handle, broker_count)
         self.brokers = LIBRARY.rd_kafka_mock_cluster_bootstraps(self.cluster).decode()
         self.has_topic = False
+        # Stopping a broker binds its port again, and librdkafka aborts if a child process, between
+        # fork and exec, still holds the old listener.
+        self.spawn_lock = threading.Lock()
         self.stop_brokers(self.broker_ids)
 
     def __enter__(self) -> "MockKafka":
@@ -70,7 +74,8 @@ class MockKafka:
 
     def stop_brokers(self, broker_ids: Iterable[int]) -> None:
         for broker_id in broker_ids:
-            assert not LIBRARY.rd_kafka_mock_broker_set_down(self.cluster, broker_id)
+            with self.spawn_lock:
+                assert not LIBRARY.rd_kafka_mock_broker_set_down(self.cluster, broker_id)
 
     def start_brokers(self, broker_ids: Iterable[int]) -> None:
         for broker_id in broker_ids:
@@ -79,13 +84,26 @@ class MockKafka:
     def build_kcat_command(self, topic: str, *arguments) -> list[str]:
         return ["kcat", "-q", "-b", self.brokers, "-t", topic, *map(str, arguments)]
 
+    def run_kcat(self, command: list[str], input_bytes: bytes = b"") -> bytes:
+        """Returns the standard output. Thread-safe."""
+        with self.spawn_lock:
+            process = subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE)
+        with process:
+            try:
+                output, _ = process.communicate(input_bytes, timeout=120)
+            finally:
+                process.kill()
+        if process.returncode:
+            raise subprocess.CalledProcessError(process.returncode, command)
+        return output
+
     def produce_messages(self, topic: str, partition: int, messages: Iterable, *arguments) -> None:
         """A message is JSON data, or bytes without a newline."""
         lines = b"".join(encode_message(message) + b"\n" for message in messages)
         command = self.build_kcat_command(topic, "-P", "-E", "-p", partition, *arguments)
-        subprocess.run(command, input=lines, check=True, timeout=120)
+        self.run_kcat(command, lines)
 
     def fetch_messages(self, topic: str, partition: int) -> list:
         command = self.build_kcat_command(topic, "-C", "-p", partition, "-o", 0, "-e")
-        output = subprocess.run(command, stdout=subprocess.PIPE, check=True, timeout=120).stdout
+        output = self.run_kcat(command)
         return [json.loads(line) for line in output.splitlines()]
