@@ -305,6 +305,18 @@ def test_role_ingest_refuses_an_excerpt_with_a_sparse_second_timestamp(
     assert count_edges(cluster) == 24
 
 
+def test_role_ingest_does_not_count_the_rows_of_other_periods(
+    start_cluster, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    cluster = start_cluster_with_tokens(start_cluster, monkeypatch)
+    path = tmp_path / "day.csv"
+    for day, target, minutes in ((1, "b", range(9)), (2, "b", (0, 8)), (2, "c", range(1, 7))):
+        rows = [f"a,{target},2027-01-0{day}T09:0{minute}:00Z,2020-01-01\n" for minute in minutes]
+        path.write_text("from,to,at,approved_at\n" + "".join(rows))
+        run_import(cluster, "--number-rows", "--edges", f"SENT:Card:Card={path}")
+    assert count_edges(cluster) == 17
+
+
 def test_overlapping_export_adds_no_edges(cluster: Cluster, tmp_path: Path) -> None:
     run_import(cluster, *write_edges(tmp_path / "monday.csv", range(1000, 2000)))
     for amounts in (range(1999, 3000), range(1998, 3000), range(1001), range(1040)):

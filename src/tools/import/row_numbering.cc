@@ -287,18 +287,22 @@ void RowNumbering::refuse_contained_period(const NumberedRows::File& file,
   EdgeIdRange earlier_numbers;
   std::int64_t earlier_row_count = 0;
   std::vector<TimestampRange> earlier_ranges;
+  // Also of files in which the excerpt's rows may lack the values of some timestamp.
+  std::vector<TimestampRange> related_ranges;
   for (const auto& record : streams_.list_records<FilePeriodRecord>(kFilePeriodPrefix)) {
-    if (!record.numbers.has_overlap(numbers) ||
-        !have_common_period(file.timestamp_ranges, record.timestamp_ranges)) {
-      continue;
-    }
+    const PeriodOverlap overlap = compare_periods(file.timestamp_ranges, record.timestamp_ranges);
+    if (!record.numbers.has_overlap(numbers) || overlap == PeriodOverlap::kNone) continue;
+    std::ranges::copy(record.timestamp_ranges, std::back_inserter(related_ranges));
+    if (overlap != PeriodOverlap::kAll) continue;
     earlier_numbers.add_range(record.numbers);
     earlier_row_count += record.numbers.max_id - record.numbers.min_id + 1;
     std::ranges::copy(record.timestamp_ranges, std::back_inserter(earlier_ranges));
   }
   if (file.row_count > earlier_row_count ||
-      !are_ranges_contained(file.timestamp_ranges, earlier_ranges))
+      !(are_ranges_contained(file.timestamp_ranges, earlier_ranges) ||
+        are_ranges_contained(file.timestamp_ranges, related_ranges))) {
     return;
+  }
   throw_error(kInvalid,
               "{} may be an excerpt of the earlier rows with the numbers {} to {}, "
               "since its timestamps lie within theirs; use a token that may query, so that its "

@@ -62,13 +62,18 @@ void merge_timestamp_ranges(const std::vector<TimestampRange>& other,
   }
 }
 
-bool have_common_period(const std::vector<TimestampRange>& left,
-                        const std::vector<TimestampRange>& right) {
-  return std::ranges::any_of(left, [&](const TimestampRange& range) {
+PeriodOverlap compare_periods(const std::vector<TimestampRange>& left,
+                              const std::vector<TimestampRange>& right) {
+  bool has_overlap = false;
+  bool has_gap = false;
+  for (const TimestampRange& range : left) {
     const auto other = std::ranges::find(right, range.name_hash, &TimestampRange::name_hash);
-    return other != right.end() &&
-           std::max(range.min_time, other->min_time) <= std::min(range.max_time, other->max_time);
-  });
+    if (other == right.end() || is_empty_range(range) || is_empty_range(*other)) continue;
+    const bool is_disjoint = range.max_time < other->min_time || range.min_time > other->max_time;
+    (is_disjoint ? has_gap : has_overlap) = true;
+  }
+  if (!has_overlap) return PeriodOverlap::kNone;
+  return has_gap ? PeriodOverlap::kSome : PeriodOverlap::kAll;
 }
 
 bool are_ranges_contained(const std::vector<TimestampRange>& inner,

@@ -34,9 +34,10 @@ class TimestampRangeCollector {
 // `other` is from the same file.
 void merge_timestamp_ranges(const std::vector<TimestampRange>& other,
                             std::vector<TimestampRange>& ranges);
-// Whether the ranges of some common property overlap. An excerpt may lack the values of another.
-bool have_common_period(const std::vector<TimestampRange>& left,
-                        const std::vector<TimestampRange>& right);
+// For how many of the properties that have values in both files the ranges overlap.
+enum class PeriodOverlap : std::uint8_t { kNone, kSome, kAll };
+PeriodOverlap compare_periods(const std::vector<TimestampRange>& left,
+                              const std::vector<TimestampRange>& right);
 // Whether each bound of `inner` lies within a range of `outer`, which joins those of several files.
 // Properties that `outer` lacks are ignored, and constant properties do not suffice.
 bool are_ranges_contained(const std::vector<TimestampRange>& inner,
