@@ -67,3 +67,4 @@ one more value for each replicated one; their CPU time was not measured.
 The checksum takes no memory and changes no format. Medians of 21 runs of `sum(a.n)`, twice on a shared
 machine: 36 and 37 ms became 42 and 41 ms for 300,000 nodes with 5 properties, and 3.1 and 3.0 ms became
 13.7 and 15.2 ms for 20,000 nodes with 101 properties of 2.3 KB in all.
+In one run by a model tester, a filter on 30 properties went from 12 to 94 ms on nodes with 200 properties, and from 2 to 63 ms with 1,024.

@@ -7,7 +7,7 @@
 **Fix.** Data without the file `log-id` is refused beside a log that had its id from its first entry. The timestamps of all directories must also increase with their epochs,
 which covers two clusters of 0.2.0 and two histories of one log.
 
-**Limit.** A history with the same log id, or none, whose epochs and times both precede the other's is equal to an old disk. The later history is recovered.
+**Still open** (`tests/known_bugs/test_foreign_directory.py`). A history with the same log id, or none, whose epochs and times both precede the other's is equal to an old disk. The later history is recovered.
 
 **Test.** `test_earlier_cluster_without_a_common_epoch_is_refused` in `tests/cluster/test_backup_recovery.py` failed before.
 

@@ -150,6 +150,11 @@ One entry for each bug of 0.2.0, and for each that a fix caused: who found it, i
 - [LOSS-52: a former replica counted as proof in a doubtful election](LOSS-52-former-replica-as-proof.md)
 - [LOSS-53: a renamed field in a quantifier with two operands skipped messages silently](LOSS-53-renamed-field-beside-another-operand.md)
 - [LOSS-54: an unrelated comparison disabled a mapping's type check](LOSS-54-unrelated-comparison-disables-check.md)
+- [LOSS-55: a renamed field in a derived list skipped messages silently](LOSS-55-renamed-field-in-derived-list.md)
+- [LOSS-56: a numbered import after a recovery overwrote edges](LOSS-56-row-numbers-after-recovery.md)
+- [LOSS-57: a recovery counted a replica whose WAL it had discarded](LOSS-57-replica-without-its-wal.md)
+- [LOSS-58: a recovery took the graph of an earlier cluster](LOSS-58-directory-of-an-earlier-cluster.md)
+- [LOSS-59: a source that was created again after a recovery skipped the outage](LOSS-59-latest-after-recovery.md)
 - [WRONG-1: a deposed Kafka leader made stale data look fresh](WRONG-1-deposed-kafka-leader.md)
 - [WRONG-2: a gateway whose clocks stood still served old data as fresh](WRONG-2-frozen-gateway.md)
 - [WRONG-3: deleted nodes returned after a halt or an added partition](WRONG-3-node-deletes-after-halt.md)
@@ -208,6 +213,10 @@ One entry for each bug of 0.2.0, and for each that a fix caused: who found it, i
 - [WRONG-53: the console's old values of a new match were not those of the baseline epoch](WRONG-53-baseline-of-new-matches.md)
 - [WRONG-54: a replay overwrote HTTP events of the stream `NAME/replayed-quarantine` (never released)](WRONG-54-http-events-in-the-replay-stream.md)
 - [WRONG-55: a literal date behind a colon was read as an offset](WRONG-55-literal-date-as-offset.md)
+- [WRONG-56: a second timestamp column hid an overlap or an excerpt](WRONG-56-second-timestamp.md)
+- [WRONG-57: while most sequencer disks stalled, an old epoch had age 0](WRONG-57-stalled-log-is-fresh.md)
+- [WRONG-58: the replay of a quarantined delete applied skipped messages (never released)](WRONG-58-replay-of-skipped-messages.md)
+- [WRONG-61: files of other days decided whether a file is an excerpt](WRONG-61-files-of-other-periods.md)
 - [CRASH-1: node deletes aborted every server, and again at each restart](CRASH-1-node-deletes-exhaust-memory.md)
 - [CRASH-2: deleting a hub while memory was short aborted all replicas](CRASH-2-hub-delete-exhausts-memory.md)
 - [CRASH-3: a schema change that added indexes aborted every server](CRASH-3-new-index-exhausts-memory.md)
@@ -267,6 +276,10 @@ One entry for each bug of 0.2.0, and for each that a fix caused: who found it, i
 - [CRASH-55: after a reboot, an empty replica that a move had placed blocked the election](CRASH-55-empty-moved-replica.md)
 - [CRASH-56: the source of a slow copy never applied an epoch again](CRASH-56-source-of-slow-copy.md)
 - [CRASH-57: a leader that alone was short of memory stopped ingestion for good](CRASH-57-leader-without-successor.md)
+- [CRASH-58: the unprocessed input of many connections ended a gateway](CRASH-58-client-input-without-budget.md)
+- [CRASH-59: a drain that did not fit stopped all writes, also after its cancellation](CRASH-59-drain-that-does-not-fit.md)
+- [CRASH-60: large requests ended the leader of five sequencers](CRASH-60-copies-for-followers.md)
+- [CRASH-62: a sequencer without a vote raises the majority of the throttle](CRASH-62-member-without-a-vote.md)
 - [SEC-1: input after a TLS `close_notify` was buffered without a limit](SEC-1-input-after-close-notify.md)
 - [SEC-2: request headers alone made a gateway allocate gigabytes](SEC-2-declared-body-size.md)
 - [SEC-3: clients without a token blocked other clients](SEC-3-clients-without-a-token.md)
@@ -278,6 +291,7 @@ One entry for each bug of 0.2.0, and for each that a fix caused: who found it, i
 - [SEC-8: a `read` token read deleted values in the quarantine](SEC-8-quarantine-contents.md)
 - [SEC-9: the built binary loaded libraries from the working directory](SEC-9-libraries-from-working-directory.md)
 - [SEC-10: JSON output carried a producer's control characters to the terminal](SEC-10-control-characters-in-json.md)
+- [SEC-11: a replaced password stayed in the snapshot of a quiet cluster](SEC-11-replaced-password-on-a-quiet-cluster.md)
 - [PROMISE-1: a backup failed although the cluster could serve it](PROMISE-1-backup-through-faults.md)
 - [PROMISE-2: `AND` in `WHERE` did not guard a constant](PROMISE-2-guarded-constants-in-where.md)
 - [PROMISE-3: steady readers lost the end of a response](PROMISE-3-truncated-responses.md)
@@ -352,9 +366,27 @@ One entry for each bug of 0.2.0, and for each that a fix caused: who found it, i
 - [PROMISE-69: `import --number-rows` refused disjoint files with a few equal rows](PROMISE-69-disjoint-files-refused.md)
 - [PROMISE-70: readiness missed outbound packet loss on a gateway that mostly receives](PROMISE-70-outbound-loss-is-outvoted.md)
 - [PROMISE-71: reads failed for a moment after closing had stalled](PROMISE-71-reads-fail-after-idle-stall.md)
+- [PROMISE-72: a valid message of 300 items halted its source (never released)](PROMISE-72-quadratic-null-tracking.md)
+- [PROMISE-73: an earlier query kept a list of patterns out of the cache](PROMISE-73-shared-matchers-stayed.md)
+- [PROMISE-74: ids of several labels were refused beside a label test](PROMISE-74-mixed-ids-beside-a-label-test.md)
+- [PROMISE-75: an intact restore failed beside concurrent runs](PROMISE-75-concurrent-completion.md)
+- [PROMISE-76: a backup's sources did not fit a cluster with the same limits](PROMISE-76-source-metadata-limits.md)
+- [PROMISE-77: the drain of a node with a changed address could not be cancelled](PROMISE-77-drain-after-address-change.md)
+- [PROMISE-78: an idle Python driver failed after a graceful restart](PROMISE-78-idle-python-driver.md)
+- [PROMISE-79: the order of operands in an iteration decided whether a source halted (never released)](PROMISE-79-operand-order-in-iteration.md)
+- [PROMISE-80: the status was healthy while a sequencer's disk was stalled](PROMISE-80-stalled-sequencer-disk.md)
+- [PROMISE-81: all gateways failed `/readyz` when a stalled partition resumed](PROMISE-81-unready-after-a-stall.md)
+- [PROMISE-83: a spare with a stalled disk blocked a rebuild](PROMISE-83-stalled-spare-blocks-a-rebuild.md)
+- [PROMISE-84: an empty node did not join sequencers of 0.2.0 if its file listed sequencers that were not added yet](PROMISE-84-sequencers-not-yet-added.md)
+- [PROMISE-85: a gateway on an empty disk listed running nodes as down during an election](PROMISE-85-status-of-an-empty-gateway.md)
+- [PROMISE-86: during an upgrade, a 0.2.0 gateway that restarted in a young cluster answered nothing](PROMISE-86-catalog-of-epoch-zero.md)
+- [PROMISE-87: a rebalance could end without a move](PROMISE-87-rebalance-ends-early.md)
+- [PROMISE-91: the number of a removed node could be added again](PROMISE-91-number-of-a-removed-node.md)
+- [PROMISE-92: a sequencer kept deleted data beyond a short `erasure_delay_ms`](PROMISE-92-short-erasure-delay.md)
 - [TEST-1: `test_unread_responses_are_bounded` failed once in CI](TEST-1-unread-responses.md)
 - [TEST-2: The comparison with Neo4j accepted wrong results](TEST-2-neo4j-comparison-accepted-wrong-results.md)
 - [TEST-3: CI's recorded history checks no deadline or freshness](TEST-3-history-coverage.md)
 - [TEST-4: a simulation seed did not always give the same run](TEST-4-simulation-depends-on-addresses.md)
 - [TEST-5: a new mock Kafka cluster already has the test's topic](TEST-5-mock-topic-exists.md)
 - [TEST-6: a console test lost its double click under load](TEST-6-double-click-under-load.md)
+- [TEST-7: stopping a mock broker could abort the test process](TEST-7-mock-broker-aborts.md)

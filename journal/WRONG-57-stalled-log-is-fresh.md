@@ -13,3 +13,5 @@
 **Test.** `ProbeWaitsForTheEpochsThatWereSealedLongBeforeIt` in `src/sequencer/log/stalled_disk_test.cc` fails without the fix.
 
 **Cost.** While commits take over 1 s, probes wait for the excess.
+In one run by a model tester with syncs of 0.9 s on all sequencers, writes succeeded, but `/readyz` failed 58 of 131 times (before: 0 of 190), and readers completed a fifth as many reads.
+With 0.6 s, readiness was unaffected.

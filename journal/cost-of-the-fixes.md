@@ -31,5 +31,7 @@ The same method, on e54777b. No checked answer was wrong.
 | CPU per query, µs | 196, 207, 193 | 254, 252, 248 |
 | CPU per event, µs | 20.5, 21.5, 21.8 | 22.8, 23.7, 21.6 |
 
-An epoch is now readable one commit later (WRONG-11), which fits the median staleness, and each age needs a second witness (WRONG-2). The cause of the acknowledgements' longer tail, of up to
-124 ms, was not isolated. The candidates are the background verification of files and indexes (LOSS-27, LOSS-29) and the earlier checkpoints (CRASH-32).
+An epoch is now readable one commit later (WRONG-11), which fits the median staleness, and each age needs a second witness (WRONG-2).
+
+Two more comparisons by the same method narrowed the acknowledgements' longer tail. Their p99 was 24.3, 24.1 and 24.3 ms on fc106c3, which verifies indexes, and 65.5, 45.6 and 48.6 ms on 673dab8, which
+precedes the earlier checkpoints (CRASH-32). The first commit between them rereads the WAL from the disk (LOSS-29). That is the likely cause, but it was not timed alone.

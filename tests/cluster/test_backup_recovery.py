@@ -320,27 +320,39 @@ def test_replica_without_its_wal_does_not_count(
     assert result.returncode == 1 and "missing or damaged" in result.stderr
 
 
-def test_earlier_cluster_without_a_common_epoch_is_refused(
-    start_cluster: StartCluster, tmp_path: Path
-) -> None:
-    layout = {"partitions": 1, "replicas": 1, "sequencers": 1}
-    empty = start_cluster(**layout)
+SINGLE_LAYOUT = {"partitions": 1, "replicas": 1, "sequencers": 1}
+
+
+def create_directory_with_high_epochs(start_cluster: StartCluster, tmp_path: Path) -> Path:
+    empty = start_cluster(**SINGLE_LAYOUT)
     run_command("backup", "--url", empty.get_url(), "--to", tmp_path / "empty")
     empty.stop_nodes()
     # The restore gives this cluster high epochs, and its WAL is then trimmed to them.
-    settings = CHECKPOINT_SETTINGS
-    earlier = start_cluster(**layout, settings={**settings, "wal_segment_bytes": 1 << 16})
-    run_command("restore", "--url", earlier.get_url(), "--from", tmp_path / "empty")
-    [foreign] = list_directories(earlier, "storage")
-    first_segment = min(foreign.glob("storage/wal/*.wal"))
-    load_star_graph(earlier.create_client(), 20_000)
-    earlier.create_client().append_events(make_people([-1]))
+    settings = {**CHECKPOINT_SETTINGS, "wal_segment_bytes": 1 << 16}
+    cluster = start_cluster(**SINGLE_LAYOUT, settings=settings)
+    run_command("restore", "--url", cluster.get_url(), "--from", tmp_path / "empty")
+    [directory] = list_directories(cluster, "storage")
+    first_segment = min(directory.glob("storage/wal/*.wal"))
+    load_star_graph(cluster.create_client(), 20_000)
+    cluster.create_client().append_events(make_people([-1]))
     wait_until(lambda: not first_segment.exists(), "the trimming of the WAL")
-    earlier.stop_nodes()
-    current = start_cluster(**layout)
-    current.create_client().put_schema(SCHEMA)
-    current.stop_nodes()
-    [directory] = list_directories(current, "storage")
+    cluster.stop_nodes()
+    return directory
+
+
+def create_directory_with_low_epochs(start_cluster: StartCluster) -> Path:
+    cluster = start_cluster(**SINGLE_LAYOUT)
+    cluster.create_client().put_schema(SCHEMA)
+    cluster.stop_nodes()
+    [directory] = list_directories(cluster, "storage")
+    return directory
+
+
+def test_earlier_cluster_without_a_common_epoch_is_refused(
+    start_cluster: StartCluster, tmp_path: Path
+) -> None:
+    foreign = create_directory_with_high_epochs(start_cluster, tmp_path)
+    directory = create_directory_with_low_epochs(start_cluster)
 
     # As if release 0.2.0 had written them, with one configuration.
     shutil.copy(directory / "identity", foreign)

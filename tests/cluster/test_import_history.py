@@ -311,7 +311,8 @@ def test_role_ingest_does_not_count_the_rows_of_other_periods(
     cluster = start_cluster_with_tokens(start_cluster, monkeypatch)
     path = tmp_path / "day.csv"
     for day, target, minutes in ((1, "b", range(9)), (2, "b", (0, 8)), (2, "c", range(1, 7))):
-        rows = [f"a,{target},2027-01-0{day}T09:0{minute}:00Z,2020-01-01\n" for minute in minutes]
+        times = [f"2027-01-0{day}T09:0{minute}:00Z" for minute in minutes]
+        rows = [f"a,{target},{time},2020-01-01T00:00:00Z\n" for time in times]
         path.write_text("from,to,at,approved_at\n" + "".join(rows))
         run_import(cluster, "--number-rows", "--edges", f"SENT:Card:Card={path}")
     assert count_edges(cluster) == 17
