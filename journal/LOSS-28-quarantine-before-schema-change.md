@@ -31,7 +31,7 @@ nevertheless: the message is kept, and `max_staleness_ms` fails until an adminis
 
 **Open.** The source only reports the message if another stream has written since (WRONG-49), if the topic has lost a later one, if it has a mapping (the events that
 an earlier mapping derived are unknown), or if it cannot compute the remaining effect: a node delete followed by an edge of the
-node, a delete followed by upserts in several partitions (the order in which they were applied is not stored), or an edge that may have expired between two events. The age changes a heartbeat or two after the schema.
+node or by its upsert in another partition (WRONG-59), a delete followed by upserts in several partitions (the order in which they were applied is not stored), or an edge that may have expired between two events. The age changes a heartbeat or two after the schema.
 
 **Test.** `tests/cluster/test_kafka_replay.py`, `GraphEndsAsIfEachMessageWasAppliedInOrder`, `DeleteIsFollowedByTheLaterUpsertsOfOnePartition`,
 `test_source_is_not_fresh_while_it_lacks_a_valid_message` and

@@ -80,6 +80,27 @@ def test_renamed_field_is_noticed(
     assert status["state"] == "halted" or status["quarantined_count"] or status["anomalies"]
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="PROMISE-89")
+@pytest.mark.parametrize(
+    "condition",
+    [
+        "any(a IN [value.billing, value.shipping] WHERE a IS NOT NULL AND a.country = 'NG')",
+        "any(a IN [i IN value.items | {amount: i.amount, note: i.note}] WHERE a.amount > 100)",
+    ],
+)
+def test_explicit_null_is_not_attributed_to_a_missing_field(
+    broker: ScriptedBroker, source: Source, condition: str  # noqa: F811
+) -> None:
+    log = PartitionLog()
+    items = [{"amount": 5}, {"amount": None}]
+    log.append_message({"id": 1, "billing": {"country": None}, "items": items})
+    broker.partitions.append(log)
+    source.put_definition(mapping=[{"when": condition, **upsert_node(("Person", "value.id"))}])
+    wait_until_settled(source, [1])
+    status = source.get_status()
+    assert status["state"] != "halted" and status["quarantined_count"] == 0
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="LOSS-50")
 def test_upsert_on_a_broker_with_a_slow_clock_follows_a_visible_delete(
     broker: ScriptedBroker, start_cluster  # noqa: F811

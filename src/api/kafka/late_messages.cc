@@ -40,10 +40,10 @@ bool is_delete(const Record& record) {
 
 }  // namespace
 
-std::size_t LateMessages::add_late_message(std::string records, PartitionOffsets merge_offsets,
-                                           const Schema& schema) {
+std::size_t LateMessages::add_late_message(std::size_t partition, std::string records,
+                                           PartitionOffsets merge_offsets, const Schema& schema) {
   LateMessage& message = messages_.emplace_back(
-      LateMessage{std::move(records), std::move(merge_offsets), events_.size()});
+      LateMessage{std::move(records), std::move(merge_offsets), partition, events_.size()});
   for (ByteReader reader(message.records); !reader.is_at_end();) {
     LateEvent event{read_record(reader), messages_.size() - 1};
     const Record& record = event.record;
@@ -65,6 +65,9 @@ void LateMessages::merge_later_upsert(Record upsert, std::size_t partition, Late
   // partitions were applied is unknown.
   event.has_conflict |=
       event.has_ttl || (!event.later_upsert.empty() && event.later_upsert_partition != partition);
+  // Timestamps order a node's delete and an upsert in another partition, and the replay lacks them.
+  event.has_conflict |=
+      !upsert.is_edge_operation() && partition != messages_[event.message_index].partition;
   if (event.has_conflict || event.is_overwritten) return;
   const std::string previous_upsert = std::exchange(event.later_upsert, {});
   later_upsert_bytes_ -= previous_upsert.size();

@@ -16,8 +16,8 @@ class LateMessages {
  public:
   // Returns the message's index. `merge_offsets` are those of the first later message of each
   // partition. Call it before add_applied_message.
-  std::size_t add_late_message(std::string records, PartitionOffsets merge_offsets,
-                               const Schema& schema);
+  std::size_t add_late_message(std::size_t partition, std::string records,
+                               PartitionOffsets merge_offsets, const Schema& schema);
   // The messages of each partition in offset order; the partitions in any order.
   void add_applied_message(std::size_t partition, std::int64_t offset, std::string_view records);
   // Returns nothing if no events have the message's effect, as for a delete of a node that a
@@ -40,6 +40,7 @@ class LateMessages {
   struct LateMessage {
     std::string records;  // Its events point into them.
     PartitionOffsets merge_offsets;
+    std::size_t partition = 0;
     std::size_t first_event_index = 0;
     std::size_t event_count = 0;
   };

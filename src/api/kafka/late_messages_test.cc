@@ -70,7 +70,7 @@ TEST(LateMessagesTest, GraphEndsAsIfEachMessageWasAppliedInOrder) {
       messages.push_back(draw_message(random));
       if (random() % 3 == 0)
         late_indexes[offset] =
-            late_messages.add_late_message(messages.back(), {offset + 1}, schema);
+            late_messages.add_late_message(0, messages.back(), {offset + 1}, schema);
     }
     ModelGraph actual;
     for (std::int64_t offset = 0; offset < 8; ++offset) {
@@ -105,7 +105,7 @@ TEST(LateMessagesTest, DeleteIsFollowedByTheLaterUpsertsOfOnePartition) {
   const PropertyUpdate overwritten{PropertyId(1), Scalar::make_int(1)};
   const auto build_records = [&](std::size_t partition, const PropertyUpdate& update) {
     LateMessages messages;
-    messages.add_late_message(encode_event(Operation::kDeleteNode), {1, 0}, schema);
+    messages.add_late_message(0, encode_event(Operation::kDeleteNode), {1, 0}, schema);
     messages.add_applied_message(0, 1, encode_event(Operation::kUpsertNode, {first, overwritten}));
     messages.add_applied_message(partition, 2, encode_event(Operation::kUpsertNode, {update}));
     return messages.build_records(0);
@@ -116,6 +116,22 @@ TEST(LateMessagesTest, DeleteIsFollowedByTheLaterUpsertsOfOnePartition) {
   EXPECT_EQ(build_records(1, second), std::nullopt);
   const std::string large_text(1 << 20, 'x');
   EXPECT_EQ(build_records(0, {PropertyId(1), Scalar::make_string(large_text)}), std::nullopt);
+}
+
+TEST(LateMessagesTest, NodeDeleteConflictsWithAnUpsertOfAnotherPartition) {
+  const Schema schema = *parse_schema_json(R"({"nodes": {"N": {"id": "int"}}})");
+  std::string delete_records;
+  append_record({Operation::kDeleteNode, {{}, Scalar::make_int(1)}}, delete_records);
+  std::string upsert_records;
+  append_record({Operation::kUpsertNode, {{}, Scalar::make_int(1)}}, upsert_records);
+  const auto build_records = [&](std::size_t upsert_partition) {
+    LateMessages messages;
+    messages.add_late_message(1, delete_records, {0, 1}, schema);
+    messages.add_applied_message(upsert_partition, 1, upsert_records);
+    return messages.build_records(0);
+  };
+  EXPECT_EQ(build_records(0), std::nullopt);
+  EXPECT_EQ(build_records(1), delete_records + upsert_records);
 }
 
 TEST(QuarantineFormatTest, OnlyMergeOffsetsNeedVersion3) {

@@ -12,6 +12,7 @@ constexpr Duration kPollTimeout = 5ms;
 
 struct ValidMessage {
   std::int64_t rank = 0;  // In the merged order.
+  std::size_t partition = 0;
   std::string key;
   std::string records;
   PartitionOffsets merge_offsets;
@@ -46,7 +47,7 @@ QuarantineReplay::QuarantineReplay(SourceState source, const ReplayRequest& requ
     // A failover may have set the other partitions back.
     std::int64_t& rank = ranks[message->partition];
     rank = std::max(rank, std::reduce(offsets.begin(), offsets.end()));
-    messages.push_back({rank,
+    messages.push_back({rank, static_cast<std::size_t>(message->partition),
                         make_quarantine_key(source_.name, message->partition, message->offset),
                         std::move(events->records), std::move(offsets)});
   }
@@ -58,8 +59,8 @@ QuarantineReplay::QuarantineReplay(SourceState source, const ReplayRequest& requ
       min_positions_[partition] = std::max(min_positions_[partition], offset);
     }
     late_keys_.push_back(std::move(message.key));
-    late_messages_.add_late_message(std::move(message.records), std::move(message.merge_offsets),
-                                    request.catalog->schema);
+    late_messages_.add_late_message(message.partition, std::move(message.records),
+                                    std::move(message.merge_offsets), request.catalog->schema);
   }
 }
 
