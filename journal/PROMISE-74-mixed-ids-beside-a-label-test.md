@@ -12,3 +12,5 @@ narrowed type.
 that reaches it is an error, as it is for `MATCH (n:Card)`.
 
 **Test.** The last seven cases of `tests/queries/typing.cases`, three of which failed. **Cost.** None.
+
+**Remains.** That error is open: the query has rows in 0.2.0. It has an expected failure in `tests/known_bugs/test_narrowed_types.py`.

@@ -1,0 +1,32 @@
+"""The limit on Bolt input counts the capacity of buffers, up to twice the received bytes."""
+
+import contextlib
+import time
+from typing import Callable
+
+import pytest
+
+from clients.test_bolt_protocol import BoltConnection
+from cluster.test_client_memory import MIB, pytestmark  # noqa: F401
+from cluster.test_query_isolation import limit_memory
+
+CONNECTION_COUNT = 6
+PARTIAL_MESSAGE = (b"\xff\xff" + bytes(0xFFFF)) * 144  # 9 MiB.
+
+
+@pytest.mark.xfail(strict=True, raises=ConnectionError, reason="PROMISE-88")
+def test_input_below_four_full_messages_closes_no_connection(start_cluster: Callable) -> None:
+    cluster = start_cluster(partitions=1, replicas=1, sequencers=1)
+    limit_memory(cluster, 250 * MIB)
+    time.sleep(2)  # The gateway reads its limits once a second.
+    with contextlib.ExitStack() as stack:
+        sockets = [
+            stack.enter_context(BoltConnection(cluster)).socket for _ in range(CONNECTION_COUNT)
+        ]
+        for connection in sockets:
+            connection.sendall(PARTIAL_MESSAGE)
+        # One-byte chunks continue each message. A send fails once the gateway has closed it.
+        for _ in range(100):
+            for connection in sockets:
+                connection.sendall(b"\x00\x01\x00")
+            time.sleep(0.1)
