@@ -128,10 +128,9 @@ void SpillQueue::start_write() {
 }
 
 void SpillQueue::start_read() {
-  if (is_operation_running_ || chunks_.empty() || !std::exchange(is_read_requested_, false) ||
-      !context_.memory_guard.try_charge_bytes(2 * chunks_.front().size)) {
-    return;
-  }
+  if (is_operation_running_ || chunks_.empty() || !std::exchange(is_read_requested_, false)) return;
+  const bool has_memory = context_.memory_guard.try_charge_bytes(2 * chunks_.front().size);
+  if (!has_memory && is_memory_check_enabled_) return;
   is_operation_running_ = true;
   run_for_result(
       context_.loop, WorkerQueue::kBulk,

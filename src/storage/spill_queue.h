@@ -28,6 +28,8 @@ class SpillQueue {
   // Returns nothing if the queue is empty or has failed, or if its first record is in the file. It
   // then starts the read, unless memory is short.
   std::optional<std::string> try_pop_record();
+  // Lets reads start although memory is short. For a consumer that retains only one record.
+  void disable_memory_check() { is_memory_check_enabled_ = false; }
 
   bool is_empty() const { return record_count_ == 0; }
   // True after a failed read: records are lost.
@@ -60,6 +62,7 @@ class SpillQueue {
   std::uint64_t record_count_ = 0;
   std::uint64_t byte_count_ = 0;
   std::uint64_t unwritten_bytes_ = 0;
+  bool is_memory_check_enabled_ = true;
   bool has_opened_file_ = false;
   bool is_operation_running_ = false;
   bool is_read_requested_ = false;

@@ -74,6 +74,18 @@ TEST_F(SpillQueueTest, KeepsTheRecordsOfAFailedWrite) {
   pop_all_records();
 }
 
+TEST_F(SpillQueueTest, ReadsWithoutAvailableMemoryOnlyIfTheCheckIsDisabled) {
+  push_ten_chunks();
+  server_.memory.limit_bytes = 1 << 30;
+  server_.memory.get_used_bytes = [] { return 1 << 30; };
+  context_.memory_guard.record_usage(server_.memory.read_usage());
+  pop_record();
+  cluster_.run_for(1s);
+  EXPECT_FALSE(queue_.try_pop_record().has_value());
+  queue_.disable_memory_check();
+  pop_all_records();
+}
+
 TEST_F(SpillQueueTest, LeavesTwiceTheDiskReserve) {
   // The reserve is 25 MiB.
   context_.disk_space = {.size_bytes = 100 << 20, .available_bytes = 50 << 20};

@@ -127,6 +127,8 @@ void TransferSource::handle_memory_shortage() {
                  session.receiver);
     const auto advance = [this, &entry] { advance_session(entry.first, entry.second); };
     session.spilled_batches.emplace(context_, advance);
+    // The receiver has no timeout for a pending batch, and the queue holds one read chunk at most.
+    session.spilled_batches->disable_memory_check();
     session.pacing_timer.emplace(context_.loop, advance);
     session.producer->stop_pacing();
     advance();
