@@ -109,6 +109,32 @@ TEST_F(StuckMoveTest, SlowTargetKeepsItsMove) {
   EXPECT_EQ(get_placement().learners, std::vector{target_.id});
 }
 
+TEST(MoveTargetTest, RebuildReplacesABlockedTargetWithASpareThatHasAReplica) {
+  TestCluster cluster({.storage_count = 3, .partition_count = 2, .replica_count = 3},
+                      {.rebuild_delay_ms = 1000});
+  cluster.wait_for_leader();
+  cluster.run_for(1s);
+  const auto get_placement = [&](std::size_t index) {
+    return cluster.get_gateway().catalog.topology.partitions[index];
+  };
+  const ServerDescriptor blocked{
+      .id = ServerId(20), .name = "a", .is_storage = true, .address = "a:1"};
+  const ServerDescriptor spare{
+      .id = ServerId(21), .name = "b", .is_storage = true, .address = "b:1"};
+  cluster.simulator.add_server(blocked.id, cluster.catalog).start_process();
+  ASSERT_EQ(get_error_code(cluster.submit_command(AddServer{blocked})), std::nullopt);
+  cluster.cut_power(get_placement(0).replicas.back());
+  ProgressReport report{.replicas = {{PartitionId()}}};
+  send_reports(cluster, blocked.id, report, 6s);
+  ASSERT_EQ(get_placement(0).learners, std::vector{blocked.id});
+
+  cluster.add_machine(spare, false);
+  ASSERT_EQ(get_error_code(cluster.submit_command(AddServer{spare})), std::nullopt);
+  send_reports(cluster, blocked.id, report, 30s);
+  EXPECT_EQ(std::ranges::count(get_placement(0).replicas, spare.id), 1);
+  EXPECT_EQ(std::ranges::count(get_placement(1).replicas, spare.id), 1);
+}
+
 void check_drain_waits(Headroom ResourceHeadroom::* resource, ResourceKind kind) {
   TestCluster cluster({.storage_count = 2, .partition_count = 2, .replica_count = 1});
   cluster.wait_for_leader();

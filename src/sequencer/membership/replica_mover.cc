@@ -113,13 +113,10 @@ class MovePlanner {
     LoadTable loads(topology_);
     // A spare is a server that would host no more replicas than another server already does.
     const int capacity = loads.get_max_replica_count();
-    const Duration rebuild_delay = std::chrono::milliseconds(settings_.rebuild_delay_ms);
     start_moves_up_to(loads, [&](ServerId source) {
       if (is_live(source)) return 0;
       if (topology_.find_server(source)->is_draining) return kUnlimited;
-      const bool is_lost =
-          settings_.rebuild_delay_ms > 0 && progress_.get_silence(source, now_) >= rebuild_delay;
-      return is_lost ? capacity : 0;
+      return is_lost(source) ? capacity : 0;
     });
     start_moves_up_to(loads, [&](ServerId source) {
       return topology_.find_server(source)->is_draining ? kUnlimited : 0;
@@ -225,8 +222,14 @@ class MovePlanner {
     }
     const LoadTable loads(topology_);
     const ServerId source = *placement.leaving_replica;
-    const int limit =
+    int limit =
         topology_.find_server(source)->is_draining ? kUnlimited : loads.get_replica_count(learner);
+    if (is_lost(source)) {
+      // The capacity that start_moves computes once this move is cancelled.
+      LoadTable loads_after_cancellation(topology_);
+      loads_after_cancellation.record_move(learner, *placement.leaving_replica);
+      limit = std::max(limit, loads_after_cancellation.get_max_replica_count());
+    }
     return choose_unblocked_target(loads, placement, source, limit).has_value();
   }
   bool lacks_room(ServerId server) const {
@@ -256,6 +259,11 @@ class MovePlanner {
     return target;
   }
   bool is_live(ServerId server) const { return progress_.is_reporting(server, now_); }
+  bool is_lost(ServerId server) const {
+    const Duration rebuild_delay = std::chrono::milliseconds(settings_.rebuild_delay_ms);
+    return settings_.rebuild_delay_ms > 0 && !is_live(server) &&
+           progress_.get_silence(server, now_) >= rebuild_delay;
+  }
   bool has_serving_replica(PartitionId partition) const {
     return std::ranges::any_of(topology_.partitions[partition.value].replicas, [&](ServerId id) {
       return progress_.get_replica(partition, id, now_).state == ReplicaState::kServing;
