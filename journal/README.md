@@ -216,6 +216,8 @@ One entry for each bug of 0.2.0, and for each that a fix caused: who found it, i
 - [WRONG-56: a second timestamp column hid an overlap or an excerpt](WRONG-56-second-timestamp.md)
 - [WRONG-57: while most sequencer disks stalled, an old epoch had age 0](WRONG-57-stalled-log-is-fresh.md)
 - [WRONG-58: the replay of a quarantined delete applied skipped messages (never released)](WRONG-58-replay-of-skipped-messages.md)
+- [WRONG-59: a replayed node delete ignored timestamps (never released)](WRONG-59-replayed-delete-across-partitions.md)
+- [WRONG-60: `<>` with an impossible type is not checked after a label test](WRONG-60-inequality-after-label-test.md)
 - [WRONG-61: files of other days decided whether a file is an excerpt](WRONG-61-files-of-other-periods.md)
 - [CRASH-1: node deletes aborted every server, and again at each restart](CRASH-1-node-deletes-exhaust-memory.md)
 - [CRASH-2: deleting a hub while memory was short aborted all replicas](CRASH-2-hub-delete-exhausts-memory.md)
@@ -279,6 +281,7 @@ One entry for each bug of 0.2.0, and for each that a fix caused: who found it, i
 - [CRASH-58: the unprocessed input of many connections ended a gateway](CRASH-58-client-input-without-budget.md)
 - [CRASH-59: a drain that did not fit stopped all writes, also after its cancellation](CRASH-59-drain-that-does-not-fit.md)
 - [CRASH-60: large requests ended the leader of five sequencers](CRASH-60-copies-for-followers.md)
+- [CRASH-61: a copy never ended if its source was short of memory](CRASH-61-copy-stalls-on-a-source-without-memory.md)
 - [CRASH-62: a sequencer without a vote raises the majority of the throttle](CRASH-62-member-without-a-vote.md)
 - [SEC-1: input after a TLS `close_notify` was buffered without a limit](SEC-1-input-after-close-notify.md)
 - [SEC-2: request headers alone made a gateway allocate gigabytes](SEC-2-declared-body-size.md)
@@ -381,8 +384,12 @@ One entry for each bug of 0.2.0, and for each that a fix caused: who found it, i
 - [PROMISE-85: a gateway on an empty disk listed running nodes as down during an election](PROMISE-85-status-of-an-empty-gateway.md)
 - [PROMISE-86: during an upgrade, a 0.2.0 gateway that restarted in a young cluster answered nothing](PROMISE-86-catalog-of-epoch-zero.md)
 - [PROMISE-87: a rebalance could end without a move](PROMISE-87-rebalance-ends-early.md)
+- [PROMISE-88: Bolt connections are closed below the documented limit on input](PROMISE-88-bolt-input-counts-capacity.md)
+- [PROMISE-89: an explicit null is attributed to an unrelated missing field (open)](PROMISE-89-explicit-null-in-derived-list.md)
+- [PROMISE-90: a part that no row reaches fails the whole query](PROMISE-90-unreached-part-fails-query.md)
 - [PROMISE-91: the number of a removed node could be added again](PROMISE-91-number-of-a-removed-node.md)
 - [PROMISE-92: a sequencer kept deleted data beyond a short `erasure_delay_ms`](PROMISE-92-short-erasure-delay.md)
+- [PROMISE-93: a stalled spare blocked the rebuild of one of several replicas](PROMISE-93-stalled-spare-keeps-one-replica.md)
 - [TEST-1: `test_unread_responses_are_bounded` failed once in CI](TEST-1-unread-responses.md)
 - [TEST-2: The comparison with Neo4j accepted wrong results](TEST-2-neo4j-comparison-accepted-wrong-results.md)
 - [TEST-3: CI's recorded history checks no deadline or freshness](TEST-3-history-coverage.md)
