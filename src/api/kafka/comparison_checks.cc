@@ -175,9 +175,18 @@ void add_comparand(BinaryOperator comparison, const Expression& other, FieldUsag
   }
 }
 
+// Empty unless `expression` is `coalesce(path, literal)`.
+std::string format_defaulted_path(const Expression& expression) {
+  const bool has_default = is_call_of(expression, "coalesce") && expression.operands.size() == 2 &&
+                           expression.operands[1].kind == ExpressionKind::kLiteral;
+  return has_default ? format_path(expression.operands[0]) : "";
+}
+
 void collect_compared_operand(const Expression& operand, BinaryOperator comparison,
                               const Expression& other, FieldUsages& usages) {
   if (const std::string path = format_path(operand); !path.empty())
+    add_comparand(comparison, other, usages[path]);
+  if (const std::string path = format_defaulted_path(operand); !path.empty())
     add_comparand(comparison, other, usages[path]);
 }
 
@@ -243,6 +252,9 @@ void refine_comparison(Expression& comparison, const ComparisonContext& context,
   bool is_lenient = context.is_lenient || binary_operator == BinaryOperator::kNotEqual;
   std::vector<Expression>& operands = comparison.operands;
   for (const std::size_t field_index : {0U, 2U}) {
+    const auto defaulted_entry = usages.find(format_defaulted_path(operands[field_index]));
+    if (defaulted_entry != usages.end())
+      append_expectation(operands, field_index, defaulted_entry->second);
     const auto entry = usages.find(format_path(operands[field_index]));
     if (entry == usages.end()) continue;
     is_lenient |= entry->second.has_other_use && has_fixed_type(operands[2 - field_index]);

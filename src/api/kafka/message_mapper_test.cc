@@ -513,6 +513,22 @@ TEST_F(MessageMapperTest, OrderOfOperandsInAnIterationDoesNotMatter) {
               HasSubstr("type error"));
 }
 
+TEST_F(MessageMapperTest, ExpectedPlaceholderIsExemptInAFieldWithADefault) {
+  for (const auto& [ordering, equality] :
+       {std::pair{"coalesce(value.x, 0) > 5", "value.x = 'N/A'"},
+        std::pair{"coalesce(value.x, 0) > 5", "coalesce(value.x, '') = 'N/A'"},
+        std::pair{"value.x > 5", "coalesce(value.x, 'N/A') = 'N/A'"}}) {
+    const std::string entries = fmt::format(
+        R"({{"op":"noop","when":"{}"}},{{"op":"noop","when":"{}"}})", ordering, equality);
+    SCOPED_TRACE(entries);
+    EXPECT_EQ(map_message(entries, {{}, R"({"x": "N/A"})"}), R"({"op":"noop"})");
+    EXPECT_EQ(map_message(entries, {{}, R"({"x": 7})"}), R"({"op":"noop"})");
+    EXPECT_EQ(map_message(entries, {{}, R"({"x": 1})"}), "");
+    for (const char* value : {R"({"x": "500"})", R"({"x": "other"})", R"({"x": true})"})
+      EXPECT_THAT(map_message(entries, {{}, value}), HasSubstr("type error"));
+  }
+}
+
 TEST_F(MessageMapperTest, ResetsTheStepLimitForEachMessage) {
   const auto mapper = *MessageMapper::compile_mapping(
       R"j([{"when": "all(n IN range(1, value) WHERE n <> 7)", "op": "noop"},
