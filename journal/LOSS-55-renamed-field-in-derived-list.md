@@ -7,12 +7,11 @@ quantifier over a list of derived maps, and any list comprehension over 300 larg
 
 **Cause.** A field that was missing in the list expression was not attributed to the undecided element, so one decided element hid it. The third case was the overflow of PROMISE-72.
 
-**Fix.** An element whose `WHERE` is null without reading a missing field itself inherits the missing fields of the list expression. As before, a field that some element has is not missing.
+**Fix.** Each null in a derived list carries the missing fields that caused it (PROMISE-89). As before, a field that some element has is not missing.
 
-**Open.** A list comprehension over the result of another one misses the field if another operand of its `WHERE` decides one element. The tracking does not know which value of a derived map
-came from which field. Attributing all of them would make a message invalid for an absent field that the `WHERE` never reads, although the condition is false and not null.
-`tests/known_bugs/test_kafka.py` has the case.
+**Failed attempt.** An undecided element inherited all missing fields of the list expression. That caused PROMISE-89, and missed the field in a list comprehension over the result of
+another one if another operand of its `WHERE` decided one element.
 
-**Test.** `DecidedElementDoesNotHideAMissingFieldOfADerivedList`.
+**Test.** `DecidedElementDoesNotHideAMissingFieldOfADerivedList`, and `test_renamed_field_in_a_nested_list_comprehension_is_reported`.
 
 **Cost.** An optional field in such a list needs `coalesce`, or `IS NOT NULL` in the `WHERE`.

@@ -1,14 +1,17 @@
-# PROMISE-89: an explicit null is attributed to an unrelated missing field (open)
+# PROMISE-89: an explicit null is attributed to an unrelated missing field
 
 **Found by.** A model tester of the Kafka source. The fix of LOSS-55 caused it; 0.2.0 skips these messages.
 
 **Symptom.** `any(a IN [value.billing, value.shipping] WHERE a IS NOT NULL AND a.country = 'NG')` makes `{"billing": {"country": null}}` invalid with "it reads a field that the message lacks".
 So does a quantifier over derived maps with a missing field that the `WHERE` never reads, if another field is an explicit null. The source quarantines the message or halts.
 
-**Cause.** In `null_causes.cc`, an element whose `WHERE` is null inherits every missing field of the list expression. The tracking does not know which value of a derived list came from which field.
+**Cause.** In `null_causes.cc`, an element whose `WHERE` is null inherited every missing field of the list expression. The tracking did not know which value of a derived list came from which field.
 
-**Rejected.** Without that inheritance, a renamed field skips messages silently again (LOSS-55), which is worse than an error. A fix for both needs the origin of each null in a derived list.
+**Fix.** In a tracked expression, a null that enters a list or map because of a missing field carries a tag that identifies the field's path. Reading that null counts as reading the
+missing field, unless some element has the field. The inheritance is removed.
 
-**Workaround.** Give the optional field a default with `coalesce` in the list expression.
+**Rejected.** Removing the inheritance alone would let a renamed field skip messages silently again (LOSS-55).
 
-**Test.** `test_explicit_null_is_not_attributed_to_a_missing_field` in `tests/known_bugs/test_kafka.py` is an expected failure.
+**Cost.** The tracked expression makes two more calls for each member of a derived list or map, and one for each read of an iteration variable.
+
+**Test.** `NullInADerivedListIsAttributedToItsOwnField`, and `test_explicit_null_is_not_attributed_to_a_missing_field` in `tests/cluster/test_kafka_null_origins.py`.

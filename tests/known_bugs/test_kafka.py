@@ -3,6 +3,7 @@
 import pytest
 
 from cluster.test_kafka import kafka, start_source_cluster  # noqa: F401
+from cluster.test_kafka_null_origins import wait_until_settled
 from cluster.test_kafka_order import STORE_SCHEMA
 from cluster.test_kafka_protocol import broker, cluster, source  # noqa: F401
 from harness.client import wait_until
@@ -13,14 +14,6 @@ from harness.model import SCHEMA
 from harness.scripted_broker import LOG_APPEND_TIME, PartitionLog, ScriptedBroker
 
 EDGE = upsert_edge("KNOWS", ("Person", 1), ("Person", 2))
-
-
-def wait_until_settled(source: Source, offsets: list[int]) -> None:  # noqa: F811
-    source.wait_for_status(
-        lambda status: status["state"] == "halted"
-        or [entry["next_offset"] for entry in status["partitions"]] == offsets,
-        "halt or end of the topic",
-    )
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="LOSS-28")
@@ -60,11 +53,6 @@ def test_renamed_field_of_one_entry_skips_no_event(
             "value.amount IS NOT NULL AND value.amount > 100",
             marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="LOSS-19"),
         ),
-        pytest.param(
-            "size([a IN [i IN value.items | {kind: i.kind, total: i.amount}]"
-            " WHERE a.kind = 'card' AND a.total > 100]) > 0",
-            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="LOSS-55"),
-        ),
     ],
 )
 def test_renamed_field_is_noticed(
@@ -78,27 +66,6 @@ def test_renamed_field_is_noticed(
     wait_until_settled(source, [1])
     status = source.get_status()
     assert status["state"] == "halted" or status["quarantined_count"] or status["anomalies"]
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="PROMISE-89")
-@pytest.mark.parametrize(
-    "condition",
-    [
-        "any(a IN [value.billing, value.shipping] WHERE a IS NOT NULL AND a.country = 'NG')",
-        "any(a IN [i IN value.items | {amount: i.amount, note: i.note}] WHERE a.amount > 100)",
-    ],
-)
-def test_explicit_null_is_not_attributed_to_a_missing_field(
-    broker: ScriptedBroker, source: Source, condition: str  # noqa: F811
-) -> None:
-    log = PartitionLog()
-    items = [{"amount": 5}, {"amount": None}]
-    log.append_message({"id": 1, "billing": {"country": None}, "items": items})
-    broker.partitions.append(log)
-    source.put_definition(mapping=[{"when": condition, **upsert_node(("Person", "value.id"))}])
-    wait_until_settled(source, [1])
-    status = source.get_status()
-    assert status["state"] != "halted" and status["quarantined_count"] == 0
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="LOSS-50")

@@ -71,7 +71,12 @@ Value compare_operands(std::span<const Value> arguments, const FunctionContext& 
     }
   }
   const std::array unchecked{arguments[0], Value::make_int(comparison), arguments[2]};
-  return call_function(kFunction, unchecked, context);
+  Value result = call_function(kFunction, unchecked, context);
+  if (result.is_null() && !arguments[0].is_null() && !arguments[2].is_null()) {
+    record_nested_null_origins(arguments[0]);
+    record_nested_null_origins(arguments[2]);
+  }
+  return result;
 }
 
 template <bool kIsDeferred, bool kIsLenient>

@@ -485,6 +485,33 @@ TEST_F(MessageMapperTest, DecidedElementDoesNotHideAMissingFieldOfADerivedList) 
       "omitted");
 }
 
+TEST_F(MessageMapperTest, NullInADerivedListIsAttributedToItsOwnField) {
+  const SourceMessage message{{}, R"({"a": "NL", "billing": {"country": null},
+      "items": [{"k": 1, "n": 5, "optional": 1}, {"k": 2, "n": null}]})"};
+  const auto expect_result = [&](const char* list, const char* predicate, const auto& matcher) {
+    for (const char* form : {"any(a IN {} WHERE {})", "size([a IN {} WHERE {}]) > 0"}) {
+      const std::string condition = fmt::format(fmt::runtime(form), list, predicate);
+      EXPECT_THAT(map_message(fmt::format(R"({{"op":"noop","when":"{}"}})", condition), message),
+                  matcher)
+          << condition;
+    }
+  };
+  const char* const maps = "[i IN value.items | {k: i.k, n: i.n, optional: i.optional, x: i.x}]";
+  expect_result("[value.billing, value.shipping]", "a IS NOT NULL AND a.country = 'NG'", "");
+  expect_result(maps, "a.n > 100", "");
+  expect_result(maps, "a.optional > 100", "");
+  expect_result(maps, "size([j IN [7] WHERE a.optional > j]) > 0", "");
+  const auto is_invalid = HasSubstr("the message lacks");
+  expect_result("[value.billing, value.shipping]", "a.country = 'NG'", is_invalid);
+  expect_result(maps, "a.k = 1 AND a.x > 100", is_invalid);
+  expect_result("[i IN value.items | i {.k, .x}]", "a.k = 1 AND a['x'] > 100", is_invalid);
+  expect_result("[{x: value.x, y: value.y}, {x: 1, y: 1}]", "coalesce(a.x, a.y) > 9", is_invalid);
+  expect_result(maps, "coalesce(a.x, a.optional) > 9", "");
+  expect_result("toStringList([value.a, value.x])", "a = 'NG'", is_invalid);
+  for (const char* predicate : {"'NG' IN a", "head(a) = 'NG'", "a[0] = 'NG'", "a = ['NG']"})
+    expect_result("[[value.a], [value.x]]", predicate, is_invalid);
+}
+
 TEST_F(MessageMapperTest, OrderOfOperandsInAnIterationDoesNotMatter) {
   const SourceMessage message{{}, R"({"z": null, "items": [{"k": "score", "v": 95, "n": 5},
       {"k": "country", "v": "US"}]})"};

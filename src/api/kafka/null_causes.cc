@@ -10,14 +10,57 @@ using Arguments = std::span<const Value>;
 
 // Bounds the cost of a subscript whose key comes from the message.
 constexpr std::size_t kMaxPathKeyBytes = 128;
+// Bounds the cost of reading a tagged null.
+constexpr std::size_t kMaxOriginPathCount = 64;
+
+std::unique_ptr<NullOrigins>& get_null_origins() {
+  NullCauses* scope = &get_null_causes();
+  while (scope->outer_scope) scope = scope->outer_scope.get();
+  return scope->origins;
+}
+
+Value make_null_with_origin(std::set<std::string> paths) {
+  while (paths.size() > kMaxOriginPathCount) paths.erase(paths.begin());
+  std::unique_ptr<NullOrigins>& origins = get_null_origins();
+  if (!origins) origins = std::make_unique<NullOrigins>();
+  const auto [entry, is_new] = origins->tags_by_paths.try_emplace(
+      std::move(paths), static_cast<std::uint32_t>(origins->paths_by_tag.size() + 1));
+  if (is_new) origins->paths_by_tag.push_back(&entry->first);
+  return Value::make_tagged_null(entry->second);
+}
+
+bool is_path_present(const std::string& path) {
+  for (const NullCauses* scope = &get_null_causes(); scope != nullptr;
+       scope = scope->outer_scope.get()) {
+    if (scope->present_paths.contains(path)) return true;
+  }
+  return false;
+}
+
+// Reading a tagged null counts as reading its missing fields, except those that some element has.
+void record_null_origin(const Value& value) {
+  if (!value.is_null() || value.get_null_tag() == 0) return;
+  NullCauses& causes = get_null_causes();
+  const auto& paths = *get_null_origins()->paths_by_tag[value.get_null_tag() - 1];
+  causes.has_missing_field |= paths.empty();  // An absent key or timestamp has no path.
+  for (const std::string& path : paths) {
+    if (is_path_present(path)) continue;
+    causes.has_missing_field = true;
+    causes.missing_paths.insert(path);
+  }
+}
 
 void record_missing_field(const Value& subject, const Value& key, const Value& subject_path) {
   NullCauses& causes = get_null_causes();
   if (subject.is_null()) causes.has_null_subject = true;
+  record_null_origin(subject);
   if (!subject.is_map() || !key.is_string()) return;
   const std::string_view name = key.get_string();
-  const bool is_missing = subject.find_entry(name) == nullptr;
+  const Value* entry = subject.find_entry(name);
+  const bool is_missing = entry == nullptr;
+  if (!is_missing) record_null_origin(*entry);
   causes.has_missing_field |= is_missing;
+  causes.has_absent_key |= is_missing;
   if (!causes.outer_scope) return;
   (is_missing ? causes.missing_paths : causes.present_paths)
       .insert(fmt::format("{}.{}", subject_path.get_string(), name.substr(0, kMaxPathKeyBytes)));
@@ -26,6 +69,12 @@ void record_missing_field(const Value& subject, const Value& key, const Value& s
 // (variable): a tombstone's value, or an absent key or timestamp.
 Value track_variable(Arguments arguments, const FunctionContext&) {
   if (arguments[0].is_null()) get_null_causes().has_missing_field = true;
+  return arguments[0];
+}
+
+// (element of a list): returns the element.
+Value track_element(Arguments arguments, const FunctionContext&) {
+  record_null_origin(arguments[0]);
   return arguments[0];
 }
 
@@ -39,7 +88,22 @@ Value track_field(Arguments arguments, const FunctionContext&) {
 Value track_subscript(Arguments arguments, const FunctionContext& context) {
   static const FunctionDefinition& kFunction = *find_function(kSubscriptFunction);
   record_missing_field(arguments[0], arguments[1], arguments[2]);
-  return call_function(kFunction, arguments.first(2), context);
+  Value result = call_function(kFunction, arguments.first(2), context);
+  record_null_origin(result);
+  return result;
+}
+
+// (list, function name): keeps the tags of the list's nulls.
+Value track_list_conversion(Arguments arguments, const FunctionContext& context) {
+  Value result =
+      call_function(*find_function(arguments[1].get_string()), arguments.first(1), context);
+  if (!result.is_list() || !get_null_origins()) return result;
+  const auto inputs = arguments[0].get_elements();
+  std::vector<Value> elements(inputs.begin(), inputs.end());
+  for (std::size_t index = 0; index < elements.size(); ++index) {
+    if (!elements[index].is_null()) elements[index] = result.get_elements()[index];
+  }
+  return Value::make_list(std::move(elements));
 }
 
 // (value, function name)
@@ -58,6 +122,26 @@ Value open_scope(Arguments, const FunctionContext&) {
   auto outer_scope = std::make_unique<NullCauses>(std::exchange(get_null_causes(), {}));
   get_null_causes().outer_scope = std::move(outer_scope);
   return {};
+}
+
+// (open_scope(), member of a list or map): returns the member, tagged if a missing field made it
+// null. All causes pass to the enclosing scope.
+Value close_member_scope(Arguments arguments, const FunctionContext&) {
+  NullCauses& causes = get_null_causes();
+  NullCauses inner = std::exchange(causes, {});
+  causes = std::move(*inner.outer_scope);
+  Value member = arguments[1].is_null() && inner.has_missing_field
+                     ? make_null_with_origin(inner.missing_paths)
+                     : arguments[1];
+  causes.has_missing_field |= inner.has_missing_field;
+  causes.has_absent_key |= inner.has_absent_key;
+  causes.has_null_subject |= inner.has_null_subject;
+  causes.has_undecided_filter |= inner.has_undecided_filter;
+  if (!inner.conversion_error.empty()) causes.conversion_error = inner.conversion_error;
+  if (!inner.comparison_error.empty()) causes.comparison_error = inner.comparison_error;
+  causes.missing_paths.merge(inner.missing_paths);
+  causes.present_paths.merge(inner.present_paths);
+  return member;
 }
 
 enum class ScopeKind : std::uint8_t {
@@ -89,17 +173,14 @@ Value close_scope(Arguments arguments, const FunctionContext&) {
   const bool has_absent_field = !inner.undecided_paths.empty();
   causes.present_paths.merge(inner.present_paths);
   if constexpr (kKind == ScopeKind::kCoalesce) {
-    inner.missing_paths.clear();
+    // The origins of tagged nulls stay, since no element has those fields.
+    if (inner.has_absent_key) inner.missing_paths.clear();
     (value.is_null() && is_missing ? inner.missing_paths : causes.present_paths)
         .emplace(arguments[2].get_string());
   } else if constexpr (kKind == ScopeKind::kElement) {
-    // The missing field may be one from which the list was derived.
-    const bool is_undecided = value.is_null() && (is_missing || causes.has_missing_field);
+    const bool is_undecided = value.is_null() && is_missing;
     (is_undecided ? causes.has_undecided_element : causes.has_decided_element) = true;
-    if (is_undecided) {
-      causes.undecided_paths.merge(
-          std::exchange(is_missing ? inner.missing_paths : causes.missing_paths, {}));
-    }
+    if (is_undecided) causes.undecided_paths.merge(inner.missing_paths);
     is_missing = false;
   } else if constexpr (kKind == ScopeKind::kQuantifier) {
     // A field that some elements have is optional, not renamed.
@@ -126,6 +207,7 @@ Value close_scope(Arguments arguments, const FunctionContext&) {
   if constexpr (kKind == ScopeKind::kCoalesceOperand) is_missing |= !inner.conversion_error.empty();
   causes.has_missing_field |= is_missing;
   if (!inner.comparison_error.empty()) causes.comparison_error = inner.comparison_error;
+  causes.has_absent_key |= is_missing && inner.has_absent_key;
   if (is_missing) causes.missing_paths.merge(inner.missing_paths);
   if constexpr (kKind == ScopeKind::kCoalesceOperand || kKind == ScopeKind::kLastCoalesceOperand) {
     // A null subject, as in `coalesce(value.before.f, value.after.f)`, only selects the next one.
@@ -140,7 +222,7 @@ Value close_scope(Arguments arguments, const FunctionContext&) {
   return {};
 }
 
-template <FunctionDefinition::Implementation kImplementation>
+template <FunctionDefinition::Implementation kImplementation, bool kSharesResult = true>
 const FunctionDefinition* get_tracker() {
   static const FunctionDefinition kDefinition{.name = "<track null>",
                                               .parameter_types = {kAnyType},
@@ -148,7 +230,7 @@ const FunctionDefinition* get_tracker() {
                                               .implementation = kImplementation,
                                               .is_variadic = true,
                                               .accepts_null = true,
-                                              .shares_result = true};
+                                              .shares_result = kSharesResult};
   return &kDefinition;
 }
 
@@ -158,16 +240,36 @@ void wrap_in_call(Expression& expression, const FunctionDefinition* function) {
   expression = std::move(call);
 }
 
-template <ScopeKind kKind>
-void wrap_in_scope(Expression& expression) {
+void wrap_in_scope(Expression& expression, const FunctionDefinition* closing_function) {
   Expression opening{.kind = ExpressionKind::kVariable, .variable = VariableId(kTimestampVariable)};
   wrap_in_call(opening, get_tracker<open_scope>());
-  wrap_in_call(expression, get_tracker<close_scope<kKind>>());
+  wrap_in_call(expression, closing_function);
   expression.operands.insert(expression.operands.begin(), std::move(opening));
+}
+
+template <ScopeKind kKind>
+void wrap_in_scope(Expression& expression) {
+  wrap_in_scope(expression, get_tracker<close_scope<kKind>>());
+}
+
+bool has_variable(const Expression& expression) {
+  return expression.kind == ExpressionKind::kVariable ||
+         std::ranges::any_of(expression.operands, has_variable);
+}
+
+// Call after track_nulls(member). A constant stays foldable, and an element already has its tag.
+void track_member(Expression& member) {
+  if (has_variable(member) && member.function != get_tracker<track_element>())
+    wrap_in_scope(member, get_tracker<close_member_scope>());
 }
 
 bool is_call_of(const Expression& expression, std::string_view name) {
   return expression.kind == ExpressionKind::kFunction && expression.function->name == name;
+}
+
+bool is_local_variable(const Expression& expression) {
+  return expression.kind == ExpressionKind::kVariable &&
+         expression.variable.value >= kMessageVariableCount;
 }
 
 bool is_case(const Expression& expression) {
@@ -215,6 +317,8 @@ void track_nulls(Expression& expression) {
   for (std::size_t index = 0; index < expression.operands.size(); ++index) {
     if (handles_null_operand(expression, index)) continue;
     Expression& operand = expression.operands[index];
+    // track_field() records the origin of its subject, which saves the steps of track_element().
+    if (expression.kind == ExpressionKind::kProperty && is_local_variable(operand)) continue;
     track_nulls(operand);
     if (index + 1 == expression.operands.size()) {
       if (is_coalesce) wrap_in_scope<ScopeKind::kLastCoalesceOperand>(operand);
@@ -235,9 +339,15 @@ void track_nulls(Expression& expression) {
   } else if (expression.kind == ExpressionKind::kQuantifier) {
     wrap_in_scope<ScopeKind::kElement>(expression.operands[1]);
     wrap_in_scope<ScopeKind::kQuantifier>(expression);
+  } else if (expression.kind == ExpressionKind::kList || expression.kind == ExpressionKind::kMap) {
+    for (Expression& operand : expression.operands) track_member(operand);
+  } else if (expression.kind == ExpressionKind::kListComprehension) {
+    track_member(expression.operands[2]);
+  } else if (is_local_variable(expression) || is_call_of(expression, "head") ||
+             is_call_of(expression, "last")) {
+    wrap_in_call(expression, get_tracker<track_element>());
   } else if (expression.kind == ExpressionKind::kVariable) {
-    if (expression.variable.value < kMessageVariableCount)
-      wrap_in_call(expression, get_tracker<track_variable>());
+    wrap_in_call(expression, get_tracker<track_variable>());
   } else if (expression.kind == ExpressionKind::kProperty) {
     Expression& subject = expression.operands[0];
     wrap_in_call(subject, get_tracker<track_field>());
@@ -255,6 +365,11 @@ void track_nulls(Expression& expression) {
     expression.operands.push_back(
         make_literal_expression(Value::make_string(expression.function->name)));
     expression.function = get_tracker<track_conversion>();
+  } else if (is_call_of(expression, "toIntegerList") || is_call_of(expression, "toFloatList") ||
+             is_call_of(expression, "toBooleanList") || is_call_of(expression, "toStringList")) {
+    expression.operands.push_back(
+        make_literal_expression(Value::make_string(expression.function->name)));
+    expression.function = get_tracker<track_list_conversion, false>();
   }
 }
 
@@ -264,6 +379,7 @@ bool track_filters(Expression& expression) {
   for (Expression& operand : expression.operands) has_filter |= track_filters(operand);
   if (expression.kind != ExpressionKind::kListComprehension) return has_filter;
   for (Expression& operand : expression.operands) track_nulls(operand);
+  track_member(expression.operands[2]);
   wrap_in_scope<ScopeKind::kElement>(expression.operands[1]);
   wrap_in_scope<ScopeKind::kFilter>(expression);
   return true;
@@ -285,6 +401,16 @@ bool add_filter_tracking(Expression& expression) {
 }
 
 void add_null_tracking(Expression& expression) { track_nulls(expression); }
+
+void record_nested_null_origins(const Value& value) {
+  if (!get_null_origins()) return;
+  record_null_origin(value);
+  if (value.is_list()) {
+    for (const Value& element : value.get_elements()) record_nested_null_origins(element);
+  } else if (value.is_map()) {
+    for (const MapEntry& entry : value.get_entries()) record_nested_null_origins(entry.value);
+  }
+}
 
 NullCauses& get_null_causes() {
   thread_local NullCauses causes;

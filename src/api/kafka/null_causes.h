@@ -2,16 +2,26 @@
 // null, a missing field and a failed conversion, so the expression records the last two as it runs.
 #pragma once
 
+#include <map>
 #include <memory>
 #include <set>
 #include <string>
+#include <vector>
 
 #include "api/kafka/mapping_binder.h"
 
 namespace epochgraph {
 
+// The missing_paths of the nulls in the lists and maps that an expression builds.
+struct NullOrigins {
+  std::map<std::set<std::string>, std::uint32_t> tags_by_paths;
+  std::vector<const std::set<std::string>*> paths_by_tag;  // The index is the tag minus 1.
+};
+
 struct NullCauses {
   bool has_missing_field = false;
+  // A map lacked the key, as opposed to holding a null whose origin is a missing field.
+  bool has_absent_key = false;
   std::string conversion_error;
   // Of a comparison in the outermost AND or OR of the expression or of a WHERE, which gives null so
   // that another operand can decide.
@@ -31,6 +41,7 @@ struct NullCauses {
   // A list comprehension is empty, and its WHERE was null because of a failed conversion, or
   // because of a field that it found in no element.
   bool has_undecided_filter = false;
+  std::unique_ptr<NullOrigins> origins;  // Only in the outermost scope.
   // The causes of the enclosing expression, while a subexpression records its own.
   std::unique_ptr<NullCauses> outer_scope;
 };
@@ -40,6 +51,8 @@ void add_null_tracking(Expression& expression);
 // Makes each operand of the condition's outermost AND, OR and NOT null if it has an undecided
 // filter. Returns false if it has no list comprehension.
 bool add_filter_tracking(Expression& expression);
+// Records the missing fields that caused the nulls in `value`, at any depth.
+void record_nested_null_origins(const Value& value);
 // Where the calling thread's evaluations record them.
 NullCauses& get_null_causes();
 
