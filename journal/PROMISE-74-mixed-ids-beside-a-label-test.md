@@ -7,10 +7,14 @@
 **Fix.** It gets the ordinary check with the type from before the narrowing, as in 0.2.0. In addition, one of its values, or of its `OR` on the same property, must have the
 narrowed type.
 
-**Rejected.** That second check runs before any row. For a computed operand it would also judge the values that a filter removes, and refuse a batch without cards after
-`WITH row WHERE row.kind = 'card'`. After an earlier `WHERE`, and for a single or unknown value, such an operand therefore keeps the check in each row. A value of another label
-that reaches it is an error, as it is for `MATCH (n:Card)`.
+That second check runs before any row, on the values that pass the guards of PROMISE-90. It cannot know what a filter on stored data removes. If it fails for a computed
+operand, the query therefore runs with the second plan of PROMISE-2, which checks that operand in each row.
 
-**Test.** The last seven cases of `tests/queries/typing.cases`, three of which failed. **Cost.** None.
+**Rejected.** The check in each row as the first plan refused mixed ids after any `WHERE`. The check before any row alone refused ids that no row reaches.
 
-**Remains.** That error is open: the query has rows in 0.2.0. It has an expected failure in `tests/known_bugs/test_narrowed_types.py`.
+**Test.** The cases that begin with "a label test" and "a filter" in `tests/queries/typing.cases`.
+
+**Cost.** The second plan is not cached and runs on a worker. It needs cluster version 3; before that, the first error stands.
+
+**Remains.** Mixed ids from an aggregate, such as `collect(row.id)`, are unknown before the query runs. They keep the check in each row and fail, although the query has rows
+in 0.2.0. So do computed mixed ids after a `WHERE` in a query that needs the second plan. The first has an expected failure in `tests/known_bugs/test_narrowed_types.py`.

@@ -12,7 +12,9 @@ A later change added computed values. The gateway evaluates an expression of lit
 there counts as a possible value. For one that differs between rows, such as `toString(id)` after `UNWIND`, the check takes the static type. Plans and their
 hashes are unchanged.
 
-**Still open.** A stored value, or one whose type only its row shows, such as `row.ids[0]`; also such an expression of parameters with over 256
+The fix of PROMISE-90 added expressions of unwound values, such as `row.ids[0]`.
+
+**Still open.** A stored or aggregated value; also an expression of parameters with over 256
 subexpressions. A check in each row would refuse mixed lists that have rows, as in PROMISE-49. The query would have to collect the types of all rows, on all
 servers, and fail at its end; that was not built. `test_later_label_reveals_the_wrong_type_of_a_value_of_each_row` is the expected failure.
 

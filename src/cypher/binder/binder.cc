@@ -12,10 +12,10 @@
 namespace epochgraph {
 
 Result<BoundQuery> bind_query(std::string_view query_text, const Schema& schema,
-                              const SyntaxLimits& limits) {
+                              const SyntaxLimits& limits, bool defers_checks) {
   return catch_error([&] {
     const QuerySyntax syntax = Parser(query_text, limits).parse_statement();
-    return QueryBinder(query_text, schema).bind_statement(syntax);
+    return QueryBinder(query_text, schema, defers_checks).bind_statement(syntax);
   });
 }
 
@@ -54,7 +54,7 @@ Result<std::vector<Value>> resolve_parameters(const BoundQuery& query, const Val
 BoundQuery QueryBinder::bind_statement(const QuerySyntax& syntax) {
   query_.mode = syntax.mode;
   query_.query = bind_union(syntax, {}, query_.column_names);
-  for (const PassedComparison& passed : narrowed_comparisons_) add_alternatives_check(passed);
+  add_narrowing_checks();
   return std::move(query_);
 }
 
@@ -95,6 +95,8 @@ UnionQuery QueryBinder::bind_union(const QuerySyntax& syntax, const Scope& impor
 SingleQuery QueryBinder::bind_branch(const BranchSyntax& syntax, const Scope& importable,
                                      std::vector<Column>& columns) {
   SingleQuery branch;
+  const bool has_outer_filter = has_filter_;
+  guard_tracker_.begin_part();
   scope_ = outer_scope_;
   import_variables(syntax, importable);
   count_scope_entries(syntax.offset);
@@ -110,6 +112,8 @@ SingleQuery QueryBinder::bind_branch(const BranchSyntax& syntax, const Scope& im
       branch.clauses.emplace_back(bind_unwind(std::get<UnwindSyntax>(clause)));
     }
   }
+  guard_tracker_.end_part();
+  has_filter_ = has_outer_filter;
   return branch;
 }
 

@@ -15,8 +15,9 @@ namespace epochgraph {
 
 // Parses and binds; a pure function of its arguments. Fails with kInvalidQuery (with the fields
 // "line" and "column"), or with kLimitExceeded for a query that is too long or nested too deeply.
+// For `defers_checks`, see BoundQuery::has_deferrable_checks.
 Result<BoundQuery> bind_query(std::string_view query_text, const Schema& schema,
-                              const SyntaxLimits& limits = {});
+                              const SyntaxLimits& limits = {}, bool defers_checks = false);
 
 // Fails like bind_query, but only for causes that no schema can change.
 Status check_query_syntax(std::string_view query_text, const SyntaxLimits& limits);

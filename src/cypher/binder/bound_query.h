@@ -291,6 +291,9 @@ struct BoundQuery {
   std::vector<ParameterCheck> parameter_checks;
   std::vector<AlternativesCheck> alternatives_checks;
   std::vector<std::shared_ptr<const Expression>> compared_expressions;  // Of those checks.
+  // Binding with `defers_checks` would replace some of those checks by one in each row, which
+  // ignores the values that a condition on stored data removes.
+  bool has_deferrable_checks = false;
   ClockUsage clock_usage = ClockUsage::kNone;
 };
 

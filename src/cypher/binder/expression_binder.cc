@@ -249,6 +249,13 @@ Expression QueryBinder::bind_connective(const ExpressionSyntax& syntax) {
     operation.operands.push_back(bind_condition(operand));
   }
   if (syntax.kind != SyntaxKind::kAnd) merge_narrowed_comparisons(first_comparison, operation);
+  if (first_comparison < narrowed_comparisons_.size()) {
+    std::vector<EvaluableExpression> guards;
+    for (const Expression& operand : operation.operands) {
+      guard_tracker_.append_guard(operand, syntax.kind != SyntaxKind::kAnd, guards);
+    }
+    guard_narrowed_comparisons(first_comparison, guards);
+  }
   return operation;
 }
 
@@ -257,17 +264,26 @@ Expression QueryBinder::bind_case(const ExpressionSyntax& syntax) {
   Expression expression{.kind = has_subject ? ExpressionKind::kSimpleCase : ExpressionKind::kCase,
                         .type = make_empty_type()};
   std::vector<Expression>& operands = expression.operands;
-  const auto bind_result = [&] {
+  std::vector<EvaluableExpression> default_guards;  // No earlier WHEN applies.
+  const auto bind_result = [&](std::span<const EvaluableExpression> guards) {
+    const std::size_t first_comparison = narrowed_comparisons_.size();
     operands.push_back(bind_expression(syntax.operands[operands.size()]));
+    guard_narrowed_comparisons(first_comparison, guards);
     expression.type = unite_types(expression.type, operands.back().type);
   };
   if (has_subject) operands.push_back(bind_expression(syntax.operands[0]));
   while (operands.size() + 1 < syntax.operands.size()) {
     const ExpressionSyntax& test = syntax.operands[operands.size()];
     operands.push_back(has_subject ? bind_expression(test) : bind_condition(test));
-    bind_result();
+    std::vector<EvaluableExpression> guards = default_guards;
+    if (const auto condition = guard_tracker_.make_case_condition(
+            has_subject ? operands.data() : nullptr, operands.back())) {
+      guard_tracker_.append_guard(*condition, false, guards);
+      guard_tracker_.append_guard(*condition, true, default_guards);
+    }
+    bind_result(guards);
   }
-  bind_result();
+  bind_result(default_guards);
   if (has_subject) check_simple_case(expression, syntax.offset);
   return expression;
 }

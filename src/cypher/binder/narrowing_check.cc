@@ -13,7 +13,8 @@ namespace {
 // These keep a chain of aliases linear in the length of the query.
 constexpr std::size_t kMaxPathLength = 4;
 constexpr std::size_t kMaxNotedCount = 8;
-constexpr std::size_t kMaxExpressionSize = 256;
+// Bounds the comparisons of the same values that one check examines.
+constexpr std::size_t kMaxSharingCount = 64;
 
 bool is_element_property(const Expression& expression) {
   return expression.kind == ExpressionKind::kProperty &&
@@ -42,32 +43,9 @@ bool has_comparable_value(const Value& value, std::span<const std::optional<std:
   return value.is_list() ? std::ranges::any_of(value.get_elements(), test_part) : test_part(value);
 }
 
-// True if `expression` depends only on literals, parameters, the epoch's time and `loop_variables`.
-// Adds its subexpressions to `size`, and fails above kMaxExpressionSize.
-bool is_small_constant(const Expression& expression, std::vector<VariableId>& loop_variables,
-                       std::size_t& size) {
-  const FunctionDefinition* const function = expression.function;
-  if (++size > kMaxExpressionSize || expression.subquery ||
-      (function != nullptr && (function->is_volatile || function->name == "epochgraph.age_ms"))) {
-    return false;
-  }
-  if (expression.kind == ExpressionKind::kVariable) {
-    return std::ranges::count(loop_variables, expression.variable) > 0;
-  }
-  if (expression.kind >= ExpressionKind::kListComprehension) {
-    loop_variables.push_back(expression.variable);
-  }
-  if (expression.kind == ExpressionKind::kReduce) loop_variables.push_back(expression.accumulator);
-  return std::ranges::all_of(expression.operands, [&](const Expression& operand) {
-    return is_small_constant(operand, loop_variables, size);
-  });
-}
-
 // As list_constants, for an expression that the gateway evaluates before the query runs.
 std::vector<ComparedConstant> list_computed_constant(const Expression& expression, bool is_list) {
-  std::vector<VariableId> loop_variables;
-  std::size_t size = 0;
-  if (!is_small_constant(expression, loop_variables, size)) return {};
+  if (!is_small_constant(expression)) return {};
   ComparedConstant constant{.expression = std::make_shared<const Expression>(expression)};
   if (is_list) constant.path.emplace_back();
   return {std::move(constant)};
@@ -163,10 +141,17 @@ void QueryBinder::note_constants(VariableId variable, const Expression& expressi
   std::vector<ComparedConstant> constants = list_constants(expression, is_list);
   if (constants.size() > kMaxNotedCount) constants = list_computed_constant(expression, is_list);
   notes_[variable.value].constants = std::move(constants);
+  guard_tracker_.define_variable(variable, expression, is_list);
 }
 
-bool QueryBinder::collect_alternatives(const Expression& condition,
-                                       PassedComparison& passed) const {
+QueryBinder::ComparedOperand QueryBinder::make_compared_operand(const Expression& expression,
+                                                                bool is_list) {
+  std::vector<ComparedConstant> constants = list_constants(expression, is_list);
+  if (constants.empty()) constants = list_typed_constant(expression, is_list);
+  return {std::move(constants), guard_tracker_.make_evaluable(expression, is_list), is_list};
+}
+
+bool QueryBinder::collect_alternatives(const Expression& condition, PassedComparison& passed) {
   if (condition.kind == ExpressionKind::kOr) {
     return std::ranges::all_of(condition.operands, [&](const Expression& operand) {
       return collect_alternatives(operand, passed);
@@ -189,10 +174,9 @@ bool QueryBinder::collect_alternatives(const Expression& condition,
     return false;
   }
   const Expression& other = condition.operands[1 - property_index];
-  std::vector<ComparedConstant> constants = list_constants(other, is_in);
-  if (constants.empty()) constants = list_typed_constant(other, is_in);
-  std::ranges::copy(constants, std::back_inserter(passed.alternatives));
-  return !constants.empty();
+  const ComparedOperand& operand =
+      passed.alternatives.emplace_back(make_compared_operand(other, is_in));
+  return !operand.constants.empty() || operand.evaluable.expression;
 }
 
 void QueryBinder::recheck_comparison(PassedComparison& passed, VariableId variable) {
@@ -208,7 +192,7 @@ void QueryBinder::recheck_comparison(PassedComparison& passed, VariableId variab
   passed.property =
       make_property(make_variable_expression(variable), passed.property.name, passed.offset);
   const TypeSet types = passed.property.type.types;
-  if (types != checked_types && !types.is_empty()) add_alternatives_check(passed);
+  if (types != checked_types && !types.is_empty()) narrowed_comparisons_.push_back(passed);
 }
 
 bool QueryBinder::check_narrowed_comparison(BinaryOperator comparison, Expression& left,
@@ -226,17 +210,22 @@ bool QueryBinder::check_narrowed_comparison(BinaryOperator comparison, Expressio
       !narrowed_types.is_subset_of(declared_types) || is_string_comparison(comparison)) {
     return check_comparison(comparison, left, right, offset);
   }
-  std::vector<ComparedConstant> constants = list_constants(other, is_in);
-  // The ordinary check of a computed operand waits for a row, and so spares the values that a
-  // filter has removed.
-  if (constants.empty() ||
-      (!is_written_value(other) && (has_filter_ || !has_several_values(constants)))) {
+  ComparedOperand operand = make_compared_operand(other, is_in);
+  const bool has_constants = !operand.constants.empty() && !operand.constants[0].types;
+  // Only the check in each row can test values that are unknown before the query runs.
+  if (!operand.evaluable.expression && !has_constants) {
     return check_comparison(comparison, left, right, offset);
   }
-  // `<>` with another type keeps the row, so it hides nothing.
-  if (comparison != BinaryOperator::kNotEqual) {
-    narrowed_comparisons_.push_back({property, std::move(constants), offset});
+  if (!is_written_value(other) &&
+      (has_filter_ || !has_constants || !has_several_values(operand.constants))) {
+    if (defers_checks_) return check_comparison(comparison, left, right, offset);
+    query_.has_deferrable_checks = true;
   }
+  narrowed_comparisons_.push_back({.property = property,
+                                   .alternatives = {std::move(operand)},
+                                   .offset = offset,
+                                   .part_index = guard_tracker_.get_part_index(),
+                                   .is_inequality = comparison == BinaryOperator::kNotEqual});
   property.type.types = declared_types;
   const bool is_checked = check_comparison(comparison, left, right, offset);
   property.type.types = narrowed_types;
@@ -246,15 +235,87 @@ bool QueryBinder::check_narrowed_comparison(BinaryOperator comparison, Expressio
 void QueryBinder::merge_narrowed_comparisons(std::size_t first_index,
                                              const Expression& disjunction) {
   if (first_index == narrowed_comparisons_.size()) return;
-  PassedComparison merged{.offset = narrowed_comparisons_[first_index].offset};
+  PassedComparison merged{.offset = narrowed_comparisons_[first_index].offset,
+                          .part_index = guard_tracker_.get_part_index()};
   if (!collect_alternatives(disjunction, merged)) return;
   narrowed_comparisons_.resize(first_index);
   narrowed_comparisons_.push_back(std::move(merged));
 }
 
-void QueryBinder::add_alternatives_check(const PassedComparison& passed) {
-  AlternativesCheck check{passed.alternatives, {}, passed.property.type.source};
-  check.types.types_by_depth[0] = passed.property.type.types;
+void QueryBinder::guard_narrowed_comparisons(std::size_t first_index,
+                                             std::span<const EvaluableExpression> guards) {
+  for (PassedComparison& passed : std::span(narrowed_comparisons_).subspan(first_index)) {
+    merge_guards(guards, passed.local_guards);
+  }
+}
+
+void QueryBinder::add_narrowing_checks() {
+  if (narrowed_comparisons_.empty()) return;
+  std::map<std::uint64_t, std::vector<const PassedComparison*>> comparisons_by_hash;
+  const auto add_comparison = [&](const PassedComparison& passed) {
+    auto& comparisons = comparisons_by_hash[passed.alternatives[0].evaluable.hash];
+    if (comparisons.size() < kMaxSharingCount) comparisons.push_back(&passed);
+  };
+  for (const VariableNotes& notes : notes_)
+    std::ranges::for_each(notes.comparisons, add_comparison);
+  std::ranges::for_each(narrowed_comparisons_, add_comparison);
+  for (const PassedComparison& passed : narrowed_comparisons_) {
+    TypeSet types = passed.property.type.types;
+    for (const auto* other : comparisons_by_hash[passed.alternatives[0].evaluable.hash]) {
+      if (shares_compared_values(passed, *other)) types = types | other->property.type.types;
+    }
+    add_alternatives_check(passed, types);
+  }
+}
+
+bool QueryBinder::shares_compared_values(const PassedComparison& passed,
+                                         const PassedComparison& other) const {
+  const auto is_same_operand = [](const ComparedOperand& left, const ComparedOperand& right) {
+    return left.evaluable.expression && left.evaluable.hash == right.evaluable.hash;
+  };
+  const Expression& property = other.property;
+  const StaticType& declared_type = query_.variables[property.operands[0].variable.value].type;
+  if ((!passed.is_inequality &&
+       (other.is_inequality ||
+        guard_tracker_.is_nested_part(other.part_index, passed.part_index))) ||
+      property.name != passed.property.name ||
+      !std::ranges::equal(passed.alternatives, other.alternatives, is_same_operand) ||
+      !passed.property.type.types.is_subset_of(
+          get_declared_types(declared_type, property.name, schema_))) {
+    return false;
+  }
+  // A further guard of `other` could exclude the values that reach `passed`.
+  const auto guards = guard_tracker_.list_guards(passed.part_index, passed.local_guards);
+  return std::ranges::all_of(guard_tracker_.list_guards(other.part_index, other.local_guards),
+                             [&](const EvaluableExpression& guard) {
+                               return std::ranges::count(guards, guard.hash,
+                                                         &EvaluableExpression::hash) > 0;
+                             });
+}
+
+void QueryBinder::add_alternatives_check(const PassedComparison& passed, TypeSet types) {
+  AlternativesCheck check{.description = passed.property.type.source};
+  check.types.types_by_depth[0] = types;
+  const auto guards = guard_tracker_.list_guards(passed.part_index, passed.local_guards);
+  for (const auto& [constants, evaluable, is_list] : passed.alternatives) {
+    // No guard excuses a literal or a static type that can never match.
+    const std::optional<TypeSet> static_types = constants.empty() ? kAnyType : constants[0].types;
+    const bool needs_evaluation =
+        evaluable.expression && evaluable.expression->kind != ExpressionKind::kLiteral &&
+        (static_types ? static_types->intersects(widen_numbers(types)) : !guards.empty());
+    std::optional<ComparedConstant> guarded_constant;
+    if (needs_evaluation) {
+      guarded_constant =
+          guard_tracker_.make_guarded_constant(*evaluable.expression, is_list, guards);
+    }
+    if (guarded_constant) {
+      check.alternatives.push_back(*std::move(guarded_constant));
+    } else if (constants.empty()) {
+      return;
+    } else {
+      std::ranges::copy(constants, std::back_inserter(check.alternatives));
+    }
+  }
   auto& expressions = query_.compared_expressions;
   for (ComparedConstant& constant : check.alternatives) {
     if (!constant.expression) continue;
@@ -280,7 +341,7 @@ void QueryBinder::check_filtering_clause(std::size_t first_record,
     return notes_[variable.value].subquery_depth == subquery_depth_;
   };
   for (const Expression& conjunct : conjuncts) {
-    PassedComparison passed{.offset = offset};
+    PassedComparison passed{.offset = offset, .part_index = guard_tracker_.get_part_index()};
     if (!collect_alternatives(conjunct, passed)) continue;
     const VariableId variable = passed.property.operands[0].variable;
     if (is_local(variable)) notes_[variable.value].comparisons.push_back(std::move(passed));
@@ -288,6 +349,7 @@ void QueryBinder::check_filtering_clause(std::size_t first_record,
   const std::size_t first_strict_record = narrowing_records_.size();
   if (predicate) narrow_by_label_tests(*predicate, true);
   has_filter_ = has_filter_ || predicate;
+  guard_tracker_.add_part_guards(conjuncts);
   for (const NarrowingRecord& record : std::span(narrowing_records_).subspan(first_record)) {
     if (!is_local(record.variable)) continue;
     for (PassedComparison& passed : notes_[record.variable.value].comparisons) {

@@ -65,6 +65,7 @@ std::optional<LabelTest> match_label_test(const ExpressionSyntax& condition, con
 
 MatchClause QueryBinder::bind_match(const MatchSyntax& syntax) {
   MatchClause match{.is_optional = syntax.is_optional};
+  if (match.is_optional) guard_tracker_.begin_part();
   const VariableId first_variable = get_next_variable();
   std::vector<std::string_view> edge_names;
   for (const PathSyntax& path : syntax.paths) {
@@ -107,6 +108,8 @@ MatchClause QueryBinder::bind_match(const MatchSyntax& syntax) {
   if (syntax.predicate) append_conjuncts(*syntax.predicate, match.predicates);
   if (match.is_optional) {
     revert_narrowing(first_record, first_variable);
+    guard_tracker_.add_part_guards(match.predicates);
+    guard_tracker_.end_part();
   } else {
     check_filtering_clause(first_record, match.predicates, syntax.predicate,
                            syntax.paths[0].offset);

@@ -153,6 +153,11 @@ void QueryBinder::bind_aggregated_items(const ProjectionSyntax& syntax,
   }
   references_.insert(references_.end(), state.argument_references.begin(),
                      state.argument_references.end());
+  if (state.aggregation.keys.empty()) {
+    // It returns a row even if an earlier guard is false.
+    guard_tracker_.end_part();
+    guard_tracker_.begin_part();
+  }
   clauses.emplace_back(std::move(state.aggregation));
   append_project(std::move(project), clauses);
 }

@@ -13,6 +13,7 @@
 #include <string>
 
 #include "cypher/binder/bound_query.h"
+#include "cypher/binder/guard_tracker.h"
 #include "cypher/syntax/syntax.h"
 
 namespace epochgraph {
@@ -28,7 +29,8 @@ inline constexpr std::string_view kGraphSource = "the graph";
 class QueryBinder {
  public:
   // `text` and `schema` outlive the binder.
-  QueryBinder(std::string_view text, const Schema& schema) : text_(text), schema_(schema) {}
+  QueryBinder(std::string_view text, const Schema& schema, bool defers_checks)
+      : text_(text), schema_(schema), defers_checks_(defers_checks) {}
 
   BoundQuery bind_statement(const QuerySyntax& syntax);
 
@@ -47,11 +49,21 @@ class QueryBinder {
     VariableId variable;
   };
 
+  // What a property is compared with.
+  struct ComparedOperand {
+    std::vector<ComparedConstant> constants;  // Before any guard. Empty if unknown.
+    EvaluableExpression evaluable;
+    bool is_list = false;
+  };
+
   // A conjunct that every row has passed, which compares a property with one of some constants.
   struct PassedComparison {
     Expression property;
-    std::vector<ComparedConstant> alternatives;
+    std::vector<ComparedOperand> alternatives;
     std::uint32_t offset = 0;
+    std::size_t part_index = 0;                     // See GuardTracker.
+    std::vector<EvaluableExpression> local_guards;  // Of the enclosing AND, OR and CASE.
+    bool is_inequality = false;
   };
 
   // What the binder knows of a variable besides its VariableInfo.
@@ -211,17 +223,27 @@ class QueryBinder {
   // Replaces the `narrowed_comparisons_` from `first_index` on by one, if `disjunction` consists of
   // alternatives for one property.
   void merge_narrowed_comparisons(std::size_t first_index, const Expression& disjunction);
-  // Requires that an alternative of `passed` has a type of its property.
-  void add_alternatives_check(const PassedComparison& passed);
+  // Adds `guards` to the `narrowed_comparisons_` from `first_index` on.
+  void guard_narrowed_comparisons(std::size_t first_index,
+                                  std::span<const EvaluableExpression> guards);
+  void add_narrowing_checks();
+  // True if `other` compares the values of `passed` in another query part, and its variable's
+  // declaration allows the types of both. Such parts divide the values by label. For `<>`, which
+  // keeps the row, `other` may be in any part.
+  bool shares_compared_values(const PassedComparison& passed, const PassedComparison& other) const;
+  // Requires that a value which reaches `passed` has one of `types`.
+  void add_alternatives_check(const PassedComparison& passed, TypeSet types);
+  ComparedOperand make_compared_operand(const Expression& expression, bool is_list);
   void recheck_comparison(PassedComparison& passed, VariableId variable);
   // False if `condition` is no such comparison, or tests another property than `passed` has.
-  bool collect_alternatives(const Expression& condition, PassedComparison& passed) const;
+  bool collect_alternatives(const Expression& condition, PassedComparison& passed);
   // The values that `expression` can have, or with `is_list` its elements. Empty if any is unknown.
   std::vector<ComparedConstant> list_constants(const Expression& expression, bool is_list) const;
   void note_constants(VariableId variable, const Expression& expression, bool is_list);
 
   std::string_view text_;
   const Schema& schema_;
+  bool defers_checks_;
   BoundQuery query_;
   std::vector<VariableNotes> notes_;  // Indexed by VariableId.
   std::vector<Reference> references_;
@@ -231,12 +253,13 @@ class QueryBinder {
   std::set<std::string> map_keys_;  // Of all maps that the text has written so far.
   absl::flat_hash_map<std::string_view, std::uint32_t> parameter_indexes_;
   std::deque<std::string> call_column_names_;  // Scopes also point into these.
+  GuardTracker guard_tracker_;
   Scope scope_;
   Scope outer_scope_;  // What the current subquery imports; visible in all its clauses.
   ProjectionState* projection_ = nullptr;  // Set while substitutions apply.
   bool allows_aggregate_ = false;
   bool has_pattern_ = false;  // Aggregates and subqueries after a pattern derive from the graph.
-  bool has_filter_ = false;   // An earlier clause has a WHERE.
+  bool has_filter_ = false;   // An earlier clause of this or an enclosing branch has a WHERE.
   std::size_t volatile_call_count_ = 0;
   std::size_t subquery_count_ = 0;
   std::size_t subquery_depth_ = 0;
