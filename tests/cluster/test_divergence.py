@@ -5,14 +5,30 @@ import signal
 import struct
 from pathlib import Path
 
+import pytest
+
 from harness.client import wait_until
 from harness.cluster import is_process_running
-from harness.events import upsert_node
+from harness.events import upsert_edge, upsert_node
 from harness.memory_faults import corrupt_node
 
 QUERY = "MATCH (a:A) RETURN a.note"
 # A node's checksum does not cover a string above 256 bytes, so only a comparison finds its damage.
 LONG_NOTE = "the original value".ljust(300, ".")
+# An edge block stores all 8 bytes of this id.
+NEIGHBOR_ID = 0x7123_4567_89AB_CDEF
+
+
+def assert_read_aborts_until_restart(cluster, node: dict, query: str, expected_value) -> None:
+    client = cluster.create_client()
+    assert client.post_query(query, timeout_ms=500).status in (503, 504)
+    wait_until(lambda: not is_process_running(node["pid"]), "exit of the damaged node")
+    assert (
+        "do not match their checksum"
+        in (cluster.directory / "logs" / f"{node['id']}.log").read_text()
+    )
+    cluster.start_nodes()
+    assert client.fetch_rows(query) == [[expected_value]]
 
 
 def test_damaged_node_property_is_never_returned(start_cluster) -> None:
@@ -22,14 +38,28 @@ def test_damaged_node_property_is_never_returned(start_cluster) -> None:
     client.put_schema({"nodes": {"A": {"id": "int", "props": {"note": "string"}}}})
     client.append_events([upsert_node(("A", 1), note="the original value")])
     corrupt_node(cluster, node, b"the original value", b"a corrupted value.")
-    assert client.post_query(QUERY, timeout_ms=500).status in (503, 504)
-    wait_until(lambda: not is_process_running(node["pid"]), "exit of the damaged node")
-    assert (
-        "do not match their checksum"
-        in (cluster.directory / "logs" / f"{node['id']}.log").read_text()
+    assert_read_aborts_until_restart(cluster, node, QUERY, "the original value")
+
+
+@pytest.mark.parametrize(
+    ("expression", "expected_value"),
+    [("e.note", "a dictionary string"), ("e.id", "an allocated string"), ("b.id", NEIGHBOR_ID)],
+)
+def test_damaged_edge_is_never_returned(start_cluster, expression: str, expected_value) -> None:
+    cluster = start_cluster(partitions=1, replicas=1, sequencers=1, gateways=1)
+    (node,) = cluster.get_nodes("storage")
+    client = cluster.create_client()
+    edge_type = {"endpoints": [["A", "A"]], "id": "string", "props": {"note": "string"}}
+    client.put_schema({"nodes": {"A": {"id": "int"}}, "edges": {"E": edge_type}})
+    endpoints = ("A", 1), ("A", NEIGHBOR_ID)
+    client.append_events(
+        [upsert_edge("E", *endpoints, "an allocated string", note="a dictionary string")]
     )
-    cluster.start_nodes()
-    assert client.fetch_rows(QUERY) == [["the original value"]]
+    is_text = isinstance(expected_value, str)
+    old_bytes = expected_value.encode() if is_text else struct.pack("<q", expected_value)
+    corrupt_node(cluster, node, old_bytes, b"?" + old_bytes[1:])
+    query = f"MATCH (:A {{id: 1}})-[e:E]->(b:A) RETURN {expression}"
+    assert_read_aborts_until_restart(cluster, node, query, expected_value)
 
 
 def test_disputed_replicas_answer_only_after_a_restart(start_cluster) -> None:

@@ -26,17 +26,18 @@ class BugIsPresent(Exception):
 
 
 @pytest.mark.xfail(strict=True, raises=BugIsPresent, reason="LOSS-27")
-def test_damaged_edge_property_is_never_returned(start_cluster) -> None:
+def test_damaged_long_string_is_never_returned(start_cluster) -> None:
     cluster = start_cluster(partitions=1, replicas=1, sequencers=1, gateways=1)
     client = cluster.create_client()
     edge_type = {"endpoints": [["A", "A"]], "id": "int", "props": {"note": "string"}}
     client.put_schema({"nodes": {"A": {"id": "int"}}, "edges": {"E": edge_type}})
-    client.append_events([upsert_edge("E", ("A", 1), ("A", 2), 1, note="the original value")])
+    note = "the original value".ljust(300, ".")
+    client.append_events([upsert_edge("E", ("A", 1), ("A", 2), 1, note=note)])
     corrupt_node(
         cluster, cluster.get_nodes("storage")[0], b"the original value", b"a corrupted value."
     )
     reply = client.post_query("MATCH (:A)-[e:E]->(:A) RETURN e.note")
-    if reply.status == 200 and reply.body["rows"] != [["the original value"]]:
+    if reply.status == 200 and reply.body["rows"] != [[note]]:
         raise BugIsPresent(reply.body)
 
 

@@ -4,6 +4,7 @@
 #include <new>
 
 #include "graph/adjacency/address_width.h"
+#include "graph/memory/checksum.h"
 
 namespace epochgraph::graph_internal {
 namespace {
@@ -197,7 +198,18 @@ EdgeBlock* EdgeBlock::create_block(const RowBuffer& rows, std::size_t begin, std
   auto* block = new (arena.allocate_bytes(header.get_size())) EdgeBlock(header);
   std::ranges::copy(descriptors, reinterpret_cast<Column*>(block + 1));
   block->encode_rows(rows, begin);
+  block->checksum_ = block->compute_checksum();
   return block;
+}
+
+std::uint64_t EdgeBlock::compute_checksum() const {
+  return hash_string(
+      {reinterpret_cast<const char*>(this) + kContentOffset, get_size() - kContentOffset});
+}
+
+void EdgeBlock::verify_checksum() const {
+  if (compute_checksum() != checksum_) [[unlikely]]
+    abort_on_checksum_mismatch("an edge block");
 }
 
 // Column by column, so that no load has to wait for the preceding, overlapping store.
@@ -272,6 +284,7 @@ EdgeBlock* EdgeBlock::erase_rows(EdgeBlock* block, std::span<const std::uint8_t>
   }
   block->row_count_ -= static_cast<std::uint8_t>(indexes.size());
   block->spare_row_count_ += static_cast<std::uint8_t>(indexes.size());
+  block->checksum_ = block->compute_checksum();
   const bool is_sparse = block->spare_row_count_ > 2 + block->row_count_ / 4;
   return is_sparse ? release_spare_rows(block, arena) : block;
 }
@@ -280,6 +293,7 @@ EdgeBlock* EdgeBlock::release_spare_rows(EdgeBlock* block, Arena& arena) {
   if (block->spare_row_count_ == 0) return block;
   const std::size_t allocated_size = block->get_allocated_size();
   block->spare_row_count_ = 0;
+  block->checksum_ = block->compute_checksum();
   return static_cast<EdgeBlock*>(arena.resize_bytes(block, allocated_size, block->get_size()));
 }
 
@@ -292,20 +306,21 @@ void EdgeBlock::write_block(std::size_t row_count, ByteWriter& writer) const {
   EdgeBlock header = *this;
   header.row_count_ = static_cast<std::uint8_t>(row_count);
   header.spare_row_count_ = 0;
-  writer.write_varint(header.get_size() - sizeof(undo));
+  writer.write_varint(header.get_size() - kContentOffset);
   writer.write_raw(
-      {reinterpret_cast<const char*>(&header) + sizeof(undo), sizeof(header) - sizeof(undo)});
+      {reinterpret_cast<const char*>(&header) + kContentOffset, sizeof(header) - kContentOffset});
   writer.write_raw({reinterpret_cast<const char*>(this + 1), header.get_size() - sizeof(header)});
 }
 
 EdgeBlock* EdgeBlock::read_block(ByteReader& reader, Arena& arena) {
   const std::string_view bytes = reader.read_string();
-  const std::size_t size = sizeof(undo) + bytes.size();
+  const std::size_t size = kContentOffset + bytes.size();
   if (size < sizeof(EdgeBlock)) return nullptr;
   auto* block = new (arena.allocate_bytes(size)) EdgeBlock;
-  bytes.copy(reinterpret_cast<char*>(block) + sizeof(undo), bytes.size());
+  bytes.copy(reinterpret_cast<char*>(block) + kContentOffset, bytes.size());
   if (block->has_valid_header() && block->get_size() == size && block->has_valid_descriptors() &&
       block->has_increasing_keys()) {
+    block->checksum_ = block->compute_checksum();
     return block;
   }
   arena.free_bytes(block, size);
@@ -511,6 +526,7 @@ void EdgeBlock::encode_row(std::size_t index, RowSpan row) {
   // A last field that is null may leave more than the pending bits unwritten.
   const std::array<Uint128, 2> tail{pending_bits, 0};
   std::memcpy(address + stored_size, tail.data(), row_size - stored_size);
+  checksum_ = compute_checksum();
 }
 
 }  // namespace epochgraph::graph_internal

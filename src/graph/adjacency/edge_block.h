@@ -207,10 +207,16 @@ class EdgeBlock {
   // Requires can_encode(row).
   void encode_row(std::size_t index, RowSpan row);
 
+  // Aborts the process if the header, the descriptors or the rows do not match their checksum.
+  // Every update computes a new checksum, so this call must precede it.
+  void verify_checksum() const;
+
   UndoChain undo;
 
  private:
   enum NullMode : std::uint32_t { kNoNulls, kSomeNulls, kAllNulls };
+  // A checkpoint and the checksum omit `undo` and `checksum_`.
+  static constexpr std::size_t kContentOffset = sizeof(UndoChain) + sizeof(std::uint64_t);
   static constexpr std::size_t kWideNeighborSize = 8;
   static constexpr std::size_t kHashedNeighborSize = 12;
 
@@ -254,6 +260,7 @@ class EdgeBlock {
   };
   static_assert(sizeof(Column) == 8 && (kEdgeIdTextColumn + 1 + kMaxPropertyCount) * 72 < 1 << 17);
 
+  std::uint64_t compute_checksum() const;
   static EdgeBlock* release_spare_rows(EdgeBlock* block, Arena& arena);
   // Sets the bit offsets of the descriptors, and returns the size of a row.
   std::size_t assign_offsets(std::span<Column> descriptors) const;
@@ -310,6 +317,7 @@ class EdgeBlock {
     return reinterpret_cast<char*>(this) + get_rows_offset() + index * row_size_;
   }
 
+  std::uint64_t checksum_ = 0;
   std::uint16_t row_size_ = 0;
   std::uint16_t column_count_ = 0;  // At least kLeadingColumnCount.
   std::uint8_t row_count_ = 0;
@@ -320,6 +328,6 @@ class EdgeBlock {
   std::uint8_t has_ids_ : 1 = 0;
   std::uint8_t has_insert_epochs_ : 1 = 0;
 };
-static_assert(sizeof(EdgeBlock) == 16);
+static_assert(sizeof(EdgeBlock) == 24);
 
 }  // namespace epochgraph::graph_internal

@@ -2,11 +2,13 @@
 
 #include <gtest/gtest.h>
 
+#include "graph/adjacency/edge_tree.h"
+
 namespace epochgraph::graph_internal {
 namespace {
 
 constexpr std::size_t kValueColumn = kLeadingColumnCount;
-constexpr std::size_t kHeaderBytes = 16;
+constexpr std::size_t kHeaderBytes = 24;
 constexpr std::size_t kDescriptorBytes = 8;
 constexpr std::int64_t kWideLow = 0x7123'4567'89ab'cdef;
 
@@ -79,6 +81,20 @@ TEST_F(EdgeBlockTest, StoresEveryCombinationOfLeadingColumns) {
     const EdgeBlock* copy = EdgeBlock::read_block(reader, arena_);
     ASSERT_EQ(copy == nullptr, block->has_insert_epochs());
     if (copy != nullptr) expect_rows(*copy, rows);
+  }
+}
+
+TEST_F(EdgeBlockTest, ReadOrUpdateOfACorruptedBlockAborts) {
+  EdgeBlock* block =
+      create_block({make_row({1, 2, 0}, {}, Cell::make_value(3)), make_row({4, 5, 0})});
+  EdgeTree tree(block);
+  UndoLog log;
+  for (const std::size_t offset : {kHeaderBytes - 1, kHeaderBytes, block->get_size() - 1}) {
+    reinterpret_cast<char*>(block)[offset] ^= 1;
+    EXPECT_DEATH(find_block(tree, kMinEdgeKey), "an edge block is damaged");
+    EXPECT_DEATH(EdgeTreeEditor(tree, kMinEdgeKey, arena_, log), "an edge block is damaged");
+    reinterpret_cast<char*>(block)[offset] ^= 1;
+    EXPECT_EQ(find_block(tree, kMinEdgeKey).block, block);
   }
 }
 

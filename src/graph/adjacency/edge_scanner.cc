@@ -10,6 +10,7 @@ namespace epochgraph::graph_internal {
 namespace {
 
 constexpr WorkBudget kSeekCost = 20;
+constexpr std::size_t kChecksumBytesPerWorkUnit = 256;
 
 std::size_t find_begin_index(const EdgeBlock& block, const EdgeKey& position) {
   const bool is_before_block =
@@ -231,6 +232,7 @@ bool EdgeScanner::scan_ascending(EdgeTree tree, EdgeKey& position, WorkBudget& b
 inline void EdgeScanner::filter_rows(const EdgeBlock& block, RowSelection& selection,
                                      WorkBudget& budget) const {
   charge_work(budget, 5 + static_cast<WorkBudget>(selection.count) / 4);
+  charge_work(budget, static_cast<WorkBudget>(block.get_size() / kChecksumBytesPerWorkUnit));
   for (const CellFilter& filter : filters_) {
     if (selection.count > 0) block.filter_rows(filter, selection);
   }

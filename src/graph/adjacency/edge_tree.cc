@@ -25,7 +25,7 @@ EdgeBranch* create_branch(Arena& arena) {
 }
 
 bool is_indexed_block(EdgeTree tree) {
-  return !tree.is_branch() && tree.get_block()->undo.is_indexed != 0;
+  return !tree.is_branch() && tree.get_unverified_block()->undo.is_indexed != 0;
 }
 
 }  // namespace
@@ -119,6 +119,7 @@ EdgeTreeEditor::EdgeTreeEditor(EdgeTree& root, const EdgeKey& key, Arena& arena,
     path_.push_back({branch, index});
     slot_ = &branch->children[index].tree;
   }
+  if (!slot_->is_null()) get_block()->verify_checksum();
 }
 
 EdgeKey EdgeTreeEditor::get_end_key() const {

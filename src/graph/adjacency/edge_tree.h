@@ -40,7 +40,15 @@ class EdgeTree {
 
   bool is_null() const { return bits_ == 0; }
   bool is_branch() const { return (bits_ & 1) != 0; }
-  EdgeBlock* get_block() const { return reinterpret_cast<EdgeBlock*>(bits_ & kAddressMask); }
+  // Verifies the block's checksum, which reads all of the block.
+  EdgeBlock* get_block() const {
+    EdgeBlock* block = get_unverified_block();
+    if (block != nullptr) block->verify_checksum();
+    return block;
+  }
+  EdgeBlock* get_unverified_block() const {
+    return reinterpret_cast<EdgeBlock*>(bits_ & kAddressMask);
+  }
   EdgeBranch* get_branch() const { return reinterpret_cast<EdgeBranch*>(bits_ - 1); }
   const void* get_address() const { return reinterpret_cast<const void*>(bits_ & kAddressMask); }
   // Prefetches a branch's header, or up to `max_size` bytes of a block. Reads neither.
@@ -98,7 +106,8 @@ class EdgeTreeEditor {
  public:
   EdgeTreeEditor(EdgeTree& root, const EdgeKey& key, Arena& arena, UndoLog& log);
 
-  EdgeBlock* get_block() const { return slot_->get_block(); }
+  // The constructor has verified the checksum.
+  EdgeBlock* get_block() const { return slot_->get_unverified_block(); }
   // Where the next block's keys begin.
   EdgeKey get_end_key() const;
 

@@ -33,7 +33,8 @@ Cell encode_cell(const Scalar& value, Arena& arena) {
   const auto size = static_cast<std::uint32_t>(value.text.size());
   const std::size_t offset = get_reference_count_bytes(size);
   auto* address = static_cast<char*>(arena.allocate_bytes(offset + sizeof(size) + size)) + offset;
-  std::memcpy(address, &size, sizeof(size));
+  const TextHeader header = make_text_header(value.text);
+  std::memcpy(address, &header, sizeof(header));
   value.text.copy(address + sizeof(size), size);
   const Cell cell = Cell::make_value(reinterpret_cast<std::int64_t>(address));
   if (offset != 0) get_reference_count(cell) = 1;

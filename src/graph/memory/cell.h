@@ -1,5 +1,5 @@
 // The 64-bit form in which edge blocks and indexes hold values. Integer order equals value order,
-// except for a string, whose cell is the address of its 32-bit length and its bytes. Edges
+// except for a string, whose cell is the address of its TextHeader and its bytes. Edges
 // have two more kinds of text cell; see text_coder.h.
 #pragma once
 
@@ -10,6 +10,7 @@
 #include <string_view>
 
 #include "graph/memory/arena.h"
+#include "graph/memory/checksum.h"
 #include "graph/scan.h"
 #include "model/scalar.h"
 
@@ -54,11 +55,33 @@ inline std::int64_t encode_number(const Scalar& value) {
   return value.type == ScalarType::kFloat ? reorder_float_bits(value.bits) : value.bits;
 }
 
+// A longer string is never copied after it is stored: its cell counts its references.
+inline constexpr std::size_t kMaxCopiedTextBytes = 256;
+
+// The length of a string. With kTextChecksumFlag, only the bits of kShortTextSizeMask are the
+// length, and the others are a checksum. Long strings and those in undo records have no checksum.
+using TextHeader = std::uint32_t;
+inline constexpr TextHeader kTextChecksumFlag = TextHeader{1} << 31;
+inline constexpr TextHeader kShortTextSizeMask = 511;
+static_assert(kMaxCopiedTextBytes <= kShortTextSizeMask);
+
+inline TextHeader make_text_header(std::string_view text) {
+  const auto size = static_cast<TextHeader>(text.size());
+  if (size > kMaxCopiedTextBytes) return size;
+  return kTextChecksumFlag | (static_cast<TextHeader>(hash_string(text)) & ~kShortTextSizeMask) |
+         size;
+}
+
+// Aborts the process if the string does not match its checksum.
 inline std::string_view get_cell_text(std::int64_t value) {
   const auto* address = reinterpret_cast<const char*>(value);
-  std::uint32_t size = 0;
-  std::memcpy(&size, address, sizeof(size));
-  return {address + sizeof(size), size};
+  TextHeader header = 0;
+  std::memcpy(&header, address, sizeof(header));
+  if ((header & kTextChecksumFlag) == 0) return {address + sizeof(header), header};
+  const std::string_view text(address + sizeof(header), header & kShortTextSizeMask);
+  if (make_text_header(text) != header) [[unlikely]]
+    abort_on_checksum_mismatch("a string cell");
+  return text;
 }
 
 inline Scalar decode_cell(const Cell& cell, ScalarType type) {
@@ -66,9 +89,6 @@ inline Scalar decode_cell(const Cell& cell, ScalarType type) {
   if (type == ScalarType::kString) return Scalar::make_string(get_cell_text(cell.value));
   return {type, type == ScalarType::kFloat ? reorder_float_bits(cell.value) : cell.value, {}};
 }
-
-// A longer string is never copied after it is stored: its cell counts its references.
-inline constexpr std::size_t kMaxCopiedTextBytes = 256;
 
 // Copies a string into `arena`; free_text_cell releases the copy.
 Cell encode_cell(const Scalar& value, Arena& arena);

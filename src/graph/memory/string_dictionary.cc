@@ -1,8 +1,5 @@
 #include "graph/memory/string_dictionary.h"
 
-#define XXH_INLINE_ALL
-#include <xxhash.h>
-
 #include <algorithm>
 #include <bit>
 
@@ -14,8 +11,6 @@ constexpr std::size_t kReuseProbeCount = 4;
 constexpr std::size_t kMinBucketsPerEntry = 4;
 
 }  // namespace
-
-std::uint64_t hash_string(std::string_view text) { return XXH3_64bits(text.data(), text.size()); }
 
 StringDictionary::Code StringDictionary::find_code(std::string_view text,
                                                    std::uint64_t hash) const {

@@ -10,11 +10,10 @@
 #include <vector>
 
 #include "base/check.h"
+#include "graph/memory/checksum.h"
 #include "graph/memory/undo_log.h"
 
 namespace epochgraph::graph_internal {
-
-std::uint64_t hash_string(std::string_view text);
 
 class StringDictionary {
  public:
@@ -36,8 +35,13 @@ class StringDictionary {
   bool has_code(Code code) const {
     return code > kNoCode && code <= std::ssize(entries_) && entries_[code - 1].has_text;
   }
-  // Valid until the next non-const call.
-  std::string_view get_text(Code code) const { return entries_[code - 1].text; }
+  // Valid until the next non-const call. Aborts the process if the string does not match its hash.
+  std::string_view get_text(Code code) const {
+    const Entry& entry = entries_[code - 1];
+    if (entry.has_text && hash_string(entry.text) != entry.hash) [[unlikely]]
+      abort_on_checksum_mismatch("a string dictionary");
+    return entry.text;
+  }
   // Equals hash_string(get_text(code)).
   std::uint64_t get_hash(Code code) const { return entries_[code - 1].hash; }
 

@@ -4,10 +4,10 @@
 #include <xxhash.h>
 
 #include <algorithm>
-#include <cstdio>
-#include <cstdlib>
 #include <cstring>
 #include <new>
+
+#include "graph/memory/checksum.h"
 
 namespace epochgraph::graph_internal {
 
@@ -17,14 +17,8 @@ std::uint64_t NodeRecord::compute_checksum() const {
 }
 
 std::string_view NodeRecord::get_values() const {
-  // GRAPH_CHECK would fail only the current query, and the replica would stay in service.
-  if (compute_checksum() != checksum_) [[unlikely]] {
-    fmt::print(stderr,
-               "the memory of a node with label id {} is damaged: its values do not match their "
-               "checksum; a restart loads it from the disk again\n",
-               key.label.value);
-    std::abort();
-  }
+  if (compute_checksum() != checksum_) [[unlikely]]
+    abort_on_checksum_mismatch(fmt::format("a node with label id {}", key.label.value));
   return {reinterpret_cast<const char*>(this) + get_values_offset(), values_size_};
 }
 
