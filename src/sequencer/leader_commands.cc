@@ -106,6 +106,8 @@ Status Leader::check_split_deletes(std::string_view records) const {
   }
   const Status status = check_spare_catalog_memory();
   if (status) return {};
+  // While upserts are throttled already, the catalog of a delete may use the reserve.
+  if (get_growth_bytes() == 0 && check_catalog_memory(*catalog_)) return {};
   return make_error(ErrorCode::kThrottled, "the delete of a split hub copies the schema: {}",
                     status.get_error().message);
 }

@@ -8,6 +8,7 @@ import pytest
 from harness.checked_load import CheckedLoad
 from harness.client import wait_until
 from harness.cluster import select_node
+from harness.hub_deletes import delete_hub_under_memory_pressure
 
 # Nearly every node of the checked load becomes a hub, so many edges join two split nodes.
 SETTINGS = {"hub_split_degree": 3, "retention_ms": 2000, "checkpoint_min_wal_bytes": 16384}
@@ -120,3 +121,8 @@ def test_id_of_deleted_hub_leaves_all_files(start_cluster) -> None:
         wait_until(lambda: client.fetch_metric("sequencer_split_hubs") == [0], "end of the split")
     wait_until(lambda: not is_id_in_any_file(), "erasure")
     assert client.fetch_rows(CARD_QUERY) == [[0, 0]]
+
+
+def test_split_hub_is_deleted_while_upserts_are_throttled(start_cluster) -> None:
+    reply = delete_hub_under_memory_pressure(start_cluster, label_count=2)
+    assert reply.status == 200, reply.body

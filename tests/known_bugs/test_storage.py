@@ -10,6 +10,7 @@ import pytest
 from harness.client import Client, wait_until
 from harness.cluster import Cluster
 from harness.events import upsert_edge, upsert_node
+from harness.hub_deletes import delete_hub_under_memory_pressure
 from harness.memory_faults import corrupt_node
 from harness.memory_limits import (
     compute_limit_bytes,
@@ -23,6 +24,13 @@ from harness.small_disks import enter_mount_namespace, move_to_new_disk
 
 class BugIsPresent(Exception):
     """Separates the expected failure from a failure of the test's setup."""
+
+
+@pytest.mark.xfail(strict=True, raises=BugIsPresent, reason="PROMISE-95")
+def test_split_hub_of_a_large_schema_is_deleted_under_memory_pressure(start_cluster) -> None:
+    reply = delete_hub_under_memory_pressure(start_cluster, label_count=20)
+    if "copies the schema" in str(reply.body):
+        raise BugIsPresent(reply.body)
 
 
 @pytest.mark.xfail(strict=True, raises=BugIsPresent, reason="LOSS-27")
