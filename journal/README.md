@@ -385,11 +385,13 @@ One entry for each bug of 0.2.0, and for each that a fix caused: who found it, i
 - [PROMISE-86: during an upgrade, a 0.2.0 gateway that restarted in a young cluster answered nothing](PROMISE-86-catalog-of-epoch-zero.md)
 - [PROMISE-87: a rebalance could end without a move](PROMISE-87-rebalance-ends-early.md)
 - [PROMISE-88: Bolt connections are closed below the documented limit on input](PROMISE-88-bolt-input-counts-capacity.md)
-- [PROMISE-89: an explicit null is attributed to an unrelated missing field (open)](PROMISE-89-explicit-null-in-derived-list.md)
+- [PROMISE-89: an explicit null is attributed to an unrelated missing field](PROMISE-89-explicit-null-in-derived-list.md)
 - [PROMISE-90: a part that no row reaches fails the whole query](PROMISE-90-unreached-part-fails-query.md)
 - [PROMISE-91: the number of a removed node could be added again](PROMISE-91-number-of-a-removed-node.md)
 - [PROMISE-92: a sequencer kept deleted data beyond a short `erasure_delay_ms`](PROMISE-92-short-erasure-delay.md)
 - [PROMISE-93: a stalled spare blocked the rebuild of one of several replicas](PROMISE-93-stalled-spare-keeps-one-replica.md)
+- [PROMISE-94: an expected value was a type error in a field with a default](PROMISE-94-expected-value-in-a-field-with-a-default.md)
+- [PROMISE-95: deletes of split hubs were refused while memory was short](PROMISE-95-hub-delete-under-memory-pressure.md)
 - [TEST-1: `test_unread_responses_are_bounded` failed once in CI](TEST-1-unread-responses.md)
 - [TEST-2: The comparison with Neo4j accepted wrong results](TEST-2-neo4j-comparison-accepted-wrong-results.md)
 - [TEST-3: CI's recorded history checks no deadline or freshness](TEST-3-history-coverage.md)
