@@ -10,7 +10,7 @@
 
 **Failed attempt.** With two copies and one for each follower, a single producer still ended the leader.
 
-**Test.** `LeaderChargesACopyForEachFollower` in `src/sequencer/admission/low_memory_test.cc`.
+**Test.** `LeaderChargesACopyForEachFollower` in `src/sequencer/admission/low_memory_test.cc`. It fails with four copies.
 
 **Cost.** A request must fit eight times into the memory of a leader of five, and six times with three. A larger one gets 429 until it is split.
 Waiting requests use that memory too: under 512 MiB, one producer of 45 MB was served, and three at once all got 429 for the 20 s of the run.

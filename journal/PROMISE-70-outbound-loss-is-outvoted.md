@@ -9,4 +9,7 @@ healthy.
 
 **Fix.** The hosts to which the gateway sends are also counted alone, and the worse share applies. In five such runs, `/readyz` then failed within 1.4 s, and in 93% of the samples or more.
 
-**Test.** `PacketLossMeterTest.HostsThatOnlySendDoNotHideOutboundLoss`, and that cluster test. **Cost.** None.
+**Test.** `PacketLossMeterTest.HostsThatOnlySendDoNotHideOutboundLoss`, and that cluster test. The unit test fails if the share of all hosts always applies. No test fails reliably if
+`TcpNetwork::sample_packet_loss` omits the second count, since that needs real packet loss.
+
+**Cost.** None.

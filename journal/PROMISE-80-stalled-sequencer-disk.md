@@ -8,6 +8,6 @@
 
 **Fix.** A member whose write has taken 3 s reports that itself, as it does a full disk: `node n2 is low on disk throughput: its sequencer log waits`. That needs no leader.
 
-**Test.** `FollowerReportsItsDisk` in `src/sequencer/log/stalled_disk_test.cc`.
+**Test.** `FollowerReportsItsDisk` in `src/sequencer/log/stalled_disk_test.cc`. It fails without the report.
 
 **Cost.** None.

@@ -9,6 +9,6 @@
 **Fix.** A sequencer without data that cannot begin a log says so in its claim, and is left out of the majority. It would vote for the holder of the log anyway.
 One that is formatted or silent still counts, since it may belong to a cluster that is being created again. The node's log then gives the counts and the remedy: start those sequencers.
 
-**Test.** `OnlyUnformattedSequencersAreLeftOutOfTheMajority` in `src/rpc/log_binding_test.cc`. Both cases of the tester's script, which needs the 0.2.0 binary, pass.
+**Test.** `OnlyUnformattedSequencersAreLeftOutOfTheMajority` in `src/rpc/log_binding_test.cc`, which fails if those sequencers count. Both cases of the tester's script, which needs the 0.2.0 binary, pass.
 
 **Cost.** One more byte in the claim, which only cluster version 3 has.

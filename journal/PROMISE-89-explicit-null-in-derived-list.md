@@ -15,3 +15,10 @@ missing field, unless some element has the field. The inheritance is removed.
 **Cost.** The tracked expression makes two more calls for each member of a derived list or map, and one for each read of an iteration variable.
 
 **Test.** `NullInADerivedListIsAttributedToItsOwnField`, and `test_explicit_null_is_not_attributed_to_a_missing_field` in `tests/cluster/test_kafka_null_origins.py`.
+The unit test fails without the fix.
+
+**Remains.** 0.2.0 skips the messages of both cases. No fix was attempted; the expected failures are in `tests/known_bugs/test_mapping_limits.py`.
+
+- A missing field in a derived map still counts if the condition is null for a reason outside the `WHERE`, such as an explicit null in `size([...]) > value.limit`.
+- A list near the step limit makes its message invalid, whether or not the condition is null. `comparison_checks.cc` turns each comparison into a function call, which costs one step.
+  `any(a IN [i IN value.items | {amount: i.amount}] WHERE a.amount > 100)` takes about 16,600 items, and 20,000 in 0.2.0.

@@ -7,6 +7,9 @@
 
 **Cause.** `comparison_checks.cc` collected and applied expected values only for operands that are plain paths.
 
-**Fix.** `coalesce(path, literal)` shares the expected values of its path. A `coalesce` of several fields does not.
+**Fix.** `coalesce(path, literal)` shares the expected values of its path.
 
-**Test.** `ExpectedPlaceholderIsExemptInAFieldWithADefault`.
+**Test.** `ExpectedPlaceholderIsExemptInAFieldWithADefault`, which fails without the fix.
+
+**Remains.** A `coalesce` of several fields shares none. With `coalesce(value.x, value.y) > 5` and `value.x = 'N/A'`, `{"x": "N/A"}` is invalid, and yields an event in 0.2.0.
+No fix was attempted. The expected failure is in `tests/known_bugs/test_mapping_limits.py`.

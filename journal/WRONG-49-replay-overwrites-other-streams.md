@@ -11,7 +11,8 @@ messages, which undid both writes. Nothing reported it.
 The leader checks the sum as it admits the batch (`rpc/replay_guard.h`), since a gateway's view may be old. Otherwise the source
 reports the message, and is not fresh.
 
-**Test.** `test_replay_never_overwrites_another_stream` and `RefusesAReplayAfterAnotherStreamHasAdvanced`.
+**Test.** `test_replay_never_overwrites_another_stream` and `RefusesAReplayAfterAnotherStreamHasAdvanced`, which fails without the leader's check.
+`RefusesAReplayBehindAnUncommittedBatchOfAnotherStream` fails if that check omits the batches that are not committed yet.
 
 **Cost.** Any write of another stream prevents the replay, also one to other nodes, so LOSS-28 is only reported in such a
 cluster. Each batch with a quarantined message visits all streams; not measured.

@@ -170,6 +170,22 @@ TEST_F(IngestionTest, RefusesAReplayAfterAnotherStreamHasAdvanced) {
   EXPECT_EQ(submit_batch("topic/replayed-quarantine", 10, {guard}), ErrorCode::kSequenceConflict);
 }
 
+TEST_F(IngestionTest, RefusesAReplayBehindAnUncommittedBatchOfAnotherStream) {
+  start_cluster();
+  const std::string records = make_records(1, 1);
+  const std::uint64_t other_request_id = cluster_->send_events(1, 1, 0, "other");
+  const std::uint64_t replay_request_id =
+      cluster_->send_request(SubmitBatch{.timeout = 1s,
+                                         .stream = "topic/replayed-quarantine",
+                                         .kind = StreamKind::kOffset,
+                                         .last_position = 1,
+                                         .records = records,
+                                         .metadata = {{"source/replay-guard/topic", "0"}}});
+  EXPECT_EQ(get_error_code(cluster_->wait_for_reply(other_request_id)), std::nullopt);
+  EXPECT_EQ(get_error_code(cluster_->wait_for_reply(replay_request_id)),
+            ErrorCode::kSequenceConflict);
+}
+
 TEST_F(IngestionTest, RefusesHttpEventsForTheReplayStreamOfASource) {
   start_cluster();
   const std::string records = make_records(1, 1);

@@ -15,7 +15,10 @@ class RebootTest : public testing::Test {
  protected:
   static constexpr ServerId kSpare{20};
 
-  RebootTest() { cluster.wait_for_leader(); }
+  explicit RebootTest(ClusterVersion version = kNewestClusterVersion)
+      : cluster({.gateway_count = 1, .partition_count = 1}, {}, /*seed=*/1, version) {
+    cluster.wait_for_leader();
+  }
 
   void move_replica_to_spare(ServerId source) {
     const ServerDescriptor spare{.id = kSpare, .name = "n20", .is_storage = true, .address = "s:1"};
@@ -57,7 +60,7 @@ class RebootTest : public testing::Test {
     return {{.applied_epoch = epoch}};
   }
 
-  TestCluster cluster{{.gateway_count = 1, .partition_count = 1}};
+  TestCluster cluster;
   std::map<ServerId, ProgressReport> reports;
   bool sends_positions = true;
 };
@@ -68,6 +71,7 @@ TEST_F(RebootTest, EmptyServerCountsWithoutKnowingItsReplica) {
   stop_sequencers();
   replace_storage(kSpare, {});
   replace_storage(ServerId(6), make_replicas(Epoch()));
+  sends_positions = false;  // A server without an epoch sends no ForwardedPosition.
   start_sequencers();
   EXPECT_TRUE(wait_for_election());
 }
@@ -112,6 +116,20 @@ TEST_F(RebootTest, ReplicaDoesNotCountWithoutItsChainHash) {
   start_sequencers();
   EXPECT_FALSE(wait_for_election());
   sends_positions = true;
+  EXPECT_TRUE(wait_for_election());
+}
+
+class SecondVersionRebootTest : public RebootTest {
+ protected:
+  SecondVersionRebootTest() : RebootTest(kThirdClusterVersion - 1) {}
+};
+
+// Release 0.2.0 sends no ForwardedPosition.
+TEST_F(SecondVersionRebootTest, ReplicaCountsWithoutItsChainHash) {
+  stop_sequencers();
+  for (ServerId id(5); id.value <= 6; ++id) replace_storage(id, make_replicas(Epoch(1)));
+  sends_positions = false;
+  start_sequencers();
   EXPECT_TRUE(wait_for_election());
 }
 
