@@ -7,14 +7,15 @@
 **Fix.** It gets the ordinary check with the type from before the narrowing, as in 0.2.0. In addition, one of its values, or of its `OR` on the same property, must have the
 narrowed type.
 
-That second check runs before any row, on the values that pass the guards of PROMISE-90. It cannot know what a filter on stored data removes. If it fails for a computed
-operand, the query therefore runs with the second plan of PROMISE-2, which checks that operand in each row.
+That second check runs before any row, on the values that pass the guards of PROMISE-90, whose second plan handles filters on stored data. The binder follows
+the values through `collect`, `min`, `max` and the columns of `CALL`. Any other list after `IN` is checked in each row, where one element of the narrowed type suffices.
 
 **Rejected.** The check in each row as the first plan refused mixed ids after any `WHERE`. The check before any row alone refused ids that no row reaches.
 
-**Test.** The cases that begin with "a label test" and "a filter" in `tests/queries/typing.cases`.
+**Test.** The cases that begin with "a label test", "a label accepts" and "a filter" in `tests/queries/typing.cases`.
 
-**Cost.** The second plan is not cached and runs on a worker. It needs cluster version 3; before that, the first error stands.
+**Cost.** The gateway evaluates the argument of such an aggregate once more. Queries with a list that is checked in each row have another plan than in 0.2.0.
 
-**Remains.** Mixed ids from an aggregate, such as `collect(row.id)`, are unknown before the query runs. They keep the check in each row and fail, although the query has rows
-in 0.2.0. So do computed mixed ids after a `WHERE` in a query that needs the second plan. The first has an expected failure in `tests/known_bugs/test_narrowed_types.py`.
+**Remains.** A single id of unknown type that is computed from a stored value or an aggregate, such as `$ids[a.id]`, is unknown before the query runs. It keeps the check
+in each row and fails, although the query has rows in 0.2.0; so does a row whose list has no id of the narrowed type. Without that check, such an id would match nothing
+when it is mistyped in every row; see WRONG-47. The expected failure is in `tests/known_bugs/test_narrowed_types.py`.

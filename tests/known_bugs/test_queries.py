@@ -35,8 +35,5 @@ def test_order_of_durations_agrees_with_their_equality(client: Client) -> None:
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="WRONG-47")
 def test_later_label_reveals_the_wrong_type_of_a_value_of_each_row(client: Client) -> None:
     client.append_events([upsert_node(("Account", 1))])
-    query = (
-        "UNWIND $rows AS row WITH max(row.ids[0]) AS id "
-        "MATCH (n {id: id}) MATCH (n:Account) RETURN count(*)"
-    )
-    assert client.post_query(query, {"rows": [{"ids": ["1"]}]}).error_code == "EVALUATION_ERROR"
+    query = "MATCH (a:Account) MATCH (n {id: $ids[a.id]}) MATCH (n:Account) RETURN count(*)"
+    assert client.post_query(query, {"ids": ["0", "1"]}).error_code == "EVALUATION_ERROR"

@@ -61,6 +61,7 @@ Result<std::unique_ptr<InProcessCluster>> InProcessCluster::create(
     }
     Catalog catalog =
         get_or_throw(apply_schema(empty, get_or_throw(parse_schema_json(schema_json))));
+    catalog.cluster_version = options.cluster_version;
     if (!options.replicates_indexes) catalog.replicated_properties.clear();
     return std::unique_ptr<InProcessCluster>(
         new InProcessCluster(options, std::make_shared<Catalog>(std::move(catalog))));

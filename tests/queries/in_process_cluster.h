@@ -25,6 +25,7 @@ struct InProcessOptions {
   bool forwards_hops = false;          // Some forwarded requests fail.
   bool replicates_indexes = true;
   bool retains_epochs = false;  // Earlier epochs stay readable.
+  ClusterVersion cluster_version = kNewestClusterVersion;
   QuerySettings settings;
 };
 

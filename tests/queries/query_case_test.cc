@@ -150,6 +150,15 @@ TEST(QueryCases, EveryLayoutReturnsTheExpectedRowsInTheSameOrder) {
   }
 }
 
+TEST(QueryCases, TypingRulesApplyDuringARollingUpgrade) {
+  const std::unique_ptr<InProcessCluster> cluster =
+      load_graph({"version 2", {.partition_count = 4, .cluster_version = 2}});
+  for (const QueryCase& query_case : load_query_cases()) {
+    SCOPED_TRACE(query_case.name);
+    if (query_case.name.starts_with("typing.cases")) run_case(*cluster, query_case, false);
+  }
+}
+
 TEST(QueryCases, NoPlannerRuleChangesTheRows) {
   std::vector<Layout> layouts;
   const auto add_layout = [&](std::string_view name, PlannerRuleSet disabled_rules) {

@@ -12,10 +12,10 @@
 namespace epochgraph {
 
 Result<BoundQuery> bind_query(std::string_view query_text, const Schema& schema,
-                              const SyntaxLimits& limits, bool defers_checks) {
+                              const SyntaxLimits& limits) {
   return catch_error([&] {
     const QuerySyntax syntax = Parser(query_text, limits).parse_statement();
-    return QueryBinder(query_text, schema, defers_checks).bind_statement(syntax);
+    return QueryBinder(query_text, schema).bind_statement(syntax);
   });
 }
 
@@ -44,9 +44,6 @@ Result<std::vector<Value>> resolve_parameters(const BoundQuery& query, const Val
                         quote_text(query.parameter_names[check.parameter_index]),
                         status.get_error().message);
     }
-  }
-  for (const AlternativesCheck& check : query.alternatives_checks) {
-    RETURN_IF_ERROR(check_alternatives(check, values));
   }
   return values;
 }
@@ -95,7 +92,6 @@ UnionQuery QueryBinder::bind_union(const QuerySyntax& syntax, const Scope& impor
 SingleQuery QueryBinder::bind_branch(const BranchSyntax& syntax, const Scope& importable,
                                      std::vector<Column>& columns) {
   SingleQuery branch;
-  const bool has_outer_filter = has_filter_;
   guard_tracker_.begin_part();
   scope_ = outer_scope_;
   import_variables(syntax, importable);
@@ -113,7 +109,6 @@ SingleQuery QueryBinder::bind_branch(const BranchSyntax& syntax, const Scope& im
     }
   }
   guard_tracker_.end_part();
-  has_filter_ = has_outer_filter;
   return branch;
 }
 
@@ -205,6 +200,7 @@ VariableId QueryBinder::add_variable(std::string_view name, StaticType type, std
   const VariableId variable = get_next_variable();
   query_.variables.push_back({std::string(name), std::move(type)});
   notes_.emplace_back().subquery_depth = subquery_depth_;
+  notes_.back().part_index = guard_tracker_.get_part_index();
   return variable;
 }
 

@@ -15,9 +15,8 @@ namespace epochgraph {
 
 // Parses and binds; a pure function of its arguments. Fails with kInvalidQuery (with the fields
 // "line" and "column"), or with kLimitExceeded for a query that is too long or nested too deeply.
-// For `defers_checks`, see BoundQuery::has_deferrable_checks.
 Result<BoundQuery> bind_query(std::string_view query_text, const Schema& schema,
-                              const SyntaxLimits& limits = {}, bool defers_checks = false);
+                              const SyntaxLimits& limits = {});
 
 // Fails like bind_query, but only for causes that no schema can change.
 Status check_query_syntax(std::string_view query_text, const SyntaxLimits& limits);
@@ -30,5 +29,10 @@ Result<std::vector<Value>> resolve_parameters(const BoundQuery& query, const Val
 // are those of BoundQuery::compared_expressions; an absent one may have any type.
 Status check_alternatives(const AlternativesCheck& check, std::span<const Value> parameters,
                           std::span<const std::optional<Value>> expression_values = {});
+
+// Makes `value` the argument of kCheckComparableFunction. `types` gives the bits of
+// ComparableTypes.
+void wrap_in_check(Expression& value, Expression types, std::string_view description,
+                   const Value& member_types = {});
 
 }  // namespace epochgraph

@@ -102,6 +102,7 @@ struct Expression {
   std::uint32_t parameter_index = 0;  // Indexes BoundQuery::parameter_names.
   VariableId variable;
   VariableId accumulator;
+  std::uint32_t operand_id = 0;  // Unless 0, identifies an operand of a comparison.
   std::string name;
   std::vector<std::string> keys;
   std::vector<LabelId> labels;         // Sorted.
@@ -258,7 +259,12 @@ struct ComparedConstant {
   std::optional<std::uint32_t> parameter_index;
   std::shared_ptr<const Expression> expression;
   std::size_t expression_index = 0;  // In a check, indexes BoundQuery::compared_expressions.
+  // If set, a check ignores the values while this expression of the parameters is null.
+  std::shared_ptr<const Expression> guard;
+  std::size_t guard_index = 0;  // As `expression_index`.
   std::optional<TypeSet> types;
+  TypeSet shared_types;    // Comparable too, since another query part compares these values.
+  std::uint64_t hash = 0;  // Unless 0, identifies the values of a guarded `expression`.
   // Each step takes the field with that key, or without one every element of a list.
   std::vector<std::optional<std::string>> path;
 };
@@ -268,6 +274,11 @@ struct AlternativesCheck {
   std::vector<ComparedConstant> alternatives;
   ComparableTypes types;
   std::string description;  // Of the stored value.
+  // Stored data may keep all rows from the comparison; see query/optimizer/deferred_checks.h.
+  bool is_deferrable = false;
+  VariableId variable;  // The node or edge that has the stored value.
+  // By Expression::operand_id of each compared operand: whether it is the list of an IN.
+  std::map<std::uint32_t, bool> operands;
 };
 
 enum class QueryMode : std::uint8_t { kExecute, kExplain, kProfile };
@@ -291,9 +302,6 @@ struct BoundQuery {
   std::vector<ParameterCheck> parameter_checks;
   std::vector<AlternativesCheck> alternatives_checks;
   std::vector<std::shared_ptr<const Expression>> compared_expressions;  // Of those checks.
-  // Binding with `defers_checks` would replace some of those checks by one in each row, which
-  // ignores the values that a condition on stored data removes.
-  bool has_deferrable_checks = false;
   ClockUsage clock_usage = ClockUsage::kNone;
 };
 

@@ -4,6 +4,7 @@
 #include <algorithm>
 #include <bit>
 
+#include "cypher/binder/binder.h"
 #include "cypher/binder/query_binder.h"
 #include "cypher/binder/static_typing.h"
 #include "cypher/functions/function_tables.h"
@@ -121,17 +122,6 @@ bool needs_member_values(const StaticType& stored) {
          });
 }
 
-// `types` gives a result of encode_types.
-void wrap_in_check(Expression& value, Expression types, std::string_view description,
-                   const Value& member_types = {}) {
-  StaticType type = value.type;
-  std::vector<Expression> arguments = make_operands(
-      std::move(value), std::move(types), make_literal_expression(Value::make_string(description)));
-  if (!member_types.is_null()) arguments.push_back(make_literal_expression(member_types));
-  value = make_call_expression(kCheckComparableFunction, std::move(arguments));
-  value.type = std::move(type);
-}
-
 bool is_duration_with_months(const Expression& expression) {
   return expression.literal.is_duration() && expression.literal.get_duration().months != 0;
 }
@@ -164,6 +154,16 @@ void add_keyed_check(const Expression& stored, Expression& other, const Schema& 
 
 }  // namespace
 
+void wrap_in_check(Expression& value, Expression types, std::string_view description,
+                   const Value& member_types) {
+  StaticType type = value.type;
+  std::vector<Expression> arguments = make_operands(
+      std::move(value), std::move(types), make_literal_expression(Value::make_string(description)));
+  if (!member_types.is_null()) arguments.push_back(make_literal_expression(member_types));
+  value = make_call_expression(kCheckComparableFunction, std::move(arguments));
+  value.type = std::move(type);
+}
+
 Expression QueryBinder::make_binary(BinaryOperator binary_operator, Expression left,
                                     Expression right, std::uint32_t offset) {
   const std::optional<StaticType> type =
@@ -175,6 +175,10 @@ Expression QueryBinder::make_binary(BinaryOperator binary_operator, Expression l
   }
   const bool is_comparison =
       binary_operator < BinaryOperator::kAdd || binary_operator > BinaryOperator::kXor;
+  if (is_comparison) {
+    left.operand_id = ++operand_count_;
+    right.operand_id = ++operand_count_;
+  }
   if (is_comparison && !check_narrowed_comparison(binary_operator, left, right, offset)) {
     return make_call_expression(
         kComparisonChainFunction,

@@ -147,6 +147,18 @@ std::vector<EvaluableExpression> GuardTracker::list_guards(
   return guards;
 }
 
+bool GuardTracker::transfer_guard(EvaluableExpression& guard, const Expression& operand) const {
+  std::set<VariableId> variables;
+  collect_unwound_variables(operand, variables);
+  Expression condition = *guard.expression;
+  replace_variables(condition, variables);
+  std::set<VariableId> guard_variables;
+  collect_unwound_variables(condition, guard_variables);
+  guard.expression = std::make_shared<const Expression>(std::move(condition));
+  return (variables.empty() && guard_variables.size() == 1) ||
+         std::ranges::includes(variables, guard_variables);
+}
+
 // `[row IN list | CASE WHEN guard THEN operand END]`, since the check ignores null.
 std::optional<ComparedConstant> GuardTracker::make_guarded_constant(
     const Expression& operand, bool is_list, std::span<const EvaluableExpression> guards) {
@@ -194,6 +206,18 @@ void GuardTracker::inline_aliases(Expression& expression) const {
   if (expression.kind != ExpressionKind::kVariable) return;
   const auto entry = aliases_.find(expression.variable);
   if (entry != aliases_.end()) expression = *entry->second.expression;
+}
+
+void GuardTracker::replace_variables(Expression& expression,
+                                     const std::set<VariableId>& variables) const {
+  for (Expression& operand : expression.operands) replace_variables(operand, variables);
+  if (expression.kind != ExpressionKind::kVariable || variables.contains(expression.variable))
+    return;
+  const auto entry = unwound_lists_.find(expression.variable);
+  if (entry == unwound_lists_.end()) return;
+  for (const VariableId variable : variables) {
+    if (unwound_lists_.at(variable).hash == entry->second.hash) expression.variable = variable;
+  }
 }
 
 std::uint64_t GuardTracker::hash_expression(const Expression& expression) const {

@@ -39,6 +39,7 @@ class GuardTracker {
   bool is_nested_part(std::size_t inner_index, std::size_t outer_index) const;
 
   void define_variable(VariableId variable, const Expression& expression, bool is_unwound);
+  std::size_t get_variable_count() const { return inlined_sizes_.size(); }  // Of evaluable ones.
   // With `is_list`, the hash is that of a variable which unwinds `expression`.
   EvaluableExpression make_evaluable(const Expression& expression, bool is_list = false);
   // The condition of `WHEN test`, if it is evaluable. `subject` is null unless the CASE is simple.
@@ -52,6 +53,9 @@ class GuardTracker {
   std::vector<EvaluableExpression> list_guards(
       std::size_t part_index, std::span<const EvaluableExpression> local_guards) const;
 
+  // Makes `guard`, of another query part, read the variables of the evaluable `operand` that unwind
+  // the same lists. False if make_guarded_constant would still ignore it.
+  bool transfer_guard(EvaluableExpression& guard, const Expression& operand) const;
   // The values of the evaluable `operand`, or with `is_list` their elements, in the rows that pass
   // `guards`. Absent above the size limit.
   std::optional<ComparedConstant> make_guarded_constant(
@@ -64,6 +68,8 @@ class GuardTracker {
   };
 
   void inline_aliases(Expression& expression) const;
+  // Replaces each unwound variable by one of `variables` that unwinds the same list, if any does.
+  void replace_variables(Expression& expression, const std::set<VariableId>& variables) const;
   std::uint64_t hash_expression(const Expression& expression) const;
   // Includes the variables that their lists read.
   void collect_unwound_variables(const Expression& expression,

@@ -1,6 +1,9 @@
 // A comparison that is legal for a node of any label may match nothing once a later clause gives
 // the label. It is then a typing error, unless one of its values has a type that the label allows.
+#include <absl/hash/hash.h>
+
 #include <algorithm>
+#include <bit>
 
 #include "cypher/binder/binder.h"
 #include "cypher/binder/query_binder.h"
@@ -15,6 +18,8 @@ constexpr std::size_t kMaxPathLength = 4;
 constexpr std::size_t kMaxNotedCount = 8;
 // Bounds the comparisons of the same values that one check examines.
 constexpr std::size_t kMaxSharingCount = 64;
+// Bounds those among them that need an expression of their own, because of further guards.
+constexpr std::size_t kMaxGuardedSharingCount = 8;
 
 bool is_element_property(const Expression& expression) {
   return expression.kind == ExpressionKind::kProperty &&
@@ -54,20 +59,29 @@ std::vector<ComparedConstant> list_computed_constant(const Expression& expressio
 // As list_constants, for a value that differs between rows but has a static type.
 std::vector<ComparedConstant> list_typed_constant(const Expression& expression, bool is_list) {
   const StaticType type = is_list ? get_element_type(expression.type) : expression.type;
-  if (!type.source.empty() || type.types.is_empty() || type.types == kAnyType) return {};
+  if (type.types.is_empty() || type.types == kAnyType) return {};
   return {{.types = type.types}};
 }
 
-// True for a literal, a parameter, or a list of those.
-bool is_written_value(const Expression& expression) {
-  return expression.kind == ExpressionKind::kList
-             ? std::ranges::all_of(expression.operands, is_written_value)
-             : expression.kind < ExpressionKind::kVariable;
+std::uint32_t get_operand_id(const Expression& operand) {
+  const bool is_check = operand.kind == ExpressionKind::kFunction &&
+                        operand.function->name == kCheckComparableFunction;
+  return is_check && operand.operand_id == 0 ? get_operand_id(operand.operands[0])
+                                             : operand.operand_id;
 }
 
-bool has_several_values(std::span<const ComparedConstant> constants) {
-  return constants.size() > 1 ||
-         std::ranges::any_of(constants[0].path, [](const auto& key) { return !key; });
+// Identifies the values of an operand that is not evaluable. 0 if they are unknown.
+std::uint64_t hash_constants(std::span<const ComparedConstant> constants) {
+  std::uint64_t hash = 0;
+  for (const ComparedConstant& constant : constants) {
+    if (constant.types) return absl::HashOf(constant.types->get_bits());
+    if (constant.hash == 0) return 0;
+    hash = hash == 0 ? constant.hash : absl::HashOf(hash, constant.hash);
+    for (const std::optional<std::string>& key : constant.path) {
+      if (key) hash = absl::HashOf(hash, *key);
+    }
+  }
+  return hash;
 }
 
 // Absent ids stand for all.
@@ -84,18 +98,21 @@ Status check_alternatives(const AlternativesCheck& check, std::span<const Value>
   const TypeSet stored_types = check.types.types_by_depth[0];
   TypeSet other_types;
   for (const ComparedConstant& constant : check.alternatives) {
+    if (constant.guard) {
+      const std::optional<Value>& guard_value = expression_values[constant.guard_index];
+      if (guard_value && guard_value->is_null()) continue;
+    }
     const Value* value = &constant.literal;
     if (constant.parameter_index) value = &parameters[*constant.parameter_index];
     if (constant.expression) {
-      if (expression_values.empty()) return {};
       const std::optional<Value>& expression_value = expression_values[constant.expression_index];
       if (!expression_value) return {};
       value = &*expression_value;
     }
     if (constant.types) other_types = *constant.types;
-    if (constant.types ? widen_numbers(stored_types).intersects(other_types)
-                       : has_comparable_value(*value, constant.path, widen_numbers(stored_types),
-                                              other_types)) {
+    const TypeSet types = widen_numbers(stored_types | constant.shared_types);
+    if (constant.types ? types.intersects(other_types)
+                       : has_comparable_value(*value, constant.path, types, other_types)) {
       return {};
     }
   }
@@ -144,11 +161,61 @@ void QueryBinder::note_constants(VariableId variable, const Expression& expressi
   guard_tracker_.define_variable(variable, expression, is_list);
 }
 
+std::vector<ComparedConstant> QueryBinder::list_guarded_constants(const Expression& expression,
+                                                                  std::size_t part_index) {
+  const EvaluableExpression evaluable = guard_tracker_.make_evaluable(expression);
+  if (!evaluable.expression) return list_constants(expression, false);
+  const auto guards = guard_tracker_.list_guards(part_index, {});
+  auto constant = guard_tracker_.make_guarded_constant(*evaluable.expression, false, guards);
+  if (!constant) return {};
+  constant->hash = evaluable.hash;
+  for (const EvaluableExpression& guard : guards)
+    constant->hash = absl::HashOf(constant->hash, guard.hash);
+  return {*std::move(constant)};
+}
+
+void QueryBinder::note_column_constants(VariableId variable, const UnionQuery& query,
+                                        std::size_t column_index) {
+  std::vector<ComparedConstant> constants;
+  for (const SingleQuery& branch : query.branches) {
+    const VariableId column = branch.result_variables[column_index];
+    std::vector<ComparedConstant> values =
+        list_guarded_constants(make_variable_expression(column), notes_[column.value].part_index);
+    if (values.empty() || constants.size() + values.size() > kMaxNotedCount) return;
+    std::ranges::move(values, std::back_inserter(constants));
+  }
+  notes_[variable.value].constants = std::move(constants);
+}
+
+void QueryBinder::note_aggregated_constants(const AggregateCall& call) {
+  using enum AggregateFunction;
+  if (call.function != kMin && call.function != kMax && call.function != kCollect) return;
+  std::vector<ComparedConstant> constants =
+      list_guarded_constants(call.arguments[0], guard_tracker_.get_part_index());
+  if (call.function == kCollect) {
+    // The lists that contain the values stand for the result.
+    for (ComparedConstant& constant : constants) {
+      if (constant.path.empty() || constant.path.back()) return;
+      constant.path.pop_back();
+    }
+  }
+  notes_[call.variable.value].constants = std::move(constants);
+}
+
+QueryBinder::PassedComparison QueryBinder::make_passed_comparison(std::uint32_t offset) const {
+  return {.offset = offset,
+          .part_index = guard_tracker_.get_part_index(),
+          // The compared node or edge is one of the variables that are not evaluable.
+          .is_deferrable = query_.variables.size() > guard_tracker_.get_variable_count() + 1};
+}
+
 QueryBinder::ComparedOperand QueryBinder::make_compared_operand(const Expression& expression,
                                                                 bool is_list) {
   std::vector<ComparedConstant> constants = list_constants(expression, is_list);
   if (constants.empty()) constants = list_typed_constant(expression, is_list);
-  return {std::move(constants), guard_tracker_.make_evaluable(expression, is_list), is_list};
+  EvaluableExpression evaluable = guard_tracker_.make_evaluable(expression, is_list);
+  const std::uint64_t hash = evaluable.expression ? evaluable.hash : hash_constants(constants);
+  return {std::move(constants), std::move(evaluable), is_list, get_operand_id(expression), hash};
 }
 
 bool QueryBinder::collect_alternatives(const Expression& condition, PassedComparison& passed) {
@@ -211,21 +278,25 @@ bool QueryBinder::check_narrowed_comparison(BinaryOperator comparison, Expressio
     return check_comparison(comparison, left, right, offset);
   }
   ComparedOperand operand = make_compared_operand(other, is_in);
-  const bool has_constants = !operand.constants.empty() && !operand.constants[0].types;
-  // Only the check in each row can test values that are unknown before the query runs.
-  if (!operand.evaluable.expression && !has_constants) {
+  const std::optional<TypeSet> static_types =
+      operand.constants.empty() ? kAnyType : operand.constants[0].types;
+  // Only a check in each row can test values that are unknown before the query runs.
+  const bool needs_row_check = !operand.evaluable.expression && static_types &&
+                               static_types->intersects(widen_numbers(narrowed_types));
+  if (!needs_row_check) {
+    PassedComparison& passed = narrowed_comparisons_.emplace_back(make_passed_comparison(offset));
+    passed.property = property;
+    passed.alternatives.push_back(std::move(operand));
+    passed.is_inequality = comparison == BinaryOperator::kNotEqual;
+  } else if (is_in && operand.constants.empty()) {
+    const ComparableTypes types{.types_by_depth = {kAnyType, narrowed_types, kAnyType},
+                                .allows_mixed_list = 1};
+    wrap_in_check(other,
+                  make_literal_expression(Value::make_int(std::bit_cast<std::int64_t>(types))),
+                  property.type.source);
+  } else {
     return check_comparison(comparison, left, right, offset);
   }
-  if (!is_written_value(other) &&
-      (has_filter_ || !has_constants || !has_several_values(operand.constants))) {
-    if (defers_checks_) return check_comparison(comparison, left, right, offset);
-    query_.has_deferrable_checks = true;
-  }
-  narrowed_comparisons_.push_back({.property = property,
-                                   .alternatives = {std::move(operand)},
-                                   .offset = offset,
-                                   .part_index = guard_tracker_.get_part_index(),
-                                   .is_inequality = comparison == BinaryOperator::kNotEqual});
   property.type.types = declared_types;
   const bool is_checked = check_comparison(comparison, left, right, offset);
   property.type.types = narrowed_types;
@@ -235,8 +306,7 @@ bool QueryBinder::check_narrowed_comparison(BinaryOperator comparison, Expressio
 void QueryBinder::merge_narrowed_comparisons(std::size_t first_index,
                                              const Expression& disjunction) {
   if (first_index == narrowed_comparisons_.size()) return;
-  PassedComparison merged{.offset = narrowed_comparisons_[first_index].offset,
-                          .part_index = guard_tracker_.get_part_index()};
+  PassedComparison merged = make_passed_comparison(narrowed_comparisons_[first_index].offset);
   if (!collect_alternatives(disjunction, merged)) return;
   narrowed_comparisons_.resize(first_index);
   narrowed_comparisons_.push_back(std::move(merged));
@@ -253,78 +323,112 @@ void QueryBinder::add_narrowing_checks() {
   if (narrowed_comparisons_.empty()) return;
   std::map<std::uint64_t, std::vector<const PassedComparison*>> comparisons_by_hash;
   const auto add_comparison = [&](const PassedComparison& passed) {
-    auto& comparisons = comparisons_by_hash[passed.alternatives[0].evaluable.hash];
+    auto& comparisons = comparisons_by_hash[passed.alternatives[0].hash];
     if (comparisons.size() < kMaxSharingCount) comparisons.push_back(&passed);
   };
   for (const VariableNotes& notes : notes_)
     std::ranges::for_each(notes.comparisons, add_comparison);
   std::ranges::for_each(narrowed_comparisons_, add_comparison);
   for (const PassedComparison& passed : narrowed_comparisons_) {
-    TypeSet types = passed.property.type.types;
-    for (const auto* other : comparisons_by_hash[passed.alternatives[0].evaluable.hash]) {
-      if (shares_compared_values(passed, *other)) types = types | other->property.type.types;
+    std::vector<const PassedComparison*> sharing_comparisons;
+    for (const auto* other : comparisons_by_hash[passed.alternatives[0].hash]) {
+      if (shares_compared_values(passed, *other)) sharing_comparisons.push_back(other);
     }
-    add_alternatives_check(passed, types);
+    add_alternatives_check(passed, sharing_comparisons);
   }
 }
 
 bool QueryBinder::shares_compared_values(const PassedComparison& passed,
                                          const PassedComparison& other) const {
   const auto is_same_operand = [](const ComparedOperand& left, const ComparedOperand& right) {
-    return left.evaluable.expression && left.evaluable.hash == right.evaluable.hash;
+    return left.hash != 0 && left.hash == right.hash;
   };
   const Expression& property = other.property;
   const StaticType& declared_type = query_.variables[property.operands[0].variable.value].type;
-  if ((!passed.is_inequality &&
-       (other.is_inequality ||
-        guard_tracker_.is_nested_part(other.part_index, passed.part_index))) ||
-      property.name != passed.property.name ||
-      !std::ranges::equal(passed.alternatives, other.alternatives, is_same_operand) ||
-      !passed.property.type.types.is_subset_of(
-          get_declared_types(declared_type, property.name, schema_))) {
-    return false;
-  }
-  // A further guard of `other` could exclude the values that reach `passed`.
-  const auto guards = guard_tracker_.list_guards(passed.part_index, passed.local_guards);
-  return std::ranges::all_of(guard_tracker_.list_guards(other.part_index, other.local_guards),
-                             [&](const EvaluableExpression& guard) {
-                               return std::ranges::count(guards, guard.hash,
-                                                         &EvaluableExpression::hash) > 0;
-                             });
+  return (passed.is_inequality ||
+          (!other.is_inequality &&
+           !guard_tracker_.is_nested_part(other.part_index, passed.part_index))) &&
+         property.name == passed.property.name &&
+         std::ranges::equal(passed.alternatives, other.alternatives, is_same_operand) &&
+         passed.property.type.types.is_subset_of(
+             get_declared_types(declared_type, property.name, schema_));
 }
 
-void QueryBinder::add_alternatives_check(const PassedComparison& passed, TypeSet types) {
-  AlternativesCheck check{.description = passed.property.type.source};
-  check.types.types_by_depth[0] = types;
+std::vector<ComparedConstant> QueryBinder::list_reaching_constants(
+    const ComparedOperand& operand, std::span<const EvaluableExpression> guards) {
+  if (const auto& expression = operand.evaluable.expression) {
+    auto constant = guard_tracker_.make_guarded_constant(*expression, operand.is_list, guards);
+    return constant ? std::vector{*std::move(constant)} : std::vector<ComparedConstant>();
+  }
+  if (operand.constants.empty() || operand.constants[0].types) return {};
+  const auto guard = guard_tracker_.make_guarded_constant(
+      make_literal_expression(Value::make_bool(true)), false, guards);
+  if (!guard) return {};
+  std::vector<ComparedConstant> constants = operand.constants;
+  for (ComparedConstant& constant : constants) constant.guard = guard->expression;
+  return constants;
+}
+
+void QueryBinder::add_alternatives_check(
+    const PassedComparison& passed, std::span<const PassedComparison* const> sharing_comparisons) {
+  AlternativesCheck check{.description = passed.property.type.source,
+                          .is_deferrable = passed.is_deferrable,
+                          .variable = passed.property.operands[0].variable};
+  TypeSet& types = check.types.types_by_depth[0] = passed.property.type.types;
   const auto guards = guard_tracker_.list_guards(passed.part_index, passed.local_guards);
-  for (const auto& [constants, evaluable, is_list] : passed.alternatives) {
-    // No guard excuses a literal or a static type that can never match.
-    const std::optional<TypeSet> static_types = constants.empty() ? kAnyType : constants[0].types;
-    const bool needs_evaluation =
-        evaluable.expression && evaluable.expression->kind != ExpressionKind::kLiteral &&
-        (static_types ? static_types->intersects(widen_numbers(types)) : !guards.empty());
-    std::optional<ComparedConstant> guarded_constant;
-    if (needs_evaluation) {
-      guarded_constant =
-          guard_tracker_.make_guarded_constant(*evaluable.expression, is_list, guards);
-    }
-    if (guarded_constant) {
-      check.alternatives.push_back(*std::move(guarded_constant));
-    } else if (constants.empty()) {
-      return;
-    } else {
-      std::ranges::copy(constants, std::back_inserter(check.alternatives));
+  std::size_t guarded_count = 0;
+  for (const PassedComparison* other : sharing_comparisons) {
+    auto further_guards = guard_tracker_.list_guards(other->part_index, other->local_guards);
+    std::erase_if(further_guards, [&](const EvaluableExpression& guard) {
+      return std::ranges::count(guards, guard.hash, &EvaluableExpression::hash) > 0;
+    });
+    const TypeSet other_types = other->property.type.types;
+    if (further_guards.empty()) types = types | other_types;
+    if (other_types.is_subset_of(types) || ++guarded_count > kMaxGuardedSharingCount) continue;
+    // Its types apply only to the values that pass the guards of both comparisons.
+    for (const ComparedOperand& operand : passed.alternatives) {
+      const Expression no_variables;
+      const auto& expression = operand.evaluable.expression;
+      auto all_guards = guards;
+      if (!std::ranges::all_of(further_guards, [&](const EvaluableExpression& guard) {
+            return guard_tracker_.transfer_guard(all_guards.emplace_back(guard),
+                                                 expression ? *expression : no_variables);
+          })) {
+        continue;
+      }
+      for (ComparedConstant& constant : list_reaching_constants(operand, all_guards)) {
+        check.alternatives.emplace_back(std::move(constant)).shared_types = other_types;
+      }
     }
   }
-  auto& expressions = query_.compared_expressions;
+  for (const ComparedOperand& operand : passed.alternatives) {
+    check.operands[operand.operand_id] = operand.is_list;
+    // No guard excuses a literal or a static type that can never match.
+    const auto& expression = operand.evaluable.expression;
+    const std::optional<TypeSet> static_types =
+        operand.constants.empty() ? kAnyType : operand.constants[0].types;
+    const bool needs_evaluation =
+        (!expression || expression->kind != ExpressionKind::kLiteral) &&
+        (static_types ? static_types->intersects(widen_numbers(types)) : !guards.empty());
+    std::vector<ComparedConstant> constants;
+    if (needs_evaluation) constants = list_reaching_constants(operand, guards);
+    if (constants.empty()) constants = operand.constants;
+    if (constants.empty()) return;
+    std::ranges::move(constants, std::back_inserter(check.alternatives));
+  }
+  const auto add_expression = [&](const std::shared_ptr<const Expression>& expression) {
+    auto& expressions = query_.compared_expressions;
+    const auto index =
+        static_cast<std::size_t>(std::ranges::find(expressions, expression) - expressions.begin());
+    if (index == expressions.size()) expressions.push_back(expression);
+    return index;
+  };
   for (ComparedConstant& constant : check.alternatives) {
-    if (!constant.expression) continue;
-    constant.expression_index = static_cast<std::size_t>(
-        std::ranges::find(expressions, constant.expression) - expressions.begin());
-    if (constant.expression_index == expressions.size()) expressions.push_back(constant.expression);
+    if (constant.expression) constant.expression_index = add_expression(constant.expression);
+    if (constant.guard) constant.guard_index = add_expression(constant.guard);
   }
   if (std::ranges::any_of(check.alternatives, [](const ComparedConstant& constant) {
-        return constant.parameter_index || constant.expression;
+        return constant.parameter_index || constant.expression || constant.guard;
       })) {
     query_.alternatives_checks.push_back(std::move(check));
   } else if (const Status status = check_alternatives(check, {}); !status) {
@@ -340,15 +444,24 @@ void QueryBinder::check_filtering_clause(std::size_t first_record,
   const auto is_local = [&](VariableId variable) {
     return notes_[variable.value].subquery_depth == subquery_depth_;
   };
-  for (const Expression& conjunct : conjuncts) {
-    PassedComparison passed{.offset = offset, .part_index = guard_tracker_.get_part_index()};
-    if (!collect_alternatives(conjunct, passed)) continue;
+  const auto note_comparison = [&](const Expression& conjunct) {
+    PassedComparison passed = make_passed_comparison(offset);
+    if (!collect_alternatives(conjunct, passed)) return;
     const VariableId variable = passed.property.operands[0].variable;
     if (is_local(variable)) notes_[variable.value].comparisons.push_back(std::move(passed));
+  };
+  for (const Expression& conjunct : conjuncts) {
+    note_comparison(conjunct);
+    if (conjunct.kind == ExpressionKind::kBinary &&
+        conjunct.binary_operator != BinaryOperator::kIn &&
+        std::ranges::all_of(conjunct.operands, is_element_property)) {
+      Expression mirrored = conjunct;
+      std::ranges::reverse(mirrored.operands);
+      note_comparison(mirrored);
+    }
   }
   const std::size_t first_strict_record = narrowing_records_.size();
   if (predicate) narrow_by_label_tests(*predicate, true);
-  has_filter_ = has_filter_ || predicate;
   guard_tracker_.add_part_guards(conjuncts);
   for (const NarrowingRecord& record : std::span(narrowing_records_).subspan(first_record)) {
     if (!is_local(record.variable)) continue;

@@ -204,6 +204,7 @@ Expression QueryBinder::bind_aggregate(const ExpressionSyntax& syntax, Aggregate
   const VariableId variable = call.variable = add_variable("", std::move(type), syntax.offset);
   notes_.back().may_derive_from_parameter =
       !call.arguments.empty() && may_derive_from_parameter(call.arguments[0]);
+  note_aggregated_constants(call);
   state.aggregation.aggregates.push_back(std::move(call));
   add_substitution(state, syntax, variable, first_reference);
   state.argument_references.insert(

@@ -29,8 +29,7 @@ inline constexpr std::string_view kGraphSource = "the graph";
 class QueryBinder {
  public:
   // `text` and `schema` outlive the binder.
-  QueryBinder(std::string_view text, const Schema& schema, bool defers_checks)
-      : text_(text), schema_(schema), defers_checks_(defers_checks) {}
+  QueryBinder(std::string_view text, const Schema& schema) : text_(text), schema_(schema) {}
 
   BoundQuery bind_statement(const QuerySyntax& syntax);
 
@@ -54,6 +53,8 @@ class QueryBinder {
     std::vector<ComparedConstant> constants;  // Before any guard. Empty if unknown.
     EvaluableExpression evaluable;
     bool is_list = false;
+    std::uint32_t operand_id = 0;
+    std::uint64_t hash = 0;  // Equal for operands with the same values. 0 if they are unknown.
   };
 
   // A conjunct that every row has passed, which compares a property with one of some constants.
@@ -64,6 +65,7 @@ class QueryBinder {
     std::size_t part_index = 0;                     // See GuardTracker.
     std::vector<EvaluableExpression> local_guards;  // Of the enclosing AND, OR and CASE.
     bool is_inequality = false;
+    bool is_deferrable = false;  // See AlternativesCheck.
   };
 
   // What the binder knows of a variable besides its VariableInfo.
@@ -74,8 +76,9 @@ class QueryBinder {
     bool is_volatile = false;  // Its expression calls rand().
     // Set if the variable is an alias of a parameter.
     std::optional<std::uint32_t> parameter_index;
-    std::vector<ComparedConstant> constants;  // If it is an alias of one, or is unwound from them.
+    std::vector<ComparedConstant> constants;  // The values that it can have, if they are known.
     std::size_t subquery_depth = 0;           // Of its declaration.
+    std::size_t part_index = 0;               // Of its declaration; see GuardTracker.
     std::vector<PassedComparison> comparisons;
   };
 
@@ -231,8 +234,14 @@ class QueryBinder {
   // declaration allows the types of both. Such parts divide the values by label. For `<>`, which
   // keeps the row, `other` may be in any part.
   bool shares_compared_values(const PassedComparison& passed, const PassedComparison& other) const;
-  // Requires that a value which reaches `passed` has one of `types`.
-  void add_alternatives_check(const PassedComparison& passed, TypeSet types);
+  // Requires that a value which reaches `passed` has a type of its property, or reaches one of
+  // `sharing_comparisons` too and has a type of that one.
+  void add_alternatives_check(const PassedComparison& passed,
+                              std::span<const PassedComparison* const> sharing_comparisons);
+  // The values of `operand` in the rows that pass `guards`. Empty if they are unknown.
+  std::vector<ComparedConstant> list_reaching_constants(
+      const ComparedOperand& operand, std::span<const EvaluableExpression> guards);
+  PassedComparison make_passed_comparison(std::uint32_t offset) const;
   ComparedOperand make_compared_operand(const Expression& expression, bool is_list);
   void recheck_comparison(PassedComparison& passed, VariableId variable);
   // False if `condition` is no such comparison, or tests another property than `passed` has.
@@ -240,10 +249,17 @@ class QueryBinder {
   // The values that `expression` can have, or with `is_list` its elements. Empty if any is unknown.
   std::vector<ComparedConstant> list_constants(const Expression& expression, bool is_list) const;
   void note_constants(VariableId variable, const Expression& expression, bool is_list);
+  // As list_constants, but only for the rows that pass the guards of a query part.
+  std::vector<ComparedConstant> list_guarded_constants(const Expression& expression,
+                                                       std::size_t part_index);
+  // `variable` holds a column of the subquery of a CALL.
+  void note_column_constants(VariableId variable, const UnionQuery& query,
+                             std::size_t column_index);
+  // The result of min, max and collect consists of values of the argument.
+  void note_aggregated_constants(const AggregateCall& call);
 
   std::string_view text_;
   const Schema& schema_;
-  bool defers_checks_;
   BoundQuery query_;
   std::vector<VariableNotes> notes_;  // Indexed by VariableId.
   std::vector<Reference> references_;
@@ -259,7 +275,7 @@ class QueryBinder {
   ProjectionState* projection_ = nullptr;  // Set while substitutions apply.
   bool allows_aggregate_ = false;
   bool has_pattern_ = false;  // Aggregates and subqueries after a pattern derive from the graph.
-  bool has_filter_ = false;   // An earlier clause of this or an enclosing branch has a WHERE.
+  std::uint32_t operand_count_ = 0;  // The highest Expression::operand_id.
   std::size_t volatile_call_count_ = 0;
   std::size_t subquery_count_ = 0;
   std::size_t subquery_depth_ = 0;

@@ -5,6 +5,7 @@
 #include "base/query_isolation.h"
 #include "cypher/binder/binder.h"
 #include "query/coordinator/subplan_run.h"
+#include "query/optimizer/deferred_checks.h"
 #include "query/optimizer/guarded_plan.h"
 #include "query/plan/explain.h"
 #include "query/planner/planner.h"
@@ -55,13 +56,16 @@ class QueryExecution::Implementation {
       requests_.is_partition_read.resize(plan_->catalog->get_partition_count());
     }
     const ValueLimitScope limit_scope(context_.settings.get_value_limits());
+    std::set<std::size_t> failed_indexes;
     try {
-      evaluate_constants(parameters);
+      check_compared_values(evaluate_constants(parameters), failed_indexes);
       main_run_.start(kMainSubplan, 0);
     } catch (const ErrorException& exception) {
       fail_query(exception.get_error());
-      if (error_.code == ErrorCode::kEvaluationError && plan_->has_guarded_plan) {
-        start_guarded_plan(parameters, snapshot);
+      if (!failed_indexes.empty()) {
+        restart_query(add_deferred_suffix(plan_->text, failed_indexes), parameters, snapshot);
+      } else if (error_.code == ErrorCode::kEvaluationError && plan_->has_guarded_plan) {
+        restart_query(plan_->text + std::string(kGuardedPlanSuffix), parameters, snapshot);
       }
     } catch (const LongEvaluation&) {
       request_worker();
@@ -148,10 +152,11 @@ class QueryExecution::Implementation {
     return state_ == ExecutionState::kFinished || state_ == ExecutionState::kFailed;
   }
 
-  void start_guarded_plan(const Value& parameters, const QuerySnapshot& snapshot) {
+  // Runs the plan of `text` in place of `plan_`, which has failed before reading a row.
+  void restart_query(const std::string& text, const Value& parameters,
+                     const QuerySnapshot& snapshot) {
     if (thread_ == ExecutionThread::kEventLoop) return request_worker();
-    Result<QueryPlanPtr> guarded_plan = compile_plan(plan_->text + std::string(kGuardedPlanSuffix),
-                                                     plan_->catalog, context_.settings);
+    Result<QueryPlanPtr> guarded_plan = compile_plan(text, plan_->catalog, context_.settings);
     if (!guarded_plan) return;  // It exceeds a limit, so the constant's error stands.
     QueryPlanPtr original_plan = plan_;
     std::string constant_error = error_.message;
@@ -160,7 +165,8 @@ class QueryExecution::Implementation {
     constant_error_ = std::move(constant_error);
   }
 
-  void evaluate_constants(const Value& parameters) {
+  // Returns the size of the constants in bytes.
+  std::size_t evaluate_constants(const Value& parameters) {
     Frame& frame = main_run_.get_frame();
     frame.resize(plan_->slots.size());
     std::vector<Value> values = get_or_throw(resolve_parameters(plan_->query, parameters));
@@ -178,10 +184,13 @@ class QueryExecution::Implementation {
       }
       context_.check_memory(constant_bytes += frame[assignment.slot].get_byte_size());
     }
-    if (!plan_->compared_expressions.empty()) check_compared_expressions(constant_bytes);
+    return constant_bytes;
   }
 
-  void check_compared_expressions(std::size_t constant_bytes) {
+  // Throws if an AlternativesCheck fails. If all that fail are deferrable, sets `failed_indexes`.
+  void check_compared_values(std::size_t constant_bytes, std::set<std::size_t>& failed_indexes) {
+    const std::vector<AlternativesCheck>& checks = plan_->query.alternatives_checks;
+    if (checks.empty()) return;
     // The constants have evaluated these expressions before, so they get steps of their own.
     const WorkBudget step_allowance = context_.step_allowance;
     context_.begin_slice(0);
@@ -197,10 +206,18 @@ class QueryExecution::Implementation {
     }
     context_.step_allowance = step_allowance;
     const auto parameters = std::span(main_run_.get_frame()).subspan(plan_->first_parameter);
-    for (const AlternativesCheck& check : plan_->query.alternatives_checks) {
-      const Status status = check_alternatives(check, parameters, values);
-      if (!status) throw ErrorException(status.get_error());
+    std::optional<Error> error;
+    for (std::size_t index = 0; index < checks.size(); ++index) {
+      const Status status = check_alternatives(checks[index], parameters, values);
+      if (status) continue;
+      if (!checks[index].is_deferrable) {
+        failed_indexes.clear();
+        throw ErrorException(status.get_error());
+      }
+      failed_indexes.insert(index);
+      if (!error) error = status.get_error();
     }
+    if (error) throw ErrorException(*std::move(error));
   }
 
   std::vector<Value> describe_plan() const {
@@ -257,7 +274,7 @@ class QueryExecution::Implementation {
   const ExecutionThread thread_;
   bool needs_worker_ = false;
   QueryPlanPtr plan_;
-  QueryPlanPtr original_plan_;  // The caller's, if `plan_` is its guarded plan.
+  QueryPlanPtr original_plan_;  // The caller's, if restart_query has replaced it.
   std::string constant_error_;  // With `original_plan_`: the message with which that plan failed.
   RequestTable requests_;
   SubplanRun main_run_{context_, requests_};

@@ -5,6 +5,7 @@
 
 #include "base/query_isolation.h"
 #include "cypher/binder/binder.h"
+#include "query/optimizer/deferred_checks.h"
 #include "query/optimizer/guarded_plan.h"
 #include "query/optimizer/liveness.h"
 #include "query/optimizer/pattern_narrowing.h"
@@ -47,16 +48,17 @@ Result<QueryPlanPtr> compile_plan(std::string_view query_text, const CatalogPtr&
   RETURN_IF_ERROR(run_isolated([&] {
     std::string_view statement = query_text;
     const GuardLevel guard_level = remove_guard_suffixes(statement);
-    plan->query = get_or_throw(bind_query(statement, catalog->schema, settings.get_syntax_limits(),
-                                          guard_level != GuardLevel::kInlined));
+    const std::set<std::size_t> check_indexes = remove_deferred_suffix(statement);
+    plan->query =
+        get_or_throw(bind_query(statement, catalog->schema, settings.get_syntax_limits()));
+    defer_checks(plan->query, check_indexes);
     plan->text = query_text;
     plan->fingerprint = compute_digest(query_text);
     plan->catalog = catalog;
     plan->partition_groups = group_partitions(catalog->topology);
 
-    plan->has_guarded_plan =
-        catalog->cluster_version >= kThirdClusterVersion &&
-        (plan->query.has_deferrable_checks || has_further_guards(plan->query, guard_level));
+    plan->has_guarded_plan = catalog->cluster_version >= kThirdClusterVersion &&
+                             has_further_guards(plan->query, guard_level);
     if (guard_level != GuardLevel::kInlined) apply_guards(plan->query, guard_level);
     move_predicates_into_patterns(plan->query, catalog->schema, settings.disabled_rules);
     PlanBuilder builder(*plan, settings);
