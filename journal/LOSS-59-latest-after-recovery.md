@@ -4,5 +4,10 @@
 
 **Cause.** No surviving file knows the source, so `"latest"` is resolved anew.
 
-**Still open.** The runbook and the output of `recover`, `verify` and `restore` now require a start before the failure. Nothing enforces that: a source that the
-lost epochs had created and one that is new give equal files, and only the second may start at `"latest"`. It is part of what remains of LOSS-29, and shares its expected failure.
+**Fix.** A source that the lost epochs had created and one that is new give equal files, and only the second may start at `"latest"`. So both are refused. If the sources are older than the graph,
+the recovery adds the metadata key `source/lost-in-recovery`, which restores and later backups carry. With it, a `PUT` that would resolve `"latest"` to an offset above 0 fails,
+and the error has the end offsets for a source that is really new. A name that has already started continues at its offsets, as before.
+
+**Test.** `test_lost_kafka_source_cannot_skip_the_outage` in `tests/cluster/test_backup_recovery.py` failed before.
+
+**Cost.** In such a cluster, a new source on a topic with messages always needs `"earliest"` or explicit offsets.

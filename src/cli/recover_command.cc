@@ -30,6 +30,7 @@ struct RecoverOptions {
   std::string output_directory;
   std::vector<std::string> positions;  // Each is STREAM=SEQ.
   bool allows_loss = false;
+  bool assumes_one_history = false;
 };
 
 std::vector<StoppedNode> identify_nodes(const std::vector<std::string>& data_directories) {
@@ -66,6 +67,20 @@ std::vector<StoppedNode> identify_nodes(const std::vector<std::string>& data_dir
                 directory);
   }
   return nodes;
+}
+
+// An old disk and a disk of another cluster or of a fork of the log have equal files.
+void check_one_history(const HistoryChain& chain) {
+  std::string text;
+  for (const auto& [directory, position] : chain.list_unlinked_directories()) {
+    text += fmt::format("\n  {} ends at epoch {}", directory, position.epoch);
+  }
+  if (text.empty()) return;
+  throw_error(ErrorCode::kDataLoss,
+              "{} ends at epoch {}, and no later directory has the last epoch of these, so they may "
+              "be of another history:{}\nOmit the directories of other clusters and of copies of "
+              "this one. If all are disks of the failed cluster, pass --assume-one-history.",
+              chain.get_newest_end().directory, chain.get_newest_end().position.epoch, text);
 }
 
 void copy_sequencer_state(const ReplicatedState& state, BackupManifest& manifest) {
@@ -169,6 +184,7 @@ void recover_backup(const RecoverOptions& options) {
   const BackupDirectory directory(options.output_directory);
   directory.remove_unfinished_files();
   RecoveryPlan plan(nodes);
+  if (!options.assumes_one_history) check_one_history(plan.get_history_chain());
   if (const std::vector<std::string>& causes = plan.get_loss_causes(); !causes.empty()) {
     const std::string text =
         fmt::format("the backup may lack acknowledged events:\n  {}", fmt::join(causes, "\n  "));
@@ -186,6 +202,9 @@ void recover_backup(const RecoverOptions& options) {
   if (const Epoch stream_epoch = state ? state->position.epoch : Epoch();
       stream_epoch < manifest.epoch) {
     manifest.extension.stream_epoch = stream_epoch;
+    std::vector<MetadataUpdate>& metadata = manifest.extension.source_metadata;
+    if (std::ranges::count(metadata, kLostSourcesKey, &MetadataUpdate::key) == 0)
+      metadata.push_back({std::string(kLostSourcesKey), ""});
   }
   for (const std::string& argument : options.positions) raise_position(argument, manifest);
   export_partitions(plan, options.output_directory, manifest);
@@ -221,6 +240,8 @@ void add_recover_command(CLI::App& backup_command) {
       ->allow_extra_args(false);
   command.add_flag("--allow-loss", options.allows_loss,
                    "Continue although the directories may lack acknowledged events");
+  command.add_flag("--assume-one-history", options.assumes_one_history,
+                   "Accept old directories whose last epoch no other directory has");
 }
 
 }  // namespace epochgraph

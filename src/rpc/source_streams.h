@@ -16,6 +16,9 @@ struct SourceStream {
 inline constexpr std::string_view kSourceDefinitionPrefix = "source/definition/";
 inline constexpr std::string_view kSourceLeasePrefix = "source/lease/";
 inline constexpr std::string_view kSourceTopicPrefix = "source/topic/";
+// Present, with an empty value, in a cluster that descends from a recovery whose sources were older
+// than its graph. Any source name may then have been in use before the failure.
+inline constexpr std::string_view kLostSourcesKey = "source/lost-in-recovery";
 
 // Present while the source exists.
 std::string make_lease_key(std::string_view source);

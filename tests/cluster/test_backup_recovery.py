@@ -204,6 +204,35 @@ def test_kafka_source_resumes_at_the_offsets_of_the_old_sequencer(
     wait_until(lambda: fetch_person_ids(source.client) == [2, 3, 4], "the replayed graph")
 
 
+def test_lost_kafka_source_cannot_skip_the_outage(
+    start_cluster: StartCluster, kafka: MockKafka, tmp_path: Path  # noqa: F811
+) -> None:
+    cluster = start_cluster(**SINGLE_LAYOUT)
+    source = Source(cluster.create_client(), "orders", kafka.brokers)
+    source.client.put_schema(SCHEMA)
+    kafka.create_topic("orders", 1)
+    source.put_definition(start="latest")
+    kafka.produce_messages("orders", 0, make_people([1]))
+    wait_until(lambda: fetch_person_ids(source.client) == [1], "the first message")
+    kill_nodes(cluster)
+    kafka.produce_messages("orders", 0, make_people([2]))
+    run_recovery(list_directories(cluster, "storage"), tmp_path / "recovered")
+
+    # A backup of the restored cluster lacks the source too.
+    client = restore_backup(start_cluster, tmp_path / "recovered")
+    run_command("backup", "--url", f"http://{client.address}", "--to", tmp_path / "later")
+    for source.client in (client, restore_backup(start_cluster, tmp_path / "later")):
+        reply = source.send_definition(start="latest")
+        assert reply.error_code == "INVALID_REQUEST", reply.body
+        assert '{"0": 2}' in reply.body["error"]["message"]
+    source.put_definition(start={"0": 1})
+    wait_until(lambda: fetch_person_ids(source.client) == [1, 2], "the message of the outage")
+    # Neither of these skips a message.
+    source.put_definition(start="latest")
+    kafka.create_topic("empty", 1)
+    Source(source.client, "empty", kafka.brokers).put_definition(start="latest")
+
+
 def test_directories_that_may_lack_acknowledged_events_are_refused(
     start_cluster: StartCluster, tmp_path: Path
 ) -> None:
@@ -360,3 +389,67 @@ def test_earlier_cluster_without_a_common_epoch_is_refused(
         (path / "log-id").unlink()
         result = run_recovery([directory, foreign], tmp_path / "backup", check=False)
         assert result.returncode == 1 and message in result.stderr, result.stderr
+
+
+def test_later_cluster_without_a_log_id_is_refused(
+    start_cluster: StartCluster, tmp_path: Path
+) -> None:
+    directory = create_directory_with_low_epochs(start_cluster)
+    foreign = create_directory_with_high_epochs(start_cluster, tmp_path)
+    # As if release 0.2.0 had written them, with one configuration.
+    shutil.copy(directory / "identity", foreign)
+    for path in (directory, foreign):
+        (path / "log-id").unlink()
+    for flags in ([], ["--allow-loss"]):
+        result = run_recovery([directory, foreign], tmp_path / "backup", *flags, check=False)
+        assert result.returncode == 1 and "another history" in result.stderr, result.stderr
+
+
+def test_old_sequencer_without_a_common_epoch_needs_a_confirmation(
+    start_cluster: StartCluster, tmp_path: Path
+) -> None:
+    settings = {**CHECKPOINT_SETTINGS, "wal_segment_bytes": 1 << 16}
+    cluster = start_cluster(**SINGLE_LAYOUT, settings=settings)
+    cluster.create_client().append_events([NOOP], "early")
+    cluster.stop_nodes()
+    old_sequencer = shutil.copytree(list_directories(cluster, "sequencer")[0], tmp_path / "old")
+    [directory] = list_directories(cluster, "storage")
+    cluster.start_nodes()
+    client = cluster.create_client()
+    load_star_graph(client, 20_000)
+    # The WAL then begins after every epoch of the copy.
+    segments = list(directory.glob("storage/wal/*.wal"))
+    client.append_events([upsert_node(("Person", -index), name=MARKER) for index in range(20_000)])
+    client.append_events(make_people([-1]))
+    wait_until(lambda: not any(path.exists() for path in segments), "the trimming of the WAL")
+    cluster.stop_nodes()
+
+    result = run_recovery([old_sequencer, directory], tmp_path / "backup", check=False)
+    assert result.returncode == 1 and f"{old_sequencer}/sequencer ends" in result.stderr
+    result = run_recovery([old_sequencer, directory], tmp_path / "backup", "--assume-one-history")
+    assert parse_positions(result.stdout)["early"] == 1
+
+
+def test_older_checkpoint_breaks_the_tie_between_replicas(
+    start_cluster: StartCluster, tmp_path: Path
+) -> None:
+    cluster = start_cluster(**UNREPLICATED_LAYOUT, settings=CHECKPOINT_SETTINGS)
+    cluster.create_client().put_schema(SCHEMA)
+    cluster.create_client().append_events(make_people([-1]))
+    cluster.stop_nodes()
+    directory, lagging = list_directories(cluster, "storage")
+    lagging = shutil.copytree(lagging, tmp_path / "lagging")
+    cluster.start_nodes()
+    people = [upsert_node(("Person", index), name=MARKER) for index in range(20_000)]
+    cluster.create_client().append_events(people)
+    wait_until(lambda: list(directory.glob("storage/checkpoints/*[0-9]")), "a checkpoint")
+    cluster.stop_nodes()
+    # Both end at one epoch, but only the copy can be loaded at the lagging partition's last epoch.
+    replayable = shutil.copytree(directory, tmp_path / "replayable")
+    for path in replayable.glob("storage/checkpoints/*"):
+        path.unlink()
+
+    result = run_recovery([directory, lagging], tmp_path / "backup", "--allow-loss", check=False)
+    assert "no epoch in common" in result.stderr
+    for index, replicas in enumerate([(directory, replayable), (replayable, directory)]):
+        run_recovery([*replicas, lagging], tmp_path / f"backup-{index}", "--allow-loss")

@@ -6,6 +6,7 @@
 #include "api/kafka/source_secrets.h"
 #include "base/text.h"
 #include "gateway/view/restore_state.h"
+#include "rpc/source_streams.h"
 
 namespace epochgraph {
 namespace {
@@ -40,6 +41,26 @@ void record_start_offsets(const PartitionOffsets& start_offsets,
       offsets[partition] = start_offsets[partition];
   }
   binding.earliest_offsets = std::move(offsets);
+}
+
+// A source that a recovery has lost is indistinguishable from a new one. Resolving its "latest"
+// again would skip the messages since the failure.
+Status check_latest_is_unambiguous(const EpochTimeline& timeline, std::string_view name,
+                                   const PartitionOffsets& end_offsets) {
+  if (!timeline.get_metadata().find_value(kLostSourcesKey) ||
+      std::ranges::all_of(end_offsets, [](auto offset) { return offset == 0; })) {
+    return {};
+  }
+  std::string start_json;
+  for (std::size_t partition = 0; partition < end_offsets.size(); ++partition) {
+    start_json +=
+        fmt::format("{}\"{}\": {}", partition == 0 ? "" : ", ", partition, end_offsets[partition]);
+  }
+  return make_error(ErrorCode::kInvalidRequest,
+                    "`backup recover` may have lost an earlier source {}, for which \"latest\" "
+                    "would skip the messages since the failure; set \"start\" to \"earliest\" or to "
+                    "offsets from before the failure, or for a new source to the end offsets {{{}}}",
+                    quote_text(name), start_json);
 }
 
 Status validate_mapping(const SourceDefinition& definition, const CatalogPtr& catalog) {
@@ -180,6 +201,7 @@ Result<Updates> SourceRegistry::build_put_updates(const std::string& name,
     // "latest" is resolved once for a name. Only explicit offsets skip messages.
     start_identity = {};
   } else if (source.definition.start_mode == StartMode::kLatest) {
+    RETURN_IF_ERROR(check_latest_is_unambiguous(timeline, name, *lookup.end_offsets));
     source.definition.start_offsets = *lookup.end_offsets;
     source.progress.watermark = lookup.watermark;
     // Unlike the definition, the binding outlives a DELETE.

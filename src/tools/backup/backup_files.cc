@@ -92,8 +92,8 @@ std::string BackupManifest::format_positions() const {
                     "The graph is of epoch {}, but the streams and sources are of epoch {}, except "
                     "as set by --position. The graph may already have later events of any stream, "
                     "which are applied again if they are sent again. A Kafka source that is "
-                    "created again needs a start before the failure: \"latest\" skips the messages "
-                    "since. See docs/backup.md.\n",
+                    "created again needs a start before the failure: the restored cluster "
+                    "refuses \"latest\". See docs/backup.md.\n",
                     epoch, *extension.stream_epoch);
 }
 

@@ -4,11 +4,14 @@
 
 #include <absl/container/btree_map.h>
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 
 #include <algorithm>
 #include <optional>
 #include <span>
+#include <string>
 #include <string_view>
+#include <utility>
 #include <vector>
 
 #include "base/time.h"
@@ -60,6 +63,50 @@ class CommittedPositions {
  private:
   absl::flat_hash_map<std::uint64_t, std::uint64_t> chain_hashes_;
   absl::btree_map<Epoch, TimestampMs> timestamps_;
+};
+
+// Proves that directories hold one history. The chain hash covers all earlier epochs, so a
+// directory is a prefix of any other that has its last position.
+class HistoryChain {
+ public:
+  struct DirectoryEnd {
+    std::string directory;
+    EpochPosition position;
+  };
+
+  // `positions` are the directory's committed positions, in any order and with repetitions.
+  void add_directory(std::string directory, const std::vector<EpochPosition>& positions) {
+    if (positions.empty()) return;
+    const EpochPosition last = std::ranges::max(positions, {}, &EpochPosition::epoch);
+    if (last == EpochPosition()) return;
+    ends_.push_back({std::move(directory), last});
+    for (const EpochPosition& position : positions) {
+      if (position != last) continued_positions_.emplace(position.epoch.value, position.chain_hash);
+    }
+  }
+
+  // The directories that are neither the newest nor a prefix of a later one.
+  std::vector<DirectoryEnd> list_unlinked_directories() const {
+    std::vector<DirectoryEnd> unlinked;
+    if (ends_.empty()) return unlinked;
+    const EpochPosition newest = get_newest_end().position;
+    for (const DirectoryEnd& end : ends_) {
+      if (end.position != newest &&
+          !continued_positions_.contains({end.position.epoch.value, end.position.chain_hash})) {
+        unlinked.push_back(end);
+      }
+    }
+    return unlinked;
+  }
+  // Requires a directory with a position.
+  const DirectoryEnd& get_newest_end() const {
+    return *std::ranges::max_element(ends_, {},
+                                     [](const DirectoryEnd& end) { return end.position.epoch; });
+  }
+
+ private:
+  std::vector<DirectoryEnd> ends_;
+  absl::flat_hash_set<std::pair<std::uint64_t, std::uint64_t>> continued_positions_;
 };
 
 // The last epoch on the disk of each partition's newest replica. A replica reports an epoch without

@@ -42,16 +42,20 @@ RecoveryPlan::RecoveryPlan(const std::vector<StoppedNode>& nodes) {
 void RecoveryPlan::read_positions() {
   for (const StorageNode& node : storage_nodes_) {
     const std::string& directory = node.files.get_directory();
+    std::vector<EpochPosition> node_positions;
     for (const auto& [partition, replica] : node.files.get_replicas()) {
       positions_.add_position(replica.first_position, directory);
+      node_positions.push_back(replica.first_position);
       horizon_ = std::max(horizon_, replica.first_position.epoch);
     }
     node.files.visit_records([&](const storage::LoggedEpoch& record) {
       positions_.add_position(record.epoch.previous, directory);
       positions_.add_position(record.epoch.position, directory);
       positions_.add_timestamp(record.epoch.position.epoch, record.epoch.timestamp, directory);
+      node_positions.insert(node_positions.end(), {record.epoch.previous, record.epoch.position});
       horizon_ = std::max(horizon_, record.horizon);
     });
+    history_chain_.add_directory(directory, node_positions);
   }
   closed_epoch_ = horizon_;
 }
@@ -148,6 +152,7 @@ void RecoveryPlan::select_sequencer_state(const std::vector<StoppedNode>& nodes)
         Epoch(first_incomplete_epoch_ ? first_incomplete_epoch_->epoch.value - 1
                                       : std::numeric_limits<std::uint64_t>::max());
     StoredLog log = read_stored_log(node.data_directory, positions_, partitions_, max_epoch);
+    history_chain_.add_directory(node.data_directory + "/sequencer", log.committed_positions);
     horizon_ = std::max(horizon_, log.snapshot_epoch);
     closed_epoch_ = std::max(closed_epoch_, log.closed_epoch);
     // All logs have the same committed entries, so no earlier log's state includes this epoch.

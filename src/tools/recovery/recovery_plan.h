@@ -33,6 +33,7 @@ class RecoveryPlan {
   const Catalog& get_catalog() const { return *partitions_.catalog; }
   // Not after get_epoch(). Absent if no sequencer has a usable state.
   const std::optional<ReplicatedState>& get_sequencer_state() const { return sequencer_state_; }
+  const HistoryChain& get_history_chain() const { return history_chain_; }
   // Each names a cause for which the graph may lack acknowledged events.
   const std::vector<std::string>& get_loss_causes() const { return loss_causes_; }
 
@@ -59,6 +60,7 @@ class RecoveryPlan {
 
   std::deque<StorageNode> storage_nodes_;
   CommittedPositions positions_;
+  HistoryChain history_chain_;
   std::map<PartitionId, StoredReplicas*> selected_replicas_;
   PartitionEpochs partitions_;
   Epoch epoch_;

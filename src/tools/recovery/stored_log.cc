@@ -42,7 +42,7 @@ StoredLog read_stored_log(const std::string& data_directory, const CommittedPosi
     return {};
   }
   ReplicatedState state = std::move(loaded.snapshot_state).value_or(ReplicatedState());
-  StoredLog result{.snapshot_epoch = state.position.epoch, .closed_epoch = state.closed_epoch};
+  StoredLog result{.committed_positions = {state.position}, .snapshot_epoch = state.position.epoch, .closed_epoch = state.closed_epoch};
 
   // The log may end with entries that were never committed, and whose events are in no replica.
   Epoch committed_epoch = state.position.epoch;
@@ -52,12 +52,15 @@ StoredLog read_stored_log(const std::string& data_directory, const CommittedPosi
   visit_entries(store, loaded.raft_state.log,
                 [&](const EpochEntry& entry, std::string_view payload) {
                   position = {entry.epoch, compute_chain_hash(position.chain_hash, payload)};
+                  result.committed_positions.push_back(position);
                   result.closed_epoch = std::max(result.closed_epoch, entry.closed_epoch);
                   if (positions.contains_position(position)) committed_epoch = entry.epoch;
                   if (!contradicted_epoch && positions.is_contradicted(position))
                     contradicted_epoch = entry.epoch;
                 });
   committed_epoch = std::max(committed_epoch, result.closed_epoch);
+  std::erase_if(result.committed_positions,
+                [&](const EpochPosition& logged) { return logged.epoch > committed_epoch; });
   if (contradicted_epoch && *contradicted_epoch <= committed_epoch) {
     CommittedPositions::throw_contradiction(*contradicted_epoch, data_directory + "/sequencer");
   }

@@ -4,6 +4,7 @@
 
 #include <optional>
 #include <string>
+#include <vector>
 
 #include "sequencer/log/replicated_state.h"
 #include "tools/recovery/known_history.h"
@@ -13,6 +14,7 @@ namespace epochgraph {
 struct StoredLog {
   // The newest committed state whose events the replicas all have. Absent if there is none.
   std::optional<ReplicatedState> state;
+  std::vector<EpochPosition> committed_positions;
   Epoch snapshot_epoch;
   Epoch closed_epoch;
   std::optional<IncompleteEpoch> first_incomplete_epoch;
