@@ -30,7 +30,7 @@ stopped nodes' checkpoints and WALs, one partition at a time, and writes an ordi
 
 - The newest epoch that every partition has on disk is the wrong cut. A replica closes an epoch without changes for it up to 4 s before it writes it,
   so that cut loses acknowledged events of the other partitions. The cut is before the first epoch that provably changes a partition that lacks it: slicing the other
-  partitions' records, or a surviving log entry, again shows that. No edge is then half present. A request that was never acknowledged can be partly present.
+  partitions' records, or a surviving log entry, again shows that. No edge is then half present.
 - A position that is ahead of the graph would lose events. A sequencer's entry therefore counts only if it is closed or its chain hash is in a replica's WAL,
   and if every partition has its changes.
 - The command refuses two clusters, two histories, a missing majority of a partition, and a partition that lacks a closed epoch.
@@ -42,8 +42,28 @@ split hubs and checkpoints; each recovered graph had every acknowledged event.
 
 **Cost.** None for a running cluster. The manifest has a further optional field.
 
-**Still open.** The cluster does not continue by itself, and the positions are those of the surviving sequencer. Slices have neither stream nor `seq`, and
-a noop or an offset without events leaves no trace, so two histories with different positions give equal replicas. `--position` takes a producer's own record instead.
-Other writers, including all Kafka sources, send events again that the graph has. Every event assigns constants, so the result equals one application at
-the later time, but that overwrites other streams' later writes to the same elements. Exact positions need each entry's remainder and the sequencers' snapshot on the replicas, in a new WAL and checkpoint format,
-which was designed and not built. With `trust-sequencer` on an old disk, only the first guard applies.
+**Fifth fix: positions in the WAL.** The recovery had only the positions of the surviving sequencer, and no existing file could supply more. Slices have neither stream nor `seq`,
+and a noop leaves no trace. The chain hash covers the positions, but cannot be inverted: the order of the records across partitions is lost.
+Refusing every event that equals a record of the WAL would also refuse a producer that legitimately repeats a value.
+
+So from cluster version 3 on, the sequencer adds a position slice to each epoch with events (`src/format/position_slice.h`). It has the `seq` and hash of each producer's last event,
+and the set of changed partitions. The recovery raises each stream to its last event up to the cut. A replay is then skipped or refused, and never applied.
+
+- Without the set of partitions, a position could be ahead of the graph: a node's upsert leaves no trace in the other partitions. With it the cut is exact, and no request is partly present.
+- Every storage server gets the slice, also one that the epoch does not change. Otherwise an epoch whose only partition lacks it would be invisible.
+- Without the hash, a stream named `orders/0` would be restored as a Kafka source's, and different events under old `seq` numbers would be acknowledged.
+- Recovering the streams of `import` made a repeated import rely on records of which a WAL may have only some. They stay as of the sequencer's state.
+
+**Tests.** `test_repeated_events_are_not_applied_again` and `test_position_is_not_ahead_of_a_partition` in `tests/cluster/test_backup_recovery.py` failed before.
+
+**Cost.** Each storage server receives and logs about 10 bytes plus the name for each stream of an epoch, and about a bit for each partition. It makes no further syncs.
+The sequencer reads each entry's record lengths once more. The effect on throughput was not measured.
+
+**Still open** (`tests/known_bugs/test_recovered_positions.py`). The cluster does not continue by itself, and two kinds of writer keep the surviving sequencer's position:
+
+- A Kafka source. Its offset is valid only with its metadata: an offset without the quarantine would silently drop the quarantined messages, and one without its anchor could not be checked against the topic.
+- A producer whose last event precedes every surviving WAL, or cluster version 3. `--position` takes its own record instead.
+
+Both need the sequencers' whole state in the replicas' checkpoints, and every metadata change in their WALs, including secrets and quarantined messages. That was not built.
+Such writers send events again that the graph has. Every event assigns constants, so the result equals one application at
+the later time, but that overwrites other streams' later writes to the same elements. With `trust-sequencer` on an old disk, only the first guard applies.

@@ -16,6 +16,7 @@
 #include "storage/reads/partition_exporter.h"
 #include "tools/backup/backup_directory.h"
 #include "tools/backup/backup_files.h"
+#include "tools/import/import_streams.h"
 #include "tools/progress_bar.h"
 #include "tools/recovery/recovery_plan.h"
 #include "tools/recovery/used_edge_ids.h"
@@ -76,11 +77,12 @@ void check_one_history(const HistoryChain& chain) {
     text += fmt::format("\n  {} ends at epoch {}", directory, position.epoch);
   }
   if (text.empty()) return;
-  throw_error(ErrorCode::kDataLoss,
-              "{} ends at epoch {}, and no later directory has the last epoch of these, so they may "
-              "be of another history:{}\nOmit the directories of other clusters and of copies of "
-              "this one. If all are disks of the failed cluster, pass --assume-one-history.",
-              chain.get_newest_end().directory, chain.get_newest_end().position.epoch, text);
+  throw_error(
+      ErrorCode::kDataLoss,
+      "{} ends at epoch {}, and no later directory has the last epoch of these, so they may "
+      "be of another history:{}\nOmit the directories of other clusters and of copies of "
+      "this one. If all are disks of the failed cluster, pass --assume-one-history.",
+      chain.get_newest_end().directory, chain.get_newest_end().position.epoch, text);
 }
 
 void copy_sequencer_state(const ReplicatedState& state, BackupManifest& manifest) {
@@ -102,7 +104,27 @@ void copy_sequencer_state(const ReplicatedState& state, BackupManifest& manifest
   }
 }
 
-// `argument` is STREAM=SEQ. A position below the sequencer's has no effect.
+// Has no effect unless `seq` is above the stream's position. `hash` is that of the event `seq`.
+void advance_stream(const std::string& name, std::uint64_t seq, std::optional<EventHash> hash,
+                    BackupManifest& manifest) {
+  auto saved = std::ranges::lower_bound(manifest.streams, name, {}, &BackupStream::stream);
+  const bool is_known = saved != manifest.streams.end() && saved->stream == name;
+  if (seq <= (is_known ? saved->position : 0)) return;
+  StreamState state;
+  if (is_known) {
+    state = get_or_throw(decode_from_string<StreamState>(saved->state));
+  } else {
+    saved = manifest.streams.insert(saved, {name});
+  }
+  if (hash) {
+    state.jump_to_event(seq, *hash);
+  } else {
+    state.jump_to(seq);
+  }
+  *saved = {name, state.get_position(), state.encode_for_version(kNewestClusterVersion)};
+}
+
+// `argument` is STREAM=SEQ.
 void raise_position(std::string_view argument, BackupManifest& manifest) {
   const std::size_t separator = argument.rfind('=');
   const std::string name(argument.substr(0, separator));
@@ -120,17 +142,7 @@ void raise_position(std::string_view argument, BackupManifest& manifest) {
                 "a source's offsets with `start`, or let a producer send noops up to its seq",
                 quote_text(name));
   }
-  auto saved = std::ranges::lower_bound(manifest.streams, name, {}, &BackupStream::stream);
-  const bool is_known = saved != manifest.streams.end() && saved->stream == name;
-  if (std::cmp_less_equal(seq, is_known ? saved->position : 0)) return;
-  StreamState state;
-  if (is_known) {
-    state = get_or_throw(decode_from_string<StreamState>(saved->state));
-  } else {
-    saved = manifest.streams.insert(saved, {name});
-  }
-  state.jump_to(seq);
-  *saved = {name, state.get_position(), state.encode_for_version(kNewestClusterVersion)};
+  advance_stream(name, static_cast<std::uint64_t>(seq), std::nullopt, manifest);
 }
 
 void export_section(const Snapshot& snapshot, PartitionId partition, ExportSection section,
@@ -205,6 +217,11 @@ void recover_backup(const RecoverOptions& options) {
     std::vector<MetadataUpdate>& metadata = manifest.extension.source_metadata;
     if (std::ranges::count(metadata, kLostSourcesKey, &MetadataUpdate::key) == 0)
       metadata.push_back({std::string(kLostSourcesKey), ""});
+  }
+  for (const auto& [name, event] : plan.read_last_events()) {
+    // The streams of an import are consistent only as a whole, and a WAL may have only some.
+    if (is_restore_stream(name) || is_import_stream(name)) continue;
+    advance_stream(name, event.seq, event.hash, manifest);
   }
   for (const std::string& argument : options.positions) raise_position(argument, manifest);
   export_partitions(plan, options.output_directory, manifest);

@@ -4,6 +4,7 @@
 #include <gmock/gmock.h>
 
 #include "base/codec.h"
+#include "format/position_slice.h"
 #include "format/sequencer_files.h"
 #include "format/storage_files.h"
 
@@ -39,6 +40,14 @@ TEST(GoldenBytesTest, StorageFiles) {
                   "01040506070809140100010405736c696365");
   expect_encoding(StoredTopologyFile{Epoch(5), {.is_rebalancing = true}}, "05000001");
   expect_encoding(StoredCheckpointHeader{PartitionId(4), {Epoch(6), 7}}, "040607");
+}
+
+TEST(GoldenBytesTest, PositionSlice) {
+  StoredPositionSlice slice{.last_events = {{"s", 5, 6}}};
+  slice.mark_as_changed(PartitionId(65));
+  EXPECT_TRUE(slice.is_changed(PartitionId(65)));
+  EXPECT_FALSE(slice.is_changed(PartitionId(1)) || slice.is_changed(PartitionId(129)));
+  expect_encoding(VersionedPositionSlice{slice}, "0200020101730506");
 }
 
 TEST(GoldenBytesTest, StreamState) {

@@ -51,7 +51,7 @@ struct Subscribe {
 };
 
 struct PartitionSlice {
-  PartitionId partition;     // Or kReplicatedSliceId.
+  PartitionId partition;     // Or kReplicatedSliceId, or kPositionSliceId, which has no records.
   std::string_view records;  // A record sequence from SlicedRecords.
 };
 
@@ -62,7 +62,7 @@ struct DeliveredEpoch {
   // About once a second. Replicas report the digest of their state at this epoch.
   bool is_digest_epoch = false;
   std::optional<Catalog> catalog;  // Present if this epoch changes it.
-  // Non-empty slices only: those of Subscribe in its order, then the replicated slice.
+  // Non-empty slices only: those of Subscribe in its order, the replicated and the position slice.
   std::vector<PartitionSlice> slices;
 };
 

@@ -7,6 +7,7 @@
 #include <map>
 #include <vector>
 
+#include "format/position_slice.h"
 #include "model/record.h"
 #include "rpc/gateway_messages.h"
 #include "rpc/server_context.h"
@@ -68,6 +69,7 @@ class FakeStorage {
       timestamp = epoch.timestamp;
       if (epoch.catalog) catalog_ = *epoch.catalog;
       for (const PartitionSlice& slice : epoch.slices) {
+        if (slice.partition == kPositionSliceId) continue;
         for (ByteReader reader(slice.records); !reader.is_at_end();) {
           Record record;
           ASSERT_TRUE(decode_record(reader.read_string(), record));

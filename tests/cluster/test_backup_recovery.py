@@ -86,8 +86,8 @@ def test_replicas_supply_the_epochs_that_no_sequencer_has(
     directories = [old_sequencer, *list_directories(cluster, "storage")[1:]]
 
     output = run_recovery(directories, tmp_path / "replayed").stdout
-    position = parse_positions(output)[STREAM]
-    assert 0 < position < len(load.events) and "late" not in parse_positions(output)
+    positions = parse_positions(output)
+    assert positions[STREAM] == len(load.events) and positions["late"] == 1
     verification = run_command("backup", "verify", tmp_path / "replayed").stdout
     assert "the streams and sources are of epoch" in verification
     client = restore_backup(start_cluster, tmp_path / "replayed")
@@ -95,7 +95,7 @@ def test_replicas_supply_the_epochs_that_no_sequencer_has(
     client.append_events([delete_node(("Late", 1))], "other")
     assert_graph_equals(client, load.graphs[-1])
     reply = client.post_events(STREAM, load.events, 1).get_success_body()
-    assert reply["skipped_count"] == position
+    assert reply["skipped_count"] == len(load.events)
     assert_graph_equals(client, load.graphs[-1])
 
     flags = ["--position", f"{STREAM}={len(load.events)}", "--position", "late=1"]
@@ -105,6 +105,45 @@ def test_replicas_supply_the_epochs_that_no_sequencer_has(
     assert client.post_events("late", [NOOP], 1).error_code == "SEQUENCE_CONFLICT"
     assert client.post_events(STREAM, load.events, 1).body["skipped_count"] == len(load.events)
     assert_graph_equals(client, load.graphs[-1])
+
+
+@pytest.mark.parametrize("max_delivery_bytes", [None, 64])
+def test_repeated_events_are_not_applied_again(
+    start_cluster: StartCluster, tmp_path: Path, max_delivery_bytes: int | None
+) -> None:
+    settings = {"max_delivery_bytes": max_delivery_bytes} if max_delivery_bytes else {}
+    cluster = start_cluster(**UNREPLICATED_LAYOUT, settings=settings)
+    client = cluster.create_client()
+    client.put_schema(SCHEMA)
+    people = make_people(range(1000))
+    client.append_events(people, "orders%2F0")
+    client.append_events([delete_node(("Person", index)) for index in range(1, 1000)], "deletes")
+    kill_nodes(cluster)
+    output = run_recovery(list_directories(cluster, "storage"), tmp_path / "backup").stdout
+    assert parse_producer_positions(output) == {"orders/0": 1000, "deletes": 999}
+
+    client = restore_backup(start_cluster, tmp_path / "backup")
+    assert client.post_events("orders%2F0", people, 1).body["skipped_count"] == 1000
+    assert client.post_events("orders%2F0", people[:10], 1).error_code == "SEQUENCE_CONFLICT"
+    assert client.post_events("orders%2F0", [NOOP], 1000).error_code == "SEQUENCE_CONFLICT"
+    client.post_events("orders%2F0", make_people([2000]), 1001).get_success_body()
+    assert fetch_person_ids(client) == [0, 2000]
+
+
+def test_position_is_not_ahead_of_a_partition(start_cluster: StartCluster, tmp_path: Path) -> None:
+    cluster = start_cluster(**UNREPLICATED_LAYOUT)
+    client = cluster.create_client()
+    client.put_schema(SCHEMA)
+    client.append_events(make_people([100]))
+    cluster.signal_nodes([cluster.get_nodes("storage")[0]["id"]], signal.SIGKILL)
+    # The records of the other partition do not show that the first lacks any.
+    people = [upsert_node(("Person", index), name=MARKER) for index in range(50)]
+    assert client.post_events("events", people, 2, wait="accepted").status == 202
+    wait_for_marker(list_directories(cluster, "storage")[1] / "storage/wal")
+    cluster.stop_nodes()
+    output = run_recovery(list_directories(cluster, "storage"), tmp_path / "backup").stdout
+    assert parse_producer_positions(output) == {"events": 1}
+    assert fetch_person_ids(restore_backup(start_cluster, tmp_path / "backup")) == [100]
 
 
 def test_checkpoints_and_split_hub_are_recovered_without_a_sequencer(
@@ -171,7 +210,7 @@ def test_epoch_that_a_partition_lacks_is_omitted(
     directories += list_directories(cluster, "sequencer") if has_sequencer else []
     output = run_recovery(directories, tmp_path / "backup").stdout
     assert "are omitted" in output
-    assert parse_producer_positions(output) == ({"events": 1} if has_sequencer else {})
+    assert parse_producer_positions(output) == {"events": 1}
     assert fetch_person_ids(restore_backup(start_cluster, tmp_path / "backup")) == [100]
 
 
@@ -411,6 +450,8 @@ def test_old_sequencer_without_a_common_epoch_needs_a_confirmation(
     settings = {**CHECKPOINT_SETTINGS, "wal_segment_bytes": 1 << 16}
     cluster = start_cluster(**SINGLE_LAYOUT, settings=settings)
     cluster.create_client().append_events([NOOP], "early")
+    # This entry records that the first is closed.
+    cluster.create_client().append_events([NOOP])
     cluster.stop_nodes()
     old_sequencer = shutil.copytree(list_directories(cluster, "sequencer")[0], tmp_path / "old")
     [directory] = list_directories(cluster, "storage")
@@ -436,18 +477,26 @@ def test_older_checkpoint_breaks_the_tie_between_replicas(
     cluster = start_cluster(**UNREPLICATED_LAYOUT, settings=CHECKPOINT_SETTINGS)
     cluster.create_client().put_schema(SCHEMA)
     cluster.create_client().append_events(make_people([-1]))
-    cluster.stop_nodes()
     directory, lagging = list_directories(cluster, "storage")
+    # The links keep the segments that the checkpoint releases.
+    (tmp_path / "segments").mkdir()
+    for path in directory.glob("storage/wal/[0-9]*.wal"):
+        (tmp_path / "segments" / path.name).hardlink_to(path)
+    lagging_id = cluster.get_nodes("storage")[1]["id"]
+    cluster.signal_nodes([lagging_id], signal.SIGKILL)
     lagging = shutil.copytree(lagging, tmp_path / "lagging")
-    cluster.start_nodes()
+    cluster.start_node(lagging_id)
     people = [upsert_node(("Person", index), name=MARKER) for index in range(20_000)]
     cluster.create_client().append_events(people)
     wait_until(lambda: list(directory.glob("storage/checkpoints/*[0-9]")), "a checkpoint")
+    # A delete reaches every partition, so the WAL continues beyond the checkpoint.
+    cluster.create_client().append_events([delete_node(("Person", -1))])
     cluster.stop_nodes()
     # Both end at one epoch, but only the copy can be loaded at the lagging partition's last epoch.
     replayable = shutil.copytree(directory, tmp_path / "replayable")
     for path in replayable.glob("storage/checkpoints/*"):
         path.unlink()
+    shutil.copytree(tmp_path / "segments", replayable / "storage/wal", dirs_exist_ok=True)
 
     result = run_recovery([directory, lagging], tmp_path / "backup", "--allow-loss", check=False)
     assert "no epoch in common" in result.stderr

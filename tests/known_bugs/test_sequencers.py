@@ -7,26 +7,10 @@ from typing import Callable
 
 import pytest
 from harness.client import wait_until
-from harness.cluster import BINARY, Cluster, run_command
+from harness.cluster import BINARY, Cluster
 from harness.host_rollback import grow_and_roll_back, start_rolled_back_host
 
 NOOP = {"op": "noop"}
-
-
-@pytest.mark.xfail(strict=True, reason="LOSS-29")
-def test_recovery_has_the_positions_that_no_sequencer_has(
-    start_cluster: Callable[..., Cluster], tmp_path: Path
-) -> None:
-    cluster = start_cluster(partitions=1)
-    cluster.wait_until_healthy()
-    cluster.create_client().put_schema({"nodes": {"A": {"id": "int"}}})
-    cluster.signal_nodes(["n1"], signal.SIGKILL)
-    cluster.create_client().append_events([{"op": "upsert_node", "label": "A", "id": 1}])
-    cluster.stop_nodes()
-    nodes = [cluster.get_node("n1"), *cluster.get_nodes("storage")]
-    directories = [node["data_dir"] for node in nodes]
-    result = run_command("backup", "recover", *directories, "--to", tmp_path / "backup")
-    assert '"events": 1' in result.stdout
 
 
 @pytest.mark.xfail(strict=True, reason="CRASH-27")

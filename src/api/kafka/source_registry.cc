@@ -56,11 +56,12 @@ Status check_latest_is_unambiguous(const EpochTimeline& timeline, std::string_vi
     start_json +=
         fmt::format("{}\"{}\": {}", partition == 0 ? "" : ", ", partition, end_offsets[partition]);
   }
-  return make_error(ErrorCode::kInvalidRequest,
-                    "`backup recover` may have lost an earlier source {}, for which \"latest\" "
-                    "would skip the messages since the failure; set \"start\" to \"earliest\" or to "
-                    "offsets from before the failure, or for a new source to the end offsets {{{}}}",
-                    quote_text(name), start_json);
+  return make_error(
+      ErrorCode::kInvalidRequest,
+      "`backup recover` may have lost an earlier source {}, for which \"latest\" "
+      "would skip the messages since the failure; set \"start\" to \"earliest\" or to "
+      "offsets from before the failure, or for a new source to the end offsets {{{}}}",
+      quote_text(name), start_json);
 }
 
 Status validate_mapping(const SourceDefinition& definition, const CatalogPtr& catalog) {

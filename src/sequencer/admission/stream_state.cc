@@ -11,10 +11,6 @@ namespace {
 
 using format::kEventSampleInterval;
 
-EventHash hash_record(std::string_view record) {
-  return static_cast<EventHash>(XXH3_64bits(record.data(), record.size()));
-}
-
 using BlockHashes = std::array<EventHash, kEventSampleInterval>;
 
 EventHash compute_block_checksum(const BlockHashes& hashes) {
@@ -22,6 +18,10 @@ EventHash compute_block_checksum(const BlockHashes& hashes) {
 }
 
 }  // namespace
+
+EventHash hash_record(std::string_view record) {
+  return static_cast<EventHash>(XXH3_64bits(record.data(), record.size()));
+}
 
 std::optional<EventHash> HashWindow::find_hash(std::uint64_t age) const {
   if (age >= get_size()) return std::nullopt;
@@ -67,17 +67,18 @@ void StreamState::append_block_checksum(std::uint64_t last_seq) {
   block_checksums_.append_hash(compute_block_checksum(hashes));
 }
 
+void StreamState::append_event(EventHash hash) {
+  if (++position_ == 1) first_hash_ = hash;
+  recent_hashes_.append_hash(hash);
+  if (position_ % kEventSampleInterval != 0) return;
+  sampled_hashes_.append_hash(hash);
+  append_block_checksum(position_);
+}
+
 void StreamState::append_records(std::string_view records) {
   resize_recent_window();
   ByteReader reader(records);
-  while (!reader.is_at_end()) {
-    const EventHash hash = hash_record(reader.read_string());
-    if (++position_ == 1) first_hash_ = hash;
-    recent_hashes_.append_hash(hash);
-    if (position_ % kEventSampleInterval != 0) continue;
-    sampled_hashes_.append_hash(hash);
-    append_block_checksum(position_);
-  }
+  while (!reader.is_at_end()) append_event(hash_record(reader.read_string()));
   GRAPH_CHECK(reader.is_ok(), "the record with seq {} is truncated", position_);
 }
 
@@ -86,6 +87,11 @@ void StreamState::jump_to(std::uint64_t position) {
   recent_hashes_.clear_hashes();
   sampled_hashes_.clear_hashes();
   block_checksums_.clear_hashes();
+}
+
+void StreamState::jump_to_event(std::uint64_t seq, EventHash hash) {
+  if (seq > position_ + 1) jump_to(seq - 1);
+  append_event(hash);
 }
 
 std::optional<EventHash> StreamState::find_hash(std::uint64_t seq) const {

@@ -15,6 +15,8 @@ namespace epochgraph {
 
 using EventHash = std::uint32_t;
 
+EventHash hash_record(std::string_view record);
+
 // The newest hashes of a sequence. Copies share their full blocks.
 class HashWindow {
  public:
@@ -62,6 +64,8 @@ class StreamState {
   void append_records(std::string_view records);
   // Advances the position without records; earlier events can then no longer be compared.
   void jump_to(std::uint64_t position);
+  // Advances the position to `seq`, which is above it, and whose event has `hash`.
+  void jump_to_event(std::uint64_t seq, EventHash hash);
   // Returns the seq of the first record that is known to differ from the accepted event.
   std::optional<std::uint64_t> find_conflict(std::uint64_t first_seq,
                                              std::string_view records) const;
@@ -81,6 +85,7 @@ class StreamState {
 
   std::optional<EventHash> find_hash(std::uint64_t seq) const;
   void resize_recent_window();
+  void append_event(EventHash hash);
   // For the block that ends at `last_seq`, from the recent hashes.
   void append_block_checksum(std::uint64_t last_seq);
 

@@ -1,6 +1,7 @@
 #include "sequencer/feed/slice_cache.h"
 
 #include "base/codec.h"
+#include "format/position_slice.h"
 
 namespace epochgraph {
 namespace {
@@ -9,6 +10,36 @@ namespace {
 constexpr std::size_t kMaxInlineBytes = std::size_t{128} << 10;
 constexpr std::size_t kMaxRunningCount = 4;
 
+// Storage servers do not charge the position slice to their memory or disk.
+constexpr std::size_t kMaxPositionSliceBytes = std::size_t{256} << 10;
+constexpr std::size_t kMaxBytesPerLastEvent = 20;  // Without the stream's name.
+
+std::string encode_position_slice(const EpochEntry& entry, const SlicedRecords& records,
+                                  const Catalog& catalog) {
+  if (catalog.cluster_version < kThirdClusterVersion) return {};
+  format::StoredPositionSlice slice;
+  for (PartitionId partition; partition.value < catalog.get_partition_count(); ++partition) {
+    if (records.get_max_slice_size(partition) > 0) slice.mark_as_changed(partition);
+  }
+  std::map<std::string_view, const LoggedBatch*> last_batches;
+  for (const LoggedBatch& batch : entry.batches) {
+    // A Kafka offset is valid only with its source's metadata, such as the quarantine.
+    if (!batch.is_backfill() && batch.kind == StreamKind::kSequence && !batch.records.empty())
+      last_batches[batch.stream] = &batch;
+  }
+  std::size_t byte_count = 0;
+  for (const auto& [stream, batch] : last_batches) {
+    byte_count += stream.size() + kMaxBytesPerLastEvent;
+    if (byte_count > kMaxPositionSliceBytes) break;
+    std::string_view last_record;
+    for (ByteReader reader(batch->records); !reader.is_at_end();) {
+      last_record = reader.read_string();
+    }
+    slice.last_events.push_back({stream, batch->last_position, hash_record(last_record)});
+  }
+  return encode_to_string(format::VersionedPositionSlice{std::move(slice)});
+}
+
 SliceCache::Slices slice_entry(const raft::SharedBytes& payload, const Catalog& catalog) {
   const Result<EpochEntry> entry = decode_from_string<EpochEntry>(payload.get_view());
   std::vector<std::string_view> record_sequences;
@@ -16,8 +47,9 @@ SliceCache::Slices slice_entry(const raft::SharedBytes& payload, const Catalog& 
   for (const LoggedBatch& batch : entry->batches) {
     (batch.is_backfill() ? backfill_records : record_sequences.emplace_back()) = batch.records;
   }
-  return {payload,
-          SlicedRecords(record_sequences, catalog, SliceLayout::kShared, backfill_records)};
+  SlicedRecords records(record_sequences, catalog, SliceLayout::kShared, backfill_records);
+  std::string position_slice = encode_position_slice(*entry, records, catalog);
+  return {payload, std::move(records), std::move(position_slice)};
 }
 
 }  // namespace

@@ -19,10 +19,13 @@ namespace epochgraph {
 class SliceCache {
  public:
   struct Slices {
-    std::uint64_t get_memory_size() const { return payload.get_size() + records.get_memory_size(); }
+    std::uint64_t get_memory_size() const {
+      return payload.get_size() + records.get_memory_size() + position_slice.size();
+    }
 
     raft::SharedBytes payload;  // `records` points into it.
     SlicedRecords records;
+    std::string position_slice;  // Empty before cluster version 3.
   };
 
   // The references outlive the cache. Calls `on_ready` when a worker has sliced an epoch.

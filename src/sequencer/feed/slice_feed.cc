@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "format/position_slice.h"
+
 namespace epochgraph {
 namespace {
 
@@ -174,7 +176,9 @@ bool SliceFeed::send_delivery(const Key& key, Subscription& subscription, Epoch 
     DeliveredEpoch epoch{
         previous.position, record.position, record.timestamp,
         previous.timestamp / kDigestIntervalMs != record.timestamp / kDigestIntervalMs};
+    std::string position_slice;
     if (subscription.transfer) {
+      position_slice = subscription.transfer->slices->position_slice;
       delivery.part_count = subscription.transfer->part_count;
       byte_count += subscription.transfer->byte_count;
       subscription.transfer.reset();
@@ -196,6 +200,12 @@ bool SliceFeed::send_delivery(const Key& key, Subscription& subscription, Epoch 
         epoch.slices.push_back({partition, slice_buffers.emplace_back(std::move(slice))});
         byte_count += epoch.slices.back().records.size();
       }
+      position_slice = slices->position_slice;
+    }
+    if (!position_slice.empty() && !subscription.partitions.empty()) {
+      byte_count += position_slice.size();
+      epoch.slices.push_back(
+          {kPositionSliceId, slice_buffers.emplace_back(std::move(position_slice))});
     }
     if (record.catalog != previous.catalog) {
       epoch.catalog = *record.catalog;

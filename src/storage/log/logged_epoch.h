@@ -8,10 +8,19 @@
 #include <string>
 #include <vector>
 
+#include "format/position_slice.h"
 #include "model/slicer.h"
 #include "storage/replica.h"
 
 namespace epochgraph::storage {
+
+inline bool is_record_slice(const PartitionSlice& slice) {
+  return slice.partition != kPositionSliceId;
+}
+
+inline bool has_records(const DeliveredEpoch& epoch) {
+  return std::ranges::any_of(epoch.slices, is_record_slice);
+}
 
 struct LoggedEpoch {
   std::vector<PartitionId> partitions;  // Sorted. Those without a slice have an empty one.

@@ -205,7 +205,10 @@ bool Subscription::try_admit_upserts(const DeliveredEpoch& epoch, const PartialE
   const auto has_upsert = [](std::string_view records) {
     return summarize_records(records).last_upsert_number > 0;
   };
-  if (std::ranges::none_of(epoch.slices, has_upsert, &PartitionSlice::records) &&
+  if (std::ranges::none_of(epoch.slices,
+                           [&](const PartitionSlice& slice) {
+                             return is_record_slice(slice) && has_upsert(slice.records);
+                           }) &&
       std::ranges::none_of(partial.slices,
                            [&](const auto& slice) { return has_upsert(slice.second); })) {
     return true;
@@ -331,7 +334,9 @@ void Subscription::handle_delivery(EpochDelivery& delivery) {
       break;
     }
     std::uint64_t epoch_bytes = 0;
-    for (const PartitionSlice& slice : epoch.slices) epoch_bytes += slice.records.size();
+    for (const PartitionSlice& slice : epoch.slices) {
+      if (is_record_slice(slice)) epoch_bytes += slice.records.size();
+    }
     const std::uint64_t catalog_bytes = compute_catalog_charge(epoch);
     if (!try_charge_epoch(epoch_bytes + catalog_bytes, 0) ||
         !try_admit_upserts(epoch, partial, delivery) ||
@@ -389,7 +394,7 @@ void Subscription::submit_record(std::string bytes) {
       partitions_.empty() ? WalPosition() : dependencies_.wal.append_record(bytes);
   PendingEpoch pending = *decode_logged_epoch(std::move(bytes), wal_position);
   const DeliveredEpoch& epoch = pending.record.epoch;
-  const bool has_changes = !partitions_.empty() && (!epoch.slices.empty() || epoch.catalog);
+  const bool has_changes = !partitions_.empty() && (has_records(epoch) || epoch.catalog);
   // Empty epochs too must not queue without bound behind a blocked disk.
   const bool needs_sync = has_changes || dependencies_.wal.get_unsynced_bytes() > kWindowBytes;
   unconsumed_epochs_.push_back(

@@ -29,7 +29,7 @@ ReplayBatch::StepResult ReplayBatch::run_step(Replica& replica, Cursor& cursor,
     cursor.has_begun_epoch = true;
     return StepResult::kProgressed;
   }
-  if (!epoch.slices.empty() && !guard.try_charge_apply_step(partition, kStepBudget))
+  if (has_records(epoch) && !guard.try_charge_apply_step(partition, kStepBudget))
     return StepResult::kOutOfMemory;
   if (partition.has_replicated_work()) {
     partition.apply_replicated_step(kStepBudget);

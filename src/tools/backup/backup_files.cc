@@ -88,13 +88,15 @@ std::string BackupManifest::format_positions() const {
     text += fmt::format(": {}\n", position);
   }
   if (!extension.stream_epoch) return text;
-  return text + fmt::format(
-                    "The graph is of epoch {}, but the streams and sources are of epoch {}, except "
-                    "as set by --position. The graph may already have later events of any stream, "
-                    "which are applied again if they are sent again. A Kafka source that is "
-                    "created again needs a start before the failure: the restored cluster "
-                    "refuses \"latest\". See docs/backup.md.\n",
-                    epoch, *extension.stream_epoch);
+  return text +
+         fmt::format(
+             "The graph is of epoch {}, but the streams and sources are of epoch {}, except "
+             "as set by --position or found in the replicas' WALs. The graph may already have "
+             "later events of a Kafka source or of a stream that was idle throughout those WALs, "
+             "which are applied again if they are sent again. A Kafka source that is "
+             "created again needs a start before the failure: the restored cluster "
+             "refuses \"latest\". See docs/backup.md.\n",
+             epoch, *extension.stream_epoch);
 }
 
 std::string BackupManifest::format_sources() const {

@@ -39,6 +39,10 @@ bool is_record_stream(const std::string& name) {
 
 }  // namespace
 
+bool is_import_stream(const std::string& name) {
+  return find_import_suffix(name) == "" || decode_id_ranges(name) || is_record_stream(name);
+}
+
 ImportStreams::ImportStreams(ApiClient& client, Duration retry_duration)
     : client_(client), retry_duration_(retry_duration) {
   fetch_streams();
@@ -65,8 +69,7 @@ void ImportStreams::fetch_streams() {
 
 std::optional<std::string> ImportStreams::find_live_stream() const {
   for (const auto& [name, accepted_seq] : accepted_seqs_) {
-    if (find_import_suffix(name) != "" && !decode_id_ranges(name) && !is_record_stream(name))
-      return name;
+    if (!is_import_stream(name)) return name;
   }
   return std::nullopt;
 }

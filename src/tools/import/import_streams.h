@@ -71,6 +71,9 @@ struct FilePeriodRecord {
   std::vector<TimestampRange> timestamp_ranges;
 };
 
+// True for the streams of an import's events and of its records.
+bool is_import_stream(const std::string& name);
+
 class ImportStreams {
  public:
   // Fetches the streams. `client` outlives this object.

@@ -9,6 +9,16 @@
 #include "tools/recovery/stored_log.h"
 
 namespace epochgraph {
+namespace {
+
+// Empty for an epoch without events, and before cluster version 3.
+format::StoredPositionSlice decode_position_slice(const storage::LoggedEpoch& record) {
+  const std::string_view bytes = record.find_slice(kPositionSliceId);
+  if (bytes.empty()) return {};
+  return get_or_throw(decode_from_string<format::VersionedPositionSlice>(bytes)).value;
+}
+
+}  // namespace
 
 RecoveryPlan::RecoveryPlan(const std::vector<StoppedNode>& nodes) {
   for (const auto& [data_directory, id] : nodes) {
@@ -125,10 +135,18 @@ void RecoveryPlan::find_incomplete_wal_epoch() {
       // The replicas of a later placement may have closed further epochs.
       if (epoch.catalog) check_replica_counts(epoch.catalog->topology);
       if (first_incomplete_epoch_ && epoch.position.epoch >= first_incomplete_epoch_->epoch) return;
+      const format::StoredPositionSlice position_slice = decode_position_slice(record);
+      for (PartitionId partition; partition.value < partitions_.last_epochs.size(); ++partition) {
+        if (position_slice.is_changed(partition) &&
+            partitions_.last_epochs[partition.value] < epoch.position.epoch) {
+          return record_incomplete_epoch({epoch.position.epoch, partition});
+        }
+      }
       std::vector<std::string_view> record_sequences;
       for (const PartitionSlice& slice : epoch.slices) {
         // The replicated slice may hold a backfill, which does not change the owners of its nodes.
-        if (slice.partition != kReplicatedSliceId) record_sequences.push_back(slice.records);
+        if (storage::is_record_slice(slice) && slice.partition != kReplicatedSliceId)
+          record_sequences.push_back(slice.records);
       }
       if (const auto partition = partitions_.find_incomplete_partition(
               epoch.position.epoch, epoch.catalog.has_value(), record_sequences)) {
@@ -169,6 +187,23 @@ void RecoveryPlan::select_sequencer_state(const std::vector<StoppedNode>& nodes)
         fmt::format("a restore was incomplete at epoch {}, the last in a sequencer's log",
                     sequencer_state_->position.epoch));
   }
+}
+
+// An epoch with a position slice precedes the first incomplete one only if every partition has its
+// changes, so no position is ahead of the graph.
+std::map<std::string, LastEvent> RecoveryPlan::read_last_events() const {
+  std::map<std::string, LastEvent> last_events;
+  for (const StorageNode& node : storage_nodes_) {
+    node.files.visit_records([&](const storage::LoggedEpoch& record) {
+      if (record.epoch.position.epoch > epoch_) return;
+      const format::StoredPositionSlice slice = decode_position_slice(record);
+      for (const auto& [stream, seq, hash] : slice.last_events) {
+        LastEvent& last_event = last_events[std::string(stream)];
+        if (seq > last_event.seq) last_event = {seq, hash};
+      }
+    });
+  }
+  return last_events;
 }
 
 void RecoveryPlan::add_loss_cause(std::string cause) {

@@ -19,6 +19,11 @@ struct StoppedNode {
   ServerId id;
 };
 
+struct LastEvent {
+  std::uint64_t seq = 0;
+  EventHash hash = 0;
+};
+
 class RecoveryPlan {
  public:
   // `nodes` belong to one cluster. Fails if their files do not make up one graph.
@@ -33,6 +38,8 @@ class RecoveryPlan {
   const Catalog& get_catalog() const { return *partitions_.catalog; }
   // Not after get_epoch(). Absent if no sequencer has a usable state.
   const std::optional<ReplicatedState>& get_sequencer_state() const { return sequencer_state_; }
+  // For each stream with sequence numbers, the last event up to get_epoch() that a WAL names.
+  std::map<std::string, LastEvent> read_last_events() const;
   const HistoryChain& get_history_chain() const { return history_chain_; }
   // Each names a cause for which the graph may lack acknowledged events.
   const std::vector<std::string>& get_loss_causes() const { return loss_causes_; }

@@ -42,7 +42,9 @@ StoredLog read_stored_log(const std::string& data_directory, const CommittedPosi
     return {};
   }
   ReplicatedState state = std::move(loaded.snapshot_state).value_or(ReplicatedState());
-  StoredLog result{.committed_positions = {state.position}, .snapshot_epoch = state.position.epoch, .closed_epoch = state.closed_epoch};
+  StoredLog result{.committed_positions = {state.position},
+                   .snapshot_epoch = state.position.epoch,
+                   .closed_epoch = state.closed_epoch};
 
   // The log may end with entries that were never committed, and whose events are in no replica.
   Epoch committed_epoch = state.position.epoch;
