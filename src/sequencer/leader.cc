@@ -230,7 +230,8 @@ void Leader::update_limits(MonotonicTime now) {
     return;
   }
   limit_time_ = now;
-  limits_ = throttle_.compute_limits(history, progress, get_end_offset(), now);
+  limits_ = throttle_.compute_limits(history, raft.get_log().get_voters(), progress,
+                                     get_end_offset(), now);
   apply_leader_memory_limit(history.get_catalog().topology, progress, context.server_id, limits_);
   tuner_.set_spare_memory(find_min_spare_memory(history.get_catalog().topology, progress, now));
   batches_.unblock_streams(limits_.compute_room(get_end_offset()));

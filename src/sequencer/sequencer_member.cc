@@ -245,7 +245,7 @@ void SequencerMember::run_iteration() {
   }
   driver_.flush_output();
   // Slices take several times the memory of their entries. The subscribers move to another member.
-  if (!find_member_with_more_memory(history_.get_catalog().topology, progress_, context_.server_id,
+  if (!find_member_with_more_memory(raft_.get_log().get_voters(), progress_, context_.server_id,
                                     now)) {
     wakeup_time = std::min(wakeup_time, slice_feed_.send_epochs(progress_.get_closed_epoch()));
   }

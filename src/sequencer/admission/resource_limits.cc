@@ -14,7 +14,7 @@ struct ServerHeadroom {
   BatchCost surcharge;  // Of the batches after `base_offset`.
 };
 
-// The live replicas of a partition, or the live sequencers.
+// The live replicas of a partition, or the live voters.
 using ServerGroup = absl::InlinedVector<ServerHeadroom, 5>;
 
 // Lowers `limit` to the offset that `required_count` servers of `group` can take, or all of them if
@@ -98,11 +98,11 @@ void apply_leader_memory_limit(const Topology& topology, const ProgressTable& pr
   if (limit.end_offset < limits.growth_costs.log.end_offset) limits.growth_costs.log = limit;
 }
 
-std::optional<ServerId> find_member_with_more_memory(const Topology& topology,
+std::optional<ServerId> find_member_with_more_memory(std::span<const ServerId> voters,
                                                      const ProgressTable& progress, ServerId server,
                                                      MonotonicTime now) {
   if (!is_below_memory_reserve(progress.find_member_headroom(server))) return std::nullopt;
-  std::vector<ServerId> members = topology.get_sequencers();
+  std::vector<ServerId> members(voters.begin(), voters.end());
   const std::size_t majority_count = members.size() / 2 + 1;
   std::erase_if(members, [&](ServerId member) {
     const RecordedHeadroom* headroom = progress.find_member_headroom(member);
@@ -160,8 +160,9 @@ std::map<ServerId, std::uint64_t> compute_follower_windows(const Topology& topol
   return windows;
 }
 
-void apply_resource_limits(const EpochHistory& history, const ProgressTable& progress,
-                           const CostLedger& ledger, MonotonicTime now, IngestLimits& limits) {
+void apply_resource_limits(const EpochHistory& history, std::span<const ServerId> voters,
+                           const ProgressTable& progress, const CostLedger& ledger,
+                           MonotonicTime now, IngestLimits& limits) {
   const Topology& topology = history.get_catalog().topology;
   for (PartitionId partition; partition.value < topology.partitions.size(); ++partition) {
     const std::vector<ServerId>& replicas = topology.partitions[partition.value].replicas;
@@ -183,15 +184,16 @@ void apply_resource_limits(const EpochHistory& history, const ProgressTable& pro
     lower_storage_limits(group, replicas.size(), topology, limits);
   }
 
-  const std::vector<ServerId> members = topology.get_sequencers();
   ServerGroup group;
-  for (const ServerId member : members) {
+  for (const ServerId member : voters) {
+    // After a restart, the voters of the log's end can be newer than the applied catalog.
+    if (topology.find_server(member) == nullptr) continue;
     const RecordedHeadroom* headroom = progress.find_member_headroom(member);
     if (headroom != nullptr && headroom->is_current(now)) {
       group.push_back({member, headroom->base_offset, headroom->resources});
     }
   }
-  const std::size_t majority_count = members.size() / 2 + 1;
+  const std::size_t majority_count = voters.size() / 2 + 1;
   for (const auto resource : {&ResourceHeadroom::memory, &ResourceHeadroom::disk}) {
     lower_limit(group, majority_count, resource, &Headroom::growth_log_bytes, topology,
                 limits.growth_costs.log);

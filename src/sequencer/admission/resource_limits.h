@@ -1,7 +1,8 @@
 // Derives the throttle's limits from the servers' memory and disk space.
 //
 // A storage server that runs out of memory or disk space only falls behind, so the limits are those
-// that a majority of each partition's replicas, and of the sequencers, can meet.
+// that a majority of each partition's replicas, and of the voting sequencers, can
+// meet.
 #pragma once
 
 #include <absl/functional/function_ref.h>
@@ -11,14 +12,15 @@
 namespace epochgraph {
 
 // Lowers `limits`.
-void apply_resource_limits(const EpochHistory& history, const ProgressTable& progress,
-                           const CostLedger& ledger, MonotonicTime now, IngestLimits& limits);
+void apply_resource_limits(const EpochHistory& history, std::span<const ServerId> voters,
+                           const ProgressTable& progress, const CostLedger& ledger,
+                           MonotonicTime now, IngestLimits& limits);
 // Lowers `limits` to the memory of `leader`, which cannot fall behind like another member.
 void apply_leader_memory_limit(const Topology& topology, const ProgressTable& progress,
                                ServerId leader, IngestLimits& limits);
-// If `server` is below its memory reserve and a majority of the members have twice theirs, returns
+// If `server` is below its memory reserve and a majority of `voters` have twice theirs, returns
 // one of them. The fault of a minority then leaves a member that sends epochs.
-std::optional<ServerId> find_member_with_more_memory(const Topology& topology,
+std::optional<ServerId> find_member_with_more_memory(std::span<const ServerId> voters,
                                                      const ProgressTable& progress, ServerId server,
                                                      MonotonicTime now);
 // If `leader` is below its memory reserve, returns the voter that can admit the most, provided that

@@ -77,8 +77,9 @@ std::string describe_limit(const IngestLimit& limit) {
   return "unknown reason";
 }
 
-IngestLimits Throttle::compute_limits(const EpochHistory& history, const ProgressTable& progress,
-                                      std::uint64_t end_offset, MonotonicTime now) {
+IngestLimits Throttle::compute_limits(const EpochHistory& history, std::span<const ServerId> voters,
+                                      const ProgressTable& progress, std::uint64_t end_offset,
+                                      MonotonicTime now) {
   std::vector<PartitionLoad> loads;
   for (PartitionId partition; partition.value < history.get_catalog().get_partition_count();
        ++partition) {
@@ -96,7 +97,7 @@ IngestLimits Throttle::compute_limits(const EpochHistory& history, const Progres
                            static_cast<double>(recent_bytes) * 1000 / kRecentRateIntervalMs};
   IngestLimits limits{compute_limit(loads, offsets, now)};
   ledger_.trim_to(offsets.first);
-  apply_resource_limits(history, progress, ledger_, now, limits);
+  apply_resource_limits(history, voters, progress, ledger_, now, limits);
   return limits;
 }
 

@@ -91,8 +91,9 @@ class Throttle {
   explicit Throttle(const SequencerSettings& settings) : settings_(settings) {}
 
   // `end_offset` includes the uncommitted entries and the open epoch.
-  IngestLimits compute_limits(const EpochHistory& history, const ProgressTable& progress,
-                              std::uint64_t end_offset, MonotonicTime now);
+  IngestLimits compute_limits(const EpochHistory& history, std::span<const ServerId> voters,
+                              const ProgressTable& progress, std::uint64_t end_offset,
+                              MonotonicTime now);
   // Lowers `limits` by the surcharge of a batch in the epoch that starts at `epoch_offset`.
   void charge_batch(std::uint64_t epoch_offset, const BatchCost& cost, IngestLimits& limits);
   // The limit without memory and disk space. `loads` is indexed by PartitionId.

@@ -139,13 +139,13 @@ raft::LogIndex LogTrimmer::compute_retained_index(MonotonicTime now) {
 }
 
 bool LogTrimmer::is_majority_above_disk_reserve(MonotonicTime now) const {
-  const std::vector<ServerId> members = history_.get_catalog().topology.get_sequencers();
+  const std::vector<ServerId>& voters = driver_.get_member().get_log().get_voters();
   const auto has_room = [&](ServerId member) {
     const RecordedHeadroom* headroom = progress_.find_member_headroom(member);
     return headroom != nullptr && headroom->is_current(now) &&
            headroom->resources.disk.growth_log_bytes > 0;
   };
-  return 2 * std::ranges::count_if(members, has_room) > std::ssize(members);
+  return 2 * std::ranges::count_if(voters, has_room) > std::ssize(voters);
 }
 
 raft::LogIndex LogTrimmer::find_budget_index(std::uint64_t byte_count) const {

@@ -1,19 +1,12 @@
-"""The throttle counts a sequencer that does not vote."""
+"""The throttle's majority excludes a sequencer that does not vote."""
 
 import time
-
-import pytest
 
 from harness.cluster import PORTS_PER_RANGE, select_node
 from harness.events import upsert_node
 from harness.memory_limits import compute_limit_bytes, set_memory_limit, skip_under_sanitizer
 
 
-class BugIsPresent(Exception):
-    """Separates the expected failure from a failure of the test's setup."""
-
-
-@pytest.mark.xfail(strict=True, raises=BugIsPresent, reason="CRASH-62")
 def test_one_voter_without_memory_does_not_throttle_upserts(start_cluster) -> None:
     cluster = start_cluster(partitions=1, replicas=1, gateways=1)
     client = cluster.create_client()
@@ -30,6 +23,5 @@ def test_one_voter_without_memory_does_not_throttle_upserts(start_cluster) -> No
     set_memory_limit(follower["pid"], compute_limit_bytes(follower["pid"], -(8 << 20)))
     for seq in range(1, 101):
         reply = client.post_events("s", [upsert_node(("A", 0))], seq, timeout_ms=3000)
-        if reply.error_code == "THROTTLED":
-            raise BugIsPresent(reply.body)
+        assert reply.error_code != "THROTTLED", reply.body
         time.sleep(0.1)
