@@ -8,6 +8,7 @@
 
 #include <algorithm>
 #include <system_error>
+#include <utility>
 
 #include "base/bytes.h"
 #include "io/socket_address.h"
@@ -29,6 +30,11 @@ Error take_tls_error(std::string_view action) {
   return make_error(ErrorCode::kIoError, "{}: {}", action, reason != nullptr ? reason : "closed");
 }
 
+Error make_creation_error() {
+  return make_error(ErrorCode::kUnavailable,
+                    "cannot create a TLS session: no memory, or an invalid host name");
+}
+
 SharedKey derive_shared_key(std::string_view secret) {
   const auto derive_bytes = [&](std::string_view label, std::span<unsigned char> output) {
     HMAC(EVP_sha256(), secret.data(), static_cast<int>(secret.size()), get_unsigned_data(label),
@@ -45,15 +51,17 @@ const std::vector<SharedKey>& get_shared_keys(SSL* connection) {
       SSL_CTX_get_app_data(SSL_get_SSL_CTX(connection)));
 }
 
+// Returns null if an allocation fails.
 SSL_SESSION* create_shared_key_session(SSL* connection, std::span<const unsigned char> key) {
   static constexpr std::array<unsigned char, 2> kAes128GcmSha256{0x13, 0x01};
   SSL_SESSION* session = SSL_SESSION_new();
-  GRAPH_CHECK(
-      session != nullptr && SSL_SESSION_set1_master_key(session, key.data(), key.size()) &&
-          SSL_SESSION_set_cipher(session, SSL_CIPHER_find(connection, kAes128GcmSha256.data())) &&
-          SSL_SESSION_set_protocol_version(session, TLS1_3_VERSION),
-      "{}", take_tls_error("cannot create a TLS session").message);
-  return session;
+  if (session != nullptr && SSL_SESSION_set1_master_key(session, key.data(), key.size()) &&
+      SSL_SESSION_set_cipher(session, SSL_CIPHER_find(connection, kAes128GcmSha256.data())) &&
+      SSL_SESSION_set_protocol_version(session, TLS1_3_VERSION)) {
+    return session;
+  }
+  SSL_SESSION_free(session);
+  return nullptr;
 }
 
 int offer_shared_key(SSL* connection, const EVP_MD* /*digest*/, const unsigned char** identity,
@@ -62,7 +70,7 @@ int offer_shared_key(SSL* connection, const EVP_MD* /*digest*/, const unsigned c
   *identity = shared_key.identity.data();
   *identity_size = shared_key.identity.size();
   *session = create_shared_key_session(connection, shared_key.key);
-  return 1;
+  return *session != nullptr ? 1 : 0;
 }
 
 int find_shared_key(SSL* connection, const unsigned char* identity, std::size_t identity_size,
@@ -73,7 +81,15 @@ int find_shared_key(SSL* connection, const unsigned char* identity, std::size_t 
   });
   *session =
       match != shared_keys.end() ? create_shared_key_session(connection, match->key) : nullptr;
-  return 1;
+  return *session != nullptr || match == shared_keys.end() ? 1 : 0;
+}
+
+// Sets the name that the server's certificate must have.
+bool set_expected_host(SSL* session, const std::string& host) {
+  if (is_numeric_host(host))
+    return X509_VERIFY_PARAM_set1_ip_asc(SSL_get0_param(session), host.c_str()) == 1;
+  return SSL_set1_host(session, host.c_str()) == 1 &&
+         SSL_set_tlsext_host_name(session, host.c_str()) == 1;
 }
 
 }  // namespace
@@ -82,12 +98,21 @@ TlsSession::TlsSession(SSL* session)
     : session_(session),
       received_bytes_(BIO_new(BIO_s_mem())),
       pending_records_(BIO_new(BIO_s_mem())) {
-  SSL_set_bio(session_, received_bytes_, pending_records_);
+  if (session_ != nullptr && received_bytes_ != nullptr && pending_records_ != nullptr) {
+    SSL_set_bio(session_, received_bytes_, pending_records_);
+    return;
+  }
+  SSL_free(std::exchange(session_, nullptr));
+  BIO_free(std::exchange(received_bytes_, nullptr));
+  BIO_free(std::exchange(pending_records_, nullptr));
+  // SSL_get_error would attribute this thread's queued errors to another session.
+  ERR_clear_error();
 }
 
 TlsSession::~TlsSession() { SSL_free(session_); }
 
 Status TlsSession::add_received_bytes(std::string_view wire_bytes) {
+  if (session_ == nullptr) return make_creation_error();
   // OpenSSL consumes nothing after close_notify, so the buffer would grow without a limit.
   if ((SSL_get_shutdown(session_) & SSL_RECEIVED_SHUTDOWN) != 0) return {};
   const int size = static_cast<int>(wire_bytes.size());
@@ -96,6 +121,7 @@ Status TlsSession::add_received_bytes(std::string_view wire_bytes) {
 }
 
 Result<std::size_t> TlsSession::read_plain_text(std::span<char> buffer) {
+  if (session_ == nullptr) return make_creation_error();
   if (BIO_ctrl_pending(received_bytes_) == 0 && SSL_has_pending(session_) == 0) return 0;
   std::size_t size = 0;
   const int result = SSL_read_ex(session_, buffer.data(), buffer.size(), &size);
@@ -104,6 +130,7 @@ Result<std::size_t> TlsSession::read_plain_text(std::span<char> buffer) {
 }
 
 Status TlsSession::write_records(std::string& plain_text, std::string& wire_bytes) {
+  if (session_ == nullptr) return make_creation_error();
   if (!is_established()) {
     const int result = SSL_do_handshake(session_);
     if (result != 1) RETURN_IF_ERROR(check_result(result));
@@ -123,16 +150,22 @@ Status TlsSession::write_records(std::string& plain_text, std::string& wire_byte
 }
 
 void TlsSession::write_shutdown(std::string& wire_bytes) {
+  if (session_ == nullptr) return;
   if (is_established()) SSL_shutdown(session_);
   ERR_clear_error();
   take_records(wire_bytes);
 }
 
-bool TlsSession::is_established() const { return SSL_is_init_finished(session_) == 1; }
+bool TlsSession::is_established() const {
+  return session_ != nullptr && SSL_is_init_finished(session_) == 1;
+}
 
-bool TlsSession::has_pending_records() const { return BIO_ctrl_pending(pending_records_) > 0; }
+bool TlsSession::has_pending_records() const {
+  return session_ != nullptr && BIO_ctrl_pending(pending_records_) > 0;
+}
 
 void TlsSession::release_buffers(std::size_t max_retained_bytes) {
+  if (session_ == nullptr) return;
   for (BIO* const bio : {received_bytes_, pending_records_}) {
     if (BIO_ctrl_pending(bio) > 0) continue;
     BUF_MEM* buffer = nullptr;
@@ -210,23 +243,18 @@ TlsContextPtr TlsContext::create_with_shared_secret(
 
 std::unique_ptr<TlsSession> TlsContext::create_server_session() const {
   SSL* session = SSL_new(context_);
-  SSL_set_accept_state(session);
+  if (session != nullptr) SSL_set_accept_state(session);
   return std::make_unique<TlsSession>(session);
 }
 
 std::unique_ptr<TlsSession> TlsContext::create_client_session(const std::string& host) const {
   SSL* session = SSL_new(context_);
+  if (session == nullptr) return std::make_unique<TlsSession>(nullptr);
   SSL_set_connect_state(session);
   // A shared-key context trusts no authority, so it refuses every certificate.
   SSL_set_verify(session, SSL_VERIFY_PEER, nullptr);
-  if (shared_keys_.empty()) {
-    if (is_numeric_host(host)) {
-      X509_VERIFY_PARAM_set1_ip_asc(SSL_get0_param(session), host.c_str());
-    } else {
-      SSL_set1_host(session, host.c_str());
-      SSL_set_tlsext_host_name(session, host.c_str());
-    }
-  }
+  if (shared_keys_.empty() && !set_expected_host(session, host))
+    SSL_free(std::exchange(session, nullptr));
   return std::make_unique<TlsSession>(session);
 }
 

@@ -25,7 +25,8 @@ using TlsContextPtr = std::shared_ptr<const TlsContext>;
 // Threads: one at a time. Ownership: the session's context outlives its handshake.
 class TlsSession {
  public:
-  // Takes ownership of `session`.
+  // Takes ownership of `session`. If it is null, or an allocation fails here, each method that
+  // returns a Status or a Result fails.
   explicit TlsSession(ssl_st* session);
   ~TlsSession();
   TlsSession(const TlsSession&) = delete;
@@ -50,7 +51,7 @@ class TlsSession {
   void take_records(std::string& wire_bytes);
   Status check_result(int result) const;
 
-  ssl_st* session_;
+  ssl_st* session_;          // Null if its creation failed.
   bio_st* received_bytes_;   // Owned by session_.
   bio_st* pending_records_;  // Owned by session_.
 };
