@@ -67,22 +67,21 @@ std::size_t Session::consume_input(std::string_view input) {
       continue;
     }
     const std::size_t previous_size = input.size();
-    const bool is_complete = consume_chunks(input, incoming_message_);
+    const bool is_complete = incoming_message_.consume_input(input);
     scanned_input_bytes_ -= std::min(scanned_input_bytes_, previous_size - input.size());
     const std::size_t max_bytes =
         is_authenticated() ? services_.settings.bolt_max_message_bytes : kSmallMessageBytes;
-    if (incoming_message_.size() > max_bytes) {
+    if (get_incoming_bytes() > max_bytes) {
       send_failure(make_error(ErrorCode::kRequestTooLarge,
                               "the message exceeds the limit of {} bytes", max_bytes));
       state_ = State::kClosed;
     }
     if (!is_complete || is_closed()) break;
-    if (incoming_message_.size() > kSmallMessageBytes) {
+    if (get_incoming_bytes() > kSmallMessageBytes) {
       decode_on_worker();
     } else {
-      handle_decoded_message(decode_message(incoming_message_));
+      handle_decoded_message(decode_message(incoming_message_.take_message()));
     }
-    clear_buffer(incoming_message_);
   }
   is_consuming_ = false;
   return input_size - input.size();
@@ -108,7 +107,9 @@ void Session::decode_on_worker() {
   });
   services_.gateway.get_loop().run_on_worker(
       WorkerQueue::kCompute,
-      [message, bytes = std::move(incoming_message_)] { message->emplace(decode_message(bytes)); },
+      [message, assembler = std::exchange(incoming_message_, {})]() mutable {
+        message->emplace(decode_message(assembler.take_message()));
+      },
       [message, handle_result = std::move(handle_result)] { handle_result(std::move(**message)); });
 }
 

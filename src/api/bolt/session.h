@@ -9,6 +9,7 @@
 #include <string>
 #include <string_view>
 
+#include "api/bolt/message_assembler.h"
 #include "api/bolt/metadata.h"
 #include "api/bolt/settings.h"
 #include "api/bolt/value_writer.h"
@@ -55,16 +56,14 @@ class Session : public std::enable_shared_from_this<Session> {
   bool is_closed() const { return state_ == State::kClosed; }
   // True while the client may be waiting for a reply that is not ready.
   bool needs_keep_alive() const {
-    return is_authenticated() && (is_waiting_ || !incoming_message_.empty());
+    return is_authenticated() && (is_waiting_ || get_incoming_bytes() > 0);
   }
   // The memory of the unfetched results and of a partly received message.
   std::size_t get_buffered_bytes() const {
-    return incoming_message_.size() + (transaction_ ? transaction_->result_bytes : 0);
+    return get_incoming_bytes() + (transaction_ ? transaction_->result_bytes : 0);
   }
-  // The memory of a partly received message.
-  std::size_t get_incoming_bytes() const {
-    return incoming_message_.empty() ? 0 : incoming_message_.capacity();
-  }
+  // The size of a partly received message.
+  std::size_t get_incoming_bytes() const { return incoming_message_.get_byte_count(); }
 
  private:
   enum class State : std::uint8_t { kHandshake, kHello, kLogon, kReady, kFailed, kClosed };
@@ -130,7 +129,7 @@ class Session : public std::enable_shared_from_this<Session> {
   bool is_consuming_ = false;
   ValueFormat value_format_;
   std::string token_;
-  std::string incoming_message_;
+  MessageAssembler incoming_message_;
   std::size_t scanned_input_bytes_ = 0;  // Whole messages, none of which is RESET.
   std::string outgoing_message_;
   std::optional<Transaction> transaction_;
