@@ -10,9 +10,21 @@
 
 **Fix.** Trim points are at most a 24th of `erasure_delay_ms` apart, or 125 ms if that is more.
 
-**What remains.** The trimmer runs once a second, and erasure takes several of its runs. In the simulator, 40 deletes met delays of 8, 9, 12 and 20 s, but not those of 4 to 7 s.
-Refusing such delays would stop nodes whose configuration starts today. `tests/known_bugs/test_short_erasure_delay.py` shows it.
+**Second fix.** In the simulator, storage nodes still kept a value for 7 s with a delay of 4 s, and for 8.2 s with one of 8 s. Three fixed times ignored the delay:
 
-**Test.** `LongSnapshotIntervalDoesNotDelayErasure` in `src/storage/resource_limits_test.cc` fails without the fix.
+| Time | Was | Is at most |
+| --- | --- | --- |
+| Lazy sync of empty epochs, which the sequencers' trim waits for | 3 to 4 s | Two thirds of the retirement interval |
+| Period of the checkpointer's checks | 1 s | A quarter of it |
+| Spread of a round of checkpoints, at whose end the WAL is trimmed | Up to 120 s | A 16th of it |
 
-**Cost.** More trim points if `erasure_delay_ms` is below 24 times `snapshot_interval_ms`, which is 2 minutes by default.
+The spread grows with the graph, so it also broke longer delays: 12 s with 4 MB of data. The retirement interval was a third of the delay and at least 1 s. Below a delay of 30 s it now leaves
+2.5 s for fixed latencies, down to 250 ms. In the simulator, 30 deletes each met eleven delays from 2 to 48 s, with `retention_ms` at 100 and at a quarter of the delay. The slowest took 2 s with
+delays up to 3 s, and 3 s with one of 4 s.
+
+**What remains.** A sequencer needs up to four runs of its trimmer, which are 500 ms apart. They cannot be closer, because two runs must outlast a delayed report of a replica's previous incarnation.
+Refusing shorter delays would stop nodes whose configuration starts today. `tests/known_bugs/test_short_erasure_delay.py` shows it with a delay of 1 s.
+
+**Tests.** `LongSnapshotIntervalDoesNotDelayErasure` and both cases of `ErasureTest` in `src/storage/resource_limits_test.cc` fail without their fix.
+
+**Cost.** None by default. More trim points if `erasure_delay_ms` is below 24 times `snapshot_interval_ms`, less spread below 96 minutes, and more checkpoints and syncs below 30 s.

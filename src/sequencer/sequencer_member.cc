@@ -37,7 +37,7 @@ SequencerMember::SequencerMember(const ServerContext& context, const SequencerSe
       raft_(driver_.get_member()),
       // Erasure waits for a trim point.
       history_(std::min<std::int64_t>(settings.snapshot_interval_ms,
-                                      settings.erasure.get_interval() / 8 / 1ms),
+                                      settings.erasure.get_retirement_interval() / 8 / 1ms),
                settings.max_log_bytes / 16 + 1),
       progress_(history_, context.loop.get_time()),
       clock_(context),

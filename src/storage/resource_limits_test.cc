@@ -638,6 +638,43 @@ TEST_F(ResourceLimitsTest, DeletedValueLeavesAllDisksOfIdleCluster) {
   }
 }
 
+class ErasureTest : public ResourceLimitsTest {
+ protected:
+  void start_with_delay(std::int64_t erasure_delay_ms) {
+    SequencerSettings settings{.retention_ms = erasure_delay_ms / 4};
+    settings.erasure = storage_settings_.erasure = {erasure_delay_ms};
+    start_cluster(settings, /*snapshot_interval_ms=*/5000);
+  }
+
+  // Deletes a value at several phases of the periodic work.
+  void expect_erasure_within_delay() {
+    const Duration delay = storage_settings_.erasure.erasure_delay_ms * 1ms;
+    note_ = "the deleted value";
+    for (int round = 0; round < 8; ++round) {
+      cluster_->run_for(delay * round / 23);
+      expect_closed(submit_events(Operation::kUpsertNode, -1, 1));
+      expect_closed(submit_events(Operation::kDeleteNode, -1, 1));
+      cluster_->run_for(delay);
+      for (const ServerDescriptor& server : cluster_->catalog->topology.servers) {
+        for (const auto& [path, bytes] : get_machine(server.id).disk.take_image().files)
+          ASSERT_EQ(bytes.find(note_), std::string::npos) << round << ": " << path;
+      }
+    }
+  }
+};
+
+TEST_F(ErasureTest, ShortDelayIsMet) {
+  start_with_delay(3000);
+  expect_erasure_within_delay();
+}
+
+TEST_F(ErasureTest, SpreadOfCheckpointsDoesNotDelayErasure) {
+  start_with_delay(12'000);
+  for (; node_count_ < 4000; node_count_ += kBatchEventCount)
+    expect_closed(submit_events(Operation::kUpsertNode, node_count_));
+  expect_erasure_within_delay();
+}
+
 TEST_F(ResourceLimitsTest, LongSnapshotIntervalDoesNotDelayErasure) {
   SequencerSettings settings{.retention_ms = 1000};
   settings.erasure = storage_settings_.erasure = {9000};

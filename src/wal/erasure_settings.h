@@ -13,9 +13,16 @@ namespace epochgraph {
 struct ErasureSettings {
   std::int64_t erasure_delay_ms = 86'400'000;
 
-  // A record waits one interval for WriteAheadLog::retire_segments, and a second one for the
-  // checkpoint that releases its segment. The third is for retention_ms and the checkpoint itself.
+  // The longest time for which a lagging server may keep a record in the sequencers' log.
   Duration get_interval() const { return std::max<Duration>(erasure_delay_ms * 1ms / 3, 1s); }
+
+  // A record waits one such interval for WriteAheadLog::retire_segments, and a second one for the
+  // checkpoint that releases its segment. A quarter of the delay is for retention_ms, and at least
+  // 2.5 s are for timers, progress reports and the checkpoint itself.
+  Duration get_retirement_interval() const {
+    const Duration remaining_time = erasure_delay_ms * 1ms / 4 * 3 - 2500ms;
+    return std::clamp<Duration>(remaining_time / 2, 250ms, get_interval());
+  }
 
   void visit_settings(SettingVisitor& visitor) {
     visitor.visit("erasure_delay_ms", erasure_delay_ms,

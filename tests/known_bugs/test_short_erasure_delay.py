@@ -1,4 +1,4 @@
-"""The steps of erasure take several seconds, whatever erasure_delay_ms is."""
+"""The steps of erasure take 2 to 3 s, whatever erasure_delay_ms is."""
 
 import contextlib
 import time

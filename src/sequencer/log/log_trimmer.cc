@@ -40,7 +40,7 @@ void LogTrimmer::trim_log(MonotonicTime now) {
   const raft::LogIndex first_index = history_.get_first_index();
   const std::uint64_t released_bytes =
       history_.get_record(point->index).end_offset - history_.get_record(first_index).end_offset;
-  const Duration erasure_interval = settings_.erasure.get_interval();
+  const Duration erasure_interval = settings_.erasure.get_retirement_interval();
   const std::optional<raft::LogIndex> damaged_index = driver_.get_damaged_index();
   const bool repairs_damage = damaged_index && point->index >= *damaged_index;
   const bool erases_definition =

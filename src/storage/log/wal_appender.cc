@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
+
 #include "rpc/resource_sampler.h"
 
 namespace epochgraph::storage {
@@ -28,9 +30,12 @@ WalPosition WalAppender::append_record(std::string record) {
   end_position_.byte_offset += record.size();
   queued_records_.push_back(std::move(record));
   if (!lazy_sync_timer_.is_running()) {
+    // The sequencers erase a record only after a later epoch is synced here.
+    const Duration delay =
+        std::min(kLazySyncDelay, context_.settings.erasure.get_retirement_interval() / 2);
     // The random part keeps the servers of one machine from syncing at the same moment.
-    lazy_sync_timer_.start_if_idle(
-        kLazySyncDelay + Duration(context_.loop.generate_random() % Duration(1s).count()));
+    lazy_sync_timer_.start_if_idle(delay +
+                                   Duration(context_.loop.generate_random() % (delay / 3).count()));
   }
   return end_position_;
 }

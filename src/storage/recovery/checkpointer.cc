@@ -52,6 +52,7 @@ Checkpointer::Checkpointer(StorageContext& context, const ReplicaSet& replica_se
       threshold_percent_(draw_threshold_percent(context.loop)),
       earliest_start_time_(context.loop.get_time()),
       next_retirement_time_(context.loop.get_time()),
+      check_timer_(context.loop, [this] { check_wal_size(); }),
       pause_timer_(context.loop, [this] { continue_after_pause(); }) {
   for (const auto& [partition, replica] : replica_set.get_replicas()) {
     replica->set_checkpoint_file_bytes(
@@ -110,7 +111,8 @@ bool Checkpointer::is_disk_short(const WalSizes& sizes) const {
 
 // Epoch timestamps make the age independent of restarts.
 bool Checkpointer::has_expired_checkpoint() const {
-  const Duration max_age = context_.settings.erasure.get_interval() / 150 * threshold_percent_;
+  const Duration max_age =
+      context_.settings.erasure.get_retirement_interval() / 150 * threshold_percent_;
   return std::ranges::any_of(replica_set_.get_replicas(), [&](const auto& entry) {
     return entry.second->get_checkpoint_age_ms(replica_set_.get_horizon()) >= max_age / 1ms;
   });
@@ -147,8 +149,11 @@ bool Checkpointer::can_repair_damage() const {
 }
 
 void Checkpointer::check_wal_size() {
+  const Duration retirement_interval = context_.settings.erasure.get_retirement_interval();
+  // The server's periodic calls are too far apart for a short erasure_delay_ms.
+  if (retirement_interval / 4 < kMinSpacing) check_timer_.start_if_idle(retirement_interval / 4);
   if (const MonotonicTime now = context_.loop.get_time(); now >= next_retirement_time_) {
-    next_retirement_time_ = now + context_.settings.erasure.get_interval();
+    next_retirement_time_ = now + retirement_interval;
     wal_.retire_segments();
   }
   // Removes the spare segments.
@@ -181,7 +186,10 @@ void Checkpointer::start_round() {
   const std::size_t replica_count = remaining_partitions_.size();
   const std::chrono::milliseconds spread(compute_graph_bytes() / replica_count /
                                          kSpreadBytesPerMillisecond);
-  checkpoint_spacing_ = std::min<Duration>(spread, kMaxSpread) / replica_count;
+  // The WAL is trimmed only at the end of the round, which erasure therefore waits for.
+  const Duration max_spread =
+      std::min(kMaxSpread, context_.settings.erasure.get_retirement_interval() / 16);
+  checkpoint_spacing_ = std::min<Duration>(spread, max_spread) / replica_count;
   schedule_next_checkpoint(checkpoint_spacing_ * (context_.loop.generate_random() % 1000) / 1000);
 }
 

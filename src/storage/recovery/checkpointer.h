@@ -71,6 +71,7 @@ class Checkpointer {
   std::uint64_t written_bytes_ = 0;
   WalPosition start_wal_position_;
   MonotonicTime pause_end_time_;
+  OwnedTimer check_timer_;
   OwnedTimer pause_timer_;
   // Set while a damaged file awaits its round. The checkpoints must pass this position.
   std::optional<WalPosition> damaged_position_;
