@@ -54,11 +54,12 @@ bool DeleteBarrier::add_message(std::size_t partition, const NodeAccesses& acces
   const bool needs_barrier = has_conflict(accesses.deleted, upserts_) ||
                              has_conflict(accesses.upserted, deletes_) ||
                              (has_unknown_message_ && !accesses.deleted.empty()) ||
+                             (has_unknown_delete_ && !accesses.upserted.empty()) ||
                              deletes_.size() + upserts_.size() >= kMaxTrackedNodeCount;
   if (needs_barrier) {
     deletes_.clear();
     upserts_.clear();
-    has_unknown_message_ = false;
+    has_unknown_message_ = has_unknown_delete_ = false;
   }
   record_accesses(accesses.deleted, deletes_);
   record_accesses(accesses.upserted, upserts_);

@@ -28,7 +28,10 @@ class DeleteBarrier {
   // Returns true if every earlier message must be accepted before this one is submitted.
   [[nodiscard]] bool add_message(std::size_t partition, const NodeAccesses& accesses);
   // For a quarantined message, which may name any node once it is valid.
-  void add_unknown_message() { has_unknown_message_ = true; }
+  void add_unknown_message(bool may_delete_node) {
+    has_unknown_message_ = true;
+    has_unknown_delete_ |= may_delete_node;
+  }
 
  private:
   // Since the last barrier: each node's topic partition, or kSeveralPartitions.
@@ -36,6 +39,7 @@ class DeleteBarrier {
   AccessTable deletes_;
   AccessTable upserts_;
   bool has_unknown_message_ = false;
+  bool has_unknown_delete_ = false;
 };
 
 }  // namespace epochgraph

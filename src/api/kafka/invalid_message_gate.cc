@@ -72,6 +72,7 @@ PartitionStep& InvalidMessageGate::append_step(const TopicEntry& entry, EventBat
   if (entry.kind == TopicEntry::Kind::kMessage) {
     step.anchor = entry.anchor;
     step.is_tombstone = !entry.value && !step.quarantine_update;
+    step.may_delete_node = entry.may_delete_node;
     step.order = entry.order;
     if (entry.key) step.key_hash = absl::HashOf(*entry.key);
     step.follows_removed_message = entry.follows_removed_message;

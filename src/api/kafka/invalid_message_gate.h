@@ -18,6 +18,7 @@ struct PartitionStep {
   std::int64_t next_offset = 0;
   std::optional<PartitionAnchor> anchor;  // Absent at the end of a partition.
   bool is_tombstone = false;
+  bool may_delete_node = false;
   EventBatch events;
   std::optional<MetadataUpdate> quarantine_update;
   SavedInvalidCounts invalid_counts;  // After this entry.

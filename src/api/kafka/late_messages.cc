@@ -50,7 +50,11 @@ std::size_t LateMessages::add_late_message(std::size_t partition, std::string re
     if (record.operation == Operation::kNoop) continue;
     events_by_element_[hash_element(record)].push_back(events_.size());
     if (record.is_edge_operation()) {
-      event.has_ttl = schema.get_edge_type(record.edge_type).ttl.has_value();
+      const EdgeTypeDefinition& type = schema.get_edge_type(record.edge_type);
+      event.has_ttl = type.ttl.has_value();
+      event.needs_unexpired_edge =
+          event.has_ttl && !is_delete(record) && record.properties.size() < type.properties.size();
+      event.has_conflict = event.needs_unexpired_edge;
       for (const NodeReference& endpoint : {record.node, record.target})
         edge_events_by_endpoint_[hash_node(endpoint)].push_back(events_.size());
     }
@@ -101,7 +105,7 @@ void LateMessages::apply_later_event(const Record& later, std::size_t partition,
         return std::ranges::count(later.properties, update.property, &PropertyUpdate::property) > 0;
       });
       record.properties.erase(removed.begin(), removed.end());
-      event.is_overwritten |= record.properties.empty();
+      event.is_overwritten |= record.properties.empty() && !event.needs_unexpired_edge;
       // The edge may have expired between the two upserts.
       event.has_conflict |= event.has_ttl;
     }

@@ -29,6 +29,8 @@ class LateMessages {
     Record record;
     std::size_t message_index = 0;
     bool has_ttl = false;
+    // An upsert that omits a property, whose value is lost if the edge has expired meanwhile.
+    bool needs_unexpired_edge = false;
     bool is_overwritten = false;  // Except that an edge upsert still creates its endpoints.
     bool is_node_deleted = false;
     bool is_target_deleted = false;

@@ -33,6 +33,14 @@ std::string remove_upserts(std::string_view records,
   return result;
 }
 
+void remove_merge_offsets(MetadataUpdate& quarantine_update) {
+  Result<QuarantinedMessage> message =
+      decode_quarantined_message(quarantine_update.value.value_or(""));
+  GRAPH_CHECK(message, "the gate wrote a malformed quarantine record");
+  message->merge_offsets.clear();
+  quarantine_update.value = encode_quarantined_message(*message);
+}
+
 void report_pair(PartitionStep& step, std::size_t earlier_partition, std::int64_t earlier_offset,
                  std::string_view finding, AnomalyKind kind) {
   if (step.anomaly && step.anomaly->kind >= kind) return;
@@ -100,11 +108,26 @@ void OrderVerifier::check_pair(PartitionStep& step, const Access& earlier,
   }
 }
 
+// An invalid message may name any node.
+bool OrderVerifier::may_precede_applied_message(const PartitionStep& step) const {
+  return std::ranges::any_of(max_timestamps_, [&](const auto& entry) {
+    const auto& [partition, timestamps] = entry;
+    return partition != step.partition &&
+           (timestamps.of_deletes >= step.order.timestamp ||
+            (step.may_delete_node && timestamps.of_upserts > step.order.timestamp));
+  });
+}
+
 void OrderVerifier::verify_step(PartitionStep& step, const NodeAccesses& accesses,
                                 TimestampMs now) {
   const MessageOrder& order = step.order;
   measure_skew(step.partition, order.timestamp);
   newest_sample_ = sample_base_ + order.release_sample;
+  if (step.quarantine_update && may_precede_applied_message(step))
+    remove_merge_offsets(*step.quarantine_update);
+  auto& [of_deletes, of_upserts] = max_timestamps_[step.partition];
+  if (!accesses.deleted.empty() && of_deletes < order.timestamp) of_deletes = order.timestamp;
+  if (!accesses.upserted.empty() && of_upserts < order.timestamp) of_upserts = order.timestamp;
   absl::flat_hash_set<std::uint64_t> deleted_nodes;
   for (const std::uint64_t node : accesses.upserted) {
     const Access* deletion = find_access(deletes_, node, step.partition);

@@ -15,6 +15,7 @@ class OrderVerifier {
   void start_session() { sample_base_ = newest_sample_; }
   // Call for each message in the order of application; `accesses` are those of its events. Sets the
   // step's anomaly unless its order is proven, and removes upserts that precede an applied delete.
+  // Prevents the replay of a quarantined message that may be out of order.
   void verify_step(PartitionStep& step, const NodeAccesses& accesses, TimestampMs now);
 
  private:
@@ -33,18 +34,25 @@ class OrderVerifier {
 
     void add_access(const Access& access);
   };
+  // The largest timestamps of one partition's messages that delete a node, and that upsert one.
+  struct MaxTimestamps {
+    std::optional<TimestampMs> of_deletes;
+    std::optional<TimestampMs> of_upserts;
+  };
 
   static const Access* find_access(RecentMap<AccessHistory>& table, std::uint64_t node,
                                    std::size_t excluded_partition);
   void measure_skew(std::size_t partition, TimestampMs timestamp);
   bool is_observed_after(const MessageOrder& order, const Access& earlier) const;
   void check_pair(PartitionStep& step, const Access& earlier, bool is_earlier_a_delete) const;
+  bool may_precede_applied_message(const PartitionStep& step) const;
 
   RecentMap<AccessHistory> deletes_;
   RecentMap<AccessHistory> upserts_;
   std::uint64_t sample_base_ = 0;
   std::uint64_t newest_sample_ = 0;
   std::vector<TimestampMs> last_timestamps_;
+  absl::flat_hash_map<std::size_t, MaxTimestamps> max_timestamps_;  // By partition.
   // The largest recent decrease of the timestamps within a partition, and where it occurred.
   TimestampMs skew_ms_ = 0;
   TimestampMs skew_timestamp_ = 0;

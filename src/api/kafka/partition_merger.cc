@@ -29,10 +29,9 @@ void PartitionMerger::poll_partitions() {
 bool PartitionMerger::extend_buffer(std::size_t partition) {
   std::optional<TopicEntry> entry = poll_entry_(partition);
   if (!entry) return false;
-  const bool may_delete_node = partitions_.size() > 1 &&
-                               entry->kind == TopicEntry::Kind::kMessage &&
-                               may_delete_node_(*entry);
-  partitions_[partition].buffer.push_back({*std::move(entry), may_delete_node});
+  entry->may_delete_node = partitions_.size() > 1 && entry->kind == TopicEntry::Kind::kMessage &&
+                           may_delete_node_(*entry);
+  partitions_[partition].buffer.push_back({*std::move(entry)});
   return true;
 }
 
@@ -93,6 +92,7 @@ std::optional<TopicEntry> PartitionMerger::pop_entry() {
   Partition& partition = partitions_[*index];
   if (partition.analyzed_count > 0) {
     --partition.analyzed_count;
+    if (partition.buffer.front().accesses.is_unknown) --partition.unknown_access_count;
     for (const std::uint64_t node : partition.buffer.front().accesses.upserted) {
       if (--partition.upsert_counts[node] == 0) partition.upsert_counts.erase(node);
     }
@@ -119,8 +119,8 @@ std::optional<std::size_t> PartitionMerger::select_partition() {
   // Among equal timestamps, node deletes come last.
   const auto keep_earlier = [&](std::optional<std::size_t>& earliest, std::size_t candidate) {
     const auto get_key = [&](std::size_t index) {
-      const BufferedEntry& head = partitions_[index].buffer.front();
-      return std::pair(head.entry.timestamp, head.may_delete_node);
+      const TopicEntry& head = partitions_[index].get_head();
+      return std::pair(head.timestamp, head.may_delete_node);
     };
     if (!earliest || get_key(candidate) < get_key(*earliest)) earliest = candidate;
   };
@@ -147,7 +147,7 @@ std::optional<std::size_t> PartitionMerger::select_partition() {
   // timestamp in the future does not starve its partition.
   std::optional<std::size_t> selected = has_overdue_message ? earliest_released : earliest;
   if ((has_unknown_messages && !passes_stalled_partitions_) || !selected) return std::nullopt;
-  if (partitions_[*selected].buffer.front().may_delete_node) selected = break_delete_tie(*selected);
+  if (partitions_[*selected].get_head().may_delete_node) selected = break_delete_tie(*selected);
   if (selected && is_waiting_ && !passes_stalled_partitions_ &&
       !commutes_with_stalled_partitions(partitions_[*selected].get_head()))
     return std::nullopt;
@@ -157,6 +157,7 @@ std::optional<std::size_t> PartitionMerger::select_partition() {
 
 // A producer sends many messages in one millisecond. If several partitions are at a node delete
 // with the same timestamp, selects one whose node no other partition upserts with that timestamp.
+// Among those, it prefers one with an invalid message, which may upsert any node when replayed.
 std::optional<std::size_t> PartitionMerger::break_delete_tie(std::size_t default_partition) {
   const TimestampMs timestamp = partitions_[default_partition].get_head().timestamp;
   absl::InlinedVector<std::size_t, 32> tied;
@@ -168,6 +169,8 @@ std::optional<std::size_t> PartitionMerger::break_delete_tie(std::size_t default
   for (const std::size_t index : tied) {
     if (!analyze_equal_timestamps(index)) return std::nullopt;
   }
+  std::ranges::stable_partition(
+      tied, [&](std::size_t index) { return partitions_[index].unknown_access_count > 0; });
   for (const std::size_t index : tied) {
     const auto is_upserted_elsewhere = [&](std::uint64_t node) {
       return std::ranges::any_of(tied, [&](std::size_t other) {
@@ -192,6 +195,7 @@ bool PartitionMerger::analyze_equal_timestamps(std::size_t partition) {
       break;
     next.accesses = list_accesses_(next.entry);
     for (const std::uint64_t node : next.accesses.upserted) ++state.upsert_counts[node];
+    if (next.accesses.is_unknown) ++state.unknown_access_count;
     ++state.analyzed_count;
   }
   return true;

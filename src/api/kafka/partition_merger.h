@@ -53,7 +53,6 @@ class PartitionMerger {
  private:
   struct BufferedEntry {
     TopicEntry entry;
-    bool may_delete_node = false;
     NodeAccesses accesses;  // Only in the analyzed prefix.
   };
   struct Partition {
@@ -67,7 +66,8 @@ class PartitionMerger {
     // The analyzed prefix of `buffer`, and how often it upserts each node.
     std::size_t analyzed_count = 0;
     absl::flat_hash_map<std::uint64_t, std::size_t> upsert_counts;
-    bool has_popped_end = false;  // As its last entry.
+    std::size_t unknown_access_count = 0;  // The invalid messages in that prefix.
+    bool has_popped_end = false;           // As its last entry.
     // These include the nodes of all messages from next_offset up to unstable_end.
     std::int64_t unstable_end = 0;
     absl::flat_hash_set<std::uint64_t> unstable_deletes;

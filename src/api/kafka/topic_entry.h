@@ -32,6 +32,7 @@ struct TopicEntry {
   Status status;  // Of kError.
   KafkaMessage message;
   std::optional<EventBatch> cached_events;  // If the message was mapped for the merge.
+  bool may_delete_node = false;             // Set by a merge of several partitions.
   MessageOrder order;
   // With allow_compaction: compaction has removed an unread message since the partition's last end.
   bool follows_removed_message = false;

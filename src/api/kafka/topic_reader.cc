@@ -282,7 +282,7 @@ class TopicReader {
         post_batches(builder);
         if (!channel_.wait_until_batches_are_accepted()) return make_stop_error();
       }
-      if (step.quarantine_update) barrier_.add_unknown_message();
+      if (step.quarantine_update) barrier_.add_unknown_message(step.may_delete_node);
     }
     // A mapping's records can be far larger than its messages.
     unposted_record_bytes_ += step.get_byte_count() - sizeof(step);
