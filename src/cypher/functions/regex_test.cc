@@ -50,6 +50,17 @@ TEST(RegexTest, HasTheMeaningOfJava) {
   }
 }
 
+TEST(RegexTest, AlternativeOfOneLetterMatchesExactlyItsTwoCases) {
+  for (const std::string_view pattern : {"k|[kK]", "[a-z]|(?i:k)", "(?i)k|x", R"((?i)\d|k)",
+                                         "[a-z]|(k|K)", "(k|K)|x", R"(\p{Nd}|k|[kK])"}) {
+    for (const std::string_view text : {"k", "K"})
+      EXPECT_EQ(describe_match(text, pattern), "true") << pattern << " on " << text;
+    EXPECT_EQ(describe_match("\u212a", pattern), "false") << pattern;
+  }
+  EXPECT_EQ(describe_match("CASH", R"((?i)ca(\W|s)h)"), "true");
+  EXPECT_EQ(describe_match("a\u017f", "(?i)as|ax"), "false");
+}
+
 TEST(RegexTest, ReducedAlphabetMatchesLikeTheOriginalPattern) {
   const std::vector<std::string> atoms = {R"(\p{L})",
                                           R"(\P{L})",

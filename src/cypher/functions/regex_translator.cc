@@ -101,7 +101,9 @@ class RegexTranslator {
     while (!is_at(")") && !rest_.empty()) {
       check_limits(depth);
       if (accept_text("|")) {
-        output_.pattern += '|';
+        // The empty group keeps RE2 from merging alternatives of one character into a class. It
+        // reads [Kk] as a case-folded literal, and the merge then drops K or adds U+212A.
+        output_.pattern += "(?:)|";
         final_anchors |= std::exchange(anchors_, initial_anchors);
       } else {
         translate_repetition(depth);
