@@ -53,6 +53,7 @@ void StatusCollector::gather_reports(Content content, Callback callback) {
 void StatusCollector::handle_report(ServerId sender, ServerReport report) {
   record_activity_(sender);
   silent_servers_.erase(sender);
+  disconnected_servers_.erase(sender);
   versions_[sender] = report.version;
   for (auto& [content, round] : rounds_) {
     if (round.id != report.request_id) continue;
@@ -81,6 +82,7 @@ void StatusCollector::handle_sequencer_status(ServerId sender, ClusterStatusRepl
 }
 
 void StatusCollector::handle_connection_loss(ServerId peer) {
+  disconnected_servers_.insert(peer);
   for (auto& [content, round] : rounds_) {
     round.awaited_servers.erase(peer);
     round.awaited_sequencers.erase(peer);
@@ -104,6 +106,7 @@ void StatusCollector::finish_round(Content content) {
   context_.loop.cancel_timer(round.timer);
   silent_servers_.merge(round.unanswered_servers);
   round.reports.versions = versions_;
+  round.reports.disconnected_servers = disconnected_servers_;
   const auto reports = std::make_shared<const ClusterReports>(std::move(round.reports));
   for (Callback& callback : round.callbacks) callback(reports);
 }

@@ -24,6 +24,8 @@ struct ClusterReports {
   std::optional<ClusterStatusReply> sequencer_status;
   // The last known version of each server.
   std::map<ServerId, std::string> versions;
+  // Those that have not answered since a connection to them was lost or refused.
+  std::set<ServerId> disconnected_servers;
 };
 
 class StatusCollector {
@@ -61,6 +63,7 @@ class StatusCollector {
   std::uint64_t next_round_id_;
   std::map<Content, Round> rounds_;
   std::set<ServerId> silent_servers_;
+  std::set<ServerId> disconnected_servers_;
   std::map<ServerId, std::string> versions_;
 };
 

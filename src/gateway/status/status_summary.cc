@@ -128,7 +128,8 @@ class ServerSummarizer {
     ReplicaState state = reported_state;
     if (reports_.servers.contains(server)) {
       state = std::min(state, ReplicaState::kRecovering);
-    } else if (reports_.versions.contains(server) || !reports_.sequencer_status) {
+    } else if (reports_.versions.contains(server) ||
+               reports_.disconnected_servers.contains(server) || !reports_.sequencer_status) {
       state = ReplicaState::kDown;
     }
     ReplicaState& worst_state = worst_states_.try_emplace(server, state).first->second;

@@ -71,16 +71,13 @@ Status add_server(Topology& topology, const ServerDescriptor& server) {
   for (ServerDescriptor& existing : topology.servers) {
     ServerDescriptor undrained = existing;
     undrained.is_draining = false;
-    if (undrained == server) {
-      if (existing.is_draining) cancel_moves_from(topology, server.id);
-      existing = server;
-      return {};
-    }
+    if (undrained == server && !existing.is_draining) return {};
     // The log keeps a node's first addresses, which the configuration file may have changed since.
     undrained.address = server.address;
     undrained.http_address = server.http_address;
     undrained.bolt_address = server.bolt_address;
     if (existing.is_draining && undrained == server) {
+      cancel_moves_from(topology, server.id);
       existing.is_draining = false;
       return {};
     }

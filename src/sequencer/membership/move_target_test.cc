@@ -94,6 +94,13 @@ TEST_F(StuckMoveTest, CancelledDrainEndsItsMove) {
   EXPECT_EQ(get_placement().replicas, std::vector{source_.id});
 }
 
+TEST_F(StuckMoveTest, CancelledDrainOfANodeWithAChangedAddressEndsItsMove) {
+  source_.address = "changed:1";
+  ASSERT_EQ(get_error_code(cluster_.submit_command(AddServer{source_})), std::nullopt);
+  send_reports(cluster_, target_.id, report_, 2s);
+  EXPECT_TRUE(get_placement().learners.empty());
+}
+
 TEST_F(StuckMoveTest, BlockedTargetGivesWayOnlyToAnotherOne) {
   send_reports(cluster_, target_.id, report_, 20s);
   EXPECT_EQ(get_placement().learners, std::vector{target_.id});
