@@ -68,8 +68,9 @@ PeerAccess LogBinding::check_peer(ServerId peer, const LogClaim& claim) {
     if (is_new && foreign_sequencers_.size() == sequencers_.size() / 2 + 1) {
       handlers_.handle_foreign_cluster(fmt::format(
           "the cluster was created again: {} of {} sequencers have another log ({:016x}) than "
-          "this node",
-          foreign_sequencers_.size(), sequencers_.size(), claim.log_id->value));
+          "this node{}",
+          foreign_sequencers_.size(), sequencers_.size(), claim.log_id->value,
+          claim_.log_id ? "" : ", unless this node has only lost its file log-id"));
     }
     return PeerAccess::kRefused;
   }

@@ -101,6 +101,20 @@ TEST_F(StuckMoveTest, CancelledDrainOfANodeWithAChangedAddressEndsItsMove) {
   EXPECT_TRUE(get_placement().learners.empty());
 }
 
+TEST_F(StuckMoveTest, DrainingTargetThatHasCaughtUpGetsNoReplica) {
+  // The spare permits the drain.
+  report_.replicas[0].is_progressing = true;
+  send_reports(cluster_, target_.id, report_, 200ms);
+  add_spare();
+  cluster_.send_request(SubmitCommand{.command = DrainServer{target_.id}});
+  const Epoch epoch(1'000'000);
+  report_.replicas = {{PartitionId(), ReplicaState::kServing, epoch, epoch}};
+  for (int round = 0; round < 10; ++round) {
+    send_reports(cluster_, target_.id, report_, 100ms);
+    ASSERT_NE(get_placement().replicas, std::vector{target_.id});
+  }
+}
+
 TEST_F(StuckMoveTest, BlockedTargetGivesWayOnlyToAnotherOne) {
   send_reports(cluster_, target_.id, report_, 20s);
   EXPECT_EQ(get_placement().learners, std::vector{target_.id});

@@ -88,12 +88,14 @@ class MovePlanner {
       PartitionPlacement& placement = topology_.partitions[partition.value];
       if (!placement.leaving_replica) continue;
       const ServerId learner = placement.learners.front();
-      if (progress_.is_caught_up(partition, learner, now_)) {
+      // The drain of a server without replicas has already returned.
+      const bool is_draining = topology_.find_server(learner)->is_draining;
+      if (!is_draining && progress_.is_caught_up(partition, learner, now_)) {
         spdlog::info("partition {} has moved from {} to {}", partition,
                      get_name(*placement.leaving_replica), get_name(learner));
         std::ranges::replace(placement.replicas, *placement.leaving_replica, learner);
-      } else if (progress_.get_silence(learner, now_) >= kLearnerTimeout ||
-                 topology_.find_server(learner)->is_draining || has_better_target(placement)) {
+      } else if (progress_.get_silence(learner, now_) >= kLearnerTimeout || is_draining ||
+                 has_better_target(placement)) {
         spdlog::warn("cancelling the move of partition {} to {}", partition, get_name(learner));
         if (lacks_room(learner)) redirected_partitions_.insert(partition);
       } else if (can_replace_blocked_target(partition)) {
