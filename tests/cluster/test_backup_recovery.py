@@ -1,5 +1,6 @@
 """`backup recover` writes a backup from the data directories of a stopped cluster."""
 
+import re
 import shutil
 import signal
 import subprocess
@@ -14,7 +15,7 @@ from cluster.test_release_fixtures import Release, release  # noqa: F401
 from harness.checked_load import STREAM, CheckedLoad
 from harness.client import Client, wait_until
 from harness.cluster import Cluster, run_command
-from harness.events import delete_node, upsert_edge, upsert_node
+from harness.events import delete_edge, delete_node, upsert_edge, upsert_node
 from harness.kafka_mock import MockKafka
 from harness.kafka_source import Source, fetch_person_ids, make_people
 from harness.model import SCHEMA
@@ -46,8 +47,19 @@ def run_recovery(
 
 
 def parse_producer_positions(output: str) -> dict[str, int]:
-    positions = parse_positions(output).items()
-    return {name: seq for name, seq in positions if not name.startswith("recovered-epoch-")}
+    """Checks and omits the stream that a recovery adds if no sequencer has the graph's epoch."""
+    positions = parse_positions(output)
+    [epoch] = re.findall(r"^Recovered epoch (\d+) ", output, re.MULTILINE)
+    stream = f"recovered-epoch-{epoch}"
+    added_positions = {name: seq for name, seq in positions.items() if "recovered-epoch-" in name}
+    assert added_positions == ({stream: 1} if "sources are of epoch" in output else {}), output
+    positions.pop(stream, None)
+    return positions
+
+
+def parse_suggested_number(message: str) -> str:
+    [number] = re.findall(r"--first-row-number (\d+) if all rows are new edges", message)
+    return number
 
 
 def restore_backup(start_cluster: StartCluster, backup: Path) -> Client:
@@ -120,6 +132,7 @@ def test_repeated_events_are_not_applied_again(
     client.append_events([delete_node(("Person", index)) for index in range(1, 1000)], "deletes")
     kill_nodes(cluster)
     output = run_recovery(list_directories(cluster, "storage"), tmp_path / "backup").stdout
+    assert "sources are of epoch 0" in output
     assert parse_producer_positions(output) == {"orders/0": 1000, "deletes": 999}
 
     client = restore_backup(start_cluster, tmp_path / "backup")
@@ -128,6 +141,34 @@ def test_repeated_events_are_not_applied_again(
     assert client.post_events("orders%2F0", [NOOP], 1000).error_code == "SEQUENCE_CONFLICT"
     client.post_events("orders%2F0", make_people([2000]), 1001).get_success_body()
     assert fetch_person_ids(client) == [0, 2000]
+
+
+def test_events_below_a_given_position_are_skipped_only_after_a_comparison(
+    start_cluster: StartCluster, tmp_path: Path
+) -> None:
+    cluster = start_cluster(**SINGLE_LAYOUT)
+    client = cluster.create_client()
+    client.put_schema(SCHEMA)
+    client.append_events([NOOP] * 100, "known")
+    client.append_events(make_people([1]))
+    kill_nodes(cluster)
+    directories = list_directories(cluster, "sequencer") + list_directories(cluster, "storage")
+    flags = ["--position", "known=200", "--position", "unknown=200"]
+    run_recovery(directories, tmp_path / "backup", *flags)
+
+    client = restore_backup(start_cluster, tmp_path / "backup")
+    people = make_people(range(10, 20))
+    for stream in ("known", "unknown"):
+        # The last request also has new events, so a client must not pass over it.
+        for first_seq, uncompared_count in ((51, 10), (191, 10), (196, None)):
+            reply = client.post_events(stream, people, first_seq)
+            assert reply.error_code == "SEQUENCE_CONFLICT", reply.body
+            assert reply.body["error"].get("uncompared_count") == uncompared_count
+        assert client.get_stream(stream)["acknowledged_seq"] == 200
+    assert client.post_events("unknown", people, 1).error_code == "SEQUENCE_CONFLICT"
+    assert client.post_events("known", [NOOP] * 201, 1).body["skipped_count"] == 200
+    client.post_events("unknown", make_people([2]), 201).get_success_body()
+    assert fetch_person_ids(client) == [1, 2]
 
 
 def test_position_is_not_ahead_of_a_partition(start_cluster: StartCluster, tmp_path: Path) -> None:
@@ -364,9 +405,44 @@ def test_import_avoids_the_row_numbers_of_a_lost_import(
     url = f"http://{client.address}"
     assert "live stream" in import_day(url, 2).stderr
     assert "has rows of an earlier import" in import_day(url, 1, "--force").stderr
-    assert import_day(url, 2, "--force").returncode == 0
+    number = parse_suggested_number(import_day(url, 2, "--force").stderr)
+    assert import_day(url, 2, "--force", "--first-row-number", number).returncode == 0
     query = "MATCH ()-[e:SENT]->() RETURN count(DISTINCT e.id), count(DISTINCT e.amount)"
     assert client.fetch_rows(query) == [[200, 200]]
+
+
+@pytest.mark.parametrize("first_number", [1, 8_500_000_000_000_000])
+def test_lost_import_is_not_repeated_with_new_row_numbers(
+    start_cluster: StartCluster, tmp_path: Path, first_number: int
+) -> None:
+    def import_day(client: Client, day: int, *flags: Any) -> subprocess.CompletedProcess:
+        path = tmp_path / f"day{day}.csv"
+        path.write_text("from,to,amount\n" + "".join(f"1,2,{day}{row:03}\n" for row in range(100)))
+        arguments = ["--url", f"http://{client.address}", "--edges", f"SENT:A:A={path}", *flags]
+        return run_command("import", "--number-rows", "--force", *arguments, check=False)
+
+    cluster = start_cluster(**SINGLE_LAYOUT)
+    client = cluster.create_client()
+    edge_type = {"endpoints": [["A", "A"]], "id": "int", "props": {"amount": "int"}}
+    client.put_schema({"nodes": {"A": {"id": "int"}}, "edges": {"SENT": edge_type}})
+    assert import_day(client, 1, "--first-row-number", first_number).returncode == 0
+    # As if the first rows had expired and the failure had interrupted the import.
+    absent_ids = [first_number + row for row in (0, 1, *range(30, 100))]
+    client.append_events([delete_edge("SENT", ("A", 1), ("A", 2), id) for id in absent_ids])
+    kill_nodes(cluster)
+    run_recovery(list_directories(cluster, "storage"), tmp_path / "backup")
+
+    client = restore_backup(start_cluster, tmp_path / "backup")
+    assert "has no record of the files" in import_day(client, 1).stderr
+    number = parse_suggested_number(import_day(client, 2).stderr)
+    assert import_day(client, 2, "--first-row-number", number).returncode == 0
+    assert "has no record of the files" in import_day(client, 1).stderr
+    assert import_day(client, 1, "--first-row-number", first_number).returncode == 0
+    # Every recovered id now belongs to a recorded file.
+    for day in (1, 2, 3):
+        assert import_day(client, day).returncode == 0
+    query = "MATCH ()-[e:SENT]->() RETURN count(e), count(DISTINCT e.amount)"
+    assert client.fetch_rows(query) == [[300, 300]]
 
 
 @pytest.mark.parametrize("damage", ["corrupt", "absent"])

@@ -243,9 +243,16 @@ std::optional<Error> BatchQueue::find_refusal(const AdmittedBatch& batch,
     return error;
   }
   // Acknowledging it could drop new events under reused seqs. A restore's stream has one content.
-  if (committed.ends_with_event() && batch.last_position < committed.get_position() &&
-      batch.last_position > previous_position && !is_restore_stream(batch.stream) &&
-      !committed.can_compare_any_event(previous_position + 1, batch.last_position)) {
+  const std::uint64_t last_skipped_seq = std::min(batch.last_position, committed.get_position());
+  if (last_skipped_seq > previous_position && !is_restore_stream(batch.stream) &&
+      !committed.can_compare_any_event(previous_position + 1, last_skipped_seq)) {
+    // Without `uncompared_count`, which tells a client that the stream has the whole request.
+    if (batch.last_position > last_skipped_seq) {
+      return make_error(ErrorCode::kSequenceConflict,
+                        "stream '{}' has accepted seq {} to {}, but has no hash to compare these "
+                        "events with them; if they are a replay, send only the events after seq {}",
+                        batch.stream, previous_position + 1, last_skipped_seq, last_skipped_seq);
+    }
     Error error = make_error(ErrorCode::kSequenceConflict,
                              "stream '{}' has accepted seq {} to {}, but too long ago to compare "
                              "these events with them; "

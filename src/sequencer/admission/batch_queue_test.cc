@@ -65,7 +65,9 @@ TEST_F(BatchQueueTest, DeletesPassBlockedStreamsButNotTheirOwnUpserts) {
 }
 
 TEST_F(BatchQueueTest, ReplayedUpsertsAddNoData) {
-  state.streams.edit_value("s").jump_to(1);
+  std::string records;
+  append_record({.operation = kUpsertNode}, records);
+  state.streams.edit_value("s").append_records(records);
   add_batch("s", 1, {kUpsertNode, kDeleteNode});
   EXPECT_THAT(admit_batches(0), ElementsAre("s"));
 }

@@ -233,7 +233,9 @@ TEST_F(IngestionTest, ContinuesAfterRestoredEpochAndPositions) {
   const SubmitReply reply =
       restore_positions(*cluster_, AdvancePositions{Epoch(5000), {{"s", 40}}});
   EXPECT_EQ(reply.epoch, Epoch(5000));
-  ASSERT_TRUE(cluster_->wait_for_close(cluster_->submit_events(39, 42).epoch));
+  // The position has no hashes.
+  EXPECT_EQ(get_error_code(cluster_->submit_events(39, 42)), ErrorCode::kSequenceConflict);
+  ASSERT_TRUE(cluster_->wait_for_close(cluster_->submit_events(41, 42).epoch));
   EXPECT_THAT(get_applied_ids(), testing::ElementsAre(41, 42));
 }
 

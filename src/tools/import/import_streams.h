@@ -48,6 +48,8 @@ struct Reservation {
   std::vector<std::uint32_t> type_hashes;  // Empty if there are too many, which stands for all.
   std::vector<std::uint32_t> row_hashes;   // The outer rows of its first files.
 
+  // True if `backup recover` derived it from the edges' ids, without knowing their files.
+  bool is_recovered() const { return row_hashes.empty(); }
   std::int64_t get_end_number() const { return first_number + number_count; }
   std::string format_stream_name() const { return encode_stream_name(kReservationPrefix, *this); }
 };

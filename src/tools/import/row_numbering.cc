@@ -174,8 +174,11 @@ std::vector<RowNumbering::EarlierRows> RowNumbering::list_earlier_rows(
       return std::ranges::find_first_of(other.row_hashes, candidate.outer_row_hashes) !=
              other.row_hashes.end();
     });
-    for (const EdgeIdRange& numbers : list_number_ranges(other))
-      earlier_rows.push_back({numbers, file != rows_.files.end() ? &*file : nullptr});
+    for (const EdgeIdRange& numbers : list_number_ranges(other)) {
+      earlier_rows.push_back({.numbers = numbers,
+                              .similar_file = file != rows_.files.end() ? &*file : nullptr,
+                              .is_recovered = other.is_recovered()});
+    }
   }
   std::ranges::stable_sort(earlier_rows, {},
                            [](const EarlierRows& rows) { return rows.numbers.min_id; });
@@ -272,8 +275,11 @@ std::int64_t RowNumbering::find_unused_number() const {
     const auto interval_index = static_cast<std::int64_t>(rows_.content_hash % kIntervalCount);
     own.first_number = kFirstIntervalStart + interval_index * kIntervalSize + 1;
   }
-  for (const Reservation& other : list_reservations())
-    own.first_number = std::max(own.first_number, other.get_end_number());
+  for (const Reservation& other : list_reservations()) {
+    // An import that the failure interrupted needs the numbers after the recovered ones.
+    const std::int64_t margin = other.is_recovered() ? kIntervalSize : 0;
+    own.first_number = std::max(own.first_number, other.get_end_number() + margin);
+  }
   for (const EdgeIdRange& range : list_id_ranges()) {
     if (have_overlap(list_number_ranges(own), {range})) own.first_number = range.max_id + 1;
   }
@@ -333,6 +339,33 @@ void RowNumbering::refuse_excerpts(const std::vector<EarlierRows>& earlier_rows)
   }
 }
 
+// The lookup of excerpts misses a lost import that was interrupted, or whose edges have changed.
+void RowNumbering::refuse_unrecorded_ids(const std::vector<EarlierRows>& earlier_rows) const {
+  std::vector<EdgeIdRange> recorded_ranges = streams_.list_id_ranges();
+  for (const EarlierRows& earlier : earlier_rows) {
+    if (!earlier.is_recovered) recorded_ranges.push_back(earlier.numbers);
+  }
+  std::ranges::sort(recorded_ranges, {}, &EdgeIdRange::min_id);
+  for (const EarlierRows& earlier : earlier_rows) {
+    if (!earlier.is_recovered ||
+        std::ranges::count(rows_.type_hashes, earlier.numbers.type_hash) == 0) {
+      continue;
+    }
+    EdgeIdRange unrecorded = earlier.numbers;
+    for (const EdgeIdRange& range : recorded_ranges) {
+      if (unrecorded.is_empty() || range.min_id > unrecorded.min_id) break;
+      if (range.has_overlap(unrecorded))
+        unrecorded.min_id = std::min(range.max_id, unrecorded.max_id) + 1;
+    }
+    if (unrecorded.is_empty()) continue;
+    throw_error(kInvalid,
+                "`backup recover` has no record of the files of the edges with ids from {} to {}; "
+                "if an import of these files began before the failure, pass the --first-row-number "
+                "that it printed, or pass --first-row-number {} if all rows are new edges",
+                unrecorded.min_id, unrecorded.max_id, find_unused_number());
+  }
+}
+
 // A corrected or extended file would otherwise add its unchanged rows a second time.
 void RowNumbering::refuse_ambiguous_rows() const {
   const std::vector<EarlierRows> earlier_rows = list_earlier_rows(true);
@@ -368,6 +401,7 @@ void RowNumbering::refuse_ambiguous_rows() const {
                 "--first-row-number {} if all rows are different edges",
                 (*paths)[0], (*paths)[1], find_unused_number());
   }
+  refuse_unrecorded_ids(earlier_rows);
   const std::optional<std::string> stream = streams_.find_import_without_id_ranges();
   if (stream && std::ranges::none_of(list_reservations(), [&](const Reservation& other) {
         return is_confirmed(other);

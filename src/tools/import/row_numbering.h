@@ -34,6 +34,7 @@ class RowNumbering {
     std::int64_t row_offset = 0;  // Of the row of `rows_` that corresponds to the first number.
     const NumberedRows::File* overlapping_file =
         nullptr;  // Of `rows_`; has the first or last rows.
+    bool is_recovered = false;
   };
 
   Reservation make_reservation(std::int64_t first_number) const;
@@ -49,6 +50,7 @@ class RowNumbering {
   std::int64_t find_unused_number() const;
   void refuse_excerpts(const std::vector<EarlierRows>& earlier_rows) const;
   void refuse_contained_period(const NumberedRows::File& file, EdgeIdRange numbers) const;
+  void refuse_unrecorded_ids(const std::vector<EarlierRows>& earlier_rows) const;
   void refuse_ambiguous_rows() const;
 
   ImportStreams& streams_;
