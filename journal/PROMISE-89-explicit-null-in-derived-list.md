@@ -17,8 +17,12 @@ missing field, unless some element has the field. The inheritance is removed.
 **Test.** `NullInADerivedListIsAttributedToItsOwnField`, and `test_explicit_null_is_not_attributed_to_a_missing_field` in `tests/cluster/test_kafka_null_origins.py`.
 The unit test fails without the fix.
 
-**Remains.** 0.2.0 skips the messages of both cases. No fix was attempted; the expected failures are in `tests/known_bugs/test_mapping_limits.py`.
+**Two further cases**, which 0.2.0 accepts too:
 
-- A missing field in a derived map still counts if the condition is null for a reason outside the `WHERE`, such as an explicit null in `size([...]) > value.limit`.
-- A list near the step limit makes its message invalid, whether or not the condition is null. `comparison_checks.cc` turns each comparison into a function call, which costs one step.
-  `any(a IN [i IN value.items | {amount: i.amount}] WHERE a.amount > 100)` takes about 16,600 items, and 20,000 in 0.2.0.
+- `size([a IN <derived maps> WHERE ...]) > value.limit` was invalid for an explicit null in `limit`, if the maps lacked a field that nothing read. A member's missing field
+  now sets `has_missing_member`, which `size`, `head`, `last`, `reduce`, a field and a subscript discard if they give a scalar that is not null.
+  Never counting an unread member was rejected: `head([a IN [value.x, value.y] WHERE a IS NOT NULL])` would erase a property after a renaming.
+- Each call that the mapping adds cost one step, so `any(i IN value.items WHERE i.amount > 100)` was invalid at 33,500 items, where 0.2.0 accepts 45,000.
+  A function with `shares_result` now costs none, and the comparisons have it.
+
+Their tests are `UnreadMemberIsNotTheCauseOfAnotherNull`, `ChecksCostNoSteps` and `tests/cluster/test_kafka_mapping_compatibility.py`, which fail without the fix.

@@ -11,5 +11,6 @@
 
 **Test.** `ExpectedPlaceholderIsExemptInAFieldWithADefault`, which fails without the fix.
 
-**Remains.** A `coalesce` of several fields shares none. With `coalesce(value.x, value.y) > 5` and `value.x = 'N/A'`, `{"x": "N/A"}` is invalid, and yields an event in 0.2.0.
-No fix was attempted. The expected failure is in `tests/known_bugs/test_mapping_limits.py`.
+**Several fields.** With `coalesce(value.x, value.y) > 5` and `value.x = 'N/A'`, `{"x": "N/A"}` was still invalid. Such a comparison now adds its expectation to each leading
+field of the `coalesce`, up to 16. It exempts only what is expected in the field that supplies the value, so a mistyped `y` is still reported.
+`CoalesceExpectsTheValuesOfTheFieldThatSuppliesIt` and `tests/cluster/test_kafka_mapping_compatibility.py` fail without the fix.

@@ -32,10 +32,11 @@ bool is_mismatch_expected(const Value& left, const Value& right) {
 }
 
 // After a comparison's three arguments, each field has three: the index of its operand, the bits of
-// its types, and the list of its texts.
+// its types, and the list of its texts. The index is -1 if another field supplies the operand.
 bool is_value_expected(std::span<const Value> arguments) {
   for (auto expectation = arguments.subspan(3); !expectation.empty();
        expectation = expectation.subspan(3)) {
+    if (expectation[0].get_int() < 0) continue;
     const Value& value = arguments[static_cast<std::size_t>(expectation[0].get_int())];
     if (TypeSet::from_bits(static_cast<unsigned>(expectation[1].get_int()))
             .intersects(value.get_type()) ||
@@ -87,7 +88,18 @@ const FunctionDefinition* get_comparison_function() {
       .result_type = kAnyType,
       .implementation = compare_operands<kIsDeferred, kIsLenient>,
       .is_variadic = true,
-      .accepts_null = true};
+      .accepts_null = true,
+      .shares_result = true};
+  return &kDefinition;
+}
+
+// The evaluator charges a regular expression's cost only under the comparison's own name.
+const FunctionDefinition* get_regex_match_function() {
+  static const FunctionDefinition kDefinition = [] {
+    FunctionDefinition definition = *find_function(kComparisonChainFunction);
+    definition.shares_result = true;
+    return definition;
+  }();
   return &kDefinition;
 }
 
@@ -180,19 +192,60 @@ void add_comparand(BinaryOperator comparison, const Expression& other, FieldUsag
   }
 }
 
-// Empty unless `expression` is `coalesce(path, literal)`.
-std::string format_defaulted_path(const Expression& expression) {
-  const bool has_default = is_call_of(expression, "coalesce") && expression.operands.size() == 2 &&
-                           expression.operands[1].kind == ExpressionKind::kLiteral;
-  return has_default ? format_path(expression.operands[0]) : "";
+// Appends the operands of a coalesce(), at any depth of nesting, or else `expression` itself.
+void flatten_coalesce(const Expression& expression, std::vector<const Expression*>& operands) {
+  if (!is_call_of(expression, "coalesce")) return operands.push_back(&expression);
+  for (const Expression& operand : expression.operands) flatten_coalesce(operand, operands);
+}
+
+// Bounds the size of a comparison's expectations, which is quadratic in the number of fields.
+constexpr std::size_t kMaxOperandFieldCount = 16;
+
+// The fields that may supply an operand: a path itself, or the leading paths of a coalesce().
+struct OperandFields {
+  std::vector<Expression> fields;
+  bool is_complete = true;  // At most a literal follows them.
+};
+
+OperandFields list_operand_fields(const Expression& operand) {
+  std::vector<const Expression*> candidates;
+  flatten_coalesce(operand, candidates);
+  OperandFields result;
+  for (const Expression* candidate : candidates) {
+    if (format_path(*candidate).empty() || result.fields.size() == kMaxOperandFieldCount) {
+      result.is_complete =
+          candidate->kind == ExpressionKind::kLiteral && candidate == candidates.back();
+      break;
+    }
+    result.fields.push_back(*candidate);
+  }
+  return result;
+}
+
+// Gives `operand_index` if `field` or a literal default supplies the operand, and otherwise -1.
+Expression make_operand_index(const OperandFields& operand, const Expression& field,
+                              std::size_t operand_index) {
+  const auto make_result = [&](bool is_supplier) {
+    return make_literal_expression(
+        Value::make_int(is_supplier ? static_cast<std::int64_t>(operand_index) : -1));
+  };
+  if (operand.fields.size() == 1 && operand.is_complete) return make_result(true);
+  Expression selection{.kind = ExpressionKind::kCase, .type = {.types = ValueType::kInt}};
+  for (const Expression& candidate : operand.fields) {
+    selection.operands.push_back({.kind = ExpressionKind::kUnary,
+                                  .type = {.types = ValueType::kBool},
+                                  .operands = make_operands(Expression(candidate)),
+                                  .unary_operator = UnaryOperator::kIsNotNull});
+    selection.operands.push_back(make_result(&candidate == &field));
+  }
+  selection.operands.push_back(make_result(operand.is_complete));
+  return selection;
 }
 
 void collect_compared_operand(const Expression& operand, BinaryOperator comparison,
                               const Expression& other, FieldUsages& usages) {
-  if (const std::string path = format_path(operand); !path.empty())
-    add_comparand(comparison, other, usages[path]);
-  if (const std::string path = format_defaulted_path(operand); !path.empty())
-    add_comparand(comparison, other, usages[path]);
+  for (const Expression& field : list_operand_fields(operand).fields)
+    add_comparand(comparison, other, usages[format_path(field)]);
 }
 
 bool is_text_operand(const Expression& operand) {
@@ -213,7 +266,7 @@ bool has_fixed_type(const Expression& operand) {
 
 // Appends the arguments of is_value_expected() for the field in `operands[field_index]`.
 void append_expectation(std::vector<Expression>& operands, std::size_t field_index,
-                        const FieldUsage& usage) {
+                        Expression operand_index, const FieldUsage& usage) {
   const BinaryOperator comparison = get_operator(operands[1]);
   const Expression& other = operands[2 - field_index];
   const bool is_other_fixed = has_fixed_type(other);
@@ -232,11 +285,10 @@ void append_expectation(std::vector<Expression>& operands, std::size_t field_ind
                 ? TypeSet(ValueType::kBool)
                 : TypeSet();
   }
-  // The arguments cost steps, so they are omitted where they cannot exempt anything.
+  // The arguments are omitted where they cannot exempt anything.
   if (is_text_operand(other)) texts.clear();
   if (texts.empty() && (types.is_empty() || types == widen_numbers(other.type.types))) return;
-  operands.push_back(
-      make_literal_expression(Value::make_int(static_cast<std::int64_t>(field_index))));
+  operands.push_back(std::move(operand_index));
   operands.push_back(make_literal_expression(Value::make_int(types.get_bits())));
   operands.push_back(make_literal_expression(Value::make_list(std::move(texts))));
 }
@@ -252,18 +304,24 @@ struct ComparisonContext {
 void refine_comparison(Expression& comparison, const ComparisonContext& context,
                        const FieldUsages& usages) {
   const BinaryOperator binary_operator = get_operator(comparison.operands[1]);
-  // The evaluator charges a regular expression's cost only under the comparison's own function.
-  if (binary_operator == BinaryOperator::kMatchesRegex) return;
+  if (binary_operator == BinaryOperator::kMatchesRegex) {
+    comparison.function = get_regex_match_function();
+    return;
+  }
   bool is_lenient = context.is_lenient || binary_operator == BinaryOperator::kNotEqual;
   std::vector<Expression>& operands = comparison.operands;
   for (const std::size_t field_index : {0U, 2U}) {
-    const auto defaulted_entry = usages.find(format_defaulted_path(operands[field_index]));
-    if (defaulted_entry != usages.end())
-      append_expectation(operands, field_index, defaulted_entry->second);
-    const auto entry = usages.find(format_path(operands[field_index]));
-    if (entry == usages.end()) continue;
-    is_lenient |= entry->second.has_other_use && has_fixed_type(operands[2 - field_index]);
-    append_expectation(operands, field_index, entry->second);
+    const bool is_coalesce = is_call_of(operands[field_index], "coalesce");
+    const OperandFields operand = list_operand_fields(operands[field_index]);
+    for (const Expression& field : operand.fields) {
+      const auto entry = usages.find(format_path(field));
+      if (entry == usages.end()) continue;
+      const FieldUsage& usage = entry->second;
+      is_lenient |= (usage.has_other_use || (usage.is_coalesced && !is_coalesce)) &&
+                    has_fixed_type(operands[2 - field_index]);
+      append_expectation(operands, field_index, make_operand_index(operand, field, field_index),
+                         usage);
+    }
   }
   if (is_lenient && is_equality(binary_operator)) {
     comparison.function = context.is_deferred ? get_comparison_function<true, true>()
@@ -278,10 +336,9 @@ void refine_comparison(Expression& comparison, const ComparisonContext& context,
 void split_comparison_chains(Expression& expression) {
   std::vector<Expression>& operands = expression.operands;
   for (Expression& operand : operands) split_comparison_chains(operand);
-  if (!is_call_of(expression, kComparisonChainFunction) || operands.size() != 5 ||
-      format_path(operands[2]).empty()) {
-    return;
-  }
+  if (!is_call_of(expression, kComparisonChainFunction) || operands.size() != 5) return;
+  const OperandFields middle = list_operand_fields(operands[2]);
+  if (middle.fields.empty() || !middle.is_complete) return;
   Expression first = expression;
   Expression second = expression;
   first.operands.resize(3);
@@ -339,7 +396,8 @@ Expression make_element_call(std::vector<Expression> operands) {
                                               .result_type = kAnyType,
                                               .implementation = kImplementation,
                                               .is_variadic = true,
-                                              .accepts_null = true};
+                                              .accepts_null = true,
+                                              .shares_result = true};
   return {.kind = ExpressionKind::kFunction,
           .type = operands.back().type,
           .operands = std::move(operands),
@@ -382,13 +440,20 @@ void add_usages(const Expression& expression, FieldUsages& usages) {
     if (comparison != BinaryOperator::kIn)
       collect_compared_operand(operands[index + 1], comparison, operands[index - 1], usages);
   }
+  const bool is_other_use = expression.kind != ExpressionKind::kListComprehension && !is_chain &&
+                            !is_simple_case && !is_null_test && !get_field_name(expression);
   for (const Expression& operand : operands) {
-    const std::string path = format_path(operand);
-    if (path.empty()) {
-      add_usages(operand, usages);
-    } else if (expression.kind != ExpressionKind::kListComprehension && !is_chain &&
-               !is_simple_case && !is_null_test && !get_field_name(expression)) {
-      usages[path].has_other_use = true;
+    std::vector<const Expression*> candidates;
+    flatten_coalesce(operand, candidates);
+    for (const Expression* candidate : candidates) {
+      const std::string path = format_path(*candidate);
+      if (path.empty()) {
+        add_usages(*candidate, usages);
+      } else if (is_other_use) {
+        usages[path].has_other_use = true;
+      } else if (candidate != &operand) {
+        usages[path].is_coalesced = true;
+      }
     }
   }
 }

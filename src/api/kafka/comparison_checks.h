@@ -13,6 +13,7 @@ struct FieldUsage {
   TypeSet types;                // It is compared with these; with text only by an ordering.
   std::set<std::string> texts;  // It is tested for equality with these.
   bool has_other_use = false;   // As in a conversion or in arithmetic.
+  bool is_coalesced = false;    // It is an operand of a coalesce() that has no other use.
 };
 using FieldUsages = std::map<std::string, FieldUsage>;  // By path.
 
@@ -23,7 +24,7 @@ void collect_field_usages(Expression expression, FieldUsages& usages);
 // counts.
 void refine_comparison_checks(Expression& expression, FieldUsages usages);
 // Call after refine_comparison_checks. Makes the WHERE of an iteration throw if it is null for an
-// element because of a comparison_error. It costs steps, so only a tracked expression gets it.
+// element because of a comparison_error. It costs time, so only a tracked expression gets it.
 void add_element_checks(Expression& expression);
 
 }  // namespace epochgraph

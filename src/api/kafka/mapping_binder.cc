@@ -83,8 +83,11 @@ Value check_temporal_source(std::span<const Value> arguments, const FunctionCont
 }
 
 const FunctionDefinition& get_temporal_source_check() {
-  static const FunctionDefinition kDefinition{
-      "<check temporal source>", {kAnyType}, kAnyType, check_temporal_source};
+  static const FunctionDefinition kDefinition{.name = "<check temporal source>",
+                                              .parameter_types = {kAnyType},
+                                              .result_type = kAnyType,
+                                              .implementation = check_temporal_source,
+                                              .shares_result = true};
   return kDefinition;
 }
 

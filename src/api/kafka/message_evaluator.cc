@@ -10,7 +10,7 @@ namespace {
 
 // All expressions of a message together may take twice as many, which is a few milliseconds.
 constexpr std::int64_t kMaxExpressionSteps = 100'000;
-// The tracking of nulls adds several steps to each one.
+// A filter check may evaluate operands that the plain expression skips.
 constexpr std::int64_t kMaxTrackedSteps = 16 * kMaxExpressionSteps;
 constexpr ValueLimits kValueLimits{.max_bytes = std::size_t{16} << 20};
 
@@ -142,6 +142,7 @@ Value MessageEvaluator::evaluate_expression(const MappingExpression& expression)
   if (value.is_null() || !get_null_causes().comparison_error.empty()) {
     get_null_causes() = {};
     evaluate_tracked_expression(expression.tracked);
+    get_null_causes().has_missing_field |= get_null_causes().has_missing_member;
   }
   return value;
 }

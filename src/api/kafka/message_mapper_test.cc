@@ -556,6 +556,95 @@ TEST_F(MessageMapperTest, ExpectedPlaceholderIsExemptInAFieldWithADefault) {
   }
 }
 
+TEST_F(MessageMapperTest, DefaultedFieldCountsAsTheFieldInChainsAndArithmetic) {
+  const auto test_condition = [&](std::string_view condition, std::string_view value) {
+    return map_message(fmt::format(R"({{"op":"noop","when":"{}"}})", condition), {{}, value});
+  };
+  for (const char* condition : {"coalesce(value.x, 'N/A') = 'N/A' OR toInteger(value.x) > 500",
+                                "coalesce(value.x, 'N/A') = 'N/A' OR value.x * 2 > 500"})
+    EXPECT_EQ(test_condition(condition, R"({"x": 30})"), "") << condition;
+  const char* const chain = "5 < coalesce(value.x, 0) < 9 OR value.x = 'N/A'";
+  EXPECT_EQ(test_condition(chain, R"({"x": "N/A"})"), R"({"op":"noop"})");
+  EXPECT_THAT(test_condition(chain, R"({"x": "7"})"), HasSubstr("type error"));
+  for (const char* condition :
+       {"coalesce(value.x, '') = 'active'",
+        "coalesce(value.x, value.y) IS NOT NULL AND coalesce(value.x, value.y) = 'active'"})
+    EXPECT_THAT(test_condition(condition, R"({"x": 30})"), HasSubstr("type error")) << condition;
+}
+
+TEST_F(MessageMapperTest, CoalesceExpectsTheValuesOfTheFieldThatSuppliesIt) {
+  const char* const entries = R"({"op":"noop","when":"coalesce(value.x, value.y) > 5"},
+                                 {"op":"noop","when":"value.x > '900'"})";
+  EXPECT_EQ(map_message(entries, {{}, R"({"x": "500"})"}), "");
+  EXPECT_THAT(map_message(entries, {{}, R"({"x": null, "y": "500"})"}), HasSubstr("type error"));
+  EXPECT_THAT(map_message(entries, {{}, R"({"renamed": 7})"}), HasSubstr("the message lacks"));
+}
+
+TEST_F(MessageMapperTest, MissingFieldInATestIsTrackedThroughAComputedDefault) {
+  const SourceMessage message{{}, R"({"n": 5, "k": "b", "a": null})"};
+  const auto evaluate_case = [&](const char* field, const char* fallback) {
+    return evaluate_text(
+        fmt::format("CASE WHEN value.{} = 'x' THEN 'y' ELSE {} END", field, fallback), message);
+  };
+  for (const char* fallback :
+       {"CASE WHEN value.n > 90 THEN 'z' END", "toUpper(CASE value.n WHEN 90 THEN 'z' END)",
+        "'z' + CASE WHEN value.n > 90 THEN 'z' END", "{a: 'z'}[value.k]", "nullIf(value.k, 'b')"}) {
+    EXPECT_EQ(evaluate_case("x", fallback), "omitted") << fallback;
+    EXPECT_EQ(evaluate_case("k", fallback), "null") << fallback;
+  }
+  for (const char* fallback : {"CASE WHEN value.n = 5 THEN null END", "toLower(value.a)",
+                               "CASE WHEN value.n > 90 THEN 'z' ELSE value.a END"})
+    EXPECT_EQ(evaluate_case("x", fallback), "null") << fallback;
+}
+
+TEST_F(MessageMapperTest, FieldThatOneElementLacksLeavesAPropertyUnchanged) {
+  for (const char* expression :
+       {"reduce(s = '', a IN [i IN value | i {.k, .n}] | s + a.n)",
+        "last(coalesce([i IN value | i.n], []))",
+        "last(CASE WHEN size(value) > 0 THEN [i IN value | i.n] ELSE ['a'] END)"}) {
+    EXPECT_EQ(evaluate_text(expression, {{}, R"([{"n": "a"}, {}])"}), "omitted") << expression;
+    EXPECT_EQ(evaluate_text(expression, {{}, R"([{"n": "a"}, {"n": null}])"}), "null")
+        << expression;
+  }
+  EXPECT_EQ(map_message(R"j({"op":"noop","when":"any(b IN [a IN [i IN value | i {.x, .n}] | )j"
+                        R"j(coalesce(a.x, a.n)] WHERE b > 9)"})j",
+                        {{}, R"([{"n": 1}, {}])"}),
+            "");
+}
+
+TEST_F(MessageMapperTest, UnreadMemberIsNotTheCauseOfAnotherNull) {
+  for (const char* form : {"size([a IN {} WHERE a.n > 1])", "head({}).n", "{}[0]['n']",
+                           "reduce(s = 0, a IN {} | s + a.n)"}) {
+    const std::string entry =
+        fmt::format(R"({{"op":"noop","when":"{} > value.limit"}})",
+                    fmt::format(fmt::runtime(form), "[i IN value.items | {n: i.n, note: i.note}]"));
+    SCOPED_TRACE(entry);
+    EXPECT_EQ(map_message(entry, {{}, R"({"items": [{"n": 5}], "limit": null})"}), "");
+    for (const char* value : {R"({"items": [{"n": 5}]})", R"({"items": [{}], "limit": null})",
+                              R"({"items": [{}], "limit": 1})"})
+      EXPECT_THAT(map_message(entry, {{}, value}), HasSubstr("the message lacks")) << value;
+  }
+  EXPECT_EQ(map_message(R"({"op":"noop","when":"size([a IN [i IN value.items | i {.n}] )"
+                        R"(WHERE a.n > 5]) > value.limit"})",
+                        {{}, R"({"items": [{"n": 1}, {}], "limit": null})"}),
+            "");
+  EXPECT_EQ(evaluate_text("head([a IN [value.x, value.y] WHERE a IS NOT NULL])", {{}, "{}"}),
+            "omitted");
+}
+
+TEST_F(MessageMapperTest, ChecksCostNoSteps) {
+  const std::string value = fmt::format(
+      "[{}]", fmt::join(std::vector<std::string>(45'000, R"({"n":1,"s":"a","z":null})"), ","));
+  const auto test_predicate = [&](std::string_view predicate) {
+    return map_message(
+        fmt::format(R"j({{"op":"noop","when":"any(i IN value WHERE {})"}})j", predicate),
+        {{}, value});
+  };
+  for (const char* predicate : {"i.n > 1 OR i.n < 0", "i.s =~ 'b'", "i.z > 1"})
+    EXPECT_EQ(test_predicate(predicate), "") << predicate;
+  EXPECT_THAT(test_predicate("i.x > 1"), HasSubstr("the message lacks"));
+}
+
 TEST_F(MessageMapperTest, ResetsTheStepLimitForEachMessage) {
   const auto mapper = *MessageMapper::compile_mapping(
       R"j([{"when": "all(n IN range(1, value) WHERE n <> 7)", "op": "noop"},

@@ -37,14 +37,18 @@ bool is_path_present(const std::string& path) {
   return false;
 }
 
-// Reading a tagged null counts as reading its missing fields, except those that some element has.
+// Reading a tagged null counts as reading its missing fields. A WHERE ignores those that some
+// element has.
 void record_null_origin(const Value& value) {
   if (!value.is_null() || value.get_null_tag() == 0) return;
   NullCauses& causes = get_null_causes();
   const auto& paths = *get_null_origins()->paths_by_tag[value.get_null_tag() - 1];
   causes.has_missing_field |= paths.empty();  // An absent key or timestamp has no path.
   for (const std::string& path : paths) {
-    if (is_path_present(path)) continue;
+    if (is_path_present(path)) {
+      if (causes.is_in_where) continue;
+      causes.has_absent_key = true;  // An enclosing coalesce() then counts as one field.
+    }
     causes.has_missing_field = true;
     causes.missing_paths.insert(path);
   }
@@ -118,8 +122,10 @@ Value track_conversion(Arguments arguments, const FunctionContext& context) {
 }
 
 // (any variable, which prevents constant folding): starts a scope without causes.
+template <bool kIsWhere>
 Value open_scope(Arguments, const FunctionContext&) {
   auto outer_scope = std::make_unique<NullCauses>(std::exchange(get_null_causes(), {}));
+  get_null_causes().is_in_where = kIsWhere || outer_scope->is_in_where;
   get_null_causes().outer_scope = std::move(outer_scope);
   return {};
 }
@@ -130,10 +136,11 @@ Value close_member_scope(Arguments arguments, const FunctionContext&) {
   NullCauses& causes = get_null_causes();
   NullCauses inner = std::exchange(causes, {});
   causes = std::move(*inner.outer_scope);
+  inner.has_missing_field |= inner.has_missing_member;
   Value member = arguments[1].is_null() && inner.has_missing_field
                      ? make_null_with_origin(inner.missing_paths)
                      : arguments[1];
-  causes.has_missing_field |= inner.has_missing_field;
+  causes.has_missing_member |= inner.has_missing_field;
   causes.has_absent_key |= inner.has_absent_key;
   causes.has_null_subject |= inner.has_null_subject;
   causes.has_undecided_filter |= inner.has_undecided_filter;
@@ -142,6 +149,31 @@ Value close_member_scope(Arguments arguments, const FunctionContext&) {
   causes.missing_paths.merge(inner.missing_paths);
   causes.present_paths.merge(inner.present_paths);
   return member;
+}
+
+// (any variable, which prevents constant folding): returns the enclosing has_missing_member.
+Value start_collection_read(Arguments, const FunctionContext&) {
+  return Value::make_bool(std::exchange(get_null_causes().has_missing_member, false));
+}
+
+// (start_collection_read(), result): returns the result. A scalar holds no null of another member.
+Value finish_collection_read(Arguments arguments, const FunctionContext&) {
+  const Value& result = arguments[1];
+  bool& has_missing_member = get_null_causes().has_missing_member;
+  has_missing_member &= result.is_null() || result.is_list() || result.is_map();
+  has_missing_member |= arguments[0].get_bool();
+  return result;
+}
+
+// (any variable, which prevents constant folding): returns the enclosing is_in_where.
+Value start_where(Arguments, const FunctionContext&) {
+  return Value::make_bool(std::exchange(get_null_causes().is_in_where, true));
+}
+
+// (start_where(), result of a WHERE that has no scope of its own): returns the result.
+Value finish_where(Arguments arguments, const FunctionContext&) {
+  get_null_causes().is_in_where = arguments[0].get_bool();
+  return arguments[1];
 }
 
 enum class ScopeKind : std::uint8_t {
@@ -166,7 +198,8 @@ Value close_scope(Arguments arguments, const FunctionContext&) {
   if (inner.has_undecided_filter && !inner.conversion_error.empty())
     causes.conversion_error = inner.conversion_error;
   const Value& value = arguments[1];
-  bool is_missing = inner.has_missing_field && !inner.has_explicit_null;
+  bool is_missing =
+      (inner.has_missing_field || inner.has_missing_member) && !inner.has_explicit_null;
   // An element that another operand of the WHERE decides does not show that a field exists.
   std::erase_if(inner.undecided_paths,
                 [&](const std::string& path) { return inner.present_paths.contains(path); });
@@ -240,16 +273,18 @@ void wrap_in_call(Expression& expression, const FunctionDefinition* function) {
   expression = std::move(call);
 }
 
-void wrap_in_scope(Expression& expression, const FunctionDefinition* closing_function) {
+void wrap_in_scope(Expression& expression, const FunctionDefinition* opening_function,
+                   const FunctionDefinition* closing_function) {
   Expression opening{.kind = ExpressionKind::kVariable, .variable = VariableId(kTimestampVariable)};
-  wrap_in_call(opening, get_tracker<open_scope>());
+  wrap_in_call(opening, opening_function);
   wrap_in_call(expression, closing_function);
   expression.operands.insert(expression.operands.begin(), std::move(opening));
 }
 
 template <ScopeKind kKind>
 void wrap_in_scope(Expression& expression) {
-  wrap_in_scope(expression, get_tracker<close_scope<kKind>>());
+  wrap_in_scope(expression, get_tracker<open_scope<kKind == ScopeKind::kElement>>(),
+                get_tracker<close_scope<kKind>>());
 }
 
 bool has_variable(const Expression& expression) {
@@ -260,7 +295,7 @@ bool has_variable(const Expression& expression) {
 // Call after track_nulls(member). A constant stays foldable, and an element already has its tag.
 void track_member(Expression& member) {
   if (has_variable(member) && member.function != get_tracker<track_element>())
-    wrap_in_scope(member, get_tracker<close_member_scope>());
+    wrap_in_scope(member, get_tracker<open_scope<false>>(), get_tracker<close_member_scope>());
 }
 
 bool is_call_of(const Expression& expression, std::string_view name) {
@@ -281,14 +316,49 @@ bool is_case_test(const Expression& expression, std::size_t index) {
   return expression.kind == ExpressionKind::kCase ? index % 2 == 0 : index == 0 || index % 2 == 1;
 }
 
+// True for a subscript of a map in the mapping's text.
+bool is_table_lookup(const Expression& expression) {
+  return is_call_of(expression, kSubscriptFunction) &&
+         (expression.operands[0].kind == ExpressionKind::kLiteral ||
+          expression.operands[0].kind == ExpressionKind::kMap);
+}
+
+// True if the mapping's text can make `expression` null, for a message without a null.
+bool has_null_default(const Expression& expression) {
+  if (expression.kind == ExpressionKind::kLiteral) return expression.literal.is_null();
+  if (is_case(expression)) return has_null_default(expression.operands.back());
+  if (is_table_lookup(expression) || is_call_of(expression, "nullIf") ||
+      is_call_of(expression, kCheckedNullIfFunction)) {
+    return true;
+  }
+  const bool propagates_null =
+      expression.kind == ExpressionKind::kBinary ||
+      (expression.kind == ExpressionKind::kFunction && !expression.function->accepts_null);
+  return propagates_null && std::ranges::any_of(expression.operands, has_null_default);
+}
+
+bool builds_collection(const Expression& expression) {
+  return expression.kind == ExpressionKind::kList || expression.kind == ExpressionKind::kMap ||
+         expression.kind == ExpressionKind::kListComprehension ||
+         std::ranges::any_of(expression.operands, builds_collection);
+}
+
+// True if `expression` may reduce a list or map that it builds to a scalar.
+bool is_collection_read(const Expression& expression) {
+  return (expression.kind == ExpressionKind::kProperty ||
+          expression.kind == ExpressionKind::kReduce || is_call_of(expression, "size") ||
+          is_call_of(expression, "head") || is_call_of(expression, "last") ||
+          is_call_of(expression, kSubscriptFunction)) &&
+         builds_collection(expression);
+}
+
 // True if `expression` gives a value of its own when its operand `index` is null.
 bool handles_null_operand(const Expression& expression, std::size_t index) {
   if (expression.kind == ExpressionKind::kUnary)
     return expression.unary_operator >= UnaryOperator::kIsNull;
   if (!is_case_test(expression, index)) return false;
   // A test that is null selects the default, which removes the property if it is null.
-  const Expression& fallback = expression.operands.back();
-  return fallback.kind != ExpressionKind::kLiteral || !fallback.literal.is_null();
+  return !has_null_default(expression.operands.back());
 }
 
 // Equal for two reads of the same field in one expression.
@@ -304,10 +374,13 @@ std::string format_read_path(const Expression& expression) {
   return path + ")";
 }
 
-void track_nulls(Expression& expression) {
+// A CASE that is the default of another one shares its scope, as if the two were one CASE.
+void track_nulls(Expression& expression, bool is_case_default = false) {
   if (expression.function == get_tracker<close_scope<ScopeKind::kFilter>>()) return;
   const bool is_coalesce = is_call_of(expression, "coalesce");
   const bool is_subscript = is_call_of(expression, kSubscriptFunction);
+  const bool is_lookup = is_table_lookup(expression);
+  const bool reads_collection = is_collection_read(expression);
   std::string path;  // Of a coalesce(), or of the subject of a field.
   if (is_coalesce || is_subscript || expression.kind == ExpressionKind::kProperty)
     path = format_read_path(is_coalesce ? expression : expression.operands[0]);
@@ -317,9 +390,9 @@ void track_nulls(Expression& expression) {
   for (std::size_t index = 0; index < expression.operands.size(); ++index) {
     if (handles_null_operand(expression, index)) continue;
     Expression& operand = expression.operands[index];
-    // track_field() records the origin of its subject, which saves the steps of track_element().
+    // track_field() records the origin of its subject, which saves a call of track_element().
     if (expression.kind == ExpressionKind::kProperty && is_local_variable(operand)) continue;
-    track_nulls(operand);
+    track_nulls(operand, is_case(expression) && index + 1 == expression.operands.size());
     if (index + 1 == expression.operands.size()) {
       if (is_coalesce) wrap_in_scope<ScopeKind::kLastCoalesceOperand>(operand);
     } else if (is_coalesce) {
@@ -333,7 +406,7 @@ void track_nulls(Expression& expression) {
   if (is_coalesce) {
     wrap_in_scope<ScopeKind::kCoalesce>(expression);
     append_path(expression);
-  } else if (is_case(expression) || expression.kind == ExpressionKind::kAnd ||
+  } else if ((is_case(expression) && !is_case_default) || expression.kind == ExpressionKind::kAnd ||
              expression.kind == ExpressionKind::kOr) {
     wrap_in_scope<ScopeKind::kPlain>(expression);
   } else if (expression.kind == ExpressionKind::kQuantifier) {
@@ -342,6 +415,9 @@ void track_nulls(Expression& expression) {
   } else if (expression.kind == ExpressionKind::kList || expression.kind == ExpressionKind::kMap) {
     for (Expression& operand : expression.operands) track_member(operand);
   } else if (expression.kind == ExpressionKind::kListComprehension) {
+    if (has_variable(expression.operands[1]))
+      wrap_in_scope(expression.operands[1], get_tracker<start_where>(),
+                    get_tracker<finish_where>());
     track_member(expression.operands[2]);
   } else if (is_local_variable(expression) || is_call_of(expression, "head") ||
              is_call_of(expression, "last")) {
@@ -355,8 +431,7 @@ void track_nulls(Expression& expression) {
     append_path(subject);
   } else if (is_subscript) {
     // A key that a lookup table in the mapping lacks is not a missing field of the message.
-    const ExpressionKind subject_kind = expression.operands[0].kind;
-    if (subject_kind != ExpressionKind::kLiteral && subject_kind != ExpressionKind::kMap) {
+    if (!is_lookup) {
       expression.function = get_tracker<track_subscript>();
       append_path(expression);
     }
@@ -371,6 +446,11 @@ void track_nulls(Expression& expression) {
         make_literal_expression(Value::make_string(expression.function->name)));
     expression.function = get_tracker<track_list_conversion, false>();
   }
+  if (!reads_collection) return;
+  // track_member() recognizes an element by its outermost call.
+  const bool is_element = expression.function == get_tracker<track_element>();
+  wrap_in_scope(is_element ? expression.operands[0] : expression,
+                get_tracker<start_collection_read>(), get_tracker<finish_collection_read>());
 }
 
 // Returns whether `expression` has a list comprehension.

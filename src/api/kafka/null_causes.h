@@ -20,6 +20,11 @@ struct NullOrigins {
 
 struct NullCauses {
   bool has_missing_field = false;
+  // A member of a list or map that the expression built read a missing field. It counts as
+  // has_missing_field unless the collection is reduced to a scalar that is not null.
+  bool has_missing_member = false;
+  // The evaluation is inside the WHERE of an iteration.
+  bool is_in_where = false;
   // A map lacked the key, as opposed to holding a null whose origin is a missing field.
   bool has_absent_key = false;
   std::string conversion_error;

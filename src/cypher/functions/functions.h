@@ -57,7 +57,8 @@ struct FunctionDefinition {
   bool is_volatile = false;
   // The first non-null argument is the result (coalesce()), so later ones must not be evaluated.
   bool stops_at_non_null = false;
-  // The result is a scalar or shares an argument's memory, so its size costs no expression steps.
+  // For the calls that a mapping adds to an expression. The result is a scalar or shares an
+  // argument's memory, and the call costs no expression steps.
   bool shares_result = false;
 
   TypeSet get_parameter_type(std::size_t index) const {

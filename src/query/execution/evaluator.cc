@@ -338,7 +338,7 @@ Value Evaluator::evaluate_function(const PlanExpression& expression) {
   }
   Value result = context_.charge_comparisons(
       [&] { return call_function(*expression.function, arguments, context_.functions); });
-  count_steps(expression.function->shares_result ? 1 : 1 + result.get_byte_size() / kBytesPerStep);
+  if (!expression.function->shares_result) count_steps(1 + result.get_byte_size() / kBytesPerStep);
   return result;
 }
 

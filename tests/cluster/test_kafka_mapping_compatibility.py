@@ -1,4 +1,4 @@
-"""Messages that the mappings of release 0.2.0 accept, and that are invalid now."""
+"""Messages that the mappings of release 0.2.0 accept, and that must stay valid."""
 
 from typing import Any, Callable
 
@@ -9,30 +9,20 @@ from harness.client import Client
 NOOP = {"op": "noop"}
 
 
-class BugIsPresent(Exception):
-    """Separates the expected failure from a failure of the test's setup."""
-
-
 @pytest.fixture
 def client(start_cluster: Callable) -> Client:
     return start_cluster(partitions=1, replicas=1, sequencers=1).create_client()
 
 
-def preview_events(
-    client: Client, conditions: list[str], value: dict[str, Any], known_error: str
-) -> list[dict]:
-    """Raises BugIsPresent if the message is invalid with an error that contains `known_error`."""
+def preview_events(client: Client, conditions: list[str], value: dict[str, Any]) -> list[dict]:
     mapping = [{"when": condition, **NOOP} for condition in conditions]
     request = {"mapping": mapping, "messages": [{"value": value}]}
     reply = client.send_request("POST", "/v1/sources/orders/preview", request)
     [result] = reply.get_success_body()["results"]
-    if known_error in (result["error"] or ""):
-        raise BugIsPresent(result["error"])
     assert result["error"] is None
     return result["events"]
 
 
-@pytest.mark.xfail(strict=True, raises=BugIsPresent, reason="PROMISE-94")
 @pytest.mark.parametrize(
     ("conditions", "field_value"),
     [
@@ -43,10 +33,9 @@ def preview_events(
 def test_coalesce_of_several_fields_shares_their_expected_values(
     client: Client, conditions: list[str], field_value: Any
 ) -> None:
-    assert preview_events(client, conditions, {"x": field_value}, "can never match") == [NOOP]
+    assert preview_events(client, conditions, {"x": field_value}) == [NOOP]
 
 
-@pytest.mark.xfail(strict=True, raises=BugIsPresent, reason="PROMISE-89")
 @pytest.mark.parametrize(
     ("list_expression", "item_count", "amount"),
     [
@@ -60,14 +49,13 @@ def test_comparison_needs_no_more_steps_than_in_the_last_release(
 ) -> None:
     condition = f"any(item IN {list_expression} WHERE item.amount > 100)"
     value = {"items": [{"amount": amount}] * item_count}
-    assert preview_events(client, [condition], value, "max_expression_steps") == []
+    assert preview_events(client, [condition], value) == []
 
 
-@pytest.mark.xfail(strict=True, raises=BugIsPresent, reason="PROMISE-89")
 def test_unread_member_of_a_derived_map_is_not_the_cause_of_another_null(client: Client) -> None:
     condition = (
         "size([a IN [i IN value.items | {amount: i.amount, note: i.note}] WHERE a.amount > 100])"
         " > value.limit"
     )
     value = {"items": [{"amount": 500}], "limit": None}
-    assert preview_events(client, [condition], value, "the message lacks") == []
+    assert preview_events(client, [condition], value) == []
