@@ -98,8 +98,8 @@ def test_replicas_supply_the_epochs_that_no_sequencer_has(
     directories = [old_sequencer, *list_directories(cluster, "storage")[1:]]
 
     output = run_recovery(directories, tmp_path / "replayed").stdout
-    positions = parse_positions(output)
-    assert positions[STREAM] == len(load.events) and positions["late"] == 1
+    positions = parse_producer_positions(output)
+    assert [positions[name] for name in (STREAM, "late", MARKER)] == [len(load.events), 1, 1]
     verification = run_command("backup", "verify", tmp_path / "replayed").stdout
     assert "the streams and sources are of epoch" in verification
     client = restore_backup(start_cluster, tmp_path / "replayed")
@@ -533,6 +533,9 @@ def test_old_sequencer_without_a_common_epoch_needs_a_confirmation(
     [directory] = list_directories(cluster, "storage")
     cluster.start_nodes()
     client = cluster.create_client()
+    client.put_schema(SCHEMA)
+    late_events = [*make_people([50_001, 50_002]), delete_node(("Person", 50_001))]
+    client.append_events(late_events, "early")
     load_star_graph(client, 20_000)
     # The WAL then begins after every epoch of the copy.
     segments = list(directory.glob("storage/wal/*.wal"))
@@ -544,7 +547,14 @@ def test_old_sequencer_without_a_common_epoch_needs_a_confirmation(
     result = run_recovery([old_sequencer, directory], tmp_path / "backup", check=False)
     assert result.returncode == 1 and f"{old_sequencer}/sequencer ends" in result.stderr
     result = run_recovery([old_sequencer, directory], tmp_path / "backup", "--assume-one-history")
-    assert parse_positions(result.stdout)["early"] == 1
+    assert parse_producer_positions(result.stdout)["early"] == 1
+    # No file has the later position, so the producer sends those events again.
+    client = restore_backup(start_cluster, tmp_path / "backup")
+    query = "MATCH (p:Person) WHERE p.id > 50000 RETURN p.id"
+    assert client.fetch_rows(query) == [[50_002]]
+    reply = client.post_events("early", [NOOP, *late_events], 1).get_success_body()
+    assert (reply["skipped_count"], reply["acknowledged_seq"]) == (1, 4)
+    assert client.fetch_rows(query, min_epoch=reply["epoch"]) == [[50_002]]
 
 
 def test_older_checkpoint_breaks_the_tie_between_replicas(
