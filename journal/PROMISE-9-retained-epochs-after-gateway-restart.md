@@ -7,9 +7,15 @@
 
 **Fix.** The history keeps the records of trimmed epochs, without their events, until the horizon passes them.
 
-**What remains.** Those records are only in memory. A sequencer that has restarted since the trim lacks them, and so does a gateway that then starts with its feed.
-Storing them needs a file beside the snapshot, which is rewritten whole at each trim. That was not attempted.
+**Second fix.** Those records were only in memory, so a restart of the leader lost them. Now each trim past the horizon first writes them to a file `history-EPOCH`, with the previous value of
+each position and key that they change. A start applies the files backwards from the snapshot, while their chain hashes connect. So no file repeats the whole state, and each is removed
+on its own once the horizon passes it. A failure to write or read one only leaves the old symptom.
 
-**Tests.** `NewGatewayGetsRetainedEpochsThatLeftTheLog`. `tests/known_bugs/history/long_retention_restarted_gateway.py` restarts the sequencers too, and shows the rest.
+**What remains.** A snapshot from the leader does not carry the files, so a sequencer that received one lacks the epochs before it. Sending them needs a new message, which was not attempted.
+The files also yield to the limits on disk space and memory in docs/resource-limits.md.
 
-**Cost.** While the retention exceeds its budget, a sequencer holds one record for each retained epoch, as each gateway does, and one more copy of its state.
+**Tests.** `HorizonTest` in `src/sequencer/log/epochs_test.cc`, and `tests/cluster/test_trimmed_history.py`, which fails without the second fix.
+`tests/known_bugs/history/long_retention_replaced_sequencers.py` shows the rest.
+
+**Cost.** While the retention exceeds its budget, a sequencer holds one record for each retained epoch, as each gateway does, and one more copy of its state. It also stores those records,
+encodes them on its event loop at each trim, and reads them at start-up. None of that was timed.

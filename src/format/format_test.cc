@@ -28,6 +28,12 @@ TEST(GoldenBytesTest, SequencerFiles) {
       StoredSnapshotFile{.index = 9, .term = 3, .voters = {ServerId(1)}, .state = "state"},
       "09030101057374617465");
   expect_encoding(StoredClockFile{.boot_id = "id", .offset_ms = -1, .time_ms = 2}, "0269640104");
+  expect_encoding(
+      StoredHistoryFile{{{Epoch(4), 5, 3, {}, {{"s", 7}}, {{"k", "v"}}}}, {{"s", 6}}, {{"k"}}},
+      "0104050600010173070101"
+      "6b010176"
+      "01017306"
+      "01016b00");
 }
 
 TEST(GoldenBytesTest, StorageFiles) {

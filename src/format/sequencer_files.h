@@ -90,6 +90,29 @@ struct StoredStateHeader {
   Epoch horizon;
 };
 
+struct StoredStreamPosition {
+  std::string_view stream;
+  std::uint64_t position = 0;
+};
+
+struct StoredTrimmedEpoch {
+  Epoch epoch;
+  std::uint64_t chain_hash = 0;
+  std::int64_t timestamp_ms = 0;
+  std::vector<StoredCatalog> catalog;  // At most one: in a file's first epoch, and after a change.
+  std::vector<StoredStreamPosition> positions;
+  std::vector<StoredMetadataUpdate> metadata;
+};
+
+// A file `history-EPOCH`. The first of `epochs` has no positions or metadata, and the last is
+// EPOCH.
+struct StoredHistoryFile {
+  std::vector<StoredTrimmedEpoch> epochs;
+  // The values at the first epoch of what the others change.
+  std::vector<StoredStreamPosition> initial_positions;
+  std::vector<StoredMetadataUpdate> initial_metadata;
+};
+
 struct StoredMetadata {
   std::vector<std::pair<std::string_view, std::string_view>> entries;
   std::uint64_t byte_count = 0;

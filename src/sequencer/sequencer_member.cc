@@ -45,10 +45,11 @@ SequencerMember::SequencerMember(const ServerContext& context, const SequencerSe
       slice_cache_(context.loop, raft_.get_log(), history_, [this] { schedule_iteration(); }),
       slice_feed_(context, history_, slice_cache_, settings),
       gateway_feed_(context, history_, [this] { schedule_iteration(); }),
-      trimmer_(settings, driver_, history_, progress_),
+      trimmer_(settings, driver_, history_, progress_, history_files_),
       next_health_time_(context.loop.get_time()),
       next_trim_time_(context.loop.get_time()) {
   history_.reset_to(raft_.get_log().get_base().index, std::move(state), context.loop.get_time());
+  history_files_.load_files();
   adopt_catalog();
   configure_group();
   register_handler<PeerUpdate>([this](ServerId sender, PeerUpdate& update) {

@@ -85,6 +85,7 @@ class SequencerMember {
   SliceCache slice_cache_;
   SliceFeed slice_feed_;
   GatewayFeed gateway_feed_;
+  HistoryFiles history_files_{context_, history_};
   LogTrimmer trimmer_;
   StreamStatePager stream_state_pager_;
   CampaignGuard campaign_guard_{raft_, history_, peers_, context_, context_.loop.get_time()};

@@ -1,19 +1,35 @@
 #include "sequencer/log/epoch_history.h"
 
 #include <algorithm>
+#include <set>
+#include <span>
 
 #include "base/codec.h"
+#include "format/convert_fields.h"
+#include "format/sequencer_files.h"
 
 namespace epochgraph {
 namespace {
 
 constexpr std::size_t kMaxTrimPointCount = 32;
+// Bounds the time and the memory that encode_trimmed_epochs takes on the event loop.
+constexpr std::size_t kMaxHistoryFileMemoryBytes = std::size_t{32} << 20;
 
 std::vector<StreamPosition> list_positions(const std::map<std::string_view, std::uint64_t>& map) {
   std::vector<StreamPosition> positions;
   positions.reserve(map.size());
   for (const auto& [stream, position] : map) positions.push_back({std::string(stream), position});
   return positions;
+}
+
+std::size_t estimate_memory_bytes(std::span<const format::StoredStreamPosition> positions,
+                                  std::span<const format::StoredMetadataUpdate> metadata) {
+  std::size_t byte_count = sizeof(EpochRecord);
+  for (const auto& [stream, position] : positions)
+    byte_count += sizeof(StreamPosition) + stream.size();
+  for (const auto& [key, value] : metadata)
+    byte_count += sizeof(MetadataUpdate) + key.size() + value.value_or("").size();
+  return byte_count;
 }
 
 }  // namespace
@@ -32,6 +48,8 @@ EpochSummary StateAtEpoch::summarize_state() const {
     metadata.erase(update.key);
     if (update.value) metadata[update.key] = *update.value;
   }
+  // A restored prefix has the position 0 for each stream that began later.
+  std::erase_if(positions, [](const auto& entry) { return entry.second == 0; });
   EpochSummary summary{changes.epoch, changes.timestamp, list_positions(positions),
                        changes.catalog};
   for (const auto& [key, value] : metadata) {
@@ -210,6 +228,90 @@ void EpochHistory::trim_to(const TrimPoint& point) {
   base_ = point;
   discard_expired_prefix();
   std::erase_if(trim_points_, [&](const TrimPoint& other) { return other.index <= point.index; });
+}
+
+std::optional<std::string> EpochHistory::encode_trimmed_epochs(const TrimPoint& point) const {
+  format::StoredHistoryFile file;
+  std::set<std::string_view> streams;
+  std::set<std::string_view> keys;
+  std::size_t byte_count = 0;
+  for (raft::LogIndex index = base_.index; index <= point.index; ++index) {
+    const EpochRecord& record = get_record(index);
+    format::StoredTrimmedEpoch& stored = file.epochs.emplace_back(format::StoredTrimmedEpoch{
+        record.position.epoch, record.position.chain_hash, record.timestamp});
+    if (index == base_.index || record.catalog != get_record(index - 1).catalog)
+      stored.catalog.push_back(format::convert_fields<format::StoredCatalog>(*record.catalog));
+    if (index == base_.index) continue;
+    for (const auto& [stream, position] : record.positions) {
+      stored.positions.push_back({stream, position});
+      if (streams.insert(stream).second)
+        file.initial_positions.push_back({stream, base_.state->get_stream(stream).get_position()});
+    }
+    for (const auto& [key, value] : record.metadata) {
+      stored.metadata.push_back({key, value});
+      if (!keys.insert(key).second) continue;
+      const raft::SharedBytes* initial_value = base_.state->metadata.find_value(key);
+      file.initial_metadata.push_back({key});
+      if (initial_value != nullptr) file.initial_metadata.back().value = initial_value->get_view();
+    }
+    byte_count += estimate_memory_bytes(stored.positions, stored.metadata);
+    if (byte_count > kMaxHistoryFileMemoryBytes) return std::nullopt;
+  }
+  byte_count += estimate_memory_bytes(file.initial_positions, file.initial_metadata);
+  if (byte_count > kMaxHistoryFileMemoryBytes) return std::nullopt;
+  return encode_to_string(file);
+}
+
+Status EpochHistory::restore_trimmed_epochs(std::string_view bytes,
+                                            std::uint64_t& remaining_bytes) {
+  const auto file = decode_from_string<format::StoredHistoryFile>(bytes);
+  RETURN_IF_ERROR(file);
+  EpochRecord& first = prefix_.records.empty() ? records_.front() : prefix_.records.front();
+  if (file->epochs.size() < 2 || file->epochs.front().catalog.empty() ||
+      file->epochs.size() > get_first_retained_index() + 1 ||
+      EpochPosition{file->epochs.back().epoch, file->epochs.back().chain_hash} != first.position) {
+    return make_error(ErrorCode::kDataLoss, "its epochs do not precede this log's epoch {}",
+                      first.position.epoch);
+  }
+  std::size_t byte_count = estimate_memory_bytes(file->initial_positions, file->initial_metadata);
+  for (const format::StoredTrimmedEpoch& stored : file->epochs)
+    byte_count += estimate_memory_bytes(stored.positions, stored.metadata);
+  if (byte_count > remaining_bytes)
+    return make_error(ErrorCode::kUnavailable, "its epochs need {} bytes of memory, and {} remain",
+                      byte_count, remaining_bytes);
+  remaining_bytes -= byte_count;
+
+  std::vector<EpochRecord> records;
+  CatalogPtr catalog;
+  for (const format::StoredTrimmedEpoch& stored : file->epochs) {
+    for (const format::StoredCatalog& stored_catalog : stored.catalog) {
+      // summarize_epoch compares the pointers.
+      catalog =
+          stored_catalog.epoch == first.catalog->version
+              ? first.catalog
+              : std::make_shared<const Catalog>(format::convert_fields<Catalog>(stored_catalog));
+    }
+    EpochRecord& record = records.emplace_back(
+        EpochRecord{{stored.epoch, stored.chain_hash}, stored.timestamp_ms, catalog});
+    for (const auto& [stream, position] : stored.positions)
+      record.positions.push_back({std::string(stream), position});
+    for (const auto& [key, value] : stored.metadata)
+      record.metadata.push_back({std::string(key), std::optional<std::string>(value)});
+  }
+  first.positions = std::move(records.back().positions);
+  first.metadata = std::move(records.back().metadata);
+  records.pop_back();
+  prefix_.records.insert(prefix_.records.begin(), std::make_move_iterator(records.begin()),
+                         std::make_move_iterator(records.end()));
+  prefix_.state = base_.state;
+  for (const auto& [stream, position] : file->initial_positions)
+    prefix_.positions[std::string(stream)] = position;
+  for (const auto& [key, value] : file->initial_metadata)
+    prefix_.metadata[std::string(key)] = std::optional<std::string>(value);
+  // Without this, the horizon could not advance through the restored epochs.
+  trimmed_epochs_.emplace(prefix_.records.front().timestamp,
+                          prefix_.records.front().position.epoch);
+  return {};
 }
 
 }  // namespace epochgraph

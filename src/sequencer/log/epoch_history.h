@@ -64,7 +64,7 @@ class EpochHistory {
   Epoch find_epoch_at_time(TimestampMs timestamp) const;
 
   // As their counterparts above, but these include the trimmed epochs from the horizon on, as far
-  // as this process has seen them.
+  // as this process has seen or restored them.
   Epoch get_first_retained_epoch() const;
   const EpochRecord& get_retained_record(raft::LogIndex index) const;
   raft::LogIndex find_retained_index(Epoch epoch) const;
@@ -79,6 +79,11 @@ class EpochHistory {
   // not be read for its streams.
   void release_streams();
   void trim_to(const TrimPoint& point);
+  // A StoredHistoryFile of the records from the first one through `point`, unless it is too large.
+  std::optional<std::string> encode_trimmed_epochs(const TrimPoint& point) const;
+  // Prepends such a file, which must end at the first retained epoch, and subtracts its records'
+  // memory from `remaining_bytes`. Requires that no entry was applied since reset_to.
+  Status restore_trimmed_epochs(std::string_view bytes, std::uint64_t& remaining_bytes);
 
  private:
   // The epochs that precede records_, for gateways that start while those are still readable.

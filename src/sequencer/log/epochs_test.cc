@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "rpc/source_streams.h"
+#include "sequencer/log/epoch_history.h"
 #include "sequencer/test_cluster.h"
 
 namespace epochgraph {
@@ -182,6 +183,75 @@ TEST(HorizonTest, NewGatewayGetsRetainedEpochsThatLeftTheLog) {
     if (gateway_id == 50) cluster.submit_command(UpdateMetadata{{{"removed", std::nullopt}}});
   }
   EXPECT_GT(cluster.get_gateway().horizon, Epoch(10));
+}
+
+TEST(HorizonTest, RestoredHistoryEqualsTheOneBeforeTheTrims) {
+  const CatalogPtr catalog = make_initial_catalog({});
+  EpochHistory history(/*trim_interval_ms=*/5, UINT64_MAX);
+  history.reset_to(0, {.catalog = catalog}, {});
+  for (std::uint64_t number = 1; number <= 30; ++number) {
+    const std::string stream = fmt::format("s{}", number / 4);
+    EpochEntry entry{.epoch = Epoch(number), .timestamp = static_cast<TimestampMs>(number)};
+    if (number % 7 == 1) entry.catalog.emplace(*catalog).version = entry.epoch;
+    entry.metadata.push_back({fmt::format("k{}", number % 8), std::to_string(number)});
+    entry.metadata.push_back({fmt::format("k{}", (number + 3) % 8), std::nullopt});
+    entry.batches.push_back(
+        {.stream = stream, .kind = StreamKind::kOffset, .last_position = number});
+    ASSERT_TRUE(history.apply_entry(encode_to_string(entry), {}));
+  }
+  const auto describe_epochs = [](const EpochHistory& source) {
+    std::vector<std::string> descriptions;
+    for (raft::LogIndex index = 0; index <= 25; ++index) {
+      descriptions.push_back(encode_to_string(source.capture_state(index).summarize_state()));
+      if (index > 0) descriptions.push_back(encode_to_string(source.summarize_epoch(index)));
+    }
+    return descriptions;
+  };
+  const std::vector<std::string> expected_descriptions = describe_epochs(history);
+  std::vector<std::string> files;
+  TrimPoint point;
+  for (const raft::LogIndex index : {5, 15, 25}) {
+    point = history.find_trim_point(index).value();
+    files.push_back(history.encode_trimmed_epochs(point).value());
+    history.trim_to(point);
+  }
+
+  EpochHistory restored(/*trim_interval_ms=*/5, UINT64_MAX);
+  restored.reset_to(point.index, *point.state, {});
+  std::uint64_t remaining_bytes = 100;
+  EXPECT_FALSE(restored.restore_trimmed_epochs(files[2], remaining_bytes));
+  remaining_bytes = UINT64_MAX;
+  EXPECT_FALSE(restored.restore_trimmed_epochs(files[1], remaining_bytes));
+  for (const int index : {2, 1, 0})
+    ASSERT_TRUE(restored.restore_trimmed_epochs(files[index], remaining_bytes));
+  EXPECT_EQ(describe_epochs(restored), expected_descriptions);
+}
+
+TEST(HorizonTest, HistoryFilesOutlastARestartUntilTheHorizonPassesThem) {
+  TestCluster cluster({}, {.retention_ms = 30'000, .max_log_bytes = 200'000});
+  const ServerId leader = cluster.wait_for_leader();
+  const auto count_history_files = [&] {
+    return std::ranges::count_if(
+        cluster.simulator.get_server(leader).disk.take_image().files,
+        [](const auto& file) { return file.first.find("/history-") != std::string::npos; });
+  };
+  for (std::int64_t seq = 1; seq <= 60; ++seq) {
+    cluster.submit_events(seq, seq);
+    cluster.submit_command(UpdateMetadata{{{"large", std::string(4000, 'x')}}});
+    cluster.run_for(250ms);
+  }
+  for (const ServerId member : cluster.catalog->topology.get_sequencers()) {
+    cluster.cut_power(member);
+    ASSERT_TRUE(cluster.start_sequencer(member));
+  }
+  cluster.run_for(5s);
+  cluster.add_machine({.id = ServerId(50), .is_gateway = true}, false);
+  cluster.run_for(1s);
+  EXPECT_EQ(cluster.gateways.back()->first_epoch, Epoch());
+  EXPECT_EQ(cluster.gateways.back()->positions, cluster.get_gateway().positions);
+  EXPECT_GT(count_history_files(), 1);
+  cluster.run_for(30s);
+  EXPECT_EQ(count_history_files(), 0);
 }
 
 TEST(TrimmingTest, WaitsForMajorityAndKeepsBudgetForTheRest) {

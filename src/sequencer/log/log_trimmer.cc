@@ -29,6 +29,7 @@ void LogTrimmer::trim_log(MonotonicTime now) {
   const Epoch safe_epoch =
       std::min({history_.get_state().closed_epoch, restart_epoch, previous_restart_epoch_});
   previous_restart_epoch_ = restart_epoch;
+  history_files_.remove_files(progress_.get_local_disk());
   if (driver_.is_trimming()) return;
   // The previous definition may hold a password in plain text, or under a retired secret.
   if (detect_definition_change()) next_retirement_time_.reset();
@@ -55,6 +56,7 @@ void LogTrimmer::trim_log(MonotonicTime now) {
     next_retirement_time_ = now + erasure_interval;
     driver_.retire_segments();
   }
+  history_files_.store_epochs(*point, progress_.get_local_disk());
   driver_.trim_log(point->index, point->state, [this, point = *point](std::size_t snapshot_bytes) {
     if (std::exchange(has_new_definition_, false))
       retired_index_ = driver_.get_member().get_log().get_last_index();

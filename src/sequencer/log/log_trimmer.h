@@ -16,6 +16,7 @@
 #include <utility>
 
 #include "sequencer/feed/progress_table.h"
+#include "sequencer/log/history_files.h"
 #include "sequencer/log/raft_driver.h"
 
 namespace epochgraph {
@@ -23,8 +24,12 @@ namespace epochgraph {
 class LogTrimmer {
  public:
   LogTrimmer(const SequencerSettings& settings, RaftDriver& driver, EpochHistory& history,
-             const ProgressTable& progress)
-      : settings_(settings), driver_(driver), history_(history), progress_(progress) {}
+             const ProgressTable& progress, HistoryFiles& history_files)
+      : settings_(settings),
+        driver_(driver),
+        history_(history),
+        progress_(progress),
+        history_files_(history_files) {}
 
   // Call about once a second.
   void trim_log(MonotonicTime now);
@@ -49,6 +54,7 @@ class LogTrimmer {
   RaftDriver& driver_;
   EpochHistory& history_;
   const ProgressTable& progress_;
+  HistoryFiles& history_files_;
   std::map<std::pair<PartitionId, ServerId>, LogLease> leases_;
   std::optional<MonotonicTime> next_retirement_time_;
   raft::LogIndex checked_index_ = 0;  // By detect_definition_change.

@@ -1,10 +1,11 @@
 #!/usr/bin/env python3
-"""P42 (J12, D31, X24): at_epoch fails within retention_ms after gateway and sequencers restart.
+"""P42 (J12, D31, X24): at_epoch fails within retention_ms after sequencers copied the log.
 
 retention_ms is one hour, and the input exceeds half of max_log_bytes (64 MiB). The control keeps
 the default max_log_bytes.
 """
 
+import shutil
 import signal
 import time
 
@@ -36,9 +37,14 @@ def find_violation(cluster, is_control):
         epochs.append(client.require_events("accounts", events, version * 1000 + 1)["epoch"])
         time.sleep(0.1)
     time.sleep(3)
-    restarted_ids = [restarted_id, *cluster.sequencers]
-    cluster.signal_nodes(restarted_ids, signal.SIGTERM)
-    cluster.start_nodes(restarted_ids)
+    for node_id in cluster.sequencers:
+        cluster.signal_nodes([node_id], signal.SIGTERM)
+        shutil.rmtree(cluster.directory / node_id / "sequencer")
+        cluster.start_nodes([node_id])
+        time.sleep(3)  # The status may predate the restart.
+        cluster.wait_until_healthy()
+    cluster.signal_nodes([restarted_id], signal.SIGTERM)
+    cluster.start_nodes([restarted_id])
     cluster.wait_until_healthy()
     print("other gateway:", client.require_query(QUERY, at_epoch=epochs[0]))
     status, reply = cluster.connect(restarted_id).run_query(QUERY, at_epoch=epochs[0])

@@ -1,0 +1,92 @@
+#include "sequencer/log/history_files.h"
+
+#include <absl/strings/numbers.h>
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "wal/chunk_file.h"
+
+namespace epochgraph {
+namespace {
+
+constexpr FileFormat kHistoryFormat{"EGSEQEPH", 1};
+constexpr std::string_view kFilePrefix = "history-";
+// The restored records take at most this share of the available memory.
+constexpr std::uint64_t kAvailableMemoryDivisor = 4;
+
+bool is_disk_short(const std::optional<DiskSpace>& disk) {
+  return disk && disk->available_bytes < 2 * disk->get_reserve_bytes();
+}
+
+}  // namespace
+
+void HistoryFiles::load_files() {
+  const auto names = context_.file_system.list_directory(directory_);
+  if (!names) return;
+  std::set<Epoch> epochs;
+  for (const std::string& name : *names) {
+    Epoch epoch;
+    if (name.starts_with(kFilePrefix) &&
+        absl::SimpleAtoi(name.substr(kFilePrefix.size()), &epoch.value))
+      epochs.insert(epoch);
+  }
+  if (epochs.empty()) return;
+  std::uint64_t remaining_bytes = UINT64_MAX;
+  for (const MemoryLimit& limit : context_.memory.read_usage().limits)
+    remaining_bytes = std::min(remaining_bytes, limit.available_bytes / kAvailableMemoryDivisor);
+  while (epochs.contains(history_.get_first_retained_epoch())) {
+    const Epoch epoch = history_.get_first_retained_epoch();
+    const auto bytes = read_checked_file(context_.file_system, get_path(epoch), kHistoryFormat);
+    const Status status =
+        bytes ? history_.restore_trimmed_epochs(*bytes, remaining_bytes) : bytes.get_error();
+    if (!status) {
+      spdlog::warn("ignoring {} and earlier files: {}", get_path(epoch),
+                   status.get_error().message);
+      break;
+    }
+    stored_epochs_.insert(epochs.extract(epoch));
+  }
+  for (const Epoch epoch : epochs) (void)context_.file_system.remove_file(get_path(epoch));
+}
+
+void HistoryFiles::store_epochs(const TrimPoint& point, const std::optional<DiskSpace>& disk) {
+  const Epoch epoch = point.state->position.epoch;
+  // After a rollback, release 0.2.0 would never erase the files.
+  if (epoch <= history_.get_state().horizon || is_disk_short(disk) ||
+      history_.get_catalog().cluster_version < kThirdClusterVersion) {
+    return;
+  }
+  std::optional<std::string> bytes = history_.encode_trimmed_epochs(point);
+  if (!bytes) return;
+  stored_epochs_.insert(epoch);
+  context_.loop.run_on_worker(
+      WorkerQueue::kBulk,
+      [&file_system = context_.file_system, path = get_path(epoch), bytes = *std::move(bytes)] {
+        const Status status = write_checked_file(file_system, path, kHistoryFormat, bytes);
+        if (status) return;
+        spdlog::warn("cannot store the trimmed epochs: {}", status.get_error().message);
+        (void)file_system.remove_file(path + std::string(kTemporaryFileSuffix));
+      },
+      [] {});
+}
+
+void HistoryFiles::remove_files(const std::optional<DiskSpace>& disk) {
+  while (!stored_epochs_.empty() &&
+         (*stored_epochs_.begin() <= history_.get_state().horizon || is_disk_short(disk))) {
+    // The next start removes the file if this fails.
+    context_.loop.run_on_worker(
+        WorkerQueue::kBulk,
+        [&file_system = context_.file_system, path = get_path(*stored_epochs_.begin())] {
+          (void)file_system.remove_file(path);
+        },
+        [] {});
+    stored_epochs_.erase(stored_epochs_.begin());
+  }
+}
+
+std::string HistoryFiles::get_path(Epoch epoch) const {
+  return fmt::format("{}/{}{:020}", directory_, kFilePrefix, epoch.value);
+}
+
+}  // namespace epochgraph
