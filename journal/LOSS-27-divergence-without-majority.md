@@ -74,4 +74,5 @@ In one run by a model tester, a filter on 30 properties went from 12 to 94 ms on
 
 The checksums of edges take 8 bytes per block and change no format. CPU time of the storage node with 600,000 edges, twice on a
 loaded machine: the load went from 1.09 and 1.11 s to 1.15 and 1.17 s, `sum(e.n)` from 13.4 and 14.4 ms to 14.5 and 17.5 ms, and a count by a
-string from 125 and 132 ms to 135 ms. Point reads and types with many properties were not measured; each access hashes a whole block.
+string from 125 and 132 ms to 135 ms. Each access hashes a whole block: in one run by a model tester, `count(*)` over 20,000 edges went from 0.65 to 1.2 ms
+with 30 float properties, and from 0.9 to 5.2 ms with 200. Point reads were not measured.

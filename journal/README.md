@@ -155,6 +155,11 @@ One entry for each bug of 0.2.0, and for each that a fix caused: who found it, i
 - [LOSS-57: a recovery counted a replica whose WAL it had discarded](LOSS-57-replica-without-its-wal.md)
 - [LOSS-58: a recovery took the graph of an earlier cluster](LOSS-58-directory-of-an-earlier-cluster.md)
 - [LOSS-59: a source that was created again after a recovery skipped the outage](LOSS-59-latest-after-recovery.md)
+- [LOSS-60: after `backup recover --position`, different events under old seqs were dropped](LOSS-60-replay-below-a-given-position.md)
+- [LOSS-61: a replayed node delete removed a later edge](LOSS-61-replayed-delete-passes-an-edge.md)
+- [LOSS-62: a replayed upsert re-created an expired edge without its other properties](LOSS-62-replay-after-expiry.md)
+- [LOSS-63: a CASE with a computed default erased a stored value](LOSS-63-case-with-a-computed-default.md)
+- [LOSS-64: a field that one list element lacked erased a stored value](LOSS-64-missing-field-in-one-element.md)
 - [WRONG-1: a deposed Kafka leader made stale data look fresh](WRONG-1-deposed-kafka-leader.md)
 - [WRONG-2: a gateway whose clocks stood still served old data as fresh](WRONG-2-frozen-gateway.md)
 - [WRONG-3: deleted nodes returned after a halt or an added partition](WRONG-3-node-deletes-after-halt.md)
@@ -219,6 +224,9 @@ One entry for each bug of 0.2.0, and for each that a fix caused: who found it, i
 - [WRONG-59: a replayed node delete ignored timestamps (never released)](WRONG-59-replayed-delete-across-partitions.md)
 - [WRONG-60: `<>` with an impossible type is not checked after a label test](WRONG-60-inequality-after-label-test.md)
 - [WRONG-61: files of other days decided whether a file is an excerpt](WRONG-61-files-of-other-periods.md)
+- [WRONG-62: `=~` was wrong for an alternative of one letter in both cases](WRONG-62-alternative-of-one-letter.md)
+- [WRONG-63: after `backup recover`, a repeated numbered import stored its edges twice](WRONG-63-import-after-recovery.md)
+- [WRONG-64: a replayed upsert re-created a deleted node](WRONG-64-replay-after-a-delete.md)
 - [CRASH-1: node deletes aborted every server, and again at each restart](CRASH-1-node-deletes-exhaust-memory.md)
 - [CRASH-2: deleting a hub while memory was short aborted all replicas](CRASH-2-hub-delete-exhausts-memory.md)
 - [CRASH-3: a schema change that added indexes aborted every server](CRASH-3-new-index-exhausts-memory.md)
@@ -283,6 +291,7 @@ One entry for each bug of 0.2.0, and for each that a fix caused: who found it, i
 - [CRASH-60: large requests ended the leader of five sequencers](CRASH-60-copies-for-followers.md)
 - [CRASH-61: a copy never ended if its source was short of memory](CRASH-61-copy-stalls-on-a-source-without-memory.md)
 - [CRASH-62: a sequencer without a vote raises the majority of the throttle](CRASH-62-member-without-a-vote.md)
+- [CRASH-63: a failed allocation for one TLS connection ended the process](CRASH-63-failed-tls-allocation.md)
 - [SEC-1: input after a TLS `close_notify` was buffered without a limit](SEC-1-input-after-close-notify.md)
 - [SEC-2: request headers alone made a gateway allocate gigabytes](SEC-2-declared-body-size.md)
 - [SEC-3: clients without a token blocked other clients](SEC-3-clients-without-a-token.md)
@@ -392,6 +401,12 @@ One entry for each bug of 0.2.0, and for each that a fix caused: who found it, i
 - [PROMISE-93: a stalled spare blocked the rebuild of one of several replicas](PROMISE-93-stalled-spare-keeps-one-replica.md)
 - [PROMISE-94: an expected value was a type error in a field with a default](PROMISE-94-expected-value-in-a-field-with-a-default.md)
 - [PROMISE-95: deletes of split hubs were refused while memory was short](PROMISE-95-hub-delete-under-memory-pressure.md)
+- [PROMISE-96: ids that a filter on stored data removes failed a query during a rolling upgrade](PROMISE-96-filtered-ids-during-an-upgrade.md)
+- [PROMISE-97: cancelling the drain of a node with a changed address did not end its moves](PROMISE-97-cancelled-drain-with-a-new-address.md)
+- [PROMISE-98: a gateway's first status called a stopped sequencer healthy](PROMISE-98-first-status-of-a-gateway.md)
+- [PROMISE-102: a field with a default was a type error in a chain, or beside arithmetic](PROMISE-102-defaulted-field-in-chains-and-arithmetic.md)
+- [PROMISE-103: a node received a replica after its drain had returned](PROMISE-103-drained-target-gets-a-replica.md)
+- [PROMISE-104: a storage node that has lost only its file `log-id` stops](PROMISE-104-lost-log-id-file.md)
 - [TEST-1: `test_unread_responses_are_bounded` failed once in CI](TEST-1-unread-responses.md)
 - [TEST-2: The comparison with Neo4j accepted wrong results](TEST-2-neo4j-comparison-accepted-wrong-results.md)
 - [TEST-3: CI's recorded history checks no deadline or freshness](TEST-3-history-coverage.md)
