@@ -23,6 +23,6 @@ a static type that the label never has fails behind any guard, as it does in the
 
 **Test.** The cases from "a false guard exempts an id from the narrowed type" on in `tests/queries/typing.cases`, and `tests/cluster/test_deferred_checks.py`.
 
-**Cost.** The gateway evaluates such guards once more for each unwound value. The binder copies up to 8,192 subexpressions of a statement; beyond that, guards are ignored.
+**Cost.** The gateway evaluates such guards once more for each unwound value, within the limit of PROMISE-100. The binder copies up to 8,192 subexpressions of a statement; beyond that, guards are ignored.
 The second plan is not cached, runs on a worker, and may scan a label where the first has a key. In a query with several nodes, a mistyped id before or beside
 a later label now fails only once a row reaches it, so not on an empty graph.

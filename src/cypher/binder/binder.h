@@ -2,6 +2,8 @@
 // the values that it indexes.
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <optional>
 #include <span>
 #include <string_view>
@@ -25,10 +27,22 @@ Status check_query_syntax(std::string_view query_text, const SyntaxLimits& limit
 // kEvaluationError if one is missing or fails its ParameterCheck.
 Result<std::vector<Value>> resolve_parameters(const BoundQuery& query, const Value& parameters);
 
-// Fails if `check` has values other than null, but none of a comparable type. `expression_values`
-// are those of BoundQuery::compared_expressions; an absent one may have any type.
-Status check_alternatives(const AlternativesCheck& check, std::span<const Value> parameters,
-                          std::span<const std::optional<Value>> expression_values = {});
+// The value of BoundQuery::compared_expressions[index], or null if its evaluation fails. With
+// `is_step_limited`, it may take only a number of steps that is linear in the parameters' size.
+using ComparedValueReader =
+    absl::FunctionRef<const Value*(std::size_t index, bool is_step_limited)>;
+
+struct AlternativesResult {
+  Status status;
+  // The evaluation of a guard failed, so only the rows can show whether `status` applies.
+  bool has_unknown_guard = false;
+};
+
+// Fails if values other than null pass the guards of `check`, but none has a comparable type.
+// Expensive guards are evaluated only if no value at all has such a type.
+AlternativesResult check_alternatives(const AlternativesCheck& check,
+                                      std::span<const Value> parameters,
+                                      ComparedValueReader read_value);
 
 // Makes `value` the argument of kCheckComparableFunction. `types` gives the bits of
 // ComparableTypes.

@@ -259,6 +259,10 @@ struct ComparedConstant {
   std::optional<std::uint32_t> parameter_index;
   std::shared_ptr<const Expression> expression;
   std::size_t expression_index = 0;  // In a check, indexes BoundQuery::compared_expressions.
+  // If set, `expression` with null in place of each value that a guard excludes.
+  std::shared_ptr<const Expression> guarded_expression;
+  std::size_t guarded_index = 0;  // As `expression_index`.
+  bool repeats_constant = false;  // `expression` evaluates a constant once for each unwound value.
   // If set, a check ignores the values while this expression of the parameters is null.
   std::shared_ptr<const Expression> guard;
   std::size_t guard_index = 0;  // As `expression_index`.
@@ -276,7 +280,8 @@ struct AlternativesCheck {
   std::string description;  // Of the stored value.
   // Stored data may keep all rows from the comparison; see query/optimizer/deferred_checks.h.
   bool is_deferrable = false;
-  VariableId variable;  // The node or edge that has the stored value.
+  bool is_in_second_plan = false;  // It can no longer be deferred.
+  VariableId variable;             // The node or edge that has the stored value.
   // By Expression::operand_id of each compared operand: whether it is the list of an IN.
   std::map<std::uint32_t, bool> operands;
 };

@@ -284,7 +284,7 @@ Expression QueryBinder::bind_case(const ExpressionSyntax& syntax) {
     bind_result(guards);
   }
   bind_result(default_guards);
-  if (has_subject) check_simple_case(expression, syntax.offset);
+  if (has_subject) check_narrowed_case(expression, syntax.offset);
   return expression;
 }
 
@@ -412,6 +412,7 @@ Expression QueryBinder::bind_iteration(const ExpressionSyntax& syntax) {
   const bool saved_allows_aggregate = std::exchange(allows_aggregate_, false);
   iteration.variable = declare_local(syntax.name, get_element_type(operands[0].type));
   notes_.back().may_derive_from_parameter = may_derive_from_parameter(operands[0]);
+  notes_.back().constants = list_noted_constants(operands[0], true);
   if (syntax.kind == SyntaxKind::kReduce) {
     iteration.kind = ExpressionKind::kReduce;
     iteration.accumulator = declare_local(syntax.names[0], {});

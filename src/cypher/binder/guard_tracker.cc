@@ -55,6 +55,44 @@ Expression make_case_expression(Expression condition, Expression result, Value d
                                     make_literal_expression(std::move(default_value)))};
 }
 
+// Moves the definition of each alias to `aliases`, after those that it reads.
+void extract_aliases(Expression& expression, std::vector<Expression>& aliases) {
+  for (Expression& operand : expression.operands) extract_aliases(operand, aliases);
+  if (expression.kind != ExpressionKind::kVariable || expression.operands.empty()) return;
+  if (std::ranges::count(aliases, expression.variable, &Expression::variable) == 0) {
+    aliases.push_back(expression);
+  }
+  expression.operands.clear();
+}
+
+Expression make_comprehension(VariableId variable, Expression list, Expression result) {
+  return {.kind = ExpressionKind::kListComprehension,
+          .operands = make_operands(
+              std::move(list), make_literal_expression(Value::make_bool(true)), std::move(result)),
+          .variable = variable};
+}
+
+// `head([alias IN [definition] | expression])` for each alias that has its definition as an
+// operand.
+Expression hoist_aliases(Expression expression) {
+  std::vector<Expression> aliases;
+  extract_aliases(expression, aliases);
+  for (; !aliases.empty(); aliases.pop_back()) {
+    Expression list{.kind = ExpressionKind::kList, .operands = std::move(aliases.back().operands)};
+    expression = make_call_expression(
+        "head", make_operands(make_comprehension(aliases.back().variable, std::move(list),
+                                                 std::move(expression))));
+  }
+  return expression;
+}
+
+// True if a part of `expression`, outside the aliases, computes a value that reads no variable.
+bool has_computed_constant(const Expression& expression) {
+  if (expression.kind <= ExpressionKind::kVariable) return false;
+  return (expression.kind > ExpressionKind::kProperty && is_small_constant(expression)) ||
+         std::ranges::any_of(expression.operands, has_computed_constant);
+}
+
 }  // namespace
 
 bool is_small_constant(const Expression& expression) {
@@ -89,6 +127,15 @@ void GuardTracker::define_variable(VariableId variable, const Expression& expres
                                    bool is_unwound) {
   EvaluableExpression definition = make_evaluable(expression, is_unwound);
   if (!definition.expression) return;
+  std::set<VariableId> variables;
+  collect_unwound_variables(*definition.expression, variables);
+  if (!is_unwound && variables.empty() && definition.expression->kind > ExpressionKind::kProperty) {
+    definition.expression =
+        std::make_shared<const Expression>(Expression{.kind = ExpressionKind::kVariable,
+                                                      .type = expression.type,
+                                                      .operands = {*definition.expression},
+                                                      .variable = variable});
+  }
   inlined_sizes_[variable] = is_unwound ? 1 : count_subexpressions(*definition.expression);
   (is_unwound ? unwound_lists_ : aliases_)[variable] = std::move(definition);
 }
@@ -170,30 +217,36 @@ std::optional<ComparedConstant> GuardTracker::make_guarded_constant(
     Expression condition = *guards[index].expression;
     std::set<VariableId> guard_variables;
     collect_unwound_variables(condition, guard_variables);
-    if (variables.empty() && guard_variables.size() == 1) {
-      const VariableId variable = *guard_variables.begin();
+    // The guard must pass for some values of the variables that `operand` does not read.
+    for (auto entry = guard_variables.rbegin(); entry != guard_variables.rend(); ++entry) {
+      if (variables.contains(*entry)) continue;
       condition = {.kind = ExpressionKind::kQuantifier,
-                   .operands = make_operands(*unwound_lists_.at(variable).expression, condition),
-                   .variable = variable,
+                   .operands = make_operands(*unwound_lists_.at(*entry).expression, condition),
+                   .variable = *entry,
                    .quantifier = Quantifier::kAny};
-    } else if (!std::ranges::includes(variables, guard_variables)) {
-      continue;  // It would need the Cartesian product of the lists.
     }
     values = make_case_expression(std::move(condition), std::move(values), {});
   }
-  ComparedConstant constant;
+  values = make_loops(std::move(values), variables);
+  if (!reserve_size(count_subexpressions(values))) return std::nullopt;
+  ComparedConstant constant{
+      .expression = std::make_shared<const Expression>(make_loops(operand, variables)),
+      .repeats_constant = !variables.empty() && has_computed_constant(operand)};
+  if (!guards.empty()) {
+    constant.guarded_expression = std::make_shared<const Expression>(std::move(values));
+  }
   constant.path.resize(variables.size() + (is_list ? 1 : 0));
+  return constant;
+}
+
+Expression GuardTracker::make_loops(Expression values, std::set<VariableId> variables) const {
   // A list reads only variables with lower ids, so those become the outer loops.
   while (!variables.empty()) {
     const VariableId variable = variables.extract(std::prev(variables.end())).value();
-    values = {.kind = ExpressionKind::kListComprehension,
-              .operands = make_operands(*unwound_lists_.at(variable).expression,
-                                        make_literal_expression(Value::make_bool(true)), values),
-              .variable = variable};
+    values =
+        make_comprehension(variable, *unwound_lists_.at(variable).expression, std::move(values));
   }
-  if (!reserve_size(count_subexpressions(values))) return std::nullopt;
-  constant.expression = std::make_shared<const Expression>(std::move(values));
-  return constant;
+  return hoist_aliases(std::move(values));
 }
 
 // Also removes the type checks, which differ between comparisons of the same values.
@@ -222,6 +275,7 @@ void GuardTracker::replace_variables(Expression& expression,
 
 std::uint64_t GuardTracker::hash_expression(const Expression& expression) const {
   if (expression.kind == ExpressionKind::kVariable) {
+    if (!expression.operands.empty()) return hash_expression(expression.operands[0]);
     const auto entry = unwound_lists_.find(expression.variable);
     if (entry != unwound_lists_.end()) return entry->second.hash;
   }

@@ -17,7 +17,8 @@
 
 namespace epochgraph {
 
-// An evaluable expression with its aliases inlined.
+// An evaluable expression with its aliases inlined. An alias of a computed constant stays a
+// variable and has its definition as an operand, so that no loop has to repeat it.
 struct EvaluableExpression {
   std::shared_ptr<const Expression> expression;  // Null if not evaluable, or above a size limit.
   std::uint64_t hash = 0;                        // Structural; independent of variable ids.
@@ -40,6 +41,7 @@ class GuardTracker {
 
   void define_variable(VariableId variable, const Expression& expression, bool is_unwound);
   std::size_t get_variable_count() const { return inlined_sizes_.size(); }  // Of evaluable ones.
+  std::size_t get_unwound_count() const { return unwound_lists_.size(); }
   // With `is_list`, the hash is that of a variable which unwinds `expression`.
   EvaluableExpression make_evaluable(const Expression& expression, bool is_list = false);
   // The condition of `WHEN test`, if it is evaluable. `subject` is null unless the CASE is simple.
@@ -54,10 +56,10 @@ class GuardTracker {
       std::size_t part_index, std::span<const EvaluableExpression> local_guards) const;
 
   // Makes `guard`, of another query part, read the variables of the evaluable `operand` that unwind
-  // the same lists. False if make_guarded_constant would still ignore it.
+  // the same lists. False if it still reads the values of other lists.
   bool transfer_guard(EvaluableExpression& guard, const Expression& operand) const;
-  // The values of the evaluable `operand`, or with `is_list` their elements, in the rows that pass
-  // `guards`. Absent above the size limit.
+  // The values of the evaluable `operand`, or with `is_list` their elements, in all rows and
+  // in those that pass `guards`. Absent above the size limit.
   std::optional<ComparedConstant> make_guarded_constant(
       const Expression& operand, bool is_list, std::span<const EvaluableExpression> guards);
 
@@ -67,6 +69,8 @@ class GuardTracker {
     std::vector<EvaluableExpression> guards;
   };
 
+  // Nested comprehensions that give `values` for all values of the unwound `variables`.
+  Expression make_loops(Expression values, std::set<VariableId> variables) const;
   void inline_aliases(Expression& expression) const;
   // Replaces each unwound variable by one of `variables` that unwinds the same list, if any does.
   void replace_variables(Expression& expression, const std::set<VariableId>& variables) const;

@@ -91,34 +91,63 @@ bool includes_ids(const std::optional<std::vector<Id>>& ids,
   return !ids || (other_ids && std::ranges::includes(*ids, *other_ids));
 }
 
-}  // namespace
+enum class GuardMode : std::uint8_t { kStepLimited, kIgnored, kComplete };
 
-Status check_alternatives(const AlternativesCheck& check, std::span<const Value> parameters,
-                          std::span<const std::optional<Value>> expression_values) {
-  const TypeSet stored_types = check.types.types_by_depth[0];
+// The type of a value that fails `check`, or no type if it passes. Absent if that depends on a
+// guard whose evaluation fails.
+std::optional<TypeSet> find_mismatched_type(const AlternativesCheck& check,
+                                            std::span<const Value> parameters,
+                                            ComparedValueReader read_value, GuardMode mode) {
+  const bool is_step_limited = mode == GuardMode::kStepLimited;
+  bool has_unknown_guard = false;
   TypeSet other_types;
   for (const ComparedConstant& constant : check.alternatives) {
-    if (constant.guard) {
-      const std::optional<Value>& guard_value = expression_values[constant.guard_index];
-      if (guard_value && guard_value->is_null()) continue;
+    if (constant.guard && mode != GuardMode::kIgnored) {
+      const Value* const guard_value = read_value(constant.guard_index, is_step_limited);
+      has_unknown_guard |= guard_value == nullptr;
+      if (guard_value == nullptr || guard_value->is_null()) continue;
     }
     const Value* value = &constant.literal;
     if (constant.parameter_index) value = &parameters[*constant.parameter_index];
-    if (constant.expression) {
-      const std::optional<Value>& expression_value = expression_values[constant.expression_index];
-      if (!expression_value) return {};
-      value = &*expression_value;
+    if (constant.guarded_expression && mode != GuardMode::kIgnored) {
+      value = read_value(constant.guarded_index, is_step_limited);
+      has_unknown_guard |= value == nullptr;
+      if (value == nullptr) continue;
+    } else if (constant.expression) {
+      value = read_value(constant.expression_index, constant.repeats_constant);
+      if (value == nullptr) return TypeSet();  // It may have any type.
     }
     if (constant.types) other_types = *constant.types;
-    const TypeSet types = widen_numbers(stored_types | constant.shared_types);
+    const TypeSet types = widen_numbers(check.types.types_by_depth[0] | constant.shared_types);
     if (constant.types ? types.intersects(other_types)
                        : has_comparable_value(*value, constant.path, types, other_types)) {
-      return {};
+      return TypeSet();
     }
   }
-  if (other_types.is_empty()) return {};
-  return make_error(ErrorCode::kEvaluationError, "{}",
-                    describe_impossible_comparison(check.description, stored_types, other_types));
+  return has_unknown_guard ? std::nullopt : std::optional(other_types);
+}
+
+}  // namespace
+
+AlternativesResult check_alternatives(const AlternativesCheck& check,
+                                      std::span<const Value> parameters,
+                                      ComparedValueReader read_value) {
+  const auto find_type = [&](GuardMode mode) {
+    return find_mismatched_type(check, parameters, read_value, mode);
+  };
+  std::optional<TypeSet> guarded_type = find_type(GuardMode::kStepLimited);
+  TypeSet unguarded_type;
+  if (!guarded_type) {
+    unguarded_type = find_type(GuardMode::kIgnored).value_or(TypeSet());
+    if (unguarded_type.is_empty()) return {};
+    guarded_type = find_type(GuardMode::kComplete);
+  }
+  const TypeSet type = guarded_type.value_or(unguarded_type);
+  if (type.is_empty()) return {};
+  return {.status = make_error(ErrorCode::kEvaluationError, "{}",
+                               describe_impossible_comparison(check.description,
+                                                              check.types.types_by_depth[0], type)),
+          .has_unknown_guard = !guarded_type};
 }
 
 std::vector<ComparedConstant> QueryBinder::list_constants(const Expression& expression,
@@ -154,10 +183,15 @@ std::vector<ComparedConstant> QueryBinder::list_constants(const Expression& expr
   return constants.empty() ? list_computed_constant(expression, is_list) : constants;
 }
 
-void QueryBinder::note_constants(VariableId variable, const Expression& expression, bool is_list) {
+std::vector<ComparedConstant> QueryBinder::list_noted_constants(const Expression& expression,
+                                                                bool is_list) const {
   std::vector<ComparedConstant> constants = list_constants(expression, is_list);
-  if (constants.size() > kMaxNotedCount) constants = list_computed_constant(expression, is_list);
-  notes_[variable.value].constants = std::move(constants);
+  if (constants.size() > kMaxNotedCount) return list_computed_constant(expression, is_list);
+  return constants;
+}
+
+void QueryBinder::note_constants(VariableId variable, const Expression& expression, bool is_list) {
+  notes_[variable.value].constants = list_noted_constants(expression, is_list);
   guard_tracker_.define_variable(variable, expression, is_list);
 }
 
@@ -205,8 +239,10 @@ void QueryBinder::note_aggregated_constants(const AggregateCall& call) {
 QueryBinder::PassedComparison QueryBinder::make_passed_comparison(std::uint32_t offset) const {
   return {.offset = offset,
           .part_index = guard_tracker_.get_part_index(),
-          // The compared node or edge is one of the variables that are not evaluable.
-          .is_deferrable = query_.variables.size() > guard_tracker_.get_variable_count() + 1};
+          // The compared node or edge is one of the variables that are not evaluable. The
+          // guards only approximate which combinations of several unwound values remain.
+          .is_deferrable = query_.variables.size() > guard_tracker_.get_variable_count() + 1 ||
+                           guard_tracker_.get_unwound_count() > 1};
 }
 
 QueryBinder::ComparedOperand QueryBinder::make_compared_operand(const Expression& expression,
@@ -262,28 +298,54 @@ void QueryBinder::recheck_comparison(PassedComparison& passed, VariableId variab
   if (types != checked_types && !types.is_empty()) narrowed_comparisons_.push_back(passed);
 }
 
+TypeSet QueryBinder::get_types_before_narrowing(const Expression& operand) const {
+  const TypeSet types = operand.type.types;
+  if (!is_element_property(operand) || types.is_empty()) return types;
+  const VariableId variable = operand.operands[0].variable;
+  if (!notes_[variable.value].narrowed_type) return types;
+  const TypeSet declared_types =
+      get_declared_types(query_.variables[variable.value].type, operand.name, schema_);
+  return types.is_subset_of(declared_types) ? declared_types : types;
+}
+
+void QueryBinder::check_narrowed_case(Expression& expression, std::uint32_t offset) {
+  std::vector<Expression>& operands = expression.operands;
+  const TypeSet narrowed_types = operands[0].type.types;
+  const TypeSet declared_types = get_types_before_narrowing(operands[0]);
+  if (declared_types == narrowed_types) return check_simple_case(expression, offset);
+  PassedComparison passed = make_passed_comparison(offset);
+  passed.property = operands[0];
+  for (std::size_t index = 1; index + 1 < operands.size(); index += 2) {
+    operands[index].operand_id = ++operand_count_;
+    const ComparedOperand& operand =
+        passed.alternatives.emplace_back(make_compared_operand(operands[index], false));
+    if (needs_row_check(operand, narrowed_types)) return check_simple_case(expression, offset);
+  }
+  narrowed_comparisons_.push_back(std::move(passed));
+  operands[0].type.types = declared_types;
+  check_simple_case(expression, offset);
+  operands[0].type.types = narrowed_types;
+}
+
+bool QueryBinder::needs_row_check(const ComparedOperand& operand, TypeSet narrowed_types) {
+  const std::optional<TypeSet> static_types =
+      operand.constants.empty() ? kAnyType : operand.constants[0].types;
+  return !operand.evaluable.expression && static_types &&
+         static_types->intersects(widen_numbers(narrowed_types));
+}
+
 bool QueryBinder::check_narrowed_comparison(BinaryOperator comparison, Expression& left,
                                             Expression& right, std::uint32_t offset) {
   const bool is_in = comparison == BinaryOperator::kIn;
   const auto [property, other] =
       is_in || is_element_property(left) ? std::tie(left, right) : std::tie(right, left);
   const TypeSet narrowed_types = property.type.types;
-  const TypeSet declared_types =
-      is_element_property(property) && notes_[property.operands[0].variable.value].narrowed_type
-          ? get_declared_types(query_.variables[property.operands[0].variable.value].type,
-                               property.name, schema_)
-          : narrowed_types;
-  if (declared_types == narrowed_types || narrowed_types.is_empty() ||
-      !narrowed_types.is_subset_of(declared_types) || is_string_comparison(comparison)) {
+  const TypeSet declared_types = get_types_before_narrowing(property);
+  if (declared_types == narrowed_types || is_string_comparison(comparison)) {
     return check_comparison(comparison, left, right, offset);
   }
   ComparedOperand operand = make_compared_operand(other, is_in);
-  const std::optional<TypeSet> static_types =
-      operand.constants.empty() ? kAnyType : operand.constants[0].types;
-  // Only a check in each row can test values that are unknown before the query runs.
-  const bool needs_row_check = !operand.evaluable.expression && static_types &&
-                               static_types->intersects(widen_numbers(narrowed_types));
-  if (!needs_row_check) {
+  if (!needs_row_check(operand, narrowed_types)) {
     PassedComparison& passed = narrowed_comparisons_.emplace_back(make_passed_comparison(offset));
     passed.property = property;
     passed.alternatives.push_back(std::move(operand));
@@ -315,7 +377,11 @@ void QueryBinder::merge_narrowed_comparisons(std::size_t first_index,
 void QueryBinder::guard_narrowed_comparisons(std::size_t first_index,
                                              std::span<const EvaluableExpression> guards) {
   for (PassedComparison& passed : std::span(narrowed_comparisons_).subspan(first_index)) {
-    merge_guards(guards, passed.local_guards);
+    // An enclosing condition may exclude the values for which an inner one fails.
+    std::vector<EvaluableExpression> merged_guards;
+    merge_guards(guards, merged_guards);
+    merge_guards(passed.local_guards, merged_guards);
+    passed.local_guards = std::move(merged_guards);
   }
 }
 
@@ -365,7 +431,7 @@ std::vector<ComparedConstant> QueryBinder::list_reaching_constants(
       make_literal_expression(Value::make_bool(true)), false, guards);
   if (!guard) return {};
   std::vector<ComparedConstant> constants = operand.constants;
-  for (ComparedConstant& constant : constants) constant.guard = guard->expression;
+  for (ComparedConstant& constant : constants) constant.guard = guard->guarded_expression;
   return constants;
 }
 
@@ -425,15 +491,21 @@ void QueryBinder::add_alternatives_check(
   };
   for (ComparedConstant& constant : check.alternatives) {
     if (constant.expression) constant.expression_index = add_expression(constant.expression);
+    if (constant.guarded_expression) {
+      constant.guarded_index = add_expression(constant.guarded_expression);
+    }
     if (constant.guard) constant.guard_index = add_expression(constant.guard);
   }
   if (std::ranges::any_of(check.alternatives, [](const ComparedConstant& constant) {
         return constant.parameter_index || constant.expression || constant.guard;
       })) {
     query_.alternatives_checks.push_back(std::move(check));
-  } else if (const Status status = check_alternatives(check, {}); !status) {
-    fail_at(passed.offset, status.get_error().message);
+    return;
   }
+  const Status status = check_alternatives(check, {}, [](std::size_t, bool) -> const Value* {
+                          return nullptr;
+                        }).status;
+  if (!status) fail_at(passed.offset, status.get_error().message);
 }
 
 void QueryBinder::check_filtering_clause(std::size_t first_record,

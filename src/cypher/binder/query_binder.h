@@ -223,6 +223,12 @@ class QueryBinder {
   // value of a remaining type suffices; that is noted in `narrowed_comparisons_`.
   bool check_narrowed_comparison(BinaryOperator comparison, Expression& left, Expression& right,
                                  std::uint32_t offset);
+  // As check_narrowed_comparison, for a simple CASE. Its WHEN values are alternatives.
+  void check_narrowed_case(Expression& expression, std::uint32_t offset);
+  // The declared types of a property of a narrowed variable. For any other operand, its own types.
+  TypeSet get_types_before_narrowing(const Expression& operand) const;
+  // True if the values of `operand` are unknown before the query runs, and may be comparable.
+  static bool needs_row_check(const ComparedOperand& operand, TypeSet narrowed_types);
   // Replaces the `narrowed_comparisons_` from `first_index` on by one, if `disjunction` consists of
   // alternatives for one property.
   void merge_narrowed_comparisons(std::size_t first_index, const Expression& disjunction);
@@ -248,6 +254,9 @@ class QueryBinder {
   bool collect_alternatives(const Expression& condition, PassedComparison& passed);
   // The values that `expression` can have, or with `is_list` its elements. Empty if any is unknown.
   std::vector<ComparedConstant> list_constants(const Expression& expression, bool is_list) const;
+  // As list_constants, within the limit on the constants of one variable.
+  std::vector<ComparedConstant> list_noted_constants(const Expression& expression,
+                                                     bool is_list) const;
   void note_constants(VariableId variable, const Expression& expression, bool is_list);
   // As list_constants, but only for the rows that pass the guards of a query part.
   std::vector<ComparedConstant> list_guarded_constants(const Expression& expression,

@@ -17,6 +17,9 @@ constexpr std::uint64_t kExecutionsWithText = 2;
 constexpr WorkBudget kMaxWorkBudget = WorkBudget{1} << 40;
 // Replies of this total size are processed while the rest of their round is under way.
 constexpr std::size_t kMaxInboxBytes = 16 << 10;
+// The steps of a step-limited compared expression; see ComparedValueReader.
+constexpr WorkBudget kMinCheckSteps = 1024;
+constexpr std::size_t kParameterBytesPerCheckStep = 16;
 
 WorkBudget clamp_budget(WorkBudget work_budget) {
   return std::clamp<WorkBudget>(work_budget, 1, kMaxWorkBudget);
@@ -187,36 +190,70 @@ class QueryExecution::Implementation {
     return constant_bytes;
   }
 
+  // Absent after an error, which only the plan may report, or after more than `max_steps`.
+  std::optional<Value> try_evaluate_compared(const PlanExpression& expression, WorkBudget max_steps,
+                                             std::size_t& constant_bytes) {
+    const WorkBudget withheld_steps =
+        context_.step_allowance > max_steps ? context_.step_allowance - max_steps : 0;
+    context_.step_allowance -= withheld_steps;
+    std::optional<Value> result;
+    try {
+      Result<Value> value = catch_error([&] {
+        Value evaluated = main_run_.get_evaluator().evaluate_root(expression);
+        context_.check_memory(constant_bytes += evaluated.get_byte_size());
+        return evaluated;
+      });
+      if (value) result = *std::move(value);
+    } catch (const LongEvaluation&) {
+      if (withheld_steps == 0 || context_.step_allowance >= 0) throw;
+    }
+    context_.step_allowance += withheld_steps;
+    return result;
+  }
+
   // Throws if an AlternativesCheck fails. If all that fail are deferrable, sets `failed_indexes`.
   void check_compared_values(std::size_t constant_bytes, std::set<std::size_t>& failed_indexes) {
     const std::vector<AlternativesCheck>& checks = plan_->query.alternatives_checks;
     if (checks.empty()) return;
+    const auto parameters =
+        std::span(main_run_.get_frame())
+            .subspan(plan_->first_parameter, plan_->query.parameter_names.size());
+    WorkBudget limited_steps = kMinCheckSteps;
+    for (const Value& parameter : parameters) {
+      limited_steps +=
+          static_cast<WorkBudget>(parameter.get_byte_size() / kParameterBytesPerCheckStep);
+    }
+    struct Evaluation {
+      std::optional<Value> value;
+      WorkBudget max_steps = 0;  // Of the last attempt.
+    };
+    std::vector<Evaluation> evaluations(plan_->compared_expressions.size());
+    const auto read_value = [&](std::size_t index, bool is_step_limited) -> const Value* {
+      Evaluation& evaluation = evaluations[index];
+      const WorkBudget max_steps = is_step_limited ? limited_steps : kMaxWorkBudget;
+      if (!evaluation.value && evaluation.max_steps < max_steps) {
+        evaluation = {
+            try_evaluate_compared(plan_->compared_expressions[index], max_steps, constant_bytes),
+            max_steps};
+      }
+      return evaluation.value ? &*evaluation.value : nullptr;
+    };
     // The constants have evaluated these expressions before, so they get steps of their own.
     const WorkBudget step_allowance = context_.step_allowance;
     context_.begin_slice(0);
-    std::vector<std::optional<Value>> values;
-    for (const PlanExpression& expression : plan_->compared_expressions) {
-      // Only the plan knows whether an error is guarded, so here it leaves the value unknown.
-      Result<Value> value = catch_error([&] {
-        Value result = main_run_.get_evaluator().evaluate_root(expression);
-        context_.check_memory(constant_bytes += result.get_byte_size());
-        return result;
-      });
-      values.push_back(value ? std::optional(*std::move(value)) : std::nullopt);
-    }
-    context_.step_allowance = step_allowance;
-    const auto parameters = std::span(main_run_.get_frame()).subspan(plan_->first_parameter);
     std::optional<Error> error;
     for (std::size_t index = 0; index < checks.size(); ++index) {
-      const Status status = check_alternatives(checks[index], parameters, values);
-      if (status) continue;
-      if (!checks[index].is_deferrable) {
+      const AlternativesCheck& check = checks[index];
+      const auto [status, has_unknown_guard] = check_alternatives(check, parameters, read_value);
+      if (status || (has_unknown_guard && check.is_in_second_plan)) continue;
+      if (check.is_in_second_plan || (!check.is_deferrable && !has_unknown_guard)) {
         failed_indexes.clear();
         throw ErrorException(status.get_error());
       }
       failed_indexes.insert(index);
       if (!error) error = status.get_error();
     }
+    context_.step_allowance = step_allowance;
     if (error) throw ErrorException(*std::move(error));
   }
 

@@ -111,17 +111,14 @@ std::set<std::size_t> remove_deferred_suffix(std::string_view& text) {
 void defer_checks(BoundQuery& query, const std::set<std::size_t>& check_indexes) {
   if (check_indexes.empty()) return;
   std::vector<AlternativesCheck> checks = std::exchange(query.alternatives_checks, {});
-  const auto is_deferred = [&](std::size_t index) {
-    return checks[index].is_deferrable && check_indexes.contains(index);
-  };
   CheckInserter inserter(query.variables);
   for (std::size_t index = 0; index < checks.size(); ++index) {
-    if (is_deferred(index)) inserter.add_check(checks[index]);
+    if (check_indexes.contains(index)) inserter.add_check(checks[index]);
   }
   inserter.rewrite_query(query.query);
   for (std::size_t index = 0; index < checks.size(); ++index) {
-    if (is_deferred(index) && inserter.is_inserted(checks[index])) continue;
-    query.alternatives_checks.emplace_back(std::move(checks[index])).is_deferrable = false;
+    if (check_indexes.contains(index) && inserter.is_inserted(checks[index])) continue;
+    query.alternatives_checks.emplace_back(std::move(checks[index])).is_in_second_plan = true;
   }
 }
 

@@ -20,7 +20,9 @@ bool try_bind_node(PlanBuilder& builder, MatchProgress& progress, const NodePatt
         contains_subquery(*given) || !progress.is_ready({given, list_free_variables(*given)})) {
       continue;
     }
-    progress.verify_read_nodes(builder, *pending.expression);
+    const Expression& predicate = *pending.expression;  // guard_key invalidates `pending`.
+    progress.guard_key(builder, predicate, *given);
+    progress.verify_read_nodes(builder, predicate);
     PlanExpression ids = compile_expression(builder, *given);
     if (!is_list) ids = make_operation(Opcode::kList, std::move(ids));
     PlanExpression nodes = make_function_call(kElementNodesFunction, std::move(ids));

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "query/optimizer/window_predicate.h"
+#include "query/planner/expression_planner.h"
 
 namespace epochgraph {
 namespace {
@@ -51,6 +52,24 @@ void MatchProgress::verify_read_nodes(PlanBuilder& builder, const Expression& pr
 
 void MatchProgress::verify_node(PlanBuilder& builder, Slot node) {
   if (unverified_nodes.erase(node) > 0) builder.visit_owner(node, true);
+}
+
+void MatchProgress::guard_key(PlanBuilder& builder, const Expression& predicate,
+                              const Expression& key) {
+  // Below that version, a server of 0.2.0 must compile the same plan.
+  if (builder.get_plan().catalog->cluster_version < kThirdClusterVersion || is_invariant(key))
+    return;
+  for (const PendingPredicate& pending : std::vector(predicates)) {
+    const Expression& test = *pending.expression;
+    if (&test == &predicate) return;
+    if (!is_ready(pending) || is_volatile(test) || contains_subquery(test) ||
+        needs_remote_property(builder, test)) {
+      continue;
+    }
+    verify_read_nodes(builder, test);
+    builder.add_filter(compile_expression(builder, test));
+    remove_predicate(&test);
+  }
 }
 
 void MatchProgress::remove_predicate(const Expression* expression) {

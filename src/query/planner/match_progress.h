@@ -30,6 +30,9 @@ class MatchProgress {
   // unless the predicate is harmless for such a node.
   void verify_read_nodes(PlanBuilder& builder, const Expression& predicate);
   void verify_node(PlanBuilder& builder, Slot node);
+  // Call before compiling the `key` that `predicate` gives. If it may fail for a row, first applies
+  // the earlier predicates that need no further data.
+  void guard_key(PlanBuilder& builder, const Expression& predicate, const Expression& key);
   void remove_predicate(const Expression* expression);
 
   // Moves the predicates that the traversal can test edge by edge or node by node into it. Returns

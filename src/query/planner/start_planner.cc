@@ -318,6 +318,7 @@ bool try_bind_key(PlanBuilder& builder, MatchProgress& progress, const NodePatte
         needs_remote_property(builder, *comparison.bound)) {
       continue;
     }
+    progress.guard_key(builder, *predicate, *comparison.bound);
     progress.verify_read_nodes(builder, *predicate);
     if (node.labels.size() == 1) {
       builder.add_assignments(
