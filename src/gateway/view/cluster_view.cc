@@ -93,7 +93,7 @@ void ClusterView::handle_probe_reply(ServerId sender, const FreshnessReply& repl
   if (undelivered_confirmations_.size() == kMaxPendingProbes) undelivered_confirmations_.pop_back();
   undelivered_confirmations_.push_back(confirmation);
   if (is_probe_requested_) request_probe();
-  notify_listeners({}, confirmation);
+  notify_listeners(false, confirmation);
 }
 
 void ClusterView::handle_leader_refusal(ServerId sender, const LeaderHint& hint) {
@@ -143,12 +143,17 @@ void ClusterView::handle_feed_update(FeedUpdate update) {
   if (update.subscription_id != subscription_id_) return;
   const LeaderHint hint = update.hint;
   const Epoch previous_newest_epoch = timeline_.get_newest_epoch();
-  auto mirrored_update = mirrors_.empty() ? std::nullopt : std::optional(update);
+  if (!mirrors_.empty()) {
+    std::uint64_t horizon = mirrors_.front()->published_horizon_;
+    for (const ClusterView* mirror : mirrors_)
+      horizon = std::min(horizon, mirror->published_horizon_.load());
+    timeline_.set_mirror_horizon(Epoch(horizon));
+  }
   if (!apply_feed_update(std::move(update))) return subscribe_to_feed(*feed_member_);
   if (timeline_.get_newest_epoch() > previous_newest_epoch)
     feed_progress_time_ = context_.loop.get_time();
   apply_hint(hint);
-  notify_listeners(std::move(mirrored_update));
+  notify_listeners(true);
 }
 
 bool ClusterView::apply_feed_update(FeedUpdate update) {
@@ -165,10 +170,15 @@ bool ClusterView::apply_feed_update(FeedUpdate update) {
 }
 
 void ClusterView::apply_mirror_update(const MirrorUpdate& update) {
-  if (update.feed_update) {
-    const bool is_applied = apply_feed_update(*update.feed_update);
-    GRAPH_CHECK(is_applied, "a mirror at epoch {} differs from its primary",
-                timeline_.get_newest_epoch());
+  if (update.timeline_changes) {
+    const CatalogPtr previous_catalog = timeline_.get_newest_catalog();
+    timeline_.apply_mirror_changes(*update.timeline_changes, context_.loop.get_time());
+    published_horizon_ = timeline_.get_horizon().value;
+    freshness_.discard_before(timeline_.get_horizon());
+    if (timeline_.get_newest_catalog() != previous_catalog) {
+      publish_addresses(get_topology());
+      configured_catalog_ = update.configured_catalog;
+    }
   }
   timeline_.advance_closed_epoch(update.closed_epoch);
   timeline_.advance_durable_epoch(update.durable_epoch);
@@ -213,8 +223,7 @@ void ClusterView::handle_connection_loss(ServerId peer) {
   if (feed_member_ == peer) is_feed_connected_ = false;
 }
 
-void ClusterView::notify_listeners(std::optional<FeedUpdate> feed_update,
-                                   std::optional<Confirmation> confirmation) {
+void ClusterView::notify_listeners(bool has_feed_update, std::optional<Confirmation> confirmation) {
   while (timeline_.has_history() && !undelivered_confirmations_.empty() &&
          undelivered_confirmations_.front().committed_epoch <= timeline_.get_newest_epoch()) {
     synchronized_time_ = undelivered_confirmations_.front().probe_time;
@@ -229,7 +238,8 @@ void ClusterView::notify_listeners(std::optional<FeedUpdate> feed_update,
     // the task that is posted here.
     published_closed_epoch_ = timeline_.get_closed_epoch().value;
     const auto update = std::make_shared<const MirrorUpdate>(
-        MirrorUpdate{std::move(feed_update), confirmation, timeline_.get_closed_epoch(),
+        MirrorUpdate{has_feed_update ? std::optional(timeline_.export_changes()) : std::nullopt,
+                     configured_catalog_, confirmation, timeline_.get_closed_epoch(),
                      timeline_.get_durable_epoch(), leader_, synchronized_time_});
     for (ClusterView* mirror : mirrors_)
       mirror->context_.loop.post_task([mirror, update] { mirror->apply_mirror_update(*update); });

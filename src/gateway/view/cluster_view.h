@@ -80,7 +80,8 @@ class ClusterView {
   };
 
   struct MirrorUpdate {
-    std::optional<FeedUpdate> feed_update;
+    std::optional<EpochTimeline::MirrorChanges> timeline_changes;
+    CatalogPtr configured_catalog;
     std::optional<Confirmation> confirmation;
     Epoch closed_epoch;
     Epoch durable_epoch;
@@ -104,7 +105,7 @@ class ClusterView {
   void handle_probe_reply(ServerId sender, const FreshnessReply& reply);
   void handle_connection_loss(ServerId peer);
   // The arguments are what the view has applied since the last call.
-  void notify_listeners(std::optional<FeedUpdate> feed_update = {},
+  void notify_listeners(bool has_feed_update = false,
                         std::optional<Confirmation> confirmation = {});
 
   const ServerContext& context_;
@@ -116,6 +117,7 @@ class ClusterView {
   FreshnessTracker freshness_;
   std::vector<Task> listeners_;
   std::atomic<std::uint64_t> published_closed_epoch_ = 0;  // Written by the primary.
+  std::atomic<std::uint64_t> published_horizon_ = 0;       // Written by a mirror.
 
   std::optional<ServerId> leader_;
   std::uint64_t leader_term_ = 0;  // The highest term whose leader is known.

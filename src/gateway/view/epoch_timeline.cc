@@ -4,9 +4,26 @@
 #include <ranges>
 
 #include "base/defect.h"
+#include "rpc/restore_record.h"
 #include "rpc/unconfirmed_time.h"
 
 namespace epochgraph {
+namespace {
+
+// Bounds the time for which a mirror's list_positions blocks the primary.
+constexpr std::size_t kMaxStreamsPerLock = 256;
+
+}  // namespace
+
+std::shared_lock<std::shared_mutex> EpochTimeline::SharedStreams::lock_for_reading() const {
+  const std::lock_guard admission(admission_mutex_);
+  return std::shared_lock(mutex_);
+}
+
+std::unique_lock<std::shared_mutex> EpochTimeline::SharedStreams::lock_for_writing() {
+  const std::lock_guard admission(admission_mutex_);
+  return std::unique_lock(mutex_);
+}
 
 std::uint64_t get_position_at(const EpochTimeline::StreamHistory& history, Epoch epoch) {
   if (history.back().epoch <= epoch) return history.back().position;
@@ -18,7 +35,8 @@ bool EpochTimeline::apply_update(FeedUpdate update, MonotonicTime now) {
   if (update.base && (!has_history() || update.base->epoch > get_newest_epoch())) {
     entries_.clear();
     last_changes_.clear();
-    streams_.clear();
+    streams_ = std::make_shared<SharedStreams>();  // Mirrors may still read the previous one.
+    only_stream_.clear();
     metadata_ = {};
     changes_.clear();
     closed_index_ = 0;
@@ -32,8 +50,42 @@ bool EpochTimeline::apply_update(FeedUpdate update, MonotonicTime now) {
   const bool is_close_saved = is_defect_injected(Defect::kAcknowledgeUnrecordedClose);
   advance_closed_epoch(is_close_saved ? update.closed_epoch : update.saved_epoch);
   advance_horizon(update.horizon);
-  if (update.health) health_ = *std::move(update.health);
+  discard_expired_changes();
+  if (update.health) health_ = std::make_shared<ClusterHealth>(*std::move(update.health));
   return true;
+}
+
+EpochTimeline::MirrorChanges EpochTimeline::export_changes() {
+  const auto first =
+      std::ranges::lower_bound(entries_, first_unexported_epoch_, {}, &TimelineEntry::epoch);
+  first_unexported_epoch_ = get_newest_epoch() + 1;
+  return {.new_entries = {first, entries_.end()},
+          .closed_epoch = get_closed_epoch(),
+          .horizon = get_horizon(),
+          .streams = streams_,
+          .only_stream = only_stream_,
+          .restore_record = std::optional<std::string>(metadata_.find_value(kRestoreRecordKey)),
+          .health = health_};
+}
+
+void EpochTimeline::apply_mirror_changes(const MirrorChanges& changes, MonotonicTime now) {
+  is_mirror_ = true;
+  if (streams_ != changes.streams) {
+    streams_ = changes.streams;
+    entries_.clear();
+    closed_index_ = 0;
+  }
+  for (const TimelineEntry& entry : changes.new_entries) {
+    entries_.emplace_back(entry).receive_time = now;
+  }
+  newest_catalog_ = entries_.back().catalog;
+  // If the primary dropped entries before it exported them, this drops all those before the gap.
+  advance_closed_epoch(changes.closed_epoch);
+  advance_horizon(changes.horizon);
+  only_stream_ = changes.only_stream;
+  if (metadata_.find_value(kRestoreRecordKey) != changes.restore_record)
+    metadata_.apply_update({std::string(kRestoreRecordKey), changes.restore_record});
+  health_ = changes.health;
 }
 
 void EpochTimeline::append_epoch(EpochSummary& summary, MonotonicTime now) {
@@ -45,14 +97,18 @@ void EpochTimeline::append_epoch(EpochSummary& summary, MonotonicTime now) {
   entries_.push_back({summary.epoch, summary.timestamp, newest_catalog_, now,
                       std::move(oldest_watermark),
                       metadata_.find_value(kUnconfirmedTimeKey).has_value(), is_empty});
+  if (summary.positions.empty()) return;
+  const auto lock = streams_->lock_for_writing();
+  StreamMap& histories = streams_->histories;
   for (StreamPosition& position : summary.positions) {
     // A base is sorted, so the hint saves its searches.
-    const auto stream = streams_.try_emplace(streams_.end(), std::move(position.stream));
+    const auto stream = histories.try_emplace(histories.end(), std::move(position.stream));
     changes_.emplace_back(summary.epoch, stream);
     if (!stream->second.empty()) last_changes_.erase({stream->second.back().epoch, stream->first});
     last_changes_.emplace(summary.epoch, stream->first);
     stream->second.push_back({summary.epoch, position.position, now});
   }
+  only_stream_ = histories.size() == 1 ? std::string_view(histories.begin()->first) : "";
 }
 
 void EpochTimeline::advance_closed_epoch(Epoch epoch) {
@@ -69,7 +125,13 @@ void EpochTimeline::advance_horizon(Epoch horizon) {
   for (; closed_index_ > 0 && entries_.front().epoch < horizon; --closed_index_) {
     entries_.pop_front();
   }
-  for (; !changes_.empty() && changes_.front().first <= get_horizon(); changes_.pop_front()) {
+}
+
+void EpochTimeline::discard_expired_changes() {
+  const Epoch horizon = std::min(get_horizon(), mirror_horizon_.value_or(get_horizon()));
+  if (changes_.empty() || changes_.front().first > horizon) return;
+  const auto lock = streams_->lock_for_writing();
+  for (; !changes_.empty() && changes_.front().first <= horizon; changes_.pop_front()) {
     const auto& [epoch, stream] = changes_.front();
     if (stream->second.front().epoch < epoch) stream->second.pop_front();
   }
@@ -93,7 +155,7 @@ Epoch EpochTimeline::find_last_equivalent_epoch() const {
 bool EpochTimeline::is_closing_stalled(MonotonicTime now) const {
   const TimelineEntry* awaited = find_entry_from(get_durable_epoch() + 1);
   return awaited != nullptr &&
-         (!health_.stalled_partitions.empty() || now - awaited->receive_time >= kStallThreshold);
+         (!health_->stalled_partitions.empty() || now - awaited->receive_time >= kStallThreshold);
 }
 
 bool EpochTimeline::is_log_stalled(MonotonicTime now) const {
@@ -102,24 +164,40 @@ bool EpochTimeline::is_log_stalled(MonotonicTime now) const {
 
 bool EpochTimeline::is_partition_stalled_below(PartitionId partition, Epoch epoch) const {
   if (epoch <= get_durable_epoch()) return false;
-  return std::ranges::any_of(health_.stalled_partitions, [&](const StalledPartition& stalled) {
+  return std::ranges::any_of(health_->stalled_partitions, [&](const StalledPartition& stalled) {
     return stalled.partition == partition && stalled.newest_durable_epoch < epoch;
   });
 }
 
 std::uint64_t EpochTimeline::get_position(std::string_view stream, Epoch epoch) const {
-  const auto entry = streams_.find(stream);
-  return entry == streams_.end() ? 0 : get_position_at(entry->second, epoch);
+  const auto lock = streams_->lock_for_reading();
+  const auto entry = streams_->histories.find(stream);
+  if (entry == streams_->histories.end()) return 0;
+  return get_position_at(entry->second, std::min(epoch, get_newest_epoch()));
 }
 
 std::vector<StreamSeq> EpochTimeline::list_positions(Epoch epoch) const {
   std::vector<StreamSeq> positions;
-  for (const auto& [stream, history] : streams_) {
+  epoch = std::min(epoch, get_newest_epoch());
+  auto lock = streams_->lock_for_reading();
+  std::size_t visited_count = 0;
+  for (const auto& [stream, history] : streams_->histories) {
     const std::uint64_t position = get_position_at(history, epoch);
     if (position != 0 && !stream.starts_with(kRestoreStreamPrefix))
       positions.push_back({stream, position});
+    if (++visited_count % kMaxStreamsPerLock == 0) {
+      // The iterator stays valid, and a stream that is added meanwhile has no position at `epoch`.
+      lock.unlock();
+      lock = streams_->lock_for_reading();
+    }
   }
   return positions;
+}
+
+const EpochTimeline::StreamMap& EpochTimeline::get_streams() const {
+  GRAPH_CHECK(!is_mirror_, "a mirror at epoch {} reads the streams without a lock",
+              get_newest_epoch());
+  return streams_->histories;
 }
 
 std::vector<const EpochTimeline::StreamMap::value_type*> EpochTimeline::list_recent_streams(
@@ -127,7 +205,7 @@ std::vector<const EpochTimeline::StreamMap::value_type*> EpochTimeline::list_rec
   std::vector<const StreamMap::value_type*> streams;
   for (auto change = last_changes_.rbegin();
        change != last_changes_.rend() && streams.size() < max_count; ++change) {
-    streams.push_back(&*streams_.find(change->second));
+    streams.push_back(&*get_streams().find(change->second));
   }
   std::ranges::sort(streams, {}, &StreamMap::value_type::first);
   return streams;
@@ -136,9 +214,13 @@ std::vector<const EpochTimeline::StreamMap::value_type*> EpochTimeline::list_rec
 std::optional<Epoch> EpochTimeline::find_epoch_with_position(std::string_view stream,
                                                              std::uint64_t position) const {
   if (position == 0) return Epoch();
-  const auto entry = streams_.find(stream);
-  if (entry == streams_.end() || entry->second.back().position < position) return std::nullopt;
-  return std::ranges::lower_bound(entry->second, position, {}, &StreamChange::position)->epoch;
+  const auto lock = streams_->lock_for_reading();
+  const auto entry = streams_->histories.find(stream);
+  if (entry == streams_->histories.end() || entry->second.back().position < position)
+    return std::nullopt;
+  const Epoch epoch =
+      std::ranges::lower_bound(entry->second, position, {}, &StreamChange::position)->epoch;
+  return epoch <= get_newest_epoch() ? std::optional(epoch) : std::nullopt;
 }
 
 }  // namespace epochgraph

@@ -1,6 +1,12 @@
 #include "gateway/view/epoch_timeline.h"
 
+#include <fmt/format.h>
 #include <gmock/gmock.h>
+
+#include <atomic>
+#include <thread>
+
+#include "gateway/view/restore_state.h"
 
 namespace epochgraph {
 namespace {
@@ -30,6 +36,101 @@ TEST(RecentStreamsTest, ListsStreamsThatAdvancedBeforeTheHorizon) {
   EXPECT_THAT(timeline.list_recent_streams(2),
               testing::ElementsAre(testing::Pointee(testing::Key("a")),
                                    testing::Pointee(testing::Key("b"))));
+}
+
+// Each epoch advances "a" and adds a stream. Every 17th update has a base.
+FeedUpdate make_update(std::uint64_t index) {
+  const auto summarize_epoch = [](std::uint64_t epoch) {
+    EpochSummary summary{Epoch(epoch), 1, {{"a", epoch}, {fmt::format("s{}", epoch), 1}}};
+    if (epoch % 5 == 0) summary.catalog = Catalog{Epoch(epoch)};
+    return summary;
+  };
+  // The horizon sometimes passes epochs of the same update.
+  const Epoch closed_epoch(3 * index + 3);
+  FeedUpdate update{.previous_epoch = Epoch(3 * index),
+                    .closed_epoch = closed_epoch,
+                    .saved_epoch = closed_epoch,
+                    .horizon = index % 4 == 0 ? closed_epoch : Epoch(3 * index - 3)};
+  if (index % 17 == 0) update.base = summarize_epoch(++update.previous_epoch.value);
+  for (Epoch epoch = update.previous_epoch + 1; epoch <= closed_epoch; ++epoch)
+    update.epochs.push_back(summarize_epoch(epoch.value));
+  return update;
+}
+
+void expect_equal_timelines(const EpochTimeline& actual, const EpochTimeline& expected) {
+  ASSERT_EQ(actual.get_horizon(), expected.get_horizon());
+  ASSERT_EQ(actual.get_closed_epoch(), expected.get_closed_epoch());
+  ASSERT_EQ(actual.get_newest_epoch(), expected.get_newest_epoch());
+  for (Epoch epoch = expected.get_horizon(); epoch <= expected.get_newest_epoch(); ++epoch) {
+    EXPECT_EQ(actual.list_positions(epoch), expected.list_positions(epoch));
+    EXPECT_EQ(actual.get_position("a", epoch), epoch.value);
+    EXPECT_EQ(actual.find_epoch_with_position("a", epoch.value), epoch);
+    EXPECT_EQ(actual.find_entry_from(epoch)->catalog->version,
+              expected.find_entry_from(epoch)->catalog->version);
+  }
+  const std::uint64_t next_epoch = expected.get_newest_epoch().value + 1;
+  EXPECT_EQ(actual.find_epoch_with_position("a", next_epoch), std::nullopt);
+  EXPECT_EQ(actual.find_epoch_with_position(fmt::format("s{}", next_epoch), 1), std::nullopt);
+}
+
+TEST(TimelineMirrorTest, LaggingMirrorEqualsAnIndependentTimeline) {
+  const auto catalog = std::make_shared<Catalog>();
+  EpochTimeline primary(catalog), mirror(catalog), expected(catalog);
+  std::vector<EpochTimeline::MirrorChanges> changes;
+  std::size_t applied_count = 0;
+  for (std::uint64_t index = 0; index < 100; ++index) {
+    primary.set_mirror_horizon(mirror.get_horizon());
+    ASSERT_TRUE(primary.apply_update(make_update(index), {}));
+    changes.push_back(primary.export_changes());
+    if (mirror.has_history()) expect_equal_timelines(mirror, expected);
+    for (; index % 9 == 0 && applied_count < changes.size(); ++applied_count) {
+      mirror.apply_mirror_changes(changes[applied_count], {});
+      ASSERT_TRUE(expected.apply_update(make_update(applied_count), {}));
+      expect_equal_timelines(mirror, expected);
+    }
+  }
+  EXPECT_EQ(mirror.get_newest_catalog(), primary.get_newest_catalog());
+  primary.set_mirror_horizon(mirror.get_horizon());
+  ASSERT_TRUE(primary.apply_update(make_update(100), {}));
+  EXPECT_EQ(primary.get_streams().at("a").front().epoch, mirror.get_horizon());
+}
+
+TEST(TimelineMirrorTest, MirrorListsPositionsWhileThePrimaryWrites) {
+  EpochSummary base{Epoch(1)};
+  for (int index = 0; index < 2000; ++index) base.positions.push_back({std::to_string(index), 1});
+  EpochTimeline primary(nullptr), mirror(nullptr);
+  ASSERT_TRUE(primary.apply_update({.base = base, .previous_epoch = Epoch(1)}, {}));
+  mirror.apply_mirror_changes(primary.export_changes(), {});
+  primary.set_mirror_horizon(mirror.get_horizon());
+  const std::vector<StreamSeq> expected = primary.list_positions(Epoch(1));
+  std::atomic<int> read_count = 0;
+  const std::jthread reader([&](const std::stop_token& stop_token) {
+    for (; !stop_token.stop_requested(); ++read_count)
+      EXPECT_EQ(mirror.list_positions(Epoch(1)), expected);
+  });
+  for (Epoch epoch(2); epoch < Epoch(500) || read_count < 5; ++epoch) {
+    const EpochSummary summary{epoch, 1, {{std::to_string(epoch.value * 7 % 4000), epoch.value}}};
+    ASSERT_TRUE(primary.apply_update(
+        {.previous_epoch = epoch - 1, .epochs = {summary}, .saved_epoch = epoch, .horizon = epoch},
+        {}));
+  }
+}
+
+TEST(TimelineMirrorTest, MirrorFollowsARestore) {
+  EpochTimeline primary(nullptr), mirror(nullptr);
+  const auto append_epoch = [&](const EpochSummary& summary) {
+    ASSERT_TRUE(primary.apply_update({.base = EpochSummary(), .epochs = {summary}}, {}));
+    mirror.apply_mirror_changes(primary.export_changes(), {});
+  };
+  // 0.1.0 stores no record.
+  append_epoch({Epoch(1), 1, {{fmt::format("{}1", kRestoreStreamPrefix), 1}}});
+  EXPECT_EQ(find_first_readable_epoch(mirror), std::nullopt);
+  append_epoch({Epoch(2), 1, {{"a", 1}}});
+  EXPECT_EQ(find_first_readable_epoch(mirror), Epoch());
+  append_epoch({.epoch = Epoch(3), .metadata = {{std::string(kRestoreRecordKey), "record"}}});
+  EXPECT_EQ(find_first_readable_epoch(mirror), std::nullopt);
+  append_epoch({Epoch(4), 1, {{std::string(kRestoreCompletionStream), 1}}});
+  EXPECT_EQ(find_first_readable_epoch(mirror), Epoch(4));
 }
 
 }  // namespace

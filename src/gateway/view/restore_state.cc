@@ -16,8 +16,7 @@ std::optional<RestoreRecord> find_restore_record(const EpochTimeline& timeline) 
 
 std::optional<Epoch> find_first_readable_epoch(const EpochTimeline& timeline) {
   if (!timeline.get_metadata().find_value(kRestoreRecordKey)) {
-    const auto& streams = timeline.get_streams();
-    if (streams.size() == 1 && is_restore_stream(streams.begin()->first)) return std::nullopt;
+    if (is_restore_stream(timeline.get_only_stream())) return std::nullopt;
     return Epoch();
   }
   return timeline.find_epoch_with_position(kRestoreCompletionStream, 1);
@@ -27,7 +26,7 @@ Status check_restore_is_complete(const EpochTimeline& timeline) {
   if (find_first_readable_epoch(timeline)) return {};
   const std::optional<RestoreRecord> record = find_restore_record(timeline);
   return make_incomplete_restore_error(
-      record ? *record : make_first_release_record(timeline.get_streams().begin()->first));
+      record ? *record : make_first_release_record(timeline.get_only_stream()));
 }
 
 Status check_restore_allows_query(const EpochTimeline& timeline, const QueryOptions& options) {
