@@ -74,7 +74,7 @@ class Shell {
   }
 
   void run_interactively() {
-    get_or_throw(session_.get_client().send_request({"GET", "/v1/status"}));
+    get_or_throw(session_.get_client().send_with_failover({"GET", "/v1/status"}));
     fmt::print("epochgraph {}. End a query with a semicolon; :help lists the commands.\n",
                EPOCHGRAPH_VERSION);
     LineEditor editor(get_history_path());

@@ -80,7 +80,7 @@ void print_streams(simdjson::dom::array streams) {
 
 void print_status(const StatusOptions& options) {
   const std::string body =
-      get_or_throw(ApiClient(options.client).send_request({"GET", "/v1/status"}));
+      get_or_throw(ApiClient(options.client).send_with_failover({"GET", "/v1/status"}));
   const JsonDocument document(body);
   const JsonElement status = document.get_root();
   const simdjson::dom::array problems = get_array(status["problems"]);

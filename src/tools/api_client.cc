@@ -116,7 +116,7 @@ Result<std::string> ApiClient::send_request(const ApiRequest& request) {
       if (response->status / 100 == 2) return std::move(response->body);
       return decode_error(*response);
     }
-    client_index_ = (client_index_ + 1) % clients_.size();
+    select_next_url();
     if (attempt_count == clients_.size()) return add_url_hint(response.get_error());
   }
 }
@@ -149,7 +149,7 @@ Result<std::string> ApiClient::send_with_failover(
       remaining_timeout -=
           std::chrono::duration_cast<Duration>(std::chrono::steady_clock::now() - start_time);
     }
-    client_index_ = (client_index_ + 1) % clients_.size();
+    select_next_url();
     if (attempt_count < clients_.size()) continue;
     return server_error ? *server_error : add_url_hint(response.get_error());
   }
@@ -179,8 +179,7 @@ Result<std::string> ApiClient::send_with_retries(const ApiRequest& request,
         std::chrono::steady_clock::now() + delay > deadline) {
       return body;
     }
-    if (body.get_error().code != ErrorCode::kThrottled)
-      client_index_ = (client_index_ + 1) % clients_.size();
+    if (body.get_error().code != ErrorCode::kThrottled) select_next_url();
     std::this_thread::sleep_for(delay);
   }
 }

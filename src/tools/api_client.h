@@ -53,6 +53,8 @@ class ApiClient {
   // For idempotent requests: repeats after retryable failures, for up to `retry_duration`, unless
   // no server has ever answered this client.
   Result<std::string> send_with_retries(const ApiRequest& request, Duration retry_duration);
+  // For a caller that repeats several requests as a whole after a failure.
+  void select_next_url() { client_index_ = (client_index_ + 1) % clients_.size(); }
   // Another client has had an answer from the same URLs, so this one retries from the start.
   void mark_urls_as_verified() { has_received_response_ = true; }
 

@@ -89,6 +89,7 @@ BackupManifest fetch_closed_snapshot(ApiClient& client, Duration retry_duration,
         std::chrono::steady_clock::now() > deadline) {
       return get_or_throw(std::move(manifest));
     }
+    client.select_next_url();
     std::this_thread::sleep_for(200ms);
   }
 }
