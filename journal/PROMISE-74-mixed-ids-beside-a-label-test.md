@@ -8,14 +8,12 @@
 narrowed type.
 
 That second check runs before any row, on the values that pass the guards of PROMISE-90, whose second plan handles filters on stored data. The binder follows
-the values through `collect`, `min`, `max` and the columns of `CALL`. Any other list after `IN` is checked in each row, where one element of the narrowed type suffices.
+the values through `collect`, `min`, `max` and the columns of `CALL`. Values that are unknown before the query runs, such as `$ids[a.id]` or
+`collect(row.id)[0..5]`, get only the check of 0.2.0.
 
-**Rejected.** The check in each row as the first plan refused mixed ids after any `WHERE`. The check before any row alone refused ids that no row reaches.
+**Rejected.** The check in each row as the first plan refused mixed ids after any `WHERE`. Kept only for unknown values, it still refused a correct
+query if one row had only ids of another label. The check before any row alone refused ids that no row reaches.
 
 **Test.** The cases that begin with "a label test", "a label accepts" and "a filter" in `tests/queries/typing.cases`.
 
-**Cost.** The gateway evaluates the argument of such an aggregate once more. Queries with a list that is checked in each row have another plan than in 0.2.0.
-
-**Remains.** A single id of unknown type that is computed from a stored value or an aggregate, such as `$ids[a.id]`, is unknown before the query runs. It keeps the check
-in each row and fails, although the query has rows in 0.2.0; so does a row whose list has no id of the narrowed type. Without that check, such an id would match nothing
-when it is mistyped in every row; see WRONG-47. The expected failure is in `tests/known_bugs/test_narrowed_types.py`.
+**Cost.** The gateway evaluates the argument of such an aggregate once more. An unknown value that is mistyped in every row matches nothing, as in 0.2.0; see WRONG-47.

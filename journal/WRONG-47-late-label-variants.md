@@ -17,12 +17,13 @@ The fix of PROMISE-90 added expressions of unwound values, such as `row.ids[0]`.
 The last change added stored values, by their declared types and on either side of the operator, and the results of `collect`, `min`, `max` and `CALL`, by the values
 that enter them. Another query part that compares the same values shares its types, as in PROMISE-90.
 
-**Still open.** A value of unknown type that is computed from a stored value or an aggregate, such as `$ids[a.id]`; a comparison of two properties whose
+**Still open.** A value of unknown type that is computed from a stored value or an aggregate, such as `$ids[a.id]`, before or beside the label; a comparison of two properties whose
 variables both get their labels later; an expression of parameters with over 256 subexpressions. Since WRONG-65, also mistyped ids beside an id of the right
 type that only an expensive or failing guard excludes, and an id whose own expression fails or exceeds its step limit in the check.
 
 With `["0", "1"]`, `MATCH (a:Account) MATCH (n {id: $ids[a.id]}) MATCH (n:Account)` should fail. With `["0", 1]` it is correct and has a row in 0.2.0. The row of account 0 is the
 same in both, so a check in each row would refuse the correct query, as in PROMISE-49. The query would have to collect the types of all rows, on all
-servers, and fail at its end. That needs a new reply format and was not built. `test_later_label_reveals_the_wrong_type_of_a_value_of_each_row` is the expected failure.
+servers, and fail at its end. That needs a new reply format and was not built. The expected failures are
+`test_later_label_reveals_the_wrong_type_of_a_value_of_each_row` and those in `tests/known_bugs/test_narrowed_types.py`.
 
 **Test.** The last cases of `tests/queries/typing.cases`. **Cost.** One more pass over such a list, up to its first possible value, and a second evaluation of such an expression.

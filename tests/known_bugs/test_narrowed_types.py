@@ -10,6 +10,10 @@ from harness.events import upsert_node
 SCHEMA = {"nodes": {"Account": {"id": "int"}, "Card": {"id": "string"}}}
 
 
+class UndetectedTypeError(Exception):
+    """A query whose ids all have an impossible type matched nothing."""
+
+
 @pytest.fixture
 def client(start_cluster: Callable) -> Client:
     client = start_cluster(partitions=1, replicas=1, sequencers=1).create_client()
@@ -20,8 +24,20 @@ def client(start_cluster: Callable) -> Client:
     return client
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="PROMISE-74")
-def test_ids_of_several_labels_that_stored_data_selects_are_accepted(client: Client) -> None:
-    query = "MATCH (a:Account) MATCH (n) WHERE n:Card AND n.id = $ids[a.id] RETURN n.id"
-    body = client.post_query(query, {"ids": ["4111", 1]}).body
-    assert body.get("rows") == [["4111"]], body
+@pytest.mark.xfail(strict=True, raises=UndetectedTypeError, reason="WRONG-47")
+@pytest.mark.parametrize(
+    "clauses",
+    [
+        "MATCH (a:Account) WITH [$rows[a.id].id] AS ids",
+        "UNWIND $rows AS row WITH collect(row.id)[0..5] AS ids",
+        "WITH COLLECT { UNWIND $rows AS row RETURN row.id } AS ids",
+    ],
+)
+def test_label_test_refuses_computed_ids_without_one_of_its_type(
+    client: Client, clauses: str
+) -> None:
+    query = f"{clauses} MATCH (n) WHERE n:Card AND n.id IN ids RETURN n.id"
+    reply = client.post_query(query, {"rows": [{"id": 4111}, {"id": 1}]})
+    if reply.body.get("rows") == []:
+        raise UndetectedTypeError(query)
+    assert reply.error_code == "EVALUATION_ERROR"

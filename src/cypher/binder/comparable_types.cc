@@ -22,13 +22,6 @@ void check_value_at_depth(const Value& value, const ComparableTypes& types, std:
   if (!value.is_list() || ++depth == types.types_by_depth.size() ||
       types.types_by_depth[depth] == kAnyType)
     return;
-  if (types.allows_mixed_list != 0 &&
-      std::ranges::any_of(value.get_elements(), [&](const Value& element) {
-        return !element.is_null() &&
-               widen_numbers(types.types_by_depth[depth]).intersects(element.get_type());
-      })) {
-    return;
-  }
   for (const Value& element : value.get_elements())
     check_value_at_depth(element, types, depth, description);
 }

@@ -16,9 +16,7 @@ struct ComparableTypes {
   // Of the value, of its elements if it is a list, and of their elements.
   std::array<TypeSet, 3> types_by_depth{};
   // If not 0, the integers are ids, which only a float that convert_whole_float accepts can equal.
-  std::uint8_t requires_whole_number = 0;
-  // If not 0, a list passes if one of its elements has one of types_by_depth[1].
-  std::uint8_t allows_mixed_list = 0;
+  std::uint16_t requires_whole_number = 0;
 };
 static_assert(sizeof(ComparableTypes) == sizeof(std::int64_t));
 

@@ -3,7 +3,6 @@
 #include <absl/hash/hash.h>
 
 #include <algorithm>
-#include <bit>
 
 #include "cypher/binder/binder.h"
 #include "cypher/binder/query_binder.h"
@@ -317,21 +316,12 @@ void QueryBinder::check_narrowed_case(Expression& expression, std::uint32_t offs
   passed.property = operands[0];
   for (std::size_t index = 1; index + 1 < operands.size(); index += 2) {
     operands[index].operand_id = ++operand_count_;
-    const ComparedOperand& operand =
-        passed.alternatives.emplace_back(make_compared_operand(operands[index], false));
-    if (needs_row_check(operand, narrowed_types)) return check_simple_case(expression, offset);
+    passed.alternatives.push_back(make_compared_operand(operands[index], false));
   }
   narrowed_comparisons_.push_back(std::move(passed));
   operands[0].type.types = declared_types;
   check_simple_case(expression, offset);
   operands[0].type.types = narrowed_types;
-}
-
-bool QueryBinder::needs_row_check(const ComparedOperand& operand, TypeSet narrowed_types) {
-  const std::optional<TypeSet> static_types =
-      operand.constants.empty() ? kAnyType : operand.constants[0].types;
-  return !operand.evaluable.expression && static_types &&
-         static_types->intersects(widen_numbers(narrowed_types));
 }
 
 bool QueryBinder::check_narrowed_comparison(BinaryOperator comparison, Expression& left,
@@ -344,21 +334,12 @@ bool QueryBinder::check_narrowed_comparison(BinaryOperator comparison, Expressio
   if (declared_types == narrowed_types || is_string_comparison(comparison)) {
     return check_comparison(comparison, left, right, offset);
   }
-  ComparedOperand operand = make_compared_operand(other, is_in);
-  if (!needs_row_check(operand, narrowed_types)) {
-    PassedComparison& passed = narrowed_comparisons_.emplace_back(make_passed_comparison(offset));
-    passed.property = property;
-    passed.alternatives.push_back(std::move(operand));
-    passed.is_inequality = comparison == BinaryOperator::kNotEqual;
-  } else if (is_in && operand.constants.empty()) {
-    const ComparableTypes types{.types_by_depth = {kAnyType, narrowed_types, kAnyType},
-                                .allows_mixed_list = 1};
-    wrap_in_check(other,
-                  make_literal_expression(Value::make_int(std::bit_cast<std::int64_t>(types))),
-                  property.type.source);
-  } else {
-    return check_comparison(comparison, left, right, offset);
-  }
+  // Values that are unknown before the query runs pass, since no single row can show that none has
+  // a narrowed type.
+  PassedComparison& passed = narrowed_comparisons_.emplace_back(make_passed_comparison(offset));
+  passed.property = property;
+  passed.alternatives.push_back(make_compared_operand(other, is_in));
+  passed.is_inequality = comparison == BinaryOperator::kNotEqual;
   property.type.types = declared_types;
   const bool is_checked = check_comparison(comparison, left, right, offset);
   property.type.types = narrowed_types;

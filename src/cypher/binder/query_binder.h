@@ -227,8 +227,6 @@ class QueryBinder {
   void check_narrowed_case(Expression& expression, std::uint32_t offset);
   // The declared types of a property of a narrowed variable. For any other operand, its own types.
   TypeSet get_types_before_narrowing(const Expression& operand) const;
-  // True if the values of `operand` are unknown before the query runs, and may be comparable.
-  static bool needs_row_check(const ComparedOperand& operand, TypeSet narrowed_types);
   // Replaces the `narrowed_comparisons_` from `first_index` on by one, if `disjunction` consists of
   // alternatives for one property.
   void merge_narrowed_comparisons(std::size_t first_index, const Expression& disjunction);
