@@ -48,6 +48,13 @@ void ReplicaManager::reconcile_replicas() {
     if (is_obsolete && !copiers_.contains(partition) && !queued_copies_.contains(partition))
       removed.push_back(partition);
   }
+  // A failed copy has dropped the replica from memory, but has kept its checkpoint.
+  for (const PartitionId partition : stalled_partitions_) {
+    if (replica_set.find_replica(partition) == nullptr &&
+        !dependencies_.hosting.is_hosted(partition)) {
+      removed.push_back(partition);
+    }
+  }
   for (const PartitionId partition : removed) remove_replica(partition);
 
   std::vector<ReplicaPtr> unfollowed;

@@ -1,6 +1,7 @@
 // A server deletes a replica only once the log has moved it away, whatever its topology file says.
 #include <gmock/gmock.h>
 
+#include "rpc/discovery_messages.h"
 #include "storage/storage_test_fixture.h"
 
 namespace epochgraph::storage {
@@ -99,6 +100,39 @@ TEST_F(PlacementTest, ReplicaThatHasMovedAwayIsNotReportedAsServing) {
   EXPECT_EQ(get_reported_state(kServer), ReplicaState::kRecovering);
   change_placement({.replicas = {kSpare}, .learners = {kServer}});
   expect_intact_replica(kServer);
+}
+
+TEST_F(PlacementTest, CheckpointOutlastsFailedCopiesUntilTheLogMovesItsPartition) {
+  start_cluster();
+  // With a second partition, the copy would be queued for half of the time.
+  Catalog catalog = log_.catalog;
+  std::erase(catalog.topology.partitions[1].replicas, kServer);
+  log_.append_epoch({}, std::move(catalog));
+  run_workload(200);
+  SimulatedServer& machine = simulator_.get_server(kServer);
+  const auto has_checkpoint = [&] {
+    return std::ranges::any_of(machine.disk.take_image().files, [](const auto& file) {
+      return file.first.find("/checkpoints/0000000000-") != std::string::npos;
+    });
+  };
+  machine.kill_process();
+  run_workload(100);
+  log_.trimmed_epoch = log_.horizon;
+  machine.memory.limit_bytes = 1024;
+  machine.memory.get_used_bytes = [] { return 0; };
+  start_server(kServer);
+  ASSERT_TRUE(simulator_.scheduler.run_until(
+      [&] { return get_metric(kServer, "replica_nodes") > 0; }, 10s));
+  machine.memory.get_used_bytes = [] { return 1024; };
+  // Each attempt fails after 10 s per peer.
+  run_workload(500);
+  ASSERT_EQ(get_metric(kServer, "storage_replica_copies_total"), 0);
+  ASSERT_TRUE(has_checkpoint());
+  move_partition(kServer, kSpare);
+  simulator_.get_server(kGateway).get_context().messenger.send_message(
+      kServer, StorageDiscoveryReply{log_.catalog});
+  run_workload(1000);
+  EXPECT_FALSE(has_checkpoint());
 }
 
 }  // namespace
