@@ -85,7 +85,9 @@ Status Sequencer::start_member() {
                                  WalOptions{static_cast<std::uint64_t>(settings_.segment_bytes),
                                             context_.loop.generate_random()});
   const std::vector<ServerId> initial_voters = context_.initial_catalog->topology.get_sequencers();
-  Result<LoadedState> loaded = store->load_state(initial_voters, settings_.cache_bytes);
+  // The snapshot's state may leave only the memory for a shrunk cache.
+  Result<LoadedState> loaded =
+      store->load_state(initial_voters, settings_.cache_bytes / kShortMemoryCacheDivisor);
   RETURN_IF_ERROR(loaded);
 
   const raft::StoredState& stored = loaded->raft_state;

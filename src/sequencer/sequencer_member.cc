@@ -9,7 +9,6 @@ namespace epochgraph {
 namespace {
 
 constexpr Duration kTickInterval = 10ms;
-constexpr std::int64_t kShortMemoryCacheDivisor = 4;
 constexpr Duration kMaxHealthyWriteTime = 3s;
 constexpr Duration kHealthInterval = 50ms;
 constexpr Duration kTrimInterval = 2 * kMaxReportInterval;
@@ -338,6 +337,7 @@ Status SequencerMember::apply_committed_entries(MonotonicTime now) {
     if (!entry) return {};
     RETURN_IF_ERROR(history_.apply_entry(entry->payload.get_view(), now));
     byte_count += entry->payload.get_size();
+    headroom_.record_applied_bytes(entry->payload.get_size());
     counters_.committed_byte_count += entry->payload.get_size();
     adopt_catalog();
     if (leader_) leader_->handle_commit();

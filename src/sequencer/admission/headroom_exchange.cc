@@ -1,5 +1,7 @@
 #include "sequencer/admission/headroom_exchange.h"
 
+#include <algorithm>
+
 namespace epochgraph {
 namespace {
 
@@ -10,6 +12,18 @@ struct MemberHeadroom {
 
 // An entry is in the log's cache and in the output buffers.
 constexpr std::uint64_t kMemoryAmplification = 2;
+// An applied byte takes up to 2 bytes of hashes, and several more in the caches and in freed pages.
+constexpr std::uint64_t kCreditDivisor = 32;
+constexpr std::uint64_t kMinCreditBytes = std::uint64_t{256} << 10;
+// Writing or loading a snapshot holds several copies of one stream's state, of up to 4.5 MB each.
+constexpr std::uint64_t kMaxSnapshotBufferBytes = std::uint64_t{32} << 20;
+
+// Hashes never expire, so even deletes and noops must leave the memory for a snapshot's buffers.
+void subtract_snapshot_buffers(std::uint64_t stream_bytes, Headroom& memory) {
+  const std::uint64_t buffer_bytes =
+      std::min({stream_bytes / 2, memory.reserve_bytes / 2, kMaxSnapshotBufferBytes});
+  memory.total_log_bytes -= std::min(memory.total_log_bytes, buffer_bytes / kMemoryAmplification);
+}
 
 }  // namespace
 
@@ -30,17 +44,32 @@ HeadroomExchange::HeadroomExchange(const ServerContext& context, const EpochHist
   sampler_.start_sampling();
 }
 
+void HeadroomExchange::record_applied_bytes(std::uint64_t byte_count) {
+  if (byte_count < credit_bytes_) {
+    credit_bytes_ -= byte_count;
+    return;
+  }
+  // The measurement also releases the heap's free pages.
+  const ResourceSample sample{context_.memory.read_usage()};
+  record_memory(compute_headroom(sample, {kMemoryAmplification, kMemoryAmplification}, 0).memory);
+}
+
+void HeadroomExchange::record_memory(const Headroom& memory) {
+  is_memory_short_ = memory.available_bytes < memory.reserve_bytes / 4 * 3;
+  credit_bytes_ = std::max(memory.available_bytes / kCreditDivisor, kMinCreditBytes);
+}
+
 void HeadroomExchange::publish_sample(const ResourceSample& sample, Epoch epoch) {
   const Topology& topology = history_.get_catalog().topology;
   const LogAmplification amplification{kMemoryAmplification, kMemoryAmplification,
                                        estimate_amplification(topology, context_.server_id).disk};
-  const MemberHeadroom headroom{
+  MemberHeadroom headroom{
       {compute_headroom(sample, amplification, history_.get_state().estimate_snapshot_bytes()),
        epoch}};
+  subtract_snapshot_buffers(history_.get_state().stream_bytes, headroom.report.resources.memory);
   progress_.record_member_headroom(context_.server_id, headroom.report, context_.loop.get_time());
   progress_.set_local_disk(sample.disk);
-  const Headroom& memory = headroom.report.resources.memory;
-  is_memory_short_ = memory.available_bytes < memory.reserve_bytes / 4 * 3;
+  record_memory(headroom.report.resources.memory);
   for (const ServerId member : topology.get_sequencers()) {
     if (member != context_.server_id) context_.messenger.send_message(member, headroom);
   }

@@ -13,7 +13,7 @@ namespace {
 
 constexpr FileFormat kStateFormat{"EGSEQHST", 1};
 constexpr std::string_view kSnapshotPrefix = "snapshot-";
-constexpr std::size_t kStartupReadBytes = std::size_t{4} << 20;
+constexpr std::size_t kStartupReadBytes = std::size_t{1} << 20;
 constexpr std::string_view kLogLossFileName = "log_lost";
 
 }  // namespace
@@ -80,6 +80,8 @@ Result<LoadedState> LogStore::load_state(const std::vector<ServerId>& initial_vo
 
 Status LogStore::load_log(LoadedState& loaded, std::uint64_t cache_bytes) {
   raft::Log& log = loaded.raft_state.log;
+  // This reads whole segments, which may not fit into the memory beside the snapshot's state.
+  RETURN_IF_ERROR(open_wal());
   const auto snapshot_indexes = list_snapshots();
   RETURN_IF_ERROR(snapshot_indexes);
   if (!snapshot_indexes->empty()) {
@@ -91,7 +93,6 @@ Status LogStore::load_log(LoadedState& loaded, std::uint64_t cache_bytes) {
     log = raft::Log((*reader)->get_prefix());
     loaded.snapshot_state = *std::move(state);
   }
-  RETURN_IF_ERROR(open_wal());
 
   const raft::LogPrefix base = log.get_base();
   if (wal_->get_first_index() > base.index + 1) {

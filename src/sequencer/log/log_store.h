@@ -22,7 +22,7 @@ struct LoadedState {
   raft::StoredState raft_state;
   std::optional<ReplicatedState> snapshot_state;  // Absent if the log starts at index 1.
   // Set if the log or the snapshot is corrupt. The log is then returned as empty, and its files
-  // stay untouched until a leader replaces them.
+  // stay until a leader replaces them.
   std::optional<Error> corruption;
 };
 

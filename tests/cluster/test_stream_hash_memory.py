@@ -1,0 +1,38 @@
+"""A sequencer whose memory is full of stream hashes restarts under the same limit."""
+
+import pytest
+
+from harness.client import wait_until
+from harness.cluster import is_process_running
+from harness.memory_limits import restart_with_limit, skip_under_sanitizer
+from harness.noop_streams import append_noops_until_refused
+
+LIMIT_BYTES = 256 << 20
+
+
+@pytest.mark.parametrize("has_snapshot", [False, True])
+def test_throttled_sequencer_restarts_under_its_limit(start_cluster, has_snapshot: bool) -> None:
+    # The whole log is in one segment, which a start reads at once.
+    settings = {"segment_bytes": 128 << 20, "snapshot_interval_ms": 500}
+    settings["retention_ms"] = 1000 if has_snapshot else 3_600_000
+    cluster = start_cluster(settings, partitions=1, replicas=1, sequencers=1, gateways=1)
+    sequencer = cluster.get_nodes("sequencer")[0]
+    skip_under_sanitizer(sequencer["pid"])
+    client = cluster.create_client()
+
+    def restart_sequencer() -> None:
+        epoch = client.get_status()["committed_epoch"]
+        restart_with_limit(cluster, sequencer["id"], LIMIT_BYTES)
+
+        def has_committed_new_epochs() -> bool:
+            assert is_process_running(cluster.get_node(sequencer["id"])["pid"])
+            return (client.get_status()["committed_epoch"] or 0) > epoch + 100
+
+        wait_until(has_committed_new_epochs, "epochs after the restart")
+
+    restart_sequencer()
+    refusal = append_noops_until_refused(client, stream_count=70)
+    assert refusal is not None and refusal.error_code == "THROTTLED"
+    assert "is low on memory" in refusal.body["error"]["message"]
+    for _ in range(2):
+        restart_sequencer()
