@@ -59,3 +59,32 @@ def test_unread_member_of_a_derived_map_is_not_the_cause_of_another_null(client:
     )
     value = {"items": [{"amount": 500}], "limit": None}
     assert preview_events(client, [condition], value) == []
+
+
+@pytest.mark.parametrize(
+    "comparison",
+    ["i IN value.b", "value.b <> value.c", "value.s CONTAINS 'ab'", "value.s =~ '.*b'"],
+)
+def test_comparison_costs_steps_for_the_size_of_its_operands(
+    client: Client, comparison: str
+) -> None:
+    mapping = [{"when": f"any(i IN value.a WHERE {comparison})", **NOOP}]
+    value = {"a": [1] * 1000, "b": [2] * 1000, "c": [2] * 1000, "s": "a" * 16_000}
+    request = {"mapping": mapping, "messages": [{"value": value}]}
+    reply = client.send_request("POST", "/v1/sources/orders/preview", request)
+    [result] = reply.get_success_body()["results"]
+    assert "(100000) steps" in str(result["error"])
+
+
+@pytest.mark.parametrize(
+    "comparison",
+    [
+        "'b' < value.m.s < 'c'",
+        "CASE value.m.s WHEN 'N/A' THEN true WHEN '1' THEN true ELSE false END",
+    ],
+)
+def test_chain_and_simple_case_cost_no_steps_for_their_operands(
+    client: Client, comparison: str
+) -> None:
+    value = {"a": [1] * 1000, "m": {"s": "a" * 16_000}}
+    assert preview_events(client, [f"any(i IN value.a WHERE {comparison})"], value) == []

@@ -83,7 +83,7 @@ Value compare_operands(std::span<const Value> arguments, const FunctionContext& 
 template <bool kIsDeferred, bool kIsLenient>
 const FunctionDefinition* get_comparison_function() {
   static const FunctionDefinition kDefinition{
-      .name = "<compare>",
+      .name = kMappingComparisonFunction,
       .parameter_types = {kAnyType},
       .result_type = kAnyType,
       .implementation = compare_operands<kIsDeferred, kIsLenient>,
@@ -339,6 +339,12 @@ void split_comparison_chains(Expression& expression) {
   if (!is_call_of(expression, kComparisonChainFunction) || operands.size() != 5) return;
   const OperandFields middle = list_operand_fields(operands[2]);
   if (middle.fields.empty() || !middle.is_complete) return;
+  // compare_operands checks without the bit, which would make the operands cost steps.
+  for (const std::size_t index : {1U, 3U}) {
+    const BinaryOperator comparison = get_operator(operands[index]);
+    if (comparison != BinaryOperator::kMatchesRegex)
+      operands[index].literal = Value::make_int(static_cast<std::int64_t>(comparison));
+  }
   Expression first = expression;
   Expression second = expression;
   first.operands.resize(3);

@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <cmath>
 
+#include "cypher/functions/function_tables.h"
 #include "cypher/functions/regex.h"
 #include "query/execution/graph_values.h"
 
@@ -68,6 +69,15 @@ std::optional<bool> compare_integers(BinaryOperator comparison, std::int64_t lef
     default:
       return std::nullopt;
   }
+}
+
+// True for a call with which a mapping has replaced a binary operator. The calls that come from a
+// chain or a simple CASE lack kCheckedComparisonBit, since those cost no steps for their operands.
+bool is_mapping_operator(const FunctionDefinition& function, std::span<const Value> arguments) {
+  return function.shares_result &&
+         (function.name == kMappingComparisonFunction ||
+          function.name == kComparisonChainFunction) &&
+         (arguments[1].get_int() & kCheckedComparisonBit) != 0;
 }
 
 }  // namespace
@@ -333,6 +343,8 @@ Value Evaluator::evaluate_function(const PlanExpression& expression) {
   const std::size_t max_step_count =
       std::min<std::size_t>(context_.settings.max_expression_steps, SIZE_MAX / kBytesPerStep);
   context_.functions.max_range_bytes = max_step_count * kBytesPerStep;
+  if (is_mapping_operator(*expression.function, arguments))
+    count_steps((arguments[0].get_byte_size() + arguments[2].get_byte_size()) / kBytesPerStep);
   if (expression.function->is_variadic && is_checked_regex_match(expression)) {
     charge_regex(arguments[0], arguments[2]);
   }
