@@ -26,7 +26,7 @@ at its first delete, after 1 of 200 messages. That is the second history above, 
 the pair drops the delete. Quarantining the delete would keep the node in both histories.
 
 **Open.** Nothing reports a skew above 60 s that no partition shows, a pair that two consumers read, or one with over
-100,000 other nodes in between.
+100,000 other nodes in between. After a consumer's restart, a quarantined message can be replayed against an earlier-read one whose timestamp was in the future (LOSS-65).
 
 **Test.** `tests/cluster/test_kafka_anomalies.py`. `tests/known_bugs/test_kafka.py` has the impossible case.
 

@@ -10,7 +10,7 @@
 **Fix.** A tie prefers the partition with an invalid message. A message is not replayed if another partition's node delete with an equal or later timestamp was read before it,
 or if it may delete a node and an upsert with a later timestamp was. It is saved without merge offsets, so the source names it.
 
-**Limits.** As for valid messages (WRONG-15), a consumer knows no timestamps from before it started. A replayed message whose order matches the timestamps gets no anomaly, even
+**Limits.** LOSS-65 covers two quarantined messages, and a restart of the consumer. A replayed message whose order matches the timestamps gets no anomaly, even
 if only producers have set them.
 
 **Cost.** With skewed timestamps, more messages must be sent again. After one delete with a timestamp in the future, that holds for the other partitions until the consumer restarts.

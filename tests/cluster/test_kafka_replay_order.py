@@ -108,3 +108,79 @@ def test_partial_upsert_of_an_edge_with_a_ttl_is_not_replayed(
     else:
         wait_for_replay(source)
         assert source.client.fetch_rows("MATCH ()-[p:PAID]->() RETURN p.amount") == [[5]]
+
+
+@pytest.mark.parametrize("is_first_invalid", [False, True])
+@pytest.mark.parametrize("is_delete_first", [False, True])
+def test_invalid_message_is_not_replayed_against_the_timestamp_of_a_conflicting_one(
+    broker: ScriptedBroker,  # noqa: F811
+    source: Source,  # noqa: F811
+    is_delete_first: bool,
+    is_first_invalid: bool,  # noqa: F811
+) -> None:
+    """The second message is always invalid; a valid first one is read by an earlier consumer."""
+    events = [upsert_node(("Person", 1)), delete_node(("Person", 1))]
+    first_event, second_event = reversed(events) if is_delete_first else events
+    first, second = broker.partitions = [PartitionLog(), PartitionLog()]
+    first.append_message([first_event] + [UNDECLARED_EVENT] * is_first_invalid, 200_000)
+    source.put_definition()
+    source.wait_for_offsets([1, 0])
+    if not is_first_invalid:
+        source.delete_definition()
+        source.put_definition()
+    with broker.lock:
+        second.append_message([second_event, UNDECLARED_EVENT], 100_000)
+    source.wait_for_offsets([1, 1])
+    source.client.put_schema(STORE_SCHEMA)
+    assert_replay_is_refused(source)
+    assert fetch_person_ids(source.client) == ([] if is_delete_first else [1])
+
+
+def test_invalid_upsert_before_a_delete_with_an_earlier_timestamp_is_not_replayed(
+    broker: ScriptedBroker, source: Source  # noqa: F811
+) -> None:
+    first, second = broker.partitions = [PartitionLog(), PartitionLog()]
+    first.append_message([upsert_node(("Person", 1)), UNDECLARED_EVENT], 200_000)
+    source.put_definition()
+    source.wait_for_offsets([1, 0])
+    with broker.lock:
+        second.append_message(delete_node(("Person", 1)), 100_000)
+    source.wait_for_offsets([1, 1])
+    source.client.put_schema(STORE_SCHEMA)
+    assert_replay_is_refused(source)
+
+
+@pytest.mark.parametrize(
+    "upsert",
+    [upsert_node(("Person", 1)), upsert_edge("KNOWS", ("Person", 2), ("Person", 1))],
+    ids=["node", "edge"],
+)
+def test_invalid_delete_before_an_upsert_with_its_timestamp_is_not_replayed(
+    broker: ScriptedBroker, source: Source, upsert: dict  # noqa: F811
+) -> None:
+    first, second = broker.partitions = [PartitionLog(), PartitionLog()]
+    first.append_message([delete_node(("Person", 1)), UNDECLARED_EVENT], 100_000)
+    second.append_message(delete_node(("Person", 1)), 100_000)
+    second.append_message(upsert, 100_000)
+    source.put_definition()
+    source.wait_for_offsets([1, 2])
+    source.client.put_schema(STORE_SCHEMA)
+    assert_replay_is_refused(source)
+
+
+def test_message_that_is_newer_than_a_restart_is_replayed(
+    broker: ScriptedBroker, source: Source  # noqa: F811
+) -> None:
+    first, second = broker.partitions = [PartitionLog(), PartitionLog()]
+    first.append_message(delete_node(("Person", 1)), 100_000)
+    source.put_definition()
+    source.wait_for_offsets([1, 0])
+    source.delete_definition()
+    source.put_definition()
+    with broker.lock:
+        timestamp_ms = int(time.time() + 3600) * 1000
+        second.append_message([upsert_node(("Person", 1)), UNDECLARED_EVENT], timestamp_ms)
+    source.wait_for_offsets([1, 1])
+    source.client.put_schema(STORE_SCHEMA)
+    wait_for_replay(source)
+    assert fetch_person_ids(source.client) == [1]

@@ -1,5 +1,7 @@
 """Open bugs of Kafka sources. Each test passes once its bug is fixed."""
 
+import time
+
 import pytest
 
 from cluster.test_kafka import kafka, start_source_cluster  # noqa: F401
@@ -126,6 +128,36 @@ def test_skewed_timestamp_does_not_restore_a_deleted_node(
     source.put_definition()
     wait_until_settled(source, [1, 1])
     assert fetch_person_ids(source.client) == []
+
+
+class UnreportedReplayError(Exception):
+    """A quarantined upsert was replayed after a delete with a later timestamp."""
+
+
+@pytest.mark.xfail(strict=True, raises=UnreportedReplayError, reason="WRONG-15")
+def test_upsert_behind_a_future_delete_is_not_replayed_after_a_restart(
+    broker: ScriptedBroker, source: Source  # noqa: F811
+) -> None:
+    future_ms = int(time.time() + 3600) * 1000
+    first, second = broker.partitions = [PartitionLog(), PartitionLog()]
+    first.append_message(delete_node(("Person", 1)), future_ms)
+    source.put_definition()
+    source.wait_for_offsets([1, 0])
+    source.delete_definition()
+    source.put_definition()
+    with broker.lock:
+        second.append_message(
+            [upsert_node(("Person", 1)), upsert_node(("Store", 1))], future_ms - 1
+        )
+    source.wait_for_offsets([1, 1])
+    source.client.put_schema(STORE_SCHEMA)
+    status = source.wait_for_status(
+        lambda status: not status["quarantined_count"]
+        or "cannot be applied" in (status["error"] or ""),
+        "replay or refusal",
+    )
+    if not status["quarantined_count"] and not status["anomalies"]:
+        raise UnreportedReplayError(fetch_person_ids(source.client))
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="CRASH-30")

@@ -38,12 +38,29 @@ bool is_delete(const Record& record) {
   return record.operation == Operation::kDeleteNode || record.operation == Operation::kDeleteEdge;
 }
 
+bool upserts_node(const Record& record, const NodeReference& node) {
+  if (record.operation == Operation::kUpsertEdge)
+    return record.node == node || record.target == node;
+  return record.operation == Operation::kUpsertNode && record.node == node;
+}
+
+// True if one event deletes a node that the other upserts, and the timestamps put `later` first.
+// Among equal timestamps, the delete comes last.
+bool contradicts_timestamps(const Record& late, TimestampMs late_timestamp, const Record& later,
+                            TimestampMs later_timestamp) {
+  if (late.operation == Operation::kDeleteNode)
+    return later_timestamp <= late_timestamp && upserts_node(later, late.node);
+  return later.operation == Operation::kDeleteNode && later_timestamp < late_timestamp &&
+         upserts_node(late, later.node);
+}
+
 }  // namespace
 
 std::size_t LateMessages::add_late_message(std::size_t partition, std::string records,
-                                           PartitionOffsets merge_offsets, const Schema& schema) {
-  LateMessage& message = messages_.emplace_back(
-      LateMessage{std::move(records), std::move(merge_offsets), partition, events_.size()});
+                                           PartitionOffsets merge_offsets, const Schema& schema,
+                                           TimestampMs timestamp) {
+  LateMessage& message = messages_.emplace_back(LateMessage{
+      std::move(records), std::move(merge_offsets), partition, events_.size(), timestamp});
   for (ByteReader reader(message.records); !reader.is_at_end();) {
     LateEvent event{read_record(reader), messages_.size() - 1};
     const Record& record = event.record;
@@ -120,7 +137,7 @@ void LateMessages::apply_later_event(const Record& later, std::size_t partition,
 }
 
 void LateMessages::add_applied_message(std::size_t partition, std::int64_t offset,
-                                       std::string_view records) {
+                                       std::string_view records, TimestampMs timestamp) {
   for (ByteReader reader(records); !reader.is_at_end();) {
     const Record later = read_record(reader);
     const auto update_events = [&](const EventIndex& index, std::uint64_t hash) {
@@ -128,8 +145,12 @@ void LateMessages::add_applied_message(std::size_t partition, std::int64_t offse
       if (entry == index.end()) return;
       for (const std::size_t event_index : entry->second) {
         LateEvent& event = events_[event_index];
-        if (offset >= get_offset(messages_[event.message_index].merge_offsets, partition))
-          apply_later_event(later, partition, event);
+        LateMessage& message = messages_[event.message_index];
+        if (offset < get_offset(message.merge_offsets, partition)) continue;
+        message.is_out_of_order |=
+            partition != message.partition &&
+            contradicts_timestamps(event.record, message.timestamp, later, timestamp);
+        apply_later_event(later, partition, event);
       }
     };
     if (later.operation == Operation::kNoop) continue;
@@ -145,6 +166,7 @@ void LateMessages::add_applied_message(std::size_t partition, std::int64_t offse
 
 std::optional<std::string> LateMessages::build_records(std::size_t index) const {
   const LateMessage& message = messages_[index];
+  if (message.is_out_of_order) return std::nullopt;
   std::string records;
   for (const LateEvent& event :
        std::span(events_).subspan(message.first_event_index, message.event_count)) {

@@ -6,6 +6,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <deque>
+#include <limits>
 
 #include "api/kafka/source_records.h"
 #include "model/record.h"
@@ -17,11 +18,13 @@ class LateMessages {
   // Returns the message's index. `merge_offsets` are those of the first later message of each
   // partition. Call it before add_applied_message.
   std::size_t add_late_message(std::size_t partition, std::string records,
-                               PartitionOffsets merge_offsets, const Schema& schema);
+                               PartitionOffsets merge_offsets, const Schema& schema,
+                               TimestampMs timestamp = 0);
   // The messages of each partition in offset order; the partitions in any order.
-  void add_applied_message(std::size_t partition, std::int64_t offset, std::string_view records);
+  void add_applied_message(std::size_t partition, std::int64_t offset, std::string_view records,
+                           TimestampMs timestamp = std::numeric_limits<TimestampMs>::max());
   // Returns nothing if no events have the message's effect, as for a delete of a node that a
-  // later message has given an edge.
+  // later message has given an edge, or if the timestamps contradict its order.
   std::optional<std::string> build_records(std::size_t index) const;
 
  private:
@@ -44,7 +47,9 @@ class LateMessages {
     PartitionOffsets merge_offsets;
     std::size_t partition = 0;
     std::size_t first_event_index = 0;
+    TimestampMs timestamp = 0;
     std::size_t event_count = 0;
+    bool is_out_of_order = false;
   };
   // From the hash of an element to indexes of `events_`.
   using EventIndex = absl::flat_hash_map<std::uint64_t, std::vector<std::size_t>>;

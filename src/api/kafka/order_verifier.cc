@@ -108,6 +108,13 @@ void OrderVerifier::check_pair(PartitionStep& step, const Access& earlier,
   }
 }
 
+void OrderVerifier::add_unverified_messages(const std::vector<PartitionCursor>& cursors,
+                                            TimestampMs now) {
+  for (std::size_t partition = 0; partition < cursors.size(); ++partition) {
+    if (cursors[partition].position > 0) max_timestamps_[partition] = {now, now};
+  }
+}
+
 // An invalid message may name any node.
 bool OrderVerifier::may_precede_applied_message(const PartitionStep& step) const {
   return std::ranges::any_of(max_timestamps_, [&](const auto& entry) {
@@ -123,11 +130,14 @@ void OrderVerifier::verify_step(PartitionStep& step, const NodeAccesses& accesse
   const MessageOrder& order = step.order;
   measure_skew(step.partition, order.timestamp);
   newest_sample_ = sample_base_ + order.release_sample;
-  if (step.quarantine_update && may_precede_applied_message(step))
+  const bool is_quarantined = step.quarantine_update.has_value();
+  if (is_quarantined && may_precede_applied_message(step))
     remove_merge_offsets(*step.quarantine_update);
   auto& [of_deletes, of_upserts] = max_timestamps_[step.partition];
-  if (!accesses.deleted.empty() && of_deletes < order.timestamp) of_deletes = order.timestamp;
-  if (!accesses.upserted.empty() && of_upserts < order.timestamp) of_upserts = order.timestamp;
+  const bool may_delete = is_quarantined ? step.may_delete_node : !accesses.deleted.empty();
+  const bool may_upsert = is_quarantined || !accesses.upserted.empty();
+  if (may_delete && of_deletes < order.timestamp) of_deletes = order.timestamp;
+  if (may_upsert && of_upserts < order.timestamp) of_upserts = order.timestamp;
   absl::flat_hash_set<std::uint64_t> deleted_nodes;
   for (const std::uint64_t node : accesses.upserted) {
     const Access* deletion = find_access(deletes_, node, step.partition);

@@ -13,6 +13,9 @@ class OrderVerifier {
  public:
   // The merger of each session numbers its samples anew.
   void start_session() { sample_base_ = newest_sample_; }
+  // Call if the messages below `cursors` were applied without verify_step. Their timestamps are not
+  // saved, so each counts as a delete and an upsert at `now`.
+  void add_unverified_messages(const std::vector<PartitionCursor>& cursors, TimestampMs now);
   // Call for each message in the order of application; `accesses` are those of its events. Sets the
   // step's anomaly unless its order is proven, and removes upserts that precede an applied delete.
   // Prevents the replay of a quarantined message that may be out of order.
@@ -34,7 +37,7 @@ class OrderVerifier {
 
     void add_access(const Access& access);
   };
-  // The largest timestamps of one partition's messages that delete a node, and that upsert one.
+  // The largest timestamps of one partition's messages that may delete a node, and upsert one.
   struct MaxTimestamps {
     std::optional<TimestampMs> of_deletes;
     std::optional<TimestampMs> of_upserts;

@@ -16,6 +16,7 @@ struct ValidMessage {
   std::string key;
   std::string records;
   PartitionOffsets merge_offsets;
+  TimestampMs timestamp = 0;
 };
 
 }  // namespace
@@ -41,7 +42,7 @@ QuarantineReplay::QuarantineReplay(SourceState source, const ReplayRequest& requ
     quarantined_offsets_.emplace(message->partition, message->offset);
     PartitionOffsets& offsets = message->merge_offsets;
     Result<EventBatch> events = parse_event_message(message->value, request.catalog->schema);
-    if (!events || offsets.empty() ||
+    if (!events || offsets.empty() || !message->mapping_inputs ||
         message->other_position_sum != other_position_sum_ + request.skip_count)
       continue;
     // A failover may have set the other partitions back.
@@ -49,7 +50,8 @@ QuarantineReplay::QuarantineReplay(SourceState source, const ReplayRequest& requ
     rank = std::max(rank, std::reduce(offsets.begin(), offsets.end()));
     messages.push_back({rank, static_cast<std::size_t>(message->partition),
                         make_quarantine_key(source_.name, message->partition, message->offset),
-                        std::move(events->records), std::move(offsets)});
+                        std::move(events->records), std::move(offsets),
+                        message->mapping_inputs->timestamp});
   }
   std::ranges::stable_sort(messages, {}, &ValidMessage::rank);
   for (ValidMessage& message : messages) {
@@ -60,7 +62,8 @@ QuarantineReplay::QuarantineReplay(SourceState source, const ReplayRequest& requ
     }
     late_keys_.push_back(std::move(message.key));
     late_messages_.add_late_message(message.partition, std::move(message.records),
-                                    std::move(message.merge_offsets), request.catalog->schema);
+                                    std::move(message.merge_offsets), request.catalog->schema,
+                                    message.timestamp);
   }
 }
 
@@ -91,7 +94,8 @@ Result<bool> QuarantineReplay::scan_entry(std::size_t partition, std::int64_t po
   const std::int64_t offset = entry->anchor.offset;
   if (!entry->value || quarantined_offsets_.contains({partition, offset})) return true;
   const Result<EventBatch> events = parse_event_message(*entry->value, schema);
-  if (events) late_messages_.add_applied_message(partition, offset, events->records);
+  if (events)
+    late_messages_.add_applied_message(partition, offset, events->records, entry->timestamp);
   // A newer invalid message has been quarantined since the request.
   if (!events && offset < get_offset(request_positions_, partition)) {
     return make_error(kHaltCode, "the message at offset {} of partition {} was mapped or skipped",

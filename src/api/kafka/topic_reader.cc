@@ -35,6 +35,8 @@ constexpr std::size_t kMaxExtraCachedBytes = 256;
 
 Error make_stop_error() { return make_error(ErrorCode::kCancelled, "the consumer has stopped"); }
 
+TimestampMs get_wall_time_ms() { return std::chrono::system_clock::now().time_since_epoch() / 1ms; }
+
 bool mentions_node_delete(std::string_view value) {
   constexpr std::string_view kName = "delete_node";
   return memmem(value.data(), value.size(), kName.data(), kName.size()) != nullptr;
@@ -117,7 +119,9 @@ class TopicReader {
     const Result<PartitionOffsets> start_offsets = session.start_partitions(cursors_);
     RETURN_IF_ERROR(start_offsets);
     post_binding();
+    if (!is_order_verified_) order_verifier_.add_unverified_messages(cursors_, get_wall_time_ms());
     cursors_.resize(std::max(cursors_.size(), start_offsets->size()));
+    is_order_verified_ = cursors_.size() > 1;
     for (std::size_t index = 0; index < start_offsets->size(); ++index) {
       if ((*start_offsets)[index] > cursors_[index].position) cursors_[index].anchor.reset();
     }
@@ -276,8 +280,7 @@ class TopicReader {
     if (step.anchor && mapper_) report_undecided_condition(step);
     if (step.anchor && may_delete_nodes_ && cursors_.size() > 1) {
       const NodeAccesses accesses = list_node_accesses(step.events.records);
-      order_verifier_.verify_step(step, accesses,
-                                  std::chrono::system_clock::now().time_since_epoch() / 1ms);
+      order_verifier_.verify_step(step, accesses, get_wall_time_ms());
       if (barrier_.add_message(step.partition, accesses)) {
         post_batches(builder);
         if (!channel_.wait_until_batches_are_accepted()) return make_stop_error();
@@ -351,6 +354,7 @@ class TopicReader {
   CatalogPtr catalog_;
   bool is_catalog_confirmed_ = false;
   bool is_chunk_full_ = false;
+  bool is_order_verified_ = false;  // A session of this reader has had several partitions.
   bool is_session_outdated_ = false;
   bool may_delete_nodes_ = true;
 };
