@@ -5,6 +5,7 @@
 #include <utf8proc.h>
 
 #include <algorithm>
+#include <bitset>
 #include <map>
 
 namespace epochgraph {
@@ -98,6 +99,27 @@ std::optional<CharacterSet> CharacterSet::compute_intersection(const CharacterSe
 bool CharacterSet::may_contain_line_terminator() const {
   const std::optional<CharacterSet> common = compute_intersection(get_line_terminators());
   return !common || !common->ranges.empty();
+}
+
+bool CharacterSet::has_lower_case_without_upper_case() const {
+  std::bitset<'z' + 1> members;
+  for (const auto& [first, last] : ranges) {
+    for (std::int32_t code = first; code <= std::min<std::int32_t>(last, 'z'); ++code)
+      members.set(code);
+  }
+  // The upper cases at the indexes of the lower ones.
+  const auto upper_cases = members << ('a' - 'A');
+  return ((members & ~upper_cases) >> 'a').any();
+}
+
+std::optional<char> CharacterSet::find_case_pair() const {
+  const std::vector<CharacterRange> merged = list_gaps(list_gaps(ranges));
+  if (merged.size() != 2 || merged[0].first < 'A' || merged[0].last > 'Z' ||
+      merged[0].first != merged[0].last || merged[1].first != merged[1].last ||
+      merged[1].first != merged[0].first - 'A' + 'a') {
+    return std::nullopt;
+  }
+  return static_cast<char>(merged[1].first);
 }
 
 std::string CharacterSet::format_class(bool is_negated) const {

@@ -27,6 +27,10 @@ struct CharacterSet {
   std::optional<CharacterSet> compute_intersection(const CharacterSet& other) const;
 
   bool may_contain_line_terminator() const;
+  // These two consider only `ranges`, and only the case of ASCII letters.
+  bool has_lower_case_without_upper_case() const;
+  // Returns the lower case if the set has exactly the two cases of one letter.
+  std::optional<char> find_case_pair() const;
   // A character class in RE2's syntax.
   std::string format_class(bool is_negated = false) const;
 };

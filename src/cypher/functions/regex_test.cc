@@ -61,6 +61,17 @@ TEST(RegexTest, AlternativeOfOneLetterMatchesExactlyItsTwoCases) {
   EXPECT_EQ(describe_match("a\u017f", "(?i)as|ax"), "false");
 }
 
+TEST(RegexTest, RepeatedListOfCodesCompiles) {
+  std::vector<std::string> codes;
+  for (char first = 'A'; first < 'K'; ++first) {
+    for (char second = 'A'; second <= 'Z'; ++second) codes.push_back({first, second});
+  }
+  for (const char* flags : {"", "(?i)"}) {
+    const std::string pattern = fmt::format("{}(({}),?){{1,260}}", flags, fmt::join(codes, "|"));
+    EXPECT_EQ(describe_match("AD,JZ", pattern), "true") << flags;
+  }
+}
+
 TEST(RegexTest, ReducedAlphabetMatchesLikeTheOriginalPattern) {
   const std::vector<std::string> atoms = {R"(\p{L})",
                                           R"(\P{L})",

@@ -101,15 +101,31 @@ class RegexTranslator {
     while (!is_at(")") && !rest_.empty()) {
       check_limits(depth);
       if (accept_text("|")) {
-        // The empty group keeps RE2 from merging alternatives of one character into a class. It
-        // reads [Kk] as a case-folded literal, and the merge then drops K or adds U+212A.
-        output_.pattern += "(?:)|";
+        end_alternative();
+        output_.pattern += '|';
         final_anchors |= std::exchange(anchors_, initial_anchors);
       } else {
         translate_repetition(depth);
       }
     }
+    end_alternative();
     anchors_ |= final_anchors;
+  }
+
+  // RE2 reads [Kk] as a case-folded literal. When it merges alternatives of one character into a
+  // class, it adds the Unicode variants of k and s, and omits the upper case of a letter whose
+  // lower case the class has already. An empty group prevents the merge, but enlarges the program.
+  void end_alternative() {
+    if (output_.pattern.size() == unmergeable_end_offset_) output_.pattern += "(?:)";
+  }
+
+  // Call after appending the class that matches `matched`, which is absent if it is unknown.
+  void track_case_folding(const std::optional<CharacterSet>& matched) {
+    const bool has_ranges = matched && matched->properties.empty();
+    has_lone_lower_case_ |= !has_ranges || matched->has_lower_case_without_upper_case();
+    const std::optional<char> letter = has_ranges ? matched->find_case_pair() : std::nullopt;
+    if (letter == 'k' || letter == 's' || (letter && has_lone_lower_case_))
+      unmergeable_end_offset_ = output_.pattern.size();
   }
 
   void translate_repetition(int depth) {
@@ -194,6 +210,8 @@ class RegexTranslator {
     translate_alternatives(depth);
     if (!accept_text(")")) throw_syntax_error("a ( has no )");
     output_.pattern += ')';
+    // A group such as (k|K) becomes such a literal too.
+    if (has_lone_lower_case_) unmergeable_end_offset_ = output_.pattern.size();
     flags_ = std::move(outer_flags);
   }
 
@@ -208,6 +226,7 @@ class RegexTranslator {
     output_.classes.push_back({set, is_negated, begin_offset, output_.pattern.size()});
     const std::optional<CharacterSet> matched = is_negated ? set.compute_complement() : set;
     if (!matched || matched->may_contain_line_terminator()) count_terminator_atom();
+    track_case_folding(matched);
     anchors_ &= ~kAtLineStart;
   }
 
@@ -310,6 +329,8 @@ class RegexTranslator {
   int anchors_ = 0;
   std::size_t terminator_atom_count_ = 0;  // The atoms so far that may match a line terminator.
   std::size_t line_break_count_ = 0;       // The occurrences of \R so far.
+  bool has_lone_lower_case_ = false;       // A class so far may have a letter only in lower case.
+  std::size_t unmergeable_end_offset_ = std::string::npos;  // Of the last atom that may be folded.
   TranslatedRegex output_;
 };
 
