@@ -80,6 +80,7 @@ class Leader : private LeaderDependencies {
     std::vector<WaitingRequest> requests;
     std::uint64_t byte_count = 0;
     std::uint64_t broadcast_byte_count = 0;  // An estimate of what slicing adds.
+    std::uint64_t position_byte_count = 0;
   };
   struct SealedEpoch {
     raft::LogIndex index = 0;
@@ -138,6 +139,9 @@ class Leader : private LeaderDependencies {
   // kThrottled if `catalog` and those of the retained epochs would take too much of a node's
   // memory.
   Status check_catalog_memory(const Catalog& catalog, bool excludes_reserve = false) const;
+  // kThrottled if the structures that each replica keeps for the edge properties which `catalog`
+  // adds to the open one would take too much of a node's memory.
+  Status check_edge_property_memory(const Catalog& catalog) const;
   // For the catalog of a move or of a split node's delete.
   Status check_spare_catalog_memory() const;
   // Fails if `records` would end a split, and the catalog of that change does not fit.

@@ -28,6 +28,16 @@ constexpr std::uint64_t kCopiesPerCatalog = 2;
 constexpr std::uint64_t kCatalogMemoryDivisor = 4;
 // With a smaller catalog, moves and deletes never wait: they may relieve a node without memory.
 constexpr std::uint64_t kMinDeferringCatalogBytes = std::uint64_t{64} << 10;
+// In each replica, for the property's column in RowLayout and its StringDictionary.
+constexpr std::uint64_t kBytesPerEdgeProperty = 128;
+// A smaller growth is left to the reserve.
+constexpr std::uint64_t kMinCheckedEdgePropertyBytes = std::uint64_t{1} << 20;
+
+std::uint64_t count_edge_properties(const Schema& schema) {
+  std::uint64_t count = 0;
+  for (const EdgeTypeDefinition& type : schema.edge_types) count += type.properties.size();
+  return count;
+}
 
 }  // namespace
 
@@ -57,7 +67,29 @@ Status Leader::execute_command(const ExtendSchema& command) {
   }
   if (*catalog == get_open_catalog()) return {};
   RETURN_IF_ERROR(check_catalog_memory(*catalog));
+  RETURN_IF_ERROR(check_edge_property_memory(*catalog));
   open_.catalog = *std::move(catalog);
+  return {};
+}
+
+Status Leader::check_edge_property_memory(const Catalog& catalog) const {
+  const std::uint64_t added_count =
+      count_edge_properties(catalog.schema) - count_edge_properties(get_open_catalog().schema);
+  for (const ServerDescriptor& server : catalog.topology.servers) {
+    const RecordedHeadroom* headroom = progress.find_storage_headroom(server.id);
+    if (headroom == nullptr || !headroom->is_current(context.loop.get_time())) continue;
+    const Headroom& memory = headroom->resources.memory;
+    const std::uint64_t byte_count = added_count * kBytesPerEdgeProperty *
+                                     catalog.topology.get_hosted_partitions(server.id).size();
+    if (memory.limit_bytes == 0 || byte_count < kMinCheckedEdgePropertyBytes ||
+        byte_count <= memory.available_bytes / kCatalogMemoryDivisor) {
+      continue;
+    }
+    return make_error(ErrorCode::kThrottled,
+                      "{} new edge properties take {} MiB in the replicas of node {}, which is "
+                      "over a quarter of its {} MiB of available memory",
+                      added_count, byte_count >> 20, server.name, memory.available_bytes >> 20);
+  }
   return {};
 }
 

@@ -1,0 +1,46 @@
+"""A schema is refused if the replicas' structures for its edge properties do not fit."""
+
+import itertools
+from typing import Callable
+
+from harness.client import wait_until
+from harness.cluster import Cluster, is_process_running
+from harness.events import upsert_node
+from harness.memory_limits import compute_limit_bytes, set_memory_limit, skip_under_sanitizer
+
+
+def make_schema(edge_type_count: int) -> dict:
+    edge_type = {"endpoints": [["A", "A"]], "props": {f"p{index}": "int" for index in range(64)}}
+    edges = {f"E{index}": edge_type for index in range(edge_type_count)}
+    return {"nodes": {"A": {"id": "int"}}, "edges": edges}
+
+
+def test_schema_that_exceeds_the_memory_is_throttled(start_cluster: Callable[..., Cluster]) -> None:
+    cluster = start_cluster(
+        {"retention_ms": 1000}, partitions=60, replicas=1, storage_nodes=1, sequencers=1, gateways=1
+    )
+    pid = cluster.get_nodes("storage")[0]["pid"]
+    skip_under_sanitizer(pid)
+    cluster.wait_until_healthy()
+    client = cluster.create_client()
+    client.put_schema(make_schema(0))
+    set_memory_limit(pid, compute_limit_bytes(pid, -(4 << 20)))
+    stream_numbers = itertools.count()
+
+    def is_upsert_throttled() -> bool:
+        events = [upsert_node(("A", 1))]
+        reply = client.post_events(f"s{next(stream_numbers)}", events, 1, timeout_ms=500)
+        return reply.status == 429
+
+    wait_until(is_upsert_throttled, "report of the limit")
+
+    def is_refused_for_its_properties() -> bool:
+        reply = client.send_request("PUT", "/v1/schema", make_schema(1000))
+        assert reply.error_code == "THROTTLED", reply.body
+        return "64000 new edge properties" in str(reply.body)
+
+    # The retained copy of the first schema is the cause at first.
+    wait_until(is_refused_for_its_properties, "refusal")
+    client.put_schema(make_schema(1))
+    assert client.fetch_rows("MATCH ()-[e:E0]->() RETURN count(e)") == [[0]]
+    assert is_process_running(pid)
