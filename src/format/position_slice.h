@@ -15,6 +15,16 @@ namespace epochgraph {
 // Stands in for a partition's id to name the position slice.
 inline constexpr PartitionId kPositionSliceId{0xffff'fffe};
 
+// The leader seals an epoch once its batches have this many bytes by count_position_bytes. That
+// bounds the slice, which storage servers do not charge to their memory.
+inline constexpr std::uint64_t kFullPositionSliceBytes = std::uint64_t{256} << 10;
+
+// An upper bound of what a batch of `stream` adds to the position slice.
+constexpr std::uint64_t count_position_bytes(std::string_view stream) {
+  constexpr std::uint64_t kMaxBytesWithoutName = 20;
+  return stream.size() + kMaxBytesWithoutName;
+}
+
 namespace format {
 
 struct StoredLastEvent {
@@ -39,7 +49,7 @@ struct StoredPositionSlice {
 
   // The partitions whose slice of the epoch is not empty, on any server.
   std::vector<std::uint64_t> changed_partition_bits;
-  // Of streams with sequence numbers. It may omit some.
+  // Of streams with sequence numbers.
   std::vector<StoredLastEvent> last_events;
 };
 

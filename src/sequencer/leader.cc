@@ -5,6 +5,7 @@
 
 #include <algorithm>
 
+#include "format/position_slice.h"
 #include "model/record.h"
 #include "sequencer/admission/resource_limits.h"
 
@@ -257,6 +258,7 @@ void Leader::admit_batches(MonotonicTime now) {
     throttle_.charge_batch(get_end_offset() - open_.byte_count, batch->cost, limits_);
     ++counters.admitted_batch_count;
     open_.byte_count += kBatchHeaderBytes + batch->stream.size() + batch->records.size();
+    open_.position_byte_count += count_position_bytes(batch->stream);
     open_.broadcast_byte_count += kBroadcastWeight * count_node_record_bytes(batch->records);
     metadata_.admit_updates(batch->metadata);
     std::ranges::move(batch->metadata, std::back_inserter(open_.metadata));
@@ -274,6 +276,7 @@ bool Leader::has_rejoin_content() const {
 
 bool Leader::is_epoch_full() const {
   return open_.byte_count + open_.broadcast_byte_count >= kFullEpochBytes ||
+         open_.position_byte_count >= kFullPositionSliceBytes ||
          open_.batches.size() >= kFullEpochBatchCount;
 }
 

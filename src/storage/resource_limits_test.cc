@@ -250,6 +250,31 @@ TEST_F(ResourceLimitsTest, MinorityWithSmallDiskKeepsRoomForItsCheckpoints) {
   EXPECT_GE(get_metric(kReplicas[0], "replica_durable_epoch"), epoch.value);
 }
 
+TEST_F(ResourceLimitsTest, StreamPositionsLeaveRoomForTheCheckpointsOfAMinority) {
+  start_cluster({.retention_ms = 10'000});
+  expect_closed(submit_events(Operation::kUpsertNode, 0, 1000));
+  set_free_space(std::array{kReplicas[0]}, 32 * kMebibyte);
+  restart_storage(kReplicas[0]);  // Sizes the WAL's segments for the small disk.
+  std::string records;
+  append_record({.operation = Operation::kNoop}, records);
+  // The positions of each round take 100 KB.
+  for (std::uint64_t seq = 1; seq <= 400; ++seq) {
+    std::uint64_t request_id = 0;
+    for (int index = 0; index < 200; ++index) {
+      request_id = cluster_->send_request(SubmitBatch{.timeout = 3s,
+                                                      .stream = fmt::format("{:0500}", index),
+                                                      .previous_position = seq - 1,
+                                                      .last_position = seq,
+                                                      .records = records});
+    }
+    expect_closed(cluster_->wait_for_reply(request_id));
+  }
+  cluster_->run_for(60s);
+  const Epoch epoch = submit_events(Operation::kUpsertNode, 0).epoch;
+  cluster_->run_for(5s);
+  EXPECT_GE(get_metric(kReplicas[0], "replica_durable_epoch"), epoch.value);
+}
+
 TEST_F(ResourceLimitsTest, RestartReleasesAWalThatLeavesNoRoomForACheckpoint) {
   start_cluster();
   // The graph has 2 MB, and the WAL four times as much.

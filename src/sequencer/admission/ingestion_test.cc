@@ -51,6 +51,26 @@ TEST_F(IngestionTest, RepeatedBatchesDoNotDelayTheirSuccessors) {
   EXPECT_EQ(cluster_->get_gateway().replies.size(), 100U);
 }
 
+TEST_F(IngestionTest, SealsEpochWhoseStreamNamesFillThePositionSlice) {
+  start_cluster();
+  std::string records;
+  append_record({.operation = Operation::kNoop}, records);
+  std::vector<std::uint64_t> requests;
+  requests.reserve(3000);
+  for (int index = 0; index < 3000; ++index) {
+    requests.push_back(cluster_->send_request(SubmitBatch{.timeout = 2s,
+                                                          .stream = fmt::format("{:0492}", index),
+                                                          .last_position = 1,
+                                                          .records = records}));
+  }
+  std::map<Epoch, int> batch_counts;
+  for (const std::uint64_t request : requests) {
+    const SubmitReply reply = cluster_->wait_for_reply(request);
+    ASSERT_EQ(get_error_code(reply), std::nullopt);
+    ASSERT_LE(++batch_counts[reply.epoch], 512);
+  }
+}
+
 TEST_F(IngestionTest, SealsEpochOfNodeRecordsEarly) {
   start_cluster();
   // The two batches have under 1 MiB, and become admissible together.

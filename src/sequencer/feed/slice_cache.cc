@@ -10,10 +10,6 @@ namespace {
 constexpr std::size_t kMaxInlineBytes = std::size_t{128} << 10;
 constexpr std::size_t kMaxRunningCount = 4;
 
-// Storage servers do not charge the position slice to their memory or disk.
-constexpr std::size_t kMaxPositionSliceBytes = std::size_t{256} << 10;
-constexpr std::size_t kMaxBytesPerLastEvent = 20;  // Without the stream's name.
-
 std::string encode_position_slice(const EpochEntry& entry, const SlicedRecords& records,
                                   const Catalog& catalog) {
   if (catalog.cluster_version < kThirdClusterVersion) return {};
@@ -27,10 +23,7 @@ std::string encode_position_slice(const EpochEntry& entry, const SlicedRecords& 
     if (!batch.is_backfill() && batch.kind == StreamKind::kSequence && !batch.records.empty())
       last_batches[batch.stream] = &batch;
   }
-  std::size_t byte_count = 0;
   for (const auto& [stream, batch] : last_batches) {
-    byte_count += stream.size() + kMaxBytesPerLastEvent;
-    if (byte_count > kMaxPositionSliceBytes) break;
     std::string_view last_record;
     for (ByteReader reader(batch->records); !reader.is_at_end();) {
       last_record = reader.read_string();

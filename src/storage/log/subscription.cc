@@ -13,6 +13,9 @@ namespace {
 
 // Bounds the apply queue, and the size of a catch-up write that a live epoch can wait behind.
 constexpr std::uint64_t kWindowBytes = std::uint64_t{4} << 20;
+// A checkpoint leaves get_min_free_disk_bytes. The rest is for the records that never wait: empty
+// epochs, and those that block closing.
+constexpr std::uint64_t kMinFreeDiskFactor = 2;
 // Buffered epochs that wait only for their write may take this much of the memory reserve.
 constexpr std::uint64_t kMaxPendingSpillBytes = std::uint64_t{32} << 20;
 constexpr Duration kMinTrialInterval = 100ms;
@@ -226,7 +229,7 @@ bool Subscription::is_blocking_close(Epoch epoch, const EpochDelivery& delivery)
 bool Subscription::has_disk_space(std::uint64_t byte_count) const {
   const std::optional<DiskSpace>& disk = context_.disk_space;
   return !disk || disk->available_bytes >= byte_count + context_.checkpoint_bytes +
-                                               get_min_free_disk_bytes(*disk) +
+                                               kMinFreeDiskFactor * get_min_free_disk_bytes(*disk) +
                                                dependencies_.wal.get_unsynced_bytes();
 }
 
@@ -334,13 +337,15 @@ void Subscription::handle_delivery(EpochDelivery& delivery) {
       break;
     }
     std::uint64_t epoch_bytes = 0;
+    std::uint64_t wal_bytes = partial.byte_count;
     for (const PartitionSlice& slice : epoch.slices) {
+      wal_bytes += slice.records.size();
       if (is_record_slice(slice)) epoch_bytes += slice.records.size();
     }
     const std::uint64_t catalog_bytes = compute_catalog_charge(epoch);
     if (!try_charge_epoch(epoch_bytes + catalog_bytes, 0) ||
         !try_admit_upserts(epoch, partial, delivery) ||
-        !try_charge_disk(epoch.position.epoch, epoch_bytes + partial.byte_count, delivery)) {
+        !try_charge_disk(epoch.position.epoch, wal_bytes, delivery)) {
       break;
     }
     if (!accept_epoch(std::move(epoch), std::move(partial))) return;
