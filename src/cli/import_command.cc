@@ -116,6 +116,7 @@ Acknowledgement load_events(const ImportOptions& options, const ImportFiles& fil
   std::vector<EventSender> senders;
   for (std::size_t index = 0; index < options.thread_count; ++index) {
     senders.emplace_back(options.client, index, stream, options.retry_seconds * 1s);
+    senders.back().mark_urls_as_verified();
   }
   ProgressBar progress("Loading", files.get_row_count() - accepted_seq);
   std::atomic<bool> has_failed = false;

@@ -24,6 +24,8 @@ class EventSender {
   EventSender(const ClientOptions& options, std::size_t sender_index, std::string_view stream,
               Duration retry_duration);
 
+  // Another client has had an answer from the same URLs, so the first request is retried too.
+  void mark_urls_as_verified() { client_.mark_urls_as_verified(); }
   // Returns once the sequencers have accepted all of `lines`, in as many requests as the gateway's
   // size limit requires. An error's field "line" counts from the start of `lines`.
   Status send_lines(std::string_view lines);
