@@ -362,3 +362,30 @@ def test_lookup_ignores_string_ids_beyond_the_integers(start_cluster, tmp_path: 
     run_import(cluster, *write_edges(tmp_path / "b.csv", [1]))
     run_import(cluster, *write_edges(tmp_path / "c.csv", [5]))
     assert fetch_amounts(cluster) == [1, 5, 5]
+
+
+@pytest.mark.parametrize("is_repeated", [False, True])
+def test_row_numbers_avoid_the_id_columns_of_an_earlier_release(
+    start_cluster, cluster: Cluster, tmp_path: Path, is_repeated: bool
+) -> None:
+    numbered = write_edges(tmp_path / "a.csv", [10, 20])
+    run_import(cluster, *numbered)
+    streams = cluster.create_client().send_request("GET", "/v1/streams").body["streams"]
+    [reservation] = [row["name"] for row in streams if row["name"].startswith("import-rows-v1-")]
+
+    # What release 0.2.0 writes for that file, and for one with an id column.
+    upgraded = start_cluster(partitions=1, replicas=1, sequencers=1)
+    client = upgraded.create_client()
+    client.put_schema(SCHEMA)
+    client.append_events([{"op": "noop"}] * 2, reservation)
+    edges = [
+        upsert_edge("SENT", ("Account", 1), ("Account", 2), id, amount=10 * id) for id in (1, 2, 3)
+    ]
+    client.append_events(edges[:2], "import-0000000000000001-run1")
+    client.append_events(edges[2:], "import-0000000000000002-run1")
+
+    for _ in range(2):
+        if is_repeated:
+            run_import(upgraded, *numbered)
+        run_import(upgraded, *write_edges(tmp_path / "b.csv", [40, 50]))
+    assert fetch_amounts(upgraded) == [10, 20, 30, 40, 50]

@@ -25,6 +25,8 @@ inline constexpr std::string_view kFilePeriodPrefix = "import-rows-period-v1-";
 // A reservation's first event announces it. The second says that no concurrent one overlaps it.
 inline constexpr std::uint64_t kAnnouncedSeq = 1;
 inline constexpr std::uint64_t kConfirmedSeq = 2;
+// A third says that it may be of version 0.2.0, although a later run has recorded its files.
+inline constexpr std::uint64_t kAdoptedSeq = 3;
 
 template <typename Record>
 std::string encode_stream_name(std::string_view prefix, const Record& record) {

@@ -128,6 +128,17 @@ bool RowNumbering::is_confirmed(const Reservation& reservation) const {
   return streams_.get_accepted_seq(reservation.format_stream_name()) >= kConfirmedSeq;
 }
 
+bool RowNumbering::may_precede_unrecorded_ids(const std::vector<Reservation>& reservations) const {
+  if (!streams_.find_import_without_id_ranges()) return false;
+  absl::flat_hash_set<std::uint64_t> recorded_hashes;
+  for (const auto& record : streams_.list_records<NumberedFileRecord>(kNumberedFilePrefix))
+    recorded_hashes.insert(record.content_hash);
+  return std::ranges::any_of(reservations, [&](const Reservation& reservation) {
+    return streams_.get_accepted_seq(reservation.format_stream_name()) >= kAdoptedSeq ||
+           (is_confirmed(reservation) && !recorded_hashes.contains(reservation.content_hash));
+  });
+}
+
 std::vector<Reservation> RowNumbering::list_reservations() const {
   std::vector<Reservation> reservations = streams_.list_records<Reservation>(kReservationPrefix);
   std::erase_if(reservations, [&](const Reservation& other) {
@@ -271,7 +282,7 @@ std::optional<std::int64_t> RowNumbering::find_own_first_number() const {
 
 std::int64_t RowNumbering::find_unused_number() const {
   Reservation own = make_reservation(1);
-  if (streams_.find_live_stream()) {
+  if (streams_.find_live_stream() || may_precede_unrecorded_ids(list_reservations())) {
     const auto interval_index = static_cast<std::int64_t>(rows_.content_hash % kIntervalCount);
     own.first_number = kFirstIntervalStart + interval_index * kIntervalSize + 1;
   }
@@ -429,7 +440,12 @@ std::int64_t RowNumbering::reserve_row_numbers(std::optional<std::int64_t> reque
     const Reservation own = make_reservation(number ? *number : find_unused_number());
     const std::string stream = own.format_stream_name();
     const std::uint64_t accepted_seq = streams_.get_accepted_seq(stream);
-    if (accepted_seq >= kConfirmedSeq) break;
+    if (accepted_seq >= kConfirmedSeq) {
+      // The file records below would hide that the reservation is of version 0.2.0.
+      if (max_delay_ms == 1 && may_precede_unrecorded_ids({own}))
+        streams_.append_noop(stream, kAdoptedSeq);
+      break;
+    }
     streams_.append_noop(stream, accepted_seq == 0 ? kAnnouncedSeq : kConfirmedSeq);
     streams_.fetch_streams();
   }

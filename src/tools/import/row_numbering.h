@@ -40,6 +40,8 @@ class RowNumbering {
   Reservation make_reservation(std::int64_t first_number) const;
   std::string format_file_stream(const NumberedRows::File& file, std::int64_t first_number) const;
   bool is_confirmed(const Reservation& reservation) const;
+  // True if version 0.2.0 may have made one. It recorded neither files nor the ids of id columns.
+  bool may_precede_unrecorded_ids(const std::vector<Reservation>& reservations) const;
   // Those with one of the edge types of `rows_`.
   std::vector<Reservation> list_reservations() const;
   std::vector<EdgeIdRange> list_id_ranges() const;
