@@ -13,5 +13,6 @@ event's hash, and did not have this bug.
 
 **Cost.** A true replay that crosses such a position without the stream's first event is refused, also from `ingest`. The producer must continue after the position, as documented.
 
-**What remains.** `ingest` and `produce_events.py` pass over requests with `uncompared_count`. If one of their requests ends exactly at the position, they
-take the earlier events of their file for a replay without a comparison, as in LOSS-24.
+**Clients.** `ingest` and `produce_events.py` pass over requests with `uncompared_count`. If one ended exactly at the position, they went on
+with the new events, and nothing was compared. The refusal now has `later_event_count`. If it is 0, `ingest` fails unless an earlier
+request was compared, and `produce_events.py` fails. `test_clients_do_not_pass_over_a_given_position_without_a_comparison` shows both.

@@ -53,7 +53,8 @@ def send_events(gateways: deque[str], stream: str, events: Iterator[str]) -> lis
             print(f"saved up to {reply['acknowledged_seq']}", flush=True)
         except RequestError as error:
             # Old events that another program sent have no digest, and only some have a hash.
-            if "uncompared_count" not in error.fields:
+            # Without later events in the stream, no further batch would be compared.
+            if "uncompared_count" not in error.fields or error.fields.get("later_event_count") == 0:
                 raise
     return sent_events
 

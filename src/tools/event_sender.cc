@@ -54,6 +54,8 @@ Status EventSender::send_lines(std::string_view lines) {
     Error error = reply.get_error();
     // The input is one replay, of which wait_for_acknowledgement requires a part to be compared.
     if (const std::optional<std::int64_t> count = find_error_field(error, "uncompared_count")) {
+      // No request was compared so far, and the next one would have only new events.
+      if (accepted_seq_ == 0 && find_error_field(error, "later_event_count") == 0) return error;
       skipped_count_ += *count;
       offset += body.size();
       continue;

@@ -4,6 +4,7 @@ import re
 import shutil
 import signal
 import subprocess
+import sys
 from pathlib import Path
 from typing import Any, Callable
 
@@ -13,7 +14,7 @@ from cluster.test_backup import COUNT_QUERY, assert_graph_equals, load_star_grap
 from cluster.test_kafka import kafka  # noqa: F401
 from cluster.test_release_fixtures import Release, release  # noqa: F401
 from harness.checked_load import STREAM, CheckedLoad
-from harness.client import Client, wait_until
+from harness.client import Client, format_events, wait_until
 from harness.cluster import Cluster, run_command
 from harness.events import delete_edge, delete_node, upsert_edge, upsert_node
 from harness.kafka_mock import MockKafka
@@ -588,3 +589,34 @@ def test_older_checkpoint_breaks_the_tie_between_replicas(
     assert "no epoch in common" in result.stderr
     for index, replicas in enumerate([(directory, replayable), (replayable, directory)]):
         run_recovery([*replicas, lagging], tmp_path / f"backup-{index}", "--allow-loss")
+
+
+def test_clients_do_not_pass_over_a_given_position_without_a_comparison(
+    start_cluster: StartCluster, tmp_path: Path
+) -> None:
+    cluster = start_cluster(**SINGLE_LAYOUT)
+    cluster.create_client().put_schema(SCHEMA)
+    cluster.create_client().append_events([NOOP], "known")
+    cluster.create_client().append_events(make_people([-1]))
+    kill_nodes(cluster)
+    directories = list_directories(cluster, "sequencer") + list_directories(cluster, "storage")
+    flags = ["--position", "known=8", "--position", "unknown=4", "--position", "example=100"]
+    run_recovery(directories, tmp_path / "backup", *flags)
+    client = restore_backup(start_cluster, tmp_path / "backup")
+    url, path = f"http://{client.address}", tmp_path / "events.jsonl"
+
+    # `ingest` reads 4 MiB at a time, so each request has four of these lines.
+    lines = format_events([NOOP] * 9, 1).splitlines()
+    path.write_text("".join(line.ljust((1 << 20) - 1) + "\n" for line in lines))
+    result = run_command("ingest", "--url", url, "--stream", "unknown", path, check=False)
+    assert result.returncode == 1 and "SEQUENCE_CONFLICT" in result.stderr, result.stdout
+    assert client.get_stream("unknown")["acknowledged_seq"] == 4
+    result = run_command("ingest", "--url", url, "--stream", "known", path)
+    assert '"skipped_count":8' in result.stdout
+
+    path.write_text('{"op": "noop"}\n' * 101)
+    script = Path(__file__).parents[2] / "examples/python/produce_events.py"
+    command = [sys.executable, script, path, "example", url]
+    result = subprocess.run(command, capture_output=True, text=True, timeout=120)
+    assert result.returncode == 1 and "to compare" in result.stderr, result.stdout
+    assert client.get_stream("example")["acknowledged_seq"] == 100

@@ -261,6 +261,9 @@ std::optional<Error> BatchQueue::find_refusal(const AdmittedBatch& batch,
                              committed.get_position());
     error.fields.push_back(
         {"uncompared_count", static_cast<std::int64_t>(batch.last_position - previous_position)});
+    error.fields.push_back(
+        {"later_event_count",
+         static_cast<std::int64_t>(committed.get_position() - batch.last_position)});
     return error;
   }
   if (position == 0 && !batch.stream.starts_with(kRestoreStreamPrefix) &&
