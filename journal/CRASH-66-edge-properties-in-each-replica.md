@@ -8,8 +8,10 @@
 
 **Fix.** The leader throttles a change whose new edge properties would take over a quarter of a storage node's available memory. Below 1 MiB, the reserve covers them.
 
+**Failed attempt.** The tester's script still ended the nodes, because its `PUT` preceded their first reports of memory. Such a change now waits for the report of each running node.
+
 **Limits.** The leader knows the memory only of nodes that report it, so one that is down is not considered. The structures are still built in one uncharged step.
 
-**Cost.** One storage node with little memory delays such a change.
+**Cost.** One storage node that is loading or has little memory delays such a change.
 
-**Test.** `tests/cluster/test_large_edge_schema.py`.
+**Test.** `tests/cluster/test_large_edge_schema.py` and `ManyEdgePropertiesWaitUntilRunningNodesReportTheirMemory`.

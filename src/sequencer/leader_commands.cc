@@ -32,6 +32,8 @@ constexpr std::uint64_t kMinDeferringCatalogBytes = std::uint64_t{64} << 10;
 constexpr std::uint64_t kBytesPerEdgeProperty = 128;
 // A smaller growth is left to the reserve.
 constexpr std::uint64_t kMinCheckedEdgePropertyBytes = std::uint64_t{1} << 20;
+// A larger growth waits for a node's headroom unless that node is silent for this long.
+constexpr Duration kHeadroomTimeout = 2s;
 
 std::uint64_t count_edge_properties(const Schema& schema) {
   std::uint64_t count = 0;
@@ -75,16 +77,21 @@ Status Leader::execute_command(const ExtendSchema& command) {
 Status Leader::check_edge_property_memory(const Catalog& catalog) const {
   const std::uint64_t added_count =
       count_edge_properties(catalog.schema) - count_edge_properties(get_open_catalog().schema);
+  const MonotonicTime now = context.loop.get_time();
   for (const ServerDescriptor& server : catalog.topology.servers) {
-    const RecordedHeadroom* headroom = progress.find_storage_headroom(server.id);
-    if (headroom == nullptr || !headroom->is_current(context.loop.get_time())) continue;
-    const Headroom& memory = headroom->resources.memory;
     const std::uint64_t byte_count = added_count * kBytesPerEdgeProperty *
                                      catalog.topology.get_hosted_partitions(server.id).size();
-    if (memory.limit_bytes == 0 || byte_count < kMinCheckedEdgePropertyBytes ||
-        byte_count <= memory.available_bytes / kCatalogMemoryDivisor) {
-      continue;
+    if (byte_count < kMinCheckedEdgePropertyBytes) continue;
+    const RecordedHeadroom* headroom = progress.find_storage_headroom(server.id);
+    if (headroom == nullptr || !headroom->is_current(now)) {
+      if (progress.get_silence(server.id, now) >= kHeadroomTimeout) continue;
+      return make_error(ErrorCode::kThrottled,
+                        "{} new edge properties wait until node {} has reported its memory",
+                        added_count, server.name);
     }
+    const Headroom& memory = headroom->resources.memory;
+    if (memory.limit_bytes == 0 || byte_count <= memory.available_bytes / kCatalogMemoryDivisor)
+      continue;
     return make_error(ErrorCode::kThrottled,
                       "{} new edge properties take {} MiB in the replicas of node {}, which is "
                       "over a quarter of its {} MiB of available memory",

@@ -71,6 +71,18 @@ TEST_F(IngestionTest, SealsEpochWhoseStreamNamesFillThePositionSlice) {
   }
 }
 
+TEST_F(IngestionTest, ManyEdgePropertiesWaitUntilRunningNodesReportTheirMemory) {
+  start_cluster();
+  Schema schema = cluster_->catalog->schema;
+  for (int index = 0; index < 10; ++index) {
+    EdgeTypeDefinition& type = schema.edge_types.emplace_back(
+        EdgeTypeDefinition{.name = fmt::format("E{}", index), .endpoints = {{}}});
+    for (int number = 0; number < 1000; ++number)
+      type.properties.push_back({fmt::format("p{}", number), ScalarType::kInt});
+  }
+  EXPECT_EQ(get_error_code(cluster_->submit_command(ExtendSchema{schema})), ErrorCode::kThrottled);
+}
+
 TEST_F(IngestionTest, SealsEpochOfNodeRecordsEarly) {
   start_cluster();
   // The two batches have under 1 MiB, and become admissible together.
