@@ -160,6 +160,9 @@ One entry for each bug of 0.2.0, and for each that a fix caused: who found it, i
 - [LOSS-62: a replayed upsert re-created an expired edge without its other properties](LOSS-62-replay-after-expiry.md)
 - [LOSS-63: a CASE with a computed default erased a stored value](LOSS-63-case-with-a-computed-default.md)
 - [LOSS-64: a field that one list element lacked erased a stored value](LOSS-64-missing-field-in-one-element.md)
+- [LOSS-65: quarantined messages were replayed against their timestamps](LOSS-65-replay-against-timestamps.md)
+- [LOSS-66: `backup recover` does not refuse one old and one lagging replica of three (open)](LOSS-66-recovery-from-old-and-lagging-replicas.md)
+- [LOSS-67: a numbered import overwrote edges that 0.2.0 had loaded from an `id` column](LOSS-67-row-numbers-after-upgrade.md)
 - [WRONG-1: a deposed Kafka leader made stale data look fresh](WRONG-1-deposed-kafka-leader.md)
 - [WRONG-2: a gateway whose clocks stood still served old data as fresh](WRONG-2-frozen-gateway.md)
 - [WRONG-3: deleted nodes returned after a halt or an added partition](WRONG-3-node-deletes-after-halt.md)
@@ -227,6 +230,7 @@ One entry for each bug of 0.2.0, and for each that a fix caused: who found it, i
 - [WRONG-62: `=~` was wrong for an alternative of one letter in both cases](WRONG-62-alternative-of-one-letter.md)
 - [WRONG-63: after `backup recover`, a repeated numbered import stored its edges twice](WRONG-63-import-after-recovery.md)
 - [WRONG-64: a replayed upsert re-created a deleted node](WRONG-64-replay-after-a-delete.md)
+- [WRONG-65: a step limit or an error in a guard disabled the typing check](WRONG-65-failed-guard-disables-check.md)
 - [CRASH-1: node deletes aborted every server, and again at each restart](CRASH-1-node-deletes-exhaust-memory.md)
 - [CRASH-2: deleting a hub while memory was short aborted all replicas](CRASH-2-hub-delete-exhausts-memory.md)
 - [CRASH-3: a schema change that added indexes aborted every server](CRASH-3-new-index-exhausts-memory.md)
@@ -292,6 +296,11 @@ One entry for each bug of 0.2.0, and for each that a fix caused: who found it, i
 - [CRASH-61: a copy never ended if its source was short of memory](CRASH-61-copy-stalls-on-a-source-without-memory.md)
 - [CRASH-62: a sequencer without a vote raises the majority of the throttle](CRASH-62-member-without-a-vote.md)
 - [CRASH-63: a failed allocation for one TLS connection ended the process](CRASH-63-failed-tls-allocation.md)
+- [CRASH-64: each worker copied the gateway's streams and catalogs](CRASH-64-worker-copies-of-gateway-state.md)
+- [CRASH-65: the hashes of streams ended a sequencer](CRASH-65-stream-hashes.md)
+- [CRASH-66: one large schema ended the storage nodes with many replicas](CRASH-66-edge-properties-in-each-replica.md)
+- [CRASH-67: stream positions filled a replica's disk for good](CRASH-67-uncharged-position-slices.md)
+- [CRASH-68: a mapping's comparisons cost no steps, so one message blocked its source](CRASH-68-comparisons-without-steps.md)
 - [SEC-1: input after a TLS `close_notify` was buffered without a limit](SEC-1-input-after-close-notify.md)
 - [SEC-2: request headers alone made a gateway allocate gigabytes](SEC-2-declared-body-size.md)
 - [SEC-3: clients without a token blocked other clients](SEC-3-clients-without-a-token.md)
@@ -304,6 +313,7 @@ One entry for each bug of 0.2.0, and for each that a fix caused: who found it, i
 - [SEC-9: the built binary loaded libraries from the working directory](SEC-9-libraries-from-working-directory.md)
 - [SEC-10: JSON output carried a producer's control characters to the terminal](SEC-10-control-characters-in-json.md)
 - [SEC-11: a replaced password stayed in the snapshot of a quiet cluster](SEC-11-replaced-password-on-a-quiet-cluster.md)
+- [SEC-12: deleted data stayed on running storage nodes](SEC-12-deleted-data-after-a-failed-copy.md)
 - [PROMISE-1: a backup failed although the cluster could serve it](PROMISE-1-backup-through-faults.md)
 - [PROMISE-2: `AND` in `WHERE` did not guard a constant](PROMISE-2-guarded-constants-in-where.md)
 - [PROMISE-3: steady readers lost the end of a response](PROMISE-3-truncated-responses.md)
@@ -404,9 +414,17 @@ One entry for each bug of 0.2.0, and for each that a fix caused: who found it, i
 - [PROMISE-96: ids that a filter on stored data removes failed a query during a rolling upgrade](PROMISE-96-filtered-ids-during-an-upgrade.md)
 - [PROMISE-97: cancelling the drain of a node with a changed address did not end its moves](PROMISE-97-cancelled-drain-with-a-new-address.md)
 - [PROMISE-98: a gateway's first status called a stopped sequencer healthy](PROMISE-98-first-status-of-a-gateway.md)
+- [PROMISE-99: an earlier conjunct did not guard a row's computed key](PROMISE-99-unguarded-row-key.md)
+- [PROMISE-100: the typing check made valid batch queries quadratic](PROMISE-100-quadratic-typing-check.md)
+- [PROMISE-101: quantifiers, simple CASE and guards on other lists were still refused](PROMISE-101-more-correct-queries-refused.md)
 - [PROMISE-102: a field with a default was a type error in a chain, or beside arithmetic](PROMISE-102-defaulted-field-in-chains-and-arithmetic.md)
 - [PROMISE-103: a node received a replica after its drain had returned](PROMISE-103-drained-target-gets-a-replica.md)
 - [PROMISE-104: a storage node that has lost only its file `log-id` stops](PROMISE-104-lost-log-id-file.md)
+- [PROMISE-105: `backup` and `status` did not fail over after a 503](PROMISE-105-failover-after-503.md)
+- [PROMISE-106: a repeated list of alternatives no longer compiled](PROMISE-106-repeated-alternatives.md)
+- [PROMISE-107: Bolt's RESET does not interrupt a query behind large pipelined messages (open)](PROMISE-107-reset-behind-large-message.md)
+- [PROMISE-108: `backup recover` lacked positions of an epoch with thousands of streams](PROMISE-108-truncated-position-slice.md)
+- [PROMISE-111: `import` did not retry the first request of a sender thread](PROMISE-111-first-request-of-a-sender.md)
 - [TEST-1: `test_unread_responses_are_bounded` failed once in CI](TEST-1-unread-responses.md)
 - [TEST-2: The comparison with Neo4j accepted wrong results](TEST-2-neo4j-comparison-accepted-wrong-results.md)
 - [TEST-3: CI's recorded history checks no deadline or freshness](TEST-3-history-coverage.md)
