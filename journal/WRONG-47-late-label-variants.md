@@ -20,6 +20,8 @@ that enter them. Another query part that compares the same values shares its typ
 **Still open.** A value of unknown type that is computed from a stored value or an aggregate, such as `$ids[a.id]`, before or beside the label; a comparison of two properties whose
 variables both get their labels later; an expression of parameters with over 256 subexpressions. Since WRONG-65, also mistyped ids beside an id of the right
 type that only an expensive or failing guard excludes, and an id whose own expression fails or exceeds its step limit in the check.
+Since PROMISE-109 and PROMISE-110, also a comparison under a negation, in an `OR` with another stored condition, in a searched `CASE`, in most loops, of lists or maps,
+or beside a guard that fails.
 
 With `["0", "1"]`, `MATCH (a:Account) MATCH (n {id: $ids[a.id]}) MATCH (n:Account)` should fail. With `["0", 1]` it is correct and has a row in 0.2.0. The row of account 0 is the
 same in both, so a check in each row would refuse the correct query, as in PROMISE-49. The query would have to collect the types of all rows, on all

@@ -10,8 +10,9 @@ which checks the rows that reach the comparison. Enclosing guards run first.
 
 **Rejected.** Replacing all evaluation of guards by the second plan. A correct query with a false guard would then be uncached, need an upgraded replica, and fail if the guard is in a later clause.
 
-**Remains.** See WRONG-47. If the guards fail, and only a later clause would remove all the mistyped ids, the second plan refuses the query.
+**Partly undone.** The second plan refused correct queries whose later clause removes the mistyped ids (PROMISE-110). Now a guard that raises an error or exceeds
+`max_expression_steps` makes the query pass, as part of WRONG-47. Guards within that limit, such as `NOT id IN $done` above, are still checked.
 
-**Test.** `test_large_batch_is_checked` in `tests/cluster/test_deferred_checks.py`, and the cases with "does not disable the check" in `tests/queries/typing.cases`.
+**Test.** `test_large_batch_is_checked` in `tests/cluster/test_deferred_checks.py`, and "an error that an enclosing CASE excludes does not disable the check" in `tests/queries/typing.cases`.
 
 **Cost.** One more pass over the values when a guard fails.

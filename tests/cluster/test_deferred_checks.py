@@ -32,7 +32,6 @@ def test_filter_on_stored_data_guards_a_parameter(client: Client) -> None:
     "query",
     [
         "UNWIND $ids AS id MATCH (n) WHERE n:Card AND n.id = id AND NOT id IN $done",
-        "UNWIND $ids AS id MATCH (n) WHERE n:Card AND n.id = id AND none(x IN $done WHERE x = id)",
         "WITH [id IN $ids | id] AS ids UNWIND range(0, size(ids) - 1) AS i "
         "MATCH (n) WHERE n:Card AND n.id = ids[i]",
     ],
@@ -48,3 +47,10 @@ def test_guard_above_the_step_limit_exempts_the_ids_that_it_excludes(client: Cli
     query = """UNWIND $ids AS id MATCH (n)
                WHERE n:Card AND n.id = id AND none(x IN $ids WHERE x = id) RETURN count(*)"""
     assert client.fetch_rows(query, {"ids": list(range(1500))}) == [[0]]
+
+
+def test_guard_above_max_expression_steps_does_not_refuse_the_query(client: Client) -> None:
+    query = """UNWIND $ids AS id MATCH (n) WHERE n:Card AND n.id = id
+               WITH * WHERE id IN [r IN $rows WHERE r.kind = 'Card' | r.id] RETURN count(*)"""
+    rows = [{"kind": "Card", "id": f"c{index}"} for index in range(1000)]
+    assert client.fetch_rows(query, {"ids": list(range(1000)), "rows": rows}) == [[0]]

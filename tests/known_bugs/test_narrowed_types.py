@@ -14,6 +14,10 @@ class UndetectedTypeError(Exception):
     """A query whose ids all have an impossible type matched nothing."""
 
 
+class RefusedQueryError(Exception):
+    """A correct query failed its type check."""
+
+
 @pytest.fixture
 def client(start_cluster: Callable) -> Client:
     client = start_cluster(partitions=1, replicas=1, sequencers=1).create_client()
@@ -41,3 +45,43 @@ def test_label_test_refuses_computed_ids_without_one_of_its_type(
     if reply.body.get("rows") == []:
         raise UndetectedTypeError(query)
     assert reply.error_code == "EVALUATION_ERROR"
+
+
+@pytest.mark.xfail(strict=True, raises=UndetectedTypeError, reason="WRONG-47")
+@pytest.mark.parametrize(
+    "condition",
+    [
+        "n.id IN $ids OR size(labels(n)) > 1",
+        "CASE WHEN n.id = id THEN true ELSE false END",
+        "n.id = id AND 5 / id >= 0",
+        "n.id = id AND none(x IN $done WHERE x = id)",
+        "[n.id, 1] = [id, 1]",
+    ],
+)
+def test_label_test_refuses_mistyped_ids_in_any_condition(client: Client, condition: str) -> None:
+    query = f"UNWIND $ids AS id MATCH (n) WHERE n:Card AND ({condition}) RETURN n.id"
+    reply = client.post_query(query, {"ids": list(range(3000)), "done": list(range(-3000, 0))})
+    if reply.body.get("rows") == []:
+        raise UndetectedTypeError(query)
+    assert reply.error_code == "EVALUATION_ERROR"
+
+
+@pytest.mark.xfail(strict=True, raises=RefusedQueryError, reason="PROMISE-112")
+@pytest.mark.parametrize(
+    "clauses, expected_value",
+    [
+        ("WITH n.id AS id WHERE id IN $ids RETURN id", "4111"),
+        ("AND coalesce(n.id, '') IN $ids RETURN n.id", "4111"),
+        ("RETURN $id IN collect(n.id)", False),
+        ("RETURN n.id = $id", False),
+        ("AND n.id <> $id RETURN n.id", "4111"),
+    ],
+)
+def test_label_test_accepts_an_id_of_another_label(
+    client: Client, clauses: str, expected_value: object
+) -> None:
+    query = f"MATCH (n) WHERE n:Card {clauses}"
+    reply = client.post_query(query, {"ids": [1, "4111"], "id": 1})
+    if reply.error_code == "EVALUATION_ERROR":
+        raise RefusedQueryError(query)
+    assert reply.get_success_body()["rows"] == [[expected_value]]

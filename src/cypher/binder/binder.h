@@ -32,17 +32,11 @@ Result<std::vector<Value>> resolve_parameters(const BoundQuery& query, const Val
 using ComparedValueReader =
     absl::FunctionRef<const Value*(std::size_t index, bool is_step_limited)>;
 
-struct AlternativesResult {
-  Status status;
-  // The evaluation of a guard failed, so only the rows can show whether `status` applies.
-  bool has_unknown_guard = false;
-};
-
 // Fails if values other than null pass the guards of `check`, but none has a comparable type.
-// Expensive guards are evaluated only if no value at all has such a type.
-AlternativesResult check_alternatives(const AlternativesCheck& check,
-                                      std::span<const Value> parameters,
-                                      ComparedValueReader read_value);
+// Expensive guards are evaluated only if no value at all has such a type. Passes if the
+// evaluation of a guard fails.
+Status check_alternatives(const AlternativesCheck& check, std::span<const Value> parameters,
+                          ComparedValueReader read_value);
 
 // Makes `value` the argument of kCheckComparableFunction. `types` gives the bits of
 // ComparableTypes.

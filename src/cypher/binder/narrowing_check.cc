@@ -128,25 +128,21 @@ std::optional<TypeSet> find_mismatched_type(const AlternativesCheck& check,
 
 }  // namespace
 
-AlternativesResult check_alternatives(const AlternativesCheck& check,
-                                      std::span<const Value> parameters,
-                                      ComparedValueReader read_value) {
+Status check_alternatives(const AlternativesCheck& check, std::span<const Value> parameters,
+                          ComparedValueReader read_value) {
   const auto find_type = [&](GuardMode mode) {
     return find_mismatched_type(check, parameters, read_value, mode);
   };
   std::optional<TypeSet> guarded_type = find_type(GuardMode::kStepLimited);
-  TypeSet unguarded_type;
   if (!guarded_type) {
-    unguarded_type = find_type(GuardMode::kIgnored).value_or(TypeSet());
-    if (unguarded_type.is_empty()) return {};
+    if (find_type(GuardMode::kIgnored).value_or(TypeSet()).is_empty()) return {};
     guarded_type = find_type(GuardMode::kComplete);
   }
-  const TypeSet type = guarded_type.value_or(unguarded_type);
+  const TypeSet type = guarded_type.value_or(TypeSet());
   if (type.is_empty()) return {};
-  return {.status = make_error(ErrorCode::kEvaluationError, "{}",
-                               describe_impossible_comparison(check.description,
-                                                              check.types.types_by_depth[0], type)),
-          .has_unknown_guard = !guarded_type};
+  return make_error(
+      ErrorCode::kEvaluationError, "{}",
+      describe_impossible_comparison(check.description, check.types.types_by_depth[0], type));
 }
 
 std::vector<ComparedConstant> QueryBinder::list_constants(const Expression& expression,
@@ -324,11 +320,31 @@ void QueryBinder::check_narrowed_case(Expression& expression, std::uint32_t offs
   operands[0].type.types = narrowed_types;
 }
 
+bool QueryBinder::widen_member_types(Expression& collection) const {
+  const bool is_map = collection.kind == ExpressionKind::kMap;
+  if (!is_map && collection.kind != ExpressionKind::kList) return false;
+  bool is_widened = false;
+  for (Expression& member : collection.operands) {
+    const TypeSet types = get_types_before_narrowing(member);
+    is_widened |= std::exchange(member.type.types, types) != types || widen_member_types(member);
+  }
+  if (!is_widened) return false;
+  StaticType type = is_map ? infer_map_type(collection.keys, collection.operands)
+                           : infer_list_type(collection.operands);
+  type.source = std::move(collection.type.source);
+  collection.type = std::move(type);
+  return true;
+}
+
 bool QueryBinder::check_narrowed_comparison(BinaryOperator comparison, Expression& left,
                                             Expression& right, std::uint32_t offset) {
   const bool is_in = comparison == BinaryOperator::kIn;
   const auto [property, other] =
       is_in || is_element_property(left) ? std::tie(left, right) : std::tie(right, left);
+  if (!is_element_property(property)) {
+    widen_member_types(left);
+    widen_member_types(right);
+  }
   const TypeSet narrowed_types = property.type.types;
   const TypeSet declared_types = get_types_before_narrowing(property);
   if (declared_types == narrowed_types || is_string_comparison(comparison)) {
@@ -346,13 +362,20 @@ bool QueryBinder::check_narrowed_comparison(BinaryOperator comparison, Expressio
   return is_checked;
 }
 
-void QueryBinder::merge_narrowed_comparisons(std::size_t first_index,
+bool QueryBinder::merge_narrowed_comparisons(std::size_t first_index,
                                              const Expression& disjunction) {
-  if (first_index == narrowed_comparisons_.size()) return;
+  if (first_index == narrowed_comparisons_.size()) return false;
   PassedComparison merged = make_passed_comparison(narrowed_comparisons_[first_index].offset);
-  if (!collect_alternatives(disjunction, merged)) return;
+  if (!collect_alternatives(disjunction, merged)) return false;
   narrowed_comparisons_.resize(first_index);
   narrowed_comparisons_.push_back(std::move(merged));
+  return true;
+}
+
+void QueryBinder::exempt_narrowed_comparisons(std::size_t first_index) {
+  for (PassedComparison& passed : std::span(narrowed_comparisons_).subspan(first_index)) {
+    passed.is_exempt |= passed.part_index == guard_tracker_.get_part_index();
+  }
 }
 
 void QueryBinder::guard_narrowed_comparisons(std::size_t first_index,
@@ -369,7 +392,9 @@ void QueryBinder::guard_narrowed_comparisons(std::size_t first_index,
 void QueryBinder::add_narrowing_checks() {
   if (narrowed_comparisons_.empty()) return;
   std::map<std::uint64_t, std::vector<const PassedComparison*>> comparisons_by_hash;
+  std::vector<const PassedComparison*> all_comparisons;
   const auto add_comparison = [&](const PassedComparison& passed) {
+    if (all_comparisons.size() < kMaxSharingCount) all_comparisons.push_back(&passed);
     auto& comparisons = comparisons_by_hash[passed.alternatives[0].hash];
     if (comparisons.size() < kMaxSharingCount) comparisons.push_back(&passed);
   };
@@ -377,10 +402,18 @@ void QueryBinder::add_narrowing_checks() {
     std::ranges::for_each(notes.comparisons, add_comparison);
   std::ranges::for_each(narrowed_comparisons_, add_comparison);
   for (const PassedComparison& passed : narrowed_comparisons_) {
-    std::vector<const PassedComparison*> sharing_comparisons;
-    for (const auto* other : comparisons_by_hash[passed.alternatives[0].hash]) {
-      if (shares_compared_values(passed, *other)) sharing_comparisons.push_back(other);
+    if (passed.is_exempt) continue;
+    // Values with the hash 0 are unknown, and may be those of any other comparison.
+    const std::uint64_t hash = passed.alternatives[0].hash;
+    auto sharing_comparisons = hash == 0 ? all_comparisons : comparisons_by_hash[0];
+    if (hash != 0) {
+      const auto& same_comparisons = comparisons_by_hash[hash];
+      sharing_comparisons.insert(sharing_comparisons.begin(), same_comparisons.begin(),
+                                 same_comparisons.end());
     }
+    std::erase_if(sharing_comparisons, [&](const PassedComparison* other) {
+      return !shares_compared_values(passed, *other);
+    });
     add_alternatives_check(passed, sharing_comparisons);
   }
 }
@@ -388,7 +421,7 @@ void QueryBinder::add_narrowing_checks() {
 bool QueryBinder::shares_compared_values(const PassedComparison& passed,
                                          const PassedComparison& other) const {
   const auto is_same_operand = [](const ComparedOperand& left, const ComparedOperand& right) {
-    return left.hash != 0 && left.hash == right.hash;
+    return left.hash == 0 || right.hash == 0 || left.hash == right.hash;
   };
   const Expression& property = other.property;
   const StaticType& declared_type = query_.variables[property.operands[0].variable.value].type;
@@ -483,9 +516,8 @@ void QueryBinder::add_alternatives_check(
     query_.alternatives_checks.push_back(std::move(check));
     return;
   }
-  const Status status = check_alternatives(check, {}, [](std::size_t, bool) -> const Value* {
-                          return nullptr;
-                        }).status;
+  const Status status =
+      check_alternatives(check, {}, [](std::size_t, bool) -> const Value* { return nullptr; });
   if (!status) fail_at(passed.offset, status.get_error().message);
 }
 

@@ -66,6 +66,7 @@ class QueryBinder {
     std::vector<EvaluableExpression> local_guards;  // Of the enclosing AND, OR and CASE.
     bool is_inequality = false;
     bool is_deferrable = false;  // See AlternativesCheck.
+    bool is_exempt = false;      // It has no check, but shares its types with other query parts.
   };
 
   // What the binder knows of a variable besides its VariableInfo.
@@ -228,8 +229,14 @@ class QueryBinder {
   // The declared types of a property of a narrowed variable. For any other operand, its own types.
   TypeSet get_types_before_narrowing(const Expression& operand) const;
   // Replaces the `narrowed_comparisons_` from `first_index` on by one, if `disjunction` consists of
-  // alternatives for one property.
-  void merge_narrowed_comparisons(std::size_t first_index, const Expression& disjunction);
+  // alternatives for one property. False if it does not.
+  bool merge_narrowed_comparisons(std::size_t first_index, const Expression& disjunction);
+  // Exempts the `narrowed_comparisons_` from `first_index` on, except those of subqueries. For a
+  // context in which a correct query may have a comparison that never matches.
+  void exempt_narrowed_comparisons(std::size_t first_index);
+  // Gives the properties in a list or map expression their types before narrowing. False if
+  // no type changes.
+  bool widen_member_types(Expression& collection) const;
   // Adds `guards` to the `narrowed_comparisons_` from `first_index` on.
   void guard_narrowed_comparisons(std::size_t first_index,
                                   std::span<const EvaluableExpression> guards);

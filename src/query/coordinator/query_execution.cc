@@ -244,9 +244,9 @@ class QueryExecution::Implementation {
     std::optional<Error> error;
     for (std::size_t index = 0; index < checks.size(); ++index) {
       const AlternativesCheck& check = checks[index];
-      const auto [status, has_unknown_guard] = check_alternatives(check, parameters, read_value);
-      if (status || (has_unknown_guard && check.is_in_second_plan)) continue;
-      if (check.is_in_second_plan || (!check.is_deferrable && !has_unknown_guard)) {
+      const Status status = check_alternatives(check, parameters, read_value);
+      if (status) continue;
+      if (check.is_in_second_plan || !check.is_deferrable) {
         failed_indexes.clear();
         throw ErrorException(status.get_error());
       }
