@@ -23,5 +23,5 @@ def test_one_voter_without_memory_does_not_throttle_upserts(start_cluster) -> No
     set_memory_limit(follower["pid"], compute_limit_bytes(follower["pid"], -(8 << 20)))
     for seq in range(1, 101):
         reply = client.post_events("s", [upsert_node(("A", 0))], seq, timeout_ms=3000)
-        assert reply.error_code != "THROTTLED", reply.body
+        assert reply.status == 200, reply.body
         time.sleep(0.1)
