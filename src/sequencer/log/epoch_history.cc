@@ -7,6 +7,7 @@
 #include "base/codec.h"
 #include "format/convert_fields.h"
 #include "format/sequencer_files.h"
+#include "model/catalog_memory.h"
 
 namespace epochgraph {
 namespace {
@@ -239,8 +240,10 @@ std::optional<std::string> EpochHistory::encode_trimmed_epochs(const TrimPoint& 
     const EpochRecord& record = get_record(index);
     format::StoredTrimmedEpoch& stored = file.epochs.emplace_back(format::StoredTrimmedEpoch{
         record.position.epoch, record.position.chain_hash, record.timestamp});
-    if (index == base_.index || record.catalog != get_record(index - 1).catalog)
+    if (index == base_.index || record.catalog != get_record(index - 1).catalog) {
       stored.catalog.push_back(format::convert_fields<format::StoredCatalog>(*record.catalog));
+      byte_count += estimate_catalog_bytes(*record.catalog);
+    }
     if (index == base_.index) continue;
     for (const auto& [stream, position] : record.positions) {
       stored.positions.push_back({stream, position});
@@ -274,13 +277,6 @@ Status EpochHistory::restore_trimmed_epochs(std::string_view bytes,
                       first.position.epoch);
   }
   std::size_t byte_count = estimate_memory_bytes(file->initial_positions, file->initial_metadata);
-  for (const format::StoredTrimmedEpoch& stored : file->epochs)
-    byte_count += estimate_memory_bytes(stored.positions, stored.metadata);
-  if (byte_count > remaining_bytes)
-    return make_error(ErrorCode::kUnavailable, "its epochs need {} bytes of memory, and {} remain",
-                      byte_count, remaining_bytes);
-  remaining_bytes -= byte_count;
-
   std::vector<EpochRecord> records;
   CatalogPtr catalog;
   for (const format::StoredTrimmedEpoch& stored : file->epochs) {
@@ -290,6 +286,13 @@ Status EpochHistory::restore_trimmed_epochs(std::string_view bytes,
           stored_catalog.epoch == first.catalog->version
               ? first.catalog
               : std::make_shared<const Catalog>(format::convert_fields<Catalog>(stored_catalog));
+      if (catalog != first.catalog) byte_count += estimate_catalog_bytes(*catalog);
+    }
+    byte_count += estimate_memory_bytes(stored.positions, stored.metadata);
+    if (byte_count > remaining_bytes) {
+      return make_error(ErrorCode::kUnavailable,
+                        "its epochs need more than the remaining {} bytes of memory",
+                        remaining_bytes);
     }
     EpochRecord& record = records.emplace_back(
         EpochRecord{{stored.epoch, stored.chain_hash}, stored.timestamp_ms, catalog});
@@ -298,6 +301,7 @@ Status EpochHistory::restore_trimmed_epochs(std::string_view bytes,
     for (const auto& [key, value] : stored.metadata)
       record.metadata.push_back({std::string(key), std::optional<std::string>(value)});
   }
+  remaining_bytes -= byte_count;
   first.positions = std::move(records.back().positions);
   first.metadata = std::move(records.back().metadata);
   records.pop_back();

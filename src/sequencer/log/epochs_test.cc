@@ -227,6 +227,29 @@ TEST(HorizonTest, RestoredHistoryEqualsTheOneBeforeTheTrims) {
   EXPECT_EQ(describe_epochs(restored), expected_descriptions);
 }
 
+TEST(HorizonTest, CatalogsCountTowardTheMemoryBoundsOfHistoryFiles) {
+  const CatalogPtr catalog = make_initial_catalog({});
+  EpochHistory history(/*trim_interval_ms=*/5, UINT64_MAX);
+  history.reset_to(0, {.catalog = catalog}, {});
+  for (std::uint64_t number = 1; number <= 40; ++number) {
+    EpochEntry entry{.epoch = Epoch(number), .timestamp = static_cast<TimestampMs>(number)};
+    entry.catalog.emplace(*catalog).version = entry.epoch;
+    entry.catalog->schema.labels.push_back({.name = std::string(std::size_t{1} << 20, 'x')});
+    ASSERT_TRUE(history.apply_entry(encode_to_string(entry), {}));
+  }
+  EXPECT_FALSE(history.encode_trimmed_epochs(history.find_trim_point(40).value()).has_value());
+
+  const TrimPoint point = history.find_trim_point(5).value();
+  const std::string file = history.encode_trimmed_epochs(point).value();
+  EpochHistory restored(/*trim_interval_ms=*/5, UINT64_MAX);
+  restored.reset_to(point.index, *point.state, {});
+  std::uint64_t remaining_bytes = 3 << 20;
+  ASSERT_FALSE(restored.restore_trimmed_epochs(file, remaining_bytes));
+  remaining_bytes = 5 << 20;
+  ASSERT_TRUE(restored.restore_trimmed_epochs(file, remaining_bytes));
+  EXPECT_LT(remaining_bytes, 1 << 20);
+}
+
 TEST(HorizonTest, HistoryFilesOutlastARestartUntilTheHorizonPassesThem) {
   TestCluster cluster({}, {.retention_ms = 30'000, .max_log_bytes = 200'000});
   const ServerId leader = cluster.wait_for_leader();

@@ -14,6 +14,21 @@ constexpr FileFormat kHistoryFormat{"EGSEQEPH", 1};
 constexpr std::string_view kFilePrefix = "history-";
 // The restored records take at most this share of the available memory.
 constexpr std::uint64_t kAvailableMemoryDivisor = 4;
+// A file is decoded before its records are charged, and that takes up to about 10 times its size.
+// So it may have at most this share of the records' budget.
+constexpr std::uint64_t kFileSizeDivisor = 4;
+
+Result<std::string> read_history_file(FileSystem& file_system, const std::string& path,
+                                      std::uint64_t max_bytes) {
+  const auto reader = ChunkFileReader::open_file(file_system, path, kHistoryFormat);
+  RETURN_IF_ERROR(reader);
+  if ((*reader)->get_byte_count() > max_bytes) {
+    return make_error(ErrorCode::kUnavailable,
+                      "it has {} bytes, and the available memory allows decoding {}",
+                      (*reader)->get_byte_count(), max_bytes);
+  }
+  return read_checked_file(file_system, path, kHistoryFormat);
+}
 
 bool is_disk_short(const std::optional<DiskSpace>& disk) {
   return disk && disk->available_bytes < 2 * disk->get_reserve_bytes();
@@ -35,9 +50,10 @@ void HistoryFiles::load_files() {
   std::uint64_t remaining_bytes = UINT64_MAX;
   for (const MemoryLimit& limit : context_.memory.read_usage().limits)
     remaining_bytes = std::min(remaining_bytes, limit.available_bytes / kAvailableMemoryDivisor);
+  const std::uint64_t max_file_bytes = remaining_bytes / kFileSizeDivisor;
   while (epochs.contains(history_.get_first_retained_epoch())) {
     const Epoch epoch = history_.get_first_retained_epoch();
-    const auto bytes = read_checked_file(context_.file_system, get_path(epoch), kHistoryFormat);
+    const auto bytes = read_history_file(context_.file_system, get_path(epoch), max_file_bytes);
     const Status status =
         bytes ? history_.restore_trimmed_epochs(*bytes, remaining_bytes) : bytes.get_error();
     if (!status) {
