@@ -14,3 +14,4 @@
 
 **What remains.** `Leader::check_catalog_memory` counts only the catalogs in the log, as it did before the files existed. Those of trimmed epochs accumulate until upserts are throttled.
 Counting from `get_first_retained_epoch` would also defer moves for longer, and was not attempted.
+With 90 MiB, sequencers of this scenario can also end at their start after the files were removed (1 of 2 runs). That cause was not examined.
