@@ -12,6 +12,7 @@
 
 **Cost.** More trims write no file, and more files are ignored. Each such case leaves the symptom of PROMISE-9.
 
-**What remains.** `Leader::check_catalog_memory` counts only the catalogs in the log, as it did before the files existed. Those of trimmed epochs accumulate until upserts are throttled.
-Counting from `get_first_retained_epoch` would also defer moves for longer, and was not attempted.
-With 90 MiB, sequencers of this scenario can also end at their start after the files were removed (1 of 2 runs). That cause was not examined.
+**The same mistake.** `Leader::check_catalog_memory` counted only the catalogs in the log, so those of trimmed epochs accumulated until upserts were throttled. It now counts all retained ones, which
+can also defer moves for longer. `CatalogsThatLeftTheLogCountTowardTheThrottleOfSchemaChanges` fails without that.
+
+With 90 MiB, sequencers of this scenario also ended at their start after the files were removed (1 of 2 runs). That cause was not examined; CRASH-70 has such limits.

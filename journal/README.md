@@ -301,6 +301,9 @@ One entry for each bug of 0.2.0, and for each that a fix caused: who found it, i
 - [CRASH-66: one large schema ended the storage nodes with many replicas](CRASH-66-edge-properties-in-each-replica.md)
 - [CRASH-67: stream positions filled a replica's disk for good](CRASH-67-uncharged-position-slices.md)
 - [CRASH-68: a mapping's comparisons cost no steps, so one message blocked its source](CRASH-68-comparisons-without-steps.md)
+- [CRASH-69: catalogs in history files were outside the memory bounds](CRASH-69-catalogs-in-history-files.md)
+- [CRASH-70: a follower with very little memory ends instead of lagging (open)](CRASH-70-small-follower.md)
+- [CRASH-71: many edge types without properties ended a storage node](CRASH-71-edge-types-in-each-replica.md)
 - [SEC-1: input after a TLS `close_notify` was buffered without a limit](SEC-1-input-after-close-notify.md)
 - [SEC-2: request headers alone made a gateway allocate gigabytes](SEC-2-declared-body-size.md)
 - [SEC-3: clients without a token blocked other clients](SEC-3-clients-without-a-token.md)
@@ -424,7 +427,11 @@ One entry for each bug of 0.2.0, and for each that a fix caused: who found it, i
 - [PROMISE-106: a repeated list of alternatives no longer compiled](PROMISE-106-repeated-alternatives.md)
 - [PROMISE-107: Bolt's RESET does not interrupt a query behind large pipelined messages (open)](PROMISE-107-reset-behind-large-message.md)
 - [PROMISE-108: `backup recover` lacked positions of an epoch with thousands of streams](PROMISE-108-truncated-position-slice.md)
+- [PROMISE-109: negations, tuples and alternatives were refused beside a label test](PROMISE-109-negated-and-alternative-ids-refused.md)
+- [PROMISE-110: a guard above the step limit made the typing check refuse a correct query](PROMISE-110-expensive-guard-refuses-query.md)
 - [PROMISE-111: `import` did not retry the first request of a sender thread](PROMISE-111-first-request-of-a-sender.md)
+- [PROMISE-112: an id of another label is still refused after an alias, a function or an aggregate](PROMISE-112-derived-ids-refused.md)
+- [PROMISE-113: a backup with many edge properties did not restore into an equal cluster](PROMISE-113-restore-of-a-large-schema.md)
 - [TEST-1: `test_unread_responses_are_bounded` failed once in CI](TEST-1-unread-responses.md)
 - [TEST-2: The comparison with Neo4j accepted wrong results](TEST-2-neo4j-comparison-accepted-wrong-results.md)
 - [TEST-3: CI's recorded history checks no deadline or freshness](TEST-3-history-coverage.md)

@@ -35,3 +35,20 @@ An epoch is now readable one commit later (WRONG-11), which fits the median stal
 
 Two more comparisons by the same method narrowed the acknowledgements' longer tail. Their p99 was 24.3, 24.1 and 24.3 ms on fc106c3, which verifies indexes, and 65.5, 45.6 and 48.6 ms on 673dab8, which
 precedes the earlier checkpoints (CRASH-32). The first commit between them rereads the WAL from the disk (LOSS-29). That is the likely cause, but it was not timed alone.
+
+## After the last pass
+
+The same method, on 0f1abba. No checked answer was wrong. The host took 4.3 cores from the third run of 0f1abba, and at most 0.8 from the others.
+
+| Figure of each run | 0.2.0 | 0f1abba |
+| --- | --- | --- |
+| Query p50, ms | 0.74, 0.67, 0.82 | 1.04, 1.04, 2.53 |
+| Query p99, ms | 3.36, 3.07, 4.16 | 5.57, 5.50, 10.5 |
+| Acknowledgement p99, ms | 24.6, 24.3, 31.2 | 120, 49.7, 52.2 |
+| Staleness p50, ms | 14.1, 13.6, 14.7 | 21.0, 20.5, 29.4 |
+| Staleness p99, ms | 20.5, 19.5, 23.6 | 120, 51.2, 53.2 |
+| Servers' cores | 13.2, 12.6, 13.4 | 16.1, 15.8, 15.3 |
+| CPU per query, µs | 206, 193, 202 | 268, 254, 238 |
+| CPU per event, µs | 20.1, 19.6, 21.0 | 21.4, 22.4, 22.9 |
+
+Since e54777b, queries also verify the checksums of edges (LOSS-27), and the WAL carries stream positions (LOSS-29). Neither was timed alone.

@@ -139,8 +139,8 @@ class Leader : private LeaderDependencies {
   // kThrottled if `catalog` and those of the retained epochs would take too much of a node's
   // memory.
   Status check_catalog_memory(const Catalog& catalog, bool excludes_reserve = false) const;
-  // kThrottled if the structures that each replica keeps for the edge properties which `catalog`
-  // adds to the open one would take too much of a node's memory.
+  // kThrottled if the structures that each replica keeps for the edge types and properties which
+  // `catalog` adds to the open one would take too much of a node's memory.
   Status check_edge_property_memory(const Catalog& catalog) const;
   // For the catalog of a move or of a split node's delete.
   Status check_spare_catalog_memory() const;

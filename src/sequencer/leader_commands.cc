@@ -30,6 +30,7 @@ constexpr std::uint64_t kCatalogMemoryDivisor = 4;
 constexpr std::uint64_t kMinDeferringCatalogBytes = std::uint64_t{64} << 10;
 // In each replica, for the property's column in RowLayout and its StringDictionary.
 constexpr std::uint64_t kBytesPerEdgeProperty = 128;
+constexpr std::uint64_t kBytesPerEdgeType = 1280;
 // A smaller growth is left to the reserve.
 constexpr std::uint64_t kMinCheckedEdgePropertyBytes = std::uint64_t{1} << 20;
 // A larger growth waits for a node's headroom unless that node is silent for this long.
@@ -75,27 +76,33 @@ Status Leader::execute_command(const ExtendSchema& command) {
 }
 
 Status Leader::check_edge_property_memory(const Catalog& catalog) const {
-  const std::uint64_t added_count =
-      count_edge_properties(catalog.schema) - count_edge_properties(get_open_catalog().schema);
+  const Schema& previous = get_open_catalog().schema;
+  const std::uint64_t type_count = catalog.schema.edge_types.size() - previous.edge_types.size();
+  const std::uint64_t property_count =
+      count_edge_properties(catalog.schema) - count_edge_properties(previous);
+  const std::string addition =
+      fmt::format("{} new edge types and {} new edge properties", type_count, property_count);
   const MonotonicTime now = context.loop.get_time();
   for (const ServerDescriptor& server : catalog.topology.servers) {
-    const std::uint64_t byte_count = added_count * kBytesPerEdgeProperty *
-                                     catalog.topology.get_hosted_partitions(server.id).size();
+    const std::uint64_t byte_count =
+        (type_count * kBytesPerEdgeType + property_count * kBytesPerEdgeProperty) *
+        catalog.topology.get_hosted_partitions(server.id).size();
     if (byte_count < kMinCheckedEdgePropertyBytes) continue;
     const RecordedHeadroom* headroom = progress.find_storage_headroom(server.id);
     if (headroom == nullptr || !headroom->is_current(now)) {
       if (progress.get_silence(server.id, now) >= kHeadroomTimeout) continue;
-      return make_error(ErrorCode::kThrottled,
-                        "{} new edge properties wait until node {} has reported its memory",
-                        added_count, server.name);
+      return make_error(ErrorCode::kThrottled, "{} wait until node {} has reported its memory",
+                        addition, server.name);
     }
     const Headroom& memory = headroom->resources.memory;
-    if (memory.limit_bytes == 0 || byte_count <= memory.available_bytes / kCatalogMemoryDivisor)
-      continue;
+    // Several changes may precede the next report, but only one is the first, as in a restore.
+    std::uint64_t usable_bytes = memory.available_bytes / kCatalogMemoryDivisor;
+    if (previous.edge_types.empty() && memory.available_bytes > memory.reserve_bytes)
+      usable_bytes = std::max(usable_bytes, memory.available_bytes - memory.reserve_bytes);
+    if (memory.limit_bytes == 0 || byte_count <= usable_bytes) continue;
     return make_error(ErrorCode::kThrottled,
-                      "{} new edge properties take {} MiB in the replicas of node {}, which is "
-                      "over a quarter of its {} MiB of available memory",
-                      added_count, byte_count >> 20, server.name, memory.available_bytes >> 20);
+                      "{} take {} MiB in the replicas of node {}, where one change may take {} MiB",
+                      addition, byte_count >> 20, server.name, usable_bytes >> 20);
   }
   return {};
 }
@@ -103,9 +110,11 @@ Status Leader::check_edge_property_memory(const Catalog& catalog) const {
 Status Leader::check_catalog_memory(const Catalog& catalog, bool excludes_reserve) const {
   std::uint64_t retained_count =
       catalog_->version == history.get_catalog().version ? 0 : sealed_.size();
-  const Epoch oldest_epoch = std::max(history.get_state().horizon, history.get_first_epoch());
+  const Epoch oldest_epoch =
+      std::max(history.get_state().horizon, history.get_first_retained_epoch());
   for (Epoch version = history.get_catalog().version; version > oldest_epoch; ++retained_count)
-    version = history.get_record(history.find_index(version - 1)).catalog->version;
+    version =
+        history.get_retained_record(history.find_retained_index(version - 1)).catalog->version;
   if (retained_count == 0) return {};
   const std::uint64_t catalog_bytes = kCopiesPerCatalog * estimate_catalog_bytes(catalog);
   const std::uint64_t retained_bytes = retained_count * catalog_bytes;

@@ -1,21 +1,33 @@
 """A schema is refused if the replicas' structures for its edge properties do not fit."""
 
 import itertools
+import signal
 from typing import Callable
+
+import pytest
 
 from harness.client import wait_until
 from harness.cluster import Cluster, is_process_running
 from harness.events import upsert_node
-from harness.memory_limits import compute_limit_bytes, set_memory_limit, skip_under_sanitizer
+from harness.memory_limits import (
+    compute_limit_bytes,
+    restart_with_limit,
+    set_memory_limit,
+    skip_under_sanitizer,
+)
 
 
-def make_schema(edge_type_count: int) -> dict:
-    edge_type = {"endpoints": [["A", "A"]], "props": {f"p{index}": "int" for index in range(64)}}
+def make_schema(edge_type_count: int, property_count: int = 64) -> dict:
+    properties = {f"p{index}": "int" for index in range(property_count)}
+    edge_type = {"endpoints": [["A", "A"]], "props": properties}
     edges = {f"E{index}": edge_type for index in range(edge_type_count)}
     return {"nodes": {"A": {"id": "int"}}, "edges": edges}
 
 
-def test_schema_that_exceeds_the_memory_is_throttled(start_cluster: Callable[..., Cluster]) -> None:
+@pytest.mark.parametrize("property_count", [0, 64])
+def test_schema_that_exceeds_the_memory_is_throttled(
+    start_cluster: Callable[..., Cluster], property_count: int
+) -> None:
     cluster = start_cluster(
         {"retention_ms": 1000}, partitions=60, replicas=1, storage_nodes=1, sequencers=1, gateways=1
     )
@@ -35,12 +47,29 @@ def test_schema_that_exceeds_the_memory_is_throttled(start_cluster: Callable[...
     wait_until(is_upsert_throttled, "report of the limit")
 
     def is_refused_for_its_properties() -> bool:
-        reply = client.send_request("PUT", "/v1/schema", make_schema(1000))
+        reply = client.send_request("PUT", "/v1/schema", make_schema(1000, property_count))
         assert reply.error_code == "THROTTLED", reply.body
-        return "64000 new edge properties" in str(reply.body)
+        return f"{1000 * property_count} new edge properties take" in str(reply.body)
 
     # The retained copy of the first schema is the cause at first.
     wait_until(is_refused_for_its_properties, "refusal")
     client.put_schema(make_schema(1))
     assert client.fetch_rows("MATCH ()-[e:E0]->() RETURN count(e)") == [[0]]
     assert is_process_running(pid)
+
+
+def test_first_schema_may_take_all_memory_above_the_reserve(
+    start_cluster: Callable[..., Cluster]
+) -> None:
+    cluster = start_cluster(partitions=60, replicas=1, storage_nodes=1, sequencers=1, gateways=1)
+    node = cluster.get_nodes("storage")[0]
+    skip_under_sanitizer(node["pid"])
+    restart_with_limit(cluster, node["id"], compute_limit_bytes(node["pid"], 200 << 20))
+    # A new leader has no report from before the limit.
+    sequencer_id = cluster.get_nodes("sequencer")[0]["id"]
+    cluster.signal_nodes([sequencer_id], signal.SIGKILL)
+    cluster.start_node(sequencer_id)
+    cluster.wait_until_healthy()
+    client = cluster.create_client()
+    client.put_schema(make_schema(230))  # Charged 125 MiB.
+    assert client.fetch_rows("MATCH ()-[e:E229]->() RETURN count(e)") == [[0]]

@@ -250,6 +250,25 @@ TEST(HorizonTest, CatalogsCountTowardTheMemoryBoundsOfHistoryFiles) {
   EXPECT_LT(remaining_bytes, 1 << 20);
 }
 
+TEST(HorizonTest, CatalogsThatLeftTheLogCountTowardTheThrottleOfSchemaChanges) {
+  TestCluster cluster({}, {.retention_ms = 3'600'000, .max_log_bytes = 1'000'000});
+  SimulatedServer& leader = cluster.simulator.get_server(cluster.wait_for_leader());
+  leader.memory.limit_bytes = 128 << 20;
+  Schema schema = cluster.catalog->schema;
+  for (int index = 0; index < 8; ++index) {
+    LabelDefinition& label = schema.labels.emplace_back(fmt::format("L{}", index));
+    for (int number = 0; number < 1000; ++number)
+      label.properties.push_back({fmt::format("p{}", number), ScalarType::kInt});
+  }
+  std::optional<ErrorCode> error;
+  for (int index = 0; index < 100 && !error; ++index) {
+    cluster.run_for(3s);
+    schema.labels.emplace_back(fmt::format("Extra{}", index));
+    error = get_error_code(cluster.submit_command(ExtendSchema{schema}));
+  }
+  EXPECT_EQ(error, ErrorCode::kThrottled);
+}
+
 TEST(HorizonTest, HistoryFilesOutlastARestartUntilTheHorizonPassesThem) {
   TestCluster cluster({}, {.retention_ms = 30'000, .max_log_bytes = 200'000});
   const ServerId leader = cluster.wait_for_leader();
