@@ -8,6 +8,9 @@
 
 **Fix.** `evaluate_function` counts the same steps for such a call. As in 0.2.0, the operands of a simple `CASE`, and of a chain that the binder does not split, cost none.
 
+**Open.** A simple `CASE` or a chain inside `any(...)` still lets a message of 1.3 MB block its source for tens of seconds, as in 0.2.0. No fix was tried:
+queries share `evaluate_case` and the chain function, so a charge there would refuse queries that 0.2.0 answers. `tests/known_bugs/test_kafka_mapping_steps.py` shows it.
+
 **Cost.** A message that exceeds the step limit in this way is invalid again.
 
 **Test.** `test_comparison_costs_steps_for_the_size_of_its_operands` and `test_chain_and_simple_case_cost_no_steps_for_their_operands`. Both also pass with 0.2.0.

@@ -7,6 +7,7 @@ import pytest
 from cluster.test_kafka_order import STORE_SCHEMA
 from cluster.test_kafka_protocol import broker, cluster, source  # noqa: F401
 from cluster.test_kafka_replay import wait_for_replay
+from harness.client import wait_until
 from harness.events import delete_node, upsert_edge, upsert_node
 from harness.kafka_source import Source, fetch_person_ids
 from harness.model import SCHEMA
@@ -184,3 +185,44 @@ def test_message_that_is_newer_than_a_restart_is_replayed(
     source.client.put_schema(STORE_SCHEMA)
     wait_for_replay(source)
     assert fetch_person_ids(source.client) == [1]
+
+
+@pytest.mark.parametrize(
+    ("invalid_partition", "invalid_timestamp_ms"),
+    [(0, 100_005), (0, 100_000), (0, 99_995), (1, 100_005)],
+)
+def test_dropped_upsert_does_not_overwrite_an_invalid_one(
+    broker: ScriptedBroker,  # noqa: F811
+    source: Source,  # noqa: F811
+    invalid_partition: int,
+    invalid_timestamp_ms: int,
+) -> None:
+    first, second = broker.partitions = [PartitionLog(), PartitionLog()]
+    first.append_message(delete_node(("Person", 1)), 100_000)
+    broker.partitions[invalid_partition].append_message(
+        [upsert_node(("Person", 1)), UNDECLARED_EVENT], invalid_timestamp_ms
+    )
+    # The first message delays the second, which is then dropped for the delete's timestamp.
+    second.append_message(upsert_node(("Person", 2)), 100_010)
+    second.append_message(upsert_node(("Person", 1)), 100_000)
+    source.put_definition()
+    source.wait_for_offsets([len(first.batches), len(second.batches)])
+    wait_until(lambda: fetch_person_ids(source.client) == [2], "only the second node")
+    source.client.put_schema(STORE_SCHEMA)
+    assert_replay_is_refused(source)
+
+
+def test_message_that_precedes_the_growth_from_one_partition_is_not_replayed(
+    broker: ScriptedBroker, source: Source  # noqa: F811
+) -> None:
+    first, second = PartitionLog(), PartitionLog()
+    first.append_message(delete_node(("Person", 1)), 200_000)
+    second.append_message([upsert_node(("Person", 1)), UNDECLARED_EVENT], 100_000)
+    broker.partitions = [first]
+    source.put_definition()
+    source.wait_for_offsets([1])
+    with broker.lock:
+        broker.partitions.append(second)
+    source.wait_for_offsets([1, 1])
+    source.client.put_schema(STORE_SCHEMA)
+    assert_replay_is_refused(source)

@@ -54,6 +54,15 @@ bool contradicts_timestamps(const Record& late, TimestampMs late_timestamp, cons
          upserts_node(late, later.node);
 }
 
+// True if OrderVerifier may have removed `later` for a delete that was read before `late`, so that
+// it overwrote nothing. In one partition, the delete of equal timestamp would have prevented the
+// replay.
+bool may_be_dropped_upsert(const Record& late, TimestampMs late_timestamp, const Record& later,
+                           TimestampMs later_timestamp, bool is_same_partition) {
+  return !is_delete(later) && is_same_element(later, late) &&
+         (is_same_partition ? later_timestamp < late_timestamp : later_timestamp <= late_timestamp);
+}
+
 }  // namespace
 
 std::size_t LateMessages::add_late_message(std::size_t partition, std::string records,
@@ -150,6 +159,9 @@ void LateMessages::add_applied_message(std::size_t partition, std::int64_t offse
         message.is_out_of_order |=
             partition != message.partition &&
             contradicts_timestamps(event.record, message.timestamp, later, timestamp);
+        message.is_out_of_order |= message.merge_offsets.size() > 1 &&
+                                   may_be_dropped_upsert(event.record, message.timestamp, later,
+                                                         timestamp, partition == message.partition);
         apply_later_event(later, partition, event);
       }
     };

@@ -119,9 +119,10 @@ void OrderVerifier::add_unverified_messages(const std::vector<PartitionCursor>& 
 bool OrderVerifier::may_precede_applied_message(const PartitionStep& step) const {
   return std::ranges::any_of(max_timestamps_, [&](const auto& entry) {
     const auto& [partition, timestamps] = entry;
-    return partition != step.partition &&
-           (timestamps.of_deletes >= step.order.timestamp ||
-            (step.may_delete_node && timestamps.of_upserts > step.order.timestamp));
+    // A delete of its own partition can drop upserts whose timestamps follow the message's.
+    if (partition == step.partition) return timestamps.of_deletes > step.order.timestamp;
+    return timestamps.of_deletes >= step.order.timestamp ||
+           (step.may_delete_node && timestamps.of_upserts > step.order.timestamp);
   });
 }
 
