@@ -389,3 +389,75 @@ def test_row_numbers_avoid_the_id_columns_of_an_earlier_release(
             run_import(upgraded, *numbered)
         run_import(upgraded, *write_edges(tmp_path / "b.csv", [40, 50]))
     assert fetch_amounts(upgraded) == [10, 20, 30, 40, 50]
+
+
+def write_refunds(path: Path, amounts: Iterable[int]) -> list[str]:
+    write_edges(path, amounts)
+    return ["--edges", f"REFUND:Account:Account={path}"]
+
+
+def start_upgraded_cluster(
+    start_cluster, numbered: list[str], reservation_seq: int, ids: Iterable[int]
+) -> Cluster:
+    """Has the streams of release 0.2.0: a reservation for `numbered`, and SENT edges with `ids`."""
+    schema = {**SCHEMA, "edges": dict.fromkeys(["SENT", "REFUND"], SCHEMA["edges"]["SENT"])}
+    source, upgraded = (start_cluster(partitions=1, replicas=1, sequencers=1) for _ in range(2))
+    source.create_client().put_schema(schema)
+    run_import(source, *numbered)
+    streams = source.create_client().send_request("GET", "/v1/streams").body["streams"]
+    [reservation] = [row["name"] for row in streams if row["name"].startswith("import-rows-v1-")]
+    client = upgraded.create_client()
+    client.put_schema(schema)
+    if reservation_seq > 0:
+        client.append_events([{"op": "noop"}] * reservation_seq, reservation)
+    edges = [upsert_edge("SENT", ("Account", 1), ("Account", 2), id, amount=10 * id) for id in ids]
+    client.append_events(edges, "import-0000000000000001-run1")
+    return upgraded
+
+
+def test_each_type_needs_a_first_row_number_after_an_upgrade(start_cluster, tmp_path: Path) -> None:
+    first = [*write_refunds(tmp_path / "a.csv", [1, 2]), "--number-rows"]
+    upgraded = start_upgraded_cluster(start_cluster, first, 0, [3, 4])
+    run_import(upgraded, *first, "--first-row-number", 1)
+    both = write_refunds(tmp_path / "b.csv", [5, 6]) + write_edges(tmp_path / "c.csv", [70, 80])
+    assert "did not record its edge ids" in get_refusal(upgraded, *both)
+    run_import(upgraded, *both, "--first-row-number", 5)
+    run_import(
+        upgraded, *write_refunds(tmp_path / "d.csv", [7]), *write_edges(tmp_path / "e.csv", [90])
+    )
+    assert fetch_amounts(upgraded) == [30, 40, 70, 80, 90]
+
+
+@pytest.mark.parametrize("is_repeated", [False, True])
+@pytest.mark.parametrize("has_refunds", [False, True])
+def test_extended_file_keeps_the_id_columns_of_an_earlier_release(
+    start_cluster, tmp_path: Path, has_refunds: bool, is_repeated: bool
+) -> None:
+    path = tmp_path / "a.csv"
+    refunds = write_refunds(tmp_path / "b.csv", range(5)) if has_refunds else []
+    numbered = write_edges(path, [10, 20]) + refunds
+    upgraded = start_upgraded_cluster(start_cluster, numbered, 2, [1, 2, 3])
+    if is_repeated:
+        run_import(upgraded, *numbered)
+
+    write_edges(path, [10, 21, 40])
+    assert "--first-row-number 1 --force if" in get_refusal(upgraded, *numbered)
+    assert "from an id column" in get_refusal(upgraded, *numbered, "--first-row-number", 1)
+
+    write_edges(path, [10, 21])
+    force = ["--force"] if has_refunds and not is_repeated else []
+    run_import(upgraded, *numbered, "--first-row-number", 1, *force)
+    run_import(upgraded, *write_edges(tmp_path / "c.csv", [40]))
+    assert fetch_amounts(upgraded) == [10, 21, 30, 40]
+
+
+def test_unconfirmed_numbers_of_an_earlier_release_are_refused(
+    start_cluster, tmp_path: Path
+) -> None:
+    numbered = write_edges(tmp_path / "a.csv", [1, 2])
+    upgraded = start_upgraded_cluster(start_cluster, numbered, 1, [2, 3])
+    assert "has not confirmed the numbers from 1" in get_refusal(upgraded, *numbered)
+    run_import(upgraded, *numbered, "--first-row-number", 4)
+    run_import(upgraded, *numbered)
+    run_import(upgraded, *write_edges(tmp_path / "b.csv", [5]))
+    assert fetch_amounts(upgraded) == [1, 2, 5, 20, 30]

@@ -188,7 +188,8 @@ std::vector<RowNumbering::EarlierRows> RowNumbering::list_earlier_rows(
     for (const EdgeIdRange& numbers : list_number_ranges(other)) {
       earlier_rows.push_back({.numbers = numbers,
                               .similar_file = file != rows_.files.end() ? &*file : nullptr,
-                              .is_recovered = other.is_recovered()});
+                              .is_recovered = other.is_recovered(),
+                              .has_several_types = other.type_hashes.size() != 1});
     }
   }
   std::ranges::stable_sort(earlier_rows, {},
@@ -235,14 +236,43 @@ std::optional<EdgeIdRange> RowNumbering::find_replaced_ids(
   return std::nullopt;
 }
 
+std::optional<EdgeIdRange> RowNumbering::find_unverified_ids(
+    const std::vector<EarlierRows>& earlier_rows, std::int64_t first_number) const {
+  const std::vector<EdgeIdRange> own_numbers = list_number_ranges(make_reservation(first_number));
+  std::vector<Reservation> repeated = list_reservations();
+  std::erase_if(repeated, [&](const Reservation& other) {
+    return other.is_recovered() || !have_overlap(own_numbers, list_number_ranges(other));
+  });
+  if (!may_precede_unrecorded_ids(repeated)) return std::nullopt;
+  for (const NumberedRows::File& file : rows_.files) {
+    EdgeIdRange ids = compute_file_numbers(file, first_number);
+    for (const EarlierRows& earlier : earlier_rows) {
+      if (ids.is_empty() || earlier.numbers.min_id > ids.min_id) break;
+      if (!earlier.has_several_types && earlier.numbers.has_overlap(ids))
+        ids.min_id = std::min(earlier.numbers.max_id, ids.max_id) + 1;
+    }
+    if (!ids.is_empty()) return ids;
+  }
+  return std::nullopt;
+}
+
 void RowNumbering::check_requested_number(std::int64_t first_number) const {
   if (is_confirmed(make_reservation(first_number))) return;
-  const std::optional<EdgeIdRange> ids = find_replaced_ids(list_earlier_rows(true), first_number);
-  if (!ids) return;
-  throw_error(kInvalid,
-              "--first-row-number {} reaches the ids {} to {} of another file, whose edges it "
-              "could overwrite; import the additional rows as a file of their own, or pass --force",
-              first_number, ids->min_id, ids->max_id);
+  const std::vector<EarlierRows> earlier_rows = list_earlier_rows(true);
+  if (const auto ids = find_replaced_ids(earlier_rows, first_number)) {
+    throw_error(
+        kInvalid,
+        "--first-row-number {} reaches the ids {} to {} of another file, whose edges it "
+        "could overwrite; import the additional rows as a file of their own, or pass --force",
+        first_number, ids->min_id, ids->max_id);
+  }
+  if (const auto ids = find_unverified_ids(earlier_rows, first_number)) {
+    throw_error(kInvalid,
+                "--first-row-number {} reaches the ids {} to {}, which version 0.2.0 may have "
+                "loaded from an id column; import the additional rows as a file of their own, or "
+                "pass --force if no edge of another file has these ids",
+                first_number, ids->min_id, ids->max_id);
+  }
 }
 
 // An announced reservation is adopted, since its import may still confirm it.
@@ -383,13 +413,20 @@ void RowNumbering::refuse_ambiguous_rows() const {
   for (const EarlierRows& earlier : earlier_rows) {
     if (earlier.similar_file == nullptr) continue;
     const std::int64_t first_number = earlier.numbers.min_id - earlier.row_offset;
-    const std::string advice =
-        first_number >= 0 && !find_replaced_ids(earlier_rows, first_number)
-            ? fmt::format(
-                  "pass --first-row-number {} if these files repeat those rows in the same "
-                  "order",
-                  first_number)
-            : "import that file by itself, with any additional rows in a file of their own";
+    std::string advice =
+        "import that file by itself, with any additional rows in a file of their own";
+    if (first_number >= 0 && !find_replaced_ids(earlier_rows, first_number)) {
+      const std::optional<EdgeIdRange> ids = find_unverified_ids(earlier_rows, first_number);
+      advice = ids ? fmt::format(
+                         "import any additional rows as a file of their own, pass "
+                         "--first-row-number {} --force if these files repeat those rows in the "
+                         "same order and no edge of another file has the ids {} to {}",
+                         first_number, ids->min_id, ids->max_id)
+                   : fmt::format(
+                         "pass --first-row-number {} if these files repeat those rows in the same "
+                         "order",
+                         first_number);
+    }
     throw_error(kInvalid,
                 "{} has rows of an earlier import, whose rows have the numbers {} to {}; {}, or "
                 "pass --first-row-number {} if all rows are new edges",
@@ -414,9 +451,13 @@ void RowNumbering::refuse_ambiguous_rows() const {
   }
   refuse_unrecorded_ids(earlier_rows);
   const std::optional<std::string> stream = streams_.find_import_without_id_ranges();
-  if (stream && std::ranges::none_of(list_reservations(), [&](const Reservation& other) {
-        return is_confirmed(other);
-      })) {
+  const auto is_first_of_type = [&](const NumberedRows::File& file) {
+    return file.row_count > 0 &&
+           std::ranges::none_of(earlier_rows, [&](const EarlierRows& earlier) {
+             return earlier.numbers.has_overlap({file.type_hash, 0, INT64_MAX});
+           });
+  };
+  if (stream && std::ranges::any_of(rows_.files, is_first_of_type)) {
     throw_error(kInvalid,
                 "the earlier import {} did not record its edge ids; pass a --first-row-number "
                 "above the ids that the edges already have",
@@ -424,11 +465,24 @@ void RowNumbering::refuse_ambiguous_rows() const {
   }
 }
 
+// Version 0.2.0 may have announced `first_number`, without regard to the ids of id columns.
+void RowNumbering::refuse_unconfirmed_number(std::int64_t first_number) const {
+  const std::optional<std::string> stream = streams_.find_import_without_id_ranges();
+  if (!stream || first_number > kFirstIntervalStart || is_confirmed(make_reservation(first_number)))
+    return;
+  throw_error(kInvalid,
+              "another run has not confirmed the numbers from {} for these rows, and the earlier "
+              "import {} did not record its edge ids; wait for that run, or if it was interrupted, "
+              "pass a --first-row-number above the ids that the edges already have",
+              first_number, quote_text(*stream));
+}
+
 // Of two concurrent imports, the one that announces or confirms later sees the other.
 std::int64_t RowNumbering::reserve_row_numbers(std::optional<std::int64_t> requested_number) {
   std::optional<std::int64_t> number = requested_number;
   for (std::uint32_t max_delay_ms = 1;; max_delay_ms = std::min(8 * max_delay_ms, 5000U)) {
     if (!requested_number) number = find_own_first_number();
+    if (number && !requested_number && max_delay_ms == 1) refuse_unconfirmed_number(*number);
     if (!number) {
       if (max_delay_ms > 1) {
         std::this_thread::sleep_for(randombytes_uniform(max_delay_ms) * 1ms);

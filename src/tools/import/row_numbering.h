@@ -35,6 +35,7 @@ class RowNumbering {
     const NumberedRows::File* overlapping_file =
         nullptr;  // Of `rows_`; has the first or last rows.
     bool is_recovered = false;
+    bool has_several_types = false;  // Then this type may have fewer rows than `numbers`.
   };
 
   Reservation make_reservation(std::int64_t first_number) const;
@@ -48,12 +49,16 @@ class RowNumbering {
   std::vector<EarlierRows> list_earlier_rows(bool is_similarity_needed) const;
   std::optional<EdgeIdRange> find_replaced_ids(const std::vector<EarlierRows>& earlier_rows,
                                                std::int64_t first_number) const;
+  // Where the files repeat an import of version 0.2.0: numbers that its id columns may have used.
+  std::optional<EdgeIdRange> find_unverified_ids(const std::vector<EarlierRows>& earlier_rows,
+                                                 std::int64_t first_number) const;
   std::optional<std::int64_t> find_own_first_number() const;
   std::int64_t find_unused_number() const;
   void refuse_excerpts(const std::vector<EarlierRows>& earlier_rows) const;
   void refuse_contained_period(const NumberedRows::File& file, EdgeIdRange numbers) const;
   void refuse_unrecorded_ids(const std::vector<EarlierRows>& earlier_rows) const;
   void refuse_ambiguous_rows() const;
+  void refuse_unconfirmed_number(std::int64_t first_number) const;
 
   ImportStreams& streams_;
   RowLookup& lookup_;
