@@ -163,6 +163,9 @@ One entry for each bug of 0.2.0, and for each that a fix caused: who found it, i
 - [LOSS-65: quarantined messages were replayed against their timestamps](LOSS-65-replay-against-timestamps.md)
 - [LOSS-66: `backup recover` does not refuse one old and one lagging replica of three (open)](LOSS-66-recovery-from-old-and-lagging-replicas.md)
 - [LOSS-67: a numbered import overwrote edges that 0.2.0 had loaded from an `id` column](LOSS-67-row-numbers-after-upgrade.md)
+- [LOSS-68: a replay omitted a quarantined upsert for an upsert that the source had dropped](LOSS-68-replay-after-a-dropped-upsert.md)
+- [LOSS-69: a numbered import of two edge types overwrote edges that 0.2.0 had loaded from an `id` column](LOSS-69-two-types-after-upgrade.md)
+- [LOSS-70: the suggested `--first-row-number` for an extended file overwrote edges that 0.2.0 had loaded from an `id` column](LOSS-70-extended-file-after-upgrade.md)
 - [WRONG-1: a deposed Kafka leader made stale data look fresh](WRONG-1-deposed-kafka-leader.md)
 - [WRONG-2: a gateway whose clocks stood still served old data as fresh](WRONG-2-frozen-gateway.md)
 - [WRONG-3: deleted nodes returned after a halt or an added partition](WRONG-3-node-deletes-after-halt.md)
@@ -432,6 +435,7 @@ One entry for each bug of 0.2.0, and for each that a fix caused: who found it, i
 - [PROMISE-111: `import` did not retry the first request of a sender thread](PROMISE-111-first-request-of-a-sender.md)
 - [PROMISE-112: an id of another label is still refused after an alias, a function or an aggregate](PROMISE-112-derived-ids-refused.md)
 - [PROMISE-113: a backup with many edge properties did not restore into an equal cluster](PROMISE-113-restore-of-a-large-schema.md)
+- [PROMISE-114: an undocumented refusal of a replay after a topic grew from one partition](PROMISE-114-replay-after-growth.md)
 - [TEST-1: `test_unread_responses_are_bounded` failed once in CI](TEST-1-unread-responses.md)
 - [TEST-2: The comparison with Neo4j accepted wrong results](TEST-2-neo4j-comparison-accepted-wrong-results.md)
 - [TEST-3: CI's recorded history checks no deadline or freshness](TEST-3-history-coverage.md)

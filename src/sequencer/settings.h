@@ -79,7 +79,8 @@ struct SequencerSettings {
     visitor.visit("snapshot_interval_ms", snapshot_interval_ms,
                   "Interval between the epochs at which the log can be trimmed.");
     visitor.visit("max_stream_count", max_stream_count,
-                  "Further streams are refused. Each takes up to 4.5 MB on a sequencer.");
+                  "Further streams are refused. Each takes up to 4.5 MB on a sequencer, and about "
+                  "260 bytes on a gateway while it is idle.");
     visitor.visit("max_metadata_bytes", max_metadata_bytes,
                   "Maximum size of source definitions and quarantined messages.");
     visitor.visit("max_split_node_count", max_split_node_count,
