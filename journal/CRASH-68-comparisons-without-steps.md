@@ -1,6 +1,6 @@
 # CRASH-68: a mapping's comparisons cost no steps, so one message blocked its source
 
-**Found by.** A model tester of the Kafka source. No release has it.
+**Found by.** A model tester of the Kafka source. No release has the fixed part.
 
 **Symptom.** With `any(i IN value.a WHERE i IN value.b)`, a message with 45,000 and 200,000 integers blocked the source for over 30 s, without an error. 0.2.0 quarantines it.
 

@@ -15,14 +15,7 @@ overrides a missing field, within that `CASE` or `coalesce` only.
 
 **Cost.** One allocation for each scope, in the second evaluation that follows a null; not measured.
 
-**Still open.**
-
-- LOSS-43: `coalesce(value.after.risk, value.before.risk)` erases the property for
-  `{"before": null, "after": {"risk2": 1}}` (an expected failure in `tests/known_bugs/test_kafka.py`). Conversely,
-  `coalesce(value.flag.reason, value.legacy)` keeps it for `{"flag": null}`: a field of a null counts only as the last operand.
-- LOSS-43: `coalesce(toFloat(value.a), toFloat(value.b))` erases the property for `{"a": "1,5", "b": null}`.
-- LOSS-43: the conditions `size([r IN value.rules WHERE r.action = 'block']) > 0` (after a renaming) and
-  `value.a > 100 OR value.a = 'unlimited'` (for `"500"`) skip the message silently.
-- PROMISE-30: `value['f'] = true OR value['f'] = 'true'` for `false`, and
-  `value.f = true OR toLower(toString(value.f)) = 'yes'` for `"no"`, were valid in 0.2.0 and are invalid.
-- `toInteger('')` makes a message invalid; the report found no upgrade step (`toIntegerOrNull`) in the changelog.
+**Related cases.** A missing field or a failed conversion in any operand of `coalesce`, and a list filter after a renaming, are fixed with
+[LOSS-43](LOSS-43-nested-fields-and-conversions.md). An `OR` that compares one field with several types is fixed with
+[LOSS-45](LOSS-45-text-alternative.md) and [PROMISE-56](PROMISE-56-field-of-several-types.md). By design, `coalesce(value.flag.reason, value.legacy)` keeps the
+property for `{"flag": null}`, and `toInteger('')` makes a message invalid.
