@@ -87,8 +87,9 @@ def test_stalled_checkpoint_does_not_delay_a_revocation(cluster: Cluster) -> Non
         def is_checkpoint_stalled() -> bool:
             reply = client.append_events([{"op": "upsert_node", "label": "A", "id": 1}])
             # A read lease blocks the node's open() for 45 s, and raises SIGIO here. The leases
-            # follow the current epoch, since the next checkpoint's epoch is not known.
-            for epoch in range(reply["epoch"], reply["epoch"] + 40):
+            # surround the current epoch: the next checkpoint is about retention_ms older, and the
+            # previous one has removed all earlier files.
+            for epoch in range(max(1, reply["epoch"] - 60), reply["epoch"] + 40):
                 path = Path(node["data_dir"]) / f"storage/checkpoints/{0:010}-{epoch:020}.tmp"
                 if path.exists():
                     continue
