@@ -6,6 +6,6 @@
 
 **Cause.** One change could take only a quarter of the available memory, and a restore sends the whole schema at once.
 
-**Fix.** The first edge types of a cluster may take all memory above the reserve. Later changes keep the quarter, since several can precede a node's next report.
+**Fix.** The first schema of a cluster may take all memory above the reserve. Later changes keep the quarter, since several can precede a node's next report.
 
 **Test.** `test_first_schema_may_take_all_memory_above_the_reserve`.

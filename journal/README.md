@@ -234,6 +234,7 @@ One entry for each bug of 0.2.0, and for each that a fix caused: who found it, i
 - [WRONG-63: after `backup recover`, a repeated numbered import stored its edges twice](WRONG-63-import-after-recovery.md)
 - [WRONG-64: a replayed upsert re-created a deleted node](WRONG-64-replay-after-a-delete.md)
 - [WRONG-65: a step limit or an error in a guard disabled the typing check](WRONG-65-failed-guard-disables-check.md)
+- [WRONG-66: `any()` in one `UNION` branch disables the typing check of another (open)](WRONG-66-quantifier-in-another-branch.md)
 - [CRASH-1: node deletes aborted every server, and again at each restart](CRASH-1-node-deletes-exhaust-memory.md)
 - [CRASH-2: deleting a hub while memory was short aborted all replicas](CRASH-2-hub-delete-exhausts-memory.md)
 - [CRASH-3: a schema change that added indexes aborted every server](CRASH-3-new-index-exhausts-memory.md)
@@ -307,6 +308,7 @@ One entry for each bug of 0.2.0, and for each that a fix caused: who found it, i
 - [CRASH-69: catalogs in history files were outside the memory bounds](CRASH-69-catalogs-in-history-files.md)
 - [CRASH-70: a follower with very little memory ends instead of lagging (open)](CRASH-70-small-follower.md)
 - [CRASH-71: many edge types without properties ended a storage node](CRASH-71-edge-types-in-each-replica.md)
+- [CRASH-72: thousands of empty indexes ended a storage node](CRASH-72-empty-indexes-in-each-replica.md)
 - [SEC-1: input after a TLS `close_notify` was buffered without a limit](SEC-1-input-after-close-notify.md)
 - [SEC-2: request headers alone made a gateway allocate gigabytes](SEC-2-declared-body-size.md)
 - [SEC-3: clients without a token blocked other clients](SEC-3-clients-without-a-token.md)

@@ -139,9 +139,9 @@ class Leader : private LeaderDependencies {
   // kThrottled if `catalog` and those of the retained epochs would take too much of a node's
   // memory.
   Status check_catalog_memory(const Catalog& catalog, bool excludes_reserve = false) const;
-  // kThrottled if the structures that each replica keeps for the edge types and properties which
-  // `catalog` adds to the open one would take too much of a node's memory.
-  Status check_edge_property_memory(const Catalog& catalog) const;
+  // kThrottled if the empty structures that each replica keeps for what `catalog` adds to the open
+  // schema would take too much of a node's memory.
+  Status check_replica_schema_memory(const Catalog& catalog) const;
   // For the catalog of a move or of a split node's delete.
   Status check_spare_catalog_memory() const;
   // Fails if `records` would end a split, and the catalog of that change does not fit.

@@ -31,8 +31,10 @@ constexpr std::uint64_t kMinDeferringCatalogBytes = std::uint64_t{64} << 10;
 // In each replica, for the property's column in RowLayout and its StringDictionary.
 constexpr std::uint64_t kBytesPerEdgeProperty = 128;
 constexpr std::uint64_t kBytesPerEdgeType = 1280;
+constexpr std::uint64_t kBytesPerEmptyIndex = 1024;
+constexpr std::uint64_t kBytesPerLabel = 320;
 // A smaller growth is left to the reserve.
-constexpr std::uint64_t kMinCheckedEdgePropertyBytes = std::uint64_t{1} << 20;
+constexpr std::uint64_t kMinCheckedSchemaBytes = std::uint64_t{1} << 20;
 // A larger growth waits for a node's headroom unless that node is silent for this long.
 constexpr Duration kHeadroomTimeout = 2s;
 
@@ -70,24 +72,31 @@ Status Leader::execute_command(const ExtendSchema& command) {
   }
   if (*catalog == get_open_catalog()) return {};
   RETURN_IF_ERROR(check_catalog_memory(*catalog));
-  RETURN_IF_ERROR(check_edge_property_memory(*catalog));
+  RETURN_IF_ERROR(check_replica_schema_memory(*catalog));
   open_.catalog = *std::move(catalog);
   return {};
 }
 
-Status Leader::check_edge_property_memory(const Catalog& catalog) const {
+Status Leader::check_replica_schema_memory(const Catalog& catalog) const {
   const Schema& previous = get_open_catalog().schema;
   const std::uint64_t type_count = catalog.schema.edge_types.size() - previous.edge_types.size();
   const std::uint64_t property_count =
       count_edge_properties(catalog.schema) - count_edge_properties(previous);
+  const std::uint64_t label_count = catalog.schema.labels.size() - previous.labels.size();
+  const std::uint64_t index_count =
+      count_indexes(catalog.schema) -
+      std::min(count_indexes(catalog.schema), count_indexes(previous));
+  const std::uint64_t bytes_per_replica =
+      label_count * kBytesPerLabel + index_count * kBytesPerEmptyIndex +
+      type_count * kBytesPerEdgeType + property_count * kBytesPerEdgeProperty;
   const std::string addition =
-      fmt::format("{} new edge types and {} new edge properties", type_count, property_count);
+      fmt::format("{} new labels, {} new indexes, {} new edge types and {} new edge properties",
+                  label_count, index_count, type_count, property_count);
   const MonotonicTime now = context.loop.get_time();
   for (const ServerDescriptor& server : catalog.topology.servers) {
     const std::uint64_t byte_count =
-        (type_count * kBytesPerEdgeType + property_count * kBytesPerEdgeProperty) *
-        catalog.topology.get_hosted_partitions(server.id).size();
-    if (byte_count < kMinCheckedEdgePropertyBytes) continue;
+        bytes_per_replica * catalog.topology.get_hosted_partitions(server.id).size();
+    if (byte_count < kMinCheckedSchemaBytes) continue;
     const RecordedHeadroom* headroom = progress.find_storage_headroom(server.id);
     if (headroom == nullptr || !headroom->is_current(now)) {
       if (progress.get_silence(server.id, now) >= kHeadroomTimeout) continue;
@@ -97,7 +106,7 @@ Status Leader::check_edge_property_memory(const Catalog& catalog) const {
     const Headroom& memory = headroom->resources.memory;
     // Several changes may precede the next report, but only one is the first, as in a restore.
     std::uint64_t usable_bytes = memory.available_bytes / kCatalogMemoryDivisor;
-    if (previous.edge_types.empty() && memory.available_bytes > memory.reserve_bytes)
+    if (previous.labels.empty() && memory.available_bytes > memory.reserve_bytes)
       usable_bytes = std::max(usable_bytes, memory.available_bytes - memory.reserve_bytes);
     if (memory.limit_bytes == 0 || byte_count <= usable_bytes) continue;
     return make_error(ErrorCode::kThrottled,
