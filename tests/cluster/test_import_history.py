@@ -1,5 +1,6 @@
 """`import` into a graph that earlier imports and live streams have written."""
 
+import re
 import subprocess
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -461,3 +462,49 @@ def test_unconfirmed_numbers_of_an_earlier_release_are_refused(
     run_import(upgraded, *numbered)
     run_import(upgraded, *write_edges(tmp_path / "b.csv", [5]))
     assert fetch_amounts(upgraded) == [1, 2, 5, 20, 30]
+
+
+@pytest.mark.parametrize("has_refunds", [False, True])
+def test_suggested_number_keeps_the_id_columns_of_an_earlier_release(
+    start_cluster, tmp_path: Path, has_refunds: bool
+) -> None:
+    refunds = write_refunds(tmp_path / "r.csv", [1, 2]) + ["--number-rows"]
+    upgraded = start_upgraded_cluster(start_cluster, refunds, 0, [1, 2, 3, 4])
+    arguments = write_edges(tmp_path / "a.csv", [101, 102])
+    if has_refunds:
+        run_import(upgraded, *refunds, "--first-row-number", 1)
+        arguments += write_refunds(tmp_path / "s.csv", [1, 7])
+    else:
+        arguments += write_edges(tmp_path / "b.csv", [102, 104])[1:]
+    refusal = get_refusal(upgraded, *arguments)
+    [number] = re.findall(r"--first-row-number (\d+) if all rows are", refusal)
+    run_import(upgraded, *arguments, "--first-row-number", number)
+    assert fetch_amounts(upgraded)[:6] == [10, 20, 30, 40, 101, 102]
+
+
+def test_corrected_file_keeps_the_other_files_of_an_earlier_release(
+    start_cluster, tmp_path: Path
+) -> None:
+    first = write_edges(tmp_path / "a.csv", [10, 20, 30])
+    second = write_edges(tmp_path / "b.csv", [40, 50, 60])
+    upgraded = start_upgraded_cluster(start_cluster, first + second[1:], 2, range(1, 7))
+    write_edges(tmp_path / "b.csv", [40, 51, 60])
+    extended = write_edges(tmp_path / "c.csv", [10, 20, 30, 35])
+    shortened = write_edges(tmp_path / "d.csv", [10, 30])
+    unrelated = write_edges(tmp_path / "e.csv", [70, 80, 90])
+    for arguments in (
+        second,
+        second + first[1:],
+        extended,
+        shortened + second[1:],
+        first + unrelated[1:],
+    ):
+        assert "of another file" in get_refusal(upgraded, *arguments, "--first-row-number", 1)
+        assert "the numbers of each of its files" in get_refusal(upgraded, *arguments)
+
+    assert "--first-row-number 1 if these" in get_refusal(upgraded, *first, *second[1:])
+    run_import(upgraded, *first, *second[1:], "--first-row-number", 1)
+    assert fetch_amounts(upgraded) == [10, 20, 30, 40, 51, 60]
+    write_edges(tmp_path / "b.csv", [40, 52, 60])
+    run_import(upgraded, *second, "--first-row-number", 4, "--force")
+    assert fetch_amounts(upgraded) == [10, 20, 30, 40, 52, 60]

@@ -97,6 +97,21 @@ const NumberedRows::File* find_overlapping_file(const NumberedRows& rows,
   return nullptr;
 }
 
+// A reservation has no row count per file, so only a repetition of all its files can be verified.
+bool has_unknown_file_offsets(const Reservation& other, const NumberedRows& rows) {
+  const std::vector<std::uint32_t>& hashes = other.row_hashes;
+  if (hashes.size() <= 2 * other.type_hashes.size() && hashes.size() < kMaxHashCount) return false;
+  if (hashes.size() >= kMaxHashCount || hashes.size() != 2 * rows.files.size() ||
+      other.number_count != rows.number_count) {
+    return true;
+  }
+  for (std::size_t index = 0; index < rows.files.size(); ++index) {
+    const auto& own_hashes = rows.files[index].outer_row_hashes;
+    if (own_hashes[0] != hashes[2 * index] && own_hashes[1] != hashes[2 * index + 1]) return true;
+  }
+  return false;
+}
+
 }  // namespace
 
 RowNumbering::RowNumbering(ImportStreams& streams, RowLookup& lookup, const ImportFiles& files)
@@ -189,7 +204,8 @@ std::vector<RowNumbering::EarlierRows> RowNumbering::list_earlier_rows(
       earlier_rows.push_back({.numbers = numbers,
                               .similar_file = file != rows_.files.end() ? &*file : nullptr,
                               .is_recovered = other.is_recovered(),
-                              .has_several_types = other.type_hashes.size() != 1});
+                              .has_several_types = other.type_hashes.size() != 1,
+                              .has_unknown_offsets = has_unknown_file_offsets(other, rows_)});
     }
   }
   std::ranges::stable_sort(earlier_rows, {},
@@ -219,16 +235,16 @@ std::optional<EdgeIdRange> RowNumbering::find_replaced_ids(
   // The earlier versions of a repeated file start at the same number.
   absl::flat_hash_set<std::pair<std::uint32_t, std::int64_t>> repeated_starts;
   for (const EarlierRows& earlier : earlier_rows) {
-    if (earlier.similar_file != nullptr &&
+    if (earlier.similar_file != nullptr && !earlier.has_unknown_offsets &&
         first_number + earlier.row_offset == earlier.numbers.min_id) {
       repeated_starts.emplace(earlier.numbers.type_hash, earlier.numbers.min_id);
     }
   }
   for (const EarlierRows& earlier : earlier_rows) {
-    if (!repeated_starts.contains(std::pair(earlier.numbers.type_hash, earlier.numbers.min_id)) &&
-        have_overlap(own_numbers, {earlier.numbers})) {
-      return earlier.numbers;
-    }
+    const bool is_repeated =
+        !earlier.has_unknown_offsets &&
+        repeated_starts.contains(std::pair(earlier.numbers.type_hash, earlier.numbers.min_id));
+    if (!is_repeated && have_overlap(own_numbers, {earlier.numbers})) return earlier.numbers;
   }
   for (const EdgeIdRange& range : list_id_ranges()) {
     if (have_overlap(own_numbers, {range})) return range;
@@ -310,9 +326,20 @@ std::optional<std::int64_t> RowNumbering::find_own_first_number() const {
               confirmed_numbers[0], confirmed_numbers[1]);
 }
 
+bool RowNumbering::has_first_file_of_type() const {
+  const std::vector<EarlierRows> earlier_rows = list_earlier_rows(false);
+  return std::ranges::any_of(rows_.files, [&](const NumberedRows::File& file) {
+    return file.row_count > 0 &&
+           std::ranges::none_of(earlier_rows, [&](const EarlierRows& earlier) {
+             return earlier.numbers.has_overlap({file.type_hash, 0, INT64_MAX});
+           });
+  });
+}
+
 std::int64_t RowNumbering::find_unused_number() const {
   Reservation own = make_reservation(1);
-  if (streams_.find_live_stream() || may_precede_unrecorded_ids(list_reservations())) {
+  if (streams_.find_live_stream() || may_precede_unrecorded_ids(list_reservations()) ||
+      (streams_.find_import_without_id_ranges() && has_first_file_of_type())) {
     const auto interval_index = static_cast<std::int64_t>(rows_.content_hash % kIntervalCount);
     own.first_number = kFirstIntervalStart + interval_index * kIntervalSize + 1;
   }
@@ -415,7 +442,11 @@ void RowNumbering::refuse_ambiguous_rows() const {
     const std::int64_t first_number = earlier.numbers.min_id - earlier.row_offset;
     std::string advice =
         "import that file by itself, with any additional rows in a file of their own";
-    if (first_number >= 0 && !find_replaced_ids(earlier_rows, first_number)) {
+    if (earlier.has_unknown_offsets) {
+      advice =
+          "that import did not record the numbers of each of its files, so to replace rows, pass "
+          "--force and the id of this command's first row as --first-row-number";
+    } else if (first_number >= 0 && !find_replaced_ids(earlier_rows, first_number)) {
       const std::optional<EdgeIdRange> ids = find_unverified_ids(earlier_rows, first_number);
       advice = ids ? fmt::format(
                          "import any additional rows as a file of their own, pass "
@@ -451,13 +482,7 @@ void RowNumbering::refuse_ambiguous_rows() const {
   }
   refuse_unrecorded_ids(earlier_rows);
   const std::optional<std::string> stream = streams_.find_import_without_id_ranges();
-  const auto is_first_of_type = [&](const NumberedRows::File& file) {
-    return file.row_count > 0 &&
-           std::ranges::none_of(earlier_rows, [&](const EarlierRows& earlier) {
-             return earlier.numbers.has_overlap({file.type_hash, 0, INT64_MAX});
-           });
-  };
-  if (stream && std::ranges::any_of(rows_.files, is_first_of_type)) {
+  if (stream && has_first_file_of_type()) {
     throw_error(kInvalid,
                 "the earlier import {} did not record its edge ids; pass a --first-row-number "
                 "above the ids that the edges already have",

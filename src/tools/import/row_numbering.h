@@ -35,7 +35,8 @@ class RowNumbering {
     const NumberedRows::File* overlapping_file =
         nullptr;  // Of `rows_`; has the first or last rows.
     bool is_recovered = false;
-    bool has_several_types = false;  // Then this type may have fewer rows than `numbers`.
+    bool has_several_types = false;    // Then this type may have fewer rows than `numbers`.
+    bool has_unknown_offsets = false;  // `numbers` spans files that `rows_` may not all repeat.
   };
 
   Reservation make_reservation(std::int64_t first_number) const;
@@ -53,6 +54,8 @@ class RowNumbering {
   std::optional<EdgeIdRange> find_unverified_ids(const std::vector<EarlierRows>& earlier_rows,
                                                  std::int64_t first_number) const;
   std::optional<std::int64_t> find_own_first_number() const;
+  // True if no earlier import has numbered rows of one of the edge types of `rows_`.
+  bool has_first_file_of_type() const;
   std::int64_t find_unused_number() const;
   void refuse_excerpts(const std::vector<EarlierRows>& earlier_rows) const;
   void refuse_contained_period(const NumberedRows::File& file, EdgeIdRange numbers) const;
