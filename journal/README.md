@@ -168,6 +168,7 @@ One entry for each bug of 0.2.0, and for each that a fix caused: who found it, i
 - [LOSS-70: the suggested `--first-row-number` for an extended file overwrote edges that 0.2.0 had loaded from an `id` column](LOSS-70-extended-file-after-upgrade.md)
 - [LOSS-71: the number that `import` suggested for new edges overwrote edges that 0.2.0 had loaded from an `id` column](LOSS-71-suggested-number-after-upgrade.md)
 - [LOSS-72: correcting the second file of a numbered import by 0.2.0 overwrote the first file's edges](LOSS-72-second-file-after-upgrade.md)
+- [LOSS-73: the advice for extended files of 0.2.0 overwrote the next import's edges](LOSS-73-advice-for-extended-files.md)
 - [WRONG-1: a deposed Kafka leader made stale data look fresh](WRONG-1-deposed-kafka-leader.md)
 - [WRONG-2: a gateway whose clocks stood still served old data as fresh](WRONG-2-frozen-gateway.md)
 - [WRONG-3: deleted nodes returned after a halt or an added partition](WRONG-3-node-deletes-after-halt.md)

@@ -444,8 +444,9 @@ void RowNumbering::refuse_ambiguous_rows() const {
         "import that file by itself, with any additional rows in a file of their own";
     if (earlier.has_unknown_offsets) {
       advice =
-          "that import did not record the numbers of each of its files, so to replace rows, pass "
-          "--force and the id of this command's first row as --first-row-number";
+          "that import did not record the numbers of each of its files, so import any additional "
+          "rows or files separately; only if each file has as many rows as before, replace them "
+          "with --force and the id of this command's first row as --first-row-number";
     } else if (first_number >= 0 && !find_replaced_ids(earlier_rows, first_number)) {
       const std::optional<EdgeIdRange> ids = find_unverified_ids(earlier_rows, first_number);
       advice = ids ? fmt::format(
