@@ -21,7 +21,8 @@ that enter them. Another query part that compares the same values shares its typ
 variables both get their labels later; an expression of parameters with over 256 subexpressions. Since WRONG-65, also mistyped ids beside an id of the right
 type that only an expensive or failing guard excludes, and an id whose own expression fails or exceeds its step limit in the check.
 Since PROMISE-109 and PROMISE-110, also a comparison under a negation, in an `OR` with another stored condition, in a searched `CASE`, in most loops, of lists or maps,
-or beside a guard that fails.
+or beside a guard that fails. A comparison also passes if another query part compares the same property with unknown values, such as those of `COLLECT {}`,
+or if one part has a quantifier's variable and the other a stored value; see WRONG-66.
 
 With `["0", "1"]`, `MATCH (a:Account) MATCH (n {id: $ids[a.id]}) MATCH (n:Account)` should fail. With `["0", 1]` it is correct and has a row in 0.2.0. The row of account 0 is the
 same in both, so a check in each row would refuse the correct query, as in PROMISE-49. The query would have to collect the types of all rows, on all

@@ -66,11 +66,12 @@ def test_label_test_refuses_mistyped_ids_in_any_condition(client: Client, condit
     assert reply.error_code == "EVALUATION_ERROR"
 
 
-@pytest.mark.xfail(strict=True, raises=UndetectedTypeError, reason="WRONG-66")
-def test_quantifier_does_not_disable_the_check_of_another_branch(client: Client) -> None:
+@pytest.mark.xfail(strict=True, raises=UndetectedTypeError, reason="WRONG-47")
+def test_unknown_values_do_not_disable_the_check_of_another_branch(client: Client) -> None:
     query = (
         "MATCH (n) WHERE n:Card AND n.id = $card RETURN n.id "
-        "UNION MATCH (n) WHERE n:Account AND any(x IN $accounts WHERE n.id = x) RETURN n.id"
+        "UNION WITH COLLECT { UNWIND $accounts AS id RETURN id } AS ids "
+        "MATCH (n) WHERE n:Account AND n.id IN ids RETURN n.id"
     )
     reply = client.post_query(query, {"card": 4111, "accounts": [1]})
     if reply.body.get("rows") == [[1]]:

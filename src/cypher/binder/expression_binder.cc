@@ -430,6 +430,7 @@ Expression QueryBinder::bind_iteration(const ExpressionSyntax& syntax) {
   iteration.variable = declare_local(syntax.name, get_element_type(operands[0].type));
   notes_.back().may_derive_from_parameter = may_derive_from_parameter(operands[0]);
   notes_.back().constants = list_noted_constants(operands[0], true);
+  notes_.back().origins = list_origins(operands[0]);
   if (syntax.kind == SyntaxKind::kReduce) {
     iteration.kind = ExpressionKind::kReduce;
     iteration.accumulator = declare_local(syntax.names[0], {});

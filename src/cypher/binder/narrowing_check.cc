@@ -187,6 +187,7 @@ std::vector<ComparedConstant> QueryBinder::list_noted_constants(const Expression
 
 void QueryBinder::note_constants(VariableId variable, const Expression& expression, bool is_list) {
   notes_[variable.value].constants = list_noted_constants(expression, is_list);
+  notes_[variable.value].origins = list_origins(expression);
   guard_tracker_.define_variable(variable, expression, is_list);
 }
 
@@ -219,6 +220,7 @@ void QueryBinder::note_column_constants(VariableId variable, const UnionQuery& q
 void QueryBinder::note_aggregated_constants(const AggregateCall& call) {
   using enum AggregateFunction;
   if (call.function != kMin && call.function != kMax && call.function != kCollect) return;
+  notes_[call.variable.value].origins = list_origins(call.arguments[0]);
   std::vector<ComparedConstant> constants =
       list_guarded_constants(call.arguments[0], guard_tracker_.get_part_index());
   if (call.function == kCollect) {
@@ -246,7 +248,8 @@ QueryBinder::ComparedOperand QueryBinder::make_compared_operand(const Expression
   if (constants.empty()) constants = list_typed_constant(expression, is_list);
   EvaluableExpression evaluable = guard_tracker_.make_evaluable(expression, is_list);
   const std::uint64_t hash = evaluable.expression ? evaluable.hash : hash_constants(constants);
-  return {std::move(constants), std::move(evaluable), is_list, get_operand_id(expression), hash};
+  return {std::move(constants),    std::move(evaluable), is_list, get_operand_id(expression), hash,
+          list_origins(expression)};
 }
 
 bool QueryBinder::collect_alternatives(const Expression& condition, PassedComparison& passed) {
@@ -403,7 +406,7 @@ void QueryBinder::add_narrowing_checks() {
   std::ranges::for_each(narrowed_comparisons_, add_comparison);
   for (const PassedComparison& passed : narrowed_comparisons_) {
     if (passed.is_exempt) continue;
-    // Values with the hash 0 are unknown, and may be those of any other comparison.
+    // Values with the hash 0 may be those of a comparison with any hash.
     const std::uint64_t hash = passed.alternatives[0].hash;
     auto sharing_comparisons = hash == 0 ? all_comparisons : comparisons_by_hash[0];
     if (hash != 0) {
@@ -421,7 +424,8 @@ void QueryBinder::add_narrowing_checks() {
 bool QueryBinder::shares_compared_values(const PassedComparison& passed,
                                          const PassedComparison& other) const {
   const auto is_same_operand = [](const ComparedOperand& left, const ComparedOperand& right) {
-    return left.hash == 0 || right.hash == 0 || left.hash == right.hash;
+    if (left.hash != 0 && right.hash != 0) return left.hash == right.hash;
+    return left.origins.empty() || right.origins.empty() || has_common_origin(left, right);
   };
   const Expression& property = other.property;
   const StaticType& declared_type = query_.variables[property.operands[0].variable.value].type;

@@ -48,6 +48,14 @@ class QueryBinder {
     VariableId variable;
   };
 
+  // An input from which the values of an expression are computed.
+  struct ValueOrigin {
+    enum class Kind : std::uint8_t { kLiteral, kParameter };
+    Kind kind = Kind::kLiteral;
+    // The hash of the literal, or the index of the parameter and the hashes of its nested keys.
+    std::vector<std::uint64_t> path;
+  };
+
   // What a property is compared with.
   struct ComparedOperand {
     std::vector<ComparedConstant> constants;  // Before any guard. Empty if unknown.
@@ -55,6 +63,7 @@ class QueryBinder {
     bool is_list = false;
     std::uint32_t operand_id = 0;
     std::uint64_t hash = 0;  // Equal for operands with the same values. 0 if they are unknown.
+    std::vector<ValueOrigin> origins;  // Empty if unknown.
   };
 
   // A conjunct that every row has passed, which compares a property with one of some constants.
@@ -80,6 +89,7 @@ class QueryBinder {
     std::vector<ComparedConstant> constants;  // The values that it can have, if they are known.
     std::size_t subquery_depth = 0;           // Of its declaration.
     std::size_t part_index = 0;               // Of its declaration; see GuardTracker.
+    std::vector<ValueOrigin> origins;         // Of its values. Empty if unknown.
     std::vector<PassedComparison> comparisons;
   };
 
@@ -271,6 +281,16 @@ class QueryBinder {
                              std::size_t column_index);
   // The result of min, max and collect consists of values of the argument.
   void note_aggregated_constants(const AggregateCall& call);
+
+  // value_origins.cc
+  // Literals count only if there is no other origin. Empty if an origin is unknown.
+  std::vector<ValueOrigin> list_origins(const Expression& expression) const;
+  // Appends the origins of the field of `expression` at `key_hashes`. False if one is unknown, or
+  // if `step_count` exceeds its limit.
+  bool collect_origins(const Expression& expression, std::vector<std::uint64_t> key_hashes,
+                       std::vector<ValueOrigin>& origins, std::size_t& step_count) const;
+  // True if an origin of one operand equals or contains an origin of the other.
+  static bool has_common_origin(const ComparedOperand& left, const ComparedOperand& right);
 
   std::string_view text_;
   const Schema& schema_;
