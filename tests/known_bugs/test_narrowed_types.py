@@ -83,8 +83,10 @@ def test_unknown_values_do_not_disable_the_check_of_another_branch(client: Clien
 @pytest.mark.parametrize(
     "clauses, expected_value",
     [
-        ("WITH n.id AS id WHERE id IN $ids RETURN id", "4111"),
-        ("AND coalesce(n.id, '') IN $ids RETURN n.id", "4111"),
+        ("AND n {.id} IN [x IN $ids | {id: x}] RETURN n.id", "4111"),
+        ("MATCH (m) WHERE m:Card AND coalesce(m.id, n.id) IN $ids[0..2] RETURN n.id", "4111"),
+        ("WITH n.id AS id WHERE NOT id = $id RETURN id", "4111"),
+        ("AND n.id = $ids[0] RETURN n.id UNION MATCH (n) WHERE n.id IN $ids[0..1] RETURN n.id", 1),
         ("RETURN $id IN collect(n.id)", False),
         ("RETURN n.id = $id", False),
         ("AND n.id <> $id RETURN n.id", "4111"),

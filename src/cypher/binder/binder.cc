@@ -49,6 +49,22 @@ Result<std::vector<Value>> resolve_parameters(const BoundQuery& query, const Val
 }
 
 BoundQuery QueryBinder::bind_statement(const QuerySyntax& syntax) {
+  {
+    QueryBinder first_pass(text_, schema_);
+    first_pass.is_first_pass_ = true;
+    try {
+      BoundQuery query = first_pass.run_pass(syntax);
+      if (!first_pass.has_ignored_narrowing_) return query;
+    } catch (const ErrorException&) {
+      // Otherwise the second pass decides whether the statement is valid.
+      if (!first_pass.has_ignored_narrowing_) throw;
+    }
+    unnarrowed_types_ = std::move(first_pass.unnarrowed_types_);
+  }
+  return run_pass(syntax);
+}
+
+BoundQuery QueryBinder::run_pass(const QuerySyntax& syntax) {
   query_.mode = syntax.mode;
   query_.query = bind_union(syntax, {}, query_.column_names);
   add_narrowing_checks();
@@ -225,6 +241,10 @@ const StaticType& QueryBinder::get_variable_type(VariableId variable) const {
 }
 
 void QueryBinder::narrow_variable(VariableId variable, StaticType type) {
+  if (is_first_pass_) {
+    has_ignored_narrowing_ = true;
+    return;
+  }
   narrowing_records_.push_back(
       {variable, std::exchange(notes_[variable.value].narrowed_type, std::move(type))});
 }

@@ -34,7 +34,7 @@ using ComparedValueReader =
 
 // Fails if values other than null pass the guards of `check`, but none has a comparable type.
 // Expensive guards are evaluated only if no value at all has such a type. Passes if the
-// evaluation of a guard fails.
+// evaluation of a guard fails; with `check.is_derived`, the guards are then ignored.
 Status check_alternatives(const AlternativesCheck& check, std::span<const Value> parameters,
                           ComparedValueReader read_value);
 

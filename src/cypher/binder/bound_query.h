@@ -280,8 +280,9 @@ struct AlternativesCheck {
   std::string description;  // Of the stored value.
   // Stored data may keep all rows from the comparison; see query/optimizer/deferred_checks.h.
   bool is_deferrable = false;
+  bool is_derived = false;         // Of a derived comparison; see check_alternatives.
   bool is_in_second_plan = false;  // It can no longer be deferred.
-  VariableId variable;             // The node or edge that has the stored value.
+  VariableId variable;             // The variable from which the stored value is read.
   // By Expression::operand_id of each compared operand: whether it is the list of an IN.
   std::map<std::uint32_t, bool> operands;
 };

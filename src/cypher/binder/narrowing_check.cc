@@ -135,8 +135,10 @@ Status check_alternatives(const AlternativesCheck& check, std::span<const Value>
   };
   std::optional<TypeSet> guarded_type = find_type(GuardMode::kStepLimited);
   if (!guarded_type) {
-    if (find_type(GuardMode::kIgnored).value_or(TypeSet()).is_empty()) return {};
+    const TypeSet unguarded_type = find_type(GuardMode::kIgnored).value_or(TypeSet());
+    if (unguarded_type.is_empty()) return {};
     guarded_type = find_type(GuardMode::kComplete);
+    if (!guarded_type && check.is_derived) guarded_type = unguarded_type;
   }
   const TypeSet type = guarded_type.value_or(TypeSet());
   if (type.is_empty()) return {};
@@ -310,15 +312,24 @@ void QueryBinder::check_narrowed_case(Expression& expression, std::uint32_t offs
   std::vector<Expression>& operands = expression.operands;
   const TypeSet narrowed_types = operands[0].type.types;
   const TypeSet declared_types = get_types_before_narrowing(operands[0]);
-  if (declared_types == narrowed_types) return check_simple_case(expression, offset);
-  PassedComparison passed = make_passed_comparison(offset);
-  passed.property = operands[0];
+  const TypeSet unnarrowed_types = exchange_operand_types(narrowed_types);
+  std::vector<Expression*> alternatives;
   for (std::size_t index = 1; index + 1 < operands.size(); index += 2) {
     operands[index].operand_id = ++operand_count_;
-    passed.alternatives.push_back(make_compared_operand(operands[index], false));
+    alternatives.push_back(&operands[index]);
   }
-  narrowed_comparisons_.push_back(std::move(passed));
-  operands[0].type.types = declared_types;
+  if (declared_types != narrowed_types) {
+    PassedComparison passed = make_passed_comparison(offset);
+    passed.property = operands[0];
+    for (const Expression* alternative : alternatives) {
+      passed.alternatives.push_back(make_compared_operand(*alternative, false));
+    }
+    narrowed_comparisons_.push_back(std::move(passed));
+    operands[0].type.types = declared_types;
+  } else if (note_derived_comparison(operands[0], operands[0].type, unnarrowed_types, alternatives,
+                                     false, offset)) {
+    operands[0].type.types = unnarrowed_types;
+  }
   check_simple_case(expression, offset);
   operands[0].type.types = narrowed_types;
 }
@@ -348,10 +359,14 @@ bool QueryBinder::check_narrowed_comparison(BinaryOperator comparison, Expressio
     widen_member_types(left);
     widen_member_types(right);
   }
+  if (is_string_comparison(comparison)) return check_comparison(comparison, left, right, offset);
+  const TypeSet left_types = exchange_operand_types(left.type.types);
+  const TypeSet right_types =
+      exchange_operand_types(is_in ? get_element_type(right.type).types : right.type.types);
   const TypeSet narrowed_types = property.type.types;
   const TypeSet declared_types = get_types_before_narrowing(property);
-  if (declared_types == narrowed_types || is_string_comparison(comparison)) {
-    return check_comparison(comparison, left, right, offset);
+  if (declared_types == narrowed_types) {
+    return check_derived_comparison(comparison, left, right, {left_types, right_types}, offset);
   }
   // Values that are unknown before the query runs pass, since no single row can show that none has
   // a narrowed type.
@@ -368,6 +383,9 @@ bool QueryBinder::check_narrowed_comparison(BinaryOperator comparison, Expressio
 bool QueryBinder::merge_narrowed_comparisons(std::size_t first_index,
                                              const Expression& disjunction) {
   if (first_index == narrowed_comparisons_.size()) return false;
+  if (narrowed_comparisons_[first_index].derived_types) {
+    return merge_derived_comparisons(first_index, disjunction);
+  }
   PassedComparison merged = make_passed_comparison(narrowed_comparisons_[first_index].offset);
   if (!collect_alternatives(disjunction, merged)) return false;
   narrowed_comparisons_.resize(first_index);
@@ -405,7 +423,7 @@ void QueryBinder::add_narrowing_checks() {
     std::ranges::for_each(notes.comparisons, add_comparison);
   std::ranges::for_each(narrowed_comparisons_, add_comparison);
   for (const PassedComparison& passed : narrowed_comparisons_) {
-    if (passed.is_exempt) continue;
+    if (passed.is_exempt && !passed.derived_types) continue;
     // Values with the hash 0 may be those of a comparison with any hash.
     const std::uint64_t hash = passed.alternatives[0].hash;
     auto sharing_comparisons = hash == 0 ? all_comparisons : comparisons_by_hash[0];
@@ -423,19 +441,25 @@ void QueryBinder::add_narrowing_checks() {
 
 bool QueryBinder::shares_compared_values(const PassedComparison& passed,
                                          const PassedComparison& other) const {
-  const auto is_same_operand = [](const ComparedOperand& left, const ComparedOperand& right) {
+  const bool is_derived = passed.derived_types || other.derived_types;
+  const auto is_same_operand = [&](const ComparedOperand& left, const ComparedOperand& right) {
     if (left.hash != 0 && right.hash != 0) return left.hash == right.hash;
-    return left.origins.empty() || right.origins.empty() || has_common_origin(left, right);
+    if (left.origins.empty() || right.origins.empty()) return !is_derived;
+    return has_common_origin(left, right);
   };
   const Expression& property = other.property;
-  const StaticType& declared_type = query_.variables[property.operands[0].variable.value].type;
-  return (passed.is_inequality ||
+  const auto get_unnarrowed_types = [&] {
+    if (other.derived_types) return *other.derived_types;
+    const StaticType& declared_type = query_.variables[property.operands[0].variable.value].type;
+    return get_declared_types(declared_type, property.name, schema_);
+  };
+  return (passed.is_inequality || passed.is_exempt ||
           (!other.is_inequality &&
            !guard_tracker_.is_nested_part(other.part_index, passed.part_index))) &&
-         property.name == passed.property.name &&
+         property.type.source == passed.property.type.source &&
+         (is_derived || property.name == passed.property.name) &&
          std::ranges::equal(passed.alternatives, other.alternatives, is_same_operand) &&
-         passed.property.type.types.is_subset_of(
-             get_declared_types(declared_type, property.name, schema_));
+         passed.property.type.types.is_subset_of(get_unnarrowed_types());
 }
 
 std::vector<ComparedConstant> QueryBinder::list_reaching_constants(
@@ -457,7 +481,10 @@ void QueryBinder::add_alternatives_check(
     const PassedComparison& passed, std::span<const PassedComparison* const> sharing_comparisons) {
   AlternativesCheck check{.description = passed.property.type.source,
                           .is_deferrable = passed.is_deferrable,
-                          .variable = passed.property.operands[0].variable};
+                          .is_derived = passed.derived_types.has_value(),
+                          .variable = passed.derived_types
+                                          ? passed.derived_variable.value_or(VariableId())
+                                          : passed.property.operands[0].variable};
   TypeSet& types = check.types.types_by_depth[0] = passed.property.type.types;
   const auto guards = guard_tracker_.list_guards(passed.part_index, passed.local_guards);
   std::size_t guarded_count = 0;

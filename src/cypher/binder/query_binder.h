@@ -31,6 +31,8 @@ class QueryBinder {
   // `text` and `schema` outlive the binder.
   QueryBinder(std::string_view text, const Schema& schema) : text_(text), schema_(schema) {}
 
+  // A statement that narrows a variable is bound twice. The first pass ignores the narrowing, and
+  // gives the second the types that the compared operands have without it.
   BoundQuery bind_statement(const QuerySyntax& syntax);
 
  private:
@@ -76,6 +78,10 @@ class QueryBinder {
     bool is_inequality = false;
     bool is_deferrable = false;  // See AlternativesCheck.
     bool is_exempt = false;      // It has no check, but shares its types with other query parts.
+    // Set for a derived comparison, whose `property` is any expression: its types without
+    // narrowing. With `is_exempt` it keeps its check, and takes the types of any query part.
+    std::optional<TypeSet> derived_types;
+    std::optional<VariableId> derived_variable;  // The only stored variable that it reads.
   };
 
   // What the binder knows of a variable besides its VariableInfo.
@@ -121,6 +127,7 @@ class QueryBinder {
   };
 
   // binder.cc
+  BoundQuery run_pass(const QuerySyntax& syntax);
   // A WITH at the start of a branch may import the variables of `importable`.
   UnionQuery bind_union(const QuerySyntax& syntax, const Scope& importable,
                         std::vector<std::string>& column_names);
@@ -282,6 +289,22 @@ class QueryBinder {
   // The result of min, max and collect consists of values of the argument.
   void note_aggregated_constants(const AggregateCall& call);
 
+  // derived_comparisons.cc
+  // Records `types` in the first pass. The second makes the same sequence of calls, and gets the
+  // recorded types.
+  TypeSet exchange_operand_types(TypeSet types);
+  // As check_narrowed_comparison, for operands other than a property of a narrowed variable.
+  // `unnarrowed_types` are those of both operands, or of the elements of the list of an IN.
+  bool check_derived_comparison(BinaryOperator comparison, Expression& left, Expression& right,
+                                std::pair<TypeSet, TypeSet> unnarrowed_types, std::uint32_t offset);
+  // Notes that one of `alternatives` must have a type of `stored_type`, which is that of `stored`
+  // or of its elements. False if narrowing has excluded no type, or if that check is not possible.
+  bool note_derived_comparison(const Expression& stored, const StaticType& stored_type,
+                               TypeSet unnarrowed_types, std::span<Expression* const> alternatives,
+                               bool is_list, std::uint32_t offset);
+  // As merge_narrowed_comparisons, for derived comparisons.
+  bool merge_derived_comparisons(std::size_t first_index, const Expression& disjunction);
+
   // value_origins.cc
   // Literals count only if there is no other origin. Empty if an origin is unknown.
   std::vector<ValueOrigin> list_origins(const Expression& expression) const;
@@ -303,6 +326,10 @@ class QueryBinder {
   std::set<std::string> map_keys_;  // Of all maps that the text has written so far.
   absl::flat_hash_map<std::string_view, std::uint32_t> parameter_indexes_;
   std::deque<std::string> call_column_names_;  // Scopes also point into these.
+  std::vector<TypeSet> unnarrowed_types_;      // See exchange_operand_types.
+  std::size_t unnarrowed_type_index_ = 0;
+  bool is_first_pass_ = false;
+  bool has_ignored_narrowing_ = false;
   GuardTracker guard_tracker_;
   Scope scope_;
   Scope outer_scope_;  // What the current subquery imports; visible in all its clauses.
