@@ -12,6 +12,7 @@ An operand without a hash shares types only with one that has a common origin.
 **Rejected.** Hashing the variable as an element of its list, which was not built. It would refuse `any(r IN $rows WHERE n.id = r.id)` beside `n.id = $rows[0].id`.
 
 **Cost.** As with `IN`, branches that divide one list by label must get it under one parameter name.
+A subscript, as in `$ids['cards']`, counts as the whole parameter.
 An operand of unknown origin, which reads stored data or `COLLECT {}`, still shares its types; that is part of WRONG-47.
 
 **Test.** The four cases from "a quantifier over another parameter does not share its type" on in `tests/queries/typing.cases`.
