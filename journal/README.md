@@ -449,3 +449,4 @@ One entry for each bug of 0.2.0, and for each that a fix caused: who found it, i
 - [TEST-6: a console test lost its double click under load](TEST-6-double-click-under-load.md)
 - [TEST-7: stopping a mock broker could abort the test process](TEST-7-mock-broker-aborts.md)
 - [TEST-8: a test could miss every checkpoint that it meant to stall](TEST-8-checkpoint-removes-leased-files.md)
+- [TEST-9: a test's memory limit ignored the threads of a restart](TEST-9-thread-stacks-after-a-restart.md)

@@ -41,6 +41,9 @@ def start_limited_cluster(start_cluster: Callable[..., Cluster]) -> Cluster:
     cluster.signal_nodes([sequencer_id], signal.SIGKILL)
     cluster.start_node(sequencer_id)
     cluster.wait_until_healthy()
+    # Recovery starts a varying number of threads, whose stacks count towards RLIMIT_DATA.
+    pid = cluster.get_node(node["id"])["pid"]
+    set_memory_limit(pid, compute_limit_bytes(pid, 200 << 20))
     return cluster
 
 
