@@ -237,7 +237,7 @@ One entry for each bug of 0.2.0, and for each that a fix caused: who found it, i
 - [WRONG-63: after `backup recover`, a repeated numbered import stored its edges twice](WRONG-63-import-after-recovery.md)
 - [WRONG-64: a replayed upsert re-created a deleted node](WRONG-64-replay-after-a-delete.md)
 - [WRONG-65: a step limit or an error in a guard disabled the typing check](WRONG-65-failed-guard-disables-check.md)
-- [WRONG-66: `any()` in one `UNION` branch disables the typing check of another (open)](WRONG-66-quantifier-in-another-branch.md)
+- [WRONG-66: `any()` in one `UNION` branch disabled the typing check of another](WRONG-66-quantifier-in-another-branch.md)
 - [CRASH-1: node deletes aborted every server, and again at each restart](CRASH-1-node-deletes-exhaust-memory.md)
 - [CRASH-2: deleting a hub while memory was short aborted all replicas](CRASH-2-hub-delete-exhausts-memory.md)
 - [CRASH-3: a schema change that added indexes aborted every server](CRASH-3-new-index-exhausts-memory.md)
@@ -438,7 +438,7 @@ One entry for each bug of 0.2.0, and for each that a fix caused: who found it, i
 - [PROMISE-109: negations, tuples and alternatives were refused beside a label test](PROMISE-109-negated-and-alternative-ids-refused.md)
 - [PROMISE-110: a guard above the step limit made the typing check refuse a correct query](PROMISE-110-expensive-guard-refuses-query.md)
 - [PROMISE-111: `import` did not retry the first request of a sender thread](PROMISE-111-first-request-of-a-sender.md)
-- [PROMISE-112: an id of another label is still refused after an alias, a function or an aggregate](PROMISE-112-derived-ids-refused.md)
+- [PROMISE-112: an id of another label was refused after an alias, a function or an aggregate](PROMISE-112-derived-ids-refused.md)
 - [PROMISE-113: a backup with many edge properties did not restore into an equal cluster](PROMISE-113-restore-of-a-large-schema.md)
 - [PROMISE-114: an undocumented refusal of a replay after a topic grew from one partition](PROMISE-114-replay-after-growth.md)
 - [TEST-1: `test_unread_responses_are_bounded` failed once in CI](TEST-1-unread-responses.md)
