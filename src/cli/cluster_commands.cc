@@ -35,8 +35,9 @@ struct ClusterOptions {
 
 ClusterConfig plan_local_cluster(const LayoutOptions& layout) {
   const auto cpu_count = static_cast<std::uint32_t>(count_available_cpus());
-  ClusterConfig config =
-      get_or_throw(plan_cluster(layout, {{"127.0.0.1"}}, cpu_count / kCpusPerGateway));
+  ClusterConfig config = parse_arguments([&] {
+    return get_or_throw(plan_cluster(layout, {{"127.0.0.1"}}, cpu_count / kCpusPerGateway));
+  });
   const auto storage_node_count = std::ranges::count_if(
       config.nodes, [](const NodeConfig& node) { return node.server.is_storage; });
   // One replica of each partition is then enough to use every CPU.
@@ -143,7 +144,9 @@ void apply_options_to_existing(LocalCluster& cluster, const ClusterOptions& opti
     }
   }
   ClusterConfig config = cluster.get_config();
-  get_or_throw(parse_setting_assignments(options.layout.setting_assignments, config.settings));
+  parse_arguments([&] {
+    get_or_throw(parse_setting_assignments(options.layout.setting_assignments, config.settings));
+  });
   if (config.settings != cluster.get_config().settings) cluster.store_config(std::move(config));
 }
 

@@ -6,6 +6,7 @@
 #include <memory>
 
 #include "base/result.h"
+#include "tools/usage_error.h"
 
 namespace epochgraph {
 

@@ -81,8 +81,7 @@ std::map<std::string, std::string> generate_credentials(const GenerateOptions& o
   std::set<std::string> hosts(options.certificate_hosts.begin(), options.certificate_hosts.end());
   for (const std::string& host : hosts) {
     if (!is_valid_host(host))
-      throw_error(ErrorCode::kInvalidRequest, "{} is not a host name or an IP address",
-                  quote_text(host));
+      throw UsageError(fmt::format("{} is not a host name or an IP address", quote_text(host)));
   }
   for (const NodeConfig& node : config.nodes) {
     if (node.server.is_gateway) hosts.insert(get_host(node.server.http_address));

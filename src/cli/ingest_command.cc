@@ -48,7 +48,7 @@ bool read_standard_input(std::string& text) {
 }
 
 void ingest_events(const IngestOptions& options) {
-  if (options.stream.empty()) throw_error(ErrorCode::kInvalidRequest, "--stream is empty");
+  if (options.stream.empty()) throw UsageError("--stream is empty");
   std::optional<InputFile> file;
   if (options.path != "-") file.emplace(options.path, "");
   const std::string source_name = file ? options.path : "standard input";

@@ -60,6 +60,9 @@ int main(int argument_count, char** arguments) {
     app.parse(argument_count, arguments);
   } catch (const CLI::ParseError& error) {
     return app.exit(error) == 0 ? 0 : 2;
+  } catch (const UsageError& error) {
+    print_error(error.what());
+    return 2;
   } catch (const std::exception& error) {
     print_error(error.what());
     return 1;

@@ -4,6 +4,7 @@
 #include "base/text.h"
 #include "tools/import/csv_parser.h"
 #include "tools/json_document.h"
+#include "tools/usage_error.h"
 
 namespace epochgraph {
 namespace {
@@ -21,9 +22,10 @@ QuerySession::QuerySession(const QuerySessionOptions& options)
       parameters_[std::string(name)] = simdjson::minify(value);
     }
   } catch (const simdjson::simdjson_error&) {
-    throw_error(ErrorCode::kInvalidRequest, "--params must be a JSON object");
+    throw UsageError("--params must be a JSON object");
   }
-  for (const std::string& assignment : options.parameter_assignments) set_parameter(assignment);
+  for (const std::string& assignment : options.parameter_assignments)
+    parse_arguments([&] { set_parameter(assignment); });
 }
 
 void QuerySession::set_parameter(std::string_view assignment) {

@@ -223,7 +223,8 @@ void recover_backup(const RecoverOptions& options) {
     if (is_restore_stream(name) || is_import_stream(name)) continue;
     advance_stream(name, event.seq, event.hash, manifest);
   }
-  for (const std::string& argument : options.positions) raise_position(argument, manifest);
+  for (const std::string& argument : options.positions)
+    parse_arguments([&] { raise_position(argument, manifest); });
   export_partitions(plan, options.output_directory, manifest);
   write_backup_manifest(options.output_directory, manifest);
   directory.remove_lock_file();

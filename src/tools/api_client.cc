@@ -8,6 +8,7 @@
 #include "base/text.h"
 #include "io/input_file.h"
 #include "tools/json_document.h"
+#include "tools/usage_error.h"
 
 namespace epochgraph {
 namespace {
@@ -92,13 +93,17 @@ ApiClient::ApiClient(const ClientOptions& options, std::size_t first_url_index) 
   const std::string token = load_token(options);
   std::size_t tls_url_count = 0;
   for (const std::string& url : options.urls) {
+    // Without the scheme https, only the syntax is checked.
+    const std::string plain_url =
+        url.starts_with("https://") ? url.substr(url.find("//") + 2) : url;
+    parse_arguments([&] { get_or_throw(parse_endpoint(plain_url, "")); });
     HttpEndpoint endpoint = get_or_throw(parse_endpoint(
         complete_url(url, !options.ca_file.empty(), !token.empty()), options.ca_file));
     tls_url_count += endpoint.tls ? 1 : 0;
     endpoint.token = token;
     clients_.push_back(std::make_unique<HttpClient>(std::move(endpoint)));
   }
-  if (clients_.empty()) throw_error(ErrorCode::kInvalidRequest, "--url is empty");
+  if (clients_.empty()) throw UsageError("--url is empty");
   if (!token.empty() && tls_url_count > 0 && tls_url_count < clients_.size()) {
     throw_error(
         ErrorCode::kInvalidRequest,

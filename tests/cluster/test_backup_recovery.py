@@ -317,9 +317,9 @@ def test_lost_kafka_source_cannot_skip_the_outage(
 def test_directories_that_may_lack_acknowledged_events_are_refused(
     start_cluster: StartCluster, tmp_path: Path
 ) -> None:
-    def assert_refusal(directories: list[Path], message: str, *flags: str) -> None:
+    def assert_refusal(directories: list[Path], message: str, *flags: str, status: int = 1) -> None:
         result = run_recovery(directories, tmp_path / "backup", *flags, check=False)
-        assert result.returncode == 1 and message in result.stderr, result.stderr
+        assert result.returncode == status and message in result.stderr, result.stderr
         assert not (tmp_path / "backup/manifest").exists()
 
     cluster = start_cluster(partitions=2, replicas=3, storage_nodes=3, sequencers=1)
@@ -338,7 +338,7 @@ def test_directories_that_may_lack_acknowledged_events_are_refused(
     assert_refusal([sequencer], "no directory has a replica")
     assert_refusal([directories[0]] * 2, "a majority of the replicas of partition 0 is missing")
     assert_refusal([*old_directories, sequencer], "which was closed")
-    assert_refusal(directories, "STREAM=SEQ", "--position", "events")
+    assert_refusal(directories, "STREAM=SEQ", "--position", "events", status=2)
     other = start_cluster(partitions=1, replicas=1, sequencers=1)
     other.stop_nodes()
     assert_refusal(directories + list_directories(other, "storage"), "another cluster")
