@@ -33,6 +33,7 @@ struct ImportOptions {
   std::size_t thread_count = get_default_sender_count();
   std::uint32_t retry_seconds = 60;
   bool is_forced = false;
+  bool are_ids_forced = false;
   bool is_dry_run = false;
 };
 
@@ -138,8 +139,8 @@ Acknowledgement load_events(const ImportOptions& options, const ImportFiles& fil
 void import_files(const ImportOptions& options) {
   const auto start_time = std::chrono::steady_clock::now();
   const Duration retry_duration = options.retry_seconds * 1s;
-  const CsvOptions csv = resolve_csv_options(options);
-  const std::vector<ImportSource> sources = parse_sources(options);
+  const CsvOptions csv = parse_arguments([&] { return resolve_csv_options(options); });
+  const std::vector<ImportSource> sources = parse_arguments([&] { return parse_sources(options); });
   ApiClient client(options.client);
   const Schema schema = get_or_throw(parse_schema_json(
       get_or_throw(client.send_with_retries({"GET", "/v1/schema"}, retry_duration))));
@@ -153,12 +154,13 @@ void import_files(const ImportOptions& options) {
   ImportStreams streams(client, retry_duration);
   RowLookup lookup(client, retry_duration);
   RowNumbering numbering(streams, lookup, files);
-  if (!options.is_forced) {
-    streams.refuse_live_streams();
-    numbering.refuse_reserved_ids();
-  }
+  if (!options.is_forced) streams.refuse_live_streams();
+  // Every import beside a live stream needs --force, so there it says nothing about the ids.
+  const bool checks_ids =
+      !options.are_ids_forced && (!options.is_forced || streams.find_live_stream());
+  if (checks_ids) numbering.refuse_reserved_ids();
   if (numbering.has_numbered_rows()) {
-    if (options.first_row_number && !options.is_forced)
+    if (options.first_row_number && checks_ids)
       numbering.check_requested_number(*options.first_row_number);
     const std::int64_t first_number = numbering.reserve_row_numbers(options.first_row_number);
     files.set_first_row_number(first_number);
@@ -239,8 +241,11 @@ void add_import_command(CLI::App& app) {
       ->type_name("TYPE:FROM_LABEL:TO_LABEL=FILE");
   add_client_options(command, options.client);
   command.add_flag("--dry-run", options.is_dry_run, "Only validate the files");
-  command.add_flag("--force", options.is_forced,
-                   "Import although rows may overwrite live streams' values or other edges");
+  command.add_flag(
+      "--force", options.is_forced,
+      "Import although rows may overwrite live streams' values; without one, as --force-ids");
+  command.add_flag("--force-ids", options.are_ids_forced,
+                   "Import although edge ids may be those of other files");
   add_thread_option(command, options.thread_count, "Blocks in flight");
   add_retry_option(command, options.retry_seconds);
   add_format_options(command, options);

@@ -198,3 +198,23 @@ def test_gateways_share_the_timeout_of_a_query() -> None:
         result = run_command("query", *arguments, check=False)
     assert result.returncode == 1 and "UNAVAILABLE" in result.stderr
     assert timeouts_ms == [1500, 500, 500]
+
+
+@pytest.mark.parametrize(
+    "arguments",
+    [
+        ["import"],
+        ["import", "--nodes", "foo"],
+        ["import", "--nodes", "A=a.csv", "--delimiter", "ab"],
+        ["query", "RETURN 1", "--param", "x"],
+        ["query", "RETURN 1", "--params", "[]"],
+        ["status", "--url", "http://127.0.0.1:port"],
+    ],
+)
+def test_invalid_arguments_exit_with_2(cluster: Cluster, arguments: list[str]) -> None:
+    assert run_command(*arguments, "--url", cluster.get_url(), check=False).returncode == 2
+
+
+def test_invalid_setting_exits_with_2(tmp_path) -> None:
+    arguments = ["--dir", tmp_path / "cluster", "--set", "foo"]
+    assert run_command("cluster", "start", *arguments, check=False).returncode == 2

@@ -101,7 +101,7 @@ def test_row_numbers_continue_past_the_stream_limit_of_the_status(cluster, tmp_p
     def add_streams(group: int) -> None:
         client = cluster.create_client()
         for index in range(21):
-            reply = client.post_events(f"import-{group:08}{index:08}-run1", [{"op": "noop"}], 1)
+            reply = client.post_events(f"import-{group:08}{index:08}-run1-AA", [{"op": "noop"}], 1)
             reply.get_success_body()
 
     run_import(cluster, *write_numbered_file(tmp_path / "a.csv", [1]))
@@ -117,7 +117,9 @@ def test_unrecorded_row_numbers_need_a_first_number(cluster, tmp_path):
     assert "--first-row-number" in run_import(cluster, *arguments, check=False).stderr
     run_import(cluster, *arguments, "--first-row-number", 100)
     run_import(cluster, *write_numbered_file(tmp_path / "b.csv", [2]))
-    assert fetch_amounts(cluster) == {100: 1, 101: 2}
+    first, second = sorted(fetch_amounts(cluster).items())
+    # The earlier import may have used the id 101.
+    assert first == (100, 1) and second[0] > 4 * 10**15 and second[1] == 2
 
 
 def test_timestamp_formats_apply_to_their_columns(cluster, tmp_path):
@@ -236,7 +238,7 @@ def test_encoding_of_one_file_does_not_garble_another(cluster, tmp_path) -> None
     (tmp_path / "b.tsv").write_text('id\tname\n2\t"Zoë\n', "utf-8")
     arguments = ["--nodes", f"Account={tmp_path}/a.csv", f"Account={tmp_path}/b.tsv"]
     result = run_import(cluster, *arguments, "--encoding", "windows-1252", check=False)
-    assert result.returncode == 1 and "--encoding FILE=windows-1252" in result.stderr
+    assert result.returncode == 2 and "--encoding FILE=windows-1252" in result.stderr
     run_import(cluster, *arguments, "--encoding", "a.csv=windows-1252", "--quoting", "none")
     rows = cluster.create_client().fetch_rows("MATCH (a:Account) RETURN a.name ORDER BY a.id")
     assert rows == [["Zoë"], ['"Zoë']]

@@ -4,6 +4,7 @@ from pathlib import Path
 
 import pytest
 
+from cluster.test_import_history import fetch_amounts, start_upgraded_cluster, write_edges
 from cluster.test_import_shared_rows import import_files
 from harness.cluster import run_command
 from harness.import_tokens import SCHEMA, count_edges, import_amounts, start_cluster_with_tokens
@@ -48,3 +49,18 @@ def test_short_overlap_in_another_order_is_refused(start_cluster, tmp_path: Path
     cluster.create_client().put_schema(SCHEMA)
     first, second = (["amount"], list(range(200))), (["amount"], list(range(399, 194, -1)))
     assert import_files(cluster, tmp_path, first, second) != ""
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="WRONG-69")
+@pytest.mark.parametrize(
+    ("reservation_seq", "amounts"), [(2, [11, 21, 31]), (0, [1, 2, 10, 20, 30, 41, 42])]
+)
+def test_changed_file_of_an_earlier_release_is_not_added_again(
+    start_cluster, tmp_path: Path, reservation_seq: int, amounts: list[int]
+) -> None:
+    numbered = write_edges(tmp_path / "a.csv", [10, 20, 30])
+    upgraded = start_upgraded_cluster(start_cluster, numbered, reservation_seq, [1, 2, 3])
+    command = ["import", "--url", upgraded.get_url()]
+    run_command(*command, *write_edges(tmp_path / "b.csv", [90]), "--first-row-number", 4)
+    run_command(*command, *write_edges(tmp_path / "a.csv", amounts), check=False)
+    assert len(fetch_amounts(upgraded)) <= len(amounts) + 1

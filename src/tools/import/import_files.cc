@@ -434,7 +434,8 @@ absl::flat_hash_map<std::uint64_t, std::size_t> ImportFiles::find_numbered_rows(
     if (!mappings_[task.file_index].has_row_numbers()) return;
     const auto look_up_row = [&](const std::vector<CsvCell>& cells, std::string_view event) {
       const NumberedRowHashes row = hash_numbered_row(cells, event);
-      for (const std::uint64_t hash : {row.cell_hash, row.event_hash}) {
+      const std::uint64_t outer_row_hash = hash_numbered_event(event.substr(0, event.find('\n')));
+      for (const std::uint64_t hash : {row.cell_hash, row.event_hash, outer_row_hash}) {
         if (!hashes.contains(hash)) continue;
         const std::lock_guard lock(mutex);
         std::size_t& file_index = file_indexes.emplace(hash, task.file_index).first->second;

@@ -68,8 +68,8 @@ class ImportFiles {
   NumberedRows describe_numbered_rows() const;
   // One for each edge type whose id columns hold numbers.
   std::vector<EdgeIdRange> list_id_ranges() const;
-  // Reads the files again. Maps each of `hashes` that is the cell_hash or event_hash of a numbered
-  // row to the index of the first such file.
+  // Reads the files again. Maps each of `hashes` that is the cell_hash, event_hash or
+  // hash_numbered_event of a numbered row to the index of the first such file.
   absl::flat_hash_map<std::uint64_t, std::size_t> find_numbered_rows(
       const absl::flat_hash_set<std::uint64_t>& hashes) const;
   // Reads the files again. Returns the paths of two files, of which the first has the first two or

@@ -15,9 +15,11 @@ std::string quote_name(const std::string& name) {
   return "`" + absl::StrReplaceAll(name, {{"`", "``"}}) + "`";
 }
 
-// Writes the fields "query" and "params". The query returns the id of an edge that equals `event`.
+// Writes the fields "query" and "params". The query returns the ids of edges that match `event`.
 void write_lookup_query(const CsvHeader& header, const std::string& event, EdgeIdRange numbers,
-                        bool may_lack_values, JsonWriter& writer) {
+                        RowLookup::Comparison comparison, std::size_t max_count,
+                        JsonWriter& writer) {
+  const bool may_lack_values = comparison == RowLookup::Comparison::kStoredValues;
   const ImportSource& source = header.get_source();
   const JsonDocument document(event);
   std::string query = fmt::format(
@@ -30,6 +32,7 @@ void write_lookup_query(const CsvHeader& header, const std::string& event, EdgeI
   writer.write_key("min_id").write_integer(numbers.min_id);
   writer.write_key("max_id").write_integer(numbers.max_id);
   for (std::size_t index = header.get_key_count(); index < header.get_targets().size(); ++index) {
+    if (comparison == RowLookup::Comparison::kNoValues) break;
     const PropertyDefinition& property = header.get_targets()[index];
     JsonElement value;
     if (document["props"][property.name].get(value) != simdjson::SUCCESS) continue;
@@ -50,8 +53,8 @@ void write_lookup_query(const CsvHeader& header, const std::string& event, EdgeI
     }
     query += may_lack_values ? fmt::format(" OR {} IS NULL)", stored_value) : ")";
   }
-  writer.end_object().write_key("query").write_string(query +
-                                                      " RETURN toIntegerOrNull(e.id) LIMIT 1");
+  writer.end_object().write_key("query").write_string(
+      fmt::format("{} RETURN toIntegerOrNull(e.id) LIMIT {}", query, max_count));
 }
 
 }  // namespace
@@ -59,10 +62,19 @@ void write_lookup_query(const CsvHeader& header, const std::string& event, EdgeI
 std::optional<std::int64_t> RowLookup::find_equal_edge(const CsvHeader& header,
                                                        const std::string& event,
                                                        EdgeIdRange numbers, bool may_lack_values) {
-  if (is_forbidden_) return std::nullopt;
+  const std::vector<std::int64_t> ids =
+      list_edge_ids(header, event, numbers,
+                    may_lack_values ? Comparison::kStoredValues : Comparison::kAllValues, 1);
+  return ids.empty() ? std::nullopt : std::optional(ids.front());
+}
+
+std::vector<std::int64_t> RowLookup::list_edge_ids(const CsvHeader& header,
+                                                   const std::string& event, EdgeIdRange numbers,
+                                                   Comparison comparison, std::size_t max_count) {
+  if (is_forbidden_) return {};
   std::string body;
   JsonWriter writer(body);
-  write_lookup_query(header, event, numbers, may_lack_values, writer.begin_object());
+  write_lookup_query(header, event, numbers, comparison, max_count, writer.begin_object());
   writer.write_key(min_epoch_ ? "min_epoch" : "max_staleness_ms")
       .write_unsigned(min_epoch_.value_or(0));
   writer.write_key("timeout_ms").write_integer(10'000).end_object();
@@ -72,7 +84,7 @@ std::optional<std::int64_t> RowLookup::find_equal_edge(const CsvHeader& header,
     const Error& error = reply.get_error();
     // The row may exceed the limits of a query, and still be a valid event.
     if (error.code == ErrorCode::kRequestTooLarge || error.code == ErrorCode::kLimitExceeded)
-      return std::nullopt;
+      return {};
     if (error.code != ErrorCode::kForbidden) {
       throw_error(error.code,
                   "{}: the lookup of its rows among earlier imports failed: {}; try again, or pass "
@@ -83,13 +95,15 @@ std::optional<std::int64_t> RowLookup::find_equal_edge(const CsvHeader& header,
     fmt::print(stderr,
                "note: the token may not query, so a short excerpt of an earlier file is recognized "
                "only by its timestamps\n");
-    return std::nullopt;
+    return {};
   }
   const JsonDocument document(*reply);
   if (!min_epoch_) min_epoch_ = document["epoch"].get_uint64().value();
-  const simdjson::dom::array rows = get_array(document["rows"]);
-  if (rows.size() == 0) return std::nullopt;
-  return rows.at(0).at(0).get_int64().value();
+  std::vector<std::int64_t> ids;
+  for (const JsonElement row : get_array(document["rows"]))
+    ids.push_back(row.at(0).get_int64().value());
+  std::ranges::sort(ids);
+  return ids;
 }
 
 std::optional<std::int64_t> RowLookup::find_repeated_edge(const SampledRows& rows,

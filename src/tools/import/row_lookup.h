@@ -5,6 +5,7 @@
 #include <cstdint>
 #include <optional>
 #include <string>
+#include <vector>
 
 #include "tools/api_client.h"
 #include "tools/import/import_files.h"
@@ -13,6 +14,9 @@ namespace epochgraph {
 
 class RowLookup {
  public:
+  // What an edge must have in common with a row, besides its endpoints.
+  enum class Comparison : std::uint8_t { kAllValues, kStoredValues, kNoValues };
+
   // `client` outlives this object.
   RowLookup(ApiClient& client, Duration retry_duration)
       : client_(client), retry_duration_(retry_duration) {}
@@ -26,6 +30,10 @@ class RowLookup {
   std::optional<std::int64_t> find_successive_edges(const SampledRows& rows,
                                                     const std::vector<std::uint64_t>& hashes,
                                                     EdgeIdRange numbers);
+  // The ids in `numbers` of at most `max_count` edges that match `event`, in ascending order.
+  std::vector<std::int64_t> list_edge_ids(const CsvHeader& header, const std::string& event,
+                                          EdgeIdRange numbers, Comparison comparison,
+                                          std::size_t max_count = 10'000);
   // Whether a lookup has shown that the token may not query.
   bool is_forbidden() const { return is_forbidden_; }
 

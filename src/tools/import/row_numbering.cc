@@ -16,11 +16,16 @@ constexpr ErrorCode kInvalid = ErrorCode::kInvalidRequest;
 constexpr std::size_t kMaxHashCount = 32;
 // Files are similar if one of this many sampled rows recurs. Unrelated files may share a few rows.
 constexpr std::size_t kSimilarityDivisor = 4;
-// The edge ids of a live stream are unknown, above all its future ones. Numbers beside one start in
-// one of these intervals, which no counter or current timestamp reaches and a double holds exactly.
+// The edge ids of a live stream and of an import of version 0.1.0 or 0.2.0 are unknown. Numbers
+// beside them start in one of these intervals, which no counter or current timestamp reaches and a
+// double holds exactly.
 constexpr std::int64_t kFirstIntervalStart = 4'000'000'000'000'000;
 constexpr std::int64_t kIntervalSize = 1'000'000'000;
 constexpr std::uint64_t kIntervalCount = 4'000'000;
+
+constexpr std::string_view kSeparateCommandsAdvice =
+    "import each file by itself without --first-row-number, with any additional rows in a file of "
+    "their own";
 
 using FileIndexes = absl::flat_hash_map<std::uint64_t, std::size_t>;
 
@@ -68,6 +73,7 @@ const NumberedRows::File* find_similar_file(const NumberedRows& rows,
   const std::optional<std::size_t> cell_match = match_sample(record.cell_hashes, file_indexes);
   const std::optional<std::size_t> event_match = match_sample(record.event_hashes, file_indexes);
   for (const NumberedRows::File& file : rows.files) {
+    if (file.type_hash != record.numbers.type_hash) continue;
     if (file.file_index == cell_match || file.file_index == event_match ||
         file.outer_row_hashes[0] == record.first_row_hash ||
         file.outer_row_hashes[1] == record.last_row_hash ||
@@ -97,10 +103,47 @@ const NumberedRows::File* find_overlapping_file(const NumberedRows& rows,
   return nullptr;
 }
 
+bool has_outer_row(const Reservation& other, const NumberedRows::File& file) {
+  return std::ranges::find_first_of(other.row_hashes, file.outer_row_hashes) !=
+         other.row_hashes.end();
+}
+
+// A reservation has only the first row of each file and the complement of its last row.
+bool has_overlapping_rows(const Reservation& other, const NumberedRows::File& file,
+                          const FileIndexes& file_indexes) {
+  for (std::size_t index = 0; index + 1 < other.row_hashes.size(); index += 2) {
+    const std::uint32_t first_hash = other.row_hashes[index];
+    const std::uint32_t last_hash = ~other.row_hashes[index + 1];
+    if (file.outer_row_hashes[0] == last_hash || ~file.outer_row_hashes[1] == first_hash ||
+        (file_indexes.contains(first_hash) && file_indexes.contains(last_hash) &&
+         file_indexes.at(first_hash) == file.file_index)) {
+      return true;
+    }
+  }
+  return false;
+}
+
+// The events of the first and the last row of `file`.
+std::array<std::string, 2> get_outer_events(const NumberedRows::File& file,
+                                            const SampledRows& rows) {
+  const auto first = rows.outer_events.find(file.sample.head_hashes.front());
+  const auto last = rows.outer_events.find(file.sample.tail_hashes.back());
+  if (first == rows.outer_events.end() || last == rows.outer_events.end())
+    throw_error(kInvalid, "{} changed after it was validated", file.path);
+  return {first->second, last->second};
+}
+
 // A reservation has no row count per file, so only a repetition of all its files can be verified.
+// Its numbers also count the rows of preceding files with an id column, which have no hashes.
 bool has_unknown_file_offsets(const Reservation& other, const NumberedRows& rows) {
   const std::vector<std::uint32_t>& hashes = other.row_hashes;
-  if (hashes.size() <= 2 * other.type_hashes.size() && hashes.size() < kMaxHashCount) return false;
+  if (hashes.size() <= 2 * other.type_hashes.size() && hashes.size() < kMaxHashCount) {
+    return std::ranges::any_of(rows.files, [&](const NumberedRows::File& file) {
+      return has_outer_row(other, file) &&
+             (file.row_offset >= other.number_count ||
+              (hashes.size() == 2 && file.row_offset + file.row_count < other.number_count));
+    });
+  }
   if (hashes.size() >= kMaxHashCount || hashes.size() != 2 * rows.files.size() ||
       other.number_count != rows.number_count) {
     return true;
@@ -112,7 +155,22 @@ bool has_unknown_file_offsets(const Reservation& other, const NumberedRows& rows
   return false;
 }
 
+// For files whose earlier numbers no record proves.
+std::string format_per_file_advice(std::string_view override_option) {
+  return fmt::format(
+      "import any additional rows or files separately; only if each file has as many rows as "
+      "before, in the same order, replace them with one command per file, with {} and the id of "
+      "the edge of that file's first row as --first-row-number",
+      override_option);
+}
+
 }  // namespace
+
+bool RowNumbering::EarlierRows::is_repeated_from(std::int64_t first_number) const {
+  if (similar_file == nullptr || has_unknown_offsets) return false;
+  const EdgeIdRange ids = compute_file_numbers(*similar_file, first_number);
+  return ids.min_id == numbers.min_id && (has_several_types || ids.max_id >= numbers.max_id);
+}
 
 RowNumbering::RowNumbering(ImportStreams& streams, RowLookup& lookup, const ImportFiles& files)
     : streams_(streams), lookup_(lookup), files_(files), rows_(files.describe_numbered_rows()) {}
@@ -172,6 +230,61 @@ std::vector<EdgeIdRange> RowNumbering::list_id_ranges() const {
   return ranges;
 }
 
+bool RowNumbering::verify_file_offsets(const Reservation& other) const {
+  for (const NumberedRows::File& file : rows_.files) {
+    if (!has_outer_row(other, file)) continue;
+    const SampledRows rows = files_.read_sampled_rows(file);
+    const std::array<std::string, 2> events = get_outer_events(file, rows);
+    const EdgeIdRange expected = compute_file_numbers(file, other.first_number);
+    for (std::size_t index = 0; index < events.size(); ++index) {
+      if (std::ranges::count(other.row_hashes, file.outer_row_hashes[index]) == 0) continue;
+      const std::int64_t id = index == 0 ? expected.min_id : expected.max_id;
+      const auto has_edge = [&](std::int64_t min_id, std::int64_t max_id) {
+        return !lookup_
+                    .list_edge_ids(*rows.header, events[index], {file.type_hash, min_id, max_id},
+                                   RowLookup::Comparison::kAllValues, 1)
+                    .empty();
+      };
+      if (!has_edge(id, id) && has_edge(other.first_number, other.get_end_number() - 1))
+        return false;
+    }
+  }
+  return !lookup_.is_forbidden();
+}
+
+std::vector<RowNumbering::EarlierRows> RowNumbering::list_reserved_rows(
+    const Reservation& other, const FileIndexes& file_indexes, bool is_similarity_needed) const {
+  const bool has_unknown_offsets = !is_similarity_needed ||
+                                   has_unknown_file_offsets(other, rows_) ||
+                                   !verify_file_offsets(other);
+  const bool has_one_file_per_type = other.row_hashes.size() <= 2 * other.type_hashes.size();
+  std::vector<EarlierRows> reserved_rows;
+  for (const EdgeIdRange& numbers : list_number_ranges(other)) {
+    const EarlierRows type_rows{.numbers = numbers,
+                                .is_recovered = other.is_recovered(),
+                                .has_several_types = other.type_hashes.size() != 1,
+                                .has_unknown_offsets = has_unknown_offsets};
+    const std::size_t previous_size = reserved_rows.size();
+    for (const NumberedRows::File& file : rows_.files) {
+      if (!numbers.has_overlap({file.type_hash, 0, INT64_MAX})) continue;
+      EarlierRows file_rows = type_rows;
+      if (has_outer_row(other, file)) {
+        file_rows.similar_file = &file;
+        if (!has_unknown_offsets)
+          file_rows.numbers = compute_file_numbers(file, other.first_number);
+        if (has_one_file_per_type) file_rows.numbers.max_id = numbers.max_id;
+      } else if (has_overlapping_rows(other, file, file_indexes)) {
+        file_rows.overlapping_file = &file;
+      } else {
+        continue;
+      }
+      reserved_rows.push_back(file_rows);
+    }
+    if (reserved_rows.size() == previous_size) reserved_rows.push_back(type_rows);
+  }
+  return reserved_rows;
+}
+
 std::vector<RowNumbering::EarlierRows> RowNumbering::list_earlier_rows(
     bool is_similarity_needed) const {
   const auto records = streams_.list_records<NumberedFileRecord>(kNumberedFilePrefix);
@@ -187,26 +300,27 @@ std::vector<RowNumbering::EarlierRows> RowNumbering::list_earlier_rows(
     row_hashes.insert(record.head_hashes.begin(), record.head_hashes.end());
     row_hashes.insert(record.tail_hashes.begin(), record.tail_hashes.end());
   }
+  std::vector<Reservation> reservations = streams_.list_records<Reservation>(kReservationPrefix);
+  std::erase_if(reservations, [&](const Reservation& other) {
+    return !is_confirmed(other) || content_hashes.contains(other.content_hash);
+  });
+  for (const Reservation& other : reservations) {
+    if (!is_similarity_needed) break;
+    for (std::size_t index = 0; index < other.row_hashes.size(); ++index)
+      row_hashes.insert(index % 2 == 0 ? other.row_hashes[index] : ~other.row_hashes[index]);
+  }
   const FileIndexes file_indexes = files_.find_numbered_rows(row_hashes);
   std::vector<EarlierRows> earlier_rows;
+  earlier_rows.reserve(records.size());
   for (const NumberedFileRecord& record : records) {
-    const NumberedRows::File* file = find_similar_file(rows_, record, file_indexes);
-    earlier_rows.push_back({record.numbers, file, file != nullptr ? file->row_offset : 0,
-                            find_overlapping_file(rows_, record, file_indexes)});
+    earlier_rows.push_back({.numbers = record.numbers,
+                            .similar_file = find_similar_file(rows_, record, file_indexes),
+                            .overlapping_file = find_overlapping_file(rows_, record, file_indexes),
+                            .has_file_record = true});
   }
-  for (const Reservation& other : streams_.list_records<Reservation>(kReservationPrefix)) {
-    if (!is_confirmed(other) || content_hashes.contains(other.content_hash)) continue;
-    const auto file = std::ranges::find_if(rows_.files, [&](const NumberedRows::File& candidate) {
-      return std::ranges::find_first_of(other.row_hashes, candidate.outer_row_hashes) !=
-             other.row_hashes.end();
-    });
-    for (const EdgeIdRange& numbers : list_number_ranges(other)) {
-      earlier_rows.push_back({.numbers = numbers,
-                              .similar_file = file != rows_.files.end() ? &*file : nullptr,
-                              .is_recovered = other.is_recovered(),
-                              .has_several_types = other.type_hashes.size() != 1,
-                              .has_unknown_offsets = has_unknown_file_offsets(other, rows_)});
-    }
+  for (const Reservation& other : reservations) {
+    std::ranges::copy(list_reserved_rows(other, file_indexes, is_similarity_needed),
+                      std::back_inserter(earlier_rows));
   }
   std::ranges::stable_sort(earlier_rows, {},
                            [](const EarlierRows& rows) { return rows.numbers.min_id; });
@@ -218,10 +332,12 @@ void RowNumbering::refuse_reserved_ids() const {
   if (id_ranges.empty()) return;
   for (const EarlierRows& earlier : list_earlier_rows(false)) {
     if (!have_overlap(id_ranges, {earlier.numbers})) continue;
+    // Recovered ids include those of id columns, so --force suffices for them.
+    if (earlier.is_recovered && streams_.find_live_stream()) continue;
     throw_error(kInvalid,
                 "the range of the files' edge ids overlaps the row numbers {} to {} of an earlier "
-                "import, whose edges they could overwrite; pass --force to import anyway",
-                earlier.numbers.min_id, earlier.numbers.max_id);
+                "import, whose edges they could overwrite; pass {} to import anyway",
+                earlier.numbers.min_id, earlier.numbers.max_id, get_override_option());
   }
 }
 
@@ -232,18 +348,18 @@ std::optional<EdgeIdRange> RowNumbering::find_replaced_ids(
   own_numbers.reserve(rows_.files.size());
   for (const NumberedRows::File& file : rows_.files)
     own_numbers.push_back(compute_file_numbers(file, first_number));
-  // The earlier versions of a repeated file start at the same number.
-  absl::flat_hash_set<std::pair<std::uint32_t, std::int64_t>> repeated_starts;
+  // The earlier versions of a repeated file start at the same number, and are no longer.
+  absl::flat_hash_map<std::pair<std::uint32_t, std::int64_t>, std::int64_t> repeated_max_ids;
   for (const EarlierRows& earlier : earlier_rows) {
-    if (earlier.similar_file != nullptr && !earlier.has_unknown_offsets &&
-        first_number + earlier.row_offset == earlier.numbers.min_id) {
-      repeated_starts.emplace(earlier.numbers.type_hash, earlier.numbers.min_id);
-    }
+    if (!earlier.is_repeated_from(first_number)) continue;
+    std::int64_t& max_id = repeated_max_ids[{earlier.numbers.type_hash, earlier.numbers.min_id}];
+    max_id = std::max(max_id, earlier.numbers.max_id);
   }
   for (const EarlierRows& earlier : earlier_rows) {
-    const bool is_repeated =
-        !earlier.has_unknown_offsets &&
-        repeated_starts.contains(std::pair(earlier.numbers.type_hash, earlier.numbers.min_id));
+    const auto entry =
+        repeated_max_ids.find(std::pair(earlier.numbers.type_hash, earlier.numbers.min_id));
+    const bool is_repeated = !earlier.has_unknown_offsets && entry != repeated_max_ids.end() &&
+                             earlier.numbers.max_id <= entry->second;
     if (!is_repeated && have_overlap(own_numbers, {earlier.numbers})) return earlier.numbers;
   }
   for (const EdgeIdRange& range : list_id_ranges()) {
@@ -252,16 +368,34 @@ std::optional<EdgeIdRange> RowNumbering::find_replaced_ids(
   return std::nullopt;
 }
 
+const NumberedRows::File* RowNumbering::find_renumbered_file(
+    const std::vector<EarlierRows>& earlier_rows, std::int64_t first_number) const {
+  const bool has_unrecorded_files = streams_.find_import_without_id_ranges().has_value();
+  for (const NumberedRows::File& file : rows_.files) {
+    bool is_repeated = false;
+    bool has_equal_numbers = false;
+    bool has_other_numbers = false;
+    for (const EarlierRows& earlier : earlier_rows) {
+      if (earlier.similar_file == &file && earlier.is_repeated_from(first_number)) {
+        is_repeated = true;
+        has_equal_numbers |=
+            earlier.numbers.max_id == compute_file_numbers(file, first_number).max_id;
+      } else if (earlier.similar_file == &file || earlier.overlapping_file == &file) {
+        has_other_numbers = true;
+      }
+    }
+    if ((has_other_numbers && !has_equal_numbers) || (has_unrecorded_files && !is_repeated))
+      return &file;
+  }
+  return nullptr;
+}
+
 std::optional<EdgeIdRange> RowNumbering::find_unverified_ids(
     const std::vector<EarlierRows>& earlier_rows, std::int64_t first_number) const {
-  const std::vector<EdgeIdRange> own_numbers = list_number_ranges(make_reservation(first_number));
-  std::vector<Reservation> repeated = list_reservations();
-  std::erase_if(repeated, [&](const Reservation& other) {
-    return other.is_recovered() || !have_overlap(own_numbers, list_number_ranges(other));
-  });
-  if (!may_precede_unrecorded_ids(repeated)) return std::nullopt;
+  if (!has_unrecorded_ids()) return std::nullopt;
   for (const NumberedRows::File& file : rows_.files) {
     EdgeIdRange ids = compute_file_numbers(file, first_number);
+    ids.max_id = std::min(ids.max_id, kFirstIntervalStart);
     for (const EarlierRows& earlier : earlier_rows) {
       if (ids.is_empty() || earlier.numbers.min_id > ids.min_id) break;
       if (!earlier.has_several_types && earlier.numbers.has_overlap(ids))
@@ -274,20 +408,36 @@ std::optional<EdgeIdRange> RowNumbering::find_unverified_ids(
 
 void RowNumbering::check_requested_number(std::int64_t first_number) const {
   if (is_confirmed(make_reservation(first_number))) return;
-  const std::vector<EarlierRows> earlier_rows = list_earlier_rows(true);
+  std::vector<EarlierRows> earlier_rows = list_earlier_rows(true);
+  // Only the user knows the files of recovered ids, so --force suffices for them.
+  if (streams_.find_live_stream())
+    std::erase_if(earlier_rows, [](const EarlierRows& earlier) { return earlier.is_recovered; });
   if (const auto ids = find_replaced_ids(earlier_rows, first_number)) {
-    throw_error(
-        kInvalid,
-        "--first-row-number {} reaches the ids {} to {} of another file, whose edges it "
-        "could overwrite; import the additional rows as a file of their own, or pass --force",
-        first_number, ids->min_id, ids->max_id);
+    throw_error(kInvalid,
+                "--first-row-number {} reaches the ids {} to {} of another file, whose edges it "
+                "could overwrite; import the additional rows as a file of their own, or pass {} to "
+                "overwrite those edges",
+                first_number, ids->min_id, ids->max_id, get_override_option());
+  }
+  // A number that replaces no recorded rows is the user's statement about unrecorded ids.
+  if (std::ranges::none_of(earlier_rows, [&](const EarlierRows& earlier) {
+        return earlier.is_repeated_from(first_number);
+      })) {
+    return;
+  }
+  if (const NumberedRows::File* file = find_renumbered_file(earlier_rows, first_number)) {
+    throw_error(kInvalid,
+                "--first-row-number {} replaces earlier rows, but the rows of {} may already have "
+                "other ids than those from {}; {}",
+                first_number, file->path, first_number + file->row_offset, kSeparateCommandsAdvice);
   }
   if (const auto ids = find_unverified_ids(earlier_rows, first_number)) {
-    throw_error(kInvalid,
-                "--first-row-number {} reaches the ids {} to {}, which version 0.2.0 may have "
-                "loaded from an id column; import the additional rows as a file of their own, or "
-                "pass --force if no edge of another file has these ids",
-                first_number, ids->min_id, ids->max_id);
+    throw_error(
+        kInvalid,
+        "--first-row-number {} reaches the ids {} to {}, which a live stream may have used, "
+        "or an earlier version as row numbers or from an id column; import the additional "
+        "rows as a file of their own, or pass {} if no other edge has these ids",
+        first_number, ids->min_id, ids->max_id, get_override_option());
   }
 }
 
@@ -336,10 +486,17 @@ bool RowNumbering::has_first_file_of_type() const {
   });
 }
 
+bool RowNumbering::has_unrecorded_ids() const {
+  return streams_.find_live_stream() || streams_.find_import_without_id_ranges();
+}
+
+std::string_view RowNumbering::get_override_option() const {
+  return streams_.find_live_stream() ? "--force-ids" : "--force";
+}
+
 std::int64_t RowNumbering::find_unused_number() const {
   Reservation own = make_reservation(1);
-  if (streams_.find_live_stream() || may_precede_unrecorded_ids(list_reservations()) ||
-      (streams_.find_import_without_id_ranges() && has_first_file_of_type())) {
+  if (has_unrecorded_ids()) {
     const auto interval_index = static_cast<std::int64_t>(rows_.content_hash % kIntervalCount);
     own.first_number = kFirstIntervalStart + interval_index * kIntervalSize + 1;
   }
@@ -384,10 +541,56 @@ void RowNumbering::refuse_contained_period(const NumberedRows::File& file,
               file.path, earlier_numbers.min_id, earlier_numbers.max_id, find_unused_number());
 }
 
+// Versions 0.1.0 and 0.2.0 recorded no samples, so only the graph shows a similar file of theirs:
+// a range of ids with the file's endpoints.
+void RowNumbering::refuse_unrecorded_files(const std::vector<EarlierRows>& earlier_rows) const {
+  if (!streams_.find_import_without_id_ranges()) return;
+  using enum RowLookup::Comparison;
+  for (const NumberedRows::File& file : rows_.files) {
+    const SampledRows rows = files_.read_sampled_rows(file);
+    const std::array<std::string, 2> events = get_outer_events(file, rows);
+    const auto refuse_matching_range = [&](RowLookup::Comparison first,
+                                           RowLookup::Comparison last) {
+      const EdgeIdRange unrecorded{file.type_hash, 0, kFirstIntervalStart};
+      const auto last_ids = lookup_.list_edge_ids(*rows.header, events[1], unrecorded, last);
+      if (last_ids.empty()) return;
+      for (const std::int64_t id :
+           lookup_.list_edge_ids(*rows.header, events[0], unrecorded, first)) {
+        const EdgeIdRange ids{file.type_hash, id, id + file.row_count - 1};
+        const auto has_record = [&](const EarlierRows& earlier) {
+          return earlier.has_file_record && earlier.numbers.has_overlap(ids);
+        };
+        const auto lacks_edge = [&](const auto& entry) {
+          return lookup_.list_edge_ids(*rows.header, entry.second, ids, kNoValues, 1).empty();
+        };
+        if (!std::ranges::binary_search(last_ids, ids.max_id) ||
+            std::ranges::any_of(earlier_rows, has_record) ||
+            std::ranges::any_of(rows.events, lacks_edge)) {
+          continue;
+        }
+        throw_error(
+            kInvalid,
+            "{} resembles edges of an earlier import that did not record its edge ids; {}, or "
+            "pass --first-row-number {} if all rows are new edges",
+            file.path, format_per_file_advice(get_override_option()), find_unused_number());
+      }
+    };
+    // Few endpoints are no evidence without an equal row.
+    if (file.sample.endpoint_hashes.is_full()) {
+      refuse_matching_range(kNoValues, kNoValues);
+    } else {
+      refuse_matching_range(kAllValues, kNoValues);
+      refuse_matching_range(kNoValues, kAllValues);
+    }
+  }
+}
+
 void RowNumbering::refuse_excerpts(const std::vector<EarlierRows>& earlier_rows) const {
   for (const NumberedRows::File& file : rows_.files) {
     // Without later numbers, which a concurrent run of the same command may be loading.
     EdgeIdRange numbers;
+    if (streams_.find_import_without_id_ranges())
+      numbers.add_range({.min_id = 0, .max_id = kFirstIntervalStart});
     for (const EarlierRows& earlier : earlier_rows) {
       if (earlier.numbers.has_overlap({file.type_hash, 0, INT64_MAX}))
         numbers.add_range(earlier.numbers);
@@ -434,36 +637,49 @@ void RowNumbering::refuse_unrecorded_ids(const std::vector<EarlierRows>& earlier
   }
 }
 
+// Suggests a number only if check_requested_number accepts it, and no other number could be meant.
+std::string RowNumbering::format_replacement_advice(const std::vector<EarlierRows>& earlier_rows,
+                                                    const EarlierRows& similar_rows) const {
+  const std::string per_file_advice = format_per_file_advice(get_override_option());
+  if (similar_rows.has_unknown_offsets)
+    return "that import did not record the numbers of each of its files, so " + per_file_advice;
+  const std::int64_t first_number =
+      similar_rows.numbers.min_id - similar_rows.similar_file->row_offset;
+  absl::flat_hash_set<const NumberedRows::File*> repeated_files;
+  bool is_ambiguous = false;
+  for (const EarlierRows& earlier : earlier_rows) {
+    if (earlier.is_repeated_from(first_number)) {
+      repeated_files.insert(earlier.similar_file);
+    } else if (earlier.similar_file != nullptr) {
+      is_ambiguous = true;
+    }
+  }
+  if (first_number < 0 || is_ambiguous || repeated_files.size() < rows_.files.size() ||
+      find_replaced_ids(earlier_rows, first_number) ||
+      find_renumbered_file(earlier_rows, first_number) != nullptr) {
+    return rows_.files.size() > 1 ? std::string(kSeparateCommandsAdvice) : per_file_advice;
+  }
+  if (const auto ids = find_unverified_ids(earlier_rows, first_number)) {
+    return fmt::format(
+        "import any additional rows as a file of their own, pass --first-row-number {} {} if these "
+        "files repeat those rows in the same order and no other edge has the ids {} to {}",
+        first_number, get_override_option(), ids->min_id, ids->max_id);
+  }
+  return fmt::format(
+      "pass --first-row-number {} if these files repeat those rows in the same order",
+      first_number);
+}
+
 // A corrected or extended file would otherwise add its unchanged rows a second time.
 void RowNumbering::refuse_ambiguous_rows() const {
   const std::vector<EarlierRows> earlier_rows = list_earlier_rows(true);
   for (const EarlierRows& earlier : earlier_rows) {
     if (earlier.similar_file == nullptr) continue;
-    const std::int64_t first_number = earlier.numbers.min_id - earlier.row_offset;
-    std::string advice =
-        "import that file by itself, with any additional rows in a file of their own";
-    if (earlier.has_unknown_offsets) {
-      advice =
-          "that import did not record the numbers of each of its files, so import any additional "
-          "rows or files separately; only if each file has as many rows as before, replace them "
-          "with --force and the id of this command's first row as --first-row-number";
-    } else if (first_number >= 0 && !find_replaced_ids(earlier_rows, first_number)) {
-      const std::optional<EdgeIdRange> ids = find_unverified_ids(earlier_rows, first_number);
-      advice = ids ? fmt::format(
-                         "import any additional rows as a file of their own, pass "
-                         "--first-row-number {} --force if these files repeat those rows in the "
-                         "same order and no edge of another file has the ids {} to {}",
-                         first_number, ids->min_id, ids->max_id)
-                   : fmt::format(
-                         "pass --first-row-number {} if these files repeat those rows in the same "
-                         "order",
-                         first_number);
-    }
     throw_error(kInvalid,
                 "{} has rows of an earlier import, whose rows have the numbers {} to {}; {}, or "
                 "pass --first-row-number {} if all rows are new edges",
-                earlier.similar_file->path, earlier.numbers.min_id, earlier.numbers.max_id, advice,
-                find_unused_number());
+                earlier.similar_file->path, earlier.numbers.min_id, earlier.numbers.max_id,
+                format_replacement_advice(earlier_rows, earlier), find_unused_number());
   }
   for (const EarlierRows& earlier : earlier_rows) {
     if (earlier.overlapping_file == nullptr) continue;
@@ -474,6 +690,7 @@ void RowNumbering::refuse_ambiguous_rows() const {
                 earlier.overlapping_file->path, earlier.numbers.min_id, earlier.numbers.max_id,
                 find_unused_number());
   }
+  refuse_unrecorded_files(earlier_rows);
   refuse_excerpts(earlier_rows);
   if (const auto paths = files_.find_overlapping_files(rows_)) {
     throw_error(kInvalid,
@@ -484,10 +701,11 @@ void RowNumbering::refuse_ambiguous_rows() const {
   refuse_unrecorded_ids(earlier_rows);
   const std::optional<std::string> stream = streams_.find_import_without_id_ranges();
   if (stream && has_first_file_of_type()) {
-    throw_error(kInvalid,
-                "the earlier import {} did not record its edge ids; pass a --first-row-number "
-                "above the ids that the edges already have",
-                quote_text(*stream));
+    throw_error(
+        kInvalid,
+        "the earlier import {} did not record its edge ids; if it loaded some of these rows, "
+        "{}, or pass --first-row-number {} if all rows are new edges",
+        quote_text(*stream), format_per_file_advice(get_override_option()), find_unused_number());
   }
 }
 

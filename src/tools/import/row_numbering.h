@@ -20,7 +20,8 @@ class RowNumbering {
   bool has_numbered_rows() const { return rows_.number_count > 0; }
   // Fails if the files' id columns may hold row numbers of an earlier import.
   void refuse_reserved_ids() const;
-  // Fails if numbering from `first_number` may replace edges that the files do not repeat.
+  // Fails if numbering from `first_number` may replace edges that the files do not repeat, or
+  // replaces the edges of some files and adds those of others again.
   void check_requested_number(std::int64_t first_number) const;
   // Returns the first number: `requested_number`, or else the one that the same rows had before, or
   // else the next unused one.
@@ -31,12 +32,15 @@ class RowNumbering {
   struct EarlierRows {
     EdgeIdRange numbers;
     const NumberedRows::File* similar_file = nullptr;  // Of `rows_`.
-    std::int64_t row_offset = 0;  // Of the row of `rows_` that corresponds to the first number.
     const NumberedRows::File* overlapping_file =
         nullptr;  // Of `rows_`; has the first or last rows.
     bool is_recovered = false;
     bool has_several_types = false;    // Then this type may have fewer rows than `numbers`.
     bool has_unknown_offsets = false;  // `numbers` spans files that `rows_` may not all repeat.
+    bool has_file_record = false;
+
+    // True if numbering from `first_number` gives all of `numbers` to `similar_file`.
+    bool is_repeated_from(std::int64_t first_number) const;
   };
 
   Reservation make_reservation(std::int64_t first_number) const;
@@ -47,16 +51,34 @@ class RowNumbering {
   // Those with one of the edge types of `rows_`.
   std::vector<Reservation> list_reservations() const;
   std::vector<EdgeIdRange> list_id_ranges() const;
+  // False if the graph has a file's outer row at other ids than a repetition of `other` would give
+  // it, or if the token may not query.
+  bool verify_file_offsets(const Reservation& other) const;
+  // `other` is a confirmed reservation without file records.
+  std::vector<EarlierRows> list_reserved_rows(
+      const Reservation& other, const absl::flat_hash_map<std::uint64_t, std::size_t>& file_indexes,
+      bool is_similarity_needed) const;
   std::vector<EarlierRows> list_earlier_rows(bool is_similarity_needed) const;
   std::optional<EdgeIdRange> find_replaced_ids(const std::vector<EarlierRows>& earlier_rows,
                                                std::int64_t first_number) const;
-  // Where the files repeat an import of version 0.2.0: numbers that its id columns may have used.
+  // Where `first_number` replaces earlier rows: a file whose rows may have other ids than it gets.
+  const NumberedRows::File* find_renumbered_file(const std::vector<EarlierRows>& earlier_rows,
+                                                 std::int64_t first_number) const;
+  // Where `first_number` replaces earlier rows: numbers that a live stream or an import of version
+  // 0.1.0 or 0.2.0 may have used.
   std::optional<EdgeIdRange> find_unverified_ids(const std::vector<EarlierRows>& earlier_rows,
                                                  std::int64_t first_number) const;
   std::optional<std::int64_t> find_own_first_number() const;
   // True if no earlier import has numbered rows of one of the edge types of `rows_`.
   bool has_first_file_of_type() const;
+  // True if any edge id below the intervals for new numbers may be in use without a record.
+  bool has_unrecorded_ids() const;
+  // The option that skips the checks of ids.
+  std::string_view get_override_option() const;
+  std::string format_replacement_advice(const std::vector<EarlierRows>& earlier_rows,
+                                        const EarlierRows& similar_rows) const;
   std::int64_t find_unused_number() const;
+  void refuse_unrecorded_files(const std::vector<EarlierRows>& earlier_rows) const;
   void refuse_excerpts(const std::vector<EarlierRows>& earlier_rows) const;
   void refuse_contained_period(const NumberedRows::File& file, EdgeIdRange numbers) const;
   void refuse_unrecorded_ids(const std::vector<EarlierRows>& earlier_rows) const;
