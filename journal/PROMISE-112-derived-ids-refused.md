@@ -19,6 +19,7 @@ beside an id of the right type, or if its own expression fails or exceeds the st
 - No value has a remaining type: `RETURN n.id = $id`, `n.id <> $id`, `NOT id = $id` and `$id IN collect(n.id)` with `$id = 1`. An intended id of another label and a mistyped id
   give the same request, so accepting one hides the other.
 - `UNION` branches divide one list by label but spell it differently, as `$ids[0]` and `$ids`.
+- The property has a computed name, as in `n[$key] = id`. A model tester of the clients found this form; no fix was tried.
 - A whole map or tuple with a derived member is compared, as in `n {.id} IN $maps`. The check has no types per member.
 - An operand with a subquery or two stored variables is compared with computed values, as in `coalesce(m.id, n.id) IN $ids[0..2]`. The check in each row reads one variable.
 

@@ -441,6 +441,7 @@ One entry for each bug of 0.2.0, and for each that a fix caused: who found it, i
 - [PROMISE-112: an id of another label was refused after an alias, a function or an aggregate](PROMISE-112-derived-ids-refused.md)
 - [PROMISE-113: a backup with many edge properties did not restore into an equal cluster](PROMISE-113-restore-of-a-large-schema.md)
 - [PROMISE-114: an undocumented refusal of a replay after a topic grew from one partition](PROMISE-114-replay-after-growth.md)
+- [PROMISE-117: two changes of `WITH` had no upgrade step](PROMISE-117-sort-key-with-rand.md)
 - [TEST-1: `test_unread_responses_are_bounded` failed once in CI](TEST-1-unread-responses.md)
 - [TEST-2: The comparison with Neo4j accepted wrong results](TEST-2-neo4j-comparison-accepted-wrong-results.md)
 - [TEST-3: CI's recorded history checks no deadline or freshness](TEST-3-history-coverage.md)

@@ -87,6 +87,7 @@ def test_unknown_values_do_not_disable_the_check_of_another_branch(client: Clien
         ("MATCH (m) WHERE m:Card AND coalesce(m.id, n.id) IN $ids[0..2] RETURN n.id", "4111"),
         ("WITH n.id AS id WHERE NOT id = $id RETURN id", "4111"),
         ("AND n.id = $ids[0] RETURN n.id UNION MATCH (n) WHERE n.id IN $ids[0..1] RETURN n.id", 1),
+        ("UNWIND $ids AS id WITH n, id WHERE n[$key] = id RETURN n.id", "4111"),
         ("RETURN $id IN collect(n.id)", False),
         ("RETURN n.id = $id", False),
         ("AND n.id <> $id RETURN n.id", "4111"),
@@ -96,7 +97,7 @@ def test_label_test_accepts_an_id_of_another_label(
     client: Client, clauses: str, expected_value: object
 ) -> None:
     query = f"MATCH (n) WHERE n:Card {clauses}"
-    reply = client.post_query(query, {"ids": [1, "4111"], "id": 1})
+    reply = client.post_query(query, {"ids": [1, "4111"], "id": 1, "key": "id"})
     if reply.error_code == "EVALUATION_ERROR":
         raise RefusedQueryError(query)
     assert reply.get_success_body()["rows"] == [[expected_value]]

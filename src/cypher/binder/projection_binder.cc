@@ -76,7 +76,8 @@ std::vector<QueryBinder::Column> QueryBinder::bind_projection(const ProjectionSy
     if (next_scope.emplace(column.name, column.variable).second) continue;
     fail_at(syntax.offset, fmt::format("the column name {} occurs twice", quote_text(column.name)));
   }
-  const ColumnsByShape repeatable_columns = list_repeatable_columns(syntax, columns);
+  const ColumnsByShape repeatable_columns =
+      list_repeatable_columns(syntax, columns, has_aggregate || syntax.is_distinct);
   next_scope.insert(outer_scope_.begin(), outer_scope_.end());
   // Without aggregation or DISTINCT, ORDER BY and WHERE also see the previous variables.
   const Scope previous_scope = std::exchange(scope_, next_scope);
@@ -87,19 +88,21 @@ std::vector<QueryBinder::Column> QueryBinder::bind_projection(const ProjectionSy
   return columns;
 }
 
-QueryBinder::ColumnsByShape QueryBinder::list_repeatable_columns(
-    const ProjectionSyntax& syntax, std::span<const Column> columns) const {
+QueryBinder::ColumnsByShape QueryBinder::list_repeatable_columns(const ProjectionSyntax& syntax,
+                                                                 std::span<const Column> columns,
+                                                                 bool is_grouped) const {
   const bool has_shadowing_alias = std::ranges::any_of(columns, [&](const Column& column) {
     const auto previous = scope_.find(column.name);
     return previous != scope_.end() && previous->second != column.variable;
   });
-  if (!has_shadowing_alias) return {};
   ColumnsByShape repeatable_columns;
   const std::span<const Column> item_columns = columns.last(syntax.items.size());
   for (std::size_t index = 0; index < item_columns.size(); ++index) {
     const ExpressionSyntax& expression = syntax.items[index].expression;
     const VariableId variable = item_columns[index].variable;
-    if (expression.kind != SyntaxKind::kVariable && !notes_[variable.value].is_volatile) {
+    const bool is_repeatable =
+        notes_[variable.value].is_volatile ? is_grouped : has_shadowing_alias;
+    if (expression.kind != SyntaxKind::kVariable && is_repeatable) {
       repeatable_columns.try_emplace(expression.shape_id, variable);
     }
   }
@@ -217,9 +220,11 @@ Expression QueryBinder::bind_aggregate(const ExpressionSyntax& syntax, Aggregate
 void QueryBinder::bind_modifiers(const ProjectionSyntax& syntax,
                                  const ColumnsByShape& repeatable_columns,
                                  std::vector<Clause>& clauses) {
-  const auto find_column = [&](const ExpressionSyntax& expression) -> std::optional<Expression> {
+  const auto find_column = [&](const ExpressionSyntax& expression,
+                               bool allows_volatile) -> std::optional<Expression> {
     const auto entry = repeatable_columns.find(expression.shape_id);
     if (entry == repeatable_columns.end()) return std::nullopt;
+    if (notes_[entry->second.value].is_volatile && !allows_volatile) return std::nullopt;
     references_.push_back({{}, entry->second, expression.offset});
     return make_variable_expression(entry->second);
   };
@@ -229,7 +234,7 @@ void QueryBinder::bind_modifiers(const ProjectionSyntax& syntax,
   OrderClause order;
   for (const SortKeySyntax& key : syntax.sort_keys) {
     set_aggregate_context(key.expression);
-    std::optional<Expression> column = find_column(key.expression);
+    std::optional<Expression> column = find_column(key.expression, true);
     order.keys.push_back(
         {column ? *std::move(column) : bind_expression(key.expression), key.is_descending});
   }
@@ -241,7 +246,7 @@ void QueryBinder::bind_modifiers(const ProjectionSyntax& syntax,
   if (syntax.predicate) {
     set_aggregate_context(*syntax.predicate);
     FilterClause filter;
-    if (std::optional<Expression> column = find_column(*syntax.predicate)) {
+    if (std::optional<Expression> column = find_column(*syntax.predicate, false)) {
       filter.predicates.push_back(*std::move(column));
     } else {
       const std::size_t first_record = narrowing_records_.size();

@@ -174,10 +174,11 @@ class QueryBinder {
 
   // projection_binder.cc
   std::vector<Column> bind_projection(const ProjectionSyntax& syntax, std::vector<Clause>& clauses);
-  // Where an alias shadows a variable: the columns that a whole sort key or predicate reads by
-  // repeating their expression, as in Neo4j. Requires the scope before the projection.
+  // The columns that a whole sort key or predicate may read by repeating their expression: volatile
+  // ones if `is_grouped`, and the others if an alias shadows a variable, as in Neo4j. Requires the
+  // scope before the projection.
   ColumnsByShape list_repeatable_columns(const ProjectionSyntax& syntax,
-                                         std::span<const Column> columns) const;
+                                         std::span<const Column> columns, bool is_grouped) const;
   VariableId bind_item(const ItemSyntax& item, ProjectClause& project);
   void bind_aggregated_items(const ProjectionSyntax& syntax, std::span<Column> item_columns,
                              ProjectionState& state, std::vector<Clause>& clauses);
