@@ -169,6 +169,10 @@ One entry for each bug of 0.2.0, and for each that a fix caused: who found it, i
 - [LOSS-71: the number that `import` suggested for new edges overwrote edges that 0.2.0 had loaded from an `id` column](LOSS-71-suggested-number-after-upgrade.md)
 - [LOSS-72: correcting the second file of a numbered import by 0.2.0 overwrote the first file's edges](LOSS-72-second-file-after-upgrade.md)
 - [LOSS-73: the advice for extended files of 0.2.0 overwrote the next import's edges](LOSS-73-advice-for-extended-files.md)
+- [LOSS-74: after a correction, the next numbered import overwrote edges of 0.1.0](LOSS-74-numbers-after-a-correction.md)
+- [LOSS-75: the number suggested for a replacement reached unrecorded ids](LOSS-75-suggested-number-below-a-file.md)
+- [LOSS-76: the advice for two corrected files of 0.2.0 overwrote the file between them](LOSS-76-advice-for-several-files.md)
+- [LOSS-77: beside a live stream, `import` checked no edge ids](LOSS-77-force-beside-a-live-stream.md)
 - [WRONG-1: a deposed Kafka leader made stale data look fresh](WRONG-1-deposed-kafka-leader.md)
 - [WRONG-2: a gateway whose clocks stood still served old data as fresh](WRONG-2-frozen-gateway.md)
 - [WRONG-3: deleted nodes returned after a halt or an added partition](WRONG-3-node-deletes-after-halt.md)
@@ -238,6 +242,9 @@ One entry for each bug of 0.2.0, and for each that a fix caused: who found it, i
 - [WRONG-64: a replayed upsert re-created a deleted node](WRONG-64-replay-after-a-delete.md)
 - [WRONG-65: a step limit or an error in a guard disabled the typing check](WRONG-65-failed-guard-disables-check.md)
 - [WRONG-66: `any()` in one `UNION` branch disabled the typing check of another](WRONG-66-quantifier-in-another-branch.md)
+- [WRONG-67: the suggested `--first-row-number` stored files twice if their numbers were not adjacent](WRONG-67-files-with-a-gap.md)
+- [WRONG-68: a correction was misnumbered if 0.2.0 had numbered the file after one with an `id` column](WRONG-68-offset-after-an-id-column.md)
+- [WRONG-69: files that resemble or overlap those of 0.1.0 or 0.2.0 were stored twice](WRONG-69-similar-files-of-earlier-releases.md)
 - [CRASH-1: node deletes aborted every server, and again at each restart](CRASH-1-node-deletes-exhaust-memory.md)
 - [CRASH-2: deleting a hub while memory was short aborted all replicas](CRASH-2-hub-delete-exhausts-memory.md)
 - [CRASH-3: a schema change that added indexes aborted every server](CRASH-3-new-index-exhausts-memory.md)
@@ -441,7 +448,9 @@ One entry for each bug of 0.2.0, and for each that a fix caused: who found it, i
 - [PROMISE-112: an id of another label was refused after an alias, a function or an aggregate](PROMISE-112-derived-ids-refused.md)
 - [PROMISE-113: a backup with many edge properties did not restore into an equal cluster](PROMISE-113-restore-of-a-large-schema.md)
 - [PROMISE-114: an undocumented refusal of a replay after a topic grew from one partition](PROMISE-114-replay-after-growth.md)
-- [PROMISE-117: two changes of `WITH` had no upgrade step](PROMISE-117-sort-key-with-rand.md)
+- [PROMISE-115: invalid arguments exited with status 1](PROMISE-115-exit-status-of-invalid-arguments.md)
+- [PROMISE-116: three untrue statements about `import` and `backup verify`](PROMISE-116-untrue-import-and-backup-statements.md)
+- [PROMISE-117: three changes of the query language had no upgrade step](PROMISE-117-sort-key-with-rand.md)
 - [TEST-1: `test_unread_responses_are_bounded` failed once in CI](TEST-1-unread-responses.md)
 - [TEST-2: The comparison with Neo4j accepted wrong results](TEST-2-neo4j-comparison-accepted-wrong-results.md)
 - [TEST-3: CI's recorded history checks no deadline or freshness](TEST-3-history-coverage.md)

@@ -11,3 +11,4 @@ and each stack of 8 MiB counts towards the limit: 155 MiB after the restart agai
 **Wrong guesses.** That the size was read before the replicas existed; and that the request preceded the node's first report to the new leader. The gateway retries in that case.
 
 **Fix.** The test sets the limit again, from the size of the restarted node. The schema, the 200 MiB and the assertions are unchanged. 120 of 120 runs pass on 32 CPUs.
+A model tester confirmed that both tests with this set-up still fail without the fixes of PROMISE-113 and CRASH-72.
