@@ -4,6 +4,7 @@
 #include <ranges>
 #include <utility>
 
+#include "rpc/resource_sampler.h"
 #include "rpc/source_streams.h"
 
 namespace epochgraph {
@@ -12,6 +13,8 @@ namespace {
 // Bounds the history's memory on an idle cluster with a replica that stays down.
 constexpr std::int64_t kMaxCatchUpRetentionFactor = 10;
 constexpr raft::LogIndex kMaxUntrimmedEntryCount = 10'000;
+// Near the disk's reserve, a snapshot may be this many times the size of the log that it releases.
+constexpr std::uint64_t kMaxWriteAmplification = 16;
 // Outlasts a copy's change of peer, an election and a short pause.
 constexpr Duration kMaxLeaseDuration = 15s;
 
@@ -46,7 +49,7 @@ void LogTrimmer::trim_log(MonotonicTime now) {
   const bool repairs_damage = damaged_index && point->index >= *damaged_index;
   const bool erases_definition =
       has_new_definition_ || (first_index < retired_index_ && point->index >= retired_index_);
-  if (!repairs_damage && !erases_definition && released_bytes < snapshot_bytes_ &&
+  if (!repairs_damage && !erases_definition && released_bytes < compute_min_released_bytes() &&
       point->index - first_index < kMaxUntrimmedEntryCount &&
       now - trim_time_ < erasure_interval / 4) {
     return;
@@ -63,6 +66,23 @@ void LogTrimmer::trim_log(MonotonicTime now) {
     snapshot_bytes_ = snapshot_bytes;
     history_.trim_to(point);
   });
+}
+
+std::uint64_t LogTrimmer::compute_min_released_bytes() const {
+  // A throttled log does not grow, so it may never reach the size of the snapshot. The spacing of
+  // the trim points still limits the rate of snapshots.
+  const std::uint64_t log_bytes = history_.get_last_record().end_offset -
+                                  history_.get_record(history_.get_first_index()).end_offset;
+  if (std::cmp_greater_equal(log_bytes, settings_.max_log_bytes / 4 * 3)) return 0;
+  const std::optional<DiskSpace>& disk = progress_.get_local_disk();
+  if (!disk) return snapshot_bytes_;
+  const std::uint64_t next_snapshot_bytes = history_.get_state().estimate_snapshot_bytes();
+  const bool is_near_reserve =
+      disk->available_bytes < disk->get_reserve_bytes() + 2 * next_snapshot_bytes;
+  const bool has_room_for_snapshot =
+      disk->available_bytes >= next_snapshot_bytes + get_min_free_disk_bytes(*disk);
+  return is_near_reserve && has_room_for_snapshot ? snapshot_bytes_ / kMaxWriteAmplification
+                                                  : snapshot_bytes_;
 }
 
 bool LogTrimmer::detect_definition_change() {

@@ -42,6 +42,8 @@ class LogTrimmer {
 
   // Whether an entry since the previous call may have replaced a source's definition.
   bool detect_definition_change();
+  // The log bytes that a trim must release to justify its snapshot.
+  std::uint64_t compute_min_released_bytes() const;
   // Returns the oldest epoch that a lease keeps.
   Epoch renew_leases(MonotonicTime now);
   // The newest index to which the log may be trimmed as far as the three optional parts go.
