@@ -267,6 +267,18 @@ void Leader::admit_batches(MonotonicTime now) {
   }
 }
 
+void Leader::admit_index_page(EpochEntry& entry) {
+  if (!catalog_->promoted_property) max_page_disk_bytes_ = 0;
+  const BatchCost room = limits_.growth_costs.compute_room(get_end_offset());
+  const std::size_t batch_count = entry.batches.size();
+  backfill_.extend_entry(entry, *catalog_,
+                         get_growth_bytes() > 0 && room.disk_bytes > max_page_disk_bytes_);
+  if (entry.batches.size() == batch_count) return;
+  const BatchCost cost = page_cost_estimator_.estimate_cost(entry.batches.back().records, catalog_);
+  max_page_disk_bytes_ = std::max(max_page_disk_bytes_, cost.disk_bytes);
+  throttle_.charge_batch(get_end_offset() - open_.byte_count, cost, limits_);
+}
+
 bool Leader::has_open_content() const { return !open_.requests.empty(); }
 
 bool Leader::has_rejoin_content() const {
@@ -325,7 +337,7 @@ bool Leader::seal_epoch(MonotonicTime now) {
     entry.batches.push_back(
         {batch.stream, batch.kind, batch.last_position, batch.records, batch.restored_state});
   }
-  if (is_ready()) backfill_.extend_entry(entry, *catalog_, get_growth_bytes() > 0);
+  if (is_ready()) admit_index_page(entry);
   std::string payload;
   payload.reserve(open_.byte_count + 2 * kBatchHeaderBytes);
   ByteWriter writer(payload);

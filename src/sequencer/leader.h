@@ -108,6 +108,8 @@ class Leader : private LeaderDependencies {
   std::uint64_t get_growth_bytes() const;
   void update_limits(MonotonicTime now);
   void admit_batches(MonotonicTime now);
+  // Adds the next page of a promotion to `entry` if there is room, and charges it like a batch.
+  void admit_index_page(EpochEntry& entry);
   Epoch get_open_epoch() const { return std::max(last_epoch_ + 1, open_.min_epoch); }
   bool has_open_content() const;
   bool is_epoch_full() const;
@@ -156,6 +158,8 @@ class Leader : private LeaderDependencies {
   CatchUpPacer catch_up_pacer_;
   CatalogTuner tuner_;
   IndexBackfill backfill_{context};
+  BatchCostEstimator page_cost_estimator_;
+  std::uint64_t max_page_disk_bytes_ = 0;  // The highest cost of a page of the running promotion.
   DigestComparer digests_;
   VersionPoll version_poll_;
   std::optional<MonotonicTime> rebalance_start_time_;

@@ -221,6 +221,60 @@ TEST_F(ResourceLimitsTest, DisksOfReplicasStopGrowthUntilDeletesFreeThem) {
   expect_closed(submit_events(Operation::kUpsertNode, 0, 4 * kBatchEventCount));
 }
 
+// Each of a server's 24 checkpoints holds the whole replicated index.
+class ReplicatedIndexDiskTest : public ResourceLimitsTest {
+ protected:
+  void SetUp() override {
+    cluster_.emplace(ClusterShape{.partition_count = 24},
+                     SequencerSettings{.retention_ms = 1000, .snapshot_interval_ms = 250});
+    cluster_->storages.clear();
+    for (const ServerId id : kReplicas) restart_storage(id);
+    cluster_->wait_for_leader();
+  }
+
+  void declare_note(bool is_indexed) {
+    Schema schema = cluster_->catalog->schema;
+    schema.labels[0].properties.push_back(
+        {.name = "note", .type = ScalarType::kString, .is_indexed = is_indexed});
+    expect_closed(cluster_->submit_command(ExtendSchema{schema}));
+  }
+
+  void expect_recovery_after_deletes() {
+    cluster_->run_for(5s);
+    EXPECT_GT(get_metric(kReplicas[0], "storage_replicated_index_bytes"), 200'000);
+    expect_closed(submit_events(Operation::kDeleteNode, 0, node_count_));
+    cluster_->run_for(20s);
+    expect_closed(submit_events(Operation::kUpsertNode, 0));
+  }
+};
+
+TEST_F(ReplicatedIndexDiskTest, FastLoadLeavesRoomForTheCheckpoints) {
+  declare_note(true);
+  set_free_space(kReplicas, 32 * kMebibyte);
+  for (std::int64_t event_count = 3200; event_count >= kBatchEventCount;) {
+    if (submit_events(Operation::kUpsertNode, node_count_, event_count).error) {
+      event_count /= 2;
+    } else {
+      node_count_ += event_count;
+    }
+  }
+  EXPECT_GE(node_count_, 600);  // About 900 fit above the reserve.
+  expect_recovery_after_deletes();
+}
+
+TEST_F(ReplicatedIndexDiskTest, PromotionLeavesRoomForTheCheckpoints) {
+  declare_note(false);
+  note_.resize(10'000, 'x');
+  node_count_ = 400;
+  expect_closed(submit_events(Operation::kUpsertNode, 0, node_count_));
+  note_.resize(100);
+  set_free_space(kReplicas, 24 * kMebibyte);
+  declare_note(true);
+  // Each request starts an epoch, which can hold a page.
+  for (int count = 0; count < 500; ++count) submit_events(Operation::kNoop, 0, 1);
+  expect_recovery_after_deletes();
+}
+
 TEST_F(ResourceLimitsTest, DeletesLeaveRoomForTheCheckpointsOfReplicas) {
   start_cluster({.retention_ms = 60'000});
   set_free_space(kReplicas, 16 * kMebibyte);

@@ -25,6 +25,8 @@ constexpr std::uint64_t kCopiesPerSlice = 3;
 // In a checkpoint, beyond the size of the record.
 constexpr std::uint64_t kStoredElementBytes = 16;
 constexpr std::uint64_t kStoredColumnBytes = 8;
+// In a checkpoint, beyond its text; see ReplicatedColumn::estimate_checkpoint_bytes.
+constexpr std::uint64_t kStoredReplicatedValueBytes = 28;
 
 // Of the servers that have any; at least 1.
 std::uint64_t count_min_server_replicas(const Topology& topology) {
@@ -105,6 +107,9 @@ BatchCost BatchCostEstimator::estimate_cost(std::string_view records, const Cata
           continue;
         memory_bytes += kIndexEntryBytes + kRetiredIndexEntryBytes +
                         server_factor_ * (kReplicatedValueBytes + value.text.size());
+        // The checkpoint of every replica holds the whole replicated index.
+        if (!value.is_null() && catalog->is_copied(label, property))
+          disk_bytes += broadcast_disk_factor_ * (kStoredReplicatedValueBytes + value.text.size());
       }
     }
   }

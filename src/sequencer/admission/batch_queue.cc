@@ -71,7 +71,8 @@ void BatchQueue::add_batch(ServerId gateway, SubmitBatch batch, MonotonicTime no
       deadline,
       last_upsert_position,
       byte_count,
-      uses_reserve};
+      uses_reserve,
+      state_.catalog->version};
   streams_[batch.stream].batches[key].batch.cost =
       cost_estimator_.estimate_cost(batch.records, state_.catalog);
 }
@@ -286,7 +287,10 @@ std::optional<AdmittedBatch> BatchQueue::admit_batch(const BatchRoom& room) {
     entry.is_queued = false;
     std::optional<AdmittedBatch> batch;
     if (const std::optional<BatchKey> key = answer_replayed_batches(stream)) {
-      const HeldBatch& held = entry.batches.at(*key);
+      HeldBatch& held = entry.batches.at(*key);
+      // The promotion of an index raises the cost of a batch that is already held.
+      if (std::exchange(held.catalog_version, state_.catalog->version) != state_.catalog->version)
+        held.batch.cost = cost_estimator_.estimate_cost(held.batch.records, state_.catalog);
       const bool adds_data = held.last_upsert_position > get_position(stream->first);
       if (!room.has_room_for(held.batch.cost, adds_data)) {
         if (entry.block_number == 0) entry.block_number = ++last_block_number_;

@@ -113,6 +113,7 @@ class BatchQueue {
     std::uint64_t last_upsert_position = 0;  // The batch adds data while its stream is before it.
     std::uint64_t byte_count = 0;
     bool uses_reserve = false;
+    Epoch catalog_version;  // Of the catalog with which `batch.cost` was estimated.
   };
   struct Stream {
     std::map<BatchKey, HeldBatch> batches;

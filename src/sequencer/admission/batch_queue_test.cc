@@ -4,6 +4,7 @@
 #include <gmock/gmock.h>
 
 #include "model/record.h"
+#include "simulator/simulator.h"
 
 namespace epochgraph {
 namespace {
@@ -52,6 +53,31 @@ class BatchQueueTest : public testing::Test {
   BatchQueue queue{state, settings, metadata};
   std::uint64_t request_id = 0;
 };
+
+TEST_F(BatchQueueTest, HeldBatchIsChargedForAnIndexOnlyWhileItIsCopied) {
+  Catalog catalog = *make_initial_catalog({.partition_count = 60});
+  catalog.schema.labels.push_back(
+      {.name = "Account",
+       .properties = {{.name = "score", .type = ScalarType::kInt, .is_indexed = true}}});
+  const auto set_promoted_property = [&](std::optional<ReplicatedProperty> property) {
+    ++catalog.version;
+    catalog.promoted_property = property;
+    state.catalog = std::make_shared<const Catalog>(catalog);
+  };
+  set_promoted_property(std::nullopt);
+  std::string records;
+  append_record({.operation = kUpsertNode,
+                 .node = {LabelId(), Scalar::make_int(1)},
+                 .properties = {{PropertyId(), Scalar::make_int(1)}}},
+                records);
+  queue.add_batch(ServerId(1),
+                  {.timeout = 1s, .stream = "s", .last_position = 1, .records = records}, {});
+  set_promoted_property(ReplicatedProperty{});
+  EXPECT_THAT(admit_batches(500), IsEmpty());
+  set_promoted_property(std::nullopt);
+  queue.unblock_streams({});
+  EXPECT_THAT(admit_batches(500), ElementsAre("s"));
+}
 
 TEST_F(BatchQueueTest, DeletesPassBlockedStreamsButNotTheirOwnUpserts) {
   add_batch("upserts", 1, {kUpsertNode});
