@@ -14,7 +14,7 @@ again after a change of the catalog, since a promotion may have begun.
 
 **Cost.** Near a full disk, large requests with such values stop earlier. The tester's script, whose nodes share a host,
 stops after 15,000 upserts in requests of 5,000, and after 41,558 if it halves them on `charged_bytes` as the tools do.
-No format changes. Nodes that share one file system remain exposed ([CRASH-75](CRASH-75-checkpoints-on-a-shared-disk.md)).
+No format changes. Nodes that share one file system remain exposed ([CRASH-76](CRASH-76-checkpoints-on-a-shared-disk.md)).
 
 **Tests.** `ReplicatedIndexDiskTest.FastLoadLeavesRoomForTheCheckpoints`, `ReplicatedIndexDiskTest.PromotionLeavesRoomForTheCheckpoints`
 and `BatchQueueTest.HeldBatchIsChargedForAnIndexOnlyWhileItIsCopied` fail without the fix.

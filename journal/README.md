@@ -319,6 +319,9 @@ One entry for each bug of 0.2.0, and for each that a fix caused: who found it, i
 - [CRASH-70: a follower with very little memory ends instead of lagging (open)](CRASH-70-small-follower.md)
 - [CRASH-71: many edge types without properties ended a storage node](CRASH-71-edge-types-in-each-replica.md)
 - [CRASH-72: thousands of empty indexes ended a storage node](CRASH-72-empty-indexes-in-each-replica.md)
+- [CRASH-73: a fast load of an indexed property passed the disk throttle](CRASH-73-replicated-index-passes-disk-throttle.md)
+- [CRASH-74: ingestion stalled once the snapshot exceeded `max_log_bytes`](CRASH-74-snapshot-exceeds-max-log-bytes.md)
+- [CRASH-76 (open): the checkpoints of storage nodes that share a file system do not fit together](CRASH-76-checkpoints-on-a-shared-disk.md)
 - [SEC-1: input after a TLS `close_notify` was buffered without a limit](SEC-1-input-after-close-notify.md)
 - [SEC-2: request headers alone made a gateway allocate gigabytes](SEC-2-declared-body-size.md)
 - [SEC-3: clients without a token blocked other clients](SEC-3-clients-without-a-token.md)

@@ -74,7 +74,7 @@ def test_wal_is_released_although_no_checkpoint_fits(tmp_path: Path) -> None:
             time.sleep(0.1)
 
 
-@pytest.mark.xfail(strict=True, raises=BugIsPresent, reason="CRASH-75")
+@pytest.mark.xfail(strict=True, raises=BugIsPresent, reason="CRASH-76")
 def test_checkpoints_of_nodes_that_share_a_disk_fit(tmp_path: Path) -> None:
     settings = {"retention_ms": 15_000}
     options = {"partitions": 24, "storage_nodes": 3, "sequencers": 1, "gateways": 1}

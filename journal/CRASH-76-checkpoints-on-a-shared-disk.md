@@ -1,4 +1,4 @@
-# CRASH-75 (open): the checkpoints of storage nodes that share a file system do not fit together
+# CRASH-76 (open): the checkpoints of storage nodes that share a file system do not fit together
 
 **Found by** the model that fixed CRASH-73, with a variant of the tester's script. Three storage nodes shared 512 MiB and
 were loaded until the throttle stopped upserts. Their checkpoints filled the disk, and deletes were refused, also after a restart.
