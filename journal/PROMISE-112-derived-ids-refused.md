@@ -11,7 +11,16 @@ need a recorded type, and one needs a remaining type (`derived_comparisons.cc`).
 
 **Failed attempt.** Deferring the check of a whole parameter to the rows hid a mistyped `$b` in `$a <= id <= $b` with a null `$a`.
 
-**Cost.** A query that tests a label in `WHERE` or repeats a variable in a pattern is bound twice when it is compiled. As for the property itself, a mistyped id is not reported
+**Cost.** A query that tests a label in `WHERE` or repeats a variable in a pattern is bound twice when it is compiled. The first pass lists the properties of all labels
+for each `n {.*}`, `properties(n)` and `n[$key]`, so compile time grows with the schema. A model tester measured the first run of such a query with 1,000 labels of 16 properties:
+
+| Number of `n {.*}` | Before the fix | After it | 0.2.0 |
+| --- | --- | --- | --- |
+| 1 | 4 ms | 36 ms | 21 ms |
+| 100 | 27 ms | 1.27 s | 1.08 s |
+| 1,000 | 138 ms | `DEADLINE_EXCEEDED` | `DEADLINE_EXCEEDED` |
+
+A label in the first pattern avoids that cost. As for the property itself, a mistyped id is not reported
 beside an id of the right type, or if its own expression fails or exceeds the step limit in the check. A computed id fails only once a row reaches it.
 
 **Still open.** These refusals are explicit, and no row is wrong.

@@ -79,6 +79,44 @@ def test_unknown_values_do_not_disable_the_check_of_another_branch(client: Clien
     assert reply.error_code == "EVALUATION_ERROR"
 
 
+@pytest.mark.xfail(strict=True, raises=UndetectedTypeError, reason="WRONG-71")
+@pytest.mark.parametrize(
+    "condition",
+    [
+        "id IN [r IN $rows[0..5] | r.card]",
+        "CASE WHEN id IN [r IN $rows | r.card] THEN true END",
+    ],
+)
+def test_another_field_does_not_disable_the_check_of_a_branch(
+    client: Client, condition: str
+) -> None:
+    query = (
+        f"MATCH (n) WHERE n:Card WITH n.id AS id WHERE {condition} RETURN id UNION "
+        "MATCH (n) WHERE n:Account AND any(r IN $rows WHERE n.id = r.account) RETURN n.id AS id"
+    )
+    reply = client.post_query(query, {"rows": [{"card": 4111, "account": 1}]})
+    if reply.body.get("rows") == [[1]]:
+        raise UndetectedTypeError(query)
+    assert reply.error_code == "EVALUATION_ERROR"
+
+
+@pytest.mark.xfail(strict=True, raises=UndetectedTypeError, reason="WRONG-72")
+@pytest.mark.parametrize(
+    "condition",
+    [
+        "n.id = 'x' OR n.id = CASE WHEN id = $cards[0] THEN '4111' END",
+        "any(day IN [date($day)] WHERE id = day.year)",
+        "id IN [date($day).year]",
+    ],
+)
+def test_alias_refuses_mistyped_ids_in_a_nested_expression(client: Client, condition: str) -> None:
+    query = f"MATCH (n) WHERE n:Card WITH n, n.id AS id WHERE {condition} RETURN id"
+    reply = client.post_query(query, {"cards": [4111], "day": "4111-01-01"})
+    if reply.body.get("rows") == []:
+        raise UndetectedTypeError(query)
+    assert reply.error_code == "EVALUATION_ERROR"
+
+
 @pytest.mark.xfail(strict=True, raises=RefusedQueryError, reason="PROMISE-112")
 @pytest.mark.parametrize(
     "clauses, expected_value",

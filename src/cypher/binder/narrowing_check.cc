@@ -26,6 +26,13 @@ bool is_element_property(const Expression& expression) {
          is_graph_element(expression.operands[0].type.types);
 }
 
+// True for a component of a temporal value, such as a date's year, which has_comparable_value does
+// not read.
+bool is_temporal_component(const Expression& expression) {
+  return expression.kind == ExpressionKind::kProperty &&
+         !expression.operands[0].type.types.intersects(ValueType::kMap);
+}
+
 // True if a value at the end of `path` has one of `types`. Sets `mismatch` to the type of any other
 // but null.
 bool has_comparable_value(const Value& value, std::span<const std::optional<std::string>> path,
@@ -442,10 +449,19 @@ void QueryBinder::add_narrowing_checks() {
 bool QueryBinder::shares_compared_values(const PassedComparison& passed,
                                          const PassedComparison& other) const {
   const bool is_derived = passed.derived_types || other.derived_types;
+  // A negated or conditional comparison may be meant for the ids of another label, and so may one
+  // of several alternatives. For those, any common input or static type suffices.
+  const bool is_strict =
+      !passed.is_inequality && !passed.is_exempt && passed.alternatives.size() == 1;
   const auto is_same_operand = [&](const ComparedOperand& left, const ComparedOperand& right) {
-    if (left.hash != 0 && right.hash != 0) return left.hash == right.hash;
-    if (left.origins.empty() || right.origins.empty()) return !is_derived;
-    return has_common_origin(left, right);
+    const bool has_origins = !left.origins.empty() && !right.origins.empty();
+    if (left.hash == 0 || right.hash == 0) {
+      return has_origins ? has_common_origin(left, right, is_strict) : !is_derived;
+    }
+    if (left.hash != right.hash) return false;
+    // The hash of a static type does not identify the values.
+    const bool has_type_hash = !left.evaluable.expression && left.constants[0].types;
+    return !has_type_hash || !is_strict || !has_origins || has_common_origin(left, right, true);
   };
   const Expression& property = other.property;
   const auto get_unnarrowed_types = [&] {
@@ -518,9 +534,11 @@ void QueryBinder::add_alternatives_check(
     const auto& expression = operand.evaluable.expression;
     const std::optional<TypeSet> static_types =
         operand.constants.empty() ? kAnyType : operand.constants[0].types;
-    const bool needs_evaluation =
-        (!expression || expression->kind != ExpressionKind::kLiteral) &&
-        (static_types ? static_types->intersects(widen_numbers(types)) : !guards.empty());
+    const bool checks_component = expression && is_temporal_component(*expression) &&
+                                  !passed.is_inequality && !passed.is_exempt;
+    const bool needs_evaluation = (!expression || expression->kind != ExpressionKind::kLiteral) &&
+                                  (static_types ? static_types->intersects(widen_numbers(types))
+                                                : !guards.empty() || checks_component);
     std::vector<ComparedConstant> constants;
     if (needs_evaluation) constants = list_reaching_constants(operand, guards);
     if (constants.empty()) constants = operand.constants;

@@ -56,6 +56,9 @@ class QueryBinder {
     Kind kind = Kind::kLiteral;
     // The hash of the literal, or the index of the parameter and the hashes of its nested keys.
     std::vector<std::uint64_t> path;
+    // It only selects among the values of a parameter that is another origin: the bound of a slice,
+    // or the list of a comprehension beside the fields that its projection reads.
+    bool is_selector = false;
   };
 
   // What a property is compared with.
@@ -314,7 +317,8 @@ class QueryBinder {
   bool collect_origins(const Expression& expression, std::vector<std::uint64_t> key_hashes,
                        std::vector<ValueOrigin>& origins, std::size_t& step_count) const;
   // True if an origin of one operand equals or contains an origin of the other.
-  static bool has_common_origin(const ComparedOperand& left, const ComparedOperand& right);
+  static bool has_common_origin(const ComparedOperand& left, const ComparedOperand& right,
+                                bool ignores_selectors);
 
   std::string_view text_;
   const Schema& schema_;

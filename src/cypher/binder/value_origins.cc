@@ -14,6 +14,12 @@ namespace {
 // Bounds the time and the memory for one operand.
 constexpr std::size_t kMaxOriginStepCount = 64;
 
+bool is_selector_operand(const Expression& expression, std::size_t operand_index) {
+  if (expression.kind == ExpressionKind::kListComprehension) return operand_index == 0;
+  return expression.function != nullptr && expression.function->name == kSliceFunction &&
+         operand_index > 0;
+}
+
 }  // namespace
 
 std::vector<QueryBinder::ValueOrigin> QueryBinder::list_origins(
@@ -64,15 +70,28 @@ bool QueryBinder::collect_origins(const Expression& expression,
     key_hashes.insert(key_hashes.begin(), absl::HashOf(expression.name));
   } else if (expression.function == nullptr ||
              expression.function->name != kCheckComparableFunction) {
-    return std::ranges::all_of(expression.operands, [&](const Expression& operand) {
-      return collect_origins(operand, {}, origins, step_count);
-    });
+    std::vector<ValueOrigin> selectors;
+    const std::size_t first_index = origins.size();
+    for (std::size_t index = 0; index < expression.operands.size(); ++index) {
+      auto& operand_origins = is_selector_operand(expression, index) ? selectors : origins;
+      if (!collect_origins(expression.operands[index], {}, operand_origins, step_count))
+        return false;
+    }
+    const bool has_parameter =
+        std::ranges::count(std::span(origins).subspan(first_index), ValueOrigin::Kind::kParameter,
+                           &ValueOrigin::kind) > 0;
+    for (ValueOrigin& selector : selectors) {
+      origins.emplace_back(std::move(selector)).is_selector |= has_parameter;
+    }
+    return true;
   }
   return collect_origins(expression.operands[0], std::move(key_hashes), origins, step_count);
 }
 
-bool QueryBinder::has_common_origin(const ComparedOperand& left, const ComparedOperand& right) {
-  const auto is_overlapping = [](const ValueOrigin& first, const ValueOrigin& second) {
+bool QueryBinder::has_common_origin(const ComparedOperand& left, const ComparedOperand& right,
+                                    bool ignores_selectors) {
+  const auto is_overlapping = [&](const ValueOrigin& first, const ValueOrigin& second) {
+    if (ignores_selectors && (first.is_selector || second.is_selector)) return false;
     const auto [first_end, second_end] = std::ranges::mismatch(first.path, second.path);
     return first.kind == second.kind &&
            (first_end == first.path.end() || second_end == second.path.end());
