@@ -245,6 +245,8 @@ One entry for each bug of 0.2.0, and for each that a fix caused: who found it, i
 - [WRONG-67: the suggested `--first-row-number` stored files twice if their numbers were not adjacent](WRONG-67-files-with-a-gap.md)
 - [WRONG-68: a correction was misnumbered if 0.2.0 had numbered the file after one with an `id` column](WRONG-68-offset-after-an-id-column.md)
 - [WRONG-69: files that resemble or overlap those of 0.1.0 or 0.2.0 were stored twice](WRONG-69-similar-files-of-earlier-releases.md)
+- [WRONG-71: a common input of two `UNION` branches disabled a typing check](WRONG-71-common-input-of-another-branch.md)
+- [WRONG-72: a temporal component and a nested comparison of an alias were not checked](WRONG-72-temporal-components-and-nested-aliases.md)
 - [CRASH-1: node deletes aborted every server, and again at each restart](CRASH-1-node-deletes-exhaust-memory.md)
 - [CRASH-2: deleting a hub while memory was short aborted all replicas](CRASH-2-hub-delete-exhausts-memory.md)
 - [CRASH-3: a schema change that added indexes aborted every server](CRASH-3-new-index-exhausts-memory.md)
