@@ -133,3 +133,17 @@ def test_leaderless_partition_does_not_stop_a_source_without_node_deletes(
     orders.wait_for_offsets([2, 1])
     wait_until_fresh(orders.client)
     assert fetch_person_ids(orders.client) == [1, 2, 3]
+
+
+def test_start_offset_above_an_open_transaction_outlives_its_definition(
+    broker: ScriptedBroker, source: Source  # noqa: F811
+) -> None:
+    [log] = broker.partitions = [PartitionLog(stable_offset=0)]
+    log.append_transaction([upsert_node(("Person", 1))])
+    log.append_message(upsert_node(("Person", 2)))
+    log.append_message(upsert_node(("Person", 3)))
+    source.put_definition(start={"0": 3})
+    source.put_definition(start="earliest")
+    log.stable_offset = None
+    source.wait_for_offsets([4])
+    assert fetch_person_ids(source.client) == [3]

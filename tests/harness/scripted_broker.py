@@ -105,6 +105,11 @@ class PartitionLog:
             if not any(map(is_marker, self.batches[offset:fetch_offset]))
         ]
 
+    def get_end_offset(self, is_read_committed: bool) -> int:
+        if is_read_committed and self.stable_offset is not None:
+            return self.stable_offset
+        return len(self.batches)
+
     def pack_fetch_result(self, fetch_offset: int, is_read_committed: bool) -> bytes:
         end_offset = len(self.batches)
         stable_offset = end_offset if self.stable_offset is None else self.stable_offset
@@ -152,9 +157,10 @@ class BrokerConnection(socketserver.StreamRequestHandler):
                 for index, offset, _ in requests
             ]
         else:
-            read_fields(request, "ib")
+            is_read_committed = read_fields(request, "ib")[-1]
+            end_offsets = [log.get_end_offset(is_read_committed) for log in logs]
             results = [
-                pack_fields("ihqq", index, 0, -1, len(logs[index].batches) * (timestamp == -1))
+                pack_fields("ihqq", index, 0, -1, end_offsets[index] * (timestamp == -1))
                 for index, timestamp in read_partition_requests(request, "iq")
             ]
         return bytes(4) + pack_array([pack_string(self.server.topic) + pack_array(results)])
