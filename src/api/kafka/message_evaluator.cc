@@ -48,7 +48,7 @@ MappingExpression MessageEvaluator::compile_text(std::string_view text, TypeSet 
   BoundMappingExpression tracked = bind_mapping_expression(text, context_.get_schema());
   refine_comparison_checks(tracked.expression, field_usages_);
   add_element_checks(tracked.expression);
-  add_null_tracking(tracked.expression);
+  add_null_tracking(tracked.expression, expected_types == TypeSet(ValueType::kBool));
   return {compile_bound_expression(std::move(bound)), compile_bound_expression(std::move(tracked))};
 }
 

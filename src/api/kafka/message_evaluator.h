@@ -24,6 +24,7 @@ class MessageEvaluator : private SubqueryResolver {
   // Call it for every condition before compile_text, which reports the errors in `text`.
   void add_field_usages(std::string_view text);
   // Fails if the value can have none of `expected_types`. Call it before the first load_message.
+  // An expression that must be a boolean is a condition.
   MappingExpression compile_text(std::string_view text, TypeSet expected_types);
   // For the text of a compiled condition. The result sets NullCauses::has_undecided_filter, and is
   // absent if the condition has no list comprehension.

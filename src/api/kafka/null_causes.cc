@@ -54,10 +54,20 @@ void record_null_origin(const Value& value) {
   }
 }
 
+// A key that is an explicit null counts as selecting one, since no member affects the result.
+bool has_member(const Value& subject, const Value& key) {
+  if (key.is_null()) return key.get_null_tag() == 0 && !subject.is_null();
+  if (subject.is_map() && key.is_string()) return subject.find_entry(key.get_string()) != nullptr;
+  if (!subject.is_list() || !key.is_int()) return false;
+  const std::int64_t element_count = std::ssize(subject.get_elements());
+  return key.get_int() >= -element_count && key.get_int() < element_count;
+}
+
 void record_missing_field(const Value& subject, const Value& key, const Value& subject_path) {
   NullCauses& causes = get_null_causes();
   if (subject.is_null()) causes.has_null_subject = true;
   record_null_origin(subject);
+  causes.has_selected_member = has_member(subject, key);
   if (!subject.is_map() || !key.is_string()) return;
   const std::string_view name = key.get_string();
   const Value* entry = subject.find_entry(name);
@@ -97,6 +107,26 @@ Value track_subscript(Arguments arguments, const FunctionContext& context) {
   return result;
 }
 
+// (lookup table, key)
+Value track_lookup(Arguments arguments, const FunctionContext& context) {
+  static const FunctionDefinition& kFunction = *find_function(kSubscriptFunction);
+  get_null_causes().has_selected_member = has_member(arguments[0], arguments[1]);
+  return call_function(kFunction, arguments, context);
+}
+
+// (operand of head() or last()): returns the operand.
+Value track_list_end(Arguments arguments, const FunctionContext&) {
+  get_null_causes().has_selected_member = has_member(arguments[0], Value::make_int(0));
+  return arguments[0];
+}
+
+// (operand of reduce()): returns the operand.
+template <bool kIsStep>
+Value track_reduce_operand(Arguments arguments, const FunctionContext&) {
+  get_null_causes().has_selected_member = kIsStep;
+  return arguments[0];
+}
+
 // (list, function name): keeps the tags of the list's nulls.
 Value track_list_conversion(Arguments arguments, const FunctionContext& context) {
   Value result =
@@ -131,11 +161,14 @@ Value open_scope(Arguments, const FunctionContext&) {
 }
 
 // (open_scope(), member of a list or map): returns the member, tagged if a missing field made it
-// null. All causes pass to the enclosing scope.
+// null. All causes pass to the enclosing scope, has_missing_field as has_missing_member and, with
+// `kKeepsMissingField`, also as itself.
+template <bool kKeepsMissingField>
 Value close_member_scope(Arguments arguments, const FunctionContext&) {
   NullCauses& causes = get_null_causes();
   NullCauses inner = std::exchange(causes, {});
   causes = std::move(*inner.outer_scope);
+  causes.has_missing_field |= kKeepsMissingField && inner.has_missing_field;
   inner.has_missing_field |= inner.has_missing_member;
   Value member = arguments[1].is_null() && inner.has_missing_field
                      ? make_null_with_origin(inner.missing_paths)
@@ -163,6 +196,55 @@ Value finish_collection_read(Arguments arguments, const FunctionContext&) {
   has_missing_member &= result.is_null() || result.is_list() || result.is_map();
   has_missing_member |= arguments[0].get_bool();
   return result;
+}
+
+enum class OperandKind : std::uint8_t {
+  kSelection,      // A field, a subscript, head() or last().
+  kReduction,      // A reduce() whose null comes from its last step.
+  kNullIfOperand,  // The second.
+  kInput,          // A member, key, size or reduce() on which a selection may depend.
+  kBodyWithWhere,  // A projection or step with a WHERE, which may drop the tag of a null.
+};
+
+constexpr std::int64_t kMissingFieldBit = 1;
+constexpr std::int64_t kMissingMemberBit = 2;
+
+// (any variable, which prevents constant folding): clears the enclosing has_missing_field and
+// has_missing_member, and returns them as bits.
+Value start_operand(Arguments, const FunctionContext&) {
+  NullCauses& causes = get_null_causes();
+  return Value::make_int((std::exchange(causes.has_missing_field, false) ? kMissingFieldBit : 0) |
+                         (std::exchange(causes.has_missing_member, false) ? kMissingMemberBit : 0));
+}
+
+// (start_operand(), value): returns the value, and discards the missing fields that did not cause
+// it. Invariant: a member or accumulator that a missing field made null has a tag, unless
+// has_untagged_dependency is set.
+template <OperandKind kKind>
+Value finish_operand(Arguments arguments, const FunctionContext&) {
+  using enum OperandKind;
+  NullCauses& causes = get_null_causes();
+  std::unique_ptr<NullOrigins>& origins = get_null_origins();
+  const Value& value = arguments[1];
+  const bool is_scalar = !value.is_null() && !value.is_list() && !value.is_map();
+  const bool is_untagged_null = value.is_null() && value.get_null_tag() == 0;
+  if constexpr (kKind != kSelection && kKind != kNullIfOperand) {
+    if ((!value.is_null() && causes.has_missing_field) ||
+        (is_scalar && causes.has_missing_member) || (kKind == kBodyWithWhere && origins)) {
+      if (!origins) origins = std::make_unique<NullOrigins>();
+      origins->has_untagged_dependency = true;
+    }
+  }
+  const bool is_independent =
+      (kKind == kSelection && causes.has_selected_member && (is_scalar || is_untagged_null)) ||
+      (kKind == kReduction && causes.has_selected_member && is_untagged_null) ||
+      (kKind == kNullIfOperand && value.is_null());
+  // A WHERE ignores some tags, so the invariant does not hold inside it.
+  if (is_independent && !causes.is_in_where && !(origins && origins->has_untagged_dependency))
+    causes.has_missing_field = causes.has_missing_member = false;
+  causes.has_missing_field |= (arguments[0].get_int() & kMissingFieldBit) != 0;
+  causes.has_missing_member |= (arguments[0].get_int() & kMissingMemberBit) != 0;
+  return value;
 }
 
 // (any variable, which prevents constant folding): returns the enclosing is_in_where.
@@ -292,10 +374,37 @@ bool has_variable(const Expression& expression) {
          std::ranges::any_of(expression.operands, has_variable);
 }
 
+bool reads_variable(const Expression& expression, VariableId variable) {
+  return (expression.kind == ExpressionKind::kVariable && expression.variable == variable) ||
+         std::ranges::any_of(expression.operands, [&](const Expression& operand) {
+           return reads_variable(operand, variable);
+         });
+}
+
+// Call after track_nulls(expression).
+bool has_tracked_where(const Expression& expression) {
+  return expression.kind == ExpressionKind::kQuantifier ||
+         expression.function == get_tracker<finish_where>() ||
+         std::ranges::any_of(expression.operands, has_tracked_where);
+}
+
+template <OperandKind kKind>
+void track_operand(Expression& operand) {
+  if (has_variable(operand))
+    wrap_in_scope(operand, get_tracker<start_operand>(), get_tracker<finish_operand<kKind>>());
+}
+
 // Call after track_nulls(member). A constant stays foldable, and an element already has its tag.
-void track_member(Expression& member) {
-  if (has_variable(member) && member.function != get_tracker<track_element>())
-    wrap_in_scope(member, get_tracker<open_scope<false>>(), get_tracker<close_member_scope>());
+// The null of head() or last() of an empty or missing list has none, which a selection needs.
+void track_member(Expression& member, bool keeps_all_causes, bool keeps_missing_field = false) {
+  if (!has_variable(member)) return;
+  const bool is_element = member.function == get_tracker<track_element>();
+  if (is_element && (keeps_all_causes || member.operands[0].kind == ExpressionKind::kVariable))
+    return;
+  if (!keeps_all_causes) track_operand<OperandKind::kInput>(member);
+  wrap_in_scope(member, get_tracker<open_scope<false>>(),
+                is_element || keeps_missing_field ? get_tracker<close_member_scope<true>>()
+                                                  : get_tracker<close_member_scope<false>>());
 }
 
 bool is_call_of(const Expression& expression, std::string_view name) {
@@ -374,13 +483,30 @@ std::string format_read_path(const Expression& expression) {
   return path + ")";
 }
 
+// Call after track_nulls() of the operands of `reduction`.
+void track_reduction(Expression& reduction) {
+  for (std::size_t index = 0; index < reduction.operands.size(); ++index) {
+    Expression& operand = reduction.operands[index];
+    if (index > 0) track_member(operand, /*keeps_all_causes=*/false, /*keeps_missing_field=*/true);
+    if (index == 2 && has_tracked_where(operand))
+      track_operand<OperandKind::kBodyWithWhere>(operand);
+    wrap_in_call(operand, index == 2 ? get_tracker<track_reduce_operand<true>>()
+                                     : get_tracker<track_reduce_operand<false>>());
+  }
+}
+
 // A CASE that is the default of another one shares its scope, as if the two were one CASE.
-void track_nulls(Expression& expression, bool is_case_default = false) {
+void track_nulls(Expression& expression, bool keeps_all_causes, bool is_case_default = false) {
   if (expression.function == get_tracker<close_scope<ScopeKind::kFilter>>()) return;
   const bool is_coalesce = is_call_of(expression, "coalesce");
   const bool is_subscript = is_call_of(expression, kSubscriptFunction);
   const bool is_lookup = is_table_lookup(expression);
   const bool reads_collection = is_collection_read(expression);
+  const bool is_size = is_call_of(expression, "size");
+  const bool is_reduce = expression.kind == ExpressionKind::kReduce;
+  // Its steps may pass on the initial null because of a missing field.
+  const bool may_keep_initial_null = is_reduce && has_null_default(expression.operands[1]) &&
+                                     reads_variable(expression.operands[2], expression.accumulator);
   std::string path;  // Of a coalesce(), or of the subject of a field.
   if (is_coalesce || is_subscript || expression.kind == ExpressionKind::kProperty)
     path = format_read_path(is_coalesce ? expression : expression.operands[0]);
@@ -392,7 +518,8 @@ void track_nulls(Expression& expression, bool is_case_default = false) {
     Expression& operand = expression.operands[index];
     // track_field() records the origin of its subject, which saves a call of track_element().
     if (expression.kind == ExpressionKind::kProperty && is_local_variable(operand)) continue;
-    track_nulls(operand, is_case(expression) && index + 1 == expression.operands.size());
+    track_nulls(operand, keeps_all_causes,
+                is_case(expression) && index + 1 == expression.operands.size());
     if (index + 1 == expression.operands.size()) {
       if (is_coalesce) wrap_in_scope<ScopeKind::kLastCoalesceOperand>(operand);
     } else if (is_coalesce) {
@@ -401,6 +528,15 @@ void track_nulls(Expression& expression, bool is_case_default = false) {
       wrap_in_scope<ScopeKind::kPlain>(operand);
     } else if (is_case(expression)) {
       wrap_in_scope<ScopeKind::kBranch>(operand);
+    }
+  }
+  if (!keeps_all_causes) {
+    if (is_reduce) {
+      track_reduction(expression);
+    } else if (is_call_of(expression, "head") || is_call_of(expression, "last")) {
+      wrap_in_call(expression.operands[0], get_tracker<track_list_end>());
+    } else if (is_call_of(expression, "nullIf") || is_call_of(expression, kCheckedNullIfFunction)) {
+      track_operand<OperandKind::kNullIfOperand>(expression.operands[1]);
     }
   }
   if (is_coalesce) {
@@ -413,12 +549,14 @@ void track_nulls(Expression& expression, bool is_case_default = false) {
     wrap_in_scope<ScopeKind::kElement>(expression.operands[1]);
     wrap_in_scope<ScopeKind::kQuantifier>(expression);
   } else if (expression.kind == ExpressionKind::kList || expression.kind == ExpressionKind::kMap) {
-    for (Expression& operand : expression.operands) track_member(operand);
+    for (Expression& operand : expression.operands) track_member(operand, keeps_all_causes);
   } else if (expression.kind == ExpressionKind::kListComprehension) {
     if (has_variable(expression.operands[1]))
       wrap_in_scope(expression.operands[1], get_tracker<start_where>(),
                     get_tracker<finish_where>());
-    track_member(expression.operands[2]);
+    track_member(expression.operands[2], keeps_all_causes);
+    if (!keeps_all_causes && has_tracked_where(expression.operands[2]))
+      track_operand<OperandKind::kBodyWithWhere>(expression.operands[2]);
   } else if (is_local_variable(expression) || is_call_of(expression, "head") ||
              is_call_of(expression, "last")) {
     wrap_in_call(expression, get_tracker<track_element>());
@@ -434,7 +572,11 @@ void track_nulls(Expression& expression, bool is_case_default = false) {
     if (!is_lookup) {
       expression.function = get_tracker<track_subscript>();
       append_path(expression);
+    } else if (!keeps_all_causes) {
+      expression.function = get_tracker<track_lookup>();
     }
+    if (!keeps_all_causes)
+      track_member(expression.operands[1], keeps_all_causes, /*keeps_missing_field=*/true);
   } else if (is_call_of(expression, "toInteger") || is_call_of(expression, "toFloat") ||
              is_call_of(expression, "toBoolean")) {
     expression.operands.push_back(
@@ -446,11 +588,35 @@ void track_nulls(Expression& expression, bool is_case_default = false) {
         make_literal_expression(Value::make_string(expression.function->name)));
     expression.function = get_tracker<track_list_conversion, false>();
   }
-  if (!reads_collection) return;
+  if (!reads_collection && !is_reduce) return;
   // track_member() recognizes an element by its outermost call.
   const bool is_element = expression.function == get_tracker<track_element>();
-  wrap_in_scope(is_element ? expression.operands[0] : expression,
-                get_tracker<start_collection_read>(), get_tracker<finish_collection_read>());
+  Expression& read = is_element ? expression.operands[0] : expression;
+  if (reads_collection)
+    wrap_in_scope(read, get_tracker<start_collection_read>(),
+                  get_tracker<finish_collection_read>());
+  if (keeps_all_causes) return;
+  if (is_size || may_keep_initial_null) {
+    track_operand<OperandKind::kInput>(read);
+  } else if (is_reduce) {
+    track_operand<OperandKind::kReduction>(read);
+  } else {
+    track_operand<OperandKind::kSelection>(read);
+  }
+}
+
+// True if `expression` has a quantifier, or a coalesce() in the body of an iteration. Their rules
+// need more than a tag: the fields of other elements, or whether a null is a field of a null.
+bool needs_all_causes(const Expression& expression, bool is_in_body = false) {
+  if (expression.kind == ExpressionKind::kQuantifier) return true;
+  if (is_in_body && is_call_of(expression, "coalesce")) return true;
+  const bool has_body = expression.kind == ExpressionKind::kListComprehension ||
+                        expression.kind == ExpressionKind::kReduce;
+  for (std::size_t index = 0; index < expression.operands.size(); ++index) {
+    if (needs_all_causes(expression.operands[index], is_in_body || (has_body && index == 2)))
+      return true;
+  }
+  return false;
 }
 
 // Returns whether `expression` has a list comprehension.
@@ -458,8 +624,8 @@ bool track_filters(Expression& expression) {
   bool has_filter = false;
   for (Expression& operand : expression.operands) has_filter |= track_filters(operand);
   if (expression.kind != ExpressionKind::kListComprehension) return has_filter;
-  for (Expression& operand : expression.operands) track_nulls(operand);
-  track_member(expression.operands[2]);
+  for (Expression& operand : expression.operands) track_nulls(operand, /*keeps_all_causes=*/true);
+  track_member(expression.operands[2], /*keeps_all_causes=*/true);
   wrap_in_scope<ScopeKind::kElement>(expression.operands[1]);
   wrap_in_scope<ScopeKind::kFilter>(expression);
   return true;
@@ -480,7 +646,9 @@ bool add_filter_tracking(Expression& expression) {
   return true;
 }
 
-void add_null_tracking(Expression& expression) { track_nulls(expression); }
+void add_null_tracking(Expression& expression, bool is_condition) {
+  track_nulls(expression, is_condition || needs_all_causes(expression));
+}
 
 void record_nested_null_origins(const Value& value) {
   if (!get_null_origins()) return;

@@ -16,6 +16,8 @@ namespace epochgraph {
 struct NullOrigins {
   std::map<std::set<std::string>, std::uint32_t> tags_by_paths;
   std::vector<const std::set<std::string>*> paths_by_tag;  // The index is the tag minus 1.
+  // A missing field may have changed a value that has no tag, such as the size of a filtered list.
+  bool has_untagged_dependency = false;
 };
 
 struct NullCauses {
@@ -23,6 +25,8 @@ struct NullCauses {
   // A member of a list or map that the expression built read a missing field. It counts as
   // has_missing_field unless the collection is reduced to a scalar that is not null.
   bool has_missing_member = false;
+  // The latest field, subscript, head() or last() found its member, or reduce() took a step.
+  bool has_selected_member = false;
   // The evaluation is inside the WHERE of an iteration.
   bool is_in_where = false;
   // A map lacked the key, as opposed to holding a null whose origin is a missing field.
@@ -52,7 +56,9 @@ struct NullCauses {
 };
 
 // Makes `expression` record its causes, except where it handles a null itself, as in coalesce().
-void add_null_tracking(Expression& expression);
+// Unless `is_condition`, a member that it selects from a list or map has only its own missing
+// fields. A condition keeps all, since it reports every missing field that it reads.
+void add_null_tracking(Expression& expression, bool is_condition);
 // Makes each operand of the condition's outermost AND, OR and NOT null if it has an undecided
 // filter. Returns false if it has no list comprehension.
 bool add_filter_tracking(Expression& expression);
