@@ -1,5 +1,6 @@
 // `import`: validates CSV files, then loads them as a stream that is named after their contents.
 #include <absl/strings/str_split.h>
+#include <iconv.h>
 
 #include <atomic>
 
@@ -60,6 +61,13 @@ std::vector<ImportSource> parse_sources(const ImportOptions& options) {
   return sources;
 }
 
+void check_encoding_name(const std::string& name) {
+  iconv_t converter = iconv_open("UTF-8", name.c_str());
+  if (reinterpret_cast<std::intptr_t>(converter) == -1)
+    throw_error(kInvalid, "unknown encoding {}", quote_text(name));
+  iconv_close(converter);
+}
+
 CsvOptions resolve_csv_options(const ImportOptions& options) {
   CsvOptions csv = options.csv;
   for (const std::string& argument : options.column_arguments) {
@@ -88,6 +96,7 @@ CsvOptions resolve_csv_options(const ImportOptions& options) {
                   "FILE={0} for each file that has it, or --encoding '*={0}' if all have",
                   argument);
     }
+    check_encoding_name(argument.substr(scope_size + 1));
     if (scope_size == std::string::npos || argument.starts_with("*=")) {
       csv.encoding = argument.substr(scope_size + 1);
     } else {

@@ -16,6 +16,9 @@ constexpr Duration kReplyMargin = 10s;
 
 QuerySession::QuerySession(const QuerySessionOptions& options)
     : options_(options), client_(options.client) {
+  if (options.timeout_ms == 0U) throw UsageError("--timeout-ms must be at least 1");
+  if (options.at_epoch && (options.min_epoch || options.max_staleness_ms))
+    throw UsageError("--at-epoch cannot be combined with --min-epoch or --max-staleness-ms");
   try {
     const JsonDocument document(options.parameters_json);
     for (const auto [name, value] : simdjson::dom::object(document.get_root())) {
