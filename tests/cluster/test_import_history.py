@@ -438,6 +438,10 @@ def test_extended_file_keeps_the_id_columns_of_an_earlier_release(
     refunds = write_refunds(tmp_path / "b.csv", range(5)) if has_refunds else []
     numbered = write_edges(path, [10, 20]) + refunds
     upgraded = start_upgraded_cluster(start_cluster, numbered, 2, [1, 2, 3])
+    if has_refunds:
+        endpoints = (("Account", 1), ("Account", 2))
+        edges = [upsert_edge("REFUND", *endpoints, id, amount=id - 1) for id in range(1, 6)]
+        upgraded.create_client().append_events(edges, "import-0000000000000002-run1")
     if is_repeated:
         run_import(upgraded, *numbered)
 

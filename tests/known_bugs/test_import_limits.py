@@ -64,3 +64,26 @@ def test_changed_file_of_an_earlier_release_is_not_added_again(
     run_command(*command, *write_edges(tmp_path / "b.csv", [90]), "--first-row-number", 4)
     run_command(*command, *write_edges(tmp_path / "a.csv", amounts), check=False)
     assert len(fetch_amounts(upgraded)) <= len(amounts) + 1
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="WRONG-73")
+def test_shift_between_unchanged_outer_rows_adds_no_edges(start_cluster, tmp_path: Path) -> None:
+    cluster = start_cluster(partitions=1, replicas=1)
+    cluster.create_client().put_schema(SCHEMA)
+    path = tmp_path / "a.csv"
+    for amounts in ([1, 2, 3, 4, 5, 6], [1, 2, 4, 3, 5, 6]):
+        path.write_text("from,to,amount\n" + "".join(f"a,b{value},{value}\n" for value in amounts))
+        arguments = ["--number-rows", "--first-row-number", 1, "--edges", f"SENT:Card:Card={path}"]
+        run_command("import", "--url", cluster.get_url(), *arguments, check=False)
+    assert len(fetch_amounts(cluster)) <= 6
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="LOSS-80")
+def test_extended_file_of_0_1_0_keeps_the_next_file(start_cluster, tmp_path: Path) -> None:
+    numbered = write_edges(tmp_path / "a.csv", [10, 20, 30])
+    upgraded = start_upgraded_cluster(start_cluster, numbered, 0, range(1, 7))
+    write_edges(tmp_path / "a.csv", [10, 20, 30, 35])
+    run_command(
+        "import", "--url", upgraded.get_url(), *numbered, "--first-row-number", 1, check=False
+    )
+    assert 40 in fetch_amounts(upgraded)

@@ -509,9 +509,14 @@ SampledRows ImportFiles::read_sampled_rows(const NumberedRows::File& file) const
   std::set outer_hashes(file.sample.head_hashes.begin(), file.sample.head_hashes.end());
   outer_hashes.insert(file.sample.tail_hashes.begin(), file.sample.tail_hashes.end());
   SampledRows rows{&mapping.get_header()};
+  std::int64_t row_index = 0;
   const auto add_row = [&](const std::vector<CsvCell>& cells, std::string_view event) {
     const std::uint64_t hash = hash_numbered_row(cells, event).event_hash;
-    if (std::ranges::binary_search(hashes, hash)) rows.events.try_emplace(hash, event);
+    if (std::ranges::binary_search(hashes, hash)) {
+      rows.events.try_emplace(hash, event);
+      rows.row_indexes.try_emplace(hash, row_index);
+    }
+    ++row_index;
     if (outer_hashes.contains(hash)) rows.outer_events.try_emplace(hash, event);
   };
   BlockReader reader(*this, file.file_index);
@@ -528,10 +533,34 @@ SampledRows ImportFiles::read_sampled_rows(const NumberedRows::File& file) const
         !has_any_hash(block->sample.tail_hashes, outer_hashes)) {
       continue;
     }
+    row_index = block->row_offset - file.row_offset;
     std::string events;
     mapping.convert_block(task->block, 1, 1, events, add_row);
   }
   return rows;
+}
+
+std::map<std::int64_t, std::uint64_t> ImportFiles::read_row_hashes(
+    const NumberedRows::File& file, const std::set<std::int64_t>& row_indexes) const {
+  std::map<std::int64_t, std::uint64_t> hashes;
+  std::int64_t row_index = 0;
+  const auto add_row = [&](const std::vector<CsvCell>& cells, std::string_view event) {
+    if (row_indexes.contains(row_index))
+      hashes[row_index] = hash_numbered_row(cells, event).event_hash;
+    ++row_index;
+  };
+  BlockReader reader(*this, file.file_index);
+  for (auto block = std::ranges::find(blocks_, file.file_index, &BlockSummary::file_index);
+       block != blocks_.end() && block->file_index == file.file_index; ++block) {
+    const std::optional<BlockTask> task = reader.read_block();
+    row_index = block->row_offset - file.row_offset;
+    const auto next_index = row_indexes.lower_bound(row_index);
+    if (!task || task->file_index != file.file_index || next_index == row_indexes.end()) break;
+    if (*next_index >= row_index + static_cast<std::int64_t>(block->row_count)) continue;
+    std::string events;
+    mappings_[file.file_index].convert_block(task->block, 1, 1, events, add_row);
+  }
+  return hashes;
 }
 
 std::string ImportFiles::compute_fingerprint() const {

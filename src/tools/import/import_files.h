@@ -12,6 +12,7 @@
 #include <deque>
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -52,6 +53,7 @@ struct SampledRows {
   const CsvHeader* header = nullptr;
   std::map<std::uint64_t, std::string> events;        // By event_hash.
   std::map<std::uint64_t, std::string> outer_events;  // Those of head_hashes and tail_hashes.
+  std::map<std::uint64_t, std::int64_t> row_indexes;  // Of `events`, within the file.
 };
 
 class ImportFiles {
@@ -77,6 +79,9 @@ class ImportFiles {
   std::optional<std::array<std::string, 2>> find_overlapping_files(const NumberedRows& rows) const;
   // Reads the blocks of `file` again.
   SampledRows read_sampled_rows(const NumberedRows::File& file) const;
+  // Reads the blocks of `file` again. Maps each of `row_indexes` to the event_hash of that row.
+  std::map<std::int64_t, std::uint64_t> read_row_hashes(
+      const NumberedRows::File& file, const std::set<std::int64_t>& row_indexes) const;
   void set_first_row_number(std::int64_t number) { first_row_number_ = number; }
   // Equal for two imports exactly if they produce the same events from the same blocks.
   std::string compute_fingerprint() const;

@@ -23,9 +23,13 @@ constexpr std::int64_t kFirstIntervalStart = 4'000'000'000'000'000;
 constexpr std::int64_t kIntervalSize = 1'000'000'000;
 constexpr std::uint64_t kIntervalCount = 4'000'000;
 
+constexpr std::string_view kReplacementCondition =
+    "these files begin with all of those rows, each at its earlier position and with its earlier "
+    "endpoints (otherwise obsolete edges remain)";
 constexpr std::string_view kSeparateCommandsAdvice =
-    "import each file by itself without --first-row-number, with any additional rows in a file of "
-    "their own";
+    "import each file by itself, with any additional rows in a file of their own; a file that was "
+    "imported before, even with other values, must keep its row count and order, and needs the id "
+    "of its first row's edge as --first-row-number (otherwise its rows may be stored twice)";
 
 using FileIndexes = absl::flat_hash_map<std::uint64_t, std::size_t>;
 
@@ -123,6 +127,20 @@ bool has_overlapping_rows(const Reservation& other, const NumberedRows::File& fi
   return false;
 }
 
+// True if the first row of a file of `other` recurs, but as the first row of no file.
+bool has_shifted_first_row(const Reservation& other, const NumberedRows& rows,
+                           const FileIndexes& file_indexes) {
+  for (std::size_t index = 0; index < other.row_hashes.size(); index += 2) {
+    const std::uint32_t hash = other.row_hashes[index];
+    const auto starts_with_row = [&](const NumberedRows::File& file) {
+      return file.outer_row_hashes[0] == hash;
+    };
+    if (file_indexes.contains(hash) && std::ranges::none_of(rows.files, starts_with_row))
+      return true;
+  }
+  return false;
+}
+
 // The events of the first and the last row of `file`.
 std::array<std::string, 2> get_outer_events(const NumberedRows::File& file,
                                             const SampledRows& rows) {
@@ -160,7 +178,8 @@ std::string format_per_file_advice(std::string_view override_option) {
   return fmt::format(
       "import any additional rows or files separately; only if each file has as many rows as "
       "before, in the same order, replace them with one command per file, with {} and the id of "
-      "the edge of that file's first row as --first-row-number",
+      "the edge of that file's first row as --first-row-number (this is not checked: another "
+      "number, row count or order overwrites or duplicates edges)",
       override_option);
 }
 
@@ -239,14 +258,10 @@ bool RowNumbering::verify_file_offsets(const Reservation& other) const {
     for (std::size_t index = 0; index < events.size(); ++index) {
       if (std::ranges::count(other.row_hashes, file.outer_row_hashes[index]) == 0) continue;
       const std::int64_t id = index == 0 ? expected.min_id : expected.max_id;
-      const auto has_edge = [&](std::int64_t min_id, std::int64_t max_id) {
-        return !lookup_
-                    .list_edge_ids(*rows.header, events[index], {file.type_hash, min_id, max_id},
-                                   RowLookup::Comparison::kAllValues, 1)
-                    .empty();
-      };
-      if (!has_edge(id, id) && has_edge(other.first_number, other.get_end_number() - 1))
-        return false;
+      const std::vector<std::int64_t> equal_ids =
+          lookup_.list_edge_ids(*rows.header, events[index], {file.type_hash, id, id},
+                                RowLookup::Comparison::kAllValues, 1);
+      if (equal_ids.empty()) return false;
     }
   }
   return !lookup_.is_forbidden();
@@ -254,16 +269,18 @@ bool RowNumbering::verify_file_offsets(const Reservation& other) const {
 
 std::vector<RowNumbering::EarlierRows> RowNumbering::list_reserved_rows(
     const Reservation& other, const FileIndexes& file_indexes, bool is_similarity_needed) const {
-  const bool has_unknown_offsets = !is_similarity_needed ||
-                                   has_unknown_file_offsets(other, rows_) ||
-                                   !verify_file_offsets(other);
+  const bool has_unknown_offsets =
+      !is_similarity_needed || has_unknown_file_offsets(other, rows_) ||
+      has_shifted_first_row(other, rows_, file_indexes) || !verify_file_offsets(other);
   const bool has_one_file_per_type = other.row_hashes.size() <= 2 * other.type_hashes.size();
   std::vector<EarlierRows> reserved_rows;
   for (const EdgeIdRange& numbers : list_number_ranges(other)) {
-    const EarlierRows type_rows{.numbers = numbers,
-                                .is_recovered = other.is_recovered(),
-                                .has_several_types = other.type_hashes.size() != 1,
-                                .has_unknown_offsets = has_unknown_offsets};
+    const EarlierRows type_rows{
+        .numbers = numbers,
+        .is_recovered = other.is_recovered(),
+        .has_several_types = other.type_hashes.size() != 1,
+        .has_unknown_offsets = has_unknown_offsets,
+        .is_own_reservation = has_numbered_rows() && other.content_hash == rows_.content_hash};
     const std::size_t previous_size = reserved_rows.size();
     for (const NumberedRows::File& file : rows_.files) {
       if (!numbers.has_overlap({file.type_hash, 0, INT64_MAX})) continue;
@@ -317,6 +334,19 @@ std::vector<RowNumbering::EarlierRows> RowNumbering::list_earlier_rows(
                             .similar_file = find_similar_file(rows_, record, file_indexes),
                             .overlapping_file = find_overlapping_file(rows_, record, file_indexes),
                             .has_file_record = true});
+    EarlierRows& earlier = earlier_rows.back();
+    if (earlier.similar_file == nullptr) continue;
+    const auto add_outer_rows = [&](const std::vector<std::uint64_t>& hashes, bool is_tail) {
+      const std::int64_t row_count = record.numbers.max_id - record.numbers.min_id + 1;
+      std::int64_t row_index = is_tail ? row_count - std::ssize(hashes) : 0;
+      for (const std::uint64_t hash : hashes) {
+        const bool is_in_file = file_indexes.contains(hash) &&
+                                file_indexes.at(hash) == earlier.similar_file->file_index;
+        earlier.outer_rows.push_back({row_index++, hash, is_tail, is_in_file});
+      }
+    };
+    add_outer_rows(record.head_hashes, false);
+    add_outer_rows(record.tail_hashes, true);
   }
   for (const Reservation& other : reservations) {
     std::ranges::copy(list_reserved_rows(other, file_indexes, is_similarity_needed),
@@ -332,6 +362,11 @@ void RowNumbering::refuse_reserved_ids() const {
   if (id_ranges.empty()) return;
   for (const EarlierRows& earlier : list_earlier_rows(false)) {
     if (!have_overlap(id_ranges, {earlier.numbers})) continue;
+    // A reservation also counts the rows of the command's preceding files with an id column.
+    const auto overlaps_file = [&](const NumberedRows::File& file) {
+      return have_overlap(id_ranges, {compute_file_numbers(file, earlier.numbers.min_id)});
+    };
+    if (earlier.is_own_reservation && std::ranges::none_of(rows_.files, overlaps_file)) continue;
     // Recovered ids include those of id columns, so --force suffices for them.
     if (earlier.is_recovered && streams_.find_live_stream()) continue;
     throw_error(kInvalid,
@@ -390,6 +425,44 @@ const NumberedRows::File* RowNumbering::find_renumbered_file(
   return nullptr;
 }
 
+const NumberedRows::File* RowNumbering::find_shifted_file(
+    const std::vector<EarlierRows>& earlier_rows, std::int64_t first_number) const {
+  for (const NumberedRows::File& file : rows_.files) {
+    std::vector<const EarlierRows*> versions;
+    std::set<std::int64_t> row_indexes;
+    std::int64_t max_id = 0;
+    for (const EarlierRows& earlier : earlier_rows) {
+      if (earlier.similar_file != &file || !earlier.has_file_record ||
+          !earlier.is_repeated_from(first_number)) {
+        continue;
+      }
+      versions.push_back(&earlier);
+      max_id = std::max(max_id, earlier.numbers.max_id);
+      for (const OuterRow& row : earlier.outer_rows) row_indexes.insert(row.row_index);
+    }
+    if (versions.empty()) continue;
+    const auto hashes = files_.read_row_hashes(file, row_indexes);
+    const auto has_same_index = [&](const OuterRow& row) {
+      return hashes.contains(row.row_index) && hashes.at(row.row_index) == row.event_hash;
+    };
+    const auto is_shifted = [&](const OuterRow& row) {
+      return row.is_in_similar_file && !has_same_index(row);
+    };
+    const auto is_unchanged_tail = [&](const OuterRow& row) {
+      return row.is_tail && has_same_index(row);
+    };
+    const bool is_extended = compute_file_numbers(file, first_number).max_id > max_id;
+    // The records have no order, but the latest version is one of the longest.
+    const auto is_aligned = [&](const EarlierRows* version) {
+      return version->numbers.max_id == max_id &&
+             std::ranges::none_of(version->outer_rows, is_shifted) &&
+             (!is_extended || std::ranges::any_of(version->outer_rows, is_unchanged_tail));
+    };
+    if (std::ranges::none_of(versions, is_aligned)) return &file;
+  }
+  return nullptr;
+}
+
 std::optional<EdgeIdRange> RowNumbering::find_unverified_ids(
     const std::vector<EarlierRows>& earlier_rows, std::int64_t first_number) const {
   if (!has_unrecorded_ids()) return std::nullopt;
@@ -406,18 +479,46 @@ std::optional<EdgeIdRange> RowNumbering::find_unverified_ids(
   return std::nullopt;
 }
 
+void RowNumbering::refuse_shortened_files(const std::vector<EarlierRows>& earlier_rows,
+                                          std::int64_t first_number, bool is_repetition) const {
+  // The numbers after any other file are those of the command's next file.
+  std::map<std::uint32_t, const NumberedRows::File*> last_files;
+  for (const NumberedRows::File& file : rows_.files) last_files[file.type_hash] = &file;
+  for (const auto& [type_hash, file] : last_files) {
+    const EdgeIdRange ids = compute_file_numbers(*file, first_number);
+    std::int64_t max_id = ids.max_id;
+    for (const EarlierRows& earlier : earlier_rows) {
+      if (earlier.has_file_record && (is_repetition || earlier.similar_file == file) &&
+          earlier.numbers.type_hash == type_hash && earlier.numbers.min_id == ids.min_id) {
+        max_id = std::max(max_id, earlier.numbers.max_id);
+      }
+    }
+    if (max_id == ids.max_id) continue;
+    throw_error(kInvalid,
+                "{} has fewer rows than the file that it replaces, so the edges with the ids {} to "
+                "{} would remain; {}",
+                file->path, ids.max_id + 1, max_id,
+                is_repetition ? "delete that file's edges, then omit --first-row-number"
+                              : format_new_numbers_advice());
+  }
+}
+
 void RowNumbering::check_requested_number(std::int64_t first_number) const {
-  if (is_confirmed(make_reservation(first_number))) return;
+  if (is_confirmed(make_reservation(first_number))) {
+    refuse_shortened_files(list_earlier_rows(false), first_number, true);
+    return;
+  }
   std::vector<EarlierRows> earlier_rows = list_earlier_rows(true);
   // Only the user knows the files of recovered ids, so --force suffices for them.
   if (streams_.find_live_stream())
     std::erase_if(earlier_rows, [](const EarlierRows& earlier) { return earlier.is_recovered; });
+  refuse_shortened_files(earlier_rows, first_number, false);
   if (const auto ids = find_replaced_ids(earlier_rows, first_number)) {
     throw_error(kInvalid,
                 "--first-row-number {} reaches the ids {} to {} of another file, whose edges it "
-                "could overwrite; import the additional rows as a file of their own, or pass {} to "
-                "overwrite those edges",
-                first_number, ids->min_id, ids->max_id, get_override_option());
+                "could overwrite; {}, or {}",
+                first_number, ids->min_id, ids->max_id,
+                format_per_file_advice(get_override_option()), format_new_numbers_advice());
   }
   // A number that replaces no recorded rows is the user's statement about unrecorded ids.
   if (std::ranges::none_of(earlier_rows, [&](const EarlierRows& earlier) {
@@ -428,15 +529,24 @@ void RowNumbering::check_requested_number(std::int64_t first_number) const {
   if (const NumberedRows::File* file = find_renumbered_file(earlier_rows, first_number)) {
     throw_error(kInvalid,
                 "--first-row-number {} replaces earlier rows, but the rows of {} may already have "
-                "other ids than those from {}; {}",
-                first_number, file->path, first_number + file->row_offset, kSeparateCommandsAdvice);
+                "other ids than those from {}; {}, or {}",
+                first_number, file->path, first_number + file->row_offset, kSeparateCommandsAdvice,
+                format_new_numbers_advice());
+  }
+  if (const NumberedRows::File* file = find_shifted_file(earlier_rows, first_number)) {
+    throw_error(kInvalid,
+                "--first-row-number {} replaces earlier rows, but they may have other positions in "
+                "{}, and would then be stored twice; {}, or {}",
+                first_number, file->path, format_per_file_advice(get_override_option()),
+                format_new_numbers_advice());
   }
   if (const auto ids = find_unverified_ids(earlier_rows, first_number)) {
     throw_error(
         kInvalid,
         "--first-row-number {} reaches the ids {} to {}, which a live stream may have used, "
         "or an earlier version as row numbers or from an id column; import the additional "
-        "rows as a file of their own, or pass {} if no other edge has these ids",
+        "rows as a file of their own, or pass {} if no other edge has these ids and the earlier "
+        "rows all keep their positions (otherwise edges are overwritten or duplicated)",
         first_number, ids->min_id, ids->max_id, get_override_option());
   }
 }
@@ -549,35 +659,43 @@ void RowNumbering::refuse_unrecorded_files(const std::vector<EarlierRows>& earli
   for (const NumberedRows::File& file : rows_.files) {
     const SampledRows rows = files_.read_sampled_rows(file);
     const std::array<std::string, 2> events = get_outer_events(file, rows);
+    const EdgeIdRange unrecorded{file.type_hash, 0, kFirstIntervalStart};
+    const auto has_record = [&](const EdgeIdRange& ids) {
+      return std::ranges::any_of(earlier_rows, [&](const EarlierRows& earlier) {
+        return earlier.has_file_record && earlier.numbers.has_overlap(ids);
+      });
+    };
+    const auto refuse_file = [&] {
+      throw_error(
+          kInvalid,
+          "{} resembles edges of an earlier import that did not record its edge ids; {}, or {}",
+          file.path, format_per_file_advice(get_override_option()), format_new_numbers_advice());
+    };
     const auto refuse_matching_range = [&](RowLookup::Comparison first,
                                            RowLookup::Comparison last) {
-      const EdgeIdRange unrecorded{file.type_hash, 0, kFirstIntervalStart};
       const auto last_ids = lookup_.list_edge_ids(*rows.header, events[1], unrecorded, last);
       if (last_ids.empty()) return;
       for (const std::int64_t id :
            lookup_.list_edge_ids(*rows.header, events[0], unrecorded, first)) {
         const EdgeIdRange ids{file.type_hash, id, id + file.row_count - 1};
-        const auto has_record = [&](const EarlierRows& earlier) {
-          return earlier.has_file_record && earlier.numbers.has_overlap(ids);
-        };
         const auto lacks_edge = [&](const auto& entry) {
           return lookup_.list_edge_ids(*rows.header, entry.second, ids, kNoValues, 1).empty();
         };
-        if (!std::ranges::binary_search(last_ids, ids.max_id) ||
-            std::ranges::any_of(earlier_rows, has_record) ||
+        if (!std::ranges::binary_search(last_ids, ids.max_id) || has_record(ids) ||
             std::ranges::any_of(rows.events, lacks_edge)) {
           continue;
         }
-        throw_error(
-            kInvalid,
-            "{} resembles edges of an earlier import that did not record its edge ids; {}, or "
-            "pass --first-row-number {} if all rows are new edges",
-            file.path, format_per_file_advice(get_override_option()), find_unused_number());
+        refuse_file();
       }
     };
     // Few endpoints are no evidence without an equal row.
     if (file.sample.endpoint_hashes.is_full()) {
       refuse_matching_range(kNoValues, kNoValues);
+      // Some of the edges may have expired or been deleted.
+      if (!std::ranges::all_of(lookup_.list_aligned_ranges(rows, file.row_count, unrecorded),
+                               has_record)) {
+        refuse_file();
+      }
     } else {
       refuse_matching_range(kAllValues, kNoValues);
       refuse_matching_range(kNoValues, kAllValues);
@@ -637,6 +755,14 @@ void RowNumbering::refuse_unrecorded_ids(const std::vector<EarlierRows>& earlier
   }
 }
 
+// Unused numbers overwrite nothing, so this is correct however the files have changed.
+std::string RowNumbering::format_new_numbers_advice() const {
+  return fmt::format(
+      "pass --first-row-number {} if all rows are new edges, or once all edges of these files' "
+      "earlier versions are deleted",
+      find_unused_number());
+}
+
 // Suggests a number only if check_requested_number accepts it, and no other number could be meant.
 std::string RowNumbering::format_replacement_advice(const std::vector<EarlierRows>& earlier_rows,
                                                     const EarlierRows& similar_rows) const {
@@ -656,18 +782,17 @@ std::string RowNumbering::format_replacement_advice(const std::vector<EarlierRow
   }
   if (first_number < 0 || is_ambiguous || repeated_files.size() < rows_.files.size() ||
       find_replaced_ids(earlier_rows, first_number) ||
-      find_renumbered_file(earlier_rows, first_number) != nullptr) {
+      find_renumbered_file(earlier_rows, first_number) != nullptr ||
+      find_shifted_file(earlier_rows, first_number) != nullptr) {
     return rows_.files.size() > 1 ? std::string(kSeparateCommandsAdvice) : per_file_advice;
   }
   if (const auto ids = find_unverified_ids(earlier_rows, first_number)) {
     return fmt::format(
-        "import any additional rows as a file of their own, pass --first-row-number {} {} if these "
-        "files repeat those rows in the same order and no other edge has the ids {} to {}",
-        first_number, get_override_option(), ids->min_id, ids->max_id);
+        "import any additional rows as a file of their own, pass --first-row-number {} {} if {} "
+        "and no other edge has the ids {} to {} (it could be overwritten)",
+        first_number, get_override_option(), kReplacementCondition, ids->min_id, ids->max_id);
   }
-  return fmt::format(
-      "pass --first-row-number {} if these files repeat those rows in the same order",
-      first_number);
+  return fmt::format("pass --first-row-number {} if {}", first_number, kReplacementCondition);
 }
 
 // A corrected or extended file would otherwise add its unchanged rows a second time.
@@ -676,10 +801,9 @@ void RowNumbering::refuse_ambiguous_rows() const {
   for (const EarlierRows& earlier : earlier_rows) {
     if (earlier.similar_file == nullptr) continue;
     throw_error(kInvalid,
-                "{} has rows of an earlier import, whose rows have the numbers {} to {}; {}, or "
-                "pass --first-row-number {} if all rows are new edges",
+                "{} has rows of an earlier import, whose rows have the numbers {} to {}; {}, or {}",
                 earlier.similar_file->path, earlier.numbers.min_id, earlier.numbers.max_id,
-                format_replacement_advice(earlier_rows, earlier), find_unused_number());
+                format_replacement_advice(earlier_rows, earlier), format_new_numbers_advice());
   }
   for (const EarlierRows& earlier : earlier_rows) {
     if (earlier.overlapping_file == nullptr) continue;
@@ -704,8 +828,9 @@ void RowNumbering::refuse_ambiguous_rows() const {
     throw_error(
         kInvalid,
         "the earlier import {} did not record its edge ids; if it loaded some of these rows, "
-        "{}, or pass --first-row-number {} if all rows are new edges",
-        quote_text(*stream), format_per_file_advice(get_override_option()), find_unused_number());
+        "{}, or {}",
+        quote_text(*stream), format_per_file_advice(get_override_option()),
+        format_new_numbers_advice());
   }
 }
 

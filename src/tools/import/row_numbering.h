@@ -28,6 +28,14 @@ class RowNumbering {
   std::int64_t reserve_row_numbers(std::optional<std::int64_t> requested_number);
 
  private:
+  // One of the first two or last two rows of a NumberedFileRecord.
+  struct OuterRow {
+    std::int64_t row_index = 0;
+    std::uint64_t event_hash = 0;
+    bool is_tail = false;
+    bool is_in_similar_file = false;  // At any index.
+  };
+
   // A numbered file of an earlier import, or one edge type of an import that recorded no files.
   struct EarlierRows {
     EdgeIdRange numbers;
@@ -38,6 +46,8 @@ class RowNumbering {
     bool has_several_types = false;    // Then this type may have fewer rows than `numbers`.
     bool has_unknown_offsets = false;  // `numbers` spans files that `rows_` may not all repeat.
     bool has_file_record = false;
+    bool is_own_reservation = false;   // `numbers` is a whole reservation of exactly `rows_`.
+    std::vector<OuterRow> outer_rows;  // Empty without a file record.
 
     // True if numbering from `first_number` gives all of `numbers` to `similar_file`.
     bool is_repeated_from(std::int64_t first_number) const;
@@ -51,8 +61,8 @@ class RowNumbering {
   // Those with one of the edge types of `rows_`.
   std::vector<Reservation> list_reservations() const;
   std::vector<EdgeIdRange> list_id_ranges() const;
-  // False if the graph has a file's outer row at other ids than a repetition of `other` would give
-  // it, or if the token may not query.
+  // True only if the graph has each outer row that recurs from `other` at the id that a repetition
+  // of `other` would give it. A changed, deleted or expired edge proves nothing.
   bool verify_file_offsets(const Reservation& other) const;
   // `other` is a confirmed reservation without file records.
   std::vector<EarlierRows> list_reserved_rows(
@@ -64,6 +74,9 @@ class RowNumbering {
   // Where `first_number` replaces earlier rows: a file whose rows may have other ids than it gets.
   const NumberedRows::File* find_renumbered_file(const std::vector<EarlierRows>& earlier_rows,
                                                  std::int64_t first_number) const;
+  // Where `first_number` replaces earlier rows: a file within which they may have other indexes.
+  const NumberedRows::File* find_shifted_file(const std::vector<EarlierRows>& earlier_rows,
+                                              std::int64_t first_number) const;
   // Where `first_number` replaces earlier rows: numbers that a live stream or an import of version
   // 0.1.0 or 0.2.0 may have used.
   std::optional<EdgeIdRange> find_unverified_ids(const std::vector<EarlierRows>& earlier_rows,
@@ -77,7 +90,11 @@ class RowNumbering {
   std::string_view get_override_option() const;
   std::string format_replacement_advice(const std::vector<EarlierRows>& earlier_rows,
                                         const EarlierRows& similar_rows) const;
+  std::string format_new_numbers_advice() const;
   std::int64_t find_unused_number() const;
+  // `is_repetition`: `rows_` have had these numbers, so a longer file there need not be similar.
+  void refuse_shortened_files(const std::vector<EarlierRows>& earlier_rows,
+                              std::int64_t first_number, bool is_repetition) const;
   void refuse_unrecorded_files(const std::vector<EarlierRows>& earlier_rows) const;
   void refuse_excerpts(const std::vector<EarlierRows>& earlier_rows) const;
   void refuse_contained_period(const NumberedRows::File& file, EdgeIdRange numbers) const;
