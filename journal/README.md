@@ -173,6 +173,9 @@ One entry for each bug of 0.2.0, and for each that a fix caused: who found it, i
 - [LOSS-75: the number suggested for a replacement reached unrecorded ids](LOSS-75-suggested-number-below-a-file.md)
 - [LOSS-76: the advice for two corrected files of 0.2.0 overwrote the file between them](LOSS-76-advice-for-several-files.md)
 - [LOSS-77: beside a live stream, `import` checked no edge ids](LOSS-77-force-beside-a-live-stream.md)
+- [LOSS-78: an unrelated missing field hid an explicit null (partly open)](LOSS-78-selected-explicit-null.md)
+- [LOSS-79: a changed edge counted as proof of a file's numbers](LOSS-79-offset-of-a-changed-edge.md)
+- [LOSS-80: an extended file of 0.1.0 overwrites the next file's edges (open)](LOSS-80-extended-file-of-0-1-0.md)
 - [WRONG-1: a deposed Kafka leader made stale data look fresh](WRONG-1-deposed-kafka-leader.md)
 - [WRONG-2: a gateway whose clocks stood still served old data as fresh](WRONG-2-frozen-gateway.md)
 - [WRONG-3: deleted nodes returned after a halt or an added partition](WRONG-3-node-deletes-after-halt.md)
@@ -245,8 +248,13 @@ One entry for each bug of 0.2.0, and for each that a fix caused: who found it, i
 - [WRONG-67: the suggested `--first-row-number` stored files twice if their numbers were not adjacent](WRONG-67-files-with-a-gap.md)
 - [WRONG-68: a correction was misnumbered if 0.2.0 had numbered the file after one with an `id` column](WRONG-68-offset-after-an-id-column.md)
 - [WRONG-69: files that resemble or overlap those of 0.1.0 or 0.2.0 were stored twice](WRONG-69-similar-files-of-earlier-releases.md)
+- [WRONG-70: a start offset above an open transaction was forgotten](WRONG-70-start-offset-above-open-transaction.md)
 - [WRONG-71: a common input of two `UNION` branches disabled a typing check](WRONG-71-common-input-of-another-branch.md)
 - [WRONG-72: a temporal component and a nested comparison of an alias were not checked](WRONG-72-temporal-components-and-nested-aliases.md)
+- [WRONG-73: a replacement stored shifted rows twice](WRONG-73-shifted-rows.md)
+- [WRONG-74: the advice to omit the number duplicated a corrected file](WRONG-74-advice-to-omit-the-number.md)
+- [WRONG-75: a shortened file left obsolete edges](WRONG-75-shortened-files.md)
+- [WRONG-76: one expired edge disabled the recognition of a corrected file of 0.2.0](WRONG-76-expired-edges-of-an-unrecorded-file.md)
 - [CRASH-1: node deletes aborted every server, and again at each restart](CRASH-1-node-deletes-exhaust-memory.md)
 - [CRASH-2: deleting a hub while memory was short aborted all replicas](CRASH-2-hub-delete-exhausts-memory.md)
 - [CRASH-3: a schema change that added indexes aborted every server](CRASH-3-new-index-exhausts-memory.md)
@@ -456,6 +464,7 @@ One entry for each bug of 0.2.0, and for each that a fix caused: who found it, i
 - [PROMISE-115: invalid arguments exited with status 1](PROMISE-115-exit-status-of-invalid-arguments.md)
 - [PROMISE-116: three untrue statements about `import` and `backup verify`](PROMISE-116-untrue-import-and-backup-statements.md)
 - [PROMISE-117: three changes of the query language had no upgrade step](PROMISE-117-sort-key-with-rand.md)
+- [PROMISE-118: a repeated import of 0.2.0 failed, and invalid arguments exited with 1](PROMISE-118-repeated-import-and-exit-statuses.md)
 - [TEST-1: `test_unread_responses_are_bounded` failed once in CI](TEST-1-unread-responses.md)
 - [TEST-2: The comparison with Neo4j accepted wrong results](TEST-2-neo4j-comparison-accepted-wrong-results.md)
 - [TEST-3: CI's recorded history checks no deadline or freshness](TEST-3-history-coverage.md)
