@@ -268,15 +268,14 @@ void Leader::admit_batches(MonotonicTime now) {
 }
 
 void Leader::admit_index_page(EpochEntry& entry) {
-  if (!catalog_->promoted_property) max_page_disk_bytes_ = 0;
-  const BatchCost room = limits_.growth_costs.compute_room(get_end_offset());
-  const std::size_t batch_count = entry.batches.size();
-  backfill_.extend_entry(entry, *catalog_,
-                         get_growth_bytes() > 0 && room.disk_bytes > max_page_disk_bytes_);
-  if (entry.batches.size() == batch_count) return;
-  const BatchCost cost = page_cost_estimator_.estimate_cost(entry.batches.back().records, catalog_);
-  max_page_disk_bytes_ = std::max(max_page_disk_bytes_, cost.disk_bytes);
-  throttle_.charge_batch(get_end_offset() - open_.byte_count, cost, limits_);
+  const auto admit_records = [&](std::string_view records) {
+    const BatchCost cost = page_cost_estimator_.estimate_cost(records, catalog_);
+    if (cost.disk_bytes > limits_.growth_costs.compute_room(get_end_offset()).disk_bytes)
+      return false;
+    throttle_.charge_batch(get_end_offset() - open_.byte_count, cost, limits_);
+    return true;
+  };
+  backfill_.extend_entry(entry, *catalog_, get_growth_bytes() > 0, admit_records);
 }
 
 bool Leader::has_open_content() const { return !open_.requests.empty(); }

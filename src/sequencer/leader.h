@@ -159,7 +159,6 @@ class Leader : private LeaderDependencies {
   CatalogTuner tuner_;
   IndexBackfill backfill_{context};
   BatchCostEstimator page_cost_estimator_;
-  std::uint64_t max_page_disk_bytes_ = 0;  // The highest cost of a page of the running promotion.
   DigestComparer digests_;
   VersionPoll version_poll_;
   std::optional<MonotonicTime> rebalance_start_time_;

@@ -239,6 +239,22 @@ class ReplicatedIndexDiskTest : public ResourceLimitsTest {
     expect_closed(cluster_->submit_command(ExtendSchema{schema}));
   }
 
+  // Node 0 has a note of `byte_count` bytes, and each partition has short ones.
+  void promote_long_note(std::size_t byte_count) {
+    declare_note(false);
+    note_.resize(byte_count, 'x');
+    expect_closed(submit_events(Operation::kUpsertNode, 0, 1));
+    note_.resize(10);
+    expect_closed(submit_events(Operation::kUpsertNode, 1, 500));
+    set_free_space(kReplicas, 32 * kMebibyte);
+    declare_note(true);
+    cluster_->run_for(20s);
+  }
+
+  double count_replicated_indexes() {
+    return cluster_->get_metric(cluster_->wait_for_leader(), "sequencer_replicated_indexes");
+  }
+
   void expect_recovery_after_deletes() {
     cluster_->run_for(5s);
     EXPECT_GT(get_metric(kReplicas[0], "storage_replicated_index_bytes"), 200'000);
@@ -273,6 +289,20 @@ TEST_F(ReplicatedIndexDiskTest, PromotionLeavesRoomForTheCheckpoints) {
   // Each request starts an epoch, which can hold a page.
   for (int count = 0; count < 500; ++count) submit_events(Operation::kNoop, 0, 1);
   expect_recovery_after_deletes();
+}
+
+TEST_F(ReplicatedIndexDiskTest, PageThatExceedsTheRoomWaitsUntilItsValueIsDeleted) {
+  promote_long_note(2'000'000);
+  EXPECT_LT(get_metric(kReplicas[0], "storage_replicated_index_bytes"), 2'000'000);
+  EXPECT_EQ(count_replicated_indexes(), 0);
+  expect_closed(submit_events(Operation::kDeleteNode, 0, 1));
+  cluster_->run_for(20s);
+  EXPECT_EQ(count_replicated_indexes(), 1);
+}
+
+TEST_F(ReplicatedIndexDiskTest, PromotionContinuesAfterAPageThatFitsOnlyOnce) {
+  promote_long_note(180'000);
+  EXPECT_EQ(count_replicated_indexes(), 1);
 }
 
 TEST_F(ResourceLimitsTest, DeletesLeaveRoomForTheCheckpointsOfReplicas) {

@@ -22,7 +22,8 @@ bool IndexBackfill::is_complete(const Catalog& catalog) const {
          progress_->partition.value == catalog.get_partition_count();
 }
 
-void IndexBackfill::extend_entry(EpochEntry& entry, const Catalog& catalog, bool may_grow) {
+void IndexBackfill::extend_entry(EpochEntry& entry, const Catalog& catalog, bool may_grow,
+                                 AdmissionCheck admit_records) {
   records_ = {};
   if (!catalog.promoted_property) return progress_.reset();
   if (!progress_ || progress_->property != catalog.promoted_property)
@@ -33,7 +34,7 @@ void IndexBackfill::extend_entry(EpochEntry& entry, const Catalog& catalog, bool
                          progress_->partition, progress_->cursor, progress_->replica_index};
     return;
   }
-  if (progress_->page) consume_page(catalog);
+  if (progress_->page) consume_page(catalog, admit_records);
   record_changes(entry, catalog);
   if (!records_.empty()) entry.batches.push_back({.records = records_});
   if (!is_complete(catalog)) request_page(catalog, entry.closed_epoch);
@@ -54,7 +55,7 @@ void IndexBackfill::record_changes(const EpochEntry& entry, const Catalog& catal
   }
 }
 
-void IndexBackfill::consume_page(const Catalog& catalog) {
+void IndexBackfill::consume_page(const Catalog& catalog, AdmissionCheck admit_records) {
   IndexPage page = *std::exchange(progress_->page, std::nullopt);
   Record record;
   for (ByteReader reader(page.records); !reader.is_at_end();) {
@@ -64,6 +65,8 @@ void IndexBackfill::consume_page(const Catalog& catalog) {
     if (!progress_->changed_nodes.contains(catalog.make_key(record.node.label, record.node.id)))
       ByteWriter(records_).write_string(bytes);
   }
+  // The request stays pending, so it is repeated after its timeout.
+  if (!records_.empty() && !admit_records(records_)) return records_.clear();
   progress_->request_time.reset();
   progress_->cursor = std::move(page.next_cursor);
   if (progress_->cursor.empty()) ++progress_->partition;

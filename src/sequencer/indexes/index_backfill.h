@@ -7,9 +7,11 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/functional/function_ref.h>
 
 #include <optional>
 #include <string>
+#include <string_view>
 
 #include "rpc/index_messages.h"
 #include "rpc/server_context.h"
@@ -19,12 +21,16 @@ namespace epochgraph {
 
 class IndexBackfill {
  public:
+  using AdmissionCheck = absl::FunctionRef<bool(std::string_view records)>;
+
   explicit IndexBackfill(const ServerContext& context) : context_(context) {}
 
   void handle_page(IndexPage page);
   // Call for each entry of the term from some point on, with the entry's catalog. If `may_grow`, it
-  // may add a batch, whose records stay valid until the next call.
-  void extend_entry(EpochEntry& entry, const Catalog& catalog, bool may_grow);
+  // may add a batch, whose records stay valid until the next call. A page that fails
+  // `admit_records` is read again later.
+  void extend_entry(EpochEntry& entry, const Catalog& catalog, bool may_grow,
+                    AdmissionCheck admit_records);
   // True if the entries so far hold all values of the promoted property.
   bool is_complete(const Catalog& catalog) const;
 
@@ -43,8 +49,8 @@ class IndexBackfill {
   };
 
   void record_changes(const EpochEntry& entry, const Catalog& catalog);
-  // Moves the unchanged nodes of the received page to `records_`.
-  void consume_page(const Catalog& catalog);
+  // Moves the unchanged nodes of the received page to `records_`, or discards the page.
+  void consume_page(const Catalog& catalog, AdmissionCheck admit_records);
   void request_page(const Catalog& catalog, Epoch closed_epoch);
 
   const ServerContext& context_;
