@@ -331,7 +331,10 @@ One entry for each bug of 0.2.0, and for each that a fix caused: who found it, i
 - [CRASH-72: thousands of empty indexes ended a storage node](CRASH-72-empty-indexes-in-each-replica.md)
 - [CRASH-73: a fast load of an indexed property passed the disk throttle](CRASH-73-replicated-index-passes-disk-throttle.md)
 - [CRASH-74: ingestion stalled once the snapshot exceeded `max_log_bytes`](CRASH-74-snapshot-exceeds-max-log-bytes.md)
+- [CRASH-75: edge updates that widen whole blocks pass the throttle](CRASH-75-widened-edge-blocks.md)
 - [CRASH-76 (open): the checkpoints of storage nodes that share a file system do not fit together](CRASH-76-checkpoints-on-a-shared-disk.md)
+- [CRASH-77: a promotion logged a page before it checked the page's cost](CRASH-77-page-logged-before-its-check.md)
+- [CRASH-78: a new leader forgets the charges of the backlog (open)](CRASH-78-new-leader-forgets-charges.md)
 - [SEC-1: input after a TLS `close_notify` was buffered without a limit](SEC-1-input-after-close-notify.md)
 - [SEC-2: request headers alone made a gateway allocate gigabytes](SEC-2-declared-body-size.md)
 - [SEC-3: clients without a token blocked other clients](SEC-3-clients-without-a-token.md)
@@ -465,6 +468,7 @@ One entry for each bug of 0.2.0, and for each that a fix caused: who found it, i
 - [PROMISE-116: three untrue statements about `import` and `backup verify`](PROMISE-116-untrue-import-and-backup-statements.md)
 - [PROMISE-117: three changes of the query language had no upgrade step](PROMISE-117-sort-key-with-rand.md)
 - [PROMISE-118: a repeated import of 0.2.0 failed, and invalid arguments exited with 1](PROMISE-118-repeated-import-and-exit-statuses.md)
+- [PROMISE-121: a promotion waits for a page that would fit (open)](PROMISE-121-promotion-waits-for-its-estimate.md)
 - [TEST-1: `test_unread_responses_are_bounded` failed once in CI](TEST-1-unread-responses.md)
 - [TEST-2: The comparison with Neo4j accepted wrong results](TEST-2-neo4j-comparison-accepted-wrong-results.md)
 - [TEST-3: CI's recorded history checks no deadline or freshness](TEST-3-history-coverage.md)
