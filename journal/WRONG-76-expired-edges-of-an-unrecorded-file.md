@@ -2,10 +2,10 @@
 
 **Found by** a model tester of the fixes of LOSS-74 to 77. After the first row's edge had expired, the file with all amounts corrected was added again: 198 edges instead of 99.
 
-**Cause.** `refuse_unrecorded_files` needed the edges of the first row, the last row and all sampled rows.
+**Cause.** `refuse_unrecorded_files` needs the edges of the first row, the last row and all sampled rows.
 
-**Fix.** `RowLookup::list_aligned_ranges` derives a first number from each sampled row's edges and index. Five distinct pairs of endpoints that agree suffice. A file with fewer remaining edges belongs to the open part of WRONG-69.
+**Failed attempt.** A lookup derived a first number from each sampled row's edges and index, and five distinct pairs of endpoints that agreed sufficed. It refused new daily files with recurring endpoints (PROMISE-119), and was undone.
 
-**Cost.** Up to 20 more queries for each new numbered file, in a cluster into which 0.1.0 or 0.2.0 has imported.
+**Open.** Release 0.2.0 recorded no sample of a file, so only the remaining edges' endpoints are evidence, and new files share those. A corrected file needs its `--first-row-number`.
 
-**Test.** `test_corrected_file_of_0_2_0_is_recognized_without_its_oldest_edges` in `tests/cluster/test_import_changed_files.py`.
+**Test.** Expected failure: `test_corrected_file_of_0_2_0_is_recognized_without_its_oldest_edges` in `tests/known_bugs/test_import_limits.py`.

@@ -123,22 +123,84 @@ def test_advice_for_an_unknown_row_count_states_its_condition(
     assert "begin with all of those rows" in refusal and "obsolete edges remain" in refusal
 
 
-def test_corrected_file_of_0_2_0_is_recognized_without_its_oldest_edges(
-    start_cluster, tmp_path: Path
-) -> None:
-    def write_rows(indexes: Iterable[int], factor: int) -> list[str]:
-        rows = "".join(f"{index},{index + 1},{factor * index}\n" for index in indexes)
-        (tmp_path / "a.csv").write_text("from,to,amount\n" + rows)
-        return ["--number-rows", "--edges", f"SENT:Account:Account={tmp_path / 'a.csv'}"]
+def test_daily_file_with_recurring_endpoints_is_new(start_cluster, tmp_path: Path) -> None:
+    def write_day(day: int, row_count: int) -> list[str]:
+        path = tmp_path / f"day{day}.csv"
+        rows = "".join(f"{id},0,{1000 * day + id}\n" for id in range(1, row_count + 1))
+        path.write_text("from,to,amount\n" + rows)
+        return ["--number-rows", "--edges", f"SENT:Account:Account={path}"]
 
-    upgraded = start_upgraded_cluster(start_cluster, write_rows(range(1, 101), 1), 2, [900])
+    upgraded = start_upgraded_cluster(start_cluster, write_day(1, 100), 2, [900])
     edges = [
-        upsert_edge("SENT", ("Account", index), ("Account", index + 1), index, amount=index)
-        for index in range(40, 101)
+        upsert_edge("SENT", ("Account", id), ("Account", 0), id, amount=1000 + id)
+        for id in range(1, 101)
     ]
     upgraded.create_client().append_events(edges, "import-0000000000000002-run1")
-    assert "resembles edges" in get_refusal(upgraded, *write_rows(range(1, 101), 1000))
-    run_import(upgraded, *write_rows(range(100, 0, -1), 7))
+    run_import(upgraded, *write_day(2, 110))
+    assert fetch_amounts(upgraded) == [*range(1001, 1101), *range(2001, 2111), 9000]
+
+
+def test_unrelated_files_of_0_2_0_with_one_first_number_are_repeatable(
+    start_cluster, tmp_path: Path
+) -> None:
+    shorter = write_edges(tmp_path / "a.csv", [10, 20])
+    upgraded = start_upgraded_cluster(start_cluster, shorter, 2, [1, 2])
+    (tmp_path / "b.csv").write_text("from,to,amount\n3,4,50\n3,4,60\n3,4,70\n")
+    longer = ["--number-rows", "--edges", f"SENT:Account:Account={tmp_path / 'b.csv'}"]
+    run_import(upgraded, *longer, "--first-row-number", 1, "--force")
+    run_import(upgraded, *shorter, "--first-row-number", 1)
+    assert fetch_amounts(upgraded) == [10, 20, 50, 60, 70]
+
+    extended = write_edges(tmp_path / "c.csv", [10, 20, 30])
+    run_import(upgraded, *extended, "--first-row-number", 1, "--force")
+    refusal = get_refusal(upgraded, *shorter, "--first-row-number", 1)
+    assert "edges only if it is a version of this file" in refusal
+
+
+def test_last_row_alone_proves_no_offset(start_cluster, tmp_path: Path) -> None:
+    with_ids = write_edges(tmp_path / "a.csv", ["91,910", "92,920"], "id,amount")
+    numbered = write_edges(tmp_path / "b.csv", [30, 40, 50])
+    upgraded = start_upgraded_cluster(start_cluster, with_ids + numbered[1:], 2, range(1, 6))
+    write_edges(tmp_path / "b.csv", [1, 2, 31, 40, 50])
+    assert "--first-row-number 1 " not in get_refusal(upgraded, *numbered)
+    get_refusal(upgraded, *numbered, "--first-row-number", 1)
+    write_edges(tmp_path / "b.csv", [31, 40, 50])
+    run_import(upgraded, *numbered, "--first-row-number", 3, "--force")
+    assert fetch_amounts(upgraded) == [10, 20, 31, 40, 50]
+
+
+def test_obsolete_version_hides_no_shift(cluster: Cluster, tmp_path: Path) -> None:
+    path = tmp_path / "a.csv"
+    for amounts in ([10, 20, 30, 40, 50, 60], [10, 20, 30, 40, 51, 61]):
+        run_import(cluster, *write_edges(path, amounts), "--first-row-number", 1)
+    shifted = write_edges(path, [10, 20, 40, 51, 61, 70])
+    assert "--first-row-number 1 " not in get_refusal(cluster, *shifted)
+    assert "other positions" in get_refusal(cluster, *shifted, "--first-row-number", 1)
+
+
+def test_shifted_last_row_of_0_2_0_is_refused(start_cluster, tmp_path: Path) -> None:
+    path = tmp_path / "a.csv"
+    numbered = write_edges(path, [10, 20, 30, 40])
+    upgraded = start_upgraded_cluster(start_cluster, numbered, 2, range(1, 5))
+    write_edges(path, [10, 30, 40, 50])
+    assert "--first-row-number 1 " not in get_refusal(upgraded, *numbered)
+    get_refusal(upgraded, *numbered, "--first-row-number", 1)
+    get_refusal(upgraded, *write_edges(path, [10, 30, 40, 50, 60]), "--first-row-number", 1)
+    extended = write_edges(path, [10, 20, 30, 40, 50])
+    assert "--first-row-number 1 --force if" in get_refusal(upgraded, *extended)
+    run_import(upgraded, *write_edges(path, [10, 20, 30, 41]), "--first-row-number", 1)
+    assert fetch_amounts(upgraded) == [10, 20, 30, 41]
+
+
+def test_correction_of_an_interrupted_import_of_0_2_0_needs_force(
+    start_cluster, tmp_path: Path
+) -> None:
+    numbered = write_edges(tmp_path / "a.csv", [10, 20, 30, 40])
+    upgraded = start_upgraded_cluster(start_cluster, numbered, 2, [1, 2])
+    write_edges(tmp_path / "a.csv", [10, 21, 30, 40])
+    assert "with --force" in get_refusal(upgraded, *numbered, "--first-row-number", 1)
+    run_import(upgraded, *numbered, "--first-row-number", 1, "--force")
+    assert fetch_amounts(upgraded) == [10, 21, 30, 40]
 
 
 def test_command_of_0_2_0_with_an_id_column_is_repeatable(start_cluster, tmp_path: Path) -> None:

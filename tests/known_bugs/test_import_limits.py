@@ -1,12 +1,20 @@
 """Ambiguous input that `import` still loads in one of its readings, without an error."""
 
 from pathlib import Path
+from typing import Iterable
 
 import pytest
 
-from cluster.test_import_history import fetch_amounts, start_upgraded_cluster, write_edges
+from cluster.test_import_history import (
+    fetch_amounts,
+    get_refusal,
+    run_import,
+    start_upgraded_cluster,
+    write_edges,
+)
 from cluster.test_import_shared_rows import import_files
 from harness.cluster import run_command
+from harness.events import upsert_edge
 from harness.import_tokens import SCHEMA, count_edges, import_amounts, start_cluster_with_tokens
 
 
@@ -87,3 +95,32 @@ def test_extended_file_of_0_1_0_keeps_the_next_file(start_cluster, tmp_path: Pat
         "import", "--url", upgraded.get_url(), *numbered, "--first-row-number", 1, check=False
     )
     assert 40 in fetch_amounts(upgraded)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="WRONG-76")
+def test_corrected_file_of_0_2_0_is_recognized_without_its_oldest_edges(
+    start_cluster, tmp_path: Path
+) -> None:
+    def write_rows(indexes: Iterable[int], factor: int) -> list[str]:
+        rows = "".join(f"{index},{index + 1},{factor * index}\n" for index in indexes)
+        (tmp_path / "a.csv").write_text("from,to,amount\n" + rows)
+        return ["--number-rows", "--edges", f"SENT:Account:Account={tmp_path / 'a.csv'}"]
+
+    upgraded = start_upgraded_cluster(start_cluster, write_rows(range(1, 101), 1), 2, [900])
+    edges = [
+        upsert_edge("SENT", ("Account", index), ("Account", index + 1), index, amount=index)
+        for index in range(40, 101)
+    ]
+    upgraded.create_client().append_events(edges, "import-0000000000000002-run1")
+    assert "resembles edges" in get_refusal(upgraded, *write_rows(range(1, 101), 1000))
+    run_import(upgraded, *write_rows(range(100, 0, -1), 7))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="WRONG-75")
+def test_return_from_a_dissimilar_longer_version_is_refused_after_an_upgrade(
+    start_cluster, tmp_path: Path
+) -> None:
+    path = tmp_path / "a.csv"
+    upgraded = start_upgraded_cluster(start_cluster, write_edges(path, [10, 20]), 2, [1, 2])
+    run_import(upgraded, *write_edges(path, [11, 21, 31]), "--first-row-number", 1, "--force")
+    get_refusal(upgraded, *write_edges(path, [10, 20]), "--first-row-number", 1)

@@ -509,14 +509,9 @@ SampledRows ImportFiles::read_sampled_rows(const NumberedRows::File& file) const
   std::set outer_hashes(file.sample.head_hashes.begin(), file.sample.head_hashes.end());
   outer_hashes.insert(file.sample.tail_hashes.begin(), file.sample.tail_hashes.end());
   SampledRows rows{&mapping.get_header()};
-  std::int64_t row_index = 0;
   const auto add_row = [&](const std::vector<CsvCell>& cells, std::string_view event) {
     const std::uint64_t hash = hash_numbered_row(cells, event).event_hash;
-    if (std::ranges::binary_search(hashes, hash)) {
-      rows.events.try_emplace(hash, event);
-      rows.row_indexes.try_emplace(hash, row_index);
-    }
-    ++row_index;
+    if (std::ranges::binary_search(hashes, hash)) rows.events.try_emplace(hash, event);
     if (outer_hashes.contains(hash)) rows.outer_events.try_emplace(hash, event);
   };
   BlockReader reader(*this, file.file_index);
@@ -533,7 +528,6 @@ SampledRows ImportFiles::read_sampled_rows(const NumberedRows::File& file) const
         !has_any_hash(block->sample.tail_hashes, outer_hashes)) {
       continue;
     }
-    row_index = block->row_offset - file.row_offset;
     std::string events;
     mapping.convert_block(task->block, 1, 1, events, add_row);
   }

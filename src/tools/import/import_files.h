@@ -53,7 +53,6 @@ struct SampledRows {
   const CsvHeader* header = nullptr;
   std::map<std::uint64_t, std::string> events;        // By event_hash.
   std::map<std::uint64_t, std::string> outer_events;  // Those of head_hashes and tail_hashes.
-  std::map<std::uint64_t, std::int64_t> row_indexes;  // Of `events`, within the file.
 };
 
 class ImportFiles {

@@ -10,8 +10,6 @@ namespace {
 
 // A file repeats earlier rows unless more than one of this many sampled rows is new.
 constexpr std::size_t kNewRowDivisor = 4;
-// A quarter of a full sample. Fewer pairs of endpoints may be aligned by chance.
-constexpr std::size_t kMinAlignedPairCount = 5;
 
 std::string quote_name(const std::string& name) {
   return "`" + absl::StrReplaceAll(name, {{"`", "``"}}) + "`";
@@ -106,33 +104,6 @@ std::vector<std::int64_t> RowLookup::list_edge_ids(const CsvHeader& header,
     ids.push_back(row.at(0).get_int64().value());
   std::ranges::sort(ids);
   return ids;
-}
-
-std::vector<EdgeIdRange> RowLookup::list_aligned_ranges(const SampledRows& rows,
-                                                        std::int64_t row_count,
-                                                        EdgeIdRange numbers) {
-  // Keyed by the ids of a row's parallel edges, so that each pair of endpoints counts once.
-  std::map<std::vector<std::int64_t>, std::int64_t> row_indexes;
-  for (const auto& [hash, event] : rows.events) {
-    row_indexes.try_emplace(list_edge_ids(*rows.header, event, numbers, Comparison::kNoValues),
-                            rows.row_indexes.at(hash));
-  }
-  std::map<std::int64_t, std::size_t> aligned_counts;  // By the id of the first row.
-  for (const auto& [ids, row_index] : row_indexes) {
-    for (const std::int64_t id : ids) ++aligned_counts[id - row_index];
-  }
-  std::vector<EdgeIdRange> ranges;
-  for (const auto& [first_id, aligned_count] : aligned_counts) {
-    if (first_id < numbers.min_id || aligned_count < kMinAlignedPairCount) continue;
-    const EdgeIdRange range{numbers.type_hash, first_id, first_id + row_count - 1};
-    const auto present_count =
-        static_cast<std::size_t>(std::ranges::count_if(row_indexes, [&](const auto& entry) {
-          const auto id = std::ranges::lower_bound(entry.first, range.min_id);
-          return id != entry.first.end() && *id <= range.max_id;
-        }));
-    if (aligned_count + present_count / kNewRowDivisor >= present_count) ranges.push_back(range);
-  }
-  return ranges;
 }
 
 std::optional<std::int64_t> RowLookup::find_repeated_edge(const SampledRows& rows,

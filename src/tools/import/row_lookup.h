@@ -30,10 +30,6 @@ class RowLookup {
   std::optional<std::int64_t> find_successive_edges(const SampledRows& rows,
                                                     const std::vector<std::uint64_t>& hashes,
                                                     EdgeIdRange numbers);
-  // Returns the ranges of `row_count` ids, starting in `numbers`, whose edges have the endpoints of
-  // the sampled rows at those rows' indexes. Up to three quarters of the edges may be absent.
-  std::vector<EdgeIdRange> list_aligned_ranges(const SampledRows& rows, std::int64_t row_count,
-                                               EdgeIdRange numbers);
   // The ids in `numbers` of at most `max_count` edges that match `event`, in ascending order.
   std::vector<std::int64_t> list_edge_ids(const CsvHeader& header, const std::string& event,
                                           EdgeIdRange numbers, Comparison comparison,

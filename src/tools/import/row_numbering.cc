@@ -141,6 +141,27 @@ bool has_shifted_first_row(const Reservation& other, const NumberedRows& rows,
   return false;
 }
 
+// True if the last row of a file of `other` recurs as the last row of no file, in a file that has
+// no numbers beyond those of `other`. With several edge types, a type's last number is unknown.
+bool has_shifted_last_row(const Reservation& other, const NumberedRows& rows,
+                          const FileIndexes& file_indexes) {
+  if (other.type_hashes.size() != 1) return false;
+  for (std::size_t index = 1; index < other.row_hashes.size(); index += 2) {
+    const std::uint32_t hash = ~other.row_hashes[index];
+    const auto ends_with_row = [&](const NumberedRows::File& file) {
+      return file.outer_row_hashes[1] == other.row_hashes[index];
+    };
+    if (!file_indexes.contains(hash) || std::ranges::any_of(rows.files, ends_with_row)) continue;
+    for (const NumberedRows::File& file : rows.files) {
+      if (file.file_index == file_indexes.at(hash) &&
+          file.row_offset + file.row_count <= other.number_count) {
+        return true;
+      }
+    }
+  }
+  return false;
+}
+
 // The events of the first and the last row of `file`.
 std::array<std::string, 2> get_outer_events(const NumberedRows::File& file,
                                             const SampledRows& rows) {
@@ -252,6 +273,8 @@ std::vector<EdgeIdRange> RowNumbering::list_id_ranges() const {
 bool RowNumbering::verify_file_offsets(const Reservation& other) const {
   for (const NumberedRows::File& file : rows_.files) {
     if (!has_outer_row(other, file)) continue;
+    // The last row proves only where the file ended.
+    if (std::ranges::count(other.row_hashes, file.outer_row_hashes[0]) == 0) return false;
     const SampledRows rows = files_.read_sampled_rows(file);
     const std::array<std::string, 2> events = get_outer_events(file, rows);
     const EdgeIdRange expected = compute_file_numbers(file, other.first_number);
@@ -271,7 +294,8 @@ std::vector<RowNumbering::EarlierRows> RowNumbering::list_reserved_rows(
     const Reservation& other, const FileIndexes& file_indexes, bool is_similarity_needed) const {
   const bool has_unknown_offsets =
       !is_similarity_needed || has_unknown_file_offsets(other, rows_) ||
-      has_shifted_first_row(other, rows_, file_indexes) || !verify_file_offsets(other);
+      has_shifted_first_row(other, rows_, file_indexes) ||
+      has_shifted_last_row(other, rows_, file_indexes) || !verify_file_offsets(other);
   const bool has_one_file_per_type = other.row_hashes.size() <= 2 * other.type_hashes.size();
   std::vector<EarlierRows> reserved_rows;
   for (const EdgeIdRange& numbers : list_number_ranges(other)) {
@@ -453,12 +477,13 @@ const NumberedRows::File* RowNumbering::find_shifted_file(
     };
     const bool is_extended = compute_file_numbers(file, first_number).max_id > max_id;
     // The records have no order, but the latest version is one of the longest.
-    const auto is_aligned = [&](const EarlierRows* version) {
-      return version->numbers.max_id == max_id &&
-             std::ranges::none_of(version->outer_rows, is_shifted) &&
-             (!is_extended || std::ranges::any_of(version->outer_rows, is_unchanged_tail));
-    };
-    if (std::ranges::none_of(versions, is_aligned)) return &file;
+    bool has_unchanged_tail = false;
+    for (const EarlierRows* version : versions) {
+      if (version->numbers.max_id != max_id) continue;
+      if (std::ranges::any_of(version->outer_rows, is_shifted)) return &file;
+      has_unchanged_tail |= std::ranges::any_of(version->outer_rows, is_unchanged_tail);
+    }
+    if (is_extended && !has_unchanged_tail) return &file;
   }
   return nullptr;
 }
@@ -481,6 +506,8 @@ std::optional<EdgeIdRange> RowNumbering::find_unverified_ids(
 
 void RowNumbering::refuse_shortened_files(const std::vector<EarlierRows>& earlier_rows,
                                           std::int64_t first_number, bool is_repetition) const {
+  // Versions 0.1.0 and 0.2.0 gave unrelated files the same first number without an override.
+  const bool is_similarity_needed = !is_repetition || streams_.find_import_without_id_ranges();
   // The numbers after any other file are those of the command's next file.
   std::map<std::uint32_t, const NumberedRows::File*> last_files;
   for (const NumberedRows::File& file : rows_.files) last_files[file.type_hash] = &file;
@@ -488,24 +515,27 @@ void RowNumbering::refuse_shortened_files(const std::vector<EarlierRows>& earlie
     const EdgeIdRange ids = compute_file_numbers(*file, first_number);
     std::int64_t max_id = ids.max_id;
     for (const EarlierRows& earlier : earlier_rows) {
-      if (earlier.has_file_record && (is_repetition || earlier.similar_file == file) &&
+      if (earlier.has_file_record && (!is_similarity_needed || earlier.similar_file == file) &&
           earlier.numbers.type_hash == type_hash && earlier.numbers.min_id == ids.min_id) {
         max_id = std::max(max_id, earlier.numbers.max_id);
       }
     }
     if (max_id == ids.max_id) continue;
     throw_error(kInvalid,
-                "{} has fewer rows than the file that it replaces, so the edges with the ids {} to "
-                "{} would remain; {}",
+                "{} has fewer rows than an earlier file with the same first number, so the edges "
+                "with the ids {} to {} would remain; {}",
                 file->path, ids.max_id + 1, max_id,
-                is_repetition ? "delete that file's edges, then omit --first-row-number"
-                              : format_new_numbers_advice());
+                is_repetition
+                    ? "omit --first-row-number; before that, delete that file's edges only if it "
+                      "is a version of this file (otherwise valid edges are lost)"
+                    : format_new_numbers_advice());
   }
 }
 
 void RowNumbering::check_requested_number(std::int64_t first_number) const {
   if (is_confirmed(make_reservation(first_number))) {
-    refuse_shortened_files(list_earlier_rows(false), first_number, true);
+    const bool is_similarity_needed = streams_.find_import_without_id_ranges().has_value();
+    refuse_shortened_files(list_earlier_rows(is_similarity_needed), first_number, true);
     return;
   }
   std::vector<EarlierRows> earlier_rows = list_earlier_rows(true);
@@ -665,12 +695,6 @@ void RowNumbering::refuse_unrecorded_files(const std::vector<EarlierRows>& earli
         return earlier.has_file_record && earlier.numbers.has_overlap(ids);
       });
     };
-    const auto refuse_file = [&] {
-      throw_error(
-          kInvalid,
-          "{} resembles edges of an earlier import that did not record its edge ids; {}, or {}",
-          file.path, format_per_file_advice(get_override_option()), format_new_numbers_advice());
-    };
     const auto refuse_matching_range = [&](RowLookup::Comparison first,
                                            RowLookup::Comparison last) {
       const auto last_ids = lookup_.list_edge_ids(*rows.header, events[1], unrecorded, last);
@@ -685,17 +709,15 @@ void RowNumbering::refuse_unrecorded_files(const std::vector<EarlierRows>& earli
             std::ranges::any_of(rows.events, lacks_edge)) {
           continue;
         }
-        refuse_file();
+        throw_error(
+            kInvalid,
+            "{} resembles edges of an earlier import that did not record its edge ids; {}, or {}",
+            file.path, format_per_file_advice(get_override_option()), format_new_numbers_advice());
       }
     };
     // Few endpoints are no evidence without an equal row.
     if (file.sample.endpoint_hashes.is_full()) {
       refuse_matching_range(kNoValues, kNoValues);
-      // Some of the edges may have expired or been deleted.
-      if (!std::ranges::all_of(lookup_.list_aligned_ranges(rows, file.row_count, unrecorded),
-                               has_record)) {
-        refuse_file();
-      }
     } else {
       refuse_matching_range(kAllValues, kNoValues);
       refuse_matching_range(kNoValues, kAllValues);

@@ -62,7 +62,8 @@ class RowNumbering {
   std::vector<Reservation> list_reservations() const;
   std::vector<EdgeIdRange> list_id_ranges() const;
   // True only if the graph has each outer row that recurs from `other` at the id that a repetition
-  // of `other` would give it. A changed, deleted or expired edge proves nothing.
+  // of `other` would give it, and each such file keeps its first row. A changed, deleted or expired
+  // edge proves nothing.
   bool verify_file_offsets(const Reservation& other) const;
   // `other` is a confirmed reservation without file records.
   std::vector<EarlierRows> list_reserved_rows(
@@ -92,7 +93,8 @@ class RowNumbering {
                                         const EarlierRows& similar_rows) const;
   std::string format_new_numbers_advice() const;
   std::int64_t find_unused_number() const;
-  // `is_repetition`: `rows_` have had these numbers, so a longer file there need not be similar.
+  // `is_repetition`: `rows_` have had these numbers, so a longer file there need not be similar,
+  // unless version 0.1.0 or 0.2.0 has imported into the cluster.
   void refuse_shortened_files(const std::vector<EarlierRows>& earlier_rows,
                               std::int64_t first_number, bool is_repetition) const;
   void refuse_unrecorded_files(const std::vector<EarlierRows>& earlier_rows) const;
