@@ -176,6 +176,7 @@ One entry for each bug of 0.2.0, and for each that a fix caused: who found it, i
 - [LOSS-78: an unrelated missing field hid an explicit null (partly open)](LOSS-78-selected-explicit-null.md)
 - [LOSS-79: a changed edge counted as proof of a file's numbers](LOSS-79-offset-of-a-changed-edge.md)
 - [LOSS-80: an extended file of 0.1.0 overwrites the next file's edges (open)](LOSS-80-extended-file-of-0-1-0.md)
+- [LOSS-81: a moved last row proved a wrong offset](LOSS-81-offset-proved-by-the-last-row.md)
 - [WRONG-1: a deposed Kafka leader made stale data look fresh](WRONG-1-deposed-kafka-leader.md)
 - [WRONG-2: a gateway whose clocks stood still served old data as fresh](WRONG-2-frozen-gateway.md)
 - [WRONG-3: deleted nodes returned after a halt or an added partition](WRONG-3-node-deletes-after-halt.md)
@@ -255,6 +256,8 @@ One entry for each bug of 0.2.0, and for each that a fix caused: who found it, i
 - [WRONG-74: the advice to omit the number duplicated a corrected file](WRONG-74-advice-to-omit-the-number.md)
 - [WRONG-75: a shortened file left obsolete edges](WRONG-75-shortened-files.md)
 - [WRONG-76: one expired edge disabled the recognition of a corrected file of 0.2.0](WRONG-76-expired-edges-of-an-unrecorded-file.md)
+- [WRONG-77: an obsolete version of a file hid shifted rows](WRONG-77-shift-after-a-correction.md)
+- [WRONG-78: a moved last row of a file of 0.2.0 was not checked](WRONG-78-moved-last-row-of-0-2-0.md)
 - [CRASH-1: node deletes aborted every server, and again at each restart](CRASH-1-node-deletes-exhaust-memory.md)
 - [CRASH-2: deleting a hub while memory was short aborted all replicas](CRASH-2-hub-delete-exhausts-memory.md)
 - [CRASH-3: a schema change that added indexes aborted every server](CRASH-3-new-index-exhausts-memory.md)
@@ -468,6 +471,8 @@ One entry for each bug of 0.2.0, and for each that a fix caused: who found it, i
 - [PROMISE-116: three untrue statements about `import` and `backup verify`](PROMISE-116-untrue-import-and-backup-statements.md)
 - [PROMISE-117: three changes of the query language had no upgrade step](PROMISE-117-sort-key-with-rand.md)
 - [PROMISE-118: a repeated import of 0.2.0 failed, and invalid arguments exited with 1](PROMISE-118-repeated-import-and-exit-statuses.md)
+- [PROMISE-119: new daily files with recurring endpoints were refused after an upgrade](PROMISE-119-daily-files-with-recurring-endpoints.md)
+- [PROMISE-120: an unchanged file counted as a shortened version of an unrelated file](PROMISE-120-unrelated-files-with-one-first-number.md)
 - [PROMISE-121: a promotion waits for a page that would fit (open)](PROMISE-121-promotion-waits-for-its-estimate.md)
 - [TEST-1: `test_unread_responses_are_bounded` failed once in CI](TEST-1-unread-responses.md)
 - [TEST-2: The comparison with Neo4j accepted wrong results](TEST-2-neo4j-comparison-accepted-wrong-results.md)
