@@ -21,11 +21,16 @@ def client(start_cluster: Callable) -> Client:
     return client
 
 
-def preview_properties(client: Client, expression: str) -> dict[str, Any]:
+def preview_message(client: Client, expression: str, message: Any) -> dict[str, Any]:
     mapping = [upsert_node(("Person", "1"), age=expression)]
-    request = {"mapping": mapping, "messages": [{"value": MESSAGE}]}
+    request = {"mapping": mapping, "messages": [{"value": message}]}
     reply = client.send_request("POST", "/v1/sources/orders/preview", request)
     [result] = reply.get_success_body()["results"]
+    return result
+
+
+def preview_properties(client: Client, expression: str, message: Any = MESSAGE) -> dict[str, Any]:
+    result = preview_message(client, expression, message)
     assert result["error"] is None
     return result["events"][0]["props"]
 
@@ -72,3 +77,31 @@ def test_null_that_depends_on_a_missing_field_is_omitted(client: Client) -> None
     ]
     actual = {text: preview_properties(client, text) for text in expressions}
     assert actual == {text: {} for text in expressions}
+
+
+@pytest.mark.parametrize(
+    "expression",
+    [
+        "[d IN [s IN value.scores | s.details] | d {.risk}][0].risk",
+        "head([d IN [value.details] | d {.risk, .rank}]).risk",
+        "reduce(d = value.details, s IN value.scores | d {.risk, rank: s.rank}).risk",
+    ],
+)
+def test_map_projection_keeps_the_origin_of_a_null_subject(client: Client, expression: str) -> None:
+    for fields, expected in [
+        ({}, {}),
+        ({"details": {}}, {}),
+        ({"details": None}, {"age": None}),
+        ({"details": {"risk": 5}}, {"age": 5}),
+    ]:
+        message = {"scores": [{"rank": 1, **fields}], **fields}
+        assert preview_properties(client, expression, message) == expected, fields
+
+
+def test_map_projection_of_a_tombstone_is_omitted(client: Client) -> None:
+    assert preview_properties(client, "value {.risk}.risk", None) == {}
+
+
+def test_case_with_the_form_of_a_map_projection_removes_a_property(client: Client) -> None:
+    case = "CASE WHEN d IS NULL THEN null ELSE {risk: d.risk} END"
+    assert preview_properties(client, f"[d IN [value.absent] | {case}][0].risk") == {"age": None}

@@ -619,6 +619,14 @@ bool needs_all_causes(const Expression& expression, bool is_in_body = false) {
   return false;
 }
 
+// A map projection is bound as `CASE WHEN subject IS NULL THEN null ELSE {...} END`. Substitutes
+// `THEN subject`, which has the same value and keeps the origin of the null.
+void propagate_projection_subjects(Expression& expression) {
+  for (Expression& operand : expression.operands) propagate_projection_subjects(operand);
+  if (expression.kind == ExpressionKind::kCase && expression.name == kMapProjectionName)
+    expression.operands[1] = expression.operands[0].operands.at(0);
+}
+
 // Returns whether `expression` has a list comprehension.
 bool track_filters(Expression& expression) {
   bool has_filter = false;
@@ -647,6 +655,7 @@ bool add_filter_tracking(Expression& expression) {
 }
 
 void add_null_tracking(Expression& expression, bool is_condition) {
+  if (!is_condition) propagate_projection_subjects(expression);
   track_nulls(expression, is_condition || needs_all_causes(expression));
 }
 

@@ -211,7 +211,8 @@ Expression QueryBinder::bind_map_projection(const ExpressionSyntax& syntax) {
   return {.kind = ExpressionKind::kCase,
           .type = std::move(type),
           .operands =
-              make_operands(std::move(is_null), make_literal_expression({}), std::move(entries))};
+              make_operands(std::move(is_null), make_literal_expression({}), std::move(entries)),
+          .name = std::string(kMapProjectionName)};
 }
 
 Expression QueryBinder::bind_unary(const ExpressionSyntax& syntax) {

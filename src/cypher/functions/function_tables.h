@@ -20,6 +20,8 @@ std::vector<FunctionDefinition> list_temporal_functions();
 inline constexpr std::string_view kSubscriptFunction = "<subscript>";  // (subject, index or key)
 inline constexpr std::string_view kSliceFunction = "<slice>";          // (list, start, end)
 inline constexpr std::string_view kMergeMapsFunction = "<merge>";      // (map, overriding map)
+// The Expression::name of the CASE that tests the subject of a map projection for null.
+inline constexpr std::string_view kMapProjectionName = "<map projection>";
 inline constexpr std::string_view kConcatenateFunction = "<concatenate>";  // a || b
 // (value, BinaryOperator, value, ...): a < b <= c, with each operand evaluated once.
 inline constexpr std::string_view kComparisonChainFunction = "<chain>";
