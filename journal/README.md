@@ -177,6 +177,8 @@ One entry for each bug of 0.2.0, and for each that a fix caused: who found it, i
 - [LOSS-79: a changed edge counted as proof of a file's numbers](LOSS-79-offset-of-a-changed-edge.md)
 - [LOSS-80: an extended file of 0.1.0 overwrites the next file's edges (open)](LOSS-80-extended-file-of-0-1-0.md)
 - [LOSS-81: a moved last row proved a wrong offset](LOSS-81-offset-proved-by-the-last-row.md)
+- [LOSS-82: a map projection of a missing object removed a property](LOSS-82-map-projection-of-a-missing-object.md)
+- [LOSS-83: in a `coalesce`, a missing parent in an unselected member hides an explicit null (open)](LOSS-83-missing-parent-in-an-unselected-member.md)
 - [WRONG-1: a deposed Kafka leader made stale data look fresh](WRONG-1-deposed-kafka-leader.md)
 - [WRONG-2: a gateway whose clocks stood still served old data as fresh](WRONG-2-frozen-gateway.md)
 - [WRONG-3: deleted nodes returned after a halt or an added partition](WRONG-3-node-deletes-after-halt.md)
@@ -474,6 +476,8 @@ One entry for each bug of 0.2.0, and for each that a fix caused: who found it, i
 - [PROMISE-119: new daily files with recurring endpoints were refused after an upgrade](PROMISE-119-daily-files-with-recurring-endpoints.md)
 - [PROMISE-120: an unchanged file counted as a shortened version of an unrelated file](PROMISE-120-unrelated-files-with-one-first-number.md)
 - [PROMISE-121: a promotion waits for a page that would fit (open)](PROMISE-121-promotion-waits-for-its-estimate.md)
+- [PROMISE-122: a failed conversion in an unselected member invalidates the message (open)](PROMISE-122-conversion-in-an-unselected-member.md)
+- [PROMISE-123: an obsolete version of a numbered file blocks later corrections (open)](PROMISE-123-obsolete-version-blocks-a-correction.md)
 - [TEST-1: `test_unread_responses_are_bounded` failed once in CI](TEST-1-unread-responses.md)
 - [TEST-2: The comparison with Neo4j accepted wrong results](TEST-2-neo4j-comparison-accepted-wrong-results.md)
 - [TEST-3: CI's recorded history checks no deadline or freshness](TEST-3-history-coverage.md)
