@@ -23,15 +23,17 @@ they are, and the disk charge has the same gap: a node with a disk of 192 MiB ac
 | --- | --- |
 | Charge every upsert for two whole blocks | Rejected by calculation. The leader cannot tell an insert from an update, so 20,000 new edges with 16 floats would need over 600 MB of room. |
 | Split a block instead of widening it | Rejected by calculation. Two more blocks and their ranges take about three times the charge, and the sweep merges them again. |
-| Charge by reported ranges | Built, but not merged. |
+| Charge by reported ranges | Built, and rejected after a test. |
 
 In the last approach, each storage node sends the sequencers every edge type's row count, row bytes and column ranges.
 With the ranges of a batch, they bound the width of a row. The leader charges two blocks of such rows per upsert, to memory
 and disk, but at most the growth of all stored rows to that width. That limit also applies to the sum over batches.
 
 It throttled the widening updates for memory and for disk space, and admitted small updates, deletes and requests of 20,000
-new edges. It adds a message and changes the charge of every edge upsert. It had not been run against the simulation, the
-sanitizers or the existing tests of resource limits, so it was left out.
+new edges. It passed the existing tests, but a model tester showed that it did more harm than the bug. If a few edges have
+many optional properties, every upsert of their type is charged for all of them. `restore` of 3 million edges and `import`
+of 6 million then failed with over 85% of the memory free. It also missed rows that were accepted while the storage nodes
+were paused. Charging only the columns that a batch sets, and counting the unreported rows, was not tried.
 
 [Resource limits](../docs/resource-limits.md#widened-edge-blocks) describes the gap, how to avoid it and how to recover.
 
