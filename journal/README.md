@@ -353,6 +353,7 @@ One entry for each bug of 0.2.0, and for each that a fix caused: who found it, i
 - [SEC-10: JSON output carried a producer's control characters to the terminal](SEC-10-control-characters-in-json.md)
 - [SEC-11: a replaced password stayed in the snapshot of a quiet cluster](SEC-11-replaced-password-on-a-quiet-cluster.md)
 - [SEC-12: deleted data stayed on running storage nodes](SEC-12-deleted-data-after-a-failed-copy.md)
+- [SEC-13: a deleted hub was split again, so its id stayed in the files](SEC-13-deleted-hub-is-split-again.md)
 - [PROMISE-1: a backup failed although the cluster could serve it](PROMISE-1-backup-through-faults.md)
 - [PROMISE-2: `AND` in `WHERE` did not guard a constant](PROMISE-2-guarded-constants-in-where.md)
 - [PROMISE-3: steady readers lost the end of a response](PROMISE-3-truncated-responses.md)
@@ -487,3 +488,4 @@ One entry for each bug of 0.2.0, and for each that a fix caused: who found it, i
 - [TEST-7: stopping a mock broker could abort the test process](TEST-7-mock-broker-aborts.md)
 - [TEST-8: a test could miss every checkpoint that it meant to stall](TEST-8-checkpoint-removes-leased-files.md)
 - [TEST-9: a test's memory limit ignored the threads of a restart](TEST-9-thread-stacks-after-a-restart.md)
+- [TEST-10: a test killed a node twice](TEST-10-signal-to-an-exited-node.md)

@@ -52,3 +52,15 @@ The same method, on 0f1abba. No checked answer was wrong. The host took 4.3 core
 | CPU per event, µs | 20.1, 19.6, 21.0 | 21.4, 22.4, 22.9 |
 
 Since e54777b, queries also verify the checksums of edges (LOSS-27), and the WAL carries stream positions (LOSS-29). Neither was timed alone.
+
+## With the disk charge of replicated indexes
+
+The same method, on 7081974. No checked answer was wrong, and the host took under 0.1 cores from each run.
+
+| Figure of each run | 0.2.0 | 7081974 |
+| --- | --- | --- |
+| Query p50, ms | 0.71, 0.72, 0.67 | 0.94, 0.91, 0.88 |
+| Query p99, ms | 3.20, 3.33, 3.07 | 4.48, 4.03, 3.84 |
+| Acknowledgement p99, ms | 24.3, 24.3, 24.1 | 84.0, 37.9, 35.8 |
+| Staleness p99, ms | 19.7, 20.0, 19.5 | 85.0, 38.4, 36.4 |
+| Servers' cores | 13.2, 13.2, 12.7 | 16.3, 16.0, 15.7 |

@@ -15,7 +15,7 @@ from cluster.test_kafka import kafka  # noqa: F401
 from cluster.test_release_fixtures import Release, release  # noqa: F401
 from harness.checked_load import STREAM, CheckedLoad
 from harness.client import Client, format_events, wait_until
-from harness.cluster import Cluster, run_command
+from harness.cluster import Cluster, is_process_running, run_command
 from harness.events import delete_edge, delete_node, upsert_edge, upsert_node
 from harness.kafka_mock import MockKafka
 from harness.kafka_source import Source, fetch_person_ids, make_people
@@ -38,7 +38,8 @@ def list_directories(cluster: Cluster, role: str) -> list[Path]:
 
 
 def kill_nodes(cluster: Cluster) -> None:
-    cluster.signal_nodes([node["id"] for node in cluster.get_nodes()], signal.SIGKILL)
+    node_ids = [node["id"] for node in cluster.get_nodes() if is_process_running(node["pid"])]
+    cluster.signal_nodes(node_ids, signal.SIGKILL)
 
 
 def run_recovery(

@@ -2,6 +2,7 @@
 
 import signal
 import struct
+import time
 
 import pytest
 
@@ -121,6 +122,19 @@ def test_id_of_deleted_hub_leaves_all_files(start_cluster) -> None:
         wait_until(lambda: client.fetch_metric("sequencer_split_hubs") == [0], "end of the split")
     wait_until(lambda: not is_id_in_any_file(), "erasure")
     assert client.fetch_rows(CARD_QUERY) == [[0, 0]]
+
+
+def test_updates_before_a_delete_do_not_split_the_hub_again(start_cluster) -> None:
+    cluster = start_cluster({"hub_split_degree": 300}, partitions=2, replicas=1, sequencers=1)
+    client = cluster.create_client()
+    client.put_schema(SCHEMA)
+    client.append_events(make_payments(range(5000), 1))
+    log_path = cluster.directory / "logs" / f"{cluster.get_leader_id()}.log"
+    wait_until(lambda: "splitting a hub" in log_path.read_text(), "cutover")
+    client.append_events(make_payments(range(5000, 10_000), 1))
+    client.append_events([{"op": "delete_node", **HUB}])
+    time.sleep(3)  # Several reports of hub candidates.
+    assert wait_until(lambda: client.fetch_metric("sequencer_split_hubs"), "metric") == [0]
 
 
 def test_split_hub_is_deleted_while_upserts_are_throttled(start_cluster) -> None:

@@ -27,8 +27,9 @@ void Applier::begin_epoch(Epoch epoch, TimestampMs timestamp, CatalogPtr catalog
     // Only an epoch that deletes a node undoes its split. Deleting it at the start too changes no
     // result, and leaves no live row in the old placement.
     for (const SplitNode& node : store_.catalog->split_nodes) {
-      if (node.cutover_epoch != Epoch() && catalog->find_split_node(node.key) == nullptr)
-        node_writer_.delete_node(node.key);
+      if (node.cutover_epoch == Epoch() || catalog->find_split_node(node.key) != nullptr) continue;
+      node_writer_.delete_node(node.key);
+      node_activities_.erase(node.key);
     }
     store_.adopt_catalog(std::move(catalog));
     store_.request_sweep();
