@@ -353,7 +353,7 @@ One entry for each bug of 0.2.0, and for each that a fix caused: who found it, i
 - [SEC-10: JSON output carried a producer's control characters to the terminal](SEC-10-control-characters-in-json.md)
 - [SEC-11: a replaced password stayed in the snapshot of a quiet cluster](SEC-11-replaced-password-on-a-quiet-cluster.md)
 - [SEC-12: deleted data stayed on running storage nodes](SEC-12-deleted-data-after-a-failed-copy.md)
-- [SEC-13: a deleted hub was split again, so its id stayed in the files](SEC-13-deleted-hub-is-split-again.md)
+- [SEC-13: a deleted hub was split again, so its id stayed in the files (partly open)](SEC-13-deleted-hub-is-split-again.md)
 - [PROMISE-1: a backup failed although the cluster could serve it](PROMISE-1-backup-through-faults.md)
 - [PROMISE-2: `AND` in `WHERE` did not guard a constant](PROMISE-2-guarded-constants-in-where.md)
 - [PROMISE-3: steady readers lost the end of a response](PROMISE-3-truncated-responses.md)

@@ -26,7 +26,7 @@ the node there too, which no reader can observe. The old fragments stay readable
 passes, and the sweep does not judge the node's new rows by the horizon's placement.
 
 A hub that was deleted below cluster version 3 needs a second delete. So does one whose report as a
-candidate is on its way to the leader during the delete; that race was not reproduced.
+candidate is on its way to the leader during the delete (SEC-13).
 
 ## Tests
 

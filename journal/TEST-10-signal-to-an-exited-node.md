@@ -6,4 +6,4 @@
 
 **Cause.** It killed one sequencer, and later all nodes. The second signal succeeded only while the first process was still a zombie.
 
-**Fix.** `kill_nodes` signals only running nodes. No assertion or timeout changed.
+**Fix.** `kill_nodes` signals only running nodes. A model tester noted that this alone would hide an unexpected exit, so it also asserts their count.

@@ -37,8 +37,9 @@ def list_directories(cluster: Cluster, role: str) -> list[Path]:
     return [Path(node["data_dir"]) for node in cluster.get_nodes(role)]
 
 
-def kill_nodes(cluster: Cluster) -> None:
+def kill_nodes(cluster: Cluster, exited_count: int = 0) -> None:
     node_ids = [node["id"] for node in cluster.get_nodes() if is_process_running(node["pid"])]
+    assert len(node_ids) == len(cluster.get_nodes()) - exited_count, node_ids
     cluster.signal_nodes(node_ids, signal.SIGKILL)
 
 
@@ -96,7 +97,7 @@ def test_replicas_supply_the_epochs_that_no_sequencer_has(
     client = cluster.create_client()
     client.put_schema({**SCHEMA, "nodes": {**SCHEMA["nodes"], "Late": {"id": "int"}}})
     epoch = client.append_events([upsert_node(("Late", 1))], "late")["epoch"]
-    kill_nodes(cluster)
+    kill_nodes(cluster, exited_count=1)
     directories = [old_sequencer, *list_directories(cluster, "storage")[1:]]
 
     output = run_recovery(directories, tmp_path / "replayed").stdout
@@ -272,7 +273,7 @@ def test_kafka_source_resumes_at_the_offsets_of_the_old_sequencer(
     kafka.produce_messages("orders", 0, [*make_people([3]), delete_node(("Person", 1))])
     source.wait_for_offsets([4])
     source.client.append_events([NOOP])
-    kill_nodes(cluster)
+    kill_nodes(cluster, exited_count=1)
     kafka.produce_messages("orders", 0, make_people([4]))
 
     directories = [old_sequencer, *list_directories(cluster, "storage")]

@@ -32,7 +32,7 @@ def test_old_and_lagging_replicas_are_refused(start_cluster: StartCluster, tmp_p
     cluster.start_nodes()
     cluster.signal_nodes([cluster.get_nodes("storage")[2]["id"]], signal.SIGKILL)
     cluster.create_client().append_events(make_people([1]))
-    kill_nodes(cluster)
+    kill_nodes(cluster, exited_count=1)
     result = run_recovery([old, lagging], tmp_path / "backup", check=False)
     if result.returncode == 0 and " 0 nodes" in result.stdout:
         raise LostEventError(result.stdout)
