@@ -1,0 +1,53 @@
+// The logged command of a bulk load. Each change is idempotent. See journal/bulk-load.md.
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <string>
+#include <variant>
+#include <vector>
+
+#include "format/stored_load.h"
+#include "model/catalog.h"
+
+namespace epochgraph {
+
+inline constexpr std::uint32_t kMaxLoadShareCount = 1024;
+// An error with this field means that no bulk load can begin, although the log accepts events.
+inline constexpr const char* kLoadRefusedErrorField = "bulk_load_refused";
+
+inline Error make_load_refusal(std::string_view cause) {
+  return {ErrorCode::kInvalidRequest,
+          fmt::format("a bulk load cannot begin: {}", cause),
+          {{kLoadRefusedErrorField, 1}}};
+}
+
+struct BeginLoad {
+  std::string stream;
+  std::uint32_t share_count = 0;
+};
+// The last share seals the load.
+struct FinishLoadShare {
+  std::uint32_t index = 0;
+  format::RunTotals totals;
+};
+// Precedes the delivery of a run with values of replicated indexes. If all announced runs exceed
+// max_replicated_index_bytes, indexes become partition-local.
+struct AnnounceLoadRun {
+  std::uint64_t run_number = 0;
+  std::vector<std::pair<ReplicatedProperty, std::uint64_t>> index_bytes;
+};
+// Submitted once a majority of each partition's replicas has all runs on its disk, and has built a
+// graph with the hash in `state_hashes`.
+struct CommitLoad {
+  std::vector<std::uint64_t> state_hashes;
+  std::map<std::string, std::uint64_t> positions;  // Of streams other than the load's.
+};
+struct AbortLoad {};
+
+struct ChangeLoad {
+  Epoch begin_epoch;  // Of the load. Unused by BeginLoad.
+  std::variant<BeginLoad, FinishLoadShare, AnnounceLoadRun, CommitLoad, AbortLoad> change;
+};
+
+}  // namespace epochgraph
