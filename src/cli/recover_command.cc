@@ -19,7 +19,6 @@
 #include "tools/import/import_streams.h"
 #include "tools/progress_bar.h"
 #include "tools/recovery/recovery_plan.h"
-#include "tools/recovery/used_edge_ids.h"
 
 namespace epochgraph {
 namespace {
@@ -146,7 +145,7 @@ void raise_position(std::string_view argument, BackupManifest& manifest) {
 }
 
 void export_section(const Snapshot& snapshot, PartitionId partition, ExportSection section,
-                    const std::string& directory, BackupManifest& manifest, UsedEdgeIds& edge_ids) {
+                    const std::string& directory, BackupManifest& manifest) {
   BackupFileWriter file(directory, section, partition);
   std::string cursor;
   do {
@@ -157,7 +156,6 @@ void export_section(const Snapshot& snapshot, PartitionId partition, ExportSecti
     const std::string bytes = exporter.encode_page();
     const ExportPage page = get_or_throw(decode_from_string<ExportPage>(bytes));
     file.append_page(page);
-    if (section == ExportSection::kEdges) edge_ids.add_records(page.entries);
     manifest.extension.continued_entry_counts[static_cast<std::size_t>(section)] +=
         page.continued_entry_count;
     cursor = page.next_cursor;
@@ -169,25 +167,20 @@ void export_partitions(RecoveryPlan& plan, const std::string& directory, BackupM
   const std::uint32_t partition_count = plan.get_catalog().get_partition_count();
   ProgressBar progress("Recovering", partition_count);
   TimestampMs timestamp = 0;
-  UsedEdgeIds edge_ids;
   for (PartitionId partition; partition.value < partition_count; ++partition) {
     const std::unique_ptr<storage::Replica> replica = plan.load_replica(partition);
     const Snapshot snapshot = replica->get_partition().get_latest_snapshot();
     timestamp = std::max(timestamp, snapshot.get_timestamp());
     const std::uint64_t previous_count = manifest.count_entries();
     for (const ExportSection section : {ExportSection::kNodes, ExportSection::kEdges}) {
-      export_section(snapshot, partition, section, directory, manifest, edge_ids);
+      export_section(snapshot, partition, section, directory, manifest);
     }
     progress.add_progress(1, manifest.count_entries() - previous_count);
   }
   manifest.epoch_time = format_timestamp(timestamp);
   std::ranges::stable_sort(manifest.files, {}, &BackupFileSummary::section);
   if (!manifest.extension.stream_epoch) return;
-  // `import` learns from the streams which row numbers are taken and whether others have written.
-  for (const std::string& name :
-       edge_ids.format_reservations(plan.get_catalog().schema, manifest.epoch)) {
-    raise_position(fmt::format("{}={}", name, kConfirmedSeq), manifest);
-  }
+  // `import` learns from this stream that others may have written.
   raise_position(fmt::format("recovered-epoch-{}=1", manifest.epoch), manifest);
 }
 

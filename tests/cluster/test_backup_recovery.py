@@ -16,7 +16,7 @@ from cluster.test_release_fixtures import Release, release  # noqa: F401
 from harness.checked_load import STREAM, CheckedLoad
 from harness.client import Client, format_events, wait_until
 from harness.cluster import Cluster, is_process_running, run_command
-from harness.events import delete_edge, delete_node, upsert_edge, upsert_node
+from harness.events import delete_node, upsert_edge, upsert_node
 from harness.kafka_mock import MockKafka
 from harness.kafka_source import Source, fetch_person_ids, make_people
 from harness.model import SCHEMA
@@ -58,11 +58,6 @@ def parse_producer_positions(output: str) -> dict[str, int]:
     assert added_positions == ({stream: 1} if "sources are of epoch" in output else {}), output
     positions.pop(stream, None)
     return positions
-
-
-def parse_suggested_number(message: str) -> str:
-    [number] = re.findall(r"--first-row-number (\d+) if all rows are new edges", message)
-    return number
 
 
 def restore_backup(start_cluster: StartCluster, backup: Path) -> Client:
@@ -384,68 +379,6 @@ def test_directories_of_earlier_releases_are_recovered(
     client = restore_backup(start_cluster, tmp_path / "recovered")
     release.assert_state(client)
     release.assert_replays_are_compared(client)
-
-
-@pytest.mark.parametrize("id_type", ["int", "string"])
-def test_import_avoids_the_row_numbers_of_a_lost_import(
-    start_cluster: StartCluster, tmp_path: Path, id_type: str
-) -> None:
-    def import_day(url: str, day: int, *flags: str) -> subprocess.CompletedProcess:
-        path = tmp_path / f"day{day}.csv"
-        path.write_text("from,to,amount\n" + "".join(f"1,2,{day}{row:03}\n" for row in range(100)))
-        arguments = ["--url", url, "--edges", f"SENT:A:A={path}", "--number-rows", *flags]
-        return run_command("import", *arguments, check=False)
-
-    cluster = start_cluster(partitions=1, replicas=1, sequencers=1)
-    edge_type = {"endpoints": [["A", "A"]], "id": id_type, "props": {"amount": "int"}}
-    cluster.create_client().put_schema(
-        {"nodes": {"A": {"id": "int"}}, "edges": {"SENT": edge_type}}
-    )
-    assert import_day(cluster.get_url(), 1).returncode == 0
-    kill_nodes(cluster)
-    run_recovery(list_directories(cluster, "storage"), tmp_path / "backup")
-    client = restore_backup(start_cluster, tmp_path / "backup")
-    url = f"http://{client.address}"
-    assert "live stream" in import_day(url, 2).stderr
-    assert "has rows of an earlier import" in import_day(url, 1, "--force").stderr
-    number = parse_suggested_number(import_day(url, 2, "--force").stderr)
-    assert import_day(url, 2, "--force", "--first-row-number", number).returncode == 0
-    query = "MATCH ()-[e:SENT]->() RETURN count(DISTINCT e.id), count(DISTINCT e.amount)"
-    assert client.fetch_rows(query) == [[200, 200]]
-
-
-@pytest.mark.parametrize("first_number", [1, 8_500_000_000_000_000])
-def test_lost_import_is_not_repeated_with_new_row_numbers(
-    start_cluster: StartCluster, tmp_path: Path, first_number: int
-) -> None:
-    def import_day(client: Client, day: int, *flags: Any) -> subprocess.CompletedProcess:
-        path = tmp_path / f"day{day}.csv"
-        path.write_text("from,to,amount\n" + "".join(f"1,2,{day}{row:03}\n" for row in range(100)))
-        arguments = ["--url", f"http://{client.address}", "--edges", f"SENT:A:A={path}", *flags]
-        return run_command("import", "--number-rows", "--force", *arguments, check=False)
-
-    cluster = start_cluster(**SINGLE_LAYOUT)
-    client = cluster.create_client()
-    edge_type = {"endpoints": [["A", "A"]], "id": "int", "props": {"amount": "int"}}
-    client.put_schema({"nodes": {"A": {"id": "int"}}, "edges": {"SENT": edge_type}})
-    assert import_day(client, 1, "--first-row-number", first_number).returncode == 0
-    # As if the first rows had expired and the failure had interrupted the import.
-    absent_ids = [first_number + row for row in (0, 1, *range(30, 100))]
-    client.append_events([delete_edge("SENT", ("A", 1), ("A", 2), id) for id in absent_ids])
-    kill_nodes(cluster)
-    run_recovery(list_directories(cluster, "storage"), tmp_path / "backup")
-
-    client = restore_backup(start_cluster, tmp_path / "backup")
-    assert "has no record of the files" in import_day(client, 1).stderr
-    number = parse_suggested_number(import_day(client, 2).stderr)
-    assert import_day(client, 2, "--first-row-number", number).returncode == 0
-    assert "has no record of the files" in import_day(client, 1).stderr
-    assert import_day(client, 1, "--first-row-number", first_number).returncode == 0
-    # Every recovered id now belongs to a recorded file.
-    for day in (1, 2, 3):
-        assert import_day(client, day).returncode == 0
-    query = "MATCH ()-[e:SENT]->() RETURN count(e), count(DISTINCT e.amount)"
-    assert client.fetch_rows(query) == [[300, 300]]
 
 
 @pytest.mark.parametrize("damage", ["corrupt", "absent"])

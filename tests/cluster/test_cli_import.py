@@ -3,14 +3,15 @@
 import collections
 import csv
 import gzip
+import itertools
+import random
 import signal
 import subprocess
-from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
 
-from harness.cluster import BINARY, TEST_DATA, run_command
+from harness.cluster import BINARY, TEST_DATA, Cluster, run_command
 from harness.events import upsert_node
 from harness.holding_proxy import HoldingProxy
 
@@ -48,7 +49,7 @@ def test_spreadsheet_and_gzip_files_load_in_order(cluster, tmp_path):
     (tmp_path / "e.gz").write_bytes(gzip.compress(b"payer\tto\tamount\n1\t2\t5\n1\t2\t7.25\n"))
     run_import(
         cluster,
-        *["--edges", f"SENT:Account:Account={tmp_path}/e.gz", "--number-rows"],
+        *["--edges", f"SENT:Account:Account={tmp_path}/e.gz", "--id-from", "amount"],
         *["--nodes", f"Account={tmp_path}/a.csv", f"Account={tmp_path}/b.csv"],
         *["--column", "payer=from"],
     )
@@ -60,66 +61,63 @@ def test_spreadsheet_and_gzip_files_load_in_order(cluster, tmp_path):
         [2, "", "2027-01-06T09:30:00.000Z"],
         [3, None, None],
     ]
-    edges = client.fetch_rows("MATCH (a)-[s:SENT]->(b) RETURN a.id, b.id, s.id, s.amount")
-    assert sorted(edges) == [[1, 2, 1, 5.0], [1, 2, 2, 7.25]]
+    edges = client.fetch_rows("MATCH (a)-[s:SENT]->(b) RETURN a.id, b.id, s.amount")
+    assert sorted(edges) == [[1, 2, 5.0], [1, 2, 7.25]]
 
 
-def write_numbered_file(path: Path, amounts: list[int]) -> list[str]:
+def write_keyed_file(path: Path, rows: list[tuple[int, int, str, int]]) -> list[str]:
     """Returns the arguments that import the file."""
-    path.write_text("from,to,amount\n" + "".join(f"1,2,{amount}\n" for amount in amounts))
-    return ["--number-rows", "--edges", f"SENT:Account:Account={path}"]
+    lines = (",".join(map(str, row)) + "\n" for row in rows)
+    path.write_text("from,to,reference,amount\n" + "".join(lines))
+    return ["--id-from", "reference", "--edges", f"SENT:Account:Account={path}"]
 
 
-def fetch_amounts(cluster) -> dict[int, float]:
-    query = "MATCH ()-[s:SENT]->() RETURN s.id, s.amount"
-    return dict(cluster.create_client().fetch_rows(query))
+def fetch_transfers(cluster: Cluster) -> list[list]:
+    query = "MATCH (a)-[s:SENT]->(b) RETURN a.id, b.id, s.amount"
+    return sorted(cluster.create_client().fetch_rows(query))
 
 
-def test_row_numbers_continue_across_imports(cluster, tmp_path):
-    january = write_numbered_file(tmp_path / "january.csv", [60, 40])
-    february = write_numbered_file(tmp_path / "february.csv", [7])
-    for arguments in (january, february, january, february):
-        run_import(cluster, *arguments)
-    assert fetch_amounts(cluster) == {1: 60, 2: 40, 3: 7}
-
-    corrected = write_numbered_file(tmp_path / "corrected.csv", [60, 41])
-    for arguments in (corrected, january + february):
-        result = run_import(cluster, *arguments, check=False)
-        assert result.returncode == 1 and "--first-row-number 4" in result.stderr
-    run_import(cluster, *corrected, "--first-row-number", 1)
-    assert fetch_amounts(cluster) == {1: 60, 2: 41, 3: 7}
-
-
-def test_concurrent_imports_get_distinct_row_numbers(cluster, tmp_path):
-    files = [write_numbered_file(tmp_path / f"{index}.csv", [index] * 3) for index in range(4)]
-    with ThreadPoolExecutor(len(files)) as executor:
-        list(executor.map(lambda arguments: run_import(cluster, *arguments), files))
-    assert sorted(fetch_amounts(cluster).values()) == sorted([0, 1, 2, 3] * 3)
+def test_successful_imports_store_exactly_their_rows(cluster: Cluster, tmp_path: Path) -> None:
+    """The files overlap, reorder and correct each other's rows, and some repeat a key."""
+    generator = random.Random(4)
+    keys = list(itertools.product(range(3), range(3), "abcd"))
+    expected_amounts = {}
+    exit_statuses = set()
+    for _ in range(16):
+        rows = [(*key, generator.randrange(1000)) for key in generator.choices(keys, k=6)]
+        result = run_import(cluster, *write_keyed_file(tmp_path / "a.csv", rows), check=False)
+        amounts = {row[:3]: row[3] for row in rows}
+        assert result.returncode == (0 if len(amounts) == len(rows) else 1), result.stderr
+        exit_statuses.add(result.returncode)
+        if result.returncode == 0:
+            expected_amounts.update(amounts)
+        expected = sorted([*key[:2], amount] for key, amount in expected_amounts.items())
+        assert fetch_transfers(cluster) == expected
+    assert exit_statuses == {0, 1}
 
 
-def test_row_numbers_continue_past_the_stream_limit_of_the_status(cluster, tmp_path):
-    def add_streams(group: int) -> None:
-        client = cluster.create_client()
-        for index in range(21):
-            reply = client.post_events(f"import-{group:08}{index:08}-run1-AA", [{"op": "noop"}], 1)
-            reply.get_success_body()
+@pytest.mark.parametrize(
+    "stream",
+    ["import-0123456789abcdef-1", "import-0123456789abcdef-run1-AA", "recovered-epoch-7"],
+)
+def test_id_from_needs_new_rows_after_an_earlier_release(
+    cluster: Cluster, tmp_path: Path, stream: str
+) -> None:
+    cluster.create_client().append_events([{"op": "noop"}], stream)
+    run_import(cluster, "--force", "--edges", write_transfers(tmp_path / "ids.csv", 1))
+    arguments = ["--force", *write_keyed_file(tmp_path / "a.csv", [(1, 2, "a", 7)])]
+    result = run_import(cluster, *arguments, check=False)
+    assert result.returncode == 1 and "--new-rows" in result.stderr
+    assert fetch_transfers(cluster) == [[0, 0, 0.5]]
+    run_import(cluster, *arguments, "--new-rows")
+    assert fetch_transfers(cluster) == [[0, 0, 0.5], [1, 2, 7]]
 
-    run_import(cluster, *write_numbered_file(tmp_path / "a.csv", [1]))
-    with ThreadPoolExecutor(50) as executor:
-        list(executor.map(add_streams, range(50)))
-    run_import(cluster, *write_numbered_file(tmp_path / "b.csv", [2]))
-    assert fetch_amounts(cluster) == {1: 1, 2: 2}
 
-
-def test_unrecorded_row_numbers_need_a_first_number(cluster, tmp_path):
-    cluster.create_client().append_events([{"op": "noop"}], "import-0123456789abcdef-1")
-    arguments = write_numbered_file(tmp_path / "a.csv", [1])
-    assert "--first-row-number" in run_import(cluster, *arguments, check=False).stderr
-    run_import(cluster, *arguments, "--first-row-number", 100)
-    run_import(cluster, *write_numbered_file(tmp_path / "b.csv", [2]))
-    first, second = sorted(fetch_amounts(cluster).items())
-    # The earlier import may have used the id 101.
-    assert first == (100, 1) and second[0] > 4 * 10**15 and second[1] == 2
+@pytest.mark.parametrize("option", ["--number-rows", "--first-row-number 5", "--force-ids"])
+def test_removed_option_names_its_replacement(option: str) -> None:
+    result = run_command("import", *option.split(), "--edges", "SENT:A:A=a.csv", check=False)
+    assert result.returncode == 2
+    assert f"{option.split()[0]} was removed" in result.stderr and "--id-from" in result.stderr
 
 
 def test_timestamp_formats_apply_to_their_columns(cluster, tmp_path):
@@ -190,18 +188,22 @@ def test_import_survives_a_kill(cluster, tmp_path, killed_process):
 
 
 @pytest.mark.skipif(not (TEST_DATA / "amlsim").is_dir(), reason="the AMLSim sample is not present")
-def test_amlsim_loads_unchanged_and_its_patterns_match(start_cluster):
+def test_amlsim_loads_with_an_id_column_and_its_patterns_match(start_cluster, tmp_path):
     cluster = start_cluster(partitions=4, storage_nodes=3)
     client = cluster.create_client()
     account = {"isFraud": "bool", "init_balance": "float", "fraudStep": "int"}
     transfer = {"endpoints": [["A", "A"]], "id": "int", "props": {"value": "float", "time": "int"}}
     client.put_schema({"nodes": {"A": {"id": "int", "props": account}}, "edges": {"T": transfer}})
-    run_import(
-        cluster,
-        *["--nodes", f"A={TEST_DATA}/amlsim/nodes.csv"],
-        *["--edges", f"T:A:A={TEST_DATA}/amlsim/transactions.csv", "--number-rows"],
-        *["--column", "nodeid=id", "sourceNodeId=from", "targetNodeId=to"],
+    path = TEST_DATA / "amlsim/transactions.csv"
+    arguments = ["--nodes", f"A={TEST_DATA}/amlsim/nodes.csv"]
+    arguments += ["--column", "nodeid=id", "sourceNodeId=from", "targetNodeId=to", "--edges"]
+    result = run_import(cluster, *arguments, f"T:A:A={path}", "--id-from=value,time", check=False)
+    assert "same endpoints and --id-from key" in result.stderr
+    lines = (
+        f"{index or 'id'},{line}\n" for index, line in enumerate(path.read_text().splitlines())
     )
+    (tmp_path / "transactions.csv").write_text("".join(lines))
+    run_import(cluster, *arguments, f"T:A:A={tmp_path}/transactions.csv")
     targets = collections.defaultdict(collections.Counter)
     sources = collections.defaultdict(set)
     with open(TEST_DATA / "amlsim/transactions.csv", newline="") as file:

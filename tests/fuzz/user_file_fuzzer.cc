@@ -21,7 +21,7 @@ FUZZ_TARGET(input) {
   std::string events;
   const Result<std::uint64_t> row_count = catch_error([&] {
     const CsvEventMapping mapping({.path = "input", .name = "A"}, schema, options, input);
-    return mapping.convert_block({std::string(input.substr(mapping.get_header().get_size()))}, 1, 1,
+    return mapping.convert_block({std::string(input.substr(mapping.get_header().get_size()))}, 1,
                                  events);
   });
   if (!row_count) return;

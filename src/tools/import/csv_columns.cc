@@ -30,10 +30,7 @@ class ColumnMatcher {
  public:
   ColumnMatcher(const ImportSource& source, std::span<const PropertyDefinition> targets,
                 std::span<const ColumnRule> rules)
-      : scopes_{source.name + ':', source.path + ':',
-                std::filesystem::path(source.path).filename().string() + ':'},
-        targets_(targets),
-        rules_(rules) {}
+      : scopes_(source.list_scopes()), targets_(targets), rules_(rules) {}
 
   std::vector<CsvColumn> match_header(const std::vector<CsvCell>& header) {
     for (const CsvCell& cell : header) {
@@ -108,7 +105,8 @@ class ColumnMatcher {
       return name == header ? 2 : static_cast<int>(are_names_similar(name, header));
     };
     for (const std::string& scope : scopes_) {
-      const int rank = selector.starts_with(scope) ? rank_name(selector.substr(scope.size())) : 0;
+      const int rank =
+          selector.starts_with(scope + ':') ? rank_name(selector.substr(scope.size() + 1)) : 0;
       if (rank > 0) return kPositionRank + rank;
     }
     return rank_name(selector);
@@ -142,7 +140,7 @@ class ColumnMatcher {
     }
   }
 
-  const std::array<std::string, 3> scopes_;
+  const std::vector<std::string> scopes_;
   const std::span<const PropertyDefinition> targets_;
   const std::span<const ColumnRule> rules_;
   std::vector<CsvColumn> columns_;
@@ -150,26 +148,38 @@ class ColumnMatcher {
 
 }  // namespace
 
+std::vector<std::string> ImportSource::list_scopes() const {
+  std::vector<std::string> scopes{name, path, std::filesystem::path(path).filename()};
+  if (!directory.empty())
+    scopes.insert(scopes.end(), {directory, std::filesystem::path(path).parent_path().filename()});
+  return scopes;
+}
+
+bool ImportSource::is_in_scope(std::string_view scope) const {
+  return std::ranges::count(list_scopes(), scope) > 0;
+}
+
 std::vector<CsvColumn> match_columns(const std::vector<CsvCell>& header, const ImportSource& source,
                                      std::span<const PropertyDefinition> targets,
                                      std::span<const ColumnRule> rules) {
   return ColumnMatcher(source, targets, rules).match_header(header);
 }
 
-bool are_names_similar(std::string_view left, std::string_view right) {
-  const auto skip_separators = [](std::string_view& name) {
-    while (!name.empty() && (absl::ascii_isspace(name[0]) || name[0] == '_' || name[0] == '-')) {
-      name.remove_prefix(1);
-    }
-  };
-  while (true) {
-    skip_separators(left);
-    skip_separators(right);
-    if (left.empty() || right.empty()) return left.empty() && right.empty();
-    if (absl::ascii_tolower(left[0]) != absl::ascii_tolower(right[0])) return false;
-    left.remove_prefix(1);
-    right.remove_prefix(1);
+std::string normalize_name(std::string_view name) {
+  constexpr std::string_view kSeparators = "_- \t\r\n";
+  name = trim_spaces(name);
+  const std::size_t first_index = name.find_first_not_of(kSeparators);
+  const std::size_t last_index = name.find_last_not_of(kSeparators);
+  std::string normalized_name;
+  for (std::size_t index = 0; index < name.size(); ++index) {
+    if (index < first_index || index > last_index || kSeparators.find(name[index]) == name.npos)
+      normalized_name += absl::ascii_tolower(name[index]);
   }
+  return normalized_name;
+}
+
+bool are_names_similar(std::string_view left, std::string_view right) {
+  return normalize_name(left) == normalize_name(right);
 }
 
 }  // namespace epochgraph

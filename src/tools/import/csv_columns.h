@@ -19,14 +19,19 @@ struct ImportSource {
   std::string to_label;
   bool has_backslash_escapes = false;  // Another part file of its directory has shown that.
   std::string encoding;                // Empty for the default of InputFile.
+  std::string directory;               // The argument that stands for this part file, if any.
 
   bool is_edge_file() const { return !from_label.empty(); }
+  // The names that limit an option to this file: its label or type, and the path and name of the
+  // file and of its `directory`.
+  std::vector<std::string> list_scopes() const;
+  bool is_in_scope(std::string_view scope) const;
 };
 
 // One value of --column.
 struct ColumnRule {
-  // [SCOPE:]COLUMN. COLUMN is a header's name, or #N for the Nth column. SCOPE is a label, an edge
-  // type, or a file's path or name.
+  // [SCOPE:]COLUMN. COLUMN is a header's name, or #N for the Nth column. SCOPE is one of
+  // ImportSource::list_scopes.
   std::string selector;
   std::string target;  // A property, "id", "from" or "to". If empty, the column is skipped.
 };
@@ -49,7 +54,10 @@ std::vector<CsvColumn> match_columns(const std::vector<CsvCell>& header, const I
                                      std::span<const PropertyDefinition> targets,
                                      std::span<const ColumnRule> rules);
 
-// "Flagged At", "flaggedAt" and "FLAGGED_AT" are all similar to flagged_at.
+// Equal for two names exactly if they are similar.
+std::string normalize_name(std::string_view name);
+// "Flagged At", "flaggedAt" and "FLAGGED_AT" are all similar to flagged_at, but _flagged_at is
+// not: only letter case and the separators between words may differ.
 bool are_names_similar(std::string_view left, std::string_view right);
 
 }  // namespace epochgraph

@@ -3,7 +3,6 @@
 #include <absl/strings/str_split.h>
 #include <fmt/format.h>
 #include <simdjson.h>
-#include <xxhash.h>
 
 #include <algorithm>
 
@@ -52,6 +51,7 @@ CsvEventMapping::CsvEventMapping(const ImportSource& source, const Schema& schem
                                  const CsvOptions& options, std::string_view file_start)
     : options_(options), header_(source, schema, options, file_start) {
   plan_event_fields();
+  plan_id_fields();
   for (const std::vector<std::string>& title : header_.get_titles()) {
     std::vector<CsvCell> cells;
     cells.reserve(title.size());
@@ -102,18 +102,27 @@ CsvValueFormat CsvEventMapping::select_value_format(std::size_t column_index) co
   return value_format;
 }
 
-bool CsvEventMapping::has_row_numbers() const {
-  return std::ranges::any_of(fields_, [](const EventField& field) { return !field.column_index; });
+void CsvEventMapping::plan_id_fields() {
+  for (const std::size_t column_index : header_.get_id_columns()) {
+    const auto field =
+        std::ranges::find(fields_, std::optional(column_index), &EventField::column_index);
+    id_fields_.push_back(field != fields_.end() ? *field
+                                                : EventField{.column_index = column_index,
+                                                             .type = ScalarType::kString,
+                                                             .max_text_bytes = SIZE_MAX,
+                                                             .format = options_.value_format});
+  }
 }
 
 std::uint64_t CsvEventMapping::convert_block(const CsvBlock& block, std::uint64_t first_seq,
-                                             std::int64_t first_row_number, std::string& events,
-                                             const RowVisitor& visitor,
+                                             std::string& events, const EdgeDigestVisitor& visitor,
                                              CsvBlockObservations* observations) const {
   const bool is_valid_utf8 = simdjson::validate_utf8(block.text);
   CsvParser parser(block.text, header_.get_dialect());
   std::vector<CsvCell> cells;
   std::uint64_t row_count = 0;
+  const ImportSource& source = header_.get_source();
+  DerivedEdgeKey key(fmt::format("{}:{}:{}", source.name, source.from_label, source.to_label));
   CsvBlockObservations observed;
   std::optional<std::size_t> title_offset;  // Of the previous row, if it may be a title.
   std::size_t skipped_title_count = 0;      // Since the last header.
@@ -181,13 +190,11 @@ std::uint64_t CsvEventMapping::convert_block(const CsvBlock& block, std::uint64_
               "the text is not UTF-8; pass the file's encoding, as in --encoding {}=windows-1252",
               header_.get_source().path));
     }
-    const std::size_t event_offset = events.size();
     events += R"({"seq":)";
     JsonWriter(events).write_unsigned(first_seq + row_count);
-    const Status status = append_event(
-        cells, first_row_number + static_cast<std::int64_t>(row_count), events, column_index);
+    const Status status = append_event(cells, key, events, column_index);
     if (!status) fail_record(column_index, status.get_error().message);
-    if (visitor) visitor(cells, std::string_view(events).substr(event_offset));
+    if (visitor && header_.has_derived_ids()) visitor(key.compute_digest(), record_offset);
     ++row_count;
     if (!header_.is_quoted() || options_.value_format.null_texts.empty()) continue;
     observed.has_unquoted_value |= !are_all_values_quoted(cells);
@@ -242,8 +249,9 @@ bool CsvEventMapping::may_hold_several_rows(std::string_view record,
       is_plain &= !has_doubled_quote && !has_space;
     }
     std::string event;
+    DerivedEdgeKey key("");
     std::size_t column_index = 0;
-    if (has_rfc_delimiter ? append_event(cells, 1, event, column_index).is_ok()
+    if (has_rfc_delimiter ? append_event(cells, key, event, column_index).is_ok()
                           : cells.size() >= column_count) {
       ++row_count;
       plain_row_count += is_plain ? 1 : 0;
@@ -351,15 +359,38 @@ Status CsvEventMapping::check_cells(const std::vector<CsvCell>& cells,
   return {};
 }
 
-Status CsvEventMapping::append_event(const std::vector<CsvCell>& cells, std::int64_t row_number,
+// append_event has already validated the endpoints, which are the first two fields.
+Status CsvEventMapping::read_edge_key(const std::vector<CsvCell>& cells, DerivedEdgeKey& key,
+                                      std::size_t& column_index) const {
+  key.set_endpoints(*parse_field(fields_[0], cells[*fields_[0].column_index]),
+                    *parse_field(fields_[1], cells[*fields_[1].column_index]));
+  bool has_value = id_fields_.empty();
+  for (const EventField& field : id_fields_) {
+    column_index = *field.column_index;
+    const Result<Scalar> value = parse_field(field, cells[column_index]);
+    RETURN_IF_ERROR(value);
+    // A key of one column is an id under another name.
+    if (id_fields_.size() == 1 && value->type == ScalarType::kString &&
+        !is_literal_text(cells[column_index]))
+      RETURN_IF_ERROR(check_id_text(value->text));
+    has_value |= value->type == ScalarType::kString ? !value->text.empty() : !value->is_null();
+    key.add_value(*value);
+  }
+  if (has_value) return {};
+  return make_error(kInvalid, "the columns of --id-from are empty, so the edge has no id");
+}
+
+Status CsvEventMapping::append_event(const std::vector<CsvCell>& cells, DerivedEdgeKey& key,
                                      std::string& events, std::size_t& column_index) const {
   RETURN_IF_ERROR(check_cells(cells, column_index));
   for (const EventField& field : fields_) {
     events += field.prefix;
     if (!field.column_index) {
+      RETURN_IF_ERROR(read_edge_key(cells, key, column_index));
+      const std::int64_t id = key.compute_id();
       JsonWriter writer(events);
-      field.type == ScalarType::kInt ? writer.write_integer(row_number)
-                                     : writer.write_string(std::to_string(row_number));
+      field.type == ScalarType::kInt ? writer.write_integer(id)
+                                     : writer.write_string(std::to_string(id));
       continue;
     }
     column_index = *field.column_index;
@@ -388,16 +419,6 @@ Result<Scalar> CsvEventMapping::parse_field(const EventField& field, CsvCell cel
     RETURN_IF_ERROR(field.is_key ? check_id_text(cell.text) : check_property_text(cell.text));
   }
   return value;
-}
-
-std::uint32_t hash_numbered_event(std::string_view line) {
-  // Only the row number follows an endpoint, and a string cannot hold these unescaped quotes.
-  constexpr std::string_view kNumberPrefix = R"(},"id":)";
-  line.remove_prefix(line.find(','));
-  const std::string_view endpoints = line.substr(0, line.find(kNumberPrefix));
-  const std::string_view properties =
-      line.substr(line.find_first_of(",}", endpoints.size() + kNumberPrefix.size()));
-  return XXH32(properties.data(), properties.size(), XXH32(endpoints.data(), endpoints.size(), 0));
 }
 
 }  // namespace epochgraph

@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "tools/import/csv_header.h"
+#include "tools/import/derived_edge_key.h"
 
 namespace epochgraph {
 
@@ -30,7 +31,8 @@ struct CsvBlockObservations {
   std::uint64_t final_title_line = 0;    // The last row, if CsvHeader::may_be_title.
 };
 
-using RowVisitor = std::function<void(const std::vector<CsvCell>& cells, std::string_view event)>;
+// Receives each row with a derived id. `offset` is that of the row in its block.
+using EdgeDigestVisitor = std::function<void(const EdgeDigest& digest, std::size_t offset)>;
 
 class CsvEventMapping {
  public:
@@ -39,14 +41,11 @@ class CsvEventMapping {
                   std::string_view file_start);
 
   const CsvHeader& get_header() const { return header_; }
-  // Whether the edges' ids are row numbers.
-  bool has_row_numbers() const;
 
   // Appends one JSON line per data row to `events`, and returns their number. The first one has
-  // `first_seq`, and the id `first_row_number` if rows are numbered.
-  std::uint64_t convert_block(const CsvBlock& block, std::uint64_t first_seq,
-                              std::int64_t first_row_number, std::string& events,
-                              const RowVisitor& visitor = nullptr,
+  // `first_seq`.
+  std::uint64_t convert_block(const CsvBlock& block, std::uint64_t first_seq, std::string& events,
+                              const EdgeDigestVisitor& visitor = nullptr,
                               CsvBlockObservations* observations = nullptr) const;
   [[noreturn]] void refuse_title(std::uint64_t line) const;
 
@@ -54,7 +53,7 @@ class CsvEventMapping {
   // One value of an event, and the JSON text before it.
   struct EventField {
     std::string prefix;
-    std::optional<std::size_t> column_index;  // Absent for the row number.
+    std::optional<std::size_t> column_index;  // Absent for a derived id.
     ScalarType type = ScalarType::kNull;
     bool is_key = false;
     std::size_t max_text_bytes = 0;
@@ -62,6 +61,7 @@ class CsvEventMapping {
   };
 
   void plan_event_fields();
+  void plan_id_fields();
   CsvValueFormat select_value_format(std::size_t column_index) const;
   bool is_literal_text(const CsvCell& cell) const;
   bool is_quoted_null(const EventField& field, const std::vector<CsvCell>& cells) const;
@@ -69,21 +69,21 @@ class CsvEventMapping {
   bool has_numeric_value(const std::vector<CsvCell>& cells) const;
   bool may_hold_several_rows(std::string_view record,
                              const std::vector<CsvCell>& record_cells) const;
-  // On failure, these three set `column_index`.
+  // On failure, these set `column_index`.
   Result<bool> is_data_row(const std::vector<CsvCell>& cells, std::size_t& column_index) const;
   Status check_cells(const std::vector<CsvCell>& cells, std::size_t& column_index) const;
-  Status append_event(const std::vector<CsvCell>& cells, std::int64_t row_number,
-                      std::string& events, std::size_t& column_index) const;
+  Status read_edge_key(const std::vector<CsvCell>& cells, DerivedEdgeKey& key,
+                       std::size_t& column_index) const;
+  Status append_event(const std::vector<CsvCell>& cells, DerivedEdgeKey& key, std::string& events,
+                      std::size_t& column_index) const;
   Result<Scalar> parse_field(const EventField& field, CsvCell cell) const;
 
   const CsvOptions& options_;
   const CsvHeader header_;
   std::vector<EventField> fields_;
+  std::vector<EventField> id_fields_;  // Of CsvHeader::get_id_columns.
   std::string event_suffix_;
   bool has_numeric_title_ = false;  // A title has_numeric_value.
 };
-
-// The hash of an event of convert_block with a row number, without that number and its seq.
-std::uint32_t hash_numbered_event(std::string_view line);
 
 }  // namespace epochgraph

@@ -32,6 +32,19 @@ std::vector<std::string> list_non_blank_texts(const std::vector<CsvCell>& cells)
   return texts;
 }
 
+// The values whose scope has `source`, or else those without a scope.
+std::vector<ScopedColumns> select_by_scope(std::vector<ScopedColumns> values,
+                                           const ImportSource& source) {
+  const auto is_in_scope = [&](const ScopedColumns& value) {
+    return source.is_in_scope(value.scope);
+  };
+  const bool has_scoped_value = std::ranges::any_of(values, is_in_scope);
+  std::erase_if(values, [&](const ScopedColumns& value) {
+    return has_scoped_value ? !is_in_scope(value) : !value.scope.empty();
+  });
+  return values;
+}
+
 // The first character decides nearly all comparisons, which run for every cell.
 bool is_similar_to_name(std::string_view text, const std::string& name) {
   const bool has_other_start = !text.empty() && absl::ascii_isalnum(text[0]) &&
@@ -74,6 +87,7 @@ CsvHeader::CsvHeader(ImportSource source, const Schema& schema, const CsvOptions
   dialect_.has_quoting = options.has_quoting;
   line_ = find_header(file_start);
   check_key_columns(line_);
+  resolve_id_columns();
   check_columns(line_);
   check_neo4j_columns(line_, schema);
   first_key_header_ = columns_[*find_column(targets_.front().name)].header;
@@ -235,6 +249,51 @@ std::size_t CsvHeader::count_key_columns(const std::vector<CsvColumn>& columns) 
       });
 }
 
+void CsvHeader::resolve_id_columns() {
+  has_derived_ids_ =
+      edge_type_ != nullptr && edge_type_->id_type != ScalarType::kNull && !find_column("id");
+  if (!has_derived_ids_) return;
+  // The ids depend neither on the order of the option's names nor on that of the file's columns.
+  std::set<std::tuple<std::string, std::string, std::size_t>> sorted_columns;
+  for (const ScopedColumns& value : select_by_scope(options_.id_columns, source_)) {
+    for (const std::string& name : value.names) {
+      const std::size_t index = find_id_column(name);
+      CsvColumn& column = columns_[index];
+      column.is_skipped = column.name.empty();
+      const std::string& sort_name = column.is_skipped ? column.header : column.name;
+      if (!find_id_label(column))
+        sorted_columns.emplace(normalize_name(sort_name), sort_name, index);
+    }
+  }
+  for (const auto& [normalized_name, name, index] : sorted_columns) id_columns_.push_back(index);
+}
+
+// An exact name or a position takes precedence over a similar name.
+std::size_t CsvHeader::find_id_column(const std::string& name) const {
+  std::vector<std::size_t> exact_indexes;
+  std::vector<std::size_t> similar_indexes;
+  for (std::size_t index = 0; index < columns_.size(); ++index) {
+    const CsvColumn& column = columns_[index];
+    if (name == column.header || name == column.name || name == fmt::format("#{}", index + 1))
+      exact_indexes.push_back(index);
+    if (are_names_similar(name, column.header)) similar_indexes.push_back(index);
+  }
+  const std::vector<std::size_t>& indexes = exact_indexes.empty() ? similar_indexes : exact_indexes;
+  if (indexes.empty()) {
+    throw_at(line_, std::nullopt,
+             fmt::format("the header lacks the column {} of --id-from; if this file has another "
+                         "key, pass --id-from {}:COLUMN[,COLUMN...]",
+                         quote_text(name), source_.name));
+  }
+  if (indexes.size() > 1) {
+    throw_at(line_, indexes[1],
+             fmt::format(
+                 "--id-from {0} also matches column {1}; pass a position, as in --id-from '#{1}'",
+                 quote_text(name), indexes[0] + 1));
+  }
+  return indexes.front();
+}
+
 void CsvHeader::check_columns(std::uint64_t line) const {
   for (std::size_t index = 0; index < columns_.size(); ++index) {
     const CsvColumn& column = columns_[index];
@@ -289,12 +348,14 @@ void CsvHeader::check_key_columns(std::uint64_t line) const {
   headers.resize(std::min<std::size_t>(headers.size(), 30));
   for (const PropertyDefinition& key : std::span(targets_).first(key_count_)) {
     const bool is_edge_id = source_.is_edge_file() && key.name == "id";
-    if (find_column(key.name) || (is_edge_id && options_.numbers_rows)) continue;
+    if (find_column(key.name) ||
+        (is_edge_id && !select_by_scope(options_.id_columns, source_).empty()))
+      continue;
     throw_at(line, std::nullopt,
              fmt::format(
                  "the header ({}) lacks the column \"{}\"; name it with --column FILE_COLUMN={}{}",
                  fmt::join(headers, ", "), key.name, key.name,
-                 is_edge_id ? ", or pass --number-rows" : ""));
+                 is_edge_id ? ", or pass --id-from with the columns that identify an edge" : ""));
   }
 }
 

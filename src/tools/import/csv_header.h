@@ -27,6 +27,12 @@ struct FileEncoding {
   std::string encoding;
 };
 
+// One value of --id-from.
+struct ScopedColumns {
+  std::string scope;  // If empty, it applies to the files that no other value's scope has.
+  std::vector<std::string> names;
+};
+
 struct CsvOptions {
   std::string encoding;  // Of the files that `file_encodings` lacks.
   std::vector<FileEncoding> file_encodings;
@@ -36,8 +42,8 @@ struct CsvOptions {
   std::optional<char> delimiter;       // Detected from the header if absent.
   bool has_backslash_escapes = false;  // Otherwise detected from the start of each file.
   std::vector<ColumnRule> column_rules;
-  bool numbers_rows = false;     // For an edge file without the id column that its type needs.
-  bool is_text_literal = false;  // Skips the checks of csv_suspect_text.h.
+  std::vector<ScopedColumns> id_columns;  // For edge files without the id column of their type.
+  bool is_text_literal = false;           // Skips the checks of csv_suspect_text.h.
   SummaryRowPolicy summary_rows = SummaryRowPolicy::kRefuse;
   CsvValueFormat value_format;
   std::vector<ColumnTimestampFormat> column_formats;  // Replace the formats of `value_format`.
@@ -62,6 +68,10 @@ class CsvHeader {
   std::size_t get_key_count() const { return key_count_; }
   const std::vector<CsvColumn>& get_columns() const { return columns_; }
   std::optional<std::size_t> find_column(std::string_view target_name) const;
+  // Whether the edges' ids come from --id-from.
+  bool has_derived_ids() const { return has_derived_ids_; }
+  // The columns of --id-from other than the endpoints, ordered by name.
+  const std::vector<std::size_t>& get_id_columns() const { return id_columns_; }
 
   CsvDialect get_dialect() const { return dialect_; }
   bool is_space_padded() const { return is_space_padded_; }
@@ -97,6 +107,8 @@ class CsvHeader {
   std::uint64_t find_header(std::string_view file_start);
   std::size_t count_key_columns(const std::vector<CsvColumn>& columns) const;
   void check_key_columns(std::uint64_t line) const;
+  void resolve_id_columns();
+  std::size_t find_id_column(const std::string& name) const;
   void check_columns(std::uint64_t line) const;
   void check_neo4j_columns(std::uint64_t line, const Schema& schema) const;
   void read_titles(std::string_view text);
@@ -117,6 +129,8 @@ class CsvHeader {
   std::size_t size_ = 0;
   std::size_t skipped_record_count_ = 0;
   std::vector<CsvColumn> columns_;
+  bool has_derived_ids_ = false;
+  std::vector<std::size_t> id_columns_;
   std::string first_key_header_;  // The name in the file of "id" or "from".
 };
 

@@ -1,17 +1,17 @@
 #include "tools/import/import_files.h"
 
+#include <absl/container/flat_hash_map.h>
 #include <xxhash.h>
 
 #include <filesystem>
 #include <map>
 #include <mutex>
-#include <set>
 #include <thread>
 
 #include "base/text.h"
 #include "io/input_file.h"
 #include "tools/event_sender.h"
-#include "tools/import/shared_rows.h"
+#include "tools/import/repeated_hash_finder.h"
 #include "tools/progress_bar.h"
 
 namespace epochgraph {
@@ -20,15 +20,6 @@ namespace {
 // Part of the fingerprint: an import that was interrupted under another block size starts over.
 constexpr std::size_t kBlockBytes = 1 << 20;
 constexpr std::size_t kMaxRecordBytes = 16 << 20;
-
-// An equal row at the boundary of two files is no evidence of an overlap if it may belong to a run
-// of equal rows. `outer_hashes` are the file's head_hashes or tail_hashes.
-bool may_continue_run(const NumberedRows::File& file,
-                      const std::vector<std::uint64_t>& outer_hashes) {
-  constexpr std::int64_t kMaxRowsPerRepetition = 100;
-  return (outer_hashes.size() > 1 && outer_hashes.front() == outer_hashes.back()) ||
-         file.sample.repeated_row_count * kMaxRowsPerRepetition >= file.row_count;
-}
 
 std::uint64_t hash_bytes(std::string_view bytes) { return XXH3_64bits(bytes.data(), bytes.size()); }
 
@@ -51,34 +42,41 @@ std::vector<std::string> list_data_files(const std::string& path) {
   return paths;
 }
 
-bool is_in_scope(const std::string& scope, const ImportSource& source, const std::string& path) {
-  return scope == source.name || scope == source.path || scope == path ||
-         scope == std::filesystem::path(source.path).filename() ||
-         scope == std::filesystem::path(path).filename();
+// The file of `source`, or those of its directory.
+std::vector<ImportSource> list_parts(const ImportSource& source) {
+  std::vector<ImportSource> parts;
+  for (const std::string& path : list_data_files(source.path)) {
+    parts.emplace_back(source).path = path;
+    if (path != source.path) parts.back().directory = source.path;
+  }
+  return parts;
 }
 
-// `path` is the file of `source`, or one in its directory. The last matching option counts.
-std::string select_encoding(const CsvOptions& options, const ImportSource& source,
-                            const std::string& path) {
+// The last matching option counts.
+std::string select_encoding(const CsvOptions& options, const ImportSource& part) {
   std::string encoding = options.encoding;
   for (const FileEncoding& entry : options.file_encodings) {
-    if (is_in_scope(entry.scope, source, path)) encoding = entry.encoding;
+    if (part.is_in_scope(entry.scope)) encoding = entry.encoding;
   }
   return encoding;
 }
 
-void check_encoding_scopes(const CsvOptions& options, const std::vector<ImportSource>& sources) {
-  std::vector<FileEncoding> unused = options.file_encodings;
+void check_scopes(const CsvOptions& options, const std::vector<ImportSource>& sources) {
+  absl::flat_hash_set<std::string> scopes;
   for (const ImportSource& source : sources) {
-    for (const std::string& path : list_data_files(source.path)) {
-      std::erase_if(unused, [&](const FileEncoding& entry) {
-        return is_in_scope(entry.scope, source, path);
-      });
+    for (const ImportSource& part : list_parts(source)) {
+      for (const std::string& scope : part.list_scopes()) scopes.insert(scope);
     }
   }
-  if (unused.empty()) return;
-  throw_error(ErrorCode::kInvalidRequest, "--encoding: the command has no file, label or type {}",
-              quote_text(unused.front().scope));
+  const auto check_scope = [&](std::string_view option_name, const std::string& scope) {
+    if (scopes.contains(scope)) return;
+    throw_error(ErrorCode::kInvalidRequest, "{}: the command has no file, label or type {}",
+                option_name, quote_text(scope));
+  };
+  for (const FileEncoding& entry : options.file_encodings) check_scope("--encoding", entry.scope);
+  for (const ScopedColumns& entry : options.id_columns) {
+    if (!entry.scope.empty()) check_scope("--id-from", entry.scope);
+  }
 }
 
 // Equal ids of two of Neo4j's id spaces name different nodes, but would be one node of a label.
@@ -119,6 +117,19 @@ void check_column_options(const CsvOptions& options, const std::deque<CsvEventMa
     }
     fmt::print(stderr, "note: --column: no file has the column {}\n", quote_text(rule.selector));
   }
+  for (const ScopedColumns& entry : options.id_columns) {
+    if (std::ranges::any_of(mappings, [&](const CsvEventMapping& mapping) {
+          const CsvHeader& header = mapping.get_header();
+          return header.has_derived_ids() &&
+                 (entry.scope.empty() || header.get_source().is_in_scope(entry.scope));
+        })) {
+      continue;
+    }
+    throw_error(ErrorCode::kInvalidRequest,
+                "--id-from {} applies to no file: it needs an edge type that declares an id, and a "
+                "file without the column id; --column id= skips that column",
+                fmt::join(entry.names, ","));
+  }
   for (const ColumnTimestampFormat& entry : options.column_formats) {
     if (has_column([&](const CsvColumn& column) { return entry.is_for_column(column); })) continue;
     throw_error(ErrorCode::kInvalidRequest, "--timestamp-format: no file has the column {}",
@@ -138,9 +149,7 @@ struct ImportFiles::BlockTask {
 // Cuts the files into blocks of whole records, in order.
 class ImportFiles::BlockReader {
  public:
-  // Block indexes count from the file `file_index`.
-  explicit BlockReader(const ImportFiles& files, std::size_t file_index = 0)
-      : files_(files), file_index_(file_index) {}
+  explicit BlockReader(const ImportFiles& files) : files_(files) {}
 
   std::size_t get_next_index() const { return next_index_; }
 
@@ -181,7 +190,7 @@ class ImportFiles::BlockReader {
 
  private:
   const ImportFiles& files_;
-  std::size_t file_index_;
+  std::size_t file_index_ = 0;
   std::size_t next_index_ = 0;
   std::optional<InputFile> file_;
   std::string text_;  // Read, but not yet in a block.
@@ -191,7 +200,7 @@ class ImportFiles::BlockReader {
 ImportFiles::ImportFiles(const std::vector<ImportSource>& sources, const Schema& schema,
                          const CsvOptions& options, std::size_t thread_count)
     : options_(options), thread_count_(thread_count) {
-  check_encoding_scopes(options, sources);
+  check_scopes(options, sources);
   for (std::size_t index = 0; index < sources.size(); ++index) {
     add_source(sources[index], schema);
     argument_indexes_.resize(sources_.size(), index);
@@ -206,12 +215,11 @@ ImportFiles::ImportFiles(const std::vector<ImportSource>& sources, const Schema&
 
 void ImportFiles::add_source(ImportSource source, const Schema& schema) {
   const std::size_t first_index = sources_.size();
-  for (const std::string& path : list_data_files(source.path)) {
-    ImportSource part = source;
-    part.path = path;
-    part.encoding = select_encoding(options_, source, path);
+  for (ImportSource& part : list_parts(source)) {
+    part.encoding = select_encoding(options_, part);
     add_file(part, schema);
-    if (source.has_backslash_escapes || path == source.path || sources_.size() == first_index ||
+    if (source.has_backslash_escapes || part.path == source.path ||
+        sources_.size() == first_index ||
         !mappings_.back().get_header().get_dialect().has_backslash_escapes) {
       continue;
     }
@@ -245,7 +253,7 @@ void ImportFiles::add_file(const ImportSource& source, const Schema& schema) {
 }
 
 void ImportFiles::process_blocks(
-    absl::FunctionRef<void(const BlockTask&, std::size_t)> process) const {
+    std::size_t group_size, absl::FunctionRef<void(const BlockTask&, std::size_t)> process) const {
   std::mutex mutex;
   BlockReader reader(*this);
   std::map<std::size_t, std::exception_ptr> failures;  // By block index.
@@ -255,11 +263,16 @@ void ImportFiles::process_blocks(
     try {
       while (true) {
         lock.lock();
-        block_index = reader.get_next_index();
-        const std::optional<BlockTask> task = failures.empty() ? reader.read_block() : std::nullopt;
-        if (!task) return;
+        std::vector<BlockTask> tasks;
+        while (failures.empty() && tasks.size() < group_size) {
+          block_index = reader.get_next_index();
+          std::optional<BlockTask> task = reader.read_block();
+          if (!task) break;
+          tasks.push_back(*std::move(task));
+        }
+        if (tasks.empty()) return;
         lock.unlock();
-        process(*task, thread_index);
+        for (const BlockTask& task : tasks) process(task, thread_index);
       }
     } catch (const std::exception&) {
       if (!lock.owns_lock()) lock.lock();
@@ -274,6 +287,10 @@ void ImportFiles::process_blocks(
   if (!failures.empty()) std::rethrow_exception(failures.begin()->second);
 }
 
+bool ImportFiles::has_derived_ids() const {
+  return std::ranges::any_of(mappings_, &CsvHeader::has_derived_ids, &CsvEventMapping::get_header);
+}
+
 void ImportFiles::validate_rows() {
   std::uint64_t total_bytes = 0;
   for (const ImportSource& source : sources_)
@@ -281,29 +298,18 @@ void ImportFiles::validate_rows() {
   ProgressBar progress("Validating", total_bytes);
   std::mutex mutex;
   std::vector<std::string> buffers(thread_count_);
-  process_blocks([&](const BlockTask& task, std::size_t thread_index) {
+  RepeatedHashFinder edge_hashes;
+  process_blocks(1, [&](const BlockTask& task, std::size_t thread_index) {
     std::string& events = buffers[thread_index];
     events.clear();
     BlockSummary summary{task.file_index};
-    const CsvEventMapping& mapping = mappings_[task.file_index];
-    const bool has_row_numbers = mapping.has_row_numbers();
-    const bool is_edge_file = sources_[task.file_index].is_edge_file();
-    TimestampRangeCollector timestamps(mapping.get_header());
-    const auto add_row = [&](const std::vector<CsvCell>& cells, std::string_view event) {
-      if (has_row_numbers) {
-        timestamps.add_event(event);
-        return summary.sample.add_row(hash_numbered_row(cells, event));
-      }
-      if (const auto id = is_edge_file ? find_numeric_edge_id(event) : std::nullopt)
-        summary.id_range.add_range({.min_id = *id, .max_id = *id});
+    std::vector<std::uint64_t> hashes;
+    const auto add_edge = [&](const EdgeDigest& digest, std::size_t /*offset*/) {
+      hashes.push_back(digest[0]);
     };
-    summary.row_count =
-        mapping.convert_block(task.block, 1, 1, events, add_row, &summary.observations);
-    if (summary.row_count > 0 && has_row_numbers) {
-      summary.timestamp_ranges = timestamps.get_ranges();
-      summary.outer_row_hashes = {hash_numbered_event(events.substr(0, events.find('\n'))),
-                                  hash_numbered_event(find_last_line(events))};
-    }
+    summary.row_count = mappings_[task.file_index].convert_block(task.block, 1, events, add_edge,
+                                                                 &summary.observations);
+    edge_hashes.add_hashes(hashes);
     summary.text_hash = hash_bytes(task.block.text);
     summary.event_hash = hash_bytes(events);
     progress.add_progress(task.stored_bytes, summary.row_count);
@@ -313,17 +319,45 @@ void ImportFiles::validate_rows() {
   });
 
   check_observations();
-
-  // Row numbers continue across the files of one edge type.
-  std::map<std::pair<bool, std::string>, std::int64_t> row_counts;
+  if (has_derived_ids()) refuse_duplicate_edges(edge_hashes.find_repeated_hashes(thread_count_));
   for (BlockSummary& block : blocks_) {
-    const ImportSource& source = sources_[block.file_index];
-    std::int64_t& earlier_row_count = row_counts[{source.is_edge_file(), source.name}];
-    block.row_offset = earlier_row_count;
     block.first_seq = row_count_ + 1;
-    earlier_row_count += static_cast<std::int64_t>(block.row_count);
     row_count_ += block.row_count;
   }
+}
+
+void ImportFiles::refuse_duplicate_edges(const absl::flat_hash_set<std::uint64_t>& hashes) const {
+  if (hashes.empty()) return;
+  using RowPosition = std::pair<std::size_t, std::uint64_t>;  // The file's index and the line.
+  std::mutex mutex;
+  absl::flat_hash_map<EdgeDigest, RowPosition> first_rows;
+  std::optional<std::pair<RowPosition, RowPosition>> first_duplicate;  // And its earlier row.
+  process_blocks(1, [&](const BlockTask& task, std::size_t /*thread_index*/) {
+    RowPosition row{task.file_index, task.block.first_line};
+    std::size_t counted_bytes = 0;
+    const auto compare_edge = [&](const EdgeDigest& digest, std::size_t offset) {
+      if (!hashes.contains(digest[0])) return;
+      row.second += count_line_breaks(
+          std::string_view(task.block.text).substr(counted_bytes, offset - counted_bytes));
+      counted_bytes = offset;
+      const std::lock_guard lock(mutex);
+      const auto [entry, is_new] = first_rows.emplace(digest, row);
+      if (is_new) return;
+      const std::pair duplicate{std::max(row, entry->second), std::min(row, entry->second)};
+      first_duplicate = std::min(duplicate, first_duplicate.value_or(duplicate));
+      entry->second = duplicate.second;
+    };
+    std::string events;
+    mappings_[task.file_index].convert_block(task.block, 1, events, compare_edge);
+  });
+  if (!first_duplicate) return;
+  const auto [row, earlier_row] = *first_duplicate;
+  mappings_[row.first].get_header().throw_at(
+      row.second, std::nullopt,
+      fmt::format(
+          "the row has the same endpoints and --id-from key as line {} of {}, so both would "
+          "be one edge; remove one, name more columns, or give the file an id column",
+          earlier_row.second, sources_[earlier_row.first].path));
 }
 
 void ImportFiles::check_observations() const {
@@ -388,185 +422,18 @@ void ImportFiles::check_observations() const {
   }
 }
 
-NumberedRows ImportFiles::describe_numbered_rows() const {
-  NumberedRows rows;
-  for (const BlockSummary& block : blocks_) {
-    if (block.row_count == 0 || !mappings_[block.file_index].has_row_numbers()) continue;
-    rows.number_count =
-        std::max(rows.number_count, block.row_offset + static_cast<std::int64_t>(block.row_count));
-    rows.content_hash = XXH3_64bits_withSeed(&block.event_hash, sizeof(block.event_hash),
-                                             rows.content_hash + block.row_offset);
-    if (rows.files.empty() || rows.files.back().file_index != block.file_index) {
-      const ImportSource& source = sources_[block.file_index];
-      const auto type_hash = static_cast<std::uint32_t>(hash_bytes(source.name));
-      if (std::ranges::count(rows.type_hashes, type_hash) == 0)
-        rows.type_hashes.push_back(type_hash);
-      rows.files.push_back(
-          {block.file_index, source.path, type_hash, block.row_offset, 0, block.outer_row_hashes});
-    }
-    NumberedRows::File& file = rows.files.back();
-    file.row_count += static_cast<std::int64_t>(block.row_count);
-    file.outer_row_hashes[1] = ~block.outer_row_hashes[1];
-    file.sample.add_sample(block.sample);
-    merge_timestamp_ranges(block.timestamp_ranges, file.timestamp_ranges);
-  }
-  return rows;
-}
-
-std::vector<EdgeIdRange> ImportFiles::list_id_ranges() const {
-  std::vector<EdgeIdRange> ranges;
-  for (const BlockSummary& block : blocks_) {
-    if (block.id_range.is_empty()) continue;
-    const auto type_hash = static_cast<std::uint32_t>(hash_bytes(sources_[block.file_index].name));
-    auto range = std::ranges::find(ranges, type_hash, &EdgeIdRange::type_hash);
-    if (range == ranges.end()) range = ranges.insert(range, {type_hash});
-    range->add_range(block.id_range);
-  }
-  return ranges;
-}
-
-absl::flat_hash_map<std::uint64_t, std::size_t> ImportFiles::find_numbered_rows(
-    const absl::flat_hash_set<std::uint64_t>& hashes) const {
-  absl::flat_hash_map<std::uint64_t, std::size_t> file_indexes;
-  if (hashes.empty()) return file_indexes;
-  std::mutex mutex;
-  process_blocks([&](const BlockTask& task, std::size_t /*thread_index*/) {
-    if (!mappings_[task.file_index].has_row_numbers()) return;
-    const auto look_up_row = [&](const std::vector<CsvCell>& cells, std::string_view event) {
-      const NumberedRowHashes row = hash_numbered_row(cells, event);
-      const std::uint64_t outer_row_hash = hash_numbered_event(event.substr(0, event.find('\n')));
-      for (const std::uint64_t hash : {row.cell_hash, row.event_hash, outer_row_hash}) {
-        if (!hashes.contains(hash)) continue;
-        const std::lock_guard lock(mutex);
-        std::size_t& file_index = file_indexes.emplace(hash, task.file_index).first->second;
-        file_index = std::min(file_index, task.file_index);
-      }
-    };
-    std::string events;
-    mappings_[task.file_index].convert_block(task.block, 1, 1, events, look_up_row);
-  });
-  return file_indexes;
-}
-
-std::optional<std::array<std::string, 2>> ImportFiles::find_overlapping_files(
-    const NumberedRows& rows) const {
-  if (rows.files.size() == rows.type_hashes.size()) return std::nullopt;
-  using RowPair = std::pair<std::uint64_t, std::uint64_t>;
-  absl::flat_hash_map<RowPair, std::size_t> pair_files;
-  absl::flat_hash_map<std::uint64_t, std::size_t> last_row_files;
-  SharedRowFinder shared_rows;
-  for (const NumberedRows::File& file : rows.files) {
-    shared_rows.add_file(file.file_index, mappings_[file.file_index].get_header(), file.type_hash,
-                         file.row_count);
-    if (!may_continue_run(file, file.sample.tail_hashes))
-      last_row_files.emplace(file.sample.tail_hashes.back(), file.file_index);
-    for (const auto& hashes : {file.sample.head_hashes, file.sample.tail_hashes}) {
-      if (hashes.front() != hashes.back())
-        pair_files.emplace(RowPair(hashes.front(), hashes.back()), file.file_index);
-    }
-  }
-  std::mutex mutex;
-  std::set<std::pair<std::size_t, std::size_t>> overlaps;
-  const auto look_up_key = [&](const auto& files, const auto& key, std::size_t file_index) {
-    const auto entry = files.find(key);
-    if (entry == files.end() || entry->second == file_index) return;
-    const std::lock_guard lock(mutex);
-    overlaps.emplace(file_index, entry->second);
-  };
-  for (const NumberedRows::File& file : rows.files) {
-    if (!may_continue_run(file, file.sample.head_hashes))
-      look_up_key(last_row_files, file.sample.head_hashes.front(), file.file_index);
-  }
-  process_blocks([&](const BlockTask& task, std::size_t /*thread_index*/) {
-    if (!mappings_[task.file_index].has_row_numbers()) return;
-    std::uint64_t previous_hash = 0;
-    if (task.index > 0 && task.index <= blocks_.size()) {
-      const BlockSummary& previous = blocks_[task.index - 1];
-      if (previous.file_index == task.file_index && previous.row_count > 0)
-        previous_hash = previous.sample.tail_hashes.back();
-    }
-    const auto look_up_row = [&](const std::vector<CsvCell>& cells, std::string_view event) {
-      const std::uint64_t hash = hash_numbered_row(cells, event).event_hash;
-      look_up_key(pair_files, RowPair(previous_hash, hash), task.file_index);
-      previous_hash = hash;
-      shared_rows.add_row(task.file_index, cells, event);
-    };
-    std::string events;
-    mappings_[task.file_index].convert_block(task.block, 1, 1, events, look_up_row);
-  });
-  if (overlaps.empty()) {
-    const auto pair = shared_rows.find_file_pair();
-    if (!pair) return std::nullopt;
-    overlaps.emplace(pair->second, pair->first);
-  }
-  return std::array{sources_[overlaps.begin()->first].path,
-                    sources_[overlaps.begin()->second].path};
-}
-
-SampledRows ImportFiles::read_sampled_rows(const NumberedRows::File& file) const {
-  const CsvEventMapping& mapping = mappings_[file.file_index];
-  const std::vector<std::uint64_t>& hashes = file.sample.event_hashes.get_hashes();
-  std::set outer_hashes(file.sample.head_hashes.begin(), file.sample.head_hashes.end());
-  outer_hashes.insert(file.sample.tail_hashes.begin(), file.sample.tail_hashes.end());
-  SampledRows rows{&mapping.get_header()};
-  const auto add_row = [&](const std::vector<CsvCell>& cells, std::string_view event) {
-    const std::uint64_t hash = hash_numbered_row(cells, event).event_hash;
-    if (std::ranges::binary_search(hashes, hash)) rows.events.try_emplace(hash, event);
-    if (outer_hashes.contains(hash)) rows.outer_events.try_emplace(hash, event);
-  };
-  BlockReader reader(*this, file.file_index);
-  for (auto block = std::ranges::find(blocks_, file.file_index, &BlockSummary::file_index);
-       block != blocks_.end(); ++block) {
-    const std::optional<BlockTask> task = reader.read_block();
-    if (!task || task->file_index != file.file_index) break;
-    // A row of the file's sample is in the sample of its block.
-    const auto has_any_hash = [](const auto& block_hashes, const auto& file_hashes) {
-      return std::ranges::find_first_of(block_hashes, file_hashes) != block_hashes.end();
-    };
-    if (!has_any_hash(block->sample.event_hashes.get_hashes(), hashes) &&
-        !has_any_hash(block->sample.head_hashes, outer_hashes) &&
-        !has_any_hash(block->sample.tail_hashes, outer_hashes)) {
-      continue;
-    }
-    std::string events;
-    mapping.convert_block(task->block, 1, 1, events, add_row);
-  }
-  return rows;
-}
-
-std::map<std::int64_t, std::uint64_t> ImportFiles::read_row_hashes(
-    const NumberedRows::File& file, const std::set<std::int64_t>& row_indexes) const {
-  std::map<std::int64_t, std::uint64_t> hashes;
-  std::int64_t row_index = 0;
-  const auto add_row = [&](const std::vector<CsvCell>& cells, std::string_view event) {
-    if (row_indexes.contains(row_index))
-      hashes[row_index] = hash_numbered_row(cells, event).event_hash;
-    ++row_index;
-  };
-  BlockReader reader(*this, file.file_index);
-  for (auto block = std::ranges::find(blocks_, file.file_index, &BlockSummary::file_index);
-       block != blocks_.end() && block->file_index == file.file_index; ++block) {
-    const std::optional<BlockTask> task = reader.read_block();
-    row_index = block->row_offset - file.row_offset;
-    const auto next_index = row_indexes.lower_bound(row_index);
-    if (!task || task->file_index != file.file_index || next_index == row_indexes.end()) break;
-    if (*next_index >= row_index + static_cast<std::int64_t>(block->row_count)) continue;
-    std::string events;
-    mappings_[file.file_index].convert_block(task->block, 1, 1, events, add_row);
-  }
-  return hashes;
-}
-
 std::string ImportFiles::compute_fingerprint() const {
-  std::vector<std::uint64_t> hashes{static_cast<std::uint64_t>(first_row_number_)};
+  std::vector<std::uint64_t> hashes;
+  hashes.reserve(blocks_.size());
   for (const BlockSummary& block : blocks_) hashes.push_back(block.event_hash);
   return fmt::format("{:016x}", XXH3_64bits(hashes.data(), hashes.size() * sizeof(std::uint64_t)));
 }
 
 void ImportFiles::produce_events(std::uint64_t first_seq,
-                                 absl::FunctionRef<void(const ImportedEvents&)> consumer) const {
+                                 absl::FunctionRef<void(const ImportedEvents&)> consumer,
+                                 std::size_t group_size) const {
   std::vector<std::string> buffers(thread_count_);
-  process_blocks([&](const BlockTask& task, std::size_t thread_index) {
+  process_blocks(group_size, [&](const BlockTask& task, std::size_t thread_index) {
     if (task.index >= blocks_.size() || blocks_[task.index].file_index != task.file_index ||
         blocks_[task.index].text_hash != hash_bytes(task.block.text)) {
       throw_error(ErrorCode::kInvalidRequest, "{} changed after it was validated",
@@ -576,9 +443,12 @@ void ImportFiles::produce_events(std::uint64_t first_seq,
     if (block.row_count == 0 || block.first_seq + block.row_count <= first_seq) return;
     std::string& events = buffers[thread_index];
     events.clear();
-    mappings_[task.file_index].convert_block(task.block, block.first_seq,
-                                             first_row_number_ + block.row_offset, events);
-    consumer({thread_index, events, block.first_seq + block.row_count - 1, block.row_count});
+    mappings_[task.file_index].convert_block(task.block, block.first_seq, events);
+    const BlockSummary& last_block =
+        blocks_[std::min(blocks_.size(), (task.index / group_size + 1) * group_size) - 1];
+    const std::uint64_t end_seq = block.first_seq + block.row_count;
+    consumer({thread_index, events, end_seq - 1, block.row_count,
+              end_seq == last_block.first_seq + last_block.row_count});
   });
 }
 

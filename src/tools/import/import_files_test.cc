@@ -416,17 +416,26 @@ TEST_F(ImportFilesTest, ColumnRulesSelectByOrderPositionAndScope) {
   EXPECT_THAT(convert_nodes("id,limit\na,1\n"), HasSubstr(R"(key or property "limti")"));
 }
 
-TEST_F(ImportFilesTest, NumbersRowsAcrossFilesOfOneType) {
+TEST_F(ImportFilesTest, EdgeFileNeedsItsIdAndTtlColumns) {
   const ImportSource source{directory_.write_file("e.csv", "to,from,at\nb,a,\n"), "SENT", "Card",
                             "Card"};
-  EXPECT_THAT(convert_files({source}), HasSubstr("--number-rows"));
-  options_.numbers_rows = true;
-  EXPECT_THAT(
-      convert_files({source, source}),
-      HasSubstr(R"({"seq":2,"op":"upsert_edge","type":"SENT","from":{"label":"Card","id":"a"},)"
-                R"("to":{"label":"Card","id":"b"},"id":2,"props":{"at":null}})"));
-  directory_.write_file("e.csv", "from,to\n");
+  EXPECT_THAT(convert_files({source}), HasSubstr("--id-from"));
+  directory_.write_file("e.csv", "from,to,id\n");
   EXPECT_THAT(convert_files({source}), HasSubstr("ttl of SENT"));
+}
+
+TEST_F(ImportFilesTest, GroupOfBlocksEndsAtItsLastBlockWithRows) {
+  const std::string empty_rows(5 << 19, '\n');
+  ImportFiles files(
+      {{directory_.write_file("a.csv", "id\na\n" + empty_rows + "b\n" + empty_rows), "Card"}},
+      schema_, options_, 1);
+  files.validate_rows();
+  std::vector<std::uint64_t> group_ends;
+  const auto record_end = [&](const ImportedEvents& events) {
+    if (events.is_last_of_group) group_ends.push_back(events.last_seq);
+  };
+  files.produce_events(1, record_end, 2);
+  EXPECT_THAT(group_ends, testing::ElementsAre(1, 2));
 }
 
 TEST_F(ImportFilesTest, BlocksKeepLineNumbersAndTheEarliestErrorIsReported) {

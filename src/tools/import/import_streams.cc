@@ -8,11 +8,13 @@ namespace {
 
 constexpr std::string_view kStreamPrefix = "import-";
 constexpr std::size_t kFingerprintSize = 16;
-// This many fit in a stream's name.
-constexpr std::size_t kMaxIdRangeCount = 12;
+constexpr std::string_view kStreamSuffix = "-v2";
+// `backup recover` adds such a stream in place of those whose names are lost.
+constexpr std::string_view kRecoveredStreamPrefix = "recovered-epoch-";
 
 // Returns the text after the run's number, or nullopt if `name` is not that of an import's events.
-// Version 0.1.0 wrote import-FINGERPRINT-N, and 0.2.0 import-FINGERPRINT-runN.
+// Version 0.1.0 wrote import-FINGERPRINT-N, 0.2.0 import-FINGERPRINT-runN, and 0.2.1
+// import-FINGERPRINT-runN-IDS.
 std::optional<std::string> find_import_suffix(std::string_view name) {
   if (!name.starts_with(kStreamPrefix)) return std::nullopt;
   name.remove_prefix(kStreamPrefix.size());
@@ -23,24 +25,21 @@ std::optional<std::string> find_import_suffix(std::string_view name) {
   name.remove_prefix(kFingerprintSize + 1);
   if (name.starts_with("run")) name.remove_prefix(3);
   const std::size_t digit_count = std::min(name.find_first_not_of("0123456789"), name.size());
-  if (digit_count == 0) return std::nullopt;
+  if (digit_count == 0 || (digit_count < name.size() && name[digit_count] != '-'))
+    return std::nullopt;
   return std::string(name.substr(digit_count));
 }
 
-std::optional<std::vector<EdgeIdRange>> decode_id_ranges(std::string_view name) {
-  return decode_stream_name<std::vector<EdgeIdRange>>("-", find_import_suffix(name).value_or(""));
-}
-
+// Versions 0.2.0 and 0.2.1 recorded row numbers in the names of these streams.
 bool is_record_stream(const std::string& name) {
-  return decode_stream_name<Reservation>(kReservationPrefix, name) ||
-         decode_stream_name<FilePeriodRecord>(kFilePeriodPrefix, name) ||
-         decode_stream_name<NumberedFileRecord>(kNumberedFilePrefix, name);
+  return name.starts_with("import-rows-v1-") || name.starts_with("import-rows-file-v1-") ||
+         name.starts_with("import-rows-period-v1-");
 }
 
 }  // namespace
 
 bool is_import_stream(const std::string& name) {
-  return find_import_suffix(name) == "" || decode_id_ranges(name) || is_record_stream(name);
+  return find_import_suffix(name) || is_record_stream(name);
 }
 
 ImportStreams::ImportStreams(ApiClient& client, Duration retry_duration)
@@ -83,18 +82,25 @@ void ImportStreams::refuse_live_streams() const {
               quote_text(*name), get_accepted_seq(*name));
 }
 
+void ImportStreams::refuse_earlier_releases() const {
+  for (const auto& [name, accepted_seq] : accepted_seqs_) {
+    const bool is_earlier_import =
+        is_import_stream(name) && find_import_suffix(name) != kStreamSuffix;
+    if (!is_earlier_import && !name.starts_with(kRecoveredStreamPrefix)) continue;
+    throw_error(ErrorCode::kInvalidRequest,
+                "version 0.2.1 or earlier {} imported into this graph (stream {}), and --id-from "
+                "would store the rows that it numbered a second time; delete the edges of any such "
+                "rows of these files, then pass --new-rows",
+                is_earlier_import ? "has" : "may have", quote_text(name));
+  }
+}
+
 // Positions only increase, so their sum is unchanged exactly if no stream has written. Unlike times
 // and epochs, they are the same on every gateway and after a restore.
 std::string ImportStreams::choose_stream(const ImportFiles& files) const {
-  std::vector<EdgeIdRange> id_ranges = files.list_id_ranges();
-  while (id_ranges.size() > kMaxIdRangeCount) {
-    id_ranges.front().type_hash = EdgeIdRange::kAnyType;
-    id_ranges.front().add_range(id_ranges.back());
-    id_ranges.pop_back();
-  }
   const std::string prefix = fmt::format("{}{}-run", kStreamPrefix, files.compute_fingerprint());
   const auto make_name = [&](std::uint64_t other_event_count) {
-    return encode_stream_name(fmt::format("{}{}-", prefix, other_event_count + 1), id_ranges);
+    return fmt::format("{}{}{}", prefix, other_event_count + 1, kStreamSuffix);
   };
   std::uint64_t event_count = 0;
   for (const auto& [name, accepted_seq] : accepted_seqs_) {
@@ -109,29 +115,6 @@ std::string ImportStreams::choose_stream(const ImportFiles& files) const {
 std::uint64_t ImportStreams::get_accepted_seq(const std::string& stream) const {
   const auto entry = accepted_seqs_.find(stream);
   return entry == accepted_seqs_.end() ? 0 : entry->second;
-}
-
-void ImportStreams::append_noop(const std::string& stream, std::uint64_t seq) {
-  get_or_throw(
-      client_.send_with_retries({"POST", fmt::format("/v1/streams/{}/events?wait=accepted", stream),
-                                 fmt::format(R"({{"seq":{},"op":"noop"}})", seq)},
-                                retry_duration_));
-}
-
-std::vector<EdgeIdRange> ImportStreams::list_id_ranges() const {
-  std::vector<EdgeIdRange> ranges;
-  for (const auto& [name, accepted_seq] : accepted_seqs_) {
-    if (const auto decoded = decode_id_ranges(name))
-      ranges.insert(ranges.end(), decoded->begin(), decoded->end());
-  }
-  return ranges;
-}
-
-std::optional<std::string> ImportStreams::find_import_without_id_ranges() const {
-  for (const auto& [name, accepted_seq] : accepted_seqs_) {
-    if (find_import_suffix(name) == "") return name;
-  }
-  return std::nullopt;
 }
 
 }  // namespace epochgraph
