@@ -13,8 +13,10 @@ using ClusterVersion = std::uint32_t;
 inline constexpr ClusterVersion kFirstClusterVersion = 1;
 // The first with the formats of release 0.2.1; release 0.2.0 has the version 2.
 inline constexpr ClusterVersion kThirdClusterVersion = 3;
+// The first with the formats of release 0.3.0.
+inline constexpr ClusterVersion kFourthClusterVersion = 4;
 // The highest that this build supports, and that of a cluster that it creates.
-inline constexpr ClusterVersion kNewestClusterVersion = kThirdClusterVersion;
+inline constexpr ClusterVersion kNewestClusterVersion = kFourthClusterVersion;
 
 struct VersionRange {
   ClusterVersion oldest = 0;
