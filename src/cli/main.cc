@@ -6,6 +6,7 @@
 #include "cli/commands.h"
 #include "cli/text_table.h"
 #include "server/heap_tuning.h"
+#include "tools/location.h"
 
 // Defaults for jemalloc; the environment variable MALLOC_CONF overrides them. Without a background
 // thread, it returns an arena's free pages to the system only while a thread allocates from it.
@@ -48,6 +49,7 @@ int main(int argument_count, char** arguments) {
   add_membership_commands(app);
   add_config_commands(app);
   add_node_commands(app);
+  add_location_checks(app);
   app.footer(
       "Example:\n"
       "  epochgraph cluster start --dir /tmp/graph\n"
