@@ -6,6 +6,7 @@ import re
 import subprocess
 import sys
 import time
+from pathlib import Path
 
 import pytest
 
@@ -14,7 +15,9 @@ from harness.events import upsert_edge, upsert_node
 from harness.holding_proxy import HoldingProxy
 from harness.payments import SCHEMA
 
-EXAMPLES = REPOSITORY / "examples"
+# scripts/test-upgrade names the source tree of an earlier release.
+SOURCE_TREE = Path(os.environ.get("EPOCHGRAPH_RELEASE_DIRECTORY", REPOSITORY))
+EXAMPLES = SOURCE_TREE / "examples"
 
 
 @pytest.fixture
@@ -23,14 +26,14 @@ def cluster(start_cluster):
 
 
 def test_quick_start_finds_the_shared_device(cluster):
-    readme = (REPOSITORY / "README.md").read_text()
+    readme = (SOURCE_TREE / "README.md").read_text()
     commands = re.search(r"cluster start .*?\n(.*?)\nepochgraph cluster stop", readme, re.S)[1]
     environment = {
         "PATH": f"{BINARY.parent}:{os.environ['PATH']}",
         "EPOCHGRAPH_URL": cluster.get_url(),
     }
     output = subprocess.check_output(
-        ["bash", "-ec", commands], cwd=REPOSITORY, env=environment, text=True
+        ["bash", "-ec", commands], cwd=SOURCE_TREE, env=environment, text=True
     )
     assert re.search(r"shared.*true", output, re.S)
 
