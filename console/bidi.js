@@ -1,5 +1,7 @@
 // Keeps right-to-left text from reordering the digits and punctuation beside it.
 
+import { escapeInvisibleCharacters } from "./visible_text.js";
+
 // The Unicode blocks of right-to-left scripts, and the right-to-left mark.
 const RIGHT_TO_LEFT =
   "[\\u0590-\\u08ff\\u200f\\ufb1d-\\ufdff\\ufe70-\\ufefe\\u{10800}-\\u{10fff}\\u{1e800}-\\u{1efff}]";
@@ -9,17 +11,9 @@ const STRING_OR_PHRASE = new RegExp(
   "u",
 );
 
-/** Makes embeddings, overrides and isolates visible, since they can reverse any text. */
-export function escapeBidiControls(text) {
-  return text.replace(
-    /[\u202a-\u202e\u2066-\u2069]/g,
-    (control) => `\\u${control.charCodeAt(0).toString(16)}`,
-  );
-}
-
 /** Returns a child for an element that lays out `text` by itself, in its own direction. */
 export function isolateText(text) {
-  const escaped = escapeBidiControls(text);
+  const escaped = escapeInvisibleCharacters(text);
   if (!HAS_RIGHT_TO_LEFT.test(text)) return escaped;
   const element = document.createElement("bdi");
   element.append(escaped);

@@ -1,6 +1,7 @@
 // Element construction. Strings become text nodes, so no value is ever parsed as markup.
 
-import { escapeBidiControls, isolateParts } from "./bidi.js";
+import { isolateParts } from "./bidi.js";
+import { escapeInvisibleCharacters } from "./visible_text.js";
 
 const SVG_NAMESPACE = "http://www.w3.org/2000/svg";
 
@@ -31,7 +32,7 @@ export function createButton(attributes, onClick, ...children) {
 export function createSvgElement(tag, attributes = {}, ...children) {
   const element = document.createElementNS(SVG_NAMESPACE, tag);
   for (const child of children)
-    element.append(typeof child === "string" ? escapeBidiControls(child) : child);
+    element.append(typeof child === "string" ? escapeInvisibleCharacters(child) : child);
   return setAttributes(element, attributes);
 }
 

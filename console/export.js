@@ -62,15 +62,18 @@ function describeElement(element, model) {
 }
 
 export function exportGraph({ request, model }) {
+  const nodes = [...model.nodes.values()];
+  const lacksMatches = model.isTruncated || model.pendingResult !== undefined;
   downloadJson("graph", request, {
     epoch: model.epoch,
     epoch_time: model.epochTime,
     query_epoch: model.queryEpoch,
     baseline_epoch: model.baselineEpoch,
-    incomplete: model.isTruncated,
-    nodes: [...model.nodes.values()].map((node) => ({
+    incomplete: lacksMatches || nodes.some((node) => node.isExpandable()),
+    nodes: nodes.map((node) => ({
       ...describeElement(node, model),
       degree: node.getDegree(),
+      exported_degree: node.getShownCount(),
     })),
     edges: [...model.edges.values()].map((edge) => describeElement(edge, model)),
   });

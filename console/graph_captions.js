@@ -1,16 +1,14 @@
 // Short captions that tell the nodes of one label apart.
 
-import { alignToCodePoint, formatPlainValue, truncateText } from "./values.js";
+import { alignToCodePoint, formatVisibleValue, truncateText } from "./values.js";
 
 export const MAX_CAPTION_LENGTH = 20;
 const PREFIX_LENGTH = 8;
 // Of the common text before the first difference.
 const CONTEXT_LENGTH = 3;
 
-/** Quotes an id whose spaces would be invisible. */
 function formatId({ id }) {
-  const text = formatPlainValue(id);
-  return /^$|^\s|\s$|\s\s|[^\S ]/.test(text) ? JSON.stringify(text) : text;
+  return formatVisibleValue(id);
 }
 
 function listCollisions(nodes) {

@@ -13,7 +13,7 @@ const EARLIER_NODE_CLEARANCE = 100;
 const INSERTED_NODE_CLEARANCE = 56;
 // Larger horizontally, for the same reason as GRAVITY.
 const SEARCH_STEP = { x: 13, y: 9 };
-const GOLDEN_ANGLE = Math.PI * (3 - Math.sqrt(5));
+export const GOLDEN_ANGLE = Math.PI * (3 - Math.sqrt(5));
 
 function moveNode({ position }, deltaX, deltaY) {
   position.x += deltaX;

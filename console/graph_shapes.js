@@ -1,16 +1,20 @@
 // The SVG elements of nodes and edges.
 
-import { escapeBidiControls } from "./bidi.js";
 import { createSvgElement, setAttributes } from "./dom.js";
 import { MAX_CAPTION_LENGTH } from "./graph_captions.js";
 import { getColorClass } from "./schema_view.js";
-import { formatPlainValue, truncateText } from "./values.js";
+import { formatVisibleValue, truncateText } from "./values.js";
 
 export const NODE_RADIUS = 15;
+/** The texts below a node's center, by class. The gap above them leaves room for an arrowhead. */
+export const TEXT_LINES = {
+  caption: { top: 27, baseline: 38, bottom: 42 },
+  degree: { top: 42, baseline: 51, bottom: 55 },
+};
 const MAX_TITLE_LENGTH = 2000;
 
 export function createNodeShape(node) {
-  const caption = truncateText(formatPlainValue(node.id), MAX_TITLE_LENGTH);
+  const caption = truncateText(formatVisibleValue(node.id), MAX_TITLE_LENGTH);
   return createSvgElement(
     "g",
     {
@@ -22,9 +26,9 @@ export function createNodeShape(node) {
     createSvgElement("title", {}, `${node.label} ${caption}`),
     createSvgElement("circle", { class: "change-ring", r: NODE_RADIUS + 2.5 }),
     createSvgElement("circle", { class: "disc", r: NODE_RADIUS }),
-    // The gap above the caption leaves room for an arrowhead.
-    createSvgElement("text", { class: "caption", y: NODE_RADIUS + 23 }),
-    createSvgElement("text", { class: "degree", y: NODE_RADIUS + 35 }),
+    ...Object.entries(TEXT_LINES).map(([name, { baseline }]) =>
+      createSvgElement("text", { class: name, y: baseline }),
+    ),
   );
 }
 
@@ -34,8 +38,14 @@ function formatDegreeCaption(node) {
 }
 
 export function updateCaptions(shape, node) {
-  shape.querySelector(".caption").textContent = escapeBidiControls(node.caption);
+  shape.querySelector(".caption").textContent = node.caption;
   shape.querySelector(".degree").textContent = formatDegreeCaption(node);
+}
+
+/** Returns the width of each of TEXT_LINES. */
+export function measureTexts(shape) {
+  const measureText = (name) => [name, shape.querySelector(`.${name}`).getComputedTextLength()];
+  return Object.fromEntries(Object.keys(TEXT_LINES).map(measureText));
 }
 
 export function positionNodeShape(shape, { position }) {

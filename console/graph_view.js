@@ -7,9 +7,11 @@ import { CHANGE_CAPTIONS, GraphNode } from "./graph_elements.js";
 import { computeLayout } from "./graph_layout.js";
 import { expandNode, loadBaselines, loadDegrees, moveToLatestEpoch } from "./graph_loader.js";
 import { MAX_EDGE_COUNT, MAX_NODE_COUNT } from "./graph_model.js";
+import { hideCoveredTexts, separateNodes } from "./graph_overlaps.js";
 import {
   createEdgeShape,
   createNodeShape,
+  measureTexts,
   positionEdgeShape,
   positionNodeShape,
   updateCaptions,
@@ -44,6 +46,7 @@ export class GraphView {
     for (const [id, handler] of Object.entries(clickHandlers))
       getElement(id).addEventListener("click", handler);
     this.#viewport.onBackgroundClick = () => this.#selectElement(null);
+    this.#viewport.onChange = () => this.#hideCoveredTexts();
   }
 
   /** Requires a visible view, unless `model` is null. Restores the model's last pan and zoom. */
@@ -127,12 +130,17 @@ export class GraphView {
   #drawGraph() {
     const nodes = [...this.#model.nodes.values()];
     const edges = [...this.#model.edges.values()];
-    if (nodes.some((node) => !node.position)) computeLayout(nodes, edges);
     assignCaptions(nodes);
     this.#updateShapes();
-    this.#positionShapes();
+    for (const node of nodes) node.textWidths = measureTexts(this.#shapes.get(node));
+    const newNodes = new Set(nodes.filter((node) => !node.position));
+    if (newNodes.size > 0) {
+      computeLayout(nodes, edges);
+      separateNodes(nodes, newNodes);
+    }
     const labels = [...new Set(nodes.map((node) => node.label))];
     getElement("legend").replaceChildren(...labels.sort().map(createLabelCaption));
+    this.#positionShapes();
     this.#selectElement(this.#shapes.has(this.#selection) ? this.#selection : null);
     this.#showSummary();
     this.#showChanges();
@@ -191,6 +199,13 @@ export class GraphView {
       if (element instanceof GraphNode) positionNodeShape(shape, element);
       else positionEdgeShape(shape, element);
     }
+    this.#hideCoveredTexts();
+  }
+
+  #hideCoveredTexts() {
+    const nodes = [...this.#shapes.keys()].filter((element) => element instanceof GraphNode);
+    const boxes = ["graph", "legend"].map((id) => this.#viewport.getBounds(getElement(id)));
+    hideCoveredTexts(nodes, this.#shapes, ...boxes);
   }
 
   #expandNode(node, pattern) {

@@ -9,6 +9,8 @@ export class GraphViewport {
   #offset = { x: 0, y: 0 };
   #scale = 1;
   onBackgroundClick = () => {};
+  /** Called after a pan, a zoom or a change of size. */
+  onChange = () => {};
 
   /** `content` is the group in `svg` that is transformed. */
   constructor(svg, content) {
@@ -21,6 +23,20 @@ export class GraphViewport {
       this.#applyTransform();
     };
     this.addDragHandler(svg, panContent, () => this.onBackgroundClick());
+    new ResizeObserver(() => this.onChange()).observe(svg);
+  }
+
+  /** Returns the bounds of a page element in graph coordinates. */
+  getBounds(element) {
+    const [origin, bounds] = [this.svg, element].map((owner) => owner.getBoundingClientRect());
+    const convertX = (x) => (x - origin.left - this.#offset.x) / this.#scale;
+    const convertY = (y) => (y - origin.top - this.#offset.y) / this.#scale;
+    return {
+      left: convertX(bounds.left),
+      right: convertX(bounds.right),
+      top: convertY(bounds.top),
+      bottom: convertY(bounds.bottom),
+    };
   }
 
   getTransform() {
@@ -86,5 +102,6 @@ export class GraphViewport {
   #applyTransform() {
     const { x, y } = this.#offset;
     this.content.setAttribute("transform", `translate(${x} ${y}) scale(${this.#scale})`);
+    this.onChange();
   }
 }

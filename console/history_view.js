@@ -2,7 +2,6 @@
 
 import { containsToken } from "./api.js";
 import { createButton, createElement, getElement } from "./dom.js";
-import { setDraft } from "./query_editor.js";
 import { truncateText } from "./values.js";
 import { loadValue, storeValue } from "./web_storage.js";
 
@@ -27,10 +26,10 @@ export function addHistoryEntry({ query, parameters }) {
   storeValue("localStorage", HISTORY_KEY, entries.slice(0, MAX_ENTRY_COUNT));
 }
 
-function createEntry(entry) {
+function createEntry(entry, onSelect) {
   const restoreEntry = () => {
     getElement("history-dialog").close();
-    setDraft(entry);
+    onSelect(entry);
   };
   return createButton(
     { class: "history-entry" },
@@ -41,21 +40,22 @@ function createEntry(entry) {
   );
 }
 
-function showEntries() {
-  const entries = loadHistory().map(createEntry);
+function showEntries(onSelect) {
+  const entries = loadHistory().map((entry) => createEntry(entry, onSelect));
   const placeholder = createElement("p", { class: "placeholder" }, "No queries yet");
   getElement("history-entries").replaceChildren(...(entries.length > 0 ? entries : [placeholder]));
 }
 
-export function initializeHistory() {
+/** `onSelect` receives the entry that the user clicks. */
+export function initializeHistory(onSelect) {
   const dialog = getElement("history-dialog");
   getElement("show-history").addEventListener("click", () => {
-    showEntries();
+    showEntries(onSelect);
     dialog.showModal();
   });
   getElement("close-history").addEventListener("click", () => dialog.close());
   getElement("clear-history").addEventListener("click", () => {
     storeValue("localStorage", HISTORY_KEY, []);
-    showEntries();
+    showEntries(onSelect);
   });
 }

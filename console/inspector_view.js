@@ -5,11 +5,11 @@ import { createButton, createDefinitions, createElement, getElement } from "./do
 import { CHANGE_CAPTIONS, GraphNode } from "./graph_elements.js";
 import { appendLongText } from "./long_text.js";
 import { createLabelCaption } from "./schema_view.js";
-import { formatPlainValue, listProperties } from "./values.js";
+import { formatVisibleValue, listProperties } from "./values.js";
 
 function createValue(tag, value = null) {
   const attributes = value === null ? { class: "muted" } : {};
-  return appendLongText(createElement(tag, attributes), formatPlainValue(value), isolateText);
+  return appendLongText(createElement(tag, attributes), formatVisibleValue(value), isolateText);
 }
 
 function listPropertyRows(element) {

@@ -8,6 +8,7 @@ import {
   createRequest,
   hideError,
   initializeEditor,
+  setDraft,
   showError,
   updateCancelButton,
 } from "./query_editor.js";
@@ -45,7 +46,7 @@ async function runQuery(draft) {
     const roundTripMs = getElapsedMs();
     const warning = await checkPatterns(request, signal);
     signal.throwIfAborted();
-    resultView.addResult({ request, reply, warning, roundTripMs, getElapsedMs });
+    resultView.addResult({ draft, request, reply, warning, roundTripMs, getElapsedMs });
     addHistoryEntry(draft);
   } catch (error) {
     if (signal.aborted) return;
@@ -62,7 +63,17 @@ async function pollResource(path, onValue, onError) {
 
 initializeTokenEntry();
 initializeEditor(runQuery);
-initializeHistory();
+initializeHistory((draft) => {
+  cancelQuery();
+  hideError();
+  setDraft(draft);
+  resultView.hideMismatchedResult();
+});
+getElement("previous-result").addEventListener("click", () => {
+  cancelQuery();
+  hideError();
+  setDraft(resultView.restorePreviousResult().draft);
+});
 getElement("cancel").addEventListener("click", cancelQuery);
 if (!supportsExactNumbers) {
   getElement("query-form").inert = true;

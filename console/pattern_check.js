@@ -3,7 +3,7 @@
 import { fetchJson, postQueries } from "./api.js";
 import { quoteName } from "./values.js";
 
-const MODE_PREFIX = /^(?:\s|\/\/.*\n|\/\*(?:[^*]|\*(?!\/))*\*\/)*(?:EXPLAIN|PROFILE)\b/i;
+export const MODE_PREFIX = /^(?:\s|\/\/.*\n|\/\*(?:[^*]|\*(?!\/))*\*\/)*(?:EXPLAIN|PROFILE)\b/i;
 // The groups are: left arrow, variable, types, property map, right arrow. The minimum is not 0.
 const VARIABLE_LENGTH_EDGE = /(<?-)\[([^[\]:*]*)(:[^[\]*]*)?\*(?!\s*0)[\d.\s]*(\{[^[\]]*)?\](->?)/g;
 const SHORTEST_PATH =

@@ -45,15 +45,19 @@ function readDraft() {
 function writeDraft({ query, parameters }) {
   getElement("query").value = query;
   getElement("parameters").value = parameters;
-  storeValue("sessionStorage", DRAFT_KEY, readDraft());
+  getElement("query-form").dispatchEvent(new Event("input"));
+}
+
+/** Whether the editor holds the texts of `draft`. */
+export function isCurrentDraft(draft) {
+  const { query, parameters } = readDraft();
+  return query === draft.query && parameters === draft.parameters;
 }
 
 /** The browser's own undo would restore only one field. */
 function undoReplacement(event) {
   const isUndo = (event.ctrlKey || event.metaKey) && !event.shiftKey && event.key === "z";
-  if (!isUndo || !replacement) return;
-  const { query, parameters } = readDraft();
-  if (query !== replacement.after.query || parameters !== replacement.after.parameters) return;
+  if (!isUndo || !replacement || !isCurrentDraft(replacement.after)) return;
   event.preventDefault();
   writeDraft(replacement.before);
   replacement = null;
@@ -78,10 +82,11 @@ export function initializeEditor(onSubmit) {
 }
 
 export function setDraft(draft) {
+  getElement("query").focus();
+  if (isCurrentDraft(draft)) return;
   const before = readDraft();
   writeDraft(draft);
   replacement = { before, after: readDraft() };
-  getElement("query").focus();
 }
 
 export function updateCancelButton() {

@@ -3,17 +3,26 @@
 import { isolateText } from "./bidi.js";
 import { createElement, getElement } from "./dom.js";
 import { appendLongText } from "./long_text.js";
-import { formatCount, formatPlainValue, formatValue } from "./values.js";
+import { MODE_PREFIX } from "./pattern_check.js";
+import { formatCount, formatValue, formatVisibleValue } from "./values.js";
 
 const PAGE_ROW_COUNT = 200;
 
 function createCell(value) {
   const type = value === null ? "null" : JSON.isRawJSON(value) ? "number" : typeof value;
   const cell = createElement("td", { class: type });
-  return appendLongText(cell, formatPlainValue(value), type === "string" ? isolateText : undefined);
+  return appendLongText(cell, formatVisibleValue(value), type === "string" ? isolateText : undefined);
 }
 
-export function showTable({ columns, rows, profile }) {
+/** The indentation of a plan's line is not data, so it needs no quotes. */
+function createPlanCell(line) {
+  return appendLongText(createElement("td", { class: "string" }), line);
+}
+
+export function showTable({ query }, { columns, rows, profile }) {
+  const isPlan = !profile && MODE_PREFIX.test(query);
+  const createRow = (row) =>
+    createElement("tr", {}, ...row.map(isPlan ? createPlanCell : createCell));
   const headings = columns.map((name) => createElement("th", { scope: "col" }, name));
   const head = createElement("thead", {}, createElement("tr", {}, ...headings));
   const body = createElement("tbody");
@@ -21,7 +30,7 @@ export function showTable({ columns, rows, profile }) {
   const appendPage = () => {
     const firstIndex = body.childElementCount;
     const page = rows.slice(firstIndex, firstIndex + PAGE_ROW_COUNT);
-    body.append(...page.map((row) => createElement("tr", {}, ...row.map(createCell))));
+    body.append(...page.map(createRow));
     const remainingCount = rows.length - body.childElementCount;
     moreButton.textContent = `Show more (${formatCount(remainingCount, "row")} remaining)`;
     moreButton.hidden = remainingCount === 0;

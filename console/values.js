@@ -1,5 +1,7 @@
 // Query values. Numbers stay JSON.rawJSON objects, because a double cannot hold 64-bit integers.
 
+import { formatVisibleString } from "./visible_text.js";
+
 // The age_ms of an epoch whose age the gateway cannot measure.
 const UNKNOWN_AGE_MS = 1e12;
 
@@ -104,6 +106,11 @@ export function formatValue(value) {
 /** Like formatValue, but a string is not quoted. */
 export function formatPlainValue(value) {
   return typeof value === "string" ? value : formatValue(value);
+}
+
+/** Like formatPlainValue, but for display: no two strings look alike. */
+export function formatVisibleValue(value) {
+  return typeof value === "string" ? formatVisibleString(value) : formatValue(value);
 }
 
 /** Returns `index`, or the one before it if it is inside a surrogate pair. */
