@@ -11,6 +11,7 @@ namespace epochgraph::format {
 
 // Converts field by field, in declaration order, through vectors and optionals. An enum or a
 // StrongInteger converts to and from its integer type, and a view points into `from`.
+// A container with the member type `Elements` converts as that vector.
 // It stops compiling when either struct gains or loses a field, or an integer changes its type.
 template <typename To, typename From>
 To convert_fields(const From& from) {
@@ -29,6 +30,8 @@ To convert_fields(const From& from) {
     return static_cast<To>(convert_fields<std::underlying_type_t<To>>(from));
   } else if constexpr (kIsInstance<To, std::optional>) {
     return from ? To(convert_fields<typename To::value_type>(*from)) : To();
+  } else if constexpr (requires { typename To::Elements; }) {
+    return To(convert_fields<typename To::Elements>(from));
   } else if constexpr (kIsInstance<To, std::vector>) {
     To to;
     to.reserve(from.size());

@@ -3,6 +3,40 @@
 #include "base/codec.h"
 
 namespace epochgraph::format {
+namespace {
+
+// Passes the fields that version 4 added to the definitions of `schema` to `visit_fields`.
+void visit_version4_fields(auto& schema, const auto& visit_fields) {
+  const auto visit_properties = [&](auto& owner) {
+    for (auto& property : owner.properties) {
+      visit_fields(property.is_dropped, property.merge_rule, property.order_property,
+                   property.version_property);
+      if (property.is_dropped) visit_fields(property.former_name);
+    }
+  };
+  for (auto& label : schema.labels) visit_properties(label);
+  for (auto& type : schema.edge_types) {
+    visit_properties(type);
+    visit_fields(type.is_dropped, type.fixed_time_property);
+    if (type.is_dropped) visit_fields(type.former_name);
+  }
+}
+
+}  // namespace
+
+void StoredProperty::encode(ByteWriter& writer) const {
+  encode_values(writer, name, type, is_indexed);
+}
+
+void StoredProperty::decode(ByteReader& reader) { decode_values(reader, name, type, is_indexed); }
+
+void StoredEdgeType::encode(ByteWriter& writer) const {
+  encode_values(writer, name, id_type, endpoints, properties, ttl);
+}
+
+void StoredEdgeType::decode(ByteReader& reader) {
+  decode_values(reader, name, id_type, endpoints, properties, ttl);
+}
 
 void StoredNodeKey::encode(ByteWriter& writer) const {
   boost::pfr::for_each_field(*this, [&](const auto& field) { writer.write_fixed(field); });
@@ -16,7 +50,11 @@ void StoredCatalog::encode(ByteWriter& writer) const {
   const FormatVersion version = select_replicated_format(cluster_version);
   write_format_version(writer, version);
   encode_values(writer, epoch, id_hash_key, topology, schema, replicated_properties, split_nodes);
-  if (version >= 2) encode_values(writer, cluster_version, promoted_property);
+  if (version < 2) return;
+  encode_values(writer, cluster_version, promoted_property);
+  if (version < 4) return;
+  encode_values(writer, load, has_suppressions, merging_node);
+  visit_version4_fields(schema, [&](const auto&... fields) { encode_values(writer, fields...); });
 }
 
 void StoredCatalog::decode(ByteReader& reader) {
@@ -26,6 +64,9 @@ void StoredCatalog::decode(ByteReader& reader) {
   decode_values(reader, cluster_version, promoted_property);
   if (cluster_version <= kFirstClusterVersion) reader.mark_failed();
   if (cluster_version > kNewestClusterVersion) reader.mark_unsupported(cluster_version);
+  if (version < 4) return;
+  decode_values(reader, load, has_suppressions, merging_node);
+  visit_version4_fields(schema, [&](auto&... fields) { decode_values(reader, fields...); });
 }
 
 }  // namespace epochgraph::format

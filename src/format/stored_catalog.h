@@ -10,6 +10,7 @@
 
 #include "base/ids.h"
 #include "format/format_version.h"
+#include "format/stored_load.h"
 
 namespace epochgraph::format {
 
@@ -38,10 +39,24 @@ struct StoredTopology {
   bool is_rebalancing = false;
 };
 
+struct StoredFormerName {
+  std::string name;
+  std::uint32_t drop_number = 0;
+};
+
+// Encodes only the fields of version 1. StoredCatalog encodes the others.
 struct StoredProperty {
   std::string name;
   std::uint8_t type = 0;
   bool is_indexed = false;
+  bool is_dropped = false;  // Since version 4, like the following fields.
+  std::uint8_t merge_rule = 0;
+  std::uint16_t order_property = 0;
+  std::uint16_t version_property = 0;
+  StoredFormerName former_name;
+
+  void encode(ByteWriter& writer) const;
+  void decode(ByteReader& reader);
 };
 
 struct StoredLabel {
@@ -61,12 +76,19 @@ struct StoredTtl {
   std::string duration_text;
 };
 
+// Is encoded like StoredProperty.
 struct StoredEdgeType {
   std::string name;
   std::uint8_t id_type = 0;
   std::vector<StoredEndpoints> endpoints;
   std::vector<StoredProperty> properties;
   std::optional<StoredTtl> ttl;
+  bool is_dropped = false;  // Since version 4, like the following fields.
+  std::optional<std::uint16_t> fixed_time_property;
+  StoredFormerName former_name;
+
+  void encode(ByteWriter& writer) const;
+  void decode(ByteReader& reader);
 };
 
 struct StoredSchema {
@@ -105,6 +127,9 @@ struct StoredCatalog {
   std::vector<StoredSplitNode> split_nodes;
   ClusterVersion cluster_version = kFirstClusterVersion;      // Since version 2.
   std::optional<StoredReplicatedProperty> promoted_property;  // Since version 2.
+  std::optional<StoredLoad> load;                             // Since version 4.
+  bool has_suppressions = false;                              // Since version 4.
+  std::optional<StoredNodeKey> merging_node;                  // Since version 4.
 
   void encode(ByteWriter& writer) const;
   void decode(ByteReader& reader);

@@ -88,16 +88,18 @@ bool Partition::has_maintenance_work(const MaintenanceLimits& limits) const {
   const Store& store = components_->store;
   return store.has_expired_versions() || components_->builder.has_work(limits) ||
          components_->sweeper.has_work(limits) || components_->compactor.has_work() ||
-         store.has_expired_index_entries();
+         components_->schema_purger.has_work() || store.has_expired_index_entries();
 }
 
 void Partition::run_maintenance_step(WorkBudget budget, const MaintenanceLimits& limits) {
-  auto& [store, applier, builder, compactor, sweeper, verifier] = *components_;
+  auto& [store, applier, builder, compactor, schema_purger, sweeper, verifier, load_sampler] =
+      *components_;
   budget = std::max<WorkBudget>(budget, 1);
   store.free_expired_versions(budget);
   store.erase_expired_index_entries(budget);
   if (budget > 0 && builder.has_work(limits)) builder.run_step(budget, limits);
   if (budget > 0 && compactor.has_work()) compactor.run_step(budget);
+  if (budget > 0 && schema_purger.has_work()) schema_purger.run_step(budget);
   if (budget > 0 && sweeper.has_work(limits)) sweeper.run_step(budget, limits);
 }
 
@@ -145,13 +147,17 @@ bool Partition::is_fragment_ready(const NodeKey& key) const {
 
 Epoch Partition::get_prepared_epoch() const {
   Epoch prepared_epoch = get_applied_epoch();
-  for (const auto& [key, prepare_epoch] : components_->store.unbuilt_fragments)
+  for (const auto& [key, prepare_epoch] : components_->store.hubs.get_unbuilt_fragments())
     prepared_epoch = std::min(prepared_epoch, prepare_epoch - 1);
   return prepared_epoch;
 }
 
 std::vector<HubCandidate> Partition::take_hub_candidates() {
   return components_->applier.take_hub_candidates();
+}
+
+std::vector<FragmentLoad> Partition::take_fragment_loads(std::size_t max_count) {
+  return components_->load_sampler.take_loads(components_->store, max_count);
 }
 
 std::vector<IndexStatistics> Partition::take_index_statistics() {
@@ -174,6 +180,7 @@ PartitionStatistics Partition::get_statistics() const {
       .half_edge_count = store.row_count,
       .tombstone_count = store.tombstones.get_size(),
       .applied_record_count = components_->applier.get_record_count(),
+      .suppressed_event_count = components_->applier.get_suppressed_count(),
       .graph_bytes = store.arena.get_reserved_bytes(),
       .graph_used_bytes = store.arena.get_used_bytes(),
       .version_bytes = store.log.get_reserved_bytes() + store.node_history.index.estimate_bytes() +

@@ -17,6 +17,7 @@
 #include "base/result.h"
 #include "base/shared_latch.h"
 #include "base/time.h"
+#include "graph/hubs/fragment_load.h"
 #include "graph/maintenance/maintenance_limits.h"
 #include "graph/memory/memory_region.h"
 #include "graph/nodes/replicated_store_pool.h"
@@ -32,8 +33,9 @@ struct PartitionStatistics {
   std::uint64_t node_count = 0;
   std::uint64_t half_edge_count = 0;
   std::uint64_t tombstone_count = 0;
-  std::uint64_t applied_record_count = 0;  // Since this object was created.
-  std::uint64_t graph_bytes = 0;           // Reserved for nodes and edges, free space included.
+  std::uint64_t applied_record_count = 0;    // Since this object was created.
+  std::uint64_t suppressed_event_count = 0;  // Likewise. Only one partition counts an event.
+  std::uint64_t graph_bytes = 0;             // Reserved for nodes and edges, free space included.
   std::uint64_t graph_used_bytes = 0;
   std::uint64_t version_bytes = 0;
   std::uint64_t index_bytes = 0;
@@ -127,6 +129,8 @@ class Partition {
   // Returns the updated nodes with thousands of edges, and a sample of the other updated nodes,
   // in no specified order. The caller calls it periodically, since the sample grows until then.
   std::vector<HubCandidate> take_hub_candidates();
+  // See FragmentLoadSampler.
+  std::vector<FragmentLoad> take_fragment_loads(std::size_t max_count);
 
   PartitionStatistics get_statistics() const;
   // PartitionStatistics::graph_used_bytes, in constant time.
@@ -135,6 +139,7 @@ class Partition {
   std::vector<IndexStatistics> take_index_statistics();
 
  private:
+  friend class BulkBuilder;
   friend class CheckpointWriter;
   friend class CheckpointLoader;
   struct Components;

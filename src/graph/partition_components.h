@@ -5,6 +5,7 @@
 #include "graph/maintenance/builder.h"
 #include "graph/maintenance/compactor.h"
 #include "graph/maintenance/index_verifier.h"
+#include "graph/maintenance/schema_purger.h"
 #include "graph/maintenance/sweeper.h"
 #include "graph/partition.h"
 #include "graph/store.h"
@@ -19,8 +20,10 @@ struct Partition::Components {
   graph_internal::Applier applier{store};
   graph_internal::Builder builder{store};
   graph_internal::Compactor compactor{store};
+  graph_internal::SchemaPurger schema_purger{store};
   graph_internal::Sweeper sweeper{store};
   graph_internal::IndexVerifier verifier{store};
+  graph_internal::FragmentLoadSampler load_sampler;
 };
 
 }  // namespace epochgraph

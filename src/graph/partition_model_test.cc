@@ -9,6 +9,7 @@
 #include <list>
 
 #include "base/defect.h"
+#include "graph/hubs/test_merge_driver.h"
 #include "graph/test_workload.h"
 #include "model/slicer.h"
 
@@ -50,15 +51,18 @@ struct Coverage {
   std::size_t summed_edge_count = 0;
   std::size_t node_row_count = 0;
   std::size_t declined_scan_count = 0;
+  std::size_t declined_cursor_count = 0;
   std::size_t restart_count = 0;
   std::size_t compared_hash_count = 0;
+  MergeCoverage merges;
 };
 
 template <typename Element>
 std::string format_element(const NodeKey& key, const Scalar& id, const Element& element,
-                           std::size_t property_count) {
+                           const std::vector<PropertyDefinition>& definitions) {
   std::string row = format_key(key) + " " + format_scalar(id);
-  for (PropertyId property; property.value < property_count; ++property) {
+  for (PropertyId property; property.value < definitions.size(); ++property) {
+    if (definitions[property.value].is_hidden()) continue;
     const Scalar value = element.get_property(property);
     if (!value.is_null()) row += fmt::format(" {}={}", property, format_scalar(value));
   }
@@ -71,15 +75,22 @@ std::uint64_t sum_replicated_bytes(Partition& partition) {
   return total;
 }
 
+struct ModelOptions {
+  bool has_schema_changes = false;
+  bool is_memory_short = false;
+  bool removes_splits = false;
+};
+
 class ModelCheck {
  public:
-  ModelCheck(std::uint64_t seed, Coverage& coverage, bool is_memory_short = false)
+  ModelCheck(std::uint64_t seed, Coverage& coverage, const ModelOptions& options = {})
       : partition_count_(1 + seed % 3),
         workload_(seed, partition_count_),
         coverage_(coverage),
         min_retained_epoch_count_(seed % 4 == 0 ? 60 : 0),
         maintenance_period_(seed % 5 == 2 ? 20 : 1),
-        is_memory_short_(is_memory_short) {
+        options_(options) {
+    if (options.has_schema_changes) workload_.enable_schema_changes();
     const auto catalog = std::make_shared<const Catalog>(workload_.get_catalog());
     log_.push_back({Epoch(), 0, catalog, {}, std::make_shared<ReferenceGraph>()});
     replicas_.resize(2 * partition_count_);
@@ -87,11 +98,6 @@ class ModelCheck {
       replicas_[index].partition = std::make_unique<Partition>(PartitionId(index / 2), catalog);
       replicas_[index].partition->join_pool(pool_);
     }
-  }
-
-  ModelCheck& enable_split_removal() {
-    removes_splits_ = true;
-    return *this;
   }
 
   // Returns the first difference, or an empty string.
@@ -106,6 +112,7 @@ class ModelCheck {
       }
       for (Replica& replica : replicas_) {
         while (replica.applied_index + 1 < log_.size()) run_random_step(replica);
+        merges_.read_page(*replica.partition);
       }
     }
     for (Replica& replica : replicas_) {
@@ -129,10 +136,13 @@ class ModelCheck {
   void append_epoch() {
     LoggedEpoch next{log_.back().epoch + (workload_.choose_one_in(10) ? 3 : 1), 0,
                      log_.back().catalog};
-    if (workload_.begin_epoch(next.epoch))
+    const bool has_merge_change = merges_.change_catalog(next.epoch);
+    if (workload_.begin_epoch(next.epoch) || has_merge_change)
       next.catalog = std::make_shared<const Catalog>(workload_.get_catalog());
     next.timestamp = workload_.get_timestamp();
     ReferenceGraph graph = *log_.back().graph;
+    if (next.catalog != log_.back().catalog)
+      graph.change_catalog(*log_.back().catalog, *next.catalog, next.timestamp);
     graph.expire_edges(*next.catalog, next.timestamp);
     std::string records;
     for (auto count = workload_.choose_from<int>({0, 3, 30, 200}); count > 0; --count) {
@@ -140,16 +150,19 @@ class ModelCheck {
       graph.apply_record(record, *next.catalog, next.timestamp);
       append_record(record, records);
       // Half of the deletes keep the split, as below cluster version 3.
-      if (removes_splits_ && workload_.choose_one_in(2) &&
-          workload_.undo_split_if_deleted(record, next.epoch)) {
+      if (options_.removes_splits && workload_.choose_one_in(2) &&
+          workload_.undo_split_if_deleted(record, *log_.back().catalog, next.epoch)) {
         next.catalog = std::make_shared<const Catalog>(workload_.get_catalog());
       }
     }
-    next.slices = slice_records(std::array{std::string_view(records)}, *next.catalog);
-    const SlicedRecords shared(std::array{std::string_view(records)}, *next.catalog,
-                               SliceLayout::kShared);
-    for (PartitionId id; id.value < partition_count_; ++id)
+    const std::string copies = merges_.seal_epoch(next.epoch, records);
+    const std::array sequences{std::string_view(records)};
+    const SlicedRecords contained(sequences, *next.catalog, SliceLayout::kSelfContained, copies);
+    const SlicedRecords shared(sequences, *next.catalog, SliceLayout::kShared, copies);
+    for (PartitionId id; id.value < partition_count_; ++id) {
+      next.slices.push_back(contained.copy_slice(id));
       next.shared_slices[id] = shared.copy_slice(id);
+    }
     next.shared_slices[kReplicatedSliceId] = shared.copy_slice(kReplicatedSliceId);
     next.graph = std::make_shared<const ReferenceGraph>(std::move(graph));
     log_.push_back(std::move(next));
@@ -157,7 +170,7 @@ class ModelCheck {
 
   void run_maintenance_step(Partition& partition) {
     MaintenanceLimits limits;
-    if (is_memory_short_) {
+    if (options_.is_memory_short) {
       limits.may_purge_early = workload_.choose_one_in(4);
       if (workload_.choose_one_in(20)) limits.spare_bytes = 0;
       if (workload_.choose_one_in(50)) partition.request_immediate_sweep();
@@ -321,22 +334,21 @@ class ModelCheck {
     const Catalog& catalog = *log_[index].catalog;
     const LabelId label(workload_.choose_index(catalog.schema.labels.size()));
     const std::vector<PropertyDefinition>& properties = catalog.schema.get_label(label).properties;
-    const std::size_t count = properties.size();
-    const PropertyId property = workload_.choose_property(count);
+    const PropertyId property = workload_.choose_property(properties.size());
     const PropertyFilter filter{property, workload_.choose_range(properties[property.value].type)};
-    const bool is_filtered = !workload_.choose_one_in(3);
+    const bool is_filtered = !workload_.choose_one_in(3) && !properties[property.value].is_hidden();
     Rows expected;
     for (const auto& [key, node] : log_[index].graph->nodes) {
       if (key.label != label || catalog.get_owner(key) != replica.partition->get_id()) continue;
       if (is_filtered && !matches_range(node.get_property(property), filter.range)) continue;
-      expected.push_back(format_element(key, node.id, node, count));
+      expected.push_back(format_element(key, node.id, node, properties));
     }
     coverage_.node_row_count += expected.size();
     const Snapshot snapshot = *replica.partition->get_snapshot(log_[index].epoch);
     add_scan(replica, index, "node scan", std::move(expected),
-             [=, this](ScanCursor& cursor, WorkBudget& budget, Rows& rows) {
+             [=, this, &properties](ScanCursor& cursor, WorkBudget& budget, Rows& rows) {
                const auto visit_node = [&](const NodeView& node) {
-                 rows.push_back(format_element(node.get_key(), node.get_id(), node, count));
+                 rows.push_back(format_element(node.get_key(), node.get_id(), node, properties));
                  return !workload_.choose_one_in(20);
                };
                if (is_filtered)
@@ -346,7 +358,7 @@ class ModelCheck {
   }
 
   EdgeScan choose_edge_scan(const Catalog& catalog, std::vector<PropertyFilter>& filters) {
-    const EdgeTypeId type_id(workload_.choose_index(catalog.schema.edge_types.size()));
+    const EdgeTypeId type_id = workload_.choose_edge_type(catalog.schema);
     const EdgeTypeDefinition& type = catalog.schema.get_edge_type(type_id);
     auto [label, neighbor_label] = workload_.choose_from(type.endpoints);
     const auto direction =
@@ -363,6 +375,7 @@ class ModelCheck {
     }
     while (workload_.choose_one_in(3)) {
       const PropertyId property = workload_.choose_property(type.properties.size());
+      if (type.properties[property.value].is_hidden()) continue;
       filters.push_back({property, workload_.choose_range(type.properties[property.value].type)});
     }
     scan.filters = filters;
@@ -390,8 +403,8 @@ class ModelCheck {
       const bool is_match = std::ranges::all_of(scan.filters, [&](const PropertyFilter& filter) {
         return matches_range(edge.get_property(filter.property), filter.range);
       });
-      const std::size_t count = catalog.schema.get_edge_type(identity.type).properties.size();
-      if (is_match) rows.push_back(format_element(neighbor, edge.id, edge, count));
+      const auto& properties = catalog.schema.get_edge_type(identity.type).properties;
+      if (is_match) rows.push_back(format_element(neighbor, edge.id, edge, properties));
     }
     return rows;
   }
@@ -408,6 +421,22 @@ class ModelCheck {
     coverage_.summed_edge_count += batch.summed_edge_count;
   }
 
+  // Sometimes the partition's other replica finishes a scan, with an unlimited `budget`.
+  Snapshot choose_snapshot(const Replica& replica, std::size_t index, const EdgeScan& scan,
+                           const ScanCursor& cursor, WorkBudget& budget) {
+    const Result<Snapshot> other =
+        replicas_[(&replica - replicas_.data()) ^ 1].partition->get_snapshot(log_[index].epoch);
+    if (other && cursor.state != ScanCursor::State::kStart && other->can_scan_edges(scan.node)) {
+      if (!other->can_resume_edge_scan(scan.list.edge_type, cursor)) {
+        ++coverage_.declined_cursor_count;
+      } else if (workload_.choose_one_in(8)) {
+        budget = kUnlimitedWork;
+        return *other;
+      }
+    }
+    return *replica.partition->get_snapshot(log_[index].epoch);
+  }
+
   void start_edge_scan(Replica& replica, std::size_t index) {
     const Catalog& catalog = *log_[index].catalog;
     const auto filters = std::make_shared<std::vector<PropertyFilter>>();
@@ -422,23 +451,34 @@ class ModelCheck {
     const bool is_owned = catalog.get_owner(scan.node) == replica.partition->get_id();
     (is_owned ? coverage_.edge_row_count : coverage_.fragment_row_count) += expected.size();
     check_edge_count(snapshot, scan, expected.size(), index);
-    const std::size_t count = catalog.schema.get_edge_type(scan.list.edge_type).properties.size();
-    add_scan(
-        replica, index, "edge scan", std::move(expected),
-        [this, snapshot, scan, filters, count](ScanCursor& cursor, WorkBudget& budget, Rows& rows) {
-          snapshot.scan_edges(scan, cursor, budget, [&](const EdgeView& edge) {
-            rows.push_back(format_element(edge.get_neighbor(), edge.get_id(), edge, count));
-            return !workload_.choose_one_in(40);
-          });
-        });
+    const auto& properties = catalog.schema.get_edge_type(scan.list.edge_type).properties;
+    add_scan(replica, index, "edge scan", std::move(expected),
+             [this, &replica, index, scan, filters, &properties](ScanCursor& cursor,
+                                                                 WorkBudget& budget, Rows& rows) {
+               choose_snapshot(replica, index, scan, cursor, budget)
+                   .scan_edges(scan, cursor, budget, [&](const EdgeView& edge) {
+                     rows.push_back(
+                         format_element(edge.get_neighbor(), edge.get_id(), edge, properties));
+                     return budget > kUnlimitedWork / 2 || !workload_.choose_one_in(40);
+                   });
+             });
   }
 
   // Once the horizon has passed everything, exactly the live elements remain.
   void check_garbage_collected(Replica& replica) {
     Partition& partition = *replica.partition;
     const LoggedEpoch& last = log_.back();
+    const auto apply_empty_epoch = [&](std::optional<NodeKey> merging_node) {
+      const auto catalog = std::make_shared<Catalog>(*last.catalog);
+      catalog->merging_node = merging_node;
+      partition.apply_epoch(partition.get_applied_epoch() + 1, last.timestamp, catalog, {});
+    };
+    // After an abandoned merge, even a restarted owner has its optional fragment.
+    for (const SplitNode& node : last.catalog->split_nodes) {
+      if (node.cutover_epoch != Epoch()) apply_empty_epoch(node.key);
+    }
     for (int round = 0; round < 4; ++round) {
-      partition.apply_epoch(partition.get_applied_epoch() + 1, last.timestamp, nullptr, {});
+      apply_empty_epoch(std::nullopt);
       partition.advance_horizon(partition.get_applied_epoch());
       finish_maintenance(partition);
     }
@@ -454,6 +494,12 @@ class ModelCheck {
       const bool is_mirrored =
           stored_count == 1 && last.catalog->find_split_node(neighbor) != nullptr;
       half_edge_count += stored_count + (is_mirrored ? 1 : 0);
+      if (is_here(last.catalog->get_owner(identity.from)) +
+              is_here(last.catalog->get_owner(identity.to)) <
+          2)
+        continue;
+      for (const NodeKey& key : {identity.from, identity.to})
+        half_edge_count += last.catalog->find_split_node(key) != nullptr ? 1 : 0;
     }
     const auto restored =
         *load_checkpoint(write_checkpoint(partition, partition.get_applied_epoch()));
@@ -468,24 +514,42 @@ class ModelCheck {
   const std::uint32_t partition_count_;
   RandomWorkload workload_;
   Coverage& coverage_;
+  MergeDriver merges_{workload_, coverage_.merges};
   const std::size_t min_retained_epoch_count_;  // With many, undo chains become indexed.
   const std::size_t maintenance_period_;        // If it is long, reads meet pending maintenance.
-  const bool is_memory_short_;
-  bool removes_splits_ = false;
+  const ModelOptions options_;
   std::deque<LoggedEpoch> log_;
   std::shared_ptr<ReplicatedStorePool> pool_ = std::make_shared<ReplicatedStorePool>();
   std::vector<Replica> replicas_;
   std::string failure_;
 };
 
-TEST(PartitionModelTest, ReadsEqualReferenceGraph) {
+// Few seeds replay a change during a merge, and which ones do depends on the allocator. So up to
+// twice as many seeds run, until there are `min_replay_count` replays.
+Coverage check_seeds(std::uint64_t default_seed_count, bool has_schema_changes,
+                     std::size_t min_replay_count = 0) {
   const char* seed_count_text = std::getenv("GRAPH_TEST_SEEDS");
-  const std::uint64_t seed_count = seed_count_text != nullptr ? std::stoull(seed_count_text) : 36;
+  const std::uint64_t seed_count =
+      seed_count_text != nullptr ? std::stoull(seed_count_text) : default_seed_count;
   const auto first_seed = static_cast<std::uint64_t>(GTEST_FLAG_GET(random_seed));
   Coverage coverage;
-  for (std::uint64_t seed = first_seed; seed < first_seed + seed_count; ++seed) {
-    ASSERT_EQ(ModelCheck(seed, coverage).run_check(), "") << "seed " << seed;
+  for (std::uint64_t seed = first_seed; seed < first_seed + 2 * seed_count; ++seed) {
+    if (seed >= first_seed + seed_count && coverage.merges.replay_count >= min_replay_count) break;
+    EXPECT_EQ(ModelCheck(seed, coverage, {has_schema_changes}).run_check(), "") << "seed " << seed;
   }
+  return coverage;
+}
+
+TEST(PartitionModelTest, ReadsEqualReferenceGraphWithRulesSuppressionsAndSchemaChanges) {
+  const Coverage coverage = check_seeds(20, true);
+  EXPECT_GT(coverage.edge_row_count, 5'000U);
+  EXPECT_GT(coverage.restart_count, 5U);
+  EXPECT_GT(coverage.declined_cursor_count, 0U);
+}
+
+TEST(PartitionModelTest, ReadsEqualReferenceGraph) {
+  constexpr std::size_t kMinReplayCount = 11;
+  const Coverage coverage = check_seeds(36, false, kMinReplayCount);
   EXPECT_GT(coverage.edge_row_count, 10'000U);
   EXPECT_GT(coverage.fragment_row_count, 1'000U);
   EXPECT_GT(coverage.summed_edge_count, 1'000U);
@@ -493,12 +557,16 @@ TEST(PartitionModelTest, ReadsEqualReferenceGraph) {
   EXPECT_GT(coverage.declined_scan_count, 0U);
   EXPECT_GT(coverage.restart_count, 10U);
   EXPECT_GT(coverage.compared_hash_count, 500U);
+  EXPECT_GT(coverage.merges.merge_count, 10U);
+  EXPECT_GT(coverage.merges.copy_count, 1'000U);
+  EXPECT_GE(coverage.merges.replay_count, kMinReplayCount);
 }
 
 TEST(PartitionModelTest, ReadsEqualReferenceGraphWhileMemoryIsShort) {
   Coverage coverage;
   for (std::uint64_t seed = 100; seed < 115; ++seed) {
-    ASSERT_EQ(ModelCheck(seed, coverage, true).run_check(), "") << "seed " << seed;
+    ASSERT_EQ(ModelCheck(seed, coverage, {.is_memory_short = true}).run_check(), "")
+        << "seed " << seed;
   }
 }
 
@@ -506,10 +574,18 @@ TEST(PartitionModelTest, ReadsEqualReferenceGraphIfDeletesUndoSplits) {
   Coverage coverage;
   for (std::uint64_t seed = 200; seed < 230; ++seed) {
     if (seed % 3 == 0) continue;  // One partition.
-    ASSERT_EQ(ModelCheck(seed, coverage, seed % 7 == 0).enable_split_removal().run_check(), "")
-        << "seed " << seed;
+    const ModelOptions options{.is_memory_short = seed % 7 == 0, .removes_splits = true};
+    ASSERT_EQ(ModelCheck(seed, coverage, options).run_check(), "") << "seed " << seed;
   }
   EXPECT_GT(coverage.fragment_row_count, 100U);
+}
+
+TEST(PartitionModelTest, ReadsEqualReferenceGraphWithSchemaChangesSplitRemovalsAndShortMemory) {
+  Coverage coverage;
+  const ModelOptions options{
+      .has_schema_changes = true, .is_memory_short = true, .removes_splits = true};
+  for (std::uint64_t seed = 300; seed < 320; ++seed)
+    ASSERT_EQ(ModelCheck(seed, coverage, options).run_check(), "") << "seed " << seed;
 }
 
 TEST(PartitionModelTest, DetectsSkippedReverseDelete) {

@@ -6,91 +6,13 @@
 
 #include <deque>
 
-#include "graph/test_support.h"
+#include "graph/test_partition.h"
 
-namespace epochgraph::graph_test {
+namespace epochgraph::graph_test::single_partition {
 namespace {
 
 using testing::ElementsAre;
 using testing::IsEmpty;
-
-constexpr std::string_view kSchema = R"({
-  "nodes": {"N": {"id": "int", "props": {"rank": "int"}, "index": ["rank"]}},
-  "edges": {"E": {"endpoints": [["N", "N"]], "id": "int", "props": {"at": "timestamp", "amount": "int"},
-                  "ttl": {"property": "at", "duration": "PT1000S"}}}})";
-constexpr PropertyId kAt(0);
-constexpr PropertyId kAmount(1);
-constexpr TimestampMs kTtlMs = 1'000'000;
-constexpr std::int64_t kHub = 0;
-constexpr std::int64_t kHubDegree = 200'000;
-// Once an epoch has this id, no insert of a smaller one is above EdgeIdHistory's maximum.
-constexpr std::int64_t kLargeEdgeId = 1'000'000'000;
-constexpr WorkBudget kLargeBudget = 1'000'000'000;
-
-class PartitionTest : public testing::Test {
- protected:
-  static NodeReference make_node(std::int64_t id) { return {LabelId(), Scalar::make_int(id)}; }
-  NodeKey make_key(std::int64_t id) const {
-    return catalog_->make_key(LabelId(), Scalar::make_int(id));
-  }
-
-  void upsert_edge(std::int64_t from, std::int64_t to, std::int64_t id, TimestampMs at,
-                   std::optional<std::int64_t> amount = std::nullopt) {
-    Record record{Operation::kUpsertEdge, make_node(from),
-                  make_node(to),          EdgeTypeId(),
-                  Scalar::make_int(id),   {{kAt, Scalar::make_timestamp(at)}}};
-    if (amount) record.properties.push_back({kAmount, Scalar::make_int(*amount)});
-    append_record(record, records_);
-  }
-  void delete_edge(std::int64_t from, std::int64_t to, std::int64_t id) {
-    append_record({Operation::kDeleteEdge, make_node(from), make_node(to), EdgeTypeId(),
-                   Scalar::make_int(id)},
-                  records_);
-  }
-  void delete_node(std::int64_t id) {
-    append_record({Operation::kDeleteNode, make_node(id)}, records_);
-  }
-
-  Epoch commit_epoch() {
-    partition_.apply_epoch(partition_.get_applied_epoch() + 1, ++timestamp_, nullptr, records_);
-    records_.clear();
-    return partition_.get_applied_epoch();
-  }
-  void collect_garbage() {
-    for (int round = 0; round < 3; ++round) {
-      partition_.advance_horizon(commit_epoch());
-      finish_maintenance(partition_);
-    }
-  }
-  // Edge i has the id, the timestamp and the amount i.
-  Epoch create_hub() {
-    for (std::int64_t id = 0; id < kHubDegree; ++id) upsert_edge(1 + id % 5000, kHub, id, id, id);
-    return commit_epoch();
-  }
-
-  EdgeScan make_incoming_scan(std::int64_t node) const {
-    return {make_key(node), {EdgeTypeId(), EdgeDirection::kIncoming, LabelId()}};
-  }
-  // Returns the amounts, with -1 for null, and stores the cost in work_.
-  std::vector<std::int64_t> read_amounts(Epoch epoch, const EdgeScan& scan) {
-    std::vector<std::int64_t> amounts;
-    ScanCursor cursor;
-    WorkBudget budget = kLargeBudget;
-    partition_.get_snapshot(epoch)->scan_edges(scan, cursor, budget, [&](const EdgeView& edge) {
-      amounts.push_back(edge.get_property(kAmount).is_null() ? -1
-                                                             : edge.get_property(kAmount).bits);
-      return true;
-    });
-    work_ = kLargeBudget - budget;
-    return amounts;
-  }
-
-  CatalogPtr catalog_ = std::make_shared<const Catalog>(make_catalog(kSchema, 1));
-  Partition partition_{PartitionId(), catalog_};
-  std::string records_;
-  TimestampMs timestamp_ = 0;
-  WorkBudget work_ = 0;
-};
 
 TEST_F(PartitionTest, OrdersNodeDeleteWithinItsEpoch) {
   upsert_edge(1, 2, 1, 0, 10);
@@ -324,126 +246,6 @@ TEST_F(PartitionTest, CheckpointResumesInsideMergedBlock) {
   EXPECT_EQ((*restored)->get_statistics().half_edge_count, 2 * kEdgeCount / 8);
 }
 
-TEST_F(PartitionTest, DeletesHubInOneStepAndPurgesItIncrementally) {
-  const Epoch old_epoch = create_hub();
-  delete_node(kHub);
-  upsert_edge(1, kHub, 7, 0, 70);
-  partition_.begin_epoch(old_epoch + 1, ++timestamp_, nullptr, records_);
-  ASSERT_TRUE(partition_.apply_step(100));
-  records_.clear();
-  EXPECT_THAT(read_amounts(old_epoch + 1, make_incoming_scan(kHub)), ElementsAre(70));
-  EXPECT_LT(work_, 100);
-  EXPECT_EQ(read_amounts(old_epoch, make_incoming_scan(kHub)).size(), kHubDegree);
-
-  partition_.advance_horizon(commit_epoch());
-  while (partition_.has_maintenance_work()) {
-    const std::uint64_t old_count = partition_.get_statistics().half_edge_count;
-    partition_.run_maintenance_step(1000);
-    ASSERT_LT(old_count - partition_.get_statistics().half_edge_count, 4000U);
-  }
-  EXPECT_EQ(partition_.get_statistics().half_edge_count, 2U);
-}
-
-TEST_F(PartitionTest, SpreadsSweepOverQuarterOfRetention) {
-  constexpr std::uint64_t kRetainedEpochCount = 400;
-  const auto advance_epoch = [&] {
-    const Epoch epoch = commit_epoch();
-    if (epoch.value > kRetainedEpochCount) partition_.advance_horizon(epoch - kRetainedEpochCount);
-    finish_maintenance(partition_);
-  };
-  create_hub();
-  for (std::uint64_t index = 0; index < 2 * kRetainedEpochCount; ++index) advance_epoch();
-  delete_node(kHub);
-  std::uint64_t purging_epoch_count = 0;
-  for (std::uint64_t index = 0; index < 3 * kRetainedEpochCount / 2; ++index) {
-    const std::uint64_t old_count = partition_.get_statistics().half_edge_count;
-    advance_epoch();
-    purging_epoch_count += partition_.get_statistics().half_edge_count < old_count ? 1 : 0;
-  }
-  EXPECT_EQ(partition_.get_statistics().tombstone_count, 0U);
-  EXPECT_GT(purging_epoch_count, kRetainedEpochCount / 16);
-}
-
-TEST_F(PartitionTest, EvacuationKeepsEdgesAndReleasesMemory) {
-  // Short lists and trees, in enough memory for huge pages. The odd targets are deleted.
-  constexpr std::int64_t kEdgeCount = 600'000;
-  constexpr std::int64_t kTargetCount = 400;
-  std::vector<std::vector<std::int64_t>> expected_amounts(kTargetCount);
-  std::int64_t next_id = 0;
-  const auto add_edge = [&](std::int64_t target) {
-    const std::int64_t id = next_id++;
-    upsert_edge(kTargetCount + id % 60'001, target, id, id, id);
-    expected_amounts[target].push_back(id);
-  };
-  while (next_id < kEdgeCount) add_edge(next_id % kTargetCount);
-  commit_epoch();
-  const std::uint64_t loaded_bytes = partition_.get_statistics().graph_bytes;
-  for (std::int64_t target = 1; target < kTargetCount; target += 2) {
-    delete_node(target);
-    expected_amounts[target].clear();
-  }
-  commit_epoch();
-  partition_.advance_horizon(commit_epoch());
-  while (partition_.has_maintenance_work()) {
-    partition_.run_maintenance_step(5000);
-    add_edge(next_id * 2 % kTargetCount);
-    commit_epoch();
-  }
-  const PartitionStatistics statistics = partition_.get_statistics();
-  EXPECT_LT(statistics.graph_bytes + (3 << 20), loaded_bytes);
-  // The reserve for writes, 1 MiB of scattered empty slabs, and partly filled slabs.
-  EXPECT_LT(statistics.graph_bytes, statistics.graph_used_bytes * 17 / 16 + (2 << 20));
-  const Epoch epoch = partition_.get_applied_epoch();
-  for (std::int64_t target = 0; target < kTargetCount; ++target) {
-    ASSERT_EQ(read_amounts(epoch, make_incoming_scan(target)), expected_amounts[target]);
-  }
-  for (std::int64_t id = kTargetCount; id < kTargetCount + 60'001; ++id) {
-    ASSERT_TRUE(partition_.get_snapshot(epoch)->find_node(make_key(id))) << id;
-  }
-}
-
-TEST_F(PartitionTest, GrowingListsReuseMemoryWithoutSweep) {
-  // Each round moves most lists to the next size class, and leaves the others in sparse slabs.
-  constexpr std::int64_t kNodeCount = 40'000;
-  constexpr std::int64_t kRoundCount = 16;
-  std::int64_t edge_count = 0;
-  for (std::int64_t round = 0; round < kRoundCount; ++round) {
-    for (std::int64_t node = 0; node < kNodeCount; ++node) {
-      if (node % kRoundCount < round) continue;
-      upsert_edge(node, node, ++edge_count, 0, (round + 1) << (3 * round));
-    }
-    commit_epoch();
-    finish_maintenance(partition_);
-  }
-  const PartitionStatistics statistics = partition_.get_statistics();
-  // Without compaction, the ratio is above 4.
-  EXPECT_LT(statistics.graph_bytes, 2 * statistics.graph_used_bytes);
-  for (std::int64_t node = 0; node < kNodeCount; ++node) {
-    std::vector<std::int64_t> expected_amounts;
-    for (std::int64_t round = 0; round <= node % kRoundCount; ++round) {
-      expected_amounts.push_back((round + 1) << (3 * round));
-    }
-    ASSERT_EQ(read_amounts(partition_.get_applied_epoch(), make_incoming_scan(node)),
-              expected_amounts);
-  }
-}
-
-TEST_F(PartitionTest, MemoryIsConstantUnderSlidingWindow) {
-  create_hub();
-  collect_garbage();
-  const PartitionStatistics initial = partition_.get_statistics();
-  for (std::int64_t id = 0; id < 3 * kHubDegree; ++id) {
-    delete_edge(1 + id % 5000, kHub, id);
-    upsert_edge(1 + id % 5000, kHub, id + kHubDegree, id + kHubDegree, id);
-    if (id % 50'000 == 0) collect_garbage();
-  }
-  collect_garbage();
-  const PartitionStatistics final = partition_.get_statistics();
-  EXPECT_EQ(final.half_edge_count, initial.half_edge_count);
-  EXPECT_LT(final.graph_used_bytes, initial.graph_used_bytes * 5 / 4);
-  EXPECT_LT(final.version_bytes, 1U << 20);
-}
-
 TEST_F(PartitionTest, IndexScanVisitsOnlyMatchesAndDropsOldValues) {
   const auto set_ranks = [&](std::int64_t offset) {
     for (std::int64_t id = 0; id < 10'000; ++id) {
@@ -501,4 +303,4 @@ TEST_F(PartitionTest, DigestDependsOnStoredState) {
 }
 
 }  // namespace
-}  // namespace epochgraph::graph_test
+}  // namespace epochgraph::graph_test::single_partition

@@ -7,6 +7,7 @@
 #include <span>
 #include <vector>
 
+#include "base/codec.h"
 #include "base/work_budget.h"
 #include "model/node_key.h"
 #include "model/scalar.h"
@@ -82,6 +83,8 @@ struct EdgeScan {
   EdgeBatch* batch = nullptr;
   // Visits the edges from the last to the first. The filters may be narrowed between calls.
   bool is_descending = false;
+  // Also visits the rows that the owner of Catalog::merging_node has collected so far.
+  bool includes_merge_copies = false;
 };
 
 // Nodes that a label scan may skip: it can still visit some of them.
@@ -100,18 +103,23 @@ enum class IndexOrder : std::uint8_t { kAny, kAscending, kDescending };
 
 // The position of a scan, as a key. It stays exact while later epochs are applied and maintenance
 // runs. A default cursor is at the start; resume with the same epoch and parameters. It is valid on
-// every replica of the partition, subject to Snapshot::can_scan_index.
+// every replica of the partition, subject to Snapshot::can_scan_index and can_resume_edge_scan.
 struct ScanCursor {
   enum class State : std::uint8_t { kStart, kInTable, kInIndex, kDone };
 
   State state = State::kStart;
   std::array<std::uint64_t, 4> position{};
+  std::uint64_t edge_order = 0;  // See EdgeOrderHistory.
 
   bool is_done() const { return state == State::kDone; }
   // After a visitor has suspended scan_nodes or scan_edges, these make the scan resume with the
   // same element.
   void revisit_node() { --position[1]; }
   void revisit_edge() { --position[2]; }
+
+  // `edge_order` is encoded only if it is not 0, which requires cluster version 4.
+  void encode(ByteWriter& writer) const;
+  void decode(ByteReader& reader);
 };
 
 }  // namespace epochgraph

@@ -4,7 +4,9 @@
 #include <vector>
 
 #include "graph/adjacency/edge_scanner.h"
+#include "graph/adjacency/window_neighbors.h"
 #include "graph/apply/prefetcher.h"
+#include "graph/neighbor_count.h"
 #include "graph/nodes/node_prefilter.h"
 #include "graph/store.h"
 
@@ -32,11 +34,12 @@ NodeRole get_edge_role(const Store& store, const NodeKey& key) {
   return store.is_owner(key) ? NodeRole::kOwned : NodeRole::kFragment;
 }
 
-// Null unless the index is complete at the epoch.
+// Null unless the index is complete at the epoch, and lasts as long as the epoch is retained.
 const PropertyIndex* find_ready_index(const Store& store, const EpochState& state, LabelId label,
                                       PropertyId property) {
   const auto index = store.indexes.find({label, property});
-  const bool is_ready = index != store.indexes.end() && index->second.ready_position < state.end;
+  const bool is_ready = index != store.indexes.end() && index->second.ready_position < state.end &&
+                        index->second.drop_position >= state.end;
   return is_ready ? &index->second : nullptr;
 }
 
@@ -69,7 +72,10 @@ Scalar NodeView::get_id() const {
 }
 
 Scalar NodeView::get_property(PropertyId property) const {
-  return store_->get_property(*record_, property, *state_);
+  if (record_->undo.head >= state_->end) return store_->get_property(*record_, property, *state_);
+  if (property.value < first_unread_id_) unread_properties_ = record_->get_properties();
+  first_unread_id_ = property.value;
+  return seek_property(unread_properties_, property);
 }
 
 NodeKey EdgeView::get_neighbor() const { return row_.get_key().get_neighbor(row_.neighbor_label); }
@@ -96,6 +102,19 @@ NodeView Snapshot::find_node(const NodeKey& key) const {
 
 Scalar Snapshot::get_replicated_property(const NodeKey& key, PropertyId property) const {
   return store_->replicated.get_store()->get_value(key, property, state_->epoch);
+}
+
+std::size_t Snapshot::prefetch_replicated_property(const EdgeView& edge,
+                                                   PropertyId property) const {
+  const EdgeRowView& row = edge.get_row();
+  std::array<std::uint64_t, kPrefetchBatchSize> key_lows;
+  const std::size_t count = std::min(row.next_indexes.size(), key_lows.size());
+  if (count < 2) return 0;
+  for (std::size_t index = 0; index < count; ++index)
+    key_lows[index] = row.block->get_neighbor_low(row.next_indexes[index]);
+  store_->replicated.get_store()->prefetch_values({row.neighbor_label, property},
+                                                  std::span(key_lows).first(count), state_->epoch);
+  return count;
 }
 
 void Snapshot::count_neighbor_read(const NodeKey& key, PropertyId property) const {
@@ -152,7 +171,10 @@ void Snapshot::scan_index(LabelId label, const PropertyFilter& filter, ScanCurso
        is_table_scan_faster(table, *index, filter, budget))) {
     const NodePrefilter prefilter{{filter}};
     const auto visit_match = [&](const NodeView& node) {
-      return !is_in_range(node.get_property(filter.property), filter.range) || visitor(node);
+      // The prefilter is exact for a node that has not changed since the epoch.
+      const bool is_match = node.record_->undo.head < state_->end ||
+                            is_in_range(node.get_property(filter.property), filter.range);
+      return !is_match || visitor(node);
     };
     return scan_nodes(label, cursor, budget, visit_match, nullptr, &prefilter);
   }
@@ -191,20 +213,38 @@ bool Snapshot::can_scan_edges(const NodeKey& key) const {
   return !state_->catalog->is_split(key) || store_->is_fragment_ready(key, state_->end);
 }
 
+bool Snapshot::can_resume_edge_scan(EdgeTypeId edge_type, const ScanCursor& cursor) const {
+  return cursor.state != ScanCursor::State::kInTable ||
+         cursor.edge_order == store_->get_edge_order(edge_type, *state_);
+}
+
+bool Snapshot::has_stable_edge_order(EdgeTypeId edge_type) const {
+  return store_->get_edge_order(edge_type, *state_) <= EdgeOrderHistory::kPurgedOrder;
+}
+
 inline const NodeRecord* Snapshot::find_edge_record(const EdgeScan& scan) const {
-  const NodeRole role = get_edge_role(*store_, scan.node);
-  const NodeRecord* record = nullptr;
-  if (role == NodeRole::kOwned || state_->catalog->is_split(scan.node)) {
-    GRAPH_CHECK(role == NodeRole::kOwned || can_scan_edges(scan.node),
-                "fragment of partition {} is not ready at epoch {}", store_->id, state_->epoch);
-    record = store_->find_node(role, scan.node, *state_);
-  }
-  return record;
+  NodeRole role = get_edge_role(*store_, scan.node);
+  const Catalog& catalog = *state_->catalog;
+  if (catalog.split_nodes.empty() || !catalog.is_split(scan.node))
+    return role == NodeRole::kOwned ? store_->find_node(role, scan.node, *state_) : nullptr;
+  const bool is_built = store_->hubs.is_fragment_built(scan.node, state_->end);
+  GRAPH_CHECK(role == NodeRole::kOwned || is_built,
+              "fragment of partition {} is not ready at epoch {}", store_->id, state_->epoch);
+  // The owner's fragment lacks the edges to other split nodes that are placed here.
+  if (is_built && !catalog.split_nodes.has_label(scan.list.neighbor_label))
+    role = NodeRole::kFragment;
+  return store_->find_node(role, scan.node, *state_);
 }
 
 void Snapshot::scan_edges(const EdgeScan& scan, ScanCursor& cursor, WorkBudget& budget,
                           EdgeVisitor visitor) const {
   if (cursor.is_done()) return;
+  if (!can_resume_edge_scan(scan.list.edge_type, cursor)) [[unlikely]] {
+    throw_error(ErrorCode::kUnavailable,
+                "partition {} is purging a dropped time property, so only the replica that began "
+                "the scan can resume it",
+                store_->id);
+  }
   charge_work(budget, kNodeCost);
   const NodeRecord* record = find_edge_record(scan);
   EdgeKey position = scan.is_descending ? kMaxEdgeKey : kMinEdgeKey;
@@ -214,34 +254,51 @@ void Snapshot::scan_edges(const EdgeScan& scan, ScanCursor& cursor, WorkBudget& 
       list == nullptr ||
       EdgeScanner(*store_, *state_, *record, scan).scan_tree(list->tree, position, budget, visitor);
   cursor = {is_done ? ScanCursor::State::kDone : ScanCursor::State::kInTable,
-            std::bit_cast<CursorWords>(position)};
+            std::bit_cast<CursorWords>(position),
+            store_->get_edge_order(scan.list.edge_type, *state_)};
+}
+
+void Snapshot::advance_neighbor_count(const EdgeScan& scan, std::size_t max_edge_count,
+                                      NeighborCount& count, WorkBudget& budget) const {
+  using enum NeighborCount::Phase;
+  constexpr WorkBudget kMaxStepBudget = 1000;
+  charge_work(budget, kNodeCost);
+  const NodeRecord* record = find_edge_record(scan);
+  const AdjacencyList* list = record != nullptr ? record->find_list(scan.list) : nullptr;
+  const EdgeScan ascending{scan.node, scan.list, scan.neighbor, scan.edge_id, scan.filters};
+  if (list == nullptr) count.phase = kCounting;
+  if (count.phase == kStart) {
+    count.result = count_window_neighbors(*store_, *state_, *record, ascending, list->tree, budget);
+    count.phase = count.result ? kDone : kScanning;
+  }
+  while (count.phase == kScanning) {
+    EdgeScanner scanner(*store_, *state_, *record, ascending);
+    scanner.set_neighbor_counter(count.counter);
+    const WorkBudget initial_budget = std::clamp<WorkBudget>(budget, 1, kMaxStepBudget);
+    WorkBudget step_budget = initial_budget;
+    const auto add_edge = [&](const EdgeView& edge) {
+      count.counter.add_row(edge.get_row().get_key());
+      return true;
+    };
+    if (scanner.scan_tree(list->tree, count.position, step_budget, add_edge))
+      count.phase = kCounting;
+    budget -= initial_budget - step_budget;
+    if (count.counter.get_row_count() > max_edge_count) count.phase = kDone;
+    if (budget <= 0) return;
+  }
+  if (count.phase != kCounting) return;
+  count.result = count.counter.count_distinct(budget);
+  if (count.result) count.phase = kDone;
 }
 
 std::optional<std::uint64_t> Snapshot::count_neighbors(const EdgeScan& scan,
                                                        std::size_t max_edge_count,
-                                                       WorkBudget& budget,
-                                                       WorkBudget max_work) const {
-  constexpr WorkBudget kStepBudget = 1000;
-  charge_work(budget, kNodeCost);
-  const NodeRecord* record = find_edge_record(scan);
-  const AdjacencyList* list = record != nullptr ? record->find_list(scan.list) : nullptr;
-  if (list == nullptr) return 0;
-  const EdgeScan ascending{scan.node, scan.list, scan.neighbor, scan.edge_id, scan.filters};
-  NeighborCounter counter;
-  EdgeKey position = kMinEdgeKey;
-  for (bool is_done = false; !is_done;) {
-    EdgeScanner scanner(*store_, *state_, *record, ascending);
-    scanner.set_neighbor_counter(counter);
-    WorkBudget step_budget = kStepBudget;
-    is_done = scanner.scan_tree(list->tree, position, step_budget, [&](const EdgeView& edge) {
-      counter.add_row(edge.get_row().get_key());
-      return true;
-    });
-    budget -= kStepBudget - step_budget;
-    max_work -= kStepBudget - step_budget;
-    if (counter.get_row_count() > max_edge_count || (max_work < 0 && !is_done)) return std::nullopt;
-  }
-  return counter.count_distinct(budget);
+                                                       WorkBudget& budget) const {
+  NeighborCount count;
+  WorkBudget remaining_work = kUnlimitedWork;
+  advance_neighbor_count(scan, max_edge_count, count, remaining_work);
+  budget -= kUnlimitedWork - remaining_work;
+  return count.result;
 }
 
 std::uint64_t Snapshot::estimate_degree(const NodeKey& key, const AdjacencyKey& list) const {

@@ -24,7 +24,9 @@ class NodeRecord;
 struct Store;
 }  // namespace graph_internal
 
+struct NeighborCount;
 class Snapshot;
+struct Suppression;
 
 struct PrefetchKey {
   const Snapshot* snapshot = nullptr;
@@ -41,6 +43,7 @@ class NodeView {
   explicit operator bool() const { return record_ != nullptr; }
   const NodeKey& get_key() const;
   Scalar get_id() const;
+  // Calls with increasing `property` decode the record once in total.
   Scalar get_property(PropertyId property) const;
 
  private:
@@ -52,6 +55,9 @@ class NodeView {
   const graph_internal::Store* store_ = nullptr;
   const graph_internal::EpochState* state_ = nullptr;
   const graph_internal::NodeRecord* record_ = nullptr;
+  // The latest values of the properties from `first_unread_id_`.
+  mutable std::string_view unread_properties_;
+  mutable std::uint32_t first_unread_id_ = ~std::uint32_t{0};
 };
 
 // Decodes each field on demand.
@@ -80,6 +86,7 @@ class Snapshot {
   Snapshot(const graph_internal::Store& store, const graph_internal::EpochState& state)
       : store_(&store), state_(&state) {}
 
+  PartitionId get_partition_id() const;
   Epoch get_epoch() const;
   TimestampMs get_timestamp() const;
   const CatalogPtr& get_catalog() const;
@@ -93,6 +100,12 @@ class Snapshot {
   NodeView find_node(const NodeKey& key) const;
   // Reads a property in Catalog::replicated_properties of any node. Null if there is no such node.
   Scalar get_replicated_property(const NodeKey& key, PropertyId property) const;
+  // One shard of the unexpired deadlines of the nodes of all partitions, in no specified order.
+  static constexpr std::size_t kSuppressionShardCount = 512;
+  std::vector<Suppression> read_suppressions(LabelId label, std::size_t shard_index) const;
+  // Prefetches that property of the neighbors of `edge` and of the next edges of its scan.
+  // Returns the number of those edges.
+  std::size_t prefetch_replicated_property(const EdgeView& edge, PropertyId property) const;
   // Adds a read of any property to IndexStatistics::read_count.
   void count_neighbor_read(const NodeKey& key, PropertyId property) const;
 
@@ -116,18 +129,24 @@ class Snapshot {
   // False if `key` is split at this epoch and this replica had not built its fragment by then.
   // The caller must then decline the read, so that another replica serves it.
   bool can_scan_edges(const NodeKey& key) const;
+  // False if `cursor` is from a replica that orders the edges of `edge_type` differently.
+  bool can_resume_edge_scan(EdgeTypeId edge_type, const ScanCursor& cursor) const;
+  // False while this replica reorders them, when a cursor is valid only at its own epoch.
+  bool has_stable_edge_order(EdgeTypeId edge_type) const;
   // Visits the edges of a node that this partition owns, or this partition's fragment of a split
-  // node. A node that does not exist has no edges. Requires can_scan_edges(scan.node).
+  // node. A node that does not exist has no edges. Requires can_scan_edges(scan.node). Throws
+  // kUnavailable unless can_resume_edge_scan, so that another replica serves the read.
   void scan_edges(const EdgeScan& scan, ScanCursor& cursor, WorkBudget& budget,
                   EdgeVisitor visitor) const;
 
-  // The number of distinct neighbors of the edges that scan_edges would visit. It cannot be
-  // suspended, so it may overdraw `budget`, and returns nullopt if more than `max_edge_count` edges
-  // match or the scan needs more than `max_work`. The fragments of a split node have disjoint
-  // neighbors. Ignores scan.batch.
+  // Counts the distinct neighbors of the edges that scan_edges would visit, until count.is_done()
+  // or `budget` is not positive. It fails if it would have to read more than `max_edge_count`
+  // edges. The fragments of a split node have disjoint neighbors. Ignores scan.batch.
+  void advance_neighbor_count(const EdgeScan& scan, std::size_t max_edge_count,
+                              NeighborCount& count, WorkBudget& budget) const;
+  // All steps of advance_neighbor_count, so it may overdraw `budget`.
   std::optional<std::uint64_t> count_neighbors(const EdgeScan& scan, std::size_t max_edge_count,
-                                               WorkBudget& budget,
-                                               WorkBudget max_work = kUnlimitedWork) const;
+                                               WorkBudget& budget) const;
 
   // A constant-time estimate, from the latest state and including entries that await their purge.
   std::uint64_t estimate_degree(const NodeKey& key, const AdjacencyKey& list) const;

@@ -9,6 +9,16 @@ bool has_expired_text(const Store& store) {
   return !store.retired_texts.empty() && store.retired_texts.front().end <= store.log.get_start();
 }
 
+std::size_t count_dropped_properties(const Schema& schema) {
+  std::size_t count = 0;
+  const auto add_count = [&](const auto& owner) {
+    count += std::ranges::count(owner.properties, true, &PropertyDefinition::is_dropped);
+  };
+  std::ranges::for_each(schema.labels, add_count);
+  std::ranges::for_each(schema.edge_types, add_count);
+  return count;
+}
+
 }  // namespace
 
 Store::Store(PartitionId partition_id, const EpochState& first_epoch)
@@ -27,6 +37,12 @@ void Store::adopt_catalog(CatalogPtr next) {
     layouts[type].text_coder = &text_coders[type];
   }
   edge_ids.resize(layouts.size());
+  for (EdgeTypeId type; type.value < layouts.size(); ++type) {
+    if (!has_dropped_time(schema.get_edge_type(type))) continue;
+    has_dropped_times = true;
+    // A checkpoint may have been written during the purge.
+    if (!previous) edge_orders.begin_purge(type, log.advance_clock());
+  }
   for (std::vector<NodeTable>& role_tables : tables) {
     role_tables.resize(schema.labels.size(), NodeTable(arena, catalog->id_hash_key));
   }
@@ -43,38 +59,44 @@ void Store::adopt_catalog(CatalogPtr next) {
       }
     }
   }
-  for (const SplitNode& node : catalog->split_nodes) {
-    if (!is_owner(node.key) && fragment_ready_positions.try_emplace(node.key, kNever).second)
-      unbuilt_fragments[node.key] = node.prepare_epoch;
+  dropped_indexes.clear();
+  for (auto& [target, index] : indexes) {
+    const bool is_declared =
+        schema.get_label(target.first).properties[target.second.value].is_indexed;
+    index.drop_position = is_declared ? kNever : std::min(index.drop_position, log.advance_clock());
+    if (!is_declared) dropped_indexes.insert(target);
   }
-  if (previous == nullptr) return;
-  while (!retired_fragments.empty() && retired_fragments.front().end < epochs.front().end)
-    retired_fragments.pop_front();
-  // A split that is abandoned before its cutover, or undone by the node's delete.
-  for (const SplitNode& node : previous->split_nodes) {
-    if (catalog->find_split_node(node.key) != nullptr) continue;
-    if (node.cutover_epoch != Epoch() && !is_owner(node.key)) {
-      retired_fragments.push_back(
-          {node.key, fragment_ready_positions.at(node.key), epochs.back().end});
-    }
-    fragment_ready_positions.erase(node.key);
-    unbuilt_fragments.erase(node.key);
-    if (NodeRecord* record = find_live_node(NodeRole::kFragment, node.key))
+  // A checkpoint may have values that its writer had not purged yet.
+  if (count_dropped_properties(schema) >
+      (previous ? count_dropped_properties(previous->schema) : 0))
+    property_drops.push_back(log.advance_clock());
+  for (const NodeKey& key : hubs.adopt_catalog(previous.get(), *catalog, id, log)) {
+    if (NodeRecord* record = find_live_node(NodeRole::kFragment, key))
       end_incarnation(NodeRole::kFragment, record, log.advance_clock());
   }
 }
 
+std::uint64_t Store::find_edge_order(EdgeTypeId edge_type, const EpochState& state) const {
+  const std::vector<EdgeTypeDefinition>& types = state.catalog->schema.edge_types;
+  if (edge_type.value >= types.size() || !has_dropped_time(types[edge_type.value]))
+    return EdgeOrderHistory::kTimeOrder;
+  return edge_ids[edge_type.value].may_have_timed_keys()
+             ? edge_orders.find_order(edge_type, state.end)
+             : EdgeOrderHistory::kPurgedOrder;
+}
+
 void Store::visit_properties(const NodeRecord& record, const EpochState& state, WorkBudget& budget,
                              absl::FunctionRef<void(const PropertyUpdate&)> visitor) const {
+  const auto& definitions = state.catalog->schema.get_label(record.key.label).properties;
   if (record.undo.head < state.end) {
     for (ByteReader reader(record.get_properties()); !reader.is_at_end(); charge_work(budget, 1)) {
-      visitor(read_property(reader));
+      const PropertyUpdate stored = read_property(reader);
+      if (!definitions[stored.property.value].is_dropped) visitor(stored);
     }
     return;
   }
-  const LabelId label = record.key.label;
-  const std::size_t count = state.catalog->schema.get_label(label).properties.size();
-  for (PropertyId property; property.value < count; ++property) {
+  for (PropertyId property; property.value < definitions.size(); ++property) {
+    if (definitions[property.value].is_dropped) continue;
     charge_work(budget, 3);
     const Scalar value = get_property(record, property, state);
     if (!value.is_null()) visitor({property, value});
@@ -122,14 +144,6 @@ bool Store::is_split_undone(const NodeKey& key) const {
   return split == nullptr || *split != *old_split;
 }
 
-bool Store::is_fragment_ready(const NodeKey& key, UndoPosition end) const {
-  for (const RetiredFragment& retired : retired_fragments) {
-    if (retired.key == key && end <= retired.end) return retired.ready_position < end;
-  }
-  const auto found = fragment_ready_positions.find(key);
-  return found != fragment_ready_positions.end() ? found->second < end : is_owner(key);
-}
-
 void Store::discard_indexes() {
   for (auto& [target, index] : indexes) {
     if (index.estimate_bytes() == 0) continue;
@@ -170,6 +184,16 @@ void Store::request_sweep() {
   first_sweep_request = std::min(first_sweep_request, last_sweep_request);
 }
 
+std::optional<CellFilter> Store::make_ttl_filter(EdgeTypeId edge_type, const Catalog& version,
+                                                 TimestampMs timestamp) const {
+  if (edge_type.value >= version.schema.edge_types.size()) return std::nullopt;
+  const std::optional<TtlDefinition>& ttl = version.schema.get_edge_type(edge_type).ttl;
+  if (!ttl) return std::nullopt;
+  return CellFilter{layouts[edge_type.value].get_column(ttl->property),
+                    {timestamp - ttl->duration_ms + 1, kMaxCell},
+                    true};
+}
+
 void Store::record_expiry(const RowLayout& layout, std::int64_t ttl_cell) {
   TimestampMs expiry = 0;
   if (!__builtin_add_overflow(ttl_cell, layout.ttl->duration_ms, &expiry)) {
@@ -182,6 +206,10 @@ const NodeWalker::Item* NodeWalker::peek_item(WorkBudget& budget) {
     if (label_.value == store_->catalog->schema.labels.size()) {
       roles_ = roles_.subspan(1);
       label_ = LabelId();
+      continue;
+    }
+    if (skipped_labels_[label_.value]) {
+      ++label_;
       continue;
     }
     const bool has_more =
@@ -202,7 +230,10 @@ const NodeWalker::Item* NodeWalker::peek_item(WorkBudget& budget) {
   if (items_.size() > kPrefetchDistance) {
     const Item& item = items_[items_.size() - 1 - kPrefetchDistance];
     if (const NodeRecord* record = store_->find_live_node(item.role, item.key)) {
-      for (const AdjacencyList& list : record->get_lists()) list.tree.prefetch_root();
+      for (const AdjacencyList& list : record->get_lists()) {
+        if (!skipped_neighbor_labels_[list.get_key().neighbor_label.value])
+          list.tree.prefetch_root();
+      }
     }
   }
   return &items_.back();

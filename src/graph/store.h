@@ -5,6 +5,7 @@
 #include <absl/functional/function_ref.h>
 
 #include <array>
+#include <bitset>
 #include <cstdint>
 #include <deque>
 #include <map>
@@ -19,6 +20,8 @@
 #include "graph/adjacency/edge_row.h"
 #include "graph/adjacency/list_index.h"
 #include "graph/apply/record_digest.h"
+#include "graph/hubs/hub_table.h"
+#include "graph/maintenance/edge_order_history.h"
 #include "graph/memory/arena.h"
 #include "graph/memory/undo_log.h"
 #include "graph/nodes/node_history.h"
@@ -42,7 +45,7 @@ struct EpochState {
 enum class NodeRole : std::uint8_t {
   kOwned,
   kRemote,    // Only in checkpoints of version 1: the replicated properties of another's node.
-  kFragment,  // The edges between another partition's split node and nodes that are owned here.
+  kFragment,  // The edges between a split node and the nodes that are owned here; see HubTable.
 };
 inline constexpr std::array kNodeRoles{NodeRole::kOwned, NodeRole::kFragment};
 
@@ -52,13 +55,6 @@ constexpr std::size_t get_role_index(NodeRole role) { return role == NodeRole::k
 struct RetiredText {
   UndoPosition end;  // Only undo records before this position refer to the string.
   std::int64_t cell_value;
-};
-
-// The fragment of a node whose split has been undone, for the epochs before that.
-struct RetiredFragment {
-  NodeKey key;
-  UndoPosition ready_position;
-  UndoPosition end;  // No epoch that ends after it has this split.
 };
 
 struct Store {
@@ -88,7 +84,8 @@ struct Store {
                       const EpochState& state) const {
     return node_history.get_property(log, record, property, state.end);
   }
-  // Visits the non-null properties that a read of `record` at the epoch can see, in their order.
+  // Visits the non-null properties that a read of `record` at the epoch can see, in their order,
+  // and the versions of latest_by.
   void visit_properties(const NodeRecord& record, const EpochState& state, WorkBudget& budget,
                         absl::FunctionRef<void(const PropertyUpdate&)> visitor) const;
   // Includes deleted nodes that await their purge.
@@ -106,10 +103,13 @@ struct Store {
   }
   // True if `key` is split at the horizon, and that split has been undone since.
   bool is_split_undone(const NodeKey& key) const;
-  bool is_fragment_ready(const NodeKey& key, UndoPosition end) const;
-  void mark_fragment_ready(const NodeKey& key, UndoPosition position) {
-    fragment_ready_positions.at(key) = position;
-    unbuilt_fragments.erase(key);
+  // is_placed_here for the newest catalog, but also true for the halves that a merge collects here.
+  bool is_maintained_here(const NodeKey& node, const NodeKey& neighbor) const {
+    return is_owner(node) && (catalog->split_nodes.empty() || catalog->merging_node == node ||
+                              is_placed_here(*catalog, node, neighbor));
+  }
+  bool is_fragment_ready(const NodeKey& key, UndoPosition end) const {
+    return is_owner(key) || hubs.is_fragment_built(key, end);
   }
 
   // Frees the entries of all indexes, which the Builder then builds again. No read may use them.
@@ -124,6 +124,11 @@ struct Store {
   void record_edge_id(EdgeTypeId edge_type, std::int64_t id) {
     edge_ids[edge_type.value].record_id(id, epochs.back().end, log);
   }
+  // Two replicas with the same result order the rows of `edge_type` equally at the epoch.
+  std::uint64_t get_edge_order(EdgeTypeId edge_type, const EpochState& state) const {
+    return has_dropped_times ? find_edge_order(edge_type, state) : EdgeOrderHistory::kTimeOrder;
+  }
+  std::uint64_t find_edge_order(EdgeTypeId edge_type, const EpochState& state) const;
   // Frees a text cell once the horizon has passed all undo records that may refer to it.
   void retire_text(const Cell& cell) { retired_texts.push_back({log.get_end(), cell.value}); }
   // Versions are undo records, their index entries, and retired strings.
@@ -131,10 +136,20 @@ struct Store {
   void free_expired_versions(WorkBudget& budget);
   // Notes a change that may leave garbage once the horizon has passed it.
   void request_sweep();
+  // Accepts the rows that have not expired at the epoch of `state`. Nullopt if it has no TTL.
+  std::optional<CellFilter> make_ttl_filter(EdgeTypeId edge_type, const EpochState& state) const {
+    if (state.catalog != catalog)
+      return make_ttl_filter(edge_type, *state.catalog, state.timestamp);
+    const RowLayout& layout = layouts[edge_type.value];
+    return layout.ttl ? std::optional(layout.make_ttl_filter(state.timestamp)) : std::nullopt;
+  }
+  std::optional<CellFilter> make_ttl_filter(EdgeTypeId edge_type, const Catalog& version,
+                                            TimestampMs timestamp) const;
   // Records the smallest non-null TTL cell of some rows.
   void record_expiry(const RowLayout& layout, std::int64_t ttl_cell);
 
   const PartitionId id;
+  bool has_dropped_times = false;  // has_dropped_time has been true for an edge type.
   Arena arena;
   UndoLog log;
   NodeHistory node_history;
@@ -148,15 +163,16 @@ struct Store {
   std::array<std::vector<NodeTable>, kNodeRoles.size()> tables;  // By role index and LabelId.
   std::map<std::pair<LabelId, PropertyId>, PropertyIndex> indexes;
   std::set<std::pair<LabelId, PropertyId>> unbuilt_indexes;  // Their ready_position is kNever.
+  std::set<std::pair<LabelId, PropertyId>> dropped_indexes;  // Their drop_position is not kNever.
   UndoPosition first_index_retirement = kNever;              // A lower bound over all indexes.
-  // For each of Catalog::split_nodes that is owned elsewhere; kNever while it is being built.
-  absl::flat_hash_map<NodeKey, UndoPosition> fragment_ready_positions;
-  std::map<NodeKey, Epoch> unbuilt_fragments;     // Those that are being built, with prepare_epoch.
-  std::deque<RetiredFragment> retired_fragments;  // By increasing `end`.
+  HubTable hubs;
   ReplicatedView replicated;
   TombstoneSet tombstones;
   ListIndexSet list_indexes;
   std::uint64_t row_count = 0;
+  // The increasing positions of the catalogs that dropped properties whose values may remain.
+  std::vector<UndoPosition> property_drops;
+  EdgeOrderHistory edge_orders;
 
   UndoPosition first_sweep_request = kNever;
   UndoPosition last_sweep_request = kBeforeAll;
@@ -172,6 +188,7 @@ struct NodeHashRange {
 // Enumerates node keys across updates. It yields every key that stays in its table throughout.
 class NodeWalker {
  public:
+  using LabelSet = std::bitset<kMaxLabelCount>;
   struct Item {
     NodeRole role;
     NodeKey key;
@@ -181,6 +198,12 @@ class NodeWalker {
   NodeWalker(const Store& store, std::span<const NodeRole> roles, NodeHashRange range = {})
       : store_(&store), roles_(roles), range_(range), position_{range.first} {}
 
+  // Skips the nodes of other labels, and prefetches only the lists of `neighbor_labels`.
+  void select_labels(const LabelSet& node_labels, const LabelSet& neighbor_labels) {
+    skipped_labels_ = ~node_labels;
+    skipped_neighbor_labels_ = ~neighbor_labels;
+  }
+
   // Null at the end. The same item is returned until pop_item.
   const Item* peek_item(WorkBudget& budget);
   void pop_item() { items_.pop_back(); }
@@ -189,6 +212,8 @@ class NodeWalker {
   const Store* store_;
   std::span<const NodeRole> roles_;
   NodeHashRange range_;
+  LabelSet skipped_labels_;
+  LabelSet skipped_neighbor_labels_;
   LabelId label_;
   NodeTable::Position position_;
   std::vector<NodeTable::Entry> entries_;

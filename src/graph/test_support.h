@@ -74,6 +74,31 @@ inline bool matches_range(const Scalar& value, const ValueRange& range) {
   return range.includes_upper ? order <= 0 : order < 0;
 }
 
+// Orders the values of one type as merge rules do. NaN, which no event can carry, is greatest.
+using ValueRank = std::tuple<bool, double, std::int64_t, std::string_view>;
+
+inline ValueRank rank_value(const Scalar& value) {
+  if (value.type != ScalarType::kFloat) return {!value.is_null(), 0, value.bits, value.text};
+  if (std::isnan(value.get_float())) return {true, HUGE_VAL, 2, ""};
+  return {true, value.get_float(), std::signbit(value.get_float()) ? 0 : 1, ""};
+}
+
+// A missing version equals the lowest value of its type.
+inline ValueRank rank_version(const Scalar& version) {
+  const std::array lowest_values{Scalar::make_int(INT64_MIN), Scalar::make_float(-HUGE_VAL),
+                                 Scalar::make_bool(false), Scalar::make_string("")};
+  return rank_value(std::ranges::count(lowest_values, version) > 0 ? Scalar() : version);
+}
+
+inline Scalar combine_values(MergeRule rule, Scalar stored, const Scalar& value) {
+  if (rule == MergeRule::kNone || stored.is_null()) return value;
+  if (value.is_null()) return stored;
+  if (rule != MergeRule::kSum)
+    return (rank_value(value) < rank_value(stored)) == (rule == MergeRule::kMin) ? value : stored;
+  __builtin_add_overflow(stored.bits, value.bits, &stored.bits);
+  return stored;
+}
+
 // Ownership: the strings of the applied records outlive the graph.
 struct ReferenceGraph {
   struct Element {
@@ -81,13 +106,37 @@ struct ReferenceGraph {
       const auto found = properties.find(property);
       return found == properties.end() ? Scalar{} : found->second;
     }
-    void merge_properties(const Record& record) {
-      for (const PropertyUpdate& update : record.properties)
-        properties[update.property] = update.value;
+    void merge_properties(const Record& record, const Schema& schema) {
+      const auto& definitions = get_property_definitions(record, schema);
+      for (const auto& [property, value] : record.properties) {
+        const PropertyDefinition& definition = definitions[property.value];
+        if (definition.is_dropped) continue;
+        Scalar& stored = properties[property];
+        if (definition.merge_rule != MergeRule::kLatestBy) {
+          stored = combine_values(definition.merge_rule, stored, value);
+          continue;
+        }
+        const Scalar* order = find_update(record.properties, definition.order_property);
+        const ValueRank version = rank_version(order != nullptr ? *order : Scalar());
+        if (versions.contains(property) && std::pair(version, rank_value(value)) <
+                                               std::pair(versions[property], rank_value(stored))) {
+          continue;
+        }
+        stored = value;
+        versions[property] = version;
+      }
+    }
+    void adopt_definitions(const std::vector<PropertyDefinition>& definitions) {
+      for (const auto& [property, value] : properties) {
+        const PropertyDefinition& definition = definitions[property.value];
+        if (definition.merge_rule == MergeRule::kLatestBy && !value.is_null())
+          versions.try_emplace(property, rank_version(get_property(definition.order_property)));
+      }
     }
 
     Scalar id;
     std::map<PropertyId, Scalar> properties;
+    std::map<PropertyId, ValueRank> versions;  // Of latest_by properties.
   };
   struct EdgeIdentity {
     EdgeTypeId type;
@@ -106,13 +155,30 @@ struct ReferenceGraph {
     });
   }
 
+  void change_catalog(const Catalog& previous, const Catalog& next, TimestampMs timestamp) {
+    expire_edges(previous, timestamp);
+    const Schema& schema = next.schema;
+    std::erase_if(edges, [&](const auto& entry) {
+      return schema.get_edge_type(entry.first.type).is_dropped;
+    });
+    for (auto& [key, node] : nodes) node.adopt_definitions(schema.get_label(key.label).properties);
+    for (auto& [identity, edge] : edges)
+      edge.adopt_definitions(schema.get_edge_type(identity.type).properties);
+  }
+
   void apply_record(const Record& record, const Catalog& catalog, TimestampMs timestamp) {
     const NodeKey key = catalog.make_key(record.node.label, record.node.id);
+    const auto is_suppressed = [&](const NodeKey& node) {
+      return deadlines.contains(node) && timestamp < deadlines[node];
+    };
     if (record.operation == Operation::kUpsertNode) {
+      if (is_suppressed(key)) return;
       nodes[key].id = record.node.id;
-      nodes[key].merge_properties(record);
+      nodes[key].merge_properties(record, catalog.schema);
     } else if (record.operation == Operation::kDeleteNode) {
       nodes.erase(key);
+      for (const PropertyUpdate& duration : record.properties)
+        deadlines[key] = std::max(deadlines[key], timestamp + duration.value.bits);
       std::erase_if(edges, [&](const auto& entry) {
         return entry.first.from == key || entry.first.to == key;
       });
@@ -124,11 +190,13 @@ struct ReferenceGraph {
         edges.erase(identity);
         return;
       }
+      if (is_suppressed(key) || is_suppressed(to)) return;
       nodes[key].id = record.node.id;
       nodes[to].id = record.target.id;
+      if (catalog.schema.get_edge_type(record.edge_type).is_dropped) return;
       Element& edge = edges[identity];
       edge.id = record.edge_id;
-      edge.merge_properties(record);
+      edge.merge_properties(record, catalog.schema);
       const auto& ttl = catalog.schema.get_edge_type(record.edge_type).ttl;
       const Scalar value = ttl ? edge.get_property(ttl->property) : Scalar{};
       if (!value.is_null() && timestamp >= value.bits + ttl->duration_ms) edges.erase(identity);
@@ -137,6 +205,7 @@ struct ReferenceGraph {
 
   std::map<NodeKey, Element> nodes;
   std::map<EdgeIdentity, Element> edges;
+  std::map<NodeKey, TimestampMs> deadlines;  // Of suppress_for.
 };
 
 }  // namespace epochgraph::graph_test

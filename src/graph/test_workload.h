@@ -6,7 +6,8 @@
 #include <random>
 #include <set>
 
-#include "graph/test_support.h"
+#include "graph/test_schema_changes.h"
+#include "model/suppression.h"
 
 namespace epochgraph::graph_test {
 
@@ -28,15 +29,23 @@ class RandomWorkload {
     return values[choose_index(values.size())];
   }
 
+  // Adds merge rules, suppress_for, TTL changes and drops. Some records then have dropped
+  // properties or edge types, or lack a version, like those that are in flight during a change.
+  void enable_schema_changes() { has_schema_changes_ = catalog_.has_suppressions = true; }
+
   const Catalog& get_catalog() const { return catalog_; }
+  void set_catalog(Catalog catalog) { catalog_ = std::move(catalog); }
   TimestampMs get_timestamp() const { return timestamp_; }
 
   // Advances the time, and returns true if it also changed the catalog.
   bool begin_epoch(Epoch epoch) {
     timestamp_ += static_cast<TimestampMs>(1 + choose_index(10));
     const Catalog old = catalog_;
-    if (choose_one_in(25))
+    if (has_schema_changes_) {
+      if (epoch.value % 40 < 20) catalog_ = change_schema_randomly(random_, catalog_);
+    } else if (choose_one_in(25)) {
       catalog_ = *apply_schema(catalog_, *parse_schema_json(make_schema_json(true)));
+    }
     if (choose_one_in(60) && !catalog_.replicated_properties.empty())
       catalog_.replicated_properties.pop_back();
     if (choose_one_in(5)) change_splits(epoch);
@@ -46,11 +55,14 @@ class RandomWorkload {
   }
 
   // As a leader does in the epoch of `record`. Returns true if it changed the catalog.
-  bool undo_split_if_deleted(const Record& record, Epoch epoch) {
+  bool undo_split_if_deleted(const Record& record, const Catalog& previous, Epoch epoch) {
     if (record.operation != Operation::kDeleteNode) return false;
     const NodeKey key = catalog_.make_key(record.node.label, record.node.id);
     const auto has_key = [&](const SplitNode& node) { return node.key == key; };
-    if (std::erase_if(catalog_.split_nodes, has_key) == 0) return false;
+    if (key == previous.merging_node || key == catalog_.merging_node) return false;
+    std::vector<SplitNode> splits = catalog_.split_nodes.get_nodes();
+    if (std::erase_if(splits, has_key) == 0) return false;
+    catalog_.split_nodes = SplitNodeSet(std::move(splits));
     catalog_.version = epoch;
     return true;
   }
@@ -59,6 +71,11 @@ class RandomWorkload {
   NodeReference choose_node(LabelId label) {
     const std::size_t number = choose_one_in(2) ? 0 : choose_index(node_count_);
     return {label, make_id(catalog_.schema.get_label(label).id_type, number)};
+  }
+
+  EdgeTypeId choose_edge_type(const Schema& schema) {
+    const EdgeTypeId type(choose_index(schema.edge_types.size()));
+    return schema.get_edge_type(type).is_dropped ? choose_edge_type(schema) : type;
   }
 
   Scalar choose_edge_id(ScalarType type) {
@@ -71,6 +88,9 @@ class RandomWorkload {
     record.node = choose_node(LabelId(choose_index(schema.labels.size())));
     if (choose_one_in(node_delete_period_)) {
       record.operation = Operation::kDeleteNode;
+      if (has_schema_changes_ && choose_one_in(2))
+        record.properties.push_back(
+            {kSuppressionProperty, Scalar::make_int(choose_from<std::int64_t>({1, 8, 40}))});
     } else if (choose_one_in(5)) {
       record.operation = Operation::kUpsertNode;
       add_properties(schema.get_label(record.node.label).properties, std::nullopt, record);
@@ -78,7 +98,7 @@ class RandomWorkload {
       record = choose_one_in(4) ? edges_.back() : choose_from(edges_);
       finish_edge(choose_one_in(2), record);
     } else {
-      record.edge_type = EdgeTypeId(choose_index(schema.edge_types.size()));
+      record.edge_type = choose_edge_type(schema);
       const EdgeTypeDefinition& type = schema.get_edge_type(record.edge_type);
       const EndpointPair endpoints = choose_from(type.endpoints);
       record.node = choose_node(endpoints.from);
@@ -193,8 +213,13 @@ class RandomWorkload {
                       std::optional<PropertyId> required, Record& record) {
     std::set<PropertyId> properties;
     if (required) properties.insert(*required);
-    for (std::size_t count = choose_index(4); count > 0; --count)
-      properties.insert(choose_property(definitions.size()));
+    for (std::size_t count = choose_index(4); count > 0; --count) {
+      const PropertyId property = choose_property(definitions.size());
+      const PropertyDefinition& definition = definitions[property.value];
+      if (!definition.is_hidden() || definition.is_dropped) properties.insert(property);
+      if (definition.merge_rule == MergeRule::kLatestBy && !choose_one_in(10))
+        properties.insert(definition.order_property);
+    }
     for (const PropertyId property : properties) {
       record.properties.push_back(
           {property, choose_one_in(6) ? Scalar{} : choose_value(definitions[property.value].type)});
@@ -213,19 +238,23 @@ class RandomWorkload {
     add_properties(type.properties, required, record);
   }
 
-  // Prepares a node, or cuts one over whether or not the replicas are ready, or abandons one.
+  // Prepares a node, or cuts some over whether or not the replicas are ready, or abandons one.
   void change_splits(Epoch epoch) {
     const NodeReference node = choose_node(LabelId(choose_index(catalog_.schema.labels.size())));
     const NodeKey key = catalog_.make_key(node.label, node.id);
-    std::vector<SplitNode>& splits = catalog_.split_nodes;
+    std::vector<SplitNode> splits = catalog_.split_nodes.get_nodes();
     const auto found = std::ranges::lower_bound(splits, key, {}, &SplitNode::key);
     if (found == splits.end() || found->key != key) {
       splits.insert(found, {key, epoch, Epoch()});
     } else if (found->cutover_epoch == Epoch() && choose_one_in(3)) {
       splits.erase(found);
     } else if (found->cutover_epoch == Epoch()) {
-      found->cutover_epoch = epoch;
+      for (SplitNode& split : splits) {
+        if (split.cutover_epoch == Epoch() && (split.key == key || choose_one_in(3)))
+          split.cutover_epoch = epoch;
+      }
     }
+    catalog_.split_nodes = SplitNodeSet(std::move(splits));
   }
 
   std::mt19937_64 random_;
@@ -235,6 +264,7 @@ class RandomWorkload {
   std::size_t edge_id_count_;
   bool has_increasing_edge_ids_;
   bool has_wide_edge_ids_;
+  bool has_schema_changes_ = false;
   std::size_t node_delete_period_;
   std::set<std::string> texts_;
   std::vector<Record> edges_;

@@ -1,9 +1,11 @@
 #include "model/catalog.h"
 
 #include <algorithm>
+#include <tuple>
 
 #include "format/convert_fields.h"
 #include "format/stored_catalog.h"
+#include "model/schema_change.h"
 
 namespace epochgraph {
 namespace {
@@ -12,6 +14,33 @@ namespace {
 Epoch get_cutover_epoch(const Catalog& catalog, const NodeKey& key) {
   const SplitNode* node = catalog.find_split_node(key);
   return node == nullptr ? Epoch() : node->cutover_epoch;
+}
+
+const PropertyDefinition* find_definition(const Schema& schema, const ReplicatedProperty& target) {
+  if (target.label.value >= schema.labels.size()) return nullptr;
+  const std::vector<PropertyDefinition>& properties = schema.get_label(target.label).properties;
+  return target.property.value < properties.size() ? &properties[target.property.value] : nullptr;
+}
+
+std::optional<PropertyId> find_version_property(const Schema& schema,
+                                                const ReplicatedProperty& target) {
+  const PropertyDefinition* definition = find_definition(schema, target);
+  if (definition == nullptr || definition->merge_rule != MergeRule::kLatestBy) return std::nullopt;
+  return definition->version_property;
+}
+
+// Ends the replication of dropped indexes, and of those whose copies a new rule invalidates.
+void demote_changed_indexes(const Schema& previous, Catalog& catalog) {
+  const auto is_invalidated = [&](const ReplicatedProperty& index) {
+    const PropertyDefinition& definition = *find_definition(catalog.schema, index);
+    if (!definition.is_indexed) return true;
+    // A copy has no versions, and the pages of a backfill combine under the rule.
+    return definition.merge_rule != find_definition(previous, index)->merge_rule &&
+           (definition.merge_rule == MergeRule::kLatestBy || catalog.promoted_property == index);
+  };
+  std::erase_if(catalog.replicated_properties, is_invalidated);
+  if (catalog.promoted_property && is_invalidated(*catalog.promoted_property))
+    catalog.promoted_property.reset();
 }
 
 }  // namespace
@@ -46,18 +75,22 @@ bool Catalog::is_replicated(LabelId label, PropertyId property) const {
 }
 
 bool Catalog::is_copied(LabelId label, PropertyId property) const {
-  return is_replicated(label, property) || promoted_property == ReplicatedProperty{label, property};
+  const auto includes_property = [&](const ReplicatedProperty& index) {
+    return index.label == label &&
+           (index.property == property || find_version_property(schema, index) == property);
+  };
+  return std::ranges::any_of(replicated_properties, includes_property) ||
+         (promoted_property && includes_property(*promoted_property));
 }
 
 std::vector<ReplicatedProperty> Catalog::list_copied_properties() const {
   std::vector<ReplicatedProperty> properties = replicated_properties;
   if (promoted_property) properties.push_back(*promoted_property);
+  for (std::size_t index = 0, count = properties.size(); index < count; ++index) {
+    if (const std::optional<PropertyId> version = find_version_property(schema, properties[index]))
+      properties.push_back({properties[index].label, *version});
+  }
   return properties;
-}
-
-const SplitNode* Catalog::find_split_node(const NodeKey& key) const {
-  const auto node = std::ranges::lower_bound(split_nodes, key, {}, &SplitNode::key);
-  return node != split_nodes.end() && node->key == key ? &*node : nullptr;
 }
 
 bool Catalog::is_split(const NodeKey& key) const {
@@ -81,16 +114,26 @@ EdgePlacement get_edge_placement(const Catalog& catalog, const NodeKey& from, co
     return {catalog.get_owner(from), catalog.get_owner(to)};
   }
   const bool is_with_from =
-      from_cutover == Epoch() || (to_cutover != Epoch() && from_cutover > to_cutover);
+      from_cutover == Epoch() ||
+      (to_cutover != Epoch() && std::tie(from_cutover, from) > std::tie(to_cutover, to));
   const PartitionId partition = catalog.get_owner(is_with_from ? from : to);
   return {partition, partition};
 }
 
-Result<Catalog> apply_schema(const Catalog& current, const Schema& requested) {
-  Result<Schema> schema = extend_schema(current.schema, requested);
+Result<Catalog> apply_schema(const Catalog& current, const Schema& requested,
+                             bool allows_data_loss) {
+  Result<Schema> schema = change_schema(current.schema, requested, allows_data_loss);
   RETURN_IF_ERROR(schema);
   Catalog catalog = current;
   catalog.schema = *std::move(schema);
+  if (catalog.cluster_version < kFourthClusterVersion &&
+      decode_from_string<Catalog>(encode_to_string(catalog))->schema != catalog.schema) {
+    return make_error(ErrorCode::kUnavailable,
+                      "the change needs cluster_version {}, which the cluster reaches once "
+                      "all its nodes run this release",
+                      kFourthClusterVersion);
+  }
+  demote_changed_indexes(current.schema, catalog);
   for (LabelId label; label.value < catalog.schema.labels.size(); ++label) {
     const std::vector<PropertyDefinition>& properties = catalog.schema.get_label(label).properties;
     const bool is_new_label = label.value >= current.schema.labels.size();
@@ -114,9 +157,19 @@ std::size_t count_indexes(const Schema& schema) {
   return index_count;
 }
 
+Catalog finish_merge(const Catalog& current) {
+  std::vector<SplitNode> nodes = current.split_nodes.get_nodes();
+  std::erase_if(nodes, [&](const SplitNode& node) { return node.key == current.merging_node; });
+  Catalog catalog = current;
+  catalog.split_nodes = SplitNodeSet(std::move(nodes));
+  catalog.merging_node.reset();
+  return catalog;
+}
+
 Catalog finish_promotion(const Catalog& current) {
   Catalog catalog = current;
-  catalog.replicated_properties = current.list_copied_properties();
+  if (current.promoted_property)
+    catalog.replicated_properties.push_back(*current.promoted_property);
   catalog.promoted_property.reset();
   return catalog;
 }

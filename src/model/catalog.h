@@ -11,8 +11,10 @@
 
 #include "base/ids.h"
 #include "format/cluster_version.h"
+#include "format/stored_load.h"
 #include "model/node_key.h"
 #include "model/schema.h"
+#include "model/split_nodes.h"
 
 namespace epochgraph {
 
@@ -57,15 +59,6 @@ struct ReplicatedProperty {
   auto operator<=>(const ReplicatedProperty&) const = default;
 };
 
-// A node whose adjacency is spread over its neighbors' partitions. Its own properties and
-// existence stay with its owner.
-struct SplitNode {
-  NodeKey key;
-  Epoch prepare_epoch;
-  Epoch cutover_epoch;  // 0 while the partitions prepare. Distinct for any two split nodes.
-  bool operator==(const SplitNode&) const = default;
-};
-
 struct Catalog {
   // The epoch at which this catalog took effect; identifies it.
   Epoch version;
@@ -73,10 +66,15 @@ struct Catalog {
   Topology topology;
   Schema schema;
   std::vector<ReplicatedProperty> replicated_properties;
-  std::vector<SplitNode> split_nodes;  // Sorted by key.
+  SplitNodeSet split_nodes;
   ClusterVersion cluster_version = kNewestClusterVersion;
   // An index that is becoming replicated. The copies receive its changes, but may lack old values.
   std::optional<ReplicatedProperty> promoted_property;
+  std::optional<format::StoredLoad> load;  // The cluster's bulk load, unless it was aborted.
+  // True from the first epoch that has a record for which is_suppression holds.
+  bool has_suppressions = false;
+  // A split node whose owner also collects its halves of all its edges. No read sees those yet.
+  std::optional<NodeKey> merging_node;
 
   std::uint32_t get_partition_count() const {
     return static_cast<std::uint32_t>(topology.partitions.size());
@@ -88,11 +86,12 @@ struct Catalog {
     return get_owner_partition(key, get_partition_count());
   }
   bool is_replicated(LabelId label, PropertyId property) const;
-  // The copied properties are the replicated ones and the promoted one.
+  // The copied properties are the replicated ones and the promoted one, with the version_property
+  // of those that have one.
   bool is_copied(LabelId label, PropertyId property) const;
   std::vector<ReplicatedProperty> list_copied_properties() const;
   // Also finds a node that is being prepared.
-  const SplitNode* find_split_node(const NodeKey& key) const;
+  const SplitNode* find_split_node(const NodeKey& key) const { return split_nodes.find_node(key); }
   // True after the cutover: the node's edges are then the union of all partitions' fragments.
   bool is_split(const NodeKey& key) const;
 
@@ -112,16 +111,19 @@ struct EdgePlacement {
 };
 
 // Each half is with its node's owner. If an endpoint is split, both halves are with the owner of
-// the endpoint that is not split, or that was split later.
+// the endpoint that is not split, or that was split later, or that has the greater key.
 EdgePlacement get_edge_placement(const Catalog& catalog, const NodeKey& from, const NodeKey& to);
 
-// Returns `current` with `requested` applied by extend_schema, and with `version` unchanged. An
+// Returns `current` with `requested` applied by change_schema, and with `version` unchanged. An
 // index on a property that `current` does not declare is replicated, since it has no values yet.
-Result<Catalog> apply_schema(const Catalog& current, const Schema& requested);
+Result<Catalog> apply_schema(const Catalog& current, const Schema& requested,
+                             bool allows_data_loss = false);
 
 std::size_t count_indexes(const Schema& schema);
 
 // Returns `current` with its promoted property replicated.
 Catalog finish_promotion(const Catalog& current);
+// Returns `current` with its merging node no longer split.
+Catalog finish_merge(const Catalog& current);
 
 }  // namespace epochgraph

@@ -3,6 +3,9 @@
 namespace epochgraph {
 namespace {
 
+// With its at most 16 slots in the hash index of SplitNodeSet.
+constexpr std::uint64_t kSplitNodeBytes = sizeof(SplitNode) + 16 * sizeof(std::uint32_t);
+
 // A vector may have twice the capacity that it needs.
 template <typename Element>
 std::uint64_t estimate_vector_bytes(const std::vector<Element>& elements) {
@@ -28,7 +31,7 @@ std::uint64_t estimate_catalog_bytes(const Catalog& catalog) {
                              estimate_vector_bytes(catalog.topology.servers) +
                              estimate_vector_bytes(catalog.topology.partitions) +
                              estimate_vector_bytes(catalog.replicated_properties) +
-                             estimate_vector_bytes(catalog.split_nodes);
+                             catalog.split_nodes.size() * kSplitNodeBytes;
   for (const EdgeTypeDefinition& type : catalog.schema.edge_types)
     byte_count += estimate_vector_bytes(type.endpoints);
   return byte_count;

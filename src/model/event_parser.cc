@@ -6,8 +6,11 @@
 #include <bit>
 #include <span>
 
+#include "model/former_name_resolver.h"
 #include "model/json_fields.h"
 #include "model/record.h"
+#include "model/record_validation.h"
+#include "model/suppression.h"
 #include "model/value_limits.h"
 
 namespace epochgraph {
@@ -17,11 +20,12 @@ using simdjson::dom::element;
 constexpr ErrorCode kInvalid = ErrorCode::kInvalidEvent;
 constexpr std::size_t kMinSizeLimit =
     std::min(kMaxIdBytes, get_max_string_bytes(kMaxPropertyCount));
+constexpr std::size_t kMaxAlternativeHashCount = std::size_t{1} << 21;
 
-enum EventField : std::uint8_t { kSeq, kOp, kType, kFrom, kTo, kId, kProps, kLabel };
-using EventFields = JsonFields<8>;
-constexpr EventFields::Names kEventFieldNames = {"seq", "op", "type",  "from",
-                                                 "to",  "id", "props", "label"};
+enum EventField : std::uint8_t { kSeq, kOp, kType, kFrom, kTo, kId, kProps, kLabel, kSuppressFor };
+using EventFields = JsonFields<9>;
+constexpr EventFields::Names kEventFieldNames = {"seq", "op",    "type",  "from",        "to",
+                                                 "id",  "props", "label", "suppress_for"};
 
 // Parses documents with buffers that the thread keeps, unless a document is large.
 class DocumentParser {
@@ -100,11 +104,15 @@ NodeReference parse_endpoint(element json, std::string_view description, const S
   return parse_node(fields.get_string(0), fields.get_field(1), schema);
 }
 
+// Here and below, `resolver` is null unless the event is a replay.
 template <typename Definition>
-void parse_properties(const EventFields& fields, const Definition& owner, Record& record) {
+void parse_properties(const EventFields& fields, const Definition& owner,
+                      FormerNameResolver* resolver, Record& record) {
   if (!fields.has_field(kProps)) return;
   for (const auto [name, value] : fields.get_object(kProps)) {
-    const std::optional<PropertyId> property = find_property(owner.properties, name);
+    const std::optional<PropertyId> property =
+        resolver != nullptr ? resolver->find_id<PropertyId>(owner.properties, name)
+                            : find_property(owner.properties, name);
     if (!property) {
       throw_error(kInvalid, "{} declares no property {}", quote_text(owner.name), quote_text(name));
     }
@@ -120,16 +128,20 @@ void parse_properties(const EventFields& fields, const Definition& owner, Record
   }
 }
 
-void parse_edge(const EventFields& fields, const Schema& schema, Record& record) {
+void parse_edge(const EventFields& fields, const Schema& schema, FormerNameResolver* resolver,
+                Record& record) {
   const std::string_view type_name = fields.get_string(kType);
-  const std::optional<EdgeTypeId> type_id = schema.find_edge_type(type_name);
+  const std::optional<EdgeTypeId> type_id =
+      resolver != nullptr ? resolver->find_id<EdgeTypeId>(schema.edge_types, type_name)
+                          : schema.find_edge_type(type_name);
   if (!type_id) throw_error(kInvalid, "edge type {} is not in the schema", quote_text(type_name));
   const EdgeTypeDefinition& type = schema.get_edge_type(*type_id);
   record.edge_type = *type_id;
   record.node = parse_endpoint(fields.get_field(kFrom), "\"from\"", schema);
   record.target = parse_endpoint(fields.get_field(kTo), "\"to\"", schema);
-  if (std::ranges::count(type.endpoints, EndpointPair{record.node.label, record.target.label}) ==
-      0) {
+  if (!type.is_dropped &&
+      std::ranges::count(type.endpoints, EndpointPair{record.node.label, record.target.label}) ==
+          0) {
     throw_error(kInvalid, "edge type {} does not declare the endpoints {} and {}",
                 quote_text(type_name), quote_text(schema.get_label(record.node.label).name),
                 quote_text(schema.get_label(record.target.label).name));
@@ -137,12 +149,7 @@ void parse_edge(const EventFields& fields, const Schema& schema, Record& record)
   if (type.id_type != ScalarType::kNull || fields.has_field(kId)) {
     record.edge_id = parse_scalar(fields.get_field(kId), type.id_type, "id", type_name);
   }
-  parse_properties(fields, type, record);
-  if (type.ttl && record.operation == Operation::kUpsertEdge &&
-      std::ranges::count(record.properties, type.ttl->property, &PropertyUpdate::property) == 0) {
-    throw_error(kInvalid, "upsert_edge of {} must carry its ttl property {}", quote_text(type_name),
-                quote_text(type.properties[type.ttl->property.value].name));
-  }
+  parse_properties(fields, type, resolver, record);
 }
 
 Operation parse_operation(std::string_view name) {
@@ -194,27 +201,63 @@ void check_value_sizes(const Record& record, const Schema& schema) {
   }
 }
 
-void append_event(const EventFields& fields, const Schema& schema, EventBatch& batch) {
+void parse_suppression(const EventFields& fields, Record& record) {
+  if (record.operation != Operation::kDeleteNode) refuse_fields(fields, 1U << kSuppressFor);
+  const Result<std::int64_t> duration_ms = parse_duration_ms(fields.get_string(kSuppressFor));
+  if (!duration_ms) throw_error(kInvalid, "\"suppress_for\": {}", duration_ms.get_error().message);
+  if (*duration_ms > 0)
+    record.properties.push_back({kSuppressionProperty, Scalar::make_int(*duration_ms)});
+}
+
+void append_event(const EventFields& fields, const Schema& schema, EventBatch& batch,
+                  FormerNameResolver* resolver = nullptr) {
   Record record;
   record.operation = parse_operation(fields.get_string(kOp));
   if (record.is_edge_operation()) {
     refuse_fields(fields, 1U << kLabel);
-    parse_edge(fields, schema, record);
+    parse_edge(fields, schema, resolver, record);
   } else if (record.operation != Operation::kNoop) {
     refuse_fields(fields, 1U << kType | 1U << kFrom | 1U << kTo);
     record.node = parse_node(fields.get_string(kLabel), fields.get_field(kId), schema);
-    parse_properties(fields, schema.get_label(record.node.label), record);
+    parse_properties(fields, schema.get_label(record.node.label), resolver, record);
   }
   // Change-data-capture tools send the old values with a delete. They have no effect.
   if (record.operation == Operation::kDeleteEdge || record.operation == Operation::kDeleteNode) {
     record.properties.clear();
+  } else if (record.operation != Operation::kNoop && resolver == nullptr) {
+    check_required_properties(record, schema);
   }
+  if (fields.has_field(kSuppressFor)) parse_suppression(fields, record);
   const std::size_t offset = batch.records.size();
   append_record(record, batch.records);
   if (batch.records.size() - offset > kMinSizeLimit) {
     check_value_sizes(record, schema);
   }
   ++batch.event_count;
+}
+
+// The leader knows only the hash of the accepted record, and not the schema that made it.
+void append_replayed_event(const EventFields& fields, const Schema& schema, EventBatch& batch) {
+  const std::uint64_t seq = batch.first_seq + batch.event_count;
+  bool has_record = false;
+  FormerNameResolver resolver;
+  do {
+    EventBatch encoded;
+    if (!catch_error([&] { append_event(fields, schema, encoded, &resolver); })) continue;
+    if (std::exchange(has_record, true)) {
+      batch.alternative_hashes.push_back(
+          {seq, compute_event_hash(ByteReader(encoded.records).read_string())});
+    } else {
+      batch.records += encoded.records;
+      ++batch.event_count;
+    }
+  } while (resolver.advance_schema());
+  if (!has_record) append_event(fields, schema, batch);  // Throws the current schema's error.
+  if (batch.alternative_hashes.size() <= kMaxAlternativeHashCount) return;
+  throw_error(
+      kInvalid,
+      "the replayed events have over {} encodings under earlier schemas; send fewer per request",
+      kMaxAlternativeHashCount);
 }
 
 void check_seq(const EventFields& fields, EventBatch& batch) {
@@ -229,7 +272,8 @@ void check_seq(const EventFields& fields, EventBatch& batch) {
 
 }  // namespace
 
-Result<EventBatch> parse_event_lines(std::string_view body, const Schema& schema) {
+Result<EventBatch> parse_event_lines(std::string_view body, const Schema& schema,
+                                     std::uint64_t accepted_seq) {
   EventBatch batch;
   batch.records.reserve(body.size() / 3);
   DocumentParser parser;
@@ -245,7 +289,9 @@ Result<EventBatch> parse_event_lines(std::string_view body, const Schema& schema
           parser.parse_document(line, body.size() >= simdjson::SIMDJSON_PADDING), kEventFieldNames,
           "the event", kInvalid);
       check_seq(fields, batch);
-      append_event(fields, schema, batch);
+      batch.first_seq + batch.event_count <= accepted_seq
+          ? append_replayed_event(fields, schema, batch)
+          : append_event(fields, schema, batch);
     }
   } catch (const ErrorException& exception) {
     constexpr std::string_view kSpaces = " \t\r";

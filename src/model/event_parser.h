@@ -7,6 +7,7 @@
 #include <string_view>
 
 #include "base/result.h"
+#include "model/event_hash.h"
 #include "model/schema.h"
 
 namespace epochgraph {
@@ -15,10 +16,14 @@ struct EventBatch {
   std::uint64_t first_seq = 0;  // 0 if there are no events, or if they carry no seq.
   std::uint32_t event_count = 0;
   std::string records;  // A record sequence with one record per event, noop included.
+  std::vector<AlternativeHash> alternative_hashes;  // By increasing seq.
 };
 
-// Parses a JSON Lines request body. Fails with kInvalidEvent and the field "line".
-Result<EventBatch> parse_event_lines(std::string_view body, const Schema& schema);
+// Parses a JSON Lines request body. Fails with kInvalidEvent and the field "line". The stream has
+// accepted the events up to `accepted_seq`, so these need only conform to a predecessor of
+// `schema`, and their records must only be compared, never applied.
+Result<EventBatch> parse_event_lines(std::string_view body, const Schema& schema,
+                                     std::uint64_t accepted_seq = 0);
 
 // Parses a message of a source: one event or an array of events, without seq.
 Result<EventBatch> parse_event_message(std::string_view message, const Schema& schema);

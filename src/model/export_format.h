@@ -5,6 +5,7 @@
 // does not know the text of a remote node's id, so a string id of an edge's endpoint is replaced
 // by format_id_hash of its key, which a reader resolves through the entries of kNodes.
 // An element with more than kMaxExportEntryBytes of strings has several consecutive entries.
+// kNodes ends with kSuppressNode records, each after its key; every deadline is in one export.
 #pragma once
 
 #include <array>
@@ -14,6 +15,7 @@
 #include <string_view>
 
 #include "model/node_key.h"
+#include "model/record.h"
 
 namespace epochgraph {
 
@@ -32,8 +34,8 @@ struct ExportPage {
   std::uint64_t entry_count = 0;
   std::string_view entries;
   std::string_view next_cursor;  // Empty on the last page.
-  std::uint64_t continued_entry_count =
-      0;  // Of `entry_count`: those that are not the first of their element.
+  // Of `entry_count`: those that are not the first of a node or an edge.
+  std::uint64_t continued_entry_count = 0;
 };
 
 using IdHashBytes = std::array<char, sizeof(NodeKey::low) + sizeof(NodeKey::high)>;
@@ -43,6 +45,16 @@ inline IdHashBytes format_id_hash(const NodeKey& key) {
   std::memcpy(bytes.data(), &key.low, sizeof(key.low));
   std::memcpy(bytes.data() + sizeof(key.low), &key.high, sizeof(key.high));
   return bytes;
+}
+
+// The result may point into `hash_buffer`.
+inline NodeReference make_exported_reference(const NodeKey& key, const Schema& schema,
+                                             IdHashBytes& hash_buffer) {
+  if (schema.get_label(key.label).id_type == ScalarType::kInt) {
+    return {key.label, Scalar::make_int(static_cast<std::int64_t>(key.low))};
+  }
+  hash_buffer = format_id_hash(key);
+  return {key.label, Scalar::make_string({hash_buffer.data(), hash_buffer.size()})};
 }
 
 // `bytes` has the size of IdHashBytes.

@@ -2,6 +2,7 @@
 
 #include "model/event_parser.h"
 #include "model/record.h"
+#include "model/schema_change.h"
 #include "model/schema_json.h"
 #include "model/slicer.h"
 
@@ -69,7 +70,7 @@ TEST(SchemaTest, FormatsWhatItParses) {
 TEST(SchemaTest, ExtensionKeepsIdsWhateverTheDocumentOrder) {
   const Schema current = make_catalog().schema;
   const Schema extended =
-      *extend_schema(current, *parse_schema_json(R"({"nodes":{"C":{"id":"int"},"B":{"id":"string"},
+      *change_schema(current, *parse_schema_json(R"({"nodes":{"C":{"id":"int"},"B":{"id":"string"},
         "A":{"id":"int","props":{"z":"int","y":"string","x":"float"},"index":["x","y"]}},
         "edges":{"E":{"endpoints":[["C","B"],["A","A"],["A","B"]],"id":"int",
           "props":{"n":"int","at":"timestamp"},"ttl":{"property":"at","duration":"PT24H"}}}})"));
@@ -77,7 +78,7 @@ TEST(SchemaTest, ExtensionKeepsIdsWhateverTheDocumentOrder) {
   EXPECT_EQ(find_property(extended.labels[0].properties, "z"), PropertyId(2));
   EXPECT_EQ(extended.edge_types[0].ttl, current.edge_types[0].ttl);
   EXPECT_EQ(extended.edge_types[0].endpoints[2], (EndpointPair{LabelId(2), LabelId(1)}));
-  EXPECT_FALSE(extend_schema(extended, current));
+  EXPECT_FALSE(change_schema(extended, current));
 }
 
 TEST(SchemaTest, ReplicatesOnlyIndexesOnNewProperties) {

@@ -53,7 +53,7 @@ template <bool kReadsEdgeValues>
 bool decode_fields(std::string_view bytes, Record& record) {
   ByteReader reader(bytes);
   record.operation = static_cast<Operation>(reader.read_byte());
-  if (record.operation > Operation::kDeleteEdge) return false;
+  if (record.operation > Operation::kSuppressNode) return false;
   record.node = {};
   record.target = {};
   record.edge_type = {};
@@ -102,16 +102,24 @@ void append_record(const Record& record, std::string& records) {
 std::vector<Record> split_record(const Record& record, const Schema& schema,
                                  std::size_t max_bytes) {
   Record common{record.operation, record.node, record.target, record.edge_type, record.edge_id};
-  const auto is_ttl_property = [&](const PropertyUpdate& update) {
-    if (!record.is_edge_operation()) return false;
-    const std::optional<TtlDefinition>& ttl = schema.get_edge_type(record.edge_type).ttl;
-    return ttl && ttl->property == update.property;
+  std::vector<PropertyId> repeated_ids;
+  if (record.is_edge_operation()) {
+    if (const auto& ttl = schema.get_edge_type(record.edge_type).ttl)
+      repeated_ids.push_back(ttl->property);
+  }
+  for (const PropertyDefinition& definition : get_property_definitions(record, schema)) {
+    if (definition.merge_rule != MergeRule::kLatestBy) continue;
+    repeated_ids.insert(repeated_ids.end(),
+                        {definition.order_property, definition.version_property});
+  }
+  const auto is_repeated = [&](const PropertyUpdate& update) {
+    return std::ranges::count(repeated_ids, update.property) > 0;
   };
-  std::ranges::copy_if(record.properties, std::back_inserter(common.properties), is_ttl_property);
+  std::ranges::copy_if(record.properties, std::back_inserter(common.properties), is_repeated);
   std::vector<Record> parts{common};
   std::size_t byte_count = 0;
   for (const PropertyUpdate& update : record.properties) {
-    if (is_ttl_property(update)) continue;
+    if (is_repeated(update)) continue;
     const std::size_t size = update.value.text.size();
     if (size > 0 && byte_count > 0 && byte_count + size > max_bytes) {
       parts.push_back(common);

@@ -8,7 +8,9 @@
 
 #include <absl/container/inlined_vector.h>
 
+#include <algorithm>
 #include <cstdint>
+#include <span>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -19,7 +21,14 @@
 namespace epochgraph {
 
 // The numeric values are part of the record format.
-enum class Operation : std::uint8_t { kNoop, kUpsertNode, kDeleteNode, kUpsertEdge, kDeleteEdge };
+enum class Operation : std::uint8_t {
+  kNoop,
+  kUpsertNode,
+  kDeleteNode,
+  kUpsertEdge,
+  kDeleteEdge,
+  kSuppressNode,  // No event: a deadline in a backup. See suppression.h.
+};
 
 struct NodeReference {
   LabelId label;
@@ -32,6 +41,12 @@ struct PropertyUpdate {
   Scalar value;  // Null clears the property.
   bool operator==(const PropertyUpdate&) const = default;
 };
+
+// Null if `updates`, which are sorted by property, do not have `property`.
+inline const Scalar* find_update(std::span<const PropertyUpdate> updates, PropertyId property) {
+  const auto found = std::ranges::lower_bound(updates, property, {}, &PropertyUpdate::property);
+  return found != updates.end() && found->property == property ? &found->value : nullptr;
+}
 
 // Ownership: the strings point into the bytes that were decoded, or into the caller's buffers.
 struct Record {
@@ -48,12 +63,20 @@ struct Record {
   bool operator==(const Record&) const = default;
 };
 
+// Of the edge type of an edge operation, or else of the label.
+inline const std::vector<PropertyDefinition>& get_property_definitions(const Record& record,
+                                                                       const Schema& schema) {
+  return record.is_edge_operation() ? schema.get_edge_type(record.edge_type).properties
+                                    : schema.get_label(record.node.label).properties;
+}
+
 // Appends `record` to the record sequence `records`.
 void append_record(const Record& record, std::string& records);
 
 // Divides the properties of the upsert `record` among upserts that together have its effect, in
 // any order. The string properties of each have at most `max_bytes`, unless there is only one. Each
-// repeats the ttl property. The results point to the strings of `record`.
+// repeats the ttl property and the versions of latest_by. The results point to the strings of
+// `record`.
 std::vector<Record> split_record(const Record& record, const Schema& schema, std::size_t max_bytes);
 
 // The size of the node operations in the record sequence `records`.

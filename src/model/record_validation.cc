@@ -2,7 +2,10 @@
 
 #include <algorithm>
 
+#include "base/text.h"
 #include "base/time.h"
+#include "model/export_format.h"
+#include "model/suppression.h"
 
 namespace epochgraph {
 namespace {
@@ -27,10 +30,18 @@ bool has_valid_properties(const Record& record,
   return true;
 }
 
+bool is_valid_suppression(const Record& record) {
+  const Scalar& id = record.node.id;
+  return record.properties.size() == 1 && is_suppression(record) &&
+         record.properties[0].value.type == ScalarType::kTimestamp &&
+         (id.type == ScalarType::kInt || id.text.size() == sizeof(IdHashBytes));
+}
+
 }  // namespace
 
 bool is_valid_upsert(const Record& record, const Schema& schema) {
   if (!is_valid_node(record.node, schema)) return false;
+  if (record.operation == Operation::kSuppressNode) return is_valid_suppression(record);
   if (record.operation == Operation::kUpsertNode) {
     return has_valid_properties(record, schema.get_label(record.node.label).properties);
   }
@@ -44,6 +55,46 @@ bool is_valid_upsert(const Record& record, const Schema& schema) {
          has_valid_properties(record, type.properties) &&
          (!type.ttl ||
           std::ranges::count(record.properties, type.ttl->property, &PropertyUpdate::property) > 0);
+}
+
+void check_required_properties(const Record& record, const Schema& schema) {
+  const std::vector<PropertyDefinition>& definitions = get_property_definitions(record, schema);
+  if (record.is_edge_operation()) {
+    const EdgeTypeDefinition& type = schema.get_edge_type(record.edge_type);
+    if (type.ttl && find_update(record.properties, type.ttl->property) == nullptr) {
+      throw_error(ErrorCode::kInvalidEvent, "upsert_edge of {} must carry its ttl property {}",
+                  quote_text(type.name), quote_text(definitions[type.ttl->property.value].name));
+    }
+  }
+  for (const PropertyUpdate& update : record.properties) {
+    const PropertyDefinition& definition = definitions[update.property.value];
+    if (definition.merge_rule != MergeRule::kLatestBy) continue;
+    const Scalar* version = find_update(record.properties, definition.order_property);
+    if (version != nullptr && !version->is_null()) continue;
+    throw_error(ErrorCode::kInvalidEvent,
+                "an upsert of {} must carry a non-null value of its latest_by property {}",
+                quote_text(definition.name),
+                quote_text(definitions[definition.order_property.value].name));
+  }
+}
+
+bool are_records_still_valid(std::string_view records, const Schema& schema) {
+  Record record;
+  const auto is_dropped = [&](const PropertyUpdate& update) {
+    return get_property_definitions(record, schema)[update.property.value].is_dropped;
+  };
+  for (ByteReader reader(records); !reader.is_at_end();) {
+    if (!decode_record(reader.read_string(), record)) return false;
+    if (record.is_edge_operation() && schema.get_edge_type(record.edge_type).is_dropped)
+      return false;
+    if (record.operation != Operation::kUpsertNode && record.operation != Operation::kUpsertEdge)
+      continue;
+    if (std::ranges::any_of(record.properties, is_dropped) ||
+        !catch_error([&] { check_required_properties(record, schema); })) {
+      return false;
+    }
+  }
+  return true;
 }
 
 }  // namespace epochgraph

@@ -7,6 +7,15 @@
 namespace epochgraph {
 
 // Whether `record` is an upsert whose labels, type, endpoints, ids and values `schema` declares.
+// It also accepts a kSuppressNode record, which a backup may have among its nodes.
 bool is_valid_upsert(const Record& record, const Schema& schema);
+
+// Throws kInvalidEvent if the upsert `record`, which a user wrote, lacks its ttl property or the
+// version of a latest_by property.
+void check_required_properties(const Record& record, const Schema& schema);
+
+// `records` were valid events under a predecessor of `schema`. False if one names a dropped
+// definition or lacks a required property.
+bool are_records_still_valid(std::string_view records, const Schema& schema);
 
 }  // namespace epochgraph

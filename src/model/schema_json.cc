@@ -4,6 +4,7 @@
 
 #include "base/json_writer.h"
 #include "model/json_fields.h"
+#include "model/property_json.h"
 
 namespace epochgraph {
 namespace {
@@ -11,74 +12,31 @@ namespace {
 using simdjson::dom::element;
 constexpr ErrorCode kInvalid = ErrorCode::kInvalidSchema;
 
-// Checks that `name` may be appended to `definitions`.
-template <typename Definition>
-void check_new_name(const std::vector<Definition>& definitions, std::string_view name,
-                    std::string_view kind, std::size_t max_count) {
-  if (name.empty() || name.size() > kMaxNameBytes) {
-    throw_error(kInvalid, "{} name {} must have 1 to {} bytes", kind, quote_text(name),
-                kMaxNameBytes);
-  }
-  if (std::ranges::count(definitions, name, &Definition::name) > 0) {
-    throw_error(kInvalid, "{} {} is declared twice", kind, quote_text(name));
-  }
-  if (definitions.size() == max_count) {
-    throw_error(kInvalid, "{} {} exceeds the limit of {}", kind, quote_text(name), max_count);
-  }
-}
-
 ScalarType parse_id_type(std::string_view name, std::string_view owner) {
   if (name == "int") return ScalarType::kInt;
   if (name == "string") return ScalarType::kString;
   throw_error(kInvalid, R"("id" of {} must be "int" or "string", not {})", owner, quote_text(name));
 }
 
-std::vector<PropertyDefinition> parse_properties(simdjson::dom::object object,
-                                                 std::string_view owner) {
-  std::vector<PropertyDefinition> properties;
-  for (const auto [name, value] : object) {
-    check_new_name(properties, name, "property", kMaxPropertyCount);
-    if (name == "id" || name == "from" || name == "to") {
-      throw_error(kInvalid, "{} declares the reserved property name \"{}\"", owner, name);
-    }
-    PropertyDefinition property{.name = std::string(name)};
-    for (const ScalarType type : {ScalarType::kInt, ScalarType::kFloat, ScalarType::kBool,
-                                  ScalarType::kString, ScalarType::kTimestamp}) {
-      if (value.is_string() && value.get_string().value_unsafe() == get_type_name(type)) {
-        property.type = type;
-      }
-    }
-    if (property.type == ScalarType::kNull) {
-      throw_error(kInvalid,
-                  "the type of property {} of {} must be int, float, bool, string or timestamp",
-                  quote_text(name), owner);
-    }
-    properties.push_back(std::move(property));
-  }
-  return properties;
-}
-
-PropertyId resolve_property(const std::vector<PropertyDefinition>& properties, element name,
-                            std::string_view user) {
-  if (!name.is_string()) throw_error(kInvalid, "{} must name properties as strings", user);
-  const std::string_view text = name.get_string().value_unsafe();
-  const std::optional<PropertyId> property = find_property(properties, text);
-  if (!property) {
-    throw_error(kInvalid, "{} names the undeclared property {}{}", user, quote_text(text),
-                text == "id" ? "; the id is the key, not a property" : "");
-  }
-  return *property;
+// "props", "merge" and "hidden_props" are the fields from `first_index` on.
+template <std::size_t FieldCount>
+PropertyFields select_property_fields(const JsonFields<FieldCount>& fields,
+                                      std::size_t first_index) {
+  PropertyFields selected;
+  if (fields.has_field(first_index)) selected.types = fields.get_object(first_index);
+  if (fields.has_field(first_index + 1)) selected.rules = fields.get_object(first_index + 1);
+  if (fields.has_field(first_index + 2)) selected.hidden = fields.get_array(first_index + 2);
+  return selected;
 }
 
 LabelDefinition parse_label(std::string_view name, element json) {
-  enum Field { kId, kProps, kIndex };
-  static constexpr JsonFields<3>::Names kNames = {"id", "props", "index"};
+  enum Field { kId, kIndex, kProps };
+  static constexpr JsonFields<5>::Names kNames = {"id", "index", "props", "merge", "hidden_props"};
   const std::string owner = "label " + quote_text(name);
-  const JsonFields<3> fields(json, kNames, owner, kInvalid);
+  const JsonFields<5> fields(json, kNames, owner, kInvalid);
 
   LabelDefinition label{std::string(name), parse_id_type(fields.get_string(kId), owner), {}};
-  if (fields.has_field(kProps))
-    label.properties = parse_properties(fields.get_object(kProps), owner);
+  label.properties = parse_property_fields(select_property_fields(fields, kProps), owner);
   if (fields.has_field(kIndex)) {
     for (const element entry : fields.get_array(kIndex)) {
       const PropertyId property =
@@ -121,10 +79,11 @@ TtlDefinition parse_ttl(element json, const EdgeTypeDefinition& type, const std:
 }
 
 EdgeTypeDefinition parse_edge_type(std::string_view name, element json, const Schema& schema) {
-  enum Field { kEndpoints, kId, kProps, kTtl };
-  static constexpr JsonFields<4>::Names kNames = {"endpoints", "id", "props", "ttl"};
+  enum Field { kEndpoints, kId, kTtl, kProps };
+  static constexpr JsonFields<6>::Names kNames = {"endpoints", "id",    "ttl",
+                                                  "props",     "merge", "hidden_props"};
   const std::string owner = "edge type " + quote_text(name);
-  const JsonFields<4> fields(json, kNames, owner, kInvalid);
+  const JsonFields<6> fields(json, kNames, owner, kInvalid);
 
   EdgeTypeDefinition type{.name = std::string(name)};
   const simdjson::dom::array endpoints = fields.get_array(kEndpoints);
@@ -136,27 +95,86 @@ EdgeTypeDefinition parse_edge_type(std::string_view name, element json, const Sc
     if (std::ranges::count(type.endpoints, pair) == 0) type.endpoints.push_back(pair);
   }
   if (fields.has_field(kId)) type.id_type = parse_id_type(fields.get_string(kId), owner);
-  if (fields.has_field(kProps))
-    type.properties = parse_properties(fields.get_object(kProps), owner);
+  type.properties = parse_property_fields(select_property_fields(fields, kProps), owner);
   if (fields.has_field(kTtl)) type.ttl = parse_ttl(fields.get_field(kTtl), type, owner);
   return type;
 }
 
-void write_element_fields(JsonWriter& writer, ScalarType id_type,
-                          const std::vector<PropertyDefinition>& properties) {
-  if (id_type != ScalarType::kNull) writer.write_key("id").write_string(get_type_name(id_type));
-  if (properties.empty()) return;
-  writer.write_key("props").begin_object();
-  for (const PropertyDefinition& property : properties) {
-    writer.write_key(property.name).write_string(get_type_name(property.type));
+void insert_dropped_types(simdjson::dom::array entries, std::vector<EdgeTypeDefinition>& types) {
+  enum Field { kIndex, kFormerName, kId, kHiddenProps };
+  static constexpr JsonFields<4>::Names kNames = {"index", "former_name", "id", "hidden_props"};
+  const std::string owner = "an entry of \"dropped_edges\"";
+  for (const element entry : entries) {
+    const JsonFields<4> fields(entry, kNames, owner, kInvalid);
+    const auto index = fields.get_typed_field<std::int64_t>(kIndex, "an integer");
+    if (index < 0 || index > std::ssize(types) || types.size() == kMaxEdgeTypeCount) {
+      throw_error(kInvalid, "\"dropped_edges\" must list unused edge type indexes below {}",
+                  kMaxEdgeTypeCount);
+    }
+    EdgeTypeDefinition& type = *types.insert(types.begin() + index, {.is_dropped = true});
+    if (fields.has_field(kFormerName))
+      type.former_name = parse_former_name(fields.get_field(kFormerName));
+    if (fields.has_field(kId)) type.id_type = parse_id_type(fields.get_string(kId), owner);
+    if (fields.has_field(kHiddenProps))
+      type.properties = parse_property_fields({.hidden = fields.get_array(kHiddenProps)}, owner);
   }
-  writer.end_object();
-  if (std::ranges::none_of(properties, &PropertyDefinition::is_indexed)) return;
-  writer.write_key("index").begin_array();
-  for (const PropertyDefinition& property : properties) {
-    if (property.is_indexed) writer.write_string(property.name);
+}
+
+void write_id_and_properties(JsonWriter& writer, const EdgeTypeDefinition& type,
+                             bool includes_layout) {
+  if (type.id_type != ScalarType::kNull)
+    writer.write_key("id").write_string(get_type_name(type.id_type));
+  write_property_fields(writer, type.properties, includes_layout);
+}
+
+void write_dropped_types(JsonWriter& writer, const std::vector<EdgeTypeDefinition>& types) {
+  if (std::ranges::none_of(types, &EdgeTypeDefinition::is_dropped)) return;
+  writer.write_key("dropped_edges").begin_array();
+  for (EdgeTypeId id; id.value < types.size(); ++id) {
+    if (!types[id.value].is_dropped) continue;
+    writer.begin_object().write_key("index").write_integer(id.value);
+    write_former_name(writer, types[id.value].former_name);
+    write_id_and_properties(writer, types[id.value], true);
+    writer.end_object();
   }
   writer.end_array();
+}
+
+void write_edge_type(JsonWriter& writer, const EdgeTypeDefinition& type, const Schema& schema,
+                     bool includes_layout) {
+  writer.write_key(type.name).begin_object().write_key("endpoints").begin_array();
+  for (const EndpointPair& pair : type.endpoints) {
+    writer.begin_array().write_string(schema.get_label(pair.from).name);
+    writer.write_string(schema.get_label(pair.to).name).end_array();
+  }
+  writer.end_array();
+  write_id_and_properties(writer, type, includes_layout);
+  if (type.ttl) {
+    writer.write_key("ttl").begin_object();
+    writer.write_key("property").write_string(type.properties[type.ttl->property.value].name);
+    writer.write_key("duration").write_string(type.ttl->duration_text).end_object();
+  }
+  writer.end_object();
+}
+
+std::string format_schema(const Schema& schema, bool includes_layout) {
+  std::string json;
+  JsonWriter writer(json);
+  writer.begin_object().write_key("nodes").begin_object();
+  for (const LabelDefinition& label : schema.labels) {
+    writer.write_key(label.name).begin_object();
+    writer.write_key("id").write_string(get_type_name(label.id_type));
+    write_property_fields(writer, label.properties, includes_layout);
+    writer.end_object();
+  }
+  writer.end_object().write_key("edges").begin_object();
+  for (const EdgeTypeDefinition& type : schema.edge_types) {
+    if (!type.is_dropped) write_edge_type(writer, type, schema, includes_layout);
+  }
+  writer.end_object();
+  if (includes_layout) write_dropped_types(writer, schema.edge_types);
+  writer.end_object();
+  return json;
 }
 
 }  // namespace
@@ -169,9 +187,9 @@ Result<Schema> parse_schema_json(std::string_view json) {
     }
     simdjson::dom::parser parser;
     const element document = parse_json(parser, json, kInvalid);
-    enum Field { kNodes, kEdges };
-    static constexpr JsonFields<2>::Names kNames = {"nodes", "edges"};
-    const JsonFields<2> fields(document, kNames, "the schema", kInvalid);
+    enum Field { kNodes, kEdges, kDroppedEdges };
+    static constexpr JsonFields<3>::Names kNames = {"nodes", "edges", "dropped_edges"};
+    const JsonFields<3> fields(document, kNames, "the schema", kInvalid);
 
     Schema schema;
     if (fields.has_field(kNodes)) {
@@ -186,37 +204,16 @@ Result<Schema> parse_schema_json(std::string_view json) {
         schema.edge_types.push_back(parse_edge_type(name, value, schema));
       }
     }
+    if (fields.has_field(kDroppedEdges))
+      insert_dropped_types(fields.get_array(kDroppedEdges), schema.edge_types);
     return schema;
   });
 }
 
-std::string format_schema_json(const Schema& schema) {
-  std::string json;
-  JsonWriter writer(json);
-  writer.begin_object().write_key("nodes").begin_object();
-  for (const LabelDefinition& label : schema.labels) {
-    writer.write_key(label.name).begin_object();
-    write_element_fields(writer, label.id_type, label.properties);
-    writer.end_object();
-  }
-  writer.end_object().write_key("edges").begin_object();
-  for (const EdgeTypeDefinition& type : schema.edge_types) {
-    writer.write_key(type.name).begin_object().write_key("endpoints").begin_array();
-    for (const EndpointPair& pair : type.endpoints) {
-      writer.begin_array().write_string(schema.get_label(pair.from).name);
-      writer.write_string(schema.get_label(pair.to).name).end_array();
-    }
-    writer.end_array();
-    write_element_fields(writer, type.id_type, type.properties);
-    if (type.ttl) {
-      writer.write_key("ttl").begin_object();
-      writer.write_key("property").write_string(type.properties[type.ttl->property.value].name);
-      writer.write_key("duration").write_string(type.ttl->duration_text).end_object();
-    }
-    writer.end_object();
-  }
-  writer.end_object().end_object();
-  return json;
+std::string format_schema_json(const Schema& schema) { return format_schema(schema, true); }
+
+std::string format_declared_schema_json(const Schema& schema) {
+  return format_schema(schema, false);
 }
 
 }  // namespace epochgraph

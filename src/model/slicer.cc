@@ -3,6 +3,9 @@
 #include <algorithm>
 #include <limits>
 
+#include "model/edge_copy.h"
+#include "model/suppression.h"
+
 namespace epochgraph {
 namespace {
 
@@ -23,6 +26,7 @@ void visit_records(std::string_view sequence, Visitor visitor) {
 
 bool changes_replicated_values(const Record& record, const Catalog& catalog) {
   const LabelId label = record.node.label;
+  if (is_suppression(record)) return true;
   if (record.operation == Operation::kDeleteNode) {
     return std::ranges::count(catalog.replicated_properties, label, &ReplicatedProperty::label) >
                0 ||
@@ -32,6 +36,23 @@ bool changes_replicated_values(const Record& record, const Catalog& catalog) {
          std::ranges::any_of(record.properties, [&](const PropertyUpdate& update) {
            return catalog.is_copied(label, update.property);
          });
+}
+
+void keep_copied_updates(Record& record, const Catalog& catalog) {
+  absl::InlinedVector<PropertyId, 8> needed_ids;
+  for (const PropertyUpdate& update : record.properties) {
+    if (!catalog.is_copied(record.node.label, update.property)) continue;
+    needed_ids.push_back(update.property);
+    const PropertyDefinition& definition =
+        get_property_definitions(record, catalog.schema)[update.property.value];
+    if (definition.merge_rule == MergeRule::kLatestBy)
+      needed_ids.push_back(definition.order_property);
+  }
+  std::ranges::sort(needed_ids);
+  const auto removed = std::ranges::remove_if(record.properties, [&](const PropertyUpdate& update) {
+    return !std::ranges::binary_search(needed_ids, update.property);
+  });
+  record.properties.erase(removed.begin(), removed.end());
 }
 
 class SlicedRecords::Router {
@@ -46,6 +67,7 @@ class SlicedRecords::Router {
   void route_record(Record& record, std::string_view framed_bytes) {
     ++ordinal_;
     if (record.operation == Operation::kNoop) return;
+    if (record.operation == Operation::kSuppressNode) return route_to_copies(framed_bytes);
     const NodeKey key = catalog_.make_key(record.node.label, record.node.id);
     if (record.is_edge_operation()) {
       route_edge(record, key, framed_bytes);
@@ -59,6 +81,11 @@ class SlicedRecords::Router {
         is_ensured_[split - catalog_.split_nodes.data()] = false;
       }
     }
+  }
+
+  void route_edge_copy(std::string_view framed_bytes) {
+    ++ordinal_;
+    add_route(catalog_.get_owner(catalog_.merging_node.value()), framed_bytes);
   }
 
   void route_to_copies(std::string_view framed_bytes) {
@@ -93,9 +120,18 @@ class SlicedRecords::Router {
     const EdgePlacement placement = get_edge_placement(catalog_, from, to);
     if (placement.incoming_half != placement.outgoing_half) {
       add_route(placement.incoming_half, framed_bytes);
-    } else if (record.operation == Operation::kUpsertEdge) {
-      ensure_split_node(record.node, from);
-      ensure_split_node(record.target, to);
+    } else if (!catalog_.split_nodes.empty()) {
+      const bool is_upsert = record.operation == Operation::kUpsertEdge;
+      const auto route_to_owner = [&](const NodeReference& node, const NodeKey& key) {
+        if (key == catalog_.merging_node || (is_upsert && catalog_.has_suppressions)) {
+          const PartitionId owner = catalog_.get_owner(key);
+          if (owner != placement.outgoing_half) add_route(owner, framed_bytes);
+        } else if (is_upsert) {
+          ensure_split_node(node, key);
+        }
+      };
+      route_to_owner(record.node, from);
+      route_to_owner(record.target, to);
     }
     add_route(placement.outgoing_half, framed_bytes);
   }
@@ -112,14 +148,11 @@ class SlicedRecords::Router {
 
   void route_node_upsert(Record& record, const NodeKey& key, std::string_view framed_bytes) {
     add_route(catalog_.get_owner(key), framed_bytes);
-    const auto local_updates =
-        std::ranges::remove_if(record.properties, [&](const PropertyUpdate& update) {
-          return !catalog_.is_copied(key.label, update.property);
-        });
-    const bool has_local_updates = !local_updates.empty();
-    record.properties.erase(local_updates.begin(), local_updates.end());
+    const std::size_t update_count = record.properties.size();
+    keep_copied_updates(record, catalog_);
     if (record.properties.empty()) return;
-    route_to_copies(has_local_updates ? store_derived_record(record) : framed_bytes);
+    route_to_copies(record.properties.size() < update_count ? store_derived_record(record)
+                                                            : framed_bytes);
   }
 
   SlicedRecords& output_;
@@ -135,7 +168,8 @@ SlicedRecords::SlicedRecords(std::span<const std::string_view> record_sequences,
                              std::string_view backfill_records)
     : partition_routes_(catalog.get_partition_count()) {
   Router router(*this, catalog, layout);
-  visit_records(backfill_records, [&](std::string_view, std::string_view framed_bytes) {
+  visit_records(backfill_records, [&](std::string_view bytes, std::string_view framed_bytes) {
+    if (is_edge_copy(bytes)) return router.route_edge_copy(framed_bytes);
     router.route_to_copies(framed_bytes);
   });
   Record record;

@@ -25,16 +25,22 @@ enum class SliceLayout : std::uint8_t {
   kSelfContained,
 };
 
-// True if `record` updates a copied property, or deletes a node whose label has one.
+// True if `record` updates a copied property, deletes a node whose label has one, or suppresses a
+// node.
 bool changes_replicated_values(const Record& record, const Catalog& catalog);
+// Reduces the upsert_node `record` to its copied properties and the order_property of those.
+void keep_copied_updates(Record& record, const Catalog& catalog);
 
 // A slice is one record sequence for each partition, in the order of `record_sequences`:
-// - An edge record goes, once, to each partition of its get_edge_placement.
+// - An edge record goes, once, to each partition of its get_edge_placement, and to the owner of an
+//   endpoint that is being merged.
 // - upsert_node goes to the owner.
 // - delete_node goes to every partition. noop goes nowhere.
 // - The owner of a split endpoint of an upsert_edge gets an upsert_node without properties, once
-//   per call and again after each delete_node of it.
-// - A record that changes replicated values is also copied, without its other updates, as the
+//   per call and again after each delete_node of it. With Catalog::has_suppressions it gets each
+//   upsert_edge instead, since only a replica knows whether that creates the endpoint.
+// - kSuppressNode goes only to the copies.
+// - A record that changes replicated values is also copied, without unneeded updates, as the
 //   SliceLayout says.
 // A replica derives from the same catalog which parts of a record it stores.
 // It keeps routes, not copies, so a record for all partitions takes its space once.
@@ -47,7 +53,8 @@ class SlicedRecords {
     std::size_t broadcast_index = 0;
   };
 
-  // `backfill_records` go only to the copies of the replicated properties, before all others.
+  // `backfill_records` precede all others. An edge copy goes only to the owner of the merging node,
+  // and any other only to the copies of the replicated properties.
   SlicedRecords(std::span<const std::string_view> record_sequences, const Catalog& catalog,
                 SliceLayout layout, std::string_view backfill_records = {});
   SlicedRecords(SlicedRecords&&) = default;

@@ -3,7 +3,7 @@
 // A gateway does not know what an element already stores, so the size of an element is bounded
 // through its properties: each has its own limit, and the limits add up to kMaxElementBytes. A
 // limit depends only on the property's position among the string properties of its label or edge
-// type. A schema only appends properties, so an event that is valid stays valid.
+// type. A dropped property keeps its position, so a limit never changes.
 #pragma once
 
 #include <cstddef>

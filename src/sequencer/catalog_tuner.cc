@@ -12,6 +12,13 @@ namespace {
 
 constexpr std::size_t kMaxCandidateCount = 1024;
 
+std::size_t erase_split_nodes(Catalog& catalog, const auto& predicate) {
+  std::vector<SplitNode> nodes = catalog.split_nodes.get_nodes();
+  const std::size_t erased_count = std::erase_if(nodes, predicate);
+  catalog.split_nodes = SplitNodeSet(std::move(nodes));
+  return erased_count;
+}
+
 // One per epoch, because the order of two cutovers decides where the edges between the nodes live.
 std::optional<Catalog> cut_over_split(const Catalog& current, Epoch epoch, Epoch prepared_epoch) {
   for (std::size_t index = 0; index < current.split_nodes.size(); ++index) {
@@ -31,7 +38,7 @@ std::optional<Catalog> abandon_splits(const Catalog& current) {
   if (std::ranges::none_of(current.split_nodes, is_unfinished)) return std::nullopt;
   Catalog catalog = current;
   spdlog::warn("abandoning the splits of {} hubs, because a storage node is low on memory",
-               std::erase_if(catalog.split_nodes, is_unfinished));
+               erase_split_nodes(catalog, is_unfinished));
   return catalog;
 }
 
@@ -86,7 +93,7 @@ std::optional<Catalog> CatalogTuner::remove_deleted_splits(const Catalog& curren
     if (current.find_split_node(key) == nullptr) return;
     attempted_spare_bytes_.erase(key);
     if (!catalog) catalog = current;
-    std::erase_if(catalog->split_nodes, [&](const SplitNode& node) { return node.key == key; });
+    erase_split_nodes(*catalog, [&](const SplitNode& node) { return node.key == key; });
   });
   return catalog;
 }
@@ -105,8 +112,9 @@ std::optional<Catalog> CatalogTuner::prepare_splits(const Catalog& current, Epoc
     if (spare_memory_bytes_ / 2 < attempted_bytes) continue;
     attempted_bytes = spare_memory_bytes_;
     if (!catalog) catalog = current;
-    std::vector<SplitNode>& nodes = catalog->split_nodes;
-    nodes.insert(std::ranges::lower_bound(nodes, key, {}, &SplitNode::key), {key, epoch, Epoch()});
+    std::vector<SplitNode> nodes = catalog->split_nodes.get_nodes();
+    nodes.push_back({key, epoch, Epoch()});
+    catalog->split_nodes = SplitNodeSet(std::move(nodes));
   }
   return catalog;
 }

@@ -127,5 +127,17 @@ TEST_P(AggregatePushdownTest, DistinctNeighborsAreCountedInEachFragment) {
   }
 }
 
+TEST(NeighborCountTest, ContinuesAcrossSlices) {
+  for (const int threshold_shift : {0, 6}) {
+    PaymentGraph graph({.partition_count = 4,
+                        .server_count = 2,
+                        .work_budget = 50,
+                        .settings = {.threshold_shift = threshold_shift}},
+                       true);
+    EXPECT_THAT(graph.run_query(std::string(kWindow) + "RETURN count(DISTINCT c)").rows,
+                testing::ElementsAre("[1800]"));
+  }
+}
+
 }  // namespace
 }  // namespace epochgraph

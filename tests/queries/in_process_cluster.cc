@@ -74,8 +74,10 @@ InProcessCluster::InProcessCluster(const InProcessOptions& options, CatalogPtr c
       plan_cache_(options_.settings),
       execution_(options_.settings),
       random_(options.reply_order_seed) {
+  const auto replicated_stores = std::make_shared<ReplicatedStorePool>();
   for (PartitionId id; id.value < options.partition_count; ++id) {
     partitions_.push_back(std::make_unique<Partition>(id, catalog_));
+    partitions_.back()->join_pool(replicated_stores);
   }
 
   for (std::uint32_t index = 0; index < get_server_count(options); ++index) {
@@ -116,11 +118,12 @@ void InProcessCluster::apply_epoch(std::string_view records, CatalogPtr new_cata
 void InProcessCluster::split_node(const NodeKey& key) {
   Catalog catalog = *catalog_;
   catalog.version = epoch_ + 1;
-  const auto position = catalog.split_nodes.insert(
-      std::ranges::lower_bound(catalog.split_nodes, key, {}, &SplitNode::key),
-      {key, catalog.version, Epoch()});
+  std::vector<SplitNode> nodes = catalog.split_nodes.get_nodes();
+  nodes.push_back({key, catalog.version, Epoch()});
+  catalog.split_nodes = SplitNodeSet(nodes);
   apply_epoch({}, std::make_shared<Catalog>(catalog));
-  position->cutover_epoch = ++catalog.version;
+  nodes.back().cutover_epoch = ++catalog.version;
+  catalog.split_nodes = SplitNodeSet(nodes);
   apply_epoch({}, std::make_shared<Catalog>(catalog));
 }
 

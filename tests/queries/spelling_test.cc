@@ -37,6 +37,20 @@ constexpr Spelling kSpellings[] = {
     {kLengthBound, 20,
      "MATCH p = (:Card {id: 'c1'})-[:LINKED*..20]->()-[:LINKED*..20]->(c) WHERE length(p) = 3 "
      "RETURN c.id"},
+    {kLengthBound, 20,
+     "MATCH p = (:Card {id: 'c1'})(()-[:LINKED]->()-[:LINKED]->()){1,200}(c) WHERE length(p) <= 5 "
+     "RETURN c.id"},
+    {kQuantifierPushdown, 30,
+     "MATCH (s:Card {id: 'c1'})((a)-[:LINKED]->(b) WHERE b.region < s.region + 4){1,400}(c) RETURN "
+     "c.id"},
+    {kQuantifierPushdown, 30,
+     "MATCH (:Card {id: 'c1'})(()-[:LINKED]->(b)-[:LINKED]->()){1,200}(c) WHERE none(n IN b WHERE "
+     "n.region = 6) RETURN c.id"},
+    {kQuantifierPushdown, 20,
+     "MATCH (:Card {id: 'c5'})(()-[p:PAID]->()<-[q:PAID]-() WHERE q.id = p.id + 1){1}(c) RETURN "
+     "c.id"},
+    {kTwoEndedLoop, 300,
+     "MATCH (:Card {id: 'c5'})((a)-[r]-() WHERE type(r) <> 'OWNS'){3}(:Card {id: 'c9'}) RETURN a"},
     {kTwoEndedLoop, 300, "MATCH p = (:Card {id: 'c5'})-[*3]-(:Card {id: 'c9'}) RETURN p"},
     {kTwoEndedLoop, 300,
      "MATCH p = (:Card {id: 'c5'})-[*..3]-(:Card {id: 'c9'}) WHERE none(n IN nodes(p) WHERE n.id = "

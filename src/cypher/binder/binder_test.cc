@@ -127,11 +127,36 @@ TEST(BinderTest, SaysWhatIsUnsupported) {
                     {"CREATE (n)", "CREATE is unsupported: queries are read-only"},
                     {"MATCH (n) DETACH DELETE n", "DETACH is unsupported"},
                     {"CALL db.labels()", "CALL of a procedure is unsupported"},
-                    {"MATCH (a)-->{1,3}(b) RETURN a",
-                     "quantified relationship (use [*min..max]) is unsupported"},
+                    {"MATCH (p = (a)-->(b))+ RETURN a", "inside parentheses is unsupported"},
                     {"RETURN apoc.text.clean('a')", "unknown or unsupported"},
                     {"RETURN 1; RETURN 2", "more than one statement"},
                 });
+}
+
+TEST(BinderTest, RejectsInvalidQuantifiedPatterns) {
+  expect_errors(
+      ErrorCode::kInvalidQuery,
+      {
+          {"MATCH ((a)-->(b))* RETURN a", "with zero repetitions the pattern has no node"},
+          {"MATCH (a)-->{0}(b) RETURN a", "upper bound must be at least 1, but is 0"},
+          {"MATCH (a)-->{3,1}(b) RETURN a", "upper bound must be at least 3, but is 1"},
+          {"MATCH (a)-->{$n}(b) RETURN a", "a non-negative integer"},
+          {"MATCH ((a))+ RETURN a", "at least one relationship"},
+          {"MATCH (a)(b) RETURN a", "one must be a quantified path pattern"},
+          {"MATCH ((a)-->+(b))+ RETURN a", "cannot contain a quantifier"},
+          {"MATCH (a)-[*2]->+(b) RETURN a", "or a variable length"},
+          {"MATCH (a)((a)-->(b))+ RETURN a", "already declared outside"},
+          {"MATCH ((a)-->(b))+(b) RETURN a", "already declared as LIST"},
+          {"MATCH (()-[r]->()-[r]->())+ RETURN r", "occurs twice"},
+          {"MATCH ((a:Account)-->(b))+ RETURN a.country", "of LIST"},
+          {"MATCH ((c:Card)-->() WHERE c.country = '')+ RETURN c", "is not declared"},
+          {"MATCH p = shortestPath((a)-->+(b)) RETURN p", "cannot have a quantifier"},
+          {"MATCH (a) WHERE (a)-->()-->+() RETURN a", "use EXISTS {}"},
+      });
+  std::string text = "MATCH (()";
+  for (int index = 0; index <= 128; ++index) text += fmt::format("-->(n{})", index);
+  text += ")+ RETURN 1";
+  expect_errors(ErrorCode::kLimitExceeded, {{text, "128 variables in quantified patterns"}});
 }
 
 TEST(BinderTest, EnforcesScopeAndAggregationRules) {

@@ -114,6 +114,9 @@ struct Expression {
   std::shared_ptr<const Subquery> subquery;
 };
 
+// The ids of the variables that `expression` reads and does not assign itself, sorted.
+std::vector<std::uint32_t> list_free_variables(const Expression& expression);
+
 // A variable may occur in several node patterns of a clause; `labels` is then the same in each.
 struct NodePattern {
   VariableId variable;
@@ -128,6 +131,12 @@ struct NodePattern {
 // Relative to the written order: kOutgoing is (nodes[i])-->(nodes[i + 1]).
 enum class PatternDirection : std::uint8_t { kOutgoing, kIncoming, kBoth };
 
+struct Repetition;
+
+// Greater bounds are clamped to this.
+inline constexpr std::uint32_t kMaxPathLength = (1U << 31) - 1;
+
+// The lengths count edges.
 struct VariableLength {
   std::uint32_t min_length = 1;
   std::optional<std::uint32_t> max_length;  // May be below min_length: nothing matches.
@@ -135,6 +144,7 @@ struct VariableLength {
   // no other variable of this clause.
   VariableId edge_variable;
   std::vector<Expression> edge_predicates;
+  std::shared_ptr<const Repetition> repetition;  // Set for a quantified path pattern.
 };
 
 struct EdgePattern {
@@ -145,6 +155,10 @@ struct EdgePattern {
   // The edge must have one of these. Sorted. Empty if no edge can match.
   std::vector<EdgeTypeId> edge_types;
   std::optional<VariableLength> variable_length;
+
+  const Repetition* find_repetition() const {
+    return variable_length ? variable_length->repetition.get() : nullptr;
+  }
 };
 
 enum class PathSelector : std::uint8_t { kAll, kShortest, kAllShortest };
@@ -157,6 +171,24 @@ struct PathPattern {
   std::vector<EdgePattern> edges;  // edges[i] joins nodes[i] and nodes[i + 1].
   // 0 unless the planner has merged clauses. Paths with different numbers may share edges.
   std::uint32_t clause_number = 0;
+};
+
+// Outside its quantified path pattern, a name is the list of its values in each repetition.
+struct GroupVariable {
+  VariableId variable;
+  VariableId singleton;  // The node or edge of Repetition::path.
+  Expression list;       // Reads the pattern's left node and its list of edges.
+};
+
+// The edges of a quantified path pattern are consecutive matches of `path`. A predicate inside the
+// pattern is one of the clause, with a quantifier for each singleton variable that it reads:
+//   all(tuple IN <repetitions>(left node, edges, hop count) WHERE all(a IN [tuple[0]] WHERE ...))
+struct Repetition {
+  PathPattern path;  // Without bound variables or variable lengths.
+  // The group variable of a sole edge is not among these: it is the pattern's list of edges.
+  std::vector<GroupVariable> group_variables;
+  std::vector<VariableId> singletons;  // The nodes and edges of `path`, alternating.
+  VariableId tuple_variable;
 };
 
 // No edge is matched twice within one clause.

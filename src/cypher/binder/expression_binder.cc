@@ -66,6 +66,14 @@ Expression make_call_expression(std::string_view name, std::vector<Expression> a
           .function = function};
 }
 
+Expression make_all_predicate(VariableId variable, Expression list, Expression condition) {
+  return {.kind = ExpressionKind::kQuantifier,
+          .type = {.types = ValueType::kBool},
+          .operands = make_operands(std::move(list), std::move(condition)),
+          .variable = variable,
+          .quantifier = Quantifier::kAll};
+}
+
 Expression QueryBinder::bind_expression(const ExpressionSyntax& syntax) {
   if (const auto variable = find_substitution(syntax)) return make_variable_expression(*variable);
   Expression expression = bind_operation(syntax);
@@ -142,7 +150,12 @@ Expression QueryBinder::bind_condition(const ExpressionSyntax& syntax) {
   };
   const PathSyntax& path = std::get<MatchSyntax>(syntax.subquery->branches[0].clauses[0]).paths[0];
   std::ranges::for_each(path.nodes, check_declared);
-  std::ranges::for_each(path.edges, check_declared, &EdgeSyntax::element);
+  for (const EdgeSyntax& edge : path.edges) {
+    if (edge.repeated_path) {
+      fail_at(edge.element.offset, "a quantified pattern is not a condition; use EXISTS {}");
+    }
+    check_declared(edge.element);
+  }
   return bind_subquery(syntax);
 }
 

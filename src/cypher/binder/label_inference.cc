@@ -11,8 +11,19 @@ using LabelSet = std::bitset<kMaxLabelCount>;
 // Stopping early is safe, and bounds the time on a pattern with cycles.
 constexpr int kMaxPassCount = 4;
 
+LabelSet make_label_set(const NodePattern& node) {
+  LabelSet labels;
+  for (const LabelId label : node.labels) labels.set(label.value);
+  return labels;
+}
+
 void narrow_edge(EdgePattern& edge, LabelSet& left, LabelSet& right, const Schema& schema) {
   if (edge.variable_length && edge.variable_length->min_length == 0) return;
+  if (const Repetition* repetition = edge.find_repetition()) {
+    left &= make_label_set(repetition->path.nodes.front());
+    right &= make_label_set(repetition->path.nodes.back());
+    return;
+  }
   LabelSet possible_left;
   LabelSet possible_right;
   // The inner nodes of a variable-length path may have any label.
@@ -41,8 +52,7 @@ void narrow_patterns(std::vector<PathPattern>& paths, const Schema& schema) {
   std::map<VariableId, LabelSet> label_sets;
   for (const PathPattern& path : paths) {
     for (const NodePattern& node : path.nodes) {
-      LabelSet labels;
-      for (const LabelId label : node.labels) labels.set(label.value);
+      const LabelSet labels = make_label_set(node);
       label_sets.try_emplace(node.variable, labels).first->second &= labels;
     }
   }

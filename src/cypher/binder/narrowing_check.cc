@@ -13,7 +13,7 @@ namespace epochgraph {
 namespace {
 
 // These keep a chain of aliases linear in the length of the query.
-constexpr std::size_t kMaxPathLength = 4;
+constexpr std::size_t kMaxConstantPathLength = 4;
 constexpr std::size_t kMaxNotedCount = 8;
 // Bounds the comparisons of the same values that one check examines.
 constexpr std::size_t kMaxSharingCount = 64;
@@ -159,7 +159,7 @@ std::vector<ComparedConstant> QueryBinder::list_constants(const Expression& expr
   std::vector<ComparedConstant> constants;
   const auto append_step = [&](const std::optional<std::string>& key) {
     for (ComparedConstant& constant : constants) {
-      if (constant.path.size() == kMaxPathLength) return constants.clear();
+      if (constant.path.size() == kMaxConstantPathLength) return constants.clear();
       constant.path.push_back(key);
     }
   };

@@ -68,15 +68,20 @@ MatchClause QueryBinder::bind_match(const MatchSyntax& syntax) {
   if (match.is_optional) guard_tracker_.begin_part();
   const VariableId first_variable = get_next_variable();
   std::vector<std::string_view> edge_names;
+  const auto add_edge_name = [&](const EdgeSyntax& edge) {
+    const std::optional<std::string>& name = edge.element.variable;
+    if (!name) return;
+    if (std::ranges::find(edge_names, *name) != edge_names.end()) {
+      fail_at(
+          edge.element.offset,
+          fmt::format("the relationship variable {} occurs twice in one MATCH", quote_text(*name)));
+    }
+    edge_names.push_back(*name);
+  };
   for (const PathSyntax& path : syntax.paths) {
-    for (const auto& [element, direction, length] : path.edges) {
-      if (!element.variable) continue;
-      if (std::ranges::find(edge_names, *element.variable) != edge_names.end()) {
-        fail_at(element.offset,
-                fmt::format("the relationship variable {} occurs twice in one MATCH",
-                            quote_text(*element.variable)));
-      }
-      edge_names.push_back(*element.variable);
+    for (const EdgeSyntax& edge : path.edges) {
+      add_edge_name(edge);
+      if (edge.repeated_path) std::ranges::for_each(edge.repeated_path->edges, add_edge_name);
     }
     match.paths.push_back(declare_path(path, first_variable, match));
   }
@@ -89,20 +94,8 @@ MatchClause QueryBinder::bind_match(const MatchSyntax& syntax) {
     variable.type.source = kGraphSource;
   }
 
-  for (std::size_t path_index = 0; path_index < match.paths.size(); ++path_index) {
-    const PathSyntax& path_syntax = syntax.paths[path_index];
-    PathPattern& path = match.paths[path_index];
-    for (std::size_t index = 0; index < path.nodes.size(); ++index) {
-      bind_element_predicates(path_syntax.nodes[index], path.nodes[index].variable,
-                              match.predicates);
-      if (index == path.edges.size()) break;
-      const ElementSyntax& element = path_syntax.edges[index].element;
-      if (path.edges[index].variable_length) {
-        bind_length_predicates(element, path.edges[index], first_variable, match.predicates);
-      } else {
-        bind_element_predicates(element, path.edges[index].variable, match.predicates);
-      }
-    }
+  for (std::size_t index = 0; index < match.paths.size(); ++index) {
+    bind_path_predicates(syntax.paths[index], match.paths[index], first_variable, match.predicates);
   }
   match.where_index = match.predicates.size();
   if (syntax.predicate) append_conjuncts(*syntax.predicate, match.predicates);
@@ -117,12 +110,35 @@ MatchClause QueryBinder::bind_match(const MatchSyntax& syntax) {
   return match;
 }
 
+void QueryBinder::bind_path_predicates(const PathSyntax& syntax, PathPattern& path,
+                                       VariableId first_variable,
+                                       std::vector<Expression>& predicates) {
+  for (std::size_t index = 0; index < path.nodes.size(); ++index) {
+    const VariableId node = path.nodes[index].variable;
+    bind_element_predicates(syntax.nodes[index], node, predicates);
+    if (index == path.edges.size()) break;
+    const EdgeSyntax& edge = syntax.edges[index];
+    if (edge.repeated_path) {
+      bind_repetition_predicates(edge, path.edges[index], node, predicates);
+    } else if (edge.variable_length) {
+      bind_length_predicates(edge.element, path.edges[index], first_variable, predicates);
+    } else {
+      bind_element_predicates(edge.element, path.edges[index].variable, predicates);
+    }
+  }
+  for (const ExpressionSyntax& predicate : syntax.predicates)
+    append_conjuncts(predicate, predicates);
+}
+
 PathPattern QueryBinder::declare_path(const PathSyntax& syntax, VariableId first_variable,
                                       MatchClause& match) {
   PathPattern path{.selector = syntax.selector};
   for (std::size_t index = 0; index < syntax.nodes.size(); ++index) {
     path.nodes.push_back(declare_node(syntax.nodes[index], first_variable));
-    if (index < syntax.edges.size()) path.edges.push_back(declare_edge(syntax.edges[index], match));
+    if (index == syntax.edges.size()) break;
+    const EdgeSyntax& edge = syntax.edges[index];
+    path.edges.push_back(edge.repeated_path ? declare_repetition(edge, path.nodes.back().variable)
+                                            : declare_edge(edge, match));
   }
   if (syntax.selector != PathSelector::kAll) check_shortest_path(syntax, path);
   if (syntax.variable) {
@@ -211,6 +227,9 @@ void QueryBinder::check_shortest_path(const PathSyntax& syntax, const PathPatter
     fail_at(syntax.offset,
             "a shortest path without a variable length is unsupported; write [*..1]");
   }
+  if (length->repetition) {
+    fail_at(syntax.offset, "a shortest path cannot have a quantifier; write [*min..max]");
+  }
   if (length->min_length > 1) {
     fail_at(syntax.offset, "a shortest path with a minimum length above 1 is unsupported");
   }
@@ -297,12 +316,8 @@ void QueryBinder::bind_length_predicates(const ElementSyntax& syntax, EdgePatter
                                                : Expression{.kind = ExpressionKind::kAnd,
                                                             .type = {.types = ValueType::kBool},
                                                             .operands = std::move(conjuncts)};
-  predicates.push_back(
-      {.kind = ExpressionKind::kQuantifier,
-       .type = {.types = ValueType::kBool},
-       .operands = make_operands(make_variable_expression(edge.variable), std::move(condition)),
-       .variable = length.edge_variable,
-       .quantifier = Quantifier::kAll});
+  predicates.push_back(make_all_predicate(
+      length.edge_variable, make_variable_expression(edge.variable), std::move(condition)));
   length.edge_variable =
       add_variable("", query_.variables[length.edge_variable.value].type, syntax.offset);
 }

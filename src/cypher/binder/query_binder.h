@@ -19,6 +19,8 @@
 namespace epochgraph {
 
 inline constexpr std::size_t kMaxVariableCount = 4096;
+// In the whole query. Each may add one to the depth of a predicate: see Repetition.
+inline constexpr std::size_t kMaxGroupVariableCount = 128;
 // Bounds the time spent copying scopes: the names in scope, summed over projections and subqueries.
 inline constexpr std::size_t kMaxScopeEntryCount = 100'000;
 
@@ -167,6 +169,8 @@ class QueryBinder {
   void check_shortest_path(const PathSyntax& syntax, const PathPattern& path) const;
   void record_inferred_types(const MatchClause& match);
   void narrow_bound_variables(const MatchSyntax& syntax, const MatchClause& match);
+  void bind_path_predicates(const PathSyntax& syntax, PathPattern& path, VariableId first_variable,
+                            std::vector<Expression>& predicates);
   void bind_element_predicates(const ElementSyntax& syntax, VariableId variable,
                                std::vector<Expression>& predicates);
   void bind_length_predicates(const ElementSyntax& syntax, EdgePattern& edge,
@@ -174,6 +178,14 @@ class QueryBinder {
   // With `is_strict`, each spelling of a label test counts, and as a written label.
   void narrow_by_label_tests(const ExpressionSyntax& condition, bool is_strict);
   void append_conjuncts(const ExpressionSyntax& syntax, std::vector<Expression>& conjuncts);
+
+  // repetition_binder.cc
+  EdgePattern declare_repetition(const EdgeSyntax& syntax, VariableId left_node);
+  void bind_repetition_predicates(const EdgeSyntax& syntax, const EdgePattern& edge,
+                                  VariableId left_node, std::vector<Expression>& predicates);
+  Expression make_tuple_list(VariableId left_node, VariableId edges,
+                             const Repetition& repetition) const;
+  Expression make_tuple_element(const Repetition& repetition, std::size_t index) const;
 
   // projection_binder.cc
   std::vector<Column> bind_projection(const ProjectionSyntax& syntax, std::vector<Clause>& clauses);
@@ -346,11 +358,14 @@ class QueryBinder {
   std::size_t subquery_count_ = 0;
   std::size_t subquery_depth_ = 0;
   std::size_t scope_entry_count_ = 0;
+  std::size_t group_variable_count_ = 0;
 };
 
 Expression make_literal_expression(Value value);
 // `name` is that of an existing function.
 Expression make_call_expression(std::string_view name, std::vector<Expression> arguments);
+// all(variable IN list WHERE condition)
+Expression make_all_predicate(VariableId variable, Expression list, Expression condition);
 
 template <typename... Operands>
 std::vector<Expression> make_operands(Operands... operands) {

@@ -178,12 +178,8 @@ std::string_view get_function_name(AggregateFunction function) {
   return kFunctionNames[static_cast<std::size_t>(function)];
 }
 
-AggregateState::AggregateState(AggregateFunction function, bool is_distinct)
-    : function_(function),
-      is_distinct_(is_distinct && function != kMin && function != kMax && function != kCountRows) {}
-AggregateState::AggregateState(AggregateState&&) noexcept = default;
-AggregateState& AggregateState::operator=(AggregateState&&) noexcept = default;
-AggregateState::~AggregateState() = default;
+void AggregateState::Deleter::operator()(Sum* sum) const { delete sum; }
+void AggregateState::Deleter::operator()(Collection* collection) const { delete collection; }
 
 bool AggregateState::keeps_values() const {
   return is_distinct_ || function_ == kCollect || is_statistic(function_);
@@ -192,7 +188,7 @@ bool AggregateState::keeps_values() const {
 void AggregateState::keep_value(const Value& value) {
   if (is_statistic(function_) && !value.is_number()) throw_argument_error(function_, value);
   if (!collection_) {
-    collection_ = std::make_unique<Collection>();
+    collection_.reset(new Collection());
     collection_->values.reserve(kMaxUnindexedCount);
   }
   if (Value* const kept = is_distinct_ ? collection_->register_value(value) : nullptr) {
@@ -205,7 +201,7 @@ void AggregateState::keep_value(const Value& value) {
 }
 
 AggregateState::Sum& AggregateState::ensure_sum() {
-  if (!sum_) sum_ = std::make_unique<Sum>();
+  if (!sum_) sum_.reset(new Sum());
   return *sum_;
 }
 
@@ -289,10 +285,9 @@ void AggregateState::add_total(ScalarType type, std::uint64_t count, __int128 in
   }
 }
 
-Value AggregateState::get_result() const {
+Value AggregateState::compute_result() const {
   if (function_ == kMin || function_ == kMax) return operand_;
   if (!keeps_values()) {
-    if (function_ == kCount || function_ == kCountRows) return Value::make_int(count_);
     if (function_ == kSum && !sum_) return Value::make_int(integer_sum_);
     if (count_ <= 0) return {};
     Sum total = sum_ ? *sum_ : Sum();
@@ -312,14 +307,13 @@ Value AggregateState::get_result() const {
   return total.get_result();
 }
 
-void AggregateState::encode(ByteWriter& writer) const {
+void AggregateState::encode_values(ByteWriter& writer) const {
   if (function_ == kMin || function_ == kMax || is_percentile(function_)) operand_.encode(writer);
   if (keeps_values()) {
     if (function_ == kCount) writer.write_varint(count_);
     collection_ ? encode_value(writer, collection_->values) : writer.write_varint(0);
   } else if (function_ != kMin && function_ != kMax) {
     writer.write_varint(count_);
-    if (function_ != kSum && function_ != kAvg) return;
     writer.write_signed_varint(integer_sum_);
     encode_value(writer, sum_ != nullptr);
     if (sum_) encode_value(writer, *sum_);
@@ -335,7 +329,7 @@ void AggregateState::merge_row_count(ByteReader& reader) {
   count_ = total;
 }
 
-void AggregateState::merge_encoded(ByteReader& reader) {
+void AggregateState::merge_values(ByteReader& reader) {
   Value operand;
   if (function_ == kMin || function_ == kMax || is_percentile(function_)) operand.decode(reader);
   if (function_ == kMin || function_ == kMax) return add_value(operand);
@@ -350,7 +344,6 @@ void AggregateState::merge_encoded(ByteReader& reader) {
     return;
   }
   if (__builtin_add_overflow(count_, count, &count_)) reader.mark_failed();
-  if (function_ != kSum && function_ != kAvg) return;
   add_integer(reader.read_signed_varint());
   bool has_sum = false;
   decode_value(reader, has_sum);

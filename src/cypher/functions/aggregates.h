@@ -34,10 +34,11 @@ std::string_view get_function_name(AggregateFunction function);
 // the order of collect(), which is the order of those calls. Errors are thrown as by an operator.
 class AggregateState {
  public:
-  AggregateState(AggregateFunction function, bool is_distinct);
-  AggregateState(AggregateState&&) noexcept;
-  AggregateState& operator=(AggregateState&&) noexcept;
-  ~AggregateState();
+  AggregateState(AggregateFunction function, bool is_distinct)
+      : function_(function),
+        is_distinct_(is_distinct && function != AggregateFunction::kMin &&
+                     function != AggregateFunction::kMax &&
+                     function != AggregateFunction::kCountRows) {}
 
   // Ignores null, except for kCountRows. `percentile` is the second argument, where there is one.
   void add_value(const Value& value, const Value& percentile = {});
@@ -62,14 +63,19 @@ class AggregateState {
   // distinct. Their sum is `integer_sum`, or the exact sum of `float_terms`.
   void add_total(ScalarType type, std::uint64_t count, __int128 integer_sum,
                  std::span<const double> float_terms);
-  Value get_result() const;
+  Value get_result() const { return is_plain_count() ? Value::make_int(count_) : compute_result(); }
   // The result of a kMin or a kMax.
   const Value& get_extreme() const { return operand_; }
 
-  void encode(ByteWriter& writer) const;
+  void encode(ByteWriter& writer) const {
+    is_plain_count() ? writer.write_varint(count_) : encode_values(writer);
+  }
   // Merges a state that `encode` wrote, of the same function and distinctness. Malformed input
   // marks `reader` as failed.
-  void merge_encoded(ByteReader& reader);
+  void merge_encoded(ByteReader& reader) {
+    if (!is_plain_count()) return merge_values(reader);
+    if (__builtin_add_overflow(count_, reader.read_varint(), &count_)) reader.mark_failed();
+  }
   // Merges what add_rows added to an encoded distinct count. Its list of values follows in
   // `reader`.
   void merge_row_count(ByteReader& reader);
@@ -82,6 +88,17 @@ class AggregateState {
  private:
   struct Sum;
   struct Collection;
+  // Lets the constructors and the destructor be inline.
+  struct Deleter {
+    void operator()(Sum* sum) const;
+    void operator()(Collection* collection) const;
+  };
+
+  bool is_plain_count() const { return function_ <= AggregateFunction::kCount && !is_distinct_; }
+  // These three are for every other state.
+  Value compute_result() const;
+  void encode_values(ByteWriter& writer) const;
+  void merge_values(ByteReader& reader);
 
   std::size_t measure_heap() const;
   bool keeps_values() const;
@@ -94,9 +111,9 @@ class AggregateState {
   bool is_distinct_;
   std::int64_t count_ = 0;
   std::int64_t integer_sum_ = 0;
-  Value operand_;             // The minimum, the maximum, or the percentile.
-  std::unique_ptr<Sum> sum_;  // The addends that `integer_sum_` cannot hold.
-  std::unique_ptr<Collection> collection_;
+  Value operand_;                      // The minimum, the maximum, or the percentile.
+  std::unique_ptr<Sum, Deleter> sum_;  // The addends that `integer_sum_` cannot hold.
+  std::unique_ptr<Collection, Deleter> collection_;
 };
 
 }  // namespace epochgraph

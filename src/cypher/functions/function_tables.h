@@ -39,5 +39,8 @@ inline constexpr std::string_view kCheckComparableFunction = "<check>";
 // (list): the distinct nodes that occur in its element ids, of nodes or of edges. They may not
 // exist.
 inline constexpr std::string_view kElementNodesFunction = "<element_nodes>";
+// (node, edges, hop count): the path from the node along the edges, as one list [node, edge, node,
+// ...] for each hop count of edges.
+inline constexpr std::string_view kRepetitionsFunction = "<repetitions>";
 
 }  // namespace epochgraph

@@ -113,6 +113,19 @@ Value list_element_nodes(FunctionArguments arguments, const FunctionContext& con
   return Value::make_list(std::move(nodes));
 }
 
+Value list_repetitions(FunctionArguments arguments, const FunctionContext&) {
+  const auto tuple_size = static_cast<std::size_t>(arguments[2].get_int() * 2 + 1);
+  std::vector<Value> tuples;
+  std::vector<Value> tuple{arguments[0]};
+  for (const Value& edge : arguments[1].get_elements()) {
+    const Value node = get_opposite_node(edge, tuple.back());
+    tuple.insert(tuple.end(), {edge, node});
+    if (tuple.size() == tuple_size)
+      tuples.push_back(Value::make_list(std::exchange(tuple, {node})));
+  }
+  return Value::make_list(std::move(tuples));
+}
+
 Value get_epoch(FunctionArguments, const FunctionContext& context) {
   return Value::make_int(static_cast<std::int64_t>(context.epoch.value));
 }
@@ -164,6 +177,7 @@ std::vector<FunctionDefinition> list_graph_functions() {
       {"endNode", {kEdge}, kNode, get_endpoint<&EdgeData::to>},
       {"elementId", {kNode | kEdge}, kString, get_element_id},
       {kElementNodesFunction, {kList}, kList, list_element_nodes},
+      {kRepetitionsFunction, {kNode, kList, kInt}, kList, list_repetitions},
       {"epochgraph.epoch", {}, kInt, get_epoch},
       {"epochgraph.age_ms", {}, kInt, get_age_ms},
       {kCheckComparableFunction,

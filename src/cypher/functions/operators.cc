@@ -300,4 +300,16 @@ std::uint64_t convert_to_row_count(const Value& value, std::string_view clause_n
               clause_name, value.is_number() ? text.get_string() : get_type_name(value.get_type()));
 }
 
+void require_type(const Value& value, ValueType expected) {
+  if (value.get_type() == expected) return;
+  throw_error(ErrorCode::kEvaluationError, "type mismatch: expected {} but was {}",
+              get_type_name(expected), get_type_name(value.get_type()));
+}
+
+const Value& get_opposite_node(const Value& edge, const Value& node) {
+  require_type(edge, ValueType::kEdge);
+  const EdgeData& data = edge.get_edge();
+  return data.from.get_node_key() == node.get_node_key() ? data.to : data.from;
+}
+
 }  // namespace epochgraph

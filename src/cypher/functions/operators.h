@@ -86,4 +86,10 @@ class QuantifierState {
 // Converts the operand of SKIP or LIMIT, named by `clause_name`: a non-negative integer.
 std::uint64_t convert_to_row_count(const Value& value, std::string_view clause_name);
 
+// The endpoint of `edge` that is not `node`, or `node` for a self-loop.
+const Value& get_opposite_node(const Value& edge, const Value& node);
+
+// Throws kEvaluationError unless `value` has the type `expected`.
+void require_type(const Value& value, ValueType expected);
+
 }  // namespace epochgraph

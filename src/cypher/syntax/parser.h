@@ -63,10 +63,16 @@ class Parser {
   // pattern_parser.cc
   bool is_at_path_pattern(std::size_t distance) const;
   PathSyntax parse_path();
+  PathSyntax parse_juxtaposition();
+  PathSyntax parse_path_factor(bool& is_quantified);
+  bool is_at_path_quantifier() const;
+  EdgeSyntax parse_path_quantifier(PathSyntax repeated_path);
+  ElementSyntax make_anonymous_node();
   ElementSyntax parse_node();
   EdgeSyntax parse_edge();
   void parse_element_start(ElementSyntax& element);
   void parse_element_end(ElementSyntax& element);
+  std::optional<std::uint32_t> parse_length();
   VariableLength parse_variable_length();
   ExpressionSyntax parse_labels();
   ExpressionSyntax parse_label_operation(SyntaxKind kind);

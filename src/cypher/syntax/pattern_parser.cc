@@ -1,6 +1,5 @@
 // Path patterns and label expressions.
 #include <algorithm>
-#include <limits>
 
 #include "cypher/syntax/parser.h"
 
@@ -29,38 +28,135 @@ bool Parser::is_at_path_pattern(std::size_t distance) const {
 }
 
 PathSyntax Parser::parse_path() {
-  PathSyntax path{.offset = cursor_.get_offset()};
+  const std::uint32_t offset = cursor_.get_offset();
+  std::optional<std::string> variable;
   if (cursor_.is_at_name() && cursor_.is_at("=", 1)) {
-    path.variable = cursor_.take_token().text;
+    variable = cursor_.take_token().text;
     cursor_.take_token();
   }
+  PathSelector selector = PathSelector::kAll;
   if (cursor_.accept_token("shortestPath")) {
-    path.selector = PathSelector::kShortest;
+    selector = PathSelector::kShortest;
   } else if (cursor_.accept_token("allShortestPaths")) {
-    path.selector = PathSelector::kAllShortest;
+    selector = PathSelector::kAllShortest;
   } else if (cursor_.is_at("SHORTEST") || cursor_.is_at("ANY") || cursor_.is_at("ALL")) {
     cursor_.fail_unsupported("a path selector other than shortestPath() and allShortestPaths()");
   }
-  if (path.selector != PathSelector::kAll) cursor_.expect_token("(");
-  path.nodes.push_back(parse_node());
-  while (cursor_.is_at("-") || (cursor_.is_at("<") && cursor_.is_at("-", 1))) {
-    path.edges.push_back(parse_edge());
-    path.nodes.push_back(parse_node());
-  }
-  if (path.selector != PathSelector::kAll) cursor_.expect_token(")");
+  if (selector != PathSelector::kAll) cursor_.expect_token("(");
+  PathSyntax path = parse_juxtaposition();
+  if (selector != PathSelector::kAll) cursor_.expect_token(")");
+  path.offset = offset;
+  path.variable = std::move(variable);
+  path.selector = selector;
   return path;
 }
 
-ElementSyntax Parser::parse_node() {
+// Adjacent factors share a node. One of them is quantified, so its end is an anonymous node.
+PathSyntax Parser::parse_juxtaposition() {
+  bool is_quantified = false;
+  PathSyntax path = parse_path_factor(is_quantified);
+  const auto is_optional = [&] {
+    return is_quantified && path.edges.back().variable_length.value().min_length == 0;
+  };
+  bool may_be_empty = is_optional();
+  while (cursor_.is_at("(")) {
+    const bool follows_quantifier = is_quantified;
+    PathSyntax factor = parse_path_factor(is_quantified);
+    if (follows_quantifier) {
+      path.nodes.back() = std::move(factor.nodes.front());
+    } else if (!is_quantified) {
+      cursor_.fail_at(factor.offset,
+                      "of two adjacent patterns, one must be a quantified path pattern");
+    }
+    std::move(factor.nodes.begin() + 1, factor.nodes.end(), std::back_inserter(path.nodes));
+    std::ranges::move(factor.edges, std::back_inserter(path.edges));
+    std::ranges::move(factor.predicates, std::back_inserter(path.predicates));
+    may_be_empty &= is_optional();
+  }
+  if (may_be_empty) {
+    cursor_.fail_at(path.offset,
+                    "with zero repetitions the pattern has no node; add one beside it");
+  }
+  return path;
+}
+
+PathSyntax Parser::parse_path_factor(bool& is_quantified) {
+  PathSyntax path{.offset = cursor_.get_offset()};
+  is_quantified = false;
+  if (cursor_.is_at("(") && cursor_.is_at_name(1) && cursor_.is_at("=", 2)) {
+    cursor_.fail_unsupported("a path variable inside parentheses");
+  }
+  if (!cursor_.is_at("(", 1)) {
+    path.nodes.push_back(parse_node());
+    while (cursor_.is_at("-") || (cursor_.is_at("<") && cursor_.is_at("-", 1))) {
+      path.edges.push_back(parse_edge());
+      path.nodes.push_back(parse_node());
+    }
+    return path;
+  }
+  const NestingGuard guard(*this);
+  cursor_.expect_token("(");
+  PathSyntax inner = parse_juxtaposition();
+  if (std::optional<ExpressionSyntax> predicate = parse_optional_part("WHERE")) {
+    inner.predicates.push_back(std::move(*predicate));
+  }
+  cursor_.expect_token(")");
+  is_quantified = is_at_path_quantifier();
+  if (!is_quantified) return inner;
+  path.nodes = {make_anonymous_node(), make_anonymous_node()};
+  path.edges = {parse_path_quantifier(std::move(inner))};
+  return path;
+}
+
+bool Parser::is_at_path_quantifier() const {
+  return cursor_.is_at("{") || cursor_.is_at("+") || cursor_.is_at("*");
+}
+
+EdgeSyntax Parser::parse_path_quantifier(PathSyntax repeated_path) {
+  const std::uint32_t offset = cursor_.get_offset();
+  if (repeated_path.edges.empty()) {
+    cursor_.fail_at(offset, "a quantified path pattern must have at least one relationship");
+  }
+  for (const EdgeSyntax& edge : repeated_path.edges) {
+    if (!edge.variable_length) continue;
+    cursor_.fail_at(offset,
+                    "a quantified pattern cannot contain a quantifier or a variable length");
+  }
+  VariableLength bounds;
+  if (cursor_.accept_token("*")) {
+    bounds.min_length = 0;
+  } else if (!cursor_.accept_token("+")) {
+    cursor_.expect_token("{");
+    const std::optional<std::uint32_t> first_bound = parse_length();
+    if (!first_bound && !cursor_.is_at(",")) cursor_.fail_expecting("a non-negative integer");
+    bounds = {.min_length = first_bound.value_or(0),
+              .max_length = cursor_.accept_token(",") ? parse_length() : first_bound};
+    cursor_.expect_token("}");
+  }
+  if (const std::uint32_t lowest = std::max(bounds.min_length, 1U);
+      bounds.max_length && *bounds.max_length < lowest) {
+    cursor_.fail_at(
+        offset, fmt::format("the quantifier's upper bound must be at least {}, but is {}", lowest,
+                            *bounds.max_length));
+  }
+  return {.element = {.offset = offset},
+          .variable_length = std::move(bounds),
+          .repeated_path = std::make_shared<const PathSyntax>(std::move(repeated_path))};
+}
+
+ElementSyntax Parser::make_anonymous_node() {
   if (++node_pattern_count_ > kMaxNodePatternCount) {
     cursor_.fail_at(
         cursor_.get_offset(),
         fmt::format("the query exceeds the limit of {} node patterns", kMaxNodePatternCount),
         ErrorCode::kLimitExceeded);
   }
-  ElementSyntax node{.offset = cursor_.get_offset()};
+  return {.offset = cursor_.get_offset()};
+}
+
+ElementSyntax Parser::parse_node() {
+  ElementSyntax node = make_anonymous_node();
   cursor_.expect_token("(");
-  if (cursor_.is_at("(")) cursor_.fail_unsupported("a parenthesized or quantified path pattern");
   parse_element_start(node);
   parse_element_end(node);
   cursor_.expect_token(")");
@@ -84,10 +180,11 @@ EdgeSyntax Parser::parse_edge() {
   if (points_left != cursor_.accept_token(">")) {
     edge.direction = points_left ? PatternDirection::kIncoming : PatternDirection::kOutgoing;
   }
-  if (cursor_.is_at("{") || cursor_.is_at("+") || cursor_.is_at("*")) {
-    cursor_.fail_unsupported("a quantified relationship (use [*min..max])");
-  }
-  return edge;
+  if (!is_at_path_quantifier()) return edge;
+  PathSyntax hop{.offset = edge.element.offset,
+                 .nodes = {make_anonymous_node(), make_anonymous_node()}};
+  hop.edges.push_back(std::move(edge));
+  return parse_path_quantifier(std::move(hop));
 }
 
 void Parser::parse_element_start(ElementSyntax& element) {
@@ -104,12 +201,13 @@ void Parser::parse_element_end(ElementSyntax& element) {
   element.predicate = parse_optional_part("WHERE");
 }
 
+std::optional<std::uint32_t> Parser::parse_length() {
+  if (cursor_.peek_token().kind != TokenKind::kInteger) return std::nullopt;
+  return static_cast<std::uint32_t>(
+      std::min<std::int64_t>(parse_number(false).literal.get_int(), kMaxPathLength));
+}
+
 VariableLength Parser::parse_variable_length() {
-  const auto parse_length = [&]() -> std::optional<std::uint32_t> {
-    if (cursor_.peek_token().kind != TokenKind::kInteger) return std::nullopt;
-    return static_cast<std::uint32_t>(std::min<std::int64_t>(
-        parse_number(false).literal.get_int(), std::numeric_limits<std::int32_t>::max()));
-  };
   const std::optional<std::uint32_t> first_length = parse_length();
   return {.min_length = first_length.value_or(1),
           .max_length = cursor_.accept_token("..") ? parse_length() : first_length};

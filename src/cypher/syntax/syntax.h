@@ -12,6 +12,7 @@
 
 namespace epochgraph {
 
+struct PathSyntax;
 struct QuerySyntax;
 
 // Operands are as in ExpressionKind, where it has the same kind.
@@ -75,6 +76,8 @@ struct EdgeSyntax {
   ElementSyntax element;
   PatternDirection direction = PatternDirection::kBoth;
   std::optional<VariableLength> variable_length;  // Only the lengths are set.
+  // A quantified path pattern or relationship. `variable_length` then counts repetitions.
+  std::shared_ptr<const PathSyntax> repeated_path;
 };
 
 struct PathSyntax {
@@ -83,6 +86,7 @@ struct PathSyntax {
   PathSelector selector = PathSelector::kAll;
   std::vector<ElementSyntax> nodes;
   std::vector<EdgeSyntax> edges;
+  std::vector<ExpressionSyntax> predicates;  // Of parenthesized path patterns.
 };
 
 struct MatchSyntax {

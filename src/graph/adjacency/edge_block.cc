@@ -4,6 +4,7 @@
 #include <new>
 
 #include "graph/adjacency/address_width.h"
+#include "graph/adjacency/edge_block_descriptors.h"
 #include "graph/memory/checksum.h"
 
 namespace epochgraph::graph_internal {
@@ -12,6 +13,24 @@ namespace {
 using Uint128 = __uint128_t;
 
 // Sets bits in a field that is zero.
+// Of consecutive rows, keeps those whose word under `mask` is in [min, min + span].
+void filter_run(const char* first_field, std::size_t row_size, std::uint64_t mask,
+                std::uint64_t min, std::uint64_t span, RowSelection& selection) {
+  const std::size_t begin = selection.indexes[0];
+  const std::size_t end = begin + selection.count;
+  std::uint8_t* const indexes = selection.indexes.data();
+  const char* field = first_field + begin * row_size;
+  std::size_t kept_count = 0;
+#pragma GCC unroll 4
+  for (std::size_t index = begin; index < end; ++index, field += row_size) {
+    std::uint64_t word = 0;
+    std::memcpy(&word, field, sizeof(word));
+    indexes[kept_count] = static_cast<std::uint8_t>(index);
+    kept_count += (word & mask) - min <= span ? 1 : 0;
+  }
+  selection.count = kept_count;
+}
+
 void set_bits(char* row, std::size_t bit_offset, std::uint64_t bits) {
   std::uint64_t word = 0;
   std::memcpy(&word, row + bit_offset / 8, sizeof(word));
@@ -57,18 +76,6 @@ std::size_t count_preceding_keys(std::size_t count, std::pair<std::int64_t, std:
 }
 
 }  // namespace
-
-template <typename Visitor>
-[[gnu::always_inline]] inline void EdgeBlock::visit_descriptors(Visitor visitor) const {
-  const Column* descriptor = get_descriptors();
-  const std::size_t column_count = column_count_;
-  if (has_ids_ != 0) visitor(kEdgeIdColumn, *descriptor++);
-  if (neighbor_size_ == 0) visitor(kNeighborLowColumn, *descriptor++);
-  for (std::size_t column = has_insert_epochs() ? kInsertEpochColumn : kLeadingColumnCount;
-       column < column_count; ++column) {
-    visitor(column, *descriptor++);
-  }
-}
 
 void RowBuffer::insert_rows(std::size_t index, std::size_t count) {
   for (std::size_t column = 0; column < column_count_ && index < row_count_; ++column) {
@@ -302,72 +309,6 @@ EdgeBlock* EdgeBlock::compact_block(EdgeBlock* block, Arena& arena) {
   return static_cast<EdgeBlock*>(arena.compact_bytes(block, block->get_size()));
 }
 
-void EdgeBlock::write_block(std::size_t row_count, ByteWriter& writer) const {
-  EdgeBlock header = *this;
-  header.row_count_ = static_cast<std::uint8_t>(row_count);
-  header.spare_row_count_ = 0;
-  writer.write_varint(header.get_size() - kContentOffset);
-  writer.write_raw(
-      {reinterpret_cast<const char*>(&header) + kContentOffset, sizeof(header) - kContentOffset});
-  writer.write_raw({reinterpret_cast<const char*>(this + 1), header.get_size() - sizeof(header)});
-}
-
-EdgeBlock* EdgeBlock::read_block(ByteReader& reader, Arena& arena) {
-  const std::string_view bytes = reader.read_string();
-  const std::size_t size = kContentOffset + bytes.size();
-  if (size < sizeof(EdgeBlock)) return nullptr;
-  auto* block = new (arena.allocate_bytes(size)) EdgeBlock;
-  bytes.copy(reinterpret_cast<char*>(block) + kContentOffset, bytes.size());
-  if (block->has_valid_header() && block->get_size() == size && block->has_valid_descriptors() &&
-      block->has_increasing_keys()) {
-    block->checksum_ = block->compute_checksum();
-    return block;
-  }
-  arena.free_bytes(block, size);
-  return nullptr;
-}
-
-bool EdgeBlock::has_valid_header() const {
-  return row_count_ > 0 && row_count_ <= kMaxBlockRowCount && spare_row_count_ == 0 &&
-         column_count_ >= kLeadingColumnCount && !has_insert_epochs() &&
-         (time_column_ == 0 ||
-          (time_column_ >= kLeadingColumnCount && time_column_ < column_count_)) &&
-         (neighbor_size_ == 0 || neighbor_size_ == kWideNeighborSize ||
-          neighbor_size_ == kHashedNeighborSize) &&
-         omitted_descriptor_count_ == count_omitted_descriptors();
-}
-
-bool EdgeBlock::has_valid_descriptors() const {
-  std::size_t bit_count = std::size_t{8} * neighbor_size_;
-  bool is_valid = true;
-  visit_descriptors([&](std::size_t column, const Column descriptor) {
-    is_valid &= descriptor.null_mode <= (column < kLeadingColumnCount ? kNoNulls : kAllNulls);
-    if (descriptor.null_mode == kAllNulls) {
-      is_valid &= descriptor.bit_offset == 0 && descriptor.width == 0;
-      return;
-    }
-    bit_count += descriptor.null_mode == kSomeNulls ? 1 : 0;
-    is_valid &=
-        descriptor.bit_offset >= bit_count && descriptor.bit_offset % 8 + descriptor.width <= 64;
-    bit_count = descriptor.bit_offset + descriptor.width;
-  });
-  return is_valid && (bit_count + 7) / 8 == row_size_;
-}
-
-bool EdgeBlock::has_increasing_keys() const {
-  const Column id_column = get_column(kEdgeIdColumn);
-  std::int64_t previous_id = kMinCell;
-  const char* row = get_row_address(0);
-  for (std::size_t index = 0; index < row_count_; ++index, row += row_size_) {
-    const std::int64_t id = id_column.read_value(row);
-    if ((id <= previous_id || time_column_ != 0) && index > 0 &&
-        get_key(index) <= get_key(index - 1))
-      return false;
-    previous_id = id;
-  }
-  return true;
-}
-
 void EdgeBlock::decode_row(std::size_t index, std::span<Cell> row) const {
   const EdgeKey key = get_key(index);
   row[kEdgeIdColumn] = Cell::make_value(key.id);
@@ -448,6 +389,15 @@ void EdgeBlock::filter_rows(const CellFilter& filter, RowSelection& selection) c
   const char* first_field = first_row + descriptor.bit_offset / 8;
   const std::uint64_t shift = descriptor.bit_offset % 8;
   const std::uint64_t mask = descriptor.get_mask();
+  // The accepted codes are one interval, unless they wrap around within the field.
+  const bool accepts_zero = base_offset <= span;
+  if (!has_nulls && selection.is_long_run() && (!accepts_zero || ~base_offset >= mask)) {
+    const std::uint64_t min_code = accepts_zero ? 0 : -base_offset;
+    const std::uint64_t max_code = std::min(span - base_offset, mask);
+    if (min_code > mask) selection.count = 0;
+    return filter_run(first_field, row_size, mask << shift, min_code << shift,
+                      (max_code - min_code) << shift, selection);
+  }
   const auto is_in_range = [=](std::size_t index) {
     std::uint64_t word = 0;
     std::memcpy(&word, first_field + index * row_size, sizeof(word));

@@ -87,6 +87,8 @@ struct RowSelection {
     std::memcpy(indexes.data(), kIndexes.data() + begin, indexes.size());
   }
   std::span<const std::uint8_t> get_indexes() const { return {indexes.data(), count}; }
+  // True if the rows, which are in increasing order, are consecutive and more than a few.
+  bool is_long_run() const { return count >= 8 && indexes[0] + count == indexes[count - 1] + 1U; }
   template <typename Predicate>
   void keep_rows(Predicate is_accepted) {
     std::size_t kept_count = 0;

@@ -56,6 +56,29 @@ TEST_F(EdgeBlockTest, OmitsDescriptorsOfWideNeighborsAndAbsentIds) {
             kHeaderBytes + kDescriptorBytes + 2);
 }
 
+TEST_F(EdgeBlockTest, FiltersConsecutiveRowsByAnyRange) {
+  for (const std::int64_t step : {std::int64_t{0}, std::int64_t{3}, kWideLow / 10}) {
+    std::vector<EdgeRow> rows;
+    for (std::int64_t id = 0; id < 20; ++id)
+      rows.push_back(make_row({id, 1, 0}, {}, Cell::make_value((id * 7 % 20 - 10) * step)));
+    const EdgeBlock* block = create_block(rows);
+    const std::array bounds{kMinCell, -10 * step - 1, -10 * step, step,
+                            9 * step, 9 * step + 99,  kMaxCell};
+    for (std::size_t first = 0; first < bounds.size(); ++first) {
+      for (const std::int64_t max : std::span(bounds).subspan(first)) {
+        const CellFilter filter{kValueColumn, {bounds[first], max}};
+        RowSelection selection(2, rows.size());
+        RowSelection expected = selection;
+        expected.keep_rows(
+            [&](std::size_t index) { return filter.accepts_cell(rows[index][kValueColumn]); });
+        block->filter_rows(filter, selection);
+        EXPECT_TRUE(std::ranges::equal(selection.get_indexes(), expected.get_indexes()))
+            << step << ": " << bounds[first] << " to " << max;
+      }
+    }
+  }
+}
+
 TEST_F(EdgeBlockTest, StoresEveryCombinationOfLeadingColumns) {
   for (unsigned flags = 0; flags < 32; ++flags) {
     SCOPED_TRACE(flags);

@@ -144,7 +144,7 @@ struct RowLayout {
   ScalarType id_type;
   std::optional<TtlDefinition> ttl;
   std::size_t first_property_column = 0;
-  // Of the TTL property, or else of the first timestamp; or 0. It changes only from 0 to a column
+  // Of EdgeTypeDefinition::find_time_property, or 0. It changes only from 0 to a column
   // that is added to the type, which changes no key.
   std::size_t time_column = 0;
   std::vector<ScalarType> column_types;
@@ -161,9 +161,8 @@ inline RowLayout::RowLayout(const EdgeTypeDefinition& definition)
   for (const auto& property : definition.properties) column_types.push_back(property.type);
   for (std::size_t column = 0; column < column_types.size(); ++column) {
     if (column_types[column] == ScalarType::kString) text_columns.push_back(column);
-    if (column_types[column] == ScalarType::kTimestamp && time_column == 0) time_column = column;
   }
-  if (ttl) time_column = get_column(ttl->property);
+  if (const auto time = definition.find_time_property()) time_column = get_column(*time);
   if (time_column >> kTimeColumnBits != 0) time_column = 0;
 }
 

@@ -29,6 +29,16 @@ bool has_text_addresses(const EdgeBlock& block, const RowLayout& layout) {
   });
 }
 
+// True if `row`, which is listed under the split node of `scan`, belongs to this partition.
+bool has_split_row(const Store& store, const Catalog& catalog, const EdgeScan& scan,
+                   const EdgeRowView& row) {
+  const NodeKey neighbor = row.get_key().get_neighbor(row.neighbor_label);
+  const std::optional<NodeKey>& hub = catalog.merging_node;
+  return store.is_placed_here(catalog, scan.node, neighbor) ||
+         (scan.includes_merge_copies && (scan.node == hub || neighbor == hub) &&
+          store.is_owner(*hub));
+}
+
 }  // namespace
 
 EdgeScanner::EdgeScanner(const Store& store, const EpochState& state, const NodeRecord& record,
@@ -52,7 +62,7 @@ EdgeScanner::EdgeScanner(const Store& store, const EpochState& state, const Node
     if (filter.values.empty() || !filter.range.lower.is_null() || !filter.range.upper.is_null())
       add_filter(column, filter.range, filter.accepts_null);
   }
-  if (layout_.ttl) filters_.push_back(layout_.make_ttl_filter(state.timestamp));
+  if (const auto ttl = store.make_ttl_filter(scan.list.edge_type, state)) filters_.push_back(*ttl);
 }
 
 void EdgeScanner::add_filter(std::size_t column, const ValueRange& range, bool accepts_null) {
@@ -106,6 +116,17 @@ void EdgeScanner::add_key_filters() {
     filters_.push_back({kNeighborLowColumn, {key.neighbor_low, key.neighbor_low}});
     filters_.push_back({kNeighborHighColumn, {key.neighbor_high, key.neighbor_high}});
   }
+}
+
+std::optional<CellFilter> EdgeScanner::find_sole_time_filter() const {
+  const auto tests_time = [&](const CellFilter& filter) {
+    return filter.column == layout_.time_column;
+  };
+  if (begin_ != kMinEdgeKey || end_ != kMaxEdgeKey || !text_filters_.empty() ||
+      !std::ranges::all_of(filters_, tests_time)) {
+    return std::nullopt;
+  }
+  return combine_filters(filters_, layout_.time_column);
 }
 
 bool EdgeScanner::scan_tree(EdgeTree tree, EdgeKey& position, WorkBudget& budget,
@@ -210,7 +231,7 @@ bool EdgeScanner::scan_ascending(EdgeTree tree, EdgeKey& position, WorkBudget& b
                                                            EdgeVisitor visitor) const {
   auto change = changes.begin();
   EdgeRowView row{&layout_, scan_.list.neighbor_label, &block};
-  for (const std::uint8_t index : indexes) {
+  for (const std::uint8_t& index : indexes) {
     charge_work(budget, 1);
     if (change != changes.end()) {
       const EdgeKey key = block.get_key(index);
@@ -222,6 +243,7 @@ bool EdgeScanner::scan_ascending(EdgeTree tree, EdgeKey& position, WorkBudget& b
       if (change != changes.end() && change->key == key) continue;
     }
     row.index = index;
+    row.next_indexes = {&index, indexes.data() + indexes.size()};
     if (!visit_row(row, position, budget, visitor)) return false;
   }
   return std::all_of(change, changes.end(), [&](const EdgeChange& remaining) {
@@ -254,7 +276,9 @@ bool EdgeScanner::scan_descending(EdgeTree tree, EdgeKey& position, WorkBudget& 
     EdgeKeyRange range{std::max(begin_, *found.begin_key), std::min(position, found.end_key)};
     collect_changes(store_.log, store_.edge_undo_index, list_id_, block.undo, state_.end, range,
                     true, budget, changes);
-    RowSelection selection(find_begin_index(block, range.begin), block.find_lower_bound(range.end));
+    RowSelection selection(
+        range.begin == *found.begin_key ? 0 : find_begin_index(block, range.begin),
+        range.end == found.end_key ? block.get_row_count() : block.find_lower_bound(range.end));
     filter_rows(block, selection, budget);
     std::ranges::reverse(std::span(selection.indexes).first(selection.count));
     std::ranges::reverse(changes);
@@ -352,8 +376,7 @@ inline bool EdgeScanner::is_row_accepted(const EdgeRowView& row, WorkBudget& bud
     if (!filter.accepts_cell(row.get_cell(column), budget, [&] { return row.get_value(column); }))
       return false;
   }
-  return !is_split_ || store_.is_placed_here(*state_.catalog, scan_.node,
-                                             row.get_key().get_neighbor(row.neighbor_label));
+  return !is_split_ || has_split_row(store_, *state_.catalog, scan_, row);
 }
 
 void EdgeScanner::append_to_batch(const EdgeBlock& block, RowSelection& selection,
@@ -366,7 +389,10 @@ void EdgeScanner::append_to_batch(const EdgeBlock& block, RowSelection& selectio
       return is_row_accepted(row, budget);
     });
   }
-  if (neighbor_counter_ != nullptr) return neighbor_counter_->add_rows(block, selection);
+  if (neighbor_counter_ != nullptr) {
+    charge_work(budget, static_cast<WorkBudget>(selection.count));
+    return neighbor_counter_->add_rows(block, selection);
+  }
   scan_.batch->edge_count += selection.count;
   for (EdgeBatch::Column& column : scan_.batch->columns) {
     charge_work(budget, static_cast<WorkBudget>(selection.count) / 2);

@@ -36,6 +36,8 @@ struct EdgeRowView {
   const EdgeBlock* block = nullptr;
   std::size_t index = 0;
   RowSpan cells;
+  std::span<const std::uint8_t>
+      next_indexes;            // `index`, and the rows that the scan may visit next.
   mutable UuidText id_text{};  // Of the last id that get_value returned.
 };
 
@@ -48,6 +50,8 @@ class EdgeScanner {
   // Visits the rows from `position`, or those below it if the scan is descending, and advances it.
   // Returns true if the scan is complete. It must be the last call on this scanner.
   bool scan_tree(EdgeTree tree, EdgeKey& position, WorkBudget& budget, EdgeVisitor visitor);
+  // The filter of the time column, or nullopt if the scan tests anything else.
+  std::optional<CellFilter> find_sole_time_filter() const;
   // Makes the scan add the rows of whole blocks to `counter`, instead of visiting them.
   void set_neighbor_counter(NeighborCounter& counter) { neighbor_counter_ = &counter; }
   // Visits the rows of `block`, whose keys end at `end_key`, from `position`. If the visitor or the

@@ -130,6 +130,12 @@ EdgeKey EdgeTreeEditor::get_end_key() const {
   return kMaxEdgeKey;
 }
 
+void EdgeTreeEditor::prefetch_next_block() const {
+  if (path_.empty()) return;
+  const auto [branch, index] = path_.back();
+  if (index + 1 < branch->children.size()) branch->children[index + 1].tree.prefetch_root();
+}
+
 EdgeKey EdgeTreeEditor::get_begin_key() const {
   for (auto step = path_.rbegin(); step != path_.rend(); ++step) {
     if (step->index > 0) return step->branch->children[step->index].first_key;

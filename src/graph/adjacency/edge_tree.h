@@ -106,10 +106,13 @@ class EdgeTreeEditor {
  public:
   EdgeTreeEditor(EdgeTree& root, const EdgeKey& key, Arena& arena, UndoLog& log);
 
+  EdgeTree get_root() const { return root_; }
   // The constructor has verified the checksum.
   EdgeBlock* get_block() const { return slot_->get_unverified_block(); }
   // Where the next block's keys begin.
   EdgeKey get_end_key() const;
+  // Does nothing if that block has another parent.
+  void prefetch_next_block() const;
 
   // `block` has the same rows or fewer.
   void replace_block(EdgeBlock* block) { *slot_ = EdgeTree(block); }

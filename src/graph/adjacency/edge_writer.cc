@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "graph/adjacency/edge_scanner.h"
 #include "graph/adjacency/edge_undo.h"
 
 namespace epochgraph::graph_internal {
@@ -48,7 +49,7 @@ bool EdgeWriter::RowLookup::is_live(TimestampMs timestamp) const {
 }
 
 bool EdgeWriter::merge_row(const NodeRecord& node, AdjacencyList& list, const EdgeKey& key,
-                           const Record& record, TimestampMs timestamp) {
+                           const Record& record, TimestampMs timestamp, PropertyMerger* merger) {
   const RowLayout& layout = store_.layouts[list.get_key().edge_type.value];
   RowLookup lookup(store_, node, list, add_record_time(key, record, layout));
   const bool is_live = lookup.is_live(timestamp);
@@ -60,7 +61,14 @@ bool EdgeWriter::merge_row(const NodeRecord& node, AdjacencyList& list, const Ed
       merged_row_[kEdgeIdTextColumn] = layout.text_coder->encode_id(record.edge_id.text);
     }
   }
-  for (const PropertyUpdate& update : record.properties) {
+  std::span<const PropertyUpdate> updates = record.properties;
+  if (merger != nullptr) {
+    const EdgeRowView stored{.layout = &layout, .cells = merged_row_};
+    updates = merger->resolve_updates(
+        get_property_definitions(record, store_.catalog->schema), updates,
+        [&](PropertyId property) { return stored.get_value(layout.get_column(property)); });
+  }
+  for (const PropertyUpdate& update : updates) {
     const std::size_t column = layout.get_column(update.property);
     merged_row_[column] =
         layout.text_coder->encode_property(column, update.value, get_row_cell(lookup.row, column));
@@ -93,6 +101,8 @@ void EdgeWriter::write_row(AdjacencyList& list, RowLookup& lookup, std::span<Cel
     if (!is_new_id) undo = append_undo(undo, lookup.list_id, key, lookup.row, lookup.death);
   }
   store_.tombstones.record_write(lookup.list_id, key, store_.log.get_end());
+  if (!store_.tombstones.ranges.is_empty())
+    store_.tombstones.ranges.record_write(lookup.list_id, key, row, store_.log.get_end());
   EdgeHistoryEditor history(store_.log, store_.edge_undo_index, lookup.list_id);
   const bool was_branched = list.tree.is_branch();
   if (was_branched) index_row(list, lookup, row);
@@ -224,12 +234,17 @@ void EdgeWriter::erase_rows(const NodeRecord& node, AdjacencyList& list, EdgeTre
 
 void EdgeWriter::detach_rows(const NodeRecord& node, AdjacencyList& list, EdgeTreeEditor& editor,
                              std::span<const std::uint8_t> indexes) {
-  EdgeBlock* block = editor.get_block();
-  if (ListIndex* list_index = ListIndex::find_index(list.tree)) {
-    for (const std::uint8_t index : indexes)
-      list_index->remove_row({node, list.get_key()}, editor, index);
+  ListIndex* list_index = ListIndex::find_index(list.tree);
+  const bool has_totals = list_index != nullptr && list_index->get_totals() != nullptr;
+  const std::size_t group_size = has_totals ? 1 : indexes.size();
+  for (std::size_t end = indexes.size(); end > 0; end -= group_size) {
+    const auto group = indexes.subspan(end - group_size, group_size);
+    if (list_index != nullptr) {
+      for (const std::uint8_t index : group)
+        list_index->remove_row({node, list.get_key()}, editor, index);
+    }
+    editor.replace_block(EdgeBlock::erase_rows(editor.get_block(), group, store_.arena));
   }
-  editor.replace_block(EdgeBlock::erase_rows(block, indexes, store_.arena));
   list.row_count -= indexes.size();
   store_.row_count -= indexes.size();
 }

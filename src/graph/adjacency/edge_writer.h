@@ -4,7 +4,7 @@
 #include <string>
 
 #include "graph/store.h"
-#include "model/record.h"
+#include "model/property_merger.h"
 
 namespace epochgraph::graph_internal {
 
@@ -31,8 +31,9 @@ class EdgeWriter {
   explicit EdgeWriter(Store& store) : store_(store) {}
 
   // Applies upsert_edge `record` of an epoch with `timestamp`. Returns true if the edge was live.
+  // Without `merger`, each update overwrites its property.
   bool merge_row(const NodeRecord& node, AdjacencyList& list, const EdgeKey& key,
-                 const Record& record, TimestampMs timestamp);
+                 const Record& record, TimestampMs timestamp, PropertyMerger* merger = nullptr);
   // The result of the last merge_row. Its text cells belong to that list.
   RowSpan get_merged_row() const { return merged_row_; }
   // Returns true if the edge was live at `timestamp`.

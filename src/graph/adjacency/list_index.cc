@@ -8,10 +8,8 @@
 namespace epochgraph::graph_internal {
 namespace {
 
-// In a list of 5 million rows, a lookup by one hash finds 0.3 other rows.
-constexpr int kHashBits = 24;
-// An id entry also has these bits of its neighbor's hash, because many edges may share one id.
-constexpr int kIdSuffixBits = 16;
+constexpr int kHashBits = HashedPairSet::kCodeBits;
+constexpr int kMaxTimesPerIdHash = 4;
 constexpr std::size_t kMaxTimeCount = 4096;
 constexpr WorkBudget kLookupCost = 50;
 
@@ -19,11 +17,51 @@ std::uint32_t hash_field(std::int64_t value) {
   return mix_bits(static_cast<std::uint64_t>(value)) >> (64 - kHashBits);
 }
 
+PairSet::Entry make_shared_id_entry(const EdgeKey& key) {
+  return {std::int64_t{hash_field(key.id)} << kHashBits | hash_field(key.neighbor_low), key.time};
+}
+
+bool visit_times(const HashedPairSet& index, std::int64_t hash,
+                 absl::FunctionRef<bool(std::int64_t)> visitor) {
+  return index.find_slot(hash).visit_values({hash, kNoTime}, hash, visitor);
+}
+
+bool has_many_times(const HashedPairSet& index, std::int64_t hash) {
+  int count = 0;
+  return !visit_times(index, hash, [&](std::int64_t) { return ++count <= kMaxTimesPerIdHash; });
+}
+
+// Removes the entries of the frequent codes from `entries`, which are sorted, and returns those
+// codes.
+std::vector<std::int64_t> remove_frequent_codes(std::vector<PairSet::Entry>& entries) {
+  // Hash collisions alone should not cause a second pass over the list.
+  const std::size_t distance = kMaxTimesPerIdHash * (3 + (entries.size() >> kHashBits));
+  std::vector<std::int64_t> codes;
+  for (std::size_t index = distance; index < entries.size(); ++index) {
+    const std::int64_t code = entries[index].code;
+    if (code == entries[index - distance].code && (codes.empty() || codes.back() != code))
+      codes.push_back(code);
+  }
+  std::erase_if(entries, [&](const PairSet::Entry& entry) {
+    return std::ranges::binary_search(codes, entry.code);
+  });
+  return codes;
+}
+
 // Every node delete costs a lookup in each list with totals. Below this length, a scan takes under
 // 0.1 ms.
 std::uint64_t get_long_list_length(const RowLayout& layout) {
   const std::size_t block_row_count = get_max_row_count(layout.get_column_count());
   return block_row_count * block_row_count;
+}
+
+// A read of a split node covers one list in every partition, so those count as long much earlier.
+std::uint64_t get_min_indexed_length(const Store& store, const NodeKey& node,
+                                     const RowLayout& layout) {
+  constexpr std::uint64_t kLongFragmentBlockCount = 3;
+  return store.hubs.has_fragment(node)
+             ? kLongFragmentBlockCount * get_max_row_count(layout.get_column_count())
+             : get_long_list_length(layout);
 }
 
 bool is_unordered(const AdjacencyList& list, const RowLayout& layout) {
@@ -82,14 +120,23 @@ void ListIndex::index_list(Store& store, const NodeRecord& node, const Adjacency
       if (key.has_time()) entries.push_back(make_id_entry(key));
     });
   }
-  const bool is_long = list.row_count >= get_long_list_length(layout);
+  const bool is_long = list.row_count >= get_min_indexed_length(store, node.key, layout);
   const bool is_in_time_order = 2 * entries.size() >= list.row_count;
   const bool needs_window_index = is_long && !is_in_time_order && is_unordered(list, layout);
   if (entries.empty() && !needs_window_index) return;
   ListIndex& index = add_index(store, node, list);
   index.timed_row_count_ = entries.size();
   index.has_untimed_rows_ = entries.size() < list.row_count;
-  index.by_id_.load_entries(std::move(entries), kHashBits + kIdSuffixBits);
+  PairSet::sort_by_code(entries, kHashBits);
+  const std::vector<std::int64_t> shared_hashes = remove_frequent_codes(entries);
+  index.by_id_.load_entries(std::exchange(entries, {}));
+  if (!shared_hashes.empty()) {
+    visit_keys(list.tree, [&](const EdgeKey& key) {
+      if (key.has_time() &&
+          std::ranges::binary_search(shared_hashes, std::int64_t{hash_field(key.id)}))
+        index.by_shared_id_.add_entry(make_shared_id_entry(key));
+    });
+  }
   if (is_long && is_in_time_order) index.start_totals(list);
   if (needs_window_index) index.start_window_index(list);
 }
@@ -99,7 +146,10 @@ void ListIndex::update_length(Store& store, const NodeRecord& node, const Adjace
   ListIndex* index = find_index(list.tree);
   if (index != nullptr) index->row_count_ = list.row_count;
   const RowLayout& layout = store.layouts[list.get_key().edge_type.value];
-  if (list.row_count != get_long_list_length(layout)) return;
+  if (list.row_count != get_long_list_length(layout) &&
+      list.row_count != get_min_indexed_length(store, node.key, layout)) {
+    return;
+  }
   if (index != nullptr && 2 * index->timed_row_count_ >= list.row_count) {
     if (!index->totals_) index->start_totals(list);
   } else if ((index == nullptr || !index->by_time_) && is_unordered(list, layout)) {
@@ -110,6 +160,7 @@ void ListIndex::update_length(Store& store, const NodeRecord& node, const Adjace
 ListIndex::ListIndex(Store& store, const NodeRecord& node, const AdjacencyKey& list)
     : store_(&store),
       by_id_(store.arena, store.log),
+      by_shared_id_(store.arena, store.log),
       by_neighbor_(store.arena, store.log),
       removals_(store.log.advance_clock()),
       node_(node.key),
@@ -117,15 +168,17 @@ ListIndex::ListIndex(Store& store, const NodeRecord& node, const AdjacencyKey& l
 
 void ListIndex::move_to_store(Store& target) {
   store_ = &target;
-  by_id_ = PairSet(by_id_, target.arena, target.log);
-  by_neighbor_ = PairSet(by_neighbor_, target.arena, target.log);
+  by_id_.set_arena(target.arena, target.log);
+  by_shared_id_ = PairSet(by_shared_id_.get_tree(), target.arena, target.log);
+  by_neighbor_.set_arena(target.arena, target.log);
   removals_ = RemovalLog<RemovedKey>(kBeforeAll);
   if (by_time_) {
-    *by_time_ = {PairSet(by_time_->entries, target.arena, target.log),
+    *by_time_ = {PairSet(by_time_->entries.get_tree(), target.arena, target.log),
                  RemovalLog<PairSet::Entry>(kBeforeAll)};
   }
   if (!totals_) return;
   totals_->log = TotalsLog(kBeforeAll);
+  if (totals_->repeats) totals_->repeats->reset_start();
   queue_purge();
 }
 
@@ -135,9 +188,7 @@ void ListIndex::queue_purge() {
 }
 
 PairSet::Entry ListIndex::make_id_entry(const EdgeKey& key) {
-  return {std::int64_t{hash_field(key.id)} << kIdSuffixBits |
-              hash_field(key.neighbor_low) >> (kHashBits - kIdSuffixBits),
-          key.time};
+  return {hash_field(key.id), key.time};
 }
 
 PairSet::Entry ListIndex::make_neighbor_entry(const EdgeKey& key) {
@@ -155,11 +206,13 @@ bool ListIndex::is_foreign(const EdgeKey& key) const {
 std::optional<EdgeKey> ListIndex::find_key(EdgeTree tree, EdgeKey key) const {
   key.time = kNoTime;
   if (has_untimed_rows_ && has_key(tree, key)) return key;
-  const PairSet::Entry first = make_id_entry(key);
-  const bool is_absent = by_id_.visit_values(first, first.code, [&](std::int64_t time) {
+  const auto lacks_row = [&](std::int64_t time) {
     key.time = time;
     return !has_key(tree, key);
-  });
+  };
+  const std::int64_t shared_code = make_shared_id_entry(key).code;
+  const bool is_absent = visit_times(by_id_, hash_field(key.id), lacks_row) &&
+                         by_shared_id_.visit_values({shared_code, kNoTime}, shared_code, lacks_row);
   return is_absent ? std::nullopt : std::optional(key);
 }
 
@@ -169,19 +222,20 @@ std::optional<ListIndex::Times> ListIndex::find_times(std::optional<std::int64_t
                                                       WorkBudget& budget) const {
   if (!removals_.covers_epoch(epoch_end) || !(id || (neighbor && totals_))) return std::nullopt;
   const EdgeKey key = EdgeKey::make_key(id.value_or(0), neighbor.value_or(NodeKey{}));
-  PairSet::Entry first = id ? make_id_entry(key) : make_neighbor_entry(key);
-  const std::int64_t unknown_bits = neighbor ? 0 : (1 << kIdSuffixBits) - 1;
-  first.code &= ~unknown_bits;
   Times times;
   const auto add_time = [&](std::int64_t time) {
     times.push_back(time);
     return times.size() < kMaxTimeCount;
   };
   if (id && has_untimed_rows_) times.push_back(kNoTime);
-  bool is_complete =
-      (id ? by_id_ : by_neighbor_).visit_values(first, first.code | unknown_bits, add_time);
   const std::uint32_t id_hash = hash_field(key.id);
   const std::uint32_t neighbor_hash = hash_field(key.neighbor_low);
+  const std::int64_t shared_code = make_shared_id_entry(key).code;
+  const std::int64_t unknown_bits = neighbor ? 0 : (1 << kHashBits) - 1;
+  bool is_complete = id ? visit_times(by_id_, id_hash, add_time) &&
+                              by_shared_id_.visit_values({shared_code & ~unknown_bits, kNoTime},
+                                                         shared_code | unknown_bits, add_time)
+                        : visit_times(by_neighbor_, neighbor_hash, add_time);
   for (const auto& [position, removed] : removals_.find_removals(epoch_end)) {
     if ((!id || removed.id_hash == id_hash) &&
         (!neighbor || removed.neighbor_hash == neighbor_hash))
@@ -196,18 +250,10 @@ std::optional<ListIndex::Times> ListIndex::find_times(std::optional<std::int64_t
   return times;
 }
 
-EdgeKey ListIndex::skip_to_neighbor(const NodeKey& neighbor, const EdgeKey& position) const {
-  const std::int64_t hash = hash_field(static_cast<std::int64_t>(neighbor.low));
-  EdgeKey key = kMaxEdgeKey;
-  by_neighbor_.visit_values({hash, position.time}, hash, [&](std::int64_t time) {
-    key = std::max(position, make_first_key(time));
-    return false;
-  });
-  return key;
-}
-
 void ListIndex::write_row(EdgeTreeEditor& editor, const EdgeKey& key, RowSpan old_row,
                           UndoPosition death, RowSpan row) {
+  update_repeats(editor.get_root(), key,
+                 old_row.empty() ? RowChange::kInsert : RowChange::kOverwrite, death);
   if (old_row.empty()) {
     add_key(key);
   } else {
@@ -230,7 +276,11 @@ void ListIndex::replace_time(const EdgeKey& key, const Cell& old_time, const Cel
 
 void ListIndex::add_key(const EdgeKey& key) {
   if (key.has_time()) {
-    by_id_.add_entry(make_id_entry(key));
+    if (has_many_times(by_id_, hash_field(key.id))) {
+      by_shared_id_.add_entry(make_shared_id_entry(key));
+    } else {
+      by_id_.add_entry(make_id_entry(key));
+    }
     ++timed_row_count_;
   } else if (is_wide_id(key.id)) {
     has_untimed_rows_ = true;
@@ -238,11 +288,25 @@ void ListIndex::add_key(const EdgeKey& key) {
   if (totals_) by_neighbor_.add_entry(make_neighbor_entry(key));
 }
 
+// If this takes the equal entry of another row from `by_shared_id_`, the entry of `key` stays in
+// `by_id_` and finds that row.
+void ListIndex::remove_id_entry(const EdgeKey& key) {
+  const PairSet::Entry entry = make_shared_id_entry(key);
+  by_shared_id_.has_entry(entry) ? by_shared_id_.remove_entry(entry)
+                                 : by_id_.remove_entry(make_id_entry(key));
+}
+
+bool ListIndex::has_id_entry(const EdgeKey& key) const {
+  const PairSet::Entry entry = make_id_entry(key);
+  return by_id_.find_slot(entry.code).has_entry(entry) ||
+         by_shared_id_.has_entry(make_shared_id_entry(key));
+}
+
 void ListIndex::remove_row(const ListId& list, EdgeTreeEditor& editor, std::size_t index) {
   const EdgeBlock& block = *editor.get_block();
   const EdgeKey key = block.get_key(index);
   if (key.has_time()) {
-    by_id_.remove_entry(make_id_entry(key));
+    remove_id_entry(key);
     --timed_row_count_;
   }
   if (by_time_) replace_time(key, block.get_cell(index, get_row_layout().time_column), {});
@@ -251,8 +315,10 @@ void ListIndex::remove_row(const ListId& list, EdgeTreeEditor& editor, std::size
     EdgeRow row(get_row_layout().get_column_count());
     block.decode_row(index, row);
     const bool may_be_dead = store_->tombstones.has_label(list_key_.neighbor_label);
-    count_row(editor, row, true,
-              may_be_dead ? store_->tombstones.find_death(list, block, index) : kNever);
+    const UndoPosition death =
+        may_be_dead ? store_->tombstones.find_death(list, block, index) : kNever;
+    count_row(editor, row, true, death);
+    update_repeats(editor.get_root(), key, RowChange::kRemoval, death);
   }
   removals_.append_entry({key.time, hash_field(key.id), hash_field(key.neighbor_low)}, store_->log);
 }
@@ -292,7 +358,8 @@ void ListIndex::start_window_index(const AdjacencyList& list) {
   });
   by_time_ = std::make_unique<WindowIndex>(WindowIndex{
       {store_->arena, store_->log}, RemovalLog<PairSet::Entry>(store_->log.advance_clock())});
-  by_time_->entries.load_entries(std::move(entries), WindowIndex::kTimeBits);
+  PairSet::sort_by_code(entries, WindowIndex::kTimeBits);
+  by_time_->entries.load_entries(entries);
 }
 
 void ListIndex::start_totals(const AdjacencyList& list) {
@@ -305,21 +372,29 @@ void ListIndex::start_totals(const AdjacencyList& list) {
     entries.push_back(make_neighbor_entry(key));
     totals_->foreign_row_count += is_foreign(key) ? 1 : 0;
   });
-  by_neighbor_.load_entries(std::move(entries), kHashBits);
+  PairSet::sort_by_code(entries, kHashBits);
+  by_neighbor_.load_entries(std::exchange(entries, {}));
   compute_all_totals(*list.tree.get_branch(), totals_->layout);
+  totals_->repeats.emplace(list.tree, store_->log.advance_clock());
   queue_purge();
 }
 
 bool ListIndex::sweep_index(ListPosition& position, WorkBudget& budget) {
-  const std::array trees{&by_id_, &by_neighbor_, by_time_ ? &by_time_->entries : nullptr};
-  while (position.list_index < trees.size() && trees[position.list_index] != nullptr) {
+  const std::array hashed_sets{&by_id_, &by_neighbor_};
+  const std::array ordered_sets{&by_shared_id_, by_time_ ? &by_time_->entries : nullptr};
+  while (position.list_index < hashed_sets.size() + (by_time_ ? 2 : 1)) {
     if (budget <= 0) return false;
     charge_work(budget, 20);
-    position.advance_to(trees[position.list_index]->sweep_block(position.key, is_obsolete_));
+    const std::size_t index = position.list_index;
+    position.advance_to(
+        index < hashed_sets.size()
+            ? hashed_sets[index]->sweep_block(position.key, is_obsolete_)
+            : ordered_sets[index - hashed_sets.size()]->sweep_block(position.key, is_obsolete_));
   }
   removals_.trim_entries(store_->log);
   if (by_time_) by_time_->removals.trim_entries(store_->log);
   if (totals_) totals_->log.trim_changes(store_->log.get_start(), TotalsLog::kMaxChangeCount);
+  if (totals_ && totals_->repeats) totals_->repeats->trim_changes(store_->epochs.back().timestamp);
   if (totals_ && !totals_->is_purge_queued) queue_purge();
   return true;
 }

@@ -14,7 +14,8 @@
 #include <vector>
 
 #include "graph/adjacency/edge_branch.h"
-#include "graph/adjacency/pair_set.h"
+#include "graph/adjacency/hashed_pair_set.h"
+#include "graph/adjacency/repeat_index.h"
 #include "graph/adjacency/totals_log.h"
 #include "graph/adjacency/window_index.h"
 #include "graph/nodes/tombstone_set.h"
@@ -28,6 +29,8 @@ struct ListTotals {
   TotalsLayout layout;
   std::size_t row_column_count;  // Of the RowLayout from which `layout` was made.
   TotalsLog log;
+  // Dropped once so many rows share a time that find_newest_time fails.
+  std::optional<RepeatIndex> repeats;
   // Rows whose neighbors other partitions own, which a split of the list's node makes invisible.
   std::uint64_t foreign_row_count = 0;
   UndoPosition last_foreign_change = kBeforeAll;
@@ -60,8 +63,11 @@ class ListIndex {
 
   static PairSet::Entry make_id_entry(const EdgeKey& key);
   static PairSet::Entry make_neighbor_entry(const EdgeKey& key);
-  const PairSet& get_id_index() const { return by_id_; }
-  const PairSet& get_neighbor_index() const { return by_neighbor_; }
+  // True if one of the id indexes has the entry of `key`, which has a time.
+  bool has_id_entry(const EdgeKey& key) const;
+  const HashedPairSet& get_id_index() const { return by_id_; }
+  const HashedPairSet& get_neighbor_index() const { return by_neighbor_; }
+  void prefetch_removal_log() const { removals_.prefetch_end(); }
   const NodeKey& get_node() const { return node_; }
   const AdjacencyKey& get_list_key() const { return list_key_; }
   const WindowIndex* get_window_index() const { return by_time_.get(); }
@@ -78,11 +84,17 @@ class ListIndex {
   // The first key from `position` whose block may have a current row of `neighbor`, or kMaxEdgeKey.
   // Requires totals.
   EdgeKey skip_to_neighbor(const NodeKey& neighbor, const EdgeKey& position) const;
+  // The greatest time in the keys of the current rows of `neighbor` without `excluded_id`, or
+  // kNoTime. Nullopt if finding it would read many blocks. Requires totals.
+  std::optional<std::int64_t> find_newest_time(
+      EdgeTree tree, const NodeKey& neighbor,
+      std::optional<std::int64_t> excluded_id = std::nullopt) const;
 
   // Called before `row` replaces `old_row`, which is empty for an insert, in the editor's block.
   void write_row(EdgeTreeEditor& editor, const EdgeKey& key, RowSpan old_row, UndoPosition death,
                  RowSpan row);
-  // Called before row `index` of the editor's block is erased.
+  // Called before row `index` of the editor's block is erased. With totals, it must be
+  // erased before the next call.
   void remove_row(const ListId& list, EdgeTreeEditor& editor, std::size_t index);
 
   // Called when the list no longer refers to the index, which the sweep then frees.
@@ -103,15 +115,21 @@ class ListIndex {
   void start_totals(const AdjacencyList& list);
   void queue_purge();
   void start_window_index(const AdjacencyList& list);
+  void remove_id_entry(const EdgeKey& key);
   void add_key(const EdgeKey& key);
   void replace_time(const EdgeKey& key, const Cell& old_time, const Cell& time);
   // Adds a row of the editor's block to the totals, if there are any, or removes it from them.
   // `death` is as in TotalsLog::append_change.
   void count_row(EdgeTreeEditor& editor, RowSpan row, bool is_removal, UndoPosition death);
+  enum class RowChange : std::uint8_t { kInsert, kOverwrite, kRemoval };
+  void update_repeats(EdgeTree tree, const EdgeKey& key, RowChange change, UndoPosition death);
 
   Store* store_;
-  PairSet by_id_;        // Of the rows whose keys have a time.
-  PairSet by_neighbor_;  // Of all rows, if there are totals.
+  // A row whose key has a time is in one of these two. The second also has a hash of the neighbor,
+  // and takes the rows that would make the search for one id in the first long.
+  HashedPairSet by_id_;
+  PairSet by_shared_id_;
+  HashedPairSet by_neighbor_;  // Of all rows, if there are totals.
   std::unique_ptr<ListTotals> totals_;
   std::unique_ptr<WindowIndex> by_time_;
   RemovalLog<RemovedKey> removals_;  // Of `by_id_` and `by_neighbor_`.

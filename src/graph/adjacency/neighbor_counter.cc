@@ -15,6 +15,7 @@ constexpr int kBucketBits = 6;
 void NeighborCounter::add_row(const EdgeKey& key) {
   pending_.push_back({static_cast<std::uint64_t>(key.neighbor_low),
                       static_cast<std::uint32_t>(key.neighbor_high)});
+  if (pending_.size() >= kMaxPendingCount) distribute_pending();
 }
 
 void NeighborCounter::add_rows(const EdgeBlock& block, const RowSelection& selection) {
@@ -48,14 +49,19 @@ std::uint64_t NeighborCounter::count_bucket(const Neighbors& neighbors,
   return count;
 }
 
-std::uint64_t NeighborCounter::count_distinct(WorkBudget& budget) {
-  charge_work(budget, static_cast<WorkBudget>(get_row_count()));
+std::optional<std::uint64_t> NeighborCounter::count_distinct(WorkBudget& budget) {
   std::vector<std::uint32_t> slots;
-  if (buckets_.empty()) return count_bucket(pending_, slots);
-  distribute_pending();
-  std::uint64_t count = 0;
-  for (const Neighbors& bucket : buckets_) count += count_bucket(bucket, slots);
-  return count;
+  if (buckets_.empty()) {
+    charge_work(budget, std::ssize(pending_));
+    return count_bucket(pending_, slots);
+  }
+  if (!pending_.empty()) distribute_pending();
+  do {
+    charge_work(budget, std::ssize(buckets_.back()));
+    distinct_count_ += count_bucket(buckets_.back(), slots);
+    buckets_.pop_back();
+  } while (!buckets_.empty() && budget > 0);
+  return buckets_.empty() ? std::optional(distinct_count_) : std::nullopt;
 }
 
 }  // namespace epochgraph::graph_internal

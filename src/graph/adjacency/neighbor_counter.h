@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <vector>
 
 #include "graph/adjacency/edge_block.h"
@@ -13,8 +14,8 @@ class NeighborCounter {
   void add_row(const EdgeKey& key);
   void add_rows(const EdgeBlock& block, const RowSelection& selection);
   std::size_t get_row_count() const { return bucketed_count_ + pending_.size(); }
-  // Requires fewer than 2^32 rows.
-  std::uint64_t count_distinct(WorkBudget& budget);
+  // Requires fewer than 2^32 rows. Nullopt if `budget` runs out; a later call continues.
+  std::optional<std::uint64_t> count_distinct(WorkBudget& budget);
 
  private:
   struct [[gnu::packed]] Neighbor {
@@ -32,6 +33,7 @@ class NeighborCounter {
   // cache.
   std::vector<Neighbors> buckets_;
   std::size_t bucketed_count_ = 0;
+  std::uint64_t distinct_count_ = 0;  // Of the buckets that count_distinct has removed.
 };
 
 }  // namespace epochgraph::graph_internal

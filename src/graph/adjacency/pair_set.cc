@@ -5,6 +5,7 @@
 #include <numeric>
 
 #include "base/check.h"
+#include "graph/adjacency/edge_branch.h"
 
 namespace epochgraph::graph_internal {
 namespace {
@@ -23,8 +24,14 @@ RowBuffer& get_scratch_rows() {
   return rows;
 }
 
-// A stable radix sort.
-void sort_by_code(std::vector<PairSet::Entry>& entries, int code_bit_count) {
+std::int64_t get_entry_count(const EdgeBlock& block, std::size_t index) {
+  const Cell cell = block.get_cell(index, kCountColumn);
+  return cell.is_null ? 1 : cell.value;
+}
+
+}  // namespace
+
+void PairSet::sort_by_code(std::vector<PairSet::Entry>& entries, int code_bit_count) {
   std::vector<PairSet::Entry> sorted(entries.size());
   for (int shift = 0; shift < code_bit_count; shift += 8) {
     std::array<std::size_t, 256> offsets{};
@@ -36,12 +43,9 @@ void sort_by_code(std::vector<PairSet::Entry>& entries, int code_bit_count) {
   }
 }
 
-}  // namespace
-
-void PairSet::load_entries(std::vector<Entry> entries, int code_bit_count) {
+void PairSet::load_entries(std::span<const Entry> entries) {
   // The inserts that follow are uniformly distributed, so full blocks would all split at once.
   constexpr std::size_t kLoadedRowCount = kMaxBlockRowCount * 7 / 8;
-  sort_by_code(entries, code_bit_count);
   RowBuffer& rows = get_scratch_rows();
   for (auto entry = entries.begin(); entry != entries.end();) {
     rows.reset_rows(kCountColumn + 1);
@@ -61,11 +65,8 @@ void PairSet::change_count(const Entry& entry, std::int64_t difference) {
   EdgeTreeEditor editor(tree_, key, *arena_, *log_);
   EdgeBlock* block = editor.get_block();
   const std::size_t index = block != nullptr ? block->find_lower_bound(key) : 0;
-  std::int64_t old_count = 0;
-  if (block != nullptr && block->has_key_at(index, key)) {
-    const Cell cell = block->get_cell(index, kCountColumn);
-    old_count = cell.is_null ? 1 : cell.value;
-  }
+  const std::int64_t old_count =
+      block != nullptr && block->has_key_at(index, key) ? get_entry_count(*block, index) : 0;
   const std::int64_t count = old_count + difference;
   GRAPH_CHECK(count >= 0, "list index lacks the entry ({}, {})", entry.code, entry.value);
   if (count == 0) {
@@ -74,6 +75,54 @@ void PairSet::change_count(const Entry& entry, std::int64_t difference) {
   }
   editor.write_row({index, old_count == 0}, make_row(entry, count), {}, nullptr,
                    get_scratch_rows());
+}
+
+void PairSet::move_entries(const CellRange& codes, PairSet& target) {
+  for (EdgeKey position{codes.min, kMinCell}; position.id <= codes.max && !tree_.is_null();) {
+    EdgeTreeEditor editor(tree_, position, *arena_, *log_);
+    EdgeBlock* block = editor.get_block();
+    const RowSelection moved(block->find_lower_bound(position),
+                             block->find_lower_bound({codes.max + 1, kMinCell}));
+    for (const std::uint8_t index : moved.get_indexes()) {
+      const EdgeKey key = block->get_key(index);
+      target.change_count({key.id, key.neighbor_low}, get_entry_count(*block, index));
+    }
+    record_work(10 * static_cast<WorkBudget>(moved.count));
+    position = editor.get_end_key();
+    editor.replace_block(EdgeBlock::erase_rows(block, moved.get_indexes(), *arena_));
+  }
+}
+
+EdgeTree PairSet::split_at_code(std::int64_t code) {
+  if (tree_.is_null()) return {};
+  if (tree_.is_branch()) {
+    // The smaller part moves, so the many entries of a frequent code do not.
+    const auto& children = tree_.get_branch()->children;
+    const bool moves_upper_part = children[children.size() / 2].first_key.id < code;
+    PairSet part(*arena_, *log_);
+    move_entries(moves_upper_part ? CellRange{code, kMaxCell - 1} : CellRange{kMinCell, code - 1},
+                 part);
+    return moves_upper_part ? part.tree_ : std::exchange(tree_, part.tree_);
+  }
+  EdgeBlock* block = tree_.get_block();
+  const std::size_t index = block->find_lower_bound({code, kMinCell});
+  if (index == block->get_row_count()) return {};
+  if (index == 0) return std::exchange(tree_, {});
+  RowBuffer& rows = get_scratch_rows();
+  rows.reset_rows(kCountColumn + 1);
+  block->append_rows_to(rows);
+  EdgeBlock::free_block(block, *arena_);
+  tree_ = EdgeTree(EdgeBlock::create_block(rows, 0, index, *arena_));
+  return EdgeTree(EdgeBlock::create_block(rows, index, rows.get_row_count(), *arena_));
+}
+
+bool PairSet::has_entry(const Entry& entry) const {
+  bool is_found = false;
+  visit_values(entry, entry.code, [&](std::int64_t value) {
+    is_found = value == entry.value;
+    return false;
+  });
+  return is_found;
 }
 
 bool PairSet::visit_values(const Entry& first, std::int64_t last_code,
@@ -90,6 +139,19 @@ bool PairSet::visit_values(const Entry& first, std::int64_t last_code,
     position = found.end_key;
   }
   return true;
+}
+
+void PairSet::visit_values_descending(std::int64_t code,
+                                      absl::FunctionRef<bool(std::int64_t)> visitor) const {
+  const EdgeKey begin{code, kMinCell};
+  for (EdgeKey end{code, kMaxCell, 1}; begin < end && !tree_.is_null();) {
+    const BlockSearchResult found = find_last_block(tree_, begin, end, {});
+    for (std::size_t index = found.block->find_lower_bound(end); index-- > 0;) {
+      const EdgeKey key = found.block->get_key(index);
+      if (key.id != code || !visitor(key.neighbor_low)) return;
+    }
+    end = *found.begin_key;
+  }
 }
 
 EdgeKey PairSet::sweep_block(const EdgeKey& position, bool is_obsolete) {

@@ -23,30 +23,38 @@ class PairSet {
 
   // Ownership: `arena` and `log` outlive the set.
   PairSet(Arena& arena, UndoLog& log) : arena_(&arena), log_(&log) {}
-  // Takes the blocks of `other`, whose arena `arena` has absorbed.
-  PairSet(const PairSet& other, Arena& arena, UndoLog& log)
-      : tree_(other.tree_), arena_(&arena), log_(&log) {}
+  // Takes the blocks of `tree`, which belong to `arena`.
+  PairSet(EdgeTree tree, Arena& arena, UndoLog& log) : tree_(tree), arena_(&arena), log_(&log) {}
+
+  // A stable sort of entries whose codes have `code_bit_count` bits.
+  static void sort_by_code(std::vector<Entry>& entries, int code_bit_count);
 
   EdgeTree get_tree() const { return tree_; }
-  // Requires an empty set. `entries` are ordered by value, and their codes have `code_bit_count`
-  // bits.
-  void load_entries(std::vector<Entry> entries, int code_bit_count);
+  // Requires an empty set. `entries` are ordered by code and value.
+  void load_entries(std::span<const Entry> entries);
+  // These free no branch, like every update that the applier makes.
+  void change_count(const Entry& entry, std::int64_t difference);
   void add_entry(const Entry& entry) { change_count(entry, 1); }
-  // Frees no branch, like every update that the applier makes.
   void remove_entry(const Entry& entry) { change_count(entry, -1); }
+  // Requires codes.max < kMaxCell.
+  void move_entries(const CellRange& codes, PairSet& target);
+  // Removes the entries whose code is at least `code`, and returns their tree.
+  EdgeTree split_at_code(std::int64_t code);
 
+  bool has_entry(const Entry& entry) const;
   // Visits the values of the distinct entries from `first` whose code is at most `last_code`, in
   // order. Returns false as soon as `visitor` does.
   bool visit_values(const Entry& first, std::int64_t last_code,
                     absl::FunctionRef<bool(std::int64_t)> visitor) const;
+  // As visit_values, for the entries with `code`, from the greatest value.
+  void visit_values_descending(std::int64_t code,
+                               absl::FunctionRef<bool(std::int64_t)> visitor) const;
 
   // Compacts the block at `position`, or frees it if it is empty or `is_obsolete`. Returns the
   // position of the next block, or kMaxEdgeKey.
   EdgeKey sweep_block(const EdgeKey& position, bool is_obsolete);
 
  private:
-  void change_count(const Entry& entry, std::int64_t difference);
-
   EdgeTree tree_;
   Arena* arena_;
   UndoLog* log_;

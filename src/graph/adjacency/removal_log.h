@@ -6,6 +6,7 @@
 #include <utility>
 #include <vector>
 
+#include "graph/memory/arena.h"
 #include "graph/memory/undo_log.h"
 
 namespace epochgraph::graph_internal {
@@ -30,6 +31,7 @@ class RemovalLog {
     return later;
   }
 
+  void prefetch_end() const { prefetch_bytes(removals_.data() + removals_.size(), 1); }
   void append_entry(const Entry& entry, UndoLog& log) {
     if (removals_.size() == removals_.capacity()) trim_entries(log);
     removals_.push_back({log.advance_clock(), entry});

@@ -7,7 +7,9 @@
 #include <set>
 
 #include "base/codec.h"
+#include "graph/adjacency/list_index.h"
 #include "graph/checkpoint/checkpoint_format.h"
+#include "graph/neighbor_count.h"
 #include "graph/test_support.h"
 #include "model/slicer.h"
 
@@ -154,12 +156,20 @@ class TimeOrderTest : public testing::Test {
     run_scan(epoch, scan, step_budget, visited);
     const Edges expected = select_edges(edges, scan);
     EXPECT_TRUE(visited == expected) << visited.size() << " edges instead of " << expected.size();
+    check_neighbor_count(epoch, expected, scan);
+  }
+  // Returns true if both replicas counted some neighbors without reading their edges.
+  bool check_neighbor_count(Epoch epoch, const Edges& matching_edges, const EdgeScan& scan) {
     std::set<std::int64_t> neighbors;
-    for (const auto& [edge, properties] : expected) neighbors.insert(edge.second);
-    const Snapshot snapshot = *replicas_[0]->get_snapshot(epoch);
-    EXPECT_EQ(snapshot.count_neighbors(scan, expected.size(), step_budget), neighbors.size());
-    EXPECT_EQ(snapshot.count_neighbors(scan, expected.size() / 2, step_budget).has_value(),
-              expected.empty());
+    for (const auto& [edge, properties] : matching_edges) neighbors.insert(edge.second);
+    bool is_from_index = !neighbors.empty();
+    for (const auto& replica : replicas_) {
+      const Snapshot snapshot = *replica->get_snapshot(epoch);
+      WorkBudget budget = kLargeBudget;
+      EXPECT_EQ(snapshot.count_neighbors(scan, matching_edges.size(), budget), neighbors.size());
+      is_from_index &= snapshot.count_neighbors(scan, 0, budget).has_value();
+    }
+    return is_from_index;
   }
   // Returns true if the result came from totals.
   bool check_sums(Epoch epoch, const Edges& edges, const Filters& filters) {
@@ -223,6 +233,10 @@ class TimeOrderTest : public testing::Test {
       filter.accepts_null =
           filter.range.lower.bits != filter.range.upper.bits && draw_below(4) == 0;
     EdgeScan scan = make_scan(filters);
+    const Filters open_window{{kAt, {Scalar::make_timestamp(begin), {}}, draw_below(4) == 0}};
+    const EdgeScan open_scan = make_scan(open_window);
+    if (check_neighbor_count(epoch, select_edges(edges, open_scan), open_scan))
+      ++indexed_distinct_count_;
     const std::int64_t number = draw_below(1000);
     if (draw_below(3) == 0)
       scan.neighbor = catalog_->make_key(LabelId(1), Scalar::make_int(number % 97));
@@ -249,6 +263,7 @@ class TimeOrderTest : public testing::Test {
   std::string records_;
   TimestampMs timestamp_ = kStartTime;
   WorkBudget work_ = 0;
+  int indexed_distinct_count_ = 0;
 };
 
 TEST_F(TimeOrderTest, WindowsLookupsAndSumsDoNotScanTheList) {
@@ -283,6 +298,91 @@ TEST_F(TimeOrderTest, WindowsLookupsAndSumsDoNotScanTheList) {
     EXPECT_LT(work_, kDegree / 8);
     EXPECT_TRUE(
         check_sums(epoch, edges, {{kDeclined, ValueRange::make_equal(Scalar::make_bool(true))}}));
+  }
+}
+
+TEST_F(TimeOrderTest, CountsNeighborsWithEqualHashesWithoutAScan) {
+  // Among 30,000 neighbors, about 27 pairs share their 24-bit hash.
+  constexpr std::int64_t kNeighborCount = 30'000;
+  create_replicas(0);
+  for (const Operation operation : {Operation::kUpsertEdge, Operation::kDeleteEdge}) {
+    const std::int64_t step = operation == Operation::kUpsertEdge ? 1 : 7;
+    for (std::int64_t number = 0; number < kNeighborCount + 5000; number += step) {
+      std::vector<PropertyUpdate> updates;
+      if (step == 1)
+        updates.push_back({kAt, Scalar::make_timestamp(kStartTime + draw_below(9000))});
+      write_edge(operation, {make_random_id(number), number % kNeighborCount}, updates);
+    }
+    const Epoch epoch = commit_epoch();
+    if (step == 1) restart_replica(epoch);
+    for (const TimestampMs offset : {0, 4000, 8990}) {
+      const Filters filters{make_window(kStartTime + offset, kStartTime + 8995)};
+      const EdgeScan scan = make_scan(filters);
+      EXPECT_TRUE(check_neighbor_count(epoch, select_edges(edges_, scan), scan));
+    }
+  }
+}
+
+TEST_F(TimeOrderTest, CountsANeighborWithTheHashOfAFrequentOneWithoutAScan) {
+  std::map<std::int64_t, std::int64_t> neighbors_by_hash;
+  std::int64_t rare_neighbor = 0;
+  std::int64_t frequent_neighbor = 0;
+  while (frequent_neighbor == rare_neighbor) {
+    const auto entry = graph_internal::ListIndex::make_neighbor_entry({0, ++rare_neighbor});
+    frequent_neighbor = neighbors_by_hash.emplace(entry.code, rare_neighbor).first->second;
+  }
+  create_replicas(250);
+  for (std::int64_t number = 0; number <= 500; ++number) {
+    write_edge(Operation::kUpsertEdge,
+               {make_random_id(number), number < 500 ? frequent_neighbor : rare_neighbor},
+               {{kAt, Scalar::make_timestamp(kStartTime + number)}});
+  }
+  EXPECT_TRUE(check_neighbor_count(commit_epoch(), edges_, make_scan({})));
+}
+
+TEST_F(TimeOrderTest, CountsTheNeighborsOfAPastWindowInShortStepsBetweenEpochs) {
+  create_replicas(0);
+  const Epoch epoch = create_hub(20'000);
+  const Filters filters{make_window(kStartTime, kStartTime + 15'000)};
+  NeighborCount count;
+  for (std::int64_t number = 0; !count.is_done(); ++number) {
+    WorkBudget budget = 500;
+    replicas_[0]->get_snapshot(epoch)->advance_neighbor_count(make_scan(filters), SIZE_MAX, count,
+                                                              budget);
+    EXPECT_GT(budget, -1000);
+    write_edge(Operation::kDeleteEdge, {make_random_id(number * 7), number * 7});
+    commit_epoch();
+  }
+  EXPECT_EQ(count.result, 4950U);
+}
+
+TEST_F(TimeOrderTest, FindsEdgesAmongManyWithOneIdOrOneNeighbor) {
+  create_replicas(250);
+  const auto make_edge = [&](std::int64_t number) {
+    return EdgeIdentity(make_random_id(number % 3 == 0 ? 0 : number), number % 3 == 1 ? 1 : number);
+  };
+  const Filters no_filters;
+  for (std::int64_t number = 0; number < 3000; ++number) {
+    write_edge(Operation::kUpsertEdge, make_edge(number),
+               {{kAt, Scalar::make_timestamp(kStartTime + number)}});
+  }
+  restart_replica(commit_epoch());
+  // The indexes shrink to a twentieth.
+  for (std::int64_t first = 0; first < 2850; first += 950) {
+    for (std::int64_t number = first; number < first + 950; ++number)
+      write_edge(Operation::kDeleteEdge, make_edge(number));
+    const Epoch epoch = commit_epoch();
+    for (const auto& replica : replicas_) {
+      replica->advance_horizon(epoch);
+      finish_maintenance(*replica);
+    }
+    EdgeScan scan = make_scan(no_filters);
+    check_edges(epoch, edges_, scan);
+    scan.edge_id = ValueRange::make_equal(Scalar::make_int(make_random_id(0)));
+    check_edges(epoch, edges_, scan);
+    scan.neighbor = catalog_->make_key(LabelId(1), Scalar::make_int(2997));
+    check_edges(epoch, edges_, scan);
+    EXPECT_LT(work_, 500);
   }
 }
 
@@ -444,7 +544,10 @@ int TimeOrderTest::check_changing_list() {
   return total_count;
 }
 
-TEST_F(TimeOrderTest, ReadsEqualReferenceWithWideIds) { EXPECT_GT(check_changing_list(), 400); }
+TEST_F(TimeOrderTest, ReadsEqualReferenceWithWideIds) {
+  EXPECT_GT(check_changing_list(), 400);
+  EXPECT_GT(indexed_distinct_count_, 400);
+}
 
 TEST_F(TimeOrderTest, ReadsEqualReferenceWithSmallIds) {
   id_bit_count_ = 32;

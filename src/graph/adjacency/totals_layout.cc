@@ -70,6 +70,15 @@ const TotalsLayout::Column* TotalsLayout::find_column(std::size_t column) const 
   return found != columns_.end() ? found : nullptr;
 }
 
+void TotalsLayout::erase_column(std::size_t column, std::span<std::int64_t> totals) const {
+  const Column* found = find_column(column);
+  if (found == nullptr) return;
+  std::ranges::fill(totals.subspan(found->offset, kGroupCount * count_elements(found->type)), 0);
+  if (!is_flag_column(column)) return;
+  for (std::size_t index = 0; index < word_count_; index += kGroupCount)
+    totals[index] += std::exchange(totals[index + 1], 0);
+}
+
 void TotalsLayout::add_row(const Cells& cells, std::int64_t sign,
                            std::span<std::int64_t> totals) const {
   const Cell& flag = cells[flag_index_];

@@ -60,6 +60,8 @@ class TotalsLayout {
   // Removes the rows that `filter` of the flag column rejects. Returns false if it would have to
   // separate false from null.
   bool apply_flag_filter(const CellFilter& filter, std::span<std::int64_t> totals) const;
+  // Makes `totals` independent of the values of `column`.
+  void erase_column(std::size_t column, std::span<std::int64_t> totals) const;
   // Nullopt if a float is outside the fixed-point range. Requires has_column(column).
   std::optional<ValueTotal> read_total(std::size_t column,
                                        std::span<const std::int64_t> totals) const;

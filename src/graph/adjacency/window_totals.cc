@@ -124,23 +124,28 @@ bool add_to_batch(const RowLayout& row_layout, const TotalsLayout& layout,
 
 }  // namespace
 
+const ListTotals* find_placed_totals(const EpochState& state, const AdjacencyKey& list,
+                                     EdgeTree tree) {
+  const ListIndex* index = ListIndex::find_index(tree);
+  const ListTotals* totals = index != nullptr ? index->get_totals() : nullptr;
+  if (totals == nullptr) return nullptr;
+  if (state.catalog->is_split(index->get_node())) {
+    // An edge of a split node is stored with its neighbor, unless that is split too.
+    if (totals->foreign_row_count > 0 || totals->last_foreign_change >= state.end ||
+        state.catalog->split_nodes.has_label(list.neighbor_label)) {
+      return nullptr;
+    }
+  }
+  return totals;
+}
+
 bool add_window_totals(const Store& store, const EpochState& state, const ListId& list_id,
                        EdgeTree tree, std::span<const CellFilter> filters, EdgeBatch& batch,
                        WorkBudget& budget) {
-  const ListIndex* index = ListIndex::find_index(tree);
-  const ListTotals* totals = index != nullptr ? index->get_totals() : nullptr;
+  const ListTotals* totals = find_placed_totals(state, list_id.key, tree);
   if (totals == nullptr || !totals->log.covers_epoch(state.end)) return false;
   const AdjacencyKey& list = list_id.key;
-  if (state.catalog->is_split(index->get_node())) {
-    // An edge of a split node is stored with its neighbor, unless that is split too.
-    const auto may_be_neighbor = [&](const SplitNode& node) {
-      return node.key.label == list.neighbor_label;
-    };
-    if (totals->foreign_row_count > 0 || totals->last_foreign_change >= state.end ||
-        std::ranges::any_of(state.catalog->split_nodes, may_be_neighbor)) {
-      return false;
-    }
-  }
+  if (store.tombstones.ranges.may_cover_rows(list.edge_type, filters)) return false;
   const TotalsLayout& layout = totals->layout;
   const RowLayout& row_layout = store.layouts[list.edge_type.value];
   for (const EdgeBatch::Column& column : batch.columns) {
@@ -151,7 +156,7 @@ bool add_window_totals(const Store& store, const EpochState& state, const ListId
     if (filter.column != window.column && !layout.is_flag_column(filter.column)) return false;
   }
 
-  WindowSum sum(store, list_id, *index, window, budget);
+  WindowSum sum(store, list_id, *ListIndex::find_index(tree), window, budget);
   if (window.range.is_empty() || !sum.add_tree(tree, {kNoTime, kMaxCell}) ||
       !sum.subtract_dead_rows(tree, state.end)) {
     return false;

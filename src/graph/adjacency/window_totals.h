@@ -8,6 +8,10 @@
 
 namespace epochgraph::graph_internal {
 
+// The totals of `tree`, or null if it has none, or may have rows that a split places elsewhere.
+const ListTotals* find_placed_totals(const EpochState& state, const AdjacencyKey& list,
+                                     EdgeTree tree);
+
 // Adds the edges of `tree` that are visible at `state` and pass `filters` to `batch`. Returns
 // false, and leaves `batch` unchanged, if the list's totals cannot answer that.
 bool add_window_totals(const Store& store, const EpochState& state, const ListId& list_id,

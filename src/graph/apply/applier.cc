@@ -3,6 +3,7 @@
 #include <xxhash.h>
 
 #include "base/defect.h"
+#include "model/edge_copy.h"
 
 namespace epochgraph::graph_internal {
 namespace {
@@ -12,6 +13,36 @@ constexpr WorkBudget kRecordCost = 50;
 constexpr std::size_t kPropertyListBytesPerUnit = 8;
 constexpr std::uint64_t kMinCountedRowCount = 4096;
 constexpr int kSampleBits = 4;
+
+// Deletes the edges of the types that store.catalog drops, and those that have expired under
+// `previous` at `timestamp` but might not under the new TTL.
+void add_range_tombstones(Store& store, const Catalog& previous, TimestampMs timestamp) {
+  for (EdgeTypeId id; id.value < previous.schema.edge_types.size(); ++id) {
+    const EdgeTypeDefinition& before = previous.schema.get_edge_type(id);
+    const EdgeTypeDefinition& after = store.catalog->schema.get_edge_type(id);
+    std::optional<CellFilter> live_filter = store.make_ttl_filter(id, previous, timestamp);
+    if (before.ttl && after.ttl && before.ttl->property == after.ttl->property &&
+        after.ttl->duration_ms <= before.ttl->duration_ms) {
+      continue;
+    }
+    if (after.is_dropped && !before.is_dropped) live_filter = CellFilter{};
+    if (live_filter)
+      store.tombstones.ranges.add_tombstone(id, *live_filter, store.log.advance_clock());
+  }
+}
+
+// Calls `prefetch` for each string property of the edge `record`. Returns false if it has none.
+bool prefetch_strings(const Store& store, const Record& record,
+                      void (StringDictionary::*prefetch)(std::string_view) const) {
+  const RowLayout& layout = store.layouts[record.edge_type.value];
+  bool has_strings = false;
+  for (const auto& [property, value] : record.properties) {
+    if (value.type != ScalarType::kString) continue;
+    (layout.text_coder->get_dictionary(layout.get_column(property)).*prefetch)(value.text);
+    has_strings = true;
+  }
+  return has_strings;
+}
 
 }  // namespace
 
@@ -24,23 +55,41 @@ void Applier::begin_epoch(Epoch epoch, TimestampMs timestamp, CatalogPtr catalog
               applied.epoch, applied.timestamp);
   const bool has_new_catalog = catalog != nullptr && catalog != store_.catalog;
   if (has_new_catalog) {
-    // Only an epoch that deletes a node undoes its split. Deleting it at the start too changes no
-    // result, and leaves no live row in the old placement.
+    // Except for the end of a merge, only an epoch that deletes a node undoes its split. Deleting
+    // it at the start too changes no result, and leaves no live row in the old placement.
     for (const SplitNode& node : store_.catalog->split_nodes) {
       if (node.cutover_epoch == Epoch() || catalog->find_split_node(node.key) != nullptr) continue;
+      if (node.key == store_.catalog->merging_node) continue;
       node_writer_.delete_node(node.key);
       node_activities_.erase(node.key);
     }
     store_.adopt_catalog(std::move(catalog));
+    add_range_tombstones(store_, *applied.catalog, timestamp);
     store_.request_sweep();
+    const std::optional<NodeKey>& hub = store_.catalog->merging_node;
+    if (hub && hub != applied.catalog->merging_node && store_.is_owner(*hub))
+      stale_row_remover_.emplace(store_, *hub);
   }
   next_ = EpochState{epoch, timestamp, store_.catalog,
                      applied.digest.start_next_epoch(applied.timestamp, timestamp)};
   records_ = ByteReader(records);
   store_.replicated.begin_epoch(
       store_.epochs.front().epoch, applied.epoch,
-      {epoch, store_.catalog,
-       ByteReader(replicated_records.empty() ? records : replicated_records)});
+      {epoch, store_.catalog, ByteReader(replicated_records.empty() ? records : replicated_records),
+       timestamp});
+  suppressions_.begin_epoch(applied.epoch, timestamp);
+  if (catalog_ != store_.catalog) read_schema();
+}
+
+void Applier::read_schema() {
+  catalog_ = store_.catalog;
+  const Schema& schema = catalog_->schema;
+  for (std::size_t label = 0; label < schema.labels.size(); ++label)
+    merged_labels_[label] = needs_merger(schema.labels[label].properties);
+  for (std::size_t type = 0; type < schema.edge_types.size(); ++type) {
+    merged_types_[type] = needs_merger(schema.edge_types[type].properties);
+    dropped_types_[type] = schema.edge_types[type].is_dropped;
+  }
 }
 
 std::size_t Applier::count_step_record_bytes(WorkBudget budget) const {
@@ -59,6 +108,8 @@ bool Applier::apply_step(WorkBudget budget) {
   thread_local std::array<DecodedRecord, kWindowSize> window_storage;
   const std::span window(window_storage);
   if (!store_.replicated.apply_step(budget)) return false;
+  if (stale_row_remover_ && !stale_row_remover_->run_step(budget)) return false;
+  stale_row_remover_.reset();
   budget_ = std::max<WorkBudget>(budget, 1);
   std::size_t decoded_count = 0;
   std::size_t applied_count = 0;
@@ -88,32 +139,57 @@ void Applier::decode_next_record(DecodedRecord& decoded) {
   const Record& record = decoded.record;
   const std::string_view bytes = records_.read_string();
   charge_work(budget_, kRecordCost + 2 * compute_byte_cost(bytes.size()));  // Copied and hashed.
-  GRAPH_CHECK(decode_record(bytes, decoded.record), "malformed record in epoch {}", next_->epoch);
+  const std::optional<EdgeCopyHeader> copy =
+      is_edge_copy(bytes) ? decode_edge_copy(bytes, decoded.record) : std::nullopt;
+  GRAPH_CHECK(copy || decode_record(bytes, decoded.record), "malformed record in epoch {}",
+              next_->epoch);
+  decoded.replaces_edge = copy && copy->kind == EdgeCopyKind::kReplace;
   decoded.half_count = 0;
-  decoded.is_prefetched = false;
+  decoded.split_endpoint = nullptr;
+  decoded.is_prefetched = decoded.must_prefetch_dictionary_entries = false;
   decoded.targets.clear();
   const auto add_target = [&](const PrefetchTarget& target) {
     advance_prefetch(decoded.targets.emplace_back(target));
   };
   if (record.operation == Operation::kNoop) return;
   const Catalog& catalog = *store_.catalog;
-  const NodeKey from = decoded.node = catalog.make_key(record.node.label, record.node.id);
+  const NodeKey from = decoded.node =
+      copy ? copy->from : catalog.make_key(record.node.label, record.node.id);
+  if (!copy && suppressions_.is_suppressed(record)) [[unlikely]] {
+    const bool is_counted =
+        record.is_edge_operation()
+            ? store_.is_placed_here(catalog, from,
+                                    catalog.make_key(record.target.label, record.target.id))
+            : store_.is_owner(from);
+    suppressed_count_ += is_counted ? 1 : 0;
+    decoded.record.operation = Operation::kNoop;
+    return;
+  }
   if (!record.is_edge_operation()) {
-    if (record.operation == Operation::kDeleteNode) store_.tombstones.prefetch_insertion(from);
+    if (record.operation == Operation::kDeleteNode) {
+      store_.tombstones.prefetch_insertion(from);
+      if (is_suppression(record)) suppressions_.add_node(record.node);
+    }
     if (store_.is_owner(from)) add_target({&store_.get_table(NodeRole::kOwned, from.label), from});
     return;
   }
-  const NodeKey to = catalog.make_key(record.target.label, record.target.id);
+  const NodeKey to = copy ? copy->to : catalog.make_key(record.target.label, record.target.id);
   const std::int64_t edge_id = encode_edge_id(record.edge_id, catalog);
   const auto add_half = [&](const NodeKey& node, EdgeDirection direction, const NodeKey& neighbor) {
     if (!store_.is_owner(node)) return;
-    if (!catalog.split_nodes.empty() && !store_.is_placed_here(catalog, node, neighbor)) return;
+    if (!catalog.split_nodes.empty() && !store_.is_maintained_here(node, neighbor)) {
+      if (record.operation != Operation::kUpsertEdge) return;
+      decoded.node = node;
+      decoded.split_endpoint =
+          direction == EdgeDirection::kOutgoing ? &record.node : &record.target;
+      return;
+    }
     const HalfEdge& half =
         decoded.halves[decoded.half_count++] = {node,
                                                 neighbor,
                                                 {record.edge_type, direction, neighbor.label},
                                                 EdgeKey::make_key(edge_id, neighbor),
-                                                store_.fragment_ready_positions.contains(neighbor)};
+                                                store_.hubs.has_fragment(neighbor)};
     store_.tombstones.prefetch_filter(neighbor);
     add_target({&store_.get_table(NodeRole::kOwned, node.label), node, half.list,
                 add_record_time(half.key, record, store_.layouts[record.edge_type.value])});
@@ -123,10 +199,18 @@ void Applier::decode_next_record(DecodedRecord& decoded) {
   };
   add_half(from, EdgeDirection::kOutgoing, to);
   add_half(to, EdgeDirection::kIncoming, from);
+  decoded.must_prefetch_dictionary_entries =
+      prefetch_strings(store_, record, &StringDictionary::prefetch_bucket);
+  if (!catalog.split_nodes.empty() && store_.is_placed_here(catalog, from, to)) {
+    store_.hubs.count_update(from);
+    store_.hubs.count_update(to);
+  }
 }
 
-void Applier::advance_prefetches(DecodedRecord& decoded) {
+void Applier::advance_prefetches(DecodedRecord& decoded) const {
   if (std::exchange(decoded.is_prefetched, true)) return;
+  if (std::exchange(decoded.must_prefetch_dictionary_entries, false))
+    prefetch_strings(store_, decoded.record, &StringDictionary::prefetch_entry);
   for (PrefetchTarget& target : decoded.targets) {
     if (target.stage == PrefetchTarget::Stage::kDone) continue;
     advance_prefetch(target);
@@ -144,11 +228,13 @@ void Applier::apply_record(const DecodedRecord& decoded) {
     if (is_live) node_activities_.erase(decoded.node);
   } else if (record.operation == Operation::kUpsertNode && store_.is_owner(decoded.node)) {
     upsert_owned_node(record, decoded.node);
+  } else if (decoded.split_endpoint != nullptr) {
+    ensure_owned_node(decoded.node, decoded.split_endpoint->id);
   }
   for (const HalfEdge& half : std::span(decoded.halves).first(decoded.half_count)) {
     add_to_digest(half.node.get_hash() + AdjacencyList::pack_key(half.list));
     if (record.operation == Operation::kUpsertEdge) {
-      upsert_half(record, half);
+      upsert_half(record, half, decoded.replaces_edge);
     } else if (half.list.direction == EdgeDirection::kOutgoing ||
                !is_defect_injected(Defect::kSkipReverseEdgeDelete)) {
       delete_half(half);
@@ -165,23 +251,41 @@ NodeRecord* Applier::ensure_owned_node(const NodeKey& key, const Scalar& id) {
 void Applier::upsert_owned_node(const Record& record, const NodeKey& key) {
   NodeRecord* node = ensure_owned_node(key, record.node.id);
   if (record.properties.empty()) return;
-  node_writer_.merge_properties(node, record.properties);
+  std::span<const PropertyUpdate> updates = record.properties;
+  if (merged_labels_[key.label.value]) {
+    updates = merger_.resolve_updates(
+        catalog_->schema.get_label(key.label).properties, updates,
+        [&](PropertyId property) { return node->get_latest_property(property); });
+  }
+  if (updates.empty()) return;
+  node_writer_.merge_properties(node, updates);
   const std::size_t stored_size = node->get_properties().size();
   charge_work(budget_, static_cast<WorkBudget>(stored_size / kPropertyListBytesPerUnit));
   add_to_digest(key.get_hash());
-  add_to_digest(record.properties);
+  add_to_digest(updates);
 }
 
-void Applier::upsert_half(const Record& record, const HalfEdge& half) {
+void Applier::upsert_half(const Record& record, const HalfEdge& half, bool replaces_edge) {
+  if (replaces_edge) delete_half(half);
   const bool is_outgoing = half.list.direction == EdgeDirection::kOutgoing;
   NodeRecord* node = ensure_owned_node(half.node, is_outgoing ? record.node.id : record.target.id);
+  // The event was validated before the drop, so it has the effect that it would have had then.
+  if (dropped_types_[record.edge_type.value]) return;
+  PropertyMerger* merger =
+      merged_types_[record.edge_type.value] && !replaces_edge ? &merger_ : nullptr;
   AdjacencyList& list = store_.ensure_list(NodeRole::kOwned, node, half.list);
-  add_to_digest(edge_writer_.merge_row(*node, list, half.key, record, next_->timestamp) ? 1 : 0);
+  add_to_digest(
+      edge_writer_.merge_row(*node, list, half.key, record, next_->timestamp, merger) ? 1 : 0);
   count_update(*node, list);
   const RowSpan row = edge_writer_.get_merged_row();
   const RowLayout& layout = store_.layouts[record.edge_type.value];
   for (std::size_t column = 0; column < row.size(); ++column) {
     if (row[column].is_null || column == kInsertEpochColumn) continue;
+    if (merger != nullptr && column >= layout.first_property_column &&
+        get_property_definitions(record, catalog_->schema)[column - layout.first_property_column]
+            .is_dropped) {
+      continue;
+    }
     const bool is_text = layout.column_types[column] == ScalarType::kString;
     add_to_digest((is_text ? 0 : static_cast<std::uint64_t>(row[column].value)) + column);
   }

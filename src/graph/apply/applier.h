@@ -8,6 +8,7 @@
 #include <absl/container/inlined_vector.h>
 
 #include <array>
+#include <bitset>
 #include <optional>
 #include <string_view>
 #include <utility>
@@ -15,9 +16,12 @@
 
 #include "graph/adjacency/edge_writer.h"
 #include "graph/apply/prefetcher.h"
+#include "graph/apply/suppression_filter.h"
+#include "graph/hubs/stale_row_remover.h"
 #include "graph/nodes/node_writer.h"
 #include "graph/partition.h"
 #include "graph/store.h"
+#include "model/property_merger.h"
 
 namespace epochgraph::graph_internal {
 
@@ -33,6 +37,8 @@ class Applier {
   std::size_t count_step_record_bytes(WorkBudget budget) const;
 
   std::uint64_t get_record_count() const { return record_count_; }
+  // Each suppressed event is counted by one partition.
+  std::uint64_t get_suppressed_count() const { return suppressed_count_; }
   // See Partition::take_hub_candidates.
   std::vector<HubCandidate> take_hub_candidates();
 
@@ -58,17 +64,23 @@ class Applier {
   struct DecodedRecord {
     Record record;
     NodeKey node;
+    // The owned split endpoint of an upsert_edge that is stored elsewhere; `node` is then its key.
+    const NodeReference* split_endpoint = nullptr;
+    bool replaces_edge = false;  // The record is an EdgeCopyKind::kReplace.
     std::size_t half_count = 0;
     std::array<HalfEdge, 2> halves;
     bool is_prefetched = false;
+    bool must_prefetch_dictionary_entries = false;
     absl::InlinedVector<PrefetchTarget, 2> targets;
   };
 
+  // Derives the members that describe the schema from store_.catalog.
+  void read_schema();
   void decode_next_record(DecodedRecord& decoded);
-  static void advance_prefetches(DecodedRecord& decoded);
+  void advance_prefetches(DecodedRecord& decoded) const;
   void apply_record(const DecodedRecord& decoded);
   void upsert_owned_node(const Record& record, const NodeKey& key);
-  void upsert_half(const Record& record, const HalfEdge& half);
+  void upsert_half(const Record& record, const HalfEdge& half, bool replaces_edge);
   void delete_half(const HalfEdge& half);
   NodeRecord* ensure_owned_node(const NodeKey& key, const Scalar& id);
   void count_update(const NodeRecord& node, const AdjacencyList& list);
@@ -78,10 +90,18 @@ class Applier {
   Store& store_;
   EdgeWriter edge_writer_;
   NodeWriter node_writer_;
-  std::optional<EpochState> next_;  // The epoch that is being applied.
+  PropertyMerger merger_;
+  SuppressionFilter suppressions_{store_.replicated};
+  CatalogPtr catalog_;                         // The following three describe it.
+  std::bitset<kMaxLabelCount> merged_labels_;  // See needs_merger.
+  std::bitset<kMaxEdgeTypeCount> merged_types_;
+  std::bitset<kMaxEdgeTypeCount> dropped_types_;
+  std::optional<EpochState> next_;                    // The epoch that is being applied.
+  std::optional<StaleRowRemover> stale_row_remover_;  // Precedes the first records of a merge.
   ByteReader records_{{}};
   WorkBudget budget_ = 0;  // Of the running step.
   std::uint64_t record_count_ = 0;
+  std::uint64_t suppressed_count_ = 0;
   // The half-edge updates of the live owned nodes, and of all; sampled for short lists.
   absl::flat_hash_map<NodeKey, NodeActivity> node_activities_;
   std::uint64_t total_update_count_ = 0;

@@ -10,18 +10,23 @@ using Stage = PrefetchTarget::Stage;
 // In a scan, the hardware prefetcher takes over after this much.
 constexpr std::size_t kMaxScanPrefetchBytes = 1024;
 
+// Calls `visitor(set, code)` for each hash index that a write of the target's edge may use.
+template <typename Visitor>
+void visit_indexes(const PrefetchTarget& target, Visitor visitor) {
+  visitor(target.index->get_id_index(), ListIndex::make_id_entry(target.edge).code);
+  if (target.index->get_totals() != nullptr)
+    visitor(target.index->get_neighbor_index(), ListIndex::make_neighbor_entry(target.edge).code);
+}
+
 // Called once the block of the id index is in the cache.
-void finish_id_lookup(PrefetchTarget& target) {
-  if (!target.edge.has_time()) {
-    const PairSet::Entry first = ListIndex::make_id_entry(target.edge);
-    target.index->get_id_index().visit_values(first, first.code, [&](std::int64_t time) {
-      target.edge.time = time;
-      return false;
-    });
-  }
-  target.index_descent.start_descent(target.index->get_neighbor_index().get_tree());
-  target.list_descent.advance_descent(target.edge);
-  target.stage = Stage::kTrees;
+void find_edge_time(PrefetchTarget& target) {
+  const PairSet::Entry first = ListIndex::make_id_entry(target.edge);
+  target.index->get_id_index()
+      .find_slot(first.code)
+      .visit_values(first, first.code, [&](std::int64_t time) {
+        target.edge.time = time;
+        return false;
+      });
 }
 
 }  // namespace
@@ -66,24 +71,31 @@ void advance_prefetch(PrefetchTarget& target) {
     }
     case Stage::kListIndex:
       target.index = target.list_descent.branch->list_index;
-      target.stage = target.index != nullptr ? Stage::kIndexRoot : Stage::kTrees;
+      target.stage = target.index != nullptr ? Stage::kIndexDirectories : Stage::kTree;
       if (target.index != nullptr) prefetch_bytes(target.index, sizeof(ListIndex));
       target.list_descent.advance_descent(target.edge);
       return;
-    case Stage::kIndexRoot:
-      target.index_descent.start_descent(target.index->get_id_index().get_tree());
-      target.stage = Stage::kIdIndex;
+    case Stage::kIndexDirectories:
+      visit_indexes(target, [](const HashedPairSet& set, std::int64_t code) {
+        set.prefetch_directory(code);
+      });
+      if (const ListTotals* totals = target.index->get_totals())
+        prefetch_bytes(totals, sizeof(ListTotals));
+      target.stage = Stage::kIndexBlocks;
       return;
-    case Stage::kIdIndex:
-      if (!target.index_descent.advance_descent(ListIndex::make_id_entry(target.edge).get_key()))
-        finish_id_lookup(target);
+    case Stage::kIndexBlocks:
+      visit_indexes(target, [](const HashedPairSet& set, std::int64_t code) {
+        TreeDescent().start_descent(set.find_slot(code).get_tree());
+      });
+      target.index->prefetch_removal_log();
+      target.stage = target.edge.has_time() ? Stage::kTree : Stage::kEdgeTime;
       return;
-    case Stage::kTrees:
+    case Stage::kEdgeTime:
+      find_edge_time(target);
+      [[fallthrough]];
+    case Stage::kTree:
       target.list_descent.advance_descent(target.edge);
-      if (target.index_descent.branch != nullptr)
-        target.index_descent.advance_descent(ListIndex::make_neighbor_entry(target.edge).get_key());
-      if (target.list_descent.branch == nullptr && target.index_descent.branch == nullptr)
-        target.stage = Stage::kDone;
+      target.stage = target.list_descent.branch != nullptr ? Stage::kTree : Stage::kDone;
       return;
     case Stage::kDone:
       return;

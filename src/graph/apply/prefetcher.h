@@ -32,9 +32,10 @@ struct PrefetchTarget {
     kRecord,
     kRoot,
     kListIndex,
-    kIndexRoot,
-    kIdIndex,
-    kTrees,
+    kIndexDirectories,
+    kIndexBlocks,
+    kEdgeTime,
+    kTree,
     kDone
   };
 
@@ -45,7 +46,6 @@ struct PrefetchTarget {
   Stage stage = Stage::kDirectory;
   const ListIndex* index = nullptr;
   TreeDescent list_descent;
-  TreeDescent index_descent;
 };
 
 // Reads what the previous call prefetched, and prefetches the next link.

@@ -3,7 +3,7 @@
 
 #include <random>
 
-#include "graph/test_support.h"
+#include "graph/test_epochs.h"
 
 namespace epochgraph::graph_test {
 namespace {
@@ -27,7 +27,7 @@ WorkBudget measure_work(absl::FunctionRef<void()> function) {
 }
 
 // The edges lead from node 0 to `target_id_`.
-class UpdateCostTest : public testing::Test {
+class UpdateCostTest : public EpochFixture {
  protected:
   UpdateCostTest() { create_partition(); }
 
@@ -56,18 +56,6 @@ class UpdateCostTest : public testing::Test {
     append_record({Operation::kDeleteEdge, make_node(0), make_node(target_id_), EdgeTypeId(),
                    Scalar::make_int(id)},
                   records_);
-  }
-  Epoch commit_epoch() {
-    const Epoch epoch = partition_->get_applied_epoch() + 1;
-    partition_->apply_epoch(epoch, static_cast<TimestampMs>(epoch.value), nullptr,
-                            std::exchange(records_, {}));
-    return epoch;
-  }
-  void collect_garbage() {
-    for (int round = 0; round < 3; ++round) {
-      partition_->advance_horizon(commit_epoch());
-      finish_maintenance(*partition_);
-    }
   }
   std::uint64_t get_used_bytes() const {
     const PartitionStatistics statistics = partition_->get_statistics();
@@ -108,8 +96,6 @@ class UpdateCostTest : public testing::Test {
 
   const std::string large_text_ = std::string(2 << 20, 'x');
   Catalog catalog_ = make_catalog(kSchema, 1);
-  std::unique_ptr<Partition> partition_;
-  std::string records_;
   std::int64_t target_id_ = 1;
   WorkBudget max_step_work_ = 0;
 };

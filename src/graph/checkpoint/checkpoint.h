@@ -6,6 +6,7 @@
 
 #include <functional>
 #include <memory>
+#include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -15,6 +16,14 @@
 
 namespace epochgraph {
 
+// One of `count` disjoint ranges of nodes, which are the same on all replicas.
+struct CheckpointSection {
+  static constexpr std::uint32_t kMaxCount = 64;
+
+  std::uint32_t index = 0;
+  std::uint32_t count = 1;
+};
+
 // Ownership: `partition` outlives the writer, and its horizon must not pass `epoch` meanwhile.
 // Any retained epoch works; a recent one is the cheapest.
 class CheckpointWriter {
@@ -22,7 +31,9 @@ class CheckpointWriter {
   // Whatever the size of nodes and edges, a chunk exceeds this only by a few bytes of framing.
   static constexpr std::size_t kMaxChunkBytes = std::size_t{1} << 20;
 
-  CheckpointWriter(const Partition& partition, Epoch epoch);
+  // The chunks of a `section` are for a CheckpointMerger.
+  CheckpointWriter(const Partition& partition, Epoch epoch,
+                   std::optional<CheckpointSection> section = std::nullopt);
   ~CheckpointWriter();
 
   bool is_done() const;

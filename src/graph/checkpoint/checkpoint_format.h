@@ -33,11 +33,17 @@ enum class CheckpointTag : std::uint8_t {
   // A string. Those of consecutive kPart items and one kLastPart together are an oversized chunk.
   kPart,
   kLastPart,
-  kCode,  // A CheckpointCode. One for each dictionary code in the blocks follows the nodes.
+  // A CheckpointCode. One for each dictionary code in the blocks follows the nodes. In a
+  // CheckpointSection it precedes the first chunk that has the code instead.
+  kCode,
   // A NodeKey as `low` and two varints, and one non-null property in ListFormat::kCheckpoint.
-  // Precedes the nodes, which have these values in version 1.
+  // In version 1 the nodes have these values.
   kReplicatedValue,
 };
+
+inline bool is_node_item(CheckpointTag tag) {
+  return tag >= CheckpointTag::kNode && tag <= CheckpointTag::kBlock;
+}
 
 struct CheckpointHeader {
   PartitionId partition;
@@ -87,6 +93,21 @@ T read_item(ByteReader& reader, std::string_view item) {
   get_or_throw(check_format_supported(reader));
   require_valid(reader.is_ok(), item);
   return value;
+}
+
+inline ReplicatedCursor::Item read_replicated_value(ByteReader& reader) {
+  const NodeKey key{reader.read_fixed<std::uint64_t>(),
+                    static_cast<std::uint32_t>(reader.read_varint()),
+                    LabelId(static_cast<std::uint16_t>(reader.read_varint()))};
+  const PropertyUpdate update = read_property<ListFormat::kCheckpoint>(reader);
+  require_valid(reader.is_ok(), "replicated value");
+  return {key, update};
+}
+
+inline void write_end_items(const CheckpointGraphHash& graph_hash, ByteWriter& writer) {
+  encode_value(writer, CheckpointTag::kGraphHash);
+  encode_value(writer, graph_hash);
+  encode_value(writer, CheckpointTag::kEnd);
 }
 
 }  // namespace epochgraph::graph_internal

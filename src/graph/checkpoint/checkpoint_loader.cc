@@ -1,11 +1,10 @@
 #include <algorithm>
-#include <atomic>
-#include <thread>
 
 #include "base/codec.h"
 #include "graph/checkpoint/checkpoint.h"
 #include "graph/checkpoint/checkpoint_format.h"
 #include "graph/checkpoint/parallel_node_loader.h"
+#include "graph/checkpoint/scratch_store.h"
 #include "graph/maintenance/graph_hasher.h"
 #include "graph/partition_components.h"
 
@@ -40,32 +39,6 @@ bool is_catalog_usable(const Catalog& catalog, PartitionId partition) {
          std::ranges::all_of(catalog.list_copied_properties(), is_declared) &&
          std::ranges::all_of(catalog.split_nodes, has_label) &&
          std::ranges::is_sorted(catalog.split_nodes, {}, &SplitNode::key);
-}
-
-std::uint64_t finish_hash(GraphHasher&& hasher) {
-  WorkBudget budget = kUnlimitedWork;
-  hasher.run_step(budget);
-  return hasher.get_hash();
-}
-
-// The hash of a graph is the sum of those of its shards.
-std::uint64_t compute_graph_hash(const Snapshot& snapshot, std::size_t thread_count) {
-  if (thread_count <= 1) return finish_hash(GraphHasher(snapshot));
-  std::atomic<std::uint64_t> next_round = 0;
-  std::atomic<std::uint64_t> hash = 0;
-  const auto hash_shards = [&] {
-    for (std::uint64_t round = next_round++; round < GraphSample::kShardCount; round = next_round++)
-      hash += finish_hash(GraphHasher(snapshot, {.round = round}));
-  };
-  std::vector<std::jthread> threads(thread_count - 1);
-  try {
-    for (std::jthread& thread : threads) thread = std::jthread(hash_shards);
-  } catch (const std::system_error&) {
-    // The threads that have started share the work.
-  }
-  hash_shards();
-  threads.clear();
-  return hash;
 }
 
 }  // namespace
@@ -135,7 +108,7 @@ class CheckpointLoader::Implementation {
   std::unique_ptr<Partition> finish_loading() {
     if (!is_complete_ || partition_ == nullptr)
       throw_error(ErrorCode::kDataLoss, "checkpoint is incomplete");
-    store_->epochs.back().end = store_->log.get_end();
+    finish_loaded_store(*store_);
     if (graph_hash_.version == GraphHasher::kVersion) verify_graph_hash();
     return std::move(partition_);
   }
@@ -181,8 +154,8 @@ class CheckpointLoader::Implementation {
         header.epoch, header.timestamp, catalog, {.value = header.digest, .version = 1}};
     store_->replicated.reset_store(catalog, header.epoch);
     for (const NodeKey& key : header.ready_fragments) {
-      require_valid(store_->fragment_ready_positions.contains(key), "fragment");
-      store_->mark_fragment_ready(key, kBeforeAll);
+      require_valid(store_->hubs.has_fragment(key), "fragment");
+      store_->hubs.mark_fragment_built(key, kBeforeAll);
     }
   }
 
@@ -202,12 +175,8 @@ class CheckpointLoader::Implementation {
   }
 
   void load_replicated_value(ByteReader& reader) {
-    const NodeKey key{reader.read_fixed<std::uint64_t>(),
-                      static_cast<std::uint32_t>(reader.read_varint()),
-                      LabelId(static_cast<std::uint16_t>(reader.read_varint()))};
-    const PropertyUpdate update = read_property<ListFormat::kCheckpoint>(reader);
-    require_valid(reader.is_ok() && store_->replicated.get_store()->load_value(key, update),
-                  "replicated value");
+    const auto [key, update] = read_replicated_value(reader);
+    require_valid(store_->replicated.get_store()->load_value(key, update), "replicated value");
   }
 
   void load_code(ByteReader& reader) {

@@ -18,17 +18,33 @@ using namespace graph_internal;
 // The arena never moves such a string, and frees none that a retained epoch can see.
 static_assert(RopeBuffer::kMaxOwnedTextBytes >= kPageBytes);
 
+namespace {
+
+// Whole shards, since those also divide the replicated values.
+NodeHashRange get_hash_range(const CheckpointSection& section) {
+  static_assert(CheckpointSection::kMaxCount <= GraphSample::kShardCount);
+  const auto get_first_hash = [&](std::uint64_t index) {
+    return index * GraphSample::kShardCount / section.count << (64 - GraphSample::kShardBits);
+  };
+  return {get_first_hash(section.index), get_first_hash(section.index + 1) - 1};
+}
+
+}  // namespace
+
 class CheckpointWriter::Implementation {
  public:
-  Implementation(const Partition& partition, Epoch epoch)
-      : partition_(partition),
+  Implementation(const Partition& partition, Epoch epoch, bool is_section, NodeHashRange range)
+      : is_section_(is_section),
+        partition_(partition),
         store_(partition.components_->store),
         state_(*std::ranges::lower_bound(store_.epochs, get_retained_epoch(partition, epoch), {},
                                          &EpochState::epoch)),
-        walker_(store_, kNodeRoles),
+        walker_(store_, kNodeRoles, range),
         replicated_values_(store_.replicated, *state_.catalog, state_.epoch),
-        hasher_(Snapshot(store_, state_)),
-        code_writer_(store_) {}
+        hasher_(Snapshot(store_, state_), range.first, range.last),
+        code_writer_(store_) {
+    replicated_values_.select_hashes(range.first, range.last);
+  }
 
   bool is_done() const { return has_end_ && chunk_.get_size() == 0; }
 
@@ -37,9 +53,15 @@ class CheckpointWriter::Implementation {
     GRAPH_CHECK(!is_done(), "checkpoint of epoch {} is complete", state_.epoch);
     if (chunk_.get_size() == 0) {
       write_items(budget);
-      if (chunk_.get_size() <= kMaxChunkBytes) return chunk_.take_bytes(kMaxChunkBytes);
+      is_oversized_ = chunk_.get_size() > kMaxChunkBytes;
     }
-    return take_part();
+    if (is_section_ && code_writer_.has_unwritten_codes()) {
+      std::string codes;
+      ByteWriter writer(codes);
+      code_writer_.write_codes(writer, budget);
+      return codes;
+    }
+    return is_oversized_ ? take_part() : chunk_.take_bytes(kMaxChunkBytes);
   }
 
  private:
@@ -192,7 +214,7 @@ class CheckpointWriter::Implementation {
     found.successor.prefetch_root();
     const EdgeBlock& block = *found.block;
     const Schema& schema = state_.catalog->schema;
-    const EdgeScan scan{record.key, list};
+    const EdgeScan scan{.node = record.key, .list = list, .includes_merge_copies = true};
     EdgeScanner scanner(store_, state_, record, scan);
     const RowLayout& layout = store_.layouts[list.edge_type.value];
     if (list.edge_type.value >= schema.edge_types.size()) return true;
@@ -248,6 +270,7 @@ class CheckpointWriter::Implementation {
   // A block is divided after the row with which its strings reach this size.
   static constexpr std::size_t kMaxBlockTextBytes = 128 << 10;
 
+  const bool is_section_;
   const Partition& partition_;
   const Store& store_;
   const EpochState state_;
@@ -263,6 +286,7 @@ class CheckpointWriter::Implementation {
   bool has_hash_ = false;
   bool has_all_nodes_ = false;
   bool has_end_ = false;
+  bool is_oversized_ = false;  // `chunk_` is returned in parts.
   RopeBuffer chunk_;
   ByteWriter writer_ = chunk_.get_writer();
   RopeBuffer properties_;
@@ -271,8 +295,11 @@ class CheckpointWriter::Implementation {
   Arena scratch_arena_;
 };
 
-CheckpointWriter::CheckpointWriter(const Partition& partition, Epoch epoch)
-    : implementation_(std::make_unique<Implementation>(partition, epoch)) {}
+CheckpointWriter::CheckpointWriter(const Partition& partition, Epoch epoch,
+                                   std::optional<CheckpointSection> section)
+    : implementation_(std::make_unique<Implementation>(
+          partition, epoch, section.has_value(),
+          get_hash_range(section.value_or(CheckpointSection())))) {}
 
 CheckpointWriter::~CheckpointWriter() = default;
 

@@ -1,7 +1,5 @@
 #include "graph/checkpoint/code_writer.h"
 
-#include "graph/checkpoint/checkpoint_format.h"
-
 namespace epochgraph::graph_internal {
 
 void CodeWriter::collect_codes(EdgeTypeId edge_type, const EdgeBlock& block, std::size_t row_count,
@@ -16,29 +14,22 @@ void CodeWriter::collect_codes(EdgeTypeId edge_type, const EdgeBlock& block, std
     block.visit_values(column, row_count, [&](std::size_t, std::int64_t value) {
       if (value == StringDictionary::kNoCode || !is_dictionary_code(value)) return;
       if (value >= std::ssize(flags)) flags.resize(value + 1);
-      flags[value] = 1;
+      if (std::exchange(flags[value], 1) == 0)
+        unwritten_codes_.push_back({edge_type, static_cast<std::uint32_t>(column), value});
     });
   }
 }
 
 bool CodeWriter::write_codes(ByteWriter& writer, WorkBudget& budget) {
-  for (; !used_codes_.empty(); used_codes_.pop_back()) {
-    const EdgeTypeId edge_type(static_cast<std::uint16_t>(used_codes_.size() - 1));
-    for (std::vector<CodeFlags>& columns = used_codes_.back(); !columns.empty();
-         columns.pop_back()) {
-      const auto column = static_cast<std::uint32_t>(columns.size() - 1);
-      const StringDictionary& dictionary =
-          store_.text_coders[edge_type.value].get_dictionary(column);
-      for (CodeFlags& flags = columns.back(); !flags.empty(); flags.pop_back()) {
-        if (std::exchange(flags.back(), 0) == 0) continue;
-        const StringDictionary::Code code = std::ssize(flags) - 1;
-        const std::string_view text = dictionary.get_text(code);
-        encode_value(writer, CheckpointTag::kCode);
-        encode_value(writer, CheckpointCode{edge_type, column, code, text});
-        charge_work(budget, 5 + compute_byte_cost(text.size()));
-        if (budget <= 0) return false;
-      }
-    }
+  while (has_unwritten_codes()) {
+    CheckpointCode item = unwritten_codes_.back();
+    unwritten_codes_.pop_back();
+    item.text =
+        store_.text_coders[item.edge_type.value].get_dictionary(item.column).get_text(item.code);
+    encode_value(writer, CheckpointTag::kCode);
+    encode_value(writer, item);
+    charge_work(budget, 5 + compute_byte_cost(item.text.size()));
+    if (budget <= 0) return false;
   }
   return true;
 }

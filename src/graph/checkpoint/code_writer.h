@@ -5,7 +5,7 @@
 #include <cstdint>
 #include <vector>
 
-#include "graph/store.h"
+#include "graph/checkpoint/checkpoint_format.h"
 
 namespace epochgraph::graph_internal {
 
@@ -16,6 +16,7 @@ class CodeWriter {
   // The first `row_count` rows of `block` are visible at the checkpoint's epoch.
   void collect_codes(EdgeTypeId edge_type, const EdgeBlock& block, std::size_t row_count,
                      WorkBudget& budget);
+  bool has_unwritten_codes() const { return !unwritten_codes_.empty(); }
   // Returns true once all collected codes are written.
   bool write_codes(ByteWriter& writer, WorkBudget& budget);
 
@@ -23,8 +24,8 @@ class CodeWriter {
   using CodeFlags = std::vector<std::uint8_t>;  // Indexed by code.
 
   const Store& store_;
-  // Indexed by EdgeTypeId and column. write_codes removes them from the end.
-  std::vector<std::vector<CodeFlags>> used_codes_;
+  std::vector<std::vector<CodeFlags>> used_codes_;  // Indexed by EdgeTypeId and column.
+  std::vector<CheckpointCode> unwritten_codes_;     // Without their strings.
 };
 
 }  // namespace epochgraph::graph_internal

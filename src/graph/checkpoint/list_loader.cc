@@ -53,8 +53,15 @@ void ListLoader::load_block(ByteReader& reader) {
     migrate_rows(reader, layout, *block);
     return EdgeBlock::free_block(block, store_.arena);
   }
-  store_.record_edge_id(list_->get_key().edge_type, EdgeIdHistory::get_recorded_id(last_key_));
   if (adopt_text_cells(layout, *block)) block = load_texts(reader, layout, block);
+  append_block(block);
+}
+
+void ListLoader::append_block(EdgeBlock* block) {
+  const EdgeTypeId edge_type = list_->get_key().edge_type;
+  const RowLayout& layout = store_.layouts[edge_type.value];
+  const EdgeKey last_key = block->get_key(block->get_row_count() - 1);
+  store_.record_edge_id(edge_type, EdgeIdHistory::get_recorded_id(last_key));
   if (layout.ttl) {
     store_.record_expiry(layout, block->compute_range(layout.get_column(layout.ttl->property)).min);
   }

@@ -15,6 +15,8 @@ class ListLoader {
   // `list` is empty. It and `node` stay at their addresses until end_list.
   void begin_list(const NodeRecord& node, AdjacencyList& list);
   void load_block(ByteReader& reader);
+  // Takes over `block`, which is in the store's arena and has its text cells and greater keys.
+  void append_block(EdgeBlock* block);
   void end_list();
 
  private:

@@ -9,7 +9,8 @@ void insert_node(NodeRole role, NodeRecord& record, std::uint32_t version, Store
   for (ByteReader reader(record.get_properties()); !reader.is_at_end();) {
     const auto [property, value] = read_property(reader);
     if (!definitions[property.value].is_indexed) continue;
-    if (role == NodeRole::kOwned) store.indexes.at({label, property}).add_value(value, record.key);
+    if (role == NodeRole::kOwned)
+      store.indexes.at({label, property}).stage_value(value, record.key);
     if (version == 1 && store.catalog->is_replicated(label, property))
       store.replicated.get_store()->load_value(record.key, {property, value});
   }
@@ -22,10 +23,13 @@ void insert_node(NodeRole role, NodeRecord& record, std::uint32_t version, Store
 }  // namespace
 
 void NodeLoader::load_item(CheckpointTag tag, ByteReader& reader) {
-  if (tag == CheckpointTag::kNode) return load_node(reader);
-  if (tag == CheckpointTag::kList) return load_list(reader);
-  require_valid(tag == CheckpointTag::kBlock, "tag");
-  list_loader_.load_block(reader);
+  if (tag == CheckpointTag::kBlock) return list_loader_.load_block(reader);
+  if (tag == CheckpointTag::kList) return begin_list(read_item<AdjacencyKey>(reader, "list"));
+  require_valid(tag == CheckpointTag::kNode, "tag");
+  const auto node = read_item<CheckpointNode>(reader, "node");
+  const std::string_view properties = reader.read_raw(node.property_byte_count);
+  require_valid(reader.is_ok(), "node");
+  begin_node(node, properties);
 }
 
 void NodeLoader::end_node() {
@@ -58,13 +62,11 @@ void NodeLoader::insert_nodes(Store& target, const CheckpointLoader::Options& op
   complete_nodes_.clear();
 }
 
-void NodeLoader::load_node(ByteReader& reader) {
+void NodeLoader::begin_node(const CheckpointNode& node, std::string_view properties) {
   end_node();
-  const auto node = read_item<CheckpointNode>(reader, "node");
-  ByteReader properties(reader.read_raw(node.property_byte_count));
   const Schema& schema = store_.catalog->schema;
   const LabelId label = node.key.label;
-  require_valid(reader.is_ok() && node.role <= NodeRole::kFragment &&
+  require_valid(node.role <= NodeRole::kFragment &&
                     (node.role != NodeRole::kRemote || version_ == 1) &&
                     label.value < schema.labels.size() &&
                     (node.key.high == 0 || schema.get_label(label).id_type == ScalarType::kString),
@@ -74,9 +76,9 @@ void NodeLoader::load_node(ByteReader& reader) {
   bool has_external_text = false;
   const std::vector<PropertyDefinition>& definitions = schema.get_label(label).properties;
   std::size_t min_index = 0;
-  while (!properties.is_at_end()) {
-    const auto [property, value] = read_property<ListFormat::kCheckpoint>(properties);
-    require_valid(properties.is_ok() && property.value >= min_index &&
+  for (ByteReader reader(properties); !reader.is_at_end();) {
+    const auto [property, value] = read_property<ListFormat::kCheckpoint>(reader);
+    require_valid(reader.is_ok() && property.value >= min_index &&
                       property.value < definitions.size() &&
                       value.type == definitions[property.value].type,
                   "node property");
@@ -91,8 +93,7 @@ void NodeLoader::load_node(ByteReader& reader) {
                 NodeRecord::set_properties(record, properties_, has_external_text, store_.arena)};
 }
 
-void NodeLoader::load_list(ByteReader& reader) {
-  const auto key = read_item<AdjacencyKey>(reader, "list");
+void NodeLoader::begin_list(const AdjacencyKey& key) {
   NodeRecord*& record = last_node_.record;
   require_valid(record != nullptr && key.edge_type.value < store_.layouts.size() &&
                     key.direction <= EdgeDirection::kIncoming &&

@@ -19,6 +19,10 @@ class NodeLoader {
 
   // `reader` is after `tag`.
   void load_item(CheckpointTag tag, ByteReader& reader);
+  // These equal the three items. `properties` is in ListFormat::kCheckpoint.
+  void begin_node(const CheckpointNode& node, std::string_view properties);
+  void begin_list(const AdjacencyKey& key);
+  void append_block(EdgeBlock* block) { list_loader_.append_block(block); }
   // Completes the last node.
   void end_node();
   // Moves the complete nodes into the tables and indexes of `target`.
@@ -29,9 +33,6 @@ class NodeLoader {
     NodeRole role = NodeRole::kOwned;
     NodeRecord* record = nullptr;
   };
-
-  void load_node(ByteReader& reader);
-  void load_list(ByteReader& reader);
 
   Store& store_;
   const std::uint32_t version_;

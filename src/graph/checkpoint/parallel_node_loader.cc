@@ -2,27 +2,13 @@
 
 #include <algorithm>
 
+#include "graph/checkpoint/scratch_store.h"
+
 namespace epochgraph::graph_internal {
 namespace {
 
 // Each thread leaves a region and some slabs partly used, so a small partition gets few threads.
 constexpr std::size_t kMinRunsPerThread = 8;
-
-// Moves everything that a ListLoader changes from `scratch` to `target`.
-void merge_store(const std::shared_ptr<Store>& scratch, Store& target) {
-  target.row_count += scratch->row_count;
-  target.earliest_expiry = std::min(target.earliest_expiry, scratch->earliest_expiry);
-  for (EdgeTypeId type; type.value < target.layouts.size(); ++type) {
-    target.record_edge_id(type, scratch->edge_ids[type.value].get_latest_max_id());
-    target.text_coders[type.value].merge_references(scratch->text_coders[type.value]);
-  }
-  for (ListIndex& index : scratch->list_indexes.indexes) index.move_to_store(target);
-  target.list_indexes.indexes.splice(target.list_indexes.indexes.end(),
-                                     scratch->list_indexes.indexes);
-  scratch->layouts.clear();
-  scratch->text_coders.clear();
-  target.arena.absorb_arena({scratch, &scratch->arena});
-}
 
 }  // namespace
 
@@ -37,7 +23,8 @@ void ParallelNodeLoader::finish_loading() {
   submit_run();
   join_threads();
   get_or_throw(status_);
-  for (const std::shared_ptr<Store>& scratch : scratch_stores_) merge_store(scratch, target_);
+  for (const std::shared_ptr<Store>& scratch : scratch_stores_)
+    merge_scratch_store(scratch, target_);
 }
 
 void ParallelNodeLoader::submit_run() {
@@ -60,8 +47,7 @@ void ParallelNodeLoader::submit_run() {
 }
 
 void ParallelNodeLoader::start_thread() {
-  Store& scratch =
-      *scratch_stores_.emplace_back(std::make_shared<Store>(target_.id, target_.epochs.back()));
+  Store& scratch = *scratch_stores_.emplace_back(create_scratch_store(target_));
   try {
     threads_.emplace_back([this, &scratch] { load_runs(scratch); });
   } catch (const std::system_error&) {

@@ -7,6 +7,7 @@ namespace epochgraph::graph_internal {
 namespace {
 
 constexpr std::array kSourceRoles{NodeRole::kOwned};
+constexpr int kFilterBits = 17;
 constexpr WorkBudget kColumnsPerWorkUnit = 32;  // Bounds the memory of one step.
 
 bool may_fit(const PropertyIndex& index, const MaintenanceLimits& limits) {
@@ -15,6 +16,22 @@ bool may_fit(const PropertyIndex& index, const MaintenanceLimits& limits) {
 
 bool may_build_fragments(const MaintenanceLimits& limits) {
   return limits.spare_bytes > 0 || limits.requires_fragments;
+}
+
+std::size_t get_filter_index(std::uint64_t key_low) {
+  return key_low * kGoldenRatioBits >> (64 - kFilterBits);
+}
+
+NodeWalker::LabelSet find_neighbor_labels(const Schema& schema,
+                                          const NodeWalker::LabelSet& labels) {
+  NodeWalker::LabelSet neighbor_labels;
+  for (const EdgeTypeDefinition& type : schema.edge_types) {
+    for (const auto& [from, to] : type.endpoints) {
+      if (labels[from.value]) neighbor_labels[to.value] = true;
+      if (labels[to.value]) neighbor_labels[from.value] = true;
+    }
+  }
+  return neighbor_labels;
 }
 
 }  // namespace
@@ -28,12 +45,13 @@ bool Builder::can_build_index(const MaintenanceLimits& limits) const {
 bool Builder::has_work(const MaintenanceLimits& limits) const {
   if (walker_) return !indexes_.empty() || may_build_fragments(limits);
   return can_build_index(limits) ||
-         (!store_.unbuilt_fragments.empty() && may_build_fragments(limits));
+         (!store_.hubs.get_unbuilt_fragments().empty() && may_build_fragments(limits));
 }
 
 DeferredMaintenance Builder::get_deferred_work(const MaintenanceLimits& limits) const {
   return {.has_indexes = !store_.unbuilt_indexes.empty() && !can_build_index(limits),
-          .has_fragments = !store_.unbuilt_fragments.empty() && !may_build_fragments(limits)};
+          .has_fragments =
+              !store_.hubs.get_unbuilt_fragments().empty() && !may_build_fragments(limits)};
 }
 
 void Builder::begin_pass(const MaintenanceLimits& limits) {
@@ -54,9 +72,17 @@ void Builder::begin_pass(const MaintenanceLimits& limits) {
     store_.indexes.at(*discarded_target).resume_updates();
     indexes_.push_back(*discarded_target);
   }
-  hubs_ = {store_.unbuilt_fragments.begin(), store_.unbuilt_fragments.end()};
+  const std::map<NodeKey, Epoch>& unbuilt = store_.hubs.get_unbuilt_fragments();
+  hubs_ = {unbuilt.begin(), unbuilt.end()};
   hub_labels_.reset();
-  for (const auto& [key, prepare_epoch] : hubs_) hub_labels_[key.label.value] = true;
+  hub_filter_.assign(hubs_.empty() ? 0 : std::size_t{1} << kFilterBits, false);
+  for (const auto& [key, prepare_epoch] : hubs_) {
+    hub_labels_[key.label.value] = true;
+    hub_filter_[get_filter_index(key.low)] = true;
+  }
+  NodeWalker::LabelSet labels = find_neighbor_labels(store_.catalog->schema, hub_labels_);
+  for (const auto& [label, property] : indexes_) labels[label.value] = true;
+  walker_->select_labels(labels, hub_labels_);
 }
 
 void Builder::finish_pass() {
@@ -66,7 +92,7 @@ void Builder::finish_pass() {
     store_.indexes.at(target).ready_position = position;
     store_.unbuilt_indexes.erase(target);
   }
-  for (const auto& [key, prepare_epoch] : hubs_) store_.mark_fragment_ready(key, position);
+  for (const auto& [key, prepare_epoch] : hubs_) store_.hubs.mark_fragment_built(key, position);
 }
 
 // True if a split of the pass was abandoned, even if it has been prepared again since.
@@ -122,12 +148,16 @@ bool Builder::copy_node(const NodeRecord& record, WorkBudget& budget) {
 
 void Builder::copy_block(const NodeRecord& record, const AdjacencyKey& list, const EdgeBlock& block,
                          WorkBudget& budget) {
-  charge_work(budget, 10 + static_cast<WorkBudget>(block.get_row_count()));
+  charge_work(budget, 10 + static_cast<WorkBudget>(block.get_row_count()) / 4);
+  RowSelection selection(0, block.get_row_count());
+  selection.keep_rows([&](std::size_t index) -> bool {
+    return hub_filter_[get_filter_index(block.get_neighbor_low(index))];
+  });
+  if (selection.count == 0) return;
   EdgeRow row(store_.layouts[list.edge_type.value].get_column_count());
-  for (std::size_t index = 0; index < block.get_row_count(); ++index) {
+  for (const std::uint8_t index : selection.get_indexes()) {
     const NodeKey neighbor = block.get_key(index).get_neighbor(list.neighbor_label);
-    if (!hubs_.contains(neighbor) ||
-        !store_.is_placed_here(*store_.catalog, record.key, neighbor) ||
+    if (!hubs_.contains(neighbor) || !store_.is_maintained_here(record.key, neighbor) ||
         store_.tombstones.find_death({record, list}, block, index) != kNever) {
       continue;
     }

@@ -45,6 +45,7 @@ class Builder {
   std::vector<std::pair<LabelId, PropertyId>> indexes_;
   absl::flat_hash_map<NodeKey, Epoch> hubs_;  // With their prepare_epoch.
   std::bitset<kMaxLabelCount> hub_labels_;
+  std::vector<bool> hub_filter_;       // Indexed by a hash of their NodeKey::low.
   CatalogPtr catalog_;                 // Of the previous step.
   UndoPosition incarnation_ = kNever;  // The created_position of the node that is being copied.
   ListPosition position_;

@@ -32,6 +32,19 @@ std::uint64_t hash_property(const PropertyUpdate& stored, WorkBudget& budget) {
                                                : static_cast<std::uint64_t>(value.bits));
 }
 
+// Replicas purge the cells of dropped properties at different times.
+std::vector<std::size_t> list_hashed_columns(const EdgeTypeDefinition& type,
+                                             const RowLayout& layout) {
+  std::vector<std::size_t> columns;
+  for (std::size_t column = 0; column < layout.first_property_column; ++column) {
+    if (column != kInsertEpochColumn) columns.push_back(column);
+  }
+  for (PropertyId property; property.value < type.properties.size(); ++property) {
+    if (!type.properties[property.value].is_dropped) columns.push_back(layout.get_column(property));
+  }
+  return columns;
+}
+
 static_assert(GraphSample::kShardBits <= ReplicatedColumn::kShardBits);
 
 // With the round's bits reversed, consecutive rounds start in different halves of every range.
@@ -53,6 +66,9 @@ class GraphHasher::Implementation {
         walker_(store_, kNodeRoles, range),
         replicated_values_(store_.replicated, *state_.catalog, state_.epoch) {
     replicated_values_.select_hashes(range.first, range.last);
+    const std::vector<EdgeTypeDefinition>& types = state_.catalog->schema.edge_types;
+    for (std::size_t type = 0; type < types.size(); ++type)
+      hashed_columns_.push_back(list_hashed_columns(types[type], store_.layouts[type]));
   }
 
   std::uint64_t get_hash() const { return hash_; }
@@ -93,8 +109,8 @@ class GraphHasher::Implementation {
     charge_work(budget, 10);
     const NodeRecord* record = store_.find_node(role, key, state_);
     if (record == nullptr) return true;
-    if (role == NodeRole::kFragment &&
-        !(state_.catalog->is_split(key) && store_.is_fragment_ready(key, state_.end))) {
+    if (role == NodeRole::kFragment && (store_.is_owner(key) || !state_.catalog->is_split(key) ||
+                                        !store_.is_fragment_ready(key, state_.end))) {
       return true;
     }
     if (!position_) {
@@ -131,20 +147,22 @@ class GraphHasher::Implementation {
   // Hashes rows of the block at `position_`, and advances it.
   void hash_block(const NodeRecord& record, const AdjacencyList& list, WorkBudget& budget) {
     charge_work(budget, 5);
+    const EdgeTypeId edge_type = list.get_key().edge_type;
+    if (edge_type.value >= hashed_columns_.size()) return position_->advance_to(kMaxEdgeKey);
     const BlockSearchResult found = find_block(list.tree, position_->key, kMaxEdgeKey);
     if (found.block == nullptr) return position_->advance_to(found.end_key);
     found.successor.prefetch_root();
-    const EdgeScan scan{record.key, list.get_key()};
+    const EdgeScan scan{.node = record.key, .list = list.get_key(), .includes_merge_copies = true};
     EdgeScanner scanner(store_, state_, record, scan);
-    const RowLayout& layout = store_.layouts[scan.list.edge_type.value];
+    const RowLayout& layout = store_.layouts[edge_type.value];
     const std::uint64_t list_hash = mix_bits(hash_key(record.key) + list.packed_key);
     const auto hash_edge = [&](const EdgeView& edge) {
-      add_element(list_hash + sum_row_fields(edge.get_row(), budget));
+      add_element(list_hash + sum_row_fields(edge.get_row(), edge_type, budget));
       // Only strings make the cost of a block unbounded.
       return budget > 0 || layout.text_columns.empty();
     };
     if (scanner.can_read_whole_block(*found.block, position_->key)) {
-      hash_current_rows(*found.block, scanner.find_end_index(*found.block), layout, list_hash,
+      hash_current_rows(*found.block, scanner.find_end_index(*found.block), edge_type, list_hash,
                         budget);
     } else if (!scanner.scan_block(*found.block, found.end_key, position_->key, budget,
                                    hash_edge)) {
@@ -153,13 +171,14 @@ class GraphHasher::Implementation {
     position_->advance_to(found.end_key);
   }
 
-  static std::uint64_t sum_row_fields(const EdgeRowView& row, WorkBudget& budget) {
+  std::uint64_t sum_row_fields(const EdgeRowView& row, EdgeTypeId edge_type,
+                               WorkBudget& budget) const {
     const std::vector<ScalarType>& types = row.layout->column_types;
     charge_work(budget, std::ssize(types) / 2);
     std::uint64_t sum = 0;
-    for (std::size_t column = 0; column < types.size(); ++column) {
+    for (const std::size_t column : hashed_columns_[edge_type.value]) {
       const Cell cell = row.get_cell(column);
-      if (cell.is_null || column == kInsertEpochColumn) continue;
+      if (cell.is_null) continue;
       sum += hash_field(column, types[column] == ScalarType::kString
                                     ? row.layout->text_coder->hash_text(column, cell.value, budget)
                                     : static_cast<std::uint64_t>(cell.value));
@@ -168,12 +187,14 @@ class GraphHasher::Implementation {
   }
 
   // Equals sum_row_fields for each unexpired one of the first `row_count` rows, column by column.
-  void hash_current_rows(const EdgeBlock& block, std::size_t row_count, const RowLayout& layout,
+  void hash_current_rows(const EdgeBlock& block, std::size_t row_count, EdgeTypeId edge_type,
                          std::uint64_t list_hash, WorkBudget& budget) {
     charge_work(budget, static_cast<WorkBudget>(row_count * block.get_column_count()) / 8);
     std::array<std::uint64_t, kMaxBlockRowCount> sums;
     std::fill_n(sums.begin(), row_count, list_hash);
-    for (std::size_t column = 0; column < block.get_column_count(); ++column) {
+    const RowLayout& layout = store_.layouts[edge_type.value];
+    for (const std::size_t column : hashed_columns_[edge_type.value]) {
+      if (column >= block.get_column_count()) break;
       if (layout.column_types[column] == ScalarType::kString) {
         block.visit_values(column, row_count, [&](std::size_t index, std::int64_t value) {
           sums[index] += hash_field(column, layout.text_coder->hash_text(column, value, budget));
@@ -185,14 +206,16 @@ class GraphHasher::Implementation {
       });
     }
     RowSelection selection(0, row_count);
-    if (layout.ttl) block.filter_rows(layout.make_ttl_filter(state_.timestamp), selection);
+    if (const auto filter = store_.make_ttl_filter(edge_type, state_))
+      block.filter_rows(*filter, selection);
     for (const std::uint8_t index : selection.get_indexes()) add_element(sums[index]);
   }
 
   const Store& store_;
   const EpochState state_;
   const std::uint64_t min_element_count_;
-  NodeHashRange range_;  // Includes that of `walker_`.
+  NodeHashRange range_;                                   // Includes that of `walker_`.
+  std::vector<std::vector<std::size_t>> hashed_columns_;  // Indexed by EdgeTypeId.
   NodeWalker walker_;
   ReplicatedCursor replicated_values_;
   std::optional<ListPosition> position_;  // Present once the current node's properties are hashed.
@@ -207,6 +230,11 @@ GraphHasher::GraphHasher(const Snapshot& snapshot)
 GraphHasher::GraphHasher(const Snapshot& snapshot, const GraphSample& sample)
     : implementation_(std::make_unique<Implementation>(snapshot, get_first_shard(sample.round),
                                                        sample.min_element_count)) {}
+
+GraphHasher::GraphHasher(const Snapshot& snapshot, std::uint64_t first_hash,
+                         std::uint64_t last_hash)
+    : implementation_(
+          std::make_unique<Implementation>(snapshot, NodeHashRange{first_hash, last_hash}, 0)) {}
 
 GraphHasher::~GraphHasher() = default;
 

@@ -32,6 +32,8 @@ class GraphHasher {
   // Hashes the whole graph, except for the fragments for which Snapshot::can_scan_edges is false.
   explicit GraphHasher(const Snapshot& snapshot);
   GraphHasher(const Snapshot& snapshot, const GraphSample& sample);
+  // Hashes the shards of an inclusive range of node hashes.
+  GraphHasher(const Snapshot& snapshot, std::uint64_t first_hash, std::uint64_t last_hash);
   ~GraphHasher();
 
   // Returns true once the hash is complete.

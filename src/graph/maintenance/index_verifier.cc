@@ -14,15 +14,20 @@ struct PathStep {
   std::size_t index;
 };
 using TreePath = absl::InlinedVector<PathStep, 6>;
+using ColumnList = absl::InlinedVector<std::size_t, 8>;  // In increasing order.
+
+// The SchemaPurger clears these columns without updating their ranges and totals.
+ColumnList list_dropped_columns(const EdgeTypeDefinition& type, const RowLayout& layout) {
+  ColumnList columns;
+  for (PropertyId property; property.value < type.properties.size(); ++property) {
+    if (type.properties[property.value].is_dropped) columns.push_back(layout.get_column(property));
+  }
+  return columns;
+}
 
 bool has_entry(const PairSet& set, const PairSet::Entry& entry, WorkBudget& budget) {
   charge_work(budget, kLookupCost);
-  bool is_found = false;
-  set.visit_values(entry, entry.code, [&](std::int64_t value) {
-    is_found = value == entry.value;
-    return false;
-  });
-  return is_found;
+  return set.has_entry(entry);
 }
 
 bool has_valid_keys(const TreePath& path, const EdgeBlock& block) {
@@ -35,9 +40,11 @@ bool has_valid_keys(const TreePath& path, const EdgeBlock& block) {
   });
 }
 
-bool has_valid_ranges(const TreePath& path, const EdgeBlock& block, const RowLayout& layout) {
+bool has_valid_ranges(const TreePath& path, const EdgeBlock& block, const RowLayout& layout,
+                      const ColumnList& dropped_columns) {
   for (std::size_t column = 0; column < layout.get_column_count(); ++column) {
-    if (!EdgeBranch::has_range(column)) continue;
+    if (!EdgeBranch::has_range(column) || std::ranges::binary_search(dropped_columns, column))
+      continue;
     const bool is_text = layout.column_types[column] == ScalarType::kString;
     CellRange values;
     std::size_t value_count = 0;
@@ -57,13 +64,18 @@ bool has_valid_ranges(const TreePath& path, const EdgeBlock& block, const RowLay
   return true;
 }
 
-bool has_valid_totals(const TreePath& path, const EdgeBlock& block, const TotalsLayout& layout) {
+bool has_valid_totals(const TreePath& path, const EdgeBlock& block, const TotalsLayout& layout,
+                      const ColumnList& dropped_columns) {
   TotalWords expected(layout.get_word_count());
   layout.add_rows(block, {0, block.get_row_count()}, 1, expected);
   for (auto step = path.rbegin(); step != path.rend(); ++step) {
     if (step->branch->total_count > expected.size()) return false;
     TotalWords stored(expected.size());
     add_totals(step->branch->get_totals(step->index), stored);
+    for (const std::size_t column : dropped_columns) {
+      layout.erase_column(column, stored);
+      layout.erase_column(column, expected);
+    }
     if (stored != expected) return false;
     for (std::size_t child = 0; child < step->branch->children.size(); ++child) {
       if (child != step->index) add_totals(step->branch->get_totals(child), expected);
@@ -76,14 +88,15 @@ bool has_index_entries(const ListIndex* index, const EdgeBlock& block, const Row
                        WorkBudget& budget) {
   for (std::size_t row = 0; row < block.get_row_count(); ++row) {
     const EdgeKey key = block.get_key(row);
-    if (key.has_time() && (index == nullptr || !has_entry(index->get_id_index(),
-                                                          ListIndex::make_id_entry(key), budget))) {
-      return false;
+    if (key.has_time()) {
+      charge_work(budget, kLookupCost);
+      if (index == nullptr || !index->has_id_entry(key)) return false;
     }
     if (index == nullptr) continue;
-    if (index->get_totals() != nullptr &&
-        !has_entry(index->get_neighbor_index(), ListIndex::make_neighbor_entry(key), budget)) {
-      return false;
+    if (index->get_totals() != nullptr) {
+      const PairSet::Entry entry = ListIndex::make_neighbor_entry(key);
+      if (!has_entry(index->get_neighbor_index().find_slot(entry.code), entry, budget))
+        return false;
     }
     if (const WindowIndex* window = index->get_window_index()) {
       const std::optional<PairSet::Entry> entry =
@@ -162,11 +175,13 @@ Result<std::uint64_t> IndexVerifier::verify_block(const AdjacencyList& list, Wor
     return make_error(ErrorCode::kDataLoss, "the {} of a list of {} edges contradict its rows",
                       structure, store_.catalog->schema.get_edge_type(edge_type).name);
   };
+  const ColumnList dropped_columns =
+      list_dropped_columns(store_.catalog->schema.get_edge_type(edge_type), layout);
   if (!has_valid_keys(path, block)) return make_failure("branch keys");
-  if (!has_valid_ranges(path, block, layout)) return make_failure("value ranges");
+  if (!has_valid_ranges(path, block, layout, dropped_columns)) return make_failure("value ranges");
   const ListIndex* index = ListIndex::find_index(list.tree);
   if (index != nullptr && index->get_totals() != nullptr &&
-      !has_valid_totals(path, block, index->get_totals()->layout)) {
+      !has_valid_totals(path, block, index->get_totals()->layout, dropped_columns)) {
     return make_failure("totals");
   }
   if (!has_index_entries(index, block, layout, budget)) return make_failure("indexes");

@@ -7,6 +7,7 @@
 
 #include "graph/adjacency/edge_branch.h"
 #include "graph/apply/applier.h"
+#include "graph/maintenance/schema_purger.h"
 #include "graph/test_support.h"
 #include "model/event_parser.h"
 
@@ -19,23 +20,25 @@ using testing::HasSubstr;
 constexpr std::string_view kSchema = R"({
   "nodes": {"N": {"id": "int", "props": {"a": "int"}, "index": ["a"]}},
   "edges": {"E": {"endpoints": [["N", "N"]], "id": "int",
-                  "props": {"at": "timestamp", "amount": "int"}}}})";
+                  "props": {"at": "timestamp", "flag": "bool", "amount": "int"}}}})";
 
 class IndexVerifierTest : public testing::Test {
  protected:
   // Node 0 gets a list that is long enough for totals, or for a window index if its ids are small.
-  void create_hub(std::int64_t first_edge_id) {
+  // Each id is shared by `edges_per_id` edges.
+  void create_hub(std::int64_t first_edge_id, std::int64_t edges_per_id = 1) {
     std::string records;
     const auto append_event = [&](const std::string& event) {
       records += get_or_throw(parse_event_message(event, catalog_->schema)).records;
     };
     append_event(R"({"op":"upsert_node","label":"N","id":0,"props":{"a":7}})");
     for (std::int64_t index = 0; index < 17'000; ++index) {
-      append_event(
-          fmt::format(R"({{"op":"upsert_edge","type":"E","from":{{"label":"N","id":0}},)"
-                      R"("to":{{"label":"N","id":{}}},"id":{},"props":{{"at":{},"amount":{}}}}})",
-                      1 + index % 500, first_edge_id + index,
-                      1'700'000'000'000 + index * 7919 % 17'000, index % 2 == 0 ? "null" : "5"));
+      append_event(fmt::format(R"({{"op":"upsert_edge","type":"E","from":{{"label":"N","id":0}},)"
+                               R"("to":{{"label":"N","id":{}}},"id":{},"props":{{"at":{},)"
+                               R"("flag":true,"amount":{}}}}})",
+                               1 + index % 500, first_edge_id + index / edges_per_id,
+                               1'700'000'000'000 + index * 7919 % 17'000,
+                               index % 2 == 0 ? "null" : "5"));
     }
     Applier applier(store_);
     applier.begin_epoch(Epoch(1), 1, nullptr, records, {});
@@ -60,11 +63,42 @@ class IndexVerifierTest : public testing::Test {
     const_cast<PairSet&>(set).add_entry({key.id, key.neighbor_low ^ 1});
   }
 
+  void corrupt_entry(const HashedPairSet& set, PairSet::Entry (*make_entry)(const EdgeKey&)) const {
+    const auto [code, value] =
+        make_entry(find_block(get_root().children[0].tree, kMinEdgeKey).block->get_key(0));
+    const_cast<HashedPairSet&>(set).remove_entry({code, value});
+    const_cast<HashedPairSet&>(set).add_entry({code, value ^ 1});
+  }
+
   static constexpr std::int64_t kWideId = std::int64_t{1} << 50;
   const CatalogPtr catalog_ = std::make_shared<const Catalog>(make_catalog(kSchema, 1));
   const NodeKey hub_ = catalog_->make_key(LabelId(), Scalar::make_int(0));
   Store store_{PartitionId(), EpochState{.catalog = catalog_}};
 };
+
+TEST_F(IndexVerifierTest, AcceptsEdgesThatShareAnId) {
+  create_hub(kWideId, 100);
+  EXPECT_EQ(find_damage(), "");
+}
+
+TEST_F(IndexVerifierTest, AcceptsPurgedPropertiesButStillVerifiesRowCounts) {
+  create_hub(kWideId);
+  const Schema schema = get_or_throw(parse_schema_json(R"({
+      "nodes": {"N": {"id": "int", "props": {"a": "int"}, "index": ["a"]}},
+      "edges": {"E": {"endpoints": [["N", "N"]], "id": "int", "props": {"at": "timestamp"}}}})"));
+  Applier applier(store_);
+  applier.begin_epoch(
+      Epoch(2), 1, std::make_shared<const Catalog>(*apply_schema(*catalog_, schema, true)), {}, {});
+  applier.apply_step(kUnlimitedWork);
+  while (store_.epochs.size() > 1) store_.epochs.pop_front();
+  WorkBudget budget = kUnlimitedWork;
+  SchemaPurger purger(store_);
+  ASSERT_TRUE(purger.has_work());
+  while (purger.has_work()) purger.run_step(budget);
+  EXPECT_EQ(find_damage(), "");
+  ++get_root().totals.front();
+  EXPECT_THAT(find_damage(), HasSubstr("totals"));
+}
 
 TEST_F(IndexVerifierTest, DetectsRetiredEntryOfCurrentValue) {
   create_hub(0);
@@ -99,13 +133,13 @@ TEST_F(IndexVerifierTest, DetectsWrongTotal) {
 
 TEST_F(IndexVerifierTest, DetectsDamagedIdIndex) {
   create_hub(kWideId);
-  corrupt_entry(get_root().list_index->get_id_index());
+  corrupt_entry(get_root().list_index->get_id_index(), ListIndex::make_id_entry);
   EXPECT_THAT(find_damage(), HasSubstr("indexes"));
 }
 
 TEST_F(IndexVerifierTest, DetectsDamagedNeighborIndex) {
   create_hub(kWideId);
-  corrupt_entry(get_root().list_index->get_neighbor_index());
+  corrupt_entry(get_root().list_index->get_neighbor_index(), ListIndex::make_neighbor_entry);
   EXPECT_THAT(find_damage(), HasSubstr("indexes"));
 }
 

@@ -52,6 +52,7 @@ void Sweeper::begin_sweep() {
   store_.first_sweep_request = is_retained ? store_.last_sweep_request : kNever;
   store_.earliest_expiry = kMaxCell;
   store_.tombstones.begin_sweep();
+  store_.tombstones.ranges.begin_sweep(store_.epochs.front().end);
   is_repeated_ = std::exchange(has_kept_dead_rows_, false);
 }
 
@@ -85,6 +86,7 @@ void Sweeper::run_step(WorkBudget& budget, const MaintenanceLimits& limits) {
 
 void Sweeper::finish_sweep() {
   walker_.reset();
+  store_.tombstones.ranges.finish_sweep();
   is_urgent_ = false;
   if (!has_kept_dead_rows_) {
     store_.tombstones.finish_sweep();
@@ -164,6 +166,7 @@ void Sweeper::sweep_block(const NodeRecord& record, AdjacencyList& list, WorkBud
   if (list.tree.is_null()) return position_.advance_to(kMaxEdgeKey);
   if (store_.arena.is_evacuating()) evacuate_branches(list.tree, position_.key, store_.arena);
   EdgeTreeEditor editor(list.tree, position_.key, store_.arena, store_.log);
+  editor.prefetch_next_block();
   position_.advance_to(editor.get_end_key());
   finished_work_ += editor.get_block()->get_row_count();
   charge_work(budget, 15 + static_cast<WorkBudget>(editor.get_block()->get_row_count()) / 3);
@@ -199,12 +202,16 @@ void Sweeper::purge_rows(const NodeRecord& record, AdjacencyList& list, EdgeTree
   if (!has_tombstones && !is_split && !layout.ttl) return;
 
   EdgeBlock& block = *editor.get_block();
-  const CellFilter ttl_filter =
-      layout.ttl ? layout.make_ttl_filter(horizon.timestamp) : CellFilter{};
+  // After the horizon's TTL was lengthened, it rejects rows that later epochs can see.
+  const EdgeTypeId edge_type = list_id.key.edge_type;
+  const std::optional<CellFilter> ttl_filter =
+      store_.tombstones.ranges.has_tombstone(edge_type, horizon.end)
+          ? std::nullopt
+          : store_.make_ttl_filter(edge_type, horizon);
   const auto is_garbage = [&](std::size_t index) {
-    if (layout.ttl) {
-      const Cell cell = block.get_cell(index, ttl_filter.column);
-      if (!ttl_filter.accepts_cell(cell)) return true;
+    if (ttl_filter) {
+      const Cell cell = block.get_cell(index, ttl_filter->column);
+      if (!ttl_filter->accepts_cell(cell)) return true;
       if (!cell.is_null) store_.record_expiry(layout, cell.value);
     }
     if (is_split) {
@@ -214,13 +221,15 @@ void Sweeper::purge_rows(const NodeRecord& record, AdjacencyList& list, EdgeTree
           is_fragment ? std::pair(neighbor, record.key) : std::pair(record.key, neighbor);
       // After an undone split the row may have the new placement. If not, a tombstone covers it.
       if (!store_.is_placed_here(*horizon.catalog, owned, other) &&
-          !store_.is_split_undone(owned) && !store_.is_split_undone(other)) {
+          !store_.is_split_undone(owned) && !store_.is_split_undone(other) &&
+          !store_.hubs.has_merge_since(owned, horizon.end)) {
         return true;
       }
     }
     const UndoPosition death =
         has_tombstones ? store_.tombstones.find_death(list_id, block, index) : kNever;
     if (death != kNever && death >= horizon.end) {
+      if (store_.tombstones.find_neighbor_death(list_id, block, index) == kNever) return false;
       if (!may_purge_early_) {
         has_kept_dead_rows_ |= store_.tombstones.is_swept(death);
         return false;
@@ -233,10 +242,10 @@ void Sweeper::purge_rows(const NodeRecord& record, AdjacencyList& list, EdgeTree
     }
     return death != kNever;
   };
-  RowSelection garbage(0, 0);
-  for (std::size_t index = 0; index < block.get_row_count(); ++index) {
-    if (is_garbage(index)) garbage.indexes[garbage.count++] = static_cast<std::uint8_t>(index);
-  }
+  RowSelection garbage = ttl_filter || is_split
+                             ? RowSelection(0, block.get_row_count())
+                             : store_.tombstones.select_possibly_dead_rows(block);
+  garbage.keep_rows(is_garbage);
   if (ListIndex::find_index(list.tree) != nullptr)
     charge_work(budget, kIndexedRowCost * static_cast<WorkBudget>(garbage.count));
   if (garbage.count > 0) edge_writer_.erase_rows(record, list, editor, garbage.get_indexes());

@@ -42,6 +42,17 @@ bool purge_list(Store& store, const ListIndex& index, NodeRecord& record, WorkBu
   return true;
 }
 
+// Null unless the list of `index` belongs to a live node.
+NodeRecord* find_indexed_node(const Store& store, const ListIndex& index) {
+  for (const NodeRole role : kNodeRoles) {
+    NodeRecord* record = store.find_live_node(role, index.get_node());
+    const AdjacencyList* list =
+        record != nullptr ? record->find_list(index.get_list_key()) : nullptr;
+    if (list != nullptr && ListIndex::find_index(list->tree) == &index) return record;
+  }
+  return nullptr;
+}
+
 }  // namespace
 
 bool has_unpurged_tombstones(const Store& store) {
@@ -54,13 +65,9 @@ void purge_tombstones(Store& store, WorkBudget& budget, BlockPurger purge_block)
   auto& queue = store.list_indexes.purge_queue;
   while (budget > 0 && has_unpurged_tombstones(store)) {
     ListIndex& index = *queue.front();
-    const NodeKey& node = index.get_node();
-    NodeRecord* record =
-        store.find_live_node(store.is_owner(node) ? NodeRole::kOwned : NodeRole::kFragment, node);
-    const AdjacencyList* list =
-        record != nullptr ? record->find_list(index.get_list_key()) : nullptr;
+    NodeRecord* record = find_indexed_node(store, index);
     bool& is_queued = index.get_totals()->is_purge_queued;
-    is_queued = list != nullptr && ListIndex::find_index(list->tree) == &index;
+    is_queued = record != nullptr;
     if (is_queued && !purge_list(store, index, *record, budget, purge_block)) return;
     if (is_queued) queue.push_back(&index);
     queue.pop_front();

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <bit>
 
+#include "graph/memory/arena.h"
+
 namespace epochgraph::graph_internal {
 namespace {
 
@@ -19,6 +21,17 @@ StringDictionary::Code StringDictionary::find_code(std::string_view text,
   while (code != kNoCode && (get_hash(code) != hash || get_text(code) != text))
     code = entries_[code - 1].next_code;
   return code;
+}
+
+void StringDictionary::prefetch_bucket(std::string_view text) const {
+  if (buckets_.empty() || text.size() > kMaxTextBytes) return;
+  prefetch_bytes(&buckets_[hash_string(text) & (buckets_.size() - 1)], 1);
+}
+
+void StringDictionary::prefetch_entry(std::string_view text) const {
+  if (buckets_.empty() || text.size() > kMaxTextBytes) return;
+  const Code code = buckets_[hash_string(text) & (buckets_.size() - 1)];
+  if (code != kNoCode) prefetch_bytes(&entries_[code - 1], 1);
 }
 
 StringDictionary::Code StringDictionary::find_or_add_code(std::string_view text) {

@@ -26,6 +26,9 @@ class StringDictionary {
   explicit StringDictionary(const UndoLog& log) : log_(&log) {}
 
   Code find_code(std::string_view text) const { return find_code(text, hash_string(text)); }
+  // Prefetch the first and the second cache line that find_code reads.
+  void prefetch_bucket(std::string_view text) const;
+  void prefetch_entry(std::string_view text) const;
   // Adds no reference. Returns kNoCode if `text` is too long or no code is available.
   Code find_or_add_code(std::string_view text);
   // True if find_or_add_code cannot have returned kNoCode for `text`.

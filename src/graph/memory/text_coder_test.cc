@@ -3,7 +3,7 @@
 
 #include <gtest/gtest.h>
 
-#include "graph/test_support.h"
+#include "graph/test_epochs.h"
 
 namespace epochgraph::graph_test {
 namespace {
@@ -21,8 +21,13 @@ std::string make_uuid(int number) {
 }
 
 // All edges lead from node 0 to node 1.
-class TextCoderTest : public testing::Test {
+class TextCoderTest : public EpochFixture {
  protected:
+  TextCoderTest() {
+    partition_ =
+        std::make_unique<Partition>(PartitionId(), std::make_shared<const Catalog>(catalog_));
+  }
+
   void append_edge(Operation operation, const std::string& id, const Scalar& text) {
     Record record{operation,
                   {LabelId(), Scalar::make_int(0)},
@@ -39,18 +44,6 @@ class TextCoderTest : public testing::Test {
   void delete_edge(int number) {
     append_edge(Operation::kDeleteEdge, make_uuid(number), {});
     expected_.erase(make_uuid(number));
-  }
-  Epoch commit_epoch() {
-    const Epoch epoch = partition_->get_applied_epoch() + 1;
-    partition_->apply_epoch(epoch, static_cast<TimestampMs>(epoch.value), nullptr,
-                            std::exchange(records_, {}));
-    return epoch;
-  }
-  void collect_garbage() {
-    for (int round = 0; round < 3; ++round) {
-      partition_->advance_horizon(commit_epoch());
-      finish_maintenance(*partition_);
-    }
   }
   void restart_at(Epoch epoch) {
     partition_ = get_or_throw(load_checkpoint(write_checkpoint(*partition_, epoch)));
@@ -86,9 +79,6 @@ class TextCoderTest : public testing::Test {
   }
 
   Catalog catalog_ = make_catalog(kSchema, 1);
-  std::unique_ptr<Partition> partition_ =
-      std::make_unique<Partition>(PartitionId(), std::make_shared<const Catalog>(catalog_));
-  std::string records_;
   TextsById expected_;
 };
 

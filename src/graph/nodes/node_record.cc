@@ -100,12 +100,8 @@ NodeRecord* NodeRecord::mark_deleted(NodeRecord* record, UndoPosition position, 
 }
 
 Scalar NodeRecord::get_latest_property(PropertyId property) const {
-  for (ByteReader reader(get_properties()); !reader.is_at_end();) {
-    const PropertyUpdate stored = read_property(reader);
-    if (stored.property == property) return stored.value;
-    if (stored.property > property) break;
-  }
-  return {};
+  std::string_view list = get_properties();
+  return seek_property(list, property);
 }
 
 }  // namespace epochgraph::graph_internal

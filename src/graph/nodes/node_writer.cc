@@ -53,11 +53,12 @@ void NodeWriter::record_change(NodeRecord& record, const PropertyUpdate& old, co
 void NodeWriter::delete_node(const NodeKey& key) {
   const UndoPosition position = store_.log.advance_clock();
   store_.tombstones.add_tombstone(key, position);
-  const NodeRole role = store_.is_owner(key) ? NodeRole::kOwned : NodeRole::kFragment;
-  NodeRecord* record = store_.find_live_node(role, key);
+  if (NodeRecord* fragment = store_.find_live_node(NodeRole::kFragment, key))
+    store_.end_incarnation(NodeRole::kFragment, fragment, position);
+  NodeRecord* record =
+      store_.is_owner(key) ? store_.find_live_node(NodeRole::kOwned, key) : nullptr;
   if (record == nullptr) return;
-  store_.end_incarnation(role, record, position);
-  if (role != NodeRole::kOwned) return;
+  store_.end_incarnation(NodeRole::kOwned, record, position);
   for (auto entry = store_.indexes.lower_bound({key.label, PropertyId()});
        entry != store_.indexes.end() && entry->first.first == key.label; ++entry) {
     auto& [target, index] = *entry;

@@ -52,6 +52,21 @@ void PropertyIndex::add_value(const Scalar& value, const NodeKey& node, UndoPosi
   entry->second = {.position = is_new ? position : kBeforeAll};
 }
 
+void PropertyIndex::stage_value(const Scalar& value, const NodeKey& node) {
+  // Bounds the memory that add_staged_values allocates, which no memory check precedes.
+  constexpr std::size_t kMaxStagedKeyCount = 1 << 16;
+  if (is_suspended_) return;
+  if (staged_keys_.size() == kMaxStagedKeyCount) add_staged_values();
+  staged_keys_.push_back(IndexKey::make_key(value, node));
+  value_bytes_ += ReplicatedColumn::estimate_value_bytes(id_type_, value);
+}
+
+void PropertyIndex::add_staged_values() {
+  std::ranges::sort(staged_keys_);
+  for (const IndexKey& key : std::exchange(staged_keys_, {}))
+    entries_.try_emplace(entries_.end(), key);
+}
+
 void PropertyIndex::retire_value(const Scalar& value, const NodeKey& node, UndoPosition position,
                                  UndoPosition applied_end) {
   if (value.is_null() || is_suspended_) return;
@@ -108,13 +123,15 @@ bool PropertyIndex::has_current_entry(const Scalar& value, const NodeKey& node) 
 
 std::size_t PropertyIndex::estimate_bytes() const {
   // The nodes of a B-tree are about three quarters full.
-  return (entries_.size() * 4 / 3 + retired_.size()) * sizeof(Entries::value_type);
+  return (entries_.size() * 4 / 3 + retired_.size() + staged_keys_.size()) *
+         sizeof(Entries::value_type);
 }
 
 void PropertyIndex::discard_entries() {
   discarded_bytes_ = std::max<std::uint64_t>(discarded_bytes_, estimate_bytes());
   entries_.clear();
   retired_.clear();
+  staged_keys_ = std::vector<IndexKey>();
   value_bytes_ = 0;
   ready_position = kNever;
   is_suspended_ = true;
@@ -130,6 +147,12 @@ void PropertyIndex::erase_expired_entries(UndoPosition horizon, WorkBudget& budg
     }
     retired_.pop_front();
   }
+}
+
+bool PropertyIndex::erase_entries(WorkBudget& budget) {
+  for (; budget > 0 && !entries_.empty(); charge_work(budget, 2))
+    entries_.erase(std::prev(entries_.end()));
+  return entries_.empty();
 }
 
 }  // namespace epochgraph::graph_internal

@@ -8,6 +8,7 @@
 #include <cstdint>
 #include <deque>
 #include <utility>
+#include <vector>
 
 #include "graph/memory/undo_log.h"
 #include "graph/scan.h"
@@ -34,6 +35,10 @@ class PropertyIndex {
 
   // `position` is that of the update, or kBeforeAll for a value that the node already had.
   void add_value(const Scalar& value, const NodeKey& node, UndoPosition position = kBeforeAll);
+  // Together these equal add_value for the values of new nodes. Sorting them first avoids the cache
+  // misses of random inserts.
+  void stage_value(const Scalar& value, const NodeKey& node);
+  void add_staged_values();
   // Erases the entry at once if it was added after `applied_end`, the end of the applied epoch.
   void retire_value(const Scalar& value, const NodeKey& node, UndoPosition position,
                     UndoPosition applied_end);
@@ -61,6 +66,8 @@ class PropertyIndex {
     return !retired_.empty() && retired_.front().second < horizon;
   }
   void erase_expired_entries(UndoPosition horizon, WorkBudget& budget);
+  // Empties a dropped index in steps. Returns true once that is complete.
+  bool erase_entries(WorkBudget& budget);
 
   // Of the oldest retired entry, or kNever.
   UndoPosition get_first_retired_position() const {
@@ -76,6 +83,8 @@ class PropertyIndex {
 
   // The index is complete for the epochs that end after this position.
   UndoPosition ready_position = kNever;
+  // The epochs that end after this position do not declare it. It is maintained until it is freed.
+  UndoPosition drop_position = kNever;
 
  private:
   struct Lifetime {
@@ -86,6 +95,7 @@ class PropertyIndex {
   using Entries = absl::btree_map<IndexKey, Lifetime>;
 
   Entries entries_;
+  std::vector<IndexKey> staged_keys_;
   std::deque<std::pair<IndexKey, UndoPosition>> retired_;
   const ScalarType id_type_;
   std::uint64_t value_bytes_ = 0;  // Of the entries that are not retired.

@@ -8,6 +8,7 @@
 
 #include "base/bytes.h"
 #include "graph/memory/cell.h"
+#include "graph/memory/unchecked_reader.h"
 #include "model/record.h"
 
 namespace epochgraph::graph_internal {
@@ -30,11 +31,11 @@ inline void write_text(ByteWriter& writer, std::string_view text) {
 }
 
 template <ListFormat kFormat = ListFormat::kStored>
-inline std::string_view read_text(ByteReader& reader) {
+[[gnu::always_inline]] inline std::string_view read_text(auto& reader) {
   const std::uint64_t size = reader.read_varint();
   if (kFormat == ListFormat::kCheckpoint || size <= kMaxCopiedTextBytes)
     return reader.read_raw(size);
-  return {reinterpret_cast<const char*>(reader.read_fixed<std::uintptr_t>()), size};
+  return {reinterpret_cast<const char*>(reader.template read_fixed<std::uintptr_t>()), size};
 }
 
 // Writes all of `property` except for its string. Returns true if it has one.
@@ -53,13 +54,33 @@ inline void write_property(ByteWriter& writer, const PropertyUpdate& property) {
 }
 
 template <ListFormat kFormat = ListFormat::kStored>
+[[gnu::always_inline]] inline Scalar read_tagged_value(auto& reader, std::uint64_t tag) {
+  const auto type = static_cast<ScalarType>(tag & 7);
+  if (type == ScalarType::kString) return Scalar::make_string(read_text<kFormat>(reader));
+  return {type, type == ScalarType::kNull ? 0 : reader.read_signed_varint(), {}};
+}
+
+template <ListFormat kFormat = ListFormat::kStored>
 [[gnu::always_inline]] inline PropertyUpdate read_property(ByteReader& reader) {
   const std::uint64_t tag = reader.read_varint();
-  const PropertyId property(static_cast<std::uint16_t>(tag >> 3));
-  const auto type = static_cast<ScalarType>(tag & 7);
-  if (type == ScalarType::kString)
-    return {property, Scalar::make_string(read_text<kFormat>(reader))};
-  return {property, {type, type == ScalarType::kNull ? 0 : reader.read_signed_varint(), {}}};
+  return {PropertyId(static_cast<std::uint16_t>(tag >> 3)),
+          read_tagged_value<kFormat>(reader, tag)};
+}
+
+// Finds `property` in a list in ListFormat::kStored, and removes the earlier ones from `list`.
+[[gnu::always_inline]] inline Scalar seek_property(std::string_view& list, PropertyId property) {
+  for (UncheckedReader reader(list); !reader.is_at_end();) {
+    const std::string_view remaining = reader.get_remaining();
+    const std::uint64_t tag = reader.read_varint();
+    if (tag >> 3 >= property.value) {
+      list = remaining;
+      // The result is built in place: the copy of a temporary would stall on its narrow stores.
+      return tag >> 3 == property.value ? read_tagged_value(reader, tag) : Scalar{};
+    }
+    read_tagged_value(reader, tag);
+  }
+  list = {};
+  return {};
 }
 
 }  // namespace epochgraph::graph_internal

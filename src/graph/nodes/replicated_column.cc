@@ -5,7 +5,9 @@
 #include <algorithm>
 #include <cstring>
 
+#include "graph/memory/arena.h"
 #include "graph/nodes/bloom_filter.h"
+#include "model/suppression.h"
 
 namespace epochgraph::graph_internal {
 namespace {
@@ -20,15 +22,17 @@ using TextSize = std::uint32_t;  // Precedes the bytes of a string.
 std::size_t count_slot_words(ScalarType id_type) { return id_type == ScalarType::kString ? 4 : 3; }
 
 std::size_t count_shard_words(std::size_t capacity, ScalarType id_type) {
-  return capacity / kSlotsPerFilterWord + capacity * count_slot_words(id_type);
+  return capacity * count_slot_words(id_type);
 }
 
 std::size_t get_shard_index(std::uint64_t hash) {
   return hash >> (64 - ReplicatedColumn::kShardBits);
 }
 
-std::size_t get_filter_index(std::uint64_t hash, std::size_t capacity) {
-  return scale_hash(hash << ReplicatedColumn::kShardBits, capacity / kSlotsPerFilterWord);
+// The order differs for each capacity. Otherwise the keys of a checkpoint, which arrive in the
+// order of a larger shard, would form one cluster.
+std::size_t get_home_index(std::uint64_t hash, std::size_t capacity) {
+  return scale_hash(mix_bits(hash + capacity), capacity);
 }
 
 }  // namespace
@@ -51,7 +55,9 @@ struct ReplicatedColumn::Slot {
 ReplicatedColumn::ReplicatedColumn(const Catalog& catalog, const ReplicatedProperty& property)
     : label_(property.label),
       id_type_(catalog.schema.get_label(label_).id_type),
-      type_(catalog.schema.get_label(label_).properties[property.property.value].type),
+      type_(property.property == kSuppressionProperty
+                ? ScalarType::kTimestamp
+                : catalog.schema.get_label(label_).properties[property.property.value].type),
       seed_(XXH3_64bits(catalog.id_hash_key.data(), catalog.id_hash_key.size())) {}
 
 ReplicatedColumn::~ReplicatedColumn() {
@@ -76,8 +82,8 @@ std::uint64_t ReplicatedColumn::get_memory_bytes() const {
   // The nodes of a B-tree are about three quarters full.
   constexpr std::size_t kOldVersionBytes =
       sizeof(decltype(old_versions_)::value_type) * 4 / 3 + sizeof(Replacement);
-  return allocated_bytes_ + shards_.size() * sizeof(Shard) +
-         replacements_.size() * kOldVersionBytes;
+  return allocated_bytes_ + (shards_.empty() ? 0 : filter_.size()) * sizeof(std::uint64_t) +
+         shards_.size() * sizeof(Shard) + replacements_.size() * kOldVersionBytes;
 }
 
 std::uint64_t ReplicatedColumn::estimate_checkpoint_bytes() const {
@@ -91,7 +97,7 @@ std::uint64_t ReplicatedColumn::estimate_checkpoint_bytes() const {
 
 inline ReplicatedColumn::Slot ReplicatedColumn::get_slot(const Shard& shard,
                                                          std::size_t index) const {
-  return {&shard.words[shard.capacity / kSlotsPerFilterWord + index * count_slot_words(id_type_)]};
+  return {&shard.words[index * count_slot_words(id_type_)]};
 }
 
 inline NodeKey ReplicatedColumn::get_key(const Slot& slot) const {
@@ -101,9 +107,7 @@ inline NodeKey ReplicatedColumn::get_key(const Slot& slot) const {
 
 inline ReplicatedColumn::Slot ReplicatedColumn::find_slot(const Shard& shard, const NodeKey& key,
                                                           std::uint64_t hash) const {
-  // The order differs for each capacity. Otherwise the keys of a checkpoint, which arrive in the
-  // order of a larger shard, would form one cluster.
-  for (std::size_t index = scale_hash(mix_bits(hash + shard.capacity), shard.capacity);;
+  for (std::size_t index = get_home_index(hash, shard.capacity);;
        index = index + 1 == shard.capacity ? 0 : index + 1) {
     const Slot slot = get_slot(shard, index);
     if (slot.is_empty() || get_key(slot) == key) return slot;
@@ -112,12 +116,26 @@ inline ReplicatedColumn::Slot ReplicatedColumn::find_slot(const Shard& shard, co
 
 ReplicatedColumn::Slot ReplicatedColumn::insert_slot(Shard& shard, const NodeKey& key,
                                                      std::uint64_t hash) {
-  shard.words[get_filter_index(hash, shard.capacity)] |= make_filter_mask(hash);
+  filter_[scale_hash(hash, filter_.size())] |= make_filter_mask(hash);
   ++shard.used_count;
   const Slot slot = find_slot(shard, key, hash);
   slot.words[0] = key.low;
   if (id_type_ == ScalarType::kString) slot.words[3] = key.high;
   return slot;
+}
+
+// A word keeps all bits of the words that it replaces, until its shard is rebuilt.
+void ReplicatedColumn::resize_filter() {
+  const std::size_t ideal_size = std::max(total_capacity_ / kSlotsPerFilterWord, kShardCount);
+  if (filter_.size() < kShardCount) filter_.resize(kShardCount);
+  const std::size_t old_size = filter_.size();
+  if (2 * ideal_size <= 3 * old_size && 2 * ideal_size > old_size) return;
+  std::vector<std::uint64_t> resized(ideal_size > old_size ? 2 * old_size : old_size / 2);
+  for (std::size_t index = 0; index < resized.size(); ++index)
+    resized[index] =
+        ideal_size > old_size ? filter_[index / 2] : filter_[2 * index] | filter_[2 * index + 1];
+  record_work(std::ssize(resized) / 8);
+  filter_ = std::move(resized);
 }
 
 void ReplicatedColumn::rebuild_shard(Shard& shard, WorkBudget& budget) {
@@ -128,6 +146,10 @@ void ReplicatedColumn::rebuild_shard(Shard& shard, WorkBudget& budget) {
   for (std::size_t index = 0; index < old.capacity; ++index)
     kept_count += is_kept(get_slot(old, index)) ? 1 : 0;
   shard.capacity = (kept_count * 10 / 7 / kSlotsPerFilterWord + 2) * kSlotsPerFilterWord;
+  total_capacity_ += std::size_t{shard.capacity} - old.capacity;
+  resize_filter();
+  const std::size_t filter_word_count = filter_.size() / kShardCount;
+  std::fill_n(&filter_[(&shard - shards_.data()) * filter_word_count], filter_word_count, 0);
   const std::size_t word_count = count_shard_words(shard.capacity, id_type_);
   shard.words = std::make_unique<std::uint64_t[]>(word_count);
   allocated_bytes_ +=
@@ -193,14 +215,22 @@ inline Scalar ReplicatedColumn::decode_version(const Version& version) const {
 }
 
 Scalar ReplicatedColumn::get_value(const NodeKey& key, Epoch epoch) const {
-  if (shards_.empty()) return {};
   const std::uint64_t hash = compute_hash(key.low);
-  const Shard& shard = shards_[get_shard_index(hash)];
-  if (shard.capacity == 0 ||
-      !has_filter_bits(shard.words[get_filter_index(hash, shard.capacity)], hash)) {
-    return {};
+  if (!has_filter_bits(filter_[scale_hash(hash, filter_.size())], hash)) return {};
+  return decode_version(find_version(find_slot(shards_[get_shard_index(hash)], key, hash), epoch));
+}
+
+void ReplicatedColumn::prefetch_values(std::span<const std::uint64_t> key_lows) const {
+  constexpr std::size_t kProbeBytes = 96;  // Covers most probe sequences.
+  // The first pass has no branch on a filter word, so that their cache misses overlap.
+  for (const std::uint64_t key_low : key_lows)
+    prefetch_bytes(&filter_[scale_hash(compute_hash(key_low), filter_.size())], 1);
+  for (const std::uint64_t key_low : key_lows) {
+    const std::uint64_t hash = compute_hash(key_low);
+    if (!has_filter_bits(filter_[scale_hash(hash, filter_.size())], hash)) continue;
+    const Shard& shard = shards_[get_shard_index(hash)];
+    prefetch_bytes(get_slot(shard, get_home_index(hash, shard.capacity)).words, kProbeBytes);
   }
-  return decode_version(find_version(find_slot(shard, key, hash), epoch));
 }
 
 void ReplicatedColumn::read_shard(std::size_t shard_index, Epoch epoch,

@@ -1,6 +1,6 @@
 // The values of one node property for the nodes of all partitions, at all retained epochs. A hash
 // table in kShardCount shards holds the newest version of each node. A shard is rebuilt by itself,
-// together with its Bloom filter, so the filter grows and shrinks with the values.
+// together with its part of the Bloom filter.
 // Threads: const functions may run concurrently.
 // Ownership: a returned string stays valid until the horizon passes the epoch of the read.
 #pragma once
@@ -10,6 +10,7 @@
 #include <cstdint>
 #include <deque>
 #include <memory>
+#include <span>
 #include <utility>
 #include <vector>
 
@@ -40,6 +41,8 @@ class ReplicatedColumn {
   // True until the first value.
   bool is_unused() const { return shards_.empty(); }
   Scalar get_value(const NodeKey& key, Epoch epoch) const;
+  // Prefetches what get_value reads for the keys with these NodeKey::low.
+  void prefetch_values(std::span<const std::uint64_t> key_lows) const;
   // Appends the non-null values of one shard, in no specified order.
   void read_shard(std::size_t shard_index, Epoch epoch, std::vector<Entry>& entries) const;
   // `epoch` is at least that of all earlier calls.
@@ -62,7 +65,7 @@ class ReplicatedColumn {
     bool is_null = true;
   };
   struct Slot;
-  // `words` is the filter, followed by `capacity` slots with linear probing.
+  // `words` has `capacity` slots with linear probing.
   struct Shard {
     std::unique_ptr<std::uint64_t[]> words;
     std::uint32_t capacity = 0;
@@ -85,6 +88,8 @@ class ReplicatedColumn {
   Slot insert_slot(Shard& shard, const NodeKey& key, std::uint64_t hash);
   // Drops the expired slots, and leaves room for a quarter more slots.
   void rebuild_shard(Shard& shard, WorkBudget& budget);
+  // Doubles or halves the filter if `total_capacity_` requires that.
+  void resize_filter();
   // `slot` is null at all retained epochs, and has no old version.
   void expire_slot(Shard& shard, const Slot& slot, WorkBudget& budget);
   // The newest old version of `key` that began at or before `epoch`, or null.
@@ -99,6 +104,9 @@ class ReplicatedColumn {
   const ScalarType type_;
   const std::uint64_t seed_;
   std::vector<Shard> shards_;  // Empty until the first value.
+  // One allocation, so that the lookup of an absent key reads a single word.
+  std::vector<std::uint64_t> filter_{0};
+  std::size_t total_capacity_ = 0;
   absl::btree_map<VersionKey, Version> old_versions_;
   std::deque<Replacement> replacements_;  // One for each of `old_versions_`, in epoch order.
   std::uint64_t allocated_bytes_ = 0;     // Of shards and strings.

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "model/edge_copy.h"
 #include "model/slicer.h"
 
 namespace epochgraph::graph_internal {
@@ -17,7 +18,7 @@ constexpr std::uint64_t kFreedVersionsPerEpoch = 2'048;
 bool read_change(ReplicatedEpoch& next, Record& record) {
   const std::string_view bytes = next.records.read_string();
   record.operation = static_cast<Operation>(ByteReader(bytes).read_byte());
-  if (record.is_edge_operation()) return false;
+  if (record.is_edge_operation() || is_edge_copy(bytes)) return false;
   GRAPH_CHECK(decode_record(bytes, record), "malformed record in epoch {}", next.epoch);
   return changes_replicated_values(record, *next.catalog);
 }
@@ -26,7 +27,7 @@ bool read_change(ReplicatedEpoch& next, Record& record) {
 
 ReplicatedStore::ReplicatedStore(CatalogPtr catalog, Epoch epoch)
     : catalog_(std::move(catalog)), horizon_(epoch), applied_epoch_(epoch), open_epoch_(epoch) {
-  update_periods(*catalog_, epoch);
+  update_periods();
 }
 
 bool ReplicatedStore::add_pin(Epoch epoch, Epoch last_epoch) {
@@ -57,6 +58,14 @@ Scalar ReplicatedStore::get_value(const NodeKey& key, PropertyId property, Epoch
   return column != nullptr ? column->get_value(key, epoch) : Scalar();
 }
 
+void ReplicatedStore::prefetch_values(const ReplicatedProperty& property,
+                                      std::span<const std::uint64_t> key_lows, Epoch epoch) const {
+  const ReadLatchScope scope;
+  latch_.hold_shared();
+  if (const ReplicatedColumn* column = find_column(property, epoch))
+    column->prefetch_values(key_lows);
+}
+
 void ReplicatedStore::read_shard(const ReplicatedProperty& property, std::size_t shard_index,
                                  Epoch epoch, std::vector<ReplicatedColumn::Entry>& entries) const {
   const ReadLatchScope scope;
@@ -73,10 +82,25 @@ void ReplicatedStore::erase_unused_properties(std::vector<ReplicatedProperty>& p
   });
 }
 
+std::vector<LabelId> ReplicatedStore::list_suppressed_labels() const {
+  const ReadLatchScope scope;
+  latch_.hold_shared();
+  std::vector<LabelId> labels;
+  for (const Period& period : periods_) {
+    if (period.property.property == kSuppressionProperty) labels.push_back(period.property.label);
+  }
+  return labels;
+}
+
 bool ReplicatedStore::load_value(const NodeKey& key, const PropertyUpdate& update) {
+  WorkBudget budget = kUnlimitedWork;
+  if (update.property == kSuppressionProperty && update.value.type == ScalarType::kTimestamp &&
+      key.label.value < catalog_->schema.labels.size()) {
+    add_suppression({update.value.bits, key}, budget);
+    return true;
+  }
   ReplicatedColumn* column = find_column({key.label, update.property}, applied_epoch_);
   if (column == nullptr || column->get_type() != update.value.type) return false;
-  WorkBudget budget = kUnlimitedWork;
   column->set_value(key, update.value, applied_epoch_, budget);
   return true;
 }
@@ -103,10 +127,10 @@ bool ReplicatedStore::apply_slice(ReplicatedEpoch& next, WorkBudget& budget) {
     GRAPH_CHECK(open_epoch_ == applied_epoch_, "epoch {} begins before epoch {} is applied",
                 next.epoch, open_epoch_);
     open_epoch_ = next.epoch;
-    change_count_ = freed_count_ = 0;
+    change_count_ = freed_count_ = removed_suppression_count_ = 0;
     if (std::exchange(catalog_, next.catalog) != next.catalog) {
       exclude_readers();
-      update_periods(*catalog_, open_epoch_);
+      update_periods();
     }
   }
   for (Record record; !next.records.is_at_end();) {
@@ -114,10 +138,18 @@ bool ReplicatedStore::apply_slice(ReplicatedEpoch& next, WorkBudget& budget) {
     charge_work(budget, 1);
     if (!read_change(next, record) || next.change_count++ < change_count_) continue;
     exclude_readers();
-    apply_change(record, budget);
+    apply_change(record, next.timestamp, budget);
     ++change_count_;
   }
-  while (freed_count_ < kFreedVersionsPerEpoch + 2 * change_count_ && has_garbage()) {
+  const std::uint64_t max_freed_count = kFreedVersionsPerEpoch + 2 * change_count_;
+  // The graph hash covers the deadlines, so their removal depends on the log alone.
+  while (removed_suppression_count_ < max_freed_count && !suppressions_.empty() &&
+         suppressions_.begin()->deadline <= next.timestamp) {
+    if (budget <= 0) return false;
+    exclude_readers();
+    remove_first_suppression(budget);
+  }
+  while (freed_count_ < max_freed_count && has_garbage()) {
     if (budget <= 0) return false;
     exclude_readers();
     free_garbage(budget);
@@ -127,32 +159,75 @@ bool ReplicatedStore::apply_slice(ReplicatedEpoch& next, WorkBudget& budget) {
   return true;
 }
 
-void ReplicatedStore::update_periods(const Catalog& catalog, Epoch epoch) {
-  std::vector<ReplicatedProperty> properties = catalog.list_copied_properties();
+void ReplicatedStore::update_periods() {
+  std::vector<ReplicatedProperty> properties = catalog_->list_copied_properties();
   std::ranges::sort(properties);
-  for (Period& period : periods_) {
-    if (!std::ranges::binary_search(properties, period.property))
-      period.end_epoch = std::min(period.end_epoch, epoch);
+  for (auto& [property, end_epoch, column] : periods_) {
+    if (property.property != kSuppressionProperty &&
+        !std::ranges::binary_search(properties, property)) {
+      end_epoch = std::min(end_epoch, open_epoch_);
+    }
   }
-  for (const ReplicatedProperty& property : properties) {
-    if (find_column(property, epoch) != nullptr) continue;
-    periods_.insert(std::ranges::upper_bound(periods_, property, {}, &Period::property),
-                    {property, kNoEnd, std::make_unique<ReplicatedColumn>(catalog, property)});
+  for (const ReplicatedProperty& property : properties) ensure_column(property);
+}
+
+ReplicatedColumn& ReplicatedStore::ensure_column(const ReplicatedProperty& property) {
+  if (ReplicatedColumn* column = find_column(property, open_epoch_)) return *column;
+  const auto period =
+      periods_.insert(std::ranges::upper_bound(periods_, property, {}, &Period::property),
+                      {property, kNoEnd, std::make_unique<ReplicatedColumn>(*catalog_, property)});
+  return *period->column;
+}
+
+void ReplicatedStore::apply_change(const Record& record, TimestampMs timestamp,
+                                   WorkBudget& budget) {
+  charge_bytes(budget, record.node.id.text.size());
+  if (record.operation == Operation::kUpsertNode) return apply_upsert(record, timestamp, budget);
+  if (is_suppression(record)) add_suppression(read_suppression(record, timestamp), budget);
+  if (record.operation != Operation::kDeleteNode) return;
+  const NodeKey key = catalog_->make_key(record.node.label, record.node.id);
+  for (const auto& [property, end_epoch, column] : periods_) {
+    if (property.label == key.label && property.property != kSuppressionProperty &&
+        end_epoch == kNoEnd) {
+      column->set_value(key, {}, open_epoch_, budget);
+    }
   }
 }
 
-void ReplicatedStore::apply_change(const Record& record, WorkBudget& budget) {
+void ReplicatedStore::apply_upsert(const Record& record, TimestampMs timestamp,
+                                   WorkBudget& budget) {
   const NodeKey key = catalog_->make_key(record.node.label, record.node.id);
-  charge_bytes(budget, record.node.id.text.size());
-  for (const auto& [property, value] : record.properties) {
+  if (const auto* deadlines = find_column({key.label, kSuppressionProperty}, open_epoch_)) {
+    const Scalar deadline = deadlines->get_value(make_suppression_key(record.node), open_epoch_);
+    if (!deadline.is_null() && timestamp < deadline.bits) return;
+  }
+  const auto get_stored = [&](PropertyId property) {
+    const ReplicatedColumn* column = find_column({key.label, property}, open_epoch_);
+    return column != nullptr ? column->get_value(key, open_epoch_) : Scalar();
+  };
+  for (const auto& [property, value] : merger_.resolve_updates(
+           catalog_->schema.get_label(key.label).properties, record.properties, get_stored)) {
     if (ReplicatedColumn* column = find_column({key.label, property}, open_epoch_))
       column->set_value(key, value, open_epoch_, budget);
   }
-  if (record.operation != Operation::kDeleteNode) return;
-  for (const Period& period : periods_) {
-    if (period.property.label == key.label && period.end_epoch == kNoEnd)
-      period.column->set_value(key, {}, open_epoch_, budget);
+}
+
+void ReplicatedStore::add_suppression(const Suppression& suppression, WorkBudget& budget) {
+  const auto& [deadline, key] = suppression;
+  ReplicatedColumn& column = ensure_column({key.label, kSuppressionProperty});
+  if (const Scalar old_deadline = column.get_value(key, open_epoch_); !old_deadline.is_null()) {
+    if (old_deadline.bits >= deadline) return;
+    suppressions_.erase({old_deadline.bits, key});
   }
+  column.set_value(key, Scalar::make_timestamp(deadline), open_epoch_, budget);
+  suppressions_.insert(suppression);
+}
+
+void ReplicatedStore::remove_first_suppression(WorkBudget& budget) {
+  const NodeKey key = suppressions_.begin()->key;
+  suppressions_.erase(suppressions_.begin());
+  ensure_column({key.label, kSuppressionProperty}).set_value(key, {}, open_epoch_, budget);
+  ++removed_suppression_count_;
 }
 
 bool ReplicatedStore::has_garbage() const {
@@ -183,7 +258,8 @@ std::uint64_t ReplicatedStore::estimate_checkpoint_bytes() const {
 
 std::uint64_t ReplicatedStore::get_memory_bytes() const {
   const std::lock_guard lock(mutex_);
-  std::uint64_t byte_count = 0;
+  // The nodes of a B-tree are about three quarters full.
+  std::uint64_t byte_count = suppressions_.size() * sizeof(Suppression) * 4 / 3;
   for (const Period& period : periods_) byte_count += period.column->get_memory_bytes();
   return byte_count;
 }

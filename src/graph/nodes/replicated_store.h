@@ -1,10 +1,12 @@
 // One copy of all replicated properties, for the epochs from its horizon to its applied epoch. The
 // contents are a function of the log alone, so the partitions of a server share one copy, and
 // whichever reaches an epoch first applies it. See journal/replicated-indexes.md.
+// The deadlines of suppressed nodes are the values of kSuppressionProperty, by their own keys.
 // Threads: any. No other lock is acquired under `latch_`, so callers may hold partition latches.
 #pragma once
 
 #include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
 
 #include <limits>
 #include <memory>
@@ -13,7 +15,8 @@
 
 #include "base/shared_latch.h"
 #include "graph/nodes/replicated_column.h"
-#include "model/record.h"
+#include "model/property_merger.h"
+#include "model/suppression.h"
 
 namespace epochgraph::graph_internal {
 
@@ -23,6 +26,7 @@ struct ReplicatedEpoch {
   Epoch epoch;
   CatalogPtr catalog;
   ByteReader records{{}};
+  TimestampMs timestamp = 0;
   std::uint64_t change_count = 0;  // Of the records that have been read.
 };
 
@@ -38,9 +42,14 @@ class ReplicatedStore {
 
   // The reads require a pin at or below `epoch`, which also keeps the returned strings valid.
   Scalar get_value(const NodeKey& key, PropertyId property, Epoch epoch) const;
+  // See ReplicatedColumn::prefetch_values.
+  void prefetch_values(const ReplicatedProperty& property, std::span<const std::uint64_t> key_lows,
+                       Epoch epoch) const;
   // See ReplicatedColumn::read_shard.
   void read_shard(const ReplicatedProperty& property, std::size_t shard_index, Epoch epoch,
                   std::vector<ReplicatedColumn::Entry>& entries) const;
+  // Those that have had a suppressed node, at any epoch.
+  std::vector<LabelId> list_suppressed_labels() const;
 
   // Only before the store is shared and before it applies an epoch. Returns false if the property
   // is not copied, or has another type.
@@ -66,10 +75,15 @@ class ReplicatedStore {
   };
 
   ReplicatedColumn* find_column(const ReplicatedProperty& property, Epoch epoch) const;
+  ReplicatedColumn& ensure_column(const ReplicatedProperty& property);
   // apply_step for the duration of one hold of the latch.
   bool apply_slice(ReplicatedEpoch& next, WorkBudget& budget);
-  void update_periods(const Catalog& catalog, Epoch epoch);
-  void apply_change(const Record& record, WorkBudget& budget);
+  void update_periods();
+  void apply_change(const Record& record, TimestampMs timestamp, WorkBudget& budget);
+  void apply_upsert(const Record& record, TimestampMs timestamp, WorkBudget& budget);
+  // Of two deadlines, the later one holds.
+  void add_suppression(const Suppression& suppression, WorkBudget& budget);
+  void remove_first_suppression(WorkBudget& budget);
   bool has_garbage() const;
   void free_garbage(WorkBudget& budget);
 
@@ -84,6 +98,9 @@ class ReplicatedStore {
   std::uint64_t change_count_ = 0;  // The applied changes of `open_epoch_`.
   std::uint64_t freed_count_ = 0;   // The versions that `open_epoch_` has freed.
   absl::btree_map<Epoch, std::size_t> pin_counts_;
+  absl::btree_set<Suppression> suppressions_;    // Of `open_epoch_`.
+  std::uint64_t removed_suppression_count_ = 0;  // By `open_epoch_`.
+  PropertyMerger merger_;
 };
 
 }  // namespace epochgraph::graph_internal

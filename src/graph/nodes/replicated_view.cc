@@ -1,6 +1,16 @@
 #include "graph/nodes/replicated_view.h"
 
 namespace epochgraph::graph_internal {
+namespace {
+
+std::vector<ReplicatedProperty> list_columns(const ReplicatedStore& store, const Catalog& catalog) {
+  std::vector<ReplicatedProperty> columns = catalog.list_copied_properties();
+  for (const LabelId label : store.list_suppressed_labels())
+    columns.push_back({label, kSuppressionProperty});
+  return columns;
+}
+
+}  // namespace
 
 ReplicatedPin::ReplicatedPin(std::shared_ptr<ReplicatedStore> store, Epoch epoch)
     : store_(std::move(store)), epoch_(epoch) {
@@ -44,11 +54,9 @@ bool ReplicatedView::apply_step(WorkBudget& budget) {
   return !next_;
 }
 
-std::vector<ReplicatedProperty> ReplicatedCursor::list_used_properties(
-    const Catalog& catalog) const {
-  std::vector<ReplicatedProperty> properties = catalog.list_copied_properties();
-  pin_.get_store()->erase_unused_properties(properties, pin_.get_epoch());
-  return properties;
+ReplicatedCursor::ReplicatedCursor(const ReplicatedView& view, const Catalog& catalog, Epoch epoch)
+    : pin_(view.get_store(), epoch), properties_(list_columns(*view.get_store(), catalog)) {
+  pin_.get_store()->erase_unused_properties(properties_, epoch);
 }
 
 void ReplicatedCursor::select_hashes(std::uint64_t first_hash, std::uint64_t last_hash) {

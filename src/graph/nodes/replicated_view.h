@@ -57,7 +57,7 @@ class ReplicatedView {
   std::optional<ReplicatedEpoch> next_;
 };
 
-// Enumerates the replicated values of one retained epoch across updates.
+// Enumerates the replicated values and deadlines of one retained epoch across updates.
 // Ownership: the strings stay valid as long as the cursor.
 class ReplicatedCursor {
  public:
@@ -67,8 +67,7 @@ class ReplicatedCursor {
   };
 
   // `catalog` is that of `epoch`.
-  ReplicatedCursor(const ReplicatedView& view, const Catalog& catalog, Epoch epoch)
-      : pin_(view.get_store(), epoch), properties_(list_used_properties(catalog)) {}
+  ReplicatedCursor(const ReplicatedView& view, const Catalog& catalog, Epoch epoch);
 
   // Restarts with the part of the nodes that an inclusive range of hashes selects on every server.
   void select_hashes(std::uint64_t first_hash, std::uint64_t last_hash);
@@ -77,8 +76,6 @@ class ReplicatedCursor {
   bool is_at_end() const { return entries_.empty() && position_ == end_position_; }
 
  private:
-  std::vector<ReplicatedProperty> list_used_properties(const Catalog& catalog) const;
-
   ReplicatedPin pin_;
   std::vector<ReplicatedProperty> properties_;
   // The next shard is position_ / properties_.size(), and the remainder indexes its property.

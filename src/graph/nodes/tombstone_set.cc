@@ -11,14 +11,21 @@ constexpr std::size_t kMinFilterWordCount = 8;
 constexpr std::size_t kMaxKeysPerFilterWord = 4;
 // A rebuild then takes about 2 ms, and its filter admits 10% of the keys with 6 million tombstones.
 constexpr std::size_t kMaxRebuiltKeyCount = 1 << 19;
+constexpr std::uint32_t kSlotIndexMask = 2 * kMaxRebuiltKeyCount - 1;
+
+std::uint32_t get_slot_tag(std::uint64_t hash) {
+  return static_cast<std::uint32_t>(hash) & ~kSlotIndexMask;
+}
 
 }  // namespace
 
 UndoPosition TombstoneSet::Generation::find_tombstone(const NodeKey& key,
                                                       UndoPosition begin) const {
-  for (std::size_t slot = scale_hash(compute_hash(key.low), table.size()); table[slot] != 0;
+  const std::uint64_t hash = compute_hash(key.low);
+  for (std::size_t slot = scale_hash(hash, table.size()); table[slot] != 0;
        slot = (slot + 1) & (table.size() - 1)) {
-    const Tombstone& first = sequence[table[slot] - 1];
+    if (get_slot_tag(table[slot]) != get_slot_tag(hash)) continue;
+    const Tombstone& first = sequence[(table[slot] & kSlotIndexMask) - 1];
     if (first.key == key && first.position >= begin) return first.position;
   }
   const auto found = overflow.lower_bound({key, begin});
@@ -28,17 +35,18 @@ UndoPosition TombstoneSet::Generation::find_tombstone(const NodeKey& key,
 void TombstoneSet::Generation::add_to_table(std::uint64_t key_low, std::size_t sequence_index) {
   std::size_t slot = scale_hash(compute_hash(key_low), table.size());
   while (table[slot] != 0) slot = (slot + 1) & (table.size() - 1);
-  table[slot] = static_cast<std::uint32_t>(sequence_index + 1);
+  table[slot] =
+      get_slot_tag(compute_hash(key_low)) | static_cast<std::uint32_t>(sequence_index + 1);
 }
 
 void TombstoneSet::Generation::grow_table() {
   record_work(std::ssize(sequence));
   // Reading `sequence` in its own order avoids a cache miss per tombstone.
-  std::vector<bool> has_slot(sequence.size() + 1);
-  for (const std::uint32_t slot : table) has_slot[slot] = true;
+  std::vector<std::uint8_t> has_slot(sequence.size() + 1);
+  for (const std::uint32_t slot : table) has_slot[slot & kSlotIndexMask] = 1;
   table.assign(4 * table.size(), 0);
   for (std::size_t index = 0; index < sequence.size(); ++index) {
-    if (has_slot[index + 1]) add_to_table(sequence[index].key.low, index);
+    if (has_slot[index + 1] != 0) add_to_table(sequence[index].key.low, index);
   }
 }
 
@@ -79,6 +87,21 @@ const Tombstone* TombstoneSet::find_next(UndoPosition begin) const {
       return &*std::ranges::lower_bound(sequence, begin, {}, &Tombstone::position);
   }
   return nullptr;
+}
+
+RowSelection TombstoneSet::select_possibly_dead_rows(const EdgeBlock& block) const {
+  RowSelection selection(0, block.get_row_count());
+  if (!ranges.is_empty()) return selection;
+  std::size_t count = 0;
+  block.visit_values(kNeighborLowColumn, selection.count,
+                     [&, filter = std::span(filter_)](std::size_t index, std::int64_t key_low) {
+                       const std::uint64_t hash = compute_hash(static_cast<std::uint64_t>(key_low));
+                       if (has_filter_bits(filter[scale_hash(hash, filter.size())], hash))
+                           [[unlikely]]
+                         selection.indexes[count++] = static_cast<std::uint8_t>(index);
+                     });
+  selection.count = count;
+  return selection;
 }
 
 void TombstoneSet::record_write(const ListId& list, const EdgeKey& key, UndoPosition position) {

@@ -16,6 +16,7 @@
 #include "graph/adjacency/edge_block.h"
 #include "graph/nodes/bloom_filter.h"
 #include "graph/nodes/node_record.h"
+#include "graph/nodes/range_tombstone_set.h"
 
 namespace epochgraph::graph_internal {
 
@@ -54,12 +55,14 @@ class TombstoneSet {
   // The first tombstone at or after `begin`, or null. Valid until a tombstone is added or dropped.
   const Tombstone* find_next(UndoPosition begin) const;
   // False if no row with a neighbor of `label` is dead.
-  bool has_label(LabelId label) const { return labels_[label.value]; }
+  bool has_label(LabelId label) const { return labels_[label.value] || !ranges.is_empty(); }
   // False only if no tombstone has this NodeKey::low.
   bool may_contain_key(std::uint64_t key_low) const {
     const std::uint64_t hash = compute_hash(key_low);
     return has_filter_bits(filter_[scale_hash(hash, filter_.size())], hash);
   }
+  // The rows of `block` for which find_death may not return kNever.
+  RowSelection select_possibly_dead_rows(const EdgeBlock& block) const;
 
   // Prefetches what find_death and record_write read first for a row with the neighbor `key`.
   void prefetch_filter(const NodeKey& key) const {
@@ -70,11 +73,19 @@ class TombstoneSet {
     prefetch_filter(key);
     prefetch_bytes(&pending_.table[scale_hash(compute_hash(key.low), pending_.table.size())], 1);
   }
-  // The position of the tombstone that deleted row `index`, or kNever.
+  // The position of the tombstone or range tombstone that deleted row `index`, or kNever.
   UndoPosition find_death(const ListId& list, const EdgeBlock& block, std::size_t index) const {
+    const UndoPosition death = find_neighbor_death(list, block, index);
+    return ranges.is_empty() ? death : std::min(death, ranges.find_death(list, block, index));
+  }
+  // As find_death, without the range tombstones.
+  UndoPosition find_neighbor_death(const ListId& list, const EdgeBlock& block,
+                                   std::size_t index) const {
     if (!may_contain_key(block.get_neighbor_low(index))) return kNever;
     return search_death(list, block.get_key(index));
   }
+
+  RangeTombstoneSet ranges;
 
  private:
   struct Generation {
@@ -84,7 +95,8 @@ class TombstoneSet {
     void grow_table();
 
     std::deque<Tombstone> sequence;  // By position.
-    // Finds a key's first tombstone by linear probing. A slot is 0, or 1 + an index of `sequence`.
+    // Finds a key's first tombstone by linear probing. A slot is 0, or 1 + an index of `sequence`
+    // below some bits of the key's hash.
     std::vector<std::uint32_t> table{0};
     // Those that `table` may lack: of keys that the filter admitted already, or past its size
     // limit.

@@ -143,7 +143,7 @@ ExecutionState SubplanRun::run() {
     if (running_child_count_ > 0) {
       const ExecutionState state = run_children();
       if (state != ExecutionState::kFinished) return state;
-      pipeline_.retry_suspended_rows();
+      pipeline_.get_scheduler().retry_suspended_rows();
     }
     if (!sink_->is_complete()) {
       if (context_.budget <= 0 || !pipeline_.run()) return ExecutionState::kRunnable;
@@ -164,7 +164,7 @@ ExecutionState SubplanRun::run() {
       if (batch == nullptr) return ExecutionState::kWaiting;
       begin_reply(*batch);
       continue;
-    } else if (pipeline_.has_suspended_rows() && !exchange_.has_new_rows()) {
+    } else if (pipeline_.get_scheduler().has_suspended_rows() && !exchange_.has_new_rows()) {
       start_children();
       continue;
     } else if (exchange_.has_unsent_rows() && sink_->has_excess_ties()) {
@@ -173,7 +173,7 @@ ExecutionState SubplanRun::run() {
     } else if (exchange_.has_unsent_rows()) {
       ++round_count_;
       exchange_.send_round(sink_->get_byte_count() == 0 && postponed_records_.is_empty() &&
-                           !pipeline_.has_suspended_rows());
+                           !pipeline_.get_scheduler().has_suspended_rows());
       return ExecutionState::kWaiting;
     } else if (!postponed_records_.is_empty()) {
       begin_postponed_records();
@@ -182,9 +182,9 @@ ExecutionState SubplanRun::run() {
       create_argument_groups();
       continue;
     }
-    GRAPH_CHECK(
-        sink_->is_complete() || !(pipeline_.has_queued_rows() || pipeline_.has_suspended_rows()),
-        "stage {} ends before all its rows have", subplan_->stages[stage_position_]);
+    GRAPH_CHECK(sink_->is_complete() || !(pipeline_.get_scheduler().has_queued_rows() ||
+                                          pipeline_.get_scheduler().has_suspended_rows()),
+                "stage {} ends before all its rows have", subplan_->stages[stage_position_]);
     is_finished_ = ++stage_position_ == end_position_ || output_.is_complete();
     if (!is_finished_) start_stage();
   }
@@ -203,8 +203,8 @@ void SubplanRun::feed_input() {
     const DrainState state = input_->drain_row(frame_);
     if (state == DrainState::kRow) pipeline_.push_row(0);
     is_input_done_ = state == DrainState::kDone;
-  } while (context_.charge_work(1) && !is_input_done_ && !pipeline_.has_queued_rows() &&
-           !sink_->is_complete());
+  } while (context_.charge_work(1) && !is_input_done_ &&
+           !pipeline_.get_scheduler().has_queued_rows() && !sink_->is_complete());
 }
 
 void SubplanRun::begin_reply(RowBatch& batch) {
@@ -390,7 +390,7 @@ void SubplanRun::start_children() {
     ++running_child_count_;
   }
   // What a search asked for in an earlier slice may have arrived for another row.
-  if (running_child_count_ == 0) pipeline_.retry_suspended_rows();
+  if (running_child_count_ == 0) pipeline_.get_scheduler().retry_suspended_rows();
 }
 
 ExecutionState SubplanRun::run_children() {

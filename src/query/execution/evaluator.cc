@@ -9,6 +9,7 @@
 #include "cypher/functions/function_tables.h"
 #include "cypher/functions/regex.h"
 #include "query/execution/graph_values.h"
+#include "query/execution/simple_expressions.h"
 
 namespace epochgraph {
 namespace {
@@ -51,26 +52,6 @@ class RandomScope {
   std::uint64_t seed_;
 };
 
-std::optional<bool> compare_integers(BinaryOperator comparison, std::int64_t left,
-                                     std::int64_t right) {
-  switch (comparison) {
-    case BinaryOperator::kEqual:
-      return left == right;
-    case BinaryOperator::kNotEqual:
-      return left != right;
-    case BinaryOperator::kLess:
-      return left < right;
-    case BinaryOperator::kLessOrEqual:
-      return left <= right;
-    case BinaryOperator::kGreater:
-      return left > right;
-    case BinaryOperator::kGreaterOrEqual:
-      return left >= right;
-    default:
-      return std::nullopt;
-  }
-}
-
 // True for a call with which a mapping has replaced a binary operator. The calls that come from a
 // chain or a simple CASE lack kCheckedComparisonBit, since those cost no steps for their operands.
 bool is_mapping_operator(const FunctionDefinition& function, std::span<const Value> arguments) {
@@ -81,35 +62,6 @@ bool is_mapping_operator(const FunctionDefinition& function, std::span<const Val
 }
 
 }  // namespace
-
-std::optional<bool> Evaluator::try_comparison(const PlanExpression& expression) const {
-  const auto find_value = [&](const PlanExpression& operand) -> const Value* {
-    if (operand.opcode == Opcode::kSlot) return &frame_[operand.slot];
-    return operand.opcode == Opcode::kLiteral ? &operand.literal : nullptr;
-  };
-  if (expression.opcode != Opcode::kBinary) {
-    const Value* value = find_value(expression);
-    return value != nullptr && value->is_bool() ? std::optional(value->get_bool()) : std::nullopt;
-  }
-  const Value* left = find_value(expression.operands[0]);
-  const Value* right = find_value(expression.operands[1]);
-  const BinaryOperator comparison = expression.binary_operator;
-  if (left == nullptr || right == nullptr || comparison > BinaryOperator::kGreaterOrEqual) {
-    return std::nullopt;
-  }
-  if (left->is_null() || right->is_null()) return false;
-  if (left->get_type() == right->get_type() && (left->is_int() || left->is_datetime())) {
-    return compare_integers(comparison, left->get_int(), right->get_int());
-  }
-  if (left->is_string() && right->is_string() && comparison <= BinaryOperator::kNotEqual &&
-      left->get_byte_size() == sizeof(Value)) {
-    // A short string has only one representation.
-    return left->has_same_bits(*right) == (comparison == BinaryOperator::kEqual);
-  }
-  if (!left->is_node() || comparison > BinaryOperator::kNotEqual) return std::nullopt;
-  const bool is_equal = right->is_node() && left->get_node_key() == right->get_node_key();
-  return is_equal == (comparison == BinaryOperator::kEqual);
-}
 
 Value Evaluator::evaluate_root(const PlanExpression& expression) {
   if (expression.opcode == Opcode::kSlot) return frame_[expression.slot];
@@ -125,14 +77,6 @@ Value Evaluator::evaluate_root(const PlanExpression& expression) {
     }
     return {};
   }
-}
-
-bool Evaluator::try_simple_value(const PlanExpression& expression, Value& result) const {
-  const bool is_id = expression.opcode == Opcode::kIntId;
-  const PlanExpression& source = is_id ? expression.operands[0] : expression;
-  if (source.opcode != Opcode::kSlot) return false;
-  result = is_id ? get_int_id(frame_[source.slot]) : frame_[source.slot];
-  return true;
 }
 
 bool Evaluator::try_evaluate(const PlanExpression& expression, Value& result) {

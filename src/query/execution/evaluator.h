@@ -42,12 +42,6 @@ class Evaluator {
   // Only on a storage server, and not inside another call. As evaluate_root, but it returns false,
   // with `result` unchanged, instead of exceeding settings.max_event_loop_steps.
   bool try_evaluate(const PlanExpression& expression, Value& result);
-  // Evaluates the most common predicates without building a value: a boolean slot, or a comparison
-  // of two slots or literals that hold integers, datetimes, short strings or nodes. Returns nullopt
-  // for others. A comparison with null counts as false.
-  std::optional<bool> try_comparison(const PlanExpression& expression) const;
-  // Evaluates a slot, or the int id of a slot's node. Returns false for other expressions.
-  bool try_simple_value(const PlanExpression& expression, Value& result) const;
   std::uint64_t get_miss_count() const { return miss_count_; }
 
   // True once after a miss that only asked for a later slice, not for data.

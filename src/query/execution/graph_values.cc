@@ -8,12 +8,6 @@
 
 namespace epochgraph {
 
-void require_type(const Value& value, ValueType expected) {
-  if (value.get_type() == expected) return;
-  throw_error(ErrorCode::kEvaluationError, "type mismatch: expected {} but was {}",
-              get_type_name(expected), get_type_name(value.get_type()));
-}
-
 Value test_labels(const Value& element, std::span<const LabelId> labels,
                   std::span<const EdgeTypeId> edge_types) {
   if (element.is_null()) return {};
@@ -54,12 +48,6 @@ Value make_node_references(const Catalog& catalog, std::span<const LabelId> labe
     }
   }
   return Value::make_list(std::move(nodes));
-}
-
-const Value& get_opposite_node(const Value& edge, const Value& node) {
-  require_type(edge, ValueType::kEdge);
-  const EdgeData& data = edge.get_edge();
-  return data.from.get_node_key() == node.get_node_key() ? data.to : data.from;
 }
 
 Value build_path(std::span<const Value> parts) {

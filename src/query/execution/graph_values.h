@@ -25,10 +25,4 @@ Value build_path(std::span<const Value> parts);                       // kPath
 Value append_edge(const Value& edges, Value edge, bool is_reversed);  // kAppendEdge
 Value list_endpoints(const Value& edge, PatternDirection direction);  // kEndpoints
 
-// The endpoint of `edge` that is not `node`, or `node` for a self-loop.
-const Value& get_opposite_node(const Value& edge, const Value& node);
-
-// Throws kEvaluationError unless `value` has the type `expected`.
-void require_type(const Value& value, ValueType expected);
-
 }  // namespace epochgraph

@@ -26,7 +26,8 @@ class HashIndex {
 
   // Returns the entry for which `is_equal(entry)` holds, or else a new one, and whether it is new.
   template <typename Predicate>
-  std::pair<std::uint32_t, bool> find_or_add(std::uint64_t hash, Predicate is_equal) {
+  [[gnu::always_inline]] std::pair<std::uint32_t, bool> find_or_add(std::uint64_t hash,
+                                                                    Predicate is_equal) {
     const auto short_hash = static_cast<std::uint32_t>(hash ^ (hash >> 32));
     Table* table = &get_table(short_hash);
     while (table->entry_count * std::size_t{2} >= table->buckets.size()) [[unlikely]] {

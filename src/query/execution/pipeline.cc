@@ -1,10 +1,10 @@
-// The path of one row through the operators. pipeline_queues.cc runs the queued rows.
+// The path of one row through the operators. pipeline_sources.cc runs the queued rows.
 #include "query/execution/pipeline.h"
 
 #include <algorithm>
 #include <limits>
 
-#include "base/codec.h"
+#include "query/execution/simple_expressions.h"
 #include "query/subrequest/local_partitions.h"
 
 namespace epochgraph {
@@ -12,22 +12,16 @@ namespace {
 
 constexpr std::uint32_t kRowEnded = std::numeric_limits<std::uint32_t>::max();
 constexpr std::size_t kLargeValueBytes = 64 << 10;
-// Optional deduplication stops once fewer than one in kMinDuplicateRatio rows has been a duplicate,
-// judged after kDeduplicationSample rows.
-constexpr std::uint32_t kDeduplicationSample = 512;
-constexpr std::uint32_t kMinDuplicateRatio = 16;
-// The coordinator drops the duplicates among the first rows of a reply at no higher cost.
-constexpr std::uint32_t kMinDeduplicatedRows = 32;
 
 }  // namespace
 
 Pipeline::Pipeline(ExecutionContext& context, Frame& frame, PipelineHost& host)
     : context_(context),
       frame_(frame),
-      host_(host),
       evaluator_(context, frame, host),
       reader_(context, frame, evaluator_),
-      seen_rows_(context) {}
+      scheduler_(context, frame),
+      forwarder_(context, frame, host) {}
 
 void Pipeline::start(const Stage& stage, Sink* sink) {
   GRAPH_CHECK(stage.row_slots.size() == stage.operators.size() + 1,
@@ -37,52 +31,27 @@ void Pipeline::start(const Stage& stage, Sink* sink) {
   sink_ = sink;
   forwards_long_rows_ = false;
   long_expression_ = nullptr;
-  while (states_.size() <= stage.get_sink_index()) {
-    states_.emplace_back(context_);
-    state_numbers_.push_back(kNoState);
-  }
+  scheduler_.start(stage);
+  forwarder_.start(stage);
 }
 
 void Pipeline::clear() {
-  for (OperatorState& state : std::span(states_).first(used_state_count_)) {
-    state_numbers_[state.operator_index] = kNoState;
-    state.is_pending = false;
-    for (RowBuffer* rows : {&state.queue, &state.suspended_rows, &state.active_row}) {
-      if (rows->is_used()) rows->reset();
-    }
-    state.dequeued_count = state.prefetched_count = 0;
-    state.forwarded_count = state.tested_count = state.duplicate_count = 0;
-    state.unwound_list = {};
-  }
-  used_state_count_ = 0;
-  pending_indexes_.clear();
-  stalled_state_ = nullptr;
-  suspended_row_count_ = 0;
+  scheduler_.clear();
   evaluator_.reset();
   reader_.reset();
-  seen_rows_.reset();
-  encoder_.reset();
+  forwarder_.clear();
 }
 
-void Pipeline::push_row(std::uint32_t index, std::uint64_t row_count) {
-  context_.charge_work(kRowCost);
-  const std::uint32_t sink_index = stage_->get_sink_index();
-  GRAPH_CHECK(index <= sink_index, "operator {} is beyond the sink {}", index, sink_index);
-  while (index < sink_index) {
-    index = std::visit([&](const auto& action) { return apply_operator(action, index); },
-                       stage_->operators[index].action);
+[[gnu::always_inline]] inline std::uint32_t Pipeline::apply_operator(const FilterOperator& filter,
+                                                                     std::uint32_t index) {
+  if (const std::optional<bool> is_true = try_comparison(frame_, filter.predicate)) {
+    return *is_true ? index + 1 : kRowEnded;
   }
-  if (index == kRowEnded) return;
-  if (sink_ != nullptr) {
-    row_count == kPlainRow ? sink_->add_row(frame_) : sink_->count_rows(frame_, row_count);
-  } else if (const std::string_view row = encoder_.encode_sink_row(*stage_, frame_);
-             !is_duplicate(index, stage_->sink_deduplication, row)) {
-    host_.forward_row({Destination::kSink}, row);
-  }
+  return evaluate_filter(filter, index);
 }
 
-std::uint32_t Pipeline::apply_operator(const FilterOperator& filter, std::uint32_t index) {
-  if (const std::optional<bool> is_true = evaluator_.try_comparison(filter.predicate)) {
+std::uint32_t Pipeline::evaluate_filter(const FilterOperator& filter, std::uint32_t index) {
+  if (const std::optional<bool> is_true = try_membership(frame_, filter.predicate)) {
     return *is_true ? index + 1 : kRowEnded;
   }
   const std::uint64_t miss_count = evaluator_.get_miss_count();
@@ -95,11 +64,22 @@ std::uint32_t Pipeline::apply_operator(const FilterOperator& filter, std::uint32
   return convert_to_truth(truth) == true ? index + 1 : kRowEnded;
 }
 
-std::uint32_t Pipeline::apply_operator(const AssignOperator& assign, std::uint32_t index) {
-  const std::uint64_t miss_count = evaluator_.get_miss_count();
+[[gnu::always_inline]] inline std::uint32_t Pipeline::apply_operator(const AssignOperator& assign,
+                                                                     std::uint32_t index) {
   for (const SlotAssignment& assignment : assign.assignments) {
+    if (!try_simple_value(frame_, assignment.expression, frame_[assignment.slot])) {
+      return evaluate_assignments(assign, &assignment - assign.assignments.data(), index);
+    }
+  }
+  return index + 1;
+}
+
+std::uint32_t Pipeline::evaluate_assignments(const AssignOperator& assign,
+                                             std::size_t assigned_count, std::uint32_t index) {
+  const std::uint64_t miss_count = evaluator_.get_miss_count();
+  for (const SlotAssignment& assignment : std::span(assign.assignments).subspan(assigned_count)) {
     Value& value = frame_[assignment.slot];
-    if (!evaluator_.try_simple_value(assignment.expression, value) &&
+    if (!try_simple_value(frame_, assignment.expression, value) &&
         !evaluate_in_operator(assignment.expression, index, value,
                               {assign.assignments.data(), &assignment})) {
       return suspend_row(index);
@@ -120,7 +100,7 @@ std::uint32_t Pipeline::apply_operator(const NumberOperator& number, std::uint32
 
 std::uint32_t Pipeline::apply_operator(const JumpOperator& jump, std::uint32_t index) {
   if (jump.condition) {
-    std::optional<bool> is_true = evaluator_.try_comparison(*jump.condition);
+    std::optional<bool> is_true = try_comparison(frame_, *jump.condition);
     if (!is_true) is_true = convert_to_truth(evaluator_.evaluate_root(*jump.condition));
     if (is_true != true) return index + 1;
   }
@@ -181,6 +161,23 @@ std::uint32_t Pipeline::apply_operator(const DegreeOperator& degree, std::uint32
   return index + 1;
 }
 
+void Pipeline::push_row(std::uint32_t index, std::uint64_t row_count) {
+  context_.charge_work(kRowCost);
+  const std::uint32_t sink_index = stage_->get_sink_index();
+  GRAPH_CHECK(index <= sink_index, "operator {} is beyond the sink {}", index, sink_index);
+  const Operator* operators = stage_->operators.data();
+  while (index < sink_index) {
+    index = std::visit([&](const auto& action) { return apply_operator(action, index); },
+                       operators[index].action);
+  }
+  if (index == kRowEnded) return;
+  if (sink_ != nullptr) {
+    row_count == kPlainRow ? sink_->add_row(frame_) : sink_->count_rows(frame_, row_count);
+  } else {
+    forwarder_.forward_sink_row();
+  }
+}
+
 bool Pipeline::can_restart_operator(std::uint32_t index,
                                     std::span<const SlotAssignment> assigned) const {
   // A forwarded row has no count, and needs the values with which it reached the operator.
@@ -198,10 +195,7 @@ bool Pipeline::can_restart_operator(std::uint32_t index,
 std::uint32_t Pipeline::suspend_row(std::uint32_t index) {
   if (context_.partitions != nullptr) return forward_row(index, {Destination::kCoordinator});
   if (evaluator_.take_yield()) return enqueue_row(index, PartitionId());
-  RowBuffer& rows = get_state(index).suspended_rows;
-  if (!rows.is_used()) rows.reset(stage_->row_slots[index].size() + 2);
-  rows.append_row(frame_, stage_->row_slots[index], Value::make_int(0), Value());
-  ++suspended_row_count_;
+  scheduler_.suspend_row(index);
   return kRowEnded;
 }
 
@@ -211,7 +205,7 @@ std::uint32_t Pipeline::route_row(std::uint32_t index, PartitionId partition) {
       !context_.partitions->has_snapshot(partition)) {
     return forward_row(index, Destination::make_partition(partition));
   }
-  if (is_duplicate(index, deduplication)) return kRowEnded;
+  if (forwarder_.is_local_duplicate(index)) return kRowEnded;
   const auto* expand = std::get_if<ExpandOperator>(&stage_->operators[index].action);
   if (expand == nullptr || expand->is_in_loop ||
       !reader_.can_expand_now(frame_[expand->source].get_node_key())) {
@@ -227,44 +221,13 @@ std::uint32_t Pipeline::broadcast_row(std::uint32_t index) {
 }
 
 std::uint32_t Pipeline::forward_row(std::uint32_t index, Destination destination) {
-  const std::string_view row = encoder_.encode_row(*stage_, index, nullptr, frame_);
-  // The coordinator's exchange deduplicates the rows of all servers.
-  if (context_.partitions == nullptr ||
-      !is_duplicate(index, stage_->operators[index].deduplication, row)) {
-    host_.forward_row(destination, row);
-  }
+  forwarder_.forward_row(index, destination);
   return kRowEnded;
-}
-
-bool Pipeline::is_duplicate(std::uint32_t index, Deduplication deduplication,
-                            std::string_view forwarded_row) {
-  if (deduplication == Deduplication::kNone) return false;
-  OperatorState& state = get_state(index);
-  if (!forwarded_row.empty() &&
-      ++state.forwarded_count <= context_.settings.scale_threshold(kMinDeduplicatedRows))
-    return false;
-  if (state.tested_count >= context_.settings.scale_threshold(kDeduplicationSample) &&
-      state.duplicate_count < state.tested_count / kMinDuplicateRatio) {
-    return false;
-  }
-  const std::string_view row =
-      !forwarded_row.empty() ? forwarded_row : encoder_.encode_key(*stage_, index, frame_);
-  const bool is_new = seen_rows_.find_or_add(row).second;
-  ++state.tested_count;
-  state.duplicate_count += is_new ? 0 : 1;
-  return !is_new;
 }
 
 std::uint32_t Pipeline::enqueue_row(std::uint32_t index, PartitionId partition,
                                     const OperatorCursor* cursor) {
-  OperatorState& state = get_state(index);
-  RowBuffer& queue = state.queue;
-  const std::vector<Slot>& slots = stage_->row_slots[index];
-  if (!queue.is_used()) queue.reset(slots.size() + 2);
-  if (!state.is_pending) mark_pending(state);
-
-  queue.append_row(frame_, slots, Value::make_int(partition.value),
-                   cursor != nullptr ? Value::make_string(encode_to_string(*cursor)) : Value());
+  scheduler_.enqueue_row(index, partition, cursor);
   ++enqueued_count_;
   return kRowEnded;
 }

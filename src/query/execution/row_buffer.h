@@ -53,6 +53,17 @@ class RowBuffer {
     memory_.release_bytes(byte_count);
     rows_.remove_last_row();
   }
+  void replace_row(std::size_t index, const Frame& frame, std::span<const Slot> slots) {
+    Value* value = rows_.get_row(index).data();
+    std::size_t removed_bytes = 0;
+    std::size_t added_bytes = 0;
+    for (const Slot slot : slots) {
+      removed_bytes += count_removed_bytes(*value);
+      added_bytes += count_added_bytes(*value++ = frame[slot]);
+    }
+    added_bytes >= removed_bytes ? memory_.add_bytes(added_bytes - removed_bytes)
+                                 : memory_.release_bytes(removed_bytes - added_bytes);
+  }
   void swap_rows(std::size_t first, std::size_t second) {
     std::ranges::swap_ranges(rows_.get_row(first), rows_.get_row(second));
   }

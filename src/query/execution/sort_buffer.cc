@@ -57,11 +57,14 @@ int SortBuffer::compare_rows(GetValue get_left_value, std::uint32_t right) const
   for (std::size_t column = 0; column < compared_column_count_; ++column) {
     const Value& left_value = get_left_value(column);
     const Value& right_value = right_row[column];
-    const int order = left_value.is_int() && right_value.is_int()
-                          ? (left_value.get_int() > right_value.get_int()) -
-                                (left_value.get_int() < right_value.get_int())
-                          : context_.charge_comparisons(
-                                [&] { return compare_for_ordering(left_value, right_value); });
+    if (left_value.has_same_bits(right_value)) continue;
+    const bool are_integers = left_value.get_type() == right_value.get_type() &&
+                              (left_value.is_int() || left_value.is_datetime());
+    if (are_integers && left_value.get_int() != right_value.get_int()) {
+      return (left_value.get_int() < right_value.get_int()) != is_descending_[column] ? -1 : 1;
+    }
+    const int order =
+        context_.charge_comparisons([&] { return compare_for_ordering(left_value, right_value); });
     if (order != 0) return (order < 0) != is_descending_[column] ? -1 : 1;
   }
   for (std::size_t column = 0; column < compared_column_count_ && !keeps_ties_; ++column) {
@@ -112,6 +115,7 @@ void SortBuffer::keep_if_best(const Frame& frame) {
     const int order = compare_rows(get_value, heap.front());
     if (order == 0 && keeps_ties_) ties.push_back(store_row(frame));
     if (order >= 0) return;
+    if (!keeps_ties_) return replace_worst_row(frame, heap);
     std::ranges::pop_heap(heap, get_comparator());
     ties.push_back(heap.back());
     heap.pop_back();
@@ -119,13 +123,27 @@ void SortBuffer::keep_if_best(const Frame& frame) {
   context_.charge_work(static_cast<WorkBudget>(std::bit_width(heap.size())) * 2);
   heap.push_back(store_row(frame));
   std::ranges::push_heap(heap, get_comparator());
-  if (ties.empty() || (keeps_ties_ && compare_rows(ties.back(), heap.front()) == 0)) return;
+  if (ties.empty() || compare_rows(ties.back(), heap.front()) == 0) return;
   context_.charge_work(std::ssize(ties));
   for (const std::uint32_t row : ties) {
     evicted_rows_.push_back(row);
     std::ranges::push_heap(evicted_rows_);
   }
   ties.clear();
+}
+
+void SortBuffer::replace_worst_row(const Frame& frame, std::vector<std::uint32_t>& heap) {
+  context_.charge_work(static_cast<WorkBudget>(std::bit_width(heap.size())) * 2);
+  const std::uint32_t row = heap.front();
+  rows_.replace_row(row, frame, slots_);
+  std::size_t position = 0;
+  for (std::size_t child = 1; child < heap.size(); child = position * 2 + 1) {
+    if (child + 1 < heap.size() && is_before(heap[child], heap[child + 1])) ++child;
+    if (!is_before(row, heap[child])) break;
+    heap[position] = heap[child];
+    position = child;
+  }
+  heap[position] = row;
 }
 
 std::uint32_t SortBuffer::store_row(const Frame& frame) {

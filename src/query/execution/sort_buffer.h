@@ -57,6 +57,7 @@ class SortBuffer final : public Sink {
   }
   BestRows& find_or_add_best_rows(const Frame& frame);
   void keep_if_best(const Frame& frame);
+  void replace_worst_row(const Frame& frame, std::vector<std::uint32_t>& heap);
   std::uint32_t store_row(const Frame& frame);
   // Invalidates all BestRows. Returns false if the budget is spent first.
   bool remove_evicted_rows();

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include <algorithm>
+
 namespace epochgraph {
 namespace {
 
@@ -44,6 +46,11 @@ DataLocation get_location(const FieldAccess& node_field) {
 }
 
 void resolve_fields(const Catalog& catalog, LoadNodeOperator& load) {
+  if (!load.labels.empty()) {  // See NodeView::get_property.
+    std::ranges::stable_sort(load.loads, {}, [&](const FieldLoad& field) {
+      return resolve_node_field(catalog, load.labels[0].label, field).property;
+    });
+  }
   for (LoadNodeOperator::LabelAccess& access : load.labels) {
     access.location = load.verifies_existence ? DataLocation::kOwner : DataLocation::kNowhere;
     for (const FieldLoad& field : load.loads) {

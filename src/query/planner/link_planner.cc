@@ -28,7 +28,7 @@ PlanExpression plan_adjacency_subquery(PlanBuilder& builder, Traversal traversal
   const OperatorReference skip = builder.add_operator(JumpOperator{
       0, make_binary(degree, BinaryOperator::kGreater, make_slot_reference(max_degree))});
   step.add_step(node, neighbor, edge);
-  step.add_node_filters(neighbor);
+  add_node_filters(builder, traversal.node_predicates, neighbor);
   builder.get_action<JumpOperator>(skip).target = builder.get_next_index();
   builder.finish_stage(OutputSink{{edge}});
   return builder.end_subplan(scope);
@@ -81,9 +81,9 @@ PlanExpression plan_search(PlanBuilder& builder, const Traversal& traversal,
   const Link& link = *traversal.link;
   const Slot source = link.left->variable.value;
   const Slot target = link.right->variable.value;
-  StepPlanner ends(builder, traversal);
-  ends.add_node_filters(source);
-  ends.add_node_filters(target);
+  const StepPlanner step(builder, traversal);  // Loads what the range bounds read, once per row.
+  add_node_filters(builder, traversal.node_predicates, source);
+  add_node_filters(builder, traversal.node_predicates, target);
 
   const Slot node = builder.add_slot("node");
   const Slot length = builder.add_slot("limit");
@@ -164,10 +164,11 @@ void plan_traversal(PlanBuilder& builder, Traversal traversal) {
   builder.visit_owner(source);
   if (length) {
     const std::optional<PlanExpression> max_length = plan_max_length(builder, traversal);
-    const bool tests_connectivity = traversal.needs_only_reachability &&
-                                    traversal.is_target_bound && source != target &&
+    const bool can_use_both_ends = traversal.is_target_bound && !traversal.needs_repetition_body();
+    const bool tests_connectivity = traversal.needs_only_reachability && can_use_both_ends &&
+                                    source != target &&
                                     builder.is_enabled(PlannerRule::kBidirectionalReachability);
-    const bool has_two_ends = traversal.is_target_bound && !traversal.needs_only_reachability &&
+    const bool has_two_ends = can_use_both_ends && !traversal.needs_only_reachability &&
                               traversal.window_predicates.empty() &&
                               builder.is_enabled(PlannerRule::kTwoEndedLoop);
     const auto plan_paths = has_two_ends ? plan_two_ended_loop : plan_loop;

@@ -3,7 +3,7 @@
 
 #include <vector>
 
-#include "query/coordinator/traversal.h"
+#include "query/planner/traversal.h"
 
 namespace epochgraph {
 

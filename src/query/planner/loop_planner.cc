@@ -13,6 +13,7 @@
 #include "query/planner/loop_planner.h"
 
 #include "query/planner/expression_planner.h"
+#include "query/planner/repetition_planner.h"
 #include "query/planner/step_planner.h"
 
 namespace epochgraph {
@@ -28,16 +29,12 @@ class LoopPlanner {
         max_length_(max_length) {}
 
   void plan_loop() {
-    StepPlanner step(builder_, traversal_);
-    step.add_node_filters(source_);
+    std::optional<StepPlanner> step;
+    if (!traversal_.needs_repetition_body()) step.emplace(builder_, traversal_);
+    load_outer_properties(builder_, traversal_);
+    add_node_filters(builder_, traversal_.node_predicates, source_);
     builder_.save_order();
-    AssignOperator update = add_initialization(step.get_operator());
-    if (traversal_.is_target_bound && max_length_) {
-      // The last step looks only for the target.
-      step.get_operator().required_neighbor = make_operation(
-          Opcode::kCase, make_binary(get_next_depth(), BinaryOperator::kEqual, *max_length_),
-          make_slot_reference(target_), make_literal({}));
-    }
+    AssignOperator update = add_initialization();
 
     const FieldSources sources = builder_.get_state().sources;
     const std::uint32_t head = builder_.get_next_index();
@@ -45,14 +42,13 @@ class LoopPlanner {
         traversal_.needs_only_reachability && !traversal_.is_target_bound;
     const std::vector<OperatorReference> exits =
         exits_after_deduplication ? add_late_exits() : add_early_exit();
-    const OperatorReference expansion = step.add_step(node_, next_node_, edge_);
+    const OperatorReference expansion =
+        step ? add_single_step(*step)
+             : plan_repetition(builder_, traversal_, {node_, kept_edges_, edge_, next_node_},
+                               make_required_neighbor());
     const bool deduplicates = traversal_.needs_only_reachability && !exits_after_deduplication;
     builder_.set_deduplication(expansion,
                                deduplicates ? Deduplication::kRequired : Deduplication::kNone);
-    if (traversal_.last_step_sources != kNoSlot) {
-      builder_.add_filter(test_last_step(traversal_, next_node_, depth_, *max_length_));
-    }
-    step.add_node_filters(next_node_);
     builder_.add_operator(std::move(update));
     for (const Expression& predicate : traversal_.window_predicates) {
       builder_.add_filter(compile_expression(builder_, predicate));
@@ -67,8 +63,31 @@ class LoopPlanner {
   }
 
  private:
-  PlanExpression get_next_depth() const {
-    return make_binary(make_slot_reference(depth_), BinaryOperator::kAdd, make_int_literal(1));
+  OperatorReference add_single_step(StepPlanner& step) {
+    ExpandOperator& expand = step.get_operator();
+    expand.is_in_loop = true;
+    expand.required_neighbor = make_required_neighbor();
+    if (kept_edges_ != kNoSlot) expand.excluded_values.push_back(kept_edges_);
+    const OperatorReference expansion = step.add_step(node_, next_node_, edge_);
+    if (traversal_.last_step_sources != kNoSlot) {
+      builder_.add_filter(test_last_step(traversal_, next_node_, depth_, *max_length_));
+    }
+    add_node_filters(builder_, traversal_.node_predicates, next_node_);
+    return expansion;
+  }
+
+  // The last step looks only for the target.
+  std::optional<PlanExpression> make_required_neighbor() const {
+    if (!traversal_.is_target_bound || !max_length_) return std::nullopt;
+    return make_operation(
+        Opcode::kCase, make_binary(add_to_depth(hop_count_), BinaryOperator::kEqual, *max_length_),
+        make_slot_reference(target_), make_literal({}));
+  }
+
+  PlanExpression add_to_depth(std::uint32_t edge_count) const {
+    if (edge_count == 0) return make_slot_reference(depth_);
+    return make_binary(make_slot_reference(depth_), BinaryOperator::kAdd,
+                       make_int_literal(edge_count));
   }
   PlanExpression compare_depth(BinaryOperator comparison, const PlanExpression& length) const {
     return make_binary(make_slot_reference(depth_), comparison, length);
@@ -79,29 +98,25 @@ class LoopPlanner {
   }
 
   // Returns the operator that updates the loop's slots after a step.
-  AssignOperator add_initialization(ExpandOperator& expand) {
+  AssignOperator add_initialization() {
     const bool counts_depth = max_length_ || !traversal_.needs_only_reachability;
     AssignOperator initialization{
         {{node_, make_slot_reference(source_)}, {depth_, make_int_literal(0)}}};
     AssignOperator update{{{node_, make_slot_reference(next_node_)},
-                           {depth_, counts_depth ? get_next_depth() : make_int_literal(1)}},
+                           {depth_, counts_depth ? add_to_depth(hop_count_) : make_int_literal(1)}},
                           true};
     const Slot edges = traversal_.link->get_variable();
     const auto keep_edges = [&](Value initial_value, PlanExpression next_value) {
       initialization.assignments.push_back({edges, make_literal(std::move(initial_value))});
       update.assignments.push_back({edges, std::move(next_value)});
-      expand.excluded_values.push_back(edges);
+      kept_edges_ = edges;
     };
     if (!traversal_.needs_only_reachability) {
-      PlanExpression appended = make_operation(Opcode::kAppendEdge, make_slot_reference(edges),
-                                               make_slot_reference(edge_));
-      appended.is_reversed = traversal_.is_reversed;
-      keep_edges(Value::make_list({}), std::move(appended));
+      keep_edges(Value::make_list({}), make_appended_edges(traversal_, edges, edge_));
     } else if (may_reuse_first_edge() && source_ == target_) {
       keep_edges({}, make_function_call("coalesce", make_slot_reference(edges),
                                         make_slot_reference(edge_)));
     }
-    expand.is_in_loop = true;
     builder_.add_operator(std::move(initialization));
     return update;
   }
@@ -113,7 +128,10 @@ class LoopPlanner {
 
   std::vector<OperatorReference> add_early_exit() {
     const OperatorReference copy = add_exit_copy();
-    if (max_length_) builder_.add_filter(compare_depth(BinaryOperator::kLess, *max_length_));
+    if (max_length_) {
+      builder_.add_filter(
+          make_binary(add_to_depth(hop_count_ - 1), BinaryOperator::kLess, *max_length_));
+    }
     return {copy};
   }
 
@@ -156,6 +174,8 @@ class LoopPlanner {
   const Slot node_ = builder_.add_slot("node");
   const Slot next_node_ = builder_.add_slot("next");
   const Slot depth_ = builder_.add_slot("depth");
+  const std::uint32_t hop_count_ = traversal_.get_hop_count();
+  Slot kept_edges_ = kNoSlot;  // What a step must not match again.
 };
 
 }  // namespace

@@ -26,9 +26,7 @@ class MatchPlanner {
       for (const NodePattern& node : path.nodes) {
         if (seen_nodes.insert(node.variable).second) nodes_.push_back(&node);
       }
-      for (std::size_t index = 0; index < path.edges.size(); ++index) {
-        links_.push_back({&path, &path.edges[index], &path.nodes[index], &path.nodes[index + 1]});
-      }
+      std::ranges::copy(list_links(path), std::back_inserter(links_));
     }
     if (std::max(links_.size(), nodes_.size()) > kMaxLinkCount) {
       throw_error(ErrorCode::kLimitExceeded, "a MATCH clause has more than {} nodes or edges",
@@ -67,7 +65,7 @@ class MatchPlanner {
         builder_.add_filter(test_neighbor_list(node, neighbors));
       }
       assign_paths(progress);
-      apply_predicates(progress, false);
+      progress.apply_predicates(builder_, false);
       if (const std::optional<Traversal> traversal = choose_traversal(progress)) {
         prepare_neighbor_test(progress, *traversal);
         if (try_plan_choice(progress, *traversal)) return;
@@ -86,7 +84,7 @@ class MatchPlanner {
       } else if (!progress.pending_links.empty()) {
         plan_link(progress, progress.make_traversal(*progress.pending_links.front(), false));
       } else {
-        return apply_predicates(progress, true);
+        return progress.apply_predicates(builder_, true);
       }
     }
   }
@@ -140,27 +138,6 @@ class MatchPlanner {
     }
   }
 
-  // Local predicates go first. One with a subquery or a volatile function waits for the end of the
-  // clause, unless it tests the node at whose owner the rows are.
-  void apply_predicates(MatchProgress& progress, bool is_at_end) {
-    for (const bool allows_remote : {false, true}) {
-      for (const PendingPredicate& predicate : std::vector(progress.predicates)) {
-        const Expression& test = *predicate.expression;
-        const bool has_subquery = contains_subquery(test);
-        const bool is_at_subject =
-            predicate.variables == std::vector{builder_.get_state().location};
-        if (!progress.is_ready(predicate) ||
-            (!is_at_end && (is_volatile(test) || (has_subquery && !is_at_subject))) ||
-            (!allows_remote && (has_subquery || needs_remote_property(builder_, test)))) {
-          continue;
-        }
-        progress.verify_read_nodes(builder_, test);
-        builder_.add_filter(compile_expression(builder_, test));
-        progress.remove_predicate(&test);
-      }
-    }
-  }
-
   // The predicates of a traversal run before it has found the edge that proves its ends.
   void verify_traversal_reads(MatchProgress& progress, const Traversal& traversal) {
     for (const auto* predicates : {&traversal.edge_predicates, &traversal.node_predicates}) {
@@ -171,7 +148,15 @@ class MatchPlanner {
     for (const Expression& predicate : traversal.window_predicates) {
       progress.verify_read_nodes(builder_, predicate);
     }
-    if (traversal.node_predicates.empty()) return;
+    for (const Expression* predicate : traversal.repetition_predicates) {
+      progress.verify_read_nodes(builder_, *predicate);
+    }
+    for (const auto& [singleton, predicates] : traversal.group_predicates) {
+      for (const ElementPredicate& entry : predicates) {
+        progress.verify_read_nodes(builder_, *entry.predicate);
+      }
+    }
+    if (traversal.node_predicates.empty() && !traversal.needs_repetition_body()) return;
     if (traversal.needs_only_reachability) {
       progress.verify_node(builder_, traversal.get_target().variable.value);
     }
@@ -301,7 +286,7 @@ class MatchPlanner {
 
   void plan_link(MatchProgress& progress, Traversal traversal) {
     const Link& link = *traversal.link;
-    if (link.is_shortest_path()) apply_predicates(progress, true);
+    if (link.is_shortest_path()) progress.apply_predicates(builder_, true);
     const auto sources = progress.last_step_sources.find({&link, traversal.is_reversed});
     if (sources != progress.last_step_sources.end()) traversal.last_step_sources = sources->second;
     const std::uint32_t removed_count =
@@ -324,13 +309,23 @@ class MatchPlanner {
       }
     }
     progress.unbound_variables.erase(link.get_variable());
+    assign_group_variables(progress, traversal);
     std::erase(progress.pending_links, &link);
     progress.planned_links.push_back(&link);
   }
 
+  void assign_group_variables(MatchProgress& progress, const Traversal& traversal) {
+    std::vector<SlotAssignment> assignments;
+    for (const GroupVariable& group : traversal.link->get_group_variables()) {
+      progress.unbound_variables.erase(group.variable.value);
+      if (traversal.needs_only_reachability) continue;
+      assignments.push_back({group.variable.value, compile_expression(builder_, group.list)});
+    }
+    builder_.add_assignments(std::move(assignments));
+  }
+
   bool may_overlap(const Link& first, const Link& second) const {
     return &first != &second && first.path->clause_number == second.path->clause_number &&
-
            may_match_same_edge(builder_.get_schema(), first, second);
   }
 
@@ -343,6 +338,13 @@ class MatchPlanner {
       references.total_count += builder_.get_references(path->value).total_count;
       references.shape_count += builder_.get_references(path->value).shape_count;
     }
+    for (const GroupVariable& group : link.get_group_variables()) {
+      const ReferenceCounts counts = builder_.get_references(group.variable.value);
+      references.total_count += counts.total_count;
+      references.shape_count += is_node_variable(builder_, group.singleton.value)
+                                    ? counts.total_count
+                                    : counts.shape_count;
+    }
     const bool is_path_read = references.total_count > removed_reference_count;
     traversal.needs_edge_properties =
         (is_path_read && references.total_count > references.shape_count) ||
@@ -350,7 +352,7 @@ class MatchPlanner {
     traversal.needs_only_reachability =
         builder_.is_enabled(PlannerRule::kReachability) &&
         builder_.get_state().ignores_multiplicity && !link.is_shortest_path() && !is_path_read &&
-        min_length <= 1 &&
+        min_length <= 1 && traversal.get_hop_count() == 1 &&
         std::ranges::none_of(links_, [&](const Link& other) { return may_overlap(link, other); });
     traversal.may_return_to_source =
         min_length > 0 && !are_ends_known_distinct(link) &&
@@ -413,6 +415,9 @@ MatchVariables list_match_variables(const MatchClause& match) {
       if (!edge.variable_length) continue;
       edge_variables.insert(edge.variable_length->edge_variable.value);
       std::ranges::for_each(edge.variable_length->edge_predicates, import_from);
+      for (const GroupVariable& group : Link{&path, &edge}.get_group_variables()) {
+        add_variable(group.variable, false);
+      }
     }
   }
   std::ranges::for_each(match.predicates, import_from);

@@ -23,6 +23,29 @@ void add_conjuncts(const ElementPredicate& entry, std::vector<ElementPredicate>&
   }
 }
 
+// Takes `test` if it was written inside the traversal's quantified path pattern (see Repetition),
+// and reads no variable that is bound later.
+bool try_push_into_repetition(const MatchProgress& progress, const Expression& test,
+                              Traversal& traversal) {
+  const Repetition* repetition = traversal.link->edge->find_repetition();
+  if (repetition == nullptr || test.variable != repetition->tuple_variable) return false;
+  const std::vector<VariableId>& singletons = repetition->singletons;
+  const Expression* predicate = &test.operands[1];
+  while (predicate->kind == ExpressionKind::kQuantifier &&
+         std::ranges::count(singletons, predicate->variable) > 0) {
+    predicate = &predicate->operands[1];
+  }
+  const std::vector<Slot> variables = list_free_variables(*predicate);
+  if (!progress.is_ready({predicate, variables})) return false;
+  if (traversal.get_hop_count() > 1 || std::ranges::binary_search(variables, singletons[0].value) ||
+      std::ranges::binary_search(variables, singletons[2].value)) {
+    traversal.repetition_predicates.push_back(predicate);
+  } else {
+    traversal.edge_predicates.push_back({singletons[1].value, predicate});
+  }
+  return true;
+}
+
 }  // namespace
 
 bool MatchProgress::is_ready(const PendingPredicate& predicate, Slot except) const {
@@ -78,6 +101,24 @@ void MatchProgress::remove_predicate(const Expression* expression) {
   });
 }
 
+void MatchProgress::apply_predicates(PlanBuilder& builder, bool is_at_end) {
+  for (const bool allows_remote : {false, true}) {
+    for (const PendingPredicate& predicate : std::vector(predicates)) {
+      const Expression& test = *predicate.expression;
+      const bool has_subquery = contains_subquery(test);
+      const bool is_at_subject = predicate.variables == std::vector{builder.get_state().location};
+      if (!is_ready(predicate) ||
+          (!is_at_end && (is_volatile(test) || (has_subquery && !is_at_subject))) ||
+          (!allows_remote && (has_subquery || needs_remote_property(builder, test)))) {
+        continue;
+      }
+      verify_read_nodes(builder, test);
+      builder.add_filter(compile_expression(builder, test));
+      remove_predicate(&test);
+    }
+  }
+}
+
 std::uint32_t MatchProgress::push_down_predicates(Traversal& traversal,
                                                   const PlannerRuleSet& disabled_rules) {
   const Link& link = *traversal.link;
@@ -120,19 +161,31 @@ std::uint32_t MatchProgress::push_down_predicates(Traversal& traversal,
   std::uint32_t removed_count = 0;
   std::erase_if(predicates, [&](const PendingPredicate& pending) {
     const Expression& test = *pending.expression;
-    if (test.kind != ExpressionKind::kQuantifier || is_volatile(test) ||
+    if (test.kind != ExpressionKind::kQuantifier ||
         (test.quantifier != Quantifier::kAll && test.quantifier != Quantifier::kNone)) {
       return false;
     }
+    if (try_push_into_repetition(*this, test, traversal)) {
+      ++removed_count;
+      return true;
+    }
+    if (is_volatile(test) || !is_ready({&test, list_free_variables(test.operands[1])}))
+      return false;
     const Expression& list = test.operands[0];
+    const ElementPredicate entry{test.variable.value, &test.operands[1],
+                                 test.quantifier == Quantifier::kNone};
+    for (const GroupVariable& group : link.get_group_variables()) {
+      if (!is_variable(list, group.variable)) continue;
+      add_conjuncts(entry, traversal.group_predicates[group.singleton.value]);
+      ++removed_count;
+      return true;
+    }
     const bool is_own_list = is_variable(list, link.edge->variable);
     const bool tests_nodes = is_path_function(list, *link.path, "nodes");
-    if ((!is_own_list && !tests_nodes && !is_path_function(list, *link.path, "relationships")) ||
-        !is_ready({&test, list_free_variables(test.operands[1])})) {
+    if (!is_own_list && !tests_nodes && !is_path_function(list, *link.path, "relationships")) {
       return false;
     }
-    add_conjuncts({test.variable.value, &test.operands[1], test.quantifier == Quantifier::kNone},
-                  tests_nodes ? traversal.node_predicates : traversal.edge_predicates);
+    add_conjuncts(entry, tests_nodes ? traversal.node_predicates : traversal.edge_predicates);
     // For a path of several links the predicate prunes this one, and is tested again at the end.
     const bool is_complete = is_own_list || link.path->edges.size() == 1;
     removed_count += is_complete ? 1 : 0;

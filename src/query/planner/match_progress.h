@@ -6,8 +6,8 @@
 #include <set>
 #include <vector>
 
-#include "query/coordinator/traversal.h"
 #include "query/planner/query_analysis.h"
+#include "query/planner/traversal.h"
 
 namespace epochgraph {
 
@@ -34,6 +34,9 @@ class MatchProgress {
   // the earlier predicates that need no further data.
   void guard_key(PlanBuilder& builder, const Expression& predicate, const Expression& key);
   void remove_predicate(const Expression* expression);
+  // Adds a filter for each predicate that is ready, local ones first. One with a subquery or a
+  // volatile function waits for `is_at_end`, unless it tests the node at whose owner the rows are.
+  void apply_predicates(PlanBuilder& builder, bool is_at_end);
 
   // Moves the predicates that the traversal can test edge by edge or node by node into it. Returns
   // how many references to the link's variable and to its path variable that removes.

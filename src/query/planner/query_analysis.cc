@@ -10,30 +10,6 @@ namespace {
 using ExpressionVisitor = absl::FunctionRef<void(const Expression&)>;
 using VariableVisitor = absl::FunctionRef<void(VariableId)>;
 
-bool binds_variable(const Expression& expression) {
-  return expression.kind == ExpressionKind::kListComprehension ||
-         expression.kind == ExpressionKind::kQuantifier ||
-         expression.kind == ExpressionKind::kReduce;
-}
-
-void collect_free_variables(const Expression& expression, std::vector<Slot>& variables) {
-  const auto first_new = static_cast<std::ptrdiff_t>(variables.size());
-  if (expression.kind == ExpressionKind::kVariable) variables.push_back(expression.variable.value);
-  if (expression.subquery) {
-    for (const VariableId id : expression.subquery->imported_variables) {
-      variables.push_back(id.value);
-    }
-  }
-  for (const Expression& operand : expression.operands) collect_free_variables(operand, variables);
-  if (!binds_variable(expression)) return;
-  const auto is_local = [&](Slot slot) {
-    return slot == expression.variable.value ||
-           (expression.kind == ExpressionKind::kReduce && slot == expression.accumulator.value);
-  };
-  variables.erase(std::remove_if(variables.begin() + first_new, variables.end(), is_local),
-                  variables.end());
-}
-
 void visit_match(const MatchClause& match, ExpressionVisitor visit_expression,
                  VariableVisitor visit_variable) {
   std::ranges::for_each(match.predicates, visit_expression);
@@ -156,14 +132,6 @@ const Expression* get_boolean_literal(bool value) {
 }
 
 }  // namespace
-
-std::vector<Slot> list_free_variables(const Expression& expression) {
-  std::vector<Slot> variables;
-  collect_free_variables(expression, variables);
-  std::ranges::sort(variables);
-  variables.erase(std::unique(variables.begin(), variables.end()), variables.end());
-  return variables;
-}
 
 bool contains_expression(const Expression& expression,
                          absl::FunctionRef<bool(const Expression&)> predicate) {

@@ -14,9 +14,6 @@
 
 namespace epochgraph {
 
-// The variables that `expression` reads and does not assign itself, sorted.
-std::vector<Slot> list_free_variables(const Expression& expression);
-
 // True if `predicate` holds for `expression` or any expression in it, outside subqueries.
 bool contains_expression(const Expression& expression,
                          absl::FunctionRef<bool(const Expression&)> predicate);

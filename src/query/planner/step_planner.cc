@@ -6,8 +6,17 @@
 #include "query/planner/query_analysis.h"
 
 namespace epochgraph {
+namespace {
 
 using Kind = FieldAccess::Kind;
+
+void add_element_filter(PlanBuilder& builder, const ElementPredicate& entry) {
+  PlanExpression predicate = compile_expression(builder, *entry.predicate);
+  builder.add_filter(entry.is_negated ? make_unary(UnaryOperator::kNot, std::move(predicate))
+                                      : std::move(predicate));
+}
+
+}  // namespace
 
 StepPlanner::StepPlanner(PlanBuilder& builder, const Traversal& traversal)
     : builder_(builder), traversal_(traversal) {
@@ -67,21 +76,16 @@ OperatorReference StepPlanner::add_step(Slot source, Slot target, Slot edge) {
   const OperatorReference reference = builder_.add_remote_operator(expand_);
   RowState& state = builder_.get_state();
   for (const Slot variable : edge_variables) state.sources.expansions[variable] = {reference};
+  // The previous hop of a repetition may have bound the same variables.
+  std::erase_if(state.sources.loaded_fields, [&](const auto& entry) {
+    return edge_variables.contains(std::get<0>(entry.first));
+  });
   state.may_have_duplicates |= !state.is_single_row || has_edge_ids(*traversal_.link) ||
                                expand_.lists.size() > 1 || expand_.is_in_loop;
   state.is_single_row = false;
   state.location = source;
-  for (const ElementPredicate& entry : edge_filters_) add_element_filter(entry);
+  for (const ElementPredicate& entry : edge_filters_) add_element_filter(builder_, entry);
   return reference;
-}
-
-void StepPlanner::add_node_filters(Slot node) {
-  for (const ElementPredicate& entry : traversal_.node_predicates) {
-    const FieldSources sources = builder_.get_state().sources;
-    builder_.add_operator(AssignOperator{{{entry.variable, make_slot_reference(node)}}});
-    add_element_filter(entry);
-    builder_.get_state().sources = sources;  // The variable is reassigned for other nodes.
-  }
 }
 
 bool StepPlanner::has_edge_ids(const Link& link) const {
@@ -105,10 +109,14 @@ void StepPlanner::exclude_link(const Link& link) {
   expand_.excluded_edges.push_back(identity);
 }
 
-void StepPlanner::add_element_filter(const ElementPredicate& entry) {
-  PlanExpression predicate = compile_expression(builder_, *entry.predicate);
-  builder_.add_filter(entry.is_negated ? make_unary(UnaryOperator::kNot, std::move(predicate))
-                                       : std::move(predicate));
+void add_node_filters(PlanBuilder& builder, std::span<const ElementPredicate> predicates,
+                      Slot node) {
+  for (const ElementPredicate& entry : predicates) {
+    const FieldSources sources = builder.get_state().sources;
+    builder.add_operator(AssignOperator{{{entry.variable, make_slot_reference(node)}}});
+    add_element_filter(builder, entry);
+    builder.get_state().sources = sources;  // The variable is reassigned for other nodes.
+  }
 }
 
 }  // namespace epochgraph

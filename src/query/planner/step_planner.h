@@ -3,7 +3,7 @@
 
 #include <vector>
 
-#include "query/coordinator/traversal.h"
+#include "query/planner/traversal.h"
 
 namespace epochgraph {
 
@@ -15,19 +15,20 @@ class StepPlanner {
   ExpandOperator& get_operator() { return expand_; }
   // Binds `edge` to each edge from `source`, and `target` to its other end.
   OperatorReference add_step(Slot source, Slot target, Slot edge);
-  void add_node_filters(Slot node);
 
  private:
   // Returns true if the scan tests the predicate, which then needs no filter.
   bool try_add_range(const ElementPredicate& entry);
   bool has_edge_ids(const Link& link) const;
   void exclude_link(const Link& link);
-  void add_element_filter(const ElementPredicate& entry);
 
   PlanBuilder& builder_;
   const Traversal& traversal_;
   ExpandOperator expand_;
   std::vector<ElementPredicate> edge_filters_;
 };
+
+void add_node_filters(PlanBuilder& builder, std::span<const ElementPredicate> predicates,
+                      Slot node);
 
 }  // namespace epochgraph

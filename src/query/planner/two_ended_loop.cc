@@ -38,7 +38,7 @@ class TwoEndedLoopPlanner {
 
   void plan_loop(const PlanExpression& min_length) {
     RowState& state = builder_.get_state();
-    near_.step.add_node_filters(source_);
+    add_node_filters(builder_, forward_.node_predicates, source_);
     builder_.save_order();
     const PlanExpression no_edges = make_literal(Value::make_list({}));
     builder_.add_operator(AssignOperator{{{near_.node, make_slot_reference(source_)},
@@ -113,14 +113,12 @@ class TwoEndedLoopPlanner {
       builder_.add_filter(std::move(may_arrive));
     }
     // Each step tests the node of its edge that is closer to the target.
-    end.step.add_node_filters(is_near ? next_node_ : end.node);
-    PlanExpression edges = make_operation(Opcode::kAppendEdge, make_slot_reference(end.edges),
-                                          make_slot_reference(edge));
-    edges.is_reversed = end.traversal.is_reversed;
-    builder_.add_operator(AssignOperator{{{end.edges, std::move(edges)},
-                                          {end.node, make_slot_reference(next_node_)},
-                                          {depth_, next_depth}},
-                                         true});
+    add_node_filters(builder_, forward_.node_predicates, is_near ? next_node_ : end.node);
+    builder_.add_operator(
+        AssignOperator{{{end.edges, make_appended_edges(end.traversal, end.edges, edge)},
+                        {end.node, make_slot_reference(next_node_)},
+                        {depth_, next_depth}},
+                       true});
     builder_.add_operator(JumpOperator{head});
     builder_.get_state().sources = sources;
   }

@@ -5,7 +5,7 @@
 
 #include <optional>
 
-#include "query/coordinator/traversal.h"
+#include "query/planner/traversal.h"
 
 namespace epochgraph {
 

@@ -64,7 +64,7 @@ class FragmentExecution::Implementation final : public PipelineHost {
 
   void begin_run(WorkBudget work_budget, bool shares_prefetching) {
     slice_budget_ = remaining_budget_ = std::max<WorkBudget>(work_budget, 1);
-    pipeline_.share_prefetching(shares_prefetching);
+    pipeline_.get_scheduler().share_prefetching(shares_prefetching);
   }
 
   // Returns true if the run is not over, and continues after take_prefetch_keys.
@@ -75,13 +75,13 @@ class FragmentExecution::Implementation final : public PipelineHost {
       context_.begin_slice(step_budget);
       run_guarded([&] { run_step(); });
       remaining_budget_ -= step_budget - context_.budget;
-      if (!is_done_ && pipeline_.is_stalled()) return true;
+      if (!is_done_ && pipeline_.get_scheduler().is_stalled()) return true;
     }
     return false;
   }
 
   void take_prefetch_keys(std::vector<PrefetchKey>& keys) {
-    if (!is_done_ && phase_ == Phase::kRunning) pipeline_.take_prefetch_keys(keys);
+    if (!is_done_ && phase_ == Phase::kRunning) pipeline_.get_scheduler().take_prefetch_keys(keys);
   }
   std::vector<PrefetchKey>& get_batch_keys() { return batch_keys_; }
 

@@ -22,11 +22,13 @@ Value read_scalar_field(const EdgeView& edge, const FieldAccess& field) {
 }
 
 template <typename View>
-std::vector<Value> read_properties(const View& element, std::size_t property_count) {
+std::vector<Value> read_properties(const View& element,
+                                   const std::vector<PropertyDefinition>& definitions) {
   std::vector<Value> properties;
-  properties.reserve(property_count);
-  for (PropertyId id; id.value < property_count; ++id) {
-    properties.push_back(Value::from_scalar(element.get_property(id)));
+  properties.reserve(definitions.size());
+  for (PropertyId id; id.value < definitions.size(); ++id) {
+    properties.push_back(
+        definitions[id.value].is_hidden() ? Value() : Value::from_scalar(element.get_property(id)));
   }
   return properties;
 }
@@ -182,8 +184,7 @@ Value GraphReader::read_edge_field(const ExpandOperator& expand, const EdgeScan&
                 {}};
   if (!is_outgoing) std::swap(data.from, data.to);
   if (field.kind == Kind::kElement) {
-    data.properties =
-        read_properties(edge, context_.get_schema().get_edge_type(type).properties.size());
+    data.properties = read_properties(edge, context_.get_schema().get_edge_type(type).properties);
   }
   return Value::make_edge(std::move(data));
 }
@@ -198,7 +199,11 @@ bool GraphReader::scan_list(const ExpandOperator& expand, const AdjacencyAccess&
   bool is_suspended = false;
   const WorkBudget initial_budget = std::max<WorkBudget>(context_.budget, 1);
   WorkBudget budget = initial_budget;
+  std::size_t prefetched_count = 0;
   snapshot.scan_edges(scan, cursor, budget, [&](const EdgeView& edge) {
+    if (expand.target == replicated_node_slot_ && prefetched_count == 0)
+      prefetched_count = snapshot.prefetch_replicated_property(edge, replicated_property_);
+    if (prefetched_count > 0) --prefetched_count;
     ++context_.edge_count;
     const NodeKey neighbor = edge.get_neighbor();
     if (may_reject && is_rejected(edge, neighbor)) return true;
@@ -328,7 +333,7 @@ bool GraphReader::scan_nodes(const ScanNodesOperator& scan, const Snapshot& snap
 Value GraphReader::read_whole_node(const NodeView& node) const {
   const LabelDefinition& label = context_.get_schema().get_label(node.get_key().label);
   return Value::make_node(NodeData{node.get_key(), Value::from_scalar(node.get_id()),
-                                   read_properties(node, label.properties.size())});
+                                   read_properties(node, label.properties)});
 }
 
 bool GraphReader::load_node(const LoadNodeOperator& load,
@@ -360,6 +365,10 @@ bool GraphReader::load_node(const LoadNodeOperator& load,
       case Kind::kProperty:
       case Kind::kReplicatedProperty:
         if (!is_visiting(key)) snapshot->count_neighbor_read(key, field.property);
+        if (!node) {
+          replicated_node_slot_ = load.node;
+          replicated_property_ = field.property;
+        }
         value = Value::from_scalar(node ? node.get_property(field.property)
                                         : snapshot->get_replicated_property(key, field.property));
         break;

@@ -31,6 +31,8 @@ class GraphReader {
   // Call before the plan or a global slot changes.
   void reset() {
     prepared_list_ = nullptr;
+    suspended_count_.reset();
+    replicated_node_slot_ = kNoSlot;
     for (EdgeBatch::Column& column : context_.edge_batch.columns) reset_buffer(column.values);
   }
 
@@ -68,6 +70,7 @@ class GraphReader {
     BinaryOperator comparison;
     const Value* bound;
   };
+  struct SuspendedCount;
 
   void charge_copy(const Value& value) {
     if (value.get_byte_size() > sizeof(Value)) context_.charge_bytes(value.get_byte_size());
@@ -80,6 +83,9 @@ class GraphReader {
   // These are in graph_reader_batches.cc, for ExpandOperator::counts_edges.
   bool count_list(const ExpandOperator& expand, const AdjacencyAccess& list, EdgeScan& scan,
                   const Snapshot& snapshot, ScanCursor& cursor, RowVisitor visitor);
+  NeighborCount advance_neighbor_count(const AdjacencyAccess& list, const EdgeScan& scan,
+                                       const Snapshot& snapshot, bool is_resumed,
+                                       WorkBudget& budget);
   bool try_count_with_exclusions(const EdgeScan& scan, const Snapshot& snapshot);
   Narrowing add_string_set(const FieldAccess& field, BinaryOperator comparison,
                            std::size_t range_index);
@@ -100,6 +106,9 @@ class GraphReader {
   const NodeView* visited_node_ = nullptr;
   std::optional<NodeKey> estimated_node_;
   bool is_expanding_ = false;
+  // The node slot and the property of the last read of a replicated property; a prefetching hint.
+  Slot replicated_node_slot_ = kNoSlot;
+  PropertyId replicated_property_;
   // ExecutionContext::expanded_list of the node before the visited one.
   std::optional<AdjacencyKey> prefetched_list_;
   std::vector<Value> index_bounds_;
@@ -114,6 +123,7 @@ class GraphReader {
   std::vector<ResidualRange> residual_ranges_;
   std::vector<ExcludedEdge> excluded_edges_;
   bool skips_self_loop_ = false;
+  std::shared_ptr<SuspendedCount> suspended_count_;
 };
 
 }  // namespace epochgraph

@@ -49,7 +49,8 @@ bool GroupSelector::flush_batch(std::string& reply) {
   } else if (ByteWriter writer(reply); !groups_.encode_partial(writer)) {
     return false;
   }
-  GRAPH_CHECK(!next_pipeline_.has_queued_rows(), "a local next stage has queued a row");
+  GRAPH_CHECK(!next_pipeline_.get_scheduler().has_queued_rows(),
+              "a local next stage has queued a row");
   selects_batch_.reset();
   groups_.start(std::get<GroupSink>(stage_->sink), kNoSlot, frame_);
   return true;

@@ -371,7 +371,7 @@ TEST(CatalogTuningTest, CutsOverHubsOneByOneOnceMajoritiesAreReady) {
   cluster.get_storage(0).prepared_epoch = cluster.get_storage(1).prepared_epoch = Epoch(1);
   cluster.get_storage().send_statistics({.hub_candidates = {{9}, {9}, {4}, {7}}});
   cluster.run_for(1s);
-  const std::vector<SplitNode>& nodes = cluster.get_gateway().catalog.split_nodes;
+  const SplitNodeSet& nodes = cluster.get_gateway().catalog.split_nodes;
   ASSERT_EQ(nodes.size(), 2U);
   EXPECT_EQ(nodes[0].key.low, 4U);
   EXPECT_EQ(nodes[0].cutover_epoch, Epoch());

@@ -26,6 +26,16 @@ constexpr std::string_view kVersion2Snapshot =
     "010000000001010101010201010101014c040101660201010145010100010201620300017405000101d00f04"
     "50543153010304010500000000000000060000000700030402000994e0df89a28a8de936a01f07050201738000"
     "020201919acb85080211cdb280a93195e5000174800002ac0200000001036b65790576616c756508";
+constexpr std::string_view kVersion3Catalog =
+    "80000307010203000000000000000000000000000201026e31010001016101680162017a0002000001010000"
+    "000001010101010201010101014c040101660201010145010100010201620300017405000101d00f04505431"
+    "5301030401050000000000000006000000070003040300";
+constexpr std::string_view kVersion4Catalog =
+    "80000407010203000000000000000000000000000201026e31010001016101680162017a0002000001010000"
+    "000001010101010201010101014c040101660201020145010100010401620300017405000005000001000101"
+    "d00f045054315300000000000103040105000000000000000600000007000304040001010173020103040506"
+    "071009010a010105000000000000000600000007000000000000040102000000000000000001000000017008"
+    "0001010100014409";
 
 // Neighboring fields of one type have different values, so that swapping them changes the bytes.
 Catalog make_catalog(ClusterVersion cluster_version) {
@@ -105,6 +115,33 @@ TEST(StoredFormatTest, Version2BytesAreUnchanged) {
   const std::string bytes = encode_to_string(state);
   EXPECT_EQ(absl::BytesToHexString(bytes), kVersion2Snapshot);
   EXPECT_EQ(encode_to_string(*decode_from_string<ReplicatedState>(bytes)), bytes);
+}
+
+TEST(StoredFormatTest, Version3CatalogIsUnchanged) {
+  EXPECT_EQ(absl::BytesToHexString(encode_to_string(make_catalog(3))), kVersion3Catalog);
+  EXPECT_EQ(get_or_throw(decode_from_string<Catalog>(parse_hex(kVersion3Catalog))),
+            make_catalog(3));
+}
+
+TEST(StoredFormatTest, Version4CatalogIsUnchanged) {
+  Catalog catalog = make_catalog(4);
+  std::vector<PropertyDefinition>& properties = catalog.schema.edge_types[0].properties;
+  add_latest_by_rule(properties, PropertyId(0), PropertyId(1));
+  properties.push_back({.type = ScalarType::kInt, .is_dropped = true, .former_name = {"p", 8}});
+  catalog.schema.edge_types[0].fixed_time_property = PropertyId(1);
+  catalog.schema.edge_types.push_back({.is_dropped = true, .former_name = {"D", 9}});
+  catalog.load = {.begin_epoch = Epoch(1),
+                  .stream = "s",
+                  .share_count = 2,
+                  .finished_shares = {{3, {4, 5, 6}}},
+                  .seal_epoch = Epoch(7),
+                  .seal_timestamp_ms = 8,
+                  .commit_epoch = Epoch(9),
+                  .state_hashes = {10}};
+  catalog.has_suppressions = true;
+  catalog.merging_node = catalog.split_nodes[0].key;
+  EXPECT_EQ(absl::BytesToHexString(encode_to_string(catalog)), kVersion4Catalog);
+  EXPECT_EQ(get_or_throw(decode_from_string<Catalog>(parse_hex(kVersion4Catalog))), catalog);
 }
 
 template <typename T>

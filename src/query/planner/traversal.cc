@@ -1,4 +1,4 @@
-#include "query/coordinator/traversal.h"
+#include "query/planner/traversal.h"
 
 #include <algorithm>
 
@@ -20,8 +20,33 @@ bool may_match_endpoints(const Link& link, LabelId from, LabelId to) {
 
 }  // namespace
 
+std::vector<Link> list_links(const PathPattern& path) {
+  std::vector<Link> links;
+  for (std::size_t index = 0; index < path.edges.size(); ++index) {
+    links.push_back({&path, &path.edges[index], &path.nodes[index], &path.nodes[index + 1]});
+  }
+  return links;
+}
+
+std::uint32_t Traversal::get_hop_count() const {
+  const Repetition* repetition = link->edge->find_repetition();
+  return repetition != nullptr ? static_cast<std::uint32_t>(repetition->path.edges.size()) : 1;
+}
+
+bool Traversal::needs_repetition_body() const {
+  const Repetition* repetition = link->edge->find_repetition();
+  return repetition != nullptr &&
+         (get_hop_count() > 1 || repetition->singletons.front() == repetition->singletons.back() ||
+          !repetition_predicates.empty() || !group_predicates.empty());
+}
+
 std::vector<AdjacencyAccess> list_adjacencies(const Schema& schema, const Traversal& traversal) {
   const EdgePattern& edge = *traversal.link->edge;
+  if (const Repetition* repetition = edge.find_repetition()) {
+    const std::vector<Link> hops = list_links(repetition->path);
+    return list_adjacencies(
+        schema, {traversal.is_reversed ? &hops.back() : &hops.front(), traversal.is_reversed});
+  }
   std::vector<AdjacencyAccess> lists;
   const auto add_list = [&](EdgeTypeId type, EdgeDirection direction, LabelId source,
                             LabelId target) {
@@ -46,6 +71,12 @@ std::vector<AdjacencyAccess> list_adjacencies(const Schema& schema, const Traver
 }
 
 bool may_match_same_edge(const Schema& schema, const Link& first, const Link& second) {
+  if (const Repetition* repetition = first.edge->find_repetition()) {
+    return std::ranges::any_of(list_links(repetition->path), [&](const Link& hop) {
+      return may_match_same_edge(schema, hop, second);
+    });
+  }
+  if (second.edge->find_repetition() != nullptr) return may_match_same_edge(schema, second, first);
   for (const EdgeTypeId type : first.edge->edge_types) {
     if (!std::ranges::binary_search(second.edge->edge_types, type)) continue;
     for (const auto& [from, to] : schema.get_edge_type(type).endpoints) {
@@ -67,6 +98,13 @@ PlanExpression test_neighbor_list(Slot node, Slot neighbors) {
   return make_operation(
       Opcode::kOr, make_unary(UnaryOperator::kIsNull, make_slot_reference(neighbors)),
       make_operation(Opcode::kMemberOf, make_slot_reference(node), make_slot_reference(neighbors)));
+}
+
+PlanExpression make_appended_edges(const Traversal& traversal, Slot edges, Slot edge) {
+  PlanExpression appended =
+      make_operation(Opcode::kAppendEdge, make_slot_reference(edges), make_slot_reference(edge));
+  appended.is_reversed = traversal.is_reversed;
+  return appended;
 }
 
 void add_label_filter(PlanBuilder& builder, const NodePattern& node) {

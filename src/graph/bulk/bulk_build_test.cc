@@ -1,0 +1,173 @@
+#include "graph/bulk/bulk_build.h"
+
+#include <gtest/gtest.h>
+
+#include "graph/test_workload.h"
+#include "model/record_validation.h"
+#include "model/slicer.h"
+
+namespace epochgraph::graph_test {
+namespace {
+
+constexpr Epoch kLoadEpoch(5);
+constexpr PartitionId kPartition(0);
+
+constexpr std::string_view kSchema = R"({
+  "nodes": {"N": {"id": "int"}},
+  "edges": {"E": {"endpoints": [["N", "N"]], "id": "int",
+                  "props": {"at": "timestamp", "note": "string"}}}})";
+
+std::uint64_t hash_graph(const Partition& partition, Epoch epoch) {
+  return finish_hash(GraphHasher(*partition.get_snapshot(epoch)));
+}
+
+std::string make_slice(std::string_view records, const Catalog& catalog) {
+  return slice_records({&records, 1}, catalog)[kPartition.value];
+}
+
+// Edges from `first_index` on, all of which start at node 0.
+std::string make_hub_records(std::int64_t first_index, std::int64_t count, bool has_wide_ids,
+                             std::int64_t note_count) {
+  std::string records;
+  for (std::int64_t index = first_index; index < first_index + count; ++index) {
+    const std::string note = fmt::format("note {}", index % note_count);
+    append_record(
+        {Operation::kUpsertEdge,
+         {LabelId(), Scalar::make_int(0)},
+         {LabelId(), Scalar::make_int(index % 1000)},
+         EdgeTypeId(),
+         Scalar::make_int(has_wide_ids ? std::bit_cast<std::int64_t>(mix_bits(index)) : index),
+         {{PropertyId(0), Scalar::make_timestamp(1'800'000'000'000 + index % 5000)},
+          {PropertyId(1), Scalar::make_string(note)}}},
+        records);
+  }
+  return records;
+}
+
+BuildInput make_input(const CatalogPtr& catalog, TimestampMs timestamp, std::size_t thread_count,
+                      const std::vector<RunPart>& parts) {
+  const auto read_bucket = [&parts](std::size_t index) { return collect_pieces(parts, index); };
+  return {catalog, kLoadEpoch, timestamp, thread_count, read_bucket, 1};
+}
+
+// One partition that is built and one that applies the same records.
+struct PartitionPair {
+  PartitionPair(const Catalog& initial_catalog, const std::vector<std::string>& runs,
+                TimestampMs timestamp, std::size_t thread_count)
+      : catalog(std::make_shared<const Catalog>(initial_catalog)), expected(kPartition, catalog) {
+    std::string slice;
+    std::vector<RunPart> replicated_parts;
+    for (const std::string& records : runs) {
+      slice += make_slice(records, *catalog);
+      const SplitRun run = *split_run(records, *catalog);
+      parts.push_back(run.partitions[kPartition.value]);
+      replicated_parts.push_back(run.replicated);
+    }
+    expected.apply_epoch(kLoadEpoch, timestamp, nullptr, slice);
+    replicated =
+        *build_replicated_store(make_input(catalog, timestamp, thread_count, replicated_parts));
+    built = *build_partition(kPartition, make_input(catalog, timestamp, thread_count, parts),
+                             replicated);
+    EXPECT_EQ(built.state_hash, hash_graph(expected, kLoadEpoch));
+  }
+
+  void apply_epoch(TimestampMs timestamp, std::string_view records) {
+    const Epoch epoch = expected.get_applied_epoch() + 1;
+    for (Partition* partition : {&expected, built.partition.get()}) {
+      partition->apply_epoch(epoch, timestamp, nullptr, make_slice(records, *catalog));
+      partition->advance_horizon(epoch - 1);
+      finish_maintenance(*partition);
+    }
+    for (const Epoch read_epoch : {epoch - 1, epoch})
+      EXPECT_EQ(hash_graph(*built.partition, read_epoch), hash_graph(expected, read_epoch));
+  }
+
+  CatalogPtr catalog;
+  Partition expected;
+  std::vector<RunPart> parts;
+  std::shared_ptr<graph_internal::ReplicatedStore> replicated;
+  BuiltPartition built;
+};
+
+std::string make_random_records(RandomWorkload& workload, bool has_deletes) {
+  std::string records;
+  for (std::size_t count = workload.choose_index(400); count > 0; --count) {
+    const Record record = workload.make_record();
+    if (has_deletes || is_valid_upsert(record, workload.get_catalog().schema))
+      append_record(record, records);
+  }
+  return records;
+}
+
+TEST(BulkBuildTest, EqualsAppliedRandomUpsertsAndAcceptsLaterEpochs) {
+  for (std::uint64_t seed = 0; seed < 32; ++seed) {
+    SCOPED_TRACE(seed);
+    RandomWorkload workload(seed, 1 + seed % 3);
+    if (seed >= 16) workload.enable_schema_changes();
+    for (Epoch epoch(1); epoch.value < 4 * seed; ++epoch) workload.begin_epoch(epoch);
+    Catalog catalog = workload.get_catalog();
+    catalog.split_nodes = {};
+    std::vector<std::string> runs(8);
+    for (std::string& records : runs) records = make_random_records(workload, false);
+    PartitionPair pair(catalog, runs, workload.get_timestamp(), seed % 4 < 2 ? 1 : 3);
+    EXPECT_TRUE(load_checkpoint(write_checkpoint(*pair.built.partition, kLoadEpoch)));
+    for (TimestampMs delay_ms = 10; delay_ms <= 30; delay_ms += 10) {
+      pair.apply_epoch(workload.get_timestamp() + delay_ms, make_random_records(workload, true));
+    }
+  }
+}
+
+TEST(BulkBuildTest, BuildsHubsWithMoreStringsThanDictionaryCodes) {
+  for (const bool has_wide_ids : {false, true}) {
+    PartitionPair pair(make_catalog(kSchema, 1),
+                       {make_hub_records(7000, 10'000, has_wide_ids, 5000),
+                        make_hub_records(0, 8000, has_wide_ids, 4999)},
+                       1, 3);
+    EXPECT_LE(pair.built.partition->get_statistics().graph_used_bytes,
+              pair.expected.get_statistics().graph_used_bytes * 11 / 10);
+    pair.apply_epoch(2, make_hub_records(16'000, 2000, has_wide_ids, 7));
+    EXPECT_EQ(pair.built.partition->get_statistics().half_edge_count, 2 * 18'000);
+  }
+}
+
+TEST(BulkBuildTest, PacksRegularRowsIntoFewBytes) {
+  constexpr std::int64_t kEdgeCount = 4000;
+  const std::string records = make_hub_records(1 << 30, kEdgeCount, false, 16);
+  const SplitRun run = *split_run(records, make_catalog(kSchema, 1));
+  EXPECT_EQ(run.row_count, kEdgeCount);
+  std::size_t byte_count = 0;
+  for (const std::string& piece : run.partitions[0].buckets) byte_count += piece.size();
+  // A half-edge has 1 bit of shape, 10 of node, 12 of id, 13 of time and 5 of note.
+  EXPECT_LT(byte_count, 2 * kEdgeCount * 6);
+}
+
+TEST(BulkBuildTest, RejectsRecordsThatAreNotValidUpserts) {
+  const Catalog catalog = make_catalog(kSchema, 1);
+  std::vector<std::string> inputs{make_hub_records(0, 1, false, 1).substr(0, 9)};
+  append_record({Operation::kDeleteNode, {LabelId(), Scalar::make_int(1)}}, inputs.emplace_back());
+  append_record({Operation::kUpsertNode, {LabelId(1), Scalar::make_int(1)}}, inputs.emplace_back());
+  append_suppression({}, catalog.schema, inputs.emplace_back());
+  for (const std::string& records : inputs) {
+    EXPECT_EQ(split_run(make_hub_records(0, 2, false, 1) + records, catalog).get_error().message,
+              "row 2 of the run is not a valid upsert");
+  }
+}
+
+TEST(BulkBuildTest, ReportsTruncatedPieceAndReadError) {
+  PartitionPair pair(make_catalog(kSchema, 1), {make_hub_records(0, 1000, false, 3)}, 1, 1);
+  BuildInput input = make_input(pair.catalog, 1, 3, pair.parts);
+  const auto get_error_code = [&] {
+    return build_partition(kPartition, input, pair.replicated).get_error().code;
+  };
+  const auto read_bucket = input.read_bucket;
+  input.read_bucket = [&](std::size_t index) {
+    return index == 60 ? Error{ErrorCode::kCancelled} : read_bucket(index);
+  };
+  EXPECT_EQ(get_error_code(), ErrorCode::kCancelled);
+  input.read_bucket = read_bucket;
+  pair.parts[0].buckets[60].pop_back();
+  EXPECT_EQ(get_error_code(), ErrorCode::kDataLoss);
+}
+
+}  // namespace
+}  // namespace epochgraph::graph_test

@@ -1,0 +1,56 @@
+// Encodes one part of a run in the format of run_format.h. It collects the fields of all rows
+// first, because their ranges determine the encoding.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include "graph/bulk/run_format.h"
+#include "graph/memory/cell.h"
+#include "model/record.h"
+
+namespace epochgraph::graph_internal {
+
+// Rows are added bucket by bucket. Ownership: their strings stay valid until take_part.
+class RunPacker {
+ public:
+  explicit RunPacker(const Schema& schema) : schema_(schema) {}
+
+  void add_node(std::size_t bucket, const Record& record);
+  void add_half_edge(std::size_t bucket, const Record& record, EdgeDirection direction,
+                     const NodeKey& neighbor);
+  // Also begins the next part.
+  RunPart take_part();
+
+ private:
+  struct Field {
+    std::int64_t value;
+    std::size_t column;
+  };
+  struct BucketExtent {
+    std::size_t bucket = 0;
+    std::uint32_t row_count = 0;
+    std::size_t field_end = 0;
+    std::size_t text_end = 0;
+  };
+
+  void begin_row(const NodeReference& node, std::optional<AdjacencyKey> list);
+  void end_row(std::size_t bucket, const Record& record);
+  std::size_t find_or_add_shape(RunShape shape);
+  void add_edge_id(const Scalar& id);
+  void add_field(std::size_t offset, std::int64_t value);
+  void add_value(std::size_t offset, const Scalar& value);
+  void add_property_value(std::size_t offset, const Scalar& value);
+  std::string encode_fields(std::span<const Field> fields) const;
+
+  const Schema& schema_;
+  RunHeader header_;
+  std::vector<CellRange> ranges_{CellRange{}};  // Indexed like RunHeader::columns.
+  absl::flat_hash_map<std::uint64_t, std::size_t> shape_indexes_;
+  absl::flat_hash_map<std::string_view, std::int64_t> text_fields_;  // 0 after one occurrence.
+  std::size_t first_column_ = 0;                                     // Of the current row's shape.
+  std::vector<Field> fields_;
+  std::string texts_;
+  std::vector<BucketExtent> extents_;
+};
+
+}  // namespace epochgraph::graph_internal

@@ -1,0 +1,28 @@
+// The reads of Snapshot that export suppression deadlines.
+#include <algorithm>
+
+#include "graph/snapshot.h"
+#include "graph/store.h"
+#include "model/suppression.h"
+
+namespace epochgraph {
+
+using namespace graph_internal;
+
+static_assert(Snapshot::kSuppressionShardCount == ReplicatedColumn::kShardCount);
+
+PartitionId Snapshot::get_partition_id() const { return store_->id; }
+
+std::vector<Suppression> Snapshot::read_suppressions(LabelId label, std::size_t shard_index) const {
+  const ReplicatedStore& replicated = *store_->replicated.get_store();
+  if (std::ranges::count(replicated.list_suppressed_labels(), label) == 0) return {};
+  std::vector<ReplicatedColumn::Entry> entries;
+  replicated.read_shard({label, kSuppressionProperty}, shard_index, state_->epoch, entries);
+  std::vector<Suppression> suppressions;
+  for (const auto& [key, deadline] : entries) {
+    if (deadline.bits > state_->timestamp) suppressions.push_back({deadline.bits, key});
+  }
+  return suppressions;
+}
+
+}  // namespace epochgraph

@@ -1,0 +1,41 @@
+// A delete_node with suppress_for makes the upserts that name its node no-ops until a deadline.
+// See journal/suppression.md.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "model/node_key.h"
+#include "model/record.h"
+
+namespace epochgraph {
+
+// No schema has this id. In a delete_node its value is the duration in milliseconds, which is
+// positive. In a kSuppressNode record and among the replicated values it is the deadline.
+inline constexpr PropertyId kSuppressionProperty{0xffff};
+
+// Identifies the node in every cluster, so that a backup need not keep the id of a deleted node.
+inline NodeKey make_suppression_key(const NodeReference& node) {
+  return make_node_key(node.label, node.id, {});
+}
+
+inline bool is_suppression(const Record& record) {
+  return !record.properties.empty() && record.properties.back().property == kSuppressionProperty;
+}
+
+// True if is_suppression holds for a record of the record sequence `records`.
+bool has_suppression(std::string_view records);
+
+struct Suppression {
+  TimestampMs deadline = 0;  // Upserts apply again in the epochs from this time on.
+  NodeKey key;               // See make_suppression_key.
+  auto operator<=>(const Suppression&) const = default;
+};
+
+// Requires is_suppression(record). `timestamp` is that of the record's epoch.
+Suppression read_suppression(const Record& record, TimestampMs timestamp);
+// Appends a kSuppressNode record to the record sequence `records`.
+void append_suppression(const Suppression& suppression, const Schema& schema, std::string& records);
+
+}  // namespace epochgraph

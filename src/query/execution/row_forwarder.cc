@@ -1,0 +1,65 @@
+#include "query/execution/row_forwarder.h"
+
+namespace epochgraph {
+namespace {
+
+// Optional deduplication stops once fewer than one in kMinDuplicateRatio rows has been a duplicate,
+// judged after kDeduplicationSample rows.
+constexpr std::uint32_t kDeduplicationSample = 512;
+constexpr std::uint32_t kMinDuplicateRatio = 16;
+// The coordinator drops the duplicates among the first rows of a reply at no higher cost.
+constexpr std::uint32_t kMinDeduplicatedRows = 32;
+
+}  // namespace
+
+void RowForwarder::forward_row(std::uint32_t operator_index, Destination destination) {
+  const std::string_view row = encoder_.encode_row(*stage_, operator_index, nullptr, frame_);
+  // The coordinator's exchange deduplicates the rows of all servers.
+  if (context_.partitions == nullptr ||
+      stage_->operators[operator_index].deduplication == Deduplication::kNone ||
+      !is_duplicate(operator_index, row)) {
+    host_.forward_row(destination, row);
+  }
+}
+
+void RowForwarder::forward_sink_row() {
+  const std::string_view row = encoder_.encode_sink_row(*stage_, frame_);
+  if (stage_->sink_deduplication == Deduplication::kNone ||
+      !is_duplicate(stage_->get_sink_index(), row)) {
+    host_.forward_row({Destination::kSink}, row);
+  }
+}
+
+void RowForwarder::defer_row(std::uint32_t operator_index, PartitionId partition,
+                             const OperatorCursor& cursor) {
+  host_.forward_row(Destination::make_partition(partition, true),
+                    encoder_.encode_row(*stage_, operator_index,
+                                        cursor.is_started() ? &cursor : nullptr, frame_));
+}
+
+inline RowForwarder::DeduplicationCounts& RowForwarder::find_or_add_counts(
+    std::uint32_t operator_index) {
+  for (DeduplicationCounts& counts : counts_) {
+    if (counts.operator_index == operator_index) return counts;
+  }
+  return counts_.emplace_back(DeduplicationCounts{operator_index});
+}
+
+bool RowForwarder::is_duplicate(std::uint32_t operator_index, std::string_view forwarded_row) {
+  DeduplicationCounts& counts = find_or_add_counts(operator_index);
+  if (!forwarded_row.empty() &&
+      ++counts.forwarded_count <= context_.settings.scale_threshold(kMinDeduplicatedRows))
+    return false;
+  if (counts.tested_count >= context_.settings.scale_threshold(kDeduplicationSample) &&
+      counts.duplicate_count < counts.tested_count / kMinDuplicateRatio) {
+    return false;
+  }
+  const std::string_view row =
+      !forwarded_row.empty() ? forwarded_row : encoder_.encode_key(*stage_, operator_index, frame_);
+  const bool is_new = seen_rows_.find_or_add(row).second;
+  ++counts.tested_count;
+  counts.duplicate_count += is_new ? 0 : 1;
+  return !is_new;
+}
+
+}  // namespace epochgraph
