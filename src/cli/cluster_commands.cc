@@ -122,7 +122,8 @@ void wait_until_ready(const LocalCluster& cluster, const NodeList& started_nodes
     const Status status = probe.check_readiness();
     for (const NodeConfig* node : started_nodes) cluster.check_started_node(*node);
     if (status) return;
-    if (find_error_field(status.get_error(), kRestoringErrorField)) {
+    if (find_error_field(status.get_error(), kRestoringErrorField) ||
+        find_error_field(status.get_error(), kLoadingErrorField)) {
       return fmt::print(stderr, "note: {}\n", status.get_error().message);
     }
     if (Clock::now() > deadline || status.get_error().code == ErrorCode::kUnauthenticated ||

@@ -3,6 +3,7 @@
 #include "gateway/deadline.h"
 #include "gateway/ingest/ingester.h"
 #include "gateway/ingest/stream_state_reader.h"
+#include "gateway/load/load_coordinator.h"
 #include "gateway/query/partition_exporter.h"
 #include "gateway/query/query_coordinator.h"
 #include "gateway/status/gateway_directory.h"
@@ -35,6 +36,7 @@ struct Gateway::Components {
   ViewWaiters waiters{context.loop, view};
   LeaderSubmitter submitter{context, view};
   Ingester ingester{context.loop, settings, view, waiters, submitter, metrics, context.memory};
+  LoadCoordinator loads{context, settings, view, waiters, submitter};
   StorageConnector connector{context, view};
   StatusCollector collector{context, view, [this](ServerId server) {
                               dispatcher.record_activity(server, context.loop.get_time());
@@ -340,6 +342,8 @@ CatalogPtr Gateway::get_catalog() const { return components_->view.get_configure
 EventLoop& Gateway::get_loop() const { return components_->context.loop; }
 
 const ClusterView& Gateway::get_view() const { return components_->view; }
+
+LoadCoordinator& Gateway::get_loads() { return components_->loads; }
 
 LeaderSubmitter& Gateway::get_submitter() { return components_->submitter; }
 

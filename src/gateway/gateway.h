@@ -31,6 +31,7 @@ namespace epochgraph {
 
 class ClusterView;
 class LeaderSubmitter;
+class LoadCoordinator;
 
 class Gateway {
  public:
@@ -80,6 +81,9 @@ class Gateway {
                       absl::AnyInvocable<void(Result<StreamStatePage>)> callback);
   // Sends `lease` to every storage server.
   void lease_epoch(const EpochLease& lease);
+
+  // The operations of a bulk load.
+  LoadCoordinator& get_loads();
 
   // Never fails: the summary then says what is unreachable.
   // It lists only streams whose names start with `stream_prefix`.

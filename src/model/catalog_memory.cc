@@ -34,6 +34,11 @@ std::uint64_t estimate_catalog_bytes(const Catalog& catalog) {
                              catalog.split_nodes.size() * kSplitNodeBytes;
   for (const EdgeTypeDefinition& type : catalog.schema.edge_types)
     byte_count += estimate_vector_bytes(type.endpoints);
+  if (catalog.load) {
+    constexpr std::uint64_t kBytesPerShare = 64;  // A node of the map.
+    byte_count += kBytesPerShare * catalog.load->finished_shares.size() +
+                  estimate_vector_bytes(catalog.load->state_hashes);
+  }
   return byte_count;
 }
 

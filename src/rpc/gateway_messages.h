@@ -28,6 +28,7 @@
 #include "base/time.h"
 #include "io/network.h"
 #include "model/catalog.h"
+#include "rpc/load_command.h"
 #include "rpc/log_messages.h"
 
 namespace epochgraph {
@@ -131,7 +132,7 @@ struct ConfirmTime {
 };
 // Append only.
 using Command = std::variant<ExtendSchema, UpdateMetadata, AdvancePositions, AddServer, DrainServer,
-                             RemoveServer, RebalanceReplicas, ConfirmTime>;
+                             RemoveServer, RebalanceReplicas, ConfirmTime, ChangeLoad>;
 
 struct SubmitCommand {
   static constexpr MessageType kType = 72;

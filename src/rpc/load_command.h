@@ -22,6 +22,13 @@ inline Error make_load_refusal(std::string_view cause) {
           {{kLoadRefusedErrorField, 1}}};
 }
 
+inline Status check_version_supports_loads(const Catalog& catalog) {
+  if (catalog.cluster_version >= kFourthClusterVersion) return {};
+  return make_load_refusal(
+      fmt::format("the cluster version is {}, but it needs {}; upgrade all nodes",
+                  catalog.cluster_version, kFourthClusterVersion));
+}
+
 struct BeginLoad {
   std::string stream;
   std::uint32_t share_count = 0;
@@ -44,10 +51,13 @@ struct CommitLoad {
   std::map<std::string, std::uint64_t> positions;  // Of streams other than the load's.
 };
 struct AbortLoad {};
+// Postpones the abort of an idle load, as every other change does.
+struct RenewLoad {};
 
 struct ChangeLoad {
   Epoch begin_epoch;  // Of the load. Unused by BeginLoad.
-  std::variant<BeginLoad, FinishLoadShare, AnnounceLoadRun, CommitLoad, AbortLoad> change;
+  std::variant<BeginLoad, FinishLoadShare, AnnounceLoadRun, CommitLoad, AbortLoad, RenewLoad>
+      change;
 };
 
 }  // namespace epochgraph

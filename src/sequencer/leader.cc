@@ -245,6 +245,7 @@ void Leader::update_limits(MonotonicTime now) {
 
 void Leader::admit_batches(MonotonicTime now) {
   batches_.check_batches();
+  if (is_loading()) return;
   while (batches_.has_admissible_batch() && !is_epoch_full()) {
     if (get_end_offset() >= limits_.any_batch.end_offset) {
       last_throttle_.emplace(limits_.any_batch, now);

@@ -16,6 +16,7 @@
 #include "sequencer/catalog_tuner.h"
 #include "sequencer/feed/digest_comparer.h"
 #include "sequencer/indexes/index_backfill.h"
+#include "sequencer/load_changes.h"
 #include "sequencer/log/epoch_pacer.h"
 #include "sequencer/membership/identity_records.h"
 #include "sequencer/membership/peer_exchange.h"
@@ -132,6 +133,8 @@ class Leader : private LeaderDependencies {
   Status execute_command(const RemoveServer& command);
   Status execute_command(const RebalanceReplicas& command);
   Status execute_command(const ConfirmTime& command);
+  // Requires that `command` has passed its checks.
+  void admit_positions(const AdvancePositions& command);
   Status change_topology(absl::FunctionRef<Status(Topology&)> change);
   bool is_member_caught_up(ServerId member) const;
   void update_follower_windows(MonotonicTime now);
@@ -149,6 +152,14 @@ class Leader : private LeaderDependencies {
   // Fails if `records` would end a split, and the catalog of that change does not fit.
   Status check_split_deletes(std::string_view records) const;
 
+  // leader_loads.cc
+  // See is_load_epoch.
+  bool is_loading() const;
+  Status execute_command(const ChangeLoad& command);
+  Status admit_load_positions(const format::StoredLoad& load, const CommitLoad& commit);
+  void record_load_activity();
+  void abort_idle_load();
+
   const raft::Term term_;
   const raft::LogIndex first_index_;
   PendingMetadata metadata_;
@@ -159,6 +170,7 @@ class Leader : private LeaderDependencies {
   CatalogTuner tuner_;
   IndexBackfill backfill_{context};
   BatchCostEstimator page_cost_estimator_;
+  AnnouncedRuns announced_runs_;
   DigestComparer digests_;
   VersionPoll version_poll_;
   std::optional<MonotonicTime> rebalance_start_time_;

@@ -71,6 +71,8 @@ Status Leader::execute_command(const ExtendSchema& command) {
                       describe_limit(limits_.growth));
   }
   if (*catalog == get_open_catalog()) return {};
+  if (is_loading())
+    return make_error(ErrorCode::kUnavailable, "the schema cannot change during a bulk load");
   RETURN_IF_ERROR(check_catalog_memory(*catalog));
   RETURN_IF_ERROR(check_replica_schema_memory(*catalog));
   open_.catalog = *std::move(catalog);
@@ -172,8 +174,8 @@ Status Leader::check_split_deletes(std::string_view records) const {
 Status Leader::execute_command(const UpdateMetadata& command) {
   RETURN_IF_ERROR(check_metadata_size(command.updates, history.get_state(), settings));
   RETURN_IF_ERROR(metadata_.check_condition(command.condition));
-  RETURN_IF_ERROR(WritePreconditions(batches_, metadata_)
-                      .check_metadata_update(command, get_open_catalog().schema));
+  RETURN_IF_ERROR(
+      WritePreconditions(batches_, metadata_).check_metadata_update(command, get_open_catalog()));
   metadata_.admit_updates(command.updates);
   for (const MetadataUpdate& update : command.updates) {
     open_.byte_count += update.key.size() + (update.value ? update.value->size() : 0);
@@ -201,6 +203,14 @@ Status Leader::execute_command(const AdvancePositions& command) {
   }
   RETURN_IF_ERROR(
       WritePreconditions(batches_, metadata_).check_position_advance(command, get_open_epoch()));
+  // The catalog has recorded the number of the open epoch.
+  if (command.epoch > get_open_epoch() && is_loading() && get_open_catalog().load->is_committed())
+    return make_error(ErrorCode::kUnavailable, "a bulk load is being committed");
+  admit_positions(command);
+  return {};
+}
+
+void Leader::admit_positions(const AdvancePositions& command) {
   open_.min_epoch = std::max(open_.min_epoch, command.epoch);
   for (const auto& [stream, position, state] : command.streams) {
     if (!batches_.admit_jump(stream, position)) continue;
@@ -216,7 +226,6 @@ Status Leader::execute_command(const AdvancePositions& command) {
              is_readable ? state
                          : decode_from_string<StreamState>(state)->encode_for_version(version)});
   }
-  return {};
 }
 
 Status Leader::execute_command(const AddServer& command) {
@@ -299,6 +308,7 @@ void Leader::undo_splits_of_deleted_nodes() {
 
 void Leader::plan_changes(MonotonicTime now) {
   undo_splits_of_deleted_nodes();
+  abort_idle_load();
   // The statistics and the progress table describe the committed catalog.
   if (now < next_planning_time_ || open_.catalog ||
       catalog_->version != history.get_catalog().version) {
@@ -326,6 +336,7 @@ void Leader::plan_changes(MonotonicTime now) {
     open_.catalog->cluster_version = version;
     return;
   }
+  if (is_loading()) return;
   const bool defers_new_moves = !check_spare_catalog_memory();
   if (!catalog_->topology.is_rebalancing) rebalance_start_time_.reset();
   if (catalog_->topology.is_rebalancing && !rebalance_start_time_) rebalance_start_time_ = now;

@@ -95,7 +95,8 @@ class Replica {
   void set_copy_source(std::optional<ServerId> source) { copy_source_ = source; }
   // Called after each graph hash of a sample.
   void record_hashed_sample();
-  // A dropped replica is no longer in the ReplicaSet. It stays readable through its pins.
+  // A dropped replica gets no further epoch or checkpoint. It has left the ReplicaSet, unless a
+  // bulk load is about to replace it. It stays readable through its pins.
   bool is_dropped() const { return is_dropped_; }
   void mark_dropped() { is_dropped_ = true; }
 

@@ -45,8 +45,7 @@ void ReplicaManager::reconcile_replicas() {
     const bool is_obsolete =
         (replica->is_serving() && replica_set.get_horizon() >= removal_epoch) ||
         stalled_partitions_.contains(partition);
-    if (is_obsolete && !copiers_.contains(partition) && !queued_copies_.contains(partition))
-      removed.push_back(partition);
+    if (is_obsolete && !is_being_replaced(partition)) removed.push_back(partition);
   }
   // A failed copy has dropped the replica from memory, but has kept its checkpoint.
   for (const PartitionId partition : stalled_partitions_) {
@@ -59,7 +58,7 @@ void ReplicaManager::reconcile_replicas() {
 
   std::vector<ReplicaPtr> unfollowed;
   for (const PartitionId partition : dependencies_.hosting.get_hosted_partitions()) {
-    if (copiers_.contains(partition) || queued_copies_.contains(partition)) continue;
+    if (is_being_replaced(partition)) continue;
     if (replica_set.find_replica(partition) == nullptr) {
       unfollowed.push_back(
           replica_set.insert_empty_replica(partition, dependencies_.wal.get_end_position()));
@@ -73,6 +72,11 @@ void ReplicaManager::reconcile_replicas() {
   follow_finished_copies();
   follower_.regroup_subscriptions();
   store_copy_sources();
+}
+
+bool ReplicaManager::is_being_replaced(PartitionId partition) const {
+  return copiers_.contains(partition) || queued_copies_.contains(partition) ||
+         loading_partitions_.contains(partition);
 }
 
 void ReplicaManager::store_copy_sources() {
@@ -160,20 +164,14 @@ void ReplicaManager::finish_copy(PartitionId partition, std::unique_ptr<Partitio
   const std::optional<ServerId> source = copiers_.at(partition)->get_peer();
   copiers_.erase(partition);
   if (!copy) {
-    spdlog::warn("partition {} is behind the start of the log, and no peer can send it; retrying",
+    spdlog::warn("the log cannot update partition {}, and no peer can send it; retrying",
                  partition);
     stalled_partitions_.insert(partition);
     follower_.stop_buffering(partition);
     return;
   }
-  dependencies_.events.handle_catalog(copy->get_latest_snapshot().get_catalog());
-  const auto replica = std::make_shared<Replica>(
-      std::move(copy), RetainedEpoch{position, dependencies_.wal.get_end_position()});
+  const ReplicaPtr replica = insert_partition(std::move(copy), position);
   replica->set_copy_source(source);
-  replica->set_checkpoint_file_bytes(read_checkpoint_size(
-      dependencies_.context.file_system, dependencies_.context.get_checkpoint_directory(),
-      {partition, position}));
-  dependencies_.replica_set.insert_replica(replica);
   copied_partitions_.insert(partition);
   replicated_bytes_ = dependencies_.replica_set.get_replicated_statistics().max_copy_bytes;
   StorageContext& context = dependencies_.context;
@@ -184,10 +182,42 @@ void ReplicaManager::finish_copy(PartitionId partition, std::unique_ptr<Partitio
   follow_finished_copies();
 }
 
+void ReplicaManager::install_load(Replica& replica, const LoadCommitEpoch& commit,
+                                  LoadService& loads) {
+  const PartitionId partition = replica.get_id();
+  if (replica.is_dropped() || is_being_replaced(partition)) return;
+  // It stays in the set, which keeps its WAL: after a restart, it must reach the commit epoch
+  // again.
+  replica.mark_dropped();
+  loading_partitions_.insert(partition);
+  loads.install_partition(
+      partition, commit,
+      [this, partition, position = commit.position](std::unique_ptr<Partition> graph) {
+        loading_partitions_.erase(partition);
+        dependencies_.replica_set.drop_replica(partition);
+        if (graph == nullptr) return request_copy(partition, position.epoch);
+        follower_.follow_replicas({insert_partition(std::move(graph), position)});
+      });
+  dependencies_.events.handle_progress();
+}
+
+ReplicaPtr ReplicaManager::insert_partition(std::unique_ptr<Partition> graph,
+                                            EpochPosition position) {
+  dependencies_.events.handle_catalog(graph->get_latest_snapshot().get_catalog());
+  auto replica = std::make_shared<Replica>(
+      std::move(graph), RetainedEpoch{position, dependencies_.wal.get_end_position()});
+  replica->set_checkpoint_file_bytes(read_checkpoint_size(
+      dependencies_.context.file_system, dependencies_.context.get_checkpoint_directory(),
+      {replica->get_id(), position}));
+  dependencies_.replica_set.insert_replica(replica);
+  return replica;
+}
+
 void ReplicaManager::append_progress(ProgressReport& report, std::vector<ServerId>& members) const {
   follower_.append_progress(report, members);
   for (ReplicaProgress& replica : report.replicas) {
-    if (std::ranges::count(finished_copies_, replica.partition, &Replica::get_id) > 0)
+    if (std::ranges::count(finished_copies_, replica.partition, &Replica::get_id) > 0 ||
+        loading_partitions_.contains(replica.partition))
       replica.is_progressing = true;
     const auto copier = copiers_.find(replica.partition);
     if (copier == copiers_.end()) continue;

@@ -10,6 +10,7 @@
 #include <set>
 #include <vector>
 
+#include "storage/load/load_service.h"
 #include "storage/log/log_follower.h"
 #include "storage/recovery/copy_source_file.h"
 #include "storage/recovery/replica_copier.h"
@@ -23,6 +24,9 @@ class ReplicaManager {
 
   // Called after a topology change, and periodically. Not from a StorageEvents handler.
   void reconcile_replicas();
+  // Replaces the empty `replica` by the graph that `loads` builds, or else by a peer's copy. Not
+  // from a StorageEvents handler.
+  void install_load(Replica& replica, const LoadCommitEpoch& commit, LoadService& loads);
   LogFollower& get_follower() { return follower_; }
   // See ProgressReporter::SubscriptionSource.
   void append_progress(ProgressReport& report, std::vector<ServerId>& members) const;
@@ -31,6 +35,7 @@ class ReplicaManager {
   void handle_refusal(const TransferRefusal& refusal);
 
  private:
+  bool is_being_replaced(PartitionId partition) const;
   void request_copy(PartitionId partition, Epoch min_epoch);
   // Each copy has its own replicated indexes until it has caught up, so the memory limits their
   // number.
@@ -40,6 +45,8 @@ class ReplicaManager {
   // Copies that finish within a few seconds share one subscription.
   void follow_finished_copies();
   void finish_copy(PartitionId partition, std::unique_ptr<Partition> copy, EpochPosition position);
+  // `graph` has a durable checkpoint at `position`.
+  ReplicaPtr insert_partition(std::unique_ptr<Partition> graph, EpochPosition position);
   void remove_replica(PartitionId partition);
   void store_copy_sources();
 
@@ -52,6 +59,7 @@ class ReplicaManager {
   MonotonicTime first_finish_time_;
   // Of one copy of the replicated indexes; absent until a copy has finished.
   std::optional<std::uint64_t> replicated_bytes_;
+  std::set<PartitionId> loading_partitions_;  // Those that install_load is replacing.
   // Partitions in no subscription, after a failed copy. reconcile_replicas starts them over.
   std::set<PartitionId> stalled_partitions_;
   // Partitions that were copied and have not caught up since.

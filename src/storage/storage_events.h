@@ -13,6 +13,8 @@ class StorageEvents {
 
   // A committed catalog, which may be older than one seen before.
   virtual void handle_catalog(const CatalogPtr& catalog) = 0;
+  // `replica` has reached the epoch that commits a bulk load, and can apply no further epoch.
+  virtual void handle_load_commit(const ReplicaPtr& replica, const DeliveredEpoch& epoch) = 0;
   // `replica` has applied an epoch whose digest the sequencers compare.
   virtual void handle_digest_epoch(Replica& replica) = 0;
   // Applied or durable epochs have advanced, or the set of subscriptions has changed.

@@ -66,6 +66,7 @@ class StorageServer::Components final : private StorageEvents {
     register_read_handlers();
     register_log_handlers();
     register_transfer_handlers();
+    loads_.register_handlers();
     reporter_.report_changes();
     periodic_timer_.start_if_idle(kPeriodicInterval);
     return {};
@@ -161,6 +162,7 @@ class StorageServer::Components final : private StorageEvents {
       manager_->get_follower().handle_wal_sync();
       handle_progress();
     });
+    loads_.start_service();
     checkpointer_.emplace(context_, replica_set_, *wal_);
     manager_.emplace(SubscriptionDependencies{context_, hosting_, replica_set_, *wal_, *this});
     manager_->reconcile_replicas();
@@ -194,6 +196,7 @@ class StorageServer::Components final : private StorageEvents {
     if (!manager_) return;
     discovery_.send_request_if_silent();
     manager_->reconcile_replicas();
+    loads_.reconcile_load();
     checkpointer_->check_wal_size();
     // Without a replica, no checkpoint would ever release the WAL.
     if (replica_set_.get_replicas().empty() && hosting_.get_hosted_partitions().empty())
@@ -220,10 +223,19 @@ class StorageServer::Components final : private StorageEvents {
   }
 
   void handle_catalog(const CatalogPtr& catalog) override {
+    loads_.handle_catalog(catalog);
     if (!hosting_.adopt_catalog(*catalog)) return;
     get_shared_replicas().publish_hosted_partitions(hosting_.get_hosted_partitions());
     context_.loop.defer_task([this] {
       if (manager_) manager_->reconcile_replicas();
+    });
+  }
+
+  void handle_load_commit(const ReplicaPtr& replica, const DeliveredEpoch& epoch) override {
+    LoadCommitEpoch commit{epoch.position, epoch.timestamp,
+                           std::make_shared<const Catalog>(*epoch.catalog)};
+    context_.loop.defer_task([this, replica, commit = std::move(commit)] {
+      manager_->install_load(*replica, commit, loads_);
     });
   }
 
@@ -250,6 +262,7 @@ class StorageServer::Components final : private StorageEvents {
   std::optional<StorageReader> reader_;  // For the reads that arrive on the main loop.
   EpochLeases leases_;
   TransferSource transfer_source_;
+  LoadService loads_{context_, replica_set_};
   DiskRecovery recovery_;
   // Present once recovery_ has finished.
   std::optional<WalAppender> wal_;

@@ -24,6 +24,9 @@ struct ErasureSettings {
     return std::clamp<Duration>(remaining_time / 2, 250ms, get_interval());
   }
 
+  // No checkpoint replaces the run files of a bulk load that makes no progress, so it is given up.
+  Duration get_load_idle_timeout() const { return erasure_delay_ms / 2 * 1ms; }
+
   void visit_settings(SettingVisitor& visitor) {
     visitor.visit("erasure_delay_ms", erasure_delay_ms,
                   "Deleted, overwritten and expired data leaves the files of running nodes within "

@@ -16,7 +16,7 @@ CONNECTION_ERRORS = (OSError, http.client.HTTPException)
 class Reply:
     status: int
     headers: http.client.HTTPMessage
-    body: Any  # Parsed if it is JSON, otherwise text.
+    body: Any  # Parsed if it is JSON, bytes if it is binary, otherwise text.
 
     @property
     def error_code(self) -> Optional[str]:
@@ -81,12 +81,14 @@ class Client:
         try:
             self.connection.request(method, path, body, {**self.default_headers, **(headers or {})})
             response = self.connection.getresponse()
-            text = response.read().decode()
+            data = response.read()
         except CONNECTION_ERRORS:
             self.connection.close()
             raise
-        is_json = "json" in response.headers.get("Content-Type", "")
-        return Reply(response.status, response.headers, json.loads(text) if is_json else text)
+        content_type = response.headers.get("Content-Type", "")
+        if content_type != "application/octet-stream":
+            data = json.loads(data.decode()) if "json" in content_type else data.decode()
+        return Reply(response.status, response.headers, data)
 
     def put_schema(self, schema: dict) -> int:
         return self.send_request("PUT", "/v1/schema", schema).get_success_body()["epoch"]

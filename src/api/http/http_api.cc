@@ -4,6 +4,7 @@
 #include <absl/strings/match.h>
 
 #include "api/http/clock_routes.h"
+#include "api/http/load_routes.h"
 #include "api/http/origin_check.h"
 #include "api/http/route_forwarding.h"
 #include "gateway/query/session.h"
@@ -103,6 +104,7 @@ HttpApi::HttpApi(Gateway& gateway, const AccessControl& access_control)
   add_status_routes(router_, gateway);
   add_node_routes(router_, gateway);
   add_backup_routes(router_, gateway);
+  add_load_routes(router_, gateway);
   add_console_routes(router_);
 }
 

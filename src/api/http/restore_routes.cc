@@ -83,6 +83,10 @@ Status check_cluster_is_empty(const EpochTimeline& timeline, const RestoreReques
     return refuse(fmt::format("its stream {} is at position {}", quote_text(stream),
                               timeline.get_position(stream, timeline.get_newest_epoch())));
   }
+  if (const auto& load = timeline.get_newest_catalog()->load;
+      load && load->stream != request.record.stream) {
+    return refuse(fmt::format("it has the bulk load {}", quote_text(load->stream)));
+  }
   if (!timeline.get_metadata().find_entries(kSourceLeasePrefix).empty()) {
     return refuse("it has a Kafka source");
   }
@@ -102,7 +106,7 @@ Status check_restore_is_recorded(const EpochTimeline& timeline, std::string_view
 
 Status send_status(RestoreCall& call) {
   RestoreStatus status{call.timeline.get_newest_epoch(), find_restore_record(call.timeline)};
-  status.is_complete = status.record && find_first_readable_epoch(call.timeline);
+  status.is_complete = status.record && check_no_restore_is_running(call.timeline);
   call.responder.send_response(make_binary_response(encode_to_string(status)));
   return {};
 }
@@ -167,6 +171,10 @@ Status cancel_restore(RestoreCall& call) {
   if (!call.timeline.get_streams().empty()) {
     return make_error(kInvalid, "a restore cannot be cancelled once the cluster has data");
   }
+  if (const auto& load = call.timeline.get_newest_catalog()->load;
+      load && is_restore_stream(load->stream)) {
+    return make_error(kInvalid, "a restore cannot be cancelled before its bulk load is aborted");
+  }
   UpdateMetadata command;
   if (call.body.empty()) {
     for (const auto& [key, value] :
@@ -194,7 +202,7 @@ Status load_records(RestoreCall& call) {
   const Result<RestoreBatch> batch = decode_binary_body<RestoreBatch>(call.body);
   RETURN_IF_ERROR(batch);
   RETURN_IF_ERROR(check_restore_is_recorded(call.timeline, batch->stream));
-  if (find_first_readable_epoch(call.timeline)) {
+  if (check_no_restore_is_running(call.timeline)) {
     return make_error(kInvalid, "the restore is already complete");
   }
   std::uint64_t seq = batch->first_seq;
@@ -225,7 +233,7 @@ Status load_records(RestoreCall& call) {
 Status advance_positions(RestoreCall& call) {
   Result<AdvancePositions> command = decode_binary_body<AdvancePositions>(call.body);
   RETURN_IF_ERROR(command);
-  if (find_first_readable_epoch(call.timeline)) {
+  if (check_no_restore_is_running(call.timeline)) {
     return make_error(kInvalid, "positions can be advanced only during a restore");
   }
   call.submit_command(*std::move(command));
@@ -236,7 +244,7 @@ Status load_source_metadata(RestoreCall& call) {
   Result<RestoreSourceMetadata> page = decode_binary_body<RestoreSourceMetadata>(call.body);
   RETURN_IF_ERROR(page);
   RETURN_IF_ERROR(check_restore_is_recorded(call.timeline, page->stream));
-  if (find_first_readable_epoch(call.timeline)) {
+  if (check_no_restore_is_running(call.timeline)) {
     return make_error(kInvalid, "the restore is already complete");
   }
   std::erase_if(page->metadata,
@@ -273,7 +281,7 @@ Status complete_restore(RestoreCall& call) {
   AdvancePositions command{
       .streams = {{completion->stream}, {std::string(kRestoreCompletionStream), 1}}};
   // A repeated request must not halt a source that has been resumed since.
-  if (find_first_readable_epoch(call.timeline)) {
+  if (check_no_restore_is_running(call.timeline)) {
     call.submit_command(std::move(command));
     return {};
   }

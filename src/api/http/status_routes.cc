@@ -1,7 +1,9 @@
 // GET /v1/status, /readyz and /metrics.
+#include "api/http/load_routes.h"
 #include "api/http/prometheus_text.h"
 #include "api/http/routes.h"
 #include "base/json_writer.h"
+#include "gateway/load/load_coordinator.h"
 
 namespace epochgraph {
 namespace {
@@ -66,7 +68,7 @@ void write_element(JsonWriter& writer, const NodeSummary& node) {
   writer.end_object();
 }
 
-std::string format_summary(const ClusterSummary& summary) {
+std::string format_summary(const ClusterSummary& summary, const LoadStatus& load) {
   std::string body;
   JsonWriter writer(body);
   writer.begin_object().write_key("healthy").write_bool(summary.problems.empty());
@@ -82,6 +84,7 @@ std::string format_summary(const ClusterSummary& summary) {
                              : writer.write_null();
   write_text_or_null(writer, "throttle_reason", summary.throttle_reason);
   writer.write_key("cluster_version").write_unsigned(summary.cluster_version);
+  write_load_status(writer.write_key("load"), load);
   write_list(writer, "sequencers", summary.sequencers);
   write_list(writer, "partitions", summary.partitions);
   writer.write_key("stream_count").write_unsigned(summary.stream_count);
@@ -96,13 +99,20 @@ void handle_get_status(Gateway& gateway, RouteCall& call, HttpResponder responde
       UrlParameters::parse_request(call.request, {"stream_prefix"});
   if (!parameters) return responder.send_error(parameters.get_error());
   gateway.fetch_status(
-      [responder = std::move(responder), is_admin = call.is_admin](ClusterSummary summary) mutable {
+      [&gateway, responder = std::move(responder),
+       is_admin = call.is_admin](ClusterSummary summary) mutable {
         // After its time and code, an error may quote the values of a refused event.
         for (StreamSummary& stream : summary.streams) {
           if (!is_admin)
             stream.last_error = stream.last_error.substr(0, stream.last_error.find(": "));
         }
-        responder.send_json(format_summary(summary));
+        gateway.get_loads().fetch_known_status(
+            [summary = std::move(summary),
+             responder = std::move(responder)](const Result<LoadStatus>& load) mutable {
+              summary.problems.insert(summary.problems.end(), load->problems.begin(),
+                                      load->problems.end());
+              responder.send_json(format_summary(summary, *load));
+            });
       },
       std::string(parameters->get_text("stream_prefix", "")));
 }

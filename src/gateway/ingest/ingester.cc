@@ -1,11 +1,10 @@
 #include "gateway/ingest/ingester.h"
 
-#include <simdjson.h>
-
 #include <algorithm>
 #include <new>
 
 #include "gateway/deadline.h"
+#include "gateway/ingest/stream_name.h"
 #include "gateway/view/restore_state.h"
 #include "model/event_parser.h"
 #include "model/record_summary.h"
@@ -39,17 +38,6 @@ Status check_body_memory(std::size_t body_bytes, const MemoryMonitor& memory) {
         limit.available_bytes >> 10, get_resource_name(limit.kind), required_bytes >> 10);
     error.fields.push_back({"charged_bytes", static_cast<std::int64_t>(required_bytes)});
     return error;
-  }
-  return {};
-}
-
-Status validate_stream_name(std::string_view name) {
-  const auto is_control = [](unsigned char byte) { return byte < 0x20 || byte == 0x7f; };
-  if (name.empty() || name.size() > kMaxStreamNameBytes || std::ranges::any_of(name, is_control) ||
-      !simdjson::validate_utf8(name)) {
-    return make_error(ErrorCode::kInvalidRequest,
-                      "a stream name must be 1 to {} bytes of UTF-8 without control characters",
-                      kMaxStreamNameBytes);
   }
   return {};
 }

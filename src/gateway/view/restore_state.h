@@ -1,5 +1,5 @@
-// What a gateway knows of a restore into its cluster, and the requests that it rules out.
-// The view may be old, so only the leader's checks decide whether a write is accepted.
+// What a gateway knows of a restore or a bulk load into its cluster, and the requests that it rules
+// out. The view may be old, so only the leader's checks decide whether a write is accepted.
 #pragma once
 
 #include <optional>
@@ -12,18 +12,25 @@
 
 namespace epochgraph {
 
+// An error with this field is caused by an incomplete bulk load.
+inline constexpr const char* kLoadingErrorField = "loading_since_epoch";
+
 // Holds while the record stays as it is at the newest epoch of `timeline`.
 MetadataCondition make_restore_condition(const EpochTimeline& timeline);
 std::optional<RestoreRecord> find_restore_record(const EpochTimeline& timeline);
 
-// No earlier epoch may be read. It is 0 without a restore, and absent while one is incomplete.
+// No earlier epoch may be read. It is absent while a restore or a bulk load is incomplete.
 std::optional<Epoch> find_first_readable_epoch(const EpochTimeline& timeline);
 
 // Fails with kUnavailable while a restore is running or interrupted.
+Status check_no_restore_is_running(const EpochTimeline& timeline);
+// Also fails while a bulk load is.
 Status check_restore_is_complete(const EpochTimeline& timeline);
 // Also fails with kSnapshotExpired if `options` require an epoch that a restore has lost.
 Status check_restore_allows_query(const EpochTimeline& timeline, const QueryOptions& options);
-// For producers. Also fails with kInvalidRequest if `stream` has the prefix that restores use.
+// Fails with kInvalidRequest if `stream` has the prefix that restores use.
+Status check_stream_is_unreserved(std::string_view stream);
+// For producers: check_stream_is_unreserved and check_restore_is_complete.
 Status check_restore_allows_ingestion(const EpochTimeline& timeline, std::string_view stream);
 
 }  // namespace epochgraph

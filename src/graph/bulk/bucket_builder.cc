@@ -33,7 +33,8 @@ BucketBuilder::BucketBuilder(Store& target, std::mutex& target_mutex)
 
 void BucketBuilder::merge_store() { merge_scratch_store(scratch_, target_); }
 
-void BucketBuilder::build_bucket(std::span<const BucketSegment> segments) {
+void BucketBuilder::build_bucket(std::span<const BucketSegment> segments,
+                                 const CheckpointLoader::Options& options) {
   std::optional<NodeKey> last_node;
   for (const RowGroup& group : bucket_.sort_rows(segments, *scratch_->catalog)) {
     // The upserts of a node precede its lists.
@@ -48,7 +49,7 @@ void BucketBuilder::build_bucket(std::span<const BucketSegment> segments) {
   }
   loader_.end_node();
   const std::scoped_lock lock(target_mutex_);
-  loader_.insert_nodes(target_, {});
+  loader_.insert_nodes(target_, options);
 }
 
 void BucketBuilder::add_node(const RowGroup& group, std::span<const PropertyUpdate> properties) {

@@ -15,7 +15,8 @@ class BucketBuilder {
   // `target_mutex` guards `target` while buckets are built. Both outlive the builder.
   BucketBuilder(Store& target, std::mutex& target_mutex);
 
-  void build_bucket(std::span<const BucketSegment> segments);
+  void build_bucket(std::span<const BucketSegment> segments,
+                    const CheckpointLoader::Options& options);
   // Moves the memory to the target, after the last bucket of all threads.
   void merge_store();
 

@@ -74,12 +74,13 @@ void load_replicated_values(const BuildInput& input, ReplicatedStore& store) {
   });
 }
 
-void load_nodes(const BucketSource& source, Store& store) {
+void load_nodes(const BucketSource& source, const CheckpointLoader::Options& options,
+                Store& store) {
   std::mutex store_mutex;
   std::deque<BucketBuilder> builders;
   while (builders.size() < source.get_thread_count()) builders.emplace_back(store, store_mutex);
   source.visit_buckets([&](std::size_t thread_index, std::span<const BucketSegment> segments) {
-    builders[thread_index].build_bucket(segments);
+    builders[thread_index].build_bucket(segments, options);
   });
   for (BucketBuilder& builder : builders) builder.merge_store();
 }
@@ -102,7 +103,7 @@ class BulkBuilder {
     GRAPH_CHECK(store.replicated.get_store() == replicated,
                 "the replicated store does not retain epoch {}", input.epoch);
     const BucketSource source(input);
-    load_nodes(source, store);
+    load_nodes(source, {.may_extend_indexes = input.may_extend_indexes}, store);
     finish_loaded_store(store);
     const std::uint64_t state_hash =
         compute_graph_hash(partition->get_latest_snapshot(), source.get_thread_count());

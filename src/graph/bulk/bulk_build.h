@@ -58,6 +58,8 @@ struct BuildInput {
   std::function<Result<LoadedBucket>(std::size_t bucket)> read_bucket;
   // Each thread leaves a region and some slabs partly used, so a small partition gets few threads.
   std::uint64_t min_rows_per_thread = 1 << 20;
+  // See CheckpointLoader::Options. Maintenance builds the indexes that this leaves out.
+  std::function<bool(std::uint64_t)> may_extend_indexes;
 };
 
 struct BuiltPartition {

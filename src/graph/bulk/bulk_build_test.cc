@@ -130,6 +130,28 @@ TEST(BulkBuildTest, BuildsHubsWithMoreStringsThanDictionaryCodes) {
   }
 }
 
+TEST(BulkBuildTest, LeavesIndexesToMaintenanceWhenMemoryIsShort) {
+  std::string records;
+  for (std::int64_t id = 0; id < 5000; ++id) {
+    append_record({.operation = Operation::kUpsertNode,
+                   .node = {LabelId(), Scalar::make_int(id)},
+                   .properties = {{PropertyId(), Scalar::make_int(id)}}},
+                  records);
+  }
+  const PartitionPair pair(
+      make_catalog(R"({"nodes": {"N": {"id": "int", "props": {"p": "int"}, "index": ["p"]}}})", 1),
+      {records}, 1, 3);
+  BuildInput input = make_input(pair.catalog, 1, 3, pair.parts);
+  int call_count = 0;
+  input.may_extend_indexes = [&](std::uint64_t) { return ++call_count < 10; };
+  const BuiltPartition built = *build_partition(kPartition, input, pair.replicated);
+  EXPECT_EQ(built.state_hash, pair.built.state_hash);
+  const std::uint64_t index_bytes = built.partition->get_statistics().index_bytes;
+  EXPECT_LT(index_bytes, pair.built.partition->get_statistics().index_bytes);
+  finish_maintenance(*built.partition);
+  EXPECT_GT(built.partition->get_statistics().index_bytes, index_bytes);
+}
+
 TEST(BulkBuildTest, PacksRegularRowsIntoFewBytes) {
   constexpr std::int64_t kEdgeCount = 4000;
   const std::string records = make_hub_records(1 << 30, kEdgeCount, false, 16);

@@ -20,6 +20,18 @@ Error make_inactive_restore_error(std::string_view stream) {
                     quote_text(stream));
 }
 
+Status check_load_allows_update(const format::StoredLoad& load, const MetadataUpdate& update) {
+  const bool is_restore = is_restore_stream(load.stream);
+  if (update.key == kRestoreRecordKey && !update.value && is_restore)
+    return make_error(kInvalid, "a restore cannot be cancelled before its bulk load is aborted");
+  if (!update.value) return {};
+  if (update.key == kRestoreRecordKey && decode_restore_record(*update.value).stream != load.stream)
+    return make_nonempty_cluster_error("it has the bulk load " + quote_text(load.stream));
+  if (update.key.starts_with(kSourceLeasePrefix) && !is_restore && !load.is_committed())
+    return make_error(ErrorCode::kUnavailable, "a source cannot be created during a bulk load");
+  return {};
+}
+
 }  // namespace
 
 std::optional<RestoreRecord> WritePreconditions::find_incomplete_restore() const {
@@ -82,7 +94,11 @@ Status WritePreconditions::check_schema_change(const Schema& current,
 }
 
 Status WritePreconditions::check_metadata_update(const UpdateMetadata& command,
-                                                 const Schema& schema) const {
+                                                 const Catalog& catalog) const {
+  const Schema& schema = catalog.schema;
+  for (const MetadataUpdate& update : command.updates) {
+    if (catalog.load) RETURN_IF_ERROR(check_load_allows_update(*catalog.load, update));
+  }
   const auto record_update =
       std::ranges::find(command.updates, kRestoreRecordKey, &MetadataUpdate::key);
   if (record_update != command.updates.end()) {
@@ -154,6 +170,34 @@ Status WritePreconditions::check_source_streams(std::string_view source,
   return make_error(
       kInvalid, "the saved offsets of source {} belong to topic {}; use another name for topic {}",
       quote_text(source), quote_text(previous_topic), quote_text(topic));
+}
+
+Status WritePreconditions::check_load_start(const std::string& load_stream) const {
+  RETURN_IF_ERROR(check_loaded_stream(load_stream));
+  if (streams_.find_stream("", [](const std::string&) { return true; }))
+    return make_load_refusal("the cluster is not empty");
+  if (metadata_.find_key_with_prefix(kSourceLeasePrefix))
+    return make_load_refusal("the cluster has a Kafka source");
+  return {};
+}
+
+Status WritePreconditions::check_load_commit(const std::string& load_stream,
+                                             const AdvancePositions& positions) const {
+  if (is_restore_stream(load_stream)) return check_position_advance(positions, Epoch());
+  for (const SavedStream& saved : positions.streams)
+    RETURN_IF_ERROR(check_loaded_stream(saved.stream));
+  return {};
+}
+
+Status WritePreconditions::check_loaded_stream(const std::string& stream) const {
+  // A source that is created later would take the position for its offset, and skip messages.
+  if (parse_source_stream(stream)) {
+    return make_error(kInvalid,
+                      "a bulk load cannot set the position of stream {}: names of the form "
+                      "SOURCE/PARTITION are reserved for Kafka sources",
+                      quote_text(stream));
+  }
+  return check_batch(stream, StreamKind::kSequence);
 }
 
 Status WritePreconditions::check_position_advance(const AdvancePositions& command,

@@ -63,6 +63,14 @@ Status EpochClock::check_edge_lifetimes(const Schema& schema) const {
   return {};
 }
 
+Status EpochClock::check_load_time(const Schema& schema) const {
+  if (lead_ms_ <= kMaxHealthySkewMs) return {};
+  for (const auto& type : schema.edge_types) {
+    if (type.ttl) return make_early_expiry_error(lead_ms_, type);
+  }
+  return {};
+}
+
 Status EpochClock::check_edge_times(std::string_view records, const Schema& schema) const {
   if (lead_ms_ <= kMaxHealthySkewMs) return {};
   Record record;

@@ -23,6 +23,7 @@ class EpochClock {
  public:
   // `timestamp` is that of the log's last entry, or 0 in a new cluster.
   void set_timestamp(TimestampMs timestamp) { timestamp_ = timestamp; }
+  TimestampMs get_timestamp() const { return timestamp_; }
 
   // Returns the next epoch's timestamp, which is at least `min_timestamp`.
   TimestampMs advance_timestamp(const GroupTime& group, TimestampMs min_timestamp,
@@ -40,6 +41,9 @@ class EpochClock {
   // Fails if epoch time is ahead of the clocks, and `records` has an edge that was timed by the
   // clocks and would expire early. Applies from the first epoch after the clocks were corrected.
   Status check_edge_times(std::string_view records, const Schema& schema) const;
+  // For a step of a bulk load, whose edges the leader does not see. Fails if epoch time is ahead of
+  // the clocks, and `schema` has a TTL.
+  Status check_load_time(const Schema& schema) const;
 
  private:
   TimestampMs timestamp_ = 0;

@@ -78,6 +78,7 @@ void EpochApplier::create_tasks() {
   }
   const bool has_replicated_records = !record.find_slice(kReplicatedSliceId).empty();
   for (const ReplicaPtr& replica : replicas_) {
+    if (record.is_load_commit_of(*replica)) events_.handle_load_commit(replica, record.epoch);
     if (replica->is_dropped() || !record.is_next_epoch_of(*replica)) continue;
     tasks_.push_back({&replica, record.find_slice(replica->get_id()), has_replicated_records});
   }

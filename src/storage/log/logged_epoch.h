@@ -27,7 +27,18 @@ struct LoggedEpoch {
   Epoch horizon;                        // Lets replay release old versions as it proceeds.
   DeliveredEpoch epoch;
 
+  // False for the commit of a bulk load, which replaces the replica instead of changing it.
   bool is_next_epoch_of(const Replica& replica) const {
+    return follows_replica(replica) && !commits_load();
+  }
+  bool is_load_commit_of(const Replica& replica) const {
+    return commits_load() && follows_replica(replica);
+  }
+  bool commits_load() const {
+    return epoch.catalog && epoch.catalog->load &&
+           epoch.catalog->load->commit_epoch == epoch.position.epoch;
+  }
+  bool follows_replica(const Replica& replica) const {
     return replica.get_position() == epoch.previous &&
            std::ranges::binary_search(partitions, replica.get_id());
   }

@@ -6,6 +6,7 @@
 #include "base/codec.h"
 #include "format/convert_fields.h"
 #include "format/storage_files.h"
+#include "rpc/resource_sampler.h"
 
 namespace epochgraph::storage {
 namespace {
@@ -75,6 +76,37 @@ Status CheckpointFileWriter::commit_checkpoint() {
 Status CheckpointFileWriter::abandon_checkpoint() {
   file_.reset();
   return file_system_.remove_file(fmt::format("{}/{}{}", directory_, name_, kTemporaryFileSuffix));
+}
+
+Status check_checkpoint_space(FileSystem& file_system, const std::string& directory,
+                              std::uint64_t byte_count) {
+  const std::optional<DiskSpace> disk = file_system.read_disk_space(directory);
+  if (!disk || disk->available_bytes >= byte_count + get_min_free_disk_bytes(*disk)) return {};
+  Error error = make_error(ErrorCode::kIoError, "{} has only {} bytes of free disk space",
+                           directory, disk->available_bytes);
+  error.fields.push_back({std::string(kDiskFullField), 1});
+  return error;
+}
+
+Status write_checkpoint_file(FileSystem& file_system, const std::string& directory,
+                             const CheckpointHeader& header, const Partition& partition,
+                             bool checks_space) {
+  constexpr WorkBudget kChunkBudget = 10'000;
+  constexpr std::size_t kBatchBytes = std::size_t{1} << 20;
+  CheckpointFileWriter file(file_system, directory, header);
+  CheckpointWriter writer(partition, header.position.epoch);
+  Status status;
+  for (std::string batch; status && !writer.is_done(); batch.clear()) {
+    while (!writer.is_done() && batch.size() < kBatchBytes)
+      ByteWriter(batch).write_string(writer.write_chunk(kChunkBudget));
+    if (checks_space)
+      status = check_checkpoint_space(file_system, get_parent_directory(directory), batch.size());
+    if (status) status = file.append_batch(batch);
+  }
+  if (status) status = file.commit_checkpoint();
+  // The next start removes the file if this fails.
+  if (!status) (void)file.abandon_checkpoint();
+  return status;
 }
 
 Status CheckpointFileReader::read_header() {

@@ -44,6 +44,15 @@ class CheckpointFileWriter {
   std::unique_ptr<ChunkFileWriter> file_;
 };
 
+// Fails with is_disk_full unless `byte_count` more bytes leave get_min_free_disk_bytes.
+Status check_checkpoint_space(FileSystem& file_system, const std::string& directory,
+                              std::uint64_t byte_count);
+// Writes and commits the checkpoint of `header`, or leaves no file. No other thread may change
+// `partition` meanwhile. With `checks_space`, each batch must pass check_checkpoint_space.
+Status write_checkpoint_file(FileSystem& file_system, const std::string& directory,
+                             const CheckpointHeader& header, const Partition& partition,
+                             bool checks_space);
+
 class CheckpointFileReader {
  public:
   static constexpr std::size_t kStepBytes = std::size_t{8} << 20;

@@ -32,16 +32,6 @@ bool is_near_reserve(const DiskSpace& disk, std::uint64_t checkpoint_bytes) {
   return disk.available_bytes < 2 * disk.get_reserve_bytes() + checkpoint_bytes;
 }
 
-Status check_disk_space(FileSystem& file_system, const std::string& directory,
-                        std::uint64_t byte_count) {
-  const std::optional<DiskSpace> disk = file_system.read_disk_space(directory);
-  if (!disk || disk->available_bytes >= byte_count + get_min_free_disk_bytes(*disk)) return {};
-  Error error = make_error(ErrorCode::kIoError, "{} has only {} bytes of free disk space",
-                           directory, disk->available_bytes);
-  error.fields.push_back({std::string(kDiskFullField), 1});
-  return error;
-}
-
 }  // namespace
 
 Checkpointer::Checkpointer(StorageContext& context, const ReplicaSet& replica_set, WalAppender& wal)
@@ -239,7 +229,7 @@ void Checkpointer::write_next_batch() {
         context_.loop, WorkerQueue::kBulk,
         [file = file_, batch = std::move(batch), is_last, &file_system = context_.file_system,
          directory = context_.directory]() -> Status {
-          RETURN_IF_ERROR(check_disk_space(file_system, directory, batch.size()));
+          RETURN_IF_ERROR(check_checkpoint_space(file_system, directory, batch.size()));
           RETURN_IF_ERROR(file->append_batch(batch));
           return is_last ? file->commit_checkpoint() : Status();
         },
