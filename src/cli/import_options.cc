@@ -52,6 +52,21 @@ void add_format_options(CLI::App& command, ImportFileOptions& options) {
              "Rename a column or #N, in a label, type or file; an empty NAME skips it");
   add_option("--id-from", options.id_arguments, "[SCOPE:]COLUMN,...",
              "Columns that, with from and to, identify an edge in files without the column id");
+  // Without a value, these get the empty scope.
+  add_option("--no-header", options.no_header_scopes, "[SCOPE]",
+             "The first row is data; name the columns with --column '#1=id'")
+      ->expected(0, -1);
+  add_option("--header", options.header_scopes, "[SCOPE]",
+             "The first row is a header, although --column names all columns by position")
+      ->expected(0, -1);
+  command
+      .add_flag("--skip-titles", options.csv.skips_titles,
+                "Rows above the header are no data, even if they are valid")
+      ->group("File format");
+  command
+      .add_flag("--literal-rows", options.csv.are_rows_literal,
+                "Rows below the header are data, even if they look like a header or title")
+      ->group("File format");
   add_option("--timezone", options.time_zone, "ZONE",
              "Zone of timestamps without an offset: UTC, +01:00, Europe/Berlin");
   add_option("--timestamp-format", options.format_arguments, "[COLUMN=]FORMAT",
@@ -67,9 +82,15 @@ void add_format_options(CLI::App& command, ImportFileOptions& options) {
   command.add_flag("--decimal-comma", format.has_decimal_comma, "Floats are written as 12,5")
       ->group("File format");
   add_option("--null", format.null_texts, "TEXT", "A cell that means null, such as NA");
+  add_option("--quoted-null", options.quoted_null, "text|null",
+             "A null marker in quotes (default: an error)")
+      ->check(CLI::IsMember({"text", "null"}).description(""));
   add_option("--quoting", options.quoting, "csv|none",
-             "Whether quotes enclose cells (default: csv, unless a cell is ambiguous)")
+             "Whether quotes enclose cells (default: csv, but a quoted line break is an error)")
       ->check(CLI::IsMember({"csv", "none"}).description(""));
+  add_option("--spaces", options.spaces, "keep|trim",
+             "Spaces around unquoted text (default: trim if the header has such spaces)")
+      ->check(CLI::IsMember({"keep", "trim"}).description(""));
   add_option("--summary-rows", options.summary_rows, "skip|load",
              "Rows such as `Total,,1250` (default: an error)")
       ->check(CLI::IsMember({"skip", "load"}).description(""));
@@ -153,6 +174,13 @@ CsvOptions resolve_csv_options(const ImportFileOptions& options) {
           {argument.substr(0, scope_size), argument.substr(scope_size + 1)});
     }
   }
+  for (const std::string& scope : options.header_scopes)
+    csv.header_declarations.push_back({scope, true});
+  for (const std::string& scope : options.no_header_scopes)
+    csv.header_declarations.push_back({scope, false});
+  if (options.quoted_null == "text") csv.quoted_null = QuotedNullPolicy::kText;
+  if (options.quoted_null == "null") csv.quoted_null = QuotedNullPolicy::kNull;
+  if (!options.spaces.empty()) csv.trims_spaces = options.spaces == "trim";
   csv.has_quoting = options.quoting != "none";
   csv.is_quoting_confirmed = options.quoting == "csv";
   if (options.delimiter == "tab" || options.delimiter == "\\t") {

@@ -16,8 +16,12 @@ struct ImportFileOptions {
   std::vector<std::string> id_arguments;
   std::vector<std::string> format_arguments;
   std::vector<std::string> encoding_arguments;
+  std::vector<std::string> header_scopes;
+  std::vector<std::string> no_header_scopes;
   CsvOptions csv;
   std::string quoting;
+  std::string quoted_null;
+  std::string spaces;
   std::string delimiter;
   std::string time_zone;
   std::string summary_rows;

@@ -51,7 +51,7 @@ def test_spreadsheet_and_gzip_files_load_in_order(cluster, tmp_path):
         cluster,
         *["--edges", f"SENT:Account:Account={tmp_path}/e.gz", "--id-from", "amount"],
         *["--nodes", f"Account={tmp_path}/a.csv", f"Account={tmp_path}/b.csv"],
-        *["--column", "payer=from"],
+        *["--column", "payer=from", "--quoting", "csv"],
     )
     client = cluster.create_client()
     assert client.fetch_rows(
@@ -244,3 +244,27 @@ def test_encoding_of_one_file_does_not_garble_another(cluster, tmp_path) -> None
     run_import(cluster, *arguments, "--encoding", "a.csv=windows-1252", "--quoting", "none")
     rows = cluster.create_client().fetch_rows("MATCH (a:Account) RETURN a.name ORDER BY a.id")
     assert rows == [["Zoë"], ['"Zoë']]
+
+
+def test_ambiguous_files_load_only_with_the_named_option(cluster: Cluster, tmp_path: Path) -> None:
+    client = cluster.create_client()
+    positions = "--column #1=id #2=name"
+    expected_names: list[str | None] = []
+    for text, options, declaration, names in [
+        ('id,name\n1,"Big Al\n2, 15"\n', "", "--quoting none", ['"Big Al', ' 15"']),
+        ('id,name\n3,"Main St\n4, NY"\n', "", "--quoting csv", ["Main St\n4, NY"]),
+        ('"id","name"\n"5","NA"\n', "--null NA", "--quoted-null text", ["NA"]),
+        ('"id","name"\n"6","NA"\n', "--null NA", "--quoted-null null", [None]),
+        ("7,ID\n8,name\n", positions, "--no-header", ["ID", "name"]),
+        ("9,Ann\n", positions, "--no-header Account", ["Ann"]),
+        ("0,1\n10,Bo\n", positions, "--header", ["Bo"]),
+        ("2027,May\nid,name\n11,Cy\n", "", "--skip-titles", ["Cy"]),
+    ]:
+        (tmp_path / "a.csv").write_text(text)
+        arguments = ["--nodes", f"Account={tmp_path}/a.csv", *options.split()]
+        result = run_import(cluster, *arguments, check=False)
+        assert result.returncode == 1 and declaration in result.stderr
+        run_import(cluster, *declaration.split(), *arguments)
+        expected_names += names
+        rows = client.fetch_rows("MATCH (a:Account) RETURN a.name ORDER BY a.id")
+        assert [name for (name,) in rows] == expected_names

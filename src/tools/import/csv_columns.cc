@@ -6,6 +6,7 @@
 #include <array>
 #include <filesystem>
 #include <map>
+#include <set>
 #include <utility>
 
 namespace epochgraph {
@@ -36,8 +37,11 @@ class ColumnMatcher {
     for (const CsvCell& cell : header) {
       CsvColumn& column = columns_.emplace_back(CsvColumn{std::string(trim_spaces(cell.text))});
       read_header_name(column);
-      column.selecting_rules = select_rules(column.header, columns_.size());
+      column.name_without_rule = column.name;
+      header_names_.insert(column.header);
     }
+    for (std::size_t index = 0; index < columns_.size(); ++index)
+      select_rules(columns_[index], index + 1);
     // The columns of one name share their rules.
     std::map<std::vector<std::size_t>, std::vector<CsvColumn*>> groups;
     for (CsvColumn& column : columns_) {
@@ -83,33 +87,35 @@ class ColumnMatcher {
 
   // Only the most specific rules count: a scope before none, then a position, an exact name and a
   // similar name. Of rules with equal targets, only the first counts.
-  std::vector<std::size_t> select_rules(std::string_view header, std::size_t position) const {
-    std::vector<std::size_t> indexes;
-    int best_rank = 1;
+  void select_rules(CsvColumn& column, std::size_t position) const {
+    std::vector<std::size_t>& indexes = column.selecting_rules;
+    std::pair best_rank{false, ColumnSelection::kSimilarName};
     for (std::size_t index = 0; index < rules_.size(); ++index) {
-      const int rank = rank_selector(rules_[index].selector, header, position);
+      const auto rank = rank_selector(rules_[index].selector, column.header, position);
       if (rank < best_rank) continue;
       if (rank > std::exchange(best_rank, rank)) indexes.clear();
+      column.selection = rank.second;
       const auto get_target = [&](std::size_t other) { return rules_[other].target; };
       if (std::ranges::count(indexes, get_target(index), get_target) == 0) indexes.push_back(index);
     }
-    return indexes;
   }
 
-  // 0 if `selector` does not select the column.
-  int rank_selector(std::string_view selector, std::string_view header,
-                    std::size_t position) const {
-    constexpr int kPositionRank = 3;
-    const auto rank_name = [&](std::string_view name) {
-      if (name == fmt::format("#{}", position)) return kPositionRank;
-      return name == header ? 2 : static_cast<int>(are_names_similar(name, header));
+  // Returns whether `selector` has a scope, and how it selects the column.
+  std::pair<bool, ColumnSelection> rank_selector(std::string_view selector, std::string_view header,
+                                                 std::size_t position) const {
+    const auto compare_name = [&](std::string_view name) {
+      if (name == fmt::format("#{}", position)) return ColumnSelection::kPosition;
+      if (name == header) return ColumnSelection::kExactName;
+      return !header_names_.contains(name) && are_names_similar(name, header)
+                 ? ColumnSelection::kSimilarName
+                 : ColumnSelection::kNone;
     };
     for (const std::string& scope : scopes_) {
-      const int rank =
-          selector.starts_with(scope + ':') ? rank_name(selector.substr(scope.size() + 1)) : 0;
-      if (rank > 0) return kPositionRank + rank;
+      if (!selector.starts_with(scope + ':')) continue;
+      const ColumnSelection selection = compare_name(selector.substr(scope.size() + 1));
+      if (selection != ColumnSelection::kNone) return {true, selection};
     }
-    return rank_name(selector);
+    return {false, compare_name(selector)};
   }
 
   bool is_named_without_rule(std::string_view target) const {
@@ -144,6 +150,7 @@ class ColumnMatcher {
   const std::span<const PropertyDefinition> targets_;
   const std::span<const ColumnRule> rules_;
   std::vector<CsvColumn> columns_;
+  std::set<std::string, std::less<>> header_names_;
 };
 
 }  // namespace

@@ -1,6 +1,7 @@
 // Decides what each column of a CSV header holds, from its name and the --column rules.
 #pragma once
 
+#include <cstdint>
 #include <optional>
 #include <span>
 #include <string>
@@ -36,6 +37,9 @@ struct ColumnRule {
   std::string target;  // A property, "id", "from" or "to". If empty, the column is skipped.
 };
 
+// How a ColumnRule selects a column, in ascending order of precedence.
+enum class ColumnSelection : std::uint8_t { kNone, kSimilarName, kExactName, kPosition };
+
 struct CsvColumn {
   std::string header;
   std::string name;           // The key or property that it holds; empty if it is not loaded.
@@ -45,7 +49,9 @@ struct CsvColumn {
   bool is_skipped = false;
   bool has_source_name = false;              // Neo4j's :LABEL or :TYPE.
   std::vector<std::size_t> selecting_rules;  // Indexes of the rules whose selector matches.
+  ColumnSelection selection = ColumnSelection::kNone;  // By those rules.
   std::optional<std::size_t> applied_rule;
+  std::string name_without_rule;
   bool has_conflicting_rules = false;
 };
 

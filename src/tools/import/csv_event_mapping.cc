@@ -16,8 +16,6 @@ namespace epochgraph {
 namespace {
 
 constexpr ErrorCode kInvalid = ErrorCode::kInvalidRequest;
-// From this many lines on, a quoted cell may be absorbed rows even if its writer seems to quote.
-constexpr std::size_t kMinRowCountOfQuotingWriter = 4;
 
 std::string format_json_string(std::string_view text) {
   std::string json;
@@ -40,11 +38,6 @@ bool has_unescaped_character(std::string_view text) {
   return text.find('"') != text.npos;
 }
 
-bool are_all_values_quoted(const std::vector<CsvCell>& cells) {
-  return std::ranges::all_of(
-      cells, [](const CsvCell& cell) { return cell.is_quoted || is_blank_cell(cell); });
-}
-
 }  // namespace
 
 CsvEventMapping::CsvEventMapping(const ImportSource& source, const Schema& schema,
@@ -52,11 +45,32 @@ CsvEventMapping::CsvEventMapping(const ImportSource& source, const Schema& schem
     : options_(options), header_(source, schema, options, file_start) {
   plan_event_fields();
   plan_id_fields();
-  for (const std::vector<std::string>& title : header_.get_titles()) {
-    std::vector<CsvCell> cells;
-    cells.reserve(title.size());
-    for (const std::string& text : title) cells.push_back({text});
+  check_titles(file_start.substr(0, header_.get_offset()));
+}
+
+// A title has one value where the file has several columns, or is no valid row.
+void CsvEventMapping::check_titles(std::string_view text) {
+  const bool has_several_columns =
+      std::ranges::count_if(header_.get_columns(),
+                            [](const CsvColumn& column) { return !column.header.empty(); }) > 1;
+  std::vector<CsvCell> cells;
+  CsvParser parser(text, header_.get_dialect());
+  for (std::size_t offset = 0; !parser.is_at_end() && parser.parse_record(cells);
+       offset = parser.get_offset()) {
     has_numeric_title_ |= has_numeric_value(cells);
+    const std::size_t value_count = cells.size() - std::ranges::count_if(cells, is_blank_cell);
+    if (options_.skips_titles || value_count <= (has_several_columns ? 1U : 0U) ||
+        cells.front().text == "sep=")
+      continue;
+    DerivedEdgeKey key("");
+    std::string event;
+    std::size_t column_index = 0;
+    if (!append_event(cells, key, event, column_index)) continue;
+    header_.throw_at(
+        1 + count_line_breaks(text.substr(0, offset)), std::nullopt,
+        fmt::format("the row is valid data, but precedes the header in line {}; pass --skip-titles "
+                    "if it is a title, or --no-header if the file has no header",
+                    1 + count_line_breaks(text)));
   }
 }
 
@@ -90,10 +104,11 @@ void CsvEventMapping::plan_event_fields() {
 }
 
 CsvValueFormat CsvEventMapping::select_value_format(std::size_t column_index) const {
-  const CsvColumn& column = header_.get_columns()[column_index];
   std::vector<TimestampFormat> formats;
   for (const ColumnTimestampFormat& entry : options_.column_formats) {
-    if (entry.is_for_column(column)) formats.push_back(entry.format);
+    if (std::ranges::count(header_.select_columns("--timestamp-format", entry.column),
+                           column_index) > 0)
+      formats.push_back(entry.format);
   }
   CsvValueFormat value_format = options_.value_format;
   if (!formats.empty()) value_format.timestamps.formats = std::move(formats);
@@ -145,20 +160,14 @@ std::uint64_t CsvEventMapping::convert_block(const CsvBlock& block, std::uint64_
       }
       observed.contradicts_backslash_escapes =
           observed.contradicts_backslash_escapes || has_unescaped_character(text);
-      if ((text.find('\n') != text.npos || text.find('\r') != text.npos) &&
-          may_hold_several_rows(std::string_view(block.text)
-                                    .substr(record_offset, parser.get_offset() - record_offset),
-                                cells)) {
-        fail_record(index,
-                    "the quoted cell spans lines that look like rows; pass --quoting none if "
-                    "quotes are ordinary text, or --quoting csv if it is one value");
-      }
     }
     std::size_t column_index = 0;
+    if (const Status status = header_.check_line_breaks(cells, column_index); !status)
+      fail_record(column_index, status.get_error().message);
     const Result<bool> is_data = is_data_row(cells, column_index);
     if (!is_data) fail_record(column_index, is_data.get_error().message);
     if (!*is_data) {
-      if (options_.is_text_literal) continue;
+      if (options_.loads_ambiguous_rows()) continue;
       if (header_.is_repeated_title(cells)) {
         // A row beyond the number of the first header's titles may be data.
         if (cells.front().text != "sep=" && observed.skipped_title_line > 0 &&
@@ -196,14 +205,6 @@ std::uint64_t CsvEventMapping::convert_block(const CsvBlock& block, std::uint64_
     if (!status) fail_record(column_index, status.get_error().message);
     if (visitor && header_.has_derived_ids()) visitor(key.compute_digest(), record_offset);
     ++row_count;
-    if (!header_.is_quoted() || options_.value_format.null_texts.empty()) continue;
-    observed.has_unquoted_value |= !are_all_values_quoted(cells);
-    if (observed.quoted_null_line == 0 &&
-        std::ranges::any_of(fields_, [&](const EventField& field) {
-          return field.column_index && is_quoted_null(field, cells);
-        })) {
-      observed.quoted_null_line = find_line(record_offset);
-    }
   }
   if (title_offset) observed.final_title_line = find_line(*title_offset);
   if (observations != nullptr) *observations = observed;
@@ -213,68 +214,7 @@ std::uint64_t CsvEventMapping::convert_block(const CsvBlock& block, std::uint64_
 void CsvEventMapping::refuse_title(std::uint64_t line) const {
   header_.throw_at(line, std::nullopt,
                    "the row may be the title of a concatenated file; remove it, or pass "
-                   "--literal-text if it is data");
-}
-
-// A writer without quoting may put a quote at the start of one cell and at the end of a later one.
-// That is common with tabs. With RFC 4180's delimiters a line must also be a valid row. Without a
-// typed column to confirm that, two lines suffice only if their delimiters are not punctuation.
-bool CsvEventMapping::may_hold_several_rows(std::string_view record,
-                                            const std::vector<CsvCell>& record_cells) const {
-  if (options_.is_quoting_confirmed) return false;
-  const char delimiter = header_.get_dialect().delimiter;
-  const std::size_t column_count = header_.get_columns().size();
-  const bool has_rfc_delimiter = delimiter == ',' || delimiter == ';';
-  // A quoted header alone does not show a writer that quotes: another program may have added it.
-  bool has_quoting_writer =
-      header_.is_quoted() && std::ranges::count_if(record_cells, &CsvCell::is_quoted) > 1;
-  std::size_t line_count = 0;
-  std::size_t row_count = 0;
-  std::size_t plain_row_count = 0;  // Without punctuation, indentation or a doubled quote.
-  bool has_punctuation = false;
-  std::vector<CsvCell> cells;
-  for (CsvParser parser(record, {.delimiter = delimiter, .has_quoting = false});
-       !parser.is_at_end() && parser.parse_record(cells);) {
-    if (is_empty_record(cells)) continue;
-    if (++line_count == 1 && cells.size() < column_count) return false;
-    bool is_plain = cells.size() <= column_count;
-    has_punctuation |= !is_plain;
-    for (CsvCell& cell : cells) {
-      // A doubled quote shows such a writer, unless it is the empty value of an absorbed row.
-      if (line_count > 1 && cell.text == R"("")") cell.text = {};
-      const bool has_doubled_quote = cell.text.find(R"("")") != record.npos;
-      const bool has_space = cell.text.starts_with(' ') && !header_.is_space_padded();
-      has_quoting_writer |= has_doubled_quote;
-      has_punctuation |= has_space && &cell != cells.data();
-      is_plain &= !has_doubled_quote && !has_space;
-    }
-    std::string event;
-    DerivedEdgeKey key("");
-    std::size_t column_index = 0;
-    if (has_rfc_delimiter ? append_event(cells, key, event, column_index).is_ok()
-                          : cells.size() >= column_count) {
-      ++row_count;
-      plain_row_count += is_plain ? 1 : 0;
-    }
-  }
-  if (has_rfc_delimiter && has_quoting_writer)
-    return 2 * plain_row_count > line_count && plain_row_count >= kMinRowCountOfQuotingWriter;
-  const bool has_only_strings = std::ranges::none_of(fields_, [](const EventField& field) {
-    return field.column_index && field.type != ScalarType::kString;
-  });
-  const bool needs_three_lines =
-      has_rfc_delimiter && has_only_strings && column_count > 1 && has_punctuation;
-  return 2 * row_count > line_count && row_count >= (needs_three_lines ? 3U : 2U);
-}
-
-// Some programs quote every cell, their null text included. R leaves numbers and only that text
-// unquoted.
-bool CsvEventMapping::is_quoted_null(const EventField& field,
-                                     const std::vector<CsvCell>& cells) const {
-  const CsvCell& cell = cells[*field.column_index];
-  return field.type == ScalarType::kString && cell.is_quoted && header_.is_quoted() &&
-         !header_.has_unquoted_null() && !options_.is_text_literal &&
-         std::ranges::count(field.format.null_texts, cell.text) > 0 && are_all_values_quoted(cells);
+                   "--literal-rows if it is data");
 }
 
 bool CsvEventMapping::has_numeric_value(const std::vector<CsvCell>& cells) const {
@@ -288,38 +228,38 @@ bool CsvEventMapping::has_numeric_value(const std::vector<CsvCell>& cells) const
   });
 }
 
-// Quotes mark text only where the file's writer had no other reason for them.
-bool CsvEventMapping::is_literal_text(const CsvCell& cell) const {
-  return options_.is_text_literal ||
-         (cell.is_quoted && !header_.is_quoted() &&
-          cell.text.find(header_.get_dialect().delimiter) == std::string_view::npos);
+Status CsvEventMapping::check_suspect_text(const CsvCell& cell, bool is_id) const {
+  if (is_id && cell.text.empty()) return make_error(kInvalid, "an id must not be empty");
+  if (options_.is_text_literal) return {};
+  Status status = is_id ? check_id_text(cell.text) : check_property_text(cell.text);
+  if (status || !cell.is_quoted) return status;
+  if (is_null_marker(trim_spaces(cell.text))) {
+    if (options_.quoted_null == QuotedNullPolicy::kText) return {};
+    return make_error(kInvalid, "{}; --quoted-null text reads only quoted null markers as text",
+                      status.get_error().message);
+  }
+  // Quotes mark a number as text only where the file's writer had no other reason for them.
+  const bool is_text = !header_.is_quoted() &&
+                       cell.text.find(header_.get_dialect().delimiter) == std::string_view::npos;
+  return is_text ? Status() : status;
 }
 
 Result<bool> CsvEventMapping::is_data_row(const std::vector<CsvCell>& cells,
                                           std::size_t& column_index) const {
   if (is_empty_record(cells)) return false;
-  if (!options_.is_text_literal && header_.is_repeated_title(cells)) return false;
-  if (!options_.is_text_literal && is_separator_record(cells)) {
+  if (!options_.loads_ambiguous_rows() && header_.is_repeated_title(cells)) return false;
+  if (!options_.loads_ambiguous_rows() && is_separator_record(cells)) {
     return make_error(kInvalid,
                       "the row looks like a table's separator line; remove it, or pass "
-                      "--literal-text if it is data");
+                      "--literal-rows if it is data");
   }
-  const HeaderMatch match = header_.compare_with_row(cells);
+  const HeaderMatch match =
+      options_.are_rows_literal ? HeaderMatch::kNone : header_.compare_with_row(cells);
   if (match == HeaderMatch::kRepeated) return false;
-  const auto has_key_name_as_id = [&] {
-    const std::size_t index = *fields_.front().column_index;
-    return index < cells.size() &&
-           are_names_similar(trim_spaces(cells[index].text), header_.get_columns()[index].header);
-  };
-  if (match == HeaderMatch::kDifferent && !options_.is_text_literal &&
-      (!has_numeric_value(cells) || has_key_name_as_id())) {
+  if (match == HeaderMatch::kAmbiguous && !options_.loads_ambiguous_rows()) {
     return make_error(kInvalid,
-                      "the row looks like a header with other columns; import each file by itself, "
-                      "or pass --literal-text if the row is data");
-  }
-  if (match == HeaderMatch::kAmbiguous && !is_literal_text(cells.front())) {
-    return make_error(
-        kInvalid, "the row repeats the header; remove it, or pass --literal-text if it is data");
+                      "the row looks like a header, since it has column names in place of ids; "
+                      "split a concatenated file, or pass --literal-rows if the row is data");
   }
   const std::optional<std::size_t> label_index = find_summary_label(cells);
   if (!label_index || options_.summary_rows == SummaryRowPolicy::kLoad) return true;
@@ -338,8 +278,11 @@ Status CsvEventMapping::check_cells(const std::vector<CsvCell>& cells,
     const CsvCell& cell = cells[column_index];
     if (!column.name.empty() || is_blank_cell(cell)) continue;
     if (!column.is_skipped) {
-      return make_error(kInvalid,
-                        "the column has a value but no name; skip unnamed columns with --column =");
+      return make_error(
+          kInvalid,
+          "the column has a value but no name; name it with --column '#{}=NAME', or skip "
+          "unnamed columns with --column =",
+          column_index + 1);
     }
     const std::string& source_name = header_.get_source().name;
     if (column.has_source_name && !contains_name(cell.text, source_name)) {
@@ -370,9 +313,8 @@ Status CsvEventMapping::read_edge_key(const std::vector<CsvCell>& cells, Derived
     const Result<Scalar> value = parse_field(field, cells[column_index]);
     RETURN_IF_ERROR(value);
     // A key of one column is an id under another name.
-    if (id_fields_.size() == 1 && value->type == ScalarType::kString &&
-        !is_literal_text(cells[column_index]))
-      RETURN_IF_ERROR(check_id_text(value->text));
+    if (id_fields_.size() == 1 && value->type == ScalarType::kString)
+      RETURN_IF_ERROR(check_suspect_text(cells[column_index], true));
     has_value |= value->type == ScalarType::kString ? !value->text.empty() : !value->is_null();
     key.add_value(*value);
   }
@@ -394,9 +336,7 @@ Status CsvEventMapping::append_event(const std::vector<CsvCell>& cells, DerivedE
       continue;
     }
     column_index = *field.column_index;
-    CsvCell cell = cells[column_index];
-    if (is_quoted_null(field, cells)) cell.is_quoted = false;
-    const Result<Scalar> value = parse_field(field, cell);
+    const Result<Scalar> value = parse_field(field, cells[column_index]);
     RETURN_IF_ERROR(value);
     append_json_value(*value, events);
   }
@@ -405,7 +345,25 @@ Status CsvEventMapping::append_event(const std::vector<CsvCell>& cells, DerivedE
 }
 
 Result<Scalar> CsvEventMapping::parse_field(const EventField& field, CsvCell cell) const {
-  if (header_.is_space_padded() && !cell.is_quoted) cell.text = trim_spaces(cell.text);
+  if (field.type == ScalarType::kString && !cell.is_quoted && header_.is_space_padded() != false) {
+    const std::string_view trimmed_text = trim_spaces(cell.text);
+    if (trimmed_text.size() != cell.text.size() && !header_.is_space_padded().has_value()) {
+      return make_value_error(cell.text,
+                              "has outer spaces; pass --spaces trim if they are padding, or "
+                              "--spaces keep if they are data");
+    }
+    cell.text = trimmed_text;
+  }
+  if (cell.is_quoted && field.type == ScalarType::kString &&
+      std::ranges::count(field.format.null_texts, cell.text) > 0) {
+    if (options_.quoted_null == QuotedNullPolicy::kRefuse) {
+      return make_value_error(
+          cell.text,
+          "is a --null text in quotes; pass --quoted-null text if quotes make it "
+          "text, or --quoted-null null if it is null");
+    }
+    cell.is_quoted = options_.quoted_null == QuotedNullPolicy::kText;
+  }
   Result<Scalar> value = parse_csv_value(cell, field.type, field.format);
   RETURN_IF_ERROR(value);
   if (field.is_key && value->is_null()) return make_error(kInvalid, "an id must not be empty");
@@ -414,10 +372,7 @@ Result<Scalar> CsvEventMapping::parse_field(const EventField& field, CsvCell cel
     return make_error(kInvalid, "the text has {} bytes; the limit is {}", value->text.size(),
                       field.max_text_bytes);
   }
-  // Programs quote an empty or missing value by themselves.
-  if (!is_literal_text(cell) || (cell.text.empty() && !options_.is_text_literal)) {
-    RETURN_IF_ERROR(field.is_key ? check_id_text(cell.text) : check_property_text(cell.text));
-  }
+  RETURN_IF_ERROR(check_suspect_text(cell, field.is_key));
   return value;
 }
 

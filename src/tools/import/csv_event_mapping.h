@@ -22,9 +22,7 @@ struct CsvBlock {
 
 // What can only be judged together with other blocks. Each line is that of the first such record.
 struct CsvBlockObservations {
-  std::uint64_t double_backslash_line = 0;  // In a quoted cell, read as two backslashes.
-  std::uint64_t quoted_null_line = 0;  // A quoted --null text in a string column, read as null.
-  bool has_unquoted_value = false;
+  std::uint64_t double_backslash_line = 0;     // In a quoted cell, read as two backslashes.
   bool contradicts_backslash_escapes = false;  // A writer with them would escape a quoted cell.
   bool starts_with_header = false;
   std::uint64_t skipped_title_line = 0;  // A repeated title that no header follows in the block.
@@ -63,12 +61,10 @@ class CsvEventMapping {
   void plan_event_fields();
   void plan_id_fields();
   CsvValueFormat select_value_format(std::size_t column_index) const;
-  bool is_literal_text(const CsvCell& cell) const;
-  bool is_quoted_null(const EventField& field, const std::vector<CsvCell>& cells) const;
+  void check_titles(std::string_view text);
+  Status check_suspect_text(const CsvCell& cell, bool is_id) const;
   // Whether a column of numbers or timestamps has a valid value, which a header's name is not.
   bool has_numeric_value(const std::vector<CsvCell>& cells) const;
-  bool may_hold_several_rows(std::string_view record,
-                             const std::vector<CsvCell>& record_cells) const;
   // On failure, these set `column_index`.
   Result<bool> is_data_row(const std::vector<CsvCell>& cells, std::size_t& column_index) const;
   Status check_cells(const std::vector<CsvCell>& cells, std::size_t& column_index) const;

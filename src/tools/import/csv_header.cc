@@ -8,6 +8,7 @@
 #include <set>
 
 #include "base/text.h"
+#include "tools/import/csv_suspect_text.h"
 
 namespace epochgraph {
 namespace {
@@ -33,24 +34,36 @@ std::vector<std::string> list_non_blank_texts(const std::vector<CsvCell>& cells)
 }
 
 // The values whose scope has `source`, or else those without a scope.
-std::vector<ScopedColumns> select_by_scope(std::vector<ScopedColumns> values,
-                                           const ImportSource& source) {
-  const auto is_in_scope = [&](const ScopedColumns& value) {
-    return source.is_in_scope(value.scope);
-  };
+template <typename Value>
+std::vector<Value> select_by_scope(std::vector<Value> values, const ImportSource& source) {
+  const auto is_in_scope = [&](const Value& value) { return source.is_in_scope(value.scope); };
   const bool has_scoped_value = std::ranges::any_of(values, is_in_scope);
-  std::erase_if(values, [&](const ScopedColumns& value) {
+  std::erase_if(values, [&](const Value& value) {
     return has_scoped_value ? !is_in_scope(value) : !value.scope.empty();
   });
   return values;
 }
 
-// The first character decides nearly all comparisons, which run for every cell.
+// A column that --column selects by position has the same meaning under any text, so its text
+// counts only if the whole row repeats the columns' names.
+bool has_column_names(const std::vector<CsvColumn>& columns) {
+  const auto repeats_name = [](const CsvColumn& column) {
+    return !column.name.empty() && column.header == column.name;
+  };
+  if (columns.size() > 1 && std::ranges::all_of(columns, repeats_name)) return true;
+  return std::ranges::any_of(columns, [](const CsvColumn& column) {
+    return !column.header.empty() && (column.is_skipped || !column.name.empty()) &&
+           (!column.applied_rule || column.selection != ColumnSelection::kPosition);
+  });
+}
+
+// The outer characters decide nearly all comparisons, which run for every cell.
 bool is_similar_to_name(std::string_view text, const std::string& name) {
-  const bool has_other_start = !text.empty() && absl::ascii_isalnum(text[0]) &&
-                               absl::ascii_isalnum(name[0]) &&
-                               absl::ascii_tolower(text[0]) != absl::ascii_tolower(name[0]);
-  return !has_other_start && are_names_similar(text, name);
+  const auto are_different = [](char left, char right) {
+    return absl::ascii_isalnum(left) && absl::ascii_tolower(left) != absl::ascii_tolower(right);
+  };
+  return !text.empty() && !name.empty() && !are_different(text.front(), name.front()) &&
+         !are_different(text.back(), name.back()) && are_names_similar(text, name);
 }
 
 }  // namespace
@@ -68,13 +81,6 @@ bool is_separator_record(const std::vector<CsvCell>& cells) {
   return has_dashes;
 }
 
-bool has_unquoted_null_text(const std::vector<CsvCell>& cells, const CsvValueFormat& format) {
-  return !format.null_texts.empty() && std::ranges::any_of(cells, [&](const CsvCell& cell) {
-    return !cell.is_quoted && !cell.text.empty() &&
-           std::ranges::count(format.null_texts, cell.text) > 0;
-  });
-}
-
 // A single `""` is a row whose only value is the empty string.
 bool is_empty_record(const std::vector<CsvCell>& cells) {
   return std::ranges::all_of(cells, is_blank_cell) && !(cells.size() == 1 && cells[0].is_quoted);
@@ -85,38 +91,74 @@ CsvHeader::CsvHeader(ImportSource source, const Schema& schema, const CsvOptions
     : source_(std::move(source)), options_(options) {
   resolve_source(schema);
   dialect_.has_quoting = options.has_quoting;
-  line_ = find_header(file_start);
+  resolve_header_declaration();
+  find_header(file_start);
+  read_titles(file_start);
+  check_positional_header(file_start);
   check_key_columns(line_);
   resolve_id_columns();
   check_columns(line_);
   check_neo4j_columns(line_, schema);
-  first_key_header_ = columns_[*find_column(targets_.front().name)].header;
+  for (std::size_t index = 0; index < columns_.size(); ++index) {
+    if (find_id_label(columns_[index])) node_id_columns_.push_back(index);
+  }
   dialect_.has_backslash_escapes =
       options.has_backslash_escapes || source_.has_backslash_escapes ||
       (options.has_quoting &&
        needs_backslash_escapes(file_start.substr(size_), dialect_.delimiter, columns_.size()));
-  read_first_rows(file_start);
+  skip_separator_line(file_start);
+}
+
+void CsvHeader::resolve_header_declaration() {
+  for (const HeaderDeclaration& value : select_by_scope(options_.header_declarations, source_)) {
+    if (is_header_present_ == !value.has_header)
+      throw_error(kInvalid, "{}: both --header and --no-header apply to this file", source_.path);
+    is_header_present_ = value.has_header;
+  }
+}
+
+std::optional<bool> CsvHeader::is_space_padded() const {
+  if (options_.trims_spaces.has_value() || is_header_present_ == false)
+    return options_.trims_spaces;
+  return is_space_padded_;
 }
 
 void CsvHeader::read_titles(std::string_view text) {
   std::vector<CsvCell> cells;
-  for (CsvParser parser(text, dialect_); !parser.is_at_end() && parser.parse_record(cells);) {
-    if (!is_empty_record(cells)) titles_.push_back(list_non_blank_texts(cells));
+  for (CsvParser parser(text.substr(0, size_), dialect_); !parser.is_at_end();) {
+    const std::size_t offset = parser.get_offset();
+    Status status = parser.parse_record(cells);
+    std::size_t column_index = cells.size();
+    if (status) status = check_line_breaks(cells, column_index);
+    if (!status)
+      throw_at(1 + count_line_breaks(text.substr(0, offset)), column_index,
+               status.get_error().message);
+    if (offset < offset_ && !is_empty_record(cells)) titles_.push_back(list_non_blank_texts(cells));
   }
 }
 
-void CsvHeader::read_first_rows(std::string_view file_start) {
+// The line that underlines the header of Markdown, psql and sqlcmd belongs to the header.
+void CsvHeader::skip_separator_line(std::string_view file_start) {
+  if (is_header_present_ == false || options_.loads_ambiguous_rows()) return;
   std::vector<CsvCell> cells;
   CsvParser parser(file_start.substr(size_), dialect_);
-  // The line that underlines the header of Markdown, psql and sqlcmd belongs to the header.
-  if (parser.parse_record(cells) && is_separator_record(cells) && !options_.is_text_literal &&
-      (columns_.size() > 1 || is_space_padded_)) {
+  if (parser.parse_record(cells) && is_separator_record(cells) &&
+      (columns_.size() > 1 || is_space_padded_))
     size_ += parser.get_offset();
-  }
-  if (!is_quoted_ || options_.value_format.null_texts.empty()) return;
-  do {
-    has_unquoted_null_ = has_unquoted_null_text(cells, options_.value_format);
-  } while (!has_unquoted_null_ && !parser.is_at_end() && parser.parse_record(cells));
+}
+
+// A writer without quoting may put a quote at the start of one cell and at the end of a later one.
+Status CsvHeader::check_line_breaks(const std::vector<CsvCell>& cells,
+                                    std::size_t& column_index) const {
+  if (options_.is_quoting_confirmed) return {};
+  const auto cell = std::ranges::find_if(cells, [](const CsvCell& other) {
+    return other.is_quoted && count_line_breaks(other.text) > 0;
+  });
+  if (cell == cells.end()) return {};
+  column_index = cell - cells.begin();
+  return make_error(kInvalid,
+                    "the quoted cell has a line break; pass --quoting csv if it is one value, or "
+                    "--quoting none if quotes are ordinary text and each line is a row");
 }
 
 std::optional<std::string> CsvHeader::find_id_label(const CsvColumn& column) const {
@@ -191,9 +233,9 @@ void CsvHeader::resolve_source(const Schema& schema) {
   targets_.insert(targets_.end(), properties->begin(), properties->end());
 }
 
-// The header is the first record that names a key column under some delimiter. Without one, the
-// first record is reported.
-std::uint64_t CsvHeader::find_header(std::string_view file_start) {
+// The header is the first record that has column names and a key column under some delimiter.
+// Without one, or with a declaration, the first record determines the columns.
+void CsvHeader::find_header(std::string_view file_start) {
   std::string delimiters(options_.delimiter ? std::string_view(&*options_.delimiter, 1)
                                             : kDetectedDelimiters);
   std::size_t offset = 0;
@@ -202,7 +244,13 @@ std::uint64_t CsvHeader::find_header(std::string_view file_start) {
     delimiters = file_start[4];
     offset = 5;
   }
-  std::optional<std::size_t> header_offset;
+  const auto rank_columns = [&](const std::vector<CsvColumn>& columns) {
+    const std::size_t key_count = count_key_columns(columns);
+    return std::tuple(key_count > 0 && has_column_names(columns), key_count, columns.size());
+  };
+  const auto is_header = [&](const std::vector<CsvColumn>& columns) {
+    return std::get<0>(rank_columns(columns));
+  };
   std::vector<CsvCell> cells;
   for (std::size_t record_count = 0;
        offset < file_start.size() && record_count <= kMaxRecordsAboveHeader;) {
@@ -214,17 +262,15 @@ std::uint64_t CsvHeader::find_header(std::string_view file_start) {
       if (!parser.parse_record(cells)) continue;
       record_size = std::min(record_size, parser.get_offset());
       is_empty |= is_empty_record(cells);
+      if (is_header_present_ == false) std::ranges::fill(cells, CsvCell());
       std::vector<CsvColumn> columns =
           match_columns(cells, source_, targets_, options_.column_rules);
-      const auto rank_columns = [&](const std::vector<CsvColumn>& candidate) {
-        return std::pair(count_key_columns(candidate), candidate.size());
-      };
-      const bool is_candidate = record_count == 0 ? !is_empty : count_key_columns(columns) > 0;
+      const bool is_candidate = record_count == 0 ? !is_empty : is_header(columns);
       if (!is_candidate || rank_columns(columns) <= rank_columns(columns_)) continue;
       columns_ = std::move(columns);
       dialect_.delimiter = delimiter;
-      header_offset = offset;
-      size_ = offset + parser.get_offset();
+      offset_ = offset;
+      size_ = is_header_present_ == false ? offset : offset + parser.get_offset();
       skipped_record_count_ = record_count;
       is_quoted_ = std::ranges::all_of(
           cells, [](const CsvCell& cell) { return cell.is_quoted || cell.text.empty(); });
@@ -232,14 +278,60 @@ std::uint64_t CsvHeader::find_header(std::string_view file_start) {
         return !cell.is_quoted && trim_spaces(cell.text) != cell.text;
       });
     }
-    if (count_key_columns(columns_) > 0) break;
+    if (is_header(columns_) || (is_header_present_.has_value() && !is_empty)) break;
     if (is_empty && record_count == 0) columns_.clear();
     offset += record_size;
     record_count += is_empty ? 0 : 1;
   }
-  if (columns_.empty()) throw_at(1, std::nullopt, "expected a header row");
-  read_titles(file_start.substr(0, header_offset.value_or(0)));
-  return 1 + count_line_breaks(file_start.substr(0, header_offset.value_or(0)));
+  if (columns_.empty()) {
+    throw_at(1, std::nullopt,
+             is_header_present_ == false
+                 ? "expected a row with valid quotes; see --quoting and --backslash-escapes"
+                 : "expected a header row");
+  }
+  line_ = 1 + count_line_breaks(file_start.substr(0, offset_));
+}
+
+// Without a known name, the first row proves neither the delimiter nor that it is a header.
+void CsvHeader::check_positional_header(std::string_view file_start) const {
+  if (has_column_names(columns_)) return;
+  const std::string_view text = file_start.substr(offset_);
+  if (text.substr(0, text.find_first_of("\r\n")).find('\0') != text.npos) {
+    throw_at(line_, std::nullopt,
+             fmt::format("the row has NUL bytes; for UTF-16 without a byte order mark, pass "
+                         "--encoding {}=UTF-16LE or UTF-16BE",
+                         source_.path));
+  }
+  if (count_key_columns(columns_) == 0) return;
+  if (!is_header_present_.has_value() && !has_words_as_int_ids()) {
+    throw_at(line_, std::nullopt,
+             fmt::format("the columns are named only by position, so this row may be data; pass "
+                         "--no-header {0} if it is, or --header {0} if it is a header",
+                         source_.name));
+  }
+  if (options_.delimiter || file_start.starts_with("sep=")) return;
+  std::vector<CsvCell> cells;
+  for (const char delimiter : kDetectedDelimiters) {
+    CsvParser parser(text, {delimiter, options_.has_backslash_escapes, options_.has_quoting});
+    if (delimiter == dialect_.delimiter || !parser.parse_record(cells) || cells.size() == 1)
+      continue;
+    throw_at(line_, std::nullopt,
+             fmt::format("the delimiter may be {:?} or {:?}; pass --delimiter", dialect_.delimiter,
+                         delimiter));
+  }
+}
+
+// Such a row is data under no option.
+bool CsvHeader::has_words_as_int_ids() const {
+  bool has_int_id = false;
+  for (const PropertyDefinition& key : std::span(targets_).first(key_count_)) {
+    const std::optional<std::size_t> index = find_column(key.name);
+    if (!index || key.type != ScalarType::kInt) continue;
+    const std::string& text = columns_[*index].header;
+    if (is_null_marker(text) || std::ranges::any_of(text, absl::ascii_isdigit)) return false;
+    has_int_id = true;
+  }
+  return has_int_id;
 }
 
 std::size_t CsvHeader::count_key_columns(const std::vector<CsvColumn>& columns) const {
@@ -257,19 +349,27 @@ void CsvHeader::resolve_id_columns() {
   std::set<std::tuple<std::string, std::string, std::size_t>> sorted_columns;
   for (const ScopedColumns& value : select_by_scope(options_.id_columns, source_)) {
     for (const std::string& name : value.names) {
-      const std::size_t index = find_id_column(name);
-      CsvColumn& column = columns_[index];
-      column.is_skipped = column.name.empty();
-      const std::string& sort_name = column.is_skipped ? column.header : column.name;
-      if (!find_id_label(column))
-        sorted_columns.emplace(normalize_name(sort_name), sort_name, index);
+      const std::vector<std::size_t> indexes = select_columns("--id-from", name);
+      if (indexes.empty()) {
+        throw_at(line_, std::nullopt,
+                 fmt::format("the file lacks the column {} of --id-from; if it has another key, "
+                             "pass --id-from {}:COLUMN[,COLUMN...]",
+                             quote_text(name), source_.name));
+      }
+      for (const std::size_t index : indexes) {
+        CsvColumn& column = columns_[index];
+        column.is_skipped = column.name.empty();
+        const std::string& sort_name = column.is_skipped ? column.header : column.name;
+        if (!find_id_label(column))
+          sorted_columns.emplace(normalize_name(sort_name), sort_name, index);
+      }
     }
   }
   for (const auto& [normalized_name, name, index] : sorted_columns) id_columns_.push_back(index);
 }
 
-// An exact name or a position takes precedence over a similar name.
-std::size_t CsvHeader::find_id_column(const std::string& name) const {
+std::vector<std::size_t> CsvHeader::select_columns(std::string_view option_name,
+                                                   const std::string& name) const {
   std::vector<std::size_t> exact_indexes;
   std::vector<std::size_t> similar_indexes;
   for (std::size_t index = 0; index < columns_.size(); ++index) {
@@ -279,19 +379,13 @@ std::size_t CsvHeader::find_id_column(const std::string& name) const {
     if (are_names_similar(name, column.header)) similar_indexes.push_back(index);
   }
   const std::vector<std::size_t>& indexes = exact_indexes.empty() ? similar_indexes : exact_indexes;
-  if (indexes.empty()) {
-    throw_at(line_, std::nullopt,
-             fmt::format("the header lacks the column {} of --id-from; if this file has another "
-                         "key, pass --id-from {}:COLUMN[,COLUMN...]",
-                         quote_text(name), source_.name));
+  for (const std::size_t index : indexes) {
+    if (columns_[index].header == columns_[indexes.front()].header) continue;
+    throw_at(line_, index,
+             fmt::format("{0} {1} also matches column {2}; pass a position, such as '#{2}'",
+                         option_name, quote_text(name), indexes.front() + 1));
   }
-  if (indexes.size() > 1) {
-    throw_at(line_, indexes[1],
-             fmt::format(
-                 "--id-from {0} also matches column {1}; pass a position, as in --id-from '#{1}'",
-                 quote_text(name), indexes[0] + 1));
-  }
-  return indexes.front();
+  return indexes;
 }
 
 void CsvHeader::check_columns(std::uint64_t line) const {
@@ -299,6 +393,16 @@ void CsvHeader::check_columns(std::uint64_t line) const {
     const CsvColumn& column = columns_[index];
     if (!column.name.empty() && find_column(column.name) != index) {
       throw_at(line, index, fmt::format("an earlier column is also {}", quote_text(column.name)));
+    }
+    if (column.applied_rule && column.selection == ColumnSelection::kSimilarName) {
+      const CsvColumn& first =
+          *std::ranges::find(columns_, column.applied_rule, &CsvColumn::applied_rule);
+      if (first.header != column.header) {
+        throw_at(line, index,
+                 fmt::format("--column {} also matches the column {}; pass the exact name",
+                             quote_text(options_.column_rules[*column.applied_rule].selector),
+                             quote_text(first.header)));
+      }
     }
     if (!column.name.empty() || column.is_skipped || column.header.empty()) continue;
     std::vector<std::string> names;
@@ -337,12 +441,6 @@ void CsvHeader::check_key_columns(std::uint64_t line) const {
                            "--column {}:FILE_COLUMN=NAME",
                            source_.name));
     }
-    if (column.header.find('\0') != std::string::npos) {
-      throw_at(line, std::nullopt,
-               fmt::format("the header has NUL bytes; for UTF-16 without a byte order mark, pass "
-                           "--encoding {}=UTF-16LE or UTF-16BE",
-                           source_.path));
-    }
     headers.push_back(quote_text(column.header));
   }
   headers.resize(std::min<std::size_t>(headers.size(), 30));
@@ -351,11 +449,18 @@ void CsvHeader::check_key_columns(std::uint64_t line) const {
     if (find_column(key.name) ||
         (is_edge_id && !select_by_scope(options_.id_columns, source_).empty()))
       continue;
-    throw_at(line, std::nullopt,
-             fmt::format(
-                 "the header ({}) lacks the column \"{}\"; name it with --column FILE_COLUMN={}{}",
-                 fmt::join(headers, ", "), key.name, key.name,
-                 is_edge_id ? ", or pass --id-from with the columns that identify an edge" : ""));
+    const std::string_view id_advice =
+        is_edge_id ? ", or pass --id-from with the columns that identify an edge" : "";
+    if (is_header_present_ == false) {
+      throw_at(line, std::nullopt,
+               fmt::format("none of the row's {} columns is {}; name it with --column '#N={}'{}",
+                           columns_.size(), quote_text(key.name), key.name, id_advice));
+    }
+    throw_at(
+        line, std::nullopt,
+        fmt::format("the header ({}) lacks the column {}; name it with --column FILE_COLUMN={}{}{}",
+                    fmt::join(headers, ", "), quote_text(key.name), key.name, id_advice,
+                    has_column_names(columns_) ? "" : "; if this row is data, pass --no-header"));
   }
 }
 
@@ -369,37 +474,46 @@ std::optional<std::size_t> CsvHeader::find_column(std::string_view target_name) 
 }
 
 HeaderMatch CsvHeader::compare_with_row(const std::vector<CsvCell>& cells) const {
-  const auto is_first_key_name = [&](const CsvCell& cell) {
-    return is_similar_to_name(cell.text, first_key_header_) ||
-           is_similar_to_name(cell.text, targets_.front().name);
+  // Every header names the columns of the node ids.
+  for (const std::size_t index : node_id_columns_) {
+    if (std::ranges::none_of(cells, [&](const CsvCell& cell) {
+          return is_similar_to_name(cell.text, columns_[index].header) ||
+                 is_similar_to_name(cell.text, columns_[index].name);
+        })) {
+      return HeaderMatch::kNone;
+    }
+  }
+  const auto get_text = [&](std::size_t index) {
+    return index < cells.size() ? trim_spaces(cells[index].text) : "";
   };
-  if (std::ranges::none_of(cells, is_first_key_name)) return HeaderMatch::kNone;
+  const std::vector<std::string> texts = list_non_blank_texts(cells);
+  bool is_equal = true;
+  for (std::size_t index = 0; index < std::max(cells.size(), columns_.size()); ++index)
+    is_equal &= index < columns_.size() ? get_text(index) == columns_[index].header
+                                        : get_text(index).empty();
+  if (is_equal) return texts.size() > 1 ? HeaderMatch::kRepeated : HeaderMatch::kAmbiguous;
 
-  bool is_same_order = true;
-  std::set<const CsvColumn*> named_columns;
-  for (std::size_t index = 0; index < std::max(cells.size(), columns_.size()); ++index) {
-    const std::string_view name = index < cells.size() ? trim_spaces(cells[index].text) : "";
-    const auto has_name = [&](const CsvColumn& column) {
-      return are_names_similar(name, column.header);
+  const auto is_name = [&](std::string_view text, const auto& are_equal) {
+    const auto is_match = [&](const std::string& name) {
+      return !name.empty() && are_equal(text, name);
     };
-    is_same_order &= index < columns_.size() ? has_name(columns_[index]) : name.empty();
-    const auto column = std::ranges::find_if(columns_, has_name);
-    if (!name.empty() && column != columns_.end()) named_columns.insert(&*column);
+    return std::ranges::any_of(columns_, is_match, &CsvColumn::header) ||
+           std::ranges::any_of(targets_, is_match, &PropertyDefinition::name);
+  };
+  const bool has_only_names =
+      texts.size() > 1 && std::ranges::all_of(texts, [&](const std::string& text) {
+        return is_name(text, is_similar_to_name);
+      });
+  bool has_exact_id_names = true;
+  bool has_exact_name_as_id = false;
+  for (const std::size_t index : node_id_columns_) {
+    const CsvColumn& column = columns_[index];
+    has_exact_id_names &=
+        std::ranges::count(texts, column.header.empty() ? column.name : column.header) > 0;
+    has_exact_name_as_id |= is_name(get_text(index), std::equal_to());
   }
-  if (is_same_order)
-    return named_columns.size() > 1 ? HeaderMatch::kRepeated : HeaderMatch::kAmbiguous;
-  if (named_columns.size() > 1) return HeaderMatch::kDifferent;
-
-  // Another file's header may name other properties, or columns that the schema lacks.
-  std::set<std::string> names;
-  for (const CsvColumn& column : match_columns(cells, source_, targets_, options_.column_rules)) {
-    if (!column.name.empty()) names.insert(column.name);
-  }
-  const std::size_t key_index = *find_column(targets_.front().name);
-  const bool has_header_as_id = !source_.is_edge_file() && key_index < cells.size() &&
-                                (is_quoted_ || !cells[key_index].is_quoted) &&
-                                trim_spaces(cells[key_index].text) == first_key_header_;
-  return names.size() > 1 || has_header_as_id ? HeaderMatch::kDifferent : HeaderMatch::kNone;
+  return has_only_names || (has_exact_id_names && has_exact_name_as_id) ? HeaderMatch::kAmbiguous
+                                                                        : HeaderMatch::kNone;
 }
 
 bool CsvHeader::is_repeated_title(const std::vector<CsvCell>& cells) const {
@@ -419,7 +533,7 @@ bool CsvHeader::may_be_title(const std::vector<CsvCell>& cells) const {
 void CsvHeader::throw_at(std::uint64_t line, std::optional<std::size_t> column_index,
                          std::string_view message) const {
   std::string column_text = column_index ? fmt::format(", column {}", *column_index + 1) : "";
-  if (column_index && *column_index < columns_.size())
+  if (column_index && *column_index < columns_.size() && is_header_present_ != false)
     column_text += " " + quote_text(columns_[*column_index].header);
   throw_error(kInvalid, "{}: line {}{}: {}", source_.path, line, column_text, message);
 }

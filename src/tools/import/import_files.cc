@@ -74,6 +74,10 @@ void check_scopes(const CsvOptions& options, const std::vector<ImportSource>& so
                 option_name, quote_text(scope));
   };
   for (const FileEncoding& entry : options.file_encodings) check_scope("--encoding", entry.scope);
+  for (const HeaderDeclaration& entry : options.header_declarations) {
+    if (!entry.scope.empty())
+      check_scope(entry.has_header ? "--header" : "--no-header", entry.scope);
+  }
   for (const ScopedColumns& entry : options.id_columns) {
     if (!entry.scope.empty()) check_scope("--id-from", entry.scope);
   }
@@ -94,6 +98,33 @@ void check_id_spaces(const std::deque<CsvEventMapping>& mappings) {
                   "or pass --column '{}={}' if equal ids name the same node",
                   header.get_source().path, quote_text(id_space), quote_text(column.id_space),
                   *label, column.header, column.name);
+    }
+  }
+}
+
+// A rule with the exact name of one file's column may not be meant for another file's similar
+// column, if that one holds a key or property by itself.
+void check_similar_columns(const CsvOptions& options, const std::deque<CsvEventMapping>& mappings) {
+  std::map<std::size_t, std::string> exact_match_paths;  // By rule index.
+  for (const CsvEventMapping& mapping : mappings) {
+    for (const CsvColumn& column : mapping.get_header().get_columns()) {
+      if (column.applied_rule && column.selection == ColumnSelection::kExactName)
+        exact_match_paths.emplace(*column.applied_rule, mapping.get_header().get_source().path);
+    }
+  }
+  for (const CsvEventMapping& mapping : mappings) {
+    for (const CsvColumn& column : mapping.get_header().get_columns()) {
+      if (!column.applied_rule || column.selection != ColumnSelection::kSimilarName ||
+          column.name_without_rule.empty() || column.name_without_rule == column.name ||
+          !exact_match_paths.contains(*column.applied_rule)) {
+        continue;
+      }
+      const ColumnRule& rule = options.column_rules[*column.applied_rule];
+      throw_error(ErrorCode::kInvalidRequest,
+                  "{0}: --column {1}={2} names a column of {3}, and only resembles {4} here; limit "
+                  "it to one file with FILE:COLUMN=NAME, or add a rule with that exact name",
+                  mapping.get_header().get_source().path, rule.selector, rule.target,
+                  exact_match_paths.at(*column.applied_rule), quote_text(column.header));
     }
   }
 }
@@ -131,7 +162,11 @@ void check_column_options(const CsvOptions& options, const std::deque<CsvEventMa
                 fmt::join(entry.names, ","));
   }
   for (const ColumnTimestampFormat& entry : options.column_formats) {
-    if (has_column([&](const CsvColumn& column) { return entry.is_for_column(column); })) continue;
+    if (std::ranges::any_of(mappings, [&](const CsvEventMapping& mapping) {
+          return !mapping.get_header().select_columns("--timestamp-format", entry.column).empty();
+        })) {
+      continue;
+    }
     throw_error(ErrorCode::kInvalidRequest, "--timestamp-format: no file has the column {}",
                 quote_text(entry.column));
   }
@@ -210,6 +245,7 @@ ImportFiles::ImportFiles(const std::vector<ImportSource>& sources, const Schema&
                 sources.at(0).path);
   }
   check_column_options(options, mappings_);
+  check_similar_columns(options, mappings_);
   check_id_spaces(mappings_);
 }
 
@@ -364,16 +400,12 @@ void ImportFiles::check_observations() const {
   const auto escaping_file = std::ranges::find_if(mappings_, [](const CsvEventMapping& mapping) {
     return mapping.get_header().get_dialect().has_backslash_escapes;
   });
-  absl::flat_hash_set<std::size_t> files_with_unquoted_value;
   // One program wrote all parts of a directory.
   absl::flat_hash_set<std::size_t> arguments_without_escapes;
   for (const BlockSummary& block : blocks_) {
     if (block.observations.contradicts_backslash_escapes)
       arguments_without_escapes.insert(argument_indexes_[block.file_index]);
-    if (block.observations.has_unquoted_value) files_with_unquoted_value.insert(block.file_index);
   }
-  const auto unquoted_block = std::ranges::find_if(
-      blocks_, [](const BlockSummary& block) { return block.observations.has_unquoted_value; });
   const BlockSummary* previous = nullptr;  // With a row.
   for (const BlockSummary& block : blocks_) {
     const CsvEventMapping& mapping = mappings_[block.file_index];
@@ -392,20 +424,6 @@ void ImportFiles::check_observations() const {
           R"(a quoted cell has \\, and no other shows whether that is an escape; pass )"
           "--backslash-escapes if it is one backslash, as Spark writes it, or --quoting csv if "
           "it is two");
-    }
-    if (observed.quoted_null_line > 0 && files_with_unquoted_value.contains(block.file_index)) {
-      mapping.get_header().throw_at(
-          observed.quoted_null_line, std::nullopt,
-          "a --null text is quoted here, but another row has unquoted values; pass --literal-text "
-          "if it means null only without quotes");
-    }
-    if (observed.quoted_null_line > 0 && unquoted_block != blocks_.end()) {
-      mapping.get_header().throw_at(
-          observed.quoted_null_line, std::nullopt,
-          fmt::format("a --null text is quoted here, but {} quotes only some values; pass "
-                      "--literal-text if it means null only without quotes, or import this file "
-                      "by itself",
-                      sources_[unquoted_block->file_index].path));
     }
     if (observed.starts_with_header && previous != nullptr &&
         previous->file_index == block.file_index && previous->observations.final_title_line > 0) {

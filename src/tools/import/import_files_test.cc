@@ -3,11 +3,10 @@
 #include <gmock/gmock.h>
 
 #include <filesystem>
-#include <mutex>
 
 #include "io/temporary_directory.h"
-#include "model/event_parser.h"
 #include "model/schema_json.h"
+#include "tools/import/import_test_support.h"
 
 namespace epochgraph {
 namespace {
@@ -16,24 +15,8 @@ using testing::HasSubstr;
 
 class ImportFilesTest : public testing::Test {
  protected:
-  // Returns the events, which the gateway's parser must accept, or the error's message.
   std::string convert_files(const std::vector<ImportSource>& sources) {
-    const Result<std::string> result = catch_error([&] {
-      ImportFiles files(sources, schema_, options_, 3);
-      files.validate_rows();
-      fingerprint_ = files.compute_fingerprint();
-      std::mutex mutex;
-      std::map<std::uint64_t, std::string> blocks;
-      files.produce_events(1, [&](const ImportedEvents& events) {
-        const std::lock_guard lock(mutex);
-        blocks[events.last_seq] = events.lines;
-      });
-      std::string events;
-      for (const auto& [last_seq, lines] : blocks) events += lines;
-      EXPECT_EQ(parse_event_lines(events, schema_)->event_count, files.get_row_count());
-      return events;
-    });
-    return result ? *result : result.get_error().message;
+    return convert_to_events(sources, schema_, options_, &fingerprint_);
   }
   std::string convert_nodes(std::string_view text) {
     return convert_files({{directory_.write_file("a.csv", text), "Card"}});
@@ -78,6 +61,13 @@ TEST_F(ImportFilesTest, SavedVariantsGiveTheEventsOfTheCleanFile) {
 TEST_F(ImportFilesTest, SpacesAreDataUnlessTheHeaderIsPadded) {
   EXPECT_THAT(convert_nodes("id,full_name\na, x \n"), HasSubstr(R"("full_name":" x ")"));
   EXPECT_THAT(convert_nodes("id, full_name\na, x \n"), HasSubstr(R"("full_name":"x")"));
+  options_ = {.header_declarations = {{"", false}},
+              .column_rules = {{"#1", "id"}, {"#2", "full_name"}}};
+  EXPECT_THAT(convert_nodes("a, x \n"), HasSubstr("--spaces trim"));
+  options_.trims_spaces = true;
+  EXPECT_THAT(convert_nodes("a, x \n"), HasSubstr(R"("full_name":"x")"));
+  options_.trims_spaces = false;
+  EXPECT_THAT(convert_nodes("a, x \n"), HasSubstr(R"("full_name":" x ")"));
 }
 
 TEST_F(ImportFilesTest, ErrorsNameTheFileLineAndColumn) {
@@ -87,7 +77,7 @@ TEST_F(ImportFilesTest, ErrorsNameTheFileLineAndColumn) {
       {"\nid,colour\n", R"(line 2, column 2 "colour": Card has no such property)"},
       {"BZh91AY&SY", "a.csv is in the bzip2 format"},
       {"id,ID\n", R"(line 1, column 2 "ID": an earlier column is also "id")"},
-      {"id,limit\n\"a\nb\",1\n\nc,x\n", R"(line 5, column 2 "limit": "x" is not an int)"},
+      {"id,limit\na,1\nb,1\n\nc,x\n", R"(line 5, column 2 "limit": "x" is not an int)"},
       {"id,limit\n,1\n", R"(line 2, column 1 "id": an id must not be empty)"},
       {"id,limit\na\n", "line 2, column 2 \"limit\": the row has 1 cells"},
       {"id,limit\na,1,2\n", "line 2, column 3: the row has 3 cells"},
@@ -131,15 +121,13 @@ TEST_F(ImportFilesTest, MissingAndRoundedIdsAreRefusedUnlessLiteral) {
     for (const std::string& text : {"from,to\na," + id, "\"from\",\"to\"\n\"a\",\"" + id + '"'}) {
       options_.is_text_literal = false;
       EXPECT_THAT(convert_edges(text), HasSubstr(R"(e.csv: line 2, column 2 "to")")) << text;
-      const std::string expected = convert_edges("from,to\na,\"" + id + '"');
-      EXPECT_THAT(expected, HasSubstr("upsert_edge"));
       options_.is_text_literal = true;
-      EXPECT_EQ(convert_edges(text), expected);
+      EXPECT_THAT(convert_edges(text), HasSubstr("upsert_edge"));
     }
   }
   options_.is_text_literal = false;
   EXPECT_THAT(convert_nodes("id\n\"4,11E+15\""), HasSubstr("converted to a float"));
-  EXPECT_THAT(convert_edges("\"from\",\"to\"\n\"a\",\"\""), HasSubstr("missing id"));
+  EXPECT_THAT(convert_nodes("id\n\"12.0\""), HasSubstr(R"("id":"12.0")"));
   for (const std::string id : {"4e15", "800E12345", "1.5", "10.0.0.0", "Nan", "nullable"}) {
     EXPECT_THAT(convert_nodes("id\n" + id), HasSubstr("\"id\":\"" + id));
   }
@@ -157,13 +145,14 @@ TEST_F(ImportFilesTest, TextAboveTheLimitOfEventsFailsValidation) {
 TEST_F(ImportFilesTest, ConcatenatedFilesGiveTheEventsOfTheirParts) {
   const std::string expected = convert_edges("from,to\na,b\nfrom,c\n");
   EXPECT_EQ(std::ranges::count(expected, '\n'), 2);
-  for (const std::string header : {"from,to", "From, To,", "\xef\xbb\xbf\"from\",\"to\""}) {
+  for (const std::string header : {"from,to", "from, to,", "\xef\xbb\xbf\"from\",\"to\""}) {
     EXPECT_EQ(convert_edges("from,to\na,b\n" + header + "\r\nfrom,c\n"), expected) << header;
   }
   EXPECT_THAT(convert_edges("from,to\na,b\nto,from\nc,d\n"),
               HasSubstr("line 3, column 1 \"from\": the row looks like a header"));
-  EXPECT_THAT(convert_nodes("id\na\nid\n"), HasSubstr("repeats the header"));
-  EXPECT_THAT(convert_nodes("id\na\n\"id\"\n"), HasSubstr(R"("id":"id")"));
+  for (const char* text : {"from,to\na,b\nFrom,To\n", "from,to\na,b\nnote,to,from\n"})
+    EXPECT_THAT(convert_edges(text), HasSubstr("looks like a header")) << text;
+  EXPECT_THAT(convert_nodes("id\na\nid\n"), HasSubstr("--literal-rows"));
 }
 
 TEST_F(ImportFilesTest, ReadsSparkOutput) {
@@ -195,75 +184,119 @@ TEST_F(ImportFilesTest, ReadsNeo4jHeaders) {
   EXPECT_THAT(convert_nodes("id:ID,full_name:string[]\n"), HasSubstr("no such property"));
 }
 
-TEST_F(ImportFilesTest, StrayQuotesDoNotAbsorbRows) {
-  const std::string tabs = "id\tfull_name\na\t\"Big Al\nb\tx\nc\t15\"\n";
-  for (const std::string& text : std::vector<std::string>{
-           tabs, "id|full_name\na|\"x\nb|y\"\n", "id,full_name\na,\"x\nb,y\nc,z\"\n",
-           "id,full_name,limit\na,\"x,1\nb,y\",2\n", "id\n\"a\nb\"\n"}) {
+TEST_F(ImportFilesTest, QuotedLineBreakNeedsAnOption) {
+  for (const char* text :
+       {"id\tfull_name\na\t\"Big Al\nc\t15\"\n", "id,full_name\na,\"Big Al\nb, 15\"\n",
+        "id;full_name\ra;\"\rb;\"\r", "id\n\"a\nb\"\n"}) {
     options_ = {};
     EXPECT_THAT(convert_nodes(text), testing::ContainsRegex("line 2, .* --quoting none")) << text;
-    options_.is_quoting_confirmed = true;
+    options_ = {.is_quoting_confirmed = true};
+    EXPECT_EQ(std::ranges::count(convert_nodes(text), '\n'), 1);
+    options_ = {.has_quoting = false};
+    EXPECT_EQ(std::ranges::count(convert_nodes(text), '\n'), 2);
+  }
+  options_ = {.column_rules = {{"#2", ""}}};
+  for (const char* text : {"id,\"note\na,5\"\nb,x\n", "id,note\na,\"x\nb,5\"\n"})
+    EXPECT_THAT(convert_nodes(text), HasSubstr("has a line break")) << text;
+}
+
+TEST_F(ImportFilesTest, QuotedNullMarkerNeedsAnOption) {
+  options_.value_format.null_texts = {"NA"};
+  for (const char* text :
+       {"\"id\",\"full_name\"\n\"a\",\"NA\"\n", "id,full_name,limit\na,\"NA\",\"NA\"\n"}) {
+    options_.quoted_null = QuotedNullPolicy::kRefuse;
+    EXPECT_THAT(convert_nodes(text), testing::ContainsRegex("line 2, column 2 .* --quoted-null"));
+    options_.quoted_null = QuotedNullPolicy::kNull;
+    EXPECT_THAT(convert_nodes(text), HasSubstr(R"("full_name":null)"));
+    options_.quoted_null = QuotedNullPolicy::kText;
+    EXPECT_THAT(convert_nodes(text), HasSubstr(R"("full_name":"NA")"));
+  }
+  for (const char* text : {"id\n\"NULL\"\n", "id,full_name\na,\"\\N\"\n"}) {
+    options_ = {};
+    EXPECT_THAT(convert_nodes(text), HasSubstr("--quoted-null text"));
+    options_.quoted_null = QuotedNullPolicy::kText;
+    EXPECT_THAT(convert_nodes(text), HasSubstr("upsert_node"));
+  }
+  EXPECT_THAT(convert_nodes("id\nNULL\n"), HasSubstr("missing id"));
+}
+
+TEST_F(ImportFilesTest, PositionalColumnsNeedAHeaderDeclaration) {
+  const std::string expected = convert_nodes("id,full_name\nID,Indonesia\nb,limit\n");
+  const std::string rows = "ID,Indonesia\nb,limit\n";
+  EXPECT_THAT(convert_nodes("a,x\n"), HasSubstr("--no-header"));
+  options_.column_rules = {{"#1", "id"}, {"#2", "full_name"}};
+  EXPECT_THAT(convert_nodes(rows), testing::ContainsRegex("line 1: .* --no-header .* --header"));
+  EXPECT_EQ(convert_nodes("id,full_name\n" + rows), expected);
+  options_.header_declarations = {{"", true}};
+  EXPECT_EQ(convert_nodes("code,country\n" + rows), expected);
+  options_.header_declarations.push_back({"a.csv", false});
+  for (const std::string& text :
+       {rows, "\ufeff\n,\n" + rows, std::string("ID\tIndonesia\nb\tlimit")})
+    EXPECT_EQ(convert_nodes(text), expected) << text;
+  EXPECT_THAT(convert_nodes("a;x,y\n"), HasSubstr("--delimiter"));
+  EXPECT_THAT(convert_nodes("a,x,y\n"), HasSubstr("line 1, column 3: the column has a value"));
+  EXPECT_THAT(convert_nodes("--,--\n"), HasSubstr("separator line"));
+  EXPECT_THAT(convert_nodes("id,full_name\n" + rows), HasSubstr("looks like a header"));
+  options_.header_declarations.push_back({"Card", true});
+  EXPECT_THAT(convert_nodes(rows), HasSubstr("both --header and --no-header"));
+}
+
+TEST_F(ImportFilesTest, WordInPlaceOfAnIntIdShowsAHeader) {
+  options_.column_rules = {{"#1", "from"}, {"#2", "to"}, {"#3", "id"}, {"#4", "at"}};
+  const auto convert_transfers = [&](const std::string& first_row) {
+    return convert_files(
+        {{directory_.write_file("e.csv", first_row + "\na,b,1,0\n"), "SENT", "Card", "Card"}});
+  };
+  EXPECT_EQ(std::ranges::count(convert_transfers("payer,payee,number,time"), '\n'), 1);
+  for (const char* row : {"a,b,2,0", "a,b,2,never", "a,b,NULL,0", "a,b,,0", "a,b,2x,0"})
+    EXPECT_THAT(convert_transfers(row), HasSubstr("--no-header")) << row;
+}
+
+TEST_F(ImportFilesTest, ValidRowsAboveTheHeaderAreRefused) {
+  for (const char* text : {"NL\nID\nUS\n", "a,x\nid,full_name\nz,y\n"}) {
+    options_.skips_titles = false;
+    EXPECT_THAT(convert_nodes(text), testing::ContainsRegex("line 1: .* line 2; .* --skip-titles"));
+    options_.skips_titles = true;
     EXPECT_EQ(std::ranges::count(convert_nodes(text), '\n'), 1);
   }
-  options_ = {.has_quoting = false};
-  EXPECT_EQ(convert_nodes(tabs), convert_nodes("id,full_name\na,\"Big Al\nb,x\nc,15\""));
-  EXPECT_EQ(std::ranges::count(convert_nodes(tabs), '\n'), 3);
-  options_ = {};
-  for (const char* text : {"id,full_name\na,\"Main St\nTown, NY\"\n", "id\tfull_name\na\t\"x\ny\""})
-    EXPECT_THAT(convert_nodes(text), HasSubstr("upsert_node")) << text;
 }
 
-TEST_F(ImportFilesTest, StrayQuotesDoNotAbsorbOneRowOrRowsBelowAQuotedHeader) {
-  for (const char* text :
-       {"id,full_name\na,\"Big Al\nb,Screens 15\"\n", "id;full_name\r\na;\"\r\nb;\"\r\n",
-        "full_name,id\n\"Big Al,a\nScreens 15\",b\n", "id, full_name\na, \"Big Al\nb, 15\"\n",
-        "\"id\",\"full_name\"\na,\"Big Al\nb,x\nc,15\"\n", "\"limit\",\"id\"\n1,\"Big Al\n2,15\"\n",
-        "id,full_name\na,\"Big Al\nb,\"\"\nc,15\"\n"}) {
-    EXPECT_THAT(convert_nodes(text), testing::ContainsRegex("line 2, .* --quoting none")) << text;
+TEST_F(ImportFilesTest, ValuesThatEqualColumnNamesAreData) {
+  for (const char* text : {"id\nNL\nID\n", "id,full_name\na,ID\nb,id\n",
+                           "id,full_name\nID,Idaho\nId,\n", "full_name,id\nid,a\nlimit,b\n"}) {
+    EXPECT_EQ(std::ranges::count(convert_nodes(text), '\n'), 2) << text;
   }
-  for (const char* text : {"id,full_name\na,\"Dear Ann,\nthanks,Bo\"\n",
-                           "\"id\",\"full_name\"\n\"a\",\"x\nb,y\nc,z\"\n",
-                           "\"limit\",\"id\"\n1,\"Main St\nTown,NY\"\n"}) {
-    EXPECT_THAT(convert_nodes(text), HasSubstr("upsert_node")) << text;
+  options_.column_rules = {{"#1", "id"}, {"note", ""}};
+  EXPECT_EQ(
+      std::ranges::count(convert_nodes("code,full_name,note\na,ID,note\nID,Idaho,limit\n"), '\n'),
+      2);
+  options_ = {.are_rows_literal = true};
+  EXPECT_EQ(std::ranges::count(convert_nodes("id,full_name\nid,full_name\nid,x\n"), '\n'), 2);
+  EXPECT_THAT(convert_nodes("id\nNULL\n"), HasSubstr("missing id"));
+}
+
+TEST_F(ImportFilesTest, OptionsDoNotSelectASimilarColumnBesideTheNamedOne) {
+  const std::string expected = convert_nodes("id,limit\na,1\n");
+  EXPECT_THAT(convert_nodes("id,_limit\na,1\n"), HasSubstr("no such property"));
+  for (const std::string name : {"_limit", "limit_", "Limit", "li-mit", "_id", "ID"}) {
+    options_.column_rules = {{name, ""}};
+    EXPECT_EQ(convert_nodes(name + ",id,limit\n7,a,1\n"), expected) << name;
   }
-}
+  options_.column_rules = {{"LIMIT", ""}};
+  EXPECT_THAT(convert_nodes("id,Limit,limit\na,7,1\n"), HasSubstr("pass the exact name"));
+  EXPECT_THAT(convert_files({{directory_.write_file("a.csv", "id,LIMIT\na,7\n"), "Card"},
+                             {directory_.write_file("b.csv", "id,limit\nb,1\n"), "Card"}}),
+              HasSubstr(R"(only resembles "limit")"));
 
-TEST_F(ImportFilesTest, DoubledQuoteDoesNotHideManyAbsorbedRows) {
-  for (const char* text :
-       {"limit,id\n1,\"Big Al\n2,a\n3,say \"\"hi\"\"\n4,b\n5,15\"\n",
-        "\"id\",\"limit\",\"full_name\"\n\"a\",1,\"Big Al\nb,2,x\nc,3,y\nd,4,15\"\n"}) {
-    EXPECT_THAT(convert_nodes(text), testing::ContainsRegex("line 2, .* --quoting none")) << text;
-  }
-  EXPECT_THAT(convert_nodes("id,full_name\na,\"{\"\"x\"\": [\n 1,\n 2,\n 3,\n 4,\n 5,\n 6]}\"\n"),
-              HasSubstr("upsert_node"));
-}
-
-TEST_F(ImportFilesTest, QuotedNullTextBesideAnUnquotedNumberIsText) {
-  options_.value_format.null_texts = {"NA"};
-  const std::string header = "\"id\",\"full_name\",\"limit\"\n";
-  EXPECT_THAT(convert_nodes(header + "\"a\",\"NA\",3\n"), HasSubstr(R"("full_name":"NA")"));
-  EXPECT_THAT(convert_nodes(header + "\"a\",\"NA\",\"3\"\n"), HasSubstr(R"("full_name":null)"));
-  // pandas' QUOTE_NONNUMERIC quotes a missing number.
-  const std::string mixed = header + "\"a\",\"NA\",3\n\"b\",\"NA\",\"\"\n";
-  EXPECT_THAT(convert_nodes(mixed), HasSubstr("line 3: a --null text is quoted here"));
-  options_.is_text_literal = true;
-  EXPECT_THAT(convert_nodes(mixed), HasSubstr(R"("full_name":"NA","limit":null)"));
-}
-
-TEST_F(ImportFilesTest, QuotedNullTextBesideAFileWithUnquotedValuesIsRefused) {
-  options_.value_format.null_texts = {"NA"};
-  const auto convert_pair = [&](const std::string& second_text) {
-    return convert_files(
-        {{directory_.write_file("a.csv", "\"id\",\"full_name\"\n\"a\",\"NA\"\n"), "Card"},
-         {directory_.write_file("b.csv", second_text), "Card"}});
-  };
-  for (const char* text : {"\"id\",\"full_name\"\n\"b\",NA\n", "\"id\",\"limit\"\n\"b\",3\n"})
-    EXPECT_THAT(convert_pair(text), testing::ContainsRegex("a.csv.* line 2: .*b.csv")) << text;
-  for (const char* text : {"\"id\",\"limit\"\n\"b\",\"3\"\n", "id,limit\nb,3\n"})
-    EXPECT_THAT(convert_pair(text), HasSubstr(R"("full_name":null)")) << text;
+  options_ = {.column_rules = {{"AT", ""}},
+              .column_formats = {{"AT", *TimestampFormat::parse_format("%s")}}};
+  EXPECT_THAT(convert_files({{directory_.write_file("e.csv", "from,to,id,AT,at\na,b,1,5,5\n"),
+                              "SENT", "Card", "Card"}}),
+              HasSubstr("unlikely to be milliseconds"));
 }
 
 TEST_F(ImportFilesTest, RowsWithNumbersAreNeitherHeadersNorTitles) {
+  options_.skips_titles = true;
   for (const char* text :
        {"limit,id,full_name\n1,a,x\n2,limit,ID\n", "Exported,May\nid,limit\na,1\nid,limit\nb,2\n",
         "Exported,May\nid,full_name\na,x\nExported,May\nid,full_name\nb,y\n"}) {
@@ -292,29 +325,10 @@ TEST_F(ImportFilesTest, BackslashPairsNeedEvidenceOrAnOption) {
   EXPECT_THAT(convert_nodes(text), HasSubstr(R"("a,b\\c")"));
 }
 
-TEST_F(ImportFilesTest, QuotedLinesThatCannotBeRowsAreOneValue) {
-  for (const char* text :
-       {"limit,id\n1,\"Ann\n12 Main St, Apt 4\nTown, NY\"\n",
-        "id,full_name\na,\"{\n\"\"x\"\": 1,\n\"\"y\"\": 2,\n\"\"z\"\": 3}\"\n"}) {
-    EXPECT_THAT(convert_nodes(text), HasSubstr("upsert_node")) << text;
-  }
-  EXPECT_THAT(convert_nodes("\"id\"\t\"full_name\"\na\t\"x\nb\t5\"\n"),
-              HasSubstr("--quoting none"));
-}
-
-TEST_F(ImportFilesTest, QuotedEmptyIdIsMissing) {
-  EXPECT_THAT(convert_edges("from,to\na,\"\"\n"), HasSubstr("missing id"));
-  EXPECT_THAT(convert_nodes("id\n\"\"\n"), HasSubstr("missing id"));
-}
-
-TEST_F(ImportFilesTest, NullTextMayBeQuotedIfEveryCellIs) {
-  options_.value_format.null_texts = {"NA"};
-  const std::string quoted = "\"id\",\"full_name\"\n\"a\",\"NA\"\n";
-  EXPECT_THAT(convert_nodes(quoted), HasSubstr(R"("full_name":null)"));
-  EXPECT_THAT(convert_nodes(quoted + "\"b\",NA\n"), HasSubstr(R"("full_name":"NA")"));
-  EXPECT_THAT(convert_nodes("id,full_name\na,\"NA\"\n"), HasSubstr(R"("full_name":"NA")"));
-  EXPECT_THAT(convert_nodes(quoted + std::string(1 << 20, '\n') + "\"b\",NA\n"),
-              HasSubstr("line 2: a --null text is quoted here"));
+TEST_F(ImportFilesTest, EmptyIdIsRefusedUnderEveryOption) {
+  options_ = {.quoted_null = QuotedNullPolicy::kText, .is_text_literal = true};
+  EXPECT_THAT(convert_edges("from,to\na,\"\"\n"), HasSubstr("must not be empty"));
+  EXPECT_THAT(convert_nodes("id\n\"\"\n"), HasSubstr("must not be empty"));
 }
 
 TEST_F(ImportFilesTest, TitlesAndSeparatorsAreNotData) {
@@ -335,6 +349,7 @@ TEST_F(ImportFilesTest, TitlesAndSeparatorsAreNotData) {
               HasSubstr("line 4: the row may be the title"));
   const std::string preamble = "sep=;\nCards;\nMay;\nid;full_name\n";
   EXPECT_EQ(convert_nodes(preamble + "a;x\n" + preamble + preamble + "b;y\n"), expected);
+  options_.skips_titles = true;
   for (const char* text : {"Visa\nid\na\nVisa\n", "Visa\nid\na\nVisa\nb\n"})
     EXPECT_THAT(convert_nodes(text), HasSubstr("line 4: the row may be the title"));
   for (const std::size_t line_count : {0, 1 << 20}) {
@@ -404,6 +419,7 @@ TEST_F(ImportFilesTest, ColumnRulesSelectByOrderPositionAndScope) {
   const std::string expected = convert_files(sources);
   directory_.write_file("n.csv", "full_name\na\n");
   directory_.write_file("l.csv", "full_name,full_name\na,b\n");
+  options_.header_declarations = {{"", true}};
   for (const std::vector<ColumnRule>& rules : std::vector<std::vector<ColumnRule>>{
            {{"full_name", "from"}, {"full_name", "id"}, {"full_name", "to"}},
            {{"LINK:#2", "to"}, {"LINK:#1", "from"}, {"n.csv:Full Name", "id"}}}) {
@@ -439,6 +455,7 @@ TEST_F(ImportFilesTest, GroupOfBlocksEndsAtItsLastBlockWithRows) {
 }
 
 TEST_F(ImportFilesTest, BlocksKeepLineNumbersAndTheEarliestErrorIsReported) {
+  options_.is_quoting_confirmed = true;
   std::string text = "id,full_name,limit\r\n";
   constexpr int kRowCount = 150'000;
   for (int row = 0; row < kRowCount; ++row)
