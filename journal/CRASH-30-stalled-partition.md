@@ -23,3 +23,5 @@ it got nothing. No broker returns its messages or its end offset, so the two loo
 
 **Cost.** During such a stall, updates of one element from different partitions are not merged by timestamp.
 The messages behind a transaction that stays open for over 1 s are fetched twice.
+
+**Closed.** A source no longer orders its partitions; it [declares what its node deletes mean](kafka-node-deletes.md).

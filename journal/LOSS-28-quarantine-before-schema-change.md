@@ -39,3 +39,5 @@ node or by its upsert in another partition (WRONG-59), a delete followed by upse
 
 **Cost.** `max_staleness_ms` fails during the scan, or until such a quarantine is cleared. Quarantine records have
 format version 3. A node delete that follows a quarantined message waits for its acceptance.
+
+**Closed.** A source now [halts at a message that it cannot apply](kafka-halts.md), and stores no value of a message.

@@ -28,3 +28,5 @@ can turn tombstones into deletes, and without `allow_compaction`, the default, a
 
 **Cost.** A source with `allow_compaction` also reads gaps twice, up to the first removed message. A tombstone is
 reported needlessly if another consumer read its delete.
+
+**Closed.** A source now [halts at a message that it cannot apply](kafka-halts.md), and stores no value of a message.

@@ -13,3 +13,5 @@ replicated late; the node must stay deleted. In the other it was appended at 10 
 offsets, so it gets the same responses at the same times. The source follows the timestamps, as documented and as a backfill must, and reports the pair.
 
 **Test.** `test_delete_from_another_clock_does_not_remove_a_later_upsert`. `tests/known_bugs/test_kafka.py` has the open case.
+
+**Closed.** A source no longer orders its partitions; it [declares what its node deletes mean](kafka-node-deletes.md).

@@ -18,3 +18,5 @@ was never applied, and the source counted as fresh without it (LOSS-28). That ex
 **Test.** `test_only_an_admin_reads_the_values_of_invalid_messages`.
 
 **Cost.** A program that reads the messages needs an `admin` token.
+
+**Closed.** A source now [halts at a message that it cannot apply](kafka-halts.md), and stores no value of a message.

@@ -32,3 +32,5 @@ the pair drops the delete. Quarantining the delete would keep the node in both h
 
 **Cost.** A source that may delete nodes in several partitions looks up each node in two tables, of at most about 20 MB
 each.
+
+**Closed.** A source no longer orders its partitions; it [declares what its node deletes mean](kafka-node-deletes.md).

@@ -1,5 +1,7 @@
 # Kafka sources: the same log, the same order
 
+[Halts](kafka-halts.md) and [declared node deletes](kafka-node-deletes.md) have since replaced the merge and the limits on invalid messages.
+
 Version 0.1.0 saved only a topic's name and offsets. Pointed at another log, it reported `running` with no lag
 and applied 30 of 130 messages. A backfill re-created 400 of 1,000 deleted nodes, a compacted topic lost
 properties, and a topic of invalid messages looked healthy. Options were compared by reasoning and by reading

@@ -67,11 +67,21 @@ groups:
         annotations:
           summary: Events of stream {{ $labels.stream }} wait more than 2 s to be acknowledged.
 
+      - alert: EpochgraphSourceHalted
+        expr: max by (job, source, cause, partition, offset) (epochgraph_source_halt_info) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: >-
+            Source {{ $labels.source }} is halted ({{ $labels.cause }}){{ if $labels.offset }} at offset
+            {{ $labels.offset }} of partition {{ $labels.partition }}. Correct the schema or the source, or run
+            `epochgraph source skip {{ $labels.source }} {{ $labels.partition }} {{ $labels.offset }}`{{ end }}.
+            `epochgraph source show {{ $labels.source }}` has the details.
+
       - alert: EpochgraphQuarantinedMessages
         expr: max by (job, source) (delta(epochgraph_source_quarantined_messages[10m])) > 0
         labels: {severity: warning}
         annotations:
-          summary: Source {{ $labels.source }} has quarantined invalid messages.
+          summary: Source {{ $labels.source }} has skipped invalid messages.
 
       - alert: EpochgraphIngestionThrottled
         expr: >

@@ -50,6 +50,24 @@ tests:
         eval_time: 87m
         exp_samples: [{labels: '{alertname="EpochgraphStreamSilent",stream="payments"}', value: 1}]
 
+  - name: a halted source
+    interval: 1m
+    input_series:
+      - {series: 'epochgraph_node_up{node="n4"}', values: 1x20}
+      - series: epochgraph_source_halt_info{node="n4",source="auth",cause="tombstone",partition="2",offset="12345678"}
+        values: _x10 1x10
+    promql_expr_test:
+      - {expr: 'ALERTS{alertname="EpochgraphSourceHalted"}', eval_time: 9m, exp_samples: []}
+    alert_rule_test:
+      - alertname: EpochgraphSourceHalted
+        eval_time: 11m
+        exp_alerts:
+          - exp_labels: {severity: critical, source: auth, cause: tombstone, partition: "2", offset: "12345678"}
+            exp_annotations:
+              summary: >-
+                Source auth is halted (tombstone) at offset 12345678 of partition 2. Correct the schema or the source, or run
+                `epochgraph source skip auth 2 12345678`. `epochgraph source show auth` has the details.
+
   - name: overload and exhausted resources; a client's own errors do not count
     interval: 1m
     input_series:

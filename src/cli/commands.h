@@ -24,6 +24,9 @@ void add_backup_command(CLI::App& app);
 void add_recover_command(CLI::App& backup_command);
 void add_restore_command(CLI::App& app);
 
+// A CLI::Validator's function, for an option that takes a decimal number.
+std::string normalize_unsigned_integer(std::string& text);
+
 // Makes `command` call `run`. Returns the options to bind flags to; `command` owns them.
 template <typename Options>
 Options& bind_command(CLI::App& command, void (*run)(const Options&)) {

@@ -21,16 +21,6 @@ void run_query(const QueryOptions& options) {
   fmt::print("{}", QuerySession(options.session).execute_query(query));
 }
 
-// CLI11 would read "" as absent, -1 as 2^64 - 1, and 010 as octal. Returns an error message or "".
-std::string normalize_unsigned_integer(std::string& text) {
-  std::uint64_t number = 0;
-  const auto [end, error] = std::from_chars(text.data(), text.data() + text.size(), number);
-  if (error != std::errc() || end != text.data() + text.size())
-    return fmt::format("expected a non-negative integer, not {}", quote_text(text));
-  text = std::to_string(number);
-  return {};
-}
-
 void add_session_options(CLI::App& command, QuerySessionOptions& options) {
   add_client_options(command, options.client);
   command
@@ -54,6 +44,12 @@ void add_session_options(CLI::App& command, QuerySessionOptions& options) {
   };
   add_number("--timeout-ms", options.timeout_ms, "Timeout of a query (default 30000)");
   add_number("--max-staleness-ms", options.max_staleness_ms, "Fail instead of reading older data");
+  command
+      .add_option("--fresh-sources", options.fresh_sources,
+                  "Only these Kafka sources count toward the age")
+      ->type_name("NAME,...")
+      ->delimiter(',')
+      ->allow_extra_args(false);
   add_number("--min-epoch", options.min_epoch, "Wait for this epoch");
   add_number("--at-epoch", options.at_epoch, "Read exactly this epoch");
   command.add_flag("--include-positions", options.includes_positions,
@@ -61,6 +57,16 @@ void add_session_options(CLI::App& command, QuerySessionOptions& options) {
 }
 
 }  // namespace
+
+// CLI11 would read "" as absent, -1 as 2^64 - 1, and 010 as octal. Returns an error message or "".
+std::string normalize_unsigned_integer(std::string& text) {
+  std::uint64_t number = 0;
+  const auto [end, error] = std::from_chars(text.data(), text.data() + text.size(), number);
+  if (error != std::errc() || end != text.data() + text.size())
+    return fmt::format("expected a non-negative integer, not {}", quote_text(text));
+  text = std::to_string(number);
+  return {};
+}
 
 void add_query_commands(CLI::App& app) {
   CLI::App& query = *app.add_subcommand("query", "Run one Cypher query");

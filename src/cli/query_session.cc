@@ -82,6 +82,11 @@ std::string QuerySession::format_request(std::string_view query, Duration timeou
       .write_unsigned(static_cast<std::uint64_t>(timeout / 1ms));
   if (options_.max_staleness_ms)
     writer.write_key("max_staleness_ms").write_unsigned(*options_.max_staleness_ms);
+  if (!options_.fresh_sources.empty()) {
+    writer.write_key("fresh_sources").begin_array();
+    for (const std::string& name : options_.fresh_sources) writer.write_string(name);
+    writer.end_array();
+  }
   if (options_.min_epoch) writer.write_key("min_epoch").write_unsigned(*options_.min_epoch);
   if (options_.at_epoch) writer.write_key("at_epoch").write_unsigned(*options_.at_epoch);
   if (options_.includes_positions) writer.write_key("include_positions").write_bool(true);

@@ -18,6 +18,7 @@ struct QuerySessionOptions {
   OutputFormat format = OutputFormat::kTable;
   std::uint32_t timeout_ms = 30'000;
   std::optional<std::uint64_t> max_staleness_ms;
+  std::vector<std::string> fresh_sources;
   std::optional<std::uint64_t> min_epoch;
   std::optional<std::uint64_t> at_epoch;
   bool includes_positions = false;

@@ -1,4 +1,4 @@
-// `source`: creates, shows and deletes Kafka sources, previews mappings and reads quarantines.
+// `source`: manages Kafka sources, previews mappings, skips messages and reads quarantines.
 #include <random>
 #include <sstream>
 
@@ -21,6 +21,8 @@ struct SourceOptions {
   std::string name;
   std::string path;
   std::string messages_path;
+  std::uint32_t partition = 0;
+  std::uint64_t offset = 0;
   bool clears_quarantine = false;
 
   std::string get_target() const {
@@ -104,6 +106,12 @@ void run_delete_command(const SourceOptions& options) {
   send_change(options, {"DELETE", options.get_target()});
 }
 
+void run_skip_command(const SourceOptions& options) {
+  const std::string body =
+      fmt::format(R"({{"partition":{},"offset":{}}})", options.partition, options.offset);
+  send_change(options, {"POST", options.get_target() + "/skip", body});
+}
+
 void run_quarantine_command(const SourceOptions& options) {
   const std::string target = options.get_target() + "/quarantine";
   if (options.clears_quarantine) return send_change(options, {"DELETE", target});
@@ -153,8 +161,18 @@ void add_source_command(CLI::App& app) {
   add_command("show", "Print the state and lag of one source, or of all", run_show_command);
   add_command("delete", "Stop consuming; the data, offsets and quarantine stay",
               run_delete_command);
+  SourceOptions& skip_options =
+      add_command("skip", "Pass the message at which a source has halted", run_skip_command);
+  const CLI::Validator decimal(normalize_unsigned_integer, "");
+  CLI::App& skip = *group.get_subcommand("skip");
+  skip.add_option("partition", skip_options.partition, "The message's topic partition")
+      ->transform(decimal)
+      ->required();
+  skip.add_option("offset", skip_options.offset, "The message's offset")
+      ->transform(decimal)
+      ->required();
   SourceOptions& quarantine_options = add_command(
-      "quarantine", "Print a source's invalid messages as JSON Lines", run_quarantine_command);
+      "quarantine", "Print a source's skipped messages as JSON Lines", run_quarantine_command);
   group.get_subcommand("quarantine")
       ->add_flag("--clear", quarantine_options.clears_quarantine, "Remove them instead");
   group.footer(

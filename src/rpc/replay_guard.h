@@ -1,3 +1,4 @@
+// Only gateways of release 0.2.1 replay quarantined messages, during a rolling upgrade.
 // A source may apply a quarantined message only while no other stream has advanced since it was
 // quarantined, since the message would overwrite that stream's events. Positions never decrease, so
 // their sum (modulo 2^64) tells. The batch stores the expected sum, in decimal, under the metadata

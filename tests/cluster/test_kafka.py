@@ -85,13 +85,14 @@ def test_start_modes_replacement_and_deletion(kafka, start_source_cluster):
     assert fetch_person_ids(client) == [1, 2, 3, 4, 10, 11]
 
 
-def test_quarantine_survives_restart_and_blocks_when_full(kafka, start_source_cluster, tmp_path):
-    cluster, source = start_source_cluster(settings={"max_quarantine_bytes": 50_000})
+def test_list_of_skipped_messages_survives_restart(kafka, start_source_cluster, tmp_path):
+    cluster, source = start_source_cluster()
     partly_valid = [*make_people([7]), upsert_node(("Unknown", 1))]
     invalid = [b"{broken", partly_valid, b"\xff\xfe", {"seq": 1, "op": "noop"}]
     kafka.produce_messages("orders", 0, [*make_people([1]), *invalid, *make_people([2])])
     path = tmp_path / "source.json"
-    path.write_text(json.dumps({"brokers": kafka.brokers, "topic": "orders", "start": "earliest"}))
+    definition = {"brokers": kafka.brokers, "topic": "orders", "start": "earliest"}
+    path.write_text(json.dumps({**definition, "on_invalid": "skip"}))
     run_command("source", "put", "orders", path, "--url", cluster.get_url())
     source.wait_for_offsets([6])
     cluster.signal_nodes([node["id"] for node in cluster.get_nodes()], signal.SIGKILL)
@@ -101,10 +102,9 @@ def test_quarantine_survives_restart_and_blocks_when_full(kafka, start_source_cl
     assert fetch_person_ids(source.client) == [1, 2]
     output = run_command("source", "quarantine", "orders", "--url", cluster.get_url(1)).stdout
     entries = [json.loads(line) for line in output.splitlines()]
-    assert [entry["offset"] for entry in entries] == [1, 2, 3, 4]
-    assert entries[0]["value"] == "{broken" and "malformed JSON" in entries[0]["cause"]
-    assert json.loads(entries[1]["value"]) == partly_valid and "Unknown" in entries[1]["cause"]
-    assert entries[2]["value_base64"] == "//4="
+    assert entries == [
+        {"partition": 0, "offset": offset, "code": "INVALID_EVENT"} for offset in range(1, 5)
+    ]
     first_page = source.get_quarantine("?limit=3")
     last_page = source.get_quarantine(f"?after={first_page['next']}")
     assert first_page["messages"] + last_page["messages"] == entries and last_page["next"] is None
@@ -113,13 +113,10 @@ def test_quarantine_survives_restart_and_blocks_when_full(kafka, start_source_cl
         "metric of 4 quarantined messages",
     )
 
-    kafka.produce_messages("orders", 0, [b"x" * 60_000, *make_people([3])])
-    assert (
-        source.wait_for_state("retrying", "quarantine is full")["partitions"][0]["next_offset"] == 6
-    )
     run_command("source", "quarantine", "orders", "--clear", "--url", cluster.get_url())
+    kafka.produce_messages("orders", 0, [b"?", *make_people([3])])
     source.wait_for_offsets([8])
-    assert [entry["size"] for entry in source.get_quarantine()["messages"]] == [60_000]
+    assert [entry["offset"] for entry in source.get_quarantine()["messages"]] == [6]
     assert fetch_person_ids(source.client) == [1, 2, 3]
     listing = json.loads(run_command("source", "show", "--url", cluster.get_url()).stdout)
     assert [entry["name"] for entry in listing["sources"]] == ["orders"]
@@ -138,7 +135,6 @@ def test_halts_at_invalid_message_until_resumed(kafka, start_source_cluster):
     assert any("orders is halted" in text for text in source.client.get_status()["problems"])
 
     source.client.put_schema({**SCHEMA, "nodes": {**SCHEMA["nodes"], "Store": {"id": "int"}}})
-    source.put_definition(on_invalid="halt")
     source.wait_for_state("halted", "offset 2 of partition 0")
     source.put_definition(on_invalid="halt", start={"0": 3})
     source.wait_for_offsets([4])
@@ -146,7 +142,7 @@ def test_halts_at_invalid_message_until_resumed(kafka, start_source_cluster):
     assert source.get_quarantine()["count"] == 0
 
 
-@pytest.mark.parametrize("partition_count, message_count", [(1, 10), (1, 500), (4, 5)])
+@pytest.mark.parametrize("partition_count, message_count", [(1, 500), (4, 5)])
 def test_halts_if_every_message_is_invalid(
     kafka, start_source_cluster, partition_count, message_count
 ):
@@ -155,41 +151,16 @@ def test_halts_if_every_message_is_invalid(
         ids = range(partition * message_count, (partition + 1) * message_count)
         kafka.produce_messages("orders", partition, [upsert_node(("Store", id)) for id in ids])
     source.put_definition()
-    status = source.wait_for_state("halted", "too many invalid messages")
-    assert "Store" in status["error"] and status["quarantined_count"] < 10
+    status = source.wait_for_state("halted", "is invalid")
+    assert "Store" in status["error"] and status["quarantined_count"] == 0
     reply = source.client.post_query("RETURN 1", max_staleness_ms=600_000, timeout_ms=1000)
     assert reply.error_code == "STALE_SNAPSHOT"
 
     source.client.put_schema({**SCHEMA, "nodes": {**SCHEMA["nodes"], "Store": {"id": "int"}}})
-    source.put_definition()
     source.wait_for_offsets([message_count] * partition_count)
-    source.wait_for_status(lambda status: status["quarantined_count"] == 0, "empty quarantine")
     wait_until_fresh(source.client)
     expected_count = partition_count * message_count
     assert source.client.fetch_rows("MATCH (s:Store) RETURN count(s)") == [[expected_count]]
-
-
-@pytest.mark.parametrize("valid_count, tolerated_count", [(0, 2), (1, 9)])
-def test_repeated_put_keeps_the_count_of_invalid_messages(
-    kafka, start_source_cluster, valid_count, tolerated_count
-):
-    _, source = start_source_cluster()
-    kafka.produce_messages("orders", 0, make_people(range(valid_count)) + [b"?"] * tolerated_count)
-    source.put_definition()
-    source.wait_for_offsets([valid_count + tolerated_count])
-    kafka.produce_messages("orders", 0, [b"?"])
-    for _ in range(2):
-        status = source.wait_for_state("halted", "too many invalid messages")
-        assert status["quarantined_count"] == tolerated_count
-        source.put_definition()
-
-
-def test_halts_once_most_messages_of_one_partition_are_invalid(kafka, start_source_cluster):
-    _, source = start_source_cluster(2)
-    kafka.produce_messages("orders", 0, make_people(range(1000)))
-    kafka.produce_messages("orders", 1, make_people(range(1000)) + [b"?", b"?", b"?", []] * 100)
-    source.put_definition()
-    assert "of partition 1" in source.wait_for_state("halted", "too many invalid")["error"]
 
 
 def test_quarantine_is_a_problem_until_cleared_and_omits_tombstones(kafka, start_source_cluster):
@@ -199,7 +170,7 @@ def test_quarantine_is_a_problem_until_cleared_and_omits_tombstones(kafka, start
         return any("quarantined" in text for text in source.client.get_status()["problems"])
 
     kafka.produce_messages("orders", 0, [b"key:"] * 200 + [b"key:?"], "-Z", "-K", ":")
-    source.put_definition()
+    source.put_definition(on_invalid="skip", tombstones="ignore")
     assert source.wait_for_offsets([201])["quarantined_count"] == 1
     wait_until_fresh(source.client)
     wait_until(
@@ -426,7 +397,7 @@ def test_graph_equals_model_under_faults(kafka, start_source_cluster):
     cluster, source = start_source_cluster(CheckedTopic.PARTITION_COUNT)
     gateway_ids = [node["id"] for node in cluster.get_nodes("gateway")]
     topic = CheckedTopic(kafka, cluster)
-    source.put_definition()
+    source.put_definition(on_invalid="skip", node_deletes="ordered")
 
     def wait_for_progress() -> dict:
         def count_offsets(status: dict) -> list[int]:

@@ -96,15 +96,15 @@ def test_start_is_not_resolved_again(
     source.wait_for_state("halted", "the broker has deleted offset 0")
 
 
-def test_quarantine_of_several_pages_is_restored(
+def test_full_quarantine_is_restored(
     kafka: MockKafka, source: Source, restore_source: Restorer  # noqa: F811
 ) -> None:
-    kafka.produce_messages("orders", 0, [b"?" * 600_000, []] * 5)
-    source.put_definition()
-    source.wait_for_offsets([10])
-    quarantine = source.get_quarantine()
+    kafka.produce_messages("orders", 0, [b"?"] * 10_005)
+    source.put_definition(on_invalid="skip")
+    source.wait_for_offsets([10_005])
+    quarantine = source.get_quarantine("?limit=10000")
     restore_source(source)
-    assert quarantine["count"] == 5 and source.get_quarantine() == quarantine
+    assert quarantine["count"] == 10_005 and source.get_quarantine("?limit=10000") == quarantine
 
 
 def test_largest_definition_is_restored(

@@ -75,7 +75,10 @@ def test_removed_message_halts_whatever_the_cleanup_policy(
     broker.partitions.append(log)
     source.put_definition()
     source.wait_for_state("halted", f"offset {removed_offset} of partition 0 has no record")
-    source.put_definition(allow_compaction=True)
+    assert "must list" in source.send_definition(allow_compaction=True).body["error"]["message"]
+    source.put_definition(allow_compaction={"Person": ["name"]})
+    source.wait_for_state("halted", '"allow_compaction" lists [name]')
+    source.put_definition(allow_compaction=[])
     source.wait_for_offsets([8])
 
 

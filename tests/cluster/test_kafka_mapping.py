@@ -87,7 +87,7 @@ def test_mapping_survives_failover_and_restore(
     assert_example_is_applied(source.client, "debezium")
 
 
-def test_invalid_message_is_quarantined_whole_with_its_key(source, produce_records):
+def test_invalid_message_is_skipped_whole(source, produce_records):
     merchant = {"when": "value.merchant IS NOT NULL", **upsert_node(("Merchant", "value.merchant"))}
     produce_records(
         [
@@ -99,12 +99,11 @@ def test_invalid_message_is_quarantined_whole_with_its_key(source, produce_recor
         ]
     )
     source.put_definition(mapping=[*CARD_MAPPING, merchant])
+    for offset, cause in enumerate(['mapping[2]: "id" of "Merchant"', "the key is not UTF-8"]):
+        source.wait_for_state("halted", cause)
+        source.skip_message(0, offset)
     source.wait_for_offsets([5])
     assert source.client.fetch_rows("MATCH (n) RETURN n.id") == [["7"]]
-    mistyped, tombstone = source.get_quarantine()["messages"]
-    assert mistyped["key"] == "a" and mistyped["cause"].startswith('mapping[2]: "id" of "Merchant"')
-    assert (tombstone["key_base64"], tombstone["value"]) == ("/w==", None)
-    assert tombstone["cause"] == "the key is not UTF-8"
 
 
 def test_unmatched_messages_do_not_hide_a_wrong_mapping(source, produce_records):
@@ -125,9 +124,9 @@ def test_datetime_of_a_map_is_never_the_message_time(source: Source, produce_rec
     records = [{"value": {"id": index, "at": at}} for index, at in enumerate(values)]
     produce_records(records[:2])
     entry = upsert_node(("Account", "value.id"), flagged_at="datetime(value.at)")
-    source.put_definition(mapping=[entry])
+    source.put_definition(mapping=[entry], on_invalid="skip")
     status = source.wait_for_offsets([2])
-    assert (status["quarantined_count"], status["lag_ms"]) == (2, None)
+    assert status["quarantined_count"] == 2
     produce_records(records[2:])
     source.wait_for_offsets([3])
     wait_until_fresh(source.client)

@@ -1,4 +1,4 @@
-"""A source keeps the order of node deletes, and claims freshness only with proof."""
+"""A source derives no order across partitions, and claims freshness only with proof."""
 
 import time
 
@@ -10,10 +10,7 @@ from harness.client import wait_until
 from harness.events import delete_node, upsert_node
 from harness.kafka_mock import MockKafka
 from harness.kafka_source import Source, fetch_person_ids, wait_until_fresh
-from harness.model import SCHEMA
 from harness.scripted_broker import PartitionLog, ScriptedBroker
-
-STORE_SCHEMA = {**SCHEMA, "nodes": {**SCHEMA["nodes"], "Store": {"id": "int"}}}
 
 
 @pytest.mark.parametrize("is_successor_reachable", [True, False])
@@ -43,41 +40,62 @@ def test_deposed_leader_does_not_prove_freshness(
         wait_until(has_message_or_reports_age, "message or growing age")
 
 
-def test_recovery_from_a_halt_keeps_the_order_of_node_deletes(
+@pytest.mark.parametrize("min_in_sync_count, is_unclean", [("2", "false"), ("1", "true")])
+def test_sole_in_sync_replica_is_read_but_proves_no_freshness(
+    broker: ScriptedBroker, source: Source, min_in_sync_count: str, is_unclean: str  # noqa: F811
+) -> None:
+    broker.cleanup_policy, broker.in_sync_count = "delete", 1
+    broker.election_settings = {
+        "min.insync.replicas": min_in_sync_count,
+        "unclean.leader.election.enable": is_unclean,
+    }
+    broker.partitions.append(PartitionLog())
+    append_person(broker.partitions[0], 1)
+    with ScriptedBroker("orders", broker_id=2) as follower:
+        follower.is_stopped, follower.partitions = True, broker.partitions
+        broker.replicas = follower.replicas = [broker, follower]
+        source.put_definition()
+        source.wait_for_offsets([1])
+        assert source.wait_for_state("retrying", "broker 2, a replica")["lag_ms"] is None
+        follower.is_stopped = False
+        wait_until_fresh(source.client)
+
+
+def test_end_offset_below_the_position_proves_no_freshness(
     broker: ScriptedBroker, source: Source  # noqa: F811
 ) -> None:
-    broker.partitions += [PartitionLog(), PartitionLog()]
-    for person_id in range(12):
-        events = [upsert_node(("Person", person_id)), upsert_node(("Store", 1))]
-        broker.partitions[0].append_message(events, 2 * person_id)
-        broker.partitions[1].append_message(delete_node(("Person", person_id)), 2 * person_id + 1)
-    source.put_definition()
-    source.wait_for_state("halted", "Store")
-    source.client.put_schema(STORE_SCHEMA)
-    source.put_definition()
-    source.wait_for_offsets([12, 12])
-    assert fetch_person_ids(source.client) == []
-
-
-@pytest.mark.parametrize("is_delete_first", [False, True])
-def test_added_partition_is_merged_with_later_messages(
-    broker: ScriptedBroker, source: Source, is_delete_first: bool  # noqa: F811
-) -> None:
     broker.partitions.append(PartitionLog())
+    append_person(broker.partitions[0], 1)
     source.put_definition()
-    for person_id in range(5):
-        source.wait_for_offsets([person_id] + [1] * person_id)
-        wait_until_fresh(source.client)
-        events = [upsert_node(("Person", person_id)), delete_node(("Person", person_id))]
-        with broker.lock:
-            broker.partitions.append(PartitionLog())
-            broker.partitions[-1].append_message(events[is_delete_first], 2 * person_id)
-            broker.partitions[0].append_message(events[not is_delete_first], 2 * person_id + 1)
-    source.wait_for_offsets([5] + [1] * 5)
-    assert fetch_person_ids(source.client) == (list(range(5)) if is_delete_first else [])
+    source.wait_for_offsets([1])
+    broker.reported_end_offsets = [0]
+    source.wait_for_state("retrying", "below its saved offset 1")
+    wait_until(lambda: source.client.post_query("RETURN 1").body.get("age_ms", 0) > 2000, "lag")
 
 
-def test_open_transaction_does_not_stop_a_source_without_node_deletes(
+@pytest.mark.parametrize("on_invalid", ["halt", "skip"])
+def test_undeclared_node_delete_halts_once_the_topic_has_gained_a_partition(
+    broker: ScriptedBroker, source: Source, on_invalid: str  # noqa: F811
+) -> None:
+    [log] = broker.partitions = [PartitionLog()]
+    log.append_message([upsert_node(("Person", 1)), upsert_node(("Person", 2))])
+    log.append_message(delete_node(("Person", 1)))
+    source.put_definition(on_invalid=on_invalid)
+    source.wait_for_offsets([2])
+    with broker.lock:
+        broker.partitions.append(PartitionLog())
+        log.append_message(delete_node(("Person", 2)))
+    status = source.wait_for_state("halted", "node_deletes")
+    assert status["halt"] == {"cause": "undeclared_node_delete", "partition": 0, "offset": 2}
+    assert fetch_person_ids(source.client) == [2]
+    source.put_definition(node_deletes="ordered")
+    with broker.lock:
+        append_person(log, 1)
+    source.wait_for_offsets([4, 0])
+    assert fetch_person_ids(source.client) == [1]
+
+
+def test_open_transaction_does_not_stop_other_partitions(
     broker: ScriptedBroker, source: Source  # noqa: F811
 ) -> None:
     broker.partitions += [PartitionLog(stable_offset=0), PartitionLog()]
@@ -90,29 +108,8 @@ def test_open_transaction_does_not_stop_a_source_without_node_deletes(
     assert fetch_person_ids(source.client) == [1, 2]
 
 
-@pytest.mark.parametrize("is_committed", [False, True])
-def test_open_transaction_stops_only_a_conflicting_message(
-    broker: ScriptedBroker, source: Source, is_committed: bool  # noqa: F811
-) -> None:
-    blocked, other = broker.partitions = [PartitionLog(stable_offset=0), PartitionLog()]
-    blocked.append_transaction([upsert_node(("Person", 1))], is_committed)
-    blocked.append_message(upsert_node(("Person", 3)), 1)
-    other.append_message([upsert_node(("Person", 2)), delete_node(("Person", 9))], 2)
-    source.put_definition()
-    assert source.wait_for_offsets([0, 1])["lag_ms"] is None
-    with broker.lock:
-        blocked.append_message(delete_node(("Person", 4)), 3)
-        other.append_message(upsert_node(("Person", 5)), 4)
-        other.append_message([upsert_node(("Person", 4)), delete_node(("Person", 3))], 5)
-    source.wait_for_offsets([0, 2])
-    assert fetch_person_ids(source.client) == [2, 5]
-    blocked.stable_offset = None
-    source.wait_for_offsets([4, 3])
-    assert fetch_person_ids(source.client) == [1] * is_committed + [2, 4, 5]
-
-
 @pytest.mark.parametrize("is_consumer_replaced", [False, True])
-def test_leaderless_partition_does_not_stop_a_source_without_node_deletes(
+def test_leaderless_partition_does_not_stop_other_partitions(
     kafka: MockKafka, start_source_cluster, is_consumer_replaced: bool  # noqa: F811
 ) -> None:
     _, orders = start_source_cluster(2)
@@ -133,6 +130,21 @@ def test_leaderless_partition_does_not_stop_a_source_without_node_deletes(
     orders.wait_for_offsets([2, 1])
     wait_until_fresh(orders.client)
     assert fetch_person_ids(orders.client) == [1, 2, 3]
+
+
+def test_leaderless_partition_resolves_earliest_later(
+    kafka: MockKafka, start_source_cluster  # noqa: F811
+) -> None:
+    _, orders = start_source_cluster(2)
+    # The mock's retention deletes the first of these messages.
+    kafka.produce_messages("orders", 0, [upsert_node(("Person", 1), name="x" * 100_000)] * 100)
+    kafka.produce_messages("orders", 1, [upsert_node(("Person", 2)), delete_node(("Person", 3))])
+    kafka.set_leader("orders", 0, -1)
+    orders.put_definition(node_deletes="ordered")
+    assert orders.wait_for_offsets([0, 2])["lag_ms"] is None
+    kafka.set_leader("orders", 0, 1)
+    orders.wait_for_offsets([100, 2])
+    assert fetch_person_ids(orders.client) == [1, 2]
 
 
 def test_start_offset_above_an_open_transaction_outlives_its_definition(

@@ -7,11 +7,9 @@ import time
 import pytest
 
 from cluster.test_kafka import kafka, start_source_cluster  # noqa: F401
-from harness.client import Reply, wait_until
-from harness.events import delete_node, upsert_edge, upsert_node
+from harness.client import Reply
 from harness.kafka_mock import MockKafka
 from harness.kafka_source import Source, fetch_person_ids, make_people, wait_until_fresh
-from harness.model import SCHEMA
 from harness.scripted_broker import ScriptedBroker
 
 
@@ -96,33 +94,6 @@ def test_topic_change_never_inherits_an_offset(
         source.delete_definition()
 
 
-def test_excess_of_invalid_messages_survives_a_put(
-    kafka: MockKafka, source: Source  # noqa: F811
-) -> None:
-    kafka.produce_messages("orders", 0, [b"?"] * 80 + make_people([1]))
-    source.put_definition()
-    source.wait_for_offsets([81])
-    source.delete_definition()
-    kafka.produce_messages("orders", 0, [b"?"] * 80 + make_people([2]))
-    source.put_definition()
-    assert source.wait_for_state("halted", "too many invalid")["quarantined_count"] == 80
-
-
-def test_only_consecutive_invalid_messages_since_a_clear_count(
-    kafka: MockKafka, source: Source  # noqa: F811
-) -> None:
-    kafka.produce_messages("orders", 0, [[], b"?"] * 9)
-    source.put_definition()
-    source.wait_for_offsets([18])
-    source.put_definition()
-    kafka.produce_messages("orders", 0, [b"?"] * 8)
-    source.wait_for_offsets([26])
-    source.client.send_request("DELETE", f"{source.path}/quarantine").get_success_body()
-    kafka.produce_messages("orders", 0, [b"?"] * 2)
-    source.wait_for_offsets([28])
-    wait_until(lambda: source.get_quarantine()["count"] == 2, "quarantine")
-
-
 def test_late_copy_of_a_command_has_no_effect(
     kafka: MockKafka, source: Source  # noqa: F811
 ) -> None:
@@ -133,7 +104,7 @@ def test_late_copy_of_a_command_has_no_effect(
     epoch = source.put_definition()
     for _ in range(2):
         send_delete(source.path, 1, epoch).get_success_body()
-    new_epoch = source.put_definition()
+    new_epoch = source.put_definition(on_invalid="skip")
     assert "another command" in send_delete(source.path, 1, epoch).body["error"]["message"]
 
     send_delete(f"{source.path}/quarantine", 2, new_epoch).get_success_body()
@@ -141,32 +112,6 @@ def test_late_copy_of_a_command_has_no_effect(
     source.wait_for_offsets([2])
     send_delete(f"{source.path}/quarantine", 2, new_epoch).get_success_body()
     assert source.get_quarantine()["count"] == 1
-
-
-def test_source_is_not_fresh_while_it_lacks_a_valid_message(
-    kafka: MockKafka, source: Source  # noqa: F811
-) -> None:
-    """The delete cannot be applied behind the later upsert, whose node must lose older edges."""
-    events = [delete_node(("Person", 7)), upsert_node(("Store", 1))]
-    edge = upsert_edge("KNOWS", ("Person", 7), ("Person", 8))
-    kafka.produce_messages("orders", 0, [events, b"?", edge])
-    source.put_definition()
-    wait_until_fresh(source.client)
-    source.client.put_schema({**SCHEMA, "nodes": {**SCHEMA["nodes"], "Store": {"id": "int"}}})
-    status = source.wait_for_state("retrying", "a later message conflicts with it")
-    assert "offset 0 of partition 0 is valid now" in status["error"]
-    kafka.produce_messages("orders", 0, make_people([1]))
-    source.wait_for_offsets([4])
-    assert source.client.post_query("RETURN 1").body["age_ms"] == 10**12
-    source.client.send_request("DELETE", f"{source.path}/quarantine").get_success_body()
-    wait_until_fresh(source.client)
-
-
-def test_well_formed_message_is_never_cut(kafka: MockKafka, source: Source) -> None:  # noqa: F811
-    message = upsert_node(("Store", "x" * (1 << 20)))
-    kafka.produce_messages("orders", 0, [message], "-X", "message.max.bytes=2000000")
-    source.put_definition()
-    assert source.wait_for_state("halted", "cannot be quarantined")["quarantined_count"] == 0
 
 
 def test_sources_leave_file_descriptors_free(
@@ -186,16 +131,3 @@ def test_sources_leave_file_descriptors_free(
     for source in sources[:-1]:
         source.delete_definition()
     sources[-1].wait_for_state("running")
-
-
-@pytest.mark.parametrize("messages", [[b"?"], [b"?"] * 30 + [[]]], ids=["only", "most"])
-def test_mostly_invalid_topic_is_not_fresh(
-    kafka: MockKafka, source: Source, messages: list  # noqa: F811
-) -> None:
-    kafka.produce_messages("orders", 0, messages)
-    source.put_definition()
-    source.wait_for_offsets([len(messages)])
-    reply = source.client.post_query("RETURN 1", max_staleness_ms=600_000, timeout_ms=1500)
-    assert reply.error_code == "STALE_SNAPSHOT"
-    kafka.produce_messages("orders", 0, [[]] * 30)
-    wait_until_fresh(source.client)

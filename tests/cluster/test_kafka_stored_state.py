@@ -105,7 +105,9 @@ def test_only_an_admin_reads_the_values_of_invalid_messages(tmp_path: Path) -> N
         kafka.produce_messages("orders", 0, [message, []] + [message] * 10)
         admin.put_definition()
         admin.wait_for_state("halted", card_number)
-        assert card_number in str(admin.get_quarantine())
+        assert reader.client.send_request("POST", f"{reader.path}/skip", {}).status == 403
+        admin.skip_message(0, 0)
+        assert card_number not in str(admin.get_quarantine())
         assert reader.wait_for_state("halted", "is invalid")["quarantined_count"] == 1
         for path in ("/v1/status", "/v1/sources", reader.path, f"{reader.path}/quarantine"):
             assert card_number not in str(

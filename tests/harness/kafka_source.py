@@ -35,6 +35,10 @@ class Source:
     def delete_definition(self) -> None:
         self.client.send_request("DELETE", self.path).get_success_body()
 
+    def skip_message(self, partition: int, offset: int) -> None:
+        position = {"partition": partition, "offset": offset}
+        self.client.send_request("POST", f"{self.path}/skip", position).get_success_body()
+
     def get_status(self) -> dict:
         return self.client.send_request("GET", self.path).get_success_body()
 

@@ -158,7 +158,9 @@ class BrokerConnection(socketserver.StreamRequestHandler):
             ]
         else:
             is_read_committed = read_fields(request, "ib")[-1]
-            end_offsets = [log.get_end_offset(is_read_committed) for log in logs]
+            end_offsets = self.server.reported_end_offsets or [
+                log.get_end_offset(is_read_committed) for log in logs
+            ]
             results = [
                 pack_fields("ihqq", index, 0, -1, end_offsets[index] * (timestamp == -1))
                 for index, timestamp in read_partition_requests(request, "iq")
@@ -166,7 +168,7 @@ class BrokerConnection(socketserver.StreamRequestHandler):
         return bytes(4) + pack_array([pack_string(self.server.topic) + pack_array(results)])
 
     def build_topic_settings(self) -> bytes:
-        settings = {"cleanup.policy": self.server.cleanup_policy, "min.insync.replicas": "1"}
+        settings = {"cleanup.policy": self.server.cleanup_policy, **self.server.election_settings}
         entries = [
             pack_string(name) + pack_string(value) + bytes(3) for name, value in settings.items()
         ]
@@ -182,8 +184,14 @@ class BrokerConnection(socketserver.StreamRequestHandler):
             for replica in replicas
         ]
         replica_ids = pack_array([pack_fields("i", replica.broker_id) for replica in replicas])
+        in_sync_ids = pack_array(
+            [
+                pack_fields("i", replica.broker_id)
+                for replica in replicas[: self.server.in_sync_count]
+            ]
+        )
         partitions = [
-            pack_fields("hii", 0, index, replicas[0].broker_id) + replica_ids + replica_ids
+            pack_fields("hii", 0, index, replicas[0].broker_id) + replica_ids + in_sync_ids
             for index in range(len(self.server.partitions))
         ]
         topic = pack_fields("h", 0 if partitions else UNKNOWN_TOPIC) + pack_string(
@@ -207,8 +215,11 @@ class ScriptedBroker(socketserver.ThreadingTCPServer):
         super().__init__((host, 0), BrokerConnection)
         self.topic = topic
         self.broker_id = broker_id
-        # The in-sync replicas of every partition as this broker reports them, the leader first.
+        # The replicas of every partition as this broker reports them, the leader first.
         self.replicas = [self]
+        self.in_sync_count: int | None = None  # A prefix of `replicas`; all by default.
+        self.election_settings = {"min.insync.replicas": "1"}
+        self.reported_end_offsets: list[int] = []  # If set, the reply to ListOffsets.
         self.partitions: list[PartitionLog] = []
         self.cleanup_policy = ""  # While it is empty, the broker has no topic settings.
         self.requested_sizes: set[int] = set()  # The partitions' limits in fetch requests.

@@ -224,6 +224,7 @@ def record_history(arguments: argparse.Namespace, directory: Path, is_isolated: 
         stack.enter_context(kafka)
         kafka.create_topic("topic", len(workload.KAFKA_STREAMS))
         source = {"brokers": kafka.brokers, "topic": "topic", "start": "earliest"}
+        source |= {"on_invalid": "skip", "node_deletes": "ordered"}
         injector = start_cluster(arguments, recorder, source, is_isolated, stack)
         cluster = injector.cluster
 

@@ -55,7 +55,7 @@ std::string normalize_key(std::string_view key) {
 void check_option_spelling(std::string_view key) {
   static constexpr auto kOptionNames =
       std::to_array<std::string_view>({"max_staleness_ms", "min_epoch", "min_positions", "at_epoch",
-                                       "include_positions", "timeout_ms"});
+                                       "include_positions", "timeout_ms", "fresh_sources"});
   if (std::ranges::find(kOptionNames, key) != kOptionNames.end()) return;
   const std::string normalized = normalize_key(key);
   const bool names_staleness =

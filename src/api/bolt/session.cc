@@ -26,6 +26,8 @@ std::size_t measure_result(const StatementResult& rows, const SnapshotLabel& lab
   for (const Value& value : rows.values) byte_size += value.get_byte_size();
   for (const StreamSeq& position : label.positions)
     byte_size += sizeof(position) + position.stream.size();
+  for (const std::string& name : label.fresh_sources)
+    byte_size += sizeof(std::string) + name.size();
   return byte_size;
 }
 
@@ -288,7 +290,8 @@ void Session::handle_query_response(Result<QueryResponse> response) {
       .timeout = options.query.timeout,
       .at_epoch = result.label.epoch,
       .include_positions = options.query.include_positions,
-      .had_max_staleness = options.query.max_staleness || options.query.had_max_staleness};
+      .had_max_staleness = options.query.max_staleness || options.query.had_max_staleness,
+      .fresh_sources = result.label.fresh_sources};
   send_message(Tag::kSuccess, [&](PackStreamWriter& writer) {
     writer.begin_map(transaction_->is_explicit ? 3 : 2).write_string("t_first").write_integer(0);
     writer.write_string("fields").begin_list(result.rows.columns.size());
@@ -344,12 +347,14 @@ void Session::send_summary(const OpenResult& result) {
   const SnapshotLabel& label = result.label;
   const bool has_bookmark = !transaction_->is_explicit;
   const bool has_positions = transaction_->options.query.include_positions;
+  const bool has_fresh_sources = !label.fresh_sources.empty();
   const bool has_profile = !result.rows.profile.is_null();
   send_message(Tag::kSuccess, [&](PackStreamWriter& writer) {
     const auto write_entry = [&](std::string_view key, const Value& value) {
       write_value(writer.write_string(key), value, label.catalog->schema, value_format_);
     };
-    writer.begin_map(7 + has_bookmark + has_positions + has_profile + is_notification_enabled_);
+    writer.begin_map(7 + has_bookmark + has_positions + has_fresh_sources + has_profile +
+                     is_notification_enabled_);
     writer.write_string("type").write_string("r").write_string("t_last").write_integer(0);
     writer.write_string("db").write_string(transaction_->database);
     writer.write_string("epoch").write_integer(static_cast<std::int64_t>(label.epoch.value));
@@ -360,6 +365,10 @@ void Session::send_summary(const OpenResult& result) {
     if (has_bookmark) {
       writer.write_string("bookmark")
           .write_string(format_bookmark(transaction_->options.bookmark_epoch));
+    }
+    if (has_fresh_sources) {
+      writer.write_string("fresh_sources").begin_list(label.fresh_sources.size());
+      for (const std::string& name : label.fresh_sources) writer.write_string(name);
     }
     if (has_positions) {
       writer.write_string("positions").begin_map(label.positions.size());

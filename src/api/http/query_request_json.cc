@@ -15,10 +15,12 @@ constexpr ErrorCode kInvalid = ErrorCode::kInvalidRequest;
 
 // The first two are also the fields of an element of "queries".
 enum Field : std::uint8_t { kQuery, kParams, kQueries, kFirstOption };
-using RequestFields = JsonFields<9>;
+using RequestFields = JsonFields<10>;
 constexpr RequestFields::Names kRequestFieldNames = {
-    "query",     "params",        "queries", "timeout_ms", "max_staleness_ms", "include_positions",
-    "min_epoch", "min_positions", "at_epoch"};
+    "query",        "params",           "queries",
+    "timeout_ms",   "max_staleness_ms", "include_positions",
+    "min_epoch",    "min_positions",    "at_epoch",
+    "fresh_sources"};
 constexpr JsonFields<2>::Names kStatementFieldNames = {"query", "params"};
 
 template <typename Fields>

@@ -87,6 +87,11 @@ void QueryResponseWriter::write_label() {
   writer_.write_key("epoch_time").write_string(format_epoch_time(label.epoch_time));
   writer_.write_key("age_ms").write_integer(label.age_ms);
   writer_.write_key("closed").write_bool(label.is_closed);
+  if (!label.fresh_sources.empty()) {
+    writer_.write_key("fresh_sources").begin_array();
+    for (const std::string& name : label.fresh_sources) writer_.write_string(name);
+    writer_.end_array();
+  }
   if (!includes_positions_) return;
   writer_.write_key("positions").begin_object();
   for (const StreamSeq& position : label.positions) {

@@ -1,4 +1,4 @@
-// /v1/sources, /v1/sources/{name}, and its /quarantine and /preview.
+// /v1/sources, /v1/sources/{name}, and its /skip, /quarantine and /preview.
 #include "api/http/source_routes.h"
 
 #include <absl/strings/escaping.h>
@@ -9,6 +9,7 @@
 #include "api/kafka/kafka_sources.h"
 #include "api/kafka/mapping_preview.h"
 #include "api/kafka/source_status.h"
+#include "model/json_fields.h"
 
 namespace epochgraph {
 namespace {
@@ -16,11 +17,26 @@ namespace {
 constexpr std::int64_t kDefaultPageEntries = 100;
 constexpr std::int64_t kMaxPageEntries = 10'000;
 constexpr std::size_t kMaxPageBytes = std::size_t{4} << 20;
+constexpr std::size_t kMaxSkipRequestBytes = 4096;
 
 using BodyBuilder = absl::AnyInvocable<Result<std::string>()>;
 
 void write_optional_text(JsonWriter& writer, std::string_view text) {
   text.empty() ? writer.write_null() : writer.write_string(text);
+}
+
+void write_halt(JsonWriter& writer, const SourceState& source) {
+  const std::string& cause = source.lease.halt_cause;
+  if (cause.empty()) {
+    writer.write_null();
+    return;
+  }
+  writer.begin_object().write_key("cause").write_string(classify_halt(cause));
+  if (const std::optional<MessagePosition> message = find_halted_message(cause)) {
+    writer.write_key("partition").write_unsigned(message->partition);
+    writer.write_key("offset").write_integer(message->offset);
+  }
+  writer.end_object();
 }
 
 void write_source(JsonWriter& writer, const SourceContext& context, const SourceState& source,
@@ -36,18 +52,21 @@ void write_source(JsonWriter& writer, const SourceContext& context, const Source
   write_optional_text(writer.write_key("topic_id"), identity.topic_id);
   writer.write_key("anchors").write_string(export_anchors(view.get_timeline(), source.name));
   writer.write_key("state").write_string(status.state);
-  write_optional_text(writer.write_key("error"), is_admin || source.lease.halt_cause.empty()
-                                                     ? status.error
-                                                     : remove_message_values(status.error));
+  write_optional_text(writer.write_key("error"),
+                      source.lease.halt_cause.empty()
+                          ? status.error
+                          : describe_halt(source.name, source.lease.halt_cause, is_admin));
+  write_halt(writer.write_key("halt"), source);
   writer.write_key("node").write_string(view.get_server_name(source.lease.gateway));
   writer.write_key("lag_ms");
   status.lag_ms ? writer.write_integer(*status.lag_ms) : writer.write_null();
   writer.write_key("lag_offsets").write_integer(status.lag_offsets);
+  const MetadataTable& metadata = view.get_timeline().get_metadata();
   writer.write_key("quarantined_count")
-      .write_integer(count_quarantined_messages(view.get_timeline(), source.name));
+      .write_integer(count_quarantined_messages(metadata, source.name));
   writer.write_key("anomalies").begin_array();
-  for (const SourceAnomaly& anomaly : read_anomalies(view.get_timeline(), source.name))
-    writer.write_string(anomaly.description);
+  for (const std::string& anomaly : read_anomalies(metadata, source.name))
+    writer.write_string(anomaly);
   writer.end_array().write_key("partitions").begin_array();
   for (std::size_t partition = 0; partition < status.next_offsets.size(); ++partition) {
     writer.begin_object().write_key("partition").write_unsigned(partition);
@@ -77,8 +96,9 @@ void write_quarantined_message(JsonWriter& writer, const QuarantinedMessage& mes
                                bool is_admin) {
   writer.begin_object().write_key("partition").write_integer(message.partition);
   writer.write_key("offset").write_integer(message.offset);
-  writer.write_key("size").write_unsigned(message.value_size);
-  if (!is_admin) {
+  message.is_skipped() ? writer.write_key("code").write_string(message.cause)
+                       : writer.write_key("size").write_unsigned(message.value_size);
+  if (!is_admin || message.is_skipped()) {
     writer.end_object();
     return;
   }
@@ -97,7 +117,7 @@ void write_quarantined_message(JsonWriter& writer, const QuarantinedMessage& mes
 Result<std::string> format_quarantine(const EpochTimeline& timeline, const std::string& name,
                                       const std::string& after_key, std::int64_t limit,
                                       bool is_admin) {
-  const std::int64_t total_count = count_quarantined_messages(timeline, name);
+  const std::int64_t total_count = count_quarantined_messages(timeline.get_metadata(), name);
   if (total_count == 0) RETURN_IF_ERROR(read_source(timeline, name));
   std::string body;
   JsonWriter writer(body);
@@ -227,6 +247,36 @@ Status handle_preview(KafkaSources& sources, RouteCall& call, HttpResponder& res
   return {};
 }
 
+Result<MessagePosition> parse_message_position(std::string_view json) {
+  constexpr ErrorCode kInvalid = ErrorCode::kInvalidRequest;
+  static constexpr JsonFields<2>::Names kNames = {"partition", "offset"};
+  if (json.size() > kMaxSkipRequestBytes) {
+    return make_error(ErrorCode::kRequestTooLarge, "the request has {} bytes; the limit is {}",
+                      json.size(), kMaxSkipRequestBytes);
+  }
+  return catch_error([&] {
+    simdjson::dom::parser parser;
+    const JsonFields<2> fields(parse_json(parser, json, kInvalid), kNames, "the request", kInvalid);
+    const MessagePosition position{
+        fields.get_typed_field<std::uint64_t>(0, "a non-negative integer"),
+        fields.get_typed_field<std::int64_t>(1, "an integer")};
+    if (!std::in_range<std::int32_t>(position.partition))
+      throw_error(kInvalid, "there is no partition {}", position.partition);
+    return position;
+  });
+}
+
+Status handle_skip(KafkaSources& sources, RouteCall& call, HttpResponder& responder) {
+  const auto parameters = parse_command_parameters(call.request);
+  RETURN_IF_ERROR(parameters);
+  const auto [command, timeout] = *parameters;
+  const Result<MessagePosition> position = parse_message_position(call.request.body);
+  RETURN_IF_ERROR(position);
+  sources.registry.skip_message(call.path_parameters[0], *position, command, timeout,
+                                make_epoch_callback(std::move(responder)));
+  return {};
+}
+
 template <auto Remove>
 Status handle_delete(KafkaSources& sources, RouteCall& call, HttpResponder& responder) {
   const auto parameters = parse_command_parameters(call.request);
@@ -293,6 +343,7 @@ void add_source_routes(Router& router, KafkaSources& sources) {
   add_route("PUT", "/v1/sources/*", AccessRole::kAdmin, handle_put_source);
   add_route("DELETE", "/v1/sources/*", AccessRole::kAdmin,
             handle_delete<&SourceRegistry::delete_source>);
+  add_route("POST", "/v1/sources/*/skip", AccessRole::kAdmin, handle_skip);
   add_route("POST", "/v1/sources/*/preview", AccessRole::kRead, handle_preview);
   add_route("GET", "/v1/sources/*/quarantine", AccessRole::kRead, handle_get_quarantine);
   add_route("DELETE", "/v1/sources/*/quarantine", AccessRole::kAdmin,

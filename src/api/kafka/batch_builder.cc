@@ -2,25 +2,41 @@
 
 namespace epochgraph {
 
-void BatchBuilder::add_step(PartitionStep step) {
-  PartitionCursor& cursor = cursors_[step.partition];
-  if (!step.anchor && step.next_offset <= cursor.position) return;
-  GRAPH_CHECK(step.next_offset > cursor.position, "offset {} does not advance position {}",
-              step.next_offset, cursor.position);
-  const auto [entry, is_new] = batches_.try_emplace(step.partition);
+PartitionBatch& BatchBuilder::extend_batch(std::size_t partition, std::int64_t next_offset,
+                                           const std::optional<PartitionAnchor>& anchor) {
+  PartitionCursor& cursor = cursors_[partition];
+  GRAPH_CHECK(next_offset > cursor.position, "offset {} does not advance position {}", next_offset,
+              cursor.position);
+  const auto [entry, is_new] = batches_.try_emplace(partition);
   PartitionBatch& batch = entry->second;
-  if (is_new) batch = {step.partition, cursor.position};
-  if (step.invalid_counts.version != cursor.invalid_counts.version)
-    batch.invalid_counts = step.invalid_counts;
-  cursor = {step.next_offset, step.anchor ? step.anchor : cursor.anchor, step.invalid_counts};
-  batch.next_offset = cursor.position;
-  batch.anchor = cursor.anchor;
-  batch.records += step.events.records;
-  batch.event_count += step.events.event_count;
-  batch.tombstone_count += step.is_tombstone ? 1 : 0;
-  if (step.anomaly) batch.anomalies.emplace(step.next_offset - 1, *std::move(step.anomaly));
-  if (step.quarantine_update)
-    batch.quarantine_updates.push_back(*std::move(step.quarantine_update));
+  if (is_new) batch = {partition, cursor.position};
+  batch.next_offset = next_offset;
+  batch.anchor = anchor;
+  cursor = {next_offset, batch.anchor};
+  return batch;
+}
+
+void BatchBuilder::add_message(const TopicEntry& message, const EventBatch& events) {
+  PartitionBatch& batch = extend_batch(message.partition, message.next_offset, message.anchor);
+  batch.records += events.records;
+  batch.event_count += events.event_count;
+  batch.tombstone_count += message.value ? 0 : 1;
+  record_bytes_ += events.records.size();
+}
+
+void BatchBuilder::add_skipped_message(const TopicEntry& message, ErrorCode code) {
+  extend_batch(message.partition, message.next_offset, message.anchor)
+      .skipped_messages.push_back({message.next_offset - 1, code});
+}
+
+void BatchBuilder::advance_position(std::size_t partition, std::int64_t next_offset) {
+  if (next_offset > cursors_[partition].position)
+    extend_batch(partition, next_offset, cursors_[partition].anchor);
+}
+
+std::map<std::size_t, PartitionBatch> BatchBuilder::take_batches() {
+  record_bytes_ = 0;
+  return std::exchange(batches_, {});
 }
 
 }  // namespace epochgraph

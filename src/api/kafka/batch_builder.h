@@ -1,10 +1,11 @@
-// Turns the steps of a topic into one chain of batches for each partition. It does no I/O.
+// Turns the entries of a topic into one chain of batches for each partition. It does no I/O.
 #pragma once
 
 #include <map>
 
-#include "api/kafka/invalid_message_gate.h"
 #include "api/kafka/reader_channel.h"
+#include "api/kafka/topic_entry.h"
+#include "model/event_parser.h"
 
 namespace epochgraph {
 
@@ -13,12 +14,22 @@ class BatchBuilder {
   // Advances `cursors`, which has an element for each partition and outlives the builder.
   explicit BatchBuilder(std::vector<PartitionCursor>& cursors) : cursors_(cursors) {}
 
-  void add_step(PartitionStep step);
-  std::map<std::size_t, PartitionBatch> take_batches() { return std::exchange(batches_, {}); }
+  void add_message(const TopicEntry& message, const EventBatch& events);
+  void add_skipped_message(const TopicEntry& message, ErrorCode code);
+  // The offsets from the position of `partition` up to `next_offset` hold no message to apply.
+  void advance_position(std::size_t partition, std::int64_t next_offset);
+
+  // Of the batches that were not taken yet.
+  std::size_t get_record_bytes() const { return record_bytes_; }
+  std::map<std::size_t, PartitionBatch> take_batches();
 
  private:
+  PartitionBatch& extend_batch(std::size_t partition, std::int64_t next_offset,
+                               const std::optional<PartitionAnchor>& anchor);
+
   std::vector<PartitionCursor>& cursors_;
   std::map<std::size_t, PartitionBatch> batches_;
+  std::size_t record_bytes_ = 0;
 };
 
 }  // namespace epochgraph

@@ -25,6 +25,7 @@ Status GapVerifier::connect_client() {
   auto client = KafkaClient::create_client(definition_, IsolationLevel::kReadUncommitted);
   RETURN_IF_ERROR(client);
   client_ = *std::move(client);
+  client_->trust_in_sync_sets();
   client_->skip_leaderless_partitions();  // A scan of such a partition times out.
   RETURN_IF_ERROR(client_->confirm_leaders());
   return {};
@@ -70,8 +71,8 @@ Status GapVerifier::verify_gap(std::int64_t first_offset, const TopicEntry& next
   return make_error(
       kHaltCode,
       "offset {} of partition {} has no record, so compaction has removed its events or the log "
-      "is corrupt{}. If each message fully replaces the earlier ones of its key, set "
-      "\"allow_compaction\": true",
+      "is corrupt{}. If each message fully replaces the earlier ones of its key, list the "
+      "properties of the upserts in \"allow_compaction\"",
       *scan->missing_offset, partition,
       cleanup_policy_.value_or("").empty() ? ""
                                            : "; the topic's cleanup.policy is " + *cleanup_policy_);
@@ -120,9 +121,9 @@ Result<LogRecord> GapVerifier::wait_for_record(std::size_t partition) {
 Status GapVerifier::update_cleanup_policy() {
   const auto now = std::chrono::steady_clock::now();
   if (now < cleanup_policy_expiry_) return {};
-  const Result<std::string> policy = client_->fetch_topic_setting("cleanup.policy");
-  if (!policy && policy.get_error().code != ErrorCode::kForbidden) return policy.get_error();
-  cleanup_policy_ = policy ? std::optional(*policy) : std::nullopt;
+  Result<TopicSettings> settings = client_->fetch_topic_settings();
+  if (!settings && settings.get_error().code != ErrorCode::kForbidden) return settings.get_error();
+  cleanup_policy_ = settings ? std::optional((*settings)["cleanup.policy"]) : std::nullopt;
   cleanup_policy_expiry_ = now + kCleanupPolicyLifetime;
   client_->refresh_leaders();
   return {};

@@ -29,7 +29,7 @@ using PartitionList = std::unique_ptr<rd_kafka_topic_partition_list_t,
                                       KafkaDeleter<rd_kafka_topic_partition_list_destroy>>;
 
 constexpr Duration kConfirmationRetryDelay = 20ms;
-constexpr Duration kMinInSyncLifetime = 10s;
+constexpr Duration kElectionRulesLifetime = 10s;
 
 // The id of every topic before Kafka 2.8, and of a topic whose metadata has not arrived.
 constexpr std::string_view kZeroTopicId = "AAAAAAAAAAAAAAAAAAAAAA";
@@ -95,15 +95,19 @@ TopicLeadership convert_leadership(const rd_kafka_TopicDescription_t* topic,
   const rd_kafka_TopicPartitionInfo_t** partitions =
       rd_kafka_TopicDescription_partitions(topic, &count);
   TopicLeadership leadership(count);
+  std::set<std::int32_t> live_ids;
   for (const rd_kafka_TopicPartitionInfo_t* partition : std::span(partitions, count)) {
     const auto index = static_cast<std::size_t>(rd_kafka_TopicPartitionInfo_partition(partition));
     const rd_kafka_Node_t* leader = rd_kafka_TopicPartitionInfo_leader(partition);
     if (index >= count || leader == nullptr) continue;
-    leadership[index] = {
-        rd_kafka_Node_id(leader),
-        list_brokers(partition, rd_kafka_TopicPartitionInfo_isr, replica_ids),
-        list_brokers(partition, rd_kafka_TopicPartitionInfo_replicas, replica_ids)};
+    leadership[index] = {rd_kafka_Node_id(leader),
+                         list_brokers(partition, rd_kafka_TopicPartitionInfo_isr, live_ids),
+                         list_brokers(partition, rd_kafka_TopicPartitionInfo_replicas, live_ids)};
+    std::ranges::copy_if(leadership[index].replica_ids,
+                         std::back_inserter(leadership[index].offline_ids),
+                         [&](std::int32_t id) { return !live_ids.contains(id); });
   }
+  replica_ids.merge(live_ids);
   return leadership;
 }
 
@@ -284,34 +288,49 @@ Result<std::size_t> KafkaClient::poll_replicas(std::chrono::steady_clock::time_p
     const rd_kafka_TopicDescription_t* topic = find_topic_description(event.get());
     if (topic == nullptr) continue;
     responsive_ids_.insert(sender_id);
+    const std::string topic_id = format_topic_id(rd_kafka_TopicDescription_topic_id(topic));
+    if (std::exchange(confirmed_topic_id_, topic_id) != topic_id && !answers.empty())
+      return make_error(ErrorCode::kUnavailable, "broker {} reports another topic id", sender_id);
     answers[sender_id] = convert_leadership(topic, replica_ids_);
     for (const std::int32_t broker_id : replica_ids_) {
       if (asked_ids.insert(broker_id).second) request_leadership(broker_id, queue.get());
     }
     // Every broker with topic ids has leader epochs.
-    const bool has_leader_epochs =
-        !format_topic_id(rd_kafka_TopicDescription_topic_id(topic)).empty();
+    const bool has_leader_epochs = !topic_id.empty();
     if (has_leader_epochs) awaited_ids.clear();
     partition_count =
-        confirm_leadership(answers, has_leader_epochs, min_in_sync_count_,
+        confirm_leadership(answers, has_leader_epochs, election_rules_,
                            skips_leaderless_partitions_ ? &leaderless_partitions_ : nullptr);
   }
   return partition_count;
 }
 
-// Without the setting's value, all in-sync replicas must answer. A broker that has no topic
-// settings at all does not maintain an in-sync set, so a majority decides there.
-void KafkaClient::update_min_in_sync_count() {
-  if (std::chrono::steady_clock::now() < min_in_sync_expiry_) return;
-  const Result<std::string> text = fetch_topic_setting("min.insync.replicas");
-  if (!text || !absl::SimpleAtoi(*text, &min_in_sync_count_))
-    min_in_sync_count_ = text && text->empty() ? std::numeric_limits<std::size_t>::max() : 1;
-  min_in_sync_expiry_ = std::chrono::steady_clock::now() + kMinInSyncLifetime;
+// A broker without min.insync.replicas does not maintain an in-sync set, so a majority decides
+// there.
+void KafkaClient::update_election_rules() {
+  if (std::chrono::steady_clock::now() < election_rules_expiry_) return;
+  Result<TopicSettings> settings = fetch_topic_settings();
+  election_rules_expiry_ = std::chrono::steady_clock::now() + kElectionRulesLifetime;
+  // A broker has failed, which is when the last known rules are needed.
+  if (!settings && settings.get_error().code == ErrorCode::kUnavailable) {
+    if (!has_settings_reply_)
+      election_rules_expiry_ = std::chrono::steady_clock::now() + kKafkaRequestTimeout;
+    return;
+  }
+  has_settings_reply_ = true;
+  are_settings_forbidden_ = !settings && settings.get_error().code == ErrorCode::kForbidden;
+  election_rules_ = {.trusts_in_sync_set = election_rules_.trusts_in_sync_set};
+  if (!settings) return;
+  const std::string& text = (*settings)["min.insync.replicas"];
+  if (!absl::SimpleAtoi(text, &election_rules_.min_in_sync_count))
+    election_rules_.min_in_sync_count = text.empty() ? std::numeric_limits<std::size_t>::max() : 1;
+  election_rules_.allows_unclean_election =
+      (*settings)["unclean.leader.election.enable"] != "false";
 }
 
 Result<std::size_t> KafkaClient::confirm_leaders() {
   if (replica_ids_.empty()) RETURN_IF_ERROR(fetch_partition_count());
-  update_min_in_sync_count();
+  update_election_rules();
   const auto deadline = std::chrono::steady_clock::now() + timeout_ms_ * 1ms;
   while (true) {
     const Result<std::size_t> partition_count = poll_replicas(deadline);
@@ -319,9 +338,11 @@ Result<std::size_t> KafkaClient::confirm_leaders() {
     if (std::chrono::steady_clock::now() + 2 * kConfirmationRetryDelay >= deadline) {
       replica_ids_.clear();
       poll_events();
-      return make_error(ErrorCode::kUnavailable, "cannot confirm the leaders of topic {}: {}{}{}",
-                        topic_name_, partition_count.get_error().message,
-                        connection_error_.empty() ? "" : "; ", connection_error_);
+      return make_error(
+          ErrorCode::kUnavailable, "cannot confirm the leaders of topic {}: {}{}{}{}", topic_name_,
+          partition_count.get_error().message,
+          are_settings_forbidden_ ? " (grant DescribeConfigs to tolerate a silent replica)" : "",
+          connection_error_.empty() ? "" : "; ", connection_error_);
     }
     // The brokers disagree for a moment after each election.
     std::this_thread::sleep_for(kConfirmationRetryDelay);
@@ -370,8 +391,8 @@ Result<TopicDescription> KafkaClient::describe_topic() {
   return description;
 }
 
-Result<std::string> KafkaClient::fetch_topic_setting(std::string_view name) {
-  const std::string subject = fmt::format("the {}", name);
+Result<TopicSettings> KafkaClient::fetch_topic_settings() {
+  const std::string_view subject = "the settings";
   RETURN_IF_ERROR(fetch_partition_count());
   const Result<Event> event = run_admin_request(subject, [&](auto* options, auto* queue) {
     rd_kafka_ConfigResource_t* resource =
@@ -380,7 +401,7 @@ Result<std::string> KafkaClient::fetch_topic_setting(std::string_view name) {
     rd_kafka_ConfigResource_destroy(resource);
   });
   RETURN_IF_ERROR(event);
-  if (!*event) return std::string();
+  if (!*event) return TopicSettings();
   std::size_t count = 0;
   const rd_kafka_ConfigResource_t** resources = rd_kafka_DescribeConfigs_result_resources(
       rd_kafka_event_DescribeConfigs_result(event->get()), &count);
@@ -392,12 +413,12 @@ Result<std::string> KafkaClient::fetch_topic_setting(std::string_view name) {
     return error;
   }
   const rd_kafka_ConfigEntry_t** entries = rd_kafka_ConfigResource_configs(*resources, &count);
+  TopicSettings settings;
   for (const rd_kafka_ConfigEntry_t* entry : std::span(entries, count)) {
     const char* value = rd_kafka_ConfigEntry_value(entry);
-    if (value != nullptr && std::string_view(rd_kafka_ConfigEntry_name(entry)) == name)
-      return sanitize_broker_text(value);
+    if (value != nullptr) settings[rd_kafka_ConfigEntry_name(entry)] = sanitize_broker_text(value);
   }
-  return std::string();
+  return settings;
 }
 
 // Sends one request to each leader.

@@ -34,6 +34,8 @@ enum class IsolationLevel : std::uint8_t { kReadCommitted, kReadUncommitted };
 // The values are the timestamps with which ListOffsets requests these offsets.
 enum class LogBoundary : std::int8_t { kEarliest = -2, kEnd = -1 };
 
+using TopicSettings = std::map<std::string, std::string>;
+
 struct TopicDescription {
   TopicIdentity identity;
   std::size_t partition_count = 0;
@@ -69,6 +71,10 @@ class KafkaClient {
   // count. Later requests go to those leaders or their successors, so an end offset then covers
   // every message that was committed before this call.
   Result<std::size_t> confirm_leaders();
+  // Of the answers of the last confirm_leaders that succeeded.
+  const std::string& get_confirmed_topic_id() const { return confirmed_topic_id_; }
+  // For a client that reads messages. See ElectionRules::trusts_in_sync_set.
+  void trust_in_sync_sets() { election_rules_.trusts_in_sync_set = true; }
   // Afterwards confirm_leaders omits the partitions without a leader, and fetch_offsets gives 0 for
   // them.
   void skip_leaderless_partitions() { skips_leaderless_partitions_ = true; }
@@ -78,7 +84,7 @@ class KafkaClient {
   Result<PartitionOffsets> fetch_offsets(LogBoundary boundary, std::size_t partition_count);
   Result<std::int64_t> fetch_offset(LogBoundary boundary, std::size_t partition);
   // Empty if the broker has no topic configuration. Fails with kForbidden without the permission.
-  Result<std::string> fetch_topic_setting(std::string_view name);
+  Result<TopicSettings> fetch_topic_settings();
 
   // Lets librdkafka learn of newer leaders from the topic's replicas. Does not wait.
   void refresh_leaders();
@@ -122,7 +128,7 @@ class KafkaClient {
                           const auto& send_request);
   void send_describe_topic(rd_kafka_AdminOptions_t* options, rd_kafka_queue_t* queue);
   void request_leadership(std::int32_t broker_id, rd_kafka_queue_t* queue);
-  void update_min_in_sync_count();
+  void update_election_rules();
   Result<std::size_t> poll_replicas(std::chrono::steady_clock::time_point deadline);
   // Calls send_request(options, queue) for the broker `live_broker_id_`, and waits for the result.
   // The event is null if the broker does not implement the request.
@@ -138,8 +144,11 @@ class KafkaClient {
   std::set<std::int32_t> responsive_ids_;  // The brokers that answered the last poll_replicas.
   bool skips_leaderless_partitions_ = false;
   std::set<std::size_t> leaderless_partitions_;  // As of confirm_leaders.
-  std::size_t min_in_sync_count_ = 1;
-  std::chrono::steady_clock::time_point min_in_sync_expiry_;
+  std::string confirmed_topic_id_;
+  ElectionRules election_rules_;
+  bool has_settings_reply_ = false;
+  bool are_settings_forbidden_ = false;
+  std::chrono::steady_clock::time_point election_rules_expiry_;
   std::atomic<bool> has_identity_changed_ = false;
   std::uint64_t fetch_share_ = UINT64_MAX;  // The property max.partition.fetch.bytes.
   std::atomic<std::uint64_t> batch_bytes_ = 0;

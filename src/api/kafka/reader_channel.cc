@@ -2,14 +2,6 @@
 
 namespace epochgraph {
 
-std::size_t PartitionBatch::get_quarantine_bytes() const {
-  std::size_t byte_count = 0;
-  for (const MetadataUpdate& update : quarantine_updates) {
-    byte_count += update.key.size() + (update.value ? update.value->size() : 0);
-  }
-  return byte_count;
-}
-
 void ReaderChannel::publish_view(CatalogPtr catalog, Epoch newest_epoch) {
   const std::lock_guard lock(mutex_);
   catalog_ = std::move(catalog);
@@ -33,16 +25,6 @@ void ReaderChannel::request_stop() {
   const std::lock_guard lock(mutex_);
   is_stopped_ = true;
   condition_.notify_all();
-}
-
-void ReaderChannel::request_replay(ReplayRequest request) {
-  const std::lock_guard lock(mutex_);
-  replay_request_ = std::move(request);
-}
-
-std::optional<ReplayRequest> ReaderChannel::take_replay_request() {
-  const std::lock_guard lock(mutex_);
-  return std::exchange(replay_request_, {});
 }
 
 void ReaderChannel::post_batch(PartitionBatch batch) {

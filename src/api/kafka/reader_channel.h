@@ -13,6 +13,7 @@
 #include <variant>
 #include <vector>
 
+#include "api/kafka/quarantine.h"
 #include "api/kafka/source_records.h"
 
 namespace epochgraph {
@@ -26,22 +27,19 @@ struct PartitionBatch {
   std::uint64_t tombstone_count = 0;
   std::optional<PartitionAnchor> anchor;  // Of next_offset.
   std::string records;
-  std::vector<MetadataUpdate> quarantine_updates;
-  std::optional<SavedInvalidCounts> invalid_counts;  // Absent if they are unchanged.
-  std::map<std::int64_t, SourceAnomaly> anomalies;   // By offset.
-  // Such a batch belongs to the replay stream instead of a partition, and has no anchor.
-  bool is_replay = false;
-  std::uint64_t other_position_sum = 0;  // What a replay requires; see rpc/replay_guard.h.
+  std::vector<SkippedMessage> skipped_messages;
 
-  std::size_t get_quarantine_bytes() const;
   // What the batch counts toward max_source_pending_bytes.
-  std::size_t get_byte_count() const { return 1024 + records.size() + get_quarantine_bytes(); }
+  std::size_t get_byte_count() const {
+    return 1024 + records.size() + skipped_messages.size() * sizeof(SkippedMessage);
+  }
 };
 
 // The brokers reported `end_offsets` after the epoch `watermark` was committed.
 struct EndOffsetSample {
   SourceWatermark watermark;
   PartitionOffsets end_offsets;
+  TopicIdentity identity;
 };
 struct MonitorReport {
   Result<EndOffsetSample> sample;
@@ -50,7 +48,7 @@ struct ReaderReport {
   // Empty once every partition is known to continue the log that the positions refer to.
   std::string error;
 };
-// Follows the batches of all messages before the cause.
+// Follows the batches of all messages before the cause. An empty cause ends a halt.
 struct HaltRequest {
   std::string cause;
 };
@@ -61,23 +59,9 @@ struct AnchorReport {
 };
 // Asks for a call of confirm_catalog.
 struct CatalogRequest {};
-// Asks the reader to apply the quarantined messages that are valid under `catalog`.
-struct ReplayRequest {
-  std::vector<std::string> records;  // The source's whole quarantine, in key order.
-  CatalogPtr catalog;
-  std::int64_t stream_position = 0;      // Of the replay stream.
-  PartitionOffsets positions;            // In the epoch of `records`.
-  std::uint64_t other_position_sum = 0;  // In the same epoch.
-  std::uint64_t skip_count = 0;
-};
-// Follows the batches of a ReplayRequest.
-struct ReplayReport {
-  // The replay stream's position after them, or 0 if there are none.
-  Result<std::int64_t> stream_position;
-};
 
 using ReaderEvent = std::variant<PartitionBatch, MonitorReport, ReaderReport, TopicBinding,
-                                 HaltRequest, AnchorReport, CatalogRequest, ReplayReport>;
+                                 HaltRequest, AnchorReport, CatalogRequest>;
 
 class ReaderChannel {
  public:
@@ -92,7 +76,6 @@ class ReaderChannel {
   void release_bytes(std::size_t byte_count);
   void request_stop();
   void set_max_batch_bytes(std::size_t byte_count) { max_batch_bytes_ = byte_count; }
-  void request_replay(ReplayRequest request);
 
   // For the threads. Each wait ends early after request_stop.
   void post_event(ReaderEvent event) { post_event_(std::move(event)); }
@@ -107,7 +90,6 @@ class ReaderChannel {
   // after request_stop.
   CatalogPtr fetch_confirmed_catalog();
   bool is_stopped() const;
-  std::optional<ReplayRequest> take_replay_request();
   Epoch get_newest_epoch() const;
   std::size_t get_partition_count() const;
   void set_partition_count(std::size_t partition_count);
@@ -123,7 +105,6 @@ class ReaderChannel {
   std::condition_variable condition_;
   CatalogPtr catalog_;
   Epoch newest_epoch_;
-  std::optional<ReplayRequest> replay_request_;
   std::size_t pending_bytes_ = 0;
   std::size_t partition_count_ = 0;
   bool is_catalog_confirmed_ = false;

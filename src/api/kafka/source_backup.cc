@@ -89,10 +89,11 @@ Result<Updates> make_restored_source_updates(const std::string& name,
                                              std::string_view definition_json,
                                              std::optional<std::string_view> definition_record) {
   RETURN_IF_ERROR(validate_source_name(name));
-  const Result<SourceDefinition> definition = definition_record
-                                                  ? decode_definition(*definition_record)
-                                                  : parse_source_definition(definition_json);
+  Result<SourceDefinition> definition = definition_record
+                                            ? decode_definition(*definition_record)
+                                            : parse_source_definition(definition_json);
   RETURN_IF_ERROR(definition);
+  definition->is_legacy |= !definition_record;
   Updates updates = make_put_updates(
       {name,
        *definition,

@@ -6,9 +6,7 @@
 #include <deque>
 #include <map>
 #include <memory>
-#include <set>
 
-#include "api/kafka/quarantine_check.h"
 #include "api/kafka/reader_channel.h"
 #include "api/kafka/source_keyring.h"
 #include "api/kafka/source_settings.h"
@@ -58,6 +56,7 @@ class SourceConsumer : public std::enable_shared_from_this<SourceConsumer> {
  private:
   struct PendingBatch {
     PartitionBatch batch;
+    std::vector<MetadataUpdate> skip_updates;
     MonotonicTime retry_time;
     bool is_submitted = false;
   };
@@ -75,27 +74,22 @@ class SourceConsumer : public std::enable_shared_from_this<SourceConsumer> {
   void handle_event(MonitorReport report);
   void handle_event(ReaderReport report);
   void handle_event(const TopicBinding& binding) {
+    source_.binding = binding;
     unsaved_binding_ = encode_source_record(binding);
   }
-  void handle_event(HaltRequest request) { halt_cause_ = std::move(request.cause); }
+  void handle_event(HaltRequest request) { next_halt_cause_ = std::move(request.cause); }
   void handle_event(AnchorReport report) { unsaved_anchors_[report.partition] = report.anchor; }
   void handle_event(CatalogRequest request);
-  void handle_event(const ReplayReport& report);
 
-  std::string make_batch_stream_name(const PartitionBatch& batch) const;
-  // Returns false if the source has already saved the maximum number of such anomalies.
-  bool count_anomaly(const SourceAnomaly& anomaly);
+  bool is_halted() const { return next_halt_cause_ || !source_.lease.halt_cause.empty(); }
   void append_binding_update(std::vector<MetadataUpdate>& updates);
   void append_anchor_updates(std::vector<MetadataUpdate>& updates);
   void submit_batches();
-  bool has_quarantine_space(const PartitionBatch& batch) const;
   void submit_batch(std::uint64_t id, PendingBatch& pending);
   void handle_outcome(std::uint64_t id, const Status& status);
   void complete_batch(std::uint64_t id);
-  std::int64_t read_replay_position() const;
-  std::vector<std::string> read_quarantine() const;
-  void check_quarantine();
-  void handle_valid_message(const QuarantinedMessage& message, const CatalogPtr& catalog);
+  // Fails unless `sample` is of the log that the source reads.
+  Status check_sample(const EndOffsetSample& sample) const;
   void advance_watermark();
   std::string describe_error() const;
   void send_heartbeat();
@@ -108,32 +102,18 @@ class SourceConsumer : public std::enable_shared_from_this<SourceConsumer> {
 
   std::map<std::uint64_t, PendingBatch> batches_;  // Not yet accepted, in the reader's order.
   std::uint64_t next_batch_id_ = 0;
-  std::size_t submitted_quarantine_bytes_ = 0;
   std::deque<EndOffsetSample> unreached_samples_;  // Oldest first.
   PartitionOffsets end_offsets_;
   std::optional<std::string> unsaved_binding_;
   std::map<std::size_t, PartitionAnchor> unsaved_anchors_;
-
-  // The quarantine is checked against each schema, and each new entry against the current one.
-  CatalogPtr checked_catalog_;
-  std::set<std::string> unchecked_keys_;
-  bool is_schema_checked_ = false;
-  bool is_quarantine_check_pending_ = false;
-  std::string quarantine_error_;  // Names a quarantined message that has become valid.
-  bool is_replay_pending_ = false;
-  // After a replay, the whole quarantine is checked again at this time and replay position.
-  MonotonicTime recheck_time_ = MonotonicTime::max();
-  std::int64_t recheck_position_ = 0;
-
-  std::map<AnomalyKind, std::size_t> anomaly_counts_;
+  SkipRecorder skip_recorder_;
 
   std::string monitor_error_;
   std::string reader_error_;
   std::string submit_error_;
-  std::string halt_cause_;
+  std::optional<std::string> next_halt_cause_;  // Of the lease that replaces this one.
   // Until the reader has verified the positions, comparing them with end offsets means nothing.
   bool are_positions_verified_ = false;
-  bool is_quarantine_full_ = false;
   std::string_view restart_reason_;  // A literal.
   bool is_heartbeat_pending_ = false;
   MonotonicTime heartbeat_time_;

@@ -31,20 +31,15 @@ enum Field : std::uint8_t {
   kClusterId,
   kTopicId,
   kAnchors,
-  kMapping
+  kMapping,
+  kTombstones,
+  kNodeDeletes
 };
-using DefinitionFields = JsonFields<11>;
-constexpr DefinitionFields::Names kFieldNames = {"brokers",
-                                                 "topic",
-                                                 "start",
-                                                 "on_invalid",
-                                                 "counts_toward_age",
-                                                 "properties",
-                                                 "allow_compaction",
-                                                 "cluster_id",
-                                                 "topic_id",
-                                                 "anchors",
-                                                 "mapping"};
+using DefinitionFields = JsonFields<13>;
+constexpr DefinitionFields::Names kFieldNames = {
+    "brokers",          "topic",      "start",    "on_invalid", "counts_toward_age", "properties",
+    "allow_compaction", "cluster_id", "topic_id", "anchors",    "mapping",           "tombstones",
+    "node_deletes"};
 
 // The error does not repeat `text`, since a broker list may have been given a password.
 Status validate_characters(std::string_view description, std::string_view text,
@@ -113,6 +108,97 @@ std::string parse_optional_id(const DefinitionFields& fields, Field field) {
   return std::string(fields.get_string(field));
 }
 
+std::vector<std::string> parse_property_list(element json) {
+  constexpr std::string_view kExpected =
+      R"("allow_compaction" must list the properties that each upsert carries, as in ["risk"] or )"
+      R"({"Account": ["risk"], "OWNS": []})";
+  simdjson::dom::array array;
+  if (json.get(array) != simdjson::SUCCESS) throw_error(kInvalid, "{}", kExpected);
+  std::vector<std::string> names;
+  for (const element name : array) {
+    if (!name.is_string()) throw_error(kInvalid, "{}", kExpected);
+    names.emplace_back(name.get_string().value_unsafe());
+  }
+  std::ranges::sort(names);
+  if (const auto repeated = std::ranges::adjacent_find(names); repeated != names.end())
+    throw_error(kInvalid, "\"allow_compaction\" repeats {}", quote_text(*repeated));
+  return names;
+}
+
+PropertyLists parse_compacted_properties(element json) {
+  if (const std::size_t byte_count = simdjson::minify(json).size();
+      byte_count > kMaxDefinitionBytes) {
+    throw_error(ErrorCode::kRequestTooLarge, "\"allow_compaction\" has {} bytes; the limit is {}",
+                byte_count, kMaxDefinitionBytes);
+  }
+  simdjson::dom::object object;
+  if (json.get(object) != simdjson::SUCCESS || object.size() == 0)
+    return {{"", parse_property_list(json)}};
+  PropertyLists lists;
+  for (const auto [name, list] : object) {
+    if (name.empty() || !lists.emplace(name, parse_property_list(list)).second)
+      throw_error(kInvalid, "\"allow_compaction\" has the empty or repeated key {}",
+                  quote_text(name));
+  }
+  return lists;
+}
+
+MessageRules parse_rules(const DefinitionFields& fields) {
+  MessageRules rules;
+  if (fields.has_field(kOnInvalid)) {
+    const std::string_view policy = fields.get_string(kOnInvalid);
+    // The definitions in the backups of releases up to 0.2.1 have "quarantine".
+    if (policy != "halt" && policy != "skip" && policy != "quarantine")
+      throw_error(kInvalid, R"("on_invalid" must be "halt" or "skip", not {})", quote_text(policy));
+    rules.skips_invalid = policy == "skip";
+  }
+  if (fields.has_field(kTombstones)) {
+    if (fields.get_string(kTombstones) != "ignore")
+      throw_error(kInvalid, R"("tombstones" must be "ignore" or absent)");
+    rules.ignores_tombstones = true;
+  }
+  if (fields.has_field(kNodeDeletes)) {
+    const std::string_view text = fields.get_string(kNodeDeletes);
+    if (text != "ordered")
+      throw_error(kInvalid, R"("node_deletes" must be "ordered", not {})", quote_text(text));
+    rules.node_deletes = text == "final" ? NodeDeletes::kFinal : NodeDeletes::kOrdered;
+  }
+  if (fields.has_field(kAllowCompaction)) {
+    const element json = fields.get_field(kAllowCompaction);
+    if (json.get(rules.has_unlisted_compaction) != simdjson::SUCCESS)
+      rules.compacted_properties = parse_compacted_properties(json);
+  }
+  return rules;
+}
+
+void write_property_list(JsonWriter& writer, const std::vector<std::string>& names) {
+  writer.begin_array();
+  for (const std::string& name : names) writer.write_string(name);
+  writer.end_array();
+}
+
+// Omits an undeclared field that release 0.2.1 does not know, since that reads backups'
+// definitions.
+void write_rules(JsonWriter& writer, const MessageRules& rules) {
+  writer.write_key("on_invalid").write_string(rules.skips_invalid ? "skip" : "halt");
+  if (rules.ignores_tombstones) writer.write_key("tombstones").write_string("ignore");
+  if (rules.node_deletes != NodeDeletes::kUndeclared) {
+    writer.write_key("node_deletes")
+        .write_string(rules.node_deletes == NodeDeletes::kFinal ? "final" : "ordered");
+  }
+  writer.write_key("allow_compaction");
+  if (!rules.allows_compaction()) {
+    writer.write_bool(rules.has_unlisted_compaction);
+  } else if (rules.compacted_properties.contains("")) {
+    write_property_list(writer, rules.compacted_properties.at(""));
+  } else {
+    writer.begin_object();
+    for (const auto& [name, list] : rules.compacted_properties)
+      write_property_list(writer.write_key(name), list);
+    writer.end_object();
+  }
+}
+
 SourceDefinition parse_fields(const DefinitionFields& fields) {
   SourceDefinition definition{.brokers = std::string(fields.get_string(kBrokers)),
                               .topic = std::string(fields.get_string(kTopic))};
@@ -120,22 +206,12 @@ SourceDefinition parse_fields(const DefinitionFields& fields) {
                                    kMaxBrokersBytes, "._-:[], "));
   get_or_throw(validate_characters("\"topic\"", definition.topic, kMaxTopicBytes, "._-"));
   parse_start(fields.get_field(kStart), definition);
-  if (fields.has_field(kOnInvalid)) {
-    const std::string_view policy = fields.get_string(kOnInvalid);
-    if (policy != "quarantine" && policy != "halt") {
-      throw_error(kInvalid, R"("on_invalid" must be "quarantine" or "halt", not {})",
-                  quote_text(policy));
-    }
-    definition.halts_on_invalid = policy == "halt";
-  }
+  definition.rules = parse_rules(fields);
   if (fields.has_field(kCountsTowardAge)) {
     definition.counts_toward_age = fields.get_typed_field<bool>(kCountsTowardAge, "true or false");
   }
   if (fields.has_field(kProperties)) {
     definition.properties = parse_properties(fields.get_object(kProperties));
-  }
-  if (fields.has_field(kAllowCompaction)) {
-    definition.allows_compaction = fields.get_typed_field<bool>(kAllowCompaction, "true or false");
   }
   definition.expected_identity = {parse_optional_id(fields, kClusterId),
                                   parse_optional_id(fields, kTopicId)};
@@ -182,9 +258,8 @@ void write_definition_fields(JsonWriter& writer, const SourceDefinition& definit
   } else {
     writer.write_string(definition.start_mode == StartMode::kLatest ? "latest" : "earliest");
   }
-  writer.write_key("on_invalid").write_string(definition.halts_on_invalid ? "halt" : "quarantine");
+  write_rules(writer, definition.rules);
   writer.write_key("counts_toward_age").write_bool(definition.counts_toward_age);
-  writer.write_key("allow_compaction").write_bool(definition.allows_compaction);
   writer.write_key("mapping");
   definition.mapping.empty() ? writer.write_null() : writer.write_raw(definition.mapping);
   writer.write_key("properties").begin_object();

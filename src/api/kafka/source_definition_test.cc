@@ -36,9 +36,31 @@ TEST(SourceDefinitionTest, NamesTheCauseOfARefusal) {
   EXPECT_THAT(get_refusal(R"("start": {"0": 1, "2": 1})"), HasSubstr("each topic partition"));
   EXPECT_THAT(get_refusal(R"("start": {"0": 1, "0": 1})"), HasSubstr("each topic partition"));
   EXPECT_THAT(get_refusal(R"("start": {"0": -2})"), HasSubstr("non-negative"));
-  EXPECT_THAT(get_refusal(R"("start": "latest", "on_invalid": "skip")"), HasSubstr("on_invalid"));
+  EXPECT_THAT(get_refusal(R"("start": "latest", "on_invalid": "drop")"), HasSubstr("on_invalid"));
+  EXPECT_THAT(get_refusal(R"("start": "latest", "tombstones": "delete")"), HasSubstr("ignore"));
+  EXPECT_THAT(get_refusal(R"("start": "latest", "node_deletes": "any")"), HasSubstr("ordered"));
+  for (const char* lists : {"{}", "[1]", R"("a")", R"(["a", "a"])", R"({"": []})", R"({"A": 1})"}) {
+    EXPECT_THAT(get_refusal(fmt::format(R"("start": "latest", "allow_compaction": {})", lists)),
+                HasSubstr("allow_compaction"));
+  }
   EXPECT_THAT(get_refusal(R"("start": "latest", "group": "g")"), HasSubstr("unknown field"));
   EXPECT_FALSE(validate_source_name("a/0"));
+}
+
+TEST(SourceDefinitionTest, RulesSurviveTheRecordAndTheJson) {
+  for (const char* rules :
+       {R"("on_invalid": "skip")", R"("tombstones": "ignore")", R"("node_deletes": "ordered")",
+        R"("allow_compaction": [])", R"("allow_compaction": {"A": ["y", "x"], "B": []})"}) {
+    const SourceDefinition definition =
+        *parse_with_fields(fmt::format(R"("start": "latest", {})", rules));
+    EXPECT_NE(definition.rules, MessageRules());
+    EXPECT_EQ(*decode_definition(encode_definition(definition)), definition);
+    std::string json;
+    JsonWriter writer(json);
+    write_definition_fields(writer.begin_object(), definition);
+    writer.end_object();
+    EXPECT_EQ(*parse_source_definition(json), definition);
+  }
 }
 
 TEST(SourceDefinitionTest, RefusesPropertiesThatLoadCodeOrRunCommands) {

@@ -4,15 +4,14 @@
 
 #include <algorithm>
 
+#include "api/kafka/halt_cause.h"
 #include "base/text.h"
-#include "rpc/replay_guard.h"
 
 namespace epochgraph {
 namespace {
 
-constexpr char kDefinitionVersion = 2;
-constexpr char kSecondQuarantineVersion = 2;
-constexpr char kQuarantineVersion = 3;
+constexpr char kSecondDefinitionVersion = 2;
+constexpr char kDefinitionVersion = 3;
 
 struct DefinitionVersion1 {
   std::string brokers;
@@ -24,18 +23,22 @@ struct DefinitionVersion1 {
   ClientProperties properties;
 };
 
-struct QuarantinedMessageVersion1 {
-  std::int32_t partition = 0;
-  std::int64_t offset = 0;
-  std::string cause;
-  std::uint64_t value_size = 0;
-  std::string value;
+struct DefinitionVersion2 {
+  DefinitionVersion1 base;
+  bool allows_compaction = false;
+  TopicIdentity expected_identity;
+  std::map<std::string, std::string> encrypted_secrets;
+  std::string saved_anchors;
+  std::string mapping;
 };
 
-struct QuarantinedMessageVersion2 {
-  QuarantinedMessageVersion1 base;
-  std::optional<MappingInputs> mapping_inputs;
-};
+Result<DefinitionVersion2> decode_legacy_definition(std::string_view bytes) {
+  if (bytes.starts_with(kSecondDefinitionVersion))
+    return decode_from_string<DefinitionVersion2>(bytes.substr(1));
+  const Result<DefinitionVersion1> base = decode_source_record<DefinitionVersion1>(bytes);
+  RETURN_IF_ERROR(base);
+  return DefinitionVersion2{*base};
+}
 
 template <typename Record>
 Status read_record(const EpochTimeline& timeline, const std::string& key, Record& record) {
@@ -50,19 +53,34 @@ using Anchors = std::vector<std::optional<PartitionAnchor>>;
 
 }  // namespace
 
-std::string_view remove_message_values(std::string_view halt_cause) {
-  const std::size_t index = halt_cause.find(kInvalidMessageMarker);
-  return index == std::string_view::npos
-             ? halt_cause
-             : halt_cause.substr(0, index + kInvalidMessageMarker.size());
+std::optional<PartitionAnchor> PartitionCursor::find_anchor(std::int64_t start_offset) const {
+  if (!anchor || start_offset - position > 1) return std::nullopt;
+  PartitionAnchor result = *anchor;
+  result.is_last &= start_offset == position;
+  return result;
+}
+
+Status compare_identities(std::string_view topic, const TopicIdentity& expected,
+                          const TopicIdentity& actual) {
+  if (!expected.cluster_id.empty() && expected.cluster_id != actual.cluster_id) {
+    return make_error(
+        kHaltCode,
+        "the brokers belong to the Kafka cluster {}, but the source's offsets belong to "
+        "the cluster {}; correct \"brokers\", or use a new source name",
+        quote_text(actual.cluster_id), quote_text(expected.cluster_id));
+  }
+  if (!expected.topic_id.empty() && expected.topic_id != actual.topic_id) {
+    return make_error(
+        kHaltCode,
+        "topic {} was re-created: its topic id is {}, but the source's offsets belong "
+        "to {}; use a new source name",
+        topic, quote_text(actual.topic_id), quote_text(expected.topic_id));
+  }
+  return {};
 }
 
 std::string make_definition_key(std::string_view name) {
   return fmt::format("{}{}", kSourceDefinitionPrefix, name);
-}
-
-std::string make_progress_key(std::string_view name) {
-  return fmt::format("source/progress/{}", name);
 }
 
 std::string make_binding_key(std::string_view name) {
@@ -77,78 +95,45 @@ std::string make_command_key(std::string_view name) {
   return fmt::format("source/command/{}", name);
 }
 
-std::string make_skip_count_key(std::string_view name) {
-  return fmt::format("source/skip-count/{}", name);
-}
-
-std::string make_invalid_counts_prefix(std::string_view name) {
-  return fmt::format("source/invalid/{}/", name);
-}
-
-std::string make_invalid_counts_key(std::string_view name, std::size_t partition) {
-  return make_invalid_counts_prefix(name) + std::to_string(partition);
-}
-
-std::string make_quarantine_prefix(std::string_view name) {
-  return fmt::format("{}{}/", kQuarantinePrefix, name);
-}
-
-std::string make_quarantine_key(std::string_view name, std::int64_t partition,
-                                std::int64_t offset) {
-  return fmt::format("{}{:08x}{:016x}", make_quarantine_prefix(name), partition, offset);
-}
-
-std::string make_anomaly_prefix(std::string_view name) {
-  return fmt::format("source/anomaly/{}/", name);
-}
-
-std::string make_anomaly_key(std::string_view name, std::size_t partition, std::int64_t offset) {
-  return fmt::format("{}{:08x}{:016x}", make_anomaly_prefix(name), partition, offset);
-}
-
-std::string make_replay_stream_name(std::string_view name) {
-  return fmt::format("{}{}", name, kReplayStreamSuffix);
-}
-
 std::string make_stream_name(std::string_view name, std::size_t partition) {
   return fmt::format("{}/{}", name, partition);
 }
 
 std::string encode_definition(const SourceDefinition& definition) {
-  return kDefinitionVersion + encode_to_string(definition);
+  if (!definition.is_legacy) return kDefinitionVersion + encode_to_string(definition);
+  return kSecondDefinitionVersion +
+         encode_to_string(
+             DefinitionVersion2{.base = {.brokers = definition.brokers,
+                                         .topic = definition.topic,
+                                         .start_mode = definition.start_mode,
+                                         .start_offsets = definition.start_offsets,
+                                         .halts_on_invalid = true,
+                                         .counts_toward_age = definition.counts_toward_age,
+                                         .properties = definition.properties},
+                                .allows_compaction = definition.rules.has_unlisted_compaction,
+                                .expected_identity = definition.expected_identity,
+                                .encrypted_secrets = definition.encrypted_secrets,
+                                .saved_anchors = definition.saved_anchors,
+                                .mapping = definition.mapping});
 }
 
 Result<SourceDefinition> decode_definition(std::string_view bytes) {
   if (bytes.starts_with(kDefinitionVersion))
     return decode_from_string<SourceDefinition>(bytes.substr(1));
-  const Result<DefinitionVersion1> old = decode_source_record<DefinitionVersion1>(bytes);
+  const Result<DefinitionVersion2> old = decode_legacy_definition(bytes);
   RETURN_IF_ERROR(old);
-  return SourceDefinition{old->brokers,          old->topic,
-                          old->start_mode,       old->start_offsets,
-                          old->halts_on_invalid, old->counts_toward_age,
-                          old->properties};
-}
-
-std::string encode_quarantined_message(const QuarantinedMessage& message) {
-  if (!message.merge_offsets.empty()) return kQuarantineVersion + encode_to_string(message);
-  return kSecondQuarantineVersion +
-         encode_to_string(QuarantinedMessageVersion2{
-             {message.partition, message.offset, message.cause, message.value_size, message.value},
-             message.mapping_inputs});
-}
-
-Result<QuarantinedMessage> decode_quarantined_message(std::string_view bytes) {
-  if (bytes.starts_with(kQuarantineVersion))
-    return decode_from_string<QuarantinedMessage>(bytes.substr(1));
-  if (bytes.starts_with(kSecondQuarantineVersion)) {
-    const auto old = decode_from_string<QuarantinedMessageVersion2>(bytes.substr(1));
-    RETURN_IF_ERROR(old);
-    const auto& [partition, offset, cause, value_size, value] = old->base;
-    return QuarantinedMessage{partition, offset, cause, value_size, value, old->mapping_inputs};
-  }
-  const auto old = decode_source_record<QuarantinedMessageVersion1>(bytes);
-  RETURN_IF_ERROR(old);
-  return QuarantinedMessage{old->partition, old->offset, old->cause, old->value_size, old->value};
+  return SourceDefinition{.brokers = old->base.brokers,
+                          .topic = old->base.topic,
+                          .start_mode = old->base.start_mode,
+                          .start_offsets = old->base.start_offsets,
+                          .counts_toward_age = old->base.counts_toward_age,
+                          .properties = old->base.properties,
+                          .expected_identity = old->expected_identity,
+                          .encrypted_secrets = old->encrypted_secrets,
+                          .saved_anchors = old->saved_anchors,
+                          .mapping = old->mapping,
+                          .rules = {.has_unlisted_compaction = old->allows_compaction},
+                          .is_legacy = true};
 }
 
 std::vector<MetadataUpdate> make_progress_updates(const SourceState& source) {
@@ -201,12 +186,9 @@ Result<std::vector<PartitionCursor>> read_cursors(const EpochTimeline& timeline,
   std::vector<PartitionCursor> cursors;
   for (const std::int64_t position : read_positions(timeline, name, timeline.get_newest_epoch())) {
     const std::string anchor_key = make_anchor_key(name, cursors.size());
-    const std::string counts_key = make_invalid_counts_key(name, cursors.size());
     PartitionCursor& cursor = cursors.emplace_back(PartitionCursor{position});
     if (timeline.get_metadata().find_value(anchor_key))
       RETURN_IF_ERROR(read_record(timeline, anchor_key, cursor.anchor.emplace()));
-    if (timeline.get_metadata().find_value(counts_key))
-      RETURN_IF_ERROR(read_record(timeline, counts_key, cursor.invalid_counts));
   }
   return cursors;
 }
@@ -219,38 +201,11 @@ std::string export_anchors(const EpochTimeline& timeline, std::string_view name)
   return absl::Base64Escape(encode_source_record(anchors));
 }
 
-std::int64_t count_quarantined_messages(const EpochTimeline& timeline, std::string_view name) {
-  return std::ranges::distance(timeline.get_metadata().find_entries(make_quarantine_prefix(name)));
-}
-
-std::vector<SourceAnomaly> read_anomalies(const EpochTimeline& timeline, std::string_view name) {
-  std::vector<SourceAnomaly> anomalies;
-  for (const auto& [key, value] : timeline.get_metadata().find_entries(make_anomaly_prefix(name))) {
-    const Result<SourceAnomaly> anomaly = decode_source_record<SourceAnomaly>(value);
-    anomalies.push_back(anomaly ? *anomaly : SourceAnomaly{anomaly.get_error().message});
-  }
-  return anomalies;
-}
-
 MetadataCondition make_lease_condition(const EpochTimeline& timeline, std::string_view name) {
   MetadataCondition condition{make_lease_key(name)};
   if (const auto value = timeline.get_metadata().find_value(condition.key))
     condition.value = *value;
   return condition;
-}
-
-std::uint64_t sum_other_positions(const EpochTimeline& timeline, std::string_view name) {
-  std::uint64_t sum = 0;
-  for (const auto& [stream, history] : timeline.get_streams()) {
-    if (!is_stream_of_source(stream, name))
-      sum += get_position_at(history, timeline.get_newest_epoch());
-  }
-  return sum;
-}
-
-std::uint64_t read_skip_count(const EpochTimeline& timeline, std::string_view name) {
-  std::uint64_t count = 0;
-  return read_record(timeline, make_skip_count_key(name), count) ? count : 0;
 }
 
 PartitionOffsets read_positions(const EpochTimeline& timeline, std::string_view name, Epoch epoch) {

@@ -8,70 +8,11 @@
 #include <string_view>
 #include <vector>
 
-#include "api/kafka/invalid_counts.h"
 #include "api/kafka/source_definition.h"
 #include "gateway/view/epoch_timeline.h"
 #include "gateway/view/source_watermark.h"
 
 namespace epochgraph {
-
-// Names the consumer of a source. Every write that concerns the source is conditional on this
-// record, and a PUT, a DELETE, a takeover and a halt each replace it, which fences the previous
-// consumer. It exists exactly while the source does.
-struct SourceLease {
-  ServerId gateway;
-  std::uint64_t token = 0;  // Random, so that no value recurs.
-  std::string halt_cause;   // Not empty if the source is halted.
-};
-
-// The consumer's heartbeat.
-struct SourceProgress {
-  std::uint64_t heartbeat_id = 0;  // Random.
-  SourceWatermark watermark;
-  PartitionOffsets end_offsets;   // As last reported by the brokers.
-  std::string error;              // Why the consumer is retrying; empty if it is not.
-  bool has_client_error = false;  // Another gateway may succeed where this one fails.
-  // The token of a lease whose gateway is stopping, and asks the others to take it over.
-  std::optional<std::uint64_t> handover_token;
-};
-
-// What a mapping reads of a message besides the bytes of its value.
-struct MappingInputs {
-  TimestampMs timestamp = 0;
-  bool is_tombstone = false;
-  std::optional<std::string> key;
-};
-
-struct QuarantinedMessage {
-  std::int32_t partition = 0;
-  std::int64_t offset = 0;
-  std::string cause;
-  std::uint64_t value_size = 0;  // Larger than `value` if that is truncated.
-  std::string value;
-  std::optional<MappingInputs> mapping_inputs;
-  // The next offset of each partition in the merged order. Empty with a mapping, and before cluster
-  // version 3.
-  PartitionOffsets merge_offsets;
-  // With merge_offsets: sum_other_positions() plus read_skip_count(), at an epoch before the
-  // message was saved. Neither decreases, so an equal sum shows that both are unchanged.
-  std::uint64_t other_position_sum = 0;
-};
-
-// Each kind has its own quota of saved anomalies. Of two for one message, the later kind is kept.
-enum class AnomalyKind : std::uint8_t {
-  kUnprovenOrder,
-  kContradictedOrder,  // Against the timestamps.
-  kDroppedUpsert,
-  kSkippedTombstone,
-  kUndecidedCondition,
-  kPartialUpsert,
-};
-
-// A message whose effect on the graph may not be the one that its producer intended.
-struct SourceAnomaly {
-  std::string description;  // Quotes no value of a message.
-  AnomalyKind kind = AnomalyKind::kUnprovenOrder;
-};
 
 // The last message before a partition's position. If the partition still has this message, then it
 // is the log that the position refers to.
@@ -95,7 +36,8 @@ struct LogDivergence {
 struct TopicBinding {
   TopicIdentity identity;
   // Where each partition starts while it has no position: "earliest" as of the first contact,
-  // "latest" as of the first PUT, or a given offset. Absent before.
+  // "latest" as of the first PUT, or a given offset. Absent before. It is also the offset
+  // after a message that `source skip` has passed, until the position reaches that.
   std::optional<PartitionOffsets> earliest_offsets;
   std::optional<LogDivergence> divergence;
 
@@ -106,7 +48,9 @@ struct TopicBinding {
 struct PartitionCursor {
   std::int64_t position = 0;
   std::optional<PartitionAnchor> anchor;
-  SavedInvalidCounts invalid_counts;
+
+  // The anchor of `start_offset`, if that is `position` or follows it by one skipped message.
+  std::optional<PartitionAnchor> find_anchor(std::int64_t start_offset) const;
 };
 
 // Identifies one invocation of a client, which may send its request to several gateways.
@@ -127,38 +71,20 @@ struct SourceState {
   bool is_handover_requested() const { return progress.handover_token == lease.token; }
 };
 
-inline constexpr std::string_view kQuarantinePrefix = "source/quarantine/";
-
-// In a halt cause, the text after this marker may quote a message's values.
-inline constexpr std::string_view kInvalidMessageMarker = " is invalid";
-
-// For logs, and for tokens without the role admin.
-std::string_view remove_message_values(std::string_view halt_cause);
+// Fails with kHaltCode if `actual` differs in an id that `expected` knows.
+Status compare_identities(std::string_view topic, const TopicIdentity& expected,
+                          const TopicIdentity& actual);
 
 std::string make_definition_key(std::string_view name);
-std::string make_progress_key(std::string_view name);
 // These outlive the source, as its stream positions do.
 std::string make_binding_key(std::string_view name);
 std::string make_anchor_key(std::string_view name, std::size_t partition);
 std::string make_command_key(std::string_view name);
-std::string make_skip_count_key(std::string_view name);
-std::string make_invalid_counts_prefix(std::string_view name);
-std::string make_invalid_counts_key(std::string_view name, std::size_t partition);
-std::string make_quarantine_prefix(std::string_view name);
-// Sorts by partition, then offset.
-std::string make_quarantine_key(std::string_view name, std::int64_t partition, std::int64_t offset);
-std::string make_anomaly_prefix(std::string_view name);
-std::string make_anomaly_key(std::string_view name, std::size_t partition, std::int64_t offset);
 std::string make_stream_name(std::string_view name, std::size_t partition);
-// Its position is the number of messages that were applied from the quarantine.
-std::string make_replay_stream_name(std::string_view name);
 
 std::string encode_definition(const SourceDefinition& definition);
-// Also accepts the format of version 0.1.0.
+// Accepts the formats of all releases.
 Result<SourceDefinition> decode_definition(std::string_view bytes);
-std::string encode_quarantined_message(const QuarantinedMessage& message);
-// Also accepts the format of version 0.1.0.
-Result<QuarantinedMessage> decode_quarantined_message(std::string_view bytes);
 // The updates that store `source.progress`, and its watermark if the source counts toward age_ms.
 std::vector<MetadataUpdate> make_progress_updates(const SourceState& source);
 // The updates that store `source`, except its binding.
@@ -174,13 +100,6 @@ Result<std::vector<PartitionCursor>> read_cursors(const EpochTimeline& timeline,
                                                   std::string_view name);
 // The source's anchors as text, for the field `anchors` of a backup's definition.
 std::string export_anchors(const EpochTimeline& timeline, std::string_view name);
-std::int64_t count_quarantined_messages(const EpochTimeline& timeline, std::string_view name);
-std::vector<SourceAnomaly> read_anomalies(const EpochTimeline& timeline, std::string_view name);
-// Of the streams that are not those of source `name`. See rpc/replay_guard.h.
-std::uint64_t sum_other_positions(const EpochTimeline& timeline, std::string_view name);
-// The number of PUTs of source `name` that had a mapping, or a start past the saved offsets. After
-// one, the topic no longer shows which events the source has applied.
-std::uint64_t read_skip_count(const EpochTimeline& timeline, std::string_view name);
 // Holds while the lease of source `name` stays as it is, or stays absent.
 MetadataCondition make_lease_condition(const EpochTimeline& timeline, std::string_view name);
 

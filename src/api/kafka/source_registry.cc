@@ -64,10 +64,33 @@ Status check_latest_is_unambiguous(const EpochTimeline& timeline, std::string_vi
       quote_text(name), start_json);
 }
 
+// Increments the count by which a gateway of release 0.2.1 knows that the topic no longer shows the
+// applied events. It then replays none of the messages that it has quarantined.
+MetadataUpdate make_replay_barrier(const EpochTimeline& timeline, std::string_view name) {
+  const std::string key = fmt::format("source/skip-count/{}", name);
+  const auto count =
+      decode_source_record<std::uint64_t>(timeline.get_metadata().find_value(key).value_or(""));
+  return {key, encode_source_record<std::uint64_t>(count ? *count + 1 : 1)};
+}
+
 Status validate_mapping(const SourceDefinition& definition, const CatalogPtr& catalog) {
   if (!definition.mapping.empty())
     RETURN_IF_ERROR(MessageMapper::compile_mapping(definition.mapping, catalog));
   return {};
+}
+
+Status validate_rules(const MessageRules& rules, const Catalog& catalog) {
+  if (rules.has_unlisted_compaction) {
+    return make_error(ErrorCode::kInvalidRequest,
+                      R"("allow_compaction" must list the properties that each upsert carries, as )"
+                      R"(in ["risk"] or {{"Account": ["risk"], "OWNS": []}}, instead of true)");
+  }
+  if (rules == MessageRules() || catalog.cluster_version >= kFourthClusterVersion) return {};
+  return make_error(
+      ErrorCode::kInvalidRequest,
+      R"("node_deletes", "tombstones", "allow_compaction" and "on_invalid": "skip" )"
+      "need cluster version {}, but the cluster has version {}; upgrade all nodes first",
+      kFourthClusterVersion, catalog.cluster_version);
 }
 
 }  // namespace
@@ -109,6 +132,9 @@ void SourceRegistry::put_source(std::string name, SourceDefinition definition,
   context_.gateway.fetch_catalog(timeout, [this, change, definition = std::move(definition)](
                                               const Result<CatalogPtr>& catalog) mutable {
     if (!catalog) return change->callback(catalog.get_error());
+    if (const Status status = validate_rules(definition.rules, **catalog); !status)
+      return change->callback(status.get_error());
+    definition.is_legacy = (*catalog)->cluster_version < kFourthClusterVersion;
     look_up_topic(std::move(change), std::move(definition), *catalog);
   });
 }
@@ -226,13 +252,11 @@ Result<Updates> SourceRegistry::build_put_updates(const std::string& name,
   if (source.definition.expected_identity == TopicIdentity())
     source.definition.expected_identity = std::move(start_identity);
   Updates updates = make_put_updates(source);
-  // Before cluster version 3, no quarantined message can be replayed.
-  if (timeline.get_newest_catalog()->cluster_version >= kThirdClusterVersion &&
+  if (timeline.get_newest_catalog()->cluster_version == kThirdClusterVersion &&
       (!source.definition.mapping.empty() ||
        compute_lag(read_positions(timeline, name, timeline.get_newest_epoch()),
                    source.definition.start_offsets) > 0)) {
-    updates.push_back(
-        {make_skip_count_key(name), encode_source_record(read_skip_count(timeline, name) + 1)});
+    updates.push_back(make_replay_barrier(timeline, name));
   }
   if (is_binding_changed)
     updates.push_back({make_binding_key(name), encode_source_record(*binding)});
@@ -255,17 +279,44 @@ void SourceRegistry::delete_source(std::string name, CommandIdentity command, Du
                                       std::move(callback), std::move(build_updates)}));
 }
 
+void SourceRegistry::skip_message(std::string name, MessagePosition position,
+                                  CommandIdentity command, Duration timeout, Callback callback) {
+  UpdateBuilder build_updates = [this, name, position]() -> Result<Updates> {
+    const EpochTimeline& timeline = context_.get_timeline();
+    Result<SourceState> source = read_source(timeline, name);
+    RETURN_IF_ERROR(source);
+    Updates updates{make_skip_update(name, position, ErrorCode::kInvalidEvent)};
+    const std::optional<MessagePosition> halted = find_halted_message(source->lease.halt_cause);
+    if (halted != position) {
+      // A repetition finds the message skipped by the first attempt.
+      if (timeline.get_metadata().find_value(updates[0].key) == updates[0].value) return Updates();
+      return make_error(
+          ErrorCode::kInvalidRequest, "source {} is not halted at offset {} of partition {}{}",
+          quote_text(name), position.offset, position.partition,
+          halted
+              ? fmt::format(", but at offset {} of partition {}", halted->offset, halted->partition)
+              : "");
+    }
+    PartitionOffsets offsets(position.partition + 1);
+    offsets.back() = position.offset + 1;
+    record_start_offsets(offsets, offsets, source->binding);
+    updates.push_back({make_binding_key(name), encode_source_record(source->binding)});
+    const SourceLease lease{context_.server_id, context_.loop.generate_random()};
+    updates.push_back({make_lease_key(name), encode_source_record(lease)});
+    if (timeline.get_newest_catalog()->cluster_version == kThirdClusterVersion)
+      updates.push_back(make_replay_barrier(timeline, name));
+    return updates;
+  };
+  apply_change(
+      std::make_shared<Change>(Change{std::move(name), command, context_.loop.get_time() + timeout,
+                                      std::move(callback), std::move(build_updates)}));
+}
+
 void SourceRegistry::clear_quarantine(std::string name, CommandIdentity command, Duration timeout,
                                       Callback callback) {
   UpdateBuilder build_updates = [this, name]() -> Result<Updates> {
     const EpochTimeline& timeline = context_.get_timeline();
-    Updates updates;
-    for (const std::string& prefix :
-         {make_quarantine_prefix(name), make_invalid_counts_prefix(name),
-          make_anomaly_prefix(name)}) {
-      for (const auto& [key, value] : timeline.get_metadata().find_entries(prefix))
-        updates.push_back({key});
-    }
+    Updates updates = make_quarantine_removals(timeline.get_metadata(), name);
     Result<SourceState> source = read_source(timeline, name);
     if (updates.empty()) RETURN_IF_ERROR(source);
     if (source) {

@@ -1,4 +1,4 @@
-// Creates, replaces and deletes sources, and clears their quarantine.
+// Creates, replaces and deletes sources, skips their messages, and clears their quarantine.
 // Threads: the event loop's. Ownership: discard the loop's pending tasks before destroying it.
 // Callbacks: each is called once, with the closed epoch from which the change holds.
 #pragma once
@@ -26,6 +26,9 @@ class SourceRegistry {
   // Keeps the source's positions and its quarantine.
   void delete_source(std::string name, CommandIdentity command, Duration timeout,
                      Callback callback);
+  // Fails unless the source is halted at the message at `position`.
+  void skip_message(std::string name, MessagePosition position, CommandIdentity command,
+                    Duration timeout, Callback callback);
   void clear_quarantine(std::string name, CommandIdentity command, Duration timeout,
                         Callback callback);
   void join_threads() { lookup_threads_.join_threads(); }

@@ -20,8 +20,8 @@ struct SourceSettings {
     visitor.visit("max_source_pending_bytes", max_source_pending_bytes,
                   "A source stops reading while this much awaits the sequencers' acceptance.");
     visitor.visit("max_quarantine_bytes", max_quarantine_bytes,
-                  "A source waits at an invalid message that would take the replicated metadata "
-                  "past this size. Keep it well below max_metadata_bytes.");
+                  "A source only counts its skipped messages while the replicated metadata exceeds "
+                  "this size. Keep it well below max_metadata_bytes.");
   }
 };
 

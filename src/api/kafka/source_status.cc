@@ -1,9 +1,37 @@
 #include "api/kafka/source_status.h"
 
+#include "api/kafka/quarantine.h"
+
 namespace epochgraph {
 namespace {
 
 constexpr std::int64_t kMaxHealthyLagMs = 2000;
+
+// Warns before the halt that a missing declaration will cause.
+void append_missing_declarations(const SourceState& source, std::size_t partition_count,
+                                 std::vector<std::string>& problems) {
+  const SourceDefinition& definition = source.definition;
+  // A stored mapping is minified. Without one, a PUT that omits the declaration states that the
+  // topic has no node deletes.
+  const bool may_delete_nodes =
+      definition.mapping.empty()
+          ? definition.is_legacy
+          : definition.mapping.find(R"("op":"delete_node")") != std::string::npos;
+  if (may_delete_nodes && partition_count > 1 &&
+      definition.rules.node_deletes == NodeDeletes::kUndeclared) {
+    problems.push_back(fmt::format(
+        R"(source {} reads {} partitions, and will halt at a node delete; put it again with )"
+        R"("node_deletes": "final" or "ordered"{})",
+        source.name, partition_count,
+        definition.mapping.empty() ? ", or unchanged if it deletes no nodes" : ""));
+  }
+  if (definition.rules.has_unlisted_compaction) {
+    problems.push_back(fmt::format(
+        R"(source {} will halt at a compacted offset; put it again with the properties of its )"
+        R"(upserts in "allow_compaction")",
+        source.name));
+  }
+}
 
 }  // namespace
 
@@ -13,7 +41,7 @@ SourceStatus compute_source_status(const ClusterView& view, const SourceState& s
   const SourceProgress& progress = source.progress;
   SourceStatus status{.state = progress.end_offsets.empty() ? "starting" : "running"};
   if (!source.lease.halt_cause.empty()) {
-    status = {"halted", source.lease.halt_cause};
+    status = {"halted", describe_halt(source.name, source.lease.halt_cause, false)};
   } else if (!progress.error.empty()) {
     status = {"retrying", progress.error};
   }
@@ -35,27 +63,27 @@ void append_source_problems(const ClusterView& view, MonotonicTime now,
     }
     const SourceStatus status = compute_source_status(view, *source, now);
     if (!status.error.empty()) {
-      problems.push_back(fmt::format(
-          "source {} is {}: {}", name, status.state,
-          !source->lease.halt_cause.empty() ? remove_message_values(status.error) : status.error));
+      problems.push_back(fmt::format("source {} is {}: {}", name, status.state, status.error));
     } else if (source->definition.counts_toward_age && !status.lag_ms) {
       problems.push_back(
           fmt::format("source {} has not caught up since it or this gateway started", name));
     } else if (source->definition.counts_toward_age && status.lag_ms > kMaxHealthyLagMs) {
       problems.push_back(fmt::format("source {} lags by {} ms", name, *status.lag_ms));
     }
-    if (const std::int64_t count = count_quarantined_messages(view.get_timeline(), name)) {
+    append_missing_declarations(*source, status.next_offsets.size(), problems);
+    const MetadataTable& metadata = view.get_timeline().get_metadata();
+    if (const std::int64_t count = count_quarantined_messages(metadata, name)) {
       problems.push_back(fmt::format(
-          "source {0} has quarantined {1} of its messages; review them, and dismiss them with "
-          "`epochgraph source quarantine {0} --clear`",
+          "source {0} has quarantined {1} of its messages, which the graph lacks; review them, and "
+          "dismiss them with `epochgraph source quarantine {0} --clear`",
           name, count));
     }
-    if (const auto anomalies = read_anomalies(view.get_timeline(), name); !anomalies.empty()) {
+    if (const auto anomalies = read_anomalies(metadata, name); !anomalies.empty()) {
       problems.push_back(fmt::format(
           "source {0} lists {1} anomalies, and the graph may be wrong: {2}. Review them with "
           "`epochgraph source show {0}`, and dismiss them with `epochgraph source quarantine {0} "
           "--clear`",
-          name, anomalies.size(), anomalies.front().description));
+          name, anomalies.size(), anomalies.front()));
     }
   }
 }

@@ -12,7 +12,7 @@ namespace epochgraph {
 
 struct SourceStatus {
   std::string_view state;         // "starting", "running", "retrying" or "halted".
-  std::string error;              // Set if the source is retrying or halted.
+  std::string error;              // If retrying or halted. Quotes no value of a message.
   PartitionOffsets next_offsets;  // At the closed epoch, for every known partition.
   std::int64_t lag_offsets = 0;
   std::optional<std::int64_t> lag_ms;  // Absent if this gateway has not seen it catch up.
@@ -20,7 +20,8 @@ struct SourceStatus {
 
 SourceStatus compute_source_status(const ClusterView& view, const SourceState& source,
                                    MonotonicTime now);
-// Describes each source that is halted, retrying or lagging, or has quarantined messages.
+// Describes each source that is halted, retrying or lagging, has quarantined messages, or needs a
+// declaration.
 void append_source_problems(const ClusterView& view, MonotonicTime now,
                             std::vector<std::string>& problems);
 

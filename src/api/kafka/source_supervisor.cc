@@ -76,7 +76,7 @@ void SourceSupervisor::supervise_source(const SourceState& source, Watch& watch)
   if (is_new_lease || !source.progress.has_client_error) watch.healthy_time = now;
   if (is_new_lease || !source.is_handover_requested()) watch.settled_time = now;
   if (is_new_lease) watch.consumer.reset();
-  if (!source.lease.halt_cause.empty()) return;
+  if (!source.lease.halt_cause.empty() && !is_halt_retried(source.lease.halt_cause)) return;
 
   if (source.lease.gateway != context_.server_id) {
     if (drain_start_time_) return;
@@ -152,7 +152,8 @@ void SourceSupervisor::request_takeover(const SourceState& source, Watch& watch,
   const MonotonicTime now = context_.loop.get_time();
   if (now - watch.takeover_time < kTakeoverTimeout) return;
   watch.takeover_time = now;
-  const SourceLease lease{context_.server_id, context_.loop.generate_random()};
+  const SourceLease lease{context_.server_id, context_.loop.generate_random(),
+                          source.lease.halt_cause};
   context_.gateway.get_submitter().submit_command(
       UpdateMetadata{{{make_lease_key(source.name), encode_source_record(lease)}},
                      make_lease_condition(context_.get_timeline(), source.name)},
@@ -180,12 +181,22 @@ void SourceSupervisor::collect_metrics(MetricSamples& samples) const {
                        watch.counters->event_count, labels);
     writer.add_counter("source_tombstones_total", "Null values that this gateway has skipped.",
                        watch.counters->tombstone_count, labels);
-    writer.add_gauge("source_quarantined_messages", "Messages in the source's quarantine.",
-                     count_quarantined_messages(view.get_timeline(), name), labels);
+    writer.add_gauge("source_quarantined_messages",
+                     "Messages that the source has passed without applying them.",
+                     count_quarantined_messages(view.get_timeline().get_metadata(), name), labels);
     writer.add_gauge("source_consuming", "Whether this gateway consumes the source.",
-                     watch.consumer != nullptr, labels);
+                     watch.consumer && source->lease.halt_cause.empty(), labels);
     writer.add_gauge("source_halted", "Whether the source is halted.",
                      !source->lease.halt_cause.empty(), labels);
+    if (const std::string& cause = source->lease.halt_cause; !cause.empty()) {
+      const std::optional<MessagePosition> message = find_halted_message(cause);
+      writer.add_gauge("source_halt_info", "The cause of a halt, and its message if there is one.",
+                       1,
+                       {{"source", name},
+                        {"cause", std::string(classify_halt(cause))},
+                        {"partition", message ? std::to_string(message->partition) : ""},
+                        {"offset", message ? std::to_string(message->offset) : ""}});
+    }
     writer.add_gauge("source_lag_offsets", "Offsets that are not saved yet.", status.lag_offsets,
                      labels);
     writer.add_gauge("source_lag_seconds", "Upper bound on the age of the oldest unsaved message.",

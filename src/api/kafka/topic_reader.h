@@ -5,8 +5,9 @@
 
 namespace epochgraph {
 
-// Reads the topic from `cursors`, and posts each partition's messages as a
-// chain of batches that skips no message. Also returns after it has posted a HaltRequest.
+// Reads the topic from `cursors`, and posts each partition's messages as a chain of batches without
+// a gap. Also returns after it has posted a HaltRequest. If `source` is halted, it posts no batch:
+// it tests the cause at its start and after each schema change, until that is gone or different.
 void run_topic_reader(SourceState source, std::vector<PartitionCursor> cursors,
                       ReaderChannel& channel);
 

@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "api/kafka/client_properties.h"
-#include "base/text.h"
 
 namespace epochgraph {
 namespace {
@@ -15,38 +14,17 @@ constexpr std::int64_t kAnchorSearchDistance = 64;
 // Behind aborted transactions, it is repeated with a larger distance.
 constexpr std::int64_t kAnchorSearchGrowthFactor = 16;
 constexpr std::uint64_t kRecordHeaderBytes = 16;
+// In TopicBinding::earliest_offsets, for a partition that has had no leader since the first
+// contact.
+constexpr std::int64_t kUnresolvedOffset = -1;
 // A leader that is cut off from its controller reports no error, and no successor.
 constexpr Duration kLeaderRefreshInterval = 1s;
-
-Status compare_identities(std::string_view topic, const TopicIdentity& expected,
-                          const TopicIdentity& actual) {
-  if (!expected.cluster_id.empty() && expected.cluster_id != actual.cluster_id) {
-    return make_error(
-        kHaltCode,
-        "the brokers belong to the Kafka cluster {}, but the source's offsets belong to "
-        "the cluster {}; correct \"brokers\", or use a new source name",
-        quote_text(actual.cluster_id), quote_text(expected.cluster_id));
-  }
-  if (!expected.topic_id.empty() && expected.topic_id != actual.topic_id) {
-    return make_error(
-        kHaltCode,
-        "topic {} was re-created: its topic id is {}, but the source's offsets belong "
-        "to {}; use a new source name",
-        topic, quote_text(actual.topic_id), quote_text(expected.topic_id));
-  }
-  return {};
-}
-
-}  // namespace
 
 TopicEntry convert_message(std::size_t partition, KafkaMessage message) {
   TopicEntry entry{.partition = partition, .next_offset = message->offset};
   if (message->err == RD_KAFKA_RESP_ERR_NO_ERROR) {
     ++entry.next_offset;
-    rd_kafka_timestamp_type_t timestamp_type = RD_KAFKA_TIMESTAMP_NOT_AVAILABLE;
-    entry.timestamp = rd_kafka_message_timestamp(message.get(), &timestamp_type);
-    entry.order = {std::clamp<TimestampMs>(entry.timestamp, -1, kMaxTimestampMs),
-                   timestamp_type == RD_KAFKA_TIMESTAMP_LOG_APPEND_TIME};
+    entry.timestamp = rd_kafka_message_timestamp(message.get(), nullptr);
     if (message->payload != nullptr)
       entry.value.emplace(static_cast<const char*>(message->payload), message->len);
     if (message->key != nullptr)
@@ -61,14 +39,15 @@ TopicEntry convert_message(std::size_t partition, KafkaMessage message) {
   return entry;
 }
 
+}  // namespace
+
 Result<TopicDescription> TopicSession::connect_clients() {
   Result<std::unique_ptr<KafkaClient>> client =
       KafkaClient::create_client(definition_, IsolationLevel::kReadUncommitted);
   RETURN_IF_ERROR(client);
   lookup_client_ = *std::move(client);
-  // "earliest" is resolved for all partitions at once.
-  const bool may_omit_partitions = skips_leaderless_partitions_ && binding_.earliest_offsets;
-  if (may_omit_partitions) lookup_client_->skip_leaderless_partitions();
+  lookup_client_->trust_in_sync_sets();
+  lookup_client_->skip_leaderless_partitions();
   const Result<std::size_t> partition_count = lookup_client_->confirm_leaders();
   RETURN_IF_ERROR(partition_count);
   SourceDefinition definition = definition_;
@@ -78,7 +57,8 @@ Result<TopicDescription> TopicSession::connect_clients() {
   client = KafkaClient::create_client(definition, IsolationLevel::kReadCommitted);
   RETURN_IF_ERROR(client);
   fetch_client_ = *std::move(client);
-  if (may_omit_partitions) fetch_client_->skip_leaderless_partitions();
+  fetch_client_->trust_in_sync_sets();
+  fetch_client_->skip_leaderless_partitions();
   // A deposed leader would refuse the saved offsets, as if the log were truncated.
   RETURN_IF_ERROR(fetch_client_->confirm_leaders());
   return fetch_client_->describe_topic();
@@ -89,6 +69,16 @@ Status TopicSession::bind_identity(const TopicIdentity& identity) {
   RETURN_IF_ERROR(compare_identities(definition_.topic, definition_.expected_identity, identity));
   binding_.identity = identity;
   return {};
+}
+
+void TopicSession::resolve_earliest_offsets(const PartitionOffsets& current_offsets) {
+  if (!binding_.earliest_offsets)
+    binding_.earliest_offsets.emplace(current_offsets.size(), kUnresolvedOffset);
+  PartitionOffsets& offsets = *binding_.earliest_offsets;
+  for (std::size_t index = 0; index < std::min(offsets.size(), current_offsets.size()); ++index) {
+    if (offsets[index] == kUnresolvedOffset && !lookup_client_->is_leaderless(index))
+      offsets[index] = current_offsets[index];
+  }
 }
 
 // A partition that was empty or absent at the first contact needs every offset from 0.
@@ -111,8 +101,7 @@ Result<PartitionOffsets> TopicSession::start_partitions(
   const Result<PartitionOffsets> earliest_offsets =
       lookup_client_->fetch_offsets(LogBoundary::kEarliest, topic->partition_count);
   RETURN_IF_ERROR(earliest_offsets);
-  if (!binding_.earliest_offsets) binding_.earliest_offsets = *earliest_offsets;
-  if (skips_leaderless_partitions_) lookup_client_->skip_leaderless_partitions();
+  resolve_earliest_offsets(*earliest_offsets);
 
   PartitionOffsets start_offsets;
   for (std::size_t index = 0; index < topic->partition_count; ++index) {
@@ -122,7 +111,7 @@ Result<PartitionOffsets> TopicSession::start_partitions(
       continue;
     }
     std::optional<PartitionAnchor> anchor;
-    if (index < cursors.size() && cursors[index].position == offset) anchor = cursors[index].anchor;
+    if (index < cursors.size()) anchor = cursors[index].find_anchor(offset);
     if (anchor && (anchor->offset < (*earliest_offsets)[index] || anchor->offset >= offset))
       anchor.reset();
     // Only the anchor can show that an earlier verdict came from a deposed leader.
@@ -187,12 +176,12 @@ Result<bool> TopicSession::verify_entry(TopicEntry& entry) {
     return false;
   }
   if (offset > partition.next_offset) RETURN_IF_ERROR(verify_gap(entry));
-  entry.follows_removed_message = partition.has_removed_message && entry.kind == Kind::kMessage;
   entry.preceding_anchor = partition.preceding_anchor;
-  partition = {.next_offset = entry.next_offset,
-               .first_fetch_offset = entry.next_offset,
-               .is_verified = true,
-               .has_removed_message = entry.follows_removed_message};
+  partition = {
+      .next_offset = entry.next_offset,
+      .first_fetch_offset = entry.next_offset,
+      .is_verified = true,
+      .has_removed_message = partition.has_removed_message && entry.kind == Kind::kMessage};
   return true;
 }
 
@@ -209,7 +198,7 @@ Status TopicSession::verify_gap(const TopicEntry& entry) {
     RETURN_IF_ERROR(gap_verifier_->start_scans(first_offsets));
   }
   Status status = gap_verifier_->verify_gap(partition.next_offset, entry);
-  if (status || status.get_error().code != kHaltCode || !definition_.allows_compaction)
+  if (status || status.get_error().code != kHaltCode || !definition_.rules.allows_compaction())
     return status;
   partition.has_removed_message = true;
   return {};
@@ -297,18 +286,6 @@ void TopicSession::wait_for_entries(Duration timeout) {
   fetch_client_->poll_events();
   lookup_client_->poll_events();
   fetch_client_->wait_for_messages(timeout);
-}
-
-Result<PartitionOffsets> TopicSession::fetch_end_offsets() {
-  const auto fetch_once = [&]() -> Result<PartitionOffsets> {
-    const Result<std::size_t> partition_count = lookup_client_->confirm_leaders();
-    RETURN_IF_ERROR(partition_count);
-    return lookup_client_->fetch_offsets(LogBoundary::kEnd,
-                                         std::max(*partition_count, partitions_.size()));
-  };
-  // A leader may change between the two requests.
-  Result<PartitionOffsets> offsets = fetch_once();
-  return offsets ? offsets : fetch_once();
 }
 
 Result<bool> TopicSession::has_regained_leader() {

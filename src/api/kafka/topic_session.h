@@ -12,8 +12,6 @@
 
 namespace epochgraph {
 
-TopicEntry convert_message(std::size_t partition, KafkaMessage message);
-
 class TopicSession {
  public:
   // Records what it learns about the topic in `binding`. The first two arguments outlive it.
@@ -24,19 +22,18 @@ class TopicSession {
         is_stopped_(std::move(is_stopped)),
         min_fetch_share_(min_fetch_share) {}
 
-  // Call it first. The session then omits the partitions that have no leader at its start.
-  void skip_leaderless_partitions() { skips_leaderless_partitions_ = true; }
-  // Whether an omitted partition has a leader by now. Asks the brokers at most once a second.
+  // A session omits the partitions that have no leader at its start. Returns whether one of them
+  // has a leader by now. Asks the brokers at most once a second.
   Result<bool> has_regained_leader();
 
   // Starts every partition, and returns the first offset that each of them will deliver.
   Result<PartitionOffsets> start_partitions(const std::vector<PartitionCursor>& cursors);
+  std::size_t get_partition_count() const { return partitions_.size(); }
   // Does not wait for messages. Destroy the result before the session.
   std::optional<TopicEntry> poll_entry(std::size_t partition);
   void wait_for_entries(Duration timeout);
+  // Includes the partitions that were added since the start.
   Result<std::size_t> fetch_partition_count() { return lookup_client_->confirm_leaders(); }
-  // Includes the messages of open transactions, and the partitions that were added since the start.
-  Result<PartitionOffsets> fetch_end_offsets();
   // True once every partition has delivered a new message or its end.
   bool is_verified() const;
   FetchVolume estimate_fetch_volume() const;
@@ -57,6 +54,7 @@ class TopicSession {
 
   Result<TopicDescription> connect_clients();
   Status bind_identity(const TopicIdentity& identity);
+  void resolve_earliest_offsets(const PartitionOffsets& current_offsets);
   std::int64_t get_start_offset(const std::vector<PartitionCursor>& cursors,
                                 std::size_t partition) const;
   // Returns whether `entry` is new, as opposed to read again.
@@ -80,7 +78,6 @@ class TopicSession {
   std::vector<Partition> partitions_;
   std::chrono::steady_clock::time_point leader_refresh_time_;
   std::chrono::steady_clock::time_point leader_check_time_;
-  bool skips_leaderless_partitions_ = false;
 };
 
 }  // namespace epochgraph

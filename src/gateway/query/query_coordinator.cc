@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/text.h"
 #include "gateway/deadline.h"
 #include "gateway/query/age_cross_check.h"
 #include "gateway/query/clock_usage.h"
@@ -41,11 +42,21 @@ std::size_t compute_input_bytes(const QueryRequest& input) {
   for (const StreamSeq& position : input.options.min_positions) {
     byte_count += sizeof(position) + position.stream.size();
   }
+  for (const std::string& name : input.options.fresh_sources)
+    byte_count += sizeof(std::string) + name.size();
   return byte_count;
 }
 
 bool exceeds_max_staleness(const QueryOptions& options, std::int64_t age_ms) {
   return options.max_staleness && age_ms > *options.max_staleness / 1ms;
+}
+
+Error make_halted_source_error(const QueryOptions& options, const EpochTimeline& timeline) {
+  const auto halted =
+      timeline.get_newest_entry().watermarks->find_oldest_halted(options.fresh_sources);
+  return make_error(ErrorCode::kStaleSnapshot,
+                    "no epoch is within max_staleness_ms ({}): source {} is halted",
+                    options.max_staleness.value_or(Duration()) / 1ms, halted ? halted->source : "");
 }
 
 // See get_property.
@@ -228,6 +239,10 @@ bool QueryCoordinator::try_start_request(std::uint64_t id, Request& request, Mon
     abort_request(id, request, check_restore_allows_query(timeline, request.options).get_error());
     return true;
   }
+  if (choice.outcome == EpochOutcome::kSourceHalted) {
+    abort_request(id, request, make_halted_source_error(request.options, timeline));
+    return true;
+  }
   const std::optional<Epoch> at_epoch = request.options.at_epoch;
   if (choice.outcome == EpochOutcome::kExpired) {
     abort_request(id, request,
@@ -237,7 +252,16 @@ bool QueryCoordinator::try_start_request(std::uint64_t id, Request& request, Mon
     return true;
   }
   const bool is_unknown_epoch = at_epoch && choice.outcome == EpochOutcome::kAwaitingCommit;
+  // Another gateway may have acknowledged the source's creation.
+  const bool is_unknown_source = choice.outcome == EpochOutcome::kUnknownSource;
   if (view_.is_synchronized_since(request.receive_time)) {
+    if (is_unknown_source) {
+      abort_request(
+          id, request,
+          make_error(ErrorCode::kInvalidRequest, "\"fresh_sources\" names {}, which is no source",
+                     quote_text(*find_unknown_source(request.options, timeline))));
+      return true;
+    }
     if (!is_unknown_epoch) return false;
     abort_request(
         id, request,
@@ -245,8 +269,8 @@ bool QueryCoordinator::try_start_request(std::uint64_t id, Request& request, Mon
                    *at_epoch, timeline.get_newest_epoch()));
     return true;
   }
-  if (!request.is_waiting &&
-      (is_unknown_epoch || choice.outcome == EpochOutcome::kAwaitingFreshness)) {
+  if (!request.is_waiting && (is_unknown_epoch || is_unknown_source ||
+                              choice.outcome == EpochOutcome::kAwaitingFreshness)) {
     view_.request_probe();
   }
   return false;
@@ -335,6 +359,7 @@ void QueryCoordinator::start_statements(std::uint64_t id, Request& request,
   request.aged_time = choice.aged_time;
   request.lost_ms = view_.get_freshness().get_lost_ms();
   request.is_confirmed_after_arrival = choice.is_confirmed_after_arrival && choice.age_ms == 0;
+  label.fresh_sources = options.fresh_sources;
   label.is_closed = choice.is_closed;
   request.is_time_unconfirmed = choice.entry->is_time_unconfirmed;
   if (!choice.is_closed) ++metrics_.unclosed_query_count;
@@ -581,7 +606,8 @@ Error QueryCoordinator::describe_wait_timeout(const Request& request) const {
   switch (request.outcome) {
     case EpochOutcome::kAwaitingFreshness: {
       std::string problem = view_.describe_problem();
-      if (const auto& oldest = timeline.get_closed_entry().oldest_watermark;
+      if (const auto oldest =
+              timeline.get_closed_entry().watermarks->find_oldest(options.fresh_sources);
           oldest && problem.empty()) {
         problem = fmt::format("source {} lags or is down", oldest->source);
       }
@@ -593,6 +619,8 @@ Error QueryCoordinator::describe_wait_timeout(const Request& request) const {
           view_, fmt::format("epoch {} (the newest is {})",
                              options.at_epoch.value_or(options.min_epoch.value_or(Epoch())),
                              timeline.get_newest_epoch()));
+    case EpochOutcome::kUnknownSource:
+      return make_timeout_error(view_, "the newest list of sources, for fresh_sources");
     case EpochOutcome::kAwaitingPositions:
       return make_timeout_error(view_, "the events of min_positions to be accepted");
     case EpochOutcome::kAwaitingClose:

@@ -1,5 +1,7 @@
 #include "gateway/query/query_options.h"
 
+#include <algorithm>
+
 #include "base/text.h"
 #include "gateway/deadline.h"
 
@@ -7,6 +9,19 @@ namespace epochgraph {
 namespace {
 
 constexpr ErrorCode kInvalid = ErrorCode::kInvalidRequest;
+constexpr std::size_t kMaxFreshSourceCount = 1024;
+
+std::vector<std::string> parse_fresh_sources(const Value& value) {
+  if (!value.is_list() || value.get_elements().empty() ||
+      value.get_elements().size() > kMaxFreshSourceCount ||
+      !std::ranges::all_of(value.get_elements(), &Value::is_string)) {
+    throw_error(kInvalid, "\"fresh_sources\" must be a list of 1 to {} source names",
+                kMaxFreshSourceCount);
+  }
+  std::vector<std::string> names;
+  for (const Value& name : value.get_elements()) names.emplace_back(name.get_string());
+  return names;
+}
 
 }  // namespace
 
@@ -17,6 +32,8 @@ void set_query_option(std::string_view name, const Value& value, QueryOptions& o
     if (options.timeout == 0ms) throw_error(kInvalid, "\"timeout_ms\" must be at least 1");
   } else if (name == "max_staleness_ms") {
     options.max_staleness = convert_client_milliseconds(convert_to_unsigned(value, name));
+  } else if (name == "fresh_sources") {
+    options.fresh_sources = parse_fresh_sources(value);
   } else if (name == "min_epoch") {
     options.min_epoch = Epoch(convert_to_unsigned(value, name));
   } else if (name == "at_epoch") {

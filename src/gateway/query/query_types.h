@@ -41,6 +41,8 @@ struct QueryOptions {
   bool include_positions = false;
   // With `at_epoch`: `max_staleness` chose that epoch, for an earlier query of the transaction.
   bool had_max_staleness = false;
+  // If not empty, exactly these sources count toward the age.
+  std::vector<std::string> fresh_sources;
 };
 
 struct Statement {
@@ -67,8 +69,9 @@ struct SnapshotLabel {
   TimestampMs epoch_time = 0;
   std::int64_t age_ms = 0;
   bool is_closed = true;
-  std::vector<StreamSeq> positions;  // Sorted by stream; only with `include_positions`.
-  CatalogPtr catalog;                // Names the labels, types and properties of the values.
+  std::vector<StreamSeq> positions;        // Sorted by stream; only with `include_positions`.
+  CatalogPtr catalog;                      // Names the labels, types and properties of the values.
+  std::vector<std::string> fresh_sources;  // As in the options.
 };
 
 struct StatementResult : QueryResult {

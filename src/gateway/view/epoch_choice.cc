@@ -47,11 +47,14 @@ class EpochChooser {
            (epoch <= timeline_.get_durable_epoch() && timeline_.is_log_stalled(now_));
   }
 
-  std::int64_t compute_source_age_ms(const TimelineEntry& entry) const {
-    if (!entry.oldest_watermark) return 0;
-    return compute_watermark_age_ms(entry.oldest_watermark->watermark, freshness_,
-                                    constraints_.receive_time)
+  std::int64_t compute_source_age_ms(const std::optional<OldestWatermark>& oldest) const {
+    if (!oldest) return 0;
+    return compute_watermark_age_ms(oldest->watermark, freshness_, constraints_.receive_time)
         .value_or(kUnknownAgeMs);
+  }
+
+  std::int64_t compute_source_age_ms(const TimelineEntry& entry) const {
+    return compute_source_age_ms(entry.watermarks->find_oldest(constraints_.options.fresh_sources));
   }
 
   // An idle log records a close only with its next empty epoch. No bound has to wait for that.
@@ -92,7 +95,11 @@ class EpochChooser {
       if (entry != nullptr) entry = skip_stale_watermarks(*entry, limit_ms);
       if (entry != nullptr) return make_choice(*entry);
     }
-    return {EpochOutcome::kAwaitingFreshness};
+    const std::optional<OldestWatermark> halted =
+        timeline_.get_newest_entry().watermarks->find_oldest_halted(
+            constraints_.options.fresh_sources);
+    return {compute_source_age_ms(halted) > bound_ms ? EpochOutcome::kSourceHalted
+                                                     : EpochOutcome::kAwaitingFreshness};
   }
 
   EpochChoice make_choice(const TimelineEntry& entry, std::int64_t age_ms) const {
@@ -127,6 +134,13 @@ class EpochChooser {
 
 }  // namespace
 
+const std::string* find_unknown_source(const QueryOptions& options, const EpochTimeline& timeline) {
+  for (const std::string& name : options.fresh_sources) {
+    if (!timeline.get_newest_entry().watermarks->has_source(name)) return &name;
+  }
+  return nullptr;
+}
+
 EpochChoice choose_epoch(const EpochConstraints& constraints, const EpochTimeline& timeline,
                          const FreshnessTracker& freshness, MonotonicTime now) {
   // A timeline that includes a confirmed epoch knows every close that was acknowledged before that
@@ -139,6 +153,8 @@ EpochChoice choose_epoch(const EpochConstraints& constraints, const EpochTimelin
   if (!check_restore_allows_query(timeline, constraints.options)) {
     return {EpochOutcome::kRefusedByRestore};
   }
+  if (find_unknown_source(constraints.options, timeline) != nullptr)
+    return {EpochOutcome::kUnknownSource};
   const EpochChooser chooser(constraints, timeline, freshness, now);
   const std::optional<Epoch>& at_epoch = constraints.options.at_epoch;
   return at_epoch ? chooser.choose_exact_epoch(*at_epoch) : chooser.choose_recent_epoch();

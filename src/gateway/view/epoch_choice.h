@@ -17,6 +17,8 @@ enum class EpochOutcome : std::uint8_t {
   kChosen,
   kExpired,           // `at_epoch` is below the horizon.
   kRefusedByRestore,  // check_restore_allows_query has the error.
+  kSourceHalted,      // A halted source is beyond `max_staleness`.
+  kUnknownSource,     // See find_unknown_source.
   // The others name what the query waits for.
   kAwaitingContact,    // The first confirmed probe, and the feed up to its epoch.
   kAwaitingCommit,     // An epoch newer than any that the gateway knows.
@@ -43,6 +45,9 @@ struct EpochConstraints {
   // A clock reading taken after the request was read from its connection.
   MonotonicTime receive_time;
 };
+
+// A name in `options.fresh_sources` that is no source at the newest epoch, or nullptr.
+const std::string* find_unknown_source(const QueryOptions& options, const EpochTimeline& timeline);
 
 // Chooses the closed epoch where that satisfies the constraints. It chooses an unclosed one only
 // while closing is stalled, and then the oldest that will do, which a slow partition may have.

@@ -37,12 +37,19 @@ class EpochChoiceTest : public testing::Test {
 class SourceAgeTest : public EpochChoiceTest {
  protected:
   void commit_watermark(std::optional<std::uint64_t> watermark, std::uint64_t closed_epoch) {
+    std::vector<MetadataUpdate> updates{{make_watermark_key("orders")}, {make_lease_key("orders")}};
+    if (watermark) {
+      updates[0].value = encode_source_record(Epoch(*watermark));
+      updates[1].value = encode_source_record(SourceLease());
+    }
+    commit_metadata(updates, closed_epoch);
+  }
+
+  void commit_metadata(const std::vector<MetadataUpdate>& updates, std::uint64_t closed_epoch) {
     const Epoch epoch = timeline.get_newest_epoch() + 1;
-    MetadataUpdate update{make_watermark_key("orders")};
-    if (watermark) update.value = encode_source_record(Epoch(*watermark));
     now = get_commit_time(epoch.value);
     ASSERT_TRUE(timeline.apply_update({.previous_epoch = epoch - 1,
-                                       .epochs = {{.epoch = epoch, .metadata = {update}}},
+                                       .epochs = {{.epoch = epoch, .metadata = updates}},
                                        .closed_epoch = Epoch(closed_epoch),
                                        .saved_epoch = Epoch(closed_epoch)},
                                       now));
@@ -69,6 +76,28 @@ TEST_F(SourceAgeTest, AgeIncludesTheWatermarkOfTheChosenEpoch) {
   commit_watermark(std::nullopt, 52);
   EXPECT_EQ(choose({}).age_ms, 0);
   EXPECT_EQ(choose({.at_epoch = Epoch(51)}).age_ms, 3104);
+}
+
+TEST_F(SourceAgeTest, FreshSourcesReplaceThoseThatCountTowardAge) {
+  commit_epochs(49, 49);
+  commit_watermark(22, 50);
+  EXPECT_EQ(choose({.fresh_sources = {"auth"}}).outcome, EpochOutcome::kUnknownSource);
+  commit_metadata({{make_lease_key("auth"), encode_source_record(SourceLease())},
+                   {make_progress_key("auth"), encode_source_record(SourceProgress{0, Epoch(42)})}},
+                  51);
+  EXPECT_EQ(choose({}).age_ms, 3003);
+  EXPECT_EQ(choose({.max_staleness = 2s, .fresh_sources = {"auth"}}).age_ms, 1001);
+  EXPECT_EQ(choose({.fresh_sources = {"auth", "orders"}}).age_ms, 3003);
+  EXPECT_EQ(choose({.at_epoch = Epoch(50), .fresh_sources = {"auth"}}).age_ms, kUnknownAgeMs);
+}
+
+TEST_F(SourceAgeTest, HaltedSourceEndsTheWaitOnceItIsBeyondTheBound) {
+  commit_epochs(49, 49);
+  commit_watermark(22, 50);
+  commit_metadata(
+      {{make_lease_key("orders"), encode_source_record(SourceLease{.halt_cause = "x"})}}, 51);
+  EXPECT_EQ(choose({.max_staleness = 4s}).outcome, EpochOutcome::kChosen);
+  EXPECT_EQ(choose({.max_staleness = 2s}).outcome, EpochOutcome::kSourceHalted);
 }
 
 TEST_F(SourceAgeTest, WatermarkBelowTheHorizonKeepsAnUpperBound) {

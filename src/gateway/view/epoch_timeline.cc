@@ -91,11 +91,11 @@ void EpochTimeline::apply_mirror_changes(const MirrorChanges& changes, Monotonic
 void EpochTimeline::append_epoch(EpochSummary& summary, MonotonicTime now) {
   const bool is_empty = !summary.catalog && summary.metadata.empty() && summary.positions.empty();
   if (summary.catalog) newest_catalog_ = std::make_shared<Catalog>(*std::move(summary.catalog));
-  auto oldest_watermark = has_history() ? entries_.back().oldest_watermark : nullptr;
+  auto watermarks = has_history() ? entries_.back().watermarks : nullptr;
   for (MetadataUpdate& update : summary.metadata) metadata_.apply_update(std::move(update));
-  if (!summary.metadata.empty()) oldest_watermark = find_oldest_watermark(metadata_);
-  entries_.push_back({summary.epoch, summary.timestamp, newest_catalog_, now,
-                      std::move(oldest_watermark),
+  if (!watermarks || !summary.metadata.empty())
+    watermarks = SourceWatermarks::read_metadata(metadata_, watermarks);
+  entries_.push_back({summary.epoch, summary.timestamp, newest_catalog_, now, std::move(watermarks),
                       metadata_.find_value(kUnconfirmedTimeKey).has_value(), is_empty});
   if (summary.positions.empty()) return;
   const auto lock = streams_->lock_for_writing();

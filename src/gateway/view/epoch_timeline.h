@@ -36,10 +36,9 @@ struct TimelineEntry {
   TimestampMs timestamp = 0;
   CatalogPtr catalog;
   MonotonicTime receive_time;
-  // Of the sources that count toward age_ms; nullptr if there is none.
-  std::shared_ptr<const OldestWatermark> oldest_watermark;
-  bool is_time_unconfirmed = false;  // See kUnconfirmedTimeKey.
-  bool is_empty = false;             // Changes no stream position, metadata or catalog.
+  std::shared_ptr<const SourceWatermarks> watermarks;  // Not null.
+  bool is_time_unconfirmed = false;                    // See kUnconfirmedTimeKey.
+  bool is_empty = false;  // Changes no stream position, metadata or catalog.
 };
 
 struct StreamChange {
@@ -111,6 +110,7 @@ class EpochTimeline {
 
   // Entries are valid until the next update.
   const TimelineEntry& get_closed_entry() const { return entries_[closed_index_]; }
+  const TimelineEntry& get_newest_entry() const { return entries_.back(); }
   // The oldest entry at or after `epoch`, or nullptr.
   const TimelineEntry* find_entry_from(Epoch epoch) const;
 
