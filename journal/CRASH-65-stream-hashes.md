@@ -28,3 +28,5 @@ an older release has filled that far needs a higher limit.
 **Tests.** Both cases of `tests/cluster/test_stream_hash_memory.py` fail without the fix. `tests/known_bugs/test_stream_hashes.py` shows the open case.
 
 **Cost.** Deletes and noops stop up to 32 MiB earlier on a sequencer with many hashes. A start with a corrupt snapshot now repairs a torn end of the WAL before it finds the corruption.
+
+**Closed** by [one budget for all windows](replay-rule.md), which the smallest sequencer sets. The expected failure is now `test_follower_with_less_memory_survives_the_hashes`.

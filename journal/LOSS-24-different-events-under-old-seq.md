@@ -29,3 +29,5 @@ shows what remains.
 **Cost.** A true replay of under 1,000 events that is over a million events old can get 409, which the interface did
 not foresee. Directly after the upgrade that distance is 100,000. A stream reaches its bound of 4.5 MB after a
 million events instead of a billion. Version 3 of a stream's state holds the checksums.
+
+**Closed** by [the rule for replays](replay-rule.md): no event is skipped without a comparison.

@@ -67,3 +67,5 @@ The sequencer reads each entry's record lengths once more. The effect on through
 Both need the sequencers' whole state in the replicas' checkpoints, and every metadata change in their WALs, including secrets and quarantined messages. That was not built.
 Such writers send events again that the graph has. Every event assigns constants, so the result equals one application at
 the later time, but that overwrites other streams' later writes to the same elements. With `trust-sequencer` on an old disk, only the first guard applies.
+
+**Closed** by [the rule for recoveries](recovery-rule.md): offsets are in the WALs, and a stream without a proven position accepts no events.

@@ -1,4 +1,4 @@
-# LOSS-66: `backup recover` does not refuse one old and one lagging replica of three (open)
+# LOSS-66: `backup recover` does not refuse one old and one lagging replica of three
 
 **Found by** a model tester that read the code, and then reproduced. Two of three replicas acknowledged an event while the third was
 down. From an older copy of one of the two and the third's directory, the command wrote a backup without the event, with exit status 0.
@@ -12,3 +12,5 @@ loss of a host, and that flag also disables the checks that do prove a loss. `do
 disks, and now includes missing ones.
 
 **Test.** `tests/known_bugs/test_recovery_without_a_majority.py`, a strict expected failure.
+
+**Closed** by [`--missing`](recovery-rule.md), which disables no other check. The test is now `test_missing_replica_must_be_named`.

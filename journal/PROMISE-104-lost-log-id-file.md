@@ -14,3 +14,7 @@
 A second copy of the id in each WAL segment would decide it, but changes that format and was not built.
 
 **Test.** `tests/known_bugs/test_lost_log_id.py` is the expected failure.
+
+**Closed.** From cluster version 4 on, `identity` has a copy of the id as its last line, and a start repairs `log-id` from it. The copy is the id itself, so unlike
+the file's version it cannot admit a survivor of another cluster. It is removed with the directory's data. A corrupt `log-id`, which used to take the sequencers' id
+unchecked, now takes the copy too. The test is `test_nodes_without_the_file_log_id_keep_their_data`.

@@ -28,3 +28,6 @@ Refusing shorter delays would stop nodes whose configuration starts today. `test
 **Tests.** `LongSnapshotIntervalDoesNotDelayErasure` and both cases of `ErasureTest` in `src/storage/resource_limits_test.cc` fail without their fix.
 
 **Cost.** None by default. More trim points if `erasure_delay_ms` is below 24 times `snapshot_interval_ms`, less spread below 96 minutes, and more checkpoints and syncs below 30 s.
+
+**Closed.** `init`, `config generate` and a `--set` that changes the value refuse a delay below 10 s. A node cannot tell an edited configuration file from an old one,
+so it starts with a warning and keeps the value: raising it silently would erase later than before.

@@ -8,6 +8,7 @@
 #include "tools/event_sender.h"
 #include "tools/import/import_files.h"
 #include "tools/import/import_streams.h"
+#include "tools/import/prefix_check.h"
 #include "tools/progress_bar.h"
 
 namespace epochgraph {
@@ -68,6 +69,7 @@ void import_files(const ImportOptions& options) {
   if (files.has_derived_ids() && !options.has_new_rows) streams.refuse_earlier_releases();
   const std::string stream = streams.choose_stream(files);
   const std::uint64_t accepted_seq = streams.get_accepted_seq(stream);
+  verify_accepted_rows(options.client, files, stream, accepted_seq, retry_duration);
   if (accepted_seq > 0) {
     fmt::print(stderr, "Resuming: {} of {} rows are already loaded.\n", accepted_seq,
                files.get_row_count());

@@ -17,6 +17,7 @@ struct IngestOptions {
   std::string stream;
   std::string path = "-";
   std::uint32_t retry_seconds = 60;
+  bool is_resumed = false;
 };
 
 // Unlike InputFile, returns what has arrived, so that a slow producer's events are not delayed.
@@ -40,7 +41,8 @@ bool read_standard_input(std::string& text) {
       message.erase(begin, end - begin);
     message = fmt::format("{}: line {}: {}", source_name, sent_line_count + *line, message);
   }
-  if (sent_line_count > 0) {
+  // After a conflict, the earlier lines may differ from the accepted events too.
+  if (sent_line_count > 0 && error.code != ErrorCode::kSequenceConflict) {
     message += fmt::format("\nThe first {} lines were accepted; sending them again is safe.",
                            sent_line_count);
   }
@@ -52,7 +54,9 @@ void ingest_events(const IngestOptions& options) {
   std::optional<InputFile> file;
   if (options.path != "-") file.emplace(options.path, "");
   const std::string source_name = file ? options.path : "standard input";
-  EventSender sender(options.client, 0, options.stream, options.retry_seconds * 1s);
+  ReplayVerifier verifier;
+  EventSender sender(options.client, 0, options.stream, options.retry_seconds * 1s,
+                     {.verifier = &verifier, .requires_verification = !options.is_resumed});
   std::string text;
   std::string last_line;
   std::int64_t sent_line_count = 0;
@@ -83,6 +87,8 @@ void ingest_events(const IngestOptions& options) {
     fmt::print(stderr, "note: skipped {} events whose seq the stream already had\n",
                sender.get_skipped_count());
   }
+  if (verifier.has_unverified_events())
+    fmt::print(stderr, "note: --resume skipped events that could not be verified\n");
 }
 
 }  // namespace
@@ -95,11 +101,14 @@ void add_ingest_command(CLI::App& app) {
   command.add_option("--stream", options.stream, "The stream's name")
       ->type_name("NAME")
       ->required();
+  command.add_flag("--resume", options.is_resumed,
+                   "Also skip repeated events that are too old to be verified");
   add_client_options(command, options.client);
   add_retry_option(command, options.retry_seconds);
   command.footer(
-      "Each event carries its seq, from 1. Events that the stream already has are skipped, so the\n"
-      "command can be repeated. Exit status 0 means that every event is saved and visible.\n\n"
+      "Each event carries its seq, from 1. Events that the stream already has are verified and\n"
+      "skipped, so the command can be repeated.\nExit status 0 means that every event is saved and "
+      "visible.\n\n"
       "Example event:\n"
       R"(  {"seq": 1, "op": "upsert_node", "label": "Account", "id": 17, "props": {"country": "NL"}})");
 }

@@ -42,6 +42,10 @@ void run_node(const NodeOptions& options) {
   spdlog::info("epochgraph {}: starting node {} ({}) of cluster {} on {}", EPOCHGRAPH_VERSION,
                node.server.name, fmt::join(get_role_names(node.server), ", "), config.cluster_id,
                node.server.address);
+  for (const auto& [name, value] : config.settings) {
+    if (const Status status = validate_new_setting(name, value); !status)
+      spdlog::warn("{}", status.get_error().message);
+  }
 
   if (node.server.is_sequencer && node.is_initial &&
       !std::filesystem::exists(options.data_directory + "/sequencer")) {

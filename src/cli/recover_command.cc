@@ -1,5 +1,6 @@
 // `backup recover`: writes a backup from the data directories of stopped nodes, for a cluster whose
-// sequencers have lost epochs that the replicas hold.
+// sequencers have lost epochs that the replicas hold. `backup confirm`: states the positions that
+// those files did not prove, after the restore.
 #include <absl/strings/numbers.h>
 #include <fmt/ranges.h>
 
@@ -7,16 +8,19 @@
 
 #include "api/kafka/source_backup.h"
 #include "base/codec.h"
+#include "base/json_writer.h"
 #include "base/text.h"
 #include "cli/commands.h"
 #include "config/data_directory.h"
 #include "model/schema_json.h"
+#include "rpc/recovery_record.h"
 #include "rpc/source_streams.h"
+#include "sequencer/admission/replay_check.h"
 #include "server/log_id_file.h"
 #include "storage/reads/partition_exporter.h"
 #include "tools/backup/backup_directory.h"
 #include "tools/backup/backup_files.h"
-#include "tools/import/import_streams.h"
+#include "tools/event_sender.h"
 #include "tools/progress_bar.h"
 #include "tools/recovery/recovery_plan.h"
 
@@ -29,9 +33,37 @@ struct RecoverOptions {
   std::vector<std::string> data_directories;
   std::string output_directory;
   std::vector<std::string> positions;  // Each is STREAM=SEQ.
+  std::vector<std::string> missing_nodes;
+  bool are_positions_complete = false;
   bool allows_loss = false;
   bool assumes_one_history = false;
 };
+
+struct ConfirmOptions {
+  ClientOptions client;
+  std::vector<std::string> positions;
+  bool are_positions_complete = false;
+  std::uint32_t retry_seconds = 60;
+};
+
+using PositionMap = std::map<std::string, std::uint64_t>;
+
+PositionMap parse_positions(const std::vector<std::string>& arguments) {
+  PositionMap positions;
+  for (const std::string& argument : arguments) {
+    const std::size_t separator = argument.rfind('=');
+    const std::string name = argument.substr(0, separator);
+    std::int64_t seq = 0;
+    if (separator == std::string::npos || name.empty() || name.size() > kMaxStreamNameBytes ||
+        name.starts_with(kRestoreStreamPrefix) ||
+        !absl::SimpleAtoi(argument.substr(separator + 1), &seq) || seq < 0) {
+      throw UsageError(fmt::format("--position needs STREAM=SEQ, not {}", quote_text(argument)));
+    }
+    if (!positions.emplace(name, seq).second)
+      throw UsageError(fmt::format("--position repeats the stream {}", quote_text(name)));
+  }
+  return positions;
+}
 
 std::vector<StoppedNode> identify_nodes(const std::vector<std::string>& data_directories) {
   PosixFileSystem file_system;
@@ -56,6 +88,7 @@ std::vector<StoppedNode> identify_nodes(const std::vector<std::string>& data_dir
   // Every node of such a log writes the file `log-id` before any data.
   for (const std::string& directory : data_directories) {
     if (!log_id || !log_id->is_from_first_entry || std::filesystem::exists(directory + "/log-id") ||
+        read_log_id(file_system, directory) ||
         (get_or_throw(file_system.list_directory(directory + "/storage/wal")).empty() &&
          get_or_throw(file_system.list_directory(directory + "/storage/checkpoints")).empty() &&
          get_or_throw(file_system.list_directory(directory + "/sequencer/log")).empty())) {
@@ -84,64 +117,97 @@ void check_one_history(const HistoryChain& chain) {
       chain.get_newest_end().directory, chain.get_newest_end().position.epoch, text);
 }
 
-void copy_sequencer_state(const ReplicatedState& state, BackupManifest& manifest) {
+// Returns the causes for which the backup may lack acknowledged events, all stated by the operator.
+std::vector<std::string> check_loss_causes(const RecoveryPlan& plan,
+                                           const RecoverOptions& options) {
+  std::vector<std::string> causes = plan.get_loss_causes();
+  if (!causes.empty() && !options.allows_loss) {
+    throw_error(ErrorCode::kDataLoss,
+                "the backup may lack acknowledged events:\n  {}\nAdd the missing directories, or "
+                "pass --allow-loss.",
+                fmt::join(causes, "\n  "));
+  }
+  std::set<std::string> unstated_nodes = plan.get_missing_nodes();
+  for (const std::string& name : options.missing_nodes) {
+    if (unstated_nodes.erase(name) == 0 &&
+        std::ranges::count(plan.get_catalog().topology.servers, name, &ServerDescriptor::name) == 0)
+      throw UsageError(fmt::format("--missing names the unknown node {}", quote_text(name)));
+  }
+  if (!unstated_nodes.empty() && !options.allows_loss) {
+    throw_error(
+        ErrorCode::kDataLoss,
+        "replicas of {} are missing or damaged, and the other files cannot prove that they "
+        "have every acknowledged event.\nAdd the missing directories. If they are lost, pass "
+        "--missing {}; the backup is then complete unless another disk is old.",
+        fmt::join(unstated_nodes, ", "), fmt::join(unstated_nodes, " --missing "));
+  }
+  if (!plan.get_missing_nodes().empty()) {
+    causes.push_back(fmt::format("replicas of {} are missing or damaged",
+                                 fmt::join(plan.get_missing_nodes(), ", ")));
+  }
+  return causes;
+}
+
+using MetadataMap = std::map<std::string, std::optional<std::string>>;
+
+// Raises the streams to their positions in the WALs, and records which positions are proven.
+void apply_logged_positions(const RecoveryPlan& plan, CopyOnWriteMap<StreamState>& streams,
+                            MetadataMap& metadata) {
+  const LoggedPositions& logged = plan.get_logged_positions();
+  const std::uint32_t drop_number = find_last_reverted_drop(plan.get_catalog().schema);
+  for (const auto& [name, end] : logged.get_positions()) {
+    StreamState& stream = streams.edit_value(name);
+    end.hash ? stream.jump_to_event(end.position, *end.hash, end.sum, drop_number)
+             : stream.jump_to(end.position);
+  }
+  for (const auto& [key, change] : logged.get_metadata()) metadata[key] = change.value;
+  const std::optional<std::vector<std::string>> proven_streams = logged.list_proven_streams();
+  if (!proven_streams) return;
+  std::erase_if(metadata,
+                [](const auto& entry) { return entry.first.starts_with(kRecoveryPrefix); });
+  metadata[std::string(kUnprovenPositionsKey)] = "";
+  for (const std::string& name : *proven_streams) metadata[make_proven_stream_key(name)] = "";
+  // `import` learns from this stream that others may have written.
+  const std::string marker = fmt::format("recovered-epoch-{}", plan.get_epoch());
+  streams.edit_value(marker).jump_to(1);
+  metadata[make_proven_stream_key(marker)] = "";
+}
+
+void recover_streams(const RecoveryPlan& plan, const PositionMap& stated_positions,
+                     bool are_positions_complete, BackupManifest& manifest) {
+  ReplicatedState state = plan.get_sequencer_state().value_or(ReplicatedState());
+  ManifestExtension& extension = manifest.extension;
+  MetadataMap metadata;
+  state.metadata.visit_entries([&](const std::string& key, const raft::SharedBytes& value) {
+    if (key == kRestoreRecordKey) extension.gaps = decode_restore_record(value.get_view()).gaps;
+    if (is_restorable_source_key(key)) metadata[key] = value.get_view();
+  });
+  if (state.position.epoch < manifest.epoch) {
+    extension.stream_epoch = state.position.epoch;
+    metadata[std::string(kLostSourcesKey)] = "";
+  }
+  apply_logged_positions(plan, state.streams, metadata);
+  for (const auto& [name, seq] : stated_positions) {
+    if (seq > state.get_stream(name).get_position()) state.streams.edit_value(name).jump_to(seq);
+    // A lower `seq` is outdated, and proves nothing.
+    if (seq == state.get_stream(name).get_position()) metadata[make_proven_stream_key(name)] = "";
+  }
+
   state.streams.visit_entries([&](const std::string& name, const StreamState& stream) {
     if (is_restore_stream(name)) return;
     manifest.streams.push_back(
         {name, stream.get_position(), stream.encode_for_version(kNewestClusterVersion)});
   });
-  ManifestExtension& extension = manifest.extension;
-  state.metadata.visit_entries([&](const std::string& key, const raft::SharedBytes& value) {
-    if (key == kRestoreRecordKey) extension.gaps = decode_restore_record(value.get_view()).gaps;
-    if (is_restorable_source_key(key))
-      extension.source_metadata.push_back({key, std::string(value.get_view())});
-  });
+  const bool is_proven = are_positions_complete || !metadata[std::string(kUnprovenPositionsKey)];
+  for (const auto& [key, value] : metadata) {
+    if (value && !(is_proven && key.starts_with(kRecoveryPrefix)))
+      extension.source_metadata.push_back({key, value});
+  }
   get_or_throw(redact_source_metadata(extension.source_metadata));
   for (const auto& [name, definition_json] :
        get_or_throw(format_saved_definitions(extension.source_metadata))) {
     manifest.sources.push_back({name, definition_json});
   }
-}
-
-// Has no effect unless `seq` is above the stream's position. `hash` is that of the event `seq`.
-void advance_stream(const std::string& name, std::uint64_t seq, std::optional<EventHash> hash,
-                    BackupManifest& manifest) {
-  auto saved = std::ranges::lower_bound(manifest.streams, name, {}, &BackupStream::stream);
-  const bool is_known = saved != manifest.streams.end() && saved->stream == name;
-  if (seq <= (is_known ? saved->position : 0)) return;
-  StreamState state;
-  if (is_known) {
-    state = get_or_throw(decode_from_string<StreamState>(saved->state));
-  } else {
-    saved = manifest.streams.insert(saved, {name});
-  }
-  if (hash) {
-    state.jump_to_event(seq, *hash);
-  } else {
-    state.jump_to(seq);
-  }
-  *saved = {name, state.get_position(), state.encode_for_version(kNewestClusterVersion)};
-}
-
-// `argument` is STREAM=SEQ.
-void raise_position(std::string_view argument, BackupManifest& manifest) {
-  const std::size_t separator = argument.rfind('=');
-  const std::string name(argument.substr(0, separator));
-  std::int64_t seq = 0;
-  if (separator == std::string_view::npos || name.empty() || name.size() > kMaxStreamNameBytes ||
-      name.starts_with(kRestoreStreamPrefix) ||
-      !absl::SimpleAtoi(std::string(argument.substr(separator + 1)), &seq) || seq < 0) {
-    throw_error(ErrorCode::kInvalidRequest, "--position needs STREAM=SEQ, not {}",
-                quote_text(argument));
-  }
-  // A restored stream SOURCE/PARTITION without event hashes counts as that of a Kafka source.
-  if (parse_source_stream(name)) {
-    throw_error(ErrorCode::kInvalidRequest,
-                "--position does not accept {}, which has the form of a Kafka source's stream; set "
-                "a source's offsets with `start`, or let a producer send noops up to its seq",
-                quote_text(name));
-  }
-  advance_stream(name, static_cast<std::uint64_t>(seq), std::nullopt, manifest);
 }
 
 void export_section(const Snapshot& snapshot, PartitionId partition, ExportSection section,
@@ -179,45 +245,32 @@ void export_partitions(RecoveryPlan& plan, const std::string& directory, BackupM
   }
   manifest.epoch_time = format_timestamp(timestamp);
   std::ranges::stable_sort(manifest.files, {}, &BackupFileSummary::section);
-  if (!manifest.extension.stream_epoch) return;
-  // `import` learns from this stream that others may have written.
-  raise_position(fmt::format("recovered-epoch-{}=1", manifest.epoch), manifest);
 }
 
 void recover_backup(const RecoverOptions& options) {
+  const PositionMap positions = parse_positions(options.positions);
+  for (const auto& [name, seq] : positions) {
+    // A restored stream SOURCE/PARTITION without event hashes counts as that of a Kafka source.
+    if (!parse_source_stream(name)) continue;
+    throw UsageError(fmt::format(
+        "--position does not accept {}, which has the form of a Kafka source's stream; use "
+        "`epochgraph backup confirm` after the restore",
+        quote_text(name)));
+  }
   const std::vector<StoppedNode> nodes = identify_nodes(options.data_directories);
   const BackupDirectory directory(options.output_directory);
   directory.remove_unfinished_files();
   RecoveryPlan plan(nodes);
   if (!options.assumes_one_history) check_one_history(plan.get_history_chain());
-  if (const std::vector<std::string>& causes = plan.get_loss_causes(); !causes.empty()) {
-    const std::string text =
-        fmt::format("the backup may lack acknowledged events:\n  {}", fmt::join(causes, "\n  "));
-    if (!options.allows_loss) {
-      throw_error(ErrorCode::kDataLoss, "{}\nAdd the missing directories, or pass --allow-loss.",
-                  text);
-    }
-    fmt::print(stderr, "Warning: {}\n", text);
-  }
+  const std::string loss_causes = fmt::to_string(fmt::join(check_loss_causes(plan, options), "; "));
+  if (!loss_causes.empty())
+    fmt::print(stderr, "Warning: the backup may lack acknowledged events: {}\n", loss_causes);
 
   BackupManifest manifest{.epoch = plan.get_epoch(),
                           .schema_json = format_schema_json(plan.get_catalog().schema)};
-  const std::optional<ReplicatedState>& state = plan.get_sequencer_state();
-  if (state) copy_sequencer_state(*state, manifest);
-  if (const Epoch stream_epoch = state ? state->position.epoch : Epoch();
-      stream_epoch < manifest.epoch) {
-    manifest.extension.stream_epoch = stream_epoch;
-    std::vector<MetadataUpdate>& metadata = manifest.extension.source_metadata;
-    if (std::ranges::count(metadata, kLostSourcesKey, &MetadataUpdate::key) == 0)
-      metadata.push_back({std::string(kLostSourcesKey), ""});
-  }
-  for (const auto& [name, event] : plan.read_last_events()) {
-    // The streams of an import are consistent only as a whole, and a WAL may have only some.
-    if (is_restore_stream(name) || is_import_stream(name)) continue;
-    advance_stream(name, event.seq, event.hash, manifest);
-  }
-  for (const std::string& argument : options.positions)
-    parse_arguments([&] { raise_position(argument, manifest); });
+  recover_streams(plan, positions, options.are_positions_complete, manifest);
+  if (!loss_causes.empty())
+    manifest.extension.source_metadata.push_back({std::string(kLossCausesKey), loss_causes});
   export_partitions(plan, options.output_directory, manifest);
   write_backup_manifest(options.output_directory, manifest);
   directory.remove_lock_file();
@@ -232,9 +285,44 @@ void recover_backup(const RecoverOptions& options) {
   fmt::print("Stream positions:\n{}", manifest.format_positions());
 }
 
+void confirm_positions(const ConfirmOptions& options) {
+  if (options.positions.empty() && !options.are_positions_complete)
+    throw UsageError("at least one of --position and --positions-complete is required");
+  std::string body;
+  JsonWriter writer(body);
+  writer.begin_object().write_key("positions").begin_object();
+  for (const auto& [name, seq] : parse_positions(options.positions))
+    writer.write_key(name).write_unsigned(seq);
+  writer.end_object().write_key("complete").write_bool(options.are_positions_complete).end_object();
+  fmt::print("{}\n", get_or_throw(ApiClient(options.client)
+                                      .send_with_retries({"POST", "/v1/recovery/positions", body},
+                                                         options.retry_seconds * 1s)));
+}
+
+void add_position_options(CLI::App& command, auto& options) {
+  command
+      .add_option("--position", options.positions,
+                  "The last acknowledged seq that a producer knows; repeatable")
+      ->type_name("STREAM=SEQ")
+      ->allow_extra_args(false);
+  command.add_flag("--positions-complete", options.are_positions_complete,
+                   "Accept events on every stream. If a position is too low, repeated events are "
+                   "applied again, and count twice in a sum.");
+}
+
+void add_confirm_command(CLI::App& backup_command) {
+  CLI::App& command = *backup_command.add_subcommand(
+      "confirm", "State the stream positions that the restored recovery could not prove");
+  ConfirmOptions& options = bind_command(command, confirm_positions);
+  add_position_options(command, options);
+  add_client_options(command, options.client);
+  add_retry_option(command, options.retry_seconds);
+}
+
 }  // namespace
 
 void add_recover_command(CLI::App& backup_command) {
+  add_confirm_command(backup_command);
   CLI::App& command = *backup_command.add_subcommand(
       "recover", "Write a backup from the data directories of a stopped cluster");
   RecoverOptions& options = bind_command(command, recover_backup);
@@ -245,10 +333,11 @@ void add_recover_command(CLI::App& backup_command) {
       ->type_name("DIR")
       ->required();
   command
-      .add_option("--position", options.positions,
-                  "The last acknowledged seq that a producer knows; repeatable")
-      ->type_name("STREAM=SEQ")
+      .add_option("--missing", options.missing_nodes,
+                  "A storage node whose directory is lost or damaged; repeatable")
+      ->type_name("NODE")
       ->allow_extra_args(false);
+  add_position_options(command, options);
   command.add_flag("--allow-loss", options.allows_loss,
                    "Continue although the directories may lack acknowledged events");
   command.add_flag("--assume-one-history", options.assumes_one_history,

@@ -253,17 +253,18 @@ class Restore {
                         {block.first_seq + head_count, block.record_count - head_count, tail});
   }
 
-  // Below cluster version 3 the leader may be of 0.2.0, which refuses a state with checksums.
-  bool can_restore_block_checksums() {
+  // The leader may be of an older release, which refuses a state in a newer format.
+  ClusterVersion fetch_cluster_version() {
     const JsonDocument status(
         get_or_throw(client_.send_with_retries({"GET", "/v1/status"}, retry_duration_)));
     std::uint64_t version = 0;
-    return status["cluster_version"].get(version) == simdjson::SUCCESS &&
-           version >= kThirdClusterVersion;
+    return status["cluster_version"].get(version) == simdjson::SUCCESS
+               ? static_cast<ClusterVersion>(version)
+               : kFirstClusterVersion;
   }
 
   void restore_streams() {
-    const bool drops_checksums = manifest_.has_block_checksums() && !can_restore_block_checksums();
+    const ClusterVersion version = fetch_cluster_version();
     AdvancePositions command;
     std::size_t byte_count = 0;
     for (const BackupStream& saved : manifest_.streams) {
@@ -272,10 +273,9 @@ class Restore {
         byte_count = 0;
       }
       command.streams.push_back({saved.stream, saved.position, saved.state});
-      if (drops_checksums && !saved.state.empty()) {
-        auto state = get_or_throw(decode_from_string<format::StoredStreamState>(saved.state));
-        state.block_checksums.clear();
-        command.streams.back().state = encode_to_string(state);
+      if (version < kFourthClusterVersion && !saved.state.empty()) {
+        command.streams.back().state =
+            get_or_throw(decode_from_string<StreamState>(saved.state)).encode_for_version(version);
       }
       byte_count += sizeof(saved) + saved.stream.size() + saved.state.size();
     }
@@ -295,12 +295,8 @@ class Restore {
       return send_stream_states({.streams = {middle, command.streams.end()}});
     }
     for (SavedStream& saved : command.streams) {
-      auto state = get_or_throw(decode_from_string<format::StoredStreamState>(saved.state));
-      std::vector<std::uint32_t>& hashes = state.recent_hashes;
-      const auto kept_count =
-          std::min<std::ptrdiff_t>(std::ssize(hashes), StreamState::kComparedEventCount);
-      hashes.erase(hashes.begin(), hashes.end() - kept_count);
-      state.block_checksums.clear();
+      auto state = get_or_throw(decode_from_string<StreamState>(saved.state));
+      state.limit_window(StreamState::kMinWindowSize);
       saved.state = encode_to_string(state);
     }
     advance_positions(std::move(command));

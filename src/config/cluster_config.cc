@@ -141,6 +141,8 @@ Status validate_config(const ClusterConfig& config) {
 
 Status validate_new_config(const ClusterConfig& config) {
   RETURN_IF_ERROR(validate_config(config));
+  for (const auto& [name, value] : config.settings)
+    RETURN_IF_ERROR(validate_new_setting(name, value));
   const Topology topology = config.make_initial_catalog().topology;
   for (std::size_t index = 0; index < topology.partitions.size(); ++index) {
     std::set<std::string> domains;

@@ -38,6 +38,19 @@ TEST(ClusterConfigTest, SurvivesFormattingAndParsing) {
   EXPECT_EQ(resolve_settings(parsed.settings)->sequencer.retention_ms, 5);
 }
 
+TEST(ClusterConfigTest, OnlyAStoredErasureDelayMayBeBelowTenSeconds) {
+  ClusterConfig config = plan_local_cluster({.setting_assignments = {"erasure_delay_ms=10000"}});
+  EXPECT_TRUE(validate_new_config(config));
+  config.settings["erasure_delay_ms"] = std::int64_t{9999};
+  EXPECT_FALSE(validate_new_config(config));
+  EXPECT_TRUE(parse_config(format_config(config), "test"));
+  EXPECT_TRUE(
+      parse_setting_assignments({"erasure_delay_ms=9999", "retention_ms=5"}, config.settings));
+  EXPECT_FALSE(parse_setting_assignments({"erasure_delay_ms=9998"}, config.settings));
+  SettingValues new_values;
+  EXPECT_FALSE(parse_setting_assignments({"erasure_delay_ms=9999"}, new_values));
+}
+
 TEST(ClusterConfigTest, OnlyANewClusterNeedsReplicasInDistinctDomains) {
   const ClusterConfig config = get_or_throw(
       parse_config(absl::StrReplaceAll(format_config(plan_local_cluster()),

@@ -18,6 +18,7 @@ namespace {
 constexpr int kFirstDirectoryVersion = 1;
 constexpr int kDirectoryVersion = 3;
 constexpr std::string_view kIdentityMagic = "epochgraph-data-directory";
+constexpr std::string_view kLogIdKeyword = "log-id";
 // A killed process keeps its lock until the kernel has freed its memory.
 constexpr Duration kLockTimeout = 5s;
 
@@ -58,7 +59,24 @@ Result<DirectoryIdentity> parse_identity(const std::string& text, const std::str
   if (!(fields >> fingerprint >> name >> id.value) || magic != kIdentityMagic) {
     return make_error(ErrorCode::kDataLoss, "{}/identity is corrupt{}", directory, remedy);
   }
-  return DirectoryIdentity{fingerprint, name, id};
+  DirectoryIdentity identity{fingerprint, name, id};
+  std::string keyword;
+  LogId log_id;
+  if (fields >> keyword >> std::hex >> log_id.value >> log_id.is_from_first_entry &&
+      keyword == kLogIdKeyword) {
+    identity.log_id = log_id;
+  }
+  return identity;
+}
+
+std::string format_identity(int version, const DirectoryIdentity& identity) {
+  std::string text = fmt::format("{} {}\n{}\n{} {}\n", kIdentityMagic, version,
+                                 identity.fingerprint, identity.node_name, identity.id);
+  if (const std::optional<LogId>& log_id = identity.log_id) {
+    text +=
+        fmt::format("{} {:016x} {:d}\n", kLogIdKeyword, log_id->value, log_id->is_from_first_entry);
+  }
+  return text;
 }
 
 Status check_identity(const std::string& directory, const ClusterConfig& config,
@@ -68,15 +86,15 @@ Status check_identity(const std::string& directory, const ClusterConfig& config,
   const Result<std::string> text = read_whole_file(path);
   if (!text && text.get_error().code == ErrorCode::kNotFound) {
     return replace_whole_file(
-        path, fmt::format("{} {}\n{}\n{} {}\n", kIdentityMagic, kFirstDirectoryVersion,
-                          expected_fingerprint, node.server.name, node.server.id));
+        path, format_identity(kFirstDirectoryVersion,
+                              {expected_fingerprint, node.server.name, node.server.id}));
   }
   RETURN_IF_ERROR(text);
   const Result<DirectoryIdentity> identity = parse_identity(
       *text, directory,
       fmt::format("; remove it if the directory is known to belong to node {}", node.server.name));
   RETURN_IF_ERROR(identity);
-  const auto& [fingerprint, name, id] = *identity;
+  const auto& [fingerprint, name, id, log_id] = *identity;
   if (!fingerprint.starts_with(config.cluster_id + "/") || name != node.server.name ||
       id != node.server.id) {
     return make_error(
@@ -111,6 +129,13 @@ Status raise_directory_version(const std::string& directory) {
   if (!text->starts_with(old_line)) return {};
   return replace_whole_file(path, fmt::format("{} {}\n{}", kIdentityMagic, kDirectoryVersion,
                                               text->substr(old_line.size())));
+}
+
+Status store_identity_log_id(const std::string& directory, const std::optional<LogId>& log_id) {
+  Result<DirectoryIdentity> identity = read_directory_identity(directory);
+  RETURN_IF_ERROR(identity);
+  if (std::exchange(identity->log_id, log_id) == log_id) return {};
+  return replace_whole_file(directory + "/identity", format_identity(kDirectoryVersion, *identity));
 }
 
 Result<FileDescriptor> open_data_directory(const std::string& directory,

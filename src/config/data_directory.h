@@ -8,6 +8,7 @@
 
 #include "config/cluster_config.h"
 #include "io/file_descriptor.h"
+#include "rpc/log_binding.h"
 
 namespace epochgraph {
 
@@ -20,6 +21,7 @@ struct DirectoryIdentity {
   std::string fingerprint;  // See ClusterConfig::compute_fingerprint.
   std::string node_name;
   ServerId id;
+  std::optional<LogId> log_id;  // A copy of the file `log-id`, from cluster version 4 on.
 };
 
 // Fails with kNotFound if no node has opened `directory`, and refuses a newer format.
@@ -27,6 +29,9 @@ Result<DirectoryIdentity> read_directory_identity(const std::string& directory);
 
 // Makes releases before cluster version 3 refuse `directory`, which this process has open.
 Status raise_directory_version(const std::string& directory);
+
+// Sets or removes DirectoryIdentity::log_id of `directory`, which this process has open.
+Status store_identity_log_id(const std::string& directory, const std::optional<LogId>& log_id);
 
 // Selects the VolatileFile with the restart record of the sequencer `id` in `directory`.
 std::string make_restart_record_key(const std::string& directory, std::string_view fingerprint,

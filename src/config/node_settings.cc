@@ -14,6 +14,7 @@ namespace {
 
 // About 31 years, so that a sum of a few durations fits 64 bits of nanoseconds.
 constexpr std::int64_t kMaxDurationSetting = 1'000'000'000'000;
+constexpr std::int64_t kMinErasureDelayMs = 10'000;
 
 constexpr auto kOperatorSettingNames =
     std::to_array<std::string_view>({"log_level",
@@ -47,6 +48,7 @@ constexpr auto kOperatorSettingNames =
                                      "max_unclosed_bytes",
                                      "max_log_bytes",
                                      "max_stream_count",
+                                     "max_stream_hash_bytes",
                                      "max_replicated_index_bytes",
                                      "rebuild_delay_ms",
                                      "erasure_delay_ms",
@@ -171,8 +173,18 @@ Result<NodeSettings> resolve_settings(const SettingValues& values) {
   return settings;
 }
 
+Status validate_new_setting(const std::string& name, const SettingValue& value) {
+  const std::int64_t* number = std::get_if<std::int64_t>(&value);
+  if (name != "erasure_delay_ms" || number == nullptr || *number >= kMinErasureDelayMs) return {};
+  return make_error(ErrorCode::kInvalidRequest,
+                    "setting erasure_delay_ms must be at least {}, not {}, since the steps of an "
+                    "erasure take seconds",
+                    kMinErasureDelayMs, *number);
+}
+
 Status parse_setting_assignments(const std::vector<std::string>& assignments,
                                  SettingValues& values) {
+  const SettingValues stored_values = values;
   for (const std::string& assignment : assignments) {
     const std::size_t name_size = assignment.find('=');
     if (name_size == std::string::npos) {
@@ -189,6 +201,10 @@ Status parse_setting_assignments(const std::vector<std::string>& assignments,
     if (text == "true" || text == "false") value = text == "true";
   }
   RETURN_IF_ERROR(resolve_settings(values));
+  for (const auto& [name, value] : values) {
+    if (!stored_values.contains(name) || stored_values.at(name) != value)
+      RETURN_IF_ERROR(validate_new_setting(name, value));
+  }
   return {};
 }
 

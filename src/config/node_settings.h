@@ -58,6 +58,8 @@ struct SettingDescription {
 std::vector<SettingDescription> list_settings();
 // Returns the defaults overridden by `values`. Refuses unknown names, wrong types and negatives.
 Result<NodeSettings> resolve_settings(const SettingValues& values);
+// Refuses a value that only the stored configuration of an existing cluster may have.
+Status validate_new_setting(const std::string& name, const SettingValue& value);
 // Parses "name=value" texts into `values`.
 Status parse_setting_assignments(const std::vector<std::string>& assignments,
                                  SettingValues& values);

@@ -53,7 +53,13 @@ TEST(GoldenBytesTest, PositionSlice) {
   slice.mark_as_changed(PartitionId(65));
   EXPECT_TRUE(slice.is_changed(PartitionId(65)));
   EXPECT_FALSE(slice.is_changed(PartitionId(1)) || slice.is_changed(PartitionId(129)));
-  expect_encoding(VersionedPositionSlice{slice}, "0200020101730506");
+  expect_encoding(slice, "0200020101730506");
+  slice.version = 2;
+  slice.sums = {7};
+  slice.offsets = {{"t", 8}};
+  slice.metadata = {{"k", "v"}};
+  slice.is_partial = true;
+  expect_encoding(slice, "80000202000201017305060101070101740801016b01017601");
 }
 
 TEST(GoldenBytesTest, StreamState) {
@@ -64,14 +70,16 @@ TEST(GoldenBytesTest, StreamState) {
   expect_encoding(
       StoredStreamState{.position = 2001, .sampled_hashes = {7}, .block_checksums = {9}},
       "800003d10f000001070000000109000000");
+  expect_encoding(StoredStreamState{.position = 2001, .sum = 9, .encoding_changes = {{7, 2}}},
+                  "800004d10f000000000109010702");
 }
 
-TEST(StoredStreamStateTest, MigrationFromVersion1SamplesTheRecentHashes) {
+TEST(StoredStreamStateTest, Version1HasOnlyRecentHashes) {
   // Position 2001, with the hashes 6, 7 and 8 of its last three events.
   const auto state = decode_from_string<StoredStreamState>(
       absl::HexStringToBytes("d10f010503060000000700000008000000"));
   EXPECT_THAT(state->recent_hashes, testing::ElementsAre(6, 7, 8));
-  EXPECT_THAT(state->sampled_hashes, testing::ElementsAre(7));
+  EXPECT_THAT(state->sampled_hashes, testing::IsEmpty());
 }
 
 TEST(StoredStreamStateTest, MoreHashesThanEventsAreMalformed) {

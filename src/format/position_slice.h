@@ -1,5 +1,6 @@
-// What a storage node's WAL says about the streams of an epoch. It travels as a slice, from cluster
-// version 3 on and for every epoch with events. Only `backup recover` decodes it.
+// What a storage node's WAL says about the streams of an epoch. It travels as a slice: at cluster
+// version 3 for every epoch with events, and later for every epoch that changes what it holds. Only
+// `backup recover` decodes it.
 // Ownership: views point into the decoded bytes, or into the log entry.
 #pragma once
 
@@ -7,8 +8,9 @@
 #include <string_view>
 #include <vector>
 
+#include "base/codec.h"
 #include "base/ids.h"
-#include "format/versioned_value.h"
+#include "format/sequencer_files.h"
 
 namespace epochgraph {
 
@@ -18,12 +20,6 @@ inline constexpr PartitionId kPositionSliceId{0xffff'fffe};
 // The leader seals an epoch once its batches have this many bytes by count_position_bytes. That
 // bounds the slice, which storage servers do not charge to their memory.
 inline constexpr std::uint64_t kFullPositionSliceBytes = std::uint64_t{256} << 10;
-
-// An upper bound of what a batch of `stream` adds to the position slice.
-constexpr std::uint64_t count_position_bytes(std::string_view stream) {
-  constexpr std::uint64_t kMaxBytesWithoutName = 20;
-  return stream.size() + kMaxBytesWithoutName;
-}
 
 namespace format {
 
@@ -47,13 +43,31 @@ struct StoredPositionSlice {
            ((changed_partition_bits[index] >> (partition.value % kPartitionsPerWord)) & 1) != 0;
   }
 
+  void encode(ByteWriter& writer) const {
+    write_format_version(writer, version);
+    encode_values(writer, changed_partition_bits, last_events);
+    if (version >= 2) encode_values(writer, sums, offsets, metadata, is_partial);
+  }
+  void decode(ByteReader& reader) {
+    version = read_format_version(reader, 2);
+    decode_values(reader, changed_partition_bits, last_events);
+    if (version < 2) return;
+    decode_values(reader, sums, offsets, metadata, is_partial);
+    if (sums.size() != last_events.size()) reader.mark_failed();
+  }
+
+  FormatVersion version = 1;  // 2 from cluster version 4 on.
   // The partitions whose slice of the epoch is not empty, on any server.
   std::vector<std::uint64_t> changed_partition_bits;
   // Of streams with sequence numbers.
   std::vector<StoredLastEvent> last_events;
-};
 
-using VersionedPositionSlice = VersionedValue<StoredPositionSlice, 1>;
+  // The rest is since version 2.
+  std::vector<std::optional<std::uint64_t>> sums;  // Of the streams of `last_events`.
+  std::vector<StoredStreamPosition> offsets;       // Of Kafka sources and bulk loads.
+  std::vector<StoredMetadataUpdate> metadata;      // Such as the anchors of those offsets.
+  bool is_partial = false;  // The epoch changes further positions or metadata, as in a restore.
+};
 
 }  // namespace format
 }  // namespace epochgraph

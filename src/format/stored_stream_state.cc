@@ -22,32 +22,28 @@ std::vector<std::uint32_t> read_hashes(ByteReader& reader, std::uint64_t max_cou
   return hashes;
 }
 
-std::vector<std::uint32_t> sample_recent_hashes(const StoredStreamState& state) {
-  std::vector<std::uint32_t> samples;
-  std::uint64_t seq = state.position - state.recent_hashes.size();
-  for (const std::uint32_t hash : state.recent_hashes) {
-    if (++seq % kEventSampleInterval == 0) samples.push_back(hash);
-  }
-  return samples;
-}
-
 }  // namespace
 
 void StoredStreamState::encode(ByteWriter& writer) const {
-  write_format_version(writer, block_checksums.empty() ? 2 : kVersion);
+  FormatVersion version = block_checksums.empty() ? 2 : 3;
+  if (sum || !encoding_changes.empty()) version = 4;
+  write_format_version(writer, version);
   encode_values(writer, position, first_hash);
   write_hashes(writer, recent_hashes);
   write_hashes(writer, sampled_hashes);
-  if (!block_checksums.empty()) write_hashes(writer, block_checksums);
+  if (version >= 3) write_hashes(writer, block_checksums);
+  if (version >= 4) encode_values(writer, sum, encoding_changes);
 }
 
 void StoredStreamState::decode(ByteReader& reader) {
   const FormatVersion version = read_format_version(reader, kVersion);
   decode_values(reader, position, first_hash);
   recent_hashes = read_hashes(reader, position);
-  sampled_hashes = version >= 2 ? read_hashes(reader, position / kEventSampleInterval)
-                                : sample_recent_hashes(*this);
-  if (version >= 3) block_checksums = read_hashes(reader, position / kEventSampleInterval);
+  if (version >= 2) sampled_hashes = read_hashes(reader, position / kEventBlockSize);
+  if (version >= 3) block_checksums = read_hashes(reader, position / kEventBlockSize);
+  if (version >= 4) decode_values(reader, sum, encoding_changes);
+  if (!std::ranges::is_sorted(encoding_changes, {}, &StoredEncodingChange::first_seq))
+    reader.mark_failed();
 }
 
 }  // namespace epochgraph::format

@@ -9,23 +9,33 @@
 
 namespace epochgraph::format {
 
-// The events whose seq is a multiple of this are sampled.
-inline constexpr std::uint64_t kEventSampleInterval = 1000;
+// A block is this many events, and ends at a seq that is a multiple of it.
+inline constexpr std::uint64_t kEventBlockSize = 1000;
 
-// A hash is the low 32 bits of the XXH3 hash of an event's record.
+// From `first_seq` on, the stream's records have no id that a drop up to `drop_number` has retired.
+struct StoredEncodingChange {
+  std::uint64_t first_seq = 0;
+  std::uint32_t drop_number = 0;
+};
+
+// A hash is the low 32 bits of the XXH3 hash of an event's record. The encoding has the oldest
+// version from 2 on that holds all of the fields that are not empty.
 struct StoredStreamState {
-  static constexpr FormatVersion kVersion = 3;
+  static constexpr FormatVersion kVersion = 4;
 
   std::uint64_t position = 0;
   std::optional<std::uint32_t> first_hash;
-  // Both are consecutive, and end with the last such event at or before `position`.
+  // Consecutive, and the last is that of the event at `position`.
   std::vector<std::uint32_t> recent_hashes;
-  // Since version 2. The migration from version 1 takes them from `recent_hashes`.
+  // Since version 2. Releases 0.2.x stored the hash of each block's last event. They are ignored.
   std::vector<std::uint32_t> sampled_hashes;
-  // Since version 3, which is written only if there are any. A block is the kEventSampleInterval
-  // events that end with a sampled one, and its checksum is the hash of their hashes. They are
-  // consecutive, and end with the last complete block.
+  // Since version 3. A block's checksum is the hash of its events' hashes. They are consecutive,
+  // and end with the last complete block.
   std::vector<std::uint32_t> block_checksums;
+  // Since version 4. Over all events; absent if it is unknown or follows from `recent_hashes`.
+  std::optional<std::uint64_t> sum;
+  // Since version 4. Both fields ascend.
+  std::vector<StoredEncodingChange> encoding_changes;
 
   void encode(ByteWriter& writer) const;
   void decode(ByteReader& reader);

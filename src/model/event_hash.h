@@ -15,6 +15,7 @@ EventHash compute_event_hash(std::string_view record);
 struct AlternativeHash {
   std::uint64_t seq = 0;
   EventHash hash = 0;
+  std::uint32_t min_drop_number = 0;  // The first schema with this record follows this drop.
 };
 
 }  // namespace epochgraph

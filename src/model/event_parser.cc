@@ -246,7 +246,8 @@ void append_replayed_event(const EventFields& fields, const Schema& schema, Even
     if (!catch_error([&] { append_event(fields, schema, encoded, &resolver); })) continue;
     if (std::exchange(has_record, true)) {
       batch.alternative_hashes.push_back(
-          {seq, compute_event_hash(ByteReader(encoded.records).read_string())});
+          {seq, compute_event_hash(ByteReader(encoded.records).read_string()),
+           resolver.get_last_drop_number()});
     } else {
       batch.records += encoded.records;
       ++batch.event_count;

@@ -24,6 +24,9 @@ class FormerNameResolver {
     return std::nullopt;
   }
 
+  // The drop that the current schema follows, or 0.
+  std::uint32_t get_last_drop_number() const { return last_drop_number_; }
+
   // Skips to the first schema in which a result of find_id changes. Returns false if there is none.
   bool advance_schema() {
     last_drop_number_ = std::exchange(next_drop_number_, kNoDrop);

@@ -26,10 +26,12 @@
 #include "base/ids.h"
 #include "base/result.h"
 #include "base/time.h"
+#include "base/trailing_field.h"
 #include "io/network.h"
 #include "model/catalog.h"
 #include "rpc/load_command.h"
 #include "rpc/log_messages.h"
+#include "rpc/replay_sums.h"
 
 namespace epochgraph {
 
@@ -102,7 +104,7 @@ struct SavedStream {
   std::string stream;
   std::uint64_t position = 0;
   // The sequencers' encoded StreamState, with the hashes of events. If empty, replays of the events
-  // up to `position` are skipped without a comparison.
+  // up to `position` are refused.
   std::string state;
 };
 // For restore: raises the epoch number and the streams' positions to at least these values.
@@ -158,6 +160,7 @@ struct SubmitReply {
   std::optional<Error> error;
   LeaderHint hint;
   std::uint64_t skipped_count = 0;  // The batch's events that the stream had already accepted.
+  TrailingField<ReplaySums> replay_sums;  // Of those events. From cluster version 4 on.
 };
 
 // Probes that arrive together share one quorum round.

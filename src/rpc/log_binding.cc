@@ -46,6 +46,12 @@ Status LogBinding::bind_log(const LogId& id) {
                     id.value, claim_.log_id->value);
 }
 
+void LogBinding::record_cluster_version(ClusterVersion version) {
+  const std::lock_guard lock(mutex_);
+  if (version < kFourthClusterVersion || std::exchange(has_fourth_version_, true)) return;
+  if (claim_.log_id) handlers_.store_id_copy(*claim_.log_id);
+}
+
 void LogBinding::join_unidentified_log(ClusterVersion version) {
   const std::lock_guard lock(mutex_);
   if (is_empty()) adopt_unidentified_state();
@@ -70,7 +76,8 @@ PeerAccess LogBinding::check_peer(ServerId peer, const LogClaim& claim) {
           "the cluster was created again: {} of {} sequencers have another log ({:016x}) than "
           "this node{}",
           foreign_sequencers_.size(), sequencers_.size(), claim.log_id->value,
-          claim_.log_id ? "" : ", unless this node has only lost its file log-id"));
+          claim_.log_id ? ""
+                        : ", unless this node has lost the id in its files log-id and identity"));
     }
     return PeerAccess::kRefused;
   }
@@ -126,6 +133,7 @@ void LogBinding::exclude_first_release() {
 
 void LogBinding::adopt_id(const LogId& id) {
   handlers_.store_id(id);
+  if (has_fourth_version_) handlers_.store_id_copy(id);
   claim_.log_id = id;
   claim_.has_unidentified_data = false;
   claim_.has_first_cluster_version = false;

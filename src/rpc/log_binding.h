@@ -71,6 +71,8 @@ class LogBinding {
     absl::AnyInvocable<void()> exclude_first_release;
     // Stops the server, because most sequencers have another log. The argument says so.
     absl::AnyInvocable<void(const std::string&)> handle_foreign_cluster;
+    // Stores a second copy of the id. Called at most once, from cluster version 4 on.
+    absl::AnyInvocable<void(const LogId&)> store_id_copy;
   };
 
   // `sequencers` are those of the configuration file.
@@ -84,6 +86,8 @@ class LogBinding {
 
   // For a sequencer that has applied the id. Fails if the server has another.
   Status bind_log(const LogId& id);
+  // `version` is that of a committed catalog.
+  void record_cluster_version(ClusterVersion version);
   // For a sequencer whose commit index has advanced.
   void record_commit() { commit_count_.fetch_add(1, std::memory_order_relaxed); }
   std::uint64_t get_commit_count() const { return commit_count_.load(std::memory_order_relaxed); }
@@ -114,6 +118,7 @@ class LogBinding {
   // The sequencers that have shown each log id, or data without one, while this server was empty.
   std::map<std::optional<std::uint64_t>, std::set<ServerId>> log_holders_;
   bool has_excluded_first_release_ = false;
+  bool has_fourth_version_ = false;
   Handlers handlers_;
 };
 

@@ -11,6 +11,8 @@
 
 namespace epochgraph {
 
+class LogBinding;
+
 struct ServerContext {
   ServerId server_id;
   EventLoop& loop;
@@ -22,6 +24,7 @@ struct ServerContext {
   // All other catalogs come from the log, starting with epoch 1.
   CatalogPtr initial_catalog;
   const MemoryMonitor& memory;
+  LogBinding* log_binding = nullptr;  // Null in the simulator.
 };
 
 }  // namespace epochgraph

@@ -16,6 +16,8 @@ struct SourceStream {
 inline constexpr std::string_view kSourceDefinitionPrefix = "source/definition/";
 inline constexpr std::string_view kSourceLeasePrefix = "source/lease/";
 inline constexpr std::string_view kSourceTopicPrefix = "source/topic/";
+inline constexpr std::string_view kSourceBindingPrefix = "source/binding/";
+inline constexpr std::string_view kSourceAnchorPrefix = "source/anchor/";
 // Present, with an empty value, in a cluster that descends from a recovery whose sources were older
 // than its graph. Any source name may then have been in use before the failure.
 inline constexpr std::string_view kLostSourcesKey = "source/lost-in-recovery";

@@ -7,7 +7,7 @@
 #include <string>
 #include <vector>
 
-#include "base/codec.h"
+#include "base/trailing_field.h"
 #include "rpc/gateway_messages.h"
 
 namespace epochgraph {
@@ -16,19 +16,6 @@ namespace epochgraph {
 inline constexpr std::size_t kStreamStatePageBytes = std::size_t{1} << 20;
 
 inline constexpr std::string_view kSourceMetadataPrefix = "source/";
-
-// A message's last field, which has an empty encoding while it is absent.
-template <typename T>
-struct TrailingField {
-  std::optional<T> value;
-
-  void encode(ByteWriter& writer) const {
-    if (value) encode_value(writer, *value);
-  }
-  void decode(ByteReader& reader) {
-    if (!reader.is_at_end()) decode_value(reader, value.emplace());
-  }
-};
 
 struct StreamStateCursor {
   // For the first page, a lower bound. Afterwards, the first page's epoch.

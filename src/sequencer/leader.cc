@@ -8,6 +8,7 @@
 #include "format/position_slice.h"
 #include "model/record.h"
 #include "sequencer/admission/resource_limits.h"
+#include "sequencer/feed/position_slicer.h"
 
 #include "rpc/unconfirmed_time.h"
 
@@ -121,13 +122,14 @@ void Leader::handle_commit() {
                   sealed_.front().epoch == state.position.epoch,
               "epoch {} was sealed as entry {}, but entry {} is epoch {}", sealed_.front().epoch,
               sealed_.front().index, history.get_last_index(), state.position.epoch);
-  for (const auto& [origin, stream, skipped_count] : sealed_.front().requests) {
+  for (const auto& [origin, stream, skipped_count, replay_sums] : sealed_.front().requests) {
     send_reply({origin.gateway,
                 {.request_id = origin.request_id,
                  .outcome = SubmitOutcome::kAccepted,
                  .epoch = state.position.epoch,
                  .position = state.get_stream(stream).get_position(),
-                 .skipped_count = skipped_count}});
+                 .skipped_count = skipped_count,
+                 .replay_sums = {replay_sums}}});
   }
   sealed_.pop_front();
 }
@@ -259,11 +261,12 @@ void Leader::admit_batches(MonotonicTime now) {
     throttle_.charge_batch(get_end_offset() - open_.byte_count, batch->cost, limits_);
     ++counters.admitted_batch_count;
     open_.byte_count += kBatchHeaderBytes + batch->stream.size() + batch->records.size();
-    open_.position_byte_count += count_position_bytes(batch->stream);
+    open_.position_byte_count += count_position_bytes(batch->stream, batch->metadata);
     open_.broadcast_byte_count += kBroadcastWeight * count_node_record_bytes(batch->records);
     metadata_.admit_updates(batch->metadata);
     std::ranges::move(batch->metadata, std::back_inserter(open_.metadata));
-    open_.requests.push_back({batch->origin, batch->stream, batch->skipped_count});
+    open_.requests.push_back(
+        {batch->origin, batch->stream, batch->skipped_count, batch->replay_sums});
     open_.batches.push_back(std::move(*batch));
   }
 }

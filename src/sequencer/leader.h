@@ -70,6 +70,7 @@ class Leader : private LeaderDependencies {
     RequestOrigin origin;
     std::string stream;  // Empty for a command.
     std::uint64_t skipped_count = 0;
+    std::optional<ReplaySums> replay_sums;
   };
   struct OpenEpoch {
     std::vector<AdmittedBatch> batches;
@@ -141,6 +142,8 @@ class Leader : private LeaderDependencies {
   // Adds the changes that the leader makes by itself to the open epoch.
   void plan_changes(MonotonicTime now);
   void undo_splits_of_deleted_nodes();
+  // Makes the open epoch set kWindowBudgetKey to what every sequencer can hold.
+  void plan_window_budget();
   // kThrottled if `catalog` and those of the retained epochs would take too much of a node's
   // memory.
   Status check_catalog_memory(const Catalog& catalog, bool excludes_reserve = false) const;

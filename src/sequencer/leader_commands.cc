@@ -37,6 +37,8 @@ constexpr std::uint64_t kBytesPerLabel = 320;
 constexpr std::uint64_t kMinCheckedSchemaBytes = std::uint64_t{1} << 20;
 // A larger growth waits for a node's headroom unless that node is silent for this long.
 constexpr Duration kHeadroomTimeout = 2s;
+// The hashes of streams take at most this fraction of any sequencer's memory limit.
+constexpr std::uint64_t kWindowMemoryDivisor = 16;
 
 std::uint64_t count_edge_properties(const Schema& schema) {
   std::uint64_t count = 0;
@@ -189,6 +191,7 @@ Status Leader::execute_command(const AdvancePositions& command) {
     return make_error(ErrorCode::kInvalidRequest, "epoch {} exceeds the maximum {}", command.epoch,
                       kMaxRestoredEpoch);
   }
+  std::uint64_t hash_count = 0;
   for (const auto& [stream, position, state] : command.streams) {
     const Result<StreamState> decoded = decode_from_string<StreamState>(state);
     if (!decoded && decoded.get_error().code == ErrorCode::kIoError) {
@@ -200,6 +203,12 @@ Status Leader::execute_command(const AdvancePositions& command) {
       return make_error(ErrorCode::kInvalidRequest, "the saved state of stream {} is malformed",
                         quote_text(stream));
     }
+    if (decoded && position > batches_.get_position(stream))
+      hash_count += count_required_hashes(0, decoded->get_window_size());
+  }
+  if (history.get_catalog().cluster_version >= kFourthClusterVersion) {
+    const ReplicatedState& state = history.get_state();
+    RETURN_IF_ERROR(state.window_usage.check_growth(hash_count, state.get_window_budget()));
   }
   RETURN_IF_ERROR(
       WritePreconditions(batches_, metadata_).check_position_advance(command, get_open_epoch()));
@@ -217,7 +226,7 @@ void Leader::admit_positions(const AdvancePositions& command) {
     open_.byte_count += stream.size() + state.size();
     // The backup may have a newer format than the other members read.
     const ClusterVersion version = history.get_catalog().cluster_version;
-    const bool is_readable = state.empty() || version >= kThirdClusterVersion;
+    const bool is_readable = state.empty() || version >= kFourthClusterVersion;
     open_.batches.push_back(
         {.stream = stream,
          .kind = StreamKind::kOffset,
@@ -306,6 +315,25 @@ void Leader::undo_splits_of_deleted_nodes() {
   }
 }
 
+void Leader::plan_window_budget() {
+  if (catalog_->cluster_version < kFourthClusterVersion) return;
+  const std::uint64_t current_bytes = parse_window_budget(metadata_.find_value(kWindowBudgetKey));
+  auto budget_bytes = static_cast<std::uint64_t>(settings.max_stream_hash_bytes);
+  for (const ServerId member : catalog_->topology.get_sequencers()) {
+    const RecordedHeadroom* headroom = progress.find_member_headroom(member);
+    if (headroom == nullptr) {
+      // The current budget may be due to this member, which has not reported to this process.
+      budget_bytes = std::min(budget_bytes, current_bytes);
+    } else if (const std::uint64_t limit_bytes = headroom->resources.memory.limit_bytes) {
+      budget_bytes = std::min(budget_bytes, limit_bytes / kWindowMemoryDivisor);
+    }
+  }
+  if (budget_bytes == current_bytes) return;
+  MetadataUpdate update{std::string(kWindowBudgetKey), std::to_string(budget_bytes)};
+  metadata_.admit_updates({update});
+  open_.metadata.push_back(std::move(update));
+}
+
 void Leader::plan_changes(MonotonicTime now) {
   undo_splits_of_deleted_nodes();
   abort_idle_load();
@@ -315,6 +343,7 @@ void Leader::plan_changes(MonotonicTime now) {
     return;
   }
   next_planning_time_ = now + kPlanningInterval;
+  plan_window_budget();
   if (raft.can_change_voters()) {
     open_.voters = plan_voter_change(catalog_->topology, raft.get_log().get_voters(),
                                      [&](ServerId member) { return is_member_caught_up(member); });

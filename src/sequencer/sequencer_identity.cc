@@ -55,6 +55,8 @@ void SequencerMember::adopt_identity_records() {
 }
 
 void SequencerMember::report_applied_index() {
+  if (context_.log_binding != nullptr && history_.get_catalog().version != Epoch())
+    context_.log_binding->record_cluster_version(history_.get_catalog().cluster_version);
   raft_.set_applied_index(history_.get_last_index(),
                           history_.get_catalog().cluster_version >= kThirdClusterVersion);
 }

@@ -28,6 +28,7 @@ struct SequencerSettings {
   std::int64_t segment_bytes = std::int64_t{64} << 20;
   std::int64_t snapshot_interval_ms = 5'000;
   std::int64_t max_stream_count = 250'000;
+  std::int64_t max_stream_hash_bytes = std::int64_t{4} << 30;
   std::int64_t max_metadata_bytes = std::int64_t{64} << 20;
   std::int64_t max_split_node_count = 4096;
   std::int64_t max_replicated_index_bytes = std::int64_t{192} << 20;
@@ -79,8 +80,10 @@ struct SequencerSettings {
     visitor.visit("snapshot_interval_ms", snapshot_interval_ms,
                   "Interval between the epochs at which the log can be trimmed.");
     visitor.visit("max_stream_count", max_stream_count,
-                  "Further streams are refused. Each takes up to 4.5 MB on a sequencer, and about "
-                  "260 bytes on a gateway while it is idle.");
+                  "Further streams are refused. An idle one takes about 260 bytes on a gateway.");
+    visitor.visit("max_stream_hash_bytes", max_stream_hash_bytes,
+                  "Memory for the event hashes of all streams; at most a sixteenth of the smallest "
+                  "sequencer's. A stream needs up to 425 kB, and uses up to 4.5 MB.");
     visitor.visit("max_metadata_bytes", max_metadata_bytes,
                   "Maximum size of source definitions and quarantined messages.");
     visitor.visit("max_split_node_count", max_split_node_count,

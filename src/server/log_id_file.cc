@@ -9,8 +9,8 @@
 namespace epochgraph {
 namespace {
 
-// Holds a std::optional<LogId>. A directory with data but without the file is from a release before
-// cluster version 3.
+// Holds a std::optional<LogId>. A directory with data, but with neither the file nor its copy in
+// `identity`, is from a release before cluster version 3.
 constexpr FileFormat kLogIdFormat{"EGLOGIDF", 1};
 
 Status write_log_id(FileSystem& file_system, const std::string& path,
@@ -30,12 +30,25 @@ bool has_role_data(FileSystem& file_system, const std::string& data_directory) {
   return false;
 }
 
-LogClaim load_claim(FileSystem& file_system, const std::string& path, bool has_data,
+std::optional<LogId> read_log_id_copy(const std::string& data_directory) {
+  return get_or_throw(read_directory_identity(data_directory)).log_id;
+}
+
+LogClaim load_claim(FileSystem& file_system, const std::string& data_directory, bool has_data,
                     bool keeps_data) {
+  const std::string path = data_directory + "/log-id";
   const Result<std::string> bytes = read_checked_file(file_system, path, kLogIdFormat);
   // The id of a directory whose data was removed is obsolete.
   if (bytes && (has_data || !keeps_data)) {
     return {.log_id = get_or_throw(decode_from_string<std::optional<LogId>>(*bytes))};
+  }
+  if (!has_data) get_or_throw(store_identity_log_id(data_directory, std::nullopt));
+  if (const std::optional<LogId> id = read_log_id_copy(data_directory);
+      id && bytes.get_error().code != ErrorCode::kIoError) {
+    spdlog::warn("taking the log's id from the file identity: {}", bytes.get_error().message);
+    if (const Status status = write_log_id(file_system, path, id); !status)
+      spdlog::warn("{}", status.get_error().message);
+    return {.log_id = id};
   }
   if (!bytes && bytes.get_error().code == ErrorCode::kDataLoss) {
     spdlog::warn("taking the log's id from the sequencers: {}", bytes.get_error().message);
@@ -51,7 +64,7 @@ LogClaim load_claim(FileSystem& file_system, const std::string& path, bool has_d
 std::optional<LogId> read_log_id(FileSystem& file_system, const std::string& data_directory) {
   const Result<std::string> bytes =
       read_checked_file(file_system, data_directory + "/log-id", kLogIdFormat);
-  if (!bytes) return std::nullopt;
+  if (!bytes) return read_log_id_copy(data_directory);
   return get_or_throw(decode_from_string<std::optional<LogId>>(*bytes));
 }
 
@@ -86,10 +99,15 @@ std::unique_ptr<LogBinding> open_log_binding(EventLoop& loop, FileSystem& file_s
                    : "start the node again to join that cluster";
     loop.post_task([&loop, reason = cause + "; " + remedy] { loop.stop_with_failure(reason); });
   };
+  const auto store_id_copy = [data_directory](const LogId& id) {
+    if (const Status status = store_identity_log_id(data_directory, id); !status)
+      spdlog::warn("{}", status.get_error().message);
+  };
   const bool has_data = keeps_data && has_role_data(file_system, data_directory);
   return std::make_unique<LogBinding>(
-      load_claim(file_system, path, has_data, keeps_data), configured.get_sequencers(),
-      LogBinding::Handlers{store_id, store_unidentified_state, exclude_first_release, stop_node});
+      load_claim(file_system, data_directory, has_data, keeps_data), configured.get_sequencers(),
+      LogBinding::Handlers{store_id, store_unidentified_state, exclude_first_release, stop_node,
+                           store_id_copy});
 }
 
 }  // namespace epochgraph

@@ -12,7 +12,7 @@
 
 namespace epochgraph {
 
-// Returns nullopt if the file is missing or corrupt, or has no id yet.
+// If the file is missing or corrupt, returns its copy in the file `identity`, if there is one.
 std::optional<LogId> read_log_id(FileSystem& file_system, const std::string& data_directory);
 
 // Call before any role has started. `configured` lists `server`. The references outlive the result,

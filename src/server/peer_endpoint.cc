@@ -23,7 +23,8 @@ PeerEndpoint::PeerEndpoint(EpollEventLoop& event_loop, const ProcessContext& pro
               process.file_system,
               process.data_directory,
               process.bootstrap_catalog,
-              process.memory} {
+              process.memory,
+              process.log_binding.get()} {
   network.set_log_binding(*process.log_binding);
   network.set_batched_type(ReadRequest::kType);
   for (const NodeConfig& peer : config.nodes)

@@ -5,6 +5,7 @@
 #include <thread>
 
 #include "base/json_writer.h"
+#include "base/text.h"
 #include "tools/json_document.h"
 
 namespace epochgraph {
@@ -22,18 +23,95 @@ std::string_view take_leading_lines(std::string_view lines, std::size_t max_size
   return lines.substr(0, last_offset + 1);
 }
 
+// Returns 0 if the first event has no valid seq, which the gateway reports.
+std::uint64_t parse_first_seq(std::string_view lines) {
+  // Unlike the DOM parser, this one accepts an integer of over 64 bits in another field.
+  simdjson::ondemand::parser parser;
+  const simdjson::padded_string line(strip_byte_order_mark(take_leading_events(lines, 1)));
+  auto document = parser.iterate(line);
+  simdjson::ondemand::object fields;
+  if (document.get_object().get(fields) != simdjson::SUCCESS) return 0;
+  for (auto field : fields) {
+    std::string_view name;
+    if (field.unescaped_key().get(name) != simdjson::SUCCESS) return 0;
+    std::uint64_t seq = 0;
+    if (name == "seq") return field.value().get_uint64().get(seq) == simdjson::SUCCESS ? seq : 0;
+  }
+  return 0;
+}
+
+bool is_uncompared_refusal(const Error& error) {
+  return find_error_field(error, kAcceptedSeqField) && find_error_field(error, kRequestSumField);
+}
+
 }  // namespace
 
 EventSender::EventSender(const ClientOptions& options, std::size_t sender_index,
-                         std::string_view stream, Duration retry_duration)
+                         std::string_view stream, Duration retry_duration,
+                         ReplayPolicy replay_policy)
     : client_(options, sender_index),
       target_(fmt::format("/v1/streams/{}/events", encode_percent_escapes(stream))),
       retry_duration_(retry_duration),
+      replay_policy_(replay_policy),
       max_request_bytes_(kInitialMaxRequestBytes) {}
+
+bool EventSender::is_verification_pending() const {
+  return replay_policy_.requires_verification && replay_policy_.verifier->has_unverified_events();
+}
+
+Error EventSender::make_unverified_error() const {
+  return make_error(
+      ErrorCode::kSequenceConflict,
+      "SEQUENCE_CONFLICT: the stream is at seq {}, and the input repeats events that are too old "
+      "to be compared. The stream's sum cannot verify them: the input does not run from seq 1 to "
+      "the stream's recent events, or the stream has no sum. If these are the events that the "
+      "stream accepted, pass --resume; otherwise use another stream.",
+      accepted_seq_);
+}
+
+Result<std::string_view> EventSender::select_body(std::string_view lines) const {
+  const std::string_view body = take_leading_lines(lines, max_request_bytes_);
+  if (!is_verification_pending()) return body;
+  const std::uint64_t first_seq = parse_first_seq(body);
+  if (first_seq > accepted_seq_) return make_unverified_error();
+  return take_leading_events(body, first_seq == 0 ? 1 : accepted_seq_ - first_seq + 1);
+}
+
+Status EventSender::handle_reply(std::string_view body, const std::string& reply) {
+  const JsonDocument document(reply);
+  const std::uint64_t skipped_count = document["skipped_count"].get_uint64();
+  skipped_count_ += skipped_count;
+  accepted_seq_ = std::max(accepted_seq_, document["accepted_seq"].get_uint64().value());
+  if (replay_policy_.verifier == nullptr || !document[kRequestSumField].is_uint64()) return {};
+  ReplaySums sums{document[kRequestSumField].get_uint64()};
+  if (document[kStreamSumField].is_uint64())
+    sums.stream_sum = document[kStreamSumField].get_uint64().value();
+  const std::uint64_t first_seq = parse_first_seq(body);
+  return replay_policy_.verifier->add_request(
+      {first_seq, first_seq + skipped_count - 1, sums, /*is_compared=*/true});
+}
+
+Result<std::string_view> EventSender::pass_uncompared_events(std::string_view body,
+                                                             const Error& refusal) {
+  const std::uint64_t position = *find_error_field(refusal, kAcceptedSeqField);
+  const std::uint64_t first_seq = parse_first_seq(body);
+  const std::uint64_t last_seq = std::min(position, parse_first_seq(find_last_line(body)));
+  if (first_seq == 0 || last_seq < first_seq) return refusal;
+  skipped_count_ += last_seq - first_seq + 1;
+  accepted_seq_ = std::max(accepted_seq_, position);
+  if (replay_policy_.verifier != nullptr) {
+    const std::uint64_t request_sum = *find_error_field(refusal, kRequestSumField);
+    RETURN_IF_ERROR(replay_policy_.verifier->add_request(
+        {first_seq, last_seq, {request_sum, find_error_field(refusal, kStreamSumField)}}));
+  }
+  return take_leading_events(body, last_seq - first_seq + 1);
+}
 
 Status EventSender::send_lines(std::string_view lines) {
   for (std::size_t offset = 0; offset < lines.size();) {
-    const std::string_view body = take_leading_lines(lines.substr(offset), max_request_bytes_);
+    const Result<std::string_view> selected = select_body(lines.substr(offset));
+    RETURN_IF_ERROR(selected);
+    const std::string_view body = *selected;
     const Result<std::string> reply =
         find_last_line(body).empty()
             ? std::string()
@@ -43,21 +121,15 @@ Status EventSender::send_lines(std::string_view lines) {
                                          .is_divisible = body.find('\n') < body.size() - 1},
                                         retry_duration_);
     if (reply) {
-      if (!reply->empty()) {
-        const JsonDocument document(*reply);
-        skipped_count_ += document["skipped_count"].get_uint64().value();
-        accepted_seq_ = std::max(accepted_seq_, document["accepted_seq"].get_uint64().value());
-      }
+      if (!reply->empty()) RETURN_IF_ERROR(handle_reply(body, *reply));
       offset += body.size();
       continue;
     }
     Error error = reply.get_error();
-    // The input is one replay, of which wait_for_acknowledgement requires a part to be compared.
-    if (const std::optional<std::int64_t> count = find_error_field(error, "uncompared_count")) {
-      // No request was compared so far, and the next one would have only new events.
-      if (accepted_seq_ == 0 && find_error_field(error, "later_event_count") == 0) return error;
-      skipped_count_ += *count;
-      offset += body.size();
+    if (is_uncompared_refusal(error)) {
+      const Result<std::string_view> passed = pass_uncompared_events(body, error);
+      RETURN_IF_ERROR(passed);
+      offset += passed->size();
       continue;
     }
     if (error.code == ErrorCode::kRequestTooLarge && body.find('\n') < body.size() - 1) {
@@ -89,14 +161,15 @@ Status EventSender::send_block(std::string_view lines, std::atomic<bool>& has_fa
 }
 
 Result<Acknowledgement> EventSender::wait_for_acknowledgement(std::string_view last_line) {
+  if (is_verification_pending()) return make_unverified_error();
   const auto deadline =
       std::chrono::steady_clock::now() + std::max(retry_duration_, kMinAcknowledgementTimeout);
   // `last_line` may repeat an earlier event. A request without events returns the positions.
   for (std::string_view body = last_line;; body = {}) {
     const Result<std::string> reply =
         client_.send_with_retries({"POST", target_, body}, retry_duration_);
-    // An earlier request of this replay was compared.
-    if (!reply && accepted_seq_ > 0 && find_error_field(reply.get_error(), "uncompared_count")) {
+    if (!reply && !body.empty() && is_uncompared_refusal(reply.get_error())) {
+      accepted_seq_ = std::max(accepted_seq_, parse_first_seq(body));
       continue;
     }
     RETURN_IF_ERROR(reply);
@@ -150,6 +223,16 @@ std::size_t get_default_sender_count() {
   constexpr unsigned kMinSenderCount = 4;
   constexpr unsigned kMaxSenderCount = 24;
   return std::clamp(std::thread::hardware_concurrency(), kMinSenderCount, kMaxSenderCount);
+}
+
+std::string_view take_leading_events(std::string_view lines, std::uint64_t event_count) {
+  std::string_view rest = strip_byte_order_mark(lines);
+  while (!rest.empty()) {
+    const std::string_view line = take_leading_lines(rest, 0);
+    if (!find_last_line(line).empty() && event_count-- == 0) break;
+    rest.remove_prefix(line.size());
+  }
+  return lines.substr(0, lines.size() - rest.size());
 }
 
 std::string_view find_last_line(std::string_view lines) {

@@ -10,6 +10,7 @@
 
 #include "model/scalar.h"
 #include "tools/api_client.h"
+#include "tools/replay_verifier.h"
 
 namespace epochgraph {
 
@@ -18,11 +19,20 @@ struct Acknowledgement {
   std::uint64_t epoch = 0;
 };
 
+// How a sender treats repeated events that the stream cannot compare. The default passes them, so
+// it suits only a stream that is named after its contents.
+struct ReplayPolicy {
+  ReplayVerifier* verifier = nullptr;  // Outlives the sender.
+  // With a `verifier` and only one sender: unverified events fail the first new event, and
+  // wait_for_acknowledgement.
+  bool requires_verification = false;
+};
+
 class EventSender {
  public:
   // A request fails after retrying for `retry_duration`.
   EventSender(const ClientOptions& options, std::size_t sender_index, std::string_view stream,
-              Duration retry_duration);
+              Duration retry_duration, ReplayPolicy replay_policy = {});
 
   // Another client has had an answer from the same URLs, so the first request is retried too.
   void mark_urls_as_verified() { client_.mark_urls_as_verified(); }
@@ -37,9 +47,18 @@ class EventSender {
   std::uint64_t get_skipped_count() const { return skipped_count_; }
 
  private:
+  // The leading lines of `lines` that the next request holds.
+  Result<std::string_view> select_body(std::string_view lines) const;
+  Status handle_reply(std::string_view body, const std::string& reply);
+  // Returns the leading lines of `body` whose seq the stream has.
+  Result<std::string_view> pass_uncompared_events(std::string_view body, const Error& refusal);
+  bool is_verification_pending() const;
+  Error make_unverified_error() const;
+
   ApiClient client_;
   std::string target_;
   Duration retry_duration_;
+  ReplayPolicy replay_policy_;
   std::size_t max_request_bytes_;
   std::uint64_t skipped_count_ = 0;
   std::uint64_t accepted_seq_ = 0;  // The highest in a reply to send_lines.
@@ -61,6 +80,8 @@ void add_thread_option(CLI::App& command, std::size_t& thread_count, std::string
 // The default number of concurrent senders of a bulk load: the core count, within bounds.
 std::size_t get_default_sender_count();
 
+// The lines up to the `event_count`-th that is not blank, and the blank ones after it.
+std::string_view take_leading_events(std::string_view lines, std::uint64_t event_count);
 // The last line that is not blank; empty if there is none.
 std::string_view find_last_line(std::string_view lines);
 

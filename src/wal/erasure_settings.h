@@ -30,7 +30,7 @@ struct ErasureSettings {
   void visit_settings(SettingVisitor& visitor) {
     visitor.visit("erasure_delay_ms", erasure_delay_ms,
                   "Deleted, overwritten and expired data leaves the files of running nodes within "
-                  "this time. It must be at least four times retention_ms.");
+                  "this time. It must be at least 10000, and four times retention_ms.");
   }
 };
 

@@ -11,6 +11,7 @@ from typing import Any, Callable
 import pytest
 
 from cluster.test_backup import COUNT_QUERY, assert_graph_equals, load_star_graph, parse_positions
+from cluster.test_identity import remove_log_id
 from cluster.test_kafka import kafka  # noqa: F401
 from cluster.test_release_fixtures import Release, release  # noqa: F401
 from harness.checked_load import STREAM, CheckedLoad
@@ -50,12 +51,12 @@ def run_recovery(
 
 
 def parse_producer_positions(output: str) -> dict[str, int]:
-    """Checks and omits the stream that a recovery adds if no sequencer has the graph's epoch."""
+    """Checks and omits the stream that a recovery adds unless it proves every position."""
     positions = parse_positions(output)
     [epoch] = re.findall(r"^Recovered epoch (\d+) ", output, re.MULTILINE)
     stream = f"recovered-epoch-{epoch}"
     added_positions = {name: seq for name, seq in positions.items() if "recovered-epoch-" in name}
-    assert added_positions == ({stream: 1} if "sources are of epoch" in output else {}), output
+    assert added_positions == ({stream: 1} if "backup confirm" in output else {}), output
     positions.pop(stream, None)
     return positions
 
@@ -94,8 +95,9 @@ def test_replicas_supply_the_epochs_that_no_sequencer_has(
     epoch = client.append_events([upsert_node(("Late", 1))], "late")["epoch"]
     kill_nodes(cluster, exited_count=1)
     directories = [old_sequencer, *list_directories(cluster, "storage")[1:]]
+    missing = "--missing=" + cluster.get_nodes("storage")[0]["id"]
 
-    output = run_recovery(directories, tmp_path / "replayed").stdout
+    output = run_recovery(directories, tmp_path / "replayed", missing).stdout
     positions = parse_producer_positions(output)
     assert [positions[name] for name in (STREAM, "late", MARKER)] == [len(load.events), 1, 1]
     verification = run_command("backup", "verify", tmp_path / "replayed").stdout
@@ -109,7 +111,7 @@ def test_replicas_supply_the_epochs_that_no_sequencer_has(
     assert_graph_equals(client, load.graphs[-1])
 
     flags = ["--position", f"{STREAM}={len(load.events)}", "--position", "late=1"]
-    run_recovery(directories, tmp_path / "continued", *flags)
+    run_recovery(directories, tmp_path / "continued", missing, *flags)
     client = restore_backup(start_cluster, tmp_path / "continued")
     client.post_events("late", [delete_node(("Late", 1))], 2).get_success_body()
     assert client.post_events("late", [NOOP], 1).error_code == "SEQUENCE_CONFLICT"
@@ -164,7 +166,7 @@ def test_events_below_a_given_position_are_skipped_only_after_a_comparison(
             assert reply.body["error"].get("uncompared_count") == uncompared_count
         assert client.get_stream(stream)["acknowledged_seq"] == 200
     assert client.post_events("unknown", people, 1).error_code == "SEQUENCE_CONFLICT"
-    assert client.post_events("known", [NOOP] * 201, 1).body["skipped_count"] == 200
+    assert client.post_events("known", [NOOP] * 201, 1).body["error"]["accepted_seq"] == 200
     client.post_events("unknown", make_people([2]), 201).get_success_body()
     assert fetch_person_ids(client) == [1, 2]
 
@@ -253,7 +255,7 @@ def test_epoch_that_a_partition_lacks_is_omitted(
     assert fetch_person_ids(restore_backup(start_cluster, tmp_path / "backup")) == [100]
 
 
-def test_kafka_source_resumes_at_the_offsets_of_the_old_sequencer(
+def test_kafka_source_resumes_at_the_offsets_in_the_wals(
     start_cluster: StartCluster, kafka: MockKafka, tmp_path: Path  # noqa: F811
 ) -> None:
     cluster = start_cluster(partitions=1, replicas=1)
@@ -274,7 +276,7 @@ def test_kafka_source_resumes_at_the_offsets_of_the_old_sequencer(
     directories = [old_sequencer, *list_directories(cluster, "storage")]
     result = run_recovery(directories, tmp_path / "backup", "--position", "orders/0=4", check=False)
     assert "Kafka" in result.stderr
-    assert parse_positions(run_recovery(directories, tmp_path / "backup").stdout)["orders/0"] == 2
+    assert parse_positions(run_recovery(directories, tmp_path / "backup").stdout)["orders/0"] == 4
     source.client = restore_backup(start_cluster, tmp_path / "backup")
     assert fetch_person_ids(source.client) == [2, 3]
     source.put_definition()
@@ -300,13 +302,14 @@ def test_lost_kafka_source_cannot_skip_the_outage(
     client = restore_backup(start_cluster, tmp_path / "recovered")
     run_command("backup", "--url", f"http://{client.address}", "--to", tmp_path / "later")
     for source.client in (client, restore_backup(start_cluster, tmp_path / "later")):
-        reply = source.send_definition(start="latest")
+        reply = Source(source.client, "unknown", kafka.brokers).send_definition(
+            topic="orders", start="latest"
+        )
         assert reply.error_code == "INVALID_REQUEST", reply.body
         assert '{"0": 2}' in reply.body["error"]["message"]
-    source.put_definition(start={"0": 1})
-    wait_until(lambda: fetch_person_ids(source.client) == [1, 2], "the message of the outage")
-    # Neither of these skips a message.
+    # The WAL has the offset of this one.
     source.put_definition(start="latest")
+    wait_until(lambda: fetch_person_ids(source.client) == [1, 2], "the message of the outage")
     kafka.create_topic("empty", 1)
     Source(source.client, "empty", kafka.brokers).put_definition(start="latest")
 
@@ -437,7 +440,7 @@ def test_earlier_cluster_without_a_common_epoch_is_refused(
     # As if release 0.2.0 had written them, with one configuration.
     shutil.copy(directory / "identity", foreign)
     for path, message in [(foreign, "without the file `log-id`"), (directory, "out of order")]:
-        (path / "log-id").unlink()
+        remove_log_id(path)
         result = run_recovery([directory, foreign], tmp_path / "backup", check=False)
         assert result.returncode == 1 and message in result.stderr, result.stderr
 
@@ -450,7 +453,7 @@ def test_later_cluster_without_a_log_id_is_refused(
     # As if release 0.2.0 had written them, with one configuration.
     shutil.copy(directory / "identity", foreign)
     for path in (directory, foreign):
-        (path / "log-id").unlink()
+        remove_log_id(path)
     for flags in ([], ["--allow-loss"]):
         result = run_recovery([directory, foreign], tmp_path / "backup", *flags, check=False)
         assert result.returncode == 1 and "another history" in result.stderr, result.stderr
@@ -482,9 +485,10 @@ def test_old_sequencer_without_a_common_epoch_needs_a_confirmation(
 
     result = run_recovery([old_sequencer, directory], tmp_path / "backup", check=False)
     assert result.returncode == 1 and f"{old_sequencer}/sequencer ends" in result.stderr
-    result = run_recovery([old_sequencer, directory], tmp_path / "backup", "--assume-one-history")
+    flags = ["--assume-one-history", "--position", "early=1"]
+    result = run_recovery([old_sequencer, directory], tmp_path / "backup", *flags)
     assert parse_producer_positions(result.stdout)["early"] == 1
-    # No file has the later position, so the producer sends those events again.
+    # No file has the later position, and the operator lets the producer send those events again.
     client = restore_backup(start_cluster, tmp_path / "backup")
     query = "MATCH (p:Person) WHERE p.id > 50000 RETURN p.id"
     assert client.fetch_rows(query) == [[50_002]]
@@ -546,12 +550,12 @@ def test_clients_do_not_pass_over_a_given_position_without_a_comparison(
     result = run_command("ingest", "--url", url, "--stream", "unknown", path, check=False)
     assert result.returncode == 1 and "SEQUENCE_CONFLICT" in result.stderr, result.stdout
     assert client.get_stream("unknown")["acknowledged_seq"] == 4
-    result = run_command("ingest", "--url", url, "--stream", "known", path)
+    result = run_command("ingest", "--url", url, "--stream", "known", "--resume", path)
     assert '"skipped_count":8' in result.stdout
 
     path.write_text('{"op": "noop"}\n' * 101)
     script = Path(__file__).parents[2] / "examples/python/produce_events.py"
     command = [sys.executable, script, path, "example", url]
     result = subprocess.run(command, capture_output=True, text=True, timeout=120)
-    assert result.returncode == 1 and "to compare" in result.stderr, result.stdout
+    assert result.returncode == 1 and "cannot verify" in result.stderr, result.stdout
     assert client.get_stream("example")["acknowledged_seq"] == 100

@@ -9,50 +9,39 @@ from pathlib import Path
 from harness.client import wait_until
 from harness.cluster import REPOSITORY
 from harness.events import upsert_node
+from harness.noop_streams import SMALL_WINDOW_SETTINGS
 
 NOOP = {"op": "noop"}
-# Small segments and large batches reach the same code with fewer requests.
+# Large batches reach the same code with fewer requests.
 PROGRAM = """import sys, produce_events as example
-example.SEGMENT_SIZE, example.BATCH_SIZE = int(sys.argv[1]), 10_000
+example.BATCH_SIZE = example.REPLAY_BATCH_SIZE = int(sys.argv[1])
 example.produce_events(sys.argv[2], "p", sys.argv[3:])"""
 
 
 def run_producer(
-    url: str, path: Path, events: list[dict], segment_size: int, *other_urls: str
+    url: str, path: Path, events: list[dict], batch_size: int, *other_urls: str
 ) -> subprocess.CompletedProcess:
     path.write_text("".join(json.dumps(event) + "\n" for event in events))
     return subprocess.run(
-        [sys.executable, "-B", "-c", PROGRAM, str(segment_size), path, url, *other_urls],
+        [sys.executable, "-B", "-c", PROGRAM, str(batch_size), path, url, *other_urls],
         cwd=REPOSITORY / "examples/python",
         capture_output=True,
         text=True,
     )
 
 
-def test_early_difference_is_found_without_digests(start_cluster, tmp_path: Path) -> None:
-    cluster = start_cluster(partitions=1, replicas=1)
+def test_early_difference_is_found_by_the_sum(start_cluster, tmp_path: Path) -> None:
+    cluster = start_cluster(SMALL_WINDOW_SETTINGS, partitions=1, replicas=1)
     client = cluster.create_client()
     client.put_schema({"nodes": {"Card": {"id": "string"}}})
-    events = [NOOP] * 100_002
-    client.post_events("p", events, 1, timeout_ms=60_000).get_success_body()
-    changed_events = [NOOP, upsert_node(("Card", "a")), *events[2:]]
-    assert run_producer(cluster.get_url(), tmp_path / "a", changed_events, 100_000).returncode == 1
-    assert run_producer(cluster.get_url(), tmp_path / "a", events, 100_000).returncode == 0
-
-
-def test_saved_segments_are_compared_by_digest(start_cluster, tmp_path: Path) -> None:
-    cluster = start_cluster(partitions=1, replicas=1)
-    client = cluster.create_client()
-    client.put_schema({"nodes": {"Card": {"id": "string"}}})
-    events = [upsert_node(("Card", str(index))) for index in range(35)]
+    events = [NOOP] * 102_000
     url, path = cluster.get_url(), tmp_path / "events.jsonl"
-    assert run_producer(url, path, events[:25], 10).returncode == 0
-    result = run_producer(url, path, [*events[:12], NOOP, *events[13:]], 10)
-    assert result.returncode == 1 and "lines 11 to 20" in result.stderr
-    assert run_producer(url, path, events[:20], 10).returncode == 1
-    result = run_producer(url, path, events, 10)
-    assert result.stdout.splitlines() == ["saved up to 30", "saved up to 35"]
-    assert client.get_stream("p")["acknowledged_seq"] == 35
+    assert run_producer(url, path, events, 10_000).returncode == 0
+    # No request of 999 events holds a whole block.
+    changed_events = [NOOP, upsert_node(("Card", "a")), *events]
+    assert "cannot verify" in run_producer(url, path, changed_events, 999).stderr
+    result = run_producer(url, path, [*events, NOOP], 999)
+    assert result.stdout.splitlines() == ["saved up to 102000", "saved up to 102001"]
 
 
 def test_batches_of_an_open_pipe_are_sent(start_cluster) -> None:

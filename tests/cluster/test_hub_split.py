@@ -98,7 +98,7 @@ def test_id_of_deleted_hub_leaves_all_files(start_cluster) -> None:
         "hub_split_degree": 300,
         "retention_ms": 500,
         "snapshot_interval_ms": 250,
-        "erasure_delay_ms": 6000,
+        "erasure_delay_ms": 10_000,
     }
     cluster = start_cluster(partitions=2, replicas=1, sequencers=1, settings=settings)
     client = cluster.create_client()

@@ -201,6 +201,27 @@ def test_replaced_process_gives_no_quorum(start_cluster: StartCluster, tmp_path:
     assert fetch_ids(cluster) == [1]
 
 
+def remove_log_id(directory: Path) -> None:
+    """Removes both copies, as if a release before cluster version 3 had written `directory`."""
+    (directory / "log-id").unlink(missing_ok=True)
+    (directory / "identity").write_text((directory / "identity").read_text().split("log-id ")[0])
+
+
+def test_nodes_without_the_file_log_id_keep_their_data(start_cluster: StartCluster) -> None:
+    cluster = start_cluster(partitions=1, replicas=1, sequencers=1)
+    cluster.create_client().put_schema(SCHEMA)
+    cluster.create_client().append_events(make_events(1))
+    cluster.stop_nodes()
+    node_ids = list_ids(cluster, "storage") + list_ids(cluster, "sequencer")
+    paths = [get_directory(cluster, node_id) / "log-id" for node_id in node_ids]
+    expected_contents = [path.read_bytes() for path in paths]
+    for path in paths:
+        path.unlink()
+    cluster.start_nodes()
+    assert fetch_ids(cluster) == [1]
+    assert [path.read_bytes() for path in paths] == expected_contents
+
+
 @pytest.mark.parametrize("has_log_id", [True, False])
 def test_disks_of_an_earlier_cluster_are_refused(
     start_cluster: StartCluster, has_log_id: bool
@@ -219,7 +240,7 @@ def test_disks_of_an_earlier_cluster_are_refused(
         shutil.rmtree(get_directory(cluster, node_id))
     if not has_log_id:
         for node_id in (old_sequencer_id, old_storage_id):
-            (get_directory(cluster, node_id) / "log-id").unlink(missing_ok=True)
+            remove_log_id(get_directory(cluster, node_id))
 
     create_log(cluster, sequencer_ids, other_ids)
     client = wait_for_gateway(cluster)

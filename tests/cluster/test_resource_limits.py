@@ -108,7 +108,7 @@ def test_replay_collects_expired_edges(start_cluster, is_paced: bool) -> None:
 
 
 def test_removed_values_leave_all_files(start_cluster) -> None:
-    settings = {"retention_ms": 500, "snapshot_interval_ms": 250, "erasure_delay_ms": 6000}
+    settings = {"retention_ms": 500, "snapshot_interval_ms": 250, "erasure_delay_ms": 10_000}
     cluster = start_cluster(partitions=2, replicas=1, sequencers=1, settings=settings)
     client = cluster.create_client()
     client.put_schema(SCHEMA)
@@ -132,7 +132,7 @@ def test_removed_values_leave_all_files(start_cluster) -> None:
 
 
 def test_drained_node_erases_its_wal(start_cluster) -> None:
-    settings = {"retention_ms": 500, "erasure_delay_ms": 6000}
+    settings = {"retention_ms": 500, "erasure_delay_ms": 10_000}
     cluster = start_cluster(
         partitions=1, replicas=1, storage_nodes=2, sequencers=1, settings=settings
     )

@@ -1,10 +1,10 @@
-"""A sequencer whose memory is full of stream hashes restarts under the same limit."""
+"""The hashes of streams stay within a share of the smallest sequencer's memory."""
 
 import pytest
 
 from harness.client import wait_until
-from harness.cluster import is_process_running
-from harness.memory_limits import restart_with_limit, skip_under_sanitizer
+from harness.cluster import is_process_running, select_node
+from harness.memory_limits import read_memory_bytes, restart_with_limit, skip_under_sanitizer
 from harness.noop_streams import append_noops_until_refused
 
 LIMIT_BYTES = 256 << 20
@@ -31,8 +31,20 @@ def test_throttled_sequencer_restarts_under_its_limit(start_cluster, has_snapsho
         wait_until(has_committed_new_epochs, "epochs after the restart")
 
     restart_sequencer()
-    refusal = append_noops_until_refused(client, stream_count=70)
+    refusal = append_noops_until_refused(client, stream_count=70, event_count=200_000)
     assert refusal is not None and refusal.error_code == "THROTTLED"
-    assert "is low on memory" in refusal.body["error"]["message"]
+    assert "max_stream_hash_bytes" in refusal.body["error"]["message"]
     for _ in range(2):
         restart_sequencer()
+
+
+def test_follower_with_less_memory_survives_the_hashes(start_cluster) -> None:
+    cluster = start_cluster(partitions=1, replicas=1, sequencers=3, gateways=1)
+    cluster.wait_until_healthy()
+    follower = cluster.get_node(select_node(cluster, "sequencer"))
+    skip_under_sanitizer(follower["pid"])
+    restart_with_limit(cluster, follower["id"], read_memory_bytes(follower["pid"]) + (48 << 20))
+    cluster.wait_until_healthy()
+    refusal = append_noops_until_refused(cluster.create_client(), stream_count=30)
+    assert refusal is None or refusal.error_code == "THROTTLED"
+    assert is_process_running(cluster.get_node(follower["id"])["pid"])

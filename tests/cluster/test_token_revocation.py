@@ -34,7 +34,7 @@ def wait_for_status(cluster: Cluster, token: str, expected_status: int) -> None:
 
 @pytest.fixture
 def cluster(start_cluster: Callable, monkeypatch: pytest.MonkeyPatch) -> Cluster:
-    settings = {"erasure_delay_ms": 6000, "retention_ms": 1000}
+    settings = {"erasure_delay_ms": 10_000, "retention_ms": 1000}
     cluster = start_cluster(settings, partitions=1, replicas=1, gateways=1, colocate_gateways=True)
     cluster.stop_nodes()
     write_tokens(cluster, f"admin {REVOKED_TOKEN}")

@@ -1,17 +1,25 @@
-"""Fills the sequencers' memory with the hashes of streams, and adds nothing to the graph."""
+"""Streams of noops, which fill the sequencers' windows of hashes and add nothing to the graph."""
 
 from typing import Optional
 
 from harness.client import Client, Reply
 
 BATCH_EVENT_COUNT = 50_000
+# Holds the latest 100,000 hashes of one stream and a few of others, so no window grows beyond that.
+SMALL_WINDOW_SETTINGS = {"max_stream_hash_bytes": 430_000}
 
 
-def append_noops_until_refused(client: Client, stream_count: int) -> Optional[Reply]:
-    """Sends a million noops, whose hashes take 4 MB, to each stream. Returns the first refusal."""
+def format_noops(first_seq: int, last_seq: int) -> str:
+    return "".join(f'{{"seq":{seq},"op":"noop"}}\n' for seq in range(first_seq, last_seq + 1))
+
+
+def append_noops_until_refused(
+    client: Client, stream_count: int, event_count: int = 1_000_000
+) -> Optional[Reply]:
+    """Sends `event_count` noops to each of the streams s0, s1... Returns the first refusal."""
     bodies = [
-        "".join(f'{{"seq":{seq},"op":"noop"}}\n' for seq in range(first, first + BATCH_EVENT_COUNT))
-        for first in range(1, 1_000_000, BATCH_EVENT_COUNT)
+        format_noops(first, first + BATCH_EVENT_COUNT - 1)
+        for first in range(1, event_count, BATCH_EVENT_COUNT)
     ]
     for stream_index in range(stream_count):
         for body in bodies:

@@ -10,7 +10,7 @@ from harness.client import wait_until
 from harness.events import delete_node, upsert_node
 from harness.memory_limits import compute_limit_bytes, set_memory_limit, skip_under_sanitizer
 
-ERASURE_DELAY_S = 4
+ERASURE_DELAY_S = 10
 
 
 class BugIsPresent(Exception):

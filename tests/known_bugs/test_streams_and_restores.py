@@ -2,7 +2,6 @@
 
 import pytest
 from harness.cluster import run_command
-from harness.events import upsert_node
 
 NOOP = {"op": "noop"}
 
@@ -14,15 +13,6 @@ def test_stream_limit_leaves_a_way_to_add_streams(start_cluster):
     client.append_events([NOOP], "finished")
     client.send_request("DELETE", "/v1/streams/finished")
     assert client.post_events("new", [NOOP], 1).status == 200
-
-
-@pytest.mark.xfail(strict=True, reason="LOSS-24")
-def test_old_event_that_differs_between_samples_is_refused(start_cluster):
-    client = start_cluster(partitions=1, replicas=1).create_client()
-    client.put_schema({"nodes": {"A": {"id": "int"}}})
-    for first_seq in range(1, 1_200_000, 100_000):
-        client.post_events("s", [NOOP] * 100_000, first_seq, timeout_ms=50_000).get_success_body()
-    assert client.post_events("s", [upsert_node(("A", 1)), NOOP], 999).status == 409
 
 
 @pytest.mark.xfail(strict=True, reason="PROMISE-7")

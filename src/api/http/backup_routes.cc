@@ -111,6 +111,7 @@ void add_backup_routes(Router& router, Gateway& gateway) {
       {"POST", "/v1/backup/export", AccessRole::kAdmin, bind_gateway(handle_export, gateway)});
   router.add_route(
       {"POST", "/v1/backup/streams", AccessRole::kAdmin, bind_gateway(handle_streams, gateway)});
+  add_recovery_routes(router, gateway);
   add_restore_routes(router, gateway);
 }
 

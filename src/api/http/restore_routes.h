@@ -7,5 +7,6 @@
 namespace epochgraph {
 
 void add_restore_routes(Router& router, Gateway& gateway);
+void add_recovery_routes(Router& router, Gateway& gateway);  // In recovery_routes.cc.
 
 }  // namespace epochgraph

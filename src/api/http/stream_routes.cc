@@ -12,6 +12,15 @@ std::string format_positions(const StreamProgress& progress) {
                      progress.acknowledged_seq);
 }
 
+std::string format_skipped_events(const StreamProgress& progress) {
+  std::string text = fmt::format(R"("skipped_count":{})", progress.skipped_count);
+  if (const std::optional<ReplaySums>& sums = progress.replay_sums) {
+    text += fmt::format(R"(,"{}":{})", kRequestSumField, sums->request_sum);
+    if (sums->stream_sum) text += fmt::format(R"(,"{}":{})", kStreamSumField, *sums->stream_sum);
+  }
+  return text;
+}
+
 Result<IngestRequest> parse_ingest_request(RouteCall& call) {
   const Result<UrlParameters> parameters =
       UrlParameters::parse_request(call.request, {"wait", "timeout_ms"});
@@ -40,12 +49,12 @@ void handle_post_events(Gateway& gateway, RouteCall& call, HttpResponder respond
     if (wait == IngestWait::kAccepted) {
       return responder.send_response(
           {.status = 202,
-           .body = fmt::format(R"({{{},"skipped_count":{}}})", format_positions(*progress),
-                               progress->skipped_count)});
+           .body = fmt::format(R"({{{},{}}})", format_positions(*progress),
+                               format_skipped_events(*progress))});
     }
-    responder.send_json(fmt::format(R"({{"acknowledged_seq":{},"epoch":{},"skipped_count":{}}})",
+    responder.send_json(fmt::format(R"({{"acknowledged_seq":{},"epoch":{},{}}})",
                                     progress->acknowledged_seq, progress->epoch,
-                                    progress->skipped_count));
+                                    format_skipped_events(*progress)));
   });
 }
 

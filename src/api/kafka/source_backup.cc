@@ -3,6 +3,7 @@
 #include <absl/strings/escaping.h>
 
 #include "api/kafka/client_properties.h"
+#include "rpc/recovery_record.h"
 #include "rpc/stream_state_messages.h"
 
 namespace epochgraph {
@@ -61,8 +62,9 @@ Status redact_source_metadata(Updates& metadata) {
 }
 
 bool is_restorable_source_key(std::string_view key) {
-  return key.starts_with(kSourceMetadataPrefix) && !key.starts_with(kSourceLeasePrefix) &&
-         !key.starts_with(make_progress_key("")) && !key.starts_with(make_watermark_key(""));
+  return key.starts_with(kSourceMetadataPrefix) && key != kLossCausesKey &&
+         !key.starts_with(kSourceLeasePrefix) && !key.starts_with(make_progress_key("")) &&
+         !key.starts_with(make_watermark_key(""));
 }
 
 Result<std::map<std::string, std::string>> format_saved_definitions(const Updates& metadata) {

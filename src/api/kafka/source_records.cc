@@ -84,11 +84,11 @@ std::string make_definition_key(std::string_view name) {
 }
 
 std::string make_binding_key(std::string_view name) {
-  return fmt::format("source/binding/{}", name);
+  return fmt::format("{}{}", kSourceBindingPrefix, name);
 }
 
 std::string make_anchor_key(std::string_view name, std::size_t partition) {
-  return fmt::format("source/anchor/{}/{}", name, partition);
+  return fmt::format("{}{}/{}", kSourceAnchorPrefix, name, partition);
 }
 
 std::string make_command_key(std::string_view name) {

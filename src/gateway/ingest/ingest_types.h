@@ -9,6 +9,7 @@
 #include "base/ids.h"
 #include "base/result.h"
 #include "base/time.h"
+#include "rpc/replay_sums.h"
 
 namespace epochgraph {
 
@@ -29,6 +30,7 @@ struct StreamProgress {
   std::uint64_t acknowledged_seq = 0;
   Epoch epoch;                      // A closed epoch that includes `acknowledged_seq`.
   std::uint64_t skipped_count = 0;  // The request's events that the stream had already accepted.
+  std::optional<ReplaySums> replay_sums;  // Of those events.
 };
 
 using StreamCallback = absl::AnyInvocable<void(Result<StreamProgress>)>;

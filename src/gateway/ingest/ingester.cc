@@ -70,6 +70,7 @@ struct Ingester::Job {
   bool is_unblocking = false;  // See may_unblock_early_requests.
   std::uint64_t last_seq = 0;
   std::uint64_t skipped_count = 0;
+  std::optional<ReplaySums> replay_sums;
 };
 
 void Ingester::ingest_events(IngestRequest request, StreamCallback callback) {
@@ -260,6 +261,7 @@ void Ingester::handle_acceptance(const JobPtr& job, const Acceptance& acceptance
       job->batch->event_count, job->last_seq, acceptance.position, acceptance.skipped_count);
   metrics_.submitted_event_count += job->batch->event_count;
   job->skipped_count = acceptance.skipped_count;
+  job->replay_sums = acceptance.replay_sums;
   const std::string& stream = job->request.stream;
   if (job->request.wait == IngestWait::kAccepted) {
     StreamProgress progress = get_stream_progress(stream);
@@ -292,6 +294,7 @@ void Ingester::finish_job(Job& job, Result<StreamProgress> result) {
                 "the reply to a request up to seq {} has accepted_seq {} and acknowledged_seq {}",
                 job.last_seq, result->accepted_seq, result->acknowledged_seq);
     result->skipped_count = job.skipped_count;
+    result->replay_sums = job.replay_sums;
   } else {
     const Error& error = result.get_error();
     ++metrics_.ingest_error_counts[get_error_name(error.code)];

@@ -170,7 +170,8 @@ void LeaderSubmitter::handle_reply(ServerId sender, SubmitReply reply) {
   auto& [id, submission] = *entry;
   submission.send_end_offset.reset();
   if (reply.outcome == SubmitOutcome::kAccepted) {
-    return finish_submission(id, Acceptance{reply.epoch, reply.position, reply.skipped_count});
+    return finish_submission(
+        id, Acceptance{reply.epoch, reply.position, reply.skipped_count, reply.replay_sums.value});
   }
   if (reply.outcome != SubmitOutcome::kRefused || !reply.error) {
     // A late refusal may concern a copy that was sent to an earlier term of the same leader.

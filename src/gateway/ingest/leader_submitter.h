@@ -19,6 +19,7 @@ struct Acceptance {
   Epoch epoch;                      // A committed epoch that includes the submission.
   std::uint64_t position = 0;       // Of a batch's stream at `epoch`.
   std::uint64_t skipped_count = 0;  // The batch's events that the stream had already accepted.
+  std::optional<ReplaySums> replay_sums;  // Of those events.
 };
 
 using AcceptanceCallback = absl::AnyInvocable<void(Result<Acceptance>)>;

@@ -8,6 +8,7 @@
 #include "gateway/deadline.h"
 #include "gateway/view/epoch_choice.h"
 #include "gateway/view/restore_state.h"
+#include "rpc/recovery_record.h"
 #include "rpc/server_descriptor.h"
 #include "rpc/waiting_work.h"
 
@@ -213,6 +214,11 @@ void list_problems(const ClusterView& view, ClusterSummary& summary) {
   std::vector<std::string>& problems = summary.problems;
   if (const Status restore = check_restore_is_complete(view.get_timeline()); !restore) {
     problems.push_back(restore.get_error().message);
+  }
+  if (view.get_timeline().get_metadata().find_value(kUnprovenPositionsKey)) {
+    problems.push_back(
+        fmt::format("a stream whose position the recovery did not prove accepts no events; {}",
+                    kConfirmationRemedy));
   }
   const std::string symptom = view.describe_problem();
   const bool has_leader = !summary.leader.empty();

@@ -5,6 +5,7 @@
 #include "base/defect.h"
 #include "rpc/replay_guard.h"
 #include "sequencer/admission/batch_checks.h"
+#include "sequencer/admission/replay_check.h"
 #include "sequencer/admission/write_preconditions.h"
 
 namespace epochgraph {
@@ -171,7 +172,7 @@ std::optional<BatchQueue::BatchKey> BatchQueue::answer_replayed_batches(
   auto& batches = stream->second.batches;
   for (auto next = batches.begin(); next != batches.end() && next->first.first <= position;) {
     const BatchKey key = next->first;
-    const AdmittedBatch& batch = (next++)->second.batch;
+    AdmittedBatch& batch = (next++)->second.batch;
     const auto& [previous_position, origin] = key;
     const bool has_new_events = batch.last_position > position;
     const bool is_exact_successor = previous_position == position && has_new_events;
@@ -189,6 +190,7 @@ std::optional<BatchQueue::BatchKey> BatchQueue::answer_replayed_batches(
                           {origin.request_id, SubmitOutcome::kAccepted, state_.position.epoch,
                            committed_position}});
       replies_.back().reply.skipped_count = batch.last_position - previous_position;
+      replies_.back().reply.replay_sums.value = batch.replay_sums;
     }
     remove_batch(stream, key);
   }
@@ -215,7 +217,32 @@ Status BatchQueue::check_replay_guard(const AdmittedBatch& batch) const {
                     source);
 }
 
-std::optional<Error> BatchQueue::find_refusal(const AdmittedBatch& batch,
+Status BatchQueue::check_window_budget(const AdmittedBatch& batch) const {
+  const std::uint64_t position = get_position(batch.stream);
+  if (batch.kind != StreamKind::kSequence || batch.last_position <= position ||
+      state_.catalog->cluster_version < kFourthClusterVersion) {
+    return {};
+  }
+  const StreamState& committed = state_.get_stream(batch.stream);
+  const std::uint64_t hash_count =
+      count_required_hashes(committed.get_window_size() + position - committed.get_position(),
+                            batch.last_position - position);
+  if (hash_count == 0) return {};
+  return state_.window_usage.check_growth(reserved_hash_count_ + hash_count,
+                                          state_.get_window_budget());
+}
+
+void BatchQueue::update_reserved_hashes(StreamMap::iterator stream) {
+  auto& [name, entry] = *stream;
+  const StreamState& committed = state_.get_stream(name);
+  const std::uint64_t event_count =
+      entry.has_admitted_event ? get_position(name) - committed.get_position() : 0;
+  reserved_hash_count_ -= entry.reserved_hash_count;
+  entry.reserved_hash_count = count_required_hashes(committed.get_window_size(), event_count);
+  reserved_hash_count_ += entry.reserved_hash_count;
+}
+
+std::optional<Error> BatchQueue::find_refusal(AdmittedBatch& batch,
                                               std::uint64_t previous_position) {
   RETURN_IF_ERROR(metadata_.check_condition(batch.condition));
   RETURN_IF_ERROR(WritePreconditions(*this, metadata_).check_batch(batch.stream, batch.kind));
@@ -226,47 +253,15 @@ std::optional<Error> BatchQueue::find_refusal(const AdmittedBatch& batch,
     return make_error(ErrorCode::kSequenceConflict, "stream '{}' is at position {}, not {}",
                       batch.stream, committed.get_position(), previous_position);
   }
-  if (const auto seq = committed.find_conflict(previous_position + 1, batch.records)) {
-    Error error = make_error(ErrorCode::kSequenceConflict,
-                             "the event with seq {} differs from the one that stream '{}' accepted",
-                             *seq, batch.stream);
-    error.fields.push_back({"seq", static_cast<std::int64_t>(*seq)});
-    return error;
+  if (previous_position < std::min(batch.last_position, committed.get_position())) {
+    const Result<ReplaySums> sums =
+        compare_replay(committed, {batch.stream, previous_position + 1, batch.records});
+    // A restore's stream is named after its contents.
+    if (!sums && !(is_uncompared_replay(sums.get_error()) && is_restore_stream(batch.stream)))
+      return sums.get_error();
+    if (sums && state_.catalog->cluster_version >= kFourthClusterVersion) batch.replay_sums = *sums;
   }
-  if (const auto seq = committed.find_conflicting_block(previous_position + 1, batch.records)) {
-    const std::uint64_t last_seq = *seq + format::kEventSampleInterval - 1;
-    Error error = make_error(
-        ErrorCode::kSequenceConflict,
-        "an event with a seq from {} to {} differs from the one that stream '{}' accepted", *seq,
-        last_seq, batch.stream);
-    error.fields.push_back({"seq", static_cast<std::int64_t>(*seq)});
-    error.fields.push_back({"last_seq", static_cast<std::int64_t>(last_seq)});
-    return error;
-  }
-  // Acknowledging it could drop new events under reused seqs. A restore's stream has one content.
-  const std::uint64_t last_skipped_seq = std::min(batch.last_position, committed.get_position());
-  if (last_skipped_seq > previous_position && !is_restore_stream(batch.stream) &&
-      !committed.can_compare_any_event(previous_position + 1, last_skipped_seq)) {
-    // Without `uncompared_count`, which tells a client that the stream has the whole request.
-    if (batch.last_position > last_skipped_seq) {
-      return make_error(ErrorCode::kSequenceConflict,
-                        "stream '{}' has accepted seq {} to {}, but has no hash to compare these "
-                        "events with them; if they are a replay, send only the events after seq {}",
-                        batch.stream, previous_position + 1, last_skipped_seq, last_skipped_seq);
-    }
-    Error error = make_error(ErrorCode::kSequenceConflict,
-                             "stream '{}' has accepted seq {} to {}, but too long ago to compare "
-                             "these events with them; "
-                             "if they are a replay, continue with the next events or after seq {}",
-                             batch.stream, previous_position + 1, batch.last_position,
-                             committed.get_position());
-    error.fields.push_back(
-        {"uncompared_count", static_cast<std::int64_t>(batch.last_position - previous_position)});
-    error.fields.push_back(
-        {"later_event_count",
-         static_cast<std::int64_t>(committed.get_position() - batch.last_position)});
-    return error;
-  }
+  RETURN_IF_ERROR(check_window_budget(batch));
   if (position == 0 && !batch.stream.starts_with(kRestoreStreamPrefix) &&
       std::cmp_greater_equal(state_.streams.get_size() + new_stream_count_,
                              settings_.max_stream_count)) {
@@ -337,6 +332,7 @@ AdmittedBatch BatchQueue::take_new_events(StreamMap::iterator stream, const Batc
   batch.last_position = std::max(batch.last_position, position);
   advance_stream(stream, batch.last_position);
   stream->second.has_admitted_event = batch.kind == StreamKind::kSequence;
+  update_reserved_hashes(stream);
   return batch;
 }
 
@@ -363,6 +359,7 @@ void BatchQueue::handle_commit(const std::string& stream) {
     GRAPH_CHECK(new_stream_count_ > 0, "the new stream '{}' was not counted", stream);
     --new_stream_count_;
   }
+  update_reserved_hashes(found);
   unchecked_streams_.insert(stream);
 }
 

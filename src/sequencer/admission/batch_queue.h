@@ -50,6 +50,7 @@ struct AdmittedBatch {
   std::string restored_state;
   std::uint64_t skipped_count = 0;  // Leading events that were removed from `records`.
   BatchCost cost;
+  std::optional<ReplaySums> replay_sums;  // Of the skipped events.
 };
 
 struct BlockedBatch {
@@ -117,7 +118,8 @@ class BatchQueue {
   };
   struct Stream {
     std::map<BatchKey, HeldBatch> batches;
-    std::uint64_t admitted_position = 0;  // Ahead of `state` while batches are uncommitted.
+    std::uint64_t admitted_position = 0;    // Ahead of `state` while batches are uncommitted.
+    std::uint64_t reserved_hash_count = 0;  // What those batches add to the minimum window.
     bool has_admitted_event = false;
     bool is_queued = false;          // In admissible_streams_.
     bool is_new = false;             // Counted in new_stream_count_.
@@ -136,7 +138,10 @@ class BatchQueue {
   // be admitted.
   std::optional<BatchKey> answer_replayed_batches(StreamMap::iterator stream);
   Status check_replay_guard(const AdmittedBatch& batch) const;
-  std::optional<Error> find_refusal(const AdmittedBatch& batch, std::uint64_t previous_position);
+  // Sets `batch.replay_sums`.
+  std::optional<Error> find_refusal(AdmittedBatch& batch, std::uint64_t previous_position);
+  Status check_window_budget(const AdmittedBatch& batch) const;
+  void update_reserved_hashes(StreamMap::iterator stream);
   void check_stream(StreamMap::iterator stream);
   AdmittedBatch take_new_events(StreamMap::iterator stream, const BatchKey& key);
   void advance_stream(StreamMap::iterator stream, std::uint64_t position);
@@ -155,6 +160,7 @@ class BatchQueue {
   std::uint64_t held_bytes_ = 0;
   std::uint64_t reserve_bytes_ = 0;
   std::size_t new_stream_count_ = 0;
+  std::uint64_t reserved_hash_count_ = 0;  // Of all streams.
   std::uint64_t available_bytes_ = kUnlimitedLogBytes;
   std::uint64_t usable_bytes_ = kUnlimitedLogBytes;  // Also counts the batches held at that time.
   std::optional<MonotonicTime> last_throttle_time_;

@@ -1,79 +1,61 @@
-// The position of one stream, and the hashes that detect a replay with different events.
+// The position of one stream, and the hashes with which its repeated events are compared.
 #pragma once
 
-#include <array>
 #include <cstdint>
-#include <memory>
 #include <optional>
+#include <span>
 #include <string>
 #include <string_view>
 #include <vector>
 
 #include "format/stored_stream_state.h"
+#include "sequencer/admission/hash_window.h"
 
 namespace epochgraph {
 
-using EventHash = std::uint32_t;
+// What the event `seq` adds to the sum of its stream, modulo 2^64. Sums are stored.
+std::uint64_t compute_sum_term(std::uint64_t seq, EventHash hash);
+EventHash compute_block_checksum(std::span<const EventHash, format::kEventBlockSize> hashes);
 
-EventHash hash_record(std::string_view record);
-
-// The newest hashes of a sequence. Copies share their full blocks.
-class HashWindow {
- public:
-  // Keeps at least the newest `min_count` hashes.
-  explicit HashWindow(std::size_t min_count) : min_count_(min_count) {}
-
-  std::size_t get_size() const { return blocks_.size() * kBlockSize + tail_.size(); }
-  // The newest hash has the age 0.
-  std::optional<EventHash> find_hash(std::uint64_t age) const;
-  // The oldest first.
-  std::vector<EventHash> list_hashes() const;
-
-  // Applies from the next full block on.
-  void set_min_count(std::size_t min_count) { min_count_ = min_count; }
-  void append_hash(EventHash hash);
-  void clear_hashes();
-
- private:
-  static constexpr std::size_t kBlockSize = 1024;
-  using Block = std::array<EventHash, kBlockSize>;
-
-  std::size_t min_count_;
-  std::vector<std::shared_ptr<const Block>> blocks_;
-  std::vector<EventHash> tail_;
-};
-
-// Compares the first event, every format::kEventSampleInterval-th of the latest kSampledEventCount,
-// and each of the latest kComparedEventCount. The space that the samples do not need yet holds up
-// to a million more of the latest events. Among the latest kChecksummedEventCount, it also compares
-// each whole block of events between two samples. That takes at most 4.5 MB.
+// Keeps the hash of the first event, a window with those of the latest events, the checksums of the
+// latest blocks of format::kEventBlockSize events, and the sum over all events.
 class StreamState {
  public:
-  static constexpr std::size_t kComparedEventCount = 100'000;
-  static constexpr std::size_t kSampledEventCount = 1'000'000'000;
-  static constexpr std::size_t kChecksummedEventCount = 20'000'000;
+  static constexpr std::size_t kMinWindowSize = 100'000;
+  static constexpr std::size_t kMaxWindowSize = 1'100'000;
+  // A stream keeps one block checksum for this many hashes that its window may hold.
+  static constexpr std::size_t kHashesPerChecksum = 50;
 
   std::uint64_t get_position() const { return position_; }
-  std::size_t count_hashes() const {
-    return recent_hashes_.get_size() + sampled_hashes_.get_size() + block_checksums_.get_size();
-  }
+  std::size_t get_window_size() const { return recent_hashes_.get_size(); }
+  // An upper estimate of the size of the encoding.
+  std::size_t estimate_encoded_bytes() const;
   // True if the position is the seq of an event, and false if it is 0 or was reached by a jump.
-  bool ends_with_event() const { return recent_hashes_.get_size() > 0; }
+  bool ends_with_event() const { return get_window_size() > 0; }
 
-  // Advances the position by one for each record of the record sequence `records`.
-  void append_records(std::string_view records);
-  // Advances the position without records; earlier events can then no longer be compared.
+  // In these four, `seq` must not exceed the position.
+  std::optional<EventHash> find_hash(std::uint64_t seq) const;
+  // Of the block that ends at `seq`, which is a multiple of format::kEventBlockSize.
+  std::optional<EventHash> find_block_checksum(std::uint64_t seq) const;
+  // Over the events 1 to `seq`. Absent unless the stream has a sum and the window has all later
+  // events. Takes time in proportion to their number.
+  std::optional<std::uint64_t> find_prefix_sum(std::uint64_t seq) const;
+  // The `drop_number` with which the event was appended.
+  std::uint32_t get_drop_number(std::uint64_t seq) const;
+
+  // Advances the position by one for each record of the record sequence `records`. `drop_number` is
+  // the result of find_last_reverted_drop for the schema that encoded them.
+  void append_records(std::string_view records, std::uint32_t drop_number = 0);
+  // Advances the position without records. Of the earlier events, only the first keeps its hash.
   void jump_to(std::uint64_t position);
-  // Advances the position to `seq`, which is above it, and whose event has `hash`.
-  void jump_to_event(std::uint64_t seq, EventHash hash);
-  // Returns the seq of the first record that is known to differ from the accepted event.
-  std::optional<std::uint64_t> find_conflict(std::uint64_t first_seq,
-                                             std::string_view records) const;
-  // Returns the first seq of the first block that lies within the records and is known to differ.
-  std::optional<std::uint64_t> find_conflicting_block(std::uint64_t first_seq,
-                                                      std::string_view records) const;
-  // True if find_conflict compares at least one of the accepted events `first_seq` to `last_seq`.
-  bool can_compare_any_event(std::uint64_t first_seq, std::uint64_t last_seq) const;
+  // Advances the position to `seq`, which is above it, and whose event has `hash`. `sum` is over
+  // the events 1 to `seq`. `drop_number` is that of the event's schema or of a later one.
+  void jump_to_event(std::uint64_t seq, EventHash hash, std::optional<std::uint64_t> sum = {},
+                     std::uint32_t drop_number = 0);
+  // Evicts the oldest hashes and block checksums.
+  void limit_window(std::size_t max_size);
+  // Discards the sum unless it follows from the window, as an encoding before version 4 does.
+  void discard_unstored_sum();
 
   // As a format::StoredStreamState, in the newest version that `cluster_version` allows.
   void encode(ByteWriter& writer, ClusterVersion cluster_version = kNewestClusterVersion) const;
@@ -81,19 +63,19 @@ class StreamState {
   void decode(ByteReader& reader);
 
  private:
-  static constexpr std::size_t kMaxSampleCount = kSampledEventCount / format::kEventSampleInterval;
-
-  std::optional<EventHash> find_hash(std::uint64_t seq) const;
-  void resize_recent_window();
+  void set_drop_number(std::uint32_t drop_number);
   void append_event(EventHash hash);
-  // For the block that ends at `last_seq`, from the recent hashes.
+  // For the block that ends at `last_seq`, from the window.
   void append_block_checksum(std::uint64_t last_seq);
+  // Over the newest `count` events of the window.
+  std::uint64_t sum_recent_events(std::uint64_t count) const;
 
   std::uint64_t position_ = 0;
   std::optional<EventHash> first_hash_;
-  HashWindow recent_hashes_{kComparedEventCount};
-  HashWindow sampled_hashes_{kMaxSampleCount};
-  HashWindow block_checksums_{kChecksummedEventCount / format::kEventSampleInterval};
+  std::optional<std::uint64_t> sum_ = 0;  // Absent if the hash of any event was unavailable.
+  HashWindow recent_hashes_;
+  HashWindow block_checksums_;
+  std::vector<format::StoredEncodingChange> encoding_changes_;
 };
 
 }  // namespace epochgraph

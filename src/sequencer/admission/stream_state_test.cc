@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include "sequencer/admission/replay_check.h"
 #include "sequencer/admission/test_restore.h"
 #include "sequencer/log/replicated_state.h"
 #include "sequencer/test_cluster.h"
@@ -7,62 +8,44 @@
 namespace epochgraph {
 namespace {
 
-TEST(StreamStateTest, AnyThousandConsecutiveEventsIncludeAComparedOne) {
-  StreamState original;
-  original.append_records(make_records(1, 150'500));
-  const StreamState stream = *decode_from_string<StreamState>(encode_to_string(original));
-  EXPECT_EQ(stream.find_conflict(1, make_records(1, 150'500)), std::nullopt);
-  const std::string different_records = make_records(-1000, -1);
-  for (std::uint64_t first_seq = 2; first_seq < 150'000; first_seq += 333) {
-    ASSERT_TRUE(stream.find_conflict(first_seq, different_records)) << first_seq;
-  }
+StreamState reload_stream(const StreamState& stream, ClusterVersion version) {
+  return *decode_from_string<StreamState>(stream.encode_for_version(version));
 }
 
-TEST(StreamStateTest, SamplesCoverTheLastBillionEventsInBoundedSpace) {
-  constexpr std::uint64_t kPosition = 1'200'000'000;
-  const format::StoredStreamState stored{
-      .position = kPosition, .sampled_hashes = std::vector<EventHash>(kPosition / 1000)};
-  StreamState stream = *decode_from_string<StreamState>(encode_to_string(stored));
-  const std::string records = make_records(1, 1000);
-  for (int count = 0; count < 200; ++count) stream.append_records(records);
-  EXPECT_EQ(stream.find_conflict(kPosition + 1, records), std::nullopt);
-  const std::uint64_t oldest_seq = stream.get_position() - StreamState::kSampledEventCount + 1;
-  EXPECT_EQ(stream.find_conflict(oldest_seq, records), oldest_seq + 999);
-  EXPECT_EQ(stream.find_conflict(2, records), std::nullopt);
-  EXPECT_LT(encode_to_string(stream).size(), 4'500'000U);
-}
+TEST(StreamStateTest, SumTermIsStable) { EXPECT_EQ(compute_sum_term(1, 2), 0xef30b01c2974aeebU); }
 
-TEST(StreamStateTest, OneDifferentEventInAWholeOldBlockIsFound) {
-  // An upgrade in the middle of a block.
-  StreamState old_stream;
-  old_stream.append_records(make_records(1, 10'500));
-  const std::string old_bytes = old_stream.encode_for_version(2);
-  EXPECT_TRUE(old_bytes.starts_with(std::string_view("\x80\x00\x02", 3)));
-  StreamState upgraded = *decode_from_string<StreamState>(old_bytes);
-  upgraded.append_records(make_records(10'501, 1'200'300));
-  const StreamState stream = *decode_from_string<StreamState>(encode_to_string(upgraded));
-
-  EXPECT_EQ(stream.find_conflicting_block(1, make_records(1, 1'200'400)), std::nullopt);
-  for (std::int64_t seq = 1502; seq < 120'000; seq += 333) {
-    const std::int64_t first_seq = seq - 1001;
-    const auto find_conflict = [&](std::int64_t id) {
-      const std::string records = make_records(first_seq, seq - 1) + make_records(id, id) +
-                                  make_records(seq + 1, seq + 999);
-      return stream.find_conflict(first_seq, records) ||
-             stream.find_conflicting_block(first_seq, records);
-    };
-    ASSERT_FALSE(find_conflict(seq)) << seq;
-    ASSERT_TRUE(find_conflict(-1)) << seq;
-  }
-}
-
-TEST(StreamStateTest, BlockWithoutAllHashesIsNotCompared) {
+TEST(StreamStateTest, OlderFormatHasASumOnlyIfItHasEveryHash) {
   StreamState stream;
-  stream.append_records(make_records(1, 2000));
-  stream.jump_to(5500);
-  stream.append_records(make_records(5501, 1'200'000));
-  EXPECT_EQ(stream.find_conflicting_block(1, make_records(-5999, 0)), std::nullopt);
-  EXPECT_EQ(stream.find_conflicting_block(1, make_records(-6999, 0)), 6001U);
+  stream.append_records(make_records(1, 150'000));
+  const std::optional<std::uint64_t> sum = stream.find_prefix_sum(150'000);
+  ASSERT_TRUE(sum);
+  EXPECT_EQ(reload_stream(stream, 2).find_prefix_sum(150'000), sum);
+  stream.limit_window(StreamState::kMinWindowSize);
+  EXPECT_TRUE(stream.encode_for_version(3).starts_with(std::string_view("\x80\x00\x03", 3)));
+  EXPECT_EQ(reload_stream(stream, 3).find_prefix_sum(150'000), std::nullopt);
+  EXPECT_EQ(reload_stream(stream, 4).find_prefix_sum(150'000), sum);
+}
+
+TEST(StreamStateTest, StoredSampleProvesNothing) {
+  const std::string records = make_records(1000, 1000);
+  const format::StoredStreamState stored{
+      .position = 1500, .sampled_hashes = {compute_event_hash(ByteReader(records).read_string())}};
+  const StreamState stream = *decode_from_string<StreamState>(encode_to_string(stored));
+  EXPECT_TRUE(is_uncompared_replay(compare_replay(stream, {"s", 1000, records}).get_error()));
+}
+
+TEST(StreamStateTest, BlockChecksumsAreDerivedAtAnUpgradeAndEndAtAJump) {
+  StreamState stream;
+  stream.append_records(make_records(1, 10'500));
+  stream = reload_stream(stream, 2);
+  stream.append_records(make_records(10'501, 150'000));
+  stream.limit_window(StreamState::kMinWindowSize);
+  EXPECT_TRUE(compare_replay(stream, {"s", 1001, make_records(1001, 12'000)}));
+  stream.jump_to(150'500);
+  stream.append_records(make_records(150'501, 300'000));
+  stream.limit_window(StreamState::kMinWindowSize);
+  EXPECT_FALSE(compare_replay(stream, {"s", 150'001, make_records(150'001, 151'000)}));
+  EXPECT_TRUE(compare_replay(stream, {"s", 151'001, make_records(151'001, 152'000)}));
 }
 
 TEST(StreamStateTest, RestoredStreamRefusesOldDifferentEventsAndCountsSkippedOnes) {

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/text.h"
+#include "rpc/recovery_record.h"
 #include "rpc/replay_guard.h"
 #include "rpc/source_streams.h"
 
@@ -54,6 +55,12 @@ Status WritePreconditions::check_batch(const std::string& stream, StreamKind kin
   if (restore && restore->stream == stream) return {};
   if (is_restore_stream(stream)) return make_inactive_restore_error(stream);
   if (restore) return make_incomplete_restore_error(*restore);
+  if (is_position_unproven(metadata_, stream)) {
+    return make_error(ErrorCode::kUnavailable,
+                      "stream {} is at position {}, but the recovered graph may have later events "
+                      "of it; {}",
+                      quote_text(stream), streams_.get_position(stream), kConfirmationRemedy);
+  }
   return check_stream_owner(stream, kind);
 }
 
@@ -210,6 +217,7 @@ Status WritePreconditions::check_position_advance(const AdvancePositions& comman
         stream != recorded_stream) {
       return make_inactive_restore_error(stream);
     }
+    if (is_position_unproven(metadata_, stream)) continue;
     has_effect = has_effect || position > streams_.get_position(stream);
   }
   // A command that is repeated after the completion has no effect.

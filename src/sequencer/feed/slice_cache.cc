@@ -1,7 +1,7 @@
 #include "sequencer/feed/slice_cache.h"
 
 #include "base/codec.h"
-#include "format/position_slice.h"
+#include "sequencer/feed/position_slicer.h"
 
 namespace epochgraph {
 namespace {
@@ -10,30 +10,8 @@ namespace {
 constexpr std::size_t kMaxInlineBytes = std::size_t{128} << 10;
 constexpr std::size_t kMaxRunningCount = 4;
 
-std::string encode_position_slice(const EpochEntry& entry, const SlicedRecords& records,
-                                  const Catalog& catalog) {
-  if (catalog.cluster_version < kThirdClusterVersion) return {};
-  format::StoredPositionSlice slice;
-  for (PartitionId partition; partition.value < catalog.get_partition_count(); ++partition) {
-    if (records.get_max_slice_size(partition) > 0) slice.mark_as_changed(partition);
-  }
-  std::map<std::string_view, const LoggedBatch*> last_batches;
-  for (const LoggedBatch& batch : entry.batches) {
-    // A Kafka offset is valid only with its source's metadata, such as the quarantine.
-    if (!batch.is_backfill() && batch.kind == StreamKind::kSequence && !batch.records.empty())
-      last_batches[batch.stream] = &batch;
-  }
-  for (const auto& [stream, batch] : last_batches) {
-    std::string_view last_record;
-    for (ByteReader reader(batch->records); !reader.is_at_end();) {
-      last_record = reader.read_string();
-    }
-    slice.last_events.push_back({stream, batch->last_position, hash_record(last_record)});
-  }
-  return encode_to_string(format::VersionedPositionSlice{std::move(slice)});
-}
-
-SliceCache::Slices slice_entry(const raft::SharedBytes& payload, const Catalog& catalog) {
+SliceCache::Slices slice_entry(const raft::SharedBytes& payload, const EpochRecord& epoch) {
+  const Catalog& catalog = *epoch.catalog;
   const Result<EpochEntry> entry = decode_from_string<EpochEntry>(payload.get_view());
   std::vector<std::string_view> record_sequences;
   std::string_view backfill_records;
@@ -41,7 +19,7 @@ SliceCache::Slices slice_entry(const raft::SharedBytes& payload, const Catalog& 
     (batch.is_backfill() ? backfill_records : record_sequences.emplace_back()) = batch.records;
   }
   SlicedRecords records(record_sequences, catalog, SliceLayout::kShared, backfill_records);
-  std::string position_slice = encode_position_slice(*entry, records, catalog);
+  std::string position_slice = encode_position_slice(epoch, &records);
   return {payload, std::move(records), std::move(position_slice)};
 }
 
@@ -65,7 +43,7 @@ void SliceCache::start_slicing(raft::LogIndex index) {
   const std::optional<raft::Entry> entry = log_.find_entry(index);
   if (!entry) return;
   if (entry->payload.get_size() <= kMaxInlineBytes) {
-    insert_slices(index, slice_entry(entry->payload, *record.catalog));
+    insert_slices(index, slice_entry(entry->payload, record));
     return;
   }
   // The newest epoch does not wait for subscribers that are catching up.
@@ -75,9 +53,7 @@ void SliceCache::start_slicing(raft::LogIndex index) {
   auto slices = std::make_shared<std::optional<Slices>>();
   loop_.run_on_worker(
       select_event_queue(entry->payload.get_size()),
-      [slices, payload = entry->payload, catalog = record.catalog] {
-        *slices = slice_entry(payload, *catalog);
-      },
+      [slices, payload = entry->payload, record] { *slices = slice_entry(payload, record); },
       [this, slices, index] {
         running_indexes_.erase(index);
         insert_slices(index, std::move(**slices));

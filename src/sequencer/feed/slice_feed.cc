@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "format/position_slice.h"
+#include "sequencer/feed/position_slicer.h"
 
 namespace epochgraph {
 namespace {
@@ -201,6 +202,8 @@ bool SliceFeed::send_delivery(const Key& key, Subscription& subscription, Epoch 
         byte_count += epoch.slices.back().records.size();
       }
       position_slice = slices->position_slice;
+    } else {
+      position_slice = encode_position_slice(record, nullptr);
     }
     if (!position_slice.empty() && !subscription.partitions.empty()) {
       byte_count += position_slice.size();

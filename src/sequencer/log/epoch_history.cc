@@ -23,6 +23,24 @@ std::vector<StreamPosition> list_positions(const std::map<std::string_view, std:
   return positions;
 }
 
+std::vector<StreamEnd> list_stream_ends(const EpochEntry& entry,
+                                        const std::vector<StreamPosition>& positions,
+                                        const ReplicatedState& state) {
+  std::vector<StreamEnd> ends;
+  ends.reserve(positions.size());
+  for (const auto& [name, position] : positions) {
+    const StreamState& stream = state.get_stream(name);
+    ends.push_back({stream.find_prefix_sum(position), stream.find_hash(position)});
+  }
+  for (const LoggedBatch& batch : entry.batches) {
+    if (batch.restored_state.empty()) continue;
+    const auto found =
+        std::ranges::lower_bound(positions, batch.stream, {}, &StreamPosition::stream);
+    ends[found - positions.begin()].is_restored = true;
+  }
+  return ends;
+}
+
 std::size_t estimate_memory_bytes(std::span<const format::StoredStreamPosition> positions,
                                   std::span<const format::StoredMetadataUpdate> metadata) {
   std::size_t byte_count = sizeof(EpochRecord);
@@ -100,6 +118,7 @@ Status EpochHistory::apply_entry(std::string_view payload, MonotonicTime now) {
   records_.push_back({state_.position, state_.timestamp, state_.catalog, has_records,
                       list_positions(positions), std::move(entry->metadata),
                       records_.back().end_offset + payload.size(), now});
+  records_.back().stream_ends = list_stream_ends(*entry, records_.back().positions, state_);
   const std::uint64_t end_offset = records_.back().end_offset;
   if (previous_timestamp / trim_interval_ms_ != state_.timestamp / trim_interval_ms_ ||
       (end_offset - payload.size()) / trim_interval_bytes_ != end_offset / trim_interval_bytes_) {

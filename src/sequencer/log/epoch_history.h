@@ -12,6 +12,13 @@
 
 namespace epochgraph {
 
+// A stream's state after an epoch that advances it.
+struct StreamEnd {
+  std::optional<std::uint64_t> sum;
+  std::optional<EventHash> hash;  // Of the last event.
+  bool is_restored = false;
+};
+
 struct EpochRecord {
   EpochPosition position;
   TimestampMs timestamp = 0;
@@ -22,6 +29,7 @@ struct EpochRecord {
   // Local to this member: the cumulative size of entries, and when it learned of the commit.
   std::uint64_t end_offset = 0;
   MonotonicTime commit_time;
+  std::vector<StreamEnd> stream_ends;  // For each of `positions`, while the log has the entry.
 };
 
 struct TrimPoint {

@@ -7,11 +7,16 @@
 #include "base/defect.h"
 #include "format/convert_fields.h"
 #include "format/sequencer_files.h"
+#include "sequencer/admission/replay_check.h"
 
 namespace epochgraph {
 namespace {
 
 constexpr std::size_t kPartBytes = std::size_t{1} << 20;
+
+bool has_fourth_version(const ReplicatedState& state) {
+  return state.catalog && state.catalog->cluster_version >= kFourthClusterVersion;
+}
 
 void apply_catalog(const Catalog& catalog, bool is_first_entry, ReplicatedState& state) {
   GRAPH_CHECK(catalog.version == state.position.epoch, "epoch {} has the catalog of epoch {}",
@@ -26,6 +31,7 @@ void apply_catalog(const Catalog& catalog, bool is_first_entry, ReplicatedState&
                 "epoch {} changes the partitioning", catalog.version);
   }
   state.catalog = std::make_shared<const Catalog>(catalog);
+  state.drop_number = find_last_reverted_drop(catalog.schema);
 }
 
 void apply_metadata_update(const MetadataUpdate& update, ReplicatedState& state) {
@@ -41,19 +47,48 @@ void apply_metadata_update(const MetadataUpdate& update, ReplicatedState& state)
 }
 
 std::uint64_t estimate_stream_bytes(std::string_view name, const StreamState& stream) {
-  constexpr std::uint64_t kHeaderBytes = 32;
-  return stream.get_position() == 0
-             ? 0
-             : kHeaderBytes + name.size() + sizeof(EventHash) * stream.count_hashes();
+  return stream.get_position() == 0 ? 0 : name.size() + stream.estimate_encoded_bytes();
 }
 
-void apply_batch(const LoggedBatch& batch, StreamState& stream) {
+// Keeps the totals of `state` current.
+void change_stream(std::string_view name, ReplicatedState& state,
+                   absl::FunctionRef<void(StreamState&)> change) {
+  StreamState& stream = state.streams.edit_value(name);
+  state.stream_bytes -= std::min(state.stream_bytes, estimate_stream_bytes(name, stream));
+  state.window_usage.remove_stream(stream);
+  change(stream);
+  state.window_usage.add_stream(stream);
+  state.stream_bytes += estimate_stream_bytes(name, stream);
+}
+
+// No window exceeds `limit`, except that of `changed_stream`. Returns the new limit.
+std::size_t evict_hashes(std::size_t limit, std::string_view changed_stream,
+                         ReplicatedState& state) {
+  const std::size_t new_limit = state.compute_window_limit();
+  const auto limit_window = [&](StreamState& stream) { stream.limit_window(new_limit); };
+  const auto is_at_limit = [&](const StreamState& stream) {
+    return stream.get_window_size() >= new_limit;
+  };
+  if (new_limit < limit) {
+    std::vector<std::string> names;
+    state.streams.visit_entries([&](const std::string& name, const StreamState& stream) {
+      if (is_at_limit(stream)) names.push_back(name);
+    });
+    for (const std::string& name : names) change_stream(name, state, limit_window);
+  } else if (is_at_limit(state.get_stream(changed_stream))) {
+    change_stream(changed_stream, state, limit_window);
+  }
+  return new_limit;
+}
+
+void apply_batch(const LoggedBatch& batch, const ReplicatedState& state, StreamState& stream) {
   const bool may_repeat = is_defect_injected(Defect::kApplyRepeatedBatch);
   GRAPH_CHECK(batch.last_position > stream.get_position() || may_repeat,
               "a batch moves stream '{}' from position {} to {}", batch.stream,
               stream.get_position(), batch.last_position);
   if (batch.kind == StreamKind::kSequence && !may_repeat) {
-    stream.append_records(batch.records);
+    stream.append_records(batch.records, state.drop_number);
+    if (!has_fourth_version(state)) stream.discard_unstored_sum();
   } else if (batch.restored_state.empty()) {
     stream.jump_to(batch.last_position);
   } else {
@@ -75,6 +110,7 @@ std::uint64_t decode_header(ByteReader& reader, ReplicatedState& state) {
            header.closed_epoch,
            header.horizon,
            std::make_shared<const Catalog>(format::convert_fields<Catalog>(header.catalog))};
+  state.drop_number = find_last_reverted_drop(state.catalog->schema);
   return reader.read_varint();
 }
 
@@ -84,8 +120,7 @@ void decode_stream(ByteReader& reader, ReplicatedState& state) {
   StreamState stream;
   stream.decode(reader);
   if (!reader.is_ok()) return;
-  state.stream_bytes += estimate_stream_bytes(name, stream);
-  state.streams.edit_value(name) = std::move(stream);
+  change_stream(name, state, [&](StreamState& target) { target = std::move(stream); });
 }
 
 void decode_metadata(ByteReader& reader, ReplicatedState& state) {
@@ -116,15 +151,26 @@ void ReplicatedState::apply_entry(const EpochEntry& entry, std::string_view payl
   timestamp = entry.timestamp;
   closed_epoch = std::max(closed_epoch, entry.closed_epoch);
   horizon = std::max(horizon, entry.horizon);
+  std::size_t window_limit = compute_window_limit();
   if (entry.catalog) apply_catalog(*entry.catalog, is_first_entry, *this);
   for (const MetadataUpdate& update : entry.metadata) apply_metadata_update(update, *this);
+  window_limit = evict_hashes(window_limit, "", *this);
   for (const LoggedBatch& batch : entry.batches) {
     if (batch.is_backfill()) continue;
-    StreamState& stream = streams.edit_value(batch.stream);
-    stream_bytes -= std::min(stream_bytes, estimate_stream_bytes(batch.stream, stream));
-    apply_batch(batch, stream);
-    stream_bytes += estimate_stream_bytes(batch.stream, stream);
+    change_stream(batch.stream, *this,
+                  [&](StreamState& stream) { apply_batch(batch, *this, stream); });
+    window_limit = evict_hashes(window_limit, batch.stream, *this);
   }
+}
+
+std::uint64_t ReplicatedState::get_window_budget() const {
+  const raft::SharedBytes* value = metadata.find_value(kWindowBudgetKey);
+  return parse_window_budget(value ? std::optional(value->get_view()) : std::nullopt);
+}
+
+std::size_t ReplicatedState::compute_window_limit() const {
+  return has_fourth_version(*this) ? window_usage.compute_size_limit(get_window_budget())
+                                   : StreamState::kMaxWindowSize;
 }
 
 const StreamState& ReplicatedState::get_stream(std::string_view name) const {

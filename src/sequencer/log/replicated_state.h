@@ -10,6 +10,7 @@
 
 #include "raft/messages.h"
 #include "sequencer/admission/stream_state.h"
+#include "sequencer/admission/window_budget.h"
 #include "sequencer/log/copy_on_write_map.h"
 #include "sequencer/log/epoch_entry.h"
 
@@ -28,11 +29,16 @@ struct ReplicatedState {
   CopyOnWriteMap<raft::SharedBytes> metadata;
   std::uint64_t metadata_bytes = 0;
   std::uint64_t stream_bytes = 0;  // An upper estimate of the encoding of `streams`.
+  WindowUsage window_usage;
+  std::uint32_t drop_number = 0;  // The result of find_last_reverted_drop for the schema.
 
   // `entry` is the decoded `payload`.
   void apply_entry(const EpochEntry& entry, std::string_view payload);
   // An unknown stream is at position 0.
   const StreamState& get_stream(std::string_view name) const;
+  std::uint64_t get_window_budget() const;
+  // No window of a stream is larger.
+  std::size_t compute_window_limit() const;
   // Without the catalog.
   std::uint64_t estimate_snapshot_bytes() const { return metadata_bytes + stream_bytes; }
 

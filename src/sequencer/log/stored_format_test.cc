@@ -104,7 +104,7 @@ TEST(StoredFormatTest, Version1LogReplaysToTheVersion1SnapshotWithItsChainHash) 
   const auto loaded = decode_from_string<ReplicatedState>(parse_hex(kVersion1Snapshot));
   EXPECT_EQ(loaded->position, replayed.position);
   EXPECT_EQ(*loaded->catalog, make_catalog(1));
-  EXPECT_EQ(loaded->get_stream("s").find_conflict(1, "\x01x\x02yy"), 2U);
+  EXPECT_EQ(loaded->get_stream("s").find_hash(1), compute_event_hash("x"));
   EXPECT_EQ(encode_to_string(*loaded), encode_to_string(replayed));
 }
 

@@ -10,6 +10,7 @@
 #include "base/json_writer.h"
 #include "format/stored_stream_state.h"
 #include "tools/backup/backup_directory.h"
+#include "tools/recovery/recovery_notes.h"
 
 namespace epochgraph {
 namespace {
@@ -87,16 +88,7 @@ std::string BackupManifest::format_positions() const {
     JsonWriter(text).write_string(stream);
     text += fmt::format(": {}\n", position);
   }
-  if (!extension.stream_epoch) return text;
-  return text +
-         fmt::format(
-             "The graph is of epoch {}, but the streams and sources are of epoch {}, except "
-             "as set by --position or found in the replicas' WALs. The graph may already have "
-             "later events of a Kafka source or of a stream that was idle throughout those WALs, "
-             "which are applied again if they are sent again. A Kafka source that is "
-             "created again needs a start before the failure: the restored cluster "
-             "refuses \"latest\". See docs/backup.md.\n",
-             epoch, *extension.stream_epoch);
+  return text + format_recovery_notes(*this);
 }
 
 std::string BackupManifest::format_sources() const {

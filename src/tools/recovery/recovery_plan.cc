@@ -11,11 +11,11 @@
 namespace epochgraph {
 namespace {
 
-// Empty for an epoch without events, and before cluster version 3.
-format::StoredPositionSlice decode_position_slice(const storage::LoggedEpoch& record) {
+std::optional<format::StoredPositionSlice> decode_position_slice(
+    const storage::LoggedEpoch& record) {
   const std::string_view bytes = record.find_slice(kPositionSliceId);
   if (bytes.empty()) return {};
-  return get_or_throw(decode_from_string<format::VersionedPositionSlice>(bytes)).value;
+  return get_or_throw(decode_from_string<format::StoredPositionSlice>(bytes));
 }
 
 }  // namespace
@@ -36,6 +36,8 @@ RecoveryPlan::RecoveryPlan(const std::vector<StoppedNode>& nodes) {
   check_replica_counts(get_catalog().topology);
   find_incomplete_wal_epoch();
   select_sequencer_state(nodes);
+  read_logged_positions();
+  check_restore_is_complete();
 
   for (PartitionId partition; partition.value < partitions_.last_epochs.size(); ++partition) {
     const Epoch last_epoch = partitions_.last_epochs[partition.value];
@@ -120,6 +122,7 @@ void RecoveryPlan::check_replica_counts(const Topology& topology) {
       });
       if (!is_present) missing_names.push_back(topology.find_server(id)->name);
     }
+    for (const std::string_view name : missing_names) missing_nodes_.emplace(name);
     if (2 * missing_names.size() <= replicas.size()) continue;
     add_loss_cause(
         fmt::format("a majority of the replicas of partition {} is missing or damaged: {}",
@@ -135,9 +138,9 @@ void RecoveryPlan::find_incomplete_wal_epoch() {
       // The replicas of a later placement may have closed further epochs.
       if (epoch.catalog) check_replica_counts(epoch.catalog->topology);
       if (first_incomplete_epoch_ && epoch.position.epoch >= first_incomplete_epoch_->epoch) return;
-      const format::StoredPositionSlice position_slice = decode_position_slice(record);
+      const auto position_slice = decode_position_slice(record);
       for (PartitionId partition; partition.value < partitions_.last_epochs.size(); ++partition) {
-        if (position_slice.is_changed(partition) &&
+        if (position_slice && position_slice->is_changed(partition) &&
             partitions_.last_epochs[partition.value] < epoch.position.epoch) {
           return record_incomplete_epoch({epoch.position.epoch, partition});
         }
@@ -181,29 +184,48 @@ void RecoveryPlan::select_sequencer_state(const std::vector<StoppedNode>& nodes)
       epoch_ = std::max(epoch_, sequencer_state_->position.epoch);
     }
   }
-  if (sequencer_state_ && sequencer_state_->metadata.find_value(kRestoreRecordKey) &&
-      sequencer_state_->get_stream(kRestoreCompletionStream).get_position() == 0) {
-    add_loss_cause(
+}
+
+void RecoveryPlan::check_restore_is_complete() {
+  const auto& logged = logged_positions_->get_positions();
+  if (logged.contains(std::string(kRestoreCompletionStream)) ||
+      (sequencer_state_ &&
+       sequencer_state_->get_stream(kRestoreCompletionStream).get_position() > 0)) {
+    return;
+  }
+  if (sequencer_state_ && sequencer_state_->metadata.find_value(kRestoreRecordKey)) {
+    return add_loss_cause(
         fmt::format("a restore was incomplete at epoch {}, the last in a sequencer's log",
                     sequencer_state_->position.epoch));
+  }
+  // No other stream advances until the completion, which a WAL of cluster version 3 omits.
+  if (!logged.empty() && std::ranges::all_of(logged, [](const auto& entry) {
+        return is_restore_stream(entry.first);
+      })) {
+    add_loss_cause(
+        fmt::format("a restore was incomplete at epoch {}, and no WAL has its completion",
+                    logged.begin()->second.epoch));
   }
 }
 
 // An epoch with a position slice precedes the first incomplete one only if every partition has its
 // changes, so no position is ahead of the graph.
-std::map<std::string, LastEvent> RecoveryPlan::read_last_events() const {
-  std::map<std::string, LastEvent> last_events;
+void RecoveryPlan::read_logged_positions() {
+  LoggedPositions& logged = logged_positions_.emplace(
+      sequencer_state_ ? sequencer_state_->position.epoch : Epoch(), epoch_);
+  const auto add_catalog = [&](const Catalog& catalog) {
+    logged.add_cluster_version(catalog.version, catalog.cluster_version);
+  };
+  add_catalog(get_catalog());
+  if (sequencer_state_) add_catalog(*sequencer_state_->catalog);
   for (const StorageNode& node : storage_nodes_) {
     node.files.visit_records([&](const storage::LoggedEpoch& record) {
-      if (record.epoch.position.epoch > epoch_) return;
-      const format::StoredPositionSlice slice = decode_position_slice(record);
-      for (const auto& [stream, seq, hash] : slice.last_events) {
-        LastEvent& last_event = last_events[std::string(stream)];
-        if (seq > last_event.seq) last_event = {seq, hash};
-      }
+      const DeliveredEpoch& epoch = record.epoch;
+      if (epoch.catalog) add_catalog(*epoch.catalog);
+      const auto slice = decode_position_slice(record);
+      logged.add_epoch(epoch.previous.epoch, epoch.position.epoch, slice ? &*slice : nullptr);
     });
   }
-  return last_events;
 }
 
 void RecoveryPlan::add_loss_cause(std::string cause) {

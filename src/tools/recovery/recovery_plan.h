@@ -5,11 +5,13 @@
 #include <deque>
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
 #include "sequencer/log/replicated_state.h"
 #include "tools/recovery/known_history.h"
+#include "tools/recovery/logged_positions.h"
 #include "tools/recovery/stored_replicas.h"
 
 namespace epochgraph {
@@ -17,11 +19,6 @@ namespace epochgraph {
 struct StoppedNode {
   std::string data_directory;
   ServerId id;
-};
-
-struct LastEvent {
-  std::uint64_t seq = 0;
-  EventHash hash = 0;
 };
 
 class RecoveryPlan {
@@ -38,8 +35,10 @@ class RecoveryPlan {
   const Catalog& get_catalog() const { return *partitions_.catalog; }
   // Not after get_epoch(). Absent if no sequencer has a usable state.
   const std::optional<ReplicatedState>& get_sequencer_state() const { return sequencer_state_; }
-  // For each stream with sequence numbers, the last event up to get_epoch() that a WAL names.
-  std::map<std::string, LastEvent> read_last_events() const;
+  // What the WALs add to get_sequencer_state(), up to get_epoch().
+  const LoggedPositions& get_logged_positions() const { return *logged_positions_; }
+  // The names of the nodes with a replica that is absent from the directories, or damaged.
+  const std::set<std::string>& get_missing_nodes() const { return missing_nodes_; }
   const HistoryChain& get_history_chain() const { return history_chain_; }
   // Each names a cause for which the graph may lack acknowledged events.
   const std::vector<std::string>& get_loss_causes() const { return loss_causes_; }
@@ -58,11 +57,13 @@ class RecoveryPlan {
 
   void read_positions();
   void select_replicas();
-  // Records each partition of which a majority in `topology` is absent from storage_nodes_.
+  // Records the replicas in `topology` that are absent from storage_nodes_.
   void check_replica_counts(const Topology& topology);
   void find_incomplete_wal_epoch();
   void record_incomplete_epoch(const IncompleteEpoch& incomplete);
   void select_sequencer_state(const std::vector<StoppedNode>& nodes);
+  void read_logged_positions();
+  void check_restore_is_complete();
   void add_loss_cause(std::string cause);
 
   std::deque<StorageNode> storage_nodes_;
@@ -76,6 +77,8 @@ class RecoveryPlan {
   Epoch closed_epoch_;
   std::optional<IncompleteEpoch> first_incomplete_epoch_;
   std::optional<ReplicatedState> sequencer_state_;
+  std::optional<LoggedPositions> logged_positions_;
+  std::set<std::string> missing_nodes_;
   std::vector<std::string> loss_causes_;
 };
 

@@ -65,7 +65,14 @@ StoredReplicas::StoredReplicas(std::string storage_directory)
   visit_records([&](const LoggedEpoch& record) {
     for (const PartitionId partition : record.partitions) {
       EpochPosition& position = replicas_[partition].last_position;
-      if (position == record.epoch.previous) position = record.epoch.position;
+      if (position == record.epoch.previous && record.commits_load()) {
+        // The loaded rows are in no WAL.
+        fmt::print(stderr,
+                   "{} lacks the checkpoint of partition {} for the bulk load of epoch {}\n",
+                   directory_, partition, record.epoch.position.epoch);
+      } else if (position == record.epoch.previous) {
+        position = record.epoch.position;
+      }
       max_epochs[partition] = std::max(max_epochs[partition], record.epoch.position.epoch);
     }
   });

@@ -21,7 +21,8 @@ class StoredReplicas {
     std::string checkpoint_path;  // Empty if the WAL has the replica from epoch 0 on.
     EpochPosition first_position;
     EpochPosition last_position;
-    // False if the node may have synced later epochs: its WAL is corrupt, empty or has a gap.
+    // False if the node may have synced later epochs: its WAL is corrupt, empty or has a gap, or
+    // the checkpoint precedes the commit of a bulk load.
     bool has_intact_wal = false;
   };
 
