@@ -20,3 +20,5 @@ fewer than four plain lines beside a doubled quote (LOSS-47).
 **Tests.** `ImportFilesTest.StrayQuotesDoNotAbsorbRows` and `StrayQuotesDoNotAbsorbOneRowOrRowsBelowAQuotedHeader`.
 
 **Cost.** A valid file with such a cell needs `--quoting csv`.
+
+**Closed** by [a rule](csv-rules.md) that replaces these checks and their tests: every quoted line break needs `--quoting`.

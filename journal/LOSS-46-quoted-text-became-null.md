@@ -20,3 +20,5 @@ both kinds of row is now refused if a `--null` text is in the second (`QuotedNul
 
 **Third pass.** Each file was judged by itself, although one `--null NA` is often meant for another file of the same export. A quoted null text is now refused if any file of the
 command has a quoted header and unquoted values (`QuotedNullTextBesideAFileWithUnquotedValuesIsRefused`).
+
+**Closed** by [a rule](csv-rules.md) that replaces these checks and their tests: every quoted null marker needs `--quoted-null`.

@@ -9,3 +9,5 @@
 **Mitigation.** No error suggests that number. The advice and the docs require the earlier row count, and state the harm.
 
 **Test.** Expected failure: `test_extended_file_of_0_1_0_keeps_the_next_file` in `tests/known_bugs/test_import_limits.py`.
+
+**Closed** by removing row numbers, with the tests named here: [an edge's id comes from its row](edge-ids-from-rows.md).

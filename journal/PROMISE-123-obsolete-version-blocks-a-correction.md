@@ -9,3 +9,5 @@
 **Open.** No fix was tried. Trusting any one version that matches was the cause of WRONG-77. Both fixes stay, since they prevent overwritten and duplicate edges, and the refusal loses nothing.
 
 **Test.** `tests/known_bugs/test_import_refusals.py` is the expected failure of the second case.
+
+**Closed** by removing row numbers, with the tests named here: [an edge's id comes from its row](edge-ids-from-rows.md).

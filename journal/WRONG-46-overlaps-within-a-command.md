@@ -19,3 +19,5 @@ the smaller one and of every range of time (PROMISE-69). Different edges can hav
 `tests/cluster/test_import_shared_rows.py`; the expected failure `test_short_overlap_in_another_order_is_refused`.
 
 **Cost.** That pass, if a type has several numbered files, and up to four queries per file. Different edges with many equal rows need `--first-row-number`.
+
+**Closed** by removing row numbers, with the tests named here: [an edge's id comes from its row](edge-ids-from-rows.md).

@@ -11,3 +11,5 @@
 **Cost.** A replacement reads its files once more. A correction of an outer row that equals another row, or of both last rows of an extended file, is refused.
 
 **Tests.** `test_shifted_rows_are_no_replacement` and `test_row_indexes_span_blocks_and_files` in `tests/cluster/test_import_changed_files.py`. Expected failure: `test_shift_between_unchanged_outer_rows_adds_no_edges` in `tests/known_bugs/test_import_limits.py`.
+
+**Closed** by removing row numbers, with the tests named here: [an edge's id comes from its row](edge-ids-from-rows.md).

@@ -11,3 +11,5 @@
 **Cost.** A script that repeats both versions must omit the number of the shorter one.
 
 **Tests.** `test_advice_for_a_shortened_file_leaves_no_edge`, `test_return_to_a_shorter_version_is_refused` and `test_advice_for_an_unknown_row_count_states_its_condition` in `tests/cluster/test_import_changed_files.py`.
+
+**Closed** by removing row numbers, with the tests named here: [an edge's id comes from its row](edge-ids-from-rows.md).

@@ -9,3 +9,5 @@
 **Open.** Release 0.2.0 recorded no sample of a file, so only the remaining edges' endpoints are evidence, and new files share those. A corrected file needs its `--first-row-number`.
 
 **Test.** Expected failure: `test_corrected_file_of_0_2_0_is_recognized_without_its_oldest_edges` in `tests/known_bugs/test_import_limits.py`.
+
+**Closed** by removing row numbers, with the tests named here: [an edge's id comes from its row](edge-ids-from-rows.md).

@@ -30,3 +30,5 @@ refusal without evidence would stop every daily file that is smaller than an ear
 
 **Cost.** Up to two more streams per numbered file, and two more passes and up to 20 queries per file if its type has earlier ones.
 New edges that nearly all equal earlier ones need `--first-row-number`.
+
+**Closed** by removing row numbers, with the tests named here: [an edge's id comes from its row](edge-ids-from-rows.md).

@@ -98,7 +98,10 @@ void CsvEventMapping::plan_event_fields() {
     }
     fields_.push_back({std::exchange(prefix, is_endpoint ? "}" : ""), column_index, target.type,
                        is_key, max_text_bytes});
-    if (column_index) fields_.back().format = select_value_format(*column_index);
+    if (!column_index) continue;
+    fields_.back().is_order_property =
+        std::ranges::count(header_.get_order_columns(), *column_index) > 0;
+    fields_.back().format = select_value_format(*column_index);
   }
   event_suffix_ = prefix + (has_properties ? "}}\n" : "}\n");
 }
@@ -367,6 +370,10 @@ Result<Scalar> CsvEventMapping::parse_field(const EventField& field, CsvCell cel
   Result<Scalar> value = parse_csv_value(cell, field.type, field.format);
   RETURN_IF_ERROR(value);
   if (field.is_key && value->is_null()) return make_error(kInvalid, "an id must not be empty");
+  if (field.is_order_property && value->is_null()) {
+    return make_error(kInvalid,
+                      "the cell must not be empty, because another column is latest_by this one");
+  }
   if (value->type != ScalarType::kString) return value;
   if (value->text.size() > field.max_text_bytes) {
     return make_error(kInvalid, "the text has {} bytes; the limit is {}", value->text.size(),

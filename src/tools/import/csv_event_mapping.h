@@ -56,6 +56,7 @@ class CsvEventMapping {
     bool is_key = false;
     std::size_t max_text_bytes = 0;
     CsvValueFormat format;
+    bool is_order_property = false;
   };
 
   void plan_event_fields();

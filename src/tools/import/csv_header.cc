@@ -98,6 +98,7 @@ CsvHeader::CsvHeader(ImportSource source, const Schema& schema, const CsvOptions
   check_key_columns(line_);
   resolve_id_columns();
   check_columns(line_);
+  resolve_order_columns();
   check_neo4j_columns(line_, schema);
   for (std::size_t index = 0; index < columns_.size(); ++index) {
     if (find_id_label(columns_[index])) node_id_columns_.push_back(index);
@@ -313,12 +314,33 @@ void CsvHeader::check_positional_header(std::string_view file_start) const {
   std::vector<CsvCell> cells;
   for (const char delimiter : kDetectedDelimiters) {
     CsvParser parser(text, {delimiter, options_.has_backslash_escapes, options_.has_quoting});
-    if (delimiter == dialect_.delimiter || !parser.parse_record(cells) || cells.size() == 1)
-      continue;
+    const Status status = parser.parse_record(cells);
+    if (!status && columns_.size() == 1) throw_at(line_, cells.size(), status.get_error().message);
+    if (delimiter == dialect_.delimiter || !status || cells.size() == 1) continue;
     throw_at(line_, std::nullopt,
              fmt::format("the delimiter may be {:?} or {:?}; pass --delimiter", dialect_.delimiter,
                          delimiter));
   }
+  if (columns_.size() == 1 && has_rule_for_later_position()) {
+    throw_at(line_, std::nullopt,
+             "the row has one cell, but --column names more; remove it if it is a title, or pass "
+             "--delimiter");
+  }
+}
+
+// Whether a rule would apply to this file if it had more than one column.
+bool CsvHeader::has_rule_for_later_position() const {
+  return std::ranges::any_of(options_.column_rules, [&](const ColumnRule& rule) {
+    const std::size_t scope_size = rule.selector.rfind(':');
+    const std::string column = rule.selector.substr(scope_size + 1);
+    const auto is_target = [&](const PropertyDefinition& target) {
+      return are_names_similar(target.name, rule.target);
+    };
+    return column.starts_with('#') && column != "#1" &&
+           (scope_size == std::string::npos ||
+            source_.is_in_scope(rule.selector.substr(0, scope_size))) &&
+           (rule.target.empty() || std::ranges::any_of(targets_, is_target));
+  });
 }
 
 // Such a row is data under no option.
@@ -406,7 +428,9 @@ void CsvHeader::check_columns(std::uint64_t line) const {
     }
     if (!column.name.empty() || column.is_skipped || column.header.empty()) continue;
     std::vector<std::string> names;
-    for (const PropertyDefinition& target : targets_) names.push_back(target.name);
+    for (const PropertyDefinition& target : targets_) {
+      if (!target.is_hidden()) names.push_back(target.name);
+    }
     if (!column.selecting_rules.empty()) {
       const std::string& target = options_.column_rules[column.selecting_rules.front()].target;
       throw_at(line, index,
@@ -429,6 +453,21 @@ void CsvHeader::check_columns(std::uint64_t line) const {
                fmt::format("the header lacks the column {}, which the ttl of {} requires",
                            quote_text(name), source_.name));
     }
+  }
+}
+
+void CsvHeader::resolve_order_columns() {
+  for (const PropertyDefinition& target : targets_) {
+    if (target.merge_rule != MergeRule::kLatestBy || !find_column(target.name)) continue;
+    const std::string& name = targets_[key_count_ + target.order_property.value].name;
+    const std::optional<std::size_t> column_index = find_column(name);
+    if (!column_index) {
+      throw_at(
+          line_, std::nullopt,
+          fmt::format("the header lacks the column {}, which the latest_by rule of {} requires",
+                      quote_text(name), quote_text(target.name)));
+    }
+    order_columns_.push_back(*column_index);
   }
 }
 
@@ -465,6 +504,7 @@ void CsvHeader::check_key_columns(std::uint64_t line) const {
 }
 
 std::optional<std::size_t> CsvHeader::find_column(std::string_view target_name) const {
+  if (target_name.empty()) return std::nullopt;  // A hidden property.
   auto column = std::ranges::find(columns_, target_name, &CsvColumn::name);
   if (column == columns_.end()) {
     column = std::ranges::find(columns_, target_name, &CsvColumn::second_name);

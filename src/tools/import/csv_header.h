@@ -80,6 +80,8 @@ class CsvHeader {
   std::size_t get_key_count() const { return key_count_; }
   const std::vector<CsvColumn>& get_columns() const { return columns_; }
   std::optional<std::size_t> find_column(std::string_view target_name) const;
+  // The columns that the latest_by rules of other columns name. They must have a value.
+  const std::vector<std::size_t>& get_order_columns() const { return order_columns_; }
   // The columns that an option names by header, target or #N; or else those with a similar header.
   std::vector<std::size_t> select_columns(std::string_view option_name,
                                           const std::string& name) const;
@@ -121,10 +123,12 @@ class CsvHeader {
   void resolve_header_declaration();
   void find_header(std::string_view file_start);
   bool has_words_as_int_ids() const;
+  bool has_rule_for_later_position() const;
   void check_positional_header(std::string_view file_start) const;
   std::size_t count_key_columns(const std::vector<CsvColumn>& columns) const;
   void check_key_columns(std::uint64_t line) const;
   void resolve_id_columns();
+  void resolve_order_columns();
   void check_columns(std::uint64_t line) const;
   void check_neo4j_columns(std::uint64_t line, const Schema& schema) const;
   void read_titles(std::string_view text);
@@ -147,6 +151,7 @@ class CsvHeader {
   std::size_t skipped_record_count_ = 0;
   std::vector<CsvColumn> columns_;
   std::vector<std::size_t> node_id_columns_;  // "id" of a node file, or "from" and "to".
+  std::vector<std::size_t> order_columns_;
   bool has_derived_ids_ = false;
   std::vector<std::size_t> id_columns_;
 };

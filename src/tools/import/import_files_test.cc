@@ -27,7 +27,9 @@ class ImportFilesTest : public testing::Test {
 
   const Schema schema_ = *parse_schema_json(R"({
       "nodes": {"Card": {"id": "string", "props": {"full_name": "string", "limit": "int"}},
-                "Device": {"id": "string"}},
+                "Device": {"id": "string"},
+                "User": {"id": "int", "props": {"version": "int", "email": "string"},
+                         "merge": {"email": {"latest_by": "version"}}}},
       "edges": {"LINK": {"endpoints": [["Card", "Card"]]},
                 "SENT": {"endpoints": [["Card", "Card"]], "id": "int", "props": {"at": "timestamp"},
                          "ttl": {"property": "at", "duration": "P1D"}}}})");
@@ -233,6 +235,8 @@ TEST_F(ImportFilesTest, PositionalColumnsNeedAHeaderDeclaration) {
   for (const std::string& text :
        {rows, "\ufeff\n,\n" + rows, std::string("ID\tIndonesia\nb\tlimit")})
     EXPECT_EQ(convert_nodes(text), expected) << text;
+  EXPECT_THAT(convert_nodes("a~x\n"), HasSubstr("--delimiter"));
+  EXPECT_THAT(convert_nodes("a,\"5\\\" x\"\n"), HasSubstr("--backslash-escapes"));
   EXPECT_THAT(convert_nodes("a;x,y\n"), HasSubstr("--delimiter"));
   EXPECT_THAT(convert_nodes("a,x,y\n"), HasSubstr("line 1, column 3: the column has a value"));
   EXPECT_THAT(convert_nodes("--,--\n"), HasSubstr("separator line"));
@@ -438,6 +442,17 @@ TEST_F(ImportFilesTest, EdgeFileNeedsItsIdAndTtlColumns) {
   EXPECT_THAT(convert_files({source}), HasSubstr("--id-from"));
   directory_.write_file("e.csv", "from,to,id\n");
   EXPECT_THAT(convert_files({source}), HasSubstr("ttl of SENT"));
+}
+
+TEST_F(ImportFilesTest, LatestByColumnNeedsAValueOfItsOrderProperty) {
+  const auto convert_users = [&](std::string_view text) {
+    return convert_files({{directory_.write_file("u.csv", text), "User"}});
+  };
+  EXPECT_THAT(convert_users("id,email,version,\n1,a,2,\n"), HasSubstr(R"("email":"a")"));
+  EXPECT_THAT(convert_users("id,version\n1,\n"), HasSubstr(R"("props":{"version":null})"));
+  EXPECT_THAT(convert_users("id,email\n1,a\n"), HasSubstr(R"(lacks the column "version")"));
+  EXPECT_THAT(convert_users("id,email,version\n1,a,2\n2,b,\n"),
+              testing::AllOf(HasSubstr("line 3"), HasSubstr("latest_by")));
 }
 
 TEST_F(ImportFilesTest, GroupOfBlocksEndsAtItsLastBlockWithRows) {
