@@ -19,13 +19,16 @@ The cursor skips indexes that never had a value, and suspends among empty shards
 its unbuilt indexes and its oldest retired entry. The leader and the replicated store search a
 sorted list. The longest upsert of the script then took 0.2 s.
 
-Still open: one request of 300,000 node deletes on 60 partitions delays other streams by seconds. A
+One request of 300,000 node deletes on 60 partitions still delayed other streams by seconds. A
 request is applied in one epoch, and each replica stores each tombstone. Dividing it would break the
 atomicity of requests, and a lower `max_broadcast_bytes` would refuse requests that work today. One
 set of tombstones for all replicas of a server would not suffice. An experiment in which only a node's
 owner stored its tombstone, which is wrong but bounds the gain, lowered the longest upsert from 8.6 and 8.8 s
 to 4.1 and 5.8 s on a loaded machine. The rest is that each delete is sent, logged and decoded once per replica.
 Doing that once per server needs a new slice on the wire and in the WAL, which was not built.
+
+That part is closed by a limit, `max_broadcast_deletes`. It counts deletes times partitions, as the work does, so a small cluster still accepts
+large requests. Replayed events do not count, or a request that an earlier release accepted could never be repeated.
 
 ## Tests
 

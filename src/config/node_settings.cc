@@ -45,6 +45,7 @@ constexpr auto kOperatorSettingNames =
                                      "max_quarantine_bytes",
                                      "election_timeout_ms",
                                      "retention_ms",
+                                     "max_broadcast_deletes",
                                      "max_unclosed_bytes",
                                      "max_log_bytes",
                                      "max_stream_count",

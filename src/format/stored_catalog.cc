@@ -20,6 +20,7 @@ void visit_version4_fields(auto& schema, const auto& visit_fields) {
     visit_fields(type.is_dropped, type.fixed_time_property);
     if (type.is_dropped) visit_fields(type.former_name);
   }
+  visit_fields(schema.destructive_change_count);
 }
 
 }  // namespace
@@ -38,6 +39,18 @@ void StoredEdgeType::decode(ByteReader& reader) {
   decode_values(reader, name, id_type, endpoints, properties, ttl);
 }
 
+void StoredSchema::encode(ByteWriter& writer) const { encode_values(writer, labels, edge_types); }
+
+void StoredSchema::decode(ByteReader& reader) { decode_values(reader, labels, edge_types); }
+
+void StoredSchema::encode_version4_fields(ByteWriter& writer) const {
+  visit_version4_fields(*this, [&](const auto&... fields) { encode_values(writer, fields...); });
+}
+
+void StoredSchema::decode_version4_fields(ByteReader& reader) {
+  visit_version4_fields(*this, [&](auto&... fields) { decode_values(reader, fields...); });
+}
+
 void StoredNodeKey::encode(ByteWriter& writer) const {
   boost::pfr::for_each_field(*this, [&](const auto& field) { writer.write_fixed(field); });
 }
@@ -54,7 +67,7 @@ void StoredCatalog::encode(ByteWriter& writer) const {
   encode_values(writer, cluster_version, promoted_property);
   if (version < 4) return;
   encode_values(writer, load, has_suppressions, merging_node);
-  visit_version4_fields(schema, [&](const auto&... fields) { encode_values(writer, fields...); });
+  schema.encode_version4_fields(writer);
 }
 
 void StoredCatalog::decode(ByteReader& reader) {
@@ -66,7 +79,7 @@ void StoredCatalog::decode(ByteReader& reader) {
   if (cluster_version > kNewestClusterVersion) reader.mark_unsupported(cluster_version);
   if (version < 4) return;
   decode_values(reader, load, has_suppressions, merging_node);
-  visit_version4_fields(schema, [&](auto&... fields) { decode_values(reader, fields...); });
+  schema.decode_version4_fields(reader);
 }
 
 }  // namespace epochgraph::format

@@ -94,6 +94,13 @@ struct StoredEdgeType {
 struct StoredSchema {
   std::vector<StoredLabel> labels;
   std::vector<StoredEdgeType> edge_types;
+  std::uint32_t destructive_change_count = 0;  // Since version 4.
+
+  void encode(ByteWriter& writer) const;
+  void decode(ByteReader& reader);
+  // Of the fields that its own encoding omits.
+  void encode_version4_fields(ByteWriter& writer) const;
+  void decode_version4_fields(ByteReader& reader);
 };
 
 struct StoredReplicatedProperty {

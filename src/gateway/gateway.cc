@@ -35,8 +35,9 @@ struct Gateway::Components {
   StreamStateReader stream_state_reader{context, view};
   ViewWaiters waiters{context.loop, view};
   LeaderSubmitter submitter{context, view};
-  Ingester ingester{context.loop, settings, view, waiters, submitter, metrics, context.memory};
   LoadCoordinator loads{context, settings, view, waiters, submitter};
+  Ingester ingester{context.loop, settings,   view,    waiters,
+                    submitter,    dispatcher, metrics, context.memory};
   StorageConnector connector{context, view};
   StatusCollector collector{context, view, [this](ServerId server) {
                               dispatcher.record_activity(server, context.loop.get_time());
@@ -127,9 +128,24 @@ void Gateway::collect_metrics(MetricSamples& samples) const {
                      parts.submitter.get_resend_count());
 }
 
-void Gateway::put_schema(Schema schema, Duration timeout,
+void Gateway::put_schema(ExtendSchema command, Duration timeout,
                          absl::AnyInvocable<void(Result<Epoch>)> callback) {
-  submit_command(ExtendSchema{std::move(schema)}, timeout, std::move(callback));
+  if (!command.needs_fourth_version())
+    return submit_command(std::move(command), timeout, std::move(callback));
+  const MonotonicTime end_time = get_loop().get_time() + timeout;
+  fetch_catalog(
+      timeout, [this, end_time, command = std::move(command),
+                callback = std::move(callback)](const Result<CatalogPtr>& catalog) mutable {
+        if (!catalog) return callback(catalog.get_error());
+        // The leader may be unable to decode the command, and accepts only additions.
+        if ((*catalog)->cluster_version < kFourthClusterVersion) {
+          const Result<Catalog> changed = apply_schema(**catalog, command.schema, command.consent);
+          if (!changed) return callback(changed.get_error());
+          command = {changed->schema};
+        }
+        submit_command(std::move(command), std::max(end_time - get_loop().get_time(), Duration()),
+                       std::move(callback));
+      });
 }
 
 void Gateway::submit_command(Command command, Duration timeout,

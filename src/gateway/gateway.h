@@ -47,7 +47,7 @@ class Gateway {
   void collect_metrics(MetricSamples& samples) const;
 
   // Reports the closed epoch from which the schema holds.
-  void put_schema(Schema schema, Duration timeout,
+  void put_schema(ExtendSchema command, Duration timeout,
                   absl::AnyInvocable<void(Result<Epoch>)> callback);
   // Reports the closed epoch from which the command holds. It must be idempotent.
   void submit_command(Command command, Duration timeout,

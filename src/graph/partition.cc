@@ -88,7 +88,7 @@ bool Partition::has_maintenance_work(const MaintenanceLimits& limits) const {
   const Store& store = components_->store;
   return store.has_expired_versions() || components_->builder.has_work(limits) ||
          components_->sweeper.has_work(limits) || components_->compactor.has_work() ||
-         components_->schema_purger.has_work() || store.has_expired_index_entries();
+         components_->schema_purger.has_work(limits) || store.has_expired_index_entries();
 }
 
 void Partition::run_maintenance_step(WorkBudget budget, const MaintenanceLimits& limits) {
@@ -99,7 +99,7 @@ void Partition::run_maintenance_step(WorkBudget budget, const MaintenanceLimits&
   store.erase_expired_index_entries(budget);
   if (budget > 0 && builder.has_work(limits)) builder.run_step(budget, limits);
   if (budget > 0 && compactor.has_work()) compactor.run_step(budget);
-  if (budget > 0 && schema_purger.has_work()) schema_purger.run_step(budget);
+  if (budget > 0 && schema_purger.has_work(limits)) schema_purger.run_step(budget, limits);
   if (budget > 0 && sweeper.has_work(limits)) sweeper.run_step(budget, limits);
 }
 

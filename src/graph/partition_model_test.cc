@@ -27,6 +27,7 @@ struct LoggedEpoch {
   std::map<PartitionId, std::uint64_t> digests;
   std::map<PartitionId, std::uint64_t> graph_hashes;
   std::map<PartitionId, std::string> shared_slices;  // In SliceLayout::kShared.
+  std::map<PartitionId, std::uint64_t> suppressed_counts;
 };
 
 // A scan or checkpoint in progress, which pins its epoch.
@@ -40,6 +41,7 @@ struct Replica {
   std::size_t horizon_index = 0;
   std::size_t applied_index = 0;
   bool is_applying = false;
+  std::uint64_t suppressed_count = 0;  // Before the epoch that is being applied.
   std::list<Task> tasks;
   std::vector<std::string> checkpoint;  // The last complete one.
   std::size_t checkpoint_index = 0;
@@ -119,6 +121,12 @@ class ModelCheck {
       while (!replica.tasks.empty()) run_task_step(replica);
       if (failure_.empty()) check_garbage_collected(replica);
     }
+    std::uint64_t suppressed_count = 0;
+    for (const LoggedEpoch& logged : log_) {
+      for (const auto& [partition, count] : logged.suppressed_counts) suppressed_count += count;
+    }
+    check_equal(suppressed_count, log_.back().graph->suppressed_count, "suppressed_event_count",
+                log_.size() - 1);
     return failure_;
   }
 
@@ -200,6 +208,8 @@ class ModelCheck {
   void run_apply_step(Replica& replica) {
     LoggedEpoch& next = log_[replica.applied_index + 1];
     Partition& partition = *replica.partition;
+    if (!replica.is_applying)
+      replica.suppressed_count = partition.get_statistics().suppressed_event_count;
     if (!replica.is_applying && workload_.choose_one_in(3)) {
       partition.begin_epoch(next.epoch, next.timestamp, next.catalog,
                             next.slices[partition.get_id().value]);
@@ -210,6 +220,8 @@ class ModelCheck {
     }
     replica.is_applying = !partition.apply_step(choose_budget());
     if (replica.is_applying) return;
+    next.suppressed_counts[partition.get_id()] =
+        partition.get_statistics().suppressed_event_count - replica.suppressed_count;
     const std::uint64_t digest = partition.get_latest_snapshot().get_digest();
     check_equal(digest, next.digests.try_emplace(partition.get_id(), digest).first->second,
                 "digest", ++replica.applied_index);

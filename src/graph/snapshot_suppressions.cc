@@ -25,4 +25,8 @@ std::vector<Suppression> Snapshot::read_suppressions(LabelId label, std::size_t 
   return suppressions;
 }
 
+bool Snapshot::is_suppressed(const NodeKey& key, TimestampMs timestamp) const {
+  return store_->replicated.get_store()->is_suppressed(key, state_->epoch, timestamp);
+}
+
 }  // namespace epochgraph

@@ -55,7 +55,7 @@ inline Catalog change_schema_randomly(std::mt19937_64& random, const Catalog& ca
   }
   const Result<Schema> parsed = parse_schema_json(format_declared_schema_json(requested));
   if (!parsed) return catalog;
-  const Result<Catalog> changed = apply_schema(catalog, *parsed, true);
+  const Result<Catalog> changed = apply_schema(catalog, *parsed, SchemaConsent::kDataLoss);
   return changed ? *changed : catalog;
 }
 

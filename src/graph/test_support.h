@@ -172,7 +172,8 @@ struct ReferenceGraph {
       return deadlines.contains(node) && timestamp < deadlines[node];
     };
     if (record.operation == Operation::kUpsertNode) {
-      if (is_suppressed(key)) return;
+      suppressed_count += is_suppressed(key) ? 1 : 0;
+      if (is_suppressed(key) || (record.is_conditional && !nodes.contains(key))) return;
       nodes[key].id = record.node.id;
       nodes[key].merge_properties(record, catalog.schema);
     } else if (record.operation == Operation::kDeleteNode) {
@@ -190,9 +191,12 @@ struct ReferenceGraph {
         edges.erase(identity);
         return;
       }
-      if (is_suppressed(key) || is_suppressed(to)) return;
-      nodes[key].id = record.node.id;
-      nodes[to].id = record.target.id;
+      const bool is_edge_suppressed = is_suppressed(key) || is_suppressed(to);
+      suppressed_count += is_edge_suppressed ? 1 : 0;
+      if (record.is_conditional && !edges.contains(identity)) return;
+      if (!is_suppressed(key)) nodes[key].id = record.node.id;
+      if (!is_suppressed(to)) nodes[to].id = record.target.id;
+      if (is_edge_suppressed) return;
       if (catalog.schema.get_edge_type(record.edge_type).is_dropped) return;
       Element& edge = edges[identity];
       edge.id = record.edge_id;
@@ -206,6 +210,7 @@ struct ReferenceGraph {
   std::map<NodeKey, Element> nodes;
   std::map<EdgeIdentity, Element> edges;
   std::map<NodeKey, TimestampMs> deadlines;  // Of suppress_for.
+  std::uint64_t suppressed_count = 0;
 };
 
 }  // namespace epochgraph::graph_test

@@ -29,8 +29,9 @@ class RandomWorkload {
     return values[choose_index(values.size())];
   }
 
-  // Adds merge rules, suppress_for, TTL changes and drops. Some records then have dropped
-  // properties or edge types, or lack a version, like those that are in flight during a change.
+  // Adds merge rules, suppress_for, if_exists, TTL changes and drops. Some records then have
+  // dropped properties or edge types, or lack a version, like those that are in flight during a
+  // change.
   void enable_schema_changes() { has_schema_changes_ = catalog_.has_suppressions = true; }
 
   const Catalog& get_catalog() const { return catalog_; }
@@ -90,7 +91,9 @@ class RandomWorkload {
       record.operation = Operation::kDeleteNode;
       if (has_schema_changes_ && choose_one_in(2))
         record.properties.push_back(
-            {kSuppressionProperty, Scalar::make_int(choose_from<std::int64_t>({1, 8, 40}))});
+            {kSuppressionProperty,
+             Scalar::make_int(choose_one_in(100) ? kEndlessSuppressionMs
+                                                 : choose_from<std::int64_t>({1, 8, 40}))});
     } else if (choose_one_in(5)) {
       record.operation = Operation::kUpsertNode;
       add_properties(schema.get_label(record.node.label).properties, std::nullopt, record);
@@ -107,6 +110,8 @@ class RandomWorkload {
       edges_.push_back(record);
       finish_edge(choose_one_in(20), record);
     }
+    if (has_schema_changes_ && is_upsert(record.operation) && choose_one_in(4))
+      make_conditional(record);
     return record;
   }
 
@@ -224,6 +229,18 @@ class RandomWorkload {
       record.properties.push_back(
           {property, choose_one_in(6) ? Scalar{} : choose_value(definitions[property.value].type)});
     }
+  }
+
+  // The leader demotes an index before a conditional upsert updates it.
+  void make_conditional(Record& record) {
+    record.is_conditional = true;
+    const auto removed =
+        std::ranges::remove_if(record.properties, [&](const PropertyUpdate& update) {
+          return record.is_edge_operation()
+                     ? choose_one_in(3)
+                     : catalog_.is_copied(record.node.label, update.property);
+        });
+    record.properties.erase(removed.begin(), removed.end());
   }
 
   void finish_edge(bool is_delete, Record& record) {

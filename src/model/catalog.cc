@@ -121,13 +121,13 @@ EdgePlacement get_edge_placement(const Catalog& catalog, const NodeKey& from, co
 }
 
 Result<Catalog> apply_schema(const Catalog& current, const Schema& requested,
-                             bool allows_data_loss) {
-  Result<Schema> schema = change_schema(current.schema, requested, allows_data_loss);
+                             SchemaConsent consent) {
+  Result<Schema> schema = change_schema(current.schema, requested, consent);
   RETURN_IF_ERROR(schema);
   Catalog catalog = current;
   catalog.schema = *std::move(schema);
   if (catalog.cluster_version < kFourthClusterVersion &&
-      decode_from_string<Catalog>(encode_to_string(catalog))->schema != catalog.schema) {
+      !is_plain_extension(current.schema, catalog.schema)) {
     return make_error(ErrorCode::kUnavailable,
                       "the change needs cluster_version {}, which the cluster reaches once "
                       "all its nodes run this release",

@@ -14,6 +14,7 @@
 #include "format/stored_load.h"
 #include "model/node_key.h"
 #include "model/schema.h"
+#include "model/schema_change.h"
 #include "model/split_nodes.h"
 
 namespace epochgraph {
@@ -117,7 +118,7 @@ EdgePlacement get_edge_placement(const Catalog& catalog, const NodeKey& from, co
 // Returns `current` with `requested` applied by change_schema, and with `version` unchanged. An
 // index on a property that `current` does not declare is replicated, since it has no values yet.
 Result<Catalog> apply_schema(const Catalog& current, const Schema& requested,
-                             bool allows_data_loss = false);
+                             SchemaConsent consent = SchemaConsent::kAddition);
 
 std::size_t count_indexes(const Schema& schema);
 

@@ -22,10 +22,21 @@ constexpr std::size_t kMinSizeLimit =
     std::min(kMaxIdBytes, get_max_string_bytes(kMaxPropertyCount));
 constexpr std::size_t kMaxAlternativeHashCount = std::size_t{1} << 21;
 
-enum EventField : std::uint8_t { kSeq, kOp, kType, kFrom, kTo, kId, kProps, kLabel, kSuppressFor };
-using EventFields = JsonFields<9>;
-constexpr EventFields::Names kEventFieldNames = {"seq", "op",    "type",  "from",        "to",
-                                                 "id",  "props", "label", "suppress_for"};
+enum EventField : std::uint8_t {
+  kSeq,
+  kOp,
+  kType,
+  kFrom,
+  kTo,
+  kId,
+  kProps,
+  kLabel,
+  kSuppressFor,
+  kIfExists
+};
+using EventFields = JsonFields<10>;
+constexpr EventFields::Names kEventFieldNames = {
+    "seq", "op", "type", "from", "to", "id", "props", "label", "suppress_for", "if_exists"};
 
 // Parses documents with buffers that the thread keeps, unless a document is large.
 class DocumentParser {
@@ -203,8 +214,13 @@ void check_value_sizes(const Record& record, const Schema& schema) {
 
 void parse_suppression(const EventFields& fields, Record& record) {
   if (record.operation != Operation::kDeleteNode) refuse_fields(fields, 1U << kSuppressFor);
-  const Result<std::int64_t> duration_ms = parse_duration_ms(fields.get_string(kSuppressFor));
-  if (!duration_ms) throw_error(kInvalid, "\"suppress_for\": {}", duration_ms.get_error().message);
+  const std::string_view text = fields.get_string(kSuppressFor);
+  const Result<std::int64_t> duration_ms =
+      text == "forever" ? Result<std::int64_t>(kEndlessSuppressionMs) : parse_duration_ms(text);
+  if (!duration_ms) {
+    throw_error(kInvalid, R"("suppress_for": {}; "forever" is accepted too)",
+                duration_ms.get_error().message);
+  }
   if (*duration_ms > 0)
     record.properties.push_back({kSuppressionProperty, Scalar::make_int(*duration_ms)});
 }
@@ -221,10 +237,15 @@ void append_event(const EventFields& fields, const Schema& schema, EventBatch& b
     record.node = parse_node(fields.get_string(kLabel), fields.get_field(kId), schema);
     parse_properties(fields, schema.get_label(record.node.label), resolver, record);
   }
+  if (fields.has_field(kIfExists)) {
+    if (!is_upsert(record.operation)) refuse_fields(fields, 1U << kIfExists);
+    record.is_conditional = fields.get_typed_field<bool>(kIfExists, "true or false");
+  }
   // Change-data-capture tools send the old values with a delete. They have no effect.
   if (record.operation == Operation::kDeleteEdge || record.operation == Operation::kDeleteNode) {
     record.properties.clear();
   } else if (record.operation != Operation::kNoop && resolver == nullptr) {
+    check_new_ids(record, schema);
     check_required_properties(record, schema);
   }
   if (fields.has_field(kSuppressFor)) parse_suppression(fields, record);

@@ -52,7 +52,10 @@ template <typename Id>
 template <bool kReadsEdgeValues>
 bool decode_fields(std::string_view bytes, Record& record) {
   ByteReader reader(bytes);
-  record.operation = static_cast<Operation>(reader.read_byte());
+  reader.read_byte();
+  record.operation = peek_operation(bytes);
+  record.is_conditional = is_conditional_record(bytes);
+  if (record.is_conditional && !is_upsert(record.operation)) return false;
   if (record.operation > Operation::kSuppressNode) return false;
   record.node = {};
   record.target = {};
@@ -80,7 +83,8 @@ void append_record(const Record& record, std::string& records) {
   const std::size_t start = records.size();
   ByteWriter writer(records);
   writer.write_byte(0);
-  writer.write_byte(static_cast<std::uint8_t>(record.operation));
+  writer.write_byte(static_cast<std::uint8_t>(record.operation) |
+                    (record.is_conditional ? kConditionalFlag : 0));
   if (record.operation != Operation::kNoop) write_tagged(writer, record.node.label, record.node.id);
   if (record.is_edge_operation()) {
     write_tagged(writer, record.target.label, record.target.id);
@@ -102,6 +106,7 @@ void append_record(const Record& record, std::string& records) {
 std::vector<Record> split_record(const Record& record, const Schema& schema,
                                  std::size_t max_bytes) {
   Record common{record.operation, record.node, record.target, record.edge_type, record.edge_id};
+  common.is_conditional = record.is_conditional;
   std::vector<PropertyId> repeated_ids;
   if (record.is_edge_operation()) {
     if (const auto& ttl = schema.get_edge_type(record.edge_type).ttl)
@@ -134,15 +139,30 @@ std::vector<Record> split_record(const Record& record, const Schema& schema,
   return parts;
 }
 
+std::string_view skip_records(std::string_view records, std::uint64_t record_count) {
+  ByteReader reader(records);
+  for (; record_count > 0 && !reader.is_at_end(); --record_count) reader.read_string();
+  return reader.get_remaining();
+}
+
 std::size_t count_node_record_bytes(std::string_view records) {
   std::size_t byte_count = 0;
   for (ByteReader reader(records); !reader.is_at_end();) {
     const std::string_view record = reader.read_string();
-    const auto operation = static_cast<Operation>(ByteReader(record).read_byte());
-    const bool is_node = operation == Operation::kUpsertNode || operation == Operation::kDeleteNode;
+    const Operation operation = peek_operation(record);
+    const bool is_node = operation == Operation::kUpsertNode ||
+                         operation == Operation::kDeleteNode ||
+                         operation == Operation::kSuppressNode;
     byte_count += is_node ? record.size() : 0;
   }
   return byte_count;
+}
+
+std::uint64_t count_node_deletes(std::string_view records) {
+  std::uint64_t count = 0;
+  for (ByteReader reader(records); !reader.is_at_end();)
+    count += peek_operation(reader.read_string()) == Operation::kDeleteNode ? 1 : 0;
+  return count;
 }
 
 bool decode_record(std::string_view bytes, Record& record) {

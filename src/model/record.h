@@ -30,6 +30,22 @@ enum class Operation : std::uint8_t {
   kSuppressNode,  // No event: a deadline in a backup. See suppression.h.
 };
 
+// Set in the operation's byte of an upsert with if_exists.
+inline constexpr std::uint8_t kConditionalFlag = 0x40;
+
+// Both read only the first byte of `bytes`, a record without its length prefix.
+inline Operation peek_operation(std::string_view bytes) {
+  if (bytes.empty()) return Operation::kNoop;
+  return static_cast<Operation>(static_cast<std::uint8_t>(bytes.front()) & ~kConditionalFlag);
+}
+inline bool is_conditional_record(std::string_view bytes) {
+  return !bytes.empty() && (static_cast<std::uint8_t>(bytes.front()) & kConditionalFlag) != 0;
+}
+
+inline bool is_upsert(Operation operation) {
+  return operation == Operation::kUpsertNode || operation == Operation::kUpsertEdge;
+}
+
 struct NodeReference {
   LabelId label;
   Scalar id;
@@ -56,6 +72,7 @@ struct Record {
   EdgeTypeId edge_type;
   Scalar edge_id;                                     // Null if the edge type declares no id.
   absl::InlinedVector<PropertyUpdate, 8> properties;  // Sorted by property, without duplicates.
+  bool is_conditional = false;  // The upsert changes a live element, and otherwise does nothing.
 
   bool is_edge_operation() const {
     return operation == Operation::kUpsertEdge || operation == Operation::kDeleteEdge;
@@ -79,8 +96,13 @@ void append_record(const Record& record, std::string& records);
 // `record`.
 std::vector<Record> split_record(const Record& record, const Schema& schema, std::size_t max_bytes);
 
+// The record sequence `records` without its first `record_count` records.
+std::string_view skip_records(std::string_view records, std::uint64_t record_count);
+
 // The size of the node operations in the record sequence `records`.
 std::size_t count_node_record_bytes(std::string_view records);
+
+std::uint64_t count_node_deletes(std::string_view records);
 
 // Decodes one record without its length prefix. Returns false if `bytes` is malformed.
 [[nodiscard]] bool decode_record(std::string_view bytes, Record& record);

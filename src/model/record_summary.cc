@@ -10,8 +10,8 @@ RecordSummary summarize_records(std::string_view records) {
   ByteReader reader(records);
   while (!reader.is_at_end()) {
     ++summary.record_count;
-    const auto operation = static_cast<Operation>(ByteReader(reader.read_string()).read_byte());
-    if (operation == Operation::kUpsertNode || operation == Operation::kUpsertEdge) {
+    const Operation operation = peek_operation(reader.read_string());
+    if (is_upsert(operation) || operation == Operation::kSuppressNode) {
       summary.last_upsert_number = summary.record_count;
     }
   }

@@ -30,6 +30,15 @@ bool has_valid_properties(const Record& record,
   return true;
 }
 
+bool has_declared_ids(const Record& record, const Schema& schema) {
+  if (record.is_edge_operation() ? record.edge_type.value >= schema.edge_types.size()
+                                 : record.node.label.value >= schema.labels.size()) {
+    return false;
+  }
+  return record.properties.empty() ||
+         record.properties.back().property.value < get_property_definitions(record, schema).size();
+}
+
 bool is_valid_suppression(const Record& record) {
   const Scalar& id = record.node.id;
   return record.properties.size() == 1 && is_suppression(record) &&
@@ -40,7 +49,7 @@ bool is_valid_suppression(const Record& record) {
 }  // namespace
 
 bool is_valid_upsert(const Record& record, const Schema& schema) {
-  if (!is_valid_node(record.node, schema)) return false;
+  if (record.is_conditional || !is_valid_node(record.node, schema)) return false;
   if (record.operation == Operation::kSuppressNode) return is_valid_suppression(record);
   if (record.operation == Operation::kUpsertNode) {
     return has_valid_properties(record, schema.get_label(record.node.label).properties);
@@ -57,9 +66,24 @@ bool is_valid_upsert(const Record& record, const Schema& schema) {
           std::ranges::count(record.properties, type.ttl->property, &PropertyUpdate::property) > 0);
 }
 
+void check_new_ids(const Record& record, const Schema& schema) {
+  if (!is_upsert(record.operation) || record.is_conditional) return;
+  const auto check_id = [](const Scalar& id, std::string_view owner) {
+    if (id.type != ScalarType::kString || !id.text.empty()) return;
+    throw_error(ErrorCode::kInvalidEvent,
+                "\"id\" of {} is the empty string, which would merge all elements whose id is "
+                "missing; give an id or omit the upsert",
+                quote_text(owner));
+  };
+  check_id(record.node.id, schema.get_label(record.node.label).name);
+  if (!record.is_edge_operation()) return;
+  check_id(record.target.id, schema.get_label(record.target.label).name);
+  check_id(record.edge_id, schema.get_edge_type(record.edge_type).name);
+}
+
 void check_required_properties(const Record& record, const Schema& schema) {
   const std::vector<PropertyDefinition>& definitions = get_property_definitions(record, schema);
-  if (record.is_edge_operation()) {
+  if (record.is_edge_operation() && !record.is_conditional) {
     const EdgeTypeDefinition& type = schema.get_edge_type(record.edge_type);
     if (type.ttl && find_update(record.properties, type.ttl->property) == nullptr) {
       throw_error(ErrorCode::kInvalidEvent, "upsert_edge of {} must carry its ttl property {}",
@@ -80,21 +104,34 @@ void check_required_properties(const Record& record, const Schema& schema) {
 
 bool are_records_still_valid(std::string_view records, const Schema& schema) {
   Record record;
-  const auto is_dropped = [&](const PropertyUpdate& update) {
-    return get_property_definitions(record, schema)[update.property.value].is_dropped;
-  };
   for (ByteReader reader(records); !reader.is_at_end();) {
-    if (!decode_record(reader.read_string(), record)) return false;
+    // A schema change neither makes a record malformed nor removes an id.
+    if (!decode_record(reader.read_string(), record) || !has_declared_ids(record, schema)) continue;
     if (record.is_edge_operation() && schema.get_edge_type(record.edge_type).is_dropped)
       return false;
-    if (record.operation != Operation::kUpsertNode && record.operation != Operation::kUpsertEdge)
-      continue;
+    if (!is_upsert(record.operation)) continue;
+    const auto is_dropped = [&](const PropertyUpdate& update) {
+      return get_property_definitions(record, schema)[update.property.value].is_dropped;
+    };
     if (std::ranges::any_of(record.properties, is_dropped) ||
         !catch_error([&] { check_required_properties(record, schema); })) {
       return false;
     }
   }
   return true;
+}
+
+Status check_records_fit_version(std::string_view records, ClusterVersion version) {
+  if (version >= kFourthClusterVersion) return {};
+  const char* feature = has_suppression(records) ? "the suppression of a deleted node" : nullptr;
+  for (ByteReader reader(records); feature == nullptr && !reader.is_at_end();) {
+    if (is_conditional_record(reader.read_string())) feature = "if_exists";
+  }
+  if (feature == nullptr) return {};
+  return make_error(ErrorCode::kUnavailable,
+                    "{} needs cluster_version {}, which the cluster reaches once all its nodes run "
+                    "this release",
+                    feature, kFourthClusterVersion);
 }
 
 }  // namespace epochgraph

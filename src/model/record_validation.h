@@ -1,6 +1,7 @@
 // Validates records that arrive in binary form, and so do not come from the event parser.
 #pragma once
 
+#include "format/cluster_version.h"
 #include "model/record.h"
 #include "model/schema.h"
 
@@ -17,5 +18,13 @@ void check_required_properties(const Record& record, const Schema& schema);
 // `records` were valid events under a predecessor of `schema`. False if one names a dropped
 // definition or lacks a required property.
 bool are_records_still_valid(std::string_view records, const Schema& schema);
+
+// Throws kInvalidEvent if `record` could create an element whose id is the empty string. Such
+// elements of earlier releases can still be deleted, updated with if_exists, and restored.
+void check_new_ids(const Record& record, const Schema& schema);
+
+// Fails with kUnavailable if the nodes of a cluster at `version` may be unable to apply the record
+// sequence `records`.
+Status check_records_fit_version(std::string_view records, ClusterVersion version);
 
 }  // namespace epochgraph

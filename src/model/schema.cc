@@ -1,4 +1,7 @@
 #include "model/schema.h"
+#include "format/convert_fields.h"
+#include "format/stored_catalog.h"
+#include "model/schema_change.h"
 
 namespace epochgraph {
 namespace {
@@ -75,6 +78,22 @@ void check_property_count(const std::vector<PropertyDefinition>& properties,
               "{} would have {} properties, with the dropped ones and one for each latest_by; the "
               "limit is {}",
               owner, properties.size(), kMaxPropertyCount);
+}
+
+void Schema::encode(ByteWriter& writer) const {
+  const auto stored = format::convert_fields<format::StoredSchema>(*this);
+  const format::FormatVersion version = has_rules_or_drops(*this) ? 4 : 1;
+  format::write_format_version(writer, version);
+  stored.encode(writer);
+  if (version >= 4) stored.encode_version4_fields(writer);
+}
+
+void Schema::decode(ByteReader& reader) {
+  const format::FormatVersion version = format::read_format_version(reader, 4);
+  format::StoredSchema stored;
+  stored.decode(reader);
+  if (version >= 4) stored.decode_version4_fields(reader);
+  *this = format::convert_fields<Schema>(stored);
 }
 
 }  // namespace epochgraph

@@ -8,6 +8,7 @@
 #include <string_view>
 #include <vector>
 
+#include "base/bytes.h"
 #include "base/result.h"
 #include "base/strong_integer.h"
 #include "model/scalar.h"
@@ -102,12 +103,19 @@ struct EdgeTypeDefinition {
 struct Schema {
   std::vector<LabelDefinition> labels;
   std::vector<EdgeTypeDefinition> edge_types;
+  // The changes that dropped a definition or changed a TTL. After one, the same events can give
+  // another graph.
+  std::uint32_t destructive_change_count = 0;
 
   std::optional<LabelId> find_label(std::string_view name) const;
   std::optional<EdgeTypeId> find_edge_type(std::string_view name) const;
   const LabelDefinition& get_label(LabelId id) const { return labels[id.value]; }
   const EdgeTypeDefinition& get_edge_type(EdgeTypeId id) const { return edge_types[id.value]; }
   bool operator==(const Schema&) const = default;
+
+  // For messages. Only a schema that needs cluster version 4 has its fields, and a version prefix.
+  void encode(ByteWriter& writer) const;
+  void decode(ByteReader& reader);
 };
 
 std::optional<PropertyId> find_property(const std::vector<PropertyDefinition>& properties,

@@ -5,15 +5,31 @@
 #include <algorithm>
 
 #include "base/text.h"
+#include "model/property_merger.h"
+#include "model/schema_json.h"
 
 namespace epochgraph {
 namespace {
 
 constexpr ErrorCode kInvalid = ErrorCode::kInvalidSchema;
-constexpr std::size_t kMaxListedLossCount = 200;
+constexpr std::size_t kMaxListedChangeCount = 200;
 
 [[noreturn]] void refuse_change(std::string_view change, std::string_view subject) {
   throw_error(kInvalid, "a schema change cannot {} {}", change, subject);
+}
+
+// Throws unless `subjects` is empty.
+void refuse_changes(std::string_view parameter, std::string_view change,
+                    std::vector<std::string> subjects) {
+  if (subjects.empty()) return;
+  if (const std::size_t count = subjects.size(); count > kMaxListedChangeCount) {
+    subjects.resize(kMaxListedChangeCount);
+    subjects.push_back(fmt::format("and {} more", count - kMaxListedChangeCount));
+  }
+  std::string flag(parameter);
+  std::ranges::replace(flag, '_', '-');
+  throw_error(kInvalid, "the change requires {}=true (--{}), because it would {}: {}", parameter,
+              flag, change, fmt::join(subjects, "; "));
 }
 
 // The rule as the user declares it, independent of ids.
@@ -42,16 +58,20 @@ class SchemaEditor {
   SchemaEditor(const Schema& current, const Schema& requested)
       : requested_(requested), drop_number_(find_last_drop_number(current) + 1), schema_(current) {}
 
-  Schema apply_changes(bool allows_data_loss) && {
+  Schema apply_changes(SchemaConsent consent) && {
+    if (schema_ == Schema()) schema_.destructive_change_count = requested_.destructive_change_count;
     change_labels();
     change_edge_types();
-    if (losses_.empty() || allows_data_loss) return std::move(schema_);
-    if (const std::size_t loss_count = losses_.size(); loss_count > kMaxListedLossCount) {
-      losses_.resize(kMaxListedLossCount);
-      losses_.push_back(fmt::format("and {} more", loss_count - kMaxListedLossCount));
+    if (consent < SchemaConsent::kDataLoss) refuse_changes("allow_data_loss", "delete", losses_);
+    if (consent < SchemaConsent::kRemoval) refuse_changes("allow_removal", "remove", removals_);
+    if (!losses_.empty() || has_ttl_change_) ++schema_.destructive_change_count;
+    // A backup stores this form, and a restore must be able to parse it.
+    if (has_rules_or_drops(schema_) && format_schema_json(schema_).size() > kMaxSchemaBytes) {
+      throw_error(kInvalid,
+                  "with its dropped and hidden definitions, the schema would exceed {} bytes",
+                  kMaxSchemaBytes);
     }
-    throw_error(kInvalid, "the change requires allow_data_loss=true, because it would delete: {}",
-                fmt::join(losses_, "; "));
+    return std::move(schema_);
   }
 
  private:
@@ -135,7 +155,10 @@ class SchemaEditor {
         losses_.push_back(fmt::format("the edges of {} whose {} is older than the new ttl {}",
                                       owner, quote_text(name), ttl->duration_text));
       }
+    } else if (type.ttl) {
+      removals_.push_back("the ttl of " + owner);
     }
+    has_ttl_change_ = has_ttl_change_ || type.ttl != ttl;
     type.ttl = std::move(ttl);
   }
 
@@ -180,6 +203,7 @@ class SchemaEditor {
       }
       const PropertyDefinition& after = requested[requested_id->value];
       if (before.type != after.type) refuse_change("change the type of", subject);
+      if (before.is_indexed && !after.is_indexed) removals_.push_back("the index on " + subject);
       if (before.has_declared_rule() &&
           describe_rule(before, properties) != describe_rule(after, requested)) {
         refuse_change("change or remove the merge rule of", subject);
@@ -192,14 +216,34 @@ class SchemaEditor {
   const std::uint32_t drop_number_;
   Schema schema_;
   std::vector<std::string> losses_;
+  std::vector<std::string> removals_;
+  bool has_ttl_change_ = false;
 };
 
 }  // namespace
 
 Result<Schema> change_schema(const Schema& current, const Schema& requested,
-                             bool allows_data_loss) {
-  return catch_error(
-      [&] { return SchemaEditor(current, requested).apply_changes(allows_data_loss); });
+                             SchemaConsent consent) {
+  return catch_error([&] { return SchemaEditor(current, requested).apply_changes(consent); });
+}
+
+bool has_rules_or_drops(const Schema& schema) {
+  return schema.destructive_change_count > 0 ||
+         std::ranges::any_of(schema.labels, needs_merger, &LabelDefinition::properties) ||
+         std::ranges::any_of(schema.edge_types, [](const EdgeTypeDefinition& type) {
+           return type.is_dropped || type.fixed_time_property || needs_merger(type.properties);
+         });
+}
+
+bool is_plain_extension(const Schema& current, const Schema& changed) {
+  for (LabelId label; label.value < current.labels.size(); ++label) {
+    const std::vector<PropertyDefinition>& properties = current.get_label(label).properties;
+    for (std::size_t index = 0; index < properties.size(); ++index) {
+      if (properties[index].is_indexed && !changed.get_label(label).properties[index].is_indexed)
+        return false;
+    }
+  }
+  return !has_rules_or_drops(changed);
 }
 
 }  // namespace epochgraph

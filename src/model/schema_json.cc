@@ -1,6 +1,7 @@
 #include "model/schema_json.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "base/json_writer.h"
 #include "model/json_fields.h"
@@ -173,6 +174,8 @@ std::string format_schema(const Schema& schema, bool includes_layout) {
   }
   writer.end_object();
   if (includes_layout) write_dropped_types(writer, schema.edge_types);
+  if (includes_layout && schema.destructive_change_count > 0)
+    writer.write_key("destructive_change_count").write_unsigned(schema.destructive_change_count);
   writer.end_object();
   return json;
 }
@@ -187,9 +190,10 @@ Result<Schema> parse_schema_json(std::string_view json) {
     }
     simdjson::dom::parser parser;
     const element document = parse_json(parser, json, kInvalid);
-    enum Field { kNodes, kEdges, kDroppedEdges };
-    static constexpr JsonFields<3>::Names kNames = {"nodes", "edges", "dropped_edges"};
-    const JsonFields<3> fields(document, kNames, "the schema", kInvalid);
+    enum Field { kNodes, kEdges, kDroppedEdges, kChangeCount };
+    static constexpr JsonFields<4>::Names kNames = {"nodes", "edges", "dropped_edges",
+                                                    "destructive_change_count"};
+    const JsonFields<4> fields(document, kNames, "the schema", kInvalid);
 
     Schema schema;
     if (fields.has_field(kNodes)) {
@@ -206,6 +210,12 @@ Result<Schema> parse_schema_json(std::string_view json) {
     }
     if (fields.has_field(kDroppedEdges))
       insert_dropped_types(fields.get_array(kDroppedEdges), schema.edge_types);
+    if (fields.has_field(kChangeCount)) {
+      const auto count = fields.get_typed_field<std::int64_t>(kChangeCount, "an integer");
+      if (!std::in_range<std::uint32_t>(count))
+        throw_error(kInvalid, "\"destructive_change_count\" must be from 0 to 2^32 - 1");
+      schema.destructive_change_count = static_cast<std::uint32_t>(count);
+    }
     return schema;
   });
 }

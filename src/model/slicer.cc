@@ -121,13 +121,16 @@ class SlicedRecords::Router {
     if (placement.incoming_half != placement.outgoing_half) {
       add_route(placement.incoming_half, framed_bytes);
     } else if (!catalog_.split_nodes.empty()) {
-      const bool is_upsert = record.operation == Operation::kUpsertEdge;
       const auto route_to_owner = [&](const NodeReference& node, const NodeKey& key) {
-        if (key == catalog_.merging_node || (is_upsert && catalog_.has_suppressions)) {
-          const PartitionId owner = catalog_.get_owner(key);
-          if (owner != placement.outgoing_half) add_route(owner, framed_bytes);
-        } else if (is_upsert) {
-          ensure_split_node(node, key);
+        const bool is_merging = key == catalog_.merging_node;
+        const bool creates_node = is_upsert(record.operation) && !record.is_conditional;
+        if (!is_merging && !(creates_node && mark_split_node_ensured(key))) return;
+        const PartitionId owner = catalog_.get_owner(key);
+        if (!is_merging && !catalog_.has_suppressions) {
+          add_route(owner,
+                    store_derived_record({.operation = Operation::kUpsertNode, .node = node}));
+        } else if (owner != placement.outgoing_half) {
+          add_route(owner, framed_bytes);
         }
       };
       route_to_owner(record.node, from);
@@ -136,14 +139,14 @@ class SlicedRecords::Router {
     add_route(placement.outgoing_half, framed_bytes);
   }
 
-  void ensure_split_node(const NodeReference& node, const NodeKey& key) {
+  // Returns true if `key` is split, and its owner has yet to learn that it exists.
+  bool mark_split_node_ensured(const NodeKey& key) {
     const SplitNode* split = catalog_.find_split_node(key);
-    if (split == nullptr || split->cutover_epoch == Epoch()) return;
+    if (split == nullptr || split->cutover_epoch == Epoch()) return false;
     const auto index = static_cast<std::size_t>(split - catalog_.split_nodes.data());
-    if (is_ensured_[index]) return;
+    if (is_ensured_[index]) return false;
     is_ensured_[index] = true;
-    add_route(catalog_.get_owner(key),
-              store_derived_record({.operation = Operation::kUpsertNode, .node = node}));
+    return true;
   }
 
   void route_node_upsert(Record& record, const NodeKey& key, std::string_view framed_bytes) {

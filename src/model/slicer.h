@@ -37,8 +37,8 @@ void keep_copied_updates(Record& record, const Catalog& catalog);
 // - upsert_node goes to the owner.
 // - delete_node goes to every partition. noop goes nowhere.
 // - The owner of a split endpoint of an upsert_edge gets an upsert_node without properties, once
-//   per call and again after each delete_node of it. With Catalog::has_suppressions it gets each
-//   upsert_edge instead, since only a replica knows whether that creates the endpoint.
+//   per call and again after each delete_node of it. With Catalog::has_suppressions it gets that
+//   upsert_edge instead, since it would count a suppressed upsert_node as an event.
 // - kSuppressNode goes only to the copies.
 // - A record that changes replicated values is also copied, without unneeded updates, as the
 //   SliceLayout says.

@@ -10,11 +10,27 @@ bool has_suppression(std::string_view records) {
   Record record;
   for (ByteReader reader(records); !reader.is_at_end();) {
     const std::string_view bytes = reader.read_string();
-    const auto operation = static_cast<Operation>(ByteReader(bytes).read_byte());
+    const Operation operation = peek_operation(bytes);
     if (operation != Operation::kDeleteNode && operation != Operation::kSuppressNode) continue;
     if (decode_record(bytes, record) && is_suppression(record)) return true;
   }
   return false;
+}
+
+void make_node_deletes_final(std::string& records) {
+  std::string output;
+  std::size_t copied_size = 0;
+  Record record;
+  for (ByteReader reader(records); !reader.is_at_end();) {
+    const std::size_t offset = records.size() - reader.get_remaining().size();
+    const std::string_view bytes = reader.read_string();
+    if (peek_operation(bytes) != Operation::kDeleteNode || !decode_record(bytes, record)) continue;
+    output.append(records, copied_size, offset - copied_size);
+    record.properties = {{kSuppressionProperty, Scalar::make_int(kEndlessSuppressionMs)}};
+    append_record(record, output);
+    copied_size = records.size() - reader.get_remaining().size();
+  }
+  records.replace(0, copied_size, output);
 }
 
 Suppression read_suppression(const Record& record, TimestampMs timestamp) {

@@ -1,11 +1,12 @@
-// A delete_node with suppress_for makes the upserts that name its node no-ops until a deadline.
-// See journal/suppression.md.
+// A delete_node with suppress_for makes the upserts that name its node no-ops until a deadline,
+// except that an edge still creates its other endpoint. See journal/suppression.md.
 #pragma once
 
 #include <optional>
 #include <string>
 #include <string_view>
 
+#include "base/time.h"
 #include "model/node_key.h"
 #include "model/record.h"
 
@@ -14,6 +15,9 @@ namespace epochgraph {
 // No schema has this id. In a delete_node its value is the duration in milliseconds, which is
 // positive. In a kSuppressNode record and among the replicated values it is the deadline.
 inline constexpr PropertyId kSuppressionProperty{0xffff};
+
+// The duration of "suppress_for": "forever". Its deadline is kMaxTimestampMs in every epoch.
+inline constexpr std::int64_t kEndlessSuppressionMs = kMaxTimestampMs - kMinTimestampMs;
 
 // Identifies the node in every cluster, so that a backup need not keep the id of a deleted node.
 inline NodeKey make_suppression_key(const NodeReference& node) {
@@ -26,6 +30,9 @@ inline bool is_suppression(const Record& record) {
 
 // True if is_suppression holds for a record of the record sequence `records`.
 bool has_suppression(std::string_view records);
+
+// Makes every delete_node of the record sequence `records` suppress its node forever.
+void make_node_deletes_final(std::string& records);
 
 struct Suppression {
   TimestampMs deadline = 0;  // Upserts apply again in the epochs from this time on.

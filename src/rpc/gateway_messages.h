@@ -29,6 +29,8 @@
 #include "base/trailing_field.h"
 #include "io/network.h"
 #include "model/catalog.h"
+#include "model/event_hash.h"
+#include "model/suppression_lookup.h"
 #include "rpc/load_command.h"
 #include "rpc/log_messages.h"
 #include "rpc/replay_sums.h"
@@ -71,6 +73,14 @@ enum class StreamKind : std::uint8_t {
   kOffset,
 };
 
+// The schema under which a batch's events were encoded. If a later one makes a new event invalid,
+// the batch is refused with kUnavailable and kStaleSchemaErrorField.
+struct BatchValidation {
+  Epoch catalog_version;
+  std::vector<AlternativeHash> alternative_hashes;  // By increasing seq.
+};
+inline constexpr const char* kStaleSchemaErrorField = "catalog_epoch";
+
 // All new events of a batch enter one epoch. The leader holds a batch that is early, from any
 // gateway, or throttled, for up to `timeout`.
 struct SubmitBatch {
@@ -84,10 +94,25 @@ struct SubmitBatch {
   std::string_view records;              // A record sequence, with noops.
   std::vector<MetadataUpdate> metadata;  // Applied in the same epoch as the new events.
   std::optional<MetadataCondition> condition;
+  TrailingField<BatchValidation> validation;  // LeaderSubmitter omits it below cluster version 4.
 };
 
 struct ExtendSchema {
   Schema schema;
+  SchemaConsent consent = SchemaConsent::kAddition;
+
+  bool needs_fourth_version() const {
+    return consent != SchemaConsent::kAddition || has_rules_or_drops(schema);
+  }
+  // `consent` ends the message, and is omitted if it has its default.
+  void encode(ByteWriter& writer) const {
+    schema.encode(writer);
+    if (consent != SchemaConsent::kAddition) encode_value(writer, consent);
+  }
+  void decode(ByteReader& reader) {
+    schema.decode(reader);
+    if (!reader.is_at_end()) decode_value(reader, consent);
+  }
 };
 struct UpdateMetadata {
   std::vector<MetadataUpdate> updates;
@@ -150,6 +175,13 @@ enum class SubmitOutcome : std::uint8_t {
   kRefused,
 };
 
+// From cluster version 4 on.
+struct BatchDetails {
+  std::optional<ReplaySums> replay_sums;  // Of the skipped events.
+  // For a batch with new events, once Catalog::has_suppressions holds.
+  std::optional<SuppressionReport> suppression;
+};
+
 // Answers SubmitBatch and SubmitCommand.
 struct SubmitReply {
   static constexpr MessageType kType = 73;
@@ -159,8 +191,8 @@ struct SubmitReply {
   std::uint64_t position = 0;  // The stream's position at `epoch`.
   std::optional<Error> error;
   LeaderHint hint;
-  std::uint64_t skipped_count = 0;  // The batch's events that the stream had already accepted.
-  TrailingField<ReplaySums> replay_sums;  // Of those events. From cluster version 4 on.
+  std::uint64_t skipped_count = 0;      // The batch's events that the stream had already accepted.
+  TrailingField<BatchDetails> details;  // Present if one of its fields is.
 };
 
 // Probes that arrive together share one quorum round.

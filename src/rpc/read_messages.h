@@ -22,8 +22,9 @@ enum class ReadPriority : std::uint8_t {
 
 // The numeric values are part of the wire format.
 enum class ReadKind : std::uint8_t {
-  kQuery,   // The payloads are those of src/query.
-  kExport,  // The payloads are those of model/export_format.h.
+  kQuery,             // The payloads are those of src/query.
+  kExport,            // The payloads are those of model/export_format.h.
+  kSuppressionCount,  // See model/suppression_lookup.h. Since cluster version 4.
 };
 
 // Lets the receiver send the rows of its reply to the servers of their next hop. Such a request is

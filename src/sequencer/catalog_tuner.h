@@ -30,6 +30,7 @@ class CatalogTuner {
   // Returns `current` without the split nodes that the record sequence `records` deletes, if there
   // are any. It must become the catalog of the epoch of `records`.
   std::optional<Catalog> remove_deleted_splits(const Catalog& current, std::string_view records);
+  IndexSelector& get_index_selector() { return index_selector_; }
 
  private:
   std::optional<Catalog> prepare_splits(const Catalog& current, Epoch epoch);

@@ -122,14 +122,17 @@ void Leader::handle_commit() {
                   sealed_.front().epoch == state.position.epoch,
               "epoch {} was sealed as entry {}, but entry {} is epoch {}", sealed_.front().epoch,
               sealed_.front().index, history.get_last_index(), state.position.epoch);
-  for (const auto& [origin, stream, skipped_count, replay_sums] : sealed_.front().requests) {
-    send_reply({origin.gateway,
-                {.request_id = origin.request_id,
-                 .outcome = SubmitOutcome::kAccepted,
-                 .epoch = state.position.epoch,
-                 .position = state.get_stream(stream).get_position(),
-                 .skipped_count = skipped_count,
-                 .replay_sums = {replay_sums}}});
+  for (WaitingRequest& request : sealed_.front().requests) {
+    SubmitReply reply{.request_id = request.origin.request_id,
+                      .outcome = SubmitOutcome::kAccepted,
+                      .epoch = state.position.epoch,
+                      .position = state.get_stream(request.stream).get_position(),
+                      .skipped_count = request.skipped_count};
+    BatchDetails details{request.replay_sums};
+    if (state.catalog->has_suppressions && !request.stream.empty())
+      details.suppression = {state.timestamp, std::move(request.suppressed_indexes)};
+    if (details.replay_sums || details.suppression) reply.details.value = std::move(details);
+    send_reply({request.origin.gateway, std::move(reply)});
   }
   sealed_.pop_front();
 }
@@ -265,8 +268,8 @@ void Leader::admit_batches(MonotonicTime now) {
     open_.broadcast_byte_count += kBroadcastWeight * count_node_record_bytes(batch->records);
     metadata_.admit_updates(batch->metadata);
     std::ranges::move(batch->metadata, std::back_inserter(open_.metadata));
-    open_.requests.push_back(
-        {batch->origin, batch->stream, batch->skipped_count, batch->replay_sums});
+    open_.requests.push_back({batch->origin, batch->stream, batch->skipped_count,
+                              batch->replay_sums, open_.suppressions.add_batch(batch->records)});
     open_.batches.push_back(std::move(*batch));
   }
 }
@@ -306,6 +309,19 @@ void Leader::record_time_confirmation() {
   open_.metadata.push_back(std::move(update));
 }
 
+void Leader::adapt_catalog_to_records(MonotonicTime now) {
+  if (open_.suppressions.has_suppressions() && !get_open_catalog().has_suppressions) {
+    if (!open_.catalog) open_.catalog = *catalog_;
+    open_.catalog->has_suppressions = true;
+  }
+  for (const AdmittedBatch& batch : open_.batches) {
+    if (auto catalog = tuner_.get_index_selector().demote_conditional_indexes(get_open_catalog(),
+                                                                              batch.records, now)) {
+      open_.catalog = std::move(catalog);
+    }
+  }
+}
+
 bool Leader::seal_epoch(MonotonicTime now) {
   const std::optional<GroupTime> group_time = peers.compute_group_time(raft.get_log().get_voters());
   if (!group_time || sealed_.size() >= kMaxUncommittedEpochCount) return false;
@@ -314,6 +330,7 @@ bool Leader::seal_epoch(MonotonicTime now) {
   GRAPH_CHECK(is_ready() || !has_open_content(),
               "requests were admitted before entry {} was committed", first_index_);
   if (is_ready()) plan_changes(now);
+  adapt_catalog_to_records(now);
 
   const Epoch closed_epoch = progress.get_closed_epoch();
   GRAPH_CHECK(closed_epoch <= history.get_last_epoch() && history.get_last_epoch() <= last_epoch_,

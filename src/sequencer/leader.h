@@ -12,6 +12,7 @@
 #include "rpc/server_context.h"
 #include "sequencer/admission/batch_queue.h"
 #include "sequencer/admission/catch_up_pacer.h"
+#include "sequencer/admission/epoch_suppressions.h"
 #include "sequencer/admission/throttle.h"
 #include "sequencer/catalog_tuner.h"
 #include "sequencer/feed/digest_comparer.h"
@@ -71,6 +72,7 @@ class Leader : private LeaderDependencies {
     std::string stream;  // Empty for a command.
     std::uint64_t skipped_count = 0;
     std::optional<ReplaySums> replay_sums;
+    std::vector<std::uint32_t> suppressed_indexes;  // See SuppressionReport.
   };
   struct OpenEpoch {
     std::vector<AdmittedBatch> batches;
@@ -83,6 +85,7 @@ class Leader : private LeaderDependencies {
     std::uint64_t byte_count = 0;
     std::uint64_t broadcast_byte_count = 0;  // An estimate of what slicing adds.
     std::uint64_t position_byte_count = 0;
+    EpochSuppressions suppressions;
   };
   struct SealedEpoch {
     raft::LogIndex index = 0;
@@ -119,6 +122,8 @@ class Leader : private LeaderDependencies {
   bool has_rejoin_content() const;
   // Makes the open epoch set or remove kUnconfirmedTimeKey, as `clock_` requires.
   void record_time_confirmation();
+  // Makes the catalog changes that the open epoch's records require.
+  void adapt_catalog_to_records(MonotonicTime now);
   bool seal_epoch(MonotonicTime now);
   void answer_probes();
   void send_reply(AddressedReply reply);

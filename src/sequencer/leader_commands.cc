@@ -51,6 +51,12 @@ std::uint64_t count_edge_properties(const Schema& schema) {
 void Leader::execute_commands() {
   for (; !commands_.empty() && !is_epoch_full(); commands_.pop_front()) {
     const WaitingCommand& waiting = commands_.front();
+    // A drop precedes all batches of its epoch, so that none of them names a dropped definition.
+    if (const auto* change = std::get_if<ExtendSchema>(&waiting.command);
+        change != nullptr && change->consent == SchemaConsent::kDataLoss &&
+        !open_.batches.empty()) {
+      return;
+    }
     const Status status =
         std::visit([&](const auto& command) { return execute_command(command); }, waiting.command);
     if (status) {
@@ -62,7 +68,7 @@ void Leader::execute_commands() {
 }
 
 Status Leader::execute_command(const ExtendSchema& command) {
-  Result<Catalog> catalog = apply_schema(get_open_catalog(), command.schema);
+  Result<Catalog> catalog = apply_schema(get_open_catalog(), command.schema, command.consent);
   RETURN_IF_ERROR(catalog);
   RETURN_IF_ERROR(WritePreconditions(batches_, metadata_)
                       .check_schema_change(get_open_catalog().schema, catalog->schema));
@@ -77,6 +83,9 @@ Status Leader::execute_command(const ExtendSchema& command) {
     return make_error(ErrorCode::kUnavailable, "the schema cannot change during a bulk load");
   RETURN_IF_ERROR(check_catalog_memory(*catalog));
   RETURN_IF_ERROR(check_replica_schema_memory(*catalog));
+  catalog->version = get_open_epoch();
+  if (!is_plain_extension(get_open_catalog().schema, catalog->schema))
+    batches_.set_pending_catalog(*catalog);
   open_.catalog = *std::move(catalog);
   return {};
 }

@@ -17,6 +17,7 @@ struct SequencerSettings {
   std::int64_t delivery_spacing_us = 100;
   std::int64_t max_delivery_bytes = std::int64_t{16} << 20;
   std::int64_t max_broadcast_bytes = std::int64_t{1} << 30;
+  std::int64_t max_broadcast_deletes = 1'000'000;
   std::int64_t target_lag_ms = 500;
   std::int64_t catch_up_rate_percent = 150;
   std::int64_t min_backlog_bytes = std::int64_t{8} << 20;
@@ -58,6 +59,8 @@ struct SequencerSettings {
     visitor.visit("max_broadcast_bytes", max_broadcast_bytes,
                   "Limit of one request's node deletes, times the "
                   "replicas on one storage server; at most 1 GiB.");
+    visitor.visit("max_broadcast_deletes", max_broadcast_deletes,
+                  "Limit of the number of one request's node deletes, times the partitions.");
     visitor.visit("target_lag_ms", target_lag_ms,
                   "Ingestion is throttled when a partition's backlog takes this long to apply.");
     visitor.visit("catch_up_rate_percent", catch_up_rate_percent,

@@ -98,7 +98,8 @@ MaintenanceLimits MemoryGuard::charge_maintenance_step(WorkBudget budget,
 MaintenanceLimits MemoryGuard::get_maintenance_limits(std::size_t replica_count) const {
   const std::uint64_t spare_bytes = spare_bytes_;
   return {.spare_bytes = spare_bytes / std::max<std::size_t>(replica_count, 1),
-          .may_purge_early = spare_bytes > 0 || (is_epoch_waiting_ && has_room_for_purge_)};
+          .may_purge_early = spare_bytes > 0 || (is_epoch_waiting_ && has_room_for_purge_),
+          .max_purge_duration_ms = max_purge_duration_ms_};
 }
 
 }  // namespace epochgraph::storage

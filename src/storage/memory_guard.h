@@ -20,6 +20,7 @@
 #include "base/work_budget.h"
 #include "graph/partition.h"
 #include "io/memory_monitor.h"
+#include "wal/erasure_settings.h"
 
 namespace epochgraph::storage {
 
@@ -28,7 +29,8 @@ inline constexpr Duration kMemoryRetryDelay = 100ms;
 
 class MemoryGuard {
  public:
-  explicit MemoryGuard(const MemoryMonitor& monitor) : monitor_(monitor) {}
+  MemoryGuard(const MemoryMonitor& monitor, const ErasureSettings& erasure)
+      : monitor_(monitor), max_purge_duration_ms_(erasure.get_max_purge_duration_ms()) {}
 
   void record_usage(const MemoryUsage& usage);
   // Returns false if `byte_count` bytes would leave less than R/8, by more than 1 MiB.
@@ -57,6 +59,7 @@ class MemoryGuard {
   std::uint64_t update_levels(const MemoryUsage& usage);
 
   const MemoryMonitor& monitor_;
+  const std::int64_t max_purge_duration_ms_;
   std::mutex mutex_;  // Held during a measurement.
   // What may be charged before the next measurement.
   std::atomic<std::int64_t> credit_bytes_ = 0;

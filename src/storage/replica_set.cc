@@ -191,6 +191,8 @@ void ReplicaSet::append_samples(MetricSamples& samples) const {
                   statistics.graph_used_bytes);
     append_sample("version_bytes", "Memory of old versions.", statistics.version_bytes);
     append_sample("index_bytes", "Memory of property indexes.", statistics.index_bytes);
+    append_sample("suppressed_events_total", "Upserts that named a suppressed node.",
+                  statistics.suppressed_event_count, MetricType::kCounter);
     append_sample("applied_records_total", "Records applied.", statistics.applied_record_count,
                   MetricType::kCounter);
   }

@@ -63,7 +63,7 @@ struct StorageContext : ServerContext {
   StorageMetrics metrics;
   std::optional<DiskSpace> disk_space;  // The last measurement.
   std::uint64_t checkpoint_bytes = 0;   // ReplicaSet::estimate_checkpoint_bytes at that time.
-  MemoryGuard memory_guard{memory};
+  MemoryGuard memory_guard{memory, settings.erasure};
   WaitTracker waits{loop};
 };
 

@@ -27,6 +27,9 @@ struct ErasureSettings {
   // No checkpoint replaces the run files of a bulk load that makes no progress, so it is given up.
   Duration get_load_idle_timeout() const { return erasure_delay_ms / 2 * 1ms; }
 
+  // The purge of a dropped property follows retention_ms, and precedes the wait for a checkpoint.
+  std::int64_t get_max_purge_duration_ms() const { return erasure_delay_ms / 4; }
+
   void visit_settings(SettingVisitor& visitor) {
     visitor.visit("erasure_delay_ms", erasure_delay_ms,
                   "Deleted, overwritten and expired data leaves the files of running nodes within "

@@ -24,3 +24,11 @@ def delete_edge(edge_type: str, source: Node, target: Node, edge_id: Any = None)
 
 def upsert_edge(edge_type: str, source: Node, target: Node, edge_id: Any = None, **props) -> dict:
     return {**delete_edge(edge_type, source, target, edge_id), "op": "upsert_edge", "props": props}
+
+
+def suppress_node(node: Node, duration: str = "P30D") -> dict:
+    return {**delete_node(node), "suppress_for": duration}
+
+
+def make_conditional(upsert: dict) -> dict:
+    return {**upsert, "if_exists": True}

@@ -95,7 +95,7 @@ class EventGenerator:
         self.has_expiry = has_expiry
         self.ids = {
             "Person": [-(2**63), 2**63 - 1, *range(nodes_per_label - 2)],
-            "Item": ["", 'é "x" ' * 9, *(f"i{index}" for index in range(nodes_per_label - 2))],
+            "Item": [" ", 'é "x" ' * 9, *(f"i{index}" for index in range(nodes_per_label - 2))],
         }
 
     def draw_node(self, label: Optional[str] = None) -> Node:

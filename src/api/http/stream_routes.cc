@@ -52,9 +52,11 @@ void handle_post_events(Gateway& gateway, RouteCall& call, HttpResponder respond
            .body = fmt::format(R"({{{},{}}})", format_positions(*progress),
                                format_skipped_events(*progress))});
     }
-    responder.send_json(fmt::format(R"({{"acknowledged_seq":{},"epoch":{},{}}})",
-                                    progress->acknowledged_seq, progress->epoch,
-                                    format_skipped_events(*progress)));
+    const std::optional<std::uint64_t> suppressed_count = progress->suppressed_count;
+    responder.send_json(
+        fmt::format(R"({{"acknowledged_seq":{},"epoch":{},{},"suppressed_count":{}}})",
+                    progress->acknowledged_seq, progress->epoch, format_skipped_events(*progress),
+                    suppressed_count ? std::to_string(*suppressed_count) : "null"));
   });
 }
 

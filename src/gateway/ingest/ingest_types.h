@@ -4,6 +4,7 @@
 #include <absl/functional/any_invocable.h>
 
 #include <cstdint>
+#include <optional>
 #include <string>
 
 #include "base/ids.h"
@@ -31,6 +32,8 @@ struct StreamProgress {
   Epoch epoch;                      // A closed epoch that includes `acknowledged_seq`.
   std::uint64_t skipped_count = 0;  // The request's events that the stream had already accepted.
   std::optional<ReplaySums> replay_sums;  // Of those events.
+  // The request's new upserts that name a suppressed node. Absent if it is unknown.
+  std::optional<std::uint64_t> suppressed_count;
 };
 
 using StreamCallback = absl::AnyInvocable<void(Result<StreamProgress>)>;

@@ -15,6 +15,7 @@ namespace {
 // Parsing this much takes about as long as a hand-over to a worker thread.
 constexpr std::size_t kMaxInlineParseBytes = 8 << 10;
 constexpr Duration kMaxRefusalDelay = 250ms;
+constexpr Duration kSuppressionCountTimeout = 5s;
 constexpr std::size_t kMaxStreamErrorCount = 1024;
 // The reserve for deletes is this fraction of max_ingest_bytes, in addition to it.
 constexpr std::int64_t kReserveDivisor = 4;
@@ -63,6 +64,7 @@ struct Ingester::Job {
   MonotonicTime deadline;
   TimerId parse_timer;
   CatalogPtr catalog;
+  std::uint64_t accepted_seq = 0;  // Of the stream, when `catalog` was the newest.
   bool is_catalog_confirmed = false;
   Result<EventBatch> batch = EventBatch();
   // Not 0 if the request arrived beyond max_ingest_bytes, so it must have no upsert.
@@ -168,9 +170,10 @@ void Ingester::refuse_job(const JobPtr& job) {
 
 void Ingester::parse_body(const JobPtr& job) {
   job->catalog = view_.get_timeline().get_newest_catalog();
+  job->accepted_seq = get_stream_progress(job->request.stream).accepted_seq;
   auto parse_events = [job] {
     try {
-      job->batch = parse_event_lines(job->request.body, job->catalog->schema);
+      job->batch = parse_event_lines(job->request.body, job->catalog->schema, job->accepted_seq);
     } catch (const std::bad_alloc&) {
       job->batch =
           make_error(ErrorCode::kThrottled,
@@ -215,16 +218,18 @@ void Ingester::handle_parsed_body(const JobPtr& job) {
   job->last_seq = batch.first_seq + batch.event_count - 1;
   GRAPH_CHECK(batch.first_seq > 0 && job->last_seq >= batch.first_seq,
               "the parser accepted {} events from seq {}", batch.event_count, batch.first_seq);
-  submitter_.submit_batch({.stream = job->request.stream,
-                           .previous_position = batch.first_seq - 1,
-                           .last_position = job->last_seq},
-                          std::move(batch.records), job->deadline,
-                          [this, job, is_early_job](Result<Acceptance> acceptance) {
-                            early_job_count_ -= is_early_job ? 1 : 0;
-                            release_unblocking_slot(*job);
-                            if (!acceptance) return finish_job(*job, acceptance.get_error());
-                            handle_acceptance(job, *acceptance);
-                          });
+  submitter_.submit_batch(
+      {.stream = job->request.stream,
+       .previous_position = batch.first_seq - 1,
+       .last_position = job->last_seq,
+       .validation = {BatchValidation{job->catalog->version, std::move(batch.alternative_hashes)}}},
+      std::move(batch.records), job->deadline,
+      [this, job, is_early_job](Result<Acceptance> acceptance) {
+        early_job_count_ -= is_early_job ? 1 : 0;
+        release_unblocking_slot(*job);
+        if (!acceptance) return finish_job(*job, acceptance.get_error());
+        handle_acceptance(job, *std::move(acceptance));
+      });
 }
 
 // Another gateway may have acknowledged a schema that this one has not received yet.
@@ -238,7 +243,8 @@ void Ingester::retry_with_newest_schema(const JobPtr& job) {
       return finish_job(*job, std::move(error));
     }
     const bool is_current =
-        job->catalog->schema == view_.get_timeline().get_newest_catalog()->schema;
+        job->catalog->schema == view_.get_timeline().get_newest_catalog()->schema &&
+        job->accepted_seq == get_stream_progress(job->request.stream).accepted_seq;
     is_current ? handle_parsed_body(job) : parse_body(job);
   });
 }
@@ -254,7 +260,7 @@ void Ingester::release_body(Job& job) {
   std::string().swap(job.request.body);
 }
 
-void Ingester::handle_acceptance(const JobPtr& job, const Acceptance& acceptance) {
+void Ingester::handle_acceptance(const JobPtr& job, Acceptance acceptance) {
   GRAPH_CHECK(
       acceptance.position >= job->last_seq && acceptance.skipped_count <= job->batch->event_count,
       "{} events up to seq {} were accepted at position {}, with {} skipped",
@@ -271,11 +277,29 @@ void Ingester::handle_acceptance(const JobPtr& job, const Acceptance& acceptance
   // The events of a replay may be in an epoch that is already saved.
   const std::optional<Epoch> known_epoch =
       view_.get_timeline().find_epoch_with_position(stream, job->last_seq);
-  waiters_.wait_until_saved(known_epoch.value_or(acceptance.epoch), job->deadline,
-                            [this, job](const Status& status) {
-                              if (!status) return finish_job(*job, status.get_error());
-                              finish_job(*job, get_stream_progress(job->request.stream));
-                            });
+  const Epoch epoch = known_epoch.value_or(acceptance.epoch);
+  body_bytes_ += acceptance.new_records.size();
+  waiters_.wait_until_saved(
+      epoch, job->deadline,
+      [this, job, acceptance = std::move(acceptance)](const Status& status) mutable {
+        if (status) return acknowledge_job(job, std::move(acceptance));
+        body_bytes_ -= acceptance.new_records.size();
+        finish_job(*job, status.get_error());
+      });
+}
+
+void Ingester::acknowledge_job(const JobPtr& job, Acceptance acceptance) {
+  auto send_reply = [this, job, byte_count = acceptance.new_records.size()](
+                        std::optional<std::uint64_t> suppressed_count) {
+    body_bytes_ -= byte_count;
+    StreamProgress progress = get_stream_progress(job->request.stream);
+    progress.suppressed_count = suppressed_count;
+    finish_job(*job, progress);
+  };
+  if (!acceptance.suppression) return send_reply(0);
+  suppression_counter_.count_upserts(
+      std::move(acceptance.new_records), acceptance.epoch, *std::move(acceptance.suppression),
+      std::min(job->deadline, loop_.get_time() + kSuppressionCountTimeout), std::move(send_reply));
 }
 
 void Ingester::finish_job(Job& job, Result<StreamProgress> result) {

@@ -10,6 +10,7 @@
 #include "gateway/gateway_metrics.h"
 #include "gateway/ingest/ingest_types.h"
 #include "gateway/ingest/leader_submitter.h"
+#include "gateway/ingest/suppression_counter.h"
 #include "gateway/view/view_waiters.h"
 
 namespace epochgraph {
@@ -22,13 +23,14 @@ class Ingester {
   static constexpr std::size_t kMaxJobCount = 65'536;
 
   Ingester(EventLoop& loop, const GatewaySettings& settings, const ClusterView& view,
-           ViewWaiters& waiters, LeaderSubmitter& submitter, GatewayMetrics& metrics,
-           const MemoryMonitor& memory)
+           ViewWaiters& waiters, LeaderSubmitter& submitter, ReadDispatcher& dispatcher,
+           GatewayMetrics& metrics, const MemoryMonitor& memory)
       : loop_(loop),
         settings_(settings),
         view_(view),
         waiters_(waiters),
         submitter_(submitter),
+        suppression_counter_(loop, view, dispatcher),
         metrics_(metrics),
         memory_(memory) {}
 
@@ -54,7 +56,8 @@ class Ingester {
   void retry_with_newest_schema(const JobPtr& job);
   void release_unblocking_slot(Job& job);
   void release_body(Job& job);
-  void handle_acceptance(const JobPtr& job, const Acceptance& acceptance);
+  void handle_acceptance(const JobPtr& job, Acceptance acceptance);
+  void acknowledge_job(const JobPtr& job, Acceptance acceptance);
   void finish_job(Job& job, Result<StreamProgress> result);
   StreamProgress get_stream_progress(std::string_view stream) const;
 
@@ -63,11 +66,12 @@ class Ingester {
   const ClusterView& view_;
   ViewWaiters& waiters_;
   LeaderSubmitter& submitter_;
+  SuppressionCounter suppression_counter_;
   GatewayMetrics& metrics_;
   const MemoryMonitor& memory_;
   std::int64_t byte_limit_ = 0;  // Valid until next_memory_sample_time_.
   MonotonicTime next_memory_sample_time_ = MonotonicTime::min();
-  std::size_t body_bytes_ = 0;
+  std::size_t body_bytes_ = 0;  // Also of the records that are kept for `suppression_counter_`.
   // Of requests without upserts that arrived while others filled max_ingest_bytes.
   std::size_t reserved_bytes_ = 0;
   // Submitted requests that the leader may be holding for their predecessors.

@@ -2,6 +2,7 @@
 
 #include "gateway/deadline.h"
 #include "gateway/view/view_waiters.h"
+#include "model/record_validation.h"
 #include "rpc/link_messages.h"
 
 namespace epochgraph {
@@ -32,6 +33,15 @@ void LeaderSubmitter::start() {
 
 void LeaderSubmitter::submit_batch(SubmitBatch batch, std::string records, MonotonicTime deadline,
                                    AcceptanceCallback callback) {
+  const Catalog& catalog = *view_.get_timeline().get_newest_catalog();
+  // The catalog of epoch 0 is the configuration file's, which does not know the cluster's version.
+  const ClusterVersion version =
+      catalog.version == Epoch() ? kFirstClusterVersion : catalog.cluster_version;
+  if (const Status status = check_records_fit_version(records, version); !status) {
+    return context_.loop.defer_task(
+        [status, callback = std::move(callback)]() mutable { callback(status.get_error()); });
+  }
+  if (version < kFourthClusterVersion) batch.validation = {};
   add_submission({std::move(batch), std::move(records), deadline, std::move(callback)});
 }
 
@@ -170,8 +180,9 @@ void LeaderSubmitter::handle_reply(ServerId sender, SubmitReply reply) {
   auto& [id, submission] = *entry;
   submission.send_end_offset.reset();
   if (reply.outcome == SubmitOutcome::kAccepted) {
-    return finish_submission(
-        id, Acceptance{reply.epoch, reply.position, reply.skipped_count, reply.replay_sums.value});
+    BatchDetails details = std::move(reply.details.value).value_or(BatchDetails());
+    return finish_submission(id, Acceptance{reply.epoch, reply.position, reply.skipped_count,
+                                            details.replay_sums, std::move(details.suppression)});
   }
   if (reply.outcome != SubmitOutcome::kRefused || !reply.error) {
     // A late refusal may concern a copy that was sent to an earlier term of the same leader.
@@ -203,6 +214,10 @@ void LeaderSubmitter::finish_submission(std::uint64_t id, Result<Acceptance> res
               submissions_.size(), pending_bytes_);
   context_.loop.cancel_timer(submission.deadline_timer);
   context_.loop.cancel_timer(submission.resend_timer);
+  if (result && result->suppression) {
+    std::string& records = result->new_records = std::move(submission.records);
+    records.erase(0, records.size() - skip_records(records, result->skipped_count).size());
+  }
   submission.callback(std::move(result));
 }
 

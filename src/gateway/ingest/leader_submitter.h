@@ -19,7 +19,9 @@ struct Acceptance {
   Epoch epoch;                      // A committed epoch that includes the submission.
   std::uint64_t position = 0;       // Of a batch's stream at `epoch`.
   std::uint64_t skipped_count = 0;  // The batch's events that the stream had already accepted.
-  std::optional<ReplaySums> replay_sums;  // Of those events.
+  std::optional<ReplaySums> replay_sums;         // Of those events.
+  std::optional<SuppressionReport> suppression;  // Absent if no upsert can have been suppressed.
+  std::string new_records;                       // With `suppression`: those that were not skipped.
 };
 
 using AcceptanceCallback = absl::AnyInvocable<void(Result<Acceptance>)>;
@@ -30,7 +32,8 @@ class LeaderSubmitter {
 
   void start();
 
-  // Sets the fields `request_id`, `timeout` and `records` of `batch`.
+  // Sets the fields `request_id`, `timeout` and `records` of `batch`. Fails with kUnavailable if
+  // the records need a higher cluster version.
   void submit_batch(SubmitBatch batch, std::string records, MonotonicTime deadline,
                     AcceptanceCallback callback);
   void submit_command(Command command, MonotonicTime deadline, AcceptanceCallback callback);

@@ -25,7 +25,7 @@ TEST(SessionOrderTest, WorkerWithAPendingUpdateReadsTheAcknowledgedEpoch) {
   cluster.run_for(200ms);
   Epoch acknowledged_epoch;
   Outcome<QueryResponse> outcome;
-  primary.put_schema(*parse_schema_json(R"({"nodes": {"A": {"id": "int"}}})"), 1s,
+  primary.put_schema({*parse_schema_json(R"({"nodes": {"A": {"id": "int"}}})")}, 1s,
                      [&](Result<Epoch> epoch) {
                        acknowledged_epoch = *epoch;
                        ASSERT_LT(worker.get_view().get_timeline().get_closed_epoch(), *epoch);

@@ -152,6 +152,11 @@ void EdgeWriter::release_replaced_texts(const RowLookup& lookup, RowSpan row, Un
   }
 }
 
+bool EdgeWriter::has_live_row(const NodeRecord& node, AdjacencyList& list, const EdgeKey& key,
+                              TimestampMs timestamp) {
+  return RowLookup(store_, node, list, key).is_live(timestamp);
+}
+
 bool EdgeWriter::delete_row(const NodeRecord& node, AdjacencyList& list, const EdgeKey& key,
                             TimestampMs timestamp) {
   RowLookup lookup(store_, node, list, key);

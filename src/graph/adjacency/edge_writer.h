@@ -36,6 +36,8 @@ class EdgeWriter {
                  const Record& record, TimestampMs timestamp, PropertyMerger* merger = nullptr);
   // The result of the last merge_row. Its text cells belong to that list.
   RowSpan get_merged_row() const { return merged_row_; }
+  bool has_live_row(const NodeRecord& node, AdjacencyList& list, const EdgeKey& key,
+                    TimestampMs timestamp);
   // Returns true if the edge was live at `timestamp`.
   bool delete_row(const NodeRecord& node, AdjacencyList& list, const EdgeKey& key,
                   TimestampMs timestamp);

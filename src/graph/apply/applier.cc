@@ -135,6 +135,31 @@ bool Applier::apply_step(WorkBudget budget) {
   return true;
 }
 
+inline bool Applier::suppress_upsert(DecodedRecord& decoded) {
+  Record& record = decoded.record;
+  const bool is_edge = record.is_edge_operation();
+  const bool is_from_suppressed = suppressions_.is_suppressed(record.node);
+  const bool is_to_suppressed = is_edge && suppressions_.is_suppressed(record.target);
+  if (!is_from_suppressed && !is_to_suppressed) [[likely]]
+    return false;
+  const Catalog& catalog = *store_.catalog;
+  const NodeKey from = decoded.node;
+  record.operation = Operation::kNoop;
+  if (!is_edge) {
+    suppressed_count_ += store_.is_owner(from) ? 1 : 0;
+    return true;
+  }
+  const NodeKey to = catalog.make_key(record.target.label, record.target.id);
+  suppressed_count_ += store_.is_placed_here(catalog, from, to) ? 1 : 0;
+  // Before the delete, the edge would have created its other endpoint too.
+  decoded.node = is_from_suppressed ? to : from;
+  if (is_from_suppressed != is_to_suppressed && !record.is_conditional &&
+      store_.is_owner(decoded.node)) {
+    decoded.created_endpoint = is_from_suppressed ? &record.target : &record.node;
+  }
+  return true;
+}
+
 void Applier::decode_next_record(DecodedRecord& decoded) {
   const Record& record = decoded.record;
   const std::string_view bytes = records_.read_string();
@@ -145,7 +170,7 @@ void Applier::decode_next_record(DecodedRecord& decoded) {
               next_->epoch);
   decoded.replaces_edge = copy && copy->kind == EdgeCopyKind::kReplace;
   decoded.half_count = 0;
-  decoded.split_endpoint = nullptr;
+  decoded.created_endpoint = nullptr;
   decoded.is_prefetched = decoded.must_prefetch_dictionary_entries = false;
   decoded.targets.clear();
   const auto add_target = [&](const PrefetchTarget& target) {
@@ -155,16 +180,7 @@ void Applier::decode_next_record(DecodedRecord& decoded) {
   const Catalog& catalog = *store_.catalog;
   const NodeKey from = decoded.node =
       copy ? copy->from : catalog.make_key(record.node.label, record.node.id);
-  if (!copy && suppressions_.is_suppressed(record)) [[unlikely]] {
-    const bool is_counted =
-        record.is_edge_operation()
-            ? store_.is_placed_here(catalog, from,
-                                    catalog.make_key(record.target.label, record.target.id))
-            : store_.is_owner(from);
-    suppressed_count_ += is_counted ? 1 : 0;
-    decoded.record.operation = Operation::kNoop;
-    return;
-  }
+  if (!copy && is_upsert(record.operation) && suppress_upsert(decoded)) return;
   if (!record.is_edge_operation()) {
     if (record.operation == Operation::kDeleteNode) {
       store_.tombstones.prefetch_insertion(from);
@@ -178,9 +194,9 @@ void Applier::decode_next_record(DecodedRecord& decoded) {
   const auto add_half = [&](const NodeKey& node, EdgeDirection direction, const NodeKey& neighbor) {
     if (!store_.is_owner(node)) return;
     if (!catalog.split_nodes.empty() && !store_.is_maintained_here(node, neighbor)) {
-      if (record.operation != Operation::kUpsertEdge) return;
+      if (record.operation != Operation::kUpsertEdge || record.is_conditional) return;
       decoded.node = node;
-      decoded.split_endpoint =
+      decoded.created_endpoint =
           direction == EdgeDirection::kOutgoing ? &record.node : &record.target;
       return;
     }
@@ -228,8 +244,8 @@ void Applier::apply_record(const DecodedRecord& decoded) {
     if (is_live) node_activities_.erase(decoded.node);
   } else if (record.operation == Operation::kUpsertNode && store_.is_owner(decoded.node)) {
     upsert_owned_node(record, decoded.node);
-  } else if (decoded.split_endpoint != nullptr) {
-    ensure_owned_node(decoded.node, decoded.split_endpoint->id);
+  } else if (decoded.created_endpoint != nullptr) {
+    ensure_owned_node(decoded.node, decoded.created_endpoint->id);
   }
   for (const HalfEdge& half : std::span(decoded.halves).first(decoded.half_count)) {
     add_to_digest(half.node.get_hash() + AdjacencyList::pack_key(half.list));
@@ -249,6 +265,7 @@ NodeRecord* Applier::ensure_owned_node(const NodeKey& key, const Scalar& id) {
 }
 
 void Applier::upsert_owned_node(const Record& record, const NodeKey& key) {
+  if (record.is_conditional && store_.find_live_node(NodeRole::kOwned, key) == nullptr) return;
   NodeRecord* node = ensure_owned_node(key, record.node.id);
   if (record.properties.empty()) return;
   std::span<const PropertyUpdate> updates = record.properties;
@@ -267,6 +284,7 @@ void Applier::upsert_owned_node(const Record& record, const NodeKey& key) {
 
 void Applier::upsert_half(const Record& record, const HalfEdge& half, bool replaces_edge) {
   if (replaces_edge) delete_half(half);
+  if (record.is_conditional && !is_half_live(half)) return;
   const bool is_outgoing = half.list.direction == EdgeDirection::kOutgoing;
   NodeRecord* node = ensure_owned_node(half.node, is_outgoing ? record.node.id : record.target.id);
   // The event was validated before the drop, so it has the effect that it would have had then.
@@ -292,6 +310,12 @@ void Applier::upsert_half(const Record& record, const HalfEdge& half, bool repla
   if (!layout.text_columns.empty()) add_to_digest(record.properties);
   charge_work(budget_, static_cast<WorkBudget>(row.size() - kLeadingColumnCount));
   if (half.is_mirrored) edge_writer_.mirror_row(half.node, half.list, row);
+}
+
+bool Applier::is_half_live(const HalfEdge& half) {
+  NodeRecord* node = store_.find_live_node(NodeRole::kOwned, half.node);
+  AdjacencyList* list = node != nullptr ? node->find_list(half.list) : nullptr;
+  return list != nullptr && edge_writer_.has_live_row(*node, *list, half.key, next_->timestamp);
 }
 
 void Applier::delete_half(const HalfEdge& half) {

@@ -64,8 +64,9 @@ class Applier {
   struct DecodedRecord {
     Record record;
     NodeKey node;
-    // The owned split endpoint of an upsert_edge that is stored elsewhere; `node` is then its key.
-    const NodeReference* split_endpoint = nullptr;
+    // The owned endpoint of an upsert_edge that is suppressed or stored elsewhere; `node` is then
+    // its key.
+    const NodeReference* created_endpoint = nullptr;
     bool replaces_edge = false;  // The record is an EdgeCopyKind::kReplace.
     std::size_t half_count = 0;
     std::array<HalfEdge, 2> halves;
@@ -77,10 +78,13 @@ class Applier {
   // Derives the members that describe the schema from store_.catalog.
   void read_schema();
   void decode_next_record(DecodedRecord& decoded);
+  // If the decoded upsert is suppressed, reduces it to its remaining effect and returns true.
+  bool suppress_upsert(DecodedRecord& decoded);
   void advance_prefetches(DecodedRecord& decoded) const;
   void apply_record(const DecodedRecord& decoded);
   void upsert_owned_node(const Record& record, const NodeKey& key);
   void upsert_half(const Record& record, const HalfEdge& half, bool replaces_edge);
+  bool is_half_live(const HalfEdge& half);
   void delete_half(const HalfEdge& half);
   NodeRecord* ensure_owned_node(const NodeKey& key, const Scalar& id);
   void count_update(const NodeRecord& node, const AdjacencyList& list);

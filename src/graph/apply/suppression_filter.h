@@ -20,16 +20,16 @@ class SuppressionFilter {
   void begin_epoch(Epoch applied_epoch, TimestampMs timestamp);
   // Called for each delete_node with suppress_for, in the order of the records.
   void add_node(const NodeReference& node);
-  bool is_suppressed(const Record& record) const { return has_labels_ && test_record(record); }
+  bool is_suppressed(const NodeReference& node) const {
+    return labels_[node.label.value] && test_node(node);
+  }
 
  private:
-  bool test_record(const Record& record) const;
   bool test_node(const NodeReference& node) const;
 
   const ReplicatedView& replicated_;  // Has the deadlines up to `applied_epoch_`.
   Epoch applied_epoch_;
   TimestampMs timestamp_ = 0;
-  bool has_labels_ = false;
   std::bitset<kMaxLabelCount> labels_;     // Those that may have a suppressed node.
   absl::flat_hash_set<NodeKey> new_keys_;  // Suppressed by earlier records of this epoch.
 };

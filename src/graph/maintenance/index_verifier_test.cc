@@ -88,13 +88,15 @@ TEST_F(IndexVerifierTest, AcceptsPurgedPropertiesButStillVerifiesRowCounts) {
       "edges": {"E": {"endpoints": [["N", "N"]], "id": "int", "props": {"at": "timestamp"}}}})"));
   Applier applier(store_);
   applier.begin_epoch(
-      Epoch(2), 1, std::make_shared<const Catalog>(*apply_schema(*catalog_, schema, true)), {}, {});
+      Epoch(2), 1,
+      std::make_shared<const Catalog>(*apply_schema(*catalog_, schema, SchemaConsent::kDataLoss)),
+      {}, {});
   applier.apply_step(kUnlimitedWork);
   while (store_.epochs.size() > 1) store_.epochs.pop_front();
   WorkBudget budget = kUnlimitedWork;
   SchemaPurger purger(store_);
-  ASSERT_TRUE(purger.has_work());
-  while (purger.has_work()) purger.run_step(budget);
+  ASSERT_TRUE(purger.has_work({}));
+  while (purger.has_work({})) purger.run_step(budget, {});
   EXPECT_EQ(find_damage(), "");
   ++get_root().totals.front();
   EXPECT_THAT(find_damage(), HasSubstr("totals"));

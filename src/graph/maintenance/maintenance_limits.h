@@ -14,7 +14,10 @@ struct MaintenanceLimits {
   bool requires_fragments = false;
   // Whether the rows of a node delete above the horizon may move to the undo log, where they take
   // several times their size. Otherwise they and their tombstones stay until a later sweep.
+  // The rows that move when their dropped time is cleared wait for this too.
   bool may_purge_early = true;
+  // The moves of those rows are spread over retention periods, but not over more than this time.
+  std::int64_t max_purge_duration_ms = std::numeric_limits<std::int64_t>::max();
 };
 
 // The work that MaintenanceLimits hold back.

@@ -6,14 +6,14 @@ namespace epochgraph::graph_internal {
 namespace {
 
 constexpr WorkBudget kUpdateCost = 150;
-// An update needs undo records, so one retention period takes only this fraction of the rows.
-constexpr std::uint64_t kUpdateShareDivisor = 32;
+// An update needs undo records, so the updates are spread over this many retention periods.
+constexpr std::int64_t kMaxPeriodCount = 32;
 constexpr std::uint64_t kMinUpdateLimit = 100'000;
 
 }  // namespace
 
-bool SchemaPurger::has_work() const {
-  return (walker_ && (!is_blocked_ || can_update_rows())) || !detached_index_.empty() ||
+bool SchemaPurger::has_work(const MaintenanceLimits& limits) const {
+  return (walker_ && (!is_blocked_ || can_update_rows(limits))) || !detached_index_.empty() ||
          (!walker_ && is_pass_due()) || find_unused_index() != store_.indexes.end();
 }
 
@@ -37,7 +37,8 @@ bool SchemaPurger::is_pass_due() const {
          store_.tombstones.ranges.get_first_position() >= horizon_end;
 }
 
-void SchemaPurger::run_step(WorkBudget& budget) {
+void SchemaPurger::run_step(WorkBudget& budget, const MaintenanceLimits& limits) {
+  limits_ = limits;
   if (const auto index = find_unused_index();
       detached_index_.empty() && index != store_.indexes.end()) {
     store_.dropped_indexes.erase(index->first);
@@ -52,7 +53,7 @@ void SchemaPurger::run_step(WorkBudget& budget) {
     catalog_ = horizon.catalog;
     walker_.emplace(store_, kNodeRoles);
   }
-  is_blocked_ = is_blocked_ && !can_update_rows();
+  is_blocked_ = is_blocked_ && !can_update_rows(limits_);
   if (walker_ && !is_blocked_) run_pass(budget);
 }
 
@@ -168,15 +169,23 @@ std::vector<EdgeKey> SchemaPurger::list_indexed_times(const NodeRecord& record,
 
 // An update may move a row behind the position of the Builder, or of the StaleRowRemover, which
 // runs within an epoch that changes the catalog.
-bool SchemaPurger::can_update_rows() const {
-  return store_.catalog == store_.epochs.back().catalog &&
+bool SchemaPurger::can_update_rows(const MaintenanceLimits& limits) const {
+  return limits.may_purge_early && store_.catalog == store_.epochs.back().catalog &&
          store_.hubs.get_unbuilt_fragments().empty() &&
          pause_position_ <= store_.epochs.front().end;
 }
 
+std::uint64_t SchemaPurger::compute_update_limit() const {
+  const std::int64_t retention_ms =
+      std::max<std::int64_t>(store_.epochs.back().timestamp - store_.epochs.front().timestamp, 1);
+  const std::int64_t period_count =
+      std::clamp<std::int64_t>(limits_.max_purge_duration_ms / retention_ms, 1, kMaxPeriodCount);
+  return std::max(kMinUpdateLimit, store_.row_count / static_cast<std::uint64_t>(period_count) + 1);
+}
+
 void SchemaPurger::clear_times(const NodeRecord& record, AdjacencyList& list,
                                std::span<const EdgeKey> keys, WorkBudget& budget) {
-  is_blocked_ = !can_update_rows();
+  is_blocked_ = !can_update_rows(limits_);
   if (is_blocked_) return;
   const EdgeTypeId type = list.get_key().edge_type;
   Record update{.operation = Operation::kUpsertEdge, .edge_type = type};
@@ -192,7 +201,7 @@ void SchemaPurger::clear_times(const NodeRecord& record, AdjacencyList& list,
     charge_work(budget, kUpdateCost);
     if (budget <= 0) break;
   }
-  if (update_count_ < std::max(kMinUpdateLimit, store_.row_count / kUpdateShareDivisor)) return;
+  if (update_count_ < compute_update_limit()) return;
   update_count_ = 0;
   pause_position_ = store_.log.get_end();
 }

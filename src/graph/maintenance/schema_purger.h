@@ -7,6 +7,7 @@
 
 #include "graph/adjacency/edge_tree.h"
 #include "graph/adjacency/edge_writer.h"
+#include "graph/maintenance/maintenance_limits.h"
 #include "graph/nodes/node_writer.h"
 #include "graph/store.h"
 
@@ -16,9 +17,9 @@ class SchemaPurger {
  public:
   explicit SchemaPurger(Store& store) : store_(store), node_writer_(store), edge_writer_(store) {}
 
-  bool has_work() const;
+  bool has_work(const MaintenanceLimits& limits) const;
   // Requires has_work().
-  void run_step(WorkBudget& budget);
+  void run_step(WorkBudget& budget, const MaintenanceLimits& limits);
 
  private:
   using IndexMap = decltype(Store::indexes);
@@ -33,7 +34,9 @@ class SchemaPurger {
   // The live rows of `block` whose time is in a key or an index, so that only an update clears it.
   std::vector<EdgeKey> list_indexed_times(const NodeRecord& record, const AdjacencyList& list,
                                           const EdgeBlock& block) const;
-  bool can_update_rows() const;
+  bool can_update_rows(const MaintenanceLimits& limits) const;
+  // For one retention period.
+  std::uint64_t compute_update_limit() const;
   void clear_times(const NodeRecord& record, AdjacencyList& list, std::span<const EdgeKey> keys,
                    WorkBudget& budget);
   // Clears the cells of `column` in `rows_`, except for those that are part of a key.
@@ -42,6 +45,7 @@ class SchemaPurger {
   Store& store_;
   NodeWriter node_writer_;
   EdgeWriter edge_writer_;
+  MaintenanceLimits limits_;            // Of the running step.
   IndexMap::node_type detached_index_;  // Is freed in steps.
   std::optional<NodeWalker> walker_;    // Present during a pass.
   CatalogPtr catalog_;                  // Of the horizon at the start of the pass.

@@ -53,7 +53,8 @@ class SchemaPurgerTest : public testing::TestWithParam<EdgeIds> {
     auto partition = std::make_unique<Partition>(PartitionId(), catalog);
     partition->apply_epoch(Epoch(1), 0, catalog,
                            slice_records(std::array{std::string_view(records)}, *catalog)[0]);
-    const Catalog changed = *apply_schema(*catalog, *parse_schema_json(make_schema_json("")), true);
+    const Catalog changed =
+        *apply_schema(*catalog, *parse_schema_json(make_schema_json("")), SchemaConsent::kDataLoss);
     partition->apply_epoch(Epoch(2), 0, std::make_shared<const Catalog>(changed), {});
     partition->advance_horizon(Epoch(2));
     return partition;
@@ -121,6 +122,67 @@ TEST_P(SchemaPurgerTest, CursorResumesOnlyOnAReplicaWithTheSameOrder) {
   }
   scan_edges(*restarted, SIZE_MAX);
   EXPECT_EQ(amounts_.size(), kEdgeCount);
+}
+
+TEST_P(SchemaPurgerTest, MovesRowsOnlyWithSpareMemory) {
+  const std::unique_ptr<Partition> partition = create_partition();
+  const MaintenanceLimits limits{.spare_bytes = 0, .may_purge_early = false};
+  const std::uint64_t version_bytes = partition->get_statistics().version_bytes;
+  while (partition->has_maintenance_work(limits)) partition->run_maintenance_step(1000, limits);
+  EXPECT_LE(partition->get_statistics().version_bytes, version_bytes);
+  EXPECT_GT(count_stored_times(*partition), 0U);
+  finish_maintenance(*partition);
+  EXPECT_EQ(count_stored_times(**load_checkpoint(checkpoint_next_epoch(*partition))), 0U);
+}
+
+// Returns the retention periods of 1 s that the purge of 300,000 half-edges takes.
+int count_purge_periods(const MaintenanceLimits& limits) {
+  const auto make_schema_json = [](std::string_view properties) {
+    return fmt::format(R"({{"nodes": {{"N": {{"id": "int"}}}}, "edges": {{"E": {{
+        "endpoints": [["N", "N"]], "id": "int", "props": {{{}}}}}}}}})",
+                       properties);
+  };
+  const Catalog catalog = make_catalog(make_schema_json(R"("at": "timestamp")"), 1);
+  const NodeReference node{LabelId(), Scalar::make_int(0)};
+  std::string records;
+  for (std::int64_t index = 0; index < 150'000; ++index) {
+    append_record({Operation::kUpsertEdge,
+                   node,
+                   node,
+                   EdgeTypeId(),
+                   Scalar::make_int((std::int64_t{1} << 60) + index),
+                   {{PropertyId(), Scalar::make_timestamp(index)}}},
+                  records);
+  }
+  Partition partition(PartitionId(), std::make_shared<const Catalog>(catalog));
+  partition.apply_epoch(Epoch(1), 0, nullptr, records);
+  partition.apply_epoch(
+      Epoch(2), 0,
+      std::make_shared<const Catalog>(*apply_schema(
+          catalog, *parse_schema_json(make_schema_json("")), SchemaConsent::kDataLoss)),
+      {});
+  for (int period_count = 0;; ++period_count) {
+    const Epoch horizon = partition.get_applied_epoch();
+    partition.apply_epoch(horizon + 1, TimestampMs{1000} * (period_count + 1), nullptr, {});
+    bool has_time = false;
+    for (const EdgeDirection direction : {EdgeDirection::kOutgoing, EdgeDirection::kIncoming}) {
+      ScanCursor cursor;
+      WorkBudget budget = kUnlimitedWork;
+      partition.get_latest_snapshot().scan_edges(
+          {NodeKey{}, {EdgeTypeId(), direction}}, cursor, budget, [&](const EdgeView& edge) {
+            has_time = has_time || !edge.get_property(PropertyId()).is_null();
+            return !has_time;
+          });
+    }
+    if (!has_time) return period_count;
+    partition.advance_horizon(horizon);
+    while (partition.has_maintenance_work(limits)) partition.run_maintenance_step(100'000, limits);
+  }
+}
+
+TEST(SchemaPurgerPaceTest, FinishesWithinTheMaximumDuration) {
+  EXPECT_GE(count_purge_periods({}), 3);
+  EXPECT_EQ(count_purge_periods({.max_purge_duration_ms = 1000}), 1);
 }
 
 INSTANTIATE_TEST_SUITE_P(Ids, SchemaPurgerTest,

@@ -17,7 +17,7 @@ constexpr std::uint64_t kFreedVersionsPerEpoch = 2'048;
 // Skips the decoding of edge operations.
 bool read_change(ReplicatedEpoch& next, Record& record) {
   const std::string_view bytes = next.records.read_string();
-  record.operation = static_cast<Operation>(ByteReader(bytes).read_byte());
+  record.operation = peek_operation(bytes);
   if (record.is_edge_operation() || is_edge_copy(bytes)) return false;
   GRAPH_CHECK(decode_record(bytes, record), "malformed record in epoch {}", next.epoch);
   return changes_replicated_values(record, *next.catalog);
@@ -197,6 +197,8 @@ void ReplicatedStore::apply_change(const Record& record, TimestampMs timestamp,
 void ReplicatedStore::apply_upsert(const Record& record, TimestampMs timestamp,
                                    WorkBudget& budget) {
   const NodeKey key = catalog_->make_key(record.node.label, record.node.id);
+  GRAPH_CHECK(!record.is_conditional, "a conditional upsert of epoch {} updates a copied property",
+              open_epoch_);
   if (const auto* deadlines = find_column({key.label, kSuppressionProperty}, open_epoch_)) {
     const Scalar deadline = deadlines->get_value(make_suppression_key(record.node), open_epoch_);
     if (!deadline.is_null() && timestamp < deadline.bits) return;
@@ -220,7 +222,7 @@ void ReplicatedStore::add_suppression(const Suppression& suppression, WorkBudget
     suppressions_.erase({old_deadline.bits, key});
   }
   column.set_value(key, Scalar::make_timestamp(deadline), open_epoch_, budget);
-  suppressions_.insert(suppression);
+  if (deadline < kMaxTimestampMs) suppressions_.insert(suppression);
 }
 
 void ReplicatedStore::remove_first_suppression(WorkBudget& budget) {

@@ -48,6 +48,11 @@ class ReplicatedStore {
   // See ReplicatedColumn::read_shard.
   void read_shard(const ReplicatedProperty& property, std::size_t shard_index, Epoch epoch,
                   std::vector<ReplicatedColumn::Entry>& entries) const;
+  // True if the suppression key `key` has a deadline after `timestamp` at `epoch`.
+  bool is_suppressed(const NodeKey& key, Epoch epoch, TimestampMs timestamp) const {
+    const Scalar deadline = get_value(key, kSuppressionProperty, epoch);
+    return !deadline.is_null() && timestamp < deadline.bits;
+  }
   // Those that have had a suppressed node, at any epoch.
   std::vector<LabelId> list_suppressed_labels() const;
 
@@ -98,7 +103,7 @@ class ReplicatedStore {
   std::uint64_t change_count_ = 0;  // The applied changes of `open_epoch_`.
   std::uint64_t freed_count_ = 0;   // The versions that `open_epoch_` has freed.
   absl::btree_map<Epoch, std::size_t> pin_counts_;
-  absl::btree_set<Suppression> suppressions_;    // Of `open_epoch_`.
+  absl::btree_set<Suppression> suppressions_;    // Those of `open_epoch_` that have an end.
   std::uint64_t removed_suppression_count_ = 0;  // By `open_epoch_`.
   PropertyMerger merger_;
 };

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <map>
 
-#include "model/record.h"
+#include "model/record_validation.h"
 
 namespace epochgraph {
 namespace {
@@ -16,8 +16,7 @@ std::uint64_t count_node_delete_bytes(std::string_view records) {
   std::uint64_t byte_count = 0;
   for (ByteReader reader(records); !reader.is_at_end();) {
     const std::string_view bytes = reader.read_string();
-    const auto operation = static_cast<Operation>(ByteReader(bytes).read_byte());
-    if (operation == Operation::kDeleteNode) byte_count += bytes.size() + 1;
+    if (peek_operation(bytes) == Operation::kDeleteNode) byte_count += bytes.size() + 1;
   }
   return byte_count;
 }
@@ -26,6 +25,8 @@ std::uint64_t count_node_delete_bytes(std::string_view records) {
 
 std::uint64_t get_held_size(const SubmitBatch& batch) {
   std::uint64_t byte_count = kBatchOverheadBytes + batch.records.size();
+  if (batch.validation.value)
+    byte_count += batch.validation.value->alternative_hashes.size() * sizeof(AlternativeHash);
   for (const MetadataUpdate& update : batch.metadata) {
     byte_count += update.key.size() + (update.value ? update.value->size() : 0);
   }
@@ -91,6 +92,31 @@ Status check_broadcast_size(std::string_view records, const Catalog& catalog,
                     "replicas on one storage server, exceed max_broadcast_bytes ({}); send fewer "
                     "events per request",
                     byte_count, max_replica_count, limit);
+}
+
+Status check_node_delete_count(std::string_view records, const Catalog& catalog,
+                               const SequencerSettings& settings) {
+  const auto limit = static_cast<std::uint64_t>(std::max<std::int64_t>(
+      settings.max_broadcast_deletes / std::max(catalog.get_partition_count(), 1U), 1));
+  const std::uint64_t count = records.size() > limit ? count_node_deletes(records) : 0;
+  if (count <= limit) return {};
+  Error error =
+      make_error(ErrorCode::kRequestTooLarge,
+                 "{} node deletes, for each of {} partitions, exceed "
+                 "max_broadcast_deletes ({}); send at most {} per request",
+                 count, catalog.get_partition_count(), settings.max_broadcast_deletes, limit);
+  error.fields.push_back({"max_node_deletes", static_cast<std::int64_t>(limit)});
+  return error;
+}
+
+Status check_schema_is_current(std::string_view records, Epoch validated_version,
+                               const Catalog& catalog) {
+  if (validated_version >= catalog.version || are_records_still_valid(records, catalog.schema)) {
+    return {};
+  }
+  return Error{ErrorCode::kUnavailable,
+               "the schema has changed since the events were validated; send them again",
+               {{kStaleSchemaErrorField, static_cast<std::int64_t>(catalog.version.value)}}};
 }
 
 }  // namespace epochgraph

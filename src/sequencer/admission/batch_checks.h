@@ -25,4 +25,12 @@ Status check_metadata_size(const std::vector<MetadataUpdate>& updates, const Rep
 Status check_broadcast_size(std::string_view records, const Catalog& catalog,
                             const SequencerSettings& settings);
 
+// Every partition applies every node delete, and no later epoch closes meanwhile.
+Status check_node_delete_count(std::string_view records, const Catalog& catalog,
+                               const SequencerSettings& settings);
+
+// A gateway that lags may have encoded a name that was dropped and added again with its old id.
+Status check_schema_is_current(std::string_view records, Epoch validated_version,
+                               const Catalog& catalog);
+
 }  // namespace epochgraph

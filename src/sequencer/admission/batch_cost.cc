@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <map>
 
-#include "model/record.h"
+#include "model/suppression.h"
 #include "rpc/resource_sampler.h"
 
 namespace epochgraph {
@@ -20,6 +20,8 @@ constexpr std::uint64_t kIndexEntryBytes = 48;
 constexpr std::uint64_t kRetiredIndexEntryBytes = 40;
 constexpr std::uint64_t kReplicatedValueBytes = 128;
 constexpr std::uint64_t kTombstoneBytes = 72;
+// A deadline is a replicated value, and an element of the set that orders the deadlines.
+constexpr std::uint64_t kSuppressionBytes = kReplicatedValueBytes + 32;
 // A server holds each slice for the applier, for the WAL's queue and in the WAL's frame.
 constexpr std::uint64_t kCopiesPerSlice = 3;
 // In a checkpoint, beyond the size of the record.
@@ -75,6 +77,10 @@ BatchCost BatchCostEstimator::estimate_cost(std::string_view records, const Cata
     const std::uint64_t size = bytes.size() + 1;
     const LabelId label = record.node.label;
     const bool is_declared = label.value < schema.labels.size();
+    if (is_suppression(record)) {
+      memory_bytes += server_factor_ * kSuppressionBytes;
+      disk_bytes += broadcast_disk_factor_ * kStoredReplicatedValueBytes;
+    }
     if (record.is_edge_operation()) {
       const std::uint64_t last_column =
           record.properties.empty() ? 0 : record.properties.back().property.value;

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/defect.h"
+#include "model/record.h"
 #include "rpc/replay_guard.h"
 #include "sequencer/admission/batch_checks.h"
 #include "sequencer/admission/replay_check.h"
@@ -56,6 +57,12 @@ void BatchQueue::add_batch(ServerId gateway, SubmitBatch batch, MonotonicTime no
   Status status = validate_batch(batch, summary);
   if (status) status = check_held_bytes(batch.previous_position > position, may_use_reserve, now);
   if (status) status = check_broadcast_size(batch.records, *state_.catalog, settings_);
+  // A source limits its own batches, since it cannot divide a message.
+  if (status && batch.kind == StreamKind::kSequence) {
+    const std::uint64_t replayed_count = position - std::min(position, batch.previous_position);
+    status = check_node_delete_count(skip_records(batch.records, replayed_count), *state_.catalog,
+                                     settings_);
+  }
   if (status) status = check_batch_memory(batch.records.size(), now);
   if (status && batch.last_position > position) status = catalog_status;
   if (!status) return replies_.push_back(make_refusal(origin, status.get_error()));
@@ -74,6 +81,8 @@ void BatchQueue::add_batch(ServerId gateway, SubmitBatch batch, MonotonicTime no
       byte_count,
       uses_reserve,
       state_.catalog->version};
+  streams_[batch.stream].batches[key].batch.validation =
+      std::move(batch.validation.value).value_or(BatchValidation());
   streams_[batch.stream].batches[key].batch.cost =
       cost_estimator_.estimate_cost(batch.records, state_.catalog);
 }
@@ -190,7 +199,7 @@ std::optional<BatchQueue::BatchKey> BatchQueue::answer_replayed_batches(
                           {origin.request_id, SubmitOutcome::kAccepted, state_.position.epoch,
                            committed_position}});
       replies_.back().reply.skipped_count = batch.last_position - previous_position;
-      replies_.back().reply.replay_sums.value = batch.replay_sums;
+      if (batch.replay_sums) replies_.back().reply.details.value = BatchDetails{batch.replay_sums};
     }
     remove_batch(stream, key);
   }
@@ -254,14 +263,19 @@ std::optional<Error> BatchQueue::find_refusal(AdmittedBatch& batch,
                       batch.stream, committed.get_position(), previous_position);
   }
   if (previous_position < std::min(batch.last_position, committed.get_position())) {
-    const Result<ReplaySums> sums =
-        compare_replay(committed, {batch.stream, previous_position + 1, batch.records});
+    const Result<ReplaySums> sums = compare_replay(
+        committed,
+        {batch.stream, previous_position + 1, batch.records, batch.validation.alternative_hashes});
+    // The gateway may not know yet that a name was added again.
+    if (!sums) RETURN_IF_ERROR(check_event_schema(batch, 0));
     // A restore's stream is named after its contents.
     if (!sums && !(is_uncompared_replay(sums.get_error()) && is_restore_stream(batch.stream)))
       return sums.get_error();
     if (sums && state_.catalog->cluster_version >= kFourthClusterVersion) batch.replay_sums = *sums;
   }
   RETURN_IF_ERROR(check_window_budget(batch));
+  if (batch.last_position > position)
+    RETURN_IF_ERROR(check_event_schema(batch, position - previous_position));
   if (position == 0 && !batch.stream.starts_with(kRestoreStreamPrefix) &&
       std::cmp_greater_equal(state_.streams.get_size() + new_stream_count_,
                              settings_.max_stream_count)) {
@@ -270,6 +284,18 @@ std::optional<Error> BatchQueue::find_refusal(AdmittedBatch& batch,
   }
   const Status status = check_metadata_size(batch.metadata, state_, settings_);
   return status ? std::nullopt : std::optional(status.get_error());
+}
+
+Status BatchQueue::check_event_schema(AdmittedBatch& batch, std::uint64_t skipped_count) {
+  // The schema cannot change during a restore, whose records are no events.
+  if (is_restore_stream(batch.stream)) return {};
+  if (pending_catalog_ && pending_catalog_->version <= state_.catalog->version)
+    pending_catalog_.reset();
+  Epoch& version = batch.validation.catalog_version;
+  RETURN_IF_ERROR(check_schema_is_current(skip_records(batch.records, skipped_count), version,
+                                          pending_catalog_ ? *pending_catalog_ : *state_.catalog));
+  version = std::max(version, state_.catalog->version);
+  return {};
 }
 
 std::optional<AdmittedBatch> BatchQueue::admit_batch(const BatchRoom& room) {
@@ -325,9 +351,8 @@ AdmittedBatch BatchQueue::take_new_events(StreamMap::iterator stream, const Batc
                                      state_.get_stream(stream->first).get_position() == position),
         "{} events of stream '{}' are skipped without a comparison", batch.skipped_count,
         stream->first);
-    ByteReader reader(batch.records);
-    for (std::uint64_t seq = key.first; seq < position; ++seq) reader.read_string();
-    batch.records.erase(0, batch.records.size() - reader.get_remaining().size());
+    batch.records.erase(
+        0, batch.records.size() - skip_records(batch.records, batch.skipped_count).size());
   }
   batch.last_position = std::max(batch.last_position, position);
   advance_stream(stream, batch.last_position);

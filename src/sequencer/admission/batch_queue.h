@@ -51,6 +51,8 @@ struct AdmittedBatch {
   std::uint64_t skipped_count = 0;  // Leading events that were removed from `records`.
   BatchCost cost;
   std::optional<ReplaySums> replay_sums;  // Of the skipped events.
+  // Its catalog_version is the newest under which the batch is known to be valid.
+  BatchValidation validation;
 };
 
 struct BlockedBatch {
@@ -86,6 +88,8 @@ class BatchQueue {
                       MonotonicTime now);
   // The memory that this process had available at its last measurement. It lowers max_held_bytes.
   void set_available_memory(std::uint64_t byte_count);
+  // Call for each schema change before its commit. `catalog` has the epoch of the change.
+  void set_pending_catalog(Catalog catalog) { pending_catalog_ = std::move(catalog); }
   // Why batches wait now, for the refusals of a full queue. May be empty.
   void set_throttle_reason(std::string reason) { throttle_reason_ = std::move(reason); }
 
@@ -140,6 +144,8 @@ class BatchQueue {
   Status check_replay_guard(const AdmittedBatch& batch) const;
   // Sets `batch.replay_sums`.
   std::optional<Error> find_refusal(AdmittedBatch& batch, std::uint64_t previous_position);
+  // Checks the events of `batch` after its first `skipped_count` against the newest schema.
+  Status check_event_schema(AdmittedBatch& batch, std::uint64_t skipped_count);
   Status check_window_budget(const AdmittedBatch& batch) const;
   void update_reserved_hashes(StreamMap::iterator stream);
   void check_stream(StreamMap::iterator stream);
@@ -150,6 +156,7 @@ class BatchQueue {
   const ReplicatedState& state_;
   const SequencerSettings& settings_;
   const PendingMetadata& metadata_;
+  std::optional<Catalog> pending_catalog_;
   BatchCostEstimator cost_estimator_;
   StreamMap streams_;
   std::set<std::string> unchecked_streams_;

@@ -42,13 +42,16 @@ void IndexBackfill::extend_entry(EpochEntry& entry, const Catalog& catalog, bool
 
 void IndexBackfill::record_changes(const EpochEntry& entry, const Catalog& catalog) {
   const auto [label, property] = progress_->property;
+  // Under a merge rule, a page combines with the later upserts in any order.
+  const bool is_overwritten =
+      catalog.schema.get_label(label).properties[property.value].merge_rule == MergeRule::kNone;
   Record record;
   for (const LoggedBatch& batch : entry.batches) {
     for (ByteReader reader(batch.records); !reader.is_at_end();) {
       const bool is_valid = decode_record_for_routing(reader.read_string(), record);
       if (!is_valid || record.node.label != label) continue;
       if (record.operation == Operation::kDeleteNode ||
-          std::ranges::count(record.properties, property, &PropertyUpdate::property) > 0) {
+          (is_overwritten && find_update(record.properties, property) != nullptr)) {
         progress_->changed_nodes[catalog.make_key(label, record.node.id)] = entry.epoch;
       }
     }

@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <cmath>
 
+#include "model/record.h"
+
 namespace epochgraph {
 namespace {
 
@@ -18,10 +20,18 @@ constexpr double kFreeCores = 0.025;
 // Against oscillation: a promotion leaves room in the budget, and a demotion needs a clear loss.
 constexpr double kPromotionBudgetShare = 0.75;
 constexpr double kDemotionFactor = 2;
+constexpr Duration kPromotionDelayAfterConditionalUpsert = 1h;
 
 bool is_declared(const Schema& schema, const ReplicatedProperty& index) {
   return index.label.value < schema.labels.size() &&
-         index.property.value < schema.get_label(index.label).properties.size();
+         index.property.value < schema.get_label(index.label).properties.size() &&
+         schema.get_label(index.label).properties[index.property.value].is_indexed;
+}
+
+// A page of a backfill would add to a sum that has some of its addends already.
+bool can_backfill(const Schema& schema, const ReplicatedProperty& index) {
+  return schema.get_label(index.label).properties[index.property.value].merge_rule !=
+         MergeRule::kSum;
 }
 
 std::string format_index(const Schema& schema, const ReplicatedProperty& index) {
@@ -102,6 +112,7 @@ std::vector<IndexSelector::Estimate> IndexSelector::compute_estimates(
 std::optional<Catalog> IndexSelector::propose_catalog(const Catalog& current,
                                                       std::int64_t max_bytes, MonotonicTime now) {
   decay_counts(now);
+  std::erase_if(min_promotion_times_, [&](const auto& entry) { return entry.second <= now; });
   const std::vector<Estimate> estimates = compute_estimates(current);
   std::vector<Estimate> copied;
   double copied_bytes = 0;
@@ -119,8 +130,11 @@ std::optional<Catalog> IndexSelector::propose_catalog(const Catalog& current,
 
   const double free_bytes = kPromotionBudgetShare * static_cast<double>(max_bytes) - copied_bytes;
   for (auto candidate = estimates.rbegin(); candidate != estimates.rend(); ++candidate) {
-    if (candidate->is_copied || !candidate->has_all_partitions || candidate->cost_ratio > 1)
+    if (candidate->is_copied || !candidate->has_all_partitions || candidate->cost_ratio > 1 ||
+        !can_backfill(current.schema, candidate->index) ||
+        min_promotion_times_.contains(candidate->index)) {
       continue;
+    }
     if (candidate->byte_count <= free_bytes) return promote_index(current, candidate->index);
     double evictable_bytes = 0;
     for (const Estimate& estimate : copied) {
@@ -131,6 +145,29 @@ std::optional<Catalog> IndexSelector::propose_catalog(const Catalog& current,
       return demote_index(current, copied.front().index, "another index has more reads per byte");
   }
   return std::nullopt;
+}
+
+std::optional<Catalog> IndexSelector::demote_conditional_indexes(const Catalog& current,
+                                                                 std::string_view records,
+                                                                 MonotonicTime now) {
+  std::optional<Catalog> catalog;
+  Record record;
+  for (ByteReader reader(records); !reader.is_at_end();) {
+    const std::string_view bytes = reader.read_string();
+    if (!is_conditional_record(bytes) || peek_operation(bytes) != Operation::kUpsertNode ||
+        !decode_record(bytes, record)) {
+      continue;
+    }
+    for (const PropertyUpdate& update : record.properties) {
+      const ReplicatedProperty index{record.node.label, update.property};
+      if (!is_declared(current.schema, index)) continue;
+      min_promotion_times_[index] = now + kPromotionDelayAfterConditionalUpsert;
+      const Catalog& latest = catalog ? *catalog : current;
+      if (latest.is_copied(index.label, index.property))
+        catalog = demote_index(latest, index, "an upsert with if_exists updates it");
+    }
+  }
+  return catalog;
 }
 
 }  // namespace epochgraph

@@ -16,6 +16,11 @@ class IndexSelector {
   // copy of all replicated indexes.
   std::optional<Catalog> propose_catalog(const Catalog& current, std::int64_t max_bytes,
                                          MonotonicTime now);
+  // Returns `current` without the copied indexes that a conditional upsert in the record sequence
+  // `records` updates, if there are any: a copy does not know whether a node exists. The result
+  // must become the catalog of the epoch of `records`.
+  std::optional<Catalog> demote_conditional_indexes(const Catalog& current,
+                                                    std::string_view records, MonotonicTime now);
 
  private:
   struct Measurement {
@@ -31,6 +36,8 @@ class IndexSelector {
   std::vector<Estimate> compute_estimates(const Catalog& catalog) const;
 
   std::map<ReplicatedProperty, Measurement> measurements_;
+  // The earliest promotion of each index that a conditional upsert has updated.
+  std::map<ReplicatedProperty, MonotonicTime> min_promotion_times_;
   std::optional<MonotonicTime> decay_time_;
 };
 

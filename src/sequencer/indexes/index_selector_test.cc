@@ -3,6 +3,8 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include "model/record.h"
+
 namespace epochgraph {
 namespace {
 
@@ -69,6 +71,26 @@ TEST_F(IndexSelectorTest, PromotesNothingInFirstClusterVersion) {
   catalog_.cluster_version = kFirstClusterVersion;
   report_statistics({.property = kFirst, .value_bytes = 9});
   EXPECT_THAT(catalog_.replicated_properties, ElementsAre());
+}
+
+TEST_F(IndexSelectorTest, KeepsIndexLocalForAnHourAfterAConditionalUpsert) {
+  Record upsert{.operation = Operation::kUpsertNode,
+                .node = {LabelId(), Scalar::make_int(1)},
+                .properties = {{kFirst.property, Scalar::make_int(1)}}};
+  std::string records;
+  append_record(upsert, records);
+  EXPECT_FALSE(selector_.demote_conditional_indexes(catalog_, records, now_));
+  upsert.is_conditional = true;
+  append_record(upsert, records);
+  catalog_ = selector_.demote_conditional_indexes(catalog_, records, now_).value();
+  now_ += 50min;
+  EXPECT_FALSE(selector_.demote_conditional_indexes(catalog_, records, now_));
+  now_ += 50min;
+  report_statistics({.property = kFirst, .value_bytes = 9});
+  EXPECT_THAT(catalog_.replicated_properties, ElementsAre(kSecond));
+  now_ += 10min;
+  report_statistics({.property = kFirst, .value_bytes = 9});
+  EXPECT_THAT(catalog_.replicated_properties, ElementsAre(kSecond, kFirst));
 }
 
 }  // namespace

@@ -1,7 +1,7 @@
 #include "storage/log/index_page_reader.h"
 
 #include "base/codec.h"
-#include "model/record.h"
+#include "model/property_merger.h"
 
 namespace epochgraph::storage {
 namespace {
@@ -27,13 +27,25 @@ std::optional<IndexPage> read_index_page(const ReplicaSet& replica_set,
   }
   IndexPage page{request.request_id};
   WorkBudget budget = kPageBudget;
-  snapshot.scan_index(label, {property}, *cursor, budget, [&](const NodeView& node) {
-    append_record({.operation = Operation::kUpsertNode,
-                   .node = {label, node.get_id()},
-                   .properties = {{property, node.get_property(property)}}},
-                  page.records);
+  const auto& definitions = snapshot.get_catalog()->schema.get_label(label).properties;
+  const bool has_versions = definitions[property.value].merge_rule == MergeRule::kLatestBy;
+  const auto append_node = [&](const NodeView& node) {
+    Record record{.operation = Operation::kUpsertNode,
+                  .node = {label, node.get_id()},
+                  .properties = {{property, node.get_property(property)}}};
+    if (has_versions) {
+      const Scalar version = find_stored_version(
+          definitions, property, [&](PropertyId stored) { return node.get_property(stored); });
+      if (version.is_null()) return true;
+      record.properties.push_back({definitions[property.value].version_property, version});
+      std::ranges::sort(record.properties, {}, &PropertyUpdate::property);
+    }
+    append_record(record, page.records);
     return page.records.size() < kFullPageBytes;
-  });
+  };
+  // A null value may have a version, and has no index entry.
+  has_versions ? snapshot.scan_nodes(label, *cursor, budget, append_node)
+               : snapshot.scan_index(label, {property}, *cursor, budget, append_node);
   if (!cursor->is_done()) page.next_cursor = encode_to_string(*cursor);
   return page;
 }

@@ -1,6 +1,7 @@
 #include "storage/reads/partition_exporter.h"
 
 #include "base/codec.h"
+#include "model/suppression.h"
 
 namespace epochgraph::storage {
 namespace {
@@ -13,9 +14,11 @@ constexpr WorkBudget kEntryCost = 10;
 constexpr std::size_t kBytesPerWorkUnit = 16;
 
 template <typename Element>
-void collect_properties(const Element& element, std::size_t property_count, Record& record) {
+void collect_properties(const Element& element, const std::vector<PropertyDefinition>& definitions,
+                        Record& record) {
   record.properties.clear();
-  for (PropertyId property; property.value < property_count; ++property) {
+  for (PropertyId property; property.value < definitions.size(); ++property) {
+    if (definitions[property.value].is_dropped) continue;
     const Scalar value = element.get_property(property);
     if (!value.is_null()) record.properties.push_back({property, value});
   }
@@ -35,7 +38,16 @@ Result<PartitionExporter> PartitionExporter::start_page(const Snapshot& snapshot
        cursor->current_node->node.label.value >= catalog.schema.labels.size())) {
     return make_error(ErrorCode::kInvalidRequest, "malformed export request");
   }
-  return PartitionExporter(snapshot, decoded->section, *cursor);
+  PartitionExporter exporter(snapshot, decoded->section, *cursor);
+  if (const std::optional<NodeEdgeCursor>& current = cursor->current_node) {
+    const std::vector<AdjacencyKey>& lists = exporter.outgoing_lists_[current->node.label.value];
+    if (current->list_index < lists.size() &&
+        !snapshot.can_resume_edge_scan(lists[current->list_index].edge_type, current->edges)) {
+      return make_error(ErrorCode::kUnavailable,
+                        "the export cursor is from a replica with another order of edges");
+    }
+  }
+  return exporter;
 }
 
 PartitionExporter::PartitionExporter(const Snapshot& snapshot, ExportSection section,
@@ -53,9 +65,12 @@ PartitionExporter::PartitionExporter(const Snapshot& snapshot, ExportSection sec
 }
 
 bool PartitionExporter::is_section_done() const {
-  return !cursor_.current_node && cursor_.label_index >= outgoing_lists_.size() &&
-         (section_ == ExportSection::kNodes ||
-          cursor_.split_node_index >= catalog_->split_nodes.size());
+  if (cursor_.current_node || cursor_.label_index < outgoing_lists_.size()) return false;
+  if (section_ == ExportSection::kEdges)
+    return cursor_.split_node_index >= catalog_->split_nodes.size();
+  return !catalog_->has_suppressions ||
+         cursor_.suppression_position.value.value_or(0) >=
+             outgoing_lists_.size() * Snapshot::kSuppressionShardCount;
 }
 
 bool PartitionExporter::run_slice(WorkBudget budget) {
@@ -66,6 +81,8 @@ bool PartitionExporter::run_slice(WorkBudget budget) {
       export_current_edges(budget);
     } else if (cursor_.label_index < outgoing_lists_.size()) {
       export_label(budget);
+    } else if (section_ == ExportSection::kNodes) {
+      export_suppression_shard(budget);
     } else if (const NodeKey& key = catalog_->split_nodes[cursor_.split_node_index++].key;
                catalog_->is_split(key)) {
       cursor_.current_node = {.node = key};
@@ -98,7 +115,7 @@ void PartitionExporter::export_node(const NodeView& node, WorkBudget& budget) {
   const LabelId label = node.get_key().label;
   record_.operation = Operation::kUpsertNode;
   record_.node = {label, node.get_id()};
-  collect_properties(node, catalog_->schema.get_label(label).properties.size(), record_);
+  collect_properties(node, catalog_->schema.get_label(label).properties, record_);
   ByteWriter writer(entries_);
   node.get_key().encode(writer);
   append_next_part(budget);
@@ -121,13 +138,22 @@ void PartitionExporter::export_current_edges(WorkBudget& budget) {
   cursor_.current_node.reset();
 }
 
-NodeReference PartitionExporter::make_reference(const NodeKey& key,
-                                                IdHashBytes& hash_buffer) const {
-  if (catalog_->schema.get_label(key.label).id_type == ScalarType::kInt) {
-    return {key.label, Scalar::make_int(static_cast<std::int64_t>(key.low))};
+// The partitions have the same deadlines, and take turns with their shards.
+void PartitionExporter::export_suppression_shard(WorkBudget& budget) {
+  const std::uint32_t position = cursor_.suppression_position.value.value_or(0);
+  cursor_.suppression_position.value = position + 1;
+  charge_work(budget, 1);
+  if (position % catalog_->get_partition_count() != snapshot_.get_partition_id().value) return;
+  const LabelId label(static_cast<std::uint16_t>(position / Snapshot::kSuppressionShardCount));
+  for (const Suppression& suppression :
+       snapshot_.read_suppressions(label, position % Snapshot::kSuppressionShardCount)) {
+    ByteWriter writer(entries_);
+    suppression.key.encode(writer);
+    append_suppression(suppression, catalog_->schema, entries_);
+    ++entry_count_;
+    ++continued_entry_count_;
+    charge_work(budget, kEntryCost);
   }
-  hash_buffer = format_id_hash(key);
-  return {key.label, Scalar::make_string({hash_buffer.data(), hash_buffer.size()})};
 }
 
 void PartitionExporter::export_edge(const NodeKey& from, EdgeTypeId edge_type, const EdgeView& edge,
@@ -135,11 +161,11 @@ void PartitionExporter::export_edge(const NodeKey& from, EdgeTypeId edge_type, c
   IdHashBytes from_hash;
   IdHashBytes to_hash;
   record_.operation = Operation::kUpsertEdge;
-  record_.node = make_reference(from, from_hash);
-  record_.target = make_reference(edge.get_neighbor(), to_hash);
+  record_.node = make_exported_reference(from, catalog_->schema, from_hash);
+  record_.target = make_exported_reference(edge.get_neighbor(), catalog_->schema, to_hash);
   record_.edge_type = edge_type;
   record_.edge_id = edge.get_id();
-  collect_properties(edge, catalog_->schema.get_edge_type(edge_type).properties.size(), record_);
+  collect_properties(edge, catalog_->schema.get_edge_type(edge_type).properties, record_);
   append_next_part(budget);
 }
 

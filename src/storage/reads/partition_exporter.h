@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "base/trailing_field.h"
 #include "graph/snapshot.h"
 #include "model/export_format.h"
 #include "model/record.h"
@@ -29,13 +30,14 @@ class PartitionExporter {
     std::uint32_t list_index = 0;
     ScanCursor edges;
   };
-  // Labels are exported in order, and then the fragments of split nodes.
+  // Labels are exported in order, and then the deadlines or the fragments of split nodes.
   struct Cursor {
     std::uint32_t label_index = 0;
     ScanCursor nodes;
     std::uint32_t split_node_index = 0;
     std::optional<NodeEdgeCursor> current_node;
     std::uint32_t part_index = 0;  // The number of exported entries of the next element.
+    TrailingField<std::uint32_t> suppression_position;  // Counts the shards of all labels.
   };
 
   PartitionExporter(const Snapshot& snapshot, ExportSection section, const Cursor& cursor);
@@ -49,7 +51,7 @@ class PartitionExporter {
   void append_next_part(WorkBudget& budget);
   // Resets cursor_.current_node once all its edges are exported.
   void export_current_edges(WorkBudget& budget);
-  NodeReference make_reference(const NodeKey& key, IdHashBytes& hash_buffer) const;
+  void export_suppression_shard(WorkBudget& budget);
 
   Snapshot snapshot_;
   const Catalog* catalog_;

@@ -2,7 +2,23 @@
 
 #include <absl/container/inlined_vector.h>
 
+#include "base/codec.h"
+#include "model/suppression_lookup.h"
+
 namespace epochgraph::storage {
+namespace {
+
+Result<std::uint64_t> count_suppressed_upserts(const Snapshot& snapshot, std::string_view request) {
+  const Result<SuppressionLookup> lookup = decode_from_string<SuppressionLookup>(request);
+  RETURN_IF_ERROR(lookup);
+  return static_cast<std::uint64_t>(
+      std::ranges::count_if(lookup->upserts, [&](const UpsertKeys& keys) {
+        return snapshot.is_suppressed(keys.node, lookup->timestamp) ||
+               (keys.target && snapshot.is_suppressed(*keys.target, lookup->timestamp));
+      }));
+}
+
+}  // namespace
 
 ReadStatus check_readable(const Replica& replica, Epoch epoch, bool is_epoch_closed) {
   const ReadableEpochs& readable = replica.get_readable_epochs();
@@ -26,6 +42,10 @@ Status ReadExecution::begin_read(const AcceptedRead& read, ReaderPin pin,
         PartitionExporter::start_page(snapshot, read.request.payload);
     RETURN_IF_ERROR(exporter);
     exporter_ = std::make_unique<PartitionExporter>(*std::move(exporter));
+  } else if (read.request.kind == ReadKind::kSuppressionCount) {
+    const Result<std::uint64_t> count = count_suppressed_upserts(snapshot, read.request.payload);
+    RETURN_IF_ERROR(count);
+    encoded_reply_ = encode_to_string(*count);
   }
   pin_.emplace(std::move(pin));
   return {};
@@ -40,10 +60,14 @@ void ReadExecution::detach_read() {
 
 bool ReadExecution::run_slice(WorkBudget work_budget) {
   ++slice_count_;
+  if (read_.request.kind == ReadKind::kSuppressionCount) {
+    slice_work_ = 0;  // The read was charged for its payload.
+    return true;
+  }
   slice_work_ = work_budget;
   if (exporter_) {
     if (!run_export_slice(work_budget)) return false;
-    export_page_ = exporter_->encode_page();
+    encoded_reply_ = exporter_->encode_page();
     return true;
   }
   if (slice_count_ == 1) start_fragment();
@@ -73,7 +97,7 @@ void ReadExecution::clear_read() {
   fragment_.clear();
   exporter_.reset();
   pin_.reset();
-  for (std::string* buffer : {&owned_payload_, &export_page_}) {
+  for (std::string* buffer : {&owned_payload_, &encoded_reply_}) {
     if (!buffer->empty()) std::string().swap(*buffer);
   }
 }

@@ -46,7 +46,9 @@ class ReadExecution final : private PartitionProvider {
   void clear_read();
 
   const AcceptedRead& get_read() const { return read_; }
-  std::string_view get_reply() const { return exporter_ ? export_page_ : fragment_.get_reply(); }
+  std::string_view get_reply() const {
+    return read_.request.kind == ReadKind::kQuery ? fragment_.get_reply() : encoded_reply_;
+  }
   const Error* find_decline_reason() const { return fragment_.find_decline_reason(); }
   Epoch get_catalog_version() const { return catalog_->version; }
   std::size_t get_payload_bytes() const { return read_.request.payload.size(); }
@@ -68,7 +70,7 @@ class ReadExecution final : private PartitionProvider {
   FragmentExecution fragment_;
   // Used instead of fragment_ for ReadKind::kExport.
   std::unique_ptr<PartitionExporter> exporter_;
-  std::string export_page_;
+  std::string encoded_reply_;  // Of any kind but ReadKind::kQuery.
 };
 
 }  // namespace epochgraph::storage

@@ -216,7 +216,9 @@ WorkBudget ReadService::start_read(AcceptedRead read, bool joins_batch) {
   ExecutionPtr execution = std::move(idle_executions_.back());
   idle_executions_.pop_back();
   if (const Status started = execution->begin_read(read, std::move(pin), *snapshot); !started) {
-    replier_.send_error(read, ReadStatus::kQueryError, started.get_error());
+    const Error& error = started.get_error();
+    const bool is_declined = error.code == ErrorCode::kUnavailable;
+    replier_.send_error(read, is_declined ? ReadStatus::kDeclined : ReadStatus::kQueryError, error);
     return work;
   }
   const std::uint64_t compile_count = plan_cache_.get_compile_count();
