@@ -65,6 +65,16 @@ def check_errors(driver):
     assert driver.verify_authentication()
 
 
+def check_fresh_sources(driver: neo4j.Driver) -> None:
+    """The source "auth" is fresh, and another one is halted."""
+    metadata = {"max_staleness_ms": 600_000, "fresh_sources": ["auth"]}
+    with driver.session() as session, session.begin_transaction(metadata=metadata) as transaction:
+        for _ in range(2):
+            summary = transaction.run("RETURN 1").consume().metadata
+            assert summary["fresh_sources"] == ["auth"] and summary["age_ms"] < 600_000
+    expect_error(driver.session(), neo4j.Query("RETURN 1", {"fresh_sources": ["x"]}), "Invalid")
+
+
 def check_failover(driver):
     """Prints each epoch, until standard input ends."""
     with driver.session() as session:

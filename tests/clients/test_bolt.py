@@ -13,8 +13,10 @@ import pytest
 from harness.client import wait_until
 from harness.cluster import REPOSITORY
 from harness.events import upsert_edge, upsert_node
+from harness.kafka_source import Source
 from harness.namespace_cluster import NamespaceCluster, can_create_namespaces
 from harness.payments import SCHEMA
+from harness.scripted_broker import PartitionLog, ScriptedBroker
 
 DIRECTORY = Path(__file__).parent
 PYTHON = REPOSITORY / "build/python-driver/bin/python"
@@ -61,6 +63,21 @@ def test_driver(address, driver, check, scheme):
 @pytest.mark.parametrize("driver", JAVASCRIPT_DRIVERS)
 def test_results_are_fetched_in_batches(address, driver):
     result = run_check(driver, f"bolt://{address}", "streaming")
+    assert result.returncode == 0, result.stderr
+
+
+@pytest.mark.parametrize("driver", [PYTHON_DRIVER])
+def test_fresh_sources_hold_for_a_whole_transaction(start_cluster, driver: str) -> None:
+    cluster = start_cluster(partitions=1, replicas=1)
+    with ScriptedBroker("auth") as broker:
+        broker.partitions.append(PartitionLog())
+        broker.partitions[0].append_message(b"?")
+        Source(cluster.create_client(), "side", broker.brokers).put_definition(topic="auth")
+        source = Source(cluster.create_client(), "auth", broker.brokers)
+        source.put_definition(on_invalid="skip")
+        source.wait_for_status(lambda status: status["lag_ms"] is not None, "known lag")
+        url = "bolt://" + cluster.get_nodes("gateway")[0]["bolt"]
+        result = run_check(driver, url, "fresh_sources")
     assert result.returncode == 0, result.stderr
 
 

@@ -7,6 +7,7 @@
 #include "api/kafka/halt_cause.h"
 #include "base/bytes.h"
 #include "base/text.h"
+#include "model/suppression.h"
 
 namespace epochgraph {
 namespace {
@@ -14,17 +15,6 @@ namespace {
 constexpr ErrorCode kInvalid = ErrorCode::kInvalidEvent;
 // A message is atomic, and its batch, with what precedes it, must fit the sequencers' 128 MiB.
 constexpr std::size_t kMaxMessageRecordBytes = std::size_t{120} << 20;
-
-bool has_node_delete(std::string_view records) {
-  Record record;
-  for (ByteReader reader(records); !reader.is_at_end();) {
-    if (decode_record_for_routing(reader.read_string(), record) &&
-        record.operation == Operation::kDeleteNode) {
-      return true;
-    }
-  }
-  return false;
-}
 
 Record read_record(ByteReader& reader) {
   Record record;
@@ -61,6 +51,8 @@ Result<EventBatch> MessageConverter::convert_message(const SourceMessage& messag
     for (ByteReader reader(events->records); !reader.is_at_end();)
       RETURN_IF_ERROR(check_compacted_record(read_record(reader)));
   }
+  if (definition_.rules.node_deletes == NodeDeletes::kFinal)
+    make_node_deletes_final(events->records);
   if (events->records.size() > kMaxMessageRecordBytes) {
     return make_error(ErrorCode::kLimitExceeded, "its events have {} bytes; the limit is {}",
                       events->records.size(), kMaxMessageRecordBytes);
@@ -69,6 +61,9 @@ Result<EventBatch> MessageConverter::convert_message(const SourceMessage& messag
 }
 
 Status MessageConverter::check_compacted_record(const Record& record) const {
+  if (record.is_conditional)
+    return make_error(kInvalid,
+                      R"("allow_compaction" excludes "if_exists", which needs an earlier upsert)");
   const auto check_upsert = [&](const auto& owner) -> Status {
     const PropertyLists& lists = definition_.rules.compacted_properties;
     auto expected = lists.find(owner.name);
@@ -78,8 +73,15 @@ Status MessageConverter::check_compacted_record(const Record& record) const {
                         quote_text(owner.name));
     }
     absl::InlinedVector<std::string_view, 8> names;
-    for (const PropertyUpdate& update : record.properties)
-      names.push_back(owner.properties[update.property.value].name);
+    for (const PropertyUpdate& update : record.properties) {
+      const PropertyDefinition& property = owner.properties[update.property.value];
+      if (property.merge_rule != MergeRule::kNone) {
+        return make_error(kInvalid,
+                          "\"allow_compaction\" excludes {}, whose merge rule needs every upsert",
+                          quote_text(property.name));
+      }
+      names.push_back(property.name);
+    }
     std::ranges::sort(names);
     if (std::ranges::equal(names, expected->second)) return {};
     return make_error(
@@ -95,7 +97,7 @@ Status MessageConverter::check_compacted_record(const Record& record) const {
 
 bool MessageConverter::has_undeclared_node_delete(const EventBatch& events) const {
   return definition_.rules.node_deletes == NodeDeletes::kUndeclared &&
-         has_node_delete(events.records);
+         count_node_deletes(events.records) > 0;
 }
 
 }  // namespace epochgraph

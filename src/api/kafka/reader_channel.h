@@ -28,6 +28,7 @@ struct PartitionBatch {
   std::optional<PartitionAnchor> anchor;  // Of next_offset.
   std::string records;
   std::vector<SkippedMessage> skipped_messages;
+  Epoch catalog_version;  // Under which `records` were encoded.
 
   // What the batch counts toward max_source_pending_bytes.
   std::size_t get_byte_count() const {

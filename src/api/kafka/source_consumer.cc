@@ -16,6 +16,10 @@ constexpr Duration kBatchLimitLifetime = 10min;
 constexpr std::size_t kBatchLimitDivisor = 4;
 constexpr std::size_t kMaxUnreachedSamples = 256;
 
+bool has_error_field(const Error& error, std::string_view name) {
+  return std::ranges::any_of(error.fields, [&](const auto& field) { return field.name == name; });
+}
+
 }  // namespace
 
 SourceConsumer::SourceConsumer(const SourceContext& context, SourceState source,
@@ -93,6 +97,11 @@ void SourceConsumer::handle_event(PartitionBatch batch) {
 Status SourceConsumer::check_sample(const EndOffsetSample& sample) const {
   RETURN_IF_ERROR(
       compare_identities(source_.definition.topic, source_.binding.identity, sample.identity));
+  if (sample.end_offsets.size() < end_offsets_.size()) {
+    return make_error(ErrorCode::kUnavailable,
+                      "the brokers report {} partitions, but the topic had {}",
+                      sample.end_offsets.size(), end_offsets_.size());
+  }
   const EpochTimeline& timeline = context_.get_timeline();
   // These positions were saved before the sample was requested.
   const PartitionOffsets positions =
@@ -187,7 +196,8 @@ void SourceConsumer::submit_batch(std::uint64_t id, PendingBatch& pending) {
        .previous_position = static_cast<std::uint64_t>(batch.previous_position),
        .last_position = static_cast<std::uint64_t>(batch.next_offset),
        .metadata = std::move(updates),
-       .condition = lease_condition_},
+       .condition = lease_condition_,
+       .validation = {BatchValidation{batch.catalog_version}}},
       batch.records, context_.loop.get_time() + kSubmitTimeout,
       bind_weakly([this, id](const Result<Acceptance>& acceptance) {
         handle_outcome(id, acceptance ? Status() : acceptance.get_error());
@@ -204,12 +214,13 @@ void SourceConsumer::handle_outcome(std::uint64_t id, const Status& status) {
   if (error.code != ErrorCode::kSequenceConflict && error.code != ErrorCode::kSequenceGap) {
     submit_error_ = error.message;
   }
+  if (has_error_field(error, kStaleSchemaErrorField))
+    restart_reason_ = "a schema change has invalidated a batch";
   // The sequencers would admit a cheaper batch. The next consumer reads the messages again.
   const std::size_t byte_limit =
       std::max<std::size_t>(pending.batch.records.size() / kBatchLimitDivisor, 1);
   if (error.code == ErrorCode::kThrottled && byte_limit < counters_->max_batch_bytes &&
-      std::ranges::any_of(
-          error.fields, [](const auto& field) { return field.name == "charged_bytes"; })) {
+      has_error_field(error, "charged_bytes")) {
     counters_->max_batch_bytes = byte_limit;
     counters_->batch_limit_expiry = context_.loop.get_time() + kBatchLimitLifetime;
     restart_reason_ = "a batch exceeds the remaining memory or disk space";

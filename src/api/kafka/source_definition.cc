@@ -159,8 +159,9 @@ MessageRules parse_rules(const DefinitionFields& fields) {
   }
   if (fields.has_field(kNodeDeletes)) {
     const std::string_view text = fields.get_string(kNodeDeletes);
-    if (text != "ordered")
-      throw_error(kInvalid, R"("node_deletes" must be "ordered", not {})", quote_text(text));
+    if (text != "final" && text != "ordered")
+      throw_error(kInvalid, R"("node_deletes" must be "final" or "ordered", not {})",
+                  quote_text(text));
     rules.node_deletes = text == "final" ? NodeDeletes::kFinal : NodeDeletes::kOrdered;
   }
   if (fields.has_field(kAllowCompaction)) {

@@ -215,7 +215,10 @@ class TopicReader {
   }
 
   void post_batches() {
-    for (auto& [partition, batch] : builder_.take_batches()) channel_.post_batch(std::move(batch));
+    for (auto& [partition, batch] : builder_.take_batches()) {
+      batch.catalog_version = catalog_->version;
+      channel_.post_batch(std::move(batch));
+    }
   }
 
   SourceState source_;

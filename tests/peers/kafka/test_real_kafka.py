@@ -5,6 +5,7 @@ import json
 import re
 import signal
 import subprocess
+import time
 from typing import Iterator
 
 import pytest
@@ -62,6 +63,15 @@ def make_credentials(kafka: KafkaCluster, mechanism: str = "SCRAM-SHA-512") -> d
 def list_offsets(kafka: KafkaCluster, topic: str, partition: int = 0) -> list[int]:
     command = f"kcat -q -C -e -b {kafka.brokers} -t {topic} -p {partition} -f %o\\n".split()
     return [int(line) for line in subprocess.check_output(command, timeout=60).split()]
+
+
+def wait_for_sample_since(source: Source, start_time: float) -> None:
+    def has_newer_watermark() -> bool:
+        elapsed_ms = 1000 * (time.monotonic() - start_time)
+        lag_ms = source.get_status()["lag_ms"]
+        return lag_ms is not None and lag_ms < elapsed_ms
+
+    wait_until(has_newer_watermark, "proven end offsets")
 
 
 def assert_halt_persists(source: Source, cause: str) -> None:
@@ -157,7 +167,7 @@ def test_transactions(kafka, source, topic):
 
 def test_compaction_of_unread_messages_halts(kafka, source, topic):
     kafka.create_topic(topic, config=COMPACTION_CONFIG)
-    source.put_definition()
+    source.put_definition(tombstones="ignore")
     updates = [upsert_node(("Person", 1), name="Ada"), upsert_node(("Person", 1), score=7)]
     keyed_values = [("1", updates[0]), ("1", updates[1]), ("2", None)]
     for key, value in keyed_values:
@@ -168,7 +178,7 @@ def test_compaction_of_unread_messages_halts(kafka, source, topic):
         return 0 not in list_offsets(kafka, topic)
 
     wait_until(roll_segment_until_compacted, "compaction")
-    source.put_definition()
+    source.put_definition(tombstones="ignore")
     assert source.wait_for_state("running")["quarantined_count"] == 0
     assert source.client.fetch_rows("MATCH (p:Person) RETURN p.name, p.score") == [["Ada", 7]]
 
@@ -176,11 +186,11 @@ def test_compaction_of_unread_messages_halts(kafka, source, topic):
     backfill.put_definition(topic=topic)
     status = backfill.wait_for_state("halted", "cleanup.policy is compact")
     assert status["partitions"][0]["next_offset"] == 0
-    backfill.put_definition(topic=topic, allow_compaction=True)
+    backfill.put_definition(topic=topic, allow_compaction=["score"], tombstones="ignore")
     backfill.wait_for_offsets([list_offsets(kafka, topic)[-1] + 1])
 
 
-def test_backfill_orders_node_deletes_across_partitions(kafka, source, topic):
+def test_final_node_deletes_hold_across_partitions(kafka, source, topic):
     def make_edge_record(index: int) -> dict:
         edge = upsert_edge("KNOWS", ("Person", index), ("Person", -1))
         return {"key": f"edge-{index}", "value": edge}
@@ -189,12 +199,14 @@ def test_backfill_orders_node_deletes_across_partitions(kafka, source, topic):
         return {"key": f"node-{index}", "value": delete_node(("Person", index))}
 
     kafka.create_topic(topic, 6)
-    records = [*map(make_edge_record, range(1000)), *map(make_delete_record, range(1000))]
+    records = [*map(make_edge_record, range(1000)), *map(make_delete_record, range(100, 1000))]
     for index in range(1000, 1200):
         records += [make_edge_record(index), make_delete_record(index)]
     kafka.produce_records(topic, records)
-    end_offsets = kafka.produce_records(topic, map(make_edge_record, range(100)))
+    end_offsets = kafka.produce_records(topic, map(make_edge_record, range(200)))
     source.put_definition()
+    source.wait_for_state("halted", "node_deletes")
+    source.put_definition(node_deletes="final")
     source.wait_for_offsets(end_offsets)
     assert fetch_person_ids(source.client) == list(range(-1, 100))
     assert source.client.fetch_rows("MATCH ()-[r]->() RETURN count(r)") == [[100]]
@@ -212,7 +224,7 @@ def test_example_mapping(kafka, start_cluster, topic, name):
     assert_example_is_applied(source.client, name)
 
 
-def test_backfill_orders_mapped_tombstones_across_partitions(kafka, source, topic):
+def test_final_mapped_tombstones_hold_across_partitions(kafka, source, topic):
     kafka.create_topic(topic, 6)
     records = []
     for index in range(2000):
@@ -223,7 +235,8 @@ def test_backfill_orders_mapped_tombstones_across_partitions(kafka, source, topi
     edge = upsert_edge("KNOWS", ("Person", "value.person"), ("Person", -1))
     delete = delete_node(("Person", "toInteger(key)"))
     source.put_definition(
-        mapping=[{"when": "value IS NOT NULL", **edge}, {"when": "value IS NULL", **delete}]
+        mapping=[{"when": "value IS NOT NULL", **edge}, {"when": "value IS NULL", **delete}],
+        node_deletes="final",
     )
     assert source.wait_for_offsets(end_offsets)["quarantined_count"] == 0
     assert fetch_person_ids(source.client) == list(range(-1, 100))
@@ -356,6 +369,7 @@ def test_broker_restarts_lose_nothing(kafka, source, topic):
         produce_people()
         kafka.stop_broker(broker_id, signal_number)
         source.wait_for_offsets(produce_people())
+        wait_for_sample_since(source, time.monotonic())
         kafka.start_brokers([broker_id])
     source.wait_for_offsets(produce_people())
     wait_until_fresh(source.client)
