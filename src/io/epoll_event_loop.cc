@@ -208,6 +208,25 @@ void EpollEventLoop::wait_for_events(MonotonicTime latest_wake_time) {
     }
   }
   int event_count = 0;
+  const Duration busy_duration =
+      busy_poll_policy_ ? std::min(timeout, busy_poll_policy_->get_poll_duration()) : Duration();
+  if (busy_duration > Duration()) {
+    while (event_count <= 0 && get_time() - sleep_time < busy_duration)
+      event_count = poll_events({});
+    busy_poll_time_ += std::min(get_time() - sleep_time, busy_duration);
+  }
+  if (event_count <= 0) event_count = poll_events(timeout - busy_duration);
+  is_waiting_.store(false, std::memory_order_relaxed);
+  const MonotonicTime previous_time = std::exchange(iteration_time_, get_time());
+  const bool has_slept = timeout > Duration();
+  if (has_slept) idle_time_ += iteration_time_ - sleep_time;
+  if (has_slept && busy_poll_policy_) busy_poll_policy_->record_wait(iteration_time_ - sleep_time);
+  record_iteration(previous_time, has_slept ? sleep_time : iteration_time_);
+  event_count_ = std::max(event_count, 0);
+}
+
+int EpollEventLoop::poll_events(Duration timeout) {
+  int event_count = 0;
   if (has_precise_poll_) {
     const timespec precise_timeout{timeout / 1s, (timeout % 1s).count()};
     event_count = epoll_pwait2(epoll_descriptor_.get_number(), events_.data(), kMaxEventsPerPoll,
@@ -219,12 +238,7 @@ void EpollEventLoop::wait_for_events(MonotonicTime latest_wake_time) {
     event_count = epoll_wait(epoll_descriptor_.get_number(), events_.data(), kMaxEventsPerPoll,
                              static_cast<int>(timeout_ms));
   }
-  is_waiting_.store(false, std::memory_order_relaxed);
-  const MonotonicTime previous_time = std::exchange(iteration_time_, get_time());
-  const bool has_slept = timeout > Duration();
-  if (has_slept) idle_time_ += iteration_time_ - sleep_time;
-  record_iteration(previous_time, has_slept ? sleep_time : iteration_time_);
-  event_count_ = std::max(event_count, 0);
+  return event_count;
 }
 
 void EpollEventLoop::record_iteration(MonotonicTime start_time, MonotonicTime end_time) {

@@ -13,6 +13,7 @@
 #include <string>
 #include <vector>
 
+#include "io/busy_poll_policy.h"
 #include "io/event_loop.h"
 #include "io/file_descriptor.h"
 #include "io/iteration_monitor.h"
@@ -62,6 +63,11 @@ class EpollEventLoop final : public EventLoop {
   void request_stop();
   void post_task(Task task) override;
 
+  // Under load, the loop then polls briefly before it sleeps.
+  void enable_busy_polling() { busy_poll_policy_.emplace(); }
+  // The part of get_idle_time() that was spent polling.
+  Duration get_busy_poll_time() const { return busy_poll_time_; }
+
   // Starts watching `descriptor`, or changes its `events`.
   void watch_descriptor(int descriptor, std::uint32_t events, DescriptorWatcher& watcher);
   void remove_watcher(int descriptor);
@@ -81,6 +87,7 @@ class EpollEventLoop final : public EventLoop {
   void run_iteration(MonotonicTime latest_wake_time);
   // Sets event_count_ and iteration_time_.
   void wait_for_events(MonotonicTime latest_wake_time);
+  int poll_events(Duration timeout);
   void record_iteration(MonotonicTime start_time, MonotonicTime end_time);
   void take_posted_tasks(std::vector<Task>& tasks);
   void run_posted_tasks();
@@ -110,6 +117,8 @@ class EpollEventLoop final : public EventLoop {
   std::atomic<bool> is_stop_requested_ = false;
 
   std::optional<std::string> failure_reason_;
+  std::optional<BusyPollPolicy> busy_poll_policy_;
+  Duration busy_poll_time_{};
   bool has_precise_poll_ = true;
   // Set while overdue timers wait for input that accumulated during a stall of the process.
   std::optional<MonotonicTime> catch_up_deadline_;

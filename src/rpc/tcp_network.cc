@@ -101,16 +101,7 @@ struct TcpNetwork::Connection final : StreamHandler {
   FragmentReader fragment_reader;
   PacketLossMeter loss_meter;
   std::string refusal;
-  // Of the established connection. `server` is never an alias.
-  ServerId server;
-  ClusterVersion wire_version = 0;
-  std::optional<LogClaim> peer_claim;
-  PeerAccess access = PeerAccess::kNone;
-  // The generations of the LogBinding for `access`, and for the last claim that was sent.
-  std::uint64_t checked_generation = 0;
-  std::uint64_t sent_generation = 0;
-  std::uint64_t initial_commit_count = 0;
-  bool has_claimed_commit = false;
+  ClaimState claims;
   bool has_sent = false;      // Since the kernel last reported everything as acknowledged.
   bool has_received = false;  // Since the last check.
 };
@@ -121,8 +112,7 @@ TcpNetwork::TcpNetwork(EpollEventLoop& loop, ServerIdentity identity,
       identity_(std::move(identity)),
       settings_(settings),
       tls_(std::move(tls)),
-      connection_router_(
-          [this](WorkerConnection connection) { adopt_connection(std::move(connection)); }),
+      connection_router_([this](RemoteWorker) -> TcpNetwork& { return *this; }),
       pacer_(settings.batched_write_spacing_us * 1us, settings.max_batch_delay_us * 1us,
              settings.batch_utilization_percent) {}
 
@@ -164,6 +154,7 @@ void TcpNetwork::set_peer_address(ServerId peer_id, const std::string& address) 
 void TcpNetwork::send_message(ServerId peer_id, MessageType type, MessageChannel channel,
                               absl::FunctionRef<void(ByteWriter&)> write_payload) {
   Peer& peer = get_peer(peer_id);
+  if (peer.successor) return pass_to_successor(peer, type, channel, write_payload);
   if (peer.is_overflowing || (is_alias(peer_id) && peer.sender == nullptr)) return;
   ++sent_message_count_;
   Connection* const sender = peer.sender;
@@ -381,18 +372,22 @@ void TcpNetwork::read_frames(Connection& connection) {
       connection.send_handshake_output();
       if (!status) return connection.refuse_peer(status.get_error());
       if (!connection.handshake->is_complete()) continue;
-      connection.server = connection.handshake->get_peer();
-      connection.wire_version = connection.handshake->get_wire_version();
-      if (connection.peer == nullptr && connection.handshake->get_peer_worker_number() != 0)
-        return route_worker_connection(connection);
+      connection.claims.server = connection.handshake->get_peer();
+      connection.claims.wire_version = connection.handshake->get_wire_version();
+      if (binding_ != nullptr)
+        connection.claims.initial_commit_count = binding_->get_commit_count();
+      const RemoteWorker worker(connection.handshake->get_peer(),
+                                connection.handshake->get_peer_worker_number());
+      if (connection.peer == nullptr && worker.second != 0)
+        return route_worker_connection(connection, worker);
       establish_connection(connection, get_peer(connection.handshake->get_peer()));
       continue;
     }
     if (frame.type == kLogClaimMessageType) {
       const Result<LogClaim> claim = decode_from_string<LogClaim>(frame.payload);
       if (!claim) return fail_connection(connection, "the peer sent a malformed log id");
-      connection.peer_claim = *claim;
-      connection.checked_generation = 0;
+      connection.claims.peer_claim = *claim;
+      connection.claims.checked_generation = 0;
     }
     const PeerAccess access = check_access(connection);
     if (access == PeerAccess::kRefused) {
@@ -419,13 +414,14 @@ void TcpNetwork::read_frames(Connection& connection) {
 }
 
 void TcpNetwork::send_log_claim(Connection& connection) {
-  if (binding_ == nullptr || connection.wire_version < kThirdClusterVersion) return;
+  if (binding_ == nullptr || connection.claims.wire_version < kThirdClusterVersion) return;
   const std::uint64_t generation = binding_->get_generation();
-  const bool has_committed = binding_->get_commit_count() > connection.initial_commit_count;
-  if (connection.sent_generation == generation && connection.has_claimed_commit == has_committed)
+  const bool has_committed = binding_->get_commit_count() > connection.claims.initial_commit_count;
+  if (connection.claims.sent_generation == generation &&
+      connection.claims.has_claimed_commit == has_committed)
     return;
-  connection.sent_generation = generation;
-  connection.has_claimed_commit = has_committed;
+  connection.claims.sent_generation = generation;
+  connection.claims.has_claimed_commit = has_committed;
   LogClaim claim = binding_->get_claim();
   claim.has_committed = has_committed;
   append_frame(connection.stream->get_output(), kLogClaimMessageType,
@@ -435,41 +431,69 @@ void TcpNetwork::send_log_claim(Connection& connection) {
 PeerAccess TcpNetwork::check_access(Connection& connection) {
   if (binding_ == nullptr) return PeerAccess::kAll;
   const std::uint64_t generation = binding_->get_generation();
-  if (std::exchange(connection.checked_generation, generation) != generation) {
+  if (std::exchange(connection.claims.checked_generation, generation) != generation) {
     // A release before cluster version 3 sends no claim.
-    connection.access = binding_->check_peer(
-        connection.server, connection.peer_claim.value_or(LogClaim{.has_unidentified_data = true}));
+    connection.claims.access = binding_->check_peer(
+        connection.claims.server,
+        connection.claims.peer_claim.value_or(LogClaim{.has_unidentified_data = true}));
   }
-  return connection.access;
+  return connection.claims.access;
 }
 
-void TcpNetwork::route_worker_connection(Connection& connection) {
+void TcpNetwork::set_connection_router(ConnectionRouter router) {
+  connection_router_ = std::move(router);
+  for (const auto& [worker, alias] : aliases_) {
+    Connection* const connection = get_peer(alias).inbound;
+    if (connection != nullptr && &connection_router_(worker) != this)
+      route_worker_connection(*connection, worker);
+  }
+}
+
+void TcpNetwork::route_worker_connection(Connection& connection, RemoteWorker worker) {
+  TcpNetwork& target = connection_router_(worker);
+  if (connection.peer != nullptr) connection.peer->successor.emplace(&target, worker);
   connection.stream->detach_from_loop();
-  // Deferred, because a method of the stream is on the call stack.
-  loop_.defer_task([this, routed = WorkerConnection{connection.handshake->get_peer(),
-                                                    connection.handshake->get_peer_worker_number(),
-                                                    connection.wire_version,
-                                                    std::move(connection.stream)}]() mutable {
-    connection_router_(std::move(routed));
-  });
+  Task adoption =
+      [&target, routed = WorkerConnection{worker, connection.claims, std::move(connection.stream),
+                                          std::move(connection.fragment_writer),
+                                          std::move(connection.fragment_reader)}]() mutable {
+        target.adopt_connection(std::move(routed));
+      };
   remove_connection(connection);
+  // Deferred, because a method of the stream may be on the call stack.
+  loop_.defer_task(
+      [&target, task = std::move(adoption)]() mutable { target.loop_.post_task(std::move(task)); });
 }
 
 void TcpNetwork::adopt_connection(WorkerConnection connection) {
   const ServerId unused_alias = kFirstAliasId + static_cast<std::uint32_t>(aliases_.size());
-  const ServerId alias =
-      aliases_.try_emplace({connection.server, connection.worker_number}, unused_alias)
-          .first->second;
+  Peer& peer = get_peer(aliases_.try_emplace(connection.worker, unused_alias).first->second);
   connection.stream->attach_to_loop(loop_);
   Connection& adopted = add_connection(std::move(connection.stream));
-  adopted.server = connection.server;
-  adopted.wire_version = connection.wire_version;
-  establish_connection(adopted, get_peer(alias));
+  adopted.claims = connection.claims;
+  adopted.fragment_reader = std::move(connection.fragment_reader);
+  peer.pending_frames = std::move(connection.fragment_writer);
+  peer.successor.reset();
+  establish_connection(adopted, peer);
+}
+
+void TcpNetwork::pass_to_successor(const Peer& peer, MessageType type, MessageChannel channel,
+                                   absl::FunctionRef<void(ByteWriter&)> write_payload) {
+  std::string payload;
+  ByteWriter writer(payload);
+  write_payload(writer);
+  TcpNetwork& target = *peer.successor->first;
+  Task delivery = [=, &target, worker = peer.successor->second, payload = std::move(payload)] {
+    target.send_message(target.aliases_.at(worker), type, channel,
+                        [&](ByteWriter& output) { output.write_raw(payload); });
+  };
+  // Deferred like the connection, so that it arrives afterwards.
+  loop_.defer_task(
+      [&target, task = std::move(delivery)]() mutable { target.loop_.post_task(std::move(task)); });
 }
 
 void TcpNetwork::establish_connection(Connection& connection, Peer& peer) {
   connection.handshake.reset();
-  if (binding_ != nullptr) connection.initial_commit_count = binding_->get_commit_count();
   send_log_claim(connection);
   connection.state_time = loop_.get_time();
   pacer_.record_round_trip(get_min_round_trip_time(connection.stream->get_descriptor()));

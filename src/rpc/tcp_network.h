@@ -8,6 +8,7 @@
 #include <absl/container/flat_hash_map.h>
 #include <absl/container/node_hash_map.h>
 
+#include <functional>
 #include <list>
 #include <memory>
 
@@ -34,16 +35,14 @@ struct NetworkSettings {
   void visit_settings(SettingVisitor& visitor);
 };
 
-// An authenticated inbound connection from a worker of another server.
-struct WorkerConnection {
-  ServerId server;
-  std::uint32_t worker_number = 0;
-  ClusterVersion wire_version = 0;
-  std::unique_ptr<Stream> stream;  // Detached.
-};
+// A worker of another server: the server's id and the worker's number.
+using RemoteWorker = std::pair<ServerId, std::uint32_t>;
 
 class TcpNetwork final : public Network {
  public:
+  // Returns the network of this process that serves a worker's connection.
+  using ConnectionRouter = std::function<TcpNetwork&(RemoteWorker)>;
+
   // `tls` is null for plain text.
   TcpNetwork(EpollEventLoop& loop, ServerIdentity identity, const NetworkSettings& settings,
              TlsContextPtr tls);
@@ -61,11 +60,9 @@ class TcpNetwork final : public Network {
   void set_log_binding(LogBinding& binding) { binding_ = &binding; }
   // Under load, messages of `type` wait for the WritePacer, or for another message to their peer.
   void set_batched_type(MessageType type) { batched_type_ = type; }
-  // `router` passes each such connection to adopt_connection of some network. Default: this one.
-  void set_connection_router(absl::AnyInvocable<void(WorkerConnection)> router) {
-    connection_router_ = std::move(router);
-  }
-  void adopt_connection(WorkerConnection connection);
+  // Applies to the open connections of remote workers and to later ones. Nothing is lost when one
+  // moves: later messages to its alias follow it. Without a router they stay on this network.
+  void set_connection_router(ConnectionRouter router);
   void collect_metrics(MetricSamples& samples) const;
 
   void set_handler(NetworkHandler* handler) override { handler_ = handler; }
@@ -79,6 +76,28 @@ class TcpNetwork final : public Network {
  private:
   struct Connection;
 
+  // The exchange of log claims on an authenticated connection.
+  struct ClaimState {
+    ServerId server;  // Never an alias.
+    ClusterVersion wire_version = 0;
+    std::optional<LogClaim> peer_claim;
+    PeerAccess access = PeerAccess::kNone;
+    // The generations of the LogBinding for `access`, and for the last claim that was sent.
+    std::uint64_t checked_generation = 0;
+    std::uint64_t sent_generation = 0;
+    std::uint64_t initial_commit_count = 0;
+    bool has_claimed_commit = false;
+  };
+
+  // An authenticated inbound connection, on its way between two networks.
+  struct WorkerConnection {
+    RemoteWorker worker;
+    ClaimState claims;
+    std::unique_ptr<Stream> stream;  // Detached.
+    FragmentWriter fragment_writer;
+    FragmentReader fragment_reader;
+  };
+
   struct Peer {
     ServerId id;
     std::string address;
@@ -86,6 +105,8 @@ class TcpNetwork final : public Network {
     Connection* inbound = nullptr;   // Always established.
     Connection* sender = nullptr;    // The established one of the two that carries our messages.
     FragmentWriter pending_frames;   // Queued while there is no sender.
+    // For an alias whose connection has moved to another network.
+    std::optional<std::pair<TcpNetwork*, RemoteWorker>> successor;
     bool is_address_configured = false;
     bool is_connect_scheduled = false;
     bool is_overflowing = false;
@@ -113,7 +134,10 @@ class TcpNetwork final : public Network {
   void read_frames(Connection& connection);
   void send_log_claim(Connection& connection);
   PeerAccess check_access(Connection& connection);
-  void route_worker_connection(Connection& connection);
+  void route_worker_connection(Connection& connection, RemoteWorker worker);
+  void adopt_connection(WorkerConnection connection);
+  void pass_to_successor(const Peer& peer, MessageType type, MessageChannel channel,
+                         absl::FunctionRef<void(ByteWriter&)> write_payload);
   void establish_connection(Connection& connection, Peer& peer);
   void remove_connection(Connection& connection);
   void fail_connection(Connection& connection, std::string_view reason);
@@ -129,10 +153,9 @@ class TcpNetwork final : public Network {
   NetworkHandler* handler_ = nullptr;
   LogBinding* binding_ = nullptr;
   std::unique_ptr<Listener> listener_;
-  absl::AnyInvocable<void(WorkerConnection)> connection_router_;
   absl::AnyInvocable<void(ServerId, const std::string&)> address_listener_;
-  // By server and worker number.
-  absl::flat_hash_map<std::pair<ServerId, std::uint32_t>, ServerId> aliases_;
+  ConnectionRouter connection_router_;
+  absl::flat_hash_map<RemoteWorker, ServerId> aliases_;
   absl::node_hash_map<ServerId, Peer> peers_;  // Never erased: tasks refer to the entries.
   absl::flat_hash_map<Connection*, std::unique_ptr<Connection>> connections_;
   std::list<Connection*> unauthenticated_connections_;  // Inbound, the oldest first.

@@ -169,12 +169,11 @@ TEST_P(TcpNetworkTest, BatchedMessagesArriveInOrderWithoutOtherTraffic) {
   }
 }
 
-TEST_P(TcpNetworkTest, WorkerConnectionMovesToAnotherLoopWithItsFirstMessages) {
+TEST_P(TcpNetworkTest, WorkerConnectionMovesBetweenLoopsWithoutLosingMessages) {
   EpollEventLoop reader_loop;
   const auto reader = start_server(reader_loop, 1);
-  first_->network.set_connection_router([&](WorkerConnection connection) {
-    reader->network.adopt_connection(std::move(connection));
-  });
+  first_->network.set_connection_router(
+      [&](RemoteWorker) -> TcpNetwork& { return reader->network; });
   const auto worker = start_server(loop_, 3, "127.0.0.1:0", 2);
   const auto wait_for_messages = [&](const TestServer& server, std::size_t count) {
     for (int attempt = 0; attempt < 10'000 && server.messages.size() < count; ++attempt) {
@@ -191,6 +190,20 @@ TEST_P(TcpNetworkTest, WorkerConnectionMovesToAnotherLoopWithItsFirstMessages) {
   reader->send_text(kFirstAliasId, "reply");
   EXPECT_THAT(wait_for_messages(*worker, 1), ElementsAre("1:reply"));
   EXPECT_THAT(first_->messages, ElementsAre());
+
+  // It moves back in the middle of a large message in each direction.
+  const std::string large_text(20 << 20, 'x');
+  worker->send_text(first_->id, large_text);
+  reader->send_text(kFirstAliasId, large_text);
+  worker->send_text(first_->id, "c", kType + 1);
+  ASSERT_EQ(wait_for_messages(*reader, 3).size(), 3);
+  reader->network.set_connection_router(
+      [&](RemoteWorker) -> TcpNetwork& { return first_->network; });
+  reader->send_text(kFirstAliasId, "late reply");
+  EXPECT_TRUE(wait_for_messages(*worker, 3) ==
+              (std::vector<std::string>{"1:reply", "1:" + large_text, "1:late reply"}));
+  EXPECT_TRUE(wait_for_messages(*first_, 1).at(0).ends_with(large_text));
+  EXPECT_EQ(worker->loss_count, 0);
 }
 
 TEST_P(TcpNetworkTest, DeliversToItselfOutsideTheSendCall) {

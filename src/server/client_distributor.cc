@@ -108,7 +108,8 @@ void ClientDistributor::sample_loads() {
   visit_on_loops(
       loop_, std::span(servers_),
       [this](const ClientServers& servers) {
-        const CpuSample sample{servers.loop.get_time(), get_thread_cpu_time(),
+        const CpuSample sample{servers.loop.get_time(),
+                               get_thread_cpu_time() - servers.loop.get_busy_poll_time(),
                                servers.loop.get_idle_time()};
         const CpuSample previous = std::exchange(cpu_samples_[loads_.size()], sample);
         const std::chrono::duration<double> elapsed = sample.time - previous.time;
@@ -117,7 +118,10 @@ void ClientDistributor::sample_loads() {
                           servers.http.count_active_connections()});
       },
       [this] {
+        const std::size_t previous_count = balancer_.get_active_count();
         for (const ConnectionMove& move : balancer_.plan_moves(loads_)) move_connections(move);
+        if (balancer_.get_active_count() != previous_count)
+          active_count_handler_(balancer_.get_active_count());
         loop_.start_timer(WorkerBalancer::kInterval, [this] { sample_loads(); });
       });
 }

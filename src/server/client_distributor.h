@@ -19,6 +19,11 @@ class ClientDistributor {
   ClientDistributor(EpollEventLoop& loop, std::vector<ClientServers*> servers,
                     const NodeSettings& settings, TlsContextPtr tls);
 
+  // Calls `handler` with the number of loops that the load needs, now and after each change.
+  void set_active_count_handler(absl::AnyInvocable<void(std::size_t)> handler) {
+    active_count_handler_ = std::move(handler);
+    active_count_handler_(balancer_.get_active_count());
+  }
   Status listen_for_http(const std::string& address);
   Status listen_for_bolt(const std::string& address);
   // Closes each connection after its next request, or once it has no transaction.
@@ -53,6 +58,7 @@ class ClientDistributor {
   const TlsContextPtr tls_;
   ClientAcceptor acceptor_;
   WorkerBalancer balancer_;
+  absl::AnyInvocable<void(std::size_t)> active_count_handler_;
   std::size_t bolt_connection_count_ = 0;
   bool is_drained_ = false;
   // While sample_loads visits the workers, the visited one owns these two.

@@ -159,13 +159,20 @@ void NodeProcess::create_workers(const ClusterConfig& config) {
   endpoint_.network.set_address_listener([this](ServerId peer, const std::string& address) {
     for (const auto& worker : workers_) worker->set_peer_address(peer, address);
   });
-  endpoint_.network.set_connection_router(
-      [this, ranks = rank_gateways(process_.bootstrap_catalog->topology.servers,
-                                   process_.server_id)](WorkerConnection connection) mutable {
-        const std::size_t rank = ranks.emplace(connection.server, ranks.size()).first->second;
-        Worker& worker = *workers_[(rank + connection.worker_number - 1) % workers_.size()];
-        worker.adopt_connection(std::move(connection));
-      });
+  route_reads_to_workers(workers_.size());
+}
+
+void NodeProcess::route_reads_to_workers(std::size_t active_count) {
+  const TcpNetwork::ConnectionRouter router =
+      [this, active_count,
+       ranks = rank_gateways(process_.bootstrap_catalog->topology.servers, process_.server_id)](
+          RemoteWorker sender) -> TcpNetwork& {
+    const auto [server, worker_number] = sender;
+    const std::size_t rank = ranks.contains(server) ? ranks.at(server) : server.value;
+    return workers_[(rank + worker_number - 1) % active_count]->get_network();
+  };
+  endpoint_.network.set_connection_router(router);
+  for (const auto& worker : workers_) worker->set_connection_router(router);
 }
 
 void NodeProcess::listen_for_clients(const NodeConfig& node) {
@@ -177,6 +184,10 @@ void NodeProcess::listen_for_clients(const NodeConfig& node) {
                                                credentials_.get_access_control(), settings_));
   }
   clients_.emplace(loop_, std::move(servers), settings_, credentials_.get_client_tls());
+  if (!workers_.empty()) {
+    clients_->set_active_count_handler(
+        [this](std::size_t count) { route_reads_to_workers(count); });
+  }
   gateway_->set_link_fault_handler([this] { clients_->close_connections(); });
   listen_with_retries(
       [&] { return clients_->listen_for_http(node.get_listen_address(node.server.http_address)); });

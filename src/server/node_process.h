@@ -36,6 +36,8 @@ class NodeProcess {
   void drain_gateway();
   void start_roles(const NodeConfig& node, const std::string& config_path);
   void create_workers(const ClusterConfig& config);
+  // Spreads the connections of other servers' workers over the first `active_count` workers.
+  void route_reads_to_workers(std::size_t active_count);
   void listen_for_clients(const NodeConfig& node);
   void stop_loops();
   void send_report(ServerId receiver, const ServerReportRequest& request);

@@ -10,6 +10,7 @@ Worker::Worker(EpollEventLoop& loop, const ProcessContext& process, const Cluste
                std::uint32_t number, MainRoles main_roles, const HttpApi* main_api)
     : endpoint_(loop, process, config, number),
       roles_(endpoint_.context, main_roles, process.settings.gateway, process.settings.storage) {
+  loop.enable_busy_polling();
   if (main_api == nullptr) return;
   client_servers_.emplace(loop, roles_.get_gateway(), api_.emplace(roles_.get_gateway(), *main_api),
                           process.credentials.get_access_control(), process.settings);
@@ -32,10 +33,9 @@ void Worker::stop_thread() {
   if (thread_.joinable()) thread_.join();
 }
 
-void Worker::adopt_connection(WorkerConnection connection) {
-  endpoint_.loop.post_task([this, connection = std::move(connection)]() mutable {
-    endpoint_.network.adopt_connection(std::move(connection));
-  });
+void Worker::set_connection_router(TcpNetwork::ConnectionRouter router) {
+  endpoint_.loop.post_task(
+      [this, router = std::move(router)] { endpoint_.network.set_connection_router(router); });
 }
 
 void Worker::set_peer_address(ServerId peer, const std::string& address) {

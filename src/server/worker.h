@@ -22,10 +22,11 @@ class Worker {
   // Must be called before the destruction.
   void stop_thread();
 
-  // These three may be called from any thread.
+  // These may be called from any thread.
   EventLoop& get_loop() const { return endpoint_.loop; }
   ClientServers& get_client_servers() { return *client_servers_; }
-  void adopt_connection(WorkerConnection connection);
+  void set_connection_router(TcpNetwork::ConnectionRouter router);
+  TcpNetwork& get_network() { return endpoint_.network; }
   void set_peer_address(ServerId peer, const std::string& address);
 
   void collect_metrics(MetricSamples& samples) const;

@@ -7,31 +7,39 @@
 namespace epochgraph {
 namespace {
 
-// Bounds on the active workers' mean utilization. Queueing delay grows above the upper one.
-constexpr double kMaxUtilization = 0.45;
-constexpr double kMinUtilization = 0.3;
-// The demand on a saturated worker is unknown, so all workers become active.
-constexpr double kSaturatedUtilization = 0.8;
-constexpr Duration kShrinkDelay = 2s;
+// Bounds on the active workers' mean utilization: at present, and as predicted for one less.
+constexpr double kMaxUtilization = 0.7;
+constexpr double kMaxPredictedUtilization = 0.62;
+// Fewer workers batch more and keep their caches warm. The CPU time of a fixed load grows with
+// about this power of their number.
+constexpr double kSpreadCostExponent = 0.4;
+constexpr Duration kGrowDelay = 2 * WorkerBalancer::kInterval;
+constexpr Duration kMaxShrinkDelay = 64s;
 
 }  // namespace
 
 void WorkerBalancer::update_active_count(std::span<const WorkerLoad> active_loads) {
-  double total_utilization = 0;
-  for (const WorkerLoad& load : active_loads) total_utilization += load.utilization;
-  const auto count_workers_at = [&](double utilization) {
-    const auto count = static_cast<std::size_t>(std::ceil(total_utilization / utilization));
-    return std::clamp<std::size_t>(count, 1, worker_count_);
-  };
-  const std::size_t reduced_count = count_workers_at(kMinUtilization);
-  underload_duration_ = reduced_count < active_count_ ? underload_duration_ + kInterval : 0s;
-  if (count_workers_at(kSaturatedUtilization) > active_count_) {
+  const auto count = static_cast<double>(active_count_);
+  double utilization = 0;
+  for (const WorkerLoad& load : active_loads) utilization += load.utilization / count;
+  const bool is_underloaded =
+      active_count_ > 1 && utilization * std::pow(count / (count - 1), 1 - kSpreadCostExponent) <=
+                               kMaxPredictedUtilization;
+  overload_duration_ = utilization > kMaxUtilization ? overload_duration_ + kInterval : 0s;
+  underload_duration_ =
+      std::max(underload_duration_ + (is_underloaded ? kInterval : -kInterval), Duration());
+  time_since_shrink_ += kInterval;
+  if (time_since_shrink_ > 2 * kMaxShrinkDelay) shrink_delay_ = kMinShrinkDelay;
+
+  if (overload_duration_ >= kGrowDelay && active_count_ < worker_count_) {
+    // The demand on saturated workers is unknown, so all become active.
     active_count_ = worker_count_;
-  } else if (underload_duration_ >= kShrinkDelay) {
     underload_duration_ = {};
-    active_count_ = reduced_count;
-  } else {
-    active_count_ = std::max(active_count_, count_workers_at(kMaxUtilization));
+    // The prediction was wrong for this load.
+    if (time_since_shrink_ <= 2s) shrink_delay_ = std::min(2 * shrink_delay_, kMaxShrinkDelay);
+  } else if (underload_duration_ >= shrink_delay_) {
+    --active_count_;
+    underload_duration_ = time_since_shrink_ = {};
   }
 }
 

@@ -1,6 +1,6 @@
-// Decides how many workers serve HTTP clients, and which connections move between them. A few busy
-// workers send fewer and fuller messages than many idle ones, so only the first few are active,
-// and their number follows the load. It performs no I/O. See journal/workers.md.
+// Decides how many workers serve HTTP clients and reads, and which connections move between them. A
+// few busy workers send fewer and fuller messages than many idle ones, so only the first few are
+// active, and their number follows the load. It performs no I/O. See journal/workers.md.
 #pragma once
 
 #include <cstddef>
@@ -36,12 +36,17 @@ class WorkerBalancer {
   std::vector<ConnectionMove> plan_moves(std::span<const WorkerLoad> loads);
 
  private:
+  static constexpr Duration kMinShrinkDelay = 1s;
+
   void update_active_count(std::span<const WorkerLoad> active_loads);
 
   const std::size_t worker_count_;
   std::size_t active_count_ = 1;
   std::size_t selection_count_ = 0;
+  Duration overload_duration_{};
   Duration underload_duration_{};
+  Duration time_since_shrink_ = 1h;
+  Duration shrink_delay_ = kMinShrinkDelay;
 };
 
 }  // namespace epochgraph

@@ -31,22 +31,32 @@ class WorkerBalancerTest : public testing::Test {
 };
 
 TEST_F(WorkerBalancerTest, UsesOnlyTheWorkersThatTheLoadNeeds) {
-  run_load(0.4, 10s);
+  run_load(0.65, 10s);
+  run_load(1, 100ms);
+  run_load(0.65, 1s);
   EXPECT_THAT(counts_, ElementsAre(12, 0, 0, 0));
-  run_load(0.6, 100ms);
+  run_load(1.2, 10s);
   EXPECT_THAT(counts_, ElementsAre(6, 6, 0, 0));
-  run_load(0.4, 10s);
-  EXPECT_THAT(counts_, ElementsAre(6, 6, 0, 0));
-  run_load(0.1, 10s);
+  run_load(0.5, 10s);
   EXPECT_THAT(counts_, ElementsAre(12, 0, 0, 0));
 }
 
-TEST_F(WorkerBalancerTest, SpreadsABurstAtOnceAndShrinksAfterADelay) {
-  run_load(3, 100ms);
-  run_load(0.5, 1s);
+TEST_F(WorkerBalancerTest, SpreadsABurstAtOnceAndShrinksStepByStep) {
+  run_load(3, 200ms);
+  run_load(0.5, 500ms);
   EXPECT_THAT(counts_, ElementsAre(3, 3, 3, 3));
-  run_load(0.5, 2s);
-  EXPECT_THAT(counts_, ElementsAre(6, 6, 0, 0));
+  run_load(0.5, 1s);
+  EXPECT_THAT(counts_, ElementsAre(4, 4, 4, 0));
+}
+
+TEST_F(WorkerBalancerTest, RarelyRepeatsAShrinkThatOverloadedAWorker) {
+  run_load(0.8, 100s);
+  int overloaded_count = 0;
+  for (int step = 0; step < 1000; ++step) {
+    run_load(0.8, 100ms);
+    overloaded_count += counts_[0] == 12 ? 1 : 0;
+  }
+  EXPECT_LE(overloaded_count, 4);
 }
 
 TEST(ThreadCountsTest, ServersOfAHostShareItsCpus) {

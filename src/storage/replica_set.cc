@@ -126,7 +126,7 @@ void ReplicaSet::post_maintenance_round() {
 
 void ReplicaSet::run_maintenance_round() {
   const std::size_t helper_count = std::exchange(maintenance_helper_count_, 0);
-  WorkBudget budget = helper_count > 0 ? kParallelRoundBudget : kMaintenanceRoundBudget;
+  WorkBudget budget = std::max(helper_count > 0 ? maintenance_budget_ : 0, kMaintenanceRoundBudget);
   std::atomic<bool> has_progressed = false;
   std::size_t started_count = run_parallel_steps(
       context_.loop, maintenance_queue_.size(), helper_count, budget, [&](std::size_t index) {

@@ -49,9 +49,11 @@ class ReplicaSet {
   // Called periodically. Records the maintenance that waits for memory. If an epoch waits, advances
   // the horizon and sweeps the tombstones.
   void handle_memory_shortage();
-  // Lets the next round of maintenance use as many threads as apply has, so that it keeps up.
-  void request_maintenance_helpers(std::size_t helper_count) {
+  // If maintenance is behind, lets its next round use as many threads and as much work as apply.
+  void request_maintenance_helpers(std::size_t helper_count, WorkBudget budget) {
+    if (maintenance_queue_.empty()) return;
     maintenance_helper_count_ = std::max(maintenance_helper_count_, helper_count);
+    maintenance_budget_ = budget;
   }
   void record_wal_sync(WalPosition synced_position);
 
@@ -74,6 +76,7 @@ class ReplicaSet {
   std::set<PartitionId> partitions_awaiting_region_;
   std::vector<ReplicaPtr> maintenance_queue_;  // Each takes its turn at the front.
   std::size_t maintenance_helper_count_ = 0;
+  WorkBudget maintenance_budget_ = 0;  // Of a round with helpers.
   bool is_maintenance_posted_ = false;
   std::shared_ptr<ReplicatedStorePool> replicated_stores_ = std::make_shared<ReplicatedStorePool>();
   SharedReplicas shared_;

@@ -42,6 +42,8 @@ class SharedReplicas {
   void record_cluster_epochs(Epoch closed_epoch, Epoch horizon);
   // Wakes the readers that wait for an epoch.
   void notify_readers();
+  // True if threads other than the main loop serve reads.
+  bool has_reading_workers() const { return reader_limit_ > 1; }
 
   // Any thread. The newest values that any sequencer has sent.
   Epoch get_closed_epoch() const { return closed_epoch_; }

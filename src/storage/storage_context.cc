@@ -60,6 +60,11 @@ void StorageMetrics::append_samples(MetricSamples& samples) const {
   append_counter(samples, "replica_copies", "Replicas rebuilt from a peer.", completed_copy_count);
   append_counter(samples, "transfer_sent_bytes", "Bytes sent to recovering replicas.",
                  transfer_sent_bytes);
+  MetricWriter writer(samples);
+  writer.add_histogram("storage_apply_seconds",
+                       "Time from an epoch's arrival until all its replicas have applied it.",
+                       apply_latency);
+  writer.add_histogram("storage_sync_seconds", "Duration of a WAL group sync.", sync_latency);
 }
 
 void StorageContext::stop_on_divergence(std::string_view reason) const {

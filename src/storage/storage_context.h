@@ -5,7 +5,7 @@
 #include <string>
 #include <string_view>
 
-#include "base/metrics.h"
+#include "base/metric_writer.h"
 #include "rpc/server_context.h"
 #include "storage/memory_guard.h"
 #include "storage/storage_settings.h"
@@ -27,6 +27,8 @@ struct StorageMetrics {
   std::uint64_t corrupt_file_count = 0;
   std::uint64_t completed_copy_count = 0;
   std::uint64_t transfer_sent_bytes = 0;
+  LatencyHistogram apply_latency;
+  LatencyHistogram sync_latency;
 
   void append_samples(MetricSamples& samples) const;
 };

@@ -39,6 +39,7 @@ constexpr std::array kQueries{
     "RETURN sum(a.flag)",
     "MATCH (:Item {id: 0})-[r:LINK]->() RETURN sum(toInteger(r.note))"};
 
+// The notes are padded, so that an epoch has enough bytes for parallel apply.
 std::string make_epoch_events(Epoch epoch) {
   std::string events;
   int sequence = 0;
@@ -48,7 +49,7 @@ std::string make_epoch_events(Epoch epoch) {
   const auto append_edge = [&](std::uint64_t from, std::uint64_t to) {
     append_event("upsert_edge",
                  fmt::format(R"("type":"LINK","from":{{"label":"Item","id":{}}},)"
-                             R"("to":{{"label":"Item","id":{}}},"props":{{"note":"{:016}"}})",
+                             R"("to":{{"label":"Item","id":{}}},"props":{{"note":"{:0200}"}})",
                              from, to, epoch.value));
   };
   const auto make_id = [](Epoch generation, std::uint64_t index) {

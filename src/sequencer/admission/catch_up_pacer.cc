@@ -5,7 +5,10 @@
 namespace epochgraph {
 namespace {
 
-constexpr Duration kMinInterruption = 100ms;
+constexpr Duration kMinElectionInterruption = 100ms;
+// Within a term, a shorter one is a late packet or a descheduled host. Those are frequent, and
+// pacing triples the number of events that they delay.
+constexpr Duration kMinInterruption = 250ms;
 // After a longer one, freshness matters more than query latency.
 constexpr Duration kMaxInterruption = 1s;
 constexpr Duration kMaxCatchUpDuration = 2s;
@@ -46,7 +49,8 @@ std::optional<CatchUpPacer::CatchUp> CatchUpPacer::plan_catch_up(std::uint64_t e
     --last_index;
   }
   const Duration interruption = get_age(last_index);
-  if (interruption < kMinInterruption || interruption > kMaxInterruption) return std::nullopt;
+  if (interruption < kMinElectionInterruption || interruption > kMaxInterruption)
+    return std::nullopt;
 
   const EpochRecord& last = history_.get_record(last_index);
   const raft::LogIndex first_index =

@@ -5,10 +5,10 @@
 namespace epochgraph {
 namespace {
 
-// Sends a batch every 20 ms for a second, nothing during `interruption`, and then 20 batches at
-// once. Returns the simulated time until the last of those is accepted.
+// Sends a batch every 20 ms for a second, nothing during `interruption`, and then `batch_count`
+// batches at once. Returns the simulated time until the last of those is accepted.
 Duration measure_catch_up(const SequencerSettings& settings, std::int64_t batch_size,
-                          Duration interruption) {
+                          Duration interruption, int batch_count = 20) {
   TestCluster cluster({.storage_count = 1, .replica_count = 1}, settings);
   cluster.wait_for_leader();
   cluster.run_for(1s);
@@ -24,7 +24,7 @@ Duration measure_catch_up(const SequencerSettings& settings, std::int64_t batch_
   cluster.run_for(interruption);
   const Duration start_time = cluster.simulator.scheduler.get_elapsed_time();
   std::uint64_t request_id = 0;
-  for (int index = 0; index < 20; ++index) request_id = send_batch();
+  for (int index = 0; index < batch_count; ++index) request_id = send_batch();
   EXPECT_EQ(cluster.wait_for_reply(request_id).position, static_cast<std::uint64_t>(last_seq));
   return cluster.simulator.scheduler.get_elapsed_time() - start_time;
 }
@@ -39,7 +39,14 @@ TEST(CatchUpPacerTest, SpreadsTheBacklogOfAShortInterruption) {
 }
 
 TEST(CatchUpPacerTest, EndsOnceTheBacklogOfTheInterruptionIsRepaid) {
-  EXPECT_LE(measure_catch_up({}, 4 * kLargeBatchSize, 85ms), 240ms);
+  // Twice the gap of 280 ms. All 60 batches would take 790 ms.
+  const Duration duration = measure_catch_up({}, 2 * kLargeBatchSize, 260ms, 60);
+  EXPECT_GE(duration, 540ms);
+  EXPECT_LE(duration, 600ms);
+}
+
+TEST(CatchUpPacerTest, DoesNotProlongABriefStallOfTheStream) {
+  EXPECT_LE(measure_catch_up({}, 4 * kLargeBatchSize, 150ms), 50ms);
 }
 
 TEST(CatchUpPacerTest, DoesNotDelayLightIngestionOrALongBacklog) {

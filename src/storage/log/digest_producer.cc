@@ -5,10 +5,11 @@
 namespace epochgraph::storage {
 namespace {
 
-// These two determine the sample, so a change needs a new GraphHasher::kVersion. The rounds cover
+// These three determine the sample, so a change needs a new cluster version. The rounds cover
 // a partition of any size in 34 minutes.
 constexpr std::uint64_t kRoundSeconds = 4;
-constexpr std::uint64_t kMinSampleElementCount = 50'000;
+constexpr std::uint64_t kMinSampleElementCount = 8'000;
+constexpr std::uint64_t kMinSampleElementCountBeforeVersion4 = 50'000;
 
 // A sample takes at most about a sixth of the thread while it is being hashed.
 constexpr WorkBudget kSliceBudget = 10'000;
@@ -41,8 +42,12 @@ void DigestProducer::handle_digest_epoch(const Replica& replica) {
       !std::ranges::all_of(snapshot.get_catalog()->split_nodes, has_fragment)) {
     return;
   }
+  const std::uint64_t min_element_count =
+      snapshot.get_catalog()->cluster_version < kFourthClusterVersion
+          ? kMinSampleElementCountBeforeVersion4
+          : kMinSampleElementCount;
   jobs_.emplace_back(replica_set_.get_replicas().at(replica.get_id()), snapshot,
-                     GraphSample{second / kRoundSeconds, kMinSampleElementCount});
+                     GraphSample{second / kRoundSeconds, min_element_count});
   if (jobs_.size() == 1) post_slice();
 }
 

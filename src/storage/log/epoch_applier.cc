@@ -15,7 +15,12 @@ constexpr WorkBudget kStepBudget = 2'000;
 constexpr Duration kLatchRetryDelay = 50us;
 // A helper thread is woken for each this many bytes of records, about 0.4 ms of work.
 constexpr std::size_t kBytesPerHelper = 12 << 10;
+// Beside workers, a burst of helpers takes their CPUs and is preempted while it holds latches.
+// While no later epoch waits, one is woken only for about 3 ms of work.
+constexpr std::size_t kBytesPerHelperBesideWorkers = 96 << 10;
 constexpr std::size_t kMaxHelperCount = 15;
+// Waking a helper can take half a millisecond, so rounds are longer if no read waits for the loop.
+constexpr WorkBudget kLongRoundBudget = 8 * kParallelRoundBudget;
 // An epoch that has waited n times this long may be applied in slices of n times kSliceBudget.
 constexpr Duration kWaitPerSliceStep = 10ms;
 constexpr std::int64_t kMaxSliceFactor = 64;
@@ -42,7 +47,9 @@ WorkBudget EpochApplier::compute_slice_budget() const {
   const MonotonicTime now = context_.loop.get_time();
   const std::int64_t factor = std::min((now - queue_.front().enqueue_time) / kWaitPerSliceStep,
                                        (now - slice_end_time_) / kSliceDuration);
-  return kSliceBudget * std::clamp<std::int64_t>(factor, 1, kMaxSliceFactor);
+  // With workers no read waits for the loop, and short slices would only favor background work.
+  const std::int64_t min_factor = replica_set_.get_shared().has_reading_workers() ? 6 : 1;
+  return kSliceBudget * std::clamp<std::int64_t>(factor, min_factor, kMaxSliceFactor);
 }
 
 void EpochApplier::apply_queued_epochs() {
@@ -55,6 +62,8 @@ void EpochApplier::apply_queued_epochs() {
     run_tasks(budget);
     if (!tasks_.empty()) break;
     completed_epoch_ = queue_.front().record.epoch.position.epoch;
+    context_.metrics.apply_latency.record_duration(context_.loop.get_time() -
+                                                   queue_.front().enqueue_time);
     queue_.pop_front();
     has_applied = true;
   }
@@ -92,7 +101,10 @@ std::size_t EpochApplier::compute_helper_count() const {
     max_bytes = std::max(max_bytes, task.records.size());
   }
   // Queued epochs show that one thread does not keep up.
-  const std::size_t bytes_per_helper = kBytesPerHelper / std::min<std::size_t>(queue_.size(), 3);
+  const std::size_t bytes_per_helper =
+      queue_.size() == 1 && replica_set_.get_shared().has_reading_workers()
+          ? kBytesPerHelperBesideWorkers
+          : kBytesPerHelper / std::min<std::size_t>(queue_.size(), 3);
   return std::min((total_bytes - max_bytes) / bytes_per_helper, kMaxHelperCount);
 }
 
@@ -100,15 +112,19 @@ void EpochApplier::run_tasks(WorkBudget& budget) {
   const std::size_t helper_count = compute_helper_count();
   if (helper_count > 0) {
     ++context_.metrics.parallel_apply_round_count;
-    budget = std::max(budget, kParallelRoundBudget);
-    replica_set_.request_maintenance_helpers(helper_count);
+    budget =
+        std::max(budget, replica_set_.get_shared().has_reading_workers() ? kLongRoundBudget
+                                                                         : kParallelRoundBudget);
     // The longest task determines the epoch's latency, so it starts first.
     std::ranges::stable_sort(tasks_, std::greater(),
                              [](const ReplicaTask& task) { return task.records.size(); });
   }
+  const WorkBudget initial_budget = budget;
   const std::size_t started_count =
       run_parallel_steps(context_.loop, tasks_.size(), helper_count, budget,
                          [this](std::size_t index) { return run_task_step(tasks_[index]); });
+  if (helper_count > 0)
+    replica_set_.request_maintenance_helpers(helper_count, initial_budget - budget);
   for (const ReplicaTask& task : std::span(tasks_).first(started_count)) {
     replica_set_.maintain_replica(*task.replica);
   }

@@ -83,7 +83,9 @@ void WalAppender::write_records(const std::shared_ptr<std::vector<std::string>>&
           return;
         }
         ++context_.metrics.wal_sync_count;
-        context_.metrics.wal_sync_time += context_.loop.get_time() - sync_start_time_;
+        const Duration sync_time = context_.loop.get_time() - sync_start_time_;
+        context_.metrics.wal_sync_time += sync_time;
+        context_.metrics.sync_latency.record_duration(sync_time);
         context_.metrics.wal_written_bytes += position.byte_offset - synced_position_.byte_offset;
         synced_position_ = position;
         is_syncing_ = false;

@@ -14,7 +14,7 @@ namespace {
 // Work that FragmentExecution does not count: for each read, for its payload, for a compilation.
 constexpr WorkBudget kReadCost = 250;
 constexpr std::size_t kPayloadBytesPerRow = 8;
-constexpr WorkBudget kCompileCost = kReadSliceBudget;
+constexpr WorkBudget kCompileCost = 20'000;
 constexpr Duration kPeriodicInterval = 1s;
 constexpr std::size_t kMaxIdleExecutions = 16;
 // A larger read has enough rows to overlap its own cache misses.

@@ -8,7 +8,7 @@ namespace {
 // Every short read can wait for one background slice in each of its rounds.
 constexpr WorkBudget kBackgroundSliceBudget = 5'000;
 // An interactive read moves to the background after this many slices.
-constexpr std::int64_t kMaxShortSliceCount = 32;
+constexpr std::int64_t kMaxShortSliceCount = 128;
 // Only the first reads of a queue take turns by slice, which keeps their state in the CPU cache.
 constexpr std::size_t kMaxInterleavedReads = 4;
 // After this many slices a long read goes to the back of its queue. One that aggregates never fills
@@ -110,6 +110,8 @@ WorkBudget SliceScheduler::run_next_slice(std::deque<ExecutionPtr>& queue) {
     if (!execution->get_read().request.is_branch() &&
         std::cmp_less(long_reads_.size(), settings_.max_background_reads)) {
       long_reads_.push_back(std::move(execution));
+      // Its own arrival is no reason to pause it. The next short read restores the pauses.
+      last_interactive_read_time_ = {};
     } else {
       on_end_(std::move(execution), ReadStatus::kOverloaded);
     }

@@ -18,7 +18,7 @@ namespace epochgraph::storage {
 
 using ExecutionPtr = std::unique_ptr<ReadExecution>;
 
-inline constexpr WorkBudget kReadSliceBudget = 20'000;
+inline constexpr WorkBudget kReadSliceBudget = 5'000;
 
 class SliceScheduler {
  public:
