@@ -50,6 +50,14 @@ void GatewayMetrics::write_metrics(MetricWriter& writer) const {
                      "Ingestion requests that failed, by error code.", ingest_error_counts);
   writer.add_histogram("ingest_duration_seconds", "Time from an ingestion request to its reply.",
                        ingest_latency);
+  writer.add_histogram(
+      "ingest_receive_seconds",
+      "Time from an ingestion request's first byte until the main loop has its body.",
+      receive_latency);
+  writer.add_histogram("ingest_parse_seconds", "Time to parse a body, with the wait for a thread.",
+                       parse_latency);
+  writer.add_histogram("ingest_accept_seconds",
+                       "Time from a parsed batch to the leader's acceptance.", accept_latency);
 }
 
 }  // namespace epochgraph

@@ -31,6 +31,9 @@ struct GatewayMetrics {
   std::uint64_t submitted_event_count = 0;
   ErrorCounts ingest_error_counts;
   LatencyHistogram ingest_latency;
+  LatencyHistogram receive_latency;
+  LatencyHistogram parse_latency;
+  LatencyHistogram accept_latency;
 
   void write_metrics(MetricWriter& writer) const;
 };

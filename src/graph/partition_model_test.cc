@@ -159,7 +159,7 @@ class ModelCheck {
       append_record(record, records);
       // Half of the deletes keep the split, as below cluster version 3.
       if (options_.removes_splits && workload_.choose_one_in(2) &&
-          workload_.undo_split_if_deleted(record, *log_.back().catalog, next.epoch)) {
+          workload_.undo_split_if_deleted(record, next.epoch)) {
         next.catalog = std::make_shared<const Catalog>(workload_.get_catalog());
       }
     }
@@ -590,6 +590,7 @@ TEST(PartitionModelTest, ReadsEqualReferenceGraphIfDeletesUndoSplits) {
     ASSERT_EQ(ModelCheck(seed, coverage, options).run_check(), "") << "seed " << seed;
   }
   EXPECT_GT(coverage.fragment_row_count, 100U);
+  EXPECT_GT(coverage.merges.deleted_hub_count, 0U);
 }
 
 TEST(PartitionModelTest, ReadsEqualReferenceGraphWithSchemaChangesSplitRemovalsAndShortMemory) {

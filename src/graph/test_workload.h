@@ -56,11 +56,11 @@ class RandomWorkload {
   }
 
   // As a leader does in the epoch of `record`. Returns true if it changed the catalog.
-  bool undo_split_if_deleted(const Record& record, const Catalog& previous, Epoch epoch) {
+  bool undo_split_if_deleted(const Record& record, Epoch epoch) {
     if (record.operation != Operation::kDeleteNode) return false;
     const NodeKey key = catalog_.make_key(record.node.label, record.node.id);
     const auto has_key = [&](const SplitNode& node) { return node.key == key; };
-    if (key == previous.merging_node || key == catalog_.merging_node) return false;
+    if (key == catalog_.merging_node) catalog_.merging_node.reset();
     std::vector<SplitNode> splits = catalog_.split_nodes.get_nodes();
     if (std::erase_if(splits, has_key) == 0) return false;
     catalog_.split_nodes = SplitNodeSet(std::move(splits));

@@ -4,6 +4,13 @@
 
 namespace epochgraph {
 
+bool has_edge_copy(std::string_view records) {
+  for (ByteReader reader(records); !reader.is_at_end();) {
+    if (is_edge_copy(reader.read_string())) return true;
+  }
+  return false;
+}
+
 void append_edge_copy(const EdgeCopyHeader& header, Record record, std::string& records) {
   record.node = {header.from.label, Scalar::make_int(0)};
   record.target = {header.to.label, Scalar::make_int(0)};

@@ -32,6 +32,7 @@ inline bool is_edge_copy(std::string_view bytes) {
   return !bytes.empty() && static_cast<EdgeCopyKind>(bytes.front()) >= EdgeCopyKind::kReplace;
 }
 
+bool has_edge_copy(std::string_view records);
 void append_edge_copy(const EdgeCopyHeader& header, Record record, std::string& records);
 // Null if `bytes` is malformed.
 std::optional<EdgeCopyHeader> decode_edge_copy(std::string_view bytes, Record& record);

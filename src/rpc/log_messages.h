@@ -179,8 +179,8 @@ struct ReplicaDigest {
 struct ReplicaStatistics {
   static constexpr MessageType kType = 55;
   std::vector<ReplicaDigest> digests;
-  // Unsplit nodes above the server's size or update rate threshold, the busiest first.
-  std::vector<NodeKey> hub_candidates;
+  // Only release 0.2.1 fills it. Without an epoch, a candidate may have been deleted since.
+  std::vector<NodeKey> ignored_hub_candidates;
   std::vector<IndexStatistics> indexes;  // Of the serving replicas.
 };
 

@@ -46,7 +46,7 @@ Leader::Leader(const LeaderDependencies& dependencies)
       throttle_(settings),
       pacer_(settings),
       catch_up_pacer_(settings, history),
-      tuner_(settings),
+      tuner_(context, settings),
       version_poll_(context),
       next_planning_time_(context.loop.get_time()) {
   for (const ServerDescriptor& server : history.get_catalog().topology.servers) {
@@ -134,6 +134,7 @@ void Leader::handle_commit() {
     if (details.replay_sums || details.suppression) reply.details.value = std::move(details);
     send_reply({request.origin.gateway, std::move(reply)});
   }
+  counters.commit_latency.record_duration(commit_time_ - sealed_.front().seal_time);
   sealed_.pop_front();
 }
 
@@ -149,7 +150,7 @@ std::optional<MonotonicTime> Leader::run_pending_work() {
     spdlog::warn("handing over the leadership, because this node is low on memory");
     return now;
   }
-  pacer_.record_close(progress.get_closed_epoch(), now);
+  record_closed_epochs(now);
   if (std::exchange(has_received_large_batch_, false)) return now;
   std::optional<MonotonicTime> next_seal_time;
   const std::uint64_t start_offset = get_end_offset();
@@ -186,6 +187,16 @@ std::optional<MonotonicTime> Leader::run_pending_work() {
   }
   for (AddressedReply& reply : batches_.take_replies()) send_reply(std::move(reply));
   return next_seal_time;
+}
+
+void Leader::record_closed_epochs(MonotonicTime now) {
+  pacer_.record_close(progress.get_closed_epoch(), now);
+  recorded_closed_index_ = std::max(recorded_closed_index_, history.get_first_index());
+  for (; recorded_closed_index_ < history.get_last_index(); ++recorded_closed_index_) {
+    const EpochRecord& record = history.get_record(recorded_closed_index_ + 1);
+    if (record.position.epoch > progress.get_closed_epoch()) return;
+    counters.close_latency.record_duration(now - record.commit_time);
+  }
 }
 
 void Leader::update_follower_windows(MonotonicTime now) {
@@ -263,6 +274,8 @@ void Leader::admit_batches(MonotonicTime now) {
     if (!batch) return;
     throttle_.charge_batch(get_end_offset() - open_.byte_count, batch->cost, limits_);
     ++counters.admitted_batch_count;
+    counters.hold_latency.record_duration(now - batch->arrival_time);
+    if (open_.batches.empty()) open_.first_admission_time = now;
     open_.byte_count += kBatchHeaderBytes + batch->stream.size() + batch->records.size();
     open_.position_byte_count += count_position_bytes(batch->stream, batch->metadata);
     open_.broadcast_byte_count += kBroadcastWeight * count_node_record_bytes(batch->records);
@@ -274,7 +287,7 @@ void Leader::admit_batches(MonotonicTime now) {
   }
 }
 
-void Leader::admit_index_page(EpochEntry& entry) {
+void Leader::admit_pages(EpochEntry& entry) {
   const auto admit_records = [&](std::string_view records) {
     const BatchCost cost = page_cost_estimator_.estimate_cost(records, catalog_);
     if (cost.disk_bytes > limits_.growth_costs.compute_room(get_end_offset()).disk_bytes)
@@ -283,6 +296,7 @@ void Leader::admit_index_page(EpochEntry& entry) {
     return true;
   };
   backfill_.extend_entry(entry, *catalog_, get_growth_bytes() > 0, admit_records);
+  tuner_.extend_entry(entry, *catalog_, get_growth_bytes() > 0, admit_records);
 }
 
 bool Leader::has_open_content() const { return !open_.requests.empty(); }
@@ -357,7 +371,7 @@ bool Leader::seal_epoch(MonotonicTime now) {
     entry.batches.push_back(
         {batch.stream, batch.kind, batch.last_position, batch.records, batch.restored_state});
   }
-  if (is_ready()) admit_index_page(entry);
+  if (is_ready()) admit_pages(entry);
   std::string payload;
   payload.reserve(open_.byte_count + 2 * kBatchHeaderBytes);
   ByteWriter writer(payload);
@@ -372,6 +386,8 @@ bool Leader::seal_epoch(MonotonicTime now) {
   GRAPH_CHECK(sealed_.empty() || sealed_.back().index + 1 == index,
               "entry {} does not follow the sealed entry {}", index, sealed_.back().index);
   sealed_.push_back({index, last_epoch_, std::move(open_.requests), now});
+  if (!open_.batches.empty())
+    counters.seal_latency.record_duration(now - open_.first_admission_time);
   open_ = {};
   return true;
 }

@@ -51,6 +51,10 @@ class Leader : private LeaderDependencies {
     version_poll_.record_reply(server, reply);
   }
   void handle_index_page(IndexPage page) { backfill_.handle_page(std::move(page)); }
+  void handle_edge_page(EdgePageReply reply) { tuner_.handle_page(std::move(reply)); }
+  void handle_hub_statistics(const HubStatistics& statistics) {
+    tuner_.record_statistics(statistics, history.get_catalog());
+  }
   // Call after each entry that the history applies.
   void handle_commit();
 
@@ -84,6 +88,7 @@ class Leader : private LeaderDependencies {
     std::vector<WaitingRequest> requests;
     std::uint64_t byte_count = 0;
     std::uint64_t broadcast_byte_count = 0;  // An estimate of what slicing adds.
+    MonotonicTime first_admission_time;
     std::uint64_t position_byte_count = 0;
     EpochSuppressions suppressions;
   };
@@ -114,7 +119,7 @@ class Leader : private LeaderDependencies {
   void update_limits(MonotonicTime now);
   void admit_batches(MonotonicTime now);
   // Adds the next page of a promotion to `entry` if there is room, and charges it like a batch.
-  void admit_index_page(EpochEntry& entry);
+  void admit_pages(EpochEntry& entry);
   Epoch get_open_epoch() const { return std::max(last_epoch_ + 1, open_.min_epoch); }
   bool has_open_content() const;
   bool is_epoch_full() const;
@@ -125,6 +130,7 @@ class Leader : private LeaderDependencies {
   // Makes the catalog changes that the open epoch's records require.
   void adapt_catalog_to_records(MonotonicTime now);
   bool seal_epoch(MonotonicTime now);
+  void record_closed_epochs(MonotonicTime now);
   void answer_probes();
   void send_reply(AddressedReply reply);
 
@@ -196,6 +202,7 @@ class Leader : private LeaderDependencies {
   std::deque<SealedEpoch> sealed_;
   std::deque<WaitingCommand> commands_;
   std::deque<WaitingProbe> probes_;
+  raft::LogIndex recorded_closed_index_ = first_index_;
   IngestLimits limits_;
   std::optional<MonotonicTime> limit_time_;
   MonotonicTime next_planning_time_;

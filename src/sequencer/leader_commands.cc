@@ -318,6 +318,7 @@ bool Leader::is_member_caught_up(ServerId member) const {
 
 void Leader::undo_splits_of_deleted_nodes() {
   if (history.get_catalog().cluster_version < kThirdClusterVersion) return;
+  tuner_.begin_epoch(get_open_epoch());
   for (const AdmittedBatch& batch : open_.batches) {
     if (auto catalog = tuner_.remove_deleted_splits(get_open_catalog(), batch.records))
       open_.catalog = std::move(catalog);

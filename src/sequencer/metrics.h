@@ -3,6 +3,8 @@
 
 #include <cstdint>
 
+#include "base/metric_writer.h"
+
 namespace epochgraph {
 
 struct SequencerCounters {
@@ -13,6 +15,13 @@ struct SequencerCounters {
   std::uint64_t conflicting_batch_count = 0;
   std::uint64_t diverged_replica_count = 0;
   std::uint64_t installed_snapshot_count = 0;
+
+  // The stages of an epoch, in order.
+  LatencyHistogram hold_latency;
+  LatencyHistogram seal_latency;
+  LatencyHistogram commit_latency;
+  LatencyHistogram delivery_latency;
+  LatencyHistogram close_latency;
 };
 
 }  // namespace epochgraph

@@ -42,7 +42,7 @@ SequencerMember::SequencerMember(const ServerContext& context, const SequencerSe
       clock_(context),
       peers_(context, history_, progress_, clock_),
       slice_cache_(context.loop, raft_.get_log(), history_, [this] { schedule_iteration(); }),
-      slice_feed_(context, history_, slice_cache_, settings),
+      slice_feed_(context, history_, slice_cache_, settings, counters_.delivery_latency),
       gateway_feed_(context, history_, [this] { schedule_iteration(); }),
       trimmer_(settings, driver_, history_, progress_, history_files_),
       next_health_time_(context.loop.get_time()),
@@ -112,6 +112,12 @@ void SequencerMember::register_storage_handlers() {
   });
   register_handler<IndexPage>([this](ServerId, IndexPage& page) {
     if (Leader* leader = update_leader()) leader->handle_index_page(std::move(page));
+  });
+  register_handler<EdgePageReply>([this](ServerId, EdgePageReply& reply) {
+    if (Leader* leader = update_leader()) leader->handle_edge_page(std::move(reply));
+  });
+  register_handler<HubStatistics>([this](ServerId, const HubStatistics& statistics) {
+    if (Leader* leader = update_leader()) leader->handle_hub_statistics(statistics);
   });
   register_handler<ForwardedStatistics>([this](ServerId, const ForwardedStatistics& forwarded) {
     if (Leader* leader = update_leader()) {

@@ -128,6 +128,8 @@ void SequencerMember::collect_metrics(MetricSamples& samples) const {
             count_indexes(history_.get_catalog().schema) - replicated_count);
   add_gauge("split_hubs", "Hubs that are split or being split.",
             history_.get_catalog().split_nodes.size());
+  add_gauge("merging_hubs", "Split hubs whose edges are being copied to their owner.",
+            history_.get_catalog().merging_node ? 1 : 0);
   add_gauge("epoch_interval_seconds", "The leader's current interval between epochs.",
             std::chrono::duration<double>(leader_ ? leader_->get_epoch_interval() : 0s).count());
   add_counter("elections_won", "Elections that this member won.", counters_.won_election_count);
@@ -143,6 +145,21 @@ void SequencerMember::collect_metrics(MetricSamples& samples) const {
               driver_.get_corrupt_file_count());
   add_counter("installed_snapshots", "Snapshots received from a leader.",
               counters_.installed_snapshot_count);
+  MetricWriter writer(samples);
+  writer.add_histogram("sequencer_hold_seconds",
+                       "Wait of a batch for its predecessors and the throttle.",
+                       counters_.hold_latency);
+  writer.add_histogram("sequencer_seal_seconds", "Time from an epoch's first batch to its seal.",
+                       counters_.seal_latency);
+  writer.add_histogram("sequencer_commit_seconds", "Time from an epoch's seal to its commit.",
+                       counters_.commit_latency);
+  writer.add_histogram(
+      "sequencer_delivery_seconds",
+      "Time from a commit on this member until it sends the slices to a storage node.",
+      counters_.delivery_latency);
+  writer.add_histogram("sequencer_close_seconds",
+                       "Time from an epoch's commit to its close, on the leader.",
+                       counters_.close_latency);
 }
 
 }  // namespace epochgraph

@@ -10,6 +10,7 @@
 #include "format/position_slice.h"
 #include "model/record.h"
 #include "rpc/gateway_messages.h"
+#include "rpc/hub_messages.h"
 #include "rpc/server_context.h"
 
 namespace epochgraph {
@@ -35,6 +36,15 @@ class FakeStorage {
 
   void send_statistics(const ReplicaStatistics& statistics) {
     context_.messenger.send_message(member_, statistics);
+  }
+  void send_hub_statistics(const HubStatistics& statistics) {
+    for (const ServerId member : catalog_.topology.get_sequencers())
+      context_.messenger.send_message(member, statistics);
+  }
+  void propose_splits(const std::vector<NodeKey>& keys) {
+    HubStatistics statistics;
+    for (const NodeKey& key : keys) statistics.split_candidates.push_back({key, position.epoch});
+    send_hub_statistics(statistics);
   }
   void subscribe_at_next_member() {
     const std::vector<ServerId> members = catalog_.topology.get_sequencers();

@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "model/slicer.h"
+#include "rpc/hub_messages.h"
 #include "rpc/log_messages.h"
 #include "rpc/server_context.h"
 
@@ -71,7 +72,10 @@ class FakeSequencer {
     });
     messenger.register_handler<ReplicaStatistics>([this](ServerId sender, auto&& statistics) {
       std::ranges::copy(statistics.digests, std::back_inserter(log_.digests[sender]));
-      std::ranges::copy(statistics.hub_candidates, std::back_inserter(log_.hub_candidates));
+    });
+    messenger.register_handler<HubStatistics>([this](ServerId, auto&& statistics) {
+      for (const SplitCandidate& candidate : statistics.split_candidates)
+        log_.hub_candidates.push_back(candidate.key);
     });
     serve_subscribers();
   }

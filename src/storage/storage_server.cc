@@ -7,6 +7,7 @@
 #include "rpc/dispute_messages.h"
 #include "rpc/resource_sampler.h"
 #include "storage/log/digest_producer.h"
+#include "storage/log/hub_service.h"
 #include "storage/log/index_page_reader.h"
 #include "storage/log/index_scrubber.h"
 #include "storage/log/progress_reporter.h"
@@ -65,6 +66,7 @@ class StorageServer::Components final : private StorageEvents {
     sampler_.start_sampling();
     register_read_handlers();
     register_log_handlers();
+    hubs_.start_service();
     register_transfer_handlers();
     loads_.register_handlers();
     reporter_.report_changes();
@@ -256,6 +258,7 @@ class StorageServer::Components final : private StorageEvents {
   SequencerDiscovery discovery_;
   ReplicaSet replica_set_;
   ProgressReporter reporter_;
+  HubService hubs_{context_, hosting_, replica_set_};
   DigestProducer digests_{context_.loop, replica_set_,
                           [this](const ReplicaDigest& digest) { reporter_.record_digest(digest); }};
   IndexScrubber scrubber_{context_.loop, replica_set_};

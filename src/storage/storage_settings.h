@@ -22,7 +22,7 @@ struct StorageSettings {
   std::int64_t checkpoint_disk_percent = 3;
   std::int64_t transfer_bytes_per_second = std::int64_t{64} << 20;
   std::int64_t hub_split_degree = 16'000'000;
-  std::int64_t hub_split_updates_per_second = 50'000;
+  std::int64_t hub_split_updates_per_second = 100'000;
   ErasureSettings erasure;
   QuerySettings query;
 

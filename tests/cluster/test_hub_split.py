@@ -1,5 +1,6 @@
 """Hubs are split online on real processes, and every answer stays exact."""
 
+import itertools
 import signal
 import struct
 import time
@@ -140,3 +141,46 @@ def test_updates_before_a_delete_do_not_split_the_hub_again(start_cluster) -> No
 def test_split_hub_is_deleted_while_upserts_are_throttled(start_cluster) -> None:
     reply = delete_hub_under_memory_pressure(start_cluster, label_count=2)
     assert reply.status == 200, reply.body
+
+
+def test_cooled_hub_is_merged_and_split_again(start_cluster) -> None:
+    settings = {"hub_split_degree": 10_000, "retention_ms": 2000}
+    cluster = start_cluster(partitions=4, storage_nodes=3, settings=settings)
+    client = cluster.create_client()
+    client.put_schema(SCHEMA)
+
+    def check_totals(expected: list[int]) -> None:
+        for query in (HUB_QUERY, CARD_QUERY):
+            assert client.fetch_rows(query) == [expected]
+
+    amounts = itertools.count(1)
+
+    def update_until_hub_count(edge_count: int, hub_count: int) -> int:
+        """Rewrites 50 of `edge_count` payments of amount 1, and returns the sum of all."""
+
+        def update_and_check() -> int:
+            amount = next(amounts)
+            client.append_events(make_payments(range(50), amount))
+            total = edge_count - 50 + 50 * amount
+            check_totals([edge_count, total])
+            return total if set(client.fetch_metric("sequencer_split_hubs")) == {hub_count} else 0
+
+        return wait_until(update_and_check, f"{hub_count} split hubs")
+
+    client.append_events(make_payments(range(4000), 1))
+    extra_payments = make_payments(range(4000, 12_000), 1)
+    deletes = [{**payment, "op": "delete_edge"} for payment in extra_payments]
+    for delete in deletes:
+        del delete["props"]
+    for _ in range(2):
+        client.append_events(extra_payments)
+        update_until_hub_count(12_000, 1)
+        client.append_events(deletes)
+        total = update_until_hub_count(4000, 0)
+        check_totals([4000, total])
+
+    cluster.signal_nodes([node["id"] for node in cluster.get_nodes()], signal.SIGKILL)
+    cluster.start_nodes()
+    cluster.wait_until_healthy()
+    client = cluster.create_client()
+    check_totals([4000, total])

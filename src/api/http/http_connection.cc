@@ -101,7 +101,7 @@ bool HttpConnection::parse_input() {
     parser_->header_limit(static_cast<std::uint32_t>(
         std::min<std::int64_t>(server_.settings.max_header_bytes, UINT32_MAX)));
     parser_->body_limit(static_cast<std::uint64_t>(server_.settings.max_request_bytes));
-    progress_time_ = server_.loop.get_iteration_time();
+    request_.start_time = progress_time_ = server_.loop.get_iteration_time();
   }
   if (input.empty()) return false;
 

@@ -20,6 +20,7 @@ struct HttpRequest {
   std::string query;           // The text after "?", still percent-encoded.
   std::string header_lines;    // "name:value\n" for each header. Use find_header.
   std::string body;            // The handler may move it away.
+  MonotonicTime start_time;    // When the first byte was read.
   MonotonicTime arrival_time;  // When the last byte was read.
 
   // `name` is compared without regard to case.

@@ -36,7 +36,8 @@ Result<IngestRequest> parse_ingest_request(RouteCall& call) {
       .stream = std::move(call.path_parameters[0]),
       .body = std::move(call.request.body),
       .wait = wait == "accepted" ? IngestWait::kAccepted : IngestWait::kAcknowledged,
-      .timeout = *timeout};
+      .timeout = *timeout,
+      .start_time = call.request.start_time};
 }
 
 void handle_post_events(Gateway& gateway, RouteCall& call, HttpResponder responder) {

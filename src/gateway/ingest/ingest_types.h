@@ -24,6 +24,7 @@ struct IngestRequest {
   std::string body;  // JSON Lines.
   IngestWait wait = IngestWait::kAcknowledged;
   Duration timeout = 10s;
+  std::optional<MonotonicTime> start_time;  // When the first byte arrived.
 };
 
 struct StreamProgress {

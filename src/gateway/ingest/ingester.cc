@@ -62,6 +62,7 @@ struct Ingester::Job {
   StreamCallback callback;  // Empty once called.
   MonotonicTime start_time;
   MonotonicTime deadline;
+  MonotonicTime submit_time;
   TimerId parse_timer;
   CatalogPtr catalog;
   std::uint64_t accepted_seq = 0;  // Of the stream, when `catalog` was the newest.
@@ -97,6 +98,7 @@ void Ingester::ingest_events(IngestRequest request, StreamCallback callback) {
   }
   ++job_count_;
   const MonotonicTime now = loop_.get_time();
+  if (request.start_time) metrics_.receive_latency.record_duration(now - *request.start_time);
   const MonotonicTime deadline = compute_reply_deadline(now, request.timeout);
   const auto job =
       std::make_shared<Job>(Job{std::move(request), std::move(callback), now, deadline});
@@ -214,6 +216,8 @@ void Ingester::handle_parsed_body(const JobPtr& job) {
   }
   const bool is_early_job = is_early(job->request.stream, batch.first_seq);
   if (is_early_job && job->is_unblocking) return refuse_job(job);
+  job->submit_time = loop_.get_time();
+  metrics_.parse_latency.record_duration(job->submit_time - job->start_time);
   early_job_count_ += is_early_job ? 1 : 0;
   job->last_seq = batch.first_seq + batch.event_count - 1;
   GRAPH_CHECK(batch.first_seq > 0 && job->last_seq >= batch.first_seq,
@@ -261,6 +265,7 @@ void Ingester::release_body(Job& job) {
 }
 
 void Ingester::handle_acceptance(const JobPtr& job, Acceptance acceptance) {
+  metrics_.accept_latency.record_duration(loop_.get_time() - job->submit_time);
   GRAPH_CHECK(
       acceptance.position >= job->last_seq && acceptance.skipped_count <= job->batch->event_count,
       "{} events up to seq {} were accepted at position {}, with {} skipped",

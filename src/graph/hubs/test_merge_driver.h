@@ -13,6 +13,7 @@ struct MergeCoverage {
   std::size_t merge_count = 0;  // Only those that have copied edges.
   std::size_t copy_count = 0;
   std::size_t replay_count = 0;
+  std::size_t deleted_hub_count = 0;  // During their merge.
 };
 
 class MergeDriver {
@@ -61,8 +62,12 @@ class MergeDriver {
   // Returns the edge copies of the workload's current epoch, whose events are `records`.
   std::string seal_epoch(Epoch epoch, std::string_view records) {
     std::string copies;
-    if (!copier_) return copies;
     const Catalog& catalog = workload_.get_catalog();
+    if (copier_ && !catalog.merging_node) {
+      ++coverage_.deleted_hub_count;
+      copier_.reset();
+    }
+    if (!copier_) return copies;
     std::erase_if(pages_, [&](const auto& entry) {
       if (workload_.choose_one_in(2)) return false;
       copier_->consume_page(entry.first, entry.second, catalog, workload_.get_timestamp(), copies);

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <map>
 
+#include "model/edge_copy.h"
 #include "model/suppression.h"
 #include "rpc/resource_sampler.h"
 
@@ -73,7 +74,9 @@ BatchCost BatchCostEstimator::estimate_cost(std::string_view records, const Cata
   Record record;
   for (ByteReader reader(records); !reader.is_at_end();) {
     const std::string_view bytes = reader.read_string();
-    if (!decode_record(bytes, record) || record.operation == Operation::kNoop) continue;
+    const bool is_decoded = is_edge_copy(bytes) ? decode_edge_copy(bytes, record).has_value()
+                                                : decode_record(bytes, record);
+    if (!is_decoded || record.operation == Operation::kNoop) continue;
     const std::uint64_t size = bytes.size() + 1;
     const LabelId label = record.node.label;
     const bool is_declared = label.value < schema.labels.size();

@@ -85,6 +85,7 @@ void BatchQueue::add_batch(ServerId gateway, SubmitBatch batch, MonotonicTime no
       std::move(batch.validation.value).value_or(BatchValidation());
   streams_[batch.stream].batches[key].batch.cost =
       cost_estimator_.estimate_cost(batch.records, state_.catalog);
+  streams_[batch.stream].batches[key].batch.arrival_time = now;
 }
 
 void BatchQueue::set_available_memory(std::uint64_t byte_count) {

@@ -53,6 +53,7 @@ struct AdmittedBatch {
   std::optional<ReplaySums> replay_sums;  // Of the skipped events.
   // Its catalog_version is the newest under which the batch is known to be valid.
   BatchValidation validation;
+  MonotonicTime arrival_time;
 };
 
 struct BlockedBatch {

@@ -31,10 +31,11 @@ constexpr TimestampMs kDigestIntervalMs = 1000;
 }  // namespace
 
 SliceFeed::SliceFeed(const ServerContext& context, const EpochHistory& history, SliceCache& cache,
-                     const SequencerSettings& settings)
+                     const SequencerSettings& settings, LatencyHistogram& delivery_latency)
     : context_(context),
       history_(history),
       cache_(cache),
+      delivery_latency_(delivery_latency),
       max_epoch_bytes_(
           std::clamp<std::int64_t>(settings.max_delivery_bytes, 1, kMaxWholeEpochBytes)),
       schedule_(settings.delivery_spacing_us * 1us) {}
@@ -219,6 +220,8 @@ bool SliceFeed::send_delivery(const Key& key, Subscription& subscription, Epoch 
   }
   if (delivery.epochs.empty()) return false;
   context_.messenger.send_message(key.first, delivery);
+  delivery_latency_.record_duration(context_.loop.get_time() -
+                                    history_.get_record(index).commit_time);
   subscription.position = delivery.epochs.back().position;
   subscription.unconsumed_messages.emplace_back(subscription.position.epoch, byte_count);
   subscription.unconsumed_bytes += byte_count;

@@ -8,6 +8,7 @@
 #include <optional>
 #include <utility>
 
+#include "base/metric_writer.h"
 #include "rpc/server_context.h"
 #include "sequencer/feed/delivery_schedule.h"
 #include "sequencer/feed/slice_cache.h"
@@ -18,7 +19,7 @@ namespace epochgraph {
 class SliceFeed {
  public:
   SliceFeed(const ServerContext& context, const EpochHistory& history, SliceCache& cache,
-            const SequencerSettings& settings);
+            const SequencerSettings& settings, LatencyHistogram& delivery_latency);
 
   void set_topology(const Topology& topology) { schedule_.set_topology(topology); }
   void add_subscription(ServerId server, Subscribe request);
@@ -72,6 +73,7 @@ class SliceFeed {
   const ServerContext& context_;
   const EpochHistory& history_;
   SliceCache& cache_;
+  LatencyHistogram& delivery_latency_;
   const std::uint64_t max_epoch_bytes_;  // Of one epoch's slices in an EpochDelivery.
   DeliverySchedule schedule_;
   std::map<Key, Subscription> subscriptions_;

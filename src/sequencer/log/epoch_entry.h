@@ -11,7 +11,8 @@ namespace epochgraph {
 
 // Ownership: the views point into the entry's bytes.
 struct LoggedBatch {
-  // An entry has at most one such batch. It holds values from IndexBackfill, which are no events.
+  // An entry has at most one such batch. Its records, from IndexBackfill or HubMerge, are no
+  // events.
   bool is_backfill() const { return stream.empty(); }
 
   std::string_view stream;

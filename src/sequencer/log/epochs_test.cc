@@ -364,12 +364,12 @@ TEST(TrimmingTest, ReplacedDefinitionLeavesTheFilesDespiteALargeSnapshot) {
   }
 }
 
-TEST(CatalogTuningTest, CutsOverHubsOneByOneOnceMajoritiesAreReady) {
+TEST(CatalogTuningTest, CutsOverHubsTogetherOnceMajoritiesAreReady) {
   TestCluster cluster({.partition_count = 2}, {.max_split_node_count = 2});
   cluster.wait_for_leader();
   cluster.run_for(1s);
   cluster.get_storage(0).prepared_epoch = cluster.get_storage(1).prepared_epoch = Epoch(1);
-  cluster.get_storage().send_statistics({.hub_candidates = {{9}, {9}, {4}, {7}}});
+  cluster.get_storage().propose_splits({{9}, {9}, {4}, {7}});
   cluster.run_for(1s);
   const SplitNodeSet& nodes = cluster.get_gateway().catalog.split_nodes;
   ASSERT_EQ(nodes.size(), 2U);
@@ -380,7 +380,7 @@ TEST(CatalogTuningTest, CutsOverHubsOneByOneOnceMajoritiesAreReady) {
   cluster.get_storage(1).prepared_epoch.reset();
   cluster.run_for(3s);
   EXPECT_GT(nodes[0].cutover_epoch, nodes[0].prepare_epoch);
-  EXPECT_GT(nodes[1].cutover_epoch, nodes[0].cutover_epoch);
+  EXPECT_EQ(nodes[1].cutover_epoch, nodes[0].cutover_epoch);
 }
 
 TEST(CatalogTuningTest, DemotesLargestReplicatedIndexPastBudget) {

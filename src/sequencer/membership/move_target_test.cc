@@ -255,8 +255,8 @@ class SplitCatalogMemoryTest : public CatalogMemoryTest {
   void SetUp() override {
     cluster_.wait_for_leader();
     cluster_.run_for(1s);
-    cluster_.get_storage().send_statistics(
-        {.hub_candidates = {cluster_.catalog->make_key(LabelId(), Scalar::make_int(kHubId))}});
+    cluster_.get_storage().propose_splits(
+        {cluster_.catalog->make_key(LabelId(), Scalar::make_int(kHubId))});
     cluster_.run_for(1s);
     CatalogMemoryTest::SetUp();
     ASSERT_EQ(cluster_.get_gateway().catalog.split_nodes.size(), 1U);

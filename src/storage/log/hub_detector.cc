@@ -5,11 +5,13 @@
 namespace epochgraph::storage {
 namespace {
 
-constexpr std::size_t kMaxHubCount = 8;
+constexpr std::size_t kMaxHubCount = 1024;
 // A short burst must not cause a split. At n times the threshold, 1/n of this time suffices.
-constexpr double kMinBusySeconds = 5;
+constexpr double kMinBusySeconds = 0.5;
 // Of its partition's updates.
 constexpr double kMinUpdateShare = 1.0 / 6;
+// A merge must copy edges much faster than they change.
+constexpr double kMergeRateWeight = 4;
 
 }  // namespace
 
@@ -37,6 +39,12 @@ std::vector<NodeKey> HubDetector::select_hubs(std::span<const HubCandidate> cand
   std::vector<NodeKey> keys;
   for (const HubCandidate& hub : hubs) keys.push_back(hub.key);
   return keys;
+}
+
+double HubDetector::compute_threshold_ratio(const FragmentLoad& load) const {
+  return static_cast<double>(load.degree) / static_cast<double>(settings_.hub_split_degree) +
+         kMergeRateWeight * load.updates_per_second /
+             static_cast<double>(settings_.hub_split_updates_per_second);
 }
 
 }  // namespace epochgraph::storage

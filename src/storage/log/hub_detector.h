@@ -1,5 +1,5 @@
-// Selects the nodes whose split gains more than it costs. A split is permanent, and sends every
-// read of the node's edges to all partitions. See journal/hub-splitting.md.
+// Selects the nodes whose split gains more than it costs. A split sends every read of the node's
+// edges to all partitions. See journal/hub-splitting.md.
 #pragma once
 
 #include <map>
@@ -18,6 +18,8 @@ class HubDetector {
 
   // `candidates` covers the `elapsed_time` since the previous call. The busiest hub is first.
   std::vector<NodeKey> select_hubs(std::span<const HubCandidate> candidates, Duration elapsed_time);
+  // See SplitNodeLoad::threshold_ratio.
+  double compute_threshold_ratio(const FragmentLoad& load) const;
 
  private:
   const StorageSettings& settings_;

@@ -5,28 +5,30 @@
 namespace epochgraph::storage {
 namespace {
 
-// The first second after which `candidate`, repeated each second, is selected; 0 if none is.
-int find_selection_second(const HubCandidate& candidate) {
+// The time after which a node with the per-second `candidate` is selected; 0 if it never is.
+Duration find_selection_time(HubCandidate candidate) {
   const StorageSettings settings;
   HubDetector detector(settings);
-  for (int second = 1; second <= 60; ++second) {
-    if (!detector.select_hubs({&candidate, 1}, 1s).empty()) return second;
+  candidate.update_count /= 4;
+  candidate.degree_growth /= 4;
+  for (Duration time = 250ms; time <= 60s; time += 250ms) {
+    if (!detector.select_hubs({&candidate, 1}, 250ms).empty()) return time;
   }
-  return 0;
+  return 0s;
 }
 
 TEST(HubDetectorTest, SelectsBusierNodesSooner) {
-  EXPECT_EQ(find_selection_second({.update_count = 50'000, .update_share = 0.9}), 5);
-  EXPECT_EQ(find_selection_second({.update_count = 250'000, .update_share = 0.9}), 1);
-  EXPECT_EQ(find_selection_second({.degree = 100'000'000, .update_count = 1}), 1);
+  EXPECT_EQ(find_selection_time({.update_count = 100'000, .update_share = 0.9}), 500ms);
+  EXPECT_EQ(find_selection_time({.update_count = 200'000, .update_share = 0.9}), 250ms);
+  EXPECT_EQ(find_selection_time({.degree = 100'000'000, .update_count = 4}), 250ms);
 }
 
 TEST(HubDetectorTest, IgnoresImportsAndLoadsThatOnePartitionHandles) {
+  EXPECT_EQ(find_selection_time({.degree = 5'000'000, .update_count = 20'000, .update_share = 0.9}),
+            0s);
   EXPECT_EQ(
-      find_selection_second({.degree = 5'000'000, .update_count = 20'000, .update_share = 0.9}), 0);
-  EXPECT_EQ(find_selection_second(
-                {.update_count = 300'000, .update_share = 0.9, .degree_growth = 299'000}),
-            0);
+      find_selection_time({.update_count = 300'000, .update_share = 0.9, .degree_growth = 299'000}),
+      0s);
 }
 
 }  // namespace

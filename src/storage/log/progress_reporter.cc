@@ -36,12 +36,10 @@ ProgressReporter::ProgressReporter(StorageContext& context, const HostingCatalog
       replica_set_(replica_set),
       append_subscriptions_(std::move(append_subscriptions)),
       report_{.incarnation = context.loop.generate_random()},
-      report_timer_(context.loop,
-                    [this] {
-                      build_report();
-                      send_report();
-                    }),
-      last_statistics_time_(context.loop.get_time()) {}
+      report_timer_(context.loop, [this] {
+        build_report();
+        send_report();
+      }) {}
 
 void ProgressReporter::report_changes() {
   build_report();
@@ -104,19 +102,13 @@ void ProgressReporter::send_position() {
 
 void ProgressReporter::send_statistics() {
   send_position();
-  const MonotonicTime now = context_.loop.get_time();
   ReplicaStatistics statistics{.digests = std::exchange(digests_, {})};
-  std::vector<HubCandidate> candidates;
   for (const auto& [partition, replica] : replica_set_.get_replicas()) {
-    const std::vector<HubCandidate> nodes = replica->get_partition().take_hub_candidates();
     const std::vector<IndexStatistics> indexes = replica->get_partition().take_index_statistics();
     // A replica that is catching up applies faster than events arrive.
     if (!replica->is_serving()) continue;
-    candidates.insert(candidates.end(), nodes.begin(), nodes.end());
     statistics.indexes.insert(statistics.indexes.end(), indexes.begin(), indexes.end());
   }
-  statistics.hub_candidates =
-      hub_detector_.select_hubs(candidates, now - std::exchange(last_statistics_time_, now));
   CopyOrigins copies;
   for (const auto& [partition, replica] : replica_set_.get_replicas()) {
     if (const auto source = replica->get_copy_source())
@@ -125,7 +117,7 @@ void ProgressReporter::send_statistics() {
   for (const ServerId member : hosting_.get_sequencers()) {
     if (!copies.origins.empty()) context_.messenger.send_message(member, copies);
   }
-  if (members_.empty() || (statistics.digests.empty() && statistics.hub_candidates.empty())) return;
+  if (members_.empty() || statistics.digests.empty()) return;
   context_.messenger.send_message(members_.front(), statistics);
 }
 

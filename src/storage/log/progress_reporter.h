@@ -8,7 +8,6 @@
 #include <vector>
 
 #include "storage/hosting_catalog.h"
-#include "storage/log/hub_detector.h"
 #include "storage/replica_set.h"
 #include "storage/scheduling.h"
 
@@ -55,8 +54,6 @@ class ProgressReporter {
 
   std::vector<ReplicaDigest> digests_;
   std::deque<ReplicaDigest> recent_digests_;
-  MonotonicTime last_statistics_time_;
-  HubDetector hub_detector_{context_.settings};
 };
 
 }  // namespace epochgraph::storage

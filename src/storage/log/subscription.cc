@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "model/catalog_memory.h"
+#include "model/edge_copy.h"
 #include "model/record_summary.h"
 #include "wal/log_segment.h"
 
@@ -206,7 +207,7 @@ bool Subscription::try_admit_upserts(const DeliveredEpoch& epoch, const PartialE
     return true;
   }
   const auto has_upsert = [](std::string_view records) {
-    return summarize_records(records).last_upsert_number > 0;
+    return summarize_records(records).last_upsert_number > 0 || has_edge_copy(records);
   };
   if (std::ranges::none_of(epoch.slices,
                            [&](const PartitionSlice& slice) {
