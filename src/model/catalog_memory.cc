@@ -16,9 +16,10 @@ template <typename Definition>
 std::uint64_t estimate_definition_bytes(const std::vector<Definition>& definitions) {
   std::uint64_t byte_count = estimate_vector_bytes(definitions);
   for (const Definition& definition : definitions) {
-    byte_count += definition.name.size() + estimate_vector_bytes(definition.properties);
+    byte_count += definition.name.size();
+    // A retained catalog is copied or decoded, so these vectors have no spare capacity.
     for (const PropertyDefinition& property : definition.properties)
-      byte_count += property.name.size();
+      byte_count += sizeof(property) + property.name.size() + property.former_name.name.size();
   }
   return byte_count;
 }

@@ -4,9 +4,10 @@
 #include <deque>
 #include <functional>
 #include <iterator>
-#include <thread>
 #include <utility>
 #include <vector>
+
+#include "io/thread_scheduling.h"
 
 #include "storage/scheduling.h"
 
@@ -150,7 +151,7 @@ void start_checkpoint_load(StorageContext& context, std::string path,
                            std::optional<std::size_t> load_count, Task on_wait,
                            CheckpointLoadHandler handler) {
   const std::size_t thread_count = std::clamp<std::size_t>(
-      load_count ? std::thread::hardware_concurrency() / *load_count : 1, 1, kMaxThreadCount);
+      load_count ? count_available_cpus() / *load_count : 1, 1, kMaxThreadCount);
   std::make_shared<CheckpointLoad>(context, std::move(path), thread_count, std::move(on_wait),
                                    std::move(handler))
       ->start_tasks();
